@@ -1,0 +1,12 @@
+find_package(CLI11 REQUIRED)
+
+file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+add_executable(viewcast ${sources})
+target_compile_definitions(viewcast PRIVATE VIEWCAST_VERSION="${PROJECT_VERSION}")
+target_link_libraries(viewcast PRIVATE
+  CLI11::CLI11
+
+  viewcast_base
+
+  viewcast_wire
+)

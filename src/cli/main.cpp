@@ -1,0 +1,47 @@
+#include <fmt/core.h>
+
+#include <vector>
+
+#include "base/error.h"
+#include "cli/command.h"
+
+namespace viewcast {
+namespace {
+
+std::vector<CommandRegistration::AddCommand>& get_registered_commands() {
+  static std::vector<CommandRegistration::AddCommand> commands;
+  return commands;
+}
+
+int run_command(int argument_count, char** arguments) {
+  CLI::App application("A relay overlay for live multi-site 3D spaces", "viewcast");
+  application.set_version_flag("--version", VIEWCAST_VERSION);
+  application.require_subcommand(1);
+  for (const auto add_command : get_registered_commands()) add_command(application);
+  try {
+    application.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return application.exit(error);
+  }
+  return 0;
+}
+
+}  // namespace
+
+CommandRegistration::CommandRegistration(AddCommand add_command) noexcept {
+  get_registered_commands().push_back(add_command);
+}
+
+}  // namespace viewcast
+
+int main(int argument_count, char** arguments) {
+  try {
+    return viewcast::run_command(argument_count, arguments);
+  } catch (const viewcast::InputError& error) {
+    fmt::print(stderr, "viewcast: {}\n", error.what());
+    return 2;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "viewcast: {}\n", error.what());
+    return 1;
+  }
+}

@@ -1,0 +1,129 @@
+// Everything that one process exchanges with its peers over one UDP socket: sessions, control state and frames.
+// Gateways, cameras and viewers all use it.
+//
+// Frames are forwarded packet by packet: send_frame accepts a frame that is still arriving, and each hop cuts it into
+// packets for its own MTU and adds its own loss repair. Queues form here, where priority is known.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/endpoint.h"
+#include "base/frame_info.h"
+#include "base/identifiers.h"
+#include "wire/topic.h"
+
+namespace viewcast {
+
+class SecurityProvider;
+
+inline constexpr size_t kMaxStateSize = 1 << 20;
+inline constexpr size_t kMaxEventSize = 1000;
+
+class Frame;  // Has get_info(), is_complete() and get_bytes(); see link/frame.h.
+using FramePointer = std::shared_ptr<Frame>;
+
+struct TransportConfig {
+  // Shared by all paths to other sites. Peers of the own site use neither. The figures are initial estimates.
+  BitRate uplink_capacity;
+  BitRate downlink_capacity;
+  std::optional<BitRate> uplink_limit;  // The operator's hard cap.
+  Duration deadline = 300ms;            // Frames older than this leave the cache.
+  uint64_t seed = 0;                    // Differs from one start of the process to the next.
+};
+
+struct SendOptions {
+  // The sum of 1 / rank over the viewers that depend on this copy. Under overload the lowest value is dropped first.
+  float priority = 1;
+  // The frame is of use if its last byte reaches the peer by this time, and is dropped as soon as it cannot.
+  TimePoint arrival_deadline;
+  // The earlier time by which the peer needs it to forward it to its whole subtree in time.
+  TimePoint arrival_target;
+  // Prefetched and lingering streams use only capacity that no other frame needs.
+  bool is_speculative = false;
+};
+
+// Rates count IP and UDP headers.
+struct PathStatus {
+  Duration one_way_delay{};  // Without queueing.
+  Duration queue_delay{};
+  BitRate capacity;  // Toward the peer, of this path alone; the uplink may be smaller.
+  double loss_ratio = 0;
+  double wire_overhead = 1;  // Bytes on the wire per frame byte: headers and loss repair.
+  Duration repair_delay{};   // What loss repair adds to a frame's arrival time at about the 99th percentile.
+  Duration clock_error{};    // The bound on to_local_time's error, apart from path asymmetry.
+  TimePoint last_receive_time;
+  SocketAddress address;
+};
+
+// What the transport learned about a path. A standby that takes over starts from the active gateway's values.
+struct PathSeed {
+  BitRate capacity;
+  float loss_ratio = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.capacity, self.loss_ratio); }
+};
+
+// Callbacks may call the Transport.
+class TransportListener {
+ public:
+  virtual ~TransportListener() = default;
+  // Called once the peer is authenticated and its clock offset and delay are known. Precedes its other callbacks.
+  virtual void on_peer_connected(TimePoint now, PeerId peer, const Identity& identity) = 0;
+  virtual void on_peer_disconnected(TimePoint now, PeerId peer) = 0;
+  // A newer value of a state topic, or an event.
+  virtual void on_message(TimePoint now, PeerId peer, Topic topic, ByteSpan message) = 0;
+  // Asked once per peer and frame. Returning false drops the peer's packets of that frame.
+  virtual bool accept_frame(TimePoint now, PeerId peer, const FrameInfo& info) = 0;
+  // Each is called once per frame, however many peers send parts of it.
+  virtual void on_frame_started(TimePoint now, PeerId peer, const FramePointer& frame) = 0;
+  virtual void on_frame_completed(TimePoint now, PeerId peer, const FramePointer& frame) = 0;
+};
+
+class Transport final : public Endpoint {
+ public:
+  Transport(const TransportConfig& config, SecurityProvider& security, DatagramSink& sink, TransportListener& listener);
+  ~Transport() override;
+
+  void receive_datagram(TimePoint now, const SocketAddress& source, MutableByteSpan datagram) override;
+  TimePoint advance(TimePoint now) override;
+
+  // Keeps a connection to `address`, and dials again whenever it is lost, until stop_dialing. Idempotent.
+  void start_dialing(TimePoint now, const SocketAddress& address);
+  void stop_dialing(const SocketAddress& address);
+  void disconnect_peer(TimePoint now, PeerId peer);
+  // The longest silence toward `peer`. The default is 1 s.
+  void set_heartbeat_interval(PeerId peer, Duration interval);
+  // Only a path that may carry frames is probed for capacity and MTU. Off by default.
+  void set_probing(PeerId peer, bool is_enabled);
+
+  // Delivers the newest value of `topic` reliably, ahead of frames; a value equal to the last one is not sent. An
+  // urgent value is sent redundantly, so that one lost packet does not cost a round trip.
+  void set_state(TimePoint now, PeerId peer, Topic topic, ByteSpan value, bool is_urgent = true);
+  void send_event(TimePoint now, PeerId peer, Topic topic, ByteSpan event);
+
+  // Adds a complete frame of info.size bytes, `header` followed by `payload`, to the cache.
+  FramePointer create_frame(const FrameInfo& info, ByteSpan header, ByteSpan payload);
+  // Complete and partial frames that are within the deadline, oldest first.
+  [[nodiscard]] std::vector<FramePointer> get_cached_frames(StreamId stream) const;
+  // Does nothing if the frame was already sent to `peer` or is queued for it.
+  void send_frame(TimePoint now, PeerId peer, const FramePointer& frame, const SendOptions& options);
+  // Drops the queued frames of `stream` whose transmission to `peer` has not begun.
+  void cancel_stream(PeerId peer, StreamId stream);
+  void set_deadline(Duration deadline);
+
+  [[nodiscard]] TimePoint to_local_time(PeerId peer, TimePoint peer_time) const;
+  [[nodiscard]] PathStatus get_path_status(PeerId peer) const;
+  // What frames may use, after control traffic.
+  [[nodiscard]] BitRate get_uplink_capacity() const;
+  [[nodiscard]] BitRate get_downlink_capacity() const;
+  void seed_path(TimePoint now, PeerId peer, const PathSeed& seed);
+  void seed_site_capacity(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity);
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace viewcast

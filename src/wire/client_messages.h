@@ -1,0 +1,112 @@
+// Control messages between a gateway and the cameras and viewers of its site. A client sends its state to every
+// gateway of the site, and follows the active one. A TimePoint is on the sender's clock.
+#pragma once
+
+#include <array>
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/units.h"
+#include "wire/stream_state.h"
+
+namespace viewcast {
+
+inline constexpr size_t kMaxRankingLength = 64;
+
+// Among the gateways of one site that claim is_active, the highest term wins, then the lowest gateway index.
+struct GatewayRole {
+  bool is_active = false;
+  uint64_t term = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.is_active, self.term); }
+};
+
+// Cameras capture at tick_time + n / frames_per_second, for every integer n.
+struct SpaceTiming {
+  Duration deadline{};
+  float frames_per_second = 0;
+  TimePoint tick_time;
+
+  static auto tie_fields(auto& self) { return std::tie(self.deadline, self.frames_per_second, self.tick_time); }
+};
+
+struct PredictedStream {
+  StreamId stream;
+  float weight = 0;  // The expected 1 / rank in the near future, in (0, 1].
+
+  static auto tie_fields(auto& self) { return std::tie(self.stream, self.weight); }
+};
+
+struct ViewRequest {
+  uint64_t view_id = 0;
+  std::vector<StreamId> ranking;  // Best first. Rank r weighs 1 / r.
+  // Streams of the view still in effect. The gateway keeps sending them while they cost no ranked stream anything.
+  std::vector<StreamId> retained;
+  // The site prefetches these, and does not send them to the viewer.
+  std::vector<PredictedStream> predicted;
+
+  static auto tie_fields(auto& self) { return std::tie(self.view_id, self.ranking, self.retained, self.predicted); }
+};
+
+struct StreamStatus {
+  StreamId stream;
+  StreamState state = StreamState::kJoining;
+
+  static auto tie_fields(auto& self) { return std::tie(self.stream, self.state); }
+};
+
+// Acknowledges view_id. `streams` covers its ranking and retained streams; a standby leaves it empty.
+struct ViewStatus {
+  uint64_t view_id = 0;
+  std::vector<StreamStatus> streams;
+
+  static auto tie_fields(auto& self) { return std::tie(self.view_id, self.streams); }
+};
+
+// What the viewer delivered in about the last second, for the operator.
+struct ViewerReport {
+  float quality = 0;
+  Duration latency{};
+
+  static auto tie_fields(auto& self) { return std::tie(self.quality, self.latency); }
+};
+
+struct KeyframeRequest {
+  StreamId stream;
+
+  static auto tie_fields(auto& self) { return std::tie(self.stream); }
+};
+
+// A calibrated camera in the shared space: metres, right-handed, +Y up, looking along -Z, as in OpenXR.
+struct CameraLayout {
+  uint16_t camera_index = 0;
+  std::array<float, 3> position{};
+  std::array<float, 4> orientation{0, 0, 0, 1};  // x, y, z, w
+  float horizontal_fov_radians = 0;
+  float vertical_fov_radians = 0;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.camera_index, self.position, self.orientation, self.horizontal_fov_radians,
+                    self.vertical_fov_radians);
+  }
+};
+
+struct SiteLayout {
+  std::string site_name;
+  std::array<float, 3> stage{};  // The centre of the stage floor.
+  std::vector<CameraLayout> cameras;
+  std::vector<std::array<float, 3>> dancer_positions;  // On the floor. Empty means one dancer at `stage`.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.site_name, self.stage, self.cameras, self.dancer_positions);
+  }
+};
+
+struct SpaceLayout {
+  std::vector<SiteLayout> sites;
+
+  static auto tie_fields(auto& self) { return std::tie(self.sites); }
+};
+
+}  // namespace viewcast

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <cstdint>
+
+namespace viewcast {
+
+// The state of a requested stream at a site or viewer. Every value after kFlowing is a refusal with its reason.
+enum class StreamState : uint8_t {
+  kJoining,      // Requested, and expected to arrive.
+  kFlowing,      // Granted, and frames arrive.
+  kNoBandwidth,  // The paths that meet the deadline have no capacity at this priority.
+  kUnreachable,  // No path meets the deadline, or the current path has failed.
+  kOffline,      // The camera is not publishing.
+};
+
+constexpr bool is_refusal(StreamState state) {
+  return state > StreamState::kFlowing;
+}
+
+}  // namespace viewcast
