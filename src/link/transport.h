@@ -12,6 +12,8 @@
 #include "base/endpoint.h"
 #include "base/frame_info.h"
 #include "base/identifiers.h"
+#include "link/frame.h"
+#include "link/transport_statistics.h"
 #include "wire/topic.h"
 
 namespace viewcast {
@@ -20,9 +22,6 @@ class SecurityProvider;
 
 inline constexpr size_t kMaxStateSize = 1 << 20;
 inline constexpr size_t kMaxEventSize = 1000;
-
-class Frame;  // Has get_info(), is_complete() and get_bytes(); see link/frame.h.
-using FramePointer = std::shared_ptr<Frame>;
 
 struct TransportConfig {
   // Shared by all paths to other sites. Peers of the own site use neither. The figures are initial estimates.
@@ -120,6 +119,7 @@ class Transport final : public Endpoint {
   [[nodiscard]] BitRate get_downlink_capacity() const;
   void seed_path(TimePoint now, PeerId peer, const PathSeed& seed);
   void seed_site_capacity(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity);
+  [[nodiscard]] TransportStatistics get_statistics() const;
 
  private:
   class Implementation;
