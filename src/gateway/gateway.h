@@ -1,0 +1,40 @@
+// One gateway of a site: a protocol core with no socket, clock or thread.
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "base/endpoint.h"
+#include "config/gateway_config.h"
+#include "gateway/gateway_status.h"
+
+namespace viewcast {
+
+class SecurityProvider;
+
+class Gateway final : public Endpoint {
+ public:
+  // `security` proves the identity of gateway config.gateway_index of site config.layout.site_name. `seed` must differ
+  // from one start of the process to the next. The gateway starts with the first call of advance.
+  Gateway(const GatewayConfig& config, SecurityProvider& security, DatagramSink& sink, uint64_t seed);
+  ~Gateway() override;
+
+  void receive_datagram(TimePoint now, const SocketAddress& source, MutableByteSpan datagram) override;
+  TimePoint advance(TimePoint now) override;
+
+  // Hands the site over to a standby, finishes the frames in flight and closes all sessions. The host keeps calling
+  // advance until is_stopped, which takes at most 2 s.
+  void request_stop(TimePoint now);
+  [[nodiscard]] bool is_stopped() const;
+
+  [[nodiscard]] bool is_active() const;
+  // Empty on a standby.
+  [[nodiscard]] std::vector<TreeNodeStatus> get_tree_nodes() const;
+  [[nodiscard]] GatewayStatus get_status(TimePoint now) const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
+};
+
+}  // namespace viewcast

@@ -1,0 +1,95 @@
+// What a gateway tells its operator. Counters count from the start of the process.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/identifiers.h"
+#include "base/socket_address.h"
+#include "base/units.h"
+#include "forest/forest_types.h"
+#include "wire/client_messages.h"
+
+namespace viewcast {
+
+// Another gateway of the own site.
+struct SiblingStatus {
+  uint16_t gateway_index = 0;
+  bool is_alive = false;
+  bool is_active = false;
+};
+
+// The path from this site to another site's active gateway.
+struct LinkStatus {
+  uint16_t gateway_index = 0;
+  SocketAddress address;
+  Duration one_way_delay{};
+  Duration queue_delay{};
+  BitRate capacity;
+  double loss_ratio = 0;
+  Duration clock_error{};
+  bool is_in_use = false;
+};
+
+// Another site of the space.
+struct SiteStatus {
+  SiteId site = SiteId::kNone;
+  std::string site_name;
+  size_t camera_count = 0;
+  std::optional<LinkStatus> link;  // Empty without a working direct path.
+};
+
+struct ViewerStatus {
+  std::string viewer_name;
+  SocketAddress address;
+  uint64_t view_id = 0;
+  std::vector<StreamStatus> streams;  // The ranking, best first.
+  float quality = 0;                  // As the viewer reports it.
+  Duration latency{};
+  BitRate capacity;            // Of the last hop.
+  uint64_t refusal_count = 0;  // Changes of a ranked stream to a refused state.
+  bool is_paused = false;
+};
+
+struct CameraStatus {
+  uint16_t camera_index = 0;
+  bool is_connected = false;
+  bool is_publishing = false;
+  BitRate rate;
+  Duration grid_offset{};    // The last capture time less the nearest tick.
+  Duration publish_delay{};  // From the last capture to its arrival here.
+  bool is_off_grid = false;
+  uint64_t frame_count = 0;
+  uint64_t keyframe_request_count = 0;  // Sent to the camera, after merging.
+};
+
+// `cause` is a snake_case identifier that ends in its unit, such as "unauthorized_frames".
+struct DropCount {
+  std::string cause;
+  uint64_t count = 0;
+};
+
+struct GatewayStatus {
+  std::string site_name;
+  uint16_t gateway_index = 0;
+  bool is_active = false;
+  bool is_stopping = false;
+  uint64_t term = 0;
+  uint64_t takeover_count = 0;
+  Duration uptime{};
+  Duration deadline{};
+  float frames_per_second = 0;
+  BitRate uplink_capacity;
+  BitRate downlink_capacity;
+  Duration clock_error{};  // The largest distance between this site's ticks and those of a neighbour.
+
+  std::vector<SiblingStatus> siblings;
+  std::vector<SiteStatus> sites;  // Names every SiteId in tree_nodes, apart from the own site.
+  std::vector<TreeNodeStatus> tree_nodes;
+  std::vector<ViewerStatus> viewers;
+  std::vector<CameraStatus> cameras;
+  std::vector<DropCount> drops;
+};
+
+}  // namespace viewcast
