@@ -1,0 +1,204 @@
+// The scenario model of docs/scenarios.md: sites, links, viewers and timed events. Values keep the units of the file,
+// and rate_scale is not applied to them. Sites and viewers are referred to by their index in the scenario.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <variant>
+#include <vector>
+
+namespace viewcast::scenario {
+
+using Vector3 = std::array<double, 3>;
+
+struct StreamSettings {
+  double fps = 15;
+  double mbps = 15;
+  double size_jitter = 0.1;
+  int keyframe_interval = 1;
+  double keyframe_size_ratio = 1;
+};
+
+struct Site {
+  std::string name;
+  double uplink_mbps = 0;
+  double downlink_mbps = 0;
+  int gateway_count = 2;
+  int camera_count = 0;
+  Vector3 stage{};
+  std::optional<double> clock_offset_ms;  // Drawn from the seed if absent: see site_clock.h.
+  std::optional<double> clock_skew_ppm;
+  bool is_behind_nat = false;  // Receives only from addresses that it has sent to.
+};
+
+// One direction of a link, or of a viewer's last hop.
+struct LinkSettings {
+  double mbps = 0;
+  double delay_ms = 0;
+  double jitter_ms = 0;
+  double loss_percent = 0;
+  double loss_burst_packets = 1;
+  double reorder_percent = 0;
+  double duplicate_percent = 0;
+  double corrupt_percent = 0;
+  double mtu = 1500;
+};
+
+// The fields of LinkSettings that an event names, with their new values.
+struct LinkChange {
+  struct Assignment {
+    double LinkSettings::* field = nullptr;
+    double value = 0;
+  };
+  std::vector<Assignment> assignments;
+
+  void apply_to(LinkSettings& settings) const {
+    for (const Assignment& assignment : assignments) settings.*assignment.field = assignment.value;
+  }
+};
+
+struct Link {
+  std::array<size_t, 2> site_indexes{};
+  LinkSettings settings;
+};
+
+struct RankingEntry {
+  double time_s = 0;
+  std::vector<std::string> streams;
+};
+
+struct KeyPose {
+  double time_s = 0;
+  Vector3 position{};
+  Vector3 look_at{};
+};
+
+struct Viewer {
+  std::string name;
+  size_t site_index = 0;
+  std::vector<RankingEntry> rankings;  // In time order. Empty for a pose viewer.
+  std::vector<KeyPose> poses;          // In time order. Empty for a ranking viewer.
+  int max_streams = 6;
+  double fov_deg = 90;
+  std::optional<LinkSettings> last_hop;  // Shapes both directions between the viewer and its gateways.
+};
+
+struct SetLink {
+  std::array<size_t, 2> site_indexes{};
+  LinkChange change;
+  bool is_one_way = false;
+};
+
+struct SetSite {
+  size_t site_index = 0;
+  std::optional<double> uplink_mbps;
+  std::optional<double> downlink_mbps;
+};
+
+struct SetLastHop {
+  size_t viewer_index = 0;
+  LinkChange change;
+};
+
+struct Partition {
+  std::array<std::vector<size_t>, 2> sides;
+  bool is_one_way = false;  // Drops only what the first side sends to the second.
+};
+
+// Drops everything between the gateways of one site, so that each becomes active.
+struct PartitionGateways {
+  size_t site_index = 0;
+};
+
+// Unresponsive constant-rate traffic of another application on the site's uplink.
+struct CrossTraffic {
+  size_t site_index = 0;
+  double mbps = 0;
+};
+
+// The site's NAT forgets its mappings and assigns new ports.
+struct RebindNat {
+  size_t site_index = 0;
+};
+
+// After kKill and kTerminate the process restarts at the event's end; after kStop it continues.
+enum class Signal : uint8_t { kKill, kTerminate, kStop };
+
+// kill_gateway, stop_gateway and pause_gateway.
+struct GatewayFault {
+  size_t site_index = 0;
+  std::optional<int> gateway_index;  // Absent for "busiest".
+  Signal signal = Signal::kKill;
+  bool keeps_state = false;  // Restarts with its old state directory instead of an empty one.
+};
+
+// kill_camera and pause_camera.
+struct CameraFault {
+  std::string stream;
+  Signal signal = Signal::kKill;
+};
+
+// pause_viewer, kill_viewer and stop_viewer. A restarted viewer appends to its history, with rising view_id values.
+struct ViewerFault {
+  size_t viewer_index = 0;
+  Signal signal = Signal::kStop;
+};
+
+struct SetCamera {
+  std::string stream;
+  std::optional<double> publish_delay_ms;
+  std::optional<double> phase_ms;
+  std::optional<bool> ignores_grid;  // Captures at its own seeded phase, whatever tick the product asks for.
+};
+
+struct SetClock {
+  size_t site_index = 0;
+  double offset_ms = 0;
+};
+
+using Action = std::variant<SetLink, SetSite, SetLastHop, Partition, PartitionGateways, CrossTraffic, RebindNat,
+                            GatewayFault, CameraFault, ViewerFault, SetCamera, SetClock>;
+
+struct Event {
+  double time_s = 0;
+  // duration_s or restart_after_s of the file. Absent if the event has no end.
+  std::optional<double> duration_s;
+  Action action;
+};
+
+struct Scenario {
+  std::string name;
+  uint64_t seed = 1;
+  double duration_s = 30;
+  double warmup_s = 5;
+  double deadline_ms = 300;
+  double rate_scale = 1;
+  double queue_ms = 50;
+  std::string policy;  // Empty for the gateways' default.
+  StreamSettings stream;
+  std::vector<Site> sites;
+  std::vector<Link> links;
+  std::vector<Viewer> viewers;
+  std::vector<Event> events;  // In time order; ties keep the order of the file.
+
+  [[nodiscard]] std::optional<size_t> find_site(std::string_view site_name) const;
+  [[nodiscard]] std::optional<size_t> find_viewer(std::string_view viewer_name) const;
+  // The index of the site whose camera publishes `stream_name`, if that camera exists.
+  [[nodiscard]] std::optional<size_t> find_source_site(std::string_view stream_name) const;
+  // In bytes, with rate_scale applied.
+  [[nodiscard]] double get_mean_frame_size() const { return stream.mbps * rate_scale * 1e6 / 8 / stream.fps; }
+};
+
+// Gateways and clients start this long before time 0.
+inline constexpr double kLeadTimeS = 3;
+
+// Returns "SITE/INDEX".
+std::string format_stream_name(const Site& site, int camera_index);
+
+// Returns a seed for the random stream called `purpose`, independent of those with other names.
+uint64_t derive_seed(const Scenario& scenario, std::string_view purpose);
+
+}  // namespace viewcast::scenario
