@@ -12,6 +12,9 @@ Vector3 get_stage_center(const Site& site);
 
 Vector3 get_camera_position(const Site& site, int camera_index);
 
+// Returns the quaternion (x, y, z, w) that turns -Z toward `look_at` without roll.
+std::array<float, 4> compute_orientation(const Vector3& position, const Vector3& look_at);
+
 // Interpolates linearly, and holds the first and last pose outside their times. `poses` must not be empty.
 KeyPose interpolate_pose(const std::vector<KeyPose>& poses, double time_s);
 

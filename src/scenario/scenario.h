@@ -83,6 +83,7 @@ struct Viewer {
   std::vector<KeyPose> poses;          // In time order. Empty for a ranking viewer.
   int max_streams = 6;
   double fov_deg = 90;
+  std::string ranker = "contribution";   // The client library's ranker for poses.
   std::optional<LinkSettings> last_hop;  // Shapes both directions between the viewer and its gateways.
 };
 
@@ -144,7 +145,8 @@ struct CameraFault {
 // pause_viewer, kill_viewer and stop_viewer. A restarted viewer appends to its history, with rising view_id values.
 struct ViewerFault {
   size_t viewer_index = 0;
-  Signal signal = Signal::kStop;
+  // Absent if only the application stops reading, which the synthetic viewer does by itself.
+  std::optional<Signal> signal;
 };
 
 struct SetCamera {
