@@ -61,6 +61,10 @@ struct TreeNodeStatus {
   float value = 0;
   Duration arrival_delay{};
   std::vector<SiteId> children;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.stream, self.state, self.parent, self.level, self.value, self.arrival_delay, self.children);
+  }
 };
 
 // Called only from Forest::advance. Callbacks may call the Forest's const functions.

@@ -31,6 +31,13 @@ class Gateway final : public Endpoint {
   // Empty on a standby.
   [[nodiscard]] std::vector<TreeNodeStatus> get_tree_nodes() const;
   [[nodiscard]] GatewayStatus get_status(TimePoint now) const;
+  // Asks the active gateways of connected sites for their status, at most once a second. A standby asks nobody.
+  void request_space_status(TimePoint now);
+  // The answers that have arrived in the last 5 s.
+  [[nodiscard]] std::vector<GatewayStatus> get_remote_statuses() const;
+
+  // Adopts a newer list that the space's authority signed, and passes it to all peers. Returns false for any other.
+  bool update_revocation_list(TimePoint now, ByteSpan signed_list);
 
  private:
   class Implementation;

@@ -18,6 +18,8 @@ struct SiblingStatus {
   uint16_t gateway_index = 0;
   bool is_alive = false;
   bool is_active = false;
+
+  static auto tie_fields(auto& self) { return std::tie(self.gateway_index, self.is_alive, self.is_active); }
 };
 
 // The path from this site to another site's active gateway.
@@ -27,9 +29,14 @@ struct LinkStatus {
   Duration one_way_delay{};
   Duration queue_delay{};
   BitRate capacity;
-  double loss_ratio = 0;
+  float loss_ratio = 0;
   Duration clock_error{};
   bool is_in_use = false;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.gateway_index, self.address, self.one_way_delay, self.queue_delay, self.capacity,
+                    self.loss_ratio, self.clock_error, self.is_in_use);
+  }
 };
 
 // Another site of the space.
@@ -38,6 +45,8 @@ struct SiteStatus {
   std::string site_name;
   size_t camera_count = 0;
   std::optional<LinkStatus> link;  // Empty without a working direct path.
+
+  static auto tie_fields(auto& self) { return std::tie(self.site, self.site_name, self.camera_count, self.link); }
 };
 
 struct ViewerStatus {
@@ -50,6 +59,11 @@ struct ViewerStatus {
   BitRate capacity;            // Of the last hop.
   uint64_t refusal_count = 0;  // Changes of a ranked stream to a refused state.
   bool is_paused = false;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.viewer_name, self.address, self.view_id, self.streams, self.quality, self.latency,
+                    self.capacity, self.refusal_count, self.is_paused);
+  }
 };
 
 struct CameraStatus {
@@ -62,12 +76,19 @@ struct CameraStatus {
   bool is_off_grid = false;
   uint64_t frame_count = 0;
   uint64_t keyframe_request_count = 0;  // Sent to the camera, after merging.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.camera_index, self.is_connected, self.is_publishing, self.rate, self.grid_offset,
+                    self.publish_delay, self.is_off_grid, self.frame_count, self.keyframe_request_count);
+  }
 };
 
-// `cause` is a snake_case identifier that ends in its unit, such as "unauthorized_frames".
+// `cause` is a snake_case identifier, such as "send_deadline".
 struct DropCount {
   std::string cause;
   uint64_t count = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.cause, self.count); }
 };
 
 struct GatewayStatus {
@@ -90,6 +111,13 @@ struct GatewayStatus {
   std::vector<ViewerStatus> viewers;
   std::vector<CameraStatus> cameras;
   std::vector<DropCount> drops;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.site_name, self.gateway_index, self.is_active, self.is_stopping, self.term,
+                    self.takeover_count, self.uptime, self.deadline, self.frames_per_second, self.uplink_capacity,
+                    self.downlink_capacity, self.clock_error, self.siblings, self.sites, self.tree_nodes, self.viewers,
+                    self.cameras, self.drops);
+  }
 };
 
 }  // namespace viewcast

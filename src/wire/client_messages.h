@@ -20,8 +20,11 @@ inline constexpr Duration kGatewayHeartbeatInterval = 50ms;
 struct GatewayRole {
   bool is_active = false;
   uint64_t term = 0;
+  // The predecessor stopped gracefully and forwards the frames that it got, so nobody needs to resend them.
+  bool is_handover = false;
 
-  static auto tie_fields(auto& self) { return std::tie(self.is_active, self.term); }
+  bool operator==(const GatewayRole&) const = default;
+  static auto tie_fields(auto& self) { return std::tie(self.is_active, self.term, self.is_handover); }
 };
 
 // Cameras capture at tick_time + n / frames_per_second, for every integer n.

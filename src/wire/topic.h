@@ -8,19 +8,35 @@ namespace viewcast {
 // topic is sent once. A receiver ignores topics that it does not know.
 enum class Topic : uint8_t {
   // Gateway to any peer.
-  kGatewayRole = 1,  // state: GatewayRole
-  kSpaceTiming = 2,  // state: SpaceTiming
+  kGatewayRole = 1,     // state: GatewayRole
+  kSpaceTiming = 2,     // state: SpaceTiming
+  kRevocationList = 3,  // state: the authority's signed list
   // Viewer and gateway.
-  kViewRequest = 8,    // state: ViewRequest
-  kViewStatus = 9,     // state: ViewStatus
-  kViewerReport = 10,  // state: ViewerReport
-  kSpaceLayout = 11,   // state: SpaceLayout
+  kViewRequest = 8,     // state: ViewRequest
+  kViewStatus = 9,      // state: ViewStatus
+  kViewerReport = 10,   // state: ViewerReport
+  kSpaceLayout = 11,    // state: SpaceLayout
+  kLayoutRequest = 12,  // state: one byte, 1 while the viewer needs kSpaceLayout
   // Toward a stream's camera, hop by hop.
   kKeyframeRequest = 16,  // event: KeyframeRequest
-  // Between the active gateways of two sites.
+  kKeyframeDemand = 17,   // event: KeyframeDemand
+  // Between the active gateways of two sites. Topics 24 to 31 belong to the Forest, and travel in a ForestEnvelope.
   kForestPeering = 24,  // state: PeeringMessage
   kForestAdvert = 25,   // state: AdvertMessage
   kForestRoutes = 26,   // state: RoutesMessage
+  kPathHealth = 32,     // state: PathHealth
+  kStatusRequest = 33,  // event: empty
+  kStatusReport = 34,   // state: GatewayStatus
+  // Between the active gateways of two sites, and between the gateways of one site.
+  kGridPhase = 40,          // state: GridPhase
+  kSiteRecord = 41,         // state: the sender's SiteRecord
+  kDirectoryDigest = 42,    // state: DirectoryDigest
+  kDirectoryRequest = 43,   // state: DirectoryRequest
+  kDirectoryResponse = 44,  // state: DirectoryResponse
+  // Between the gateways of one site.
+  kSiblingState = 48,   // state: SiblingState
+  kForestReplica = 49,  // state: ForestReplica
+  kPathReplica = 50,    // state: PathReplica
 };
 
 }  // namespace viewcast

@@ -1,0 +1,132 @@
+// Control messages between gateways. A TimePoint is on the sender's clock. See docs/protocol/gateway.md.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/socket_address.h"
+#include "wire/client_messages.h"
+#include "wire/topic.h"
+
+namespace viewcast {
+
+constexpr bool is_forest_topic(Topic topic) {
+  return static_cast<uint8_t>(topic) >= 24 && static_cast<uint8_t>(topic) <= 31;
+}
+
+// Binds a Forest message to one term of each side, so that no state of an earlier Forest reaches a later one.
+struct ForestEnvelope {
+  uint64_t sender_term = 0;
+  uint64_t receiver_term = 0;
+  ByteVector message;
+
+  static auto tie_fields(auto& self) { return std::tie(self.sender_term, self.receiver_term, self.message); }
+};
+
+// Tells a peer whose packets do not arrive, which it cannot see for itself on a path that fails in one direction.
+struct PathHealth {
+  bool is_receiving = true;
+
+  static auto tie_fields(auto& self) { return std::tie(self.is_receiving); }
+};
+
+// Any key frame captured after captured_after satisfies the demand.
+struct KeyframeDemand {
+  StreamId stream;
+  TimePoint captured_after;
+  uint8_t hop_count = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.stream, self.captured_after, self.hop_count); }
+};
+
+// A capture grid: its identity, the time of its creation, and one recent tick.
+struct GridPhase {
+  uint32_t grid_id = 0;
+  TimePoint creation_time;
+  TimePoint tick_time;
+
+  static auto tie_fields(auto& self) { return std::tie(self.grid_id, self.creation_time, self.tick_time); }
+};
+
+// What a site announces about itself. Only that site raises the version.
+struct SiteRecord {
+  uint32_t version = 0;
+  bool has_left = false;
+  SiteLayout layout;
+  std::vector<SocketAddress> addresses;
+
+  static auto tie_fields(auto& self) { return std::tie(self.version, self.has_left, self.layout, self.addresses); }
+};
+
+// Equal for two gateways that hold the same records.
+struct DirectoryDigest {
+  uint64_t hash = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.hash); }
+};
+
+// Orders the records of one site: by version, then by checksum.
+struct RecordStamp {
+  SiteId site = SiteId::kNone;
+  uint32_t version = 0;
+  uint16_t checksum = 0;
+
+  auto operator<=>(const RecordStamp&) const = default;
+  static auto tie_fields(auto& self) { return std::tie(self.site, self.version, self.checksum); }
+};
+
+// Asks for every record that is missing from `stamps` or newer than its stamp.
+struct DirectoryRequest {
+  uint32_t request_id = 0;
+  std::vector<RecordStamp> stamps;
+
+  static auto tie_fields(auto& self) { return std::tie(self.request_id, self.stamps); }
+};
+
+struct DirectoryResponse {
+  uint32_t request_id = 0;
+  bool is_complete = true;  // False if further records did not fit.
+  std::vector<SiteRecord> records;
+
+  static auto tie_fields(auto& self) { return std::tie(self.request_id, self.is_complete, self.records); }
+};
+
+struct SiblingState {
+  GatewayRole role;
+  uint64_t highest_term = 0;  // Of any gateway of the site, as far as the sender knows.
+  bool is_caught_up = false;  // A standby that has the active gateway's state and sessions.
+  bool is_stopping = false;
+
+  bool operator==(const SiblingState&) const = default;
+  static auto tie_fields(auto& self) {
+    return std::tie(self.role, self.highest_term, self.is_caught_up, self.is_stopping);
+  }
+};
+
+struct ForestReplica {
+  uint64_t term = 0;
+  bool is_final = false;  // The sender is stopping, and a standby should take over now.
+  ByteVector snapshot;
+
+  static auto tie_fields(auto& self) { return std::tie(self.term, self.is_final, self.snapshot); }
+};
+
+struct ReplicatedPath {
+  SiteId site = SiteId::kNone;
+  BitRate capacity;  // 0 for a path that was never probed.
+  float loss_ratio = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.site, self.capacity, self.loss_ratio); }
+};
+
+// Lists every site to which the active gateway has a working path.
+struct PathReplica {
+  BitRate uplink_capacity;
+  BitRate downlink_capacity;
+  std::vector<ReplicatedPath> paths;
+
+  static auto tie_fields(auto& self) { return std::tie(self.uplink_capacity, self.downlink_capacity, self.paths); }
+};
+
+}  // namespace viewcast
