@@ -48,7 +48,6 @@ enum class FrameDropCause : uint8_t {
   kRankOrder,
   kUnsynchronized,
   kUndecodable,
-  kRefused,
   kMalformed,
 };
 

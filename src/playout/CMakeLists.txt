@@ -1,0 +1,1 @@
+viewcast_add_module(playout DEPENDS viewcast_wire)

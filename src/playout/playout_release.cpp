@@ -1,0 +1,169 @@
+// When the oldest tick is released, and its delivery. Ticks are found from the frames themselves and not from the
+// capture grid, so cameras that are off the grid together still form instants.
+#include <algorithm>
+
+#include "playout/playout.h"
+
+namespace viewcast {
+namespace {
+
+// How much later than its turn an instant may be released. A stream that starts to trail by 150 ms is still awaited,
+// and at 15 frames per second the gap stays within the absence allowance. Each further tick may add as much again.
+constexpr Duration kMaxStragglerStall = 170ms;
+constexpr Duration kMaxJoinStall = 330ms;
+// From this age of an unanswered view, missing streams are refused if that makes its instant complete.
+constexpr Duration kViewCompletionAge = 350ms;
+
+bool has_frame_before(const StreamTrack& track, TimePoint end) {
+  const QueuedFrame* head = track.get_queue().get_head();
+  return head != nullptr && head->capture_time < end;
+}
+
+}  // namespace
+
+// More than half a period, so that two groups of cameras at any phase difference meet in one tick.
+Duration Playout::get_tick_span() const {
+  return period_ * 5 / 8;
+}
+
+TimePoint Playout::get_expiry_time(const StreamTrack& track, TimePoint capture_time) const {
+  return capture_time + deadline_ - track.get_clock_error();
+}
+
+std::optional<Playout::Tick> Playout::find_oldest_tick() const {
+  Tick tick;
+  for (const StreamTrack* track : live_tracks_) {
+    if (const QueuedFrame* head = track->get_queue().get_head()) tick.start = std::min(tick.start, head->capture_time);
+  }
+  if (tick.start == kNever) return std::nullopt;
+  tick.end = tick.start + get_tick_span();
+  for (const StreamTrack* track : live_tracks_) {
+    if (!has_frame_before(*track, tick.end)) continue;
+    const QueuedFrame& head = *track->get_queue().get_head();
+    tick.expiry_time = std::min(tick.expiry_time, get_expiry_time(*track, head.capture_time));
+    tick.first_arrival_time = std::min(tick.first_arrival_time, head.arrival_time);
+  }
+  return tick;
+}
+
+TimePoint Playout::get_completion_time(const Tick& tick) const {
+  if (views_.get_acknowledged_id() < views_.get_latest_view().id) return kNever;
+  TimePoint time = kDistantPast;
+  for (const StreamTrack* track : live_tracks_) {
+    if (!track->is_ranked() || has_frame_before(*track, tick.end)) continue;
+    time = std::max(time, track->get_wait_limit(tick.start, tick.end, period_));
+  }
+  return time;
+}
+
+TimePoint Playout::get_release_limit(TimePoint now, const Tick& tick) const {
+  const bool is_join_pending = std::ranges::any_of(live_tracks_, [&](const StreamTrack* track) {
+    return track->is_joining(now) && !track->is_refused() && !has_frame_before(*track, tick.end);
+  });
+  const TimePoint turn_time = std::max(instant_time_ + period_, tick.first_arrival_time);
+  const TimePoint stall_limit = turn_time + (is_join_pending ? kMaxJoinStall : kMaxStragglerStall);
+  return std::min(stall_limit, tick.expiry_time) - wakeup_.get_margin();
+}
+
+PlanRequest Playout::make_plan_request(TimePoint now, const Tick& tick) const {
+  PlanRequest request{.now = now, .window_end = tick.end};
+  const View* unanswered = views_.find_unanswered_view();
+  const bool was_served = now - instant_time_ <= kRecoveryTimeout + kAbsenceHoldTime;
+  if (was_served && now >= recovered_time_ + kRecoveryTimeout - kRecoveryMargin) {
+    request.completion = Completion::kRequired;
+    for (const View& view : views_.get_views()) {
+      if (view.send_time <= now - kJoinTimeout) request.min_complete_view_id = view.id;
+    }
+  } else if (unanswered != nullptr && now >= unanswered->send_time + kViewCompletionAge) {
+    request.completion = Completion::kPreferred;
+    request.min_complete_view_id = unanswered->id;
+  }
+  return request;
+}
+
+// A stream of the last instant is in order by its sequence. Any other must be later by more than the clock errors,
+// which at high frame rates means that a tick is skipped when a stream enters.
+bool Playout::is_in_capture_order(const InstantPlan& plan) const {
+  return std::ranges::all_of(plan.delivered, [this](const StreamTrack* track) {
+    const PlayoutFrame& frame = *track->get_queue().get_head();
+    return frame.capture_time - track->get_clock_error() > instant_capture_bound_ ||
+           (track->get_queue().is_later_in_epoch(frame) &&
+            std::ranges::find(instant_streams_, frame.stream) != instant_streams_.end());
+  });
+}
+
+std::optional<ViewerEvent> Playout::poll_tick(TimePoint now) {
+  drop_expired_frames(now);
+  while (const auto tick = find_oldest_tick()) {
+    const bool is_awaiting = now < get_completion_time(*tick);
+    if (is_awaiting && now < get_release_limit(now, *tick)) break;
+    const InstantPlan plan = plan_instant(make_plan_request(now, *tick), views_, tracks_);
+    if (plan.delivered.empty() && is_awaiting) {
+      empty_plan_time_ = now;
+      break;
+    }
+    if (plan.delivered.empty()) {
+      close_ticks(tick->end);
+    } else if (!is_in_capture_order(plan)) {
+      close_ticks(tick->end, FrameDropCause::kUnsynchronized);
+    } else if (!plan.status_changes.empty()) {
+      return plan.status_changes.front().track->report_status(now, plan.status_changes.front().reason);
+    } else {
+      return deliver_instant(now, plan);
+    }
+  }
+  return std::nullopt;
+}
+
+ViewerEvent Playout::deliver_instant(TimePoint now, const InstantPlan& plan) {
+  ViewerEvent event{.type = ViewerEvent::Type::kInstant, .view_id = plan.view_id};
+  TimePoint capture_time = kNever;
+  instant_capture_bound_ = kNever;
+  instant_streams_.clear();
+  for (StreamTrack* track : live_tracks_) track->set_sync_failure(RefusalReason::kNone);
+  for (const StatusChange& failure : plan.unsynchronized) failure.track->set_sync_failure(failure.reason);
+  for (StreamTrack* track : plan.absent) track->record_absence(now);
+  for (StreamTrack* track : plan.delivered) {
+    const PlayoutFrame& frame = event.frames.emplace_back(track->deliver_frame(now));
+    capture_time = std::min(capture_time, frame.capture_time);
+    instant_capture_bound_ = std::min(instant_capture_bound_, frame.capture_time + track->get_clock_error());
+    instant_streams_.push_back(frame.stream);
+  }
+  for (StreamTrack* track : live_tracks_) {
+    if (std::ranges::find(plan.delivered, track) == plan.delivered.end()) track->get_queue().record_gap();
+  }
+  record_instant(now, plan, capture_time);
+  close_ticks(capture_time + get_tick_span());
+  update_live_tracks(now);
+  return event;
+}
+
+void Playout::record_instant(TimePoint now, const InstantPlan& plan, TimePoint capture_time) {
+  views_.record_instant(plan.view_id, plan.is_complete);
+  if (now - instant_time_ > kRecoveryTimeout + kAbsenceHoldTime) recovered_time_ = now;
+  instant_time_ = now;
+  if (plan.is_complete) {
+    // The instant proves recovery from a crash before its capture and before the next view.
+    const View* next_view = views_.find_view_after(plan.view_id);
+    const TimePoint next_view_time = next_view == nullptr ? kNever : next_view->send_time;
+    recovered_time_ = std::max(recovered_time_, std::min(capture_time - kRemoteClockError, next_view_time));
+  }
+  double total_weight = 0;
+  for (const StreamTrack* track : live_tracks_) total_weight += track->get_weight();
+  ++statistics_.instant_count;
+  statistics_.delivered_frame_count += plan.delivered.size();
+  statistics_.delivered_quality_sum += plan.weight / total_weight;
+  statistics_.latency_sum += now - capture_time;
+}
+
+void Playout::close_ticks(TimePoint end, std::optional<FrameDropCause> cause) {
+  position_ = std::max(position_, end);
+  for (auto& [stream, track] : tracks_) {
+    while (has_frame_before(track, end)) {
+      statistics_.count_drop(cause && track.is_ranked() ? *cause : track.diagnose_drop());
+      track.get_queue().drop_head();
+    }
+  }
+}
+
+}  // namespace viewcast

@@ -1,0 +1,110 @@
+#include "playout/stream_track.h"
+
+#include <algorithm>
+
+namespace viewcast {
+namespace {
+
+// A stream that the gateway does not refuse is awaited for this long after its request or its last frame in time.
+constexpr Duration kExpectationTimeout = 1s;
+// A stream without a frame in time for this long does not wait for a key frame: its path has failed.
+constexpr Duration kArrivalTimeout = 300ms;
+// The shortest time for which a reason stands, unless the gateway states another.
+constexpr Duration kReasonHoldTime = 1s;
+
+}  // namespace
+
+void StreamTrack::set_weight(TimePoint now, double weight) {
+  if (weight > 0 && !is_ranked()) rank_time_ = now;
+  if (weight == 0 && is_ranked()) unrank_time_ = now;
+  weight_ = weight;
+}
+
+void StreamTrack::set_gateway_state(TimePoint now, StreamState state) {
+  if (is_refusal(gateway_state_) && !is_refusal(state)) gateway_grant_time_ = now;
+  gateway_state_ = state;
+}
+
+void StreamTrack::record_frame_start(TimePoint capture_time) {
+  started_capture_times_[started_count_++ % started_capture_times_.size()] = capture_time;
+}
+
+PlayoutFrame StreamTrack::deliver_frame(TimePoint now) {
+  PlayoutFrame frame = queue_.deliver_head();
+  delivery_time_ = now;
+  delivered_capture_time_ = frame.capture_time;
+  consecutive_absence_count_ = 0;
+  return frame;
+}
+
+void StreamTrack::record_absence(TimePoint now) {
+  std::shift_left(absence_times_.begin(), absence_times_.end(), 1);
+  absence_times_.back() = now;
+  ++consecutive_absence_count_;
+}
+
+ViewerEvent StreamTrack::report_status(TimePoint now, RefusalReason reason) {
+  status_ = reason;
+  status_time_ = now;
+  return {.type = ViewerEvent::Type::kStreamStatus, .stream = stream_, .reason = reason};
+}
+
+bool StreamTrack::is_joining(TimePoint now) const {
+  return is_ranked() && delivered_capture_time_ < rank_time_ && now < rank_time_ + kJoinTimeout;
+}
+
+TimePoint StreamTrack::get_wait_limit(TimePoint window_start, TimePoint window_end, Duration period) const {
+  const auto started = std::span(started_capture_times_).first(std::min(started_count_, started_capture_times_.size()));
+  // Another stream's frame opens the window, and this stream's may be earlier by their clock errors.
+  const TimePoint earliest_capture_time = window_end - std::max(period, window_end - window_start);
+  const auto is_in_window = [&](TimePoint time) { return time >= earliest_capture_time && time < window_end; };
+  if (std::ranges::any_of(started, is_in_window)) return kNever;
+  if (const QueuedFrame* later_frame = queue_.get_head()) {
+    // Loss repair may still fill a gap in a flowing stream. A stream that starts later never had this frame.
+    const bool was_flowing = delivered_capture_time_ > window_start - (2 * period);
+    if (!was_flowing || queue_.is_successor(*later_frame)) return kDistantPast;
+  }
+  if (is_refusal(gateway_state_)) return arrival_time_ + (period * 3 / 2);
+  return std::max({rank_time_, gateway_grant_time_, arrival_time_}) + kExpectationTimeout;
+}
+
+bool StreamTrack::can_be_absent(TimePoint now) const {
+  return now - delivery_time_ <= kAbsenceHoldTime && now - absence_times_.front() > kAbsenceWindow &&
+         consecutive_absence_count_ < kMaxConsecutiveAbsences;
+}
+
+RefusalReason StreamTrack::diagnose_absence(TimePoint now) const {
+  if (is_refusal(gateway_state_)) return get_gateway_reason();
+  if (now - arrival_time_ < kArrivalTimeout) {
+    if (sync_failure_ != RefusalReason::kNone) return sync_failure_;
+    if (queue_.is_chain_broken()) return RefusalReason::kKeyframe;
+  }
+  return is_ranked() && !is_joining(now) ? RefusalReason::kUnreachable : RefusalReason::kNone;
+}
+
+FrameDropCause StreamTrack::diagnose_drop() const {
+  if (!is_ranked()) return FrameDropCause::kUnranked;
+  if (!queue_.is_decodable(*queue_.get_head())) return FrameDropCause::kUndecodable;
+  return sync_failure_ == RefusalReason::kNone ? FrameDropCause::kRankOrder : FrameDropCause::kUnsynchronized;
+}
+
+PendingRefusal StreamTrack::get_pending_refusal(TimePoint now) const {
+  const bool has_frame = queue_.get_head() != nullptr;
+  const RefusalReason diagnosis = diagnose_absence(now);
+  const RefusalReason reason = diagnosis == RefusalReason::kNone ? RefusalReason::kUnreachable : diagnosis;
+  if (is_refused()) {
+    if (reason == get_refusal_reason() || has_frame) return {};
+    if (is_refusal(gateway_state_)) return {.time = now, .reason = reason};
+    return {.time = std::max({status_time_, gateway_grant_time_, rank_time_}) + kReasonHoldTime, .reason = reason};
+  }
+  if (is_refusal(gateway_state_) && !has_frame) return {.time = delivery_time_ + kAbsenceHoldTime, .reason = reason};
+  const TimePoint wait_start_time = std::max(rank_time_, delivery_time_);
+  return {.time = wait_start_time + (has_frame ? kStarvationTimeout : kJoinTimeout), .reason = reason};
+}
+
+RefusalReason StreamTrack::get_gateway_reason() const {
+  if (gateway_state_ == StreamState::kNoBandwidth) return RefusalReason::kBandwidth;
+  return gateway_state_ == StreamState::kOffline ? RefusalReason::kOffline : RefusalReason::kUnreachable;
+}
+
+}  // namespace viewcast

@@ -1,0 +1,1 @@
+viewcast_add_module(view DEPENDS viewcast_wire)

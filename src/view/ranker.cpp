@@ -1,0 +1,12 @@
+#include "view/ranker.h"
+
+#include "view/contribution_ranker.h"
+
+namespace viewcast {
+
+std::unique_ptr<Ranker> create_ranker(std::string_view name) {
+  if (name.empty() || name == "contribution") return std::make_unique<ContributionRanker>();
+  return nullptr;
+}
+
+}  // namespace viewcast
