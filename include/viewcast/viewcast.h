@@ -189,7 +189,6 @@ typedef struct viewcast_viewer_status {
   uint64_t rank_order_frame_count;     /* A higher-ranked stream was neither present nor refused. */
   uint64_t unsynchronized_frame_count; /* Outside the window of their instant. */
   uint64_t undecodable_frame_count;    /* Depended on a frame that was not delivered. */
-  uint64_t refused_frame_count;        /* Their stream stood refused. */
   uint64_t malformed_frame_count;
 } viewcast_viewer_status;
 

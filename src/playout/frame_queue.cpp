@@ -45,7 +45,8 @@ bool FrameQueue::is_later_in_epoch(const PlayoutFrame& frame) const {
 }
 
 bool FrameQueue::needs_keyframe() const {
-  return is_chain_broken() && std::ranges::none_of(frames_, &QueuedFrame::is_keyframe);
+  return is_chain_broken() &&
+         std::ranges::none_of(frames_, [this](const QueuedFrame& frame) { return is_decodable(frame); });
 }
 
 void FrameQueue::record_skipped_frame(const PlayoutFrame& frame) {

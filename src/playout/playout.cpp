@@ -16,6 +16,7 @@ bool contains_stream(std::span<const StreamId> ranking, StreamId stream) {
 }  // namespace
 
 void Playout::set_timing(Duration deadline, Duration period) {
+  if (deadline == deadline_ && period == period_) return;
   deadline_ = deadline;
   period_ = period;
   is_poll_time_stale_ = true;
@@ -48,8 +49,8 @@ void Playout::set_gateway_state(TimePoint now, StreamId stream, StreamState stat
   is_poll_time_stale_ = true;
 }
 
-void Playout::record_frame_start(StreamId stream, TimePoint capture_time) {
-  if (const auto entry = tracks_.find(stream); entry != tracks_.end()) entry->second.record_frame_start(capture_time);
+void Playout::record_frame_start(const FrameInfo& info) {
+  if (const auto entry = tracks_.find(info.stream); entry != tracks_.end()) entry->second.record_frame_start(info);
 }
 
 void Playout::receive_frame(TimePoint now, PlayoutFrame frame) {

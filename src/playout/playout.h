@@ -22,7 +22,7 @@ class Playout {
   void add_view(TimePoint now, std::vector<StreamId> ranking);
   void acknowledge_view(uint64_t view_id);
   void set_gateway_state(TimePoint now, StreamId stream, StreamState state);
-  void record_frame_start(StreamId stream, TimePoint capture_time);
+  void record_frame_start(const FrameInfo& info);
   void receive_frame(TimePoint now, PlayoutFrame frame);
   void count_malformed_frame() { statistics_.count_drop(FrameDropCause::kMalformed); }
   // Frees the frames that an application that does not poll has missed.
@@ -33,7 +33,8 @@ class Playout {
   TimePoint get_next_poll_time(TimePoint now);
 
   [[nodiscard]] const ViewHistory& get_views() const { return views_; }
-  [[nodiscard]] const TrackMap& get_tracks() const { return tracks_; }
+  [[nodiscard]] Duration get_deadline() const { return deadline_; }
+  [[nodiscard]] Duration get_period() const { return period_; }
   // The tracks of every view from the one in effect to the latest.
   [[nodiscard]] std::span<StreamTrack* const> get_live_tracks() const { return live_tracks_; }
   [[nodiscard]] const PlayoutStatistics& get_statistics() const { return statistics_; }

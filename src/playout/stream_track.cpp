@@ -12,6 +12,8 @@ constexpr Duration kArrivalTimeout = 300ms;
 // The shortest time for which a reason stands, unless the gateway states another.
 constexpr Duration kReasonHoldTime = 1s;
 
+constexpr size_t kMaxStartedFrameCount = 16;
+
 }  // namespace
 
 void StreamTrack::set_weight(TimePoint now, double weight) {
@@ -25,8 +27,11 @@ void StreamTrack::set_gateway_state(TimePoint now, StreamState state) {
   gateway_state_ = state;
 }
 
-void StreamTrack::record_frame_start(TimePoint capture_time) {
-  started_capture_times_[started_count_++ % started_capture_times_.size()] = capture_time;
+void StreamTrack::record_frame_start(const FrameInfo& info) {
+  if (std::ranges::find(started_frames_, info.frame_number, &FrameInfo::frame_number) != started_frames_.end()) return;
+  const auto next = std::ranges::upper_bound(started_frames_, info.capture_time, {}, &FrameInfo::capture_time);
+  started_frames_.insert(next, info);
+  if (started_frames_.size() > kMaxStartedFrameCount) started_frames_.pop_front();
 }
 
 PlayoutFrame StreamTrack::deliver_frame(TimePoint now) {
@@ -54,11 +59,10 @@ bool StreamTrack::is_joining(TimePoint now) const {
 }
 
 TimePoint StreamTrack::get_wait_limit(TimePoint window_start, TimePoint window_end, Duration period) const {
-  const auto started = std::span(started_capture_times_).first(std::min(started_count_, started_capture_times_.size()));
   // Another stream's frame opens the window, and this stream's may be earlier by their clock errors.
   const TimePoint earliest_capture_time = window_end - std::max(period, window_end - window_start);
   const auto is_in_window = [&](TimePoint time) { return time >= earliest_capture_time && time < window_end; };
-  if (std::ranges::any_of(started, is_in_window)) return kNever;
+  if (std::ranges::any_of(started_frames_, is_in_window, &FrameInfo::capture_time)) return kNever;
   if (const QueuedFrame* later_frame = queue_.get_head()) {
     // Loss repair may still fill a gap in a flowing stream. A stream that starts later never had this frame.
     const bool was_flowing = delivered_capture_time_ > window_start - (2 * period);
@@ -66,6 +70,17 @@ TimePoint StreamTrack::get_wait_limit(TimePoint window_start, TimePoint window_e
   }
   if (is_refusal(gateway_state_)) return arrival_time_ + (period * 3 / 2);
   return std::max({rank_time_, gateway_grant_time_, arrival_time_}) + kExpectationTimeout;
+}
+
+bool StreamTrack::needs_keyframe(TimePoint now) const {
+  if (!is_ranked() || is_refusal(gateway_state_)) return false;
+  if (!get_newest_frame_number(now)) return is_joining(now);
+  return queue_.needs_keyframe() && !started_frames_.back().is_keyframe;
+}
+
+std::optional<uint32_t> StreamTrack::get_newest_frame_number(TimePoint now) const {
+  if (started_frames_.empty() || now - arrival_time_ >= kArrivalTimeout) return std::nullopt;
+  return started_frames_.back().frame_number;
 }
 
 bool StreamTrack::can_be_absent(TimePoint now) const {

@@ -5,6 +5,7 @@
 #include <array>
 #include <optional>
 
+#include "base/frame_info.h"
 #include "playout/frame_queue.h"
 #include "playout/promise_limits.h"
 #include "wire/stream_state.h"
@@ -36,7 +37,7 @@ class StreamTrack {
 
   void set_gateway_state(TimePoint now, StreamState state);
   // A frame has begun to arrive.
-  void record_frame_start(TimePoint capture_time);
+  void record_frame_start(const FrameInfo& info);
   // A frame is complete within its deadline.
   void record_arrival(TimePoint now) { arrival_time_ = now; }
   PlayoutFrame deliver_frame(TimePoint now);
@@ -56,6 +57,10 @@ class StreamTrack {
   [[nodiscard]] bool is_joining(TimePoint now) const;
   // Until when it is worth waiting for a frame captured in [window_start, window_end), which is not queued.
   [[nodiscard]] TimePoint get_wait_limit(TimePoint window_start, TimePoint window_end, Duration period) const;
+  // Whether a ranked stream has, or may have, no key frame to start from, neither queued nor arriving.
+  [[nodiscard]] bool needs_keyframe(TimePoint now) const;
+  // Of the frames that have begun to arrive; nothing if the stream does not flow.
+  [[nodiscard]] std::optional<uint32_t> get_newest_frame_number(TimePoint now) const;
   [[nodiscard]] bool can_be_absent(TimePoint now) const;
   // The true reason for a missing frame; kNone if the stream is merely joining or leaving.
   [[nodiscard]] RefusalReason diagnose_absence(TimePoint now) const;
@@ -77,15 +82,15 @@ class StreamTrack {
   StreamState gateway_state_ = StreamState::kJoining;
   TimePoint gateway_grant_time_ = kDistantPast;  // When the gateway last withdrew a refusal.
   TimePoint arrival_time_ = kDistantPast;
-  std::array<TimePoint, 8> started_capture_times_{};  // A ring.
-  size_t started_count_ = 0;
+  std::deque<FrameInfo> started_frames_;  // The newest kMaxStartedFrameCount, in capture order.
   RefusalReason sync_failure_ = RefusalReason::kNone;
 
   std::optional<RefusalReason> status_;
   TimePoint status_time_ = kDistantPast;
   TimePoint delivery_time_ = kDistantPast;
   TimePoint delivered_capture_time_ = kDistantPast;
-  std::array<TimePoint, kMaxAbsencesInWindow> absence_times_{kDistantPast, kDistantPast, kDistantPast};  // Oldest first.
+  std::array<TimePoint, kMaxAbsencesInWindow> absence_times_{kDistantPast, kDistantPast,
+                                                             kDistantPast};  // Oldest first.
   int consecutive_absence_count_ = 0;
 };
 

@@ -3,7 +3,7 @@
 //
 // The host reports sessions, messages and complete frames, and calls advance after any input (set_* and poll_event
 // too) and at the time that advance returned. The application calls poll_event at get_next_poll_time, until it returns
-// nothing. Gateways must send something at least every kGatewayHeartbeatInterval.
+// nothing. Only advance sends. Gateways must send something at least every kGatewayHeartbeatInterval.
 #pragma once
 
 #include <memory>
@@ -32,8 +32,8 @@ class GatewayChannel {
 struct ViewerConfig {
   // Translated capture times of this site's streams have no error from path asymmetry. May be kNone.
   SiteId site = SiteId::kNone;
-  // How late the application may poll after get_next_poll_time without losing an instant that waited for a straggler.
-  Duration wakeup_margin = 4ms;
+  // An instant that waits for a straggler is released this much, plus the measured delay of polls, before its deadline.
+  Duration wakeup_margin = 2ms;
 };
 
 class ViewerCore {
@@ -44,6 +44,8 @@ class ViewerCore {
   void add_gateway(TimePoint now, PeerId gateway, uint16_t gateway_index);
   void remove_gateway(TimePoint now, PeerId gateway);
   void receive_message(TimePoint now, PeerId gateway, Topic topic, ByteSpan message);
+  // Optional: the first packet of a frame has arrived, so its instant should wait for it.
+  void record_frame_start(const FrameInfo& info);
   // `bytes` is the whole frame, envelope included, and stays valid while `owner` lives. info.capture_time is on the
   // clock of `now`. Duplicates are ignored.
   void receive_frame(TimePoint now, const FrameInfo& info, ByteSpan bytes, std::shared_ptr<const void> owner);
@@ -64,6 +66,7 @@ class ViewerCore {
   // "SITE/INDEX" of a stream in the last event or in the layout.
   [[nodiscard]] std::string get_stream_name(StreamId stream) const;
   [[nodiscard]] const SpaceLayout& get_layout() const;
+  [[nodiscard]] Duration get_deadline() const;
   [[nodiscard]] const PlayoutStatistics& get_statistics() const;
   // PeerId::kNone while no responsive gateway claims to be active.
   [[nodiscard]] PeerId get_active_gateway() const;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,6 +36,13 @@ struct SpaceTiming {
 
   static auto tie_fields(auto& self) { return std::tie(self.deadline, self.frames_per_second, self.tick_time); }
 };
+
+inline constexpr float kMinFramesPerSecond = 0.1F;
+inline constexpr float kMaxFramesPerSecond = 1000;
+
+inline Duration get_frame_period(const SpaceTiming& timing) {
+  return from_seconds(1 / static_cast<double>(timing.frames_per_second));
+}
 
 struct PredictedStream {
   StreamId stream;
@@ -79,8 +87,11 @@ struct ViewerReport {
 
 struct KeyframeRequest {
   StreamId stream;
+  // The newest frame that the requester has seen, if the stream reaches it. A later key frame is already on its way
+  // there, so it satisfies the request.
+  std::optional<uint32_t> newest_frame_number;
 
-  static auto tie_fields(auto& self) { return std::tie(self.stream); }
+  static auto tie_fields(auto& self) { return std::tie(self.stream, self.newest_frame_number); }
 };
 
 // A calibrated camera in the shared space: metres, right-handed, +Y up, looking along -Z, as in OpenXR.

@@ -1,0 +1,54 @@
+// Merges the key-frame requests that reach a camera, and limits their rate.
+//
+// A key frame is several times the size of other frames, on every link of its tree. A token bucket lets a burst of
+// view changes have key frames quickly, and holds the long-run share of requested key frames to 1 in kRefillFrameCount.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+
+namespace viewcast {
+
+class KeyframeLimiter {
+ public:
+  static constexpr int kMinFrameDistance = 2;
+  static constexpr int kRefillFrameCount = 6;
+  static constexpr int kMaxBurstCount = 4;
+
+  // newest_frame_number is that of KeyframeRequest.
+  void record_request(std::optional<uint32_t> newest_frame_number) {
+    if (newest_frame_number && keyframe_number_) {
+      const auto frames_since_newest = static_cast<int32_t>(*keyframe_number_ - *newest_frame_number);
+      if (frames_since_newest > 0 && frames_since_newest <= kMaxFramesInFlight) return;
+    }
+    is_requested_ = true;
+  }
+
+  // Whether the next frame should be a key frame.
+  bool take_request() {
+    if (!is_requested_ || frames_since_keyframe_ < kMinFrameDistance || credit_ < kRefillFrameCount) return false;
+    is_requested_ = false;
+    credit_ -= kRefillFrameCount;
+    return true;
+  }
+
+  void record_frame(uint32_t frame_number, bool is_keyframe) {
+    credit_ = std::min(credit_ + 1, kMaxBurstCount * kRefillFrameCount);
+    frames_since_keyframe_ = is_keyframe ? 1 : std::min(frames_since_keyframe_ + 1, kMinFrameDistance);
+    if (!is_keyframe) return;
+    keyframe_number_ = frame_number;
+    is_requested_ = false;
+  }
+
+ private:
+  // A frame number further back than this is of another epoch.
+  static constexpr int32_t kMaxFramesInFlight = 1000;
+
+  bool is_requested_ = true;  // A stream starts with a key frame.
+  int credit_ = kMaxBurstCount * kRefillFrameCount;
+  int frames_since_keyframe_ = kMinFrameDistance;
+  std::optional<uint32_t> keyframe_number_;
+};
+
+}  // namespace viewcast

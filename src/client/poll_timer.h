@@ -1,0 +1,28 @@
+// A file descriptor that is readable from a set time on. The kernel wakes the application itself, so an instant that is
+// released at its deadline suffers one wake-up delay and not two.
+#pragma once
+
+#include "base/units.h"
+
+namespace viewcast {
+
+class PollTimer {
+ public:
+  // Throws std::system_error.
+  PollTimer();
+  ~PollTimer();
+  PollTimer(const PollTimer&) = delete;
+  PollTimer& operator=(const PollTimer&) = delete;
+
+  // `time` is on the process clock, and may be kNever. Not thread-safe.
+  void set_time(TimePoint time);
+  // Returns whether the descriptor became readable. A negative timeout has no limit. A signal ends the wait.
+  [[nodiscard]] bool wait_until_readable(Duration timeout) const;
+  [[nodiscard]] int get_file_descriptor() const { return file_descriptor_; }
+
+ private:
+  int file_descriptor_;
+  TimePoint time_ = kNever;
+};
+
+}  // namespace viewcast

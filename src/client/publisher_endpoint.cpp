@@ -1,0 +1,142 @@
+#include "client/publisher_endpoint.h"
+
+#include <fmt/core.h>
+
+#include <cmath>
+#include <utility>
+
+#include "base/error.h"
+#include "base/random.h"
+#include "link/frame.h"
+#include "wire/codec.h"
+
+namespace viewcast {
+namespace {
+
+constexpr double kDefaultFramesPerSecond = 15;
+// Covers rounding between the application's reading of the clock and the library's.
+constexpr Duration kMaxCaptureLead = 1ms;
+constexpr Duration kMaxCaptureAge = 1h;
+constexpr Duration kConnectionTimeout = 1s;
+
+double choose_frames_per_second(double requested) {
+  if (requested == 0) return kDefaultFramesPerSecond;
+  if (requested >= kMinFramesPerSecond && requested <= kMaxFramesPerSecond) return requested;
+  throw InputError(fmt::format("frames_per_second = {} is not 0 or in [{}, {}]", requested, kMinFramesPerSecond,
+                               kMaxFramesPerSecond));
+}
+
+void validate_frame(const viewcast_outgoing_frame& frame, TimePoint now, TimePoint previous_capture_time) {
+  if (frame.payload_size > VIEWCAST_MAX_PAYLOAD_SIZE) {
+    throw InputError(fmt::format("payload_size = {} exceeds {}", frame.payload_size, VIEWCAST_MAX_PAYLOAD_SIZE));
+  }
+  if (frame.payload == nullptr && frame.payload_size > 0) {
+    throw InputError(fmt::format("payload is NULL, and payload_size = {}", frame.payload_size));
+  }
+  const TimePoint capture_time{Duration(frame.capture_time_us)};
+  if (capture_time > now + kMaxCaptureLead || capture_time < now - kMaxCaptureAge) {
+    throw InputError(fmt::format("capture_time_us = {} is not within the last hour; the library's clock reads {}",
+                                 frame.capture_time_us, now.time_since_epoch().count()));
+  }
+  if (capture_time <= previous_capture_time) {
+    throw InputError(fmt::format("capture_time_us = {} is not later than that of the previous frame, {}",
+                                 frame.capture_time_us, previous_capture_time.time_since_epoch().count()));
+  }
+  const TimePoint tick_time{Duration(frame.tick_time_us)};
+  if (frame.tick_time_us != 0 && (tick_time > now + kMaxCaptureAge || tick_time < now - kMaxCaptureAge)) {
+    throw InputError(fmt::format("tick_time_us = {} is neither 0 nor a recent tick", frame.tick_time_us));
+  }
+}
+
+}  // namespace
+
+PublisherEndpoint::PublisherEndpoint(const ClientHost& host, const viewcast_publisher_options& options)
+    : ClientEndpoint(host, Role::kCamera),
+      stream_{.site = get_identity().get_site_id(), .camera_index = get_identity().index},
+      scheduler_(choose_frames_per_second(options.frames_per_second)) {
+  const uint64_t random_bits = Random(~host.seed).draw_bits();
+  envelope_ = {.epoch = static_cast<uint32_t>(random_bits >> 32), .capture_time = kDistantPast};
+  first_frame_number_ = static_cast<uint32_t>(random_bits);
+}
+
+TimePoint PublisherEndpoint::take_tick() {
+  const TimePoint now = get_time();
+  const GatewayState* active = selector_.get_active_gateway();
+  if (active != nullptr && active->timing && active->is_responsive(now)) {
+    follow_timing(now, active->peer, *active->timing);
+  }
+  return scheduler_.take_tick(now);
+}
+
+void PublisherEndpoint::publish_frame(const viewcast_outgoing_frame& frame) {
+  validate_frame(frame, get_time(), envelope_.capture_time);
+  ++envelope_.sequence;
+  envelope_.capture_time = TimePoint(Duration(frame.capture_time_us));
+  const ByteVector header = encode_frame_envelope(envelope_);
+  const FrameInfo info{.stream = stream_,
+                       .frame_number = first_frame_number_ + static_cast<uint32_t>(envelope_.sequence),
+                       .capture_time = envelope_.capture_time,
+                       .size = static_cast<uint32_t>(header.size() + frame.payload_size),
+                       .is_keyframe = frame.is_keyframe};
+  get_transport().create_frame(info, header, {static_cast<const uint8_t*>(frame.payload), frame.payload_size});
+  has_unsent_frame_ = true;
+  keyframes_.record_frame(info.frame_number, info.is_keyframe);
+  if (frame.tick_time_us != 0) scheduler_.record_capture(TimePoint(Duration(frame.tick_time_us)), info.capture_time);
+}
+
+viewcast_publisher_status PublisherEndpoint::get_status() const {
+  const GatewayState* active = selector_.get_active_gateway();
+  return {.is_connected = active != nullptr && get_time() - active->last_receive_time < kConnectionTimeout,
+          .frames_per_second = scheduler_.get_frames_per_second(),
+          .published_frame_count = envelope_.sequence};
+}
+
+void PublisherEndpoint::on_gateway_connected(TimePoint now, PeerId gateway, uint16_t gateway_index) {
+  selector_.add_gateway(now, gateway, gateway_index);
+}
+
+void PublisherEndpoint::on_gateway_disconnected(TimePoint /*now*/, PeerId gateway) {
+  selector_.remove_gateway(gateway);
+  if (gateway == destination_) destination_ = PeerId::kNone;
+}
+
+void PublisherEndpoint::on_gateway_message(TimePoint /*now*/, PeerId gateway, Topic topic, ByteSpan message) {
+  selector_.receive_message(gateway, topic, message);
+  if (topic != Topic::kKeyframeRequest) return;
+  const auto request = decode_message<KeyframeRequest>(message);
+  if (request && request->stream == stream_) keyframes_.record_request(request->newest_frame_number);
+}
+
+TimePoint PublisherEndpoint::advance_client(TimePoint now) {
+  Transport& transport = get_transport();
+  selector_.select_gateway(now, [&](PeerId peer) { return transport.get_path_status(peer).last_receive_time; });
+  const GatewayState* active = selector_.get_active_gateway();
+  if (active == nullptr) return kNever;
+  if (active->timing && active->timing->deadline != deadline_) {
+    deadline_ = active->timing->deadline;
+    transport.set_deadline(deadline_);
+  }
+  if (active->peer != destination_) {
+    if (destination_ != PeerId::kNone) transport.set_probing(destination_, false);
+    destination_ = active->peer;
+    transport.set_probing(destination_, true);
+    has_unsent_frame_ = true;
+  }
+  if (!std::exchange(has_unsent_frame_, false)) return kNever;
+  for (const FramePointer& frame : transport.get_cached_frames(stream_)) {
+    const TimePoint deadline = frame->get_info().capture_time + deadline_;
+    transport.send_frame(now, destination_, frame, {.arrival_deadline = deadline, .arrival_target = deadline});
+  }
+  return kNever;
+}
+
+// Translates the grid point nearest to now, so that clock skew does not accumulate since timing.tick_time.
+void PublisherEndpoint::follow_timing(TimePoint now, PeerId gateway, const SpaceTiming& timing) {
+  const double frames_per_second = timing.frames_per_second;
+  const Duration age = now - get_transport().to_local_time(gateway, timing.tick_time);
+  const TimePoint recent_tick_time =
+      timing.tick_time + from_seconds(std::round(to_seconds(age) * frames_per_second) / frames_per_second);
+  scheduler_.set_grid(get_transport().to_local_time(gateway, recent_tick_time), frames_per_second);
+}
+
+}  // namespace viewcast

@@ -1,0 +1,46 @@
+// A camera's end of the protocol. Frames go to the active gateway; when another takes over, it gets every frame that
+// is still within its deadline.
+#pragma once
+
+#include "client/capture_scheduler.h"
+#include "client/client_endpoint.h"
+#include "client/keyframe_limiter.h"
+#include "viewer/gateway_selector.h"
+#include "wire/frame_envelope.h"
+
+namespace viewcast {
+
+class PublisherEndpoint final : public ClientEndpoint {
+ public:
+  // Throws InputError for invalid options.
+  PublisherEndpoint(const ClientHost& host, const viewcast_publisher_options& options);
+
+  TimePoint take_tick();
+  bool take_keyframe_request() { return keyframes_.take_request(); }
+  // Throws InputError for an invalid frame.
+  void publish_frame(const viewcast_outgoing_frame& frame);
+  [[nodiscard]] viewcast_publisher_status get_status() const;
+
+ private:
+  void on_gateway_connected(TimePoint now, PeerId gateway, uint16_t gateway_index) override;
+  void on_gateway_disconnected(TimePoint now, PeerId gateway) override;
+  void on_gateway_message(TimePoint now, PeerId gateway, Topic topic, ByteSpan message) override;
+  TimePoint advance_client(TimePoint now) override;
+  bool accept_frame(TimePoint /*now*/, PeerId /*peer*/, const FrameInfo& /*info*/) override { return false; }
+  void on_frame_started(TimePoint /*now*/, PeerId /*peer*/, const FramePointer& /*frame*/) override {}
+  void on_frame_completed(TimePoint /*now*/, PeerId /*peer*/, const FramePointer& /*frame*/) override {}
+
+  void follow_timing(TimePoint now, PeerId gateway, const SpaceTiming& timing);
+
+  StreamId stream_;
+  GatewaySelector selector_;
+  CaptureScheduler scheduler_;
+  KeyframeLimiter keyframes_;
+  Duration deadline_ = TransportConfig{}.deadline;
+  FrameEnvelope envelope_;  // Of the last frame.
+  uint32_t first_frame_number_ = 0;
+  PeerId destination_ = PeerId::kNone;
+  bool has_unsent_frame_ = false;
+};
+
+}  // namespace viewcast
