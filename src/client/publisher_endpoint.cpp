@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <cmath>
-#include <utility>
 
 #include "base/error.h"
 #include "base/random.h"
@@ -79,7 +78,6 @@ void PublisherEndpoint::publish_frame(const viewcast_outgoing_frame& frame) {
                        .size = static_cast<uint32_t>(header.size() + frame.payload_size),
                        .is_keyframe = frame.is_keyframe};
   get_transport().create_frame(info, header, {static_cast<const uint8_t*>(frame.payload), frame.payload_size});
-  has_unsent_frame_ = true;
   keyframes_.record_frame(info.frame_number, info.is_keyframe);
   if (frame.tick_time_us != 0) scheduler_.record_capture(TimePoint(Duration(frame.tick_time_us)), info.capture_time);
 }
@@ -120,13 +118,16 @@ TimePoint PublisherEndpoint::advance_client(TimePoint now) {
     if (destination_ != PeerId::kNone) transport.set_probing(destination_, false);
     destination_ = active->peer;
     transport.set_probing(destination_, true);
-    has_unsent_frame_ = true;
+    // A gateway that hands over forwards the frames that it has.
+    if (!active->role.is_handover) sent_capture_time_ = kDistantPast;
   }
-  if (!std::exchange(has_unsent_frame_, false)) return kNever;
+  if (sent_capture_time_ == envelope_.capture_time) return kNever;
   for (const FramePointer& frame : transport.get_cached_frames(stream_)) {
+    if (frame->get_info().capture_time <= sent_capture_time_) continue;
     const TimePoint deadline = frame->get_info().capture_time + deadline_;
     transport.send_frame(now, destination_, frame, {.arrival_deadline = deadline, .arrival_target = deadline});
   }
+  sent_capture_time_ = envelope_.capture_time;
   return kNever;
 }
 

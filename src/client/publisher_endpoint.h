@@ -40,7 +40,7 @@ class PublisherEndpoint final : public ClientEndpoint {
   FrameEnvelope envelope_;  // Of the last frame.
   uint32_t first_frame_number_ = 0;
   PeerId destination_ = PeerId::kNone;
-  bool has_unsent_frame_ = false;
+  TimePoint sent_capture_time_ = kDistantPast;  // Later frames have not been sent to destination_.
 };
 
 }  // namespace viewcast

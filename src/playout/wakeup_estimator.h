@@ -20,9 +20,9 @@ class WakeupEstimator {
   void record_delay(Duration delay) {
     if (delay > kMaxDelay) return;
     delays_[sample_count_++ % delays_.size()] = delay;
-    std::array<Duration, 2> largest{};
-    std::ranges::partial_sort_copy(delays_, largest, std::greater{});
-    percentile_ = largest.back();
+    auto sorted_delays = delays_;
+    std::ranges::nth_element(sorted_delays, sorted_delays.begin() + 1, std::greater{});
+    percentile_ = sorted_delays[1];
   }
   [[nodiscard]] Duration get_margin() const { return min_margin_ + percentile_; }
 

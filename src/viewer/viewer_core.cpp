@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <utility>
 
 #include "playout/playout.h"
 #include "viewer/gateway_selector.h"
@@ -41,6 +42,7 @@ class ViewerCore::Implementation {
   void apply_stream_states(const ViewStatus* status);
   void acknowledge_views();
   void send_view_request();
+  void broadcast_state(Topic topic, ByteSpan value);
   void request_keyframes(PeerId gateway);
   void send_report(PeerId gateway);
 
@@ -54,6 +56,7 @@ class ViewerCore::Implementation {
   PeerId followed_gateway_ = PeerId::kNone;
   bool are_stream_states_stale_ = false;
   bool is_request_stale_ = false;
+  bool needs_layout_ = false;
   bool has_application_layout_ = false;
   std::map<PeerId, ByteVector> unapplied_layouts_;
 
@@ -82,7 +85,11 @@ TimePoint ViewerCore::Implementation::advance() {
   follow_active_gateway();
   acknowledge_views();
   playout_.drop_expired_frames(now_);
-  if (is_request_stale_) send_view_request();
+  if (std::exchange(is_request_stale_, false)) {
+    send_view_request();
+    if (needs_layout_)
+      broadcast_state(Topic::kLayoutRequest, std::array{static_cast<uint8_t>(!has_application_layout_)});
+  }
   if (followed_gateway_ != PeerId::kNone) {
     request_keyframes(followed_gateway_);
     if (now_ >= report_time_ + kReportInterval) send_report(followed_gateway_);
@@ -144,17 +151,17 @@ void ViewerCore::Implementation::acknowledge_views() {
 }
 
 void ViewerCore::Implementation::send_view_request() {
-  is_request_stale_ = false;
   const View& latest = playout_.get_views().get_latest_view();
   if (latest.id == 0) return;
   ViewRequest request{.view_id = latest.id, .ranking = latest.ranking, .predicted = source_.get_predicted_streams()};
   for (const StreamId stream : playout_.get_views().get_effective_ranking()) {
     if (std::ranges::find(latest.ranking, stream) == latest.ranking.end()) request.retained.push_back(stream);
   }
-  const ByteVector encoded = encode_message(request);
-  for (const GatewayState& gateway : selector_.get_gateways()) {
-    channel_.send_state(now_, gateway.peer, Topic::kViewRequest, encoded);
-  }
+  broadcast_state(Topic::kViewRequest, encode_message(request));
+}
+
+void ViewerCore::Implementation::broadcast_state(Topic topic, ByteSpan value) {
+  for (const GatewayState& gateway : selector_.get_gateways()) channel_.send_state(now_, gateway.peer, topic, value);
 }
 
 // Once any stream has proved inter-coded, a joining stream's key frame is requested before its first frame arrives.
@@ -250,8 +257,10 @@ std::optional<std::string> ViewerCore::set_ranking(TimePoint now, std::span<cons
 
 std::optional<std::string> ViewerCore::set_viewpoint(TimePoint now, const Viewpoint& viewpoint) {
   auto error = implementation_->source_.set_viewpoint(implementation_->clamp_time(now), viewpoint);
-  if (!error) implementation_->update_view();
-  return error;
+  if (error) return error;
+  request_layout();
+  implementation_->update_view();
+  return std::nullopt;
 }
 
 std::optional<std::string> ViewerCore::set_layout(TimePoint now, const SpaceLayout& layout) {
@@ -261,6 +270,11 @@ std::optional<std::string> ViewerCore::set_layout(TimePoint now, const SpaceLayo
   self.unapplied_layouts_.clear();
   self.update_view();
   return std::nullopt;
+}
+
+void ViewerCore::request_layout() {
+  implementation_->needs_layout_ = true;
+  implementation_->is_request_stale_ = true;
 }
 
 std::optional<ViewerEvent> ViewerCore::poll_event(TimePoint now) {

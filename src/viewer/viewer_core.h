@@ -59,6 +59,9 @@ class ViewerCore {
   // Replaces the layout that the gateway provides, from now on.
   [[nodiscard]] std::optional<std::string> set_layout(TimePoint now, const SpaceLayout& layout);
 
+  // Asks the gateways for their layout, as set_viewpoint also does.
+  void request_layout();
+
   std::optional<ViewerEvent> poll_event(TimePoint now);
   // Not later than `now` if a poll is due.
   [[nodiscard]] TimePoint get_next_poll_time(TimePoint now);
