@@ -29,6 +29,7 @@ struct CapacityConfig {
   BitRate downlink_capacity;
   std::optional<BitRate> uplink_limit;  // The operator's hard cap.
   uint64_t seed = 0;
+  size_t receive_buffer_size = 212'992;  // Of the socket. It bounds how fast the peers inside the site send bursts.
 };
 
 struct ProbeRequest {

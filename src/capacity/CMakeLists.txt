@@ -1,0 +1,1 @@
+viewcast_add_module(capacity DEPENDS viewcast_base viewcast_clock viewcast_wire)

@@ -1,0 +1,295 @@
+// Wires the parts together, and schedules feedback blocks.
+#include "capacity/capacity_controller.h"
+
+#include <algorithm>
+#include <queue>
+
+#include "base/error.h"
+#include "capacity/capacity_fitter.h"
+#include "capacity/control_meter.h"
+#include "capacity/feedback_reader.h"
+#include "capacity/overload_detector.h"
+#include "capacity/pacing.h"
+#include "capacity/prober.h"
+
+namespace viewcast {
+namespace {
+
+constexpr int kSetupBlockCount = 6;
+constexpr Duration kSetupInterval = 100ms;
+// A sender of frames writes blocks too: their timestamps feed the peer's clock and downlink estimate.
+constexpr Duration kSenderFeedbackInterval = 150ms;
+constexpr Duration kUsefulFeedbackInterval = 45ms;
+constexpr BitRate kLocalPriorCapacity = BitRate::from_mbps(4000);
+constexpr BitRate kInitialBurstLimit = BitRate::from_mbps(200);
+// The local senders together may fill the socket buffer in this time.
+constexpr Duration kReceiveBufferTime = 1700us;
+// However many senders share a receiver, each may send a frame in a quarter of its period.
+constexpr double kMinBurstToMeanRatio = 4;
+constexpr Duration kActivityTime = 500ms;
+
+}  // namespace
+
+class CapacityController::Implementation {
+ public:
+  explicit Implementation(const CapacityConfig& config)
+      : uplink_{.configured_capacity = std::max(config.uplink_capacity, kMinCapacity),
+                .bottleneck = Bottleneck(config.uplink_capacity, config.uplink_limit.value_or(kMaxCapacity))},
+        downlink_(config.downlink_capacity),
+        prober_(config.seed),
+        receive_buffer_rate_(
+            BitRate::from_transfer(static_cast<double>(config.receive_buffer_size), kReceiveBufferTime)) {
+    set_uplink_capacity(uplink_, config.uplink_capacity);
+  }
+
+ private:
+  friend class CapacityController;
+  using FeedbackTimer = std::pair<TimePoint, PathId>;
+
+  [[nodiscard]] Path& get_path(PathId id) const { return *paths_[static_cast<size_t>(id)]; }
+  std::vector<Path*>& get_paths(PathKind kind) { return kind == PathKind::kRemote ? uplink_.paths : local_paths_; }
+
+  // A timer that an earlier block has made obsolete stays in the heap until it reaches the top.
+  void schedule_feedback(PathId id, Path& path, TimePoint time) {
+    if (time >= path.feedback_due_time) return;
+    path.feedback_due_time = time;
+    feedback_timers_.emplace(time, id);
+  }
+
+  void discard_obsolete_timers() {
+    while (!feedback_timers_.empty()) {
+      const auto [time, id] = feedback_timers_.top();
+      const auto& path = paths_[static_cast<size_t>(id)];
+      if (path != nullptr && path->feedback_due_time == time) return;
+      feedback_timers_.pop();
+    }
+  }
+
+  [[nodiscard]] BitRate get_burst_limit(TimePoint now) {
+    if (now - sender_count_time_ > kActivityTime / 5) {
+      sender_count_time_ = now;
+      local_sender_count_ = std::ranges::count_if(
+          local_paths_, [&](const Path* path) { return now - path->frame_receive_time < kActivityTime; });
+    }
+    return receive_buffer_rate_ / static_cast<double>(std::max<int64_t>(1, local_sender_count_));
+  }
+
+  static void apply_burst_limit(TimePoint now, Path& path, BitRate burst_limit) {
+    const BitRate mean_rate =
+        BitRate::from_transfer(static_cast<double>(path.log.count_bytes_since(now - kActivityTime)), kActivityTime);
+    path.burst_queue.set_rate(
+        std::clamp(std::max(burst_limit, mean_rate * kMinBurstToMeanRatio), kMinCapacity, kMaxCapacity));
+  }
+
+  Uplink uplink_;
+  DownlinkEstimator downlink_;
+  CapacityFitter fitter_;
+  Prober prober_;
+  ControlMeter sent_control_;
+  ControlMeter received_control_;
+  std::vector<std::unique_ptr<Path>> paths_;  // By PathId; null if the PathId is free.
+  std::vector<Path*> local_paths_;
+  std::priority_queue<FeedbackTimer, std::vector<FeedbackTimer>, std::greater<>> feedback_timers_;
+  BitRate receive_buffer_rate_;
+  int64_t local_sender_count_ = 0;
+  TimePoint sender_count_time_ = kDistantPast;
+};
+
+CapacityController::CapacityController(const CapacityConfig& config)
+    : implementation_(std::make_unique<Implementation>(config)) {}
+
+CapacityController::~CapacityController() = default;
+
+PathId CapacityController::add_path(TimePoint now, PeerId peer, PathKind kind) {
+  Implementation& self = *implementation_;
+  auto slot = std::ranges::find(self.paths_, nullptr, &std::unique_ptr<Path>::get);
+  if (slot == self.paths_.end()) slot = self.paths_.emplace(slot);
+  *slot = std::make_unique<Path>();
+  Path& path = **slot;
+  path.peer = peer;
+  path.kind = kind;
+  path.link.set_capacity(kind == PathKind::kRemote ? get_prior_capacity(self.uplink_) : kLocalPriorCapacity);
+  path.burst_queue.set_rate(kInitialBurstLimit);
+  self.get_paths(kind).push_back(&path);
+  const PathId id{static_cast<uint32_t>(slot - self.paths_.begin())};
+  self.schedule_feedback(id, path, now);
+  return id;
+}
+
+void CapacityController::remove_path(PathId path_id) {
+  Implementation& self = *implementation_;
+  Path& path = self.get_path(path_id);
+  self.prober_.remove_path(path);
+  std::erase(self.get_paths(path.kind), &path);
+  self.paths_[static_cast<size_t>(path_id)].reset();
+}
+
+void CapacityController::set_probing(PathId path_id, bool is_enabled) {
+  implementation_->get_path(path_id).is_probing_enabled = is_enabled;
+}
+
+void CapacityController::record_sent_packet(TimePoint now, PathId path_id, uint64_t packet_number, size_t wire_size,
+                                            PacketKind kind) {
+  Implementation& self = *implementation_;
+  Path& path = self.get_path(path_id);
+  const bool is_remote = path.kind == PathKind::kRemote;
+  path.log.record_packet(now, packet_number, wire_size, is_remote ? &self.uplink_.log : nullptr);
+  charge_packet(now, self.uplink_, path, wire_size);
+  if (kind == PacketKind::kControl) {
+    if (is_remote) self.sent_control_.record_packet(now, wire_size, self.uplink_.bottleneck.get_capacity());
+    return;
+  }
+  path.bulk_send_time = now;
+  if (kind == PacketKind::kFrame) path.frame_send_time = now;
+  self.schedule_feedback(path_id, path, now + kSenderFeedbackInterval);
+}
+
+void CapacityController::record_received_packet(TimePoint now, PathId path_id, uint64_t packet_number, size_t wire_size,
+                                                PacketKind kind) {
+  Implementation& self = *implementation_;
+  Path& path = self.get_path(path_id);
+  const bool is_remote = path.kind == PathKind::kRemote;
+  const bool is_contended = is_remote && self.downlink_.record_packet(now, path.downlink_flow, wire_size);
+  if (is_remote && kind == PacketKind::kControl) {
+    self.received_control_.record_packet(now, wire_size, self.downlink_.get_capacity());
+  }
+  if (kind == PacketKind::kFrame) path.frame_receive_time = now;
+  path.arrivals.record_packet(now, packet_number, kind, is_contended);
+  self.schedule_feedback(path_id, path, path.arrivals.get_report_time());
+}
+
+size_t CapacityController::write_feedback(TimePoint now, PathId path_id, MutableByteSpan output) {
+  VIEWCAST_ASSERT(output.size() >= kMaxFeedbackSize);
+  Implementation& self = *implementation_;
+  Path& path = self.get_path(path_id);
+  Feedback feedback{.send_time = now, .is_reply_requested = !path.clock.is_ready()};
+  if (path.kind == PathKind::kLocal) {
+    feedback.burst_limit = self.get_burst_limit(now);
+  } else {
+    feedback.is_downlink_full = self.downlink_.is_full();
+  }
+  path.arrivals.take_reports(feedback);
+  path.feedback_send_time = now;
+  path.feedback_due_time = kNever;
+  if (path.clock.is_ready() && path.setup_block_count < kSetupBlockCount) ++path.setup_block_count;
+  if (path.setup_block_count < kSetupBlockCount) self.schedule_feedback(path_id, path, now + kSetupInterval);
+  const ByteVector block = encode_feedback(feedback);
+  std::ranges::copy(block, output.begin());
+  return block.size();
+}
+
+bool CapacityController::is_feedback_useful(TimePoint now, PathId path_id) const {
+  const Path& path = implementation_->get_path(path_id);
+  return path.feedback_due_time <= now || now - path.feedback_send_time >= kUsefulFeedbackInterval;
+}
+
+bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan block) {
+  Implementation& self = *implementation_;
+  Path& path = self.get_path(path_id);
+  const std::optional<Feedback> feedback = decode_feedback(block);
+  if (!feedback) return false;
+  if (feedback->is_reply_requested) self.schedule_feedback(path_id, path, now);
+  if (feedback->burst_limit) Implementation::apply_burst_limit(now, path, *feedback->burst_limit);
+  if (path.kind == PathKind::kRemote) {
+    self.downlink_.record_transit_time(now, path.peer, path.downlink_flow, now - feedback->send_time);
+  }
+  if (!apply_feedback(now, *feedback, path)) return true;
+  detect_overload(now, path, self.uplink_);
+  if (path.kind == PathKind::kRemote) {
+    self.fitter_.fit_remote_paths(now, self.uplink_);
+  } else {
+    CapacityFitter::fit_local_path(now, path);
+  }
+  if (path.is_probing_enabled && self.prober_.get_next_poll_time() == kNever) self.prober_.request_poll(now);
+  return true;
+}
+
+std::optional<PeerId> CapacityController::poll_due_feedback(TimePoint now) {
+  Implementation& self = *implementation_;
+  self.discard_obsolete_timers();
+  if (self.feedback_timers_.empty() || self.feedback_timers_.top().first > now) return std::nullopt;
+  Path& path = self.get_path(self.feedback_timers_.top().second);
+  self.feedback_timers_.pop();
+  path.feedback_due_time = kNever;
+  path.feedback_send_time = kDistantPast;
+  return path.peer;
+}
+
+size_t CapacityController::get_send_allowance(TimePoint now, PathId path_id) const {
+  return get_allowance(now, implementation_->uplink_, implementation_->get_path(path_id));
+}
+
+TimePoint CapacityController::get_next_send_time(TimePoint now, PathId path_id) const {
+  return std::max(now, get_send_time(implementation_->uplink_, implementation_->get_path(path_id)));
+}
+
+TimePoint CapacityController::get_next_uplink_send_time(TimePoint now) const {
+  return std::max(now, get_uplink_send_time(implementation_->uplink_));
+}
+
+BitRate CapacityController::get_pacing_rate(PathId path_id) const {
+  const Path& path = implementation_->get_path(path_id);
+  const BitRate capacity = path.link.get_capacity();
+  return path.kind == PathKind::kLocal ? std::min(capacity, path.burst_queue.get_rate()) : capacity;
+}
+
+BitRate CapacityController::get_uplink_pacing_rate() const {
+  return implementation_->uplink_.bottleneck.get_capacity();
+}
+
+std::optional<ProbeRequest> CapacityController::poll_probe(TimePoint now) {
+  Implementation& self = *implementation_;
+  return self.prober_.poll_probe(now, self.uplink_, self.local_paths_);
+}
+
+TimePoint CapacityController::get_next_poll_time() const {
+  const Implementation& self = *implementation_;
+  return std::min(self.prober_.get_next_poll_time(),
+                  self.feedback_timers_.empty() ? kNever : self.feedback_timers_.top().first);
+}
+
+bool CapacityController::is_path_ready(PathId path_id) const {
+  return implementation_->get_path(path_id).clock.is_ready();
+}
+
+TimePoint CapacityController::to_local_time(PathId path_id, TimePoint peer_time) const {
+  return implementation_->get_path(path_id).clock.to_local_time(peer_time);
+}
+
+PathEstimate CapacityController::get_path_estimate(PathId path_id) const {
+  const Path& path = implementation_->get_path(path_id);
+  return {.one_way_delay = path.one_way_delay,
+          .queue_delay = path.queue_delay,
+          .round_trip_time = path.round_trip_time,
+          .capacity = path.link.get_capacity(),
+          .loss_ratio = path.loss.get_loss_ratio(),
+          .mean_loss_burst_length = path.loss.get_mean_burst_length(),
+          .clock_error = path.clock.get_error_bound()};
+}
+
+BitRate CapacityController::get_uplink_capacity() const {
+  return implementation_->sent_control_.get_net_capacity(implementation_->uplink_.bottleneck.get_capacity());
+}
+
+BitRate CapacityController::get_downlink_capacity() const {
+  return implementation_->received_control_.get_net_capacity(implementation_->downlink_.get_capacity());
+}
+
+void CapacityController::seed_path(TimePoint now, PathId path_id, BitRate capacity, double loss_ratio) {
+  Path& path = implementation_->get_path(path_id);
+  path.link.set_capacity(capacity);
+  path.loss.seed_loss_ratio(std::clamp(loss_ratio, 0.0, 1.0));
+  path.is_measured = true;
+  path.evidence_time = now;
+  path.probe_time = now;
+  path.probe_count = kInitialProbeCount;
+}
+
+void CapacityController::seed_site_capacity(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity) {
+  Implementation& self = *implementation_;
+  set_uplink_capacity(self.uplink_, uplink_capacity + self.sent_control_.get_rate());
+  self.uplink_.evidence_time = now;
+  self.downlink_.set_capacity(downlink_capacity + self.received_control_.get_rate());
+}
+
+}  // namespace viewcast

@@ -1,0 +1,210 @@
+#include "capacity/capacity_fitter.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "capacity/capacity_search.h"
+#include "capacity/delay_model.h"
+
+namespace viewcast {
+namespace {
+
+using Verdict = SearchResult::Verdict;
+
+constexpr Duration kShortWindow = 300ms;
+constexpr Duration kLongWindow = 2s;
+constexpr Duration kLongFitInterval = 400ms;
+constexpr double kMinShortWindowChange = 0.05;
+constexpr size_t kMinDegreesOfFreedom = 5;
+// Inside a site, the time that a busy process takes to read a burst resembles a queue of a few milliseconds.
+constexpr double kMinLocalDecreaseEvidenceUs = 5000;
+// Jitter delays packets in a burst more than single ones, which resembles a short queue.
+constexpr double kDecreaseEvidenceUsPerRatio = 5000;
+
+struct LinkFit {
+  Path* path;
+  TimePoint start_time;
+  SampleWindow window;
+  SearchResult result;
+};
+
+bool has_fresh_bulk_samples(const Path& path, TimePoint since_time) {
+  const auto& samples = path.log.get_samples();
+  return !samples.empty() && samples.back().send_time > since_time && path.bulk_send_time > since_time;
+}
+
+// Withdraws a change that the window is too short or the evidence too weak for.
+void filter_result(SearchResult& result, BitRate current_capacity, Duration window_length) {
+  const double ratio = result.capacity / current_capacity;
+  const bool is_too_fine = window_length == kShortWindow && std::abs(ratio - 1) < kMinShortWindowChange;
+  const bool is_too_weak = ratio < 1 && result.mean_reduction_us < kDecreaseEvidenceUsPerRatio * (1 - ratio);
+  if (is_too_fine || is_too_weak) result = {.capacity = current_capacity, .is_upper_bound = is_too_fine};
+}
+
+std::optional<LinkFit> make_link_fit(Path& path, Duration window_length, TimePoint evidence_time) {
+  if (path.log.get_samples().empty()) return std::nullopt;
+  const TimePoint start_time = path.log.get_samples().back().send_time - window_length;
+  if (path.bulk_send_time < start_time) return std::nullopt;
+  SampleWindow window(path.log, start_time, std::max(evidence_time, path.evidence_time));
+  if (window.get_degrees_of_freedom() < kMinDegreesOfFreedom) return std::nullopt;
+  return LinkFit{.path = &path, .start_time = start_time, .window = std::move(window)};
+}
+
+void search_link(LinkFit& fit, const UplinkSchedule& schedule, Duration window_length) {
+  const auto compute_errors = [&](BitRate capacity) {
+    std::vector<double> errors_us;
+    fit.window.append_errors(schedule, capacity, errors_us);
+    return errors_us;
+  };
+  const BitRate capacity = fit.path->link.get_capacity();
+  fit.result = search_capacity(compute_errors, fit.window.get_degrees_of_freedom(), capacity);
+  filter_result(fit.result, capacity, fit.path->is_measured ? window_length : kLongWindow);
+}
+
+// The queue that traffic above the new capacity has left in the network must drain before more is sent.
+Duration get_standing_delay(const Path& path) {
+  return path.log.get_samples().back().transit_time - path.long_transit_minimum.get_minimum();
+}
+
+void apply_link_fit(TimePoint now, const LinkFit& fit) {
+  Path& path = *fit.path;
+  const SearchResult& result = fit.result;
+  const bool is_accepted = result.verdict == Verdict::kChanged || (result.verdict == Verdict::kSuspected &&
+                                                                   !path.is_measured && path.kind == PathKind::kRemote);
+  if (result.verdict == Verdict::kSuspected || (is_accepted && !result.is_upper_bound)) path.is_probe_requested = true;
+  if (result.is_upper_bound && result.verdict != Verdict::kSuspected) {
+    path.confirmed_time = now;
+    path.is_measured = true;
+  }
+  if (!is_accepted) return;
+  if (result.capacity < path.link.get_capacity()) path.link.get_queue().raise_backlog(now, get_standing_delay(path));
+  path.evidence_time = std::max(path.evidence_time, fit.start_time - SampleWindow::kWarmupTime);
+  set_link_capacity(now, path, result.capacity);
+}
+
+// One window of all kRemote paths.
+class SiteFit {
+ public:
+  SiteFit(TimePoint now, Uplink& uplink, Duration window_length)
+      : now_(now), uplink_(&uplink), window_length_(window_length) {
+    for (Path* path : uplink.paths) {
+      std::optional<LinkFit> fit = make_link_fit(*path, window_length, uplink.evidence_time);
+      // A path that has stopped reporting says nothing about the present.
+      if (!fit || now - fit->start_time > window_length + path->round_trip_time + 250ms) continue;
+      start_time_ = std::min(start_time_, fit->start_time);
+      fits_.push_back(std::move(*fit));
+    }
+  }
+
+  void run() {
+    if (fits_.empty()) return;
+    replay_uplink(uplink_->bottleneck.get_capacity());
+    double link_reduction_us = 0;
+    for (LinkFit& fit : fits_) {
+      search_link(fit, schedule_, window_length_);
+      link_reduction_us += fit.result.error_reduction_us;
+    }
+    const SearchResult result = search_uplink();
+    if (result.is_upper_bound && result.verdict == Verdict::kUnchanged) uplink_->confirmed_time = now_;
+    if (result.verdict == Verdict::kUnchanged || !is_uplink_the_cause(result, link_reduction_us)) {
+      for (const LinkFit& fit : fits_) apply_link_fit(now_, fit);
+    } else if (result.verdict == Verdict::kSuspected) {
+      uplink_->is_probe_requested = true;
+    } else {
+      apply_uplink_fit(result);
+    }
+  }
+
+ private:
+  void replay_uplink(BitRate capacity) {
+    schedule_.replay_log(uplink_->log, std::max(start_time_ - SampleWindow::kWarmupTime, uplink_->evidence_time),
+                         capacity);
+  }
+
+  // A link that was never the bottleneck may be faster than its estimate, which only a faster uplink reveals.
+  std::vector<double> compute_uplink_errors(BitRate capacity) {
+    replay_uplink(capacity);
+    const double ratio = capacity / uplink_->bottleneck.get_capacity();
+    std::vector<double> errors_us;
+    for (const LinkFit& fit : fits_) {
+      const bool is_scaled = ratio > 1 && !fit.result.is_upper_bound;
+      fit.window.append_errors(schedule_, fit.path->link.get_capacity() * (is_scaled ? ratio : 1), errors_us);
+    }
+    return errors_us;
+  }
+
+  SearchResult search_uplink() {
+    size_t degrees_of_freedom = 0;
+    for (const LinkFit& fit : fits_) degrees_of_freedom += fit.window.get_degrees_of_freedom();
+    const BitRate current_capacity = uplink_->bottleneck.get_capacity();
+    SearchResult result = search_capacity([this](BitRate capacity) { return compute_uplink_errors(capacity); },
+                                          degrees_of_freedom, current_capacity);
+    filter_result(result, current_capacity, window_length_);
+    return result;
+  }
+
+  // With one path, a slower uplink and a slower link look alike; the link is the cheaper mistake.
+  [[nodiscard]] bool is_uplink_the_cause(const SearchResult& result, double link_reduction_us) const {
+    const auto is_affected = [](const LinkFit& fit) { return fit.result.verdict != Verdict::kUnchanged; };
+    const bool is_shared_decrease =
+        result.capacity < uplink_->bottleneck.get_capacity() && std::ranges::count_if(fits_, is_affected) > 1;
+    return result.error_reduction_us > link_reduction_us * (is_shared_decrease ? 0.9 : 1.25);
+  }
+
+  void apply_uplink_fit(const SearchResult& result) {
+    const BitRate old_capacity = uplink_->bottleneck.get_capacity();
+    set_uplink_capacity(*uplink_, result.capacity);
+    const double ratio = uplink_->bottleneck.get_capacity() / old_capacity;
+    if (ratio == 1) {
+      for (const LinkFit& fit : fits_) apply_link_fit(now_, fit);
+      return;
+    }
+    uplink_->evidence_time = std::max(uplink_->evidence_time, start_time_);
+    if (ratio > 1) {
+      uplink_->is_probe_requested = !result.is_upper_bound;
+      return;
+    }
+    undo_link_decreases(*uplink_, start_time_);
+    Duration standing_delay = Duration::max();
+    for (const LinkFit& fit : fits_) standing_delay = std::min(standing_delay, get_standing_delay(*fit.path));
+    uplink_->bottleneck.get_queue().raise_backlog(now_, standing_delay);
+  }
+
+  TimePoint now_;
+  Uplink* uplink_;
+  Duration window_length_;
+  TimePoint start_time_ = kNever;
+  std::vector<LinkFit> fits_;
+  UplinkSchedule schedule_;
+};
+
+}  // namespace
+
+void CapacityFitter::fit_remote_paths(TimePoint now, Uplink& uplink) {
+  if (now - short_fit_time_ < kFitInterval) return;
+  short_fit_time_ = now;
+  SiteFit(now, uplink, kShortWindow).run();
+  if (now - long_fit_time_ < kLongFitInterval) return;
+  long_fit_time_ = now;
+  SiteFit(now, uplink, kLongWindow).run();
+  const BitRate prior_capacity = get_prior_capacity(uplink);
+  for (Path* path : uplink.paths) {
+    if (!path->is_measured && now - path->bulk_send_time > kLogRetention) path->link.set_capacity(prior_capacity);
+  }
+}
+
+void CapacityFitter::fit_local_path(TimePoint now, Path& path) {
+  const Duration window_length = path.is_measured ? 2 * kShortWindow : kShortWindow;
+  if (now - path.long_fit_time < window_length / 3 || !has_fresh_bulk_samples(path, now - window_length)) return;
+  path.long_fit_time = now;
+  if (!path.is_measured && path.queue_delay < from_milliseconds(kMinLocalDecreaseEvidenceUs / 1e3)) return;
+  std::optional<LinkFit> fit = make_link_fit(path, window_length, kDistantPast);
+  if (!fit) return;
+  search_link(*fit, UplinkSchedule{}, window_length);
+  const bool is_decrease = fit->result.capacity < path.link.get_capacity();
+  if (is_decrease ? fit->result.mean_reduction_us >= kMinLocalDecreaseEvidenceUs : path.is_measured) {
+    apply_link_fit(now, *fit);
+  }
+}
+
+}  // namespace viewcast

@@ -1,0 +1,58 @@
+// The state of one path, shared by the parts of the CapacityController.
+#pragma once
+
+#include "capacity/arrival_recorder.h"
+#include "capacity/bottleneck.h"
+#include "capacity/downlink_estimator.h"
+#include "capacity/path_statistics.h"
+#include "capacity/send_log.h"
+#include "clock/peer_clock.h"
+
+namespace viewcast {
+
+struct Path {
+  PeerId peer = PeerId::kNone;
+  PathKind kind = PathKind::kRemote;
+  PeerClock clock;
+
+  // Receiving.
+  ArrivalRecorder arrivals;
+  DownlinkFlow downlink_flow;
+  TimePoint frame_receive_time = kDistantPast;
+  TimePoint feedback_send_time = kDistantPast;
+  TimePoint feedback_due_time = kNever;
+  int setup_block_count = 0;  // Blocks sent at short intervals, so that both clocks converge early.
+
+  // Sending.
+  SendLog log;
+  Bottleneck link{kMaxCapacity};
+  VirtualQueue burst_queue;  // kLocal: protects the peer's socket buffer.
+  TimePoint frame_send_time = kDistantPast;
+  TimePoint bulk_send_time = kDistantPast;  // Of the last frame or probe packet.
+  bool is_peer_downlink_full = false;
+
+  // Delay and loss. The short minimum follows a route change; the long one outlasts a standing queue.
+  WindowedMinimum short_transit_minimum{150ms};
+  WindowedMinimum long_transit_minimum{1500ms};
+  Duration one_way_delay{};
+  Duration queue_delay{};
+  Duration round_trip_time{};
+  LossEstimator loss;
+  uint32_t reported_burst_count = 0;
+
+  // Capacity estimation.
+  bool is_measured = false;                 // Otherwise the capacity is a prior.
+  TimePoint evidence_time = kDistantPast;   // Packets sent earlier met another capacity, or an overflowing queue.
+  TimePoint long_fit_time = kDistantPast;   // When the long window was last fitted.
+  TimePoint confirmed_time = kDistantPast;  // When delays last showed that the capacity is no higher.
+  TimePoint decrease_time = kDistantPast;
+  BitRate capacity_before_decrease;
+
+  // Probing.
+  bool is_probing_enabled = false;
+  bool is_probe_requested = false;  // The last fit was inconclusive, or raised the capacity.
+  int probe_count = 0;
+  TimePoint probe_time = kDistantPast;
+};
+
+}  // namespace viewcast

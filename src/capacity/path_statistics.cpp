@@ -1,0 +1,67 @@
+#include "capacity/path_statistics.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace viewcast {
+namespace {
+
+constexpr Duration kMinLossWindow = 3s;
+constexpr Duration kMaxLossWindow = 30s;
+constexpr double kLossWindowPackets = 3000;
+constexpr double kPriorPackets = 30;  // Without loss.
+constexpr double kSeedPackets = 500;
+constexpr double kBurstWindow = 50;
+constexpr double kMaxLossRatio = 0.9;
+
+}  // namespace
+
+void WindowedMinimum::add_value(TimePoint time, Duration value) {
+  if (bucket_start_time_ == kDistantPast) buckets_.fill(value);
+  if (time - bucket_start_time_ >= bucket_length_) {
+    bucket_start_time_ = time;
+    bucket_index_ = (bucket_index_ + 1) % buckets_.size();
+    buckets_.at(bucket_index_) = value;
+  }
+  buckets_.at(bucket_index_) = std::min(buckets_.at(bucket_index_), value);
+  minimum_ = std::ranges::min(buckets_);
+}
+
+void LossEstimator::record_packets(TimePoint now, double packet_count, double lost_count) {
+  const double elapsed_s = update_time_ == kDistantPast ? 0 : to_seconds(now - update_time_);
+  update_time_ = now;
+  const double window_share = std::clamp(packet_count / kLossWindowPackets, elapsed_s / to_seconds(kMaxLossWindow),
+                                         elapsed_s / to_seconds(kMinLossWindow));
+  const double decay = 1 / (1 + window_share);
+  packet_count_ = (packet_count_ * decay) + packet_count;
+  lost_count_ = (lost_count_ * decay) + lost_count;
+}
+
+void LossEstimator::record_bursts(double burst_count, double lost_count) {
+  const double decay = 1 / (1 + (std::max(0.0, burst_count) / kBurstWindow));
+  burst_count_ = (burst_count_ * decay) + burst_count;
+  burst_packet_count_ = (burst_packet_count_ * decay) + lost_count;
+}
+
+void LossEstimator::seed_loss_ratio(double loss_ratio) {
+  packet_count_ = kSeedPackets;
+  lost_count_ = loss_ratio * (kSeedPackets + kPriorPackets);
+}
+
+double LossEstimator::get_loss_ratio() const {
+  return std::clamp(lost_count_ / (packet_count_ + kPriorPackets), 0.0, kMaxLossRatio);
+}
+
+double LossEstimator::get_mean_burst_length() const {
+  return std::max(1.0, (burst_packet_count_ + 1) / (std::max(0.0, burst_count_) + 1));
+}
+
+bool LossEstimator::is_excess_loss(double packet_count, double lost_count) const {
+  const double expected_count = packet_count * get_loss_ratio();
+  // The variance of a Poisson number of geometric bursts is its mean times this.
+  const double dispersion = (2 * get_mean_burst_length()) - 1;
+  return lost_count >=
+         expected_count + (4 * std::sqrt(expected_count * dispersion)) + (2 * dispersion) + (0.02 * packet_count);
+}
+
+}  // namespace viewcast

@@ -1,0 +1,46 @@
+// Delay and random loss of one direction of a path.
+#pragma once
+
+#include <array>
+
+#include "base/units.h"
+
+namespace viewcast {
+
+// The minimum of the last few buckets. A bucket spans bucket_length from its first value, so a path with few values
+// looks further back.
+class WindowedMinimum {
+ public:
+  explicit WindowedMinimum(Duration bucket_length) : bucket_length_(bucket_length) {}
+  void add_value(TimePoint time, Duration value);
+  [[nodiscard]] Duration get_minimum() const { return minimum_; }
+
+ private:
+  Duration bucket_length_;
+  std::array<Duration, 4> buckets_{};
+  size_t bucket_index_ = 0;
+  TimePoint bucket_start_time_ = kDistantPast;
+  Duration minimum_{};
+};
+
+// Averages over the last 3 s or 3,000 packets, whichever is longer, and over at most 30 s.
+class LossEstimator {
+ public:
+  void record_packets(TimePoint now, double packet_count, double lost_count);
+  void record_bursts(double burst_count, double lost_count);
+  void seed_loss_ratio(double loss_ratio);
+
+  [[nodiscard]] double get_loss_ratio() const;
+  [[nodiscard]] double get_mean_burst_length() const;
+  // Whether random loss at the estimated ratio is very unlikely to lose lost_count of packet_count packets.
+  [[nodiscard]] bool is_excess_loss(double packet_count, double lost_count) const;
+
+ private:
+  TimePoint update_time_ = kDistantPast;
+  double packet_count_ = 0;
+  double lost_count_ = 0;
+  double burst_count_ = 0;
+  double burst_packet_count_ = 0;
+};
+
+}  // namespace viewcast

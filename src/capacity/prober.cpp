@@ -1,0 +1,129 @@
+#include "capacity/prober.h"
+
+#include <algorithm>
+
+#include "capacity/pacing.h"
+
+namespace viewcast {
+namespace {
+
+constexpr Duration kProbeDuration = 40ms;
+constexpr double kMinProbeSize = 12 * 1500;
+constexpr Duration kMaxProbeDuration = 150ms;
+constexpr Duration kIdleLinkBacklog = 25ms;
+constexpr Duration kIdleTime = 500ms;
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kLimitingProbeInterval = 1s;
+constexpr Duration kRecoveryProbeInterval = 800ms;
+constexpr Duration kRecoveryTime = 60s;
+constexpr Duration kRefreshProbeInterval = 12s;
+constexpr double kLimitingUtilization = 0.7;
+constexpr double kBudgetShare = 0.05;
+constexpr Duration kInitialBudget = 2s;
+constexpr Duration kMaxBudget = 300ms;
+
+bool is_probe_possible(const Path& path) {
+  return path.is_probing_enabled && path.clock.is_ready() && !path.is_peer_downlink_full;
+}
+
+// When the last probe has been reported and fitted.
+TimePoint get_result_time(const Path& path) {
+  return path.probe_time + path.round_trip_time + 250ms;
+}
+
+TimePoint get_link_probe_time(TimePoint now, const Path& path) {
+  const bool is_local = path.kind == PathKind::kLocal;
+  if (!is_probe_possible(path) || (is_local && !path.is_measured)) return kNever;
+  if (path.is_probe_requested || (!is_local && path.probe_count < kInitialProbeCount)) return get_result_time(path);
+  const BitRate capacity = path.link.get_capacity();
+  const auto recent_byte_count = static_cast<double>(path.log.count_bytes_since(now - 500ms));
+  Duration interval = kRefreshProbeInterval;
+  if (capacity < path.capacity_before_decrease * 0.6 && now - path.decrease_time < kRecoveryTime) {
+    interval = kRecoveryProbeInterval;
+  } else if (recent_byte_count > kLimitingUtilization * capacity.get_byte_count(500ms)) {
+    interval = kLimitingProbeInterval;
+  } else if (is_local) {
+    return kNever;
+  }
+  return std::max(std::max(path.probe_time, path.confirmed_time) + interval, get_result_time(path));
+}
+
+// The widest link shows the uplink best.
+Path* select_uplink_probe_path(const Uplink& uplink) {
+  Path* widest = nullptr;
+  for (Path* path : uplink.paths) {
+    if (is_probe_possible(*path) && (widest == nullptr || path->link.get_capacity() > widest->link.get_capacity())) {
+      widest = path;
+    }
+  }
+  return widest;
+}
+
+}  // namespace
+
+std::optional<ProbeRequest> Prober::poll_probe(TimePoint now, Uplink& uplink, std::span<Path* const> local_paths) {
+  if (now < next_poll_time_) return std::nullopt;
+  if (path_ != nullptr && now >= end_time_) path_ = nullptr;
+  if (path_ == nullptr) start_next_probe(now, uplink, local_paths);
+  if (path_ == nullptr) return std::nullopt;
+  const Duration backlog_limit = now - path_->frame_send_time > kIdleTime ? kIdleLinkBacklog : kPacedBacklog;
+  const size_t byte_count = get_allowance(now, uplink, *path_, backlog_limit);
+  if (byte_count == 0) {
+    next_poll_time_ = get_send_time(uplink, *path_, backlog_limit);
+    return std::nullopt;
+  }
+  if (path_->kind == PathKind::kRemote) {
+    budget_ -= uplink.bottleneck.get_capacity().get_transfer_time(static_cast<double>(byte_count));
+  }
+  return ProbeRequest{.peer = path_->peer, .byte_count = byte_count};
+}
+
+void Prober::remove_path(const Path& path) {
+  if (path_ == &path) path_ = nullptr;
+}
+
+void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* const> local_paths) {
+  refill_budget(now);
+  TimePoint earliest_time = kNever;
+  bool has_candidate = false;
+  const auto consider_path = [&](Path* path, TimePoint time) {
+    has_candidate |= path->is_probing_enabled;
+    if (time > now || time >= earliest_time) return;
+    earliest_time = time;
+    path_ = path;
+  };
+  for (Path* path : local_paths) consider_path(path, get_link_probe_time(now, *path));
+  for (Path* path : uplink.paths) consider_path(path, budget_ > 0us ? get_link_probe_time(now, *path) : kNever);
+
+  const BitRate uplink_capacity = uplink.bottleneck.get_capacity();
+  const bool is_uplink_due = uplink.is_probe_requested ||
+                             (uplink_capacity < std::min(uplink.configured_capacity, uplink.bottleneck.get_limit()) &&
+                              now - std::max(uplink_probe_time_, uplink.confirmed_time) > kRecoveryProbeInterval);
+  if (Path* widest = is_uplink_due ? select_uplink_probe_path(uplink) : nullptr;
+      widest != nullptr && now >= get_result_time(*widest) && now >= uplink.evidence_time) {
+    path_ = widest;
+    uplink_probe_time_ = now;
+    uplink.is_probe_requested = false;
+  }
+  if (path_ == nullptr) {
+    next_poll_time_ =
+        has_candidate ? now + from_seconds(to_seconds(kPollInterval) * random_.draw_uniform(0.5, 1.5)) : kNever;
+    return;
+  }
+  path_->probe_time = now;
+  path_->is_probe_requested = false;
+  path_->probe_count = std::min(path_->probe_count + 1, kInitialProbeCount);
+  end_time_ =
+      now + std::clamp(path_->link.get_capacity().get_transfer_time(kMinProbeSize), kProbeDuration, kMaxProbeDuration);
+}
+
+void Prober::refill_budget(TimePoint now) {
+  if (refill_time_ == kDistantPast) {
+    budget_ = kInitialBudget;
+  } else if (budget_ < kMaxBudget) {
+    budget_ = std::min(kMaxBudget, budget_ + from_seconds(to_seconds(now - refill_time_) * kBudgetShare));
+  }
+  refill_time_ = now;
+}
+
+}  // namespace viewcast

@@ -1,0 +1,50 @@
+#include "capacity/uplink.h"
+
+#include <algorithm>
+
+namespace viewcast {
+namespace {
+
+constexpr double kConfiguredTolerance = 0.035;
+constexpr double kBurstRateRatio = 2.5;
+constexpr double kPriorShareOfUplink = 0.4;
+constexpr size_t kMinPathsForPrior = 3;
+constexpr Duration kDecreaseEpisode = 600ms;
+
+}  // namespace
+
+void set_uplink_capacity(Uplink& uplink, BitRate capacity) {
+  const bool is_near_configured = std::abs((capacity / uplink.configured_capacity) - 1) < kConfiguredTolerance;
+  uplink.bottleneck.set_capacity(is_near_configured ? uplink.configured_capacity : capacity);
+  uplink.burst_queue.set_rate(uplink.bottleneck.get_capacity() * kBurstRateRatio);
+}
+
+void set_link_capacity(TimePoint now, Path& path, BitRate capacity) {
+  if (path.is_measured && capacity < path.link.get_capacity()) {
+    if (now - path.decrease_time > kDecreaseEpisode) path.capacity_before_decrease = path.link.get_capacity();
+    path.decrease_time = now;
+  }
+  path.is_measured = true;
+  path.link.set_capacity(capacity);
+}
+
+void undo_link_decreases(Uplink& uplink, TimePoint time) {
+  for (Path* path : uplink.paths) {
+    if (path->decrease_time < time) continue;
+    path->link.set_capacity(std::max(path->link.get_capacity(), path->capacity_before_decrease));
+    path->decrease_time = kDistantPast;
+  }
+}
+
+BitRate get_prior_capacity(const Uplink& uplink) {
+  std::vector<BitRate> capacities;
+  for (const Path* path : uplink.paths) {
+    if (path->is_measured) capacities.push_back(path->link.get_capacity());
+  }
+  if (capacities.size() < kMinPathsForPrior) return uplink.bottleneck.get_capacity() * kPriorShareOfUplink;
+  const auto quartile = capacities.begin() + (std::ssize(capacities) / 4);
+  std::ranges::nth_element(capacities, quartile);
+  return *quartile;
+}
+
+}  // namespace viewcast
