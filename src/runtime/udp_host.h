@@ -43,7 +43,7 @@ class UdpHost final : public DatagramSink {
 
   MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size) override;
 
-  // Returns after the turn in which request_stop was called, with that turn's datagrams sent. May be called again.
+  // After request_stop, runs the waiting tasks, calls advance, sends its datagrams and returns. May be called again.
   void run_endpoint(Endpoint& endpoint);
   // Thread-safe.
   void request_stop();

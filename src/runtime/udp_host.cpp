@@ -1,0 +1,170 @@
+#include "runtime/udp_host.h"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+
+#include <atomic>
+#include <csignal>
+#include <map>
+#include <mutex>
+
+#include "runtime/process_clock.h"
+#include "runtime/receive_batch.h"
+#include "runtime/send_batch.h"
+
+namespace viewcast {
+namespace {
+
+// After a stall, the backlog is read before timers run, so that they do not take it for silence; but only this long.
+constexpr Duration kMaxReceiveTime = 4ms;
+constexpr Duration kMaxWaitTime = 60s;
+constexpr unsigned long kTimerSlackNs = 1000;  // The kernel's default is 50 us.
+
+}  // namespace
+
+class UdpHost::Implementation {
+ public:
+  explicit Implementation(const UdpHostConfig& config)
+      : socket(config), wakeup_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {}
+
+  void run_endpoint(Endpoint& endpoint) {
+    check_system_call(prctl(PR_SET_TIMERSLACK, kTimerSlackNs), "prctl");
+    TimePoint next_time = kDistantPast;
+    bool should_stop = false;
+    while (!should_stop) {
+      std::array<pollfd, 3> requests = {{{.fd = socket.get_descriptor(), .events = POLLIN},
+                                         {.fd = wakeup_.get(), .events = POLLIN},
+                                         {.fd = signals_.get(), .events = POLLIN}}};
+      wait_for_events(requests, next_time);
+      if (requests[0].revents != 0) receive_datagrams(endpoint);
+      if (requests[2].revents != 0) run_signal_handlers();
+      // Read first, so that the tasks which were posted before request_stop still run.
+      should_stop = is_stop_requested.exchange(false);
+      if (requests[1].revents != 0) acknowledge_wakeup();
+      if (requests[1].revents != 0 || should_stop) run_tasks();
+      next_time = endpoint.advance(update_time());
+      send_batch.send_datagrams();
+    }
+  }
+
+  bool post_task(Task task) {
+    {
+      const std::scoped_lock lock(task_mutex_);
+      if (tasks_.size() >= kMaxPendingTaskCount) return false;
+      tasks_.push_back(std::move(task));
+    }
+    wake_loop();
+    return true;
+  }
+
+  void wake_loop() {
+    if (!is_wakeup_pending_.exchange(true)) check_system_call(eventfd_write(wakeup_.get(), 1), "eventfd_write");
+  }
+
+  void set_signal_handler(int signal_number, Task handler) {
+    signal_handlers_[signal_number] = std::move(handler);
+    sigset_t signal_set;
+    sigemptyset(&signal_set);
+    for (const auto& entry : signal_handlers_) sigaddset(&signal_set, entry.first);
+    pthread_sigmask(SIG_BLOCK, &signal_set, nullptr);
+    signals_ = FileDescriptor(check_system_call(signalfd(-1, &signal_set, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
+  }
+
+  UdpSocket socket;
+  UdpHostCounters counters;
+  SendBatch send_batch{socket, counters};
+  std::atomic<bool> is_stop_requested = false;
+
+ private:
+  TimePoint update_time() { return endpoint_time_ = std::max(endpoint_time_, read_process_clock()); }
+
+  static void wait_for_events(std::span<pollfd> requests, TimePoint next_time) {
+    const int64_t wait_us = std::clamp(next_time - read_process_clock(), 0us, kMaxWaitTime).count();
+    const timespec timeout{.tv_sec = wait_us / 1'000'000, .tv_nsec = wait_us % 1'000'000 * 1000};
+    const int result = ppoll(requests.data(), requests.size(), &timeout, nullptr);
+    if (errno != EINTR) check_system_call(result, "ppoll");
+  }
+
+  void receive_datagrams(Endpoint& endpoint) {
+    if (!receive_batch_.deliver_datagrams(endpoint, endpoint_time_)) return;
+    const TimePoint end_time = read_process_clock() + kMaxReceiveTime;
+    while (receive_batch_.deliver_datagrams(endpoint, endpoint_time_) && read_process_clock() < end_time) {
+    }
+  }
+
+  void run_signal_handlers() {
+    signalfd_siginfo signal_info{};
+    while (read(signals_.get(), &signal_info, sizeof(signal_info)) == sizeof(signal_info)) {
+      signal_handlers_.at(static_cast<int>(signal_info.ssi_signo))(update_time());
+    }
+  }
+
+  void acknowledge_wakeup() {
+    eventfd_t wakeup_count = 0;
+    check_system_call(eventfd_read(wakeup_.get(), &wakeup_count), "eventfd_read");
+    is_wakeup_pending_ = false;
+  }
+
+  void run_tasks() {
+    std::vector<Task> tasks;
+    {
+      const std::scoped_lock lock(task_mutex_);
+      tasks.swap(tasks_);
+    }
+    for (const Task& task : tasks) task(update_time());
+  }
+
+  ReceiveBatch receive_batch_{socket, counters};
+  TimePoint endpoint_time_ = kDistantPast;  // The latest time that was passed to the endpoint.
+  FileDescriptor wakeup_;
+  std::atomic<bool> is_wakeup_pending_ = false;
+  std::mutex task_mutex_;
+  std::vector<Task> tasks_;
+  FileDescriptor signals_;
+  std::map<int, Task> signal_handlers_;
+};
+
+UdpHost::UdpHost(const UdpHostConfig& config) : implementation_(std::make_unique<Implementation>(config)) {}
+
+UdpHost::~UdpHost() = default;
+
+MutableByteSpan UdpHost::allocate_datagram(const SocketAddress& destination, size_t size) {
+  return implementation_->send_batch.allocate_datagram(destination, size);
+}
+
+void UdpHost::run_endpoint(Endpoint& endpoint) {
+  implementation_->run_endpoint(endpoint);
+}
+
+void UdpHost::request_stop() {
+  implementation_->is_stop_requested = true;
+  implementation_->wake_loop();
+}
+
+bool UdpHost::post_task(Task task) {
+  return implementation_->post_task(std::move(task));
+}
+
+void UdpHost::request_advance() {
+  implementation_->wake_loop();
+}
+
+void UdpHost::set_signal_handler(int signal_number, Task handler) {
+  implementation_->set_signal_handler(signal_number, std::move(handler));
+}
+
+SocketAddress UdpHost::get_local_address() const {
+  return implementation_->socket.get_local_address();
+}
+
+size_t UdpHost::get_receive_buffer_size() const {
+  return implementation_->socket.get_receive_buffer_size();
+}
+
+UdpHostCounters UdpHost::get_counters() const {
+  return implementation_->counters;
+}
+
+}  // namespace viewcast
