@@ -13,35 +13,17 @@
 #include "base/frame_info.h"
 #include "base/identifiers.h"
 #include "link/frame.h"
+#include "link/transport_options.h"
 #include "link/transport_statistics.h"
 #include "wire/topic.h"
 
 namespace viewcast {
 
 class SecurityProvider;
+class SessionTable;
 
 inline constexpr size_t kMaxStateSize = 1 << 20;
 inline constexpr size_t kMaxEventSize = 1000;
-
-struct TransportConfig {
-  // Shared by all paths to other sites. Peers of the own site use neither. The figures are initial estimates.
-  BitRate uplink_capacity;
-  BitRate downlink_capacity;
-  std::optional<BitRate> uplink_limit;  // The operator's hard cap.
-  Duration deadline = 300ms;            // Frames older than this leave the cache.
-  uint64_t seed = 0;                    // Differs from one start of the process to the next.
-};
-
-struct SendOptions {
-  // The sum of 1 / rank over the viewers that depend on this copy. Under overload the lowest value is dropped first.
-  float priority = 1;
-  // The frame is of use if its last byte reaches the peer by this time, and is dropped as soon as it cannot.
-  TimePoint arrival_deadline;
-  // The earlier time by which the peer needs it to forward it to its whole subtree in time.
-  TimePoint arrival_target;
-  // Prefetched and lingering streams use only capacity that no other frame needs.
-  bool is_speculative = false;
-};
 
 // Rates count IP and UDP headers.
 struct PathStatus {
@@ -50,10 +32,12 @@ struct PathStatus {
   BitRate capacity;  // Toward the peer, of this path alone; the uplink may be smaller.
   double loss_ratio = 0;
   double wire_overhead = 1;  // Bytes on the wire per frame byte: headers and loss repair.
-  Duration repair_delay{};   // What loss repair adds to a frame's arrival time at about the 99th percentile.
-  Duration clock_error{};    // The bound on to_local_time's error, apart from path asymmetry.
+  // The time that a frame's parity takes. Retransmissions need no reserve: they use only a frame's own slack.
+  Duration repair_delay{};
+  Duration clock_error{};  // The bound on to_local_time's error, apart from path asymmetry.
   TimePoint last_receive_time;
   SocketAddress address;
+  size_t mtu = 0;
 };
 
 // What the transport learned about a path. A standby that takes over starts from the active gateway's values.
@@ -102,9 +86,10 @@ class Transport final : public Endpoint {
   void set_state(TimePoint now, PeerId peer, Topic topic, ByteSpan value, bool is_urgent = true);
   void send_event(TimePoint now, PeerId peer, Topic topic, ByteSpan event);
 
-  // Adds a complete frame of info.size bytes, `header` followed by `payload`, to the cache.
+  // Adds a complete frame of info.size bytes, `header` followed by `payload`, to the cache. Its frame_number
+  // must be new.
   FramePointer create_frame(const FrameInfo& info, ByteSpan header, ByteSpan payload);
-  // Complete and partial frames that are within the deadline, oldest first.
+  // Complete and partial frames that are within the deadline, oldest first. A viewer caches only partial frames.
   [[nodiscard]] std::vector<FramePointer> get_cached_frames(StreamId stream) const;
   // Does nothing if the frame was already sent to `peer` or is queued for it.
   void send_frame(TimePoint now, PeerId peer, const FramePointer& frame, const SendOptions& options);
@@ -114,12 +99,16 @@ class Transport final : public Endpoint {
 
   [[nodiscard]] TimePoint to_local_time(PeerId peer, TimePoint peer_time) const;
   [[nodiscard]] PathStatus get_path_status(PeerId peer) const;
+  // Much cheaper than get_path_status.
+  [[nodiscard]] TimePoint get_last_receive_time(PeerId peer) const;
   // What frames may use, after control traffic.
   [[nodiscard]] BitRate get_uplink_capacity() const;
   [[nodiscard]] BitRate get_downlink_capacity() const;
   void seed_path(TimePoint now, PeerId peer, const PathSeed& seed);
   void seed_site_capacity(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity);
   [[nodiscard]] TransportStatistics get_statistics() const;
+  // For the status of dialed addresses, and the counters of handshakes.
+  [[nodiscard]] const SessionTable& get_session_table() const;
 
  private:
   class Implementation;

@@ -31,10 +31,9 @@ enum class DropCause : uint8_t {
   kEventQueueFull,
 };
 inline constexpr std::array<std::string_view, 15> kDropCauseNames = {
-    "send_deadline",      "send_overload",          "send_incomplete",  "send_cancelled",
-    "send_queue_full",    "receive_incomplete",     "receive_late",     "receive_rejected",
-    "receive_cache_full", "packet_unauthenticated", "packet_malformed", "packet_unknown_frame",
-    "repair_late",        "repair_budget",          "event_queue_full"};
+    "send_deadline",      "send_overload",        "send_incomplete",  "send_cancelled",     "send_queue_full",
+    "receive_incomplete", "receive_late",         "receive_rejected", "receive_cache_full", "packet_unauthenticated",
+    "packet_malformed",   "packet_unknown_frame", "repair_late",      "repair_budget",      "event_queue_full"};
 
 // Byte counts include IP, UDP and encryption overhead.
 struct TransportStatistics {

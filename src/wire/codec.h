@@ -44,6 +44,7 @@ class MessageWriter {
   void write(BitRate rate) { write_varint(static_cast<uint64_t>(std::llround(std::max(0.0, rate.to_bps() / 1e3)))); }
   void write(const std::string& text) { write_bytes({reinterpret_cast<const uint8_t*>(text.data()), text.size()}); }
   void write(const ByteVector& bytes) { write_bytes(bytes); }
+  void write(ByteSpan bytes) { write_bytes(bytes); }
   template <typename T>
   void write(const std::vector<T>& values) {
     write_varint(values.size());
@@ -64,6 +65,8 @@ class MessageWriter {
   }
 
   ByteVector take_bytes() { return std::move(bytes_); }
+  [[nodiscard]] ByteSpan get_bytes() const { return bytes_; }
+  void clear() { bytes_.clear(); }
 
  private:
   void write_varint(uint64_t value);
@@ -97,6 +100,8 @@ class MessageReader {
   void read(BitRate& rate) { rate = BitRate::from_bps(static_cast<double>(read_varint(UINT32_MAX)) * 1e3); }
   void read(std::string& text);
   void read(ByteVector& bytes);
+  // The result points into the reader's input.
+  void read(ByteSpan& bytes) { bytes = read_bytes(read_varint(bytes_.size())); }
   template <typename T>
   void read(std::vector<T>& values) {
     values.clear();
@@ -117,6 +122,7 @@ class MessageReader {
   }
 
   [[nodiscard]] bool is_valid() const { return is_valid_; }
+  [[nodiscard]] size_t get_remaining_size() const { return bytes_.size(); }
 
  private:
   uint64_t read_varint(uint64_t maximum);
