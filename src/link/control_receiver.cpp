@@ -1,6 +1,7 @@
 #include "link/control_receiver.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "link/control_sender.h"
 #include "link/transport.h"

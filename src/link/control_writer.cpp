@@ -1,5 +1,7 @@
 #include "link/control_writer.h"
 
+#include <utility>
+
 namespace viewcast {
 
 void ControlWriter::begin_packets(TimePoint now, PeerPath& path) {

@@ -1,6 +1,7 @@
 #include "link/mtu_prober.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace viewcast {
 namespace {

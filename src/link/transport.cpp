@@ -18,7 +18,11 @@ class Transport::Implementation final : public SessionListener, public FrameRece
         is_viewer(security.get_identity().role == Role::kViewer),
         listener(transport_listener),
         sessions({.seed = config.seed, .first_packet_number = config.first_packet_number}, security, sink, *this),
-        capacity({config.uplink_capacity, config.downlink_capacity, config.uplink_limit, config.seed}) {}
+        capacity({.uplink_capacity = config.uplink_capacity,
+                  .downlink_capacity = config.downlink_capacity,
+                  .uplink_limit = config.uplink_limit,
+                  .seed = config.seed,
+                  .receive_buffer_size = config.receive_buffer_size}) {}
 
   PeerLink* find_link(PeerId peer) const {
     const auto found = links.find(peer);

@@ -25,6 +25,7 @@ struct TransportConfig {
   Duration deadline = 300ms;            // Frames older than this leave the cache.
   uint64_t seed = 0;                    // Differs from one start of the process to the next.
   size_t max_cache_bytes = 256 << 20;   // Beyond it the oldest frames leave the cache early.
+  size_t receive_buffer_size = 212992;  // The socket's SO_RCVBUF, which limits how fast local peers may burst.
   SchedulingPolicy scheduling_policy = SchedulingPolicy::kEarliestTarget;
   RepairPolicy repair_policy = RepairPolicy::kHybrid;
   uint64_t first_packet_number = 0;  // Of each session.
