@@ -7,6 +7,10 @@ namespace viewcast::scenario {
 
 inline constexpr int kPoseRateHz = 30;
 
+inline std::array<float, 3> to_floats(const Vector3& vector) {
+  return {static_cast<float>(vector[0]), static_cast<float>(vector[1]), static_cast<float>(vector[2])};
+}
+
 // The point that the site's cameras aim at, 1 m above its stage.
 Vector3 get_stage_center(const Site& site);
 

@@ -192,6 +192,8 @@ struct Scenario {
   [[nodiscard]] std::optional<size_t> find_source_site(std::string_view stream_name) const;
   // In bytes, with rate_scale applied.
   [[nodiscard]] double get_mean_frame_size() const { return stream.mbps * rate_scale * 1e6 / 8 / stream.fps; }
+  // The same for key frames only, or for the other frames only.
+  [[nodiscard]] double get_mean_frame_size(bool is_keyframe) const;
 };
 
 // Gateways and clients start this long before time 0.

@@ -1,0 +1,1 @@
+viewcast_add_module(network_model DEPENDS viewcast_base viewcast_scenario)
