@@ -150,10 +150,7 @@ void read_run_settings(const JsonField& root, Scenario& scenario) {
   scenario.deadline_ms = root.find_number("deadline_ms", {1, kDelayRangeMs.maximum}).value_or(scenario.deadline_ms);
   scenario.rate_scale = root.find_number("rate_scale", kRateScaleRange).value_or(scenario.rate_scale);
   scenario.queue_ms = root.find_number("queue_ms", {0.1, kDelayRangeMs.maximum}).value_or(scenario.queue_ms);
-  if (const auto policy = root.find_member("policy")) {
-    scenario.policy = policy->get_string();
-    if (!parse_policy(scenario.policy)) policy->reject_value("the name of a policy");
-  }
+  if (const auto policy = root.find_member("policy")) scenario.policy = policy->get_string();
   if (const auto stream = root.find_member("stream")) scenario.stream = read_stream_settings(*stream);
 }
 
@@ -255,12 +252,7 @@ void apply_overrides(const Overrides& overrides, Scenario& scenario) {
     scenario.duration_s = check_option("--duration-s", *overrides.duration_s, kDurationRangeS);
     if (scenario.warmup_s >= scenario.duration_s) scenario.warmup_s = scenario.duration_s / 2;
   }
-  if (overrides.policy) {
-    if (!parse_policy(*overrides.policy)) {
-      throw InputError(fmt::format("--policy is \"{}\", expected the name of a policy", *overrides.policy));
-    }
-    scenario.policy = *overrides.policy;
-  }
+  scenario.policy = overrides.policy.value_or(scenario.policy);
 }
 
 }  // namespace viewcast::scenario

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/error.h"
+#include "history/history_file.h"
 #include "scenario/file_format.h"
 #include "scenario/scenario_file.h"
 
@@ -160,12 +161,6 @@ Json format_viewer(const Scenario& scenario, const Viewer& viewer) {
   return object;
 }
 
-void remove_histories(const std::filesystem::path& directory) {
-  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
-    if (entry.path().extension() == ".jsonl") std::filesystem::remove(entry.path());
-  }
-}
-
 }  // namespace
 
 std::string format_scenario(const Scenario& scenario) {
@@ -197,12 +192,7 @@ void write_text_file(const std::filesystem::path& path, std::string_view text) {
 }
 
 void prepare_run_directory(const Scenario& scenario, const std::filesystem::path& output_directory) {
-  for (const char* name : {"cameras", "viewers"}) {
-    std::error_code error;
-    std::filesystem::create_directories(output_directory / name, error);
-    if (error) throw InputError(fmt::format("--output-directory {}: {}", output_directory.string(), error.message()));
-    remove_histories(output_directory / name);
-  }
+  history::prepare_run_directory(output_directory);
   write_text_file(output_directory / "scenario.json", format_scenario(scenario));
 }
 

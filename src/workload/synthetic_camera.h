@@ -39,8 +39,7 @@ class SyntheticCamera {
   size_t draw_frame_size(bool is_keyframe);
   void publish_frame(const Capture& capture);
 
-  scenario::StreamSettings stream_settings_;
-  double mean_frame_size_;
+  const scenario::Scenario& scenario_;
   std::string stream_name_;
   viewcast_publisher* publisher_;
   WorkloadHost host_;

@@ -34,7 +34,7 @@ class SyntheticViewer {
   Duration send_ranking(Duration now);
   Duration send_pose(Duration now);
   void poll_events();
-  void record_event(Duration time, const viewcast_event& event);
+  void record_event(history::ViewerEvent event);
 
   const scenario::Viewer& settings_;
   viewcast_viewer* viewer_;
@@ -47,7 +47,6 @@ class SyntheticViewer {
   int64_t next_pose_index_ = 0;
   std::optional<Duration> send_time_;  // Set while the events that follow a request are polled.
   Duration last_record_time_ = Duration::min();
-  std::string line_;
 };
 
 }  // namespace viewcast::workload

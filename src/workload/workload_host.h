@@ -2,18 +2,19 @@
 #pragma once
 
 #include <functional>
-#include <string_view>
 
 #include "base/units.h"
+#include "history/history.h"
 
 namespace viewcast::workload {
 
 struct WorkloadHost {
   // True time since time 0 of the run, unaffected by site clocks. Negative during the lead time.
   std::function<Duration()> get_true_time;
-  // Appends one line, which ends in a newline, to the client's history. A camera's line must survive a SIGKILL that
-  // follows the call.
-  std::function<void(std::string_view line)> append_history;
+  // For a camera. The record must survive a SIGKILL that follows the call.
+  std::function<void(history::CapturedFrame frame)> record_frame;
+  // For a viewer.
+  std::function<void(history::ViewerEvent event)> record_event;
 };
 
 }  // namespace viewcast::workload
