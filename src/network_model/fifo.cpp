@@ -66,7 +66,8 @@ void Fifo::add_cross_traffic(Time now, BitRate rate) {
 }
 
 double Fifo::get_capacity_bytes(Time now) const {
-  return capacity_bytes_ + (static_cast<double>(std::max(now - capacity_time_, Time{}).count()) / nanoseconds_per_byte_);
+  return capacity_bytes_ +
+         (static_cast<double>(std::max(now - capacity_time_, Time{}).count()) / nanoseconds_per_byte_);
 }
 
 double Fifo::get_delay_percentile_ms(double fraction) const {

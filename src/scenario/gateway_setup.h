@@ -10,7 +10,8 @@
 namespace viewcast::scenario {
 
 // Returns the address at which a process at site `observer_index` reaches a gateway of site `site_index`.
-using GatewayAddressResolver = std::function<SocketAddress(size_t observer_index, size_t site_index, int gateway_index)>;
+using GatewayAddressResolver =
+    std::function<SocketAddress(size_t observer_index, size_t site_index, int gateway_index)>;
 
 // Lists every other site that is not behind a NAT as a peer, whether or not a link leads there. Leaves
 // public_addresses empty. Throws InputError if scenario.policy is unknown.

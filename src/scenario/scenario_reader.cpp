@@ -167,7 +167,8 @@ void check_frame_sizes(const Scenario& scenario, std::string_view source_name) {
 
 double check_option(std::string_view option, double value, Range range) {
   if (value >= range.minimum && value <= range.maximum) return value;
-  throw InputError(fmt::format("{} is {}, expected a number from {} to {}", option, value, range.minimum, range.maximum));
+  throw InputError(
+      fmt::format("{} is {}, expected a number from {} to {}", option, value, range.minimum, range.maximum));
 }
 
 }  // namespace
@@ -230,7 +231,8 @@ Scenario load_scenario(const std::filesystem::path& path) {
   const uintmax_t size = std::filesystem::file_size(path, error);
   if (error) throw InputError(fmt::format("{}: {}", path.string(), error.message()));
   if (size > kMaxScenarioFileSize) {
-    throw InputError(fmt::format("{}: size is {} bytes, expected at most {}", path.string(), size, kMaxScenarioFileSize));
+    throw InputError(
+        fmt::format("{}: size is {} bytes, expected at most {}", path.string(), size, kMaxScenarioFileSize));
   }
   std::string text(size, '\0');
   if (!std::ifstream(path, std::ios::binary).read(text.data(), static_cast<std::streamsize>(size))) {

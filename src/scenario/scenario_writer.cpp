@@ -6,7 +6,7 @@
 #include <fstream>
 
 #include "base/error.h"
-#include "history/history_file.h"
+#include "history/history_files.h"
 #include "scenario/file_format.h"
 #include "scenario/scenario_file.h"
 

@@ -24,9 +24,9 @@ SyntheticCamera::SyntheticCamera(const scenario::Scenario& scenario, std::string
       publisher_(publisher),
       host_(std::move(host)),
       random_(derive_seed(scenario, "camera " + stream_name_)),
-      payload_source_(payload_source ? std::move(payload_source)
-                                     : std::make_unique<RandomPayloadSource>(
-                                           derive_seed(scenario, "payload " + stream_name_))),
+      payload_source_(payload_source
+                          ? std::move(payload_source)
+                          : std::make_unique<RandomPayloadSource>(derive_seed(scenario, "payload " + stream_name_))),
       free_running_phase_(random_.draw_uniform()),
       frames_until_keyframe_(1 + static_cast<int>(random_.draw_index(scenario.stream.keyframe_interval))) {
   for (const scenario::Event& event : scenario.events) {
@@ -54,8 +54,8 @@ void SyntheticCamera::schedule_capture() {
   const int64_t now_us = viewcast_publisher_get_time_us(publisher_);
   if (ignores_grid_) {
     const double period_us = 1e6 / scenario_.stream.fps;
-    const double earliest_us = std::max(static_cast<double>(now_us),
-                                        static_cast<double>(previous_capture_time_us) + (period_us / 2));
+    const double earliest_us =
+        std::max(static_cast<double>(now_us), static_cast<double>(previous_capture_time_us) + (period_us / 2));
     const double tick_index = std::ceil((earliest_us / period_us) - free_running_phase_);
     next_capture_ = {.capture_time_us = std::llround((tick_index + free_running_phase_) * period_us)};
   } else {
