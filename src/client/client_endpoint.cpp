@@ -13,15 +13,18 @@ namespace {
 constexpr Duration kClientHeartbeatInterval = 100ms;
 
 // A client has no path to another site, so it has no uplink or downlink to share.
-TransportConfig make_transport_config(uint64_t seed) {
+TransportConfig make_transport_config(const ClientHost& host) {
   constexpr BitRate kUnusedCapacity = BitRate::from_mbps(1000);
-  return {.uplink_capacity = kUnusedCapacity, .downlink_capacity = kUnusedCapacity, .seed = seed};
+  return {.uplink_capacity = kUnusedCapacity,
+          .downlink_capacity = kUnusedCapacity,
+          .seed = host.seed,
+          .receive_buffer_size = host.receive_buffer_size};
 }
 
 }  // namespace
 
 ClientEndpoint::ClientEndpoint(const ClientHost& host, Role role)
-    : host_(host), transport_(make_transport_config(host.seed), *host.security, *host.sink, *this) {
+    : host_(host), transport_(make_transport_config(host), *host.security, *host.sink, *this) {
   if (get_identity().role == role) return;
   throw InputError(role == Role::kCamera ? "a publisher needs a camera's credential"
                                          : "a viewer needs a viewer's credential");

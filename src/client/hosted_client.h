@@ -25,7 +25,8 @@ struct ClientHost {
   SecurityProvider* security = nullptr;
   Identity identity;
   std::vector<SocketAddress> gateway_addresses;
-  uint64_t seed = 0;  // Differs from one start of the process to the next.
+  uint64_t seed = 0;                     // Differs from one start of the process to the next.
+  size_t receive_buffer_size = 212'992;  // Of the socket. It limits how fast a gateway may send a burst.
 };
 
 // options.connection is ignored. These throw InputError for invalid options.

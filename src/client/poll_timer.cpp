@@ -2,10 +2,8 @@
 
 #include <poll.h>
 #include <sys/timerfd.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <system_error>
 
 #include "runtime/process_clock.h"
 
@@ -18,13 +16,8 @@ timespec to_timespec(Duration duration) {
 
 }  // namespace
 
-PollTimer::PollTimer() : file_descriptor_(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK)) {
-  if (file_descriptor_ < 0) throw std::system_error(errno, std::generic_category(), "timerfd_create");
-}
-
-PollTimer::~PollTimer() {
-  close(file_descriptor_);
-}
+PollTimer::PollTimer()
+    : timer_(check_system_call(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC | TFD_NONBLOCK), "timerfd_create")) {}
 
 // Setting a timerfd also clears its expirations, so the descriptor is never read.
 void PollTimer::set_time(TimePoint time) {
@@ -33,11 +26,11 @@ void PollTimer::set_time(TimePoint time) {
   itimerspec setting{};
   // The conversion rounds, and the application must not wake before `time`.
   if (time != kNever) setting.it_value = to_timespec(std::max(to_host_monotonic(time), 0us) + 1us);
-  timerfd_settime(file_descriptor_, TFD_TIMER_ABSTIME, &setting, nullptr);
+  timerfd_settime(timer_.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
 }
 
 bool PollTimer::wait_until_readable(Duration timeout) const {
-  pollfd descriptor{.fd = file_descriptor_, .events = POLLIN};
+  pollfd descriptor{.fd = timer_.get(), .events = POLLIN};
   const timespec limit = to_timespec(timeout);
   return ppoll(&descriptor, 1, timeout < 0us ? nullptr : &limit, nullptr) > 0;
 }

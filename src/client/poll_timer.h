@@ -2,6 +2,7 @@
 // released at its deadline suffers one wake-up delay and not two.
 #pragma once
 
+#include "base/file_descriptor.h"
 #include "base/units.h"
 
 namespace viewcast {
@@ -10,18 +11,15 @@ class PollTimer {
  public:
   // Throws std::system_error.
   PollTimer();
-  ~PollTimer();
-  PollTimer(const PollTimer&) = delete;
-  PollTimer& operator=(const PollTimer&) = delete;
 
   // `time` is on the process clock, and may be kNever. Not thread-safe.
   void set_time(TimePoint time);
   // Returns whether the descriptor became readable. A negative timeout has no limit. A signal ends the wait.
   [[nodiscard]] bool wait_until_readable(Duration timeout) const;
-  [[nodiscard]] int get_file_descriptor() const { return file_descriptor_; }
+  [[nodiscard]] int get_file_descriptor() const { return timer_.get(); }
 
  private:
-  int file_descriptor_;
+  FileDescriptor timer_;
   TimePoint time_ = kNever;
 };
 

@@ -107,7 +107,7 @@ void PublisherEndpoint::on_gateway_message(TimePoint /*now*/, PeerId gateway, To
 
 TimePoint PublisherEndpoint::advance_client(TimePoint now) {
   Transport& transport = get_transport();
-  selector_.select_gateway(now, [&](PeerId peer) { return transport.get_path_status(peer).last_receive_time; });
+  selector_.select_gateway(now, [&](PeerId peer) { return transport.get_last_receive_time(peer); });
   const GatewayState* active = selector_.get_active_gateway();
   if (active == nullptr) return kNever;
   if (active->timing && active->timing->deadline != deadline_) {

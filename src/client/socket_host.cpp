@@ -62,7 +62,8 @@ ClientHost SocketHost::get_client_host() {
           .sink = &socket_,
           .security = security_.get(),
           .gateway_addresses = gateway_addresses_,
-          .seed = generate_seed()};
+          .seed = generate_seed(),
+          .receive_buffer_size = socket_.get_receive_buffer_size()};
 }
 
 void SocketHost::start_thread(Endpoint& endpoint) {

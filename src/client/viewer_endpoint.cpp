@@ -67,7 +67,7 @@ void ViewerEndpoint::send_event(TimePoint /*now*/, PeerId gateway, Topic topic, 
 }
 
 TimePoint ViewerEndpoint::get_last_receive_time(PeerId gateway) const {
-  return get_transport().get_path_status(gateway).last_receive_time;
+  return get_transport().get_last_receive_time(gateway);
 }
 
 }  // namespace viewcast

@@ -1,0 +1,127 @@
+// A thin C++17 wrapper of viewcast.h: handles own themselves, and errors are exceptions. The C header documents every
+// call and struct.
+#ifndef VIEWCAST_VIEWCAST_HPP
+#define VIEWCAST_VIEWCAST_HPP
+
+#include <chrono>
+#include <memory>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <vector>
+
+#include "viewcast/viewcast.h"
+
+namespace viewcast {
+inline namespace sdk {
+
+class Error : public std::runtime_error {
+ public:
+  explicit Error(viewcast_result result) : std::runtime_error(viewcast_get_last_error()), result_(result) {}
+  [[nodiscard]] viewcast_result get_result() const { return result_; }
+
+ private:
+  viewcast_result result_;
+};
+
+struct ConnectionOptions {
+  std::vector<std::string> gateway_addresses;
+  std::string credential_path;
+};
+
+namespace detail {
+
+// Returns false for VIEWCAST_NO_EVENT.
+inline bool check_result(viewcast_result result) {
+  if (result < 0) throw Error(result);
+  return result == VIEWCAST_OK;
+}
+
+inline std::vector<const char*> get_c_strings(const std::vector<std::string>& strings) {
+  std::vector<const char*> pointers;
+  pointers.reserve(strings.size());
+  for (const std::string& text : strings) pointers.push_back(text.c_str());
+  return pointers;
+}
+
+template <typename Handle, typename Options>
+Handle* create_handle(viewcast_result (*create)(const Options*, Handle**), const ConnectionOptions& connection,
+                      Options options) {
+  const std::vector<const char*> addresses = get_c_strings(connection.gateway_addresses);
+  options.connection = {addresses.data(), addresses.size(), connection.credential_path.c_str()};
+  Handle* handle = nullptr;
+  check_result(create(&options, &handle));
+  return handle;
+}
+
+}  // namespace detail
+
+class Publisher {
+ public:
+  explicit Publisher(const ConnectionOptions& connection, double frames_per_second = 0)
+      : handle_(detail::create_handle(viewcast_publisher_create, connection,
+                                      viewcast_publisher_options{{}, frames_per_second}),
+                viewcast_publisher_destroy) {}
+
+  [[nodiscard]] int64_t get_time_us() const { return viewcast_publisher_get_time_us(get_handle()); }
+  int64_t take_tick_us() { return viewcast_publisher_take_tick_us(get_handle()); }
+  void wait_until(int64_t time_us) const { viewcast_publisher_wait_until(get_handle(), time_us); }
+  bool take_keyframe_request() { return viewcast_publisher_take_keyframe_request(get_handle()); }
+  void publish_frame(const viewcast_outgoing_frame& frame) {
+    detail::check_result(viewcast_publisher_publish_frame(get_handle(), &frame));
+  }
+  [[nodiscard]] viewcast_publisher_status get_status() const {
+    viewcast_publisher_status status{};
+    detail::check_result(viewcast_publisher_get_status(get_handle(), &status));
+    return status;
+  }
+  [[nodiscard]] viewcast_publisher* get_handle() const { return handle_.get(); }
+
+ private:
+  std::unique_ptr<viewcast_publisher, void (*)(viewcast_publisher*)> handle_;
+};
+
+class Viewer {
+ public:
+  // An empty `ranker` selects the default.
+  explicit Viewer(const ConnectionOptions& connection, const std::string& ranker = {})
+      : handle_(detail::create_handle(viewcast_viewer_create, connection, viewcast_viewer_options{{}, ranker.c_str()}),
+                viewcast_viewer_destroy) {}
+
+  [[nodiscard]] int64_t get_time_us() const { return viewcast_viewer_get_time_us(get_handle()); }
+  void set_ranking(const std::vector<std::string>& streams) {
+    const std::vector<const char*> names = detail::get_c_strings(streams);
+    detail::check_result(viewcast_viewer_set_ranking(get_handle(), names.data(), names.size()));
+  }
+  void set_pose(const viewcast_viewpoint& viewpoint) {
+    detail::check_result(viewcast_viewer_set_pose(get_handle(), &viewpoint));
+  }
+  void set_layout(const std::vector<viewcast_site_layout>& sites) {
+    detail::check_result(viewcast_viewer_set_layout(get_handle(), sites.data(), sites.size()));
+  }
+  // The event's pointers are valid until the next call.
+  std::optional<viewcast_event> poll_event() {
+    viewcast_event event{};
+    if (!detail::check_result(viewcast_viewer_poll(get_handle(), &event))) return std::nullopt;
+    return event;
+  }
+  // Returns whether poll_event is due.
+  bool wait_for(std::chrono::microseconds timeout) {
+    return detail::check_result(viewcast_viewer_wait(get_handle(), timeout.count()));
+  }
+  [[nodiscard]] int get_file_descriptor() const { return viewcast_viewer_get_file_descriptor(get_handle()); }
+  [[nodiscard]] viewcast_viewer_status get_status() const {
+    viewcast_viewer_status status{};
+    detail::check_result(viewcast_viewer_get_status(get_handle(), &status));
+    return status;
+  }
+  [[nodiscard]] viewcast_viewer* get_handle() const { return handle_.get(); }
+
+ private:
+  std::unique_ptr<viewcast_viewer, void (*)(viewcast_viewer*)> handle_;
+};
+
+}  // namespace sdk
+}  // namespace viewcast
+
+#endif

@@ -1,0 +1,180 @@
+// The C API, through its C++ wrapper, on loopback sockets with real credentials and a minimal gateway.
+#include <gmock/gmock.h>
+#include <poll.h>
+
+#include <cstdlib>
+#include <filesystem>
+#include <map>
+#include <thread>
+
+#include "link/frame.h"
+#include "link/transport.h"
+#include "runtime/address_text.h"
+#include "runtime/process_clock.h"
+#include "runtime/udp_host.h"
+#include "security/authority.h"
+#include "security/tls_security_provider.h"
+#include "viewcast/viewcast.hpp"
+#include "wire/client_messages.h"
+#include "wire/codec.h"
+
+namespace viewcast {
+namespace {
+
+using testing::HasSubstr;
+using testing::ThrowsMessage;
+
+// Long enough that a slow machine loses no frame.
+constexpr Duration kDeadline = 20s;
+constexpr int kMaxAttemptCount = 600;
+
+// Active from the start. Acknowledges every view, and sends every frame to every viewer.
+class LoopbackGateway final : public TransportListener {
+ public:
+  LoopbackGateway(const Credential& credential, uint64_t term)
+      : term_(term),
+        security_(create_tls_security_provider(credential)),
+        transport_({.deadline = kDeadline, .seed = term}, *security_, socket_, *this),
+        thread_([this] { socket_.run_endpoint(transport_); }) {}
+  ~LoopbackGateway() override {
+    socket_.request_stop();
+    thread_.join();
+  }
+  [[nodiscard]] std::string get_address() const { return format_socket_address(socket_.get_local_address()); }
+
+  void on_peer_connected(TimePoint now, PeerId peer, const Identity& /*identity*/) override {
+    transport_.set_heartbeat_interval(peer, kGatewayHeartbeatInterval);
+    transport_.set_state(now, peer, Topic::kGatewayRole, encode_message(GatewayRole{.is_active = true, .term = term_}));
+    transport_.set_state(now, peer, Topic::kSpaceTiming, encode_message(SpaceTiming{kDeadline, 25, now}));
+  }
+  void on_peer_disconnected(TimePoint /*now*/, PeerId /*peer*/) override {}
+  void on_message(TimePoint now, PeerId peer, Topic topic, ByteSpan message) override {
+    if (topic != Topic::kViewRequest) return;
+    const ViewRequest request = *decode_message<ViewRequest>(message);
+    transport_.set_state(now, peer, Topic::kViewStatus, encode_message(ViewStatus{request.view_id}));
+    viewer_ = peer;
+    for (const FramePointer& frame : frames_) forward_frame(now, frame);
+  }
+  bool accept_frame(TimePoint /*now*/, PeerId /*peer*/, const FrameInfo& /*info*/) override { return true; }
+  void on_frame_started(TimePoint now, PeerId /*peer*/, const FramePointer& frame) override {
+    frames_.push_back(frame);
+    forward_frame(now, frame);
+  }
+  void on_frame_completed(TimePoint /*now*/, PeerId /*peer*/, const FramePointer& /*frame*/) override {}
+
+ private:
+  void forward_frame(TimePoint now, const FramePointer& frame) {
+    const TimePoint deadline = frame->get_info().capture_time + kDeadline;
+    transport_.send_frame(now, viewer_, frame, {.arrival_deadline = deadline, .arrival_target = deadline});
+  }
+
+  uint64_t term_;
+  UdpHost socket_{{.listen_address = SocketAddress::from_ipv4(0x7F000001, 0)}};
+  std::unique_ptr<SecurityProvider> security_;
+  Transport transport_;
+  PeerId viewer_ = PeerId::kNone;
+  std::vector<FramePointer> frames_;
+  std::thread thread_;
+};
+
+class CApiTest : public testing::Test {
+ protected:
+  CApiTest() {
+    std::string pattern = testing::TempDir() + "viewcast-client-XXXXXX";
+    directory_ = mkdtemp(pattern.data());
+  }
+  ~CApiTest() override { std::filesystem::remove_all(directory_); }
+
+  ConnectionOptions make_connection(Role role) {
+    const std::filesystem::path path = directory_ / format_role(role);
+    authority_.issue_credential({role, "nyc", 0, role == Role::kViewer ? "headset" : ""}).save_file(path);
+    return {.gateway_addresses = {gateway_.get_address()}, .credential_path = path};
+  }
+
+  std::filesystem::path directory_;
+  Authority authority_ = Authority::create_space("test");
+  LoopbackGateway gateway_{authority_.issue_credential({Role::kGateway, "nyc"}), 1};
+};
+
+std::optional<viewcast_event> wait_for_event(Viewer& viewer, viewcast_event_type type) {
+  for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+    while (const auto event = viewer.poll_event()) {
+      if (event->type == type) return event;
+    }
+    viewer.wait_for(50ms);
+  }
+  return std::nullopt;
+}
+
+TEST_F(CApiTest, DeliversAPublishedFrameByteForByte) {
+  Viewer viewer(make_connection(Role::kViewer));
+  viewer.set_ranking({"nyc/0"});
+  ASSERT_TRUE(wait_for_event(viewer, VIEWCAST_EVENT_VIEW_ACKED));
+  Publisher publisher(make_connection(Role::kCamera));
+  for (int attempt = 0; attempt < kMaxAttemptCount && publisher.get_status().frames_per_second != 25; ++attempt) {
+    publisher.wait_until(publisher.take_tick_us());
+  }
+  ASSERT_EQ(publisher.get_status().frames_per_second, 25);
+
+  std::string payload(200'000, 0);
+  for (size_t index = 0; index < payload.size(); ++index) payload[index] = static_cast<char>(index % 251);
+  const int64_t capture_time_us = publisher.get_time_us();
+  EXPECT_TRUE(publisher.take_keyframe_request());
+  publisher.publish_frame({payload.data(), payload.size(), capture_time_us, 0, true});
+
+  const auto instant = wait_for_event(viewer, VIEWCAST_EVENT_INSTANT);
+  ASSERT_TRUE(instant);
+  ASSERT_EQ(instant->frame_count, 1);
+  const viewcast_frame& frame = instant->frames[0];
+  EXPECT_STREQ(frame.stream, "nyc/0");
+  EXPECT_TRUE(std::string_view(static_cast<const char*>(frame.payload), frame.payload_size) == payload);
+  EXPECT_EQ(frame.sequence, 1);
+  EXPECT_EQ(frame.source_capture_time_us, capture_time_us);
+  EXPECT_EQ(viewer.get_status().delivered_frame_count, 1);
+}
+
+TEST_F(CApiTest, MakesItsDescriptorReadableOnlyWhileAPollIsDue) {
+  Viewer viewer(make_connection(Role::kViewer));
+  pollfd descriptor{.fd = viewer.get_file_descriptor(), .events = POLLIN};
+  EXPECT_EQ(poll(&descriptor, 1, 20), 0);
+  viewer.set_ranking({"nyc/0"});
+  EXPECT_EQ(poll(&descriptor, 1, 30'000), 1);
+  viewer.set_ranking({});
+  auto event = wait_for_event(viewer, VIEWCAST_EVENT_VIEW_ACKED);
+  while (event && event->view_id != 2) event = wait_for_event(viewer, VIEWCAST_EVENT_VIEW_ACKED);
+  ASSERT_TRUE(event);
+  EXPECT_FALSE(viewer.poll_event());
+  EXPECT_EQ(poll(&descriptor, 1, 0), 0);
+}
+
+TEST_F(CApiTest, NamesWhatIsWrongWithItsOptions) {
+  ConnectionOptions options = make_connection(Role::kCamera);
+  EXPECT_THAT([&] { Viewer{options}; }, ThrowsMessage<Error>(HasSubstr("viewer's credential")));
+  EXPECT_THAT([&] { Publisher(options, -1); }, ThrowsMessage<Error>(HasSubstr("frames_per_second = -1")));
+  EXPECT_THAT([&] { Viewer(make_connection(Role::kViewer), "best"); }, ThrowsMessage<Error>(HasSubstr("\"best\"")));
+  options.credential_path = directory_ / "missing.pem";
+  EXPECT_THAT([&] { Publisher{options}; }, ThrowsMessage<Error>(HasSubstr("missing.pem")));
+  options.gateway_addresses.clear();
+  EXPECT_THAT([&] { Publisher{options}; }, ThrowsMessage<Error>(HasSubstr("gateway_count = 0")));
+  EXPECT_EQ(viewcast_viewer_create(nullptr, nullptr), VIEWCAST_ERROR_INVALID_ARGUMENT);
+  EXPECT_EQ(viewcast_viewer_poll(nullptr, nullptr), VIEWCAST_ERROR_INVALID_ARGUMENT);
+}
+
+TEST_F(CApiTest, RejectsAnInvalidFrame) {
+  Publisher publisher(make_connection(Role::kCamera));
+  const int64_t now_us = publisher.get_time_us();
+  publisher.publish_frame({.capture_time_us = now_us});
+  const std::map<std::string, viewcast_outgoing_frame> frames_by_message{
+      {"not later than", {.capture_time_us = now_us}},
+      {"library's clock", {.capture_time_us = INT64_MAX}},
+      {"payload is NULL", {.payload_size = 1}},
+      {"exceeds", {.payload = "", .payload_size = VIEWCAST_MAX_PAYLOAD_SIZE + 1}},
+      {"tick_time_us", {.capture_time_us = now_us + 1, .tick_time_us = INT64_MIN}}};
+  for (const auto& entry : frames_by_message) {
+    EXPECT_THAT([&] { publisher.publish_frame(entry.second); }, ThrowsMessage<Error>(HasSubstr(entry.first)));
+  }
+  EXPECT_EQ(publisher.get_status().published_frame_count, 1);
+}
+
+}  // namespace
+}  // namespace viewcast
