@@ -99,7 +99,7 @@ TimePoint ControlSender::write_events(TimePoint now, ControlWriter& writer) {
 uint32_t ControlSender::get_copy_count() const {
   if (path_.is_local()) return 1;  // The timeout is as quick as a copy.
   const double loss_ratio = path_.get_expected_loss_ratio();
-  if (loss_ratio < 0.001) return path_.get_estimate().loss_ratio > 0 || loss_ratio < 0.00015 ? 1 : 2;
+  if (loss_ratio < 0.002) return 2;
   return loss_ratio < 0.05 ? 3 : 4;
 }
 

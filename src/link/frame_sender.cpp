@@ -59,6 +59,10 @@ size_t FrameSender::send_symbols(TimePoint now, const TransferPointer& transfer,
   size_t sent_bytes = 0;
   for (uint32_t segment_index = 0; segment_index < transfer->segments.size(); ++segment_index) {
     OutgoingSegment& segment = transfer->segments[segment_index];
+    if (segment.get_pending_count() > 0 && segment.first_packet_number &&
+        path_.get_next_packet_number() + SymbolSet().size() - *segment.first_packet_number > kMaxPacketDistance) {
+      segment = OutgoingSegment(segment.get_layout());  // A symbol header could not name it, so it starts anew.
+    }
     for (std::optional<uint32_t> index = 0;
          sent_bytes < allowance && (index = segment.find_available_symbol(*transfer->frame, *index));) {
       send_symbol(now, transfer, segment_index, *index);
@@ -83,10 +87,6 @@ void FrameSender::send_symbol(TimePoint now, const TransferPointer& transfer, ui
   const uint64_t packet_number = path_.get_next_packet_number();
   if (!segment.first_packet_number) segment.first_packet_number = packet_number;
   const uint64_t distance = packet_number - *segment.first_packet_number;
-  if (distance > kMaxPacketDistance) {  // The header cannot name the segment any more, so it starts anew.
-    segment = OutgoingSegment(SegmentLayout(layout));
-    return;
-  }
 
   const auto header = encode_symbol_header({static_cast<uint32_t>(distance), layout.get_source_count(), symbol_index});
   path_.send_packet(now, is_repair ? TrafficKind::kRepair : TrafficKind::kPayload, header, symbol);
@@ -128,7 +128,7 @@ void FrameSender::receive_nack(TimePoint now, const NackChunk& nack) {
     }
     OutgoingSegment& segment = transfer->segments[symbol.segment_index];
     segment.record_loss(symbol.symbol_index);
-    if (segment.get_deficit() > 0) retransmit_symbol(now, transfer, segment);
+    if (segment.needs_retransmission()) retransmit_symbol(now, transfer, segment);
   }
 }
 

@@ -23,9 +23,8 @@ class OutgoingSegment {
   void add_parity(const Frame& frame, uint32_t parity_count);
 
   void record_loss(uint32_t index);
-  // How many more symbols the peer needs than it has received or will receive.
-  [[nodiscard]] int get_deficit() const { return deficit_; }
-  // Requires a positive deficit.
+  [[nodiscard]] bool needs_retransmission() const { return deficit_ > 0 && lost_sources_.any(); }
+  // Requires needs_retransmission.
   void queue_retransmission();
 
   [[nodiscard]] uint32_t get_pending_count() const { return pending_count_; }
@@ -44,7 +43,7 @@ class OutgoingSegment {
   uint32_t symbol_count_;
   uint32_t pending_count_;
   uint32_t unsent_source_count_;
-  int deficit_ = 0;
+  int deficit_ = 0;  // Lost symbols, less parity and retransmissions.
   ByteVector parity_;
 };
 

@@ -37,6 +37,7 @@ TEST_F(FrameDeliveryTest, TheLargestFrameArrivesAndIsAcceptedOnce) {
 }
 
 TEST_F(FrameDeliveryTest, ARelayForwardsBeforeTheFrameIsComplete) {
+  config.uplink_limit = BitRate::from_mbps(40);
   TestNode& source = add_gateway(40);
   TestNode& relay = add_gateway(40);
   TestNode& leaf = add_gateway();
