@@ -24,6 +24,7 @@ enum class Topic : uint8_t {
   kForestPeering = 24,  // state: PeeringMessage
   kForestAdvert = 25,   // state: AdvertMessage
   kForestRoutes = 26,   // state: RoutesMessage
+  kForestOffer = 27,    // state: OfferMessage
   kPathHealth = 32,     // state: PathHealth
   kStatusRequest = 33,  // event: empty
   kStatusReport = 34,   // state: GatewayStatus

@@ -1,0 +1,164 @@
+#include "forest/admission.h"
+
+#include <ranges>
+
+namespace viewcast {
+namespace {
+
+using namespace forest_parameters;
+
+constexpr double kMaxSpareCount = 16;
+
+Verdict get_upstream_verdict(const SiteState& site, const TreeNode& node) {
+  switch (node.state) {
+    case StreamState::kNoBandwidth:
+      return Verdict::kNoUpstream;
+    case StreamState::kUnreachable:
+      return Verdict::kUnreachable;
+    case StreamState::kOffline:
+      return Verdict::kOffline;
+    case StreamState::kFlowing:
+      return Verdict::kGranted;
+    case StreamState::kJoining:
+      break;
+  }
+  return !site.is_source(node) && node.is_upstream_granted() ? Verdict::kGranted : Verdict::kPending;
+}
+
+uint16_t count_streams(BitRate spare, BitRate wire_rate) {
+  return static_cast<uint16_t>(wire_rate > BitRate() ? std::clamp(spare / wire_rate, 0.0, kMaxSpareCount)
+                                                     : kMaxSpareCount);
+}
+
+}  // namespace
+
+void Admission::admit_requests() {
+  copies_.clear();
+  admitted_by_bid_.clear();
+  admitted_rate_ = {};
+  for (auto& [id, neighbor] : site_.neighbors) neighbor.admitted_rate = {};
+  for (auto& [stream, node] : site_.nodes) collect_copies(node);
+  std::ranges::stable_sort(copies_, std::greater(), [](const Copy& copy) { return copy.request->effective_bid; });
+  for (const Copy& copy : copies_) admit_copy(copy);
+
+  std::ranges::stable_sort(admitted_by_bid_, {}, [](const Copy& copy) { return copy.price.bid; });
+  admitted_by_value_ = admitted_by_bid_;
+  std::ranges::stable_sort(admitted_by_value_, {}, [](const Copy& copy) { return copy.price.value; });
+  for (const Copy& copy : copies_) {
+    if (copy.request->verdict == Verdict::kNoUpstream) copy.request->price = copy.node->upstream_price;
+    if (copy.request->verdict != Verdict::kNoCapacity) continue;
+    const BitRate link_spare = copy.neighbor->path.capacity * kAdmitUtilization - copy.neighbor->admitted_rate;
+    copy.request->price =
+        std::max(copy.request->request.bid, compute_prices(copy.child, link_spare, copy.wire_rate, 1, &Price::bid)[0]);
+  }
+}
+
+// Refuses the requests that no capacity could satisfy, and prices the others.
+void Admission::collect_copies(TreeNode& node) {
+  const size_t first_index = copies_.size();
+  float total_value = 0;
+  for (ChildRequest& child : node.child_requests) {
+    Neighbor& neighbor = site_.neighbors.at(child.child);
+    const Request& request = child.request;
+    const bool is_incumbent = child.is_admitted();
+    const Duration earliest_delay = node.holding.path_delay + neighbor.path.one_way_delay;
+    child.is_affordable = false;
+    if (node.subscription && request.level <= node.holding.level) {
+      child.verdict = Verdict::kLevelConflict;
+    } else if (!is_refusal(node.state) && earliest_delay > request.deadline_delay) {
+      child.verdict = Verdict::kUnreachable;
+    } else {
+      total_value += std::min(request.value, request.bid);
+      copies_.push_back({.node = &node,
+                         .request = &child,
+                         .child = child.child,
+                         .neighbor = &neighbor,
+                         .wire_rate = site_.get_rate(node) * neighbor.path.wire_overhead,
+                         .price = {request.bid, request.value},
+                         .is_incumbent = is_incumbent});
+    }
+  }
+  const std::span copies = std::span(copies_).subspan(first_index);
+  if (site_.is_source(node) && site_.traits.topology == Topology::kForest && !copies.empty()) {
+    Copy& first_copy = *std::ranges::max_element(copies, {}, [](const Copy& copy) {
+      return copy.is_incumbent ? copy.price.value * kIncumbentFactor : copy.price.bid;
+    });
+    const float value = total_value - first_copy.price.bid + first_copy.price.value;
+    first_copy.price = {value, value};
+  }
+  for (Copy& copy : copies) {
+    copy.request->effective_bid = copy.price.bid * (copy.is_incumbent ? kIncumbentFactor : 1);
+    copy.price = {copy.price.bid * kIncumbentFactor, copy.price.value * kIncumbentFactor};
+  }
+}
+
+void Admission::admit_copy(const Copy& copy) {
+  const double utilization = copy.is_incumbent ? kKeepUtilization : kAdmitUtilization;
+  ChildRequest& request = *copy.request;
+  request.is_affordable = admitted_rate_ + copy.wire_rate <= site_.uplink_capacity * utilization &&
+                          copy.neighbor->admitted_rate + copy.wire_rate <= copy.neighbor->path.capacity * utilization;
+  request.verdict = get_upstream_verdict(site_, *copy.node);
+  if (!request.is_affordable && request.verdict != Verdict::kOffline && request.verdict != Verdict::kUnreachable) {
+    request.verdict = Verdict::kNoCapacity;
+  }
+  if (!request.is_admitted()) return;
+  admitted_rate_ += copy.wire_rate;
+  copy.neighbor->admitted_rate += copy.wire_rate;
+  admitted_by_bid_.push_back(copy);
+}
+
+// Displaces the cheapest copies, on the link while it is full and otherwise anywhere, for one stream after another.
+std::vector<float> Admission::compute_prices(SiteId child, BitRate link_spare, BitRate wire_rate, size_t price_count,
+                                             float Price::* field) const {
+  const std::vector<Copy>& admitted = field == &Price::bid ? admitted_by_bid_ : admitted_by_value_;
+  std::vector<bool> is_displaced(admitted.size());
+  BitRate uplink_spare = site_.uplink_capacity * kAdmitUtilization - admitted_rate_;
+  std::vector<float> prices;
+  float price = 0;
+  while (prices.size() < price_count) {
+    for (const bool is_link : {true, false}) {
+      const BitRate& spare = is_link ? link_spare : uplink_spare;
+      for (size_t index = 0; index < admitted.size() && spare < wire_rate; ++index) {
+        const Copy& copy = admitted[index];
+        if (is_displaced[index] || (is_link && copy.child != child)) continue;
+        is_displaced[index] = true;
+        uplink_spare += copy.wire_rate;
+        if (copy.child == child) link_spare += copy.wire_rate;
+        price = std::max(price, copy.price.*field);
+      }
+      if (spare < wire_rate) price = kInfinitePrice;
+    }
+    prices.push_back(price);
+    link_spare -= wire_rate;
+    uplink_spare -= wire_rate;
+  }
+  return prices;
+}
+
+OfferMessage Admission::make_offer(SiteId neighbor_id) const {
+  const Neighbor& neighbor = site_.neighbors.at(neighbor_id);
+  const BitRate wire_rate = site_.typical_rate * neighbor.path.wire_overhead;
+  BitRate link_spare = neighbor.path.capacity * kAdmitUtilization - neighbor.admitted_rate;
+  BitRate uplink_spare = site_.uplink_capacity * kAdmitUtilization - admitted_rate_;
+  OfferMessage offer{
+      .newest_request_id = neighbor.newest_request_id,
+      .uplink_price = compute_prices(SiteId::kNone, site_.uplink_capacity, wire_rate, 1, &Price::bid)[0],
+      .transfer_delay = std::chrono::round<std::chrono::milliseconds>(site_.get_transfer_delay(neighbor.path) / 2) * 2,
+      .requests_adverts = neighbor.is_preferred,
+      .nominal_uplink = site_.nominal_uplink};
+  const std::vector<float> bids = compute_prices(neighbor_id, link_spare, wire_rate, kPriceCount, &Price::bid);
+  const std::vector<float> values = compute_prices(neighbor_id, link_spare, wire_rate, kPriceCount, &Price::value);
+  for (size_t index = 0; index < kPriceCount; ++index) offer.prices.push_back({bids[index], values[index]});
+  while (offer.prices.size() > 1 && offer.prices.back() == offer.prices.end()[-2]) offer.prices.pop_back();
+
+  for (const Copy& copy : admitted_by_value_) {
+    if (copy.price.value > kMaxSpeculativeValue * kIncumbentFactor) break;
+    uplink_spare += copy.wire_rate;
+    if (copy.child == neighbor_id) link_spare += copy.wire_rate;
+  }
+  offer.spare_uplink_count = count_streams(uplink_spare, wire_rate);
+  offer.spare_link_count = count_streams(link_spare, wire_rate);
+  return offer;
+}
+
+}  // namespace viewcast

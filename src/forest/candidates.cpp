@@ -1,0 +1,158 @@
+#include "forest/candidates.h"
+
+namespace viewcast {
+namespace {
+
+using namespace forest_parameters;
+
+constexpr Duration kSilenceTimeout = 250ms;
+constexpr int kMaxTreeDepth = 16;
+
+float get_scarcity_cost(const Neighbor& neighbor, int added_count) {
+  if (!neighbor.offer) return kScarcityCost;
+  const auto get_cost = [&](int spare_count) {
+    const int remaining_count = spare_count - static_cast<int>(neighbor.unpriced_request_count) - added_count;
+    return kScarcityCost / static_cast<float>(1 + std::max(remaining_count, 0));
+  };
+  return get_cost(neighbor.offer->spare_uplink_count) + (0.25F * get_cost(neighbor.offer->spare_link_count));
+}
+
+float get_delay_cost(const TreeNode& node, Duration arrival_delay) {
+  const float subtree_value = std::max(node.value - node.weight, 0.F);
+  return (kDelayCostPerSecond * static_cast<float>(to_seconds(arrival_delay))) +
+         (arrival_delay > node.target_delay ? kLateCost * subtree_value : 0);
+}
+
+Price get_next_price(const Neighbor& neighbor) {
+  if (!neighbor.offer || neighbor.offer->prices.empty()) return {kUnknownPrice, kInfinitePrice};
+  const std::vector<Price>& prices = neighbor.offer->prices;
+  return prices[std::min<size_t>(neighbor.unpriced_request_count, prices.size() - 1)];
+}
+
+SiteId find_hub(const SiteState& site) {
+  std::pair best{site.nominal_uplink, site.config.site};
+  for (const auto& [id, neighbor] : site.neighbors) {
+    if (neighbor.offer) best = std::max(best, std::pair{neighbor.offer->nominal_uplink, id});
+  }
+  return best.second;
+}
+
+class CandidateSearch {
+ public:
+  CandidateSearch(const SiteState& site, TimePoint now, const TreeNode& node) : site_(site), now_(now), node_(node) {
+    if (const auto entry = site.holders.find(node.stream); entry != site.holders.end()) holders_ = entry->second;
+    if (site.traits.topology == Topology::kMesh) only_parent_ = node.stream.site;
+    if (site.traits.topology == Topology::kStar) {
+      const SiteId hub = find_hub(site);
+      only_parent_ = hub == site.config.site ? node.stream.site : hub;
+    }
+  }
+
+  std::vector<Candidate> find_candidates() {
+    for (const Holder& holder : holders_) {
+      if (!is_in_subtree(holder)) add_candidate(holder.site, holder.holding);
+    }
+    const SiteId source = node_.stream.site;
+    if (find_holder(source) == nullptr) add_candidate(source, {});
+    for (const Referral& referral : node_.referrals) {
+      const Neighbor* neighbor = site_.find_neighbor(referral.site);
+      if (neighbor != nullptr && !neighbor->is_preferred && find_holder(referral.site) == nullptr &&
+          !is_child(referral.site)) {
+        add_candidate(referral.site, referral.holding);
+      }
+    }
+    if (!node_.is_speculative() && (site_.traits.is_optimizing || candidates_.empty())) add_transit_candidates();
+    return std::move(candidates_);
+  }
+
+ private:
+  [[nodiscard]] const Holder* find_holder(SiteId site) const {
+    const auto holder = std::ranges::find(holders_, site, &Holder::site);
+    return holder == holders_.end() ? nullptr : &*holder;
+  }
+
+  [[nodiscard]] bool is_child(SiteId site) const {
+    return std::ranges::find(node_.child_requests, site, &ChildRequest::child) != node_.child_requests.end();
+  }
+
+  // Adverts may be stale, so this only avoids futile requests. Levels are what prevents loops.
+  [[nodiscard]] bool is_in_subtree(const Holder& holder) const {
+    const Holder* ancestor = &holder;
+    for (int depth = 0; ancestor != nullptr && depth < kMaxTreeDepth; ++depth) {
+      if (ancestor->parent == site_.config.site || is_child(ancestor->site)) return true;
+      ancestor = find_holder(ancestor->parent);
+    }
+    return ancestor != nullptr;
+  }
+
+  void add_transit_candidates() {
+    const SiteId source = node_.stream.site;
+    const Holder* source_holder = find_holder(source);
+    const Neighbor* source_neighbor = site_.find_neighbor(source);
+    const float source_price =
+        source_neighbor != nullptr && source_neighbor->offer ? source_neighbor->offer->uplink_price : kUnknownPrice;
+    for (const auto& [id, neighbor] : site_.neighbors) {
+      const auto route = neighbor.routes.find(source);
+      if (route == neighbor.routes.end() || id == source || find_holder(id) != nullptr || is_child(id)) continue;
+      const Duration delay = route->second.delay + (2 * kQueueAllowance * route->second.hop_count) +
+                             (source_holder != nullptr ? source_holder->holding.path_delay : Duration());
+      if (Candidate* candidate = add_candidate(id, {kLevelStep * route->second.hop_count, delay, delay})) {
+        candidate->is_transit = true;
+        candidate->price = {candidate->price.bid + source_price, kInfinitePrice};
+        candidate->overhead_cost += kTransitCost;
+        candidate->round_trip_time += 2 * route->second.delay;
+      }
+    }
+  }
+
+  Candidate* add_candidate(SiteId id, const Holding& holding) {
+    const Neighbor* neighbor = site_.find_neighbor(id);
+    if (neighbor == nullptr || is_silent(*neighbor, now_) || only_parent_.value_or(id) != id) return nullptr;
+    const Duration arrival_delay = get_ready_delay(holding) + get_hop_delay(*neighbor) + kQueueAllowance;
+    if (arrival_delay > node_.deadline_delay) return nullptr;
+    Price price = get_next_price(*neighbor);
+    for (const Rejection& rejection : node_.rejections) {
+      if (rejection.parent != id) continue;
+      if (rejection.price >= kInfinitePrice) return nullptr;
+      price = {std::max(price.bid, rejection.price), std::max(price.value, rejection.price)};
+    }
+    return &candidates_.emplace_back(
+        Candidate{.site = id,
+                  .holding = holding,
+                  .arrival_delay = arrival_delay,
+                  .round_trip_time = 2 * neighbor->path.one_way_delay,
+                  .price = price,
+                  .overhead_cost = get_scarcity_cost(*neighbor, 1) + get_delay_cost(node_, arrival_delay)});
+  }
+
+  const SiteState& site_;
+  TimePoint now_;
+  const TreeNode& node_;
+  std::span<const Holder> holders_;
+  std::optional<SiteId> only_parent_;
+  std::vector<Candidate> candidates_;
+};
+
+}  // namespace
+
+std::vector<Candidate> find_candidates(const SiteState& site, TimePoint now, const TreeNode& node) {
+  return CandidateSearch(site, now, node).find_candidates();
+}
+
+float get_staying_cost(const SiteState& site, const TreeNode& node, const Subscription& subscription) {
+  const Neighbor& parent = site.neighbors.at(subscription.parent);
+  const Duration arrival_delay = get_ready_delay(subscription.answer.holding) + get_hop_delay(parent) + kQueueAllowance;
+  return get_scarcity_cost(parent, 0) + get_delay_cost(node, arrival_delay);
+}
+
+Duration get_hop_delay(const Neighbor& neighbor) {
+  return neighbor.path.one_way_delay + (neighbor.offer ? neighbor.offer->transfer_delay : kQueueAllowance);
+}
+
+bool is_silent(const Neighbor& neighbor, TimePoint now) {
+  const TimePoint first_heartbeat_time = neighbor.use_start_time + 2 * neighbor.path.one_way_delay;
+  return std::min(now, neighbor.path_time) - std::max(neighbor.path.last_receive_time, first_heartbeat_time) >
+         kSilenceTimeout;
+}
+
+}  // namespace viewcast

@@ -1,0 +1,54 @@
+#include "forest/demand.h"
+
+#include <cmath>
+
+namespace viewcast {
+
+using namespace forest_parameters;
+
+void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
+  const Duration viewer_deadline = site.config.deadline - kPlayoutMargin;
+  float value = node.weight;
+  float speculative_value = site.traits.is_optimizing ? kMaxSpeculativeValue * std::min(node.predicted_weight, 1.F) : 0;
+  node.target_delay = viewer_deadline;
+  node.deadline_delay = node.weight > 0 || node.predicted_weight > 0 ? viewer_deadline : Duration();
+  for (const ChildRequest& child : node.child_requests) {
+    if (!child.is_affordable && child.verdict != Verdict::kUnanswered) continue;
+    const NeighborPath& path = site.neighbors.at(child.child).path;
+    node.deadline_delay = std::max(node.deadline_delay, child.request.deadline_delay - path.one_way_delay);
+    if (child.request.value <= kMaxSpeculativeValue) {
+      speculative_value = std::max(speculative_value, child.request.value);
+      continue;
+    }
+    value += child.request.value;
+    const Duration hop_delay = path.one_way_delay + site.get_transfer_delay(path) + kQueueAllowance;
+    node.target_delay = std::min(node.target_delay, child.request.target_delay - hop_delay);
+  }
+  if (value > 0) {
+    node.demand_time = now;
+    if (!site.traits.is_ranked) value = 1;
+  } else if (site.traits.is_optimizing && node.is_upstream_granted() && now - node.demand_time < kLingerTime) {
+    speculative_value = std::max(speculative_value, kLingerValue);
+    node.deadline_delay = viewer_deadline;
+  }
+  node.value = value > 0 ? value : speculative_value;
+  node.target_delay = std::chrono::floor<std::chrono::milliseconds>(node.target_delay / 4) * 4;
+  node.deadline_delay = std::chrono::floor<std::chrono::milliseconds>(node.deadline_delay);
+}
+
+void update_source(const SiteState& site, TimePoint now, TreeNode& node) {
+  const Duration timeout = std::max(kCameraTimeout, 4 * site.config.frame_period);
+  if (now - node.meter.get_arrival_time() < timeout) {
+    node.state = StreamState::kFlowing;
+  } else if (now - node.camera_connect_time >= timeout) {
+    node.state = StreamState::kOffline;
+  } else if (node.state != StreamState::kFlowing) {
+    node.state = StreamState::kJoining;
+  }
+  if (!node.meter.has_delay()) return;
+  node.holding = {.path_delay = node.meter.get_delay(), .arrival_delay = node.meter.get_delay()};
+  const BitRate rate = BitRate::from_transfer(node.meter.get_mean_frame_size(), site.config.frame_period);
+  if (std::abs(rate.to_bps() - node.rate.to_bps()) > 0.005 * rate.to_bps()) node.rate = rate;
+}
+
+}  // namespace viewcast

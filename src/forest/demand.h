@@ -1,0 +1,15 @@
+// What a stream is worth to this site and its subtree, and by when its frames must be here.
+#pragma once
+
+#include "forest/site_state.h"
+
+namespace viewcast {
+
+// Sets the node's value, target_delay and deadline_delay from its viewers and children. A value of 0 means that the
+// stream is not needed.
+void update_demand(const SiteState& site, TimePoint now, TreeNode& node);
+
+// Sets the state, rate and holding of a stream of this site's own cameras.
+void update_source(const SiteState& site, TimePoint now, TreeNode& node);
+
+}  // namespace viewcast

@@ -1,0 +1,165 @@
+#include "forest/outbox.h"
+
+#include "forest/candidates.h"
+#include "wire/codec.h"
+
+namespace viewcast {
+namespace {
+
+using namespace forest_parameters;
+
+constexpr Duration kPeeringInterval = 250ms;
+constexpr Duration kMinAdvertInterval = 15ms;
+constexpr Duration kMaxAdvertInterval = 1s;
+constexpr Duration kRoutesInterval = 300ms;
+constexpr size_t kPacketOverhead = 100;  // Headers and the acknowledgement.
+constexpr float kUrgentBidFactor = 1.3F;
+
+bool is_urgent_change(const Request& request, const Request& sent) {
+  return request.id != sent.id || request.bid > sent.bid * kUrgentBidFactor || sent.bid > request.bid * 2 ||
+         request.target_delay < sent.target_delay - 15ms || request.deadline_delay > sent.deadline_delay + 15ms;
+}
+
+bool is_urgent_change(const Answer& answer, const Answer& sent) {
+  return answer.request_id != sent.request_id || answer.verdict != sent.verdict;
+}
+
+template <typename T>
+bool has_urgent_change(const std::vector<T>& items, const std::vector<T>& sent_items) {
+  return !std::ranges::equal(items, sent_items,
+                             [](const T& item, const T& sent) { return !is_urgent_change(item, sent); });
+}
+
+// The granted children that are nearest to this site, and so hold the stream earliest.
+std::vector<Referral> make_referrals(const SiteState& site, const TreeNode& node, SiteId refused_child) {
+  std::vector<Referral> referrals;
+  if (site.neighbors.size() <= kPreferredNeighborCount) return referrals;  // Adverts name every holder.
+  for (const ChildRequest& child : node.child_requests) {
+    if (child.verdict != Verdict::kGranted || child.child == refused_child) continue;
+    const Duration hop_delay =
+        std::chrono::ceil<std::chrono::milliseconds>(get_hop_delay(site.neighbors.at(child.child)) / 8) * 8;
+    referrals.push_back(
+        {child.child,
+         {child.request.level, node.holding.path_delay + hop_delay, node.holding.arrival_delay + hop_delay}});
+  }
+  std::ranges::stable_sort(referrals, {}, [](const Referral& referral) { return referral.holding.path_delay; });
+  referrals.resize(std::min(referrals.size(), kMaxReferralCount));
+  return referrals;
+}
+
+Answer make_answer(const SiteState& site, const TreeNode& node, const ChildRequest& child) {
+  Answer answer{.request_id = child.request.id, .verdict = child.verdict, .holding = node.holding, .rate = node.rate};
+  if (child.verdict == Verdict::kNoCapacity || child.verdict == Verdict::kNoUpstream) answer.price = child.price;
+  if (child.verdict == Verdict::kNoCapacity) answer.referrals = make_referrals(site, node, child.child);
+  return answer;
+}
+
+}  // namespace
+
+void Outbox::send_changes(TimePoint now) {
+  collect_peerings();
+  const bool is_offer_due = now >= offer_time_;
+  size_t offer_size = 0;
+  for (auto& [id, neighbor] : site_.neighbors) {
+    Channel& channel = channels_[id];
+    const bool is_in_use = !channel.peering.requests.empty() || !channel.peering.answers.empty();
+    neighbor.use_start_time = is_in_use ? std::min(neighbor.use_start_time, now) : kNever;
+    send_peering(now, id, channel);
+    if (is_offer_due || channel.peering_time == now) offer_size += send_offer(now, id, channel);
+  }
+  if (is_offer_due) offer_time_ = get_next_send_time(now, offer_size);
+  if (now >= advert_time_) advert_time_ = get_next_send_time(now, send_adverts(now));
+  if (now >= routes_time_) send_routes(now);
+}
+
+void Outbox::collect_peerings() {
+  for (auto& [id, channel] : channels_) {
+    channel.peering.requests.clear();
+    channel.peering.answers.clear();
+  }
+  for (auto& [stream, node] : site_.nodes) {
+    node.for_each_subscription([&](const Subscription& subscription) {
+      channels_[subscription.parent].peering.requests.push_back(subscription.request);
+    });
+    for (const ChildRequest& child : node.child_requests) {
+      channels_[child.child].peering.answers.push_back(make_answer(site_, node, child));
+    }
+  }
+}
+
+void Outbox::send_peering(TimePoint now, SiteId neighbor, Channel& channel) {
+  const PeeringMessage& peering = channel.peering;
+  const PeeringMessage& sent = channel.sent_peering;
+  const bool is_urgent = channel.peering_time == kDistantPast || has_urgent_change(peering.requests, sent.requests) ||
+                         has_urgent_change(peering.answers, sent.answers);
+  if (!is_urgent && (now - channel.peering_time < kPeeringInterval ||
+                     (peering.requests == sent.requests && peering.answers == sent.answers))) {
+    return;
+  }
+  channel.peering_time = now;
+  channel.sent_peering = peering;
+  listener_.send_state(now, neighbor, Topic::kForestPeering, encode_message(peering), is_urgent);
+}
+
+// A neighbour that neither gets adverts nor has a request here gets an offer without prices, which never goes stale.
+size_t Outbox::send_offer(TimePoint now, SiteId id, Channel& channel) {
+  const Neighbor& neighbor = site_.neighbors.at(id);
+  const OfferMessage offer = neighbor.receives_adverts || !channel.peering.answers.empty()
+                                 ? admission_.make_offer(id)
+                                 : OfferMessage{.transfer_delay = kQueueAllowance,
+                                                .requests_adverts = neighbor.is_preferred,
+                                                .nominal_uplink = site_.nominal_uplink};
+  if (offer == channel.sent_offer) return 0;
+  channel.sent_offer = offer;
+  const ByteVector message = encode_message(offer);
+  listener_.send_state(now, id, Topic::kForestOffer, message, false);
+  return message.size() + kPacketOverhead;
+}
+
+size_t Outbox::send_adverts(TimePoint now) {
+  std::vector<AdvertEntry> entries;
+  for (const auto& [stream, node] : site_.nodes) {
+    if (site_.is_source(node) ? node.state != StreamState::kFlowing
+                              : is_refusal(node.state) || !node.is_upstream_granted())
+      continue;
+    entries.push_back({stream, node.holding, node.subscription ? node.subscription->parent : SiteId::kNone});
+  }
+  size_t sent_size = 0;
+  for (const auto& [id, neighbor] : site_.neighbors) {
+    AdvertMessage advert;
+    for (const AdvertEntry& entry : entries) {
+      if (!neighbor.receives_adverts) break;
+      const bool is_in_time = entry.holding.path_delay + neighbor.path.one_way_delay < site_.config.deadline;
+      if (entry.stream.site != id && (is_in_time || entry.parent == SiteId::kNone)) advert.entries.push_back(entry);
+    }
+    sent_size += send_if_changed(now, id, Topic::kForestAdvert, encode_message(advert), channels_[id].sent_advert);
+  }
+  return sent_size;
+}
+
+void Outbox::send_routes(TimePoint now) {
+  choose_preferred_neighbors(site_);
+  routes_.update_routes(site_);
+  size_t sent_size = 0;
+  for (const auto& [id, neighbor] : site_.neighbors) {
+    const RoutesMessage message = neighbor.receives_adverts ? routes_.make_message(id) : RoutesMessage();
+    sent_size += send_if_changed(now, id, Topic::kForestRoutes, encode_message(message), channels_[id].sent_routes);
+  }
+  routes_time_ = std::max(now + kRoutesInterval, get_next_send_time(now, sent_size));
+}
+
+size_t Outbox::send_if_changed(TimePoint now, SiteId neighbor, Topic topic, ByteVector message,
+                               ByteVector& sent_message) {
+  if (message == sent_message) return 0;
+  sent_message = std::move(message);
+  listener_.send_state(now, neighbor, topic, sent_message, false);
+  return sent_message.size() + kPacketOverhead;
+}
+
+TimePoint Outbox::get_next_send_time(TimePoint now, size_t sent_size) const {
+  const BitRate budget = std::max(site_.uplink_capacity * kAdvertUplinkShare, BitRate::from_bps(1e3));
+  return now +
+         std::clamp(budget.get_transfer_time(static_cast<double>(sent_size)), kMinAdvertInterval, kMaxAdvertInterval);
+}
+
+}  // namespace viewcast

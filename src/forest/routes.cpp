@@ -1,0 +1,63 @@
+#include "forest/routes.h"
+
+namespace viewcast {
+namespace {
+
+using namespace forest_parameters;
+
+constexpr Duration kDelayHysteresis = 8ms;
+constexpr uint8_t kMaxHopCount = 12;
+
+}  // namespace
+
+void choose_preferred_neighbors(SiteState& site) {
+  std::vector<Neighbor*> neighbors;
+  neighbors.reserve(site.neighbors.size());
+  for (auto& [id, neighbor] : site.neighbors) neighbors.push_back(&neighbor);
+  std::ranges::stable_sort(neighbors, {}, [](const Neighbor* neighbor) {
+    return neighbor->path.one_way_delay - (neighbor->is_preferred ? kDelayHysteresis : Duration());
+  });
+  size_t receiver_count = 0;
+  for (size_t index = 0; index < neighbors.size(); ++index) {
+    Neighbor& neighbor = *neighbors[index];
+    neighbor.is_preferred = index < kPreferredNeighborCount;
+    const bool is_interested = neighbor.offer ? neighbor.offer->requests_adverts : neighbor.is_preferred;
+    neighbor.receives_adverts = is_interested && receiver_count++ < kMaxAdvertReceiverCount;
+  }
+}
+
+void RouteTable::update_routes(const SiteState& site) {
+  std::map<SiteId, Entry> entries;
+  const auto get_cost = [](const Route& route) { return route.delay + 2 * kQueueAllowance * route.hop_count; };
+  const auto add_route = [&](const Route& route, SiteId last_hop) {
+    if (route.source == site.config.site || route.delay >= site.config.deadline || route.hop_count > kMaxHopCount)
+      return;
+    const auto [entry, is_new] = entries.try_emplace(route.source, Entry{route, last_hop});
+    if (!is_new && get_cost(route) < get_cost(entry->second.route)) entry->second = {route, last_hop};
+  };
+  for (const auto& [id, neighbor] : site.neighbors) {
+    add_route({id, neighbor.path.one_way_delay, 1}, id);
+    for (const auto& [source, route] : neighbor.routes) {
+      const auto hop_count = static_cast<uint8_t>(std::min(route.hop_count, kMaxHopCount) + 1);
+      add_route({source, route.delay + neighbor.path.one_way_delay, hop_count}, id);
+    }
+  }
+  for (auto& [source, entry] : entries) {
+    const auto previous = entries_.find(source);
+    if (previous != entries_.end() && site.neighbors.contains(previous->second.last_hop) &&
+        std::chrono::abs(get_cost(previous->second.route) - get_cost(entry.route)) < kDelayHysteresis) {
+      entry = previous->second;
+    }
+  }
+  entries_ = std::move(entries);
+}
+
+RoutesMessage RouteTable::make_message(SiteId receiver) const {
+  RoutesMessage message;
+  for (const auto& [source, entry] : entries_) {
+    if (entry.last_hop != receiver && source != receiver) message.routes.push_back(entry.route);
+  }
+  return message;
+}
+
+}  // namespace viewcast

@@ -1,0 +1,163 @@
+// The state that the parts of a Forest share: the site's neighbours, and its node in each stream's tree.
+#pragma once
+
+#include <algorithm>
+#include <map>
+#include <span>
+#include <unordered_map>
+#include <utility>
+
+#include "base/random.h"
+#include "forest/arrival_meter.h"
+#include "forest/forest_types.h"
+#include "forest/messages.h"
+#include "forest/parameters.h"
+#include "forest/policy.h"
+
+namespace viewcast {
+
+// This site's request to a parent.
+struct Subscription {
+  SiteId parent = SiteId::kNone;
+  Request request;
+  Answer answer;
+  Holding expected_holding;  // The parent's, as advertised.
+  TimePoint request_time;
+  TimePoint verdict_time;
+  float max_bid = kInfinitePrice;  // Finite while it is a move that the stream does not depend on.
+  bool is_level_raised = false;
+
+  [[nodiscard]] bool is_granted() const { return answer.verdict == Verdict::kGranted; }
+  [[nodiscard]] bool is_joining() const {
+    return answer.verdict == Verdict::kUnanswered || answer.verdict == Verdict::kPending;
+  }
+  [[nodiscard]] bool is_refused() const { return !is_granted() && !is_joining(); }
+};
+
+// A child's request to this site.
+struct ChildRequest {
+  SiteId child = SiteId::kNone;
+  Request request;
+  Verdict verdict = Verdict::kUnanswered;
+  float effective_bid = 0;
+  float price = 0;
+  bool is_affordable = false;  // The uplink and the link would carry it.
+
+  [[nodiscard]] bool is_admitted() const { return verdict == Verdict::kGranted || verdict == Verdict::kPending; }
+};
+
+// A parent that recently refused the stream at `price`, or failed to deliver it.
+struct Rejection {
+  SiteId parent = SiteId::kNone;
+  float price = kInfinitePrice;
+  TimePoint expiry_time;
+};
+
+struct TreeNode {
+  StreamId stream;
+  StreamState state = StreamState::kJoining;
+  StreamState reported_state = StreamState::kJoining;
+  BitRate rate;
+  Holding holding;
+  ArrivalMeter meter;
+
+  // Demand.
+  float weight = 0;
+  float predicted_weight = 0;
+  float value = 0;
+  TimePoint demand_time = kDistantPast;  // When a viewer or child last needed the stream.
+  Duration target_delay{};
+  Duration deadline_delay{};
+
+  // Upstream. During a move the stream still comes from `subscription`, and `next_subscription` is to replace it.
+  std::optional<Subscription> subscription;
+  std::optional<Subscription> next_subscription;
+  std::vector<Rejection> rejections;
+  std::vector<Referral> referrals;
+  float fallback_price = kInfinitePrice;  // Of the best other parent.
+  float upstream_price = 0;               // While refused: the bid to exceed.
+  TimePoint review_time = kDistantPast;
+  TimePoint camera_connect_time = kDistantPast;
+  bool is_camera_connected = false;
+
+  // Downstream.
+  std::vector<ChildRequest> child_requests;
+  std::vector<ChildEdge> edges;
+
+  [[nodiscard]] bool is_speculative() const { return value <= forest_parameters::kMaxSpeculativeValue; }
+  [[nodiscard]] bool is_upstream_granted() const { return subscription && subscription->is_granted(); }
+  void for_each_subscription(const auto& visit) {
+    if (subscription) visit(*subscription);
+    if (next_subscription) visit(*next_subscription);
+  }
+};
+
+struct Neighbor {
+  NeighborPath path;
+  TimePoint path_time = kDistantPast;
+  std::optional<OfferMessage> offer;
+  std::vector<StreamId> advertised_streams;
+  std::unordered_map<SiteId, Route> routes;
+  uint32_t newest_request_id = 0;       // Received from the neighbour.
+  uint32_t unpriced_request_count = 0;  // Sent to the neighbour, and not reflected in its offer.
+  BitRate admitted_rate;                // On the wire.
+  bool is_preferred = false;
+  bool receives_adverts = false;
+  TimePoint use_start_time = kNever;  // Since when a request has existed in either direction.
+};
+
+struct Holder {
+  SiteId site = SiteId::kNone;
+  Holding holding;
+  SiteId parent = SiteId::kNone;
+};
+
+struct SiteState {
+  explicit SiteState(const ForestConfig& forest_config)
+      : config(forest_config),
+        traits(get_policy_traits(config.policy)),
+        random(config.seed),
+        newest_request_id(static_cast<uint32_t>(random.draw_index(1 << 13))) {}
+
+  TreeNode& get_or_add_node(StreamId stream) {
+    TreeNode& node = nodes[stream];
+    node.stream = stream;
+    return node;
+  }
+  [[nodiscard]] const Neighbor* find_neighbor(SiteId site) const {
+    const auto entry = neighbors.find(site);
+    return entry == neighbors.end() ? nullptr : &entry->second;
+  }
+  [[nodiscard]] bool is_source(const TreeNode& node) const { return node.stream.site == config.site; }
+  [[nodiscard]] BitRate get_rate(const TreeNode& node) const {
+    return node.rate > BitRate() ? node.rate : typical_rate;
+  }
+
+  // What sending and repairing one frame adds to the delay of `path`.
+  [[nodiscard]] Duration get_transfer_delay(const NeighborPath& path) const {
+    const BitRate capacity = std::min(path.capacity, uplink_capacity);
+    const double frame_size = typical_rate.get_byte_count(config.frame_period) * path.wire_overhead;
+    const Duration send_time = capacity > typical_rate ? capacity.get_transfer_time(frame_size) : Duration();
+    return send_time + path.repair_delay;
+  }
+
+  ForestConfig config;
+  PolicyTraits traits;
+  Random random;
+  uint32_t newest_request_id;
+  BitRate uplink_capacity;
+  BitRate downlink_capacity;
+  BitRate nominal_uplink;  // The first known uplink capacity, rounded.
+  BitRate typical_rate;    // The mean over the known streams.
+  std::map<StreamId, TreeNode> nodes;
+  std::map<SiteId, Neighbor> neighbors;
+  std::unordered_map<StreamId, std::vector<Holder>> holders;  // From the neighbours' adverts.
+};
+
+// When frames are expected to be complete at a holder that has an urgent child.
+inline Duration get_ready_delay(const Holding& holding) {
+  const Duration queue_delay = std::max(holding.arrival_delay - holding.path_delay, Duration());
+  return holding.path_delay + std::chrono::round<Duration>(queue_delay * forest_parameters::kResidualQueueShare);
+}
+
+}  // namespace viewcast
