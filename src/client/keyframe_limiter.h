@@ -27,7 +27,8 @@ class KeyframeLimiter {
 
   // Whether the next frame should be a key frame.
   bool take_request() {
-    if (!is_requested_ || frames_since_keyframe_ < kMinFrameDistance || credit_ < kRefillFrameCount) return false;
+    if (!is_requested_ || blocked_frame_count_ > 0 || credit_ < kRefillFrameCount) return false;
+    blocked_frame_count_ = kMaxEncoderDelayFrameCount;
     is_requested_ = false;
     credit_ -= kRefillFrameCount;
     return true;
@@ -35,7 +36,7 @@ class KeyframeLimiter {
 
   void record_frame(uint32_t frame_number, bool is_keyframe) {
     credit_ = std::min(credit_ + 1, kMaxBurstCount * kRefillFrameCount);
-    frames_since_keyframe_ = is_keyframe ? 1 : std::min(frames_since_keyframe_ + 1, kMinFrameDistance);
+    blocked_frame_count_ = is_keyframe ? kMinFrameDistance - 1 : std::max(blocked_frame_count_ - 1, 0);
     if (!is_keyframe) return;
     keyframe_number_ = frame_number;
     is_requested_ = false;
@@ -44,10 +45,13 @@ class KeyframeLimiter {
  private:
   // A frame number further back than this is of another epoch.
   static constexpr int32_t kMaxFramesInFlight = 1000;
+  // A pipelined encoder publishes a key frame some frames after it took the request. That key frame also satisfies the
+  // requests that arrive meanwhile.
+  static constexpr int kMaxEncoderDelayFrameCount = 8;
 
   bool is_requested_ = true;  // A stream starts with a key frame.
   int credit_ = kMaxBurstCount * kRefillFrameCount;
-  int frames_since_keyframe_ = kMinFrameDistance;
+  int blocked_frame_count_ = 0;
   std::optional<uint32_t> keyframe_number_;
 };
 

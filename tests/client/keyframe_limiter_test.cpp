@@ -40,6 +40,16 @@ TEST_F(KeyframeLimiterTest, IgnoresARequestThatAKeyFrameInFlightSatisfies) {
   EXPECT_EQ(publish_frames(4), 1);
 }
 
+TEST_F(KeyframeLimiterTest, MergesRequestsWhileAKeyFrameIsInTheEncoder) {
+  publish_frames(11);
+  limiter_.record_request(std::nullopt);
+  ASSERT_TRUE(limiter_.take_request());
+  limiter_.record_request(std::nullopt);
+  EXPECT_EQ(publish_frames(3), 0);
+  limiter_.record_frame(++frame_number_, true);
+  EXPECT_EQ(publish_frames(20), 0);
+}
+
 TEST_F(KeyframeLimiterTest, HoldsKeyFramesUnderAThirdOfAnySixtyFramesInAFlood) {
   int keyframe_count = 0;
   for (int index = 0; index < 60; ++index) {
