@@ -59,7 +59,7 @@ std::vector<FramePointer> FrameStore::get_frames(StreamId stream) const {
   for (const Entry& entry : entries->second) {
     if (entry.frame) frames.push_back(entry.frame);
   }
-  std::ranges::stable_sort(frames, {}, [](const FramePointer& frame) { return frame->get_info().capture_time; });
+  std::ranges::sort(frames, {}, [](const FramePointer& frame) { return frame->get_info().capture_time; });
   return frames;
 }
 

@@ -37,7 +37,6 @@ TEST_F(FrameDeliveryTest, TheLargestFrameArrivesAndIsAcceptedOnce) {
 }
 
 TEST_F(FrameDeliveryTest, ARelayForwardsBeforeTheFrameIsComplete) {
-  config.uplink_limit = BitRate::from_mbps(40);
   TestNode& source = add_gateway(40);
   TestNode& relay = add_gateway(40);
   TestNode& leaf = add_gateway();
@@ -48,8 +47,11 @@ TEST_F(FrameDeliveryTest, ARelayForwardsBeforeTheFrameIsComplete) {
   subscribe_streams(relay, {&leaf}, 1);
   publish_frames(source, 10);
   run_for(300ms);
-  EXPECT_EQ(leaf.get_frame_count(kStream), 10);
-  EXPECT_LT(leaf.get_max_delay(kStream), relay.get_max_delay(kStream) + 24ms);  // A frame takes 26 ms to send.
+  ASSERT_EQ(leaf.get_frame_count(kStream), 10);
+  // A frame takes 26 ms to send, and the second hop adds under 1 ms to its delay, or 10 ms behind a capacity probe.
+  std::ranges::sort(leaf.frame_delays[kStream]);
+  EXPECT_LT(leaf.frame_delays[kStream][5], 26ms + 40ms + 1ms);
+  EXPECT_LT(leaf.get_max_delay(kStream), 26ms + 40ms + 11ms);
 }
 
 TEST_F(FrameDeliveryTest, TwoParentsWithDifferentMtusCompleteOneFrame) {
