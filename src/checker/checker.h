@@ -9,10 +9,7 @@
 #include <vector>
 
 #include "history/history.h"
-
-namespace viewcast {
-struct Scenario;
-}
+#include "scenario/scenario.h"
 
 namespace viewcast::checker {
 
@@ -65,9 +62,12 @@ struct CheckOptions {
 };
 
 // `scenario` is the scenario as run. Thread-safe.
-Report check_run(const Scenario& scenario, const history::RunHistory& history, const CheckOptions& options = {});
+Report check_run(const scenario::Scenario& scenario, const history::RunHistory& history,
+                 const CheckOptions& options = {});
 
 std::string format_report_json(const Report& report);
+// The scores, then the result of format_violations.
 std::string format_report_text(const Report& report);
+std::string format_violations(const Report& report);
 
 }  // namespace viewcast::checker

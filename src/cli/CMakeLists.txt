@@ -8,5 +8,7 @@ target_link_libraries(viewcast PRIVATE
 
   viewcast_base
 
+  viewcast_checker
+
   viewcast_wire
 )

@@ -1,0 +1,1 @@
+viewcast_add_module(checker DEPENDS viewcast_history viewcast_scenario)

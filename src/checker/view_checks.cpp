@@ -1,0 +1,122 @@
+// Promise 3: a view change takes effect or is refused in time, and an acknowledged view survives a gateway fault.
+#include <algorithm>
+#include <set>
+
+#include "checker/promise_checks.h"
+
+namespace viewcast::checker {
+namespace {
+
+class ViewChangeCheck final : public ViewerObserver {
+ public:
+  using ViewerObserver::ViewerObserver;
+
+  void on_time_advanced() override {
+    std::erase_if(pending_send_times_, [&](const auto& entry) {
+      const auto [view_id, send_time] = entry;
+      if (state_.get_running_time_since(send_time) <= kViewChangeLimit) return false;
+      state_.report_violation("view_change.unanswered",
+                              "view {}, sent at {:.3f} s, neither took effect nor was refused", view_id,
+                              to_seconds(send_time));
+      return true;
+    });
+  }
+
+  void on_view_sent(uint64_t view_id, const Ranking& ranking) override {
+    if (!ranking.empty()) pending_send_times_[view_id] = std::max(state_.now, Duration::zero());
+  }
+
+  void on_view_acked(uint64_t view_id) override { acked_view_ids_.insert(view_id); }
+  void on_view_refused(const history::ViewRefused& refusal) override { resolve_views(refusal.view_id); }
+
+  void on_instant(const ResolvedInstant& instant) override {
+    if (acked_view_ids_.insert(instant.view_id).second) {
+      state_.report_violation("view_change.not_acked", "view {} has an instant before its acknowledgement",
+                              instant.view_id);
+    }
+    if (instant.view_id < newest_view_id_) {
+      state_.report_violation("view_change.regressed", "an instant of view {} follows one of view {}", instant.view_id,
+                              newest_view_id_);
+    }
+    newest_view_id_ = std::max(newest_view_id_, instant.view_id);
+    if (!pending_send_times_.empty() && state_.is_complete(instant)) resolve_views(instant.view_id);
+  }
+
+ private:
+  void resolve_views(uint64_t last_view_id) {
+    pending_send_times_.erase(pending_send_times_.begin(), pending_send_times_.upper_bound(last_view_id));
+  }
+
+  std::map<uint64_t, Duration> pending_send_times_;
+  std::set<uint64_t> acked_view_ids_;
+  uint64_t newest_view_id_ = 0;
+};
+
+// Frames that were in flight at the fault prove nothing, so only an instant captured after it counts as recovery.
+class RecoveryCheck final : public ViewerObserver {
+ public:
+  RecoveryCheck(const ViewerState& state, const std::vector<Duration>& fault_times)
+      : ViewerObserver(state), fault_times_(fault_times) {}
+
+  void on_time_advanced() override {
+    for (; next_fault_index_ < fault_times_.size() && fault_times_[next_fault_index_] < state_.now;
+         ++next_fault_index_) {
+      const Duration time = fault_times_[next_fault_index_];
+      // A view with no stream to deliver before the fault has nothing to resume.
+      if (!acked_view_id_ || is_wholly_refused(acked_view_id_, "") ||
+          state_.clock.is_paused_during({time, time + kRecoveryLimit}))
+        continue;
+      pending_.push_back({time, *acked_view_id_});
+    }
+    if (pending_.empty()) return;
+    if (is_wholly_refused(state_.latest_view_id, "bandwidth")) pending_.clear();
+    std::erase_if(pending_, [&](const Recovery& recovery) {
+      if (state_.get_running_time_since(recovery.fault_time) <= kRecoveryLimit) return false;
+      state_.report_violation("view_change.recovery",
+                              "view {} did not resume within 1 s of the gateway fault at {:.3f} s", recovery.view_id,
+                              to_seconds(recovery.fault_time));
+      return true;
+    });
+  }
+
+  void on_view_acked(uint64_t view_id) override { acked_view_id_ = std::max(acked_view_id_.value_or(0), view_id); }
+
+  void on_instant(const ResolvedInstant& instant) override {
+    std::erase_if(pending_, [&](const Recovery& recovery) {
+      return instant.view_id >= recovery.view_id && instant.captures && instant.captures->start > recovery.fault_time &&
+             state_.is_complete(instant);
+    });
+  }
+
+ private:
+  struct Recovery {
+    Duration fault_time;
+    uint64_t view_id;
+  };
+
+  // An empty `reason` matches every reason.
+  [[nodiscard]] bool is_wholly_refused(std::optional<uint64_t> view_id, std::string_view reason) const {
+    const Ranking* ranking = state_.find_ranking(view_id);
+    return ranking != nullptr && std::ranges::all_of(*ranking, [&](StreamIndex stream) {
+             return state_.is_refused(stream) && state_.statuses.at(stream)->reason.starts_with(reason);
+           });
+  }
+
+  const std::vector<Duration>& fault_times_;
+  size_t next_fault_index_ = 0;
+  std::optional<uint64_t> acked_view_id_;
+  std::vector<Recovery> pending_;
+};
+
+}  // namespace
+
+std::unique_ptr<ViewerObserver> make_view_change_check(const ViewerState& state) {
+  return std::make_unique<ViewChangeCheck>(state);
+}
+
+std::unique_ptr<ViewerObserver> make_recovery_check(const ViewerState& state,
+                                                    const std::vector<Duration>& fault_times) {
+  return std::make_unique<RecoveryCheck>(state, fault_times);
+}
+
+}  // namespace viewcast::checker
