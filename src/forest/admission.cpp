@@ -56,19 +56,16 @@ void Admission::admit_requests() {
 // Refuses the requests that no capacity could satisfy, and prices the others.
 void Admission::collect_copies(TreeNode& node) {
   const size_t first_index = copies_.size();
-  float total_value = 0;
   for (ChildRequest& child : node.child_requests) {
     Neighbor& neighbor = site_.neighbors.at(child.child);
     const Request& request = child.request;
     const bool is_incumbent = child.is_admitted();
     const Duration earliest_delay = node.holding.path_delay + neighbor.path.one_way_delay;
-    child.is_affordable = false;
     if (node.subscription && request.level <= node.holding.level) {
       child.verdict = Verdict::kLevelConflict;
     } else if (!is_refusal(node.state) && earliest_delay > request.deadline_delay) {
       child.verdict = Verdict::kUnreachable;
     } else {
-      total_value += std::min(request.value, request.bid);
       copies_.push_back({.node = &node,
                          .request = &child,
                          .child = child.child,
@@ -83,8 +80,7 @@ void Admission::collect_copies(TreeNode& node) {
     Copy& first_copy = *std::ranges::max_element(copies, {}, [](const Copy& copy) {
       return copy.is_incumbent ? copy.price.value * kIncumbentFactor : copy.price.bid;
     });
-    const float value = total_value - first_copy.price.bid + first_copy.price.value;
-    first_copy.price = {value, value};
+    first_copy.price.bid = first_copy.price.value;
   }
   for (Copy& copy : copies) {
     copy.request->effective_bid = copy.price.bid * (copy.is_incumbent ? kIncumbentFactor : 1);
@@ -95,12 +91,11 @@ void Admission::collect_copies(TreeNode& node) {
 void Admission::admit_copy(const Copy& copy) {
   const double utilization = copy.is_incumbent ? kKeepUtilization : kAdmitUtilization;
   ChildRequest& request = *copy.request;
-  request.is_affordable = admitted_rate_ + copy.wire_rate <= site_.uplink_capacity * utilization &&
-                          copy.neighbor->admitted_rate + copy.wire_rate <= copy.neighbor->path.capacity * utilization;
+  const bool is_affordable =
+      admitted_rate_ + copy.wire_rate <= site_.uplink_capacity * utilization &&
+      copy.neighbor->admitted_rate + copy.wire_rate <= copy.neighbor->path.capacity * utilization;
   request.verdict = get_upstream_verdict(site_, *copy.node);
-  if (!request.is_affordable && request.verdict != Verdict::kOffline && request.verdict != Verdict::kUnreachable) {
-    request.verdict = Verdict::kNoCapacity;
-  }
+  if (!is_affordable && request.verdict != Verdict::kOffline) request.verdict = Verdict::kNoCapacity;
   if (!request.is_admitted()) return;
   admitted_rate_ += copy.wire_rate;
   copy.neighbor->admitted_rate += copy.wire_rate;

@@ -1,8 +1,8 @@
 // The parent's side: which requested copies the uplink and each link carry.
 //
 // Every update admits the requests in order of bid, so a higher bid always displaces a lower one. A granted copy has
-// a small advantage, in bid and in capacity, so that nothing oscillates. A source gives the first copy of a stream the
-// value of all requests for it.
+// a small advantage, in bid and in capacity, so that nothing oscillates. A source's first copy of a stream bids its
+// whole value, because every other parent that it could name depends on some copy from the source.
 #pragma once
 
 #include "forest/site_state.h"

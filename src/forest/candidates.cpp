@@ -91,9 +91,13 @@ class CandidateSearch {
     const Neighbor* source_neighbor = site_.find_neighbor(source);
     const float source_price =
         source_neighbor != nullptr && source_neighbor->offer ? source_neighbor->offer->uplink_price : kUnknownPrice;
+    // A site that joins for others moves toward the source, so that such requests cannot go round in a circle.
+    const auto own_route = site_.routes.find(source);
+    const bool is_relay = !node_.child_requests.empty() && own_route != site_.routes.end();
     for (const auto& [id, neighbor] : site_.neighbors) {
       const auto route = neighbor.routes.find(source);
       if (route == neighbor.routes.end() || id == source || find_holder(id) != nullptr || is_child(id)) continue;
+      if (is_relay && route->second.delay >= own_route->second.route.delay) continue;
       const Duration delay = route->second.delay + (2 * kQueueAllowance * route->second.hop_count) +
                              (source_holder != nullptr ? source_holder->holding.path_delay : Duration());
       if (Candidate* candidate = add_candidate(id, {kLevelStep * route->second.hop_count, delay, delay})) {

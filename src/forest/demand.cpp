@@ -13,7 +13,7 @@ void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
   node.target_delay = viewer_deadline;
   node.deadline_delay = node.weight > 0 || node.predicted_weight > 0 ? viewer_deadline : Duration();
   for (const ChildRequest& child : node.child_requests) {
-    if (!child.is_affordable && child.verdict != Verdict::kUnanswered) continue;
+    if (child.verdict == Verdict::kNoCapacity) continue;
     const NeighborPath& path = site.neighbors.at(child.child).path;
     node.deadline_delay = std::max(node.deadline_delay, child.request.deadline_delay - path.one_way_delay);
     if (child.request.value <= kMaxSpeculativeValue) {

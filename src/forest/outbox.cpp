@@ -1,6 +1,7 @@
 #include "forest/outbox.h"
 
 #include "forest/candidates.h"
+#include "forest/routes.h"
 #include "wire/codec.h"
 
 namespace viewcast {
@@ -139,10 +140,10 @@ size_t Outbox::send_adverts(TimePoint now) {
 
 void Outbox::send_routes(TimePoint now) {
   choose_preferred_neighbors(site_);
-  routes_.update_routes(site_);
+  update_routes(site_);
   size_t sent_size = 0;
   for (const auto& [id, neighbor] : site_.neighbors) {
-    const RoutesMessage message = neighbor.receives_adverts ? routes_.make_message(id) : RoutesMessage();
+    const RoutesMessage message = neighbor.receives_adverts ? make_routes_message(site_, id) : RoutesMessage();
     sent_size += send_if_changed(now, id, Topic::kForestRoutes, encode_message(message), channels_[id].sent_routes);
   }
   routes_time_ = std::max(now + kRoutesInterval, get_next_send_time(now, sent_size));

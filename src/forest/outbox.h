@@ -5,7 +5,6 @@
 #pragma once
 
 #include "forest/admission.h"
-#include "forest/routes.h"
 #include "forest/site_state.h"
 
 namespace viewcast {
@@ -40,7 +39,6 @@ class Outbox {
   SiteState& site_;
   const Admission& admission_;
   ForestListener& listener_;
-  RouteTable routes_;
   std::map<SiteId, Channel> channels_;
   TimePoint offer_time_ = kDistantPast;
   TimePoint advert_time_ = kDistantPast;

@@ -26,13 +26,13 @@ void choose_preferred_neighbors(SiteState& site) {
   }
 }
 
-void RouteTable::update_routes(const SiteState& site) {
-  std::map<SiteId, Entry> entries;
+void update_routes(SiteState& site) {
+  std::map<SiteId, RouteEntry> entries;
   const auto get_cost = [](const Route& route) { return route.delay + 2 * kQueueAllowance * route.hop_count; };
   const auto add_route = [&](const Route& route, SiteId last_hop) {
     if (route.source == site.config.site || route.delay >= site.config.deadline || route.hop_count > kMaxHopCount)
       return;
-    const auto [entry, is_new] = entries.try_emplace(route.source, Entry{route, last_hop});
+    const auto [entry, is_new] = entries.try_emplace(route.source, RouteEntry{route, last_hop});
     if (!is_new && get_cost(route) < get_cost(entry->second.route)) entry->second = {route, last_hop};
   };
   for (const auto& [id, neighbor] : site.neighbors) {
@@ -43,18 +43,18 @@ void RouteTable::update_routes(const SiteState& site) {
     }
   }
   for (auto& [source, entry] : entries) {
-    const auto previous = entries_.find(source);
-    if (previous != entries_.end() && site.neighbors.contains(previous->second.last_hop) &&
+    const auto previous = site.routes.find(source);
+    if (previous != site.routes.end() && site.neighbors.contains(previous->second.last_hop) &&
         std::chrono::abs(get_cost(previous->second.route) - get_cost(entry.route)) < kDelayHysteresis) {
       entry = previous->second;
     }
   }
-  entries_ = std::move(entries);
+  site.routes = std::move(entries);
 }
 
-RoutesMessage RouteTable::make_message(SiteId receiver) const {
+RoutesMessage make_routes_message(const SiteState& site, SiteId receiver) {
   RoutesMessage message;
-  for (const auto& [source, entry] : entries_) {
+  for (const auto& [source, entry] : site.routes) {
     if (entry.last_hop != receiver && source != receiver) message.routes.push_back(entry.route);
   }
   return message;

@@ -9,18 +9,9 @@ namespace viewcast {
 void choose_preferred_neighbors(SiteState& site);
 
 // A distance vector. Routes end at the deadline, which bounds counting to infinity after a site is lost.
-class RouteTable {
- public:
-  void update_routes(const SiteState& site);
-  // Leaves out the routes through `receiver`.
-  [[nodiscard]] RoutesMessage make_message(SiteId receiver) const;
+void update_routes(SiteState& site);
 
- private:
-  struct Entry {
-    Route route;
-    SiteId last_hop = SiteId::kNone;
-  };
-  std::map<SiteId, Entry> entries_;
-};
+// Leaves out the routes through `receiver`.
+RoutesMessage make_routes_message(const SiteState& site, SiteId receiver);
 
 }  // namespace viewcast

@@ -41,7 +41,6 @@ struct ChildRequest {
   Verdict verdict = Verdict::kUnanswered;
   float effective_bid = 0;
   float price = 0;
-  bool is_affordable = false;  // The uplink and the link would carry it.
 
   [[nodiscard]] bool is_admitted() const { return verdict == Verdict::kGranted || verdict == Verdict::kPending; }
 };
@@ -112,6 +111,11 @@ struct Holder {
   SiteId parent = SiteId::kNone;
 };
 
+struct RouteEntry {
+  Route route;
+  SiteId last_hop = SiteId::kNone;
+};
+
 struct SiteState {
   explicit SiteState(const ForestConfig& forest_config)
       : config(forest_config),
@@ -151,6 +155,7 @@ struct SiteState {
   BitRate typical_rate;    // The mean over the known streams.
   std::map<StreamId, TreeNode> nodes;
   std::map<SiteId, Neighbor> neighbors;
+  std::map<SiteId, RouteEntry> routes;                        // By source.
   std::unordered_map<StreamId, std::vector<Holder>> holders;  // From the neighbours' adverts.
 };
 

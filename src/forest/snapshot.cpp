@@ -31,9 +31,8 @@ struct SavedChild {
   SiteId child = SiteId::kNone;
   Request request;
   Verdict verdict = Verdict::kUnanswered;
-  bool is_affordable = false;
 
-  static auto tie_fields(auto& self) { return std::tie(self.child, self.request, self.verdict, self.is_affordable); }
+  static auto tie_fields(auto& self) { return std::tie(self.child, self.request, self.verdict); }
 };
 
 struct SavedNode {
@@ -81,10 +80,7 @@ void restore_node(SiteState& site, TimePoint now, const SavedNode& saved) {
   }
   for (const SavedChild& child : saved.children) {
     if (!site.neighbors.contains(child.child)) continue;
-    node.child_requests.push_back({.child = child.child,
-                                   .request = child.request,
-                                   .verdict = child.verdict,
-                                   .is_affordable = child.is_affordable});
+    node.child_requests.push_back({.child = child.child, .request = child.request, .verdict = child.verdict});
     node.child_requests.back().request.max_cached_age = site.config.deadline;
   }
 }
@@ -103,7 +99,7 @@ ByteVector encode_snapshot(const SiteState& site) {
     if (node.subscription)
       saved.subscription = {node.subscription->parent, node.subscription->request, node.subscription->answer};
     for (const ChildRequest& child : node.child_requests) {
-      saved.children.push_back({child.child, child.request, child.verdict, child.is_affordable});
+      saved.children.push_back({child.child, child.request, child.verdict});
     }
   }
   return encode_message(snapshot);

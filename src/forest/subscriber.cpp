@@ -9,6 +9,7 @@ constexpr Duration kAnswerTimeout = 150ms;   // Beyond the round trip.
 constexpr Duration kPendingTimeout = 800ms;  // For a parent that is itself joining.
 constexpr Duration kRepackInterval = 60ms;   // Between two moves of this site.
 constexpr double kMaxLossRatio = 0.3;
+constexpr float kTransitPriceFactor = 100;
 
 uint32_t get_lowest_child_level(const TreeNode& node) {
   uint32_t level = kMaxLevel;
@@ -178,6 +179,7 @@ void Subscriber::join(TreeNode& node) {
       return;
     }
     record_refusal(node, *node.subscription, now_);
+    if (get_refusal_state(node.subscription->answer.verdict) == StreamState::kUnreachable) node.subscription.reset();
   } else if (node.subscription) {
     add_rejection(node, node.subscription->parent, kInfinitePrice, now_ + kFailureMemory);
   }
@@ -212,11 +214,13 @@ void Subscriber::wait_for_capacity(TreeNode& node, const std::vector<Candidate>&
     node.state = is_flowing && node.is_upstream_granted() ? StreamState::kFlowing : StreamState::kUnreachable;
     if (node.state == StreamState::kFlowing || candidates.empty()) return;
   }
-  const auto get_cost = [](const Candidate& candidate) { return candidate.price.bid + candidate.overhead_cost; };
+  // The price behind a site that does not hold the stream is only a guess, so a request stands there as a last resort.
+  const auto get_cost = [](const Candidate& candidate) {
+    return (candidate.price.bid + candidate.overhead_cost) * (candidate.is_transit ? kTransitPriceFactor : 1);
+  };
   const auto cheapest = std::ranges::min_element(candidates, {}, get_cost);
   if (cheapest == candidates.end()) {
     node.state = node.subscription ? get_refusal_state(node.subscription->answer.verdict) : StreamState::kUnreachable;
-    if (node.subscription && node.subscription->answer.verdict == Verdict::kLevelConflict) unsubscribe(node);
     return;
   }
   node.state = StreamState::kNoBandwidth;
