@@ -1,1 +1,1 @@
-viewcast_add_module(clock DEPENDS viewcast_base)
+viewcast_add_module(clock DEPENDS viewcast_base viewcast_wire)

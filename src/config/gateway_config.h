@@ -15,6 +15,7 @@ namespace viewcast {
 
 inline constexpr size_t kMaxGatewaysPerSite = 8;
 inline constexpr size_t kMaxCamerasPerSite = 256;
+inline constexpr size_t kMaxDancerCount = 64;
 inline constexpr size_t kMaxSiteCount = 4096;
 
 // Another site to dial at start. Further sites are learned from it.
@@ -43,6 +44,9 @@ struct GatewayConfig {
   Policy policy = Policy::kViewcast;
 
   std::vector<PeerSiteConfig> peers;
+
+  // Not in the file: the host sets what its socket was granted. The default is Linux's.
+  size_t receive_buffer_size = 212'992;
 };
 
 struct HttpConfig {
@@ -52,6 +56,8 @@ struct HttpConfig {
   std::filesystem::path tls_key_file;
   std::filesystem::path token_file;
   std::vector<std::string> allowed_hosts;  // Host header values accepted besides the listen address.
+  std::vector<std::string> allowed_origins;
+  std::vector<std::string> site_urls;  // Where browsers reach each gateway of the site, for failover.
   // The credential with which browsers view. Without it the listener serves only status and metrics.
   std::filesystem::path viewer_credential_file;
 };

@@ -7,6 +7,7 @@
 #include "base/endpoint.h"
 #include "config/gateway_config.h"
 #include "gateway/gateway_status.h"
+#include "link/transport_statistics.h"
 
 namespace viewcast {
 
@@ -31,6 +32,7 @@ class Gateway final : public Endpoint {
   // Empty on a standby.
   [[nodiscard]] std::vector<TreeNodeStatus> get_tree_nodes() const;
   [[nodiscard]] GatewayStatus get_status(TimePoint now) const;
+  [[nodiscard]] TransportStatistics get_transport_statistics() const;
   // Asks the active gateways of connected sites for their status, at most once a second. A standby asks nobody.
   void request_space_status(TimePoint now);
   // The answers that have arrived in the last 5 s.

@@ -1,0 +1,1 @@
+viewcast_add_module(gateway DEPENDS viewcast_clock viewcast_forest viewcast_link viewcast_wire)

@@ -1,0 +1,39 @@
+// The cameras of the own site: their sessions, and how well they keep to the capture grid.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "gateway/gateway_context.h"
+#include "gateway/gateway_status.h"
+
+namespace viewcast {
+
+class CameraService {
+ public:
+  explicit CameraService(GatewayContext& context);
+
+  void add_camera(TimePoint now, PeerId peer);
+  void remove_camera(TimePoint now, PeerId peer);
+  // Tells a new Forest which cameras are connected.
+  void report_cameras(TimePoint now);
+  // `grid_offset` is the capture time less the nearest tick.
+  void record_frame(TimePoint now, const FrameInfo& info, Duration grid_offset);
+  void send_keyframe_request(TimePoint now, StreamId stream);
+
+  // Leaves CameraStatus::rate 0.
+  [[nodiscard]] std::vector<CameraStatus> get_statuses(TimePoint now) const;
+
+ private:
+  struct Camera {
+    // A restarted camera has a second session until its first one times out.
+    std::set<PeerId> sessions;
+    TimePoint last_frame_time = kDistantPast;
+    CameraStatus status;
+  };
+
+  GatewayContext& context_;
+  std::map<uint16_t, Camera> cameras_;
+};
+
+}  // namespace viewcast

@@ -1,0 +1,55 @@
+// Chooses the sites to which this gateway keeps sessions.
+//
+// In a space of up to kMaxPlannedSiteCount other sites it dials all. In a larger one it dials
+// - a random subset of about that size, chosen by a hash of the pair, so that both sides choose alike;
+// - sites on demand, for kDemandLifetime, and sites whose link is in use;
+// - the kNearestSiteCount nearest sites that it has met, and one further site at a time in order to meet more.
+// A standby dials the same subset, and the sites to which the active gateway has links.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "base/random.h"
+#include "gateway/failover.h"
+#include "gateway/neighbor_table.h"
+#include "gateway/site_directory.h"
+
+namespace viewcast {
+
+inline constexpr size_t kMaxPlannedSiteCount = 96;
+
+// Symmetric in its first two arguments. `other_site_count` excludes the own site.
+bool is_pair_planned(SiteId first_site, SiteId second_site, size_t other_site_count);
+
+class DialPlanner {
+ public:
+  DialPlanner(GatewayContext& context, const SiteDirectory& directory, NeighborTable& neighbors,
+              const Failover& failover, uint64_t seed);
+
+  void request_site(TimePoint now, SiteId site);
+  void advance(TimePoint now);
+  void stop_dialing();
+
+ private:
+  using AddressBook = std::map<SiteId, const std::vector<SocketAddress>*>;
+
+  [[nodiscard]] AddressBook get_address_book() const;
+  [[nodiscard]] std::set<SiteId> get_needed_sites() const;
+  void explore_site(TimePoint now, const AddressBook& address_book);
+  void update_sessions(TimePoint now);
+
+  GatewayContext& context_;
+  const SiteDirectory& directory_;
+  NeighborTable& neighbors_;
+  const Failover& failover_;
+  Random random_;
+  std::map<SiteId, TimePoint> demand_expiry_times_;
+  std::set<SiteId> dialed_sites_;
+  std::set<SocketAddress> dialed_addresses_;
+  DirectoryDigest planned_digest_;
+  IntervalTimer plan_timer_;
+  IntervalTimer exploration_timer_;
+};
+
+}  // namespace viewcast

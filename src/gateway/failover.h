@@ -1,0 +1,69 @@
+// The exchange between the gateways of one site: election state, heartbeats, replication and the graceful stop.
+//
+// The active gateway replicates its Forest and its path estimates to every standby. A stopping active gateway waits for
+// a standby that has caught up, freezes its Forest, sends it as the final replica, and drains: it forwards the frames
+// that still reach it while its peers move to the successor.
+#pragma once
+
+#include <set>
+
+#include "gateway/election.h"
+#include "gateway/gateway_context.h"
+#include "gateway/gateway_status.h"
+#include "gateway/neighbor_table.h"
+
+namespace viewcast {
+
+class Failover {
+ public:
+  Failover(GatewayContext& context, NeighborTable& neighbors);
+
+  void add_sibling(TimePoint now, PeerId peer);
+  void remove_sibling(PeerId peer);
+  void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
+  void request_stop(TimePoint now);
+  // The Forest changed in a way that a successor must know.
+  void mark_forest_changed() { is_forest_changed_ = true; }
+
+  // Returns the role that this gateway should have.
+  GatewayRole advance_election(TimePoint now);
+  // Call it after the Forest has advanced.
+  void replicate_state(TimePoint now);
+  // Gives the new Forest and the Transport what the predecessor replicated.
+  void restore_state(TimePoint now);
+
+  [[nodiscard]] TimePoint get_next_time() const { return poll_timer_.get_next_time(); }
+  [[nodiscard]] bool is_stopping() const { return stop_request_time_.has_value(); }
+  [[nodiscard]] bool is_drained(TimePoint now) const { return now >= drain_end_time_; }
+  [[nodiscard]] TimePoint get_predecessor_time() const { return election_.get_predecessor_time(); }
+  [[nodiscard]] bool is_sibling_active(PeerId peer) const;
+  // The sites to which the active sibling has working paths.
+  [[nodiscard]] const std::vector<ReplicatedPath>& get_replicated_paths() const { return path_replica_.paths; }
+  [[nodiscard]] std::vector<SiblingStatus> get_sibling_statuses() const;
+
+ private:
+  void announce_state(TimePoint now, PeerId peer);
+  void send_forest_replica(TimePoint now, bool is_final);
+  void advance_stop(TimePoint now);
+  [[nodiscard]] bool is_caught_up(TimePoint now) const;
+
+  GatewayContext& context_;
+  NeighborTable& neighbors_;
+  Election election_;
+  SiblingState announced_state_;
+  std::set<PeerId> siblings_;
+  IntervalTimer poll_timer_{Election::kPollInterval};
+
+  bool is_forest_changed_ = false;
+  TimePoint forest_send_time_ = kDistantPast;
+  IntervalTimer path_timer_;
+  ForestReplica forest_replica_;
+  PathReplica path_replica_;
+  TimePoint replica_receive_time_ = kDistantPast;
+  TimePoint first_replica_time_ = kNever;
+
+  std::optional<TimePoint> stop_request_time_;
+  TimePoint drain_end_time_ = kNever;
+};
+
+}  // namespace viewcast

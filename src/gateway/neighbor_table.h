@@ -1,0 +1,87 @@
+// The sessions to other sites' gateways, and the one link per site that the Forest sees.
+//
+// A link joins this gateway, while it is active, to the other site's active gateway. It is up while packets arrive in
+// both directions. Each session keeps the newest value of every Forest topic, and a link that comes up replays those
+// that were addressed from the peer's current term to the own one. No order of roles and messages loses state.
+#pragma once
+
+#include <map>
+
+#include "gateway/gateway_context.h"
+#include "gateway/gateway_status.h"
+
+namespace viewcast {
+
+class NeighborListener {
+ public:
+  virtual ~NeighborListener() = default;
+  // Frames for `site` that were complete here before resend_time have reached it through its previous gateway.
+  virtual void on_link_up(TimePoint now, SiteId site, PeerId peer, TimePoint resend_time) = 0;
+  // Frames are stale if they are queued for a connected peer that no longer forwards them.
+  virtual void on_link_down(PeerId peer, bool has_stale_frames) = 0;
+};
+
+class NeighborTable {
+ public:
+  NeighborTable(GatewayContext& context, NeighborListener& listener);
+
+  void add_session(TimePoint now, PeerId peer);
+  void remove_session(TimePoint now, PeerId peer);
+  void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
+  // Call it when the Forest was created or destroyed.
+  void reset_links(TimePoint now);
+  void advance(TimePoint now);
+
+  void send_forest_state(TimePoint now, SiteId site, Topic topic, ByteSpan value, bool is_urgent);
+  void disconnect_site(TimePoint now, SiteId site);
+
+  // PeerId::kNone unless the link is up.
+  [[nodiscard]] PeerId get_link_peer(SiteId site) const;
+  [[nodiscard]] bool has_active_gateway(SiteId site) const;
+  [[nodiscard]] std::optional<LinkStatus> get_link_status(SiteId site) const;
+  // The sites whose link is up.
+  [[nodiscard]] std::vector<SiteId> get_linked_sites() const;
+  [[nodiscard]] std::vector<ReplicatedPath> save_paths() const;
+  void load_paths(const std::vector<ReplicatedPath>& paths);
+
+ private:
+  struct Session {
+    uint16_t gateway_index = 0;
+    GatewayRole role;
+    TimePoint claim_time;  // When `role` arrived.
+    bool is_peer_receiving = true;
+    bool is_reported_silent = false;
+    std::map<Topic, ForestEnvelope> forest_messages;
+  };
+  struct Link {
+    PeerId peer = PeerId::kNone;
+    uint64_t term = 0;
+    TimePoint grace_end_time;  // The peer cannot have reacted to the link before this time.
+    TimePoint fast_start_time = kNever;
+    TimePoint fast_end_time = kDistantPast;
+    bool is_probing = false;
+  };
+  struct Neighbor {
+    std::map<PeerId, Session> sessions;
+    Link link;
+    TimePoint next_poll_time = kDistantPast;
+    std::optional<PathSeed> seed;
+  };
+
+  void receive_envelope(TimePoint now, PeerId peer, Topic topic, ForestEnvelope envelope);
+  void deliver_envelope(TimePoint now, SiteId site, Topic topic, const ForestEnvelope& envelope);
+  [[nodiscard]] PeerId select_active_gateway(const Neighbor& neighbor) const;
+  bool check_path_health(TimePoint now, Neighbor& neighbor, PeerId peer);
+  void update_link(TimePoint now, SiteId site, Neighbor& neighbor);
+  void open_link(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer);
+  void close_link(Neighbor& neighbor, bool is_peer_draining);
+  void update_link_activity(TimePoint now, SiteId site, Neighbor& neighbor);
+  void report_path(TimePoint now, SiteId site, Neighbor& neighbor);
+
+  GatewayContext& context_;
+  NeighborListener& listener_;
+  std::map<SiteId, Neighbor> neighbors_;
+  IntervalTimer poll_timer_;
+};
+
+}  // namespace viewcast

@@ -1,0 +1,33 @@
+#include "gateway/site_demand.h"
+
+#include <algorithm>
+#include <set>
+
+namespace viewcast {
+
+bool is_valid_request(const ViewRequest& request) {
+  return std::max({request.ranking.size(), request.retained.size(), request.predicted.size()}) <= kMaxRankingLength &&
+         std::set<StreamId>(request.ranking.begin(), request.ranking.end()).size() == request.ranking.size();
+}
+
+void SiteDemand::add_request(const ViewRequest& request, size_t admitted_count) {
+  for (size_t index = 0; index < request.ranking.size(); ++index) {
+    StreamDemand& demand = streams_[request.ranking[index]];
+    (index < admitted_count ? demand.weight : demand.predicted_weight) += get_rank_weight(index);
+  }
+  for (size_t index = 0; index < request.retained.size(); ++index) {
+    streams_[request.retained[index]].predicted_weight += get_rank_weight(index);
+  }
+  for (const PredictedStream& predicted : request.predicted) {
+    streams_[predicted.stream].predicted_weight += std::clamp(predicted.weight, 0.0F, 1.0F);
+  }
+}
+
+std::vector<StreamDemand> SiteDemand::get_streams() const {
+  std::vector<StreamDemand> streams;
+  streams.reserve(streams_.size());
+  for (const auto& [stream, demand] : streams_) streams.emplace_back(demand).stream = stream;
+  return streams;
+}
+
+}  // namespace viewcast

@@ -1,0 +1,30 @@
+// Merges the views of a site's viewers into one weight per stream.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "forest/forest_types.h"
+#include "wire/client_messages.h"
+
+namespace viewcast {
+
+constexpr float get_rank_weight(size_t rank_index) {
+  return 1.0F / static_cast<float>(rank_index + 1);
+}
+
+// Whether each list of `request` is within kMaxRankingLength, and its ranking has no duplicates.
+bool is_valid_request(const ViewRequest& request);
+
+class SiteDemand {
+ public:
+  // Only the first admitted_count ranks reach the viewer. The others count as predicted, like the retained streams.
+  void add_request(const ViewRequest& request, size_t admitted_count);
+  // Ordered by stream.
+  [[nodiscard]] std::vector<StreamDemand> get_streams() const;
+
+ private:
+  std::map<StreamId, StreamDemand> streams_;
+};
+
+}  // namespace viewcast
