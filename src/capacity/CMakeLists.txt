@@ -1,1 +1,1 @@
-viewcast_add_module(capacity DEPENDS viewcast_base viewcast_clock viewcast_wire)
+viewcast_add_module(capacity DEPENDS viewcast_base viewcast_clock viewcast_wire TEST_DEPENDS viewcast_network_model)

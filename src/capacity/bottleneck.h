@@ -8,6 +8,10 @@ namespace viewcast {
 inline constexpr BitRate kMinCapacity = BitRate::from_mbps(0.1);
 inline constexpr BitRate kMaxCapacity = BitRate::from_mbps(100'000);
 
+// The queue that pacing keeps in a busy bottleneck. It bridges a late wake-up, and it shows in the reported delays, so
+// that its absence proves spare capacity. A frame of higher priority waits this long at most.
+inline constexpr Duration kPacedBacklog = 10ms;
+
 class Bottleneck {
  public:
   explicit Bottleneck(BitRate capacity, BitRate limit = kMaxCapacity) : limit_(std::max(limit, kMinCapacity)) {
@@ -21,12 +25,16 @@ class Bottleneck {
     queue_.set_rate(capacity_);
   }
 
+  [[nodiscard]] Duration get_backlog_limit() const { return backlog_limit_; }
+  void set_backlog_limit(Duration limit) { backlog_limit_ = std::min(limit, kPacedBacklog); }
+
   VirtualQueue& get_queue() { return queue_; }
   [[nodiscard]] const VirtualQueue& get_queue() const { return queue_; }
 
  private:
   BitRate limit_;
   BitRate capacity_;
+  Duration backlog_limit_ = kPacedBacklog;
   VirtualQueue queue_;
 };
 

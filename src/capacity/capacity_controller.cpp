@@ -27,6 +27,7 @@ constexpr Duration kReceiveBufferTime = 1700us;
 // However many senders share a receiver, each may send a frame in a quarter of its period.
 constexpr double kMinBurstToMeanRatio = 4;
 constexpr Duration kActivityTime = 500ms;
+constexpr Duration kDownlinkDetectionTime = 600ms;
 
 }  // namespace
 
@@ -139,6 +140,10 @@ void CapacityController::record_sent_packet(TimePoint now, PathId path_id, uint6
     if (is_remote) self.sent_control_.record_packet(now, wire_size, self.uplink_.bottleneck.get_capacity());
     return;
   }
+  if (kind == PacketKind::kProbe && !self.prober_.is_probing(path)) {
+    path.loss.excuse_packet(now);  // An MTU probe.
+    return;
+  }
   path.bulk_send_time = now;
   if (kind == PacketKind::kFrame) path.frame_send_time = now;
   self.schedule_feedback(path_id, path, now + kSenderFeedbackInterval);
@@ -167,6 +172,7 @@ size_t CapacityController::write_feedback(TimePoint now, PathId path_id, Mutable
     feedback.burst_limit = self.get_burst_limit(now);
   } else {
     feedback.is_downlink_full = self.downlink_.is_full();
+    feedback.has_downlink_decreased = self.downlink_.has_decreased(now);
   }
   path.arrivals.take_reports(feedback);
   path.feedback_send_time = now;
@@ -195,6 +201,9 @@ bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan b
   }
   if (!apply_feedback(now, *feedback, path)) return true;
   detect_overload(now, path, self.uplink_);
+  path.loss_trial.update_path(now, path, self.uplink_);
+  if (feedback->has_downlink_decreased) undo_link_decrease(path, now - path.round_trip_time - kDownlinkDetectionTime);
+  if (now >= path.hold_end_time) path.held_capacity.reset();
   if (path.kind == PathKind::kRemote) {
     self.fitter_.fit_remote_paths(now, self.uplink_);
   } else {
@@ -216,11 +225,13 @@ std::optional<PeerId> CapacityController::poll_due_feedback(TimePoint now) {
 }
 
 size_t CapacityController::get_send_allowance(TimePoint now, PathId path_id) const {
-  return get_allowance(now, implementation_->uplink_, implementation_->get_path(path_id));
+  const Path& path = implementation_->get_path(path_id);
+  return get_allowance(now, implementation_->uplink_, path, path.link.get_backlog_limit());
 }
 
 TimePoint CapacityController::get_next_send_time(TimePoint now, PathId path_id) const {
-  return std::max(now, get_send_time(implementation_->uplink_, implementation_->get_path(path_id)));
+  const Path& path = implementation_->get_path(path_id);
+  return std::max(now, get_send_time(implementation_->uplink_, path, path.link.get_backlog_limit()));
 }
 
 TimePoint CapacityController::get_next_uplink_send_time(TimePoint now) const {
@@ -261,7 +272,7 @@ PathEstimate CapacityController::get_path_estimate(PathId path_id) const {
   return {.one_way_delay = path.one_way_delay,
           .queue_delay = path.queue_delay,
           .round_trip_time = path.round_trip_time,
-          .capacity = path.link.get_capacity(),
+          .capacity = path.held_capacity.value_or(path.link.get_capacity()),
           .loss_ratio = path.loss.get_loss_ratio(),
           .mean_loss_burst_length = path.loss.get_mean_burst_length(),
           .clock_error = path.clock.get_error_bound()};

@@ -1,10 +1,12 @@
 #include "capacity/capacity_fitter.h"
 
 #include <algorithm>
-#include <numeric>
+#include <ranges>
 
 #include "capacity/capacity_search.h"
 #include "capacity/delay_model.h"
+#include "capacity/overload_detector.h"
+#include "capacity/sample_interval.h"
 
 namespace viewcast {
 namespace {
@@ -15,16 +17,20 @@ constexpr Duration kShortWindow = 300ms;
 constexpr Duration kLongWindow = 2s;
 constexpr Duration kLongFitInterval = 400ms;
 constexpr double kMinShortWindowChange = 0.05;
+constexpr double kLargeChange = 0.15;
 constexpr size_t kMinDegreesOfFreedom = 5;
 // Inside a site, the time that a busy process takes to read a burst resembles a queue of a few milliseconds.
 constexpr double kMinLocalDecreaseEvidenceUs = 5000;
 // Jitter delays packets in a burst more than single ones, which resembles a short queue.
 constexpr double kDecreaseEvidenceUsPerRatio = 5000;
 
+constexpr double kMinEvidenceAgainstOperatorUs = 600;
+
 struct LinkFit {
   Path* path;
   TimePoint start_time;
   SampleWindow window;
+  SearchDirection direction;
   SearchResult result;
 };
 
@@ -41,13 +47,27 @@ void filter_result(SearchResult& result, BitRate current_capacity, Duration wind
   if (is_too_fine || is_too_weak) result = {.capacity = current_capacity, .is_upper_bound = is_too_fine};
 }
 
+// Older samples would outvote those that are to confirm such a change, so even a suspicion discards them.
+bool is_large_change(const SearchResult& result, BitRate current_capacity) {
+  return result.verdict != Verdict::kUnchanged && std::abs((result.capacity / current_capacity) - 1) > kLargeChange;
+}
+
 std::optional<LinkFit> make_link_fit(Path& path, Duration window_length, TimePoint evidence_time) {
   if (path.log.get_samples().empty()) return std::nullopt;
   const TimePoint start_time = path.log.get_samples().back().send_time - window_length;
   if (path.bulk_send_time < start_time) return std::nullopt;
   SampleWindow window(path.log, start_time, std::max(evidence_time, path.evidence_time));
   if (window.get_degrees_of_freedom() < kMinDegreesOfFreedom) return std::nullopt;
-  return LinkFit{.path = &path, .start_time = start_time, .window = std::move(window)};
+  const uint64_t first_index = path.log.find_sample_index(std::max({start_time, evidence_time, path.evidence_time}));
+  const SampleInterval interval(path, first_index, path.log.get_samples().get_end_index() - 1);
+  // Lost packets, and a queue that drains, both make delays fall below the model's without any spare capacity.
+  const bool is_congested =
+      path.loss_trial.is_loss_unexplained(interval.get_packet_count(), interval.get_lost_count()) ||
+      interval.get_mean_queue_delay() > kCongestedDelay;
+  return LinkFit{.path = &path,
+                 .start_time = start_time,
+                 .window = std::move(window),
+                 .direction = is_congested ? SearchDirection::kDown : SearchDirection::kBoth};
 }
 
 void search_link(LinkFit& fit, const UplinkSchedule& schedule, Duration window_length) {
@@ -57,13 +77,13 @@ void search_link(LinkFit& fit, const UplinkSchedule& schedule, Duration window_l
     return errors_us;
   };
   const BitRate capacity = fit.path->link.get_capacity();
-  fit.result = search_capacity(compute_errors, fit.window.get_degrees_of_freedom(), capacity);
+  fit.result = search_capacity(compute_errors, fit.window.get_degrees_of_freedom(), capacity, fit.direction);
   filter_result(fit.result, capacity, fit.path->is_measured ? window_length : kLongWindow);
 }
 
 // The queue that traffic above the new capacity has left in the network must drain before more is sent.
 Duration get_standing_delay(const Path& path) {
-  return path.log.get_samples().back().transit_time - path.long_transit_minimum.get_minimum();
+  return get_queue_delay(path, path.log.get_samples().back());
 }
 
 void apply_link_fit(TimePoint now, const LinkFit& fit) {
@@ -76,9 +96,11 @@ void apply_link_fit(TimePoint now, const LinkFit& fit) {
     path.confirmed_time = now;
     path.is_measured = true;
   }
+  if (is_accepted || is_large_change(result, path.link.get_capacity())) {
+    path.evidence_time = std::max(path.evidence_time, fit.start_time - SampleWindow::kWarmupTime);
+  }
   if (!is_accepted) return;
   if (result.capacity < path.link.get_capacity()) path.link.get_queue().raise_backlog(now, get_standing_delay(path));
-  path.evidence_time = std::max(path.evidence_time, fit.start_time - SampleWindow::kWarmupTime);
   set_link_capacity(now, path, result.capacity);
 }
 
@@ -99,20 +121,15 @@ class SiteFit {
   void run() {
     if (fits_.empty()) return;
     replay_uplink(uplink_->bottleneck.get_capacity());
-    double link_reduction_us = 0;
-    for (LinkFit& fit : fits_) {
-      search_link(fit, schedule_, window_length_);
-      link_reduction_us += fit.result.error_reduction_us;
+    for (LinkFit& fit : fits_) search_link(fit, schedule_, window_length_);
+    SearchResult result = search_uplink(SearchDirection::kDown);
+    if (result.verdict == Verdict::kUnchanged || !is_uplink_the_cause(result)) result = search_uplink_increase();
+    if (result.verdict == Verdict::kSuspected) uplink_->is_probe_requested = true;
+    if (is_large_change(result, uplink_->bottleneck.get_capacity())) {
+      uplink_->evidence_time = std::max(uplink_->evidence_time, start_time_);
     }
-    const SearchResult result = search_uplink();
-    if (result.is_upper_bound && result.verdict == Verdict::kUnchanged) uplink_->confirmed_time = now_;
-    if (result.verdict == Verdict::kUnchanged || !is_uplink_the_cause(result, link_reduction_us)) {
-      for (const LinkFit& fit : fits_) apply_link_fit(now_, fit);
-    } else if (result.verdict == Verdict::kSuspected) {
-      uplink_->is_probe_requested = true;
-    } else {
-      apply_uplink_fit(result);
-    }
+    if (result.verdict == Verdict::kChanged && apply_uplink_fit(result)) return;
+    for (const LinkFit& fit : fits_) apply_link_fit(now_, fit);
   }
 
  private:
@@ -121,53 +138,69 @@ class SiteFit {
                          capacity);
   }
 
-  // A link that was never the bottleneck may be faster than its estimate, which only a faster uplink reveals.
-  std::vector<double> compute_uplink_errors(BitRate capacity) {
-    replay_uplink(capacity);
-    const double ratio = capacity / uplink_->bottleneck.get_capacity();
-    std::vector<double> errors_us;
-    for (const LinkFit& fit : fits_) {
-      const bool is_scaled = ratio > 1 && !fit.result.is_upper_bound;
-      fit.window.append_errors(schedule_, fit.path->link.get_capacity() * (is_scaled ? ratio : 1), errors_us);
-    }
-    return errors_us;
+  // An increase of the uplink must explain what faster links cannot, so each link is taken as fast as its fit allows.
+  static BitRate get_assumed_capacity(const LinkFit& fit, SearchDirection direction) {
+    if (direction == SearchDirection::kDown) return fit.path->link.get_capacity();
+    return fit.result.is_upper_bound ? fit.result.capacity : kMaxCapacity;
   }
 
-  SearchResult search_uplink() {
+  SearchResult search_uplink(SearchDirection direction) {
+    auto fits = fits_ | std::views::filter([&](const LinkFit& fit) {
+                  return direction == SearchDirection::kDown || fit.direction == SearchDirection::kBoth;
+                });
+    if (fits.empty()) return {};
+    const auto compute_errors = [&](BitRate capacity) {
+      replay_uplink(capacity);
+      std::vector<double> errors_us;
+      for (const LinkFit& fit : fits)
+        fit.window.append_errors(schedule_, get_assumed_capacity(fit, direction), errors_us);
+      return errors_us;
+    };
     size_t degrees_of_freedom = 0;
-    for (const LinkFit& fit : fits_) degrees_of_freedom += fit.window.get_degrees_of_freedom();
+    for (const LinkFit& fit : fits) degrees_of_freedom += fit.window.get_degrees_of_freedom();
     const BitRate current_capacity = uplink_->bottleneck.get_capacity();
-    SearchResult result = search_capacity([this](BitRate capacity) { return compute_uplink_errors(capacity); },
-                                          degrees_of_freedom, current_capacity);
+    SearchResult result = search_capacity(compute_errors, degrees_of_freedom, current_capacity, direction);
     filter_result(result, current_capacity, window_length_);
+    if (current_capacity == uplink_->configured_capacity && result.mean_reduction_us < kMinEvidenceAgainstOperatorUs) {
+      result.verdict = Verdict::kUnchanged;
+    }
+    return result;
+  }
+
+  SearchResult search_uplink_increase() {
+    if (uplink_->bottleneck.get_capacity() == uplink_->bottleneck.get_limit()) return {};
+    const SearchResult result = search_uplink(SearchDirection::kUp);
+    if (result.is_upper_bound && result.verdict == Verdict::kUnchanged) uplink_->confirmed_time = now_;
     return result;
   }
 
   // With one path, a slower uplink and a slower link look alike; the link is the cheaper mistake.
-  [[nodiscard]] bool is_uplink_the_cause(const SearchResult& result, double link_reduction_us) const {
-    const auto is_affected = [](const LinkFit& fit) { return fit.result.verdict != Verdict::kUnchanged; };
-    const bool is_shared_decrease =
-        result.capacity < uplink_->bottleneck.get_capacity() && std::ranges::count_if(fits_, is_affected) > 1;
-    return result.error_reduction_us > link_reduction_us * (is_shared_decrease ? 0.9 : 1.25);
+  [[nodiscard]] bool is_uplink_the_cause(const SearchResult& decrease) const {
+    double link_reduction_us = 0;
+    int affected_count = 0;
+    for (const LinkFit& fit : fits_) {
+      if (fit.result.capacity >= fit.path->link.get_capacity()) continue;
+      link_reduction_us += fit.result.error_reduction_us;
+      ++affected_count;
+    }
+    return decrease.error_reduction_us > link_reduction_us * (affected_count > 1 ? 0.9 : 1.25);
   }
 
-  void apply_uplink_fit(const SearchResult& result) {
+  // Returns whether the capacity changed.
+  bool apply_uplink_fit(const SearchResult& result) {
     const BitRate old_capacity = uplink_->bottleneck.get_capacity();
     set_uplink_capacity(*uplink_, result.capacity);
-    const double ratio = uplink_->bottleneck.get_capacity() / old_capacity;
-    if (ratio == 1) {
-      for (const LinkFit& fit : fits_) apply_link_fit(now_, fit);
-      return;
-    }
+    if (uplink_->bottleneck.get_capacity() == old_capacity) return false;
     uplink_->evidence_time = std::max(uplink_->evidence_time, start_time_);
-    if (ratio > 1) {
+    if (result.capacity > old_capacity) {
       uplink_->is_probe_requested = !result.is_upper_bound;
-      return;
+      return true;
     }
-    undo_link_decreases(*uplink_, start_time_);
+    for (Path* path : uplink_->paths) undo_link_decrease(*path, start_time_);
     Duration standing_delay = Duration::max();
     for (const LinkFit& fit : fits_) standing_delay = std::min(standing_delay, get_standing_delay(*fit.path));
     uplink_->bottleneck.get_queue().raise_backlog(now_, standing_delay);
+    return true;
   }
 
   TimePoint now_;

@@ -9,7 +9,9 @@
 namespace viewcast {
 namespace {
 
-constexpr std::array kIncreaseRatios{1.015, 1.05, 1.1, 1.2, 1.35, 1.6, 2.0, 2.6, 3.5};
+constexpr std::array kIncreaseRatios{1.015, 1.05, 1.1, 1.2, 1.35, 1.6, 2.0};
+// A constant paced backlog resembles no backlog at all, so the error can have a second minimum far above the estimate.
+constexpr std::array kLargeIncreaseRatios{4.0, 2.6, 2.0, 1.6, 1.35, 1.2};
 constexpr std::array kDecreaseRatios{0.985, 0.95, 0.9, 0.8, 0.68, 0.55, 0.42, 0.3, 0.2, 0.12, 0.06, 0.03, 0.01};
 constexpr double kResolution = 0.004;
 constexpr double kMinChange = 0.01;
@@ -39,9 +41,13 @@ class Search {
         current_{.error_us = sum_errors(current_errors_us_)},
         best_(current_) {}
 
-  SearchResult run() {
-    scan_ratios(kIncreaseRatios);
-    if (!is_significant(current_.error_us - best_.error_us)) scan_ratios(kDecreaseRatios);
+  SearchResult run(SearchDirection direction) {
+    if (direction != SearchDirection::kDown) {
+      scan_ratios(kIncreaseRatios);
+      scan_ratios(kLargeIncreaseRatios);
+    }
+    if (direction != SearchDirection::kUp && !is_significant(current_.error_us - best_.error_us))
+      scan_ratios(kDecreaseRatios);
     SearchResult result{.capacity = current_capacity_};
     Candidate chosen = current_;
     if (is_significant(current_.error_us - best_.error_us)) {
@@ -50,8 +56,10 @@ class Search {
       if (std::abs(chosen.ratio - 1) < kMinChange) chosen = current_;
     }
     if (chosen.ratio != 1) result = judge_change(chosen);
-    result.is_upper_bound =
-        evaluate_ratio(chosen.ratio * 1.1).error_us - chosen.error_us > kSignificance * get_noise_us();
+    const auto fits_worse = [&](double ratio) {
+      return evaluate_ratio(chosen.ratio * ratio).error_us - chosen.error_us > kSignificance * get_noise_us();
+    };
+    result.is_upper_bound = fits_worse(1.1) && fits_worse(3);
     return result;
   }
 
@@ -73,7 +81,8 @@ class Search {
       if (candidate.error_us > (1.05 * best_.error_us) + get_noise_us()) return;
       if (candidate.error_us >= best_.error_us) continue;
       best_ = candidate;
-      bracket_ = std::minmax({index > 0 ? ratios[index - 1] : 1.0, ratios[std::min(index + 1, ratios.size() - 1)]});
+      bracket_ = std::minmax(
+          {index > 0 ? ratios[index - 1] : 1.0, ratios[index], ratios[std::min(index + 1, ratios.size() - 1)]});
     }
   }
 
@@ -130,8 +139,9 @@ class Search {
 
 }  // namespace
 
-SearchResult search_capacity(const ErrorFunction& compute_errors, size_t degrees_of_freedom, BitRate current_capacity) {
-  return Search(compute_errors, degrees_of_freedom, current_capacity).run();
+SearchResult search_capacity(const ErrorFunction& compute_errors, size_t degrees_of_freedom, BitRate current_capacity,
+                             SearchDirection direction) {
+  return Search(compute_errors, degrees_of_freedom, current_capacity).run(direction);
 }
 
 }  // namespace viewcast

@@ -15,6 +15,8 @@ namespace viewcast {
 // The error of each segment, in microseconds, under a capacity.
 using ErrorFunction = std::function<std::vector<double>(BitRate)>;
 
+enum class SearchDirection : uint8_t { kUp, kDown, kBoth };
+
 struct SearchResult {
   enum class Verdict : uint8_t {
     kUnchanged,
@@ -29,6 +31,7 @@ struct SearchResult {
   bool is_upper_bound = false;   // A capacity 10% above `capacity` fits significantly worse.
 };
 
-SearchResult search_capacity(const ErrorFunction& compute_errors, size_t degrees_of_freedom, BitRate current_capacity);
+SearchResult search_capacity(const ErrorFunction& compute_errors, size_t degrees_of_freedom, BitRate current_capacity,
+                             SearchDirection direction);
 
 }  // namespace viewcast

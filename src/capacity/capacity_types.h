@@ -20,7 +20,7 @@ enum class PathKind : uint8_t {
 enum class PacketKind : uint8_t {
   kControl,
   kFrame,  // Frame data, retransmissions and FEC.
-  kProbe,  // Padding.
+  kProbe,  // Padding, for poll_probe or for the path MTU.
 };
 
 struct CapacityConfig {

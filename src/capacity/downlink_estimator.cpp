@@ -11,6 +11,7 @@ namespace {
 constexpr double kBusyRateRatio = 0.88;
 constexpr Duration kMaxBusyBacklog = 1500us;
 constexpr double kContendedShare = 0.85;
+constexpr Duration kMinContention = 2ms;
 constexpr double kFullUtilization = 0.85;
 constexpr Duration kBinLength = 12ms;
 constexpr Duration kEpochLength = 200ms;
@@ -48,7 +49,7 @@ bool DownlinkEstimator::record_packet(TimePoint now, DownlinkFlow& flow, size_t 
   busy_byte_count_ += wire_size;
   const auto other_byte_count = static_cast<double>(busy_byte_count_ - flow.busy_byte_count);
   return other_byte_count > (1 - kContendedShare) * static_cast<double>(busy_byte_count_) &&
-         other_byte_count > capacity_.get_byte_count(1ms);
+         other_byte_count > capacity_.get_byte_count(kMinContention);
 }
 
 void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, DownlinkFlow& flow, Duration transit_time) {
@@ -67,6 +68,7 @@ void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, Downlink
       BitRate::from_transfer(static_cast<double>(byte_count_ - standing_start_byte_count_), now - standing_start_time_);
   if (rate < capacity_ * (1 - kConfiguredTolerance)) {
     set_capacity(rate);
+    decrease_time_ = now;
     epoch_peak_rates_.fill(BitRate{});
   }
   restart_standing_queue(now);
@@ -81,6 +83,10 @@ void DownlinkEstimator::set_capacity(BitRate capacity) {
 
 bool DownlinkEstimator::is_full() const {
   return mean_rate_ > capacity_ * kFullUtilization && capacity_ >= configured_capacity_;
+}
+
+bool DownlinkEstimator::has_decreased(TimePoint now) const {
+  return now - decrease_time_ < 2 * kStandingTime;
 }
 
 void DownlinkEstimator::close_bin(TimePoint now) {

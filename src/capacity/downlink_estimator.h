@@ -32,6 +32,7 @@ class DownlinkEstimator {
 
   [[nodiscard]] BitRate get_capacity() const { return capacity_; }
   [[nodiscard]] bool is_full() const;
+  [[nodiscard]] bool has_decreased(TimePoint now) const;  // In the last few hundred milliseconds.
 
  private:
   void close_bin(TimePoint now);
@@ -40,6 +41,7 @@ class DownlinkEstimator {
 
   BitRate configured_capacity_;
   BitRate capacity_;
+  TimePoint decrease_time_ = kDistantPast;
   uint64_t byte_count_ = 0;
   TimePoint arrival_time_ = kDistantPast;
 

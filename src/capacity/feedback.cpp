@@ -11,7 +11,8 @@ namespace {
 constexpr uint32_t kReplyRequestedFlag = 1;
 constexpr uint32_t kDownlinkFullFlag = 2;
 constexpr uint32_t kBurstLimitFlag = 4;
-constexpr uint32_t kReportCountShift = 3;
+constexpr uint32_t kDownlinkDecreasedFlag = 8;
+constexpr uint32_t kReportCountShift = 4;
 // About 2,000 years. It keeps sums and differences of times far from overflow.
 constexpr Duration kMaxTimeMagnitude{int64_t{1} << 56};
 
@@ -19,7 +20,8 @@ constexpr Duration kMaxTimeMagnitude{int64_t{1} << 56};
 ByteVector encode_newest_reports(const Feedback& feedback, size_t report_count) {
   MessageWriter writer;
   writer.write((report_count << kReportCountShift) | (feedback.is_reply_requested ? kReplyRequestedFlag : 0) |
-               (feedback.is_downlink_full ? kDownlinkFullFlag : 0) | (feedback.burst_limit ? kBurstLimitFlag : 0));
+               (feedback.is_downlink_full ? kDownlinkFullFlag : 0) | (feedback.burst_limit ? kBurstLimitFlag : 0) |
+               (feedback.has_downlink_decreased ? kDownlinkDecreasedFlag : 0));
   writer.write(feedback.send_time);
   if (feedback.burst_limit) writer.write(*feedback.burst_limit);
   if (report_count == 0) return writer.take_bytes();
@@ -64,7 +66,8 @@ std::optional<Feedback> decode_feedback(ByteSpan block) {
   const auto header = read_value<uint32_t>(reader);
   Feedback feedback{.send_time = read_value<TimePoint>(reader),
                     .is_reply_requested = (header & kReplyRequestedFlag) != 0,
-                    .is_downlink_full = (header & kDownlinkFullFlag) != 0};
+                    .is_downlink_full = (header & kDownlinkFullFlag) != 0,
+                    .has_downlink_decreased = (header & kDownlinkDecreasedFlag) != 0};
   if ((header & kBurstLimitFlag) != 0) feedback.burst_limit = read_value<BitRate>(reader);
   const size_t report_count = header >> kReportCountShift;
   if (report_count > kMaxArrivalReports ||

@@ -26,10 +26,11 @@ struct ArrivalReport {
 struct Feedback {
   TimePoint send_time;
   bool is_reply_requested = false;
-  bool is_downlink_full = false;       // Padding toward the block's sender would delay frames.
-  uint32_t loss_burst_count = 0;       // The low bits of the number of runs of missing packets.
-  std::optional<BitRate> burst_limit;  // Inside a site: the peak rate that the block's sender can receive.
-  std::vector<ArrivalReport> reports;  // Oldest first, at most kMaxArrivalReports.
+  bool is_downlink_full = false;        // Padding toward the block's sender would delay frames.
+  bool has_downlink_decreased = false;  // The downlink, not the link, caused the recent queueing.
+  uint32_t loss_burst_count = 0;        // The low bits of the number of runs of missing packets.
+  std::optional<BitRate> burst_limit;   // Inside a site: the peak rate that the block's sender can receive.
+  std::vector<ArrivalReport> reports;   // Oldest first, at most kMaxArrivalReports.
 };
 
 // Leaves out the oldest reports if they do not fit kMaxFeedbackSize bytes.

@@ -2,150 +2,172 @@
 
 #include <algorithm>
 
+#include "capacity/sample_interval.h"
+
 namespace viewcast {
 namespace {
 
-constexpr Duration kMinOverloadTime = 70ms;
-constexpr Duration kMaxOverloadTime = 600ms;
-constexpr double kMinOverloadPackets = 12;
+constexpr Duration kMinOverflowTime = 70ms;
+constexpr double kMinOverflowPackets = 12;
+constexpr Duration kMinStandingTime = 300ms;
+constexpr Duration kMaxIntervalLength = 600ms;
+constexpr Duration kTestPause = 25ms;  // As a backlog: 15 ms more than pacing allows.
+constexpr Duration kTestResultTime = 100ms;
+constexpr Duration kMinTestResponse = 5ms;
+constexpr Duration kUplinkTestInterval = 1s;
 constexpr Duration kDrainMargin = 8ms;
+constexpr Duration kAttributionMargin = 100ms;
+constexpr Duration kMaxAttributionTime = 300ms;
 // The delivery rate of a short interval is imprecise. An error toward too little lets the queue drain.
 constexpr double kDeliveryRateRatio = 0.98;
 
-// The packets of one path after the sample `first`, up to and including the sample `last`.
-class Interval {
- public:
-  Interval(const Path& path, uint64_t first_index, uint64_t last_index)
-      : first_(path.log.get_samples()[first_index]),
-        last_(path.log.get_samples()[last_index]),
-        random_loss_ratio_(path.loss.get_loss_ratio()),
-        sample_count_(last_index - first_index + 1) {
-    for (uint64_t index = first_index; index <= last_index; ++index) {
-      const DelaySample& sample = path.log.get_samples()[index];
-      const Duration queue_delay = sample.transit_time - path.long_transit_minimum.get_minimum();
-      min_queue_delay_ = std::min(min_queue_delay_, queue_delay);
-      max_queue_delay_ = std::max(max_queue_delay_, queue_delay);
-      if (sample.is_downlink_contended) ++contended_count_;
-    }
-  }
-
-  [[nodiscard]] TimePoint get_start_time() const { return first_.send_time; }
-  [[nodiscard]] TimePoint get_end_time() const { return last_.send_time; }
-  [[nodiscard]] Duration get_send_span() const { return last_.send_time - first_.send_time; }
-  [[nodiscard]] Duration get_arrival_span() const { return get_send_span() + last_.transit_time - first_.transit_time; }
-  [[nodiscard]] double get_packet_count() const {
-    return static_cast<double>(last_.packet_number - first_.packet_number);
-  }
-  [[nodiscard]] double get_lost_count() const {
-    return std::clamp(static_cast<double>(last_.lost_count - first_.lost_count), 0.0, get_packet_count());
-  }
-  [[nodiscard]] double get_sent_byte_count() const {
-    return static_cast<double>(last_.sent_byte_count - first_.sent_byte_count);
-  }
-  // The bytes that the bottleneck passed, including those that random loss took.
-  [[nodiscard]] double get_passed_byte_count() const {
-    const double received_share = 1 - (get_lost_count() / std::max(1.0, get_packet_count()));
-    return get_sent_byte_count() * std::min(1.0, received_share / (1 - random_loss_ratio_));
-  }
-  [[nodiscard]] Duration get_min_queue_delay() const { return min_queue_delay_; }
-  [[nodiscard]] Duration get_max_queue_delay() const { return max_queue_delay_; }
-  [[nodiscard]] bool is_downlink_contended() const { return contended_count_ * 4 > sample_count_ * 3; }
-
- private:
-  DelaySample first_;
-  DelaySample last_;
-  double random_loss_ratio_;
-  uint64_t sample_count_;
-  uint64_t contended_count_ = 0;
-  Duration min_queue_delay_ = Duration::max();
-  Duration max_queue_delay_{};
-};
-
-// The shortest interval that ends at the newest sample and shows an overflow.
-std::optional<Interval> find_overload(const Path& path, TimePoint evidence_time) {
+// The shortest interval that ends at the newest sample, queued throughout, and satisfies `is_conclusive`.
+std::optional<SampleInterval> find_queued_interval(const Path& path, TimePoint evidence_time, auto is_conclusive) {
   const auto& samples = path.log.get_samples();
   const uint64_t last_index = samples.get_end_index() - 1;
-  const DelaySample& last = samples[last_index];
   for (uint64_t index = last_index + 1; index-- > samples.get_begin_index();) {
-    const DelaySample& first = samples[index];
-    const Duration send_span = last.send_time - first.send_time;
-    if (first.send_time < evidence_time || send_span > kMaxOverloadTime ||
-        first.transit_time - path.long_transit_minimum.get_minimum() < kCongestedDelay) {
-      break;
+    if (get_queue_delay(path, samples[index]) < kCongestedDelay) break;
+    const SampleInterval interval(path, index, last_index);
+    if (interval.get_start_time() < evidence_time || interval.get_send_span() > kMaxIntervalLength) break;
+    if (std::min(interval.get_send_span(), interval.get_arrival_span()) >= kMinOverflowTime &&
+        interval.get_packet_count() >= kMinOverflowPackets && is_conclusive(interval)) {
+      return interval;
     }
-    const auto packet_count = static_cast<double>(last.packet_number - first.packet_number);
-    const Duration arrival_span = send_span + last.transit_time - first.transit_time;
-    if (std::min(send_span, arrival_span) < kMinOverloadTime || packet_count < kMinOverloadPackets ||
-        !path.loss.is_excess_loss(packet_count, static_cast<double>(last.lost_count - first.lost_count))) {
-      continue;
-    }
-    return Interval(path, index, last_index);
   }
   return std::nullopt;
 }
 
 // Nothing arrived for a while: an outage or a paused peer, not a slow bottleneck.
-bool contains_outage(const Path& path, const Interval& interval) {
-  const auto& samples = path.log.get_samples();
+bool contains_outage(const Path& path, const SampleInterval& interval) {
   const double mean_gap_s =
       to_seconds(interval.get_arrival_span()) / std::max(1.0, interval.get_packet_count() - interval.get_lost_count());
-  const Duration max_gap = std::max<Duration>(interval.get_arrival_span() * 2 / 3, from_seconds(3 * mean_gap_s));
-  for (uint64_t index = path.log.find_sample_index(interval.get_start_time()) + 1; index < samples.get_end_index();
-       ++index) {
-    if (Interval(path, index - 1, index).get_arrival_span() > max_gap) return true;
+  const Duration max_gap = std::max(interval.get_arrival_span() * 2 / 3, from_seconds(3 * mean_gap_s));
+  const uint64_t end_index = path.log.get_samples().get_end_index();
+  for (uint64_t index = path.log.find_sample_index(interval.get_start_time()) + 1; index < end_index; ++index) {
+    if (SampleInterval(path, index - 1, index).get_arrival_span() > max_gap) return true;
   }
   return false;
 }
 
-// The uplink's delivery rate, if every other path that has reported on the interval queued too, and one has.
-std::optional<BitRate> measure_uplink(const Uplink& uplink, const Path& overloaded_path, const Interval& interval) {
+double count_uplink_bytes(const UplinkLog& log, const SampleInterval& interval) {
+  const auto is_earlier = [&](const UplinkTrain& train) { return train.send_time <= interval.get_start_time(); };
+  uint64_t byte_count = 0;
+  for (uint64_t index = log.find_partition_index(is_earlier);
+       index < log.get_end_index() && log[index].send_time <= interval.get_end_time(); ++index) {
+    byte_count += log[index].byte_count;
+  }
+  return static_cast<double>(byte_count);
+}
+
+struct Diagnosis {
+  bool is_uplink = false;
+  BitRate delivery_rate;
+  Duration attribution_time{};  // How long it takes until another path can tell whether the uplink is the cause.
+};
+
+Diagnosis diagnose_queue(const Uplink& uplink, const Path& queued_path, const SampleInterval& interval) {
+  Diagnosis link{.delivery_rate =
+                     BitRate::from_transfer(interval.get_passed_byte_count(), interval.get_arrival_span())};
+  if (queued_path.kind == PathKind::kLocal) return link;
+  const Duration shared_delay = std::max(interval.get_min_queue_delay() / 2, kCongestedDelay * 3 / 4);
   double sent_byte_count = interval.get_sent_byte_count();
   double passed_byte_count = interval.get_passed_byte_count();
   bool has_second_path = false;
+  std::optional<Duration> least_round_trip_time;
   for (const Path* path : uplink.paths) {
+    if (path == &queued_path) continue;
+    if (path->bulk_send_time >= interval.get_start_time()) {
+      least_round_trip_time = std::min(least_round_trip_time.value_or(Duration::max()), path->round_trip_time);
+    }
     const uint64_t begin_index = path->log.find_sample_index(interval.get_start_time());
     const uint64_t end_index = path->log.find_sample_index(interval.get_end_time() + 1us);
-    if (path == &overloaded_path || begin_index == end_index) continue;
-    const Interval other(*path, begin_index, end_index - 1);
-    if (other.get_min_queue_delay() < std::max<Duration>(interval.get_min_queue_delay() / 2, kCongestedDelay * 3 / 4)) {
-      return std::nullopt;
-    }
+    if (begin_index == end_index) continue;
+    const SampleInterval other(*path, begin_index, end_index - 1);
+    if (other.get_min_queue_delay() < shared_delay) return link;
     has_second_path = true;
     sent_byte_count += other.get_sent_byte_count();
     passed_byte_count += other.get_passed_byte_count();
   }
-  if (!has_second_path) return std::nullopt;
-  double total_byte_count = 0;
-  const auto is_earlier = [&](const UplinkTrain& train) { return train.send_time <= interval.get_start_time(); };
-  for (uint64_t index = uplink.log.find_partition_index(is_earlier);
-       index < uplink.log.get_end_index() && uplink.log[index].send_time <= interval.get_end_time(); ++index) {
-    total_byte_count += static_cast<double>(uplink.log[index].byte_count);
+  if (has_second_path) {
+    const double byte_count = count_uplink_bytes(uplink.log, interval) * passed_byte_count / sent_byte_count;
+    return {.is_uplink = true, .delivery_rate = BitRate::from_transfer(byte_count, interval.get_arrival_span())};
   }
-  return BitRate::from_transfer(total_byte_count * passed_byte_count / sent_byte_count, interval.get_arrival_span());
+  if (least_round_trip_time) {
+    link.attribution_time = std::clamp(*least_round_trip_time - queued_path.round_trip_time + kAttributionMargin,
+                                       kAttributionMargin, kMaxAttributionTime);
+  }
+  return link;
+}
+
+// Lowers the capacity, and pauses until the queue has drained.
+void respond_to_overload(TimePoint now, Path& path, Uplink& uplink, const SampleInterval& interval) {
+  const Diagnosis diagnosis = diagnose_queue(uplink, path, interval);
+  const BitRate capacity = diagnosis.delivery_rate * kDeliveryRateRatio;
+  const Duration backlog = std::min(interval.get_max_queue_delay() + kDrainMargin, VirtualQueue::kMaxBacklog);
+  path.drain_test.reset();
+  if (diagnosis.is_uplink) {
+    set_uplink_capacity(uplink, std::min(capacity, uplink.bottleneck.get_capacity()));
+    uplink.bottleneck.get_queue().raise_backlog(now, backlog);
+    uplink.evidence_time = now + backlog;
+    for (Path* other : uplink.paths) undo_link_decrease(*other, interval.get_start_time() - kMinStandingTime);
+    return;
+  }
+  path.link.get_queue().raise_backlog(now, backlog);
+  path.evidence_time = now + backlog;
+  // The peer lowers its demand to its downlink's capacity. Until then, the pause empties the queue.
+  if (interval.is_downlink_contended()) return;
+  if (diagnosis.attribution_time > 0us) hold_reported_capacity(path, now + diagnosis.attribution_time);
+  set_link_capacity(now, path, std::min(capacity, path.link.get_capacity()));
+}
+
+void start_drain_test(TimePoint now, Path& path, Uplink& uplink, const SampleInterval& interval) {
+  const bool is_uplink = diagnose_queue(uplink, path, interval).is_uplink;
+  if (is_uplink) {
+    if (now - uplink.drain_test_time < kUplinkTestInterval) return;
+    uplink.drain_test_time = now;
+  }
+  (is_uplink ? uplink.bottleneck : path.link).get_queue().raise_backlog(now, kTestPause);
+  path.drain_test = {.queue_start_time = interval.get_start_time(), .pause_time = now};
+}
+
+void finish_drain_test(TimePoint now, Path& path, Uplink& uplink, TimePoint evidence_time) {
+  const auto& samples = path.log.get_samples();
+  const DrainTest test = *path.drain_test;
+  if (samples.back().send_time < test.pause_time + kTestResultTime) return;
+  path.drain_test.reset();
+  const uint64_t first_index = path.log.find_sample_index(test.queue_start_time);
+  const uint64_t pause_index = path.log.find_sample_index(test.pause_time);
+  if (test.queue_start_time < evidence_time || pause_index < first_index + 2) return;
+  const SampleInterval before(path, first_index, pause_index - 1);
+  if (before.get_min_queue_delay() < kCongestedDelay || before.get_arrival_span() < kMinOverflowTime) return;
+  // Only the last period counts, since the queue may have been growing.
+  const uint64_t recent_index =
+      std::min(path.log.find_sample_index(test.pause_time - kTestResultTime), pause_index - 1);
+  const Duration response = SampleInterval(path, recent_index, pause_index - 1).get_min_queue_delay() -
+                            SampleInterval(path, pause_index, samples.get_end_index() - 1).get_min_queue_delay();
+  if (response >= kMinTestResponse) {
+    respond_to_overload(now, path, uplink, before);
+  } else {
+    path.long_transit_minimum.reset_minimum(path.short_transit_minimum.get_minimum());
+  }
 }
 
 }  // namespace
 
 void detect_overload(TimePoint now, Path& path, Uplink& uplink) {
-  const bool is_remote = path.kind == PathKind::kRemote;
-  const TimePoint evidence_time = std::max(path.evidence_time, is_remote ? uplink.evidence_time : kDistantPast);
-  const std::optional<Interval> interval = find_overload(path, evidence_time);
-  if (!interval || contains_outage(path, *interval)) return;
-  const Duration backlog = interval->get_max_queue_delay() + kDrainMargin;
-
-  if (const std::optional<BitRate> rate = is_remote ? measure_uplink(uplink, path, *interval) : std::nullopt) {
-    set_uplink_capacity(uplink, std::min(*rate * kDeliveryRateRatio, uplink.bottleneck.get_capacity()));
-    uplink.bottleneck.get_queue().raise_backlog(now, backlog);
-    uplink.evidence_time = now + backlog;
-    undo_link_decreases(uplink, interval->get_start_time() - kMaxOverloadTime / 2);
-    return;
+  const TimePoint evidence_time = get_evidence_time(uplink, path);
+  const auto overflow = find_queued_interval(path, evidence_time, [&](const SampleInterval& interval) {
+    return path.loss.is_excess_loss(interval.get_packet_count(), interval.get_lost_count());
+  });
+  if (overflow) {
+    if (!contains_outage(path, *overflow)) respond_to_overload(now, path, uplink, *overflow);
+  } else if (path.drain_test) {
+    finish_drain_test(now, path, uplink, evidence_time);
+  } else if (const auto standing = find_queued_interval(path, evidence_time, [&](const SampleInterval& interval) {
+               return interval.get_send_span() >= kMinStandingTime && path.frame_send_time >= interval.get_end_time();
+             })) {
+    start_drain_test(now, path, uplink, *standing);
   }
-  path.link.get_queue().raise_backlog(now, backlog);
-  path.evidence_time = now + backlog;
-  // The peer lowers its demand to its downlink's capacity. Until then, the pause above empties the queue.
-  if (interval->is_downlink_contended()) return;
-  const BitRate rate = BitRate::from_transfer(interval->get_passed_byte_count(), interval->get_arrival_span());
-  set_link_capacity(now, path, std::min(rate * kDeliveryRateRatio, path.link.get_capacity()));
 }
 
 }  // namespace viewcast

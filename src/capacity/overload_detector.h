@@ -1,8 +1,9 @@
-// Reacts to an overflowing queue, which the delay model cannot fit: the delay stands still and packets are lost.
+// Reacts to a queue that stands, which the delay model cannot fit, because a constant delay tells it nothing.
 //
-// Loss beyond the random loss, while no packet passes without queueing, means that a bottleneck was busy throughout, so
-// the delivery rate is its capacity. The bottleneck is the uplink if the packets of other paths queued at the same
-// time, the peer's downlink if the peer says so, and otherwise the link.
+// While no packet passes without queueing, a bottleneck is busy throughout, and the delivery rate is its capacity. A
+// longer route looks the same, so one of two proofs is needed: loss beyond the random loss, or a delay that falls after
+// a short pause. The bottleneck is the uplink if the packets of other paths queued at the same time, the peer's
+// downlink if the peer says so, and otherwise the link.
 #pragma once
 
 #include "capacity/uplink.h"

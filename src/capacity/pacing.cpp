@@ -12,7 +12,7 @@ constexpr size_t kMinAllowance = 1500;
 }  // namespace
 
 TimePoint get_uplink_send_time(const Uplink& uplink) {
-  return std::max(uplink.bottleneck.get_queue().get_send_time(kPacedBacklog),
+  return std::max(uplink.bottleneck.get_queue().get_send_time(uplink.bottleneck.get_backlog_limit()),
                   uplink.burst_queue.get_send_time(kUplinkBurstBacklog));
 }
 
@@ -24,10 +24,11 @@ TimePoint get_send_time(const Uplink& uplink, const Path& path, Duration link_ba
 
 size_t get_allowance(TimePoint now, const Uplink& uplink, const Path& path, Duration link_backlog_limit) {
   if (get_send_time(uplink, path, link_backlog_limit) > now) return 0;
-  const size_t shared_room = path.kind == PathKind::kRemote
-                                 ? std::min(uplink.bottleneck.get_queue().get_room(now, kPacedBacklog),
-                                            uplink.burst_queue.get_room(now, kUplinkBurstBacklog))
-                                 : path.burst_queue.get_room(now, kLocalBurstBacklog);
+  const size_t shared_room =
+      path.kind == PathKind::kRemote
+          ? std::min(uplink.bottleneck.get_queue().get_room(now, uplink.bottleneck.get_backlog_limit()),
+                     uplink.burst_queue.get_room(now, kUplinkBurstBacklog))
+          : path.burst_queue.get_room(now, kLocalBurstBacklog);
   return std::max(kMinAllowance, std::min(shared_room, path.link.get_queue().get_room(now, link_backlog_limit)));
 }
 

@@ -4,11 +4,18 @@
 #include "capacity/arrival_recorder.h"
 #include "capacity/bottleneck.h"
 #include "capacity/downlink_estimator.h"
+#include "capacity/loss_trial.h"
 #include "capacity/path_statistics.h"
 #include "capacity/send_log.h"
 #include "clock/peer_clock.h"
 
 namespace viewcast {
+
+// A pause that tells a standing queue from a longer route.
+struct DrainTest {
+  TimePoint queue_start_time;
+  TimePoint pause_time;
+};
 
 struct Path {
   PeerId peer = PeerId::kNone;
@@ -47,11 +54,16 @@ struct Path {
   TimePoint confirmed_time = kDistantPast;  // When delays last showed that the capacity is no higher.
   TimePoint decrease_time = kDistantPast;
   BitRate capacity_before_decrease;
+  BitRate peak_capacity;                 // Before the decreases of the last minute.
+  std::optional<BitRate> held_capacity;  // Reported in place of a decrease that may still be undone.
+  TimePoint hold_end_time;
+  std::optional<DrainTest> drain_test;
+  LossTrial loss_trial;
 
   // Probing.
   bool is_probing_enabled = false;
   bool is_probe_requested = false;  // The last fit was inconclusive, or raised the capacity.
-  int probe_count = 0;
+  int64_t probe_count = 0;
   TimePoint probe_time = kDistantPast;
 };
 

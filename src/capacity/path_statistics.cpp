@@ -13,6 +13,7 @@ constexpr double kPriorPackets = 30;  // Without loss.
 constexpr double kSeedPackets = 500;
 constexpr double kBurstWindow = 50;
 constexpr double kMaxLossRatio = 0.9;
+constexpr Duration kExcuseTime = 2s;
 
 }  // namespace
 
@@ -27,7 +28,17 @@ void WindowedMinimum::add_value(TimePoint time, Duration value) {
   minimum_ = std::ranges::min(buckets_);
 }
 
+void WindowedMinimum::reset_minimum(Duration value) {
+  buckets_.fill(value);
+  minimum_ = value;
+}
+
 void LossEstimator::record_packets(TimePoint now, double packet_count, double lost_count) {
+  if (now < excuse_end_time_) {
+    const double excused_count = std::clamp(lost_count, 0.0, excused_count_);
+    excused_count_ -= excused_count;
+    lost_count -= excused_count;
+  }
   const double elapsed_s = update_time_ == kDistantPast ? 0 : to_seconds(now - update_time_);
   update_time_ = now;
   const double window_share = std::clamp(packet_count / kLossWindowPackets, elapsed_s / to_seconds(kMaxLossWindow),
@@ -46,6 +57,11 @@ void LossEstimator::record_bursts(double burst_count, double lost_count) {
 void LossEstimator::seed_loss_ratio(double loss_ratio) {
   packet_count_ = kSeedPackets;
   lost_count_ = loss_ratio * (kSeedPackets + kPriorPackets);
+}
+
+void LossEstimator::excuse_packet(TimePoint now) {
+  excused_count_ = now < excuse_end_time_ ? excused_count_ + 1 : 1;
+  excuse_end_time_ = now + kExcuseTime;
 }
 
 double LossEstimator::get_loss_ratio() const {

@@ -13,6 +13,7 @@ class WindowedMinimum {
  public:
   explicit WindowedMinimum(Duration bucket_length) : bucket_length_(bucket_length) {}
   void add_value(TimePoint time, Duration value);
+  void reset_minimum(Duration value);
   [[nodiscard]] Duration get_minimum() const { return minimum_; }
 
  private:
@@ -29,6 +30,8 @@ class LossEstimator {
   void record_packets(TimePoint now, double packet_count, double lost_count);
   void record_bursts(double burst_count, double lost_count);
   void seed_loss_ratio(double loss_ratio);
+  // A packet leaves that may be too large for the path, so one loss in the next 2 s says nothing.
+  void excuse_packet(TimePoint now);
 
   [[nodiscard]] double get_loss_ratio() const;
   [[nodiscard]] double get_mean_burst_length() const;
@@ -37,6 +40,8 @@ class LossEstimator {
 
  private:
   TimePoint update_time_ = kDistantPast;
+  TimePoint excuse_end_time_ = kDistantPast;
+  double excused_count_ = 0;
   double packet_count_ = 0;
   double lost_count_ = 0;
   double burst_count_ = 0;

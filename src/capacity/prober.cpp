@@ -15,7 +15,7 @@ constexpr Duration kIdleTime = 500ms;
 constexpr Duration kPollInterval = 100ms;
 constexpr Duration kLimitingProbeInterval = 1s;
 constexpr Duration kRecoveryProbeInterval = 800ms;
-constexpr Duration kRecoveryTime = 60s;
+
 constexpr Duration kRefreshProbeInterval = 12s;
 constexpr double kLimitingUtilization = 0.7;
 constexpr double kBudgetShare = 0.05;
@@ -34,11 +34,12 @@ TimePoint get_result_time(const Path& path) {
 TimePoint get_link_probe_time(TimePoint now, const Path& path) {
   const bool is_local = path.kind == PathKind::kLocal;
   if (!is_probe_possible(path) || (is_local && !path.is_measured)) return kNever;
-  if (path.is_probe_requested || (!is_local && path.probe_count < kInitialProbeCount)) return get_result_time(path);
+  const int initial_probe_count = path.is_measured ? kInitialProbeCount : 2 * kInitialProbeCount;
+  if (path.is_probe_requested || (!is_local && path.probe_count < initial_probe_count)) return get_result_time(path);
   const BitRate capacity = path.link.get_capacity();
   const auto recent_byte_count = static_cast<double>(path.log.count_bytes_since(now - 500ms));
   Duration interval = kRefreshProbeInterval;
-  if (capacity < path.capacity_before_decrease * 0.6 && now - path.decrease_time < kRecoveryTime) {
+  if (capacity < path.peak_capacity * 0.6 && now - path.decrease_time < kRecoveryTime) {
     interval = kRecoveryProbeInterval;
   } else if (recent_byte_count > kLimitingUtilization * capacity.get_byte_count(500ms)) {
     interval = kLimitingProbeInterval;
@@ -66,7 +67,8 @@ std::optional<ProbeRequest> Prober::poll_probe(TimePoint now, Uplink& uplink, st
   if (path_ != nullptr && now >= end_time_) path_ = nullptr;
   if (path_ == nullptr) start_next_probe(now, uplink, local_paths);
   if (path_ == nullptr) return std::nullopt;
-  const Duration backlog_limit = now - path_->frame_send_time > kIdleTime ? kIdleLinkBacklog : kPacedBacklog;
+  const bool is_idle = now - path_->frame_send_time > kIdleTime && path_->link.get_backlog_limit() == kPacedBacklog;
+  const Duration backlog_limit = is_idle ? kIdleLinkBacklog : path_->link.get_backlog_limit();
   const size_t byte_count = get_allowance(now, uplink, *path_, backlog_limit);
   if (byte_count == 0) {
     next_poll_time_ = get_send_time(uplink, *path_, backlog_limit);
@@ -88,7 +90,10 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
   bool has_candidate = false;
   const auto consider_path = [&](Path* path, TimePoint time) {
     has_candidate |= path->is_probing_enabled;
-    if (time > now || time >= earliest_time) return;
+    if (time > now) return;
+    // Sites that start together would otherwise probe the same downlink at the same time.
+    time -= from_seconds(random_.draw_uniform(0, to_seconds(kPollInterval)));
+    if (time >= earliest_time) return;
     earliest_time = time;
     path_ = path;
   };
@@ -112,7 +117,7 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
   }
   path_->probe_time = now;
   path_->is_probe_requested = false;
-  path_->probe_count = std::min(path_->probe_count + 1, kInitialProbeCount);
+  ++path_->probe_count;
   end_time_ =
       now + std::clamp(path_->link.get_capacity().get_transfer_time(kMinProbeSize), kProbeDuration, kMaxProbeDuration);
 }
@@ -120,8 +125,11 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
 void Prober::refill_budget(TimePoint now) {
   if (refill_time_ == kDistantPast) {
     budget_ = kInitialBudget;
-  } else if (budget_ < kMaxBudget) {
-    budget_ = std::min(kMaxBudget, budget_ + from_seconds(to_seconds(now - refill_time_) * kBudgetShare));
+  } else {
+    const Duration refill = from_seconds(to_seconds(now - refill_time_) * kBudgetShare);
+    // What the start has left of the initial budget expires within a few seconds.
+    budget_ = budget_ < kMaxBudget ? budget_ + std::min(refill, kMaxBudget - budget_)
+                                   : std::max(kMaxBudget, budget_ - (3 * refill));
   }
   refill_time_ = now;
 }

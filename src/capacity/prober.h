@@ -23,6 +23,7 @@ class Prober {
   // Call it when a path becomes ready or is enabled.
   void request_poll(TimePoint time) { next_poll_time_ = std::min(next_poll_time_, time); }
   void remove_path(const Path& path);
+  [[nodiscard]] bool is_probing(const Path& path) const { return path_ == &path; }
 
  private:
   void start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* const> local_paths);

@@ -22,18 +22,33 @@ void set_uplink_capacity(Uplink& uplink, BitRate capacity) {
 void set_link_capacity(TimePoint now, Path& path, BitRate capacity) {
   if (path.is_measured && capacity < path.link.get_capacity()) {
     if (now - path.decrease_time > kDecreaseEpisode) path.capacity_before_decrease = path.link.get_capacity();
+    if (now - path.decrease_time > kRecoveryTime) path.peak_capacity = BitRate{};
+    path.peak_capacity = std::max(path.peak_capacity, path.link.get_capacity());
     path.decrease_time = now;
   }
   path.is_measured = true;
   path.link.set_capacity(capacity);
 }
 
-void undo_link_decreases(Uplink& uplink, TimePoint time) {
-  for (Path* path : uplink.paths) {
-    if (path->decrease_time < time) continue;
-    path->link.set_capacity(std::max(path->link.get_capacity(), path->capacity_before_decrease));
-    path->decrease_time = kDistantPast;
-  }
+void undo_link_decrease(Path& path, TimePoint time) {
+  if (path.decrease_time < time) return;
+  path.link.set_capacity(std::max(path.link.get_capacity(), path.capacity_before_decrease));
+  path.decrease_time = kDistantPast;
+}
+
+void hold_reported_capacity(Path& path, TimePoint end_time) {
+  if (!path.held_capacity) path.held_capacity = path.link.get_capacity();
+  path.hold_end_time = end_time;
+}
+
+void update_uplink_backlog_limit(Uplink& uplink) {
+  Duration limit = kPacedBacklog;
+  for (const Path* path : uplink.paths) limit = std::min(limit, path->link.get_backlog_limit());
+  uplink.bottleneck.set_backlog_limit(limit);
+}
+
+TimePoint get_evidence_time(const Uplink& uplink, const Path& path) {
+  return path.kind == PathKind::kRemote ? std::max(uplink.evidence_time, path.evidence_time) : path.evidence_time;
 }
 
 BitRate get_prior_capacity(const Uplink& uplink) {

@@ -7,6 +7,9 @@
 
 namespace viewcast {
 
+// A link that has lost much of its capacity is probed often for this long.
+inline constexpr Duration kRecoveryTime = 60s;
+
 struct Uplink {
   BitRate configured_capacity;
   Bottleneck bottleneck;
@@ -17,14 +20,20 @@ struct Uplink {
   TimePoint evidence_time = kDistantPast;
   TimePoint confirmed_time = kDistantPast;
   bool is_probe_requested = false;
+  TimePoint drain_test_time = kDistantPast;
 };
 
 // Takes the operator's figure for a capacity that is within the measurement error of it.
 void set_uplink_capacity(Uplink& uplink, BitRate capacity);
-// Remembers the old value of a decrease, so that undo_link_decreases can restore it.
+// Remembers the old value of a decrease, so that undo_link_decrease can restore it.
 void set_link_capacity(TimePoint now, Path& path, BitRate capacity);
-// The uplink has turned out to be the cause of the queues that were attributed to links at or after `time`.
-void undo_link_decreases(Uplink& uplink, TimePoint time);
+// Another bottleneck has turned out to be the cause of what was attributed to the link at or after `time`.
+void undo_link_decrease(Path& path, TimePoint time);
+// Until end_time, changes of the link's capacity affect only pacing.
+void hold_reported_capacity(Path& path, TimePoint end_time);
+// A short queue that one path has met may be the uplink's.
+void update_uplink_backlog_limit(Uplink& uplink);
+TimePoint get_evidence_time(const Uplink& uplink, const Path& path);
 // For a path that has not been measured: the lower quartile of those that have.
 BitRate get_prior_capacity(const Uplink& uplink);
 

@@ -18,11 +18,14 @@ constexpr double get_microseconds_per_byte(BitRate rate) {
 
 class VirtualQueue {
  public:
+  static constexpr Duration kMaxBacklog = 120ms;
+
   void set_rate(BitRate rate) { microseconds_per_byte_ = get_microseconds_per_byte(rate); }
   [[nodiscard]] BitRate get_rate() const { return BitRate::from_bps(8e6 / microseconds_per_byte_); }
 
   // The backlog is limited to kMaxBacklog: a real queue would have dropped the excess.
   void add_bytes(TimePoint now, size_t byte_count) {
+    if (get_backlog(now) <= kDrainedBacklog) drain_time_ = now;
     backlog_us_ = std::min(get_backlog_us(now) + (static_cast<double>(byte_count) * microseconds_per_byte_),
                            static_cast<double>(kMaxBacklog.count()));
     update_time_ = now;
@@ -35,10 +38,13 @@ class VirtualQueue {
     return Duration{static_cast<int64_t>(get_backlog_us(now))};
   }
 
-  // When the backlog leaves room for a train under backlog_limit. It may be in the past.
+  // When the backlog leaves room for a train under backlog_limit. It may be in the past. Under constant load the
+  // backlog nearly drains every kDrainInterval: that costs no throughput, and only a varying queue can be measured.
   [[nodiscard]] TimePoint get_send_time(Duration backlog_limit) const {
-    const Duration room = std::min(kTrainDuration, backlog_limit / 2);
-    return update_time_ + Duration{static_cast<int64_t>(backlog_us_)} - (backlog_limit - room);
+    const Duration backlog = backlog_limit - std::min(kTrainDuration, backlog_limit / 2);
+    const bool is_drain_due = update_time_ - drain_time_ > kDrainInterval;
+    return update_time_ + Duration{static_cast<int64_t>(backlog_us_)} -
+           (is_drain_due ? std::min(backlog, kDrainedBacklog) : backlog);
   }
   // The bytes that raise the backlog to backlog_limit.
   [[nodiscard]] size_t get_room(TimePoint now, Duration backlog_limit) const {
@@ -48,7 +54,9 @@ class VirtualQueue {
 
  private:
   static constexpr Duration kTrainDuration = 1500us;
-  static constexpr Duration kMaxBacklog = 120ms;
+
+  static constexpr Duration kDrainedBacklog = 2ms;
+  static constexpr Duration kDrainInterval = 200ms;
 
   [[nodiscard]] double get_backlog_us(TimePoint now) const {
     return std::max(0.0, backlog_us_ - static_cast<double>((now - update_time_).count()));
@@ -57,6 +65,7 @@ class VirtualQueue {
   double microseconds_per_byte_ = 1;
   double backlog_us_ = 0;
   TimePoint update_time_ = kDistantPast;
+  TimePoint drain_time_ = kDistantPast;
 };
 
 }  // namespace viewcast

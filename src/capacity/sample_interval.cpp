@@ -1,0 +1,64 @@
+#include "capacity/sample_interval.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace viewcast {
+
+SampleInterval::SampleInterval(const Path& path, uint64_t first_index, uint64_t last_index)
+    : path_(&path),
+      first_index_(first_index),
+      last_index_(last_index),
+      first_(path.log.get_samples()[first_index]),
+      last_(path.log.get_samples()[last_index]) {}
+
+double SampleInterval::get_packet_count() const {
+  return static_cast<double>(last_.packet_number - first_.packet_number);
+}
+
+double SampleInterval::get_lost_count() const {
+  return std::clamp(static_cast<double>(last_.lost_count - first_.lost_count), 0.0, get_packet_count());
+}
+
+double SampleInterval::get_sent_byte_count() const {
+  return static_cast<double>(last_.sent_byte_count - first_.sent_byte_count);
+}
+
+double SampleInterval::get_received_byte_count() const {
+  return get_sent_byte_count() * (1 - (get_lost_count() / std::max(1.0, get_packet_count())));
+}
+
+double SampleInterval::get_passed_byte_count() const {
+  return std::min(get_sent_byte_count(), get_received_byte_count() / (1 - path_->loss.get_loss_ratio()));
+}
+
+auto SampleInterval::get_samples() const {
+  return std::views::iota(first_index_, last_index_ + 1) |
+         std::views::transform([this](uint64_t index) { return path_->log.get_samples()[index]; });
+}
+
+Duration SampleInterval::get_min_queue_delay() const {
+  return get_queue_delay(*path_, std::ranges::min(get_samples(), {}, &DelaySample::transit_time));
+}
+
+Duration SampleInterval::get_max_queue_delay() const {
+  return get_queue_delay(*path_, std::ranges::max(get_samples(), {}, &DelaySample::transit_time));
+}
+
+Duration SampleInterval::get_mean_queue_delay() const {
+  double sum_s = 0;
+  double count = 0;
+  for (const DelaySample& sample : get_samples()) {
+    if (sample.is_downlink_contended) continue;
+    sum_s += to_seconds(get_queue_delay(*path_, sample));
+    ++count;
+  }
+  return from_seconds(sum_s / std::max(1.0, count));
+}
+
+bool SampleInterval::is_downlink_contended() const {
+  const auto contended_count = std::ranges::count_if(get_samples(), &DelaySample::is_downlink_contended);
+  return static_cast<uint64_t>(contended_count) * 4 > (last_index_ - first_index_ + 1) * 3;
+}
+
+}  // namespace viewcast

@@ -1,0 +1,146 @@
+#include "clock/peer_clock.h"
+
+#include <gtest/gtest.h>
+
+#include <cmath>
+#include <numbers>
+
+#include "base/random.h"
+
+namespace viewcast {
+namespace {
+
+// Exchanges one packet in each direction per interval with a peer whose clock has an offset and a skew.
+class PeerClockTest : public ::testing::Test {
+ protected:
+  [[nodiscard]] TimePoint get_peer_time(double time_s) const {
+    return TimePoint{from_seconds(time_s + offset_s_ + (skew_ * (time_s - time_s_)))};
+  }
+
+  void exchange_packets() {
+    const double arrival_s = time_s_ + ((outbound_ms_ + random_.draw_uniform(0, outbound_noise_ms_)) / 1e3);
+    const double return_s = arrival_s + ((inbound_ms_ + random_.draw_uniform(0, inbound_noise_ms_)) / 1e3);
+    clock_.record_outbound_packet(TimePoint{from_seconds(time_s_)}, get_peer_time(arrival_s));
+    clock_.record_inbound_packet(TimePoint{from_seconds(return_s)}, get_peer_time(arrival_s));
+    time_s_ += interval_s_;
+    offset_s_ += skew_ * interval_s_;
+  }
+
+  [[nodiscard]] double get_error_ms() const {
+    return std::abs(to_milliseconds(clock_.to_local_time(get_peer_time(time_s_)) - TimePoint{from_seconds(time_s_)}));
+  }
+
+  // Returns the greatest error.
+  double run_exchanges(double duration_s) {
+    double max_error_ms = 0;
+    for (const double end_s = time_s_ + duration_s; time_s_ < end_s;) {
+      exchange_packets();
+      max_error_ms = std::max(max_error_ms, get_error_ms());
+    }
+    return max_error_ms;
+  }
+
+  PeerClock clock_;
+  Random random_{7};
+  double time_s_ = 50;
+  double offset_s_ = -86'400'000;
+  double skew_ = 100e-6;
+  double interval_s_ = 0.05;
+  double outbound_ms_ = 40;
+  double inbound_ms_ = 40;
+  double outbound_noise_ms_ = 1;
+  double inbound_noise_ms_ = 1;
+};
+
+TEST_F(PeerClockTest, IsReadyAfterOneRoundTrip) {
+  clock_.record_inbound_packet(TimePoint{from_seconds(time_s_)}, get_peer_time(time_s_ - 0.04));
+  EXPECT_FALSE(clock_.is_ready());
+  exchange_packets();
+  ASSERT_TRUE(clock_.is_ready());
+  EXPECT_LT(get_error_ms(), 0.6);
+}
+
+TEST_F(PeerClockTest, CorrectsAFirstExchangeThatQueued) {
+  outbound_ms_ = 90;
+  exchange_packets();
+  EXPECT_GT(get_error_ms(), 20);
+  outbound_ms_ = 40;
+  exchange_packets();
+  EXPECT_LT(get_error_ms(), 1);
+}
+
+TEST_F(PeerClockTest, CorrectsAOneWayQueueThatStoodDuringTheFirstSeconds) {
+  outbound_ms_ = 90;
+  run_exchanges(4);
+  outbound_ms_ = 40;
+  run_exchanges(1500);
+  EXPECT_LT(get_error_ms(), 2);
+}
+
+TEST_F(PeerClockTest, TracksOppositeSkewsOf400PpmForHours) {
+  interval_s_ = 1;
+  outbound_noise_ms_ = inbound_noise_ms_ = 5;
+  skew_ = 800e-6;
+  EXPECT_LT(run_exchanges(60), 5);
+  for (int minute = 0; minute < 240; ++minute) {
+    skew_ = 790e-6 + (10e-6 * std::cos(2 * std::numbers::pi * minute / 30));
+    ASSERT_LT(run_exchanges(60), 2) << "minute " << minute;
+  }
+  EXPECT_NEAR(clock_.get_skew_ppm(), 800, 30);
+}
+
+TEST_F(PeerClockTest, IgnoresQueueingInOneDirection) {
+  run_exchanges(10);
+  outbound_noise_ms_ = 50;
+  EXPECT_LT(run_exchanges(600), 1.5);
+}
+
+TEST_F(PeerClockTest, IgnoresAPausedProcess) {
+  run_exchanges(10);
+  inbound_ms_ = 3000;
+  EXPECT_LT(run_exchanges(0.05), 0.5);
+  inbound_ms_ = 40;
+  time_s_ += 3;
+  offset_s_ += 3 * skew_;
+  EXPECT_LT(run_exchanges(10), 0.5);
+}
+
+TEST_F(PeerClockTest, DelayStepsDoNotMoveTheOffset) {
+  run_exchanges(10);
+  const std::vector<std::pair<double, double>> delays_ms{{190, 190}, {40, 40}, {190, 40}, {40, 40}, {20, 40},
+                                                         {60, 20},   {46, 40}, {40, 140}, {40, 40}};
+  for (const auto& [outbound_ms, inbound_ms] : delays_ms) {
+    outbound_ms_ = outbound_ms;
+    inbound_ms_ = inbound_ms;
+    EXPECT_LT(run_exchanges(20), 1) << outbound_ms << " ms out, " << inbound_ms << " ms in";
+  }
+}
+
+TEST_F(PeerClockTest, ErrorsDoNotAccumulateOverHoursOfRouteChanges) {
+  interval_s_ = 0.2;
+  run_exchanges(10);
+  for (int step = 0; step < 1500; ++step) {
+    outbound_ms_ = random_.draw_uniform(40, 100);
+    inbound_ms_ = outbound_ms_ + (step % 3 == 0 ? random_.draw_uniform(-20, 20) : 0);
+    ASSERT_LT(run_exchanges(random_.draw_uniform(1, 15)), 4) << "step " << step;
+  }
+}
+
+TEST_F(PeerClockTest, FollowsAClockThatStoppedDuringSuspend) {
+  run_exchanges(10);
+  offset_s_ -= 600;
+  run_exchanges(0.3);
+  EXPECT_LT(run_exchanges(10), 1);
+}
+
+TEST_F(PeerClockTest, ErrorBoundCoversTheErrorAndShrinks) {
+  outbound_noise_ms_ = inbound_noise_ms_ = 5;
+  for (int index = 0; index < 2000; ++index) {
+    exchange_packets();
+    ASSERT_LE(get_error_ms(), to_milliseconds(clock_.get_error_bound())) << "exchange " << index;
+  }
+  EXPECT_LT(clock_.get_error_bound(), 2ms);
+}
+
+}  // namespace
+}  // namespace viewcast
