@@ -10,5 +10,7 @@ target_link_libraries(viewcast PRIVATE
 
   viewcast_checker
 
+  viewcast_gateway_host
+
   viewcast_wire
 )

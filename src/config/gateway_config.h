@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <string>
 #include <vector>
@@ -13,6 +14,7 @@
 
 namespace viewcast {
 
+inline constexpr int kGatewayFileVersion = 1;
 inline constexpr size_t kMaxGatewaysPerSite = 8;
 inline constexpr size_t kMaxCamerasPerSite = 256;
 inline constexpr size_t kMaxDancerCount = 64;
@@ -71,11 +73,17 @@ struct GatewayFile {
   std::optional<HttpConfig> http;
 };
 
-// Resolves relative paths against the file's directory. Throws InputError.
+// Turns "HOST:PORT" into an address, or throws InputError.
+using AddressResolver = std::function<SocketAddress(std::string_view text)>;
+
+// Resolves relative paths against the file's directory, and host names with DNS. Throws InputError.
 GatewayFile load_gateway_file(const std::filesystem::path& path);
 // `path` names the text in errors and anchors its relative paths. Throws InputError.
-GatewayFile parse_gateway_file(std::string_view text, const std::filesystem::path& path);
+GatewayFile parse_gateway_file(std::string_view text, const std::filesystem::path& path,
+                               const AddressResolver& resolve_address);
 // Returns TOML that parse_gateway_file accepts.
 std::string format_gateway_file(const GatewayFile& file);
+// The [[cameras]] tables alone.
+std::string format_camera_tables(const std::vector<CameraLayout>& cameras);
 
 }  // namespace viewcast

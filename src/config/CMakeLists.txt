@@ -1,0 +1,2 @@
+find_package(tomlplusplus REQUIRED)
+viewcast_add_module(config DEPENDS viewcast_forest viewcast_runtime tomlplusplus::tomlplusplus)

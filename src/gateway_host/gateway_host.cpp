@@ -1,0 +1,126 @@
+#include "gateway_host/gateway_host.h"
+
+#include <fmt/core.h>
+
+#include <csignal>
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "base/error.h"
+#include "gateway/gateway_context.h"
+#include "gateway_host/revocation_file.h"
+#include "gateway_host/status_log.h"
+#include "runtime/address_text.h"
+#include "runtime/process_clock.h"
+#include "runtime/udp_host.h"
+#include "security/tls_security_provider.h"
+
+namespace viewcast {
+namespace {
+
+constexpr Duration kHousekeepingInterval = 500ms;
+
+std::unique_ptr<SecurityProvider> load_security(const GatewayFile& file, const std::filesystem::path& path) {
+  const Credential credential = Credential::load_file(file.credential_file);
+  const Identity expected{
+      .role = Role::kGateway, .site_name = file.gateway.layout.site_name, .index = file.gateway.gateway_index};
+  const Identity& actual = credential.get_identity();
+  if (actual.role != expected.role || actual.get_site_id() != expected.get_site_id() ||
+      actual.index != expected.index) {
+    throw InputError(
+        fmt::format("{}: gateway.credential = \"{}\": it was issued to {}, but site.name and gateway.index "
+                    "describe {}",
+                    path.string(), file.credential_file.string(), format_identity(actual), format_identity(expected)));
+  }
+  return create_tls_security_provider(credential);
+}
+
+// Adds the process's periodic work to the gateway's own.
+class HostedGateway final : public Endpoint {
+ public:
+  HostedGateway(const GatewayFile& file, SecurityProvider& security, UdpHost& host)
+      : host_(host),
+        gateway_(file.gateway, security, host, generate_seed()),
+        revocation_file_(file.revocation_file, security, gateway_),
+        start_time_(read_process_clock()) {
+    revocation_file_.synchronize_list(start_time_);
+  }
+
+  void receive_datagram(TimePoint now, const SocketAddress& source, MutableByteSpan datagram) override {
+    gateway_.receive_datagram(now, source, datagram);
+  }
+
+  TimePoint advance(TimePoint now) override {
+    if (housekeeping_timer_.poll_expiry(now)) run_housekeeping(now);
+    const TimePoint next_time = gateway_.advance(now);
+    if (gateway_.is_stopped()) host_.request_stop();
+    return std::min(next_time, housekeeping_timer_.get_next_time());
+  }
+
+  void handle_stop_signal(TimePoint now) {
+    if (std::exchange(is_stop_requested_, true)) host_.request_stop();
+    gateway_.request_stop(now);
+  }
+
+  void write_log(TimePoint now, std::string_view line) const {
+    fmt::print(stderr, "[{:8.3f}] {}\n", to_seconds(now - start_time_), line);
+  }
+
+  Gateway& get_gateway() { return gateway_; }
+
+ private:
+  void run_housekeeping(TimePoint now) {
+    for (const std::string& line : status_log_.describe_changes(gateway_.get_status(now))) write_log(now, line);
+    try {
+      revocation_file_.synchronize_list(now);
+    } catch (const InputError& error) {
+      write_log(now, error.what());
+    }
+  }
+
+  UdpHost& host_;
+  Gateway gateway_;
+  RevocationFile revocation_file_;
+  StatusLog status_log_;
+  TimePoint start_time_;
+  IntervalTimer housekeeping_timer_{kHousekeepingInterval};
+  bool is_stop_requested_ = false;
+};
+
+void write_statistics(const std::filesystem::path& path, const Gateway& gateway, const UdpHost& host) {
+  const GatewayStatus status = gateway.get_status(read_process_clock());
+  const TransportStatistics statistics = gateway.get_transport_statistics();
+  nlohmann::json document = {
+      {"version", 1}, {"takeover_count", status.takeover_count}, {"uptime_s", to_seconds(status.uptime)}};
+  for (size_t index = 0; index < kTrafficKindNames.size(); ++index) {
+    const std::string kind(kTrafficKindNames.at(index));
+    document["sent_bytes"][kind] = statistics.sent_bytes.at(index);
+    document["uplink_bytes"][kind] = statistics.uplink_bytes.at(index);
+  }
+  for (const DropCount& drop : status.drops) document["drops"][drop.cause] = drop.count;
+  document["drops"]["socket_receive"] = host.get_counters().receive_drop_count;
+  document["drops"]["socket_send"] = host.get_counters().send_drop_count;
+  if (!(std::ofstream(path) << document << std::flush)) {
+    throw InputError(fmt::format("{}: the statistics file cannot be written", path.string()));
+  }
+}
+
+}  // namespace
+
+void run_gateway(const GatewayHostOptions& options) {
+  GatewayFile file = load_gateway_file(options.configuration_file);
+  const std::unique_ptr<SecurityProvider> security = load_security(file, options.configuration_file);
+  UdpHost host({.listen_address = file.listen_address});
+  file.gateway.receive_buffer_size = host.get_receive_buffer_size();
+  HostedGateway hosted(file, *security, host);
+  for (const int signal_number : {SIGTERM, SIGINT}) {
+    host.set_signal_handler(signal_number, [&hosted](TimePoint now) { hosted.handle_stop_signal(now); });
+  }
+  hosted.write_log(read_process_clock(), fmt::format("{} listens on {}", format_identity(security->get_identity()),
+                                                     format_socket_address(host.get_local_address())));
+  host.run_endpoint(hosted);
+  hosted.write_log(read_process_clock(), "stopped");
+  if (!options.statistics_file.empty()) write_statistics(options.statistics_file, hosted.get_gateway(), host);
+}
+
+}  // namespace viewcast

@@ -1,0 +1,17 @@
+// Runs one gateway as a process: its socket, credential, signals, revocation file and log.
+#pragma once
+
+#include <filesystem>
+
+namespace viewcast {
+
+struct GatewayHostOptions {
+  std::filesystem::path configuration_file;
+  std::filesystem::path statistics_file;  // Written on exit, unless empty.
+};
+
+// Returns after SIGTERM or SIGINT, once the site is handed over; a second signal ends it at once. Call it before the
+// process starts any thread. Throws InputError.
+void run_gateway(const GatewayHostOptions& options);
+
+}  // namespace viewcast

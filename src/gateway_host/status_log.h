@@ -1,0 +1,21 @@
+// Turns changes of a gateway's status into log lines.
+#pragma once
+
+#include <map>
+#include <string>
+#include <vector>
+
+#include "gateway/gateway_status.h"
+
+namespace viewcast {
+
+class StatusLog {
+ public:
+  // One line for each role, sibling, link and camera whose state differs from the previous call's.
+  std::vector<std::string> describe_changes(const GatewayStatus& status);
+
+ private:
+  std::map<std::string, std::string> states_;
+};
+
+}  // namespace viewcast
