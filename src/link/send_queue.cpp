@@ -45,7 +45,8 @@ TimePoint SendQueue::send_transfers(TimePoint now) {
     const uint64_t packet_count = context_.statistics.sent_packet_count;
     next_time = std::min(next_time, send_transfer(now, transfer));
     has_dequeued = has_dequeued || !transfer->is_queued;
-    if (context_.statistics.sent_packet_count != packet_count && (uplink_time = get_uplink_time()) > now) break;
+    if (context_.statistics.sent_packet_count != packet_count) uplink_time = get_uplink_time();
+    if (uplink_time > now) break;
   }
   if (has_dequeued) remove_dequeued_transfers();
   if (transfers_.empty()) return kNever;

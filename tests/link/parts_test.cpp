@@ -38,8 +38,8 @@ TEST(ErasureCodeTest, AnySourceCountOfSymbolsRecoverTheRest) {
     const size_t size = 1 + random.draw_index(200);
     const ByteSpan bytes =
         get_expected_bytes({.frame_number = trial, .size = static_cast<uint32_t>(source_count * size)});
-    std::vector<const uint8_t*> sources;
-    for (size_t index = 0; index < source_count; ++index) sources.push_back(&bytes[index * size]);
+    std::vector<const uint8_t*> sources(source_count);
+    for (size_t index = 0; index < source_count; ++index) sources[index] = &bytes[index * size];
     const ByteVector parity = encode_parity(sources, size, kMaxParityCount);
 
     ByteVector expected;

@@ -64,7 +64,8 @@ void TestNetwork::run_host(Host& host) {
   for (; !host.inbox.empty() && host.inbox.begin()->first <= now; host.inbox.erase(host.inbox.begin())) {
     Packet& packet = host.inbox.begin()->second;
     node.wake_time = now;
-    if ((buffered_bytes += packet.bytes.size()) > node.receive_buffer_size) continue;
+    buffered_bytes += packet.bytes.size();
+    if (buffered_bytes > node.receive_buffer_size) continue;
     node.transport.receive_datagram(node.get_local_time(), hosts_[packet.source_index].node->address, packet.bytes);
   }
   if (node.wake_time > now) return;
