@@ -72,9 +72,9 @@ std::optional<Time> NetworkModel::receive_packet(Time arrival_time, Route route,
   return sites_[route.destination_index].downlink.enqueue_packet(arrival_time, payload_size + kIpAndUdpHeaderSize);
 }
 
-void NetworkModel::corrupt_payload(MutableByteSpan payload) {
+void flip_random_bit(MutableByteSpan payload, Random& random) {
   if (payload.empty()) return;
-  const uint64_t bit_index = random_.draw_index(payload.size() * 8);
+  const uint64_t bit_index = random.draw_index(payload.size() * 8);
   payload[bit_index / 8] ^= static_cast<uint8_t>(1U << (bit_index % 8));
 }
 

@@ -29,6 +29,8 @@ struct Route {
   uint32_t destination_index = 0;  // A site; for kToViewer, a viewer; unused for kFromViewer.
 };
 
+void flip_random_bit(MutableByteSpan payload, Random& random);
+
 class NetworkModel {
  public:
   explicit NetworkModel(const scenario::Scenario& scenario);
@@ -41,7 +43,7 @@ class NetworkModel {
   std::optional<Time> receive_packet(Time arrival_time, Route route, size_t payload_size);
 
   // Flips one bit of a packet whose Transit is_corrupted.
-  void corrupt_payload(MutableByteSpan payload);
+  void corrupt_payload(MutableByteSpan payload) { flip_random_bit(payload, random_); }
 
   // Applies the events up to `now`. send_packet calls it.
   void apply_events(Time now);
