@@ -3,13 +3,6 @@
 #include <algorithm>
 
 namespace viewcast::network_model {
-namespace {
-
-Route make_site_route(size_t source_index, size_t destination_index) {
-  return {Route::Kind::kBetweenSites, static_cast<uint32_t>(source_index), static_cast<uint32_t>(destination_index)};
-}
-
-}  // namespace
 
 NetworkModel::NetworkModel(const scenario::Scenario& scenario)
     : rate_scale_(scenario.rate_scale),

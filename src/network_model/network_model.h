@@ -29,6 +29,10 @@ struct Route {
   uint32_t destination_index = 0;  // A site; for kToViewer, a viewer; unused for kFromViewer.
 };
 
+constexpr Route make_site_route(size_t source_index, size_t destination_index) {
+  return {Route::Kind::kBetweenSites, static_cast<uint32_t>(source_index), static_cast<uint32_t>(destination_index)};
+}
+
 void flip_random_bit(MutableByteSpan payload, Random& random);
 
 class NetworkModel {

@@ -19,7 +19,6 @@ ClientHost make_client_host(const ProgramEnvironment& environment) {
       .get_time = [&environment] { return environment.clock.to_local_time(environment.workload_host.get_true_time()); },
       .sink = environment.sink,
       .security = environment.security.get(),
-      .identity = environment.identity,
       .seed = environment.seed};
   const size_t site_index = environment.site_index;
   for (int index = 0; index < environment.scenario->sites[site_index].gateway_count; ++index) {
@@ -34,7 +33,7 @@ class GatewayProgram final : public Program {
       : environment_(std::move(environment)),
         gateway_(make_gateway_config(*environment_.scenario, environment_.site_index, environment_.identity.index,
                                      resolve_gateway_address),
-                 *environment_.security, *environment_.sink, environment_.seed) {}
+                 *environment_.security, *environment_.sink, environment_.seed) { gateway_.set_frame_observer(environment_.observe_frame); }
 
   Endpoint& get_endpoint() override { return gateway_; }
   Duration advance(Duration now) override {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/endpoint.h"
+#include "base/frame_info.h"
 #include "gateway/gateway.h"
 #include "scenario/scenario.h"
 #include "scenario/site_clock.h"
@@ -23,6 +24,7 @@ struct ProgramEnvironment {
   DatagramSink* sink = nullptr;
   scenario::SiteClock clock;
   workload::WorkloadHost workload_host;
+  std::function<void(TimePoint now, const FrameInfo& info)> observe_frame;  // For a gateway.
   uint64_t seed = 0;
 };
 

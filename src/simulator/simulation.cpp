@@ -54,6 +54,10 @@ Simulation::Simulation(scenario::Scenario scenario, const SimulationOptions& opt
 
 Simulation::~Simulation() = default;
 
+void Simulation::set_frame_observer(const FrameObserver& observer) {
+  for (const auto& site : sites_) site->set_frame_observer(observer);
+}
+
 void Simulation::run_window(Step end_step) {
   network_.apply_events(get_time());
   if (step_ == round_up_to_step(from_seconds(scenario_.warmup_s))) network_.reset_statistics(get_time());

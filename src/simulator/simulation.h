@@ -6,6 +6,7 @@
 // which the caller interrupts the run.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <set>
 #include <vector>
@@ -28,11 +29,16 @@ struct SimulationOptions {
   size_t thread_count = 1;
 };
 
+// Called when a frame is complete at a gateway, from the thread that runs its site. Times are true times.
+using FrameObserver = std::function<void(size_t site_index, StreamId stream, Duration capture_time, Duration now)>;
+
 class Simulation {
  public:
   // Starts at the beginning of the lead time.
   explicit Simulation(scenario::Scenario scenario, const SimulationOptions& options = {});
   ~Simulation();
+
+  void set_frame_observer(const FrameObserver& observer);
 
   // Runs everything before the true time `time`.
   void run_until(Duration time);

@@ -62,7 +62,7 @@ void SiteNetwork::send_to_other_site(Step step, Datagram& datagram) {
     nat_mappings_.insert(make_nat_mapping(datagram.source, datagram.destination));
     datagram.source.port += get_nat_port_offset();
   }
-  const Route route{Route::Kind::kBetweenSites, datagram.source.site_index, datagram.destination.site_index};
+  const Route route = network_model::make_site_route(datagram.source.site_index, datagram.destination.site_index);
   if (pass_route(step, route, datagram)) outgoing_datagrams_.push_back(std::move(datagram));
 }
 
@@ -87,7 +87,7 @@ void SiteNetwork::accept_datagram(Datagram datagram) {
 void SiteNetwork::pass_downlink(Datagram datagram) {
   std::optional<network_model::Time> delivery_time = datagram.arrival_time;
   if (datagram.source.site_index != site_index_) {
-    const Route route{Route::Kind::kBetweenSites, datagram.source.site_index, datagram.destination.site_index};
+    const Route route = network_model::make_site_route(datagram.source.site_index, datagram.destination.site_index);
     delivery_time = model_.receive_packet(datagram.arrival_time, route, datagram.buffer.get_size());
     if (is_behind_nat_) {
       if (!nat_mappings_.contains(make_nat_mapping(datagram.destination, datagram.source))) return;

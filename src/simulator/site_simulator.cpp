@@ -135,8 +135,14 @@ void SiteSimulator::start_program(size_t process_index) {
                               .security = create_security_provider_(slot.identity),
                               .clock = clock_,
                               .workload_host = std::move(workload_host),
-                              .seed = random_.draw_bits()});
+                              .observe_frame = [this](TimePoint /*now*/, const FrameInfo& info) { report_frame(info); },
+ .seed = random_.draw_bits()});
   mark_runnable(process_index);
+}
+
+void SiteSimulator::report_frame(const FrameInfo& info) const {
+  if (!frame_observer_) return;
+  frame_observer_(site_index_, info.stream, clock_.to_true_time(info.capture_time), step_ * kStepDuration);
 }
 
 void SiteSimulator::mark_runnable(size_t process_index) {

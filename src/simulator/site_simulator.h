@@ -7,6 +7,7 @@
 
 #include "history/history.h"
 #include "simulator/process.h"
+#include "simulator/simulation.h"
 
 namespace viewcast::simulator {
 
@@ -23,6 +24,8 @@ class SiteSimulator {
 
   // Moves what the site's clients have recorded so far to the end of `history`.
   void move_history(history::RunHistory& history);
+
+  void set_frame_observer(FrameObserver observer) { frame_observer_ = std::move(observer); }
 
   SiteNetwork& get_network() { return network_; }
   [[nodiscard]] const Process& get_gateway_process(int gateway_index) const { return slots_[gateway_index].process; }
@@ -50,12 +53,14 @@ class SiteSimulator {
   void begin_fault(size_t process_index, scenario::Signal signal);
   void end_fault(size_t process_index, scenario::Signal signal);
   void start_program(size_t process_index);
+  void report_frame(const FrameInfo& info) const;
   void mark_runnable(size_t process_index);
   void run_step();
 
   const scenario::Scenario& scenario_;
   size_t site_index_;
   SecurityProviderFactory create_security_provider_;
+  FrameObserver frame_observer_;
   scenario::SiteClock clock_;
   Random random_;
   Step step_;

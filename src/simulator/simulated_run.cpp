@@ -1,0 +1,31 @@
+#include "simulator/simulated_run.h"
+
+#include "history/history_files.h"
+#include "scenario/scenario_file.h"
+#include "simulator/gateway_report.h"
+#include "simulator/loss_breakdown.h"
+
+namespace viewcast::simulator {
+
+SimulatedRun simulate_to_directory(const scenario::Scenario& scenario, const SimulationOptions& options,
+                                   bool explains_losses, const std::filesystem::path& output_directory) {
+  prepare_run_directory(scenario, output_directory);
+  const std::filesystem::path breakdown_path = output_directory / "loss_breakdown.json";
+  std::filesystem::remove(breakdown_path);
+  Simulation simulation(scenario, options);
+  SimulatedRun run;
+  if (explains_losses) {
+    const LossBreakdown breakdown = run_with_loss_breakdown(simulation);
+    scenario::write_text_file(breakdown_path, format_loss_breakdown_json(simulation, breakdown));
+    run.loss_breakdown_text = format_loss_breakdown_text(simulation, breakdown);
+  }
+  simulation.run_to_end();
+  const history::RunHistory& history = simulation.collect_history();
+  write_run_history(output_directory, history);
+  scenario::write_text_file(output_directory / "gateways.json", format_gateway_report(simulation));
+  run.report = checker::check_run(scenario, history);
+  scenario::write_text_file(output_directory / "report.json", format_report_json(run.report));
+  return run;
+}
+
+}  // namespace viewcast::simulator
