@@ -72,9 +72,14 @@ Action read_cross_traffic(const JsonField& object, const Scenario& scenario) {
   return CrossTraffic{read_site_member(object, scenario), object.get_member("mbps").get_number({0.001, 10000})};
 }
 
-template <typename SiteAction>
-Action read_site_action(const JsonField& object, const Scenario& scenario) {
-  return SiteAction{read_site_member(object, scenario)};
+Action read_partition_gateways(const JsonField& object, const Scenario& scenario) {
+  return PartitionGateways{read_site_member(object, scenario)};
+}
+
+Action read_rebind_nat(const JsonField& object, const Scenario& scenario) {
+  const size_t site_index = read_site_member(object, scenario);
+  if (!scenario.sites[site_index].is_behind_nat) object.get_member("site").reject_value("a site with behind_nat");
+  return RebindNat{site_index};
 }
 
 template <Signal kDefaultSignal>
@@ -131,9 +136,9 @@ constexpr std::array<EventType, 17> kEventTypes{{
     {"set_site", "", read_set_site},
     {"set_last_hop", "", read_set_last_hop},
     {"partition", "duration_s", read_partition},
-    {"partition_gateways", "duration_s", read_site_action<PartitionGateways>},
+    {"partition_gateways", "duration_s", read_partition_gateways},
     {"cross_traffic", "duration_s", read_cross_traffic},
-    {"rebind_nat", "", read_site_action<RebindNat>},
+    {"rebind_nat", "", read_rebind_nat},
     {"kill_gateway", "restart_after_s", read_gateway_fault<Signal::kKill>},
     {"stop_gateway", "restart_after_s", read_gateway_fault<Signal::kTerminate>},
     {"pause_gateway", "duration_s", read_gateway_fault<Signal::kStop>},

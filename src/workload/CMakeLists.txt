@@ -1,4 +1,4 @@
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(xxhash REQUIRED IMPORTED_TARGET libxxhash)
-viewcast_add_module(workload DEPENDS viewcast_history viewcast_scenario $<TARGET_NAME_IF_EXISTS:viewcast_client>
+viewcast_add_module(workload DEPENDS viewcast_history viewcast_scenario viewcast_client
                                      PkgConfig::xxhash)
