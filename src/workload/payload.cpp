@@ -21,7 +21,7 @@ using Lanes = std::array<uint64_t, kLaneCount>;
 ByteSpan RandomPayloadSource::generate_payload(Duration capture_time, size_t target_size, bool /*is_keyframe*/) {
   thread_local ByteVector buffer;
   buffer.resize(std::max(buffer.size(), target_size + sizeof(Lanes)));
-  Random random(Random(seed_).draw_bits() ^ Random(static_cast<uint64_t>(capture_time.count())).draw_bits());
+  Random random(Random(Random(seed_).draw_bits() + static_cast<uint64_t>(capture_time.count())).draw_bits());
   Lanes lanes{};
   for (uint64_t& lane : lanes) lane = random.draw_bits();
   uint8_t* const bytes = buffer.data();

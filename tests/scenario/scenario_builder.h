@@ -1,6 +1,8 @@
 // Small scenarios for tests.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <string>
 #include <vector>
 
@@ -26,7 +28,7 @@ inline Scenario make_mesh_scenario(size_t site_count, double delay_ms = 30) {
 
 // Adds viewer "vN", where N is its index, with one ranking from time 0.
 inline Viewer& add_viewer(Scenario& scenario, size_t site_index, std::vector<std::string> streams) {
-  return scenario.viewers.emplace_back(Viewer{.name = "v" + std::to_string(scenario.viewers.size()),
+  return scenario.viewers.emplace_back(Viewer{.name = fmt::format("v{}", scenario.viewers.size()),
                                               .site_index = site_index,
                                               .rankings = {{0, std::move(streams)}}});
 }
