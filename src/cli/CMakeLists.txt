@@ -12,5 +12,7 @@ target_link_libraries(viewcast PRIVATE
 
   viewcast_gateway_host
 
+  viewcast_simulator
+
   viewcast_wire
 )

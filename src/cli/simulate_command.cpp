@@ -30,15 +30,18 @@ const CommandRegistration kRegistration([](CLI::App& application) {
   const auto arguments = std::make_shared<SimulateArguments>();
   CLI::App& command = *application.add_subcommand("simulate", "Run a scenario on virtual time and check the promises");
   command.add_option("scenario", arguments->scenario_path, "Scenario file")->required();
-  command.add_option("--output-directory", arguments->output_directory, "Directory for histories and reports")->required();
-  command.add_option("--seed", arguments->overrides.seed, "Replaces the scenario's seed")->check(CLI::NonNegativeNumber);
+  command.add_option("--output-directory", arguments->output_directory, "Directory for histories and reports")
+      ->required();
+  command.add_option("--seed", arguments->overrides.seed, "Replaces the scenario's seed")
+      ->check(CLI::NonNegativeNumber);
   command.add_option("--policy", arguments->overrides.policy, "Tree policy of the gateways");
   command.add_option("--rate-scale", arguments->overrides.rate_scale, "Replaces the scenario's rate_scale");
   command.add_option("--duration-s", arguments->overrides.duration_s, "Replaces the scenario's duration_s");
   command.add_option("--threads", arguments->options.thread_count, "Threads; the result does not depend on it")
       ->check(CLI::Range(1, 256));
   command.add_flag("--tls", arguments->options.uses_tls, "Use real TLS and AES-GCM instead of their stand-in");
-  command.add_flag("--loss-breakdown", arguments->explains_losses, "Attribute each lost point of view_quality to a cause");
+  command.add_flag("--loss-breakdown", arguments->explains_losses,
+                   "Attribute each lost point of view_quality to a cause");
   command.add_flag("--json", arguments->prints_json, "Print the report as JSON");
   command.callback([arguments] { run_simulate_command(*arguments); });
 });

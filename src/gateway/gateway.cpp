@@ -218,6 +218,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
 
   void on_frame_completed(TimePoint now, PeerId peer, const FramePointer& frame) override {
     const FrameInfo& info = frame->get_info();
+    if (frame_observer_) frame_observer_(now, info);
     const bool is_decodable = parts_.monitor.record_completed_frame(info);
     if (info.stream.site == context_.site) {
       parts_.cameras.record_frame(now, info, parts_.grid.get_tick_offset(info.capture_time));
@@ -269,6 +270,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   Transport transport_;
   GatewayContext context_;
   GatewayParts parts_;
+  std::function<void(TimePoint, const FrameInfo&)> frame_observer_;
   std::optional<TimePoint> start_time_;
   uint64_t takeover_count_ = 0;
   bool has_left_ = false;
@@ -311,6 +313,10 @@ GatewayStatus Gateway::get_status(TimePoint now) const {
 
 TransportStatistics Gateway::get_transport_statistics() const {
   return implementation_->transport_.get_statistics();
+}
+
+void Gateway::set_frame_observer(std::function<void(TimePoint now, const FrameInfo& info)> observer) {
+  implementation_->frame_observer_ = std::move(observer);
 }
 
 void Gateway::request_space_status(TimePoint now) {

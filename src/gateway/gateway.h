@@ -1,10 +1,12 @@
 // One gateway of a site: a protocol core with no socket, clock or thread.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
 #include "base/endpoint.h"
+#include "base/frame_info.h"
 #include "config/gateway_config.h"
 #include "gateway/gateway_status.h"
 #include "link/transport_statistics.h"
@@ -33,6 +35,8 @@ class Gateway final : public Endpoint {
   [[nodiscard]] std::vector<TreeNodeStatus> get_tree_nodes() const;
   [[nodiscard]] GatewayStatus get_status(TimePoint now) const;
   [[nodiscard]] TransportStatistics get_transport_statistics() const;
+  // `observer` is called for each frame that has arrived completely.
+  void set_frame_observer(std::function<void(TimePoint now, const FrameInfo& info)> observer);
   // Asks the active gateways of connected sites for their status, at most once a second. A standby asks nobody.
   void request_space_status(TimePoint now);
   // The answers that have arrived in the last 5 s.

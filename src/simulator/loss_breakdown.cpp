@@ -113,7 +113,8 @@ class ViewerAnalysis {
     double rank = 0;
     for (const std::string& stream : ranking_) {
       ++rank;
-      if (instant != nullptr && std::ranges::count(instant->frames, stream, &history::DeliveredFrame::stream) > 0) continue;
+      if (instant != nullptr && std::ranges::count(instant->frames, stream, &history::DeliveredFrame::stream) > 0)
+        continue;
       const auto cause = static_cast<size_t>(classify_loss(stream, capture_time, delivery_time, instant != nullptr));
       for (Tally* tally : tallies) tally->lost_weights[cause] += 1 / rank / total_weight;
     }
@@ -185,7 +186,9 @@ std::string format_loss_breakdown_text(const Simulation& simulation, const LossB
     text += '\n';
   };
   const auto format_percent = [](double share) { return share > 0 ? fmt::format("{:.2f}", share * 100) : "."; };
-  const auto format_sum = [&](const LossShares& shares) { return format_percent(std::reduce(shares.begin(), shares.end())); };
+  const auto format_sum = [&](const LossShares& shares) {
+    return format_percent(std::reduce(shares.begin(), shares.end()));
+  };
   append_row("lost points of 100", "all", [&](size_t site_index) { return sites[site_index].name; });
   for (size_t cause = 0; cause < kLossCauseNames.size(); ++cause) {
     if (breakdown.total[cause] == 0) continue;

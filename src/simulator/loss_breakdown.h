@@ -1,7 +1,8 @@
 // Attributes each lost point of view_quality to a cause.
 //
 // It walks each viewer's scored ticks. For every ranked stream that a tick lacks, it asks whether that tick's frame
-// reached the viewer's site in time. If so the cause lies with the viewer, and if not, with the site's tree or the path.
+// reached the viewer's site in time. If so the cause lies with the viewer, and if not, with the site's tree or the
+// path.
 #pragma once
 
 #include <array>

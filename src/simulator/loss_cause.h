@@ -21,11 +21,11 @@ enum class LossCause : uint8_t {
   kFrameLost,
   kFrameLate,
   // The frame reached the site in time, and was not scored because:
-  kViewerSwitching,    // the viewer had only just ranked the stream,
-  kViewerKeyframe,     // the viewer waited for a key frame,
-  kViewerRefused,      // the stream stood refused at the viewer,
+  kViewerSwitching,      // the viewer had only just ranked the stream,
+  kViewerKeyframe,       // the viewer waited for a key frame,
+  kViewerRefused,        // the stream stood refused at the viewer,
   kViewerReleasedEarly,  // the instant had been released before the frame arrived,
-  kViewerOther,        // or for another reason, such as a missing stream of higher rank.
+  kViewerOther,          // or for another reason, such as a missing stream of higher rank.
 };
 
 inline constexpr std::array<std::string_view, 15> kLossCauseNames{"bandwidth_idle_at_holder",

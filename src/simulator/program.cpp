@@ -33,7 +33,9 @@ class GatewayProgram final : public Program {
       : environment_(std::move(environment)),
         gateway_(make_gateway_config(*environment_.scenario, environment_.site_index, environment_.identity.index,
                                      resolve_gateway_address),
-                 *environment_.security, *environment_.sink, environment_.seed) { gateway_.set_frame_observer(environment_.observe_frame); }
+                 *environment_.security, *environment_.sink, environment_.seed) {
+    gateway_.set_frame_observer(environment_.observe_frame);
+  }
 
   Endpoint& get_endpoint() override { return gateway_; }
   Duration advance(Duration now) override {

@@ -62,7 +62,8 @@ std::vector<size_t> RefusalClassifier::find_timely_holders(StreamId stream, size
   const size_t source_index = snapshot_->get_site_index(stream.site);
   consider_holder(source_index, {});
   for (const auto& [site_index, node] : snapshot_->get_trees().at(stream)) {
-    if (site_index != source_index && node.state == StreamState::kFlowing) consider_holder(site_index, node.arrival_delay);
+    if (site_index != source_index && node.state == StreamState::kFlowing)
+      consider_holder(site_index, node.arrival_delay);
   }
   return holder_indexes;
 }

@@ -76,7 +76,8 @@ void SiteSimulator::schedule_gateway_fault(const scenario::Event& event, const s
   // Each call turns a gateway's entry from its total at the start of the window into the bytes sent since then.
   const auto byte_counts = std::make_shared<std::vector<uint64_t>>(scenario_.sites[site_index_].gateway_count);
   const auto update_byte_counts = [this, byte_counts] {
-    for (size_t index = 0; uint64_t& count : *byte_counts) count = slots_[index++].process.get_sent_byte_count() - count;
+    for (size_t index = 0; uint64_t& count : *byte_counts)
+      count = slots_[index++].process.get_sent_byte_count() - count;
     return static_cast<size_t>(std::ranges::max_element(*byte_counts) - byte_counts->begin());
   };
   schedule_action(from_seconds(event.time_s) - kBusiestWindow, update_byte_counts);
@@ -136,7 +137,7 @@ void SiteSimulator::start_program(size_t process_index) {
                               .clock = clock_,
                               .workload_host = std::move(workload_host),
                               .observe_frame = [this](TimePoint /*now*/, const FrameInfo& info) { report_frame(info); },
- .seed = random_.draw_bits()});
+                              .seed = random_.draw_bits()});
   mark_runnable(process_index);
 }
 

@@ -66,7 +66,7 @@ class SiteSimulator {
   Step step_;
   SiteNetwork network_;
   std::vector<history::CapturedFrame> captured_frames_;
-  std::deque<Slot> slots_;                          // By process index.
+  std::deque<Slot> slots_;                           // By process index.
   std::map<size_t, size_t> viewer_process_indexes_;  // By the viewer's index in the scenario.
   TimingWheel<size_t> timers_;
   std::multimap<Step, std::function<void()>> actions_;

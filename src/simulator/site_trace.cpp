@@ -41,7 +41,8 @@ SiteTrace::SiteTrace(Simulation& simulation)
     const ForestSnapshot snapshot(simulation);
     classifier.set_snapshot(snapshot);
     record_states(now, snapshot, classifier);
-    for (; next_event != scenario.events.end() && from_seconds(next_event->time_s) < now + frame_period_; ++next_event) {
+    for (; next_event != scenario.events.end() && from_seconds(next_event->time_s) < now + frame_period_;
+         ++next_event) {
       if (const auto* fault = std::get_if<scenario::GatewayFault>(&next_event->action)) {
         record_fault(from_seconds(next_event->time_s), fault->site_index, snapshot);
       }

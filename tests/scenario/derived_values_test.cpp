@@ -36,7 +36,8 @@ TEST(SiteClock, TrueTimeIsTheFirstAtWhichTheClockReadsTheLocalTime) {
   for (const double skew_ppm : {-400.0, 0.0, 400.0}) {
     const SiteClock clock(-150, skew_ppm);
     EXPECT_EQ(clock.to_local_time(1000s) - clock.to_local_time(0s), 1000s + from_milliseconds(skew_ppm));
-    for (TimePoint local_time = clock.to_local_time(-3s); local_time < clock.to_local_time(3h); local_time += 7777777us) {
+    for (TimePoint local_time = clock.to_local_time(-3s); local_time < clock.to_local_time(3h);
+         local_time += 7777777us) {
       EXPECT_GE(clock.to_local_time(clock.to_true_time(local_time)), local_time);
       EXPECT_LT(clock.to_local_time(clock.to_true_time(local_time) - 1us), local_time);
     }

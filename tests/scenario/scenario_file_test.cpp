@@ -131,7 +131,8 @@ TEST(ScenarioFile, ErrorsNameFileFieldAndValue) {
 TEST(ScenarioFile, UnknownFieldIsAWarning) {
   std::vector<std::string> warnings;
   parse_scenario(replace_value("/links/0/los_percent", 3), "example.json", warnings);
-  EXPECT_THAT(warnings, ElementsAre(AllOf(HasSubstr("example.json"), HasSubstr("links[0].los_percent"), HasSubstr("3"))));
+  EXPECT_THAT(warnings,
+              ElementsAre(AllOf(HasSubstr("example.json"), HasSubstr("links[0].los_percent"), HasSubstr("3"))));
 }
 
 TEST(ScenarioFile, ByteOrderMarkAndCarriageReturnsChangeNothing) {
