@@ -7,6 +7,8 @@ target_link_libraries(viewcast PRIVATE
   CLI11::CLI11
 
   viewcast_base
+  viewcast_space
+  viewcast_doctor
 
   viewcast_checker
 

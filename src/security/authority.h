@@ -7,7 +7,7 @@
 
 namespace viewcast {
 
-// Keeps a revocation list under 1 MiB, the limit of one control message.
+// Keeps a revocation list under kMaxRevocationListSize.
 inline constexpr size_t kMaxRevocationCount = 20'000;
 
 class Authority {

@@ -2,10 +2,10 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <sys/stat.h>
 
 #include "base/error.h"
 #include "base/file_descriptor.h"
+#include "base/read_file.h"
 
 namespace viewcast {
 
@@ -28,25 +28,13 @@ void write_private_file(const std::filesystem::path& path, std::string_view cont
 }
 
 std::string read_private_file(const std::filesystem::path& path, size_t max_size) {
-  try {
-    const FileDescriptor file(check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), "cannot open"));
-    std::string content(max_size + 1, '\0');
-    size_t size = 0;
-    while (const auto count =
-               check_system_call(read(file.get(), &content[size], content.size() - size), "cannot read")) {
-      size += count;
-    }
-    if (size > max_size) throw InputError(fmt::format("{}: is larger than {} bytes", path.string(), max_size));
-    struct stat status{};
-    check_system_call(fstat(file.get(), &status), "cannot read");
-    if ((status.st_mode & S_IRWXO) != 0) {
-      throw InputError(fmt::format("{0}: mode {1:04o} gives every user access; run: chmod o= {0}", path.string(),
-                                   status.st_mode & ALLPERMS));
-    }
-    return content.substr(0, size);
-  } catch (const std::system_error& error) {
-    throw InputError(fmt::format("{}: {}", path.string(), error.what()));
+  std::string content = read_file(path, max_size);
+  const std::filesystem::perms permissions = std::filesystem::status(path).permissions();
+  if ((permissions & std::filesystem::perms::others_all) != std::filesystem::perms::none) {
+    throw InputError(fmt::format("{0}: mode {1:04o} gives every user access; run: chmod o= {0}", path.string(),
+                                 static_cast<unsigned>(permissions)));
   }
+  return content;
 }
 
 }  // namespace viewcast

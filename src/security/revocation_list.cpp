@@ -7,8 +7,6 @@
 namespace viewcast {
 namespace {
 
-constexpr size_t kMaxEncodedSize = size_t{1} << 20;
-
 OpenSslPointer<ASN1_INTEGER> make_integer(uint64_t value) {
   auto integer = adopt_object(ASN1_INTEGER_new());
   check_openssl(ASN1_INTEGER_set_uint64(integer.get(), value) == 1);
@@ -64,7 +62,7 @@ ByteVector encode_revocation_list(uint64_t version, std::span<const CredentialSe
 
 std::optional<RevocationList> decode_revocation_list(ByteSpan bytes, uint64_t current_version,
                                                      const X509& authority_certificate) {
-  if (bytes.empty() || bytes.size() > kMaxEncodedSize) return std::nullopt;
+  if (bytes.empty() || bytes.size() > kMaxRevocationListSize) return std::nullopt;
   std::optional<RevocationList> list =
       read_verified_list(bytes, current_version, X509_get0_pubkey(&authority_certificate));
   ERR_clear_error();

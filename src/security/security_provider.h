@@ -13,6 +13,7 @@ namespace viewcast {
 inline constexpr size_t kAuthenticationTagSize = 16;
 // Every flight fits one datagram on a path with an MTU of 1,280 bytes.
 inline constexpr size_t kMaxFlightSize = 1150;
+inline constexpr size_t kMaxRevocationListSize = size_t{1} << 20;
 
 // Identifies one issued credential within its space.
 enum class CredentialSerial : uint64_t { kNone = 0 };

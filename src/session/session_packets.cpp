@@ -34,16 +34,16 @@ bool has_valid_fields(const Signal& signal) {
 
 }  // namespace
 
-ByteVector encode_signal(const Signal& signal) {
+ByteVector encode_signal(const Signal& signal, size_t hello_size) {
   ByteVector datagram = encode_message(signal);
   datagram.insert(datagram.begin(), kSignalPrefix.begin(), kSignalPrefix.end());
-  if (signal.type == SignalType::kHello) datagram.resize(std::max(datagram.size(), kMinHelloSize - kChecksumSize));
+  if (signal.type == SignalType::kHello) datagram.resize(std::max(datagram.size(), hello_size - kChecksumSize));
   for (const uint8_t byte : compute_checksum(datagram)) datagram.push_back(byte);
   return datagram;
 }
 
 std::optional<Signal> decode_signal(ByteSpan datagram) {
-  if (datagram.size() < kSignalPrefix.size() + kChecksumSize || datagram.size() > kMaxSignalSize) return std::nullopt;
+  if (datagram.size() < kSignalPrefix.size() + kChecksumSize || datagram.size() > kMaxHelloSize) return std::nullopt;
   const ByteSpan content = datagram.first(datagram.size() - kChecksumSize);
   if (!std::ranges::equal(content.first(kSignalPrefix.size()), kSignalPrefix) ||
       !std::ranges::equal(datagram.last(kChecksumSize), compute_checksum(content))) {
@@ -56,7 +56,7 @@ std::optional<Signal> decode_signal(ByteSpan datagram) {
 }
 
 void send_datagram(DatagramSink& sink, const SocketAddress& destination, ByteSpan datagram) {
-  VIEWCAST_ASSERT(datagram.size() <= kMaxSignalSize);
+  VIEWCAST_ASSERT(datagram.size() <= kMaxHelloSize);
   std::ranges::copy(datagram, sink.allocate_datagram(destination, datagram.size()).begin());
 }
 

@@ -13,7 +13,8 @@ namespace viewcast {
 inline constexpr size_t kDataHeaderSize = kSessionOverhead - kAuthenticationTagSize;
 // A response is at most 3 times this size, which limits amplification toward a forged source address.
 inline constexpr size_t kMinHelloSize = 400;
-inline constexpr size_t kMaxSignalSize = 1232;
+// Only a test of the path's MTU pads a Hello further. No other signal exceeds 1,232 bytes.
+inline constexpr size_t kMaxHelloSize = 1500;
 inline constexpr uint64_t kMaxFirstPacketNumber = (uint64_t{1} << 62) - 1;
 
 enum class ConnectionId : uint16_t { kNone = 0 };
@@ -60,7 +61,8 @@ struct Signal {
   }
 };
 
-ByteVector encode_signal(const Signal& signal);
+// A Hello is padded to `hello_size` bytes.
+ByteVector encode_signal(const Signal& signal, size_t hello_size = kMinHelloSize);
 // Returns nullopt if the version, checksum, size or a field is not valid.
 std::optional<Signal> decode_signal(ByteSpan datagram);
 void send_datagram(DatagramSink& sink, const SocketAddress& destination, ByteSpan datagram);

@@ -14,7 +14,7 @@ namespace viewcast {
 namespace {
 
 // Without the names in the sender's certificate, for a space name of 5 characters.
-constexpr std::array<size_t, 3> kFlightSizes = {152, 600, 420};
+constexpr std::array<size_t, 3> kFlightSizes = {141, 588, 426};
 
 struct SimulatedCertificate {
   uint32_t space_id = 0;

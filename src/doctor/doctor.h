@@ -1,0 +1,24 @@
+// Checks that a gateway can run from its configuration file on this machine, and says what to change. It is safe to
+// run beside that gateway, and sends only to the addresses in the file.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+namespace viewcast {
+
+enum class Severity : uint8_t { kOk, kWarning, kError };
+
+struct Finding {
+  Severity severity = Severity::kOk;
+  std::string subject;
+  std::string observation;
+  std::string remedy;  // Empty if severity is kOk.
+};
+
+// Takes up to about 2.5 s.
+std::vector<Finding> diagnose_gateway(const std::filesystem::path& configuration_path);
+std::string format_finding(const Finding& finding);
+
+}  // namespace viewcast
