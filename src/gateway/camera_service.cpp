@@ -41,13 +41,12 @@ void CameraService::record_frame(TimePoint now, const FrameInfo& info, Duration 
   ++camera.status.frame_count;
 }
 
-void CameraService::send_keyframe_request(TimePoint now, StreamId stream) {
-  const auto entry = cameras_.find(stream.camera_index);
+void CameraService::send_keyframe_request(TimePoint now, const KeyframeRequest& request) {
+  const auto entry = cameras_.find(request.stream.camera_index);
   if (entry == cameras_.end()) return;
   ++entry->second.status.keyframe_request_count;
-  const ByteVector request = encode_message(KeyframeRequest{.stream = stream});
   for (const PeerId peer : entry->second.sessions) {
-    context_.transport.send_event(now, peer, Topic::kKeyframeRequest, request);
+    context_.transport.send_event(now, peer, Topic::kKeyframeRequest, encode_message(request));
   }
 }
 

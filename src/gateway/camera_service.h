@@ -19,7 +19,7 @@ class CameraService {
   void report_cameras(TimePoint now);
   // `grid_offset` is the capture time less the nearest tick.
   void record_frame(TimePoint now, const FrameInfo& info, Duration grid_offset);
-  void send_keyframe_request(TimePoint now, StreamId stream);
+  void send_keyframe_request(TimePoint now, const KeyframeRequest& request);
 
   // Leaves CameraStatus::rate 0.
   [[nodiscard]] std::vector<CameraStatus> get_statuses(TimePoint now) const;

@@ -59,7 +59,6 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     const TimePoint forest_time = context_.is_serving() ? context_.forest->advance(now) : kNever;
     parts_.viewers.update_viewers(now);
     parts_.failover.replicate_state(now);
-    parts_.keyframes.advance(now);
     parts_.monitor.advance(now);
     parts_.grid.advance(now);
     parts_.membership.advance(now);
@@ -174,7 +173,6 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     switch (topic) {
       case Topic::kViewRequest:
       case Topic::kViewerReport:
-      case Topic::kKeyframeRequest:
         return parts_.viewers.receive_message(now, peer, topic, message);
       case Topic::kSiblingState:
       case Topic::kForestReplica:
@@ -189,8 +187,9 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
       case Topic::kStatusRequest:
       case Topic::kStatusReport:
         return parts_.status_exchange.receive_message(now, peer, topic, message);
-      case Topic::kKeyframeDemand:
-        return parts_.keyframes.receive_demand(now, peer, message);
+      case Topic::kKeyframeRequest:
+        if (entry->second.kind == PeerKind::kViewer) return parts_.viewers.receive_message(now, peer, topic, message);
+        return parts_.keyframes.receive_request(now, message);
       case Topic::kGridPhase:
         return parts_.grid.receive_phase(now, peer, message);
       case Topic::kRevocationList:
@@ -213,6 +212,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   void on_frame_started(TimePoint now, PeerId /*peer*/, const FramePointer& frame) override {
     parts_.children.forward_frame(now, frame);
     parts_.viewers.forward_frame(now, frame);
+    parts_.monitor.record_started_frame(frame->get_info());
     parts_.keyframes.record_frame(frame->get_info());
   }
 
@@ -226,7 +226,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     if (!context_.is_serving()) return;
     context_.forest->record_frame(now, context_.peers.at(peer).site, info);
     if (!is_decodable && parts_.viewers.is_stream_watched(info.stream)) {
-      parts_.keyframes.demand_keyframe(now, info.stream);
+      parts_.keyframes.request_for_viewer(now, {.stream = info.stream, .newest_frame_number = info.frame_number});
     }
   }
 

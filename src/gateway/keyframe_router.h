@@ -1,9 +1,9 @@
-// Brings demands for key frames to their cameras.
+// Brings key-frame requests to their cameras, which limit the rate of key frames.
 //
-// A demand names the capture time after which any key frame will do, so a key frame that is already on its way
-// satisfies it without a request. A site sends at most one demand per stream and round trip, straight to the source,
-// or to its parent if it has no link to the source. The source merges all demands, and asks its camera at most once
-// per kMinRequestInterval.
+// A request names the newest frame that its sender has seen, so any hop that has seen a later key frame drops it. A
+// gateway passes on one request per stream and round trip, straight to the source, or to its parent if it has no link
+// to the source. It does not wait for a parent: the request travels while the join does, and the key frame then finds
+// the path ready.
 #pragma once
 
 #include <map>
@@ -16,36 +16,26 @@ namespace viewcast {
 
 class KeyframeRouter {
  public:
-  static constexpr Duration kMinRequestInterval = 250ms;
-
   KeyframeRouter(GatewayContext& context, const NeighborTable& neighbors, const StreamMonitor& monitor,
-                 CameraService& cameras);
+                 CameraService& cameras)
+      : context_(context), neighbors_(neighbors), monitor_(monitor), cameras_(cameras) {}
 
-  // For a viewer of this site that cannot decode the frames that have arrived so far.
-  void demand_keyframe(TimePoint now, StreamId stream);
-  void receive_demand(TimePoint now, PeerId peer, ByteSpan bytes);
+  // For a viewer of this site. Without a newest_frame_number, that of this gateway counts.
+  void request_for_viewer(TimePoint now, KeyframeRequest request);
+  // From another site.
+  void receive_request(TimePoint now, ByteSpan bytes);
   // Call it for each frame as soon as it starts to arrive.
   void record_frame(const FrameInfo& info);
-  void advance(TimePoint now);
 
  private:
-  struct StreamEntry {
-    TimePoint keyframe_capture_time = kDistantPast;
-    TimePoint captured_after = kDistantPast;  // The demand is open while this is not before keyframe_capture_time.
-    TimePoint demand_time = kDistantPast;
-    TimePoint next_send_time = kDistantPast;
-  };
-
-  void add_demand(TimePoint now, const KeyframeDemand& demand);
-  void ask_camera(TimePoint now, StreamId stream, StreamEntry& entry);
-  void forward_demand(TimePoint now, const KeyframeDemand& demand, StreamEntry& entry);
+  void route_request(TimePoint now, const KeyframeRequest& request);
 
   GatewayContext& context_;
   const NeighborTable& neighbors_;
   const StreamMonitor& monitor_;
   CameraService& cameras_;
-  std::map<StreamId, StreamEntry> entries_;
-  IntervalTimer poll_timer_;
+  // For each stream with a request in flight, the time by which its key frame should have arrived.
+  std::map<StreamId, TimePoint> answer_deadlines_;
 };
 
 }  // namespace viewcast

@@ -22,14 +22,14 @@ bool is_topic_authorized(PeerKind kind, Topic topic) {
     case Topic::kViewRequest:
     case Topic::kViewerReport:
     case Topic::kLayoutRequest:
-    case Topic::kKeyframeRequest:
       return kind == PeerKind::kViewer;
+    case Topic::kKeyframeRequest:
+      return kind == PeerKind::kViewer || kind == PeerKind::kRemoteGateway;
     case Topic::kSiblingState:
     case Topic::kForestReplica:
     case Topic::kPathReplica:
       return kind == PeerKind::kSibling;
     case Topic::kGatewayRole:
-    case Topic::kKeyframeDemand:
     case Topic::kPathHealth:
     case Topic::kStatusRequest:
     case Topic::kStatusReport:

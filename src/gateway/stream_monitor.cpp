@@ -35,23 +35,25 @@ bool extend_decodable_range(StreamHistory& history, const FrameInfo& info) {
 StreamMonitor::StreamMonitor(float frames_per_second)
     : frames_per_second_(frames_per_second), expiry_timer_(kHistoryLifetime) {}
 
-bool StreamMonitor::record_completed_frame(const FrameInfo& info) {
-  if (histories_.size() >= kMaxHistoryCount && !histories_.contains(info.stream)) return true;
+void StreamMonitor::record_started_frame(const FrameInfo& info) {
+  if (histories_.size() >= kMaxHistoryCount && !histories_.contains(info.stream)) return;
   const auto size = static_cast<float>(info.size);
   StreamHistory& history = histories_.try_emplace(info.stream, StreamHistory{.mean_frame_size = size}).first->second;
   history.mean_frame_size += (size - history.mean_frame_size) * kSizeSmoothingFactor;
-  history.newest_capture_time = std::max(history.newest_capture_time, info.capture_time);
-  if (!info.is_keyframe) {
-    history.inter_frame_capture_time = info.capture_time;
-    has_inter_frames_ = true;
-  }
-  return extend_decodable_range(history, info) || info.is_keyframe;
+  const FramePosition position{.capture_time = info.capture_time, .frame_number = info.frame_number};
+  if (info.capture_time > history.newest.capture_time) history.newest = position;
+  if (info.is_keyframe && info.capture_time > history.newest_keyframe.capture_time) history.newest_keyframe = position;
+}
+
+bool StreamMonitor::record_completed_frame(const FrameInfo& info) {
+  const auto entry = histories_.find(info.stream);
+  return entry == histories_.end() || extend_decodable_range(entry->second, info) || info.is_keyframe;
 }
 
 void StreamMonitor::advance(TimePoint now) {
   if (!expiry_timer_.poll_expiry(now)) return;
   std::erase_if(histories_,
-                [now](const auto& entry) { return entry.second.newest_capture_time + kHistoryLifetime < now; });
+                [now](const auto& entry) { return entry.second.newest.capture_time + kHistoryLifetime < now; });
 }
 
 const StreamHistory* StreamMonitor::find_history(StreamId stream) const {
@@ -62,11 +64,6 @@ const StreamHistory* StreamMonitor::find_history(StreamId stream) const {
 BitRate StreamMonitor::get_rate(StreamId stream) const {
   const StreamHistory* history = find_history(stream);
   return BitRate::from_bps(history == nullptr ? 0.0 : 8.0 * history->mean_frame_size * frames_per_second_);
-}
-
-bool StreamMonitor::may_have_inter_frames(StreamId stream) const {
-  const StreamHistory* history = find_history(stream);
-  return history == nullptr ? has_inter_frames_ : history->inter_frame_capture_time != kDistantPast;
 }
 
 }  // namespace viewcast

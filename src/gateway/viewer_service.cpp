@@ -38,7 +38,7 @@ void ViewerService::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
   } else if (topic == Topic::kViewerReport) {
     viewer.report = context_.parse_message<ViewerReport>(bytes).value_or(viewer.report);
   } else if (const auto request = context_.parse_message<KeyframeRequest>(bytes)) {
-    if (std::ranges::count(viewer.streams, request->stream) > 0) keyframes_.demand_keyframe(now, request->stream);
+    if (std::ranges::count(viewer.streams, request->stream) > 0) keyframes_.request_for_viewer(now, *request);
   }
 }
 
@@ -128,8 +128,13 @@ void ViewerService::update_subscriptions(TimePoint now, PeerId peer, Viewer& vie
                                     .is_ranked = index < viewer.request->ranking.size(),
                                     .is_admitted = index < viewer.admitted_count && !viewer.is_paused};
     const bool was_admitted = std::exchange(subscriptions_[stream][peer], subscription).is_admitted;
-    if (subscription.is_admitted && !was_admitted) start_stream(now, peer, stream, subscription);
-    if (!subscription.is_admitted && was_admitted) context_.transport.cancel_stream(peer, stream);
+    if (subscription.is_admitted && !was_admitted) {
+      for (const FramePointer& frame : context_.transport.get_cached_frames(stream)) {
+        send_frame(now, peer, frame, subscription);
+      }
+    } else if (!subscription.is_admitted && was_admitted) {
+      context_.transport.cancel_stream(peer, stream);
+    }
   }
 }
 
@@ -137,17 +142,6 @@ void ViewerService::remove_subscription(PeerId peer, StreamId stream) {
   const auto entry = subscriptions_.find(stream);
   entry->second.erase(peer);
   if (entry->second.empty()) subscriptions_.erase(entry);
-}
-
-void ViewerService::start_stream(TimePoint now, PeerId peer, StreamId stream, const Subscription& subscription) {
-  bool has_keyframe = false;
-  for (const FramePointer& frame : context_.transport.get_cached_frames(stream)) {
-    has_keyframe |= frame->get_info().is_keyframe;
-    send_frame(now, peer, frame, subscription);
-  }
-  // After a takeover the viewer may hold the stream already, and asks for itself if it does not.
-  const bool is_join = !viewers_.at(peer).statuses.empty();
-  if (is_join && !has_keyframe && monitor_.may_have_inter_frames(stream)) keyframes_.demand_keyframe(now, stream);
 }
 
 void ViewerService::forward_frame(TimePoint now, const FramePointer& frame) {

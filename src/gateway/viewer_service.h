@@ -59,7 +59,6 @@ class ViewerService {
   void poll_viewer(TimePoint now, PeerId peer, Viewer& viewer);
   void update_subscriptions(TimePoint now, PeerId peer, Viewer& viewer);
   void remove_subscription(PeerId peer, StreamId stream);
-  void start_stream(TimePoint now, PeerId peer, StreamId stream, const Subscription& subscription);
   void send_frame(TimePoint now, PeerId peer, const FramePointer& frame, const Subscription& subscription);
   void send_status(TimePoint now, PeerId peer, Viewer& viewer);
 

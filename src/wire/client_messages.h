@@ -94,6 +94,12 @@ struct KeyframeRequest {
   static auto tie_fields(auto& self) { return std::tie(self.stream, self.newest_frame_number); }
 };
 
+// Whether the key frame `keyframe_number` satisfies a KeyframeRequest with newest_frame_number.
+constexpr bool is_request_satisfied(std::optional<uint32_t> newest_frame_number, uint32_t keyframe_number) {
+  constexpr uint32_t kMaxFramesInFlight = 1000;  // A frame number further back than this is of another epoch.
+  return newest_frame_number && keyframe_number - *newest_frame_number - 1 < kMaxFramesInFlight;
+}
+
 // A calibrated camera in the shared space: metres, right-handed, +Y up, looking along -Z, as in OpenXR.
 struct CameraLayout {
   uint16_t camera_index = 0;

@@ -31,15 +31,6 @@ struct PathHealth {
   static auto tie_fields(auto& self) { return std::tie(self.is_receiving); }
 };
 
-// Any key frame captured after captured_after satisfies the demand.
-struct KeyframeDemand {
-  StreamId stream;
-  TimePoint captured_after;
-  uint8_t hop_count = 0;
-
-  static auto tie_fields(auto& self) { return std::tie(self.stream, self.captured_after, self.hop_count); }
-};
-
 // A capture grid: its identity, the time of its creation, and one recent tick.
 struct GridPhase {
   uint32_t grid_id = 0;

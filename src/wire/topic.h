@@ -19,7 +19,6 @@ enum class Topic : uint8_t {
   kLayoutRequest = 12,  // state: one byte, 1 while the viewer needs kSpaceLayout
   // Toward a stream's camera, hop by hop.
   kKeyframeRequest = 16,  // event: KeyframeRequest
-  kKeyframeDemand = 17,   // event: KeyframeDemand
   // Between the active gateways of two sites. Topics 24 to 31 belong to the Forest, and travel in a ForestEnvelope.
   kForestPeering = 24,  // state: PeeringMessage
   kForestAdvert = 25,   // state: AdvertMessage
