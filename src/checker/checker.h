@@ -40,6 +40,8 @@ struct Scores {
   Distribution latency_ms;
   Distribution excess_latency_ms;
   size_t refusal_count = 0;
+  std::map<std::string, size_t> refusals_by_reason;
+  size_t stall_count = 0;
   double status_flips_per_viewer_minute = 0;
   std::map<std::string, double> quality_by_site;
   std::map<std::string, double> quality_by_viewer;
@@ -48,6 +50,7 @@ struct Scores {
 };
 
 struct Report {
+  std::string scenario_name;
   std::map<std::string, size_t> violation_counts;  // By kind. Empty if every promise held.
   std::vector<Violation> violations;               // The first kMaxViolationsPerKind of each kind.
   Scores scores;

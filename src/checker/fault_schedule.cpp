@@ -57,9 +57,21 @@ bool has_cause(const Scenario& scenario, Duration time, const auto& is_cause) {
   return false;
 }
 
-// A camera cannot publish while it is down, or while its site's gateway is.
+// Whether the event can keep a gateway from restoring a view. A change of capacity cannot: it ends in refusals for
+// bandwidth.
+bool is_fault(const Event& event) {
+  if (const auto* link = std::get_if<SetLink>(&event.action)) {
+    return find_assignment(link->change, &LinkSettings::loss_percent) >= kFaultyLossPercent ||
+           find_assignment(link->change, &LinkSettings::mtu) || find_assignment(link->change, &LinkSettings::delay_ms);
+  }
+  return !is_event<SetSite>(event) && !is_event<SetClock>(event) && !is_event<SetCamera>(event) &&
+         !is_event<ViewerFault>(event);
+}
+
+// A camera cannot publish while it is down or delayed, or while its site's gateway is.
 bool interrupts_camera(const Scenario& scenario, const Event& event, std::string_view stream_name) {
   if (const auto* fault = std::get_if<CameraFault>(&event.action)) return fault->stream == stream_name;
+  if (const auto* change = std::get_if<SetCamera>(&event.action)) return change->stream == stream_name;
   const auto* fault = std::get_if<GatewayFault>(&event.action);
   return fault != nullptr && fault->site_index == scenario.find_source_site(stream_name);
 }
@@ -105,18 +117,16 @@ ViewerClock::ViewerClock(const Scenario& scenario, size_t viewer_index,
       stalls_.push_back({event.time - stall->duration, event.time});
     }
   }
+  std::ranges::sort(stalls_, {}, &Interval::start);
 }
 
 Duration ViewerClock::get_running_time(Duration start, Duration end) const {
   for (const Interval& pause : pauses_) {
     if (pause.start <= end) start = std::max(start, pause.end);
   }
-  Duration running_time = end - start;
-  for (auto stall = std::ranges::upper_bound(stalls_, start, {}, &Interval::end);
-       stall != stalls_.end() && stall->start < end; ++stall) {
-    running_time -= std::min(stall->end, end) - std::max(stall->start, start);
-  }
-  return end > start ? running_time : Duration::zero();
+  const auto next_stall = std::ranges::upper_bound(stalls_, end, {}, &Interval::start);
+  if (next_stall != stalls_.begin()) start = std::max(start, std::prev(next_stall)->end);
+  return std::max(end - start, Duration::zero());
 }
 
 bool ViewerClock::is_paused_during(const Interval& interval) const {
@@ -142,11 +152,11 @@ std::vector<Duration> find_single_gateway_faults(const Scenario& scenario) {
     const auto* fault = std::get_if<GatewayFault>(&scenario.events[index].action);
     if (fault == nullptr || scenario.sites[fault->site_index].gateway_count < 2) continue;
     const Duration time = from_seconds(scenario.events[index].time_s);
-    const Interval window{time - kRecoveryLimit, time + kRecoveryLimit};
+    const Interval window{time - kStartupTime, time + kRecoveryLimit};
     bool is_alone = true;
     for (size_t other = 0; other < scenario.events.size() && is_alone; ++other) {
-      is_alone = other == index || is_event<ViewerFault>(scenario.events[other]) ||
-                 !get_event_interval(scenario, other).overlaps(window);
+      is_alone =
+          other == index || !is_fault(scenario.events[other]) || !get_event_interval(scenario, other).overlaps(window);
     }
     if (is_alone) times.push_back(time);
   }

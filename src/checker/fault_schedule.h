@@ -27,9 +27,9 @@ class ViewerClock {
  public:
   ViewerClock(const scenario::Scenario& scenario, size_t viewer_index, const std::vector<history::ViewerEvent>& events);
 
-  // The time from `start` to `end` in which the viewer could run. A scheduled pause restarts the count, and a stall is
-  // subtracted.
+  // The time from `start` to `end` in which the viewer could run. Each pause and stall restarts the count.
   [[nodiscard]] Duration get_running_time(Duration start, Duration end) const;
+  // Whether a scheduled pause overlaps `interval`.
   [[nodiscard]] bool is_paused_during(const Interval& interval) const;
 
  private:
@@ -42,7 +42,7 @@ bool has_offline_cause(const scenario::Scenario& scenario, std::string_view stre
 bool has_unsynchronized_cause(const scenario::Scenario& scenario, std::string_view stream_name, Duration time);
 
 // The start times of the gateway crashes and pauses that leave their site a gateway, with no other fault in force
-// within kRecoveryLimit.
+// from 2 s before to kRecoveryLimit after.
 std::vector<Duration> find_single_gateway_faults(const scenario::Scenario& scenario);
 
 }  // namespace viewcast::checker

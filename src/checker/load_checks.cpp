@@ -8,6 +8,8 @@ namespace viewcast::checker {
 namespace {
 
 constexpr double kLoadTolerance = 0.05;
+constexpr double kMaxFrameRateRatio = 1.02;
+constexpr double kMinFrameCountForShares = 60;
 constexpr double kCameraRestartAllowanceS = 0.5;
 constexpr Duration kMaxRequestDelay = 100ms;
 
@@ -98,7 +100,7 @@ void check_stream_load(const scenario::Scenario& scenario, const StreamRecord& s
   const scenario::StreamSettings& settings = scenario.stream;
   const double expected_count = (scenario.duration_s - get_downtime_s(scenario, stream.name)) * settings.fps;
   if (frame_count < (expected_count * (1 - kLoadTolerance)) - 2 ||
-      frame_count > (scenario.duration_s * settings.fps * (1 + kLoadTolerance)) + 2) {
+      frame_count > (scenario.duration_s * settings.fps * kMaxFrameRateRatio) + 2) {
     report_violation(fmt::format("{} frames were captured, expected {:.0f}", frame_count, expected_count));
   }
   const double delta_size = scenario.get_mean_frame_size() * settings.keyframe_interval /
@@ -109,6 +111,11 @@ void check_stream_load(const scenario::Scenario& scenario, const StreamRecord& s
       4 * settings.size_jitter * std::max(keyframe_size, delta_size) * std::sqrt(frame_count / 3);
   if (byte_count < (expected_bytes * (1 - kLoadTolerance)) - jitter_bytes) {
     report_violation(fmt::format("{} bytes were captured, expected {:.0f}", byte_count, expected_bytes));
+  }
+  // Requests add key frames, but must not turn inter-frame coding into the easier intra-frame coding.
+  if (frame_count >= kMinFrameCountForShares &&
+      keyframe_count > frame_count * std::max(1.0 / 3, 2.0 / settings.keyframe_interval)) {
+    report_violation(fmt::format("{} of {} frames are key frames", keyframe_count, frame_count));
   }
   if (stream.frame_index_by_digest.size() != stream.frames.size()) report_violation("payloads are not unique");
 }

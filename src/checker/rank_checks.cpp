@@ -54,7 +54,7 @@ class RankOrderCheck final : public ViewerObserver {
   void check_absence(StreamIndex absent, StreamIndex held) {
     Stream& stream = streams_[absent];
     const std::string& name = state_.get_name(absent);
-    if (!stream.delivery_time || state_.get_running_time_since(*stream.delivery_time) > kDroppedFrameGrace) {
+    if (!stream.delivery_time || state_.now - *stream.delivery_time > kDroppedFrameGrace) {
       state_.report_violation("rank_order.gap", "{} is delivered without the higher-ranked {}", state_.get_name(held),
                               name);
       return;

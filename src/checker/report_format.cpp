@@ -48,8 +48,8 @@ std::string format_report_json(const Report& report) {
                           {"detail", violation.detail}});
   }
   const Scores& scores = report.scores;
-  const Json json{{"violation_counts", report.violation_counts},
-                  {"violations", violations},
+  const Json json{{"scenario", report.scenario_name},
+                  {"violations", report.violation_counts},
                   {"view_quality", scores.view_quality},
                   {"worst_site_quality", scores.worst_site_quality},
                   {"worst_viewer_quality", scores.worst_viewer_quality},
@@ -60,10 +60,13 @@ std::string format_report_json(const Report& report) {
                   {"latency_ms", convert_to_json(scores.latency_ms)},
                   {"excess_latency_ms", convert_to_json(scores.excess_latency_ms)},
                   {"refusal_count", scores.refusal_count},
+                  {"refusals_by_reason", scores.refusals_by_reason},
+                  {"stall_count", scores.stall_count},
                   {"status_flips_per_viewer_minute", scores.status_flips_per_viewer_minute},
                   {"quality_by_site", scores.quality_by_site},
                   {"quality_by_viewer", scores.quality_by_viewer},
-                  {"quality_by_second", scores.quality_by_second}};
+                  {"quality_by_second", scores.quality_by_second},
+                  {"violation_examples", violations}};
   return json.dump(1, ' ', false, Json::error_handler_t::replace) + '\n';
 }
 
@@ -82,7 +85,10 @@ std::string format_report_text(const Report& report) {
   add_row("blank_ms", format_distribution(scores.blank_ms));
   add_row("latency_ms", format_distribution(scores.latency_ms));
   add_row("excess_latency_ms", format_distribution(scores.excess_latency_ms));
-  add_row("refusal_count", fmt::format("{}", scores.refusal_count));
+  std::string reasons;
+  for (const auto& [reason, count] : scores.refusals_by_reason) reasons += fmt::format("  {} {}", reason, count);
+  add_row("refusal_count", fmt::format("{}{}", scores.refusal_count, reasons));
+  if (scores.stall_count > 0) add_row("stall_count", fmt::format("{}", scores.stall_count));
   add_row("status_flips_per_viewer_minute", fmt::format("{:.1f}", scores.status_flips_per_viewer_minute));
   return text + format_violations(report);
 }

@@ -15,11 +15,15 @@ struct Ratio {
     numerator += value;
     denominator += 1;
   }
+  void add_samples(const Ratio& other) {
+    numerator += other.numerator;
+    denominator += other.denominator;
+  }
   [[nodiscard]] double get_value() const { return denominator > 0 ? numerator / denominator : 0; }
 };
 
 struct ScoreSamples {
-  std::map<std::string, double> quality_by_viewer;
+  std::map<std::string, Ratio> quality_by_viewer;  // Earned weight over ticks.
   std::vector<Ratio> quality_by_second;
   std::vector<Ratio> delivery_by_rank;
   std::vector<double> switch_ms;
@@ -27,17 +31,31 @@ struct ScoreSamples {
   std::vector<double> latency_ms;
   std::vector<double> excess_latency_ms;
   Ratio refused_views;
-  size_t refusal_count = 0;
+  std::map<std::string, size_t> refusals_by_reason;
+  size_t stall_count = 0;
   size_t flip_count = 0;
 };
 
-// The one-way delay of the fastest path between each pair of sites, over the links as they are at time 0.
-using DelayMatrix = std::vector<std::vector<double>>;
-DelayMatrix compute_shortest_delays_ms(const scenario::Scenario& scenario);
+// One-way delays of the fastest paths between sites, as set_link events change them.
+class PathDelays {
+ public:
+  explicit PathDelays(const scenario::Scenario& scenario);
+
+  // Indexed by source site. Infinite without a path.
+  const std::vector<double>& compute_delays_ms(size_t destination, Duration time);
+
+ private:
+  struct Epoch {
+    Duration start_time;
+    std::vector<std::vector<double>> link_delays_ms;       // By destination, then source.
+    std::map<size_t, std::vector<double>> path_delays_ms;  // By destination, computed on demand.
+  };
+  std::vector<Epoch> epochs_;
+};
 
 std::unique_ptr<ViewerObserver> make_quality_scorer(const ViewerState& state, ScoreSamples& samples);
 std::unique_ptr<ViewerObserver> make_switch_scorer(const ViewerState& state, ScoreSamples& samples);
-std::unique_ptr<ViewerObserver> make_continuity_scorer(const ViewerState& state, const DelayMatrix& delays_ms,
+std::unique_ptr<ViewerObserver> make_continuity_scorer(const ViewerState& state, PathDelays& path_delays,
                                                        ScoreSamples& samples);
 
 Scores summarize_samples(const scenario::Scenario& scenario, ScoreSamples samples);

@@ -41,18 +41,32 @@ Ranking compute_reference_ranking(const RunIndex& run, const scenario::Viewer& v
     }
   }
   Ranking ranking(std::min<size_t>(negated_scores.size(), viewer.max_streams));
-  std::ranges::partial_sort(negated_scores, negated_scores.begin() + std::ssize(ranking));
+  std::ranges::partial_sort(negated_scores, negated_scores.begin() + std::ssize(ranking), {}, [&](const auto& entry) {
+    return std::tie(entry.first, run.get_stream(entry.second).name);
+  });
   for (size_t position = 0; position < ranking.size(); ++position) ranking[position] = negated_scores[position].second;
   return ranking;
 }
 
 }  // namespace
 
-Ranking compute_scored_ranking(RunIndex& run, const scenario::Viewer& viewer, Duration time) {
-  if (!viewer.poses.empty())
-    return compute_reference_ranking(run, viewer, scenario::interpolate_pose(viewer.poses, to_seconds(time)));
-  const auto next = std::ranges::upper_bound(viewer.rankings, to_seconds(time), {}, &scenario::RankingEntry::time_s);
-  return next == viewer.rankings.begin() ? Ranking{} : run.resolve_ranking(std::prev(next)->streams);
+RankingTimeline compute_ranking_timeline(RunIndex& run, const scenario::Viewer& viewer) {
+  RankingTimeline timeline(1);
+  const auto add_ranking = [&](double time_s, Ranking ranking) {
+    if (ranking != timeline.back().ranking) timeline.push_back({from_seconds(time_s), std::move(ranking)});
+  };
+  for (const scenario::RankingEntry& entry : viewer.rankings)
+    add_ranking(entry.time_s, run.resolve_ranking(entry.streams));
+  for (int index = 0; !viewer.poses.empty() && index < run.get_scenario().duration_s * scenario::kPoseRateHz; ++index) {
+    const double time_s = static_cast<double>(index) / scenario::kPoseRateHz;
+    add_ranking(time_s, compute_reference_ranking(run, viewer, scenario::interpolate_pose(viewer.poses, time_s)));
+  }
+  return timeline;
+}
+
+const Ranking& find_ranking_at(const RankingTimeline& timeline, Duration time) {
+  return std::prev(std::ranges::upper_bound(timeline.begin() + 1, timeline.end(), time, {}, &RankingChange::time))
+      ->ranking;
 }
 
 double get_total_weight(const Ranking& ranking) {

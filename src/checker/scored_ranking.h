@@ -5,8 +5,17 @@
 
 namespace viewcast::checker {
 
-// Best first. Equal scores keep the order of sites and cameras in the scenario.
-Ranking compute_scored_ranking(RunIndex& run, const scenario::Viewer& viewer, Duration time);
+struct RankingChange {
+  Duration time{};
+  Ranking ranking;  // Best first. Equal scores are ordered by stream name.
+};
+
+// Starts at time 0. A pose viewer's ranking is evaluated whenever it gives the library a pose.
+using RankingTimeline = std::vector<RankingChange>;
+
+RankingTimeline compute_ranking_timeline(RunIndex& run, const scenario::Viewer& viewer);
+
+const Ranking& find_ranking_at(const RankingTimeline& timeline, Duration time);
 
 // The weight of the stream at `position` of a ranking, counted from 0.
 inline double get_rank_weight(size_t position) {

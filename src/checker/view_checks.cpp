@@ -1,6 +1,5 @@
 // Promise 3: a view change takes effect or is refused in time, and an acknowledged view survives a gateway fault.
 #include <algorithm>
-#include <set>
 
 #include "checker/promise_checks.h"
 
@@ -23,14 +22,16 @@ class ViewChangeCheck final : public ViewerObserver {
   }
 
   void on_view_sent(uint64_t view_id, const Ranking& ranking) override {
-    if (!ranking.empty()) pending_send_times_[view_id] = std::max(state_.now, Duration::zero());
+    pending_send_times_[view_id] = std::max(state_.now, Duration::zero());
+    // An empty view has no instants, so it takes effect at once.
+    if (ranking.empty()) resolve_views(view_id);
   }
 
-  void on_view_acked(uint64_t view_id) override { acked_view_ids_.insert(view_id); }
+  void on_view_acked(uint64_t view_id) override { acked_view_id_ = std::max(acked_view_id_.value_or(0), view_id); }
   void on_view_refused(const history::ViewRefused& refusal) override { resolve_views(refusal.view_id); }
 
   void on_instant(const ResolvedInstant& instant) override {
-    if (acked_view_ids_.insert(instant.view_id).second) {
+    if (acked_view_id_ < instant.view_id) {
       state_.report_violation("view_change.not_acked", "view {} has an instant before its acknowledgement",
                               instant.view_id);
     }
@@ -48,7 +49,7 @@ class ViewChangeCheck final : public ViewerObserver {
   }
 
   std::map<uint64_t, Duration> pending_send_times_;
-  std::set<uint64_t> acked_view_ids_;
+  std::optional<uint64_t> acked_view_id_;  // An acknowledgement covers every earlier view.
   uint64_t newest_view_id_ = 0;
 };
 
@@ -68,15 +69,19 @@ class RecoveryCheck final : public ViewerObserver {
         continue;
       pending_.push_back({time, *acked_view_id_});
     }
-    if (pending_.empty()) return;
-    if (is_wholly_refused(state_.latest_view_id, "bandwidth")) pending_.clear();
+
     std::erase_if(pending_, [&](const Recovery& recovery) {
       if (state_.get_running_time_since(recovery.fault_time) <= kRecoveryLimit) return false;
+      if (is_wholly_refused(state_.latest_view_id, "bandwidth")) return true;
       state_.report_violation("view_change.recovery",
                               "view {} did not resume within 1 s of the gateway fault at {:.3f} s", recovery.view_id,
                               to_seconds(recovery.fault_time));
       return true;
     });
+  }
+
+  void on_view_sent(uint64_t /*view_id*/, const Ranking& ranking) override {
+    if (ranking.empty()) pending_.clear();
   }
 
   void on_view_acked(uint64_t view_id) override { acked_view_id_ = std::max(acked_view_id_.value_or(0), view_id); }

@@ -43,7 +43,8 @@ class Replay {
     instant_.frames.clear();
     instant_.captures.reset();
     for (const history::DeliveredFrame& frame : event.frames) add_frame(frame);
-    if (std::exchange(state_.effective_view_id, event.view_id) != event.view_id) expire_statuses();
+    state_.effective_view_id = event.view_id;
+    expire_statuses();
     notify_observers(&ViewerObserver::on_instant, instant_);
   }
 

@@ -13,7 +13,7 @@
 
 #include "checker/checker.h"
 #include "checker/fault_schedule.h"
-#include "checker/run_index.h"
+#include "checker/scored_ranking.h"
 
 namespace viewcast::checker {
 
@@ -42,6 +42,7 @@ struct ViewerState {
   Report& report;
   const scenario::Viewer& viewer;
   ViewerClock clock;
+  RankingTimeline scored_rankings;
 
   Duration now{};
   std::map<uint64_t, Ranking> rankings;  // By view_id.

@@ -1,6 +1,7 @@
 // The observers that turn one viewer's history into score samples.
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 #include "checker/score_collector.h"
 #include "checker/scored_ranking.h"
@@ -25,7 +26,7 @@ class QualityScorer final : public ViewerObserver {
     if (instant.captures->start < next_tick_start_) return;
     next_tick_start_ = instant.captures->start + from_seconds(period_s_ / 2);
 
-    const Ranking ranking = compute_scored_ranking(state_.run, state_.viewer, state_.now);
+    const Ranking& ranking = find_ranking_at(state_.scored_rankings, state_.now);
     const bool is_scored = state_.run.is_scored(state_.now);
     double weight = 0;
     for (size_t position = 0; position < ranking.size(); ++position) {
@@ -42,13 +43,14 @@ class QualityScorer final : public ViewerObserver {
     const auto tick_count = std::lround(state_.run.get_scenario().duration_s / period_s_);
     for (int64_t tick = 0; tick < tick_count; ++tick)
       count_tick(from_seconds((static_cast<double>(tick) + 0.5) * period_s_));
-    if (quality_.denominator > 0) samples_.quality_by_viewer[state_.viewer.name] = std::min(1.0, quality_.get_value());
+    quality_.numerator = std::min(quality_.numerator, quality_.denominator);
+    if (quality_.denominator > 0) samples_.quality_by_viewer[state_.viewer.name] = quality_;
   }
 
  private:
   void count_tick(Duration time) {
-    const Ranking ranking = compute_scored_ranking(state_.run, state_.viewer, time);
-    if (ranking.empty()) return;
+    const Ranking& ranking = find_ranking_at(state_.scored_rankings, time);
+    if (ranking.empty() || state_.clock.is_paused_during({time, time})) return;
     get_ratio(samples_.quality_by_second, time / 1s).denominator += 1;
     if (!state_.run.is_scored(time)) return;
     quality_.denominator += 1;
@@ -63,98 +65,96 @@ class QualityScorer final : public ViewerObserver {
   Ratio quality_;
 };
 
-// switch_ms and view_refused_share.
-class SwitchScorer final : public ViewerObserver {
+// An observer that also sees each change of the scored ranking, at its time.
+class RankingObserver : public ViewerObserver {
  public:
-  SwitchScorer(const ViewerState& state, ScoreSamples& samples) : ViewerObserver(state), samples_(samples) {}
+  using ViewerObserver::ViewerObserver;
 
-  void on_time_advanced() override {
-    while (!pending_views_.empty() &&
-           state_.get_running_time_since(pending_views_.begin()->second) > kViewChangeLimit) {
-      resolve_views(pending_views_.begin()->first, true);
-    }
+  void on_time_advanced() final {
+    const RankingTimeline& timeline = state_.scored_rankings;
+    while (next_index_ < timeline.size() && timeline[next_index_].time <= state_.now)
+      on_ranking_changed(timeline[next_index_++]);
   }
-
-  void on_view_sent(uint64_t view_id, const Ranking& ranking) override {
-    if (ranking.empty()) return;
-    const bool is_scored = state_.run.is_scored(state_.now);
-    if (is_scored && state_.now + kViewChangeLimit <= state_.run.get_end_time()) pending_views_[view_id] = state_.now;
-    if (top_stream_ == ranking.front()) return;
-    top_stream_ = ranking.front();
-    switches_.push_back({state_.now, ranking.front(), is_scored && state_.is_remote(ranking.front())});
-  }
-
-  void on_view_refused(const history::ViewRefused& refusal) override { resolve_views(refusal.view_id, true); }
-
-  void on_instant(const ResolvedInstant& instant) override {
-    if (instant.ranking != nullptr && !instant.ranking->empty() && instant.has_stream(instant.ranking->front())) {
-      resolve_views(instant.view_id, false);
-    }
-    size_t count = switches_.size();
-    while (count > 0 && !instant.has_stream(switches_[count - 1].stream)) --count;
-    complete_switches(count);
-  }
-
-  void on_run_ended() override { complete_switches(switches_.size()); }
 
  private:
-  struct Switch {
-    Duration time;
-    StreamIndex stream;
-    bool is_scored;
-  };
+  virtual void on_ranking_changed(const RankingChange& change) = 0;
 
-  void resolve_views(uint64_t last_view_id, bool is_refused) {
-    while (!pending_views_.empty() && pending_views_.begin()->first <= last_view_id) {
-      samples_.refused_views.add_sample(is_refused ? 1 : 0);
-      pending_views_.erase(pending_views_.begin());
-    }
+  size_t next_index_ = 0;
+};
+
+// switch_ms and view_refused_share.
+class SwitchScorer final : public RankingObserver {
+ public:
+  SwitchScorer(const ViewerState& state, ScoreSamples& samples) : RankingObserver(state), samples_(samples) {}
+
+  void on_view_refused(const history::ViewRefused& /*refusal*/) override {
+    for (Change& change : changes_) change.is_refused = true;
   }
 
-  void complete_switches(size_t count) {
-    for (const Switch& change : std::span(switches_).first(count)) {
-      if (change.is_scored) samples_.switch_ms.push_back(to_milliseconds(state_.now - change.time));
+  void on_instant(const ResolvedInstant& instant) override {
+    const auto is_held = [&](const Change& change) { return instant.has_stream(change.top_stream); };
+    complete_changes(std::find_if(changes_.rbegin(), changes_.rend(), is_held).base());
+  }
+
+  void on_run_ended() override { complete_changes(changes_.end()); }
+
+ private:
+  struct Change {
+    Duration time;
+    StreamIndex top_stream;
+    bool is_switch;  // To another top stream, at another site.
+    bool is_refused = false;
+  };
+
+  void on_ranking_changed(const RankingChange& change) override {
+    if (change.ranking.empty()) return;
+    const StreamIndex top_stream = change.ranking.front();
+    changes_.push_back({change.time, top_stream, top_stream != top_stream_ && state_.is_remote(top_stream)});
+    top_stream_ = top_stream;
+  }
+
+  void complete_changes(std::vector<Change>::iterator end) {
+    for (const Change& change : std::span(changes_.begin(), end)) {
+      const Interval window{change.time, change.time + kViewChangeLimit};
+      if (!state_.run.is_scored(window.start) || window.end > state_.run.get_end_time() ||
+          state_.clock.is_paused_during(window))
+        continue;
+      samples_.refused_views.add_sample(change.is_refused || state_.now > window.end ? 1 : 0);
+      if (change.is_switch) samples_.switch_ms.push_back(to_milliseconds(state_.now - change.time));
     }
-    switches_.erase(switches_.begin(), switches_.begin() + static_cast<ptrdiff_t>(count));
+    changes_.erase(changes_.begin(), end);
   }
 
   ScoreSamples& samples_;
-  std::map<uint64_t, Duration> pending_views_;
   std::optional<StreamIndex> top_stream_;
-  std::vector<Switch> switches_;
+  std::vector<Change> changes_;  // Those that have not taken effect.
 };
 
 // blank_ms, the latencies, and the counts of refusals and flips.
-class ContinuityScorer final : public ViewerObserver {
+class ContinuityScorer final : public RankingObserver {
  public:
-  ContinuityScorer(const ViewerState& state, const DelayMatrix& delays_ms, ScoreSamples& samples)
-      : ViewerObserver(state), delays_ms_(delays_ms[state.viewer.site_index]), samples_(samples) {}
-
-  void on_view_sent(uint64_t /*view_id*/, const Ranking& ranking) override {
-    const bool needs_remote =
-        std::ranges::any_of(ranking, [&](StreamIndex stream) { return state_.is_remote(stream); });
-    if (needs_remote != needs_remote_) end_gap();
-    needs_remote_ = needs_remote;
-  }
+  ContinuityScorer(const ViewerState& state, PathDelays& path_delays, ScoreSamples& samples)
+      : RankingObserver(state), path_delays_(path_delays), samples_(samples) {}
 
   void on_status(StreamIndex /*stream*/, const history::StreamStatus& status,
                  const history::StreamStatus* previous) override {
     if (!state_.run.is_scored(state_.now)) return;
-    if (!status.is_granted) ++samples_.refusal_count;
+    if (!status.is_granted) ++samples_.refusals_by_reason[status.reason];
     if (previous != nullptr && previous->is_granted != status.is_granted) ++samples_.flip_count;
   }
 
   void on_instant(const ResolvedInstant& instant) override {
-    const Ranking* ranking = state_.find_ranking(state_.latest_view_id);
     const auto is_remote_and_held = [&](StreamIndex stream) {
       return state_.is_remote(stream) && instant.has_stream(stream);
     };
-    if (ranking != nullptr && std::ranges::any_of(*ranking, is_remote_and_held)) end_gap();
+    if (std::ranges::any_of(find_ranking_at(state_.scored_rankings, state_.now), is_remote_and_held))
+      end_gap(state_.now);
     if (!instant.captures || !state_.run.is_scored(state_.now)) return;
+    const std::vector<double>& delays_ms = path_delays_.compute_delays_ms(state_.viewer.site_index, state_.now);
     double path_delay_ms = 0;
     for (const ResolvedFrame& frame : instant.frames) {
       const auto site_index = state_.run.get_stream(frame.stream).site_index;
-      if (site_index) path_delay_ms = std::max(path_delay_ms, delays_ms_[*site_index]);
+      if (site_index) path_delay_ms = std::max(path_delay_ms, delays_ms[*site_index]);
     }
     const double latency_ms = to_milliseconds(state_.now - instant.captures->start);
     samples_.latency_ms.push_back(latency_ms);
@@ -162,20 +162,28 @@ class ContinuityScorer final : public ViewerObserver {
   }
 
   void on_run_ended() override {
-    end_gap();
+    end_gap(state_.now);
     if (longest_gap_) samples_.blank_ms.push_back(to_milliseconds(*longest_gap_));
   }
 
  private:
-  void end_gap() {
-    const Duration start = std::max(gap_start_, from_seconds(state_.run.get_scenario().warmup_s));
-    const Duration end = std::min(state_.now, state_.run.get_end_time());
-    if (needs_remote_ && end > start)
-      longest_gap_ = std::max(longest_gap_.value_or(0s), state_.clock.get_running_time(start, end));
-    gap_start_ = state_.now;
+  void on_ranking_changed(const RankingChange& change) override {
+    const bool needs_remote =
+        std::ranges::any_of(change.ranking, [&](StreamIndex stream) { return state_.is_remote(stream); });
+    if (needs_remote != needs_remote_) end_gap(change.time);
+    needs_remote_ = needs_remote;
   }
 
-  const std::vector<double>& delays_ms_;
+  void end_gap(Duration time) {
+    const Duration start = std::max(std::exchange(gap_start_, time), from_seconds(state_.run.get_scenario().warmup_s));
+    const Duration end = std::min(time, state_.run.get_end_time());
+    if (!needs_remote_ || end <= start) return;
+    const Duration gap =
+        state_.clock.is_paused_during({start, end}) ? state_.clock.get_running_time(start, end) : end - start;
+    longest_gap_ = std::max(longest_gap_.value_or(0s), gap);
+  }
+
+  PathDelays& path_delays_;
   ScoreSamples& samples_;
   bool needs_remote_ = false;
   Duration gap_start_{};
@@ -192,9 +200,9 @@ std::unique_ptr<ViewerObserver> make_switch_scorer(const ViewerState& state, Sco
   return std::make_unique<SwitchScorer>(state, samples);
 }
 
-std::unique_ptr<ViewerObserver> make_continuity_scorer(const ViewerState& state, const DelayMatrix& delays_ms,
+std::unique_ptr<ViewerObserver> make_continuity_scorer(const ViewerState& state, PathDelays& path_delays,
                                                        ScoreSamples& samples) {
-  return std::make_unique<ContinuityScorer>(state, delays_ms, samples);
+  return std::make_unique<ContinuityScorer>(state, path_delays, samples);
 }
 
 }  // namespace viewcast::checker

@@ -15,6 +15,7 @@ target_link_libraries(viewcast PRIVATE
   viewcast_gateway_host
 
   viewcast_simulator
+  viewcast_testbed
 
   viewcast_wire
 )

@@ -1,0 +1,140 @@
+#include "testbed/client_process.h"
+
+#include <fcntl.h>
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <ctime>
+#include <system_error>
+
+#include "base/error.h"
+#include "base/file_descriptor.h"
+#include "emulator/run_clock.h"
+#include "history/history_files.h"
+#include "scenario/scenario_file.h"
+#include "security/credential.h"
+#include "viewcast/viewcast.hpp"
+#include "workload/synthetic_camera.h"
+#include "workload/synthetic_viewer.h"
+
+namespace viewcast::testbed {
+namespace {
+
+constexpr Duration kStallThreshold = 20ms;
+// A stall is measured from the planned wake-up, so its start is known to within this.
+constexpr Duration kMaxViewerSleep = 10ms;
+// Keeps the client alive while the launcher reads its CPU time.
+constexpr Duration kExitDelay = 1s;
+
+class ScenarioClient {
+ public:
+  ScenarioClient(const ClientOptions& options, Role role)
+      : options_(options),
+        scenario_(scenario::load_scenario(options.scenario_file)),
+        identity_(Credential::load_file(options.credential_file).get_identity()),
+        clock_(Duration(options.start_time_us)) {
+    if (identity_.role != role)
+      throw InputError(
+          fmt::format("{}: the credential is that of {}", options.credential_file, format_identity(identity_)));
+    const int descriptor = open(options.history_file.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
+    if (descriptor < 0)
+      throw InputError(fmt::format("{}: {}", options.history_file, std::generic_category().message(errno)));
+    history_ = FileDescriptor(descriptor);
+
+    scenario_.links = std::vector<scenario::Link>();
+  }
+
+  // Clients connect in the first half of the lead time, shortly after the gateways have started.
+  [[nodiscard]] ConnectionOptions wait_for_connection_time() const {
+    Random random(scenario::derive_seed(scenario_, format_identity(identity_)));
+    clock_.sleep_until(from_seconds(-scenario::kLeadTimeS * random.draw_uniform(0.5, 0.9)));
+    return {options_.gateway_addresses, options_.credential_file};
+  }
+
+  void append_history(std::string_view text) const {
+    while (!text.empty()) {
+      const ssize_t size = write(history_.get(), text.data(), text.size());
+      if (size < 0) throw std::system_error(errno, std::generic_category(), options_.history_file);
+      text.remove_prefix(size);
+    }
+  }
+
+  [[noreturn]] void reject_identity() const {
+    throw InputError(fmt::format("{}: {} is not in {}", options_.credential_file, format_identity(identity_),
+                                 options_.scenario_file));
+  }
+
+  [[nodiscard]] const scenario::Scenario& get_scenario() const { return scenario_; }
+  [[nodiscard]] const Identity& get_identity() const { return identity_; }
+  [[nodiscard]] const emulator::RunClock& get_clock() const { return clock_; }
+  [[nodiscard]] Duration get_end_time() const { return from_seconds(scenario_.duration_s); }
+
+ private:
+  const ClientOptions& options_;
+  scenario::Scenario scenario_;
+  Identity identity_;
+  emulator::RunClock clock_;
+  FileDescriptor history_;
+};
+
+Duration read_cpu_time() {
+  return Duration(std::clock() * 1'000'000 / CLOCKS_PER_SEC);
+}
+
+}  // namespace
+
+void run_scenario_camera(const ClientOptions& options, const PayloadSourceFactory& make_payload_source) {
+  const ScenarioClient client(options, Role::kCamera);
+  const scenario::Scenario& scenario = client.get_scenario();
+  const emulator::RunClock& clock = client.get_clock();
+  const std::string stream_name = fmt::format("{}/{}", client.get_identity().site_name, client.get_identity().index);
+  if (!scenario.find_source_site(stream_name)) client.reject_identity();
+  auto payload_source = make_payload_source ? make_payload_source(scenario, stream_name) : nullptr;
+  const Publisher publisher(client.wait_for_connection_time(), scenario.stream.fps);
+  workload::SyntheticCamera camera(
+      scenario, stream_name, publisher.get_handle(),
+      {.get_true_time = [&] { return clock.read_time(); },
+       .record_frame =
+           [&](const history::CapturedFrame& frame) { client.append_history(history::format_line(frame)); }},
+      std::move(payload_source));
+  for (Duration time = camera.advance(); time < client.get_end_time(); time = camera.advance()) clock.sleep_until(time);
+  clock.sleep_until(client.get_end_time() + kExitDelay);
+}
+
+void run_scenario_viewer(const ClientOptions& options) {
+  const ScenarioClient client(options, Role::kViewer);
+  const scenario::Scenario& scenario = client.get_scenario();
+  const emulator::RunClock& clock = client.get_clock();
+  const std::optional<size_t> viewer_index = scenario.find_viewer(client.get_identity().viewer_name);
+  if (!viewer_index) client.reject_identity();
+  Viewer handle(client.wait_for_connection_time(), scenario.viewers[*viewer_index].ranker);
+  std::string pending_lines;
+  workload::SyntheticViewer viewer(
+      scenario, *viewer_index, handle.get_handle(),
+      {.get_true_time = [&] { return clock.read_time(); },
+       .record_event = [&](const history::ViewerEvent& event) { pending_lines += history::format_line(event); }});
+  const auto record_if_stalled = [&](Duration delay) {
+    if (delay > kStallThreshold && clock.read_time() > 0s) viewer.record_stall(delay);
+  };
+  // The last turn starts after the end, so that a stall up to the end is recorded.
+  for (Duration turn_time = clock.read_time(); turn_time <= client.get_end_time() || !pending_lines.empty();) {
+    const Duration cpu_time = read_cpu_time();
+    const Duration next_time = turn_time <= client.get_end_time() ? viewer.advance() : turn_time;
+    client.append_history(pending_lines);
+    pending_lines.clear();
+    const Duration sleep_time = clock.read_time();
+    if (sleep_time - turn_time > kStallThreshold)
+      record_if_stalled(sleep_time - turn_time - (read_cpu_time() - cpu_time));
+    const Duration wake_time = std::clamp(next_time, sleep_time, sleep_time + kMaxViewerSleep);
+    if (viewer.is_paused()) {
+      clock.sleep_until(wake_time);
+    } else {
+      handle.wait_for(wake_time - sleep_time);
+    }
+    turn_time = clock.read_time();
+    record_if_stalled(turn_time - wake_time);
+  }
+  clock.sleep_until(client.get_end_time() + kExitDelay);
+}
+
+}  // namespace viewcast::testbed

@@ -1,0 +1,18 @@
+// The 8-studio rehearsal on this machine, with a summary for a first-time user.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+
+namespace viewcast::testbed {
+
+struct DemoOptions {
+  std::filesystem::path output_directory = "runs/demo";
+  std::optional<double> rate_scale;  // Chosen from the number of cores if absent.
+  std::optional<double> duration_s;
+};
+
+// Returns the exit code.
+int run_demo(const DemoOptions& options);
+
+}  // namespace viewcast::testbed

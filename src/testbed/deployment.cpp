@@ -1,0 +1,138 @@
+#include "testbed/deployment.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+
+#include "history/history_files.h"
+#include "runtime/address_text.h"
+#include "runtime/process_clock.h"
+#include "scenario/gateway_setup.h"
+#include "scenario/scenario_file.h"
+#include "scenario/site_clock.h"
+
+namespace viewcast::testbed {
+namespace {
+
+namespace fs = std::filesystem;
+
+class DeploymentWriter {
+ public:
+  explicit DeploymentWriter(const DeploymentInputs& inputs) : inputs_(inputs), scenario_(inputs.scenario) {}
+
+  std::vector<ProcessPlan> write_files() {
+    fs::create_directories(directory_);
+    fs::create_directories(inputs_.run_directory / "logs");
+    const std::vector<GatewayPlacement>& gateways = inputs_.placement.get_gateways();
+    for (size_t number = 0; number < gateways.size(); ++number) {
+      if (gateways[number].is_local) add_gateway(number);
+    }
+    for (size_t site_index = 0; site_index < scenario_.sites.size(); ++site_index) {
+      if (!inputs_.placement.has_local_clients(site_index)) continue;
+      for (int index = 0; index < scenario_.sites[site_index].camera_count; ++index) add_camera(site_index, index);
+    }
+    for (size_t index = 0; index < scenario_.viewers.size(); ++index) {
+      if (inputs_.placement.has_local_clients(scenario_.viewers[index].site_index)) add_viewer(index);
+    }
+    return std::move(plans_);
+  }
+
+ private:
+  // Issues the process's credential, and returns the path of its files without an extension.
+  std::string add_process(const std::string& subcommand, const std::string& name, size_t site_index,
+                          Identity identity) {
+    std::string stem = fmt::format("{}-{}", subcommand, name);
+    std::ranges::replace(stem, '/', '-');
+    const scenario::SiteClock clock = scenario::make_site_clock(scenario_, site_index);
+    plans_.push_back({.role = identity.role,
+                      .name = name,
+                      .command = {.arguments = {inputs_.executable, subcommand},
+                                  .environment = {fmt::format("{}={}", kClockOffsetVariable,
+                                                              std::lround(clock.get_offset_ms() * 1000)),
+                                                  fmt::format("{}={:.6f}", kClockSkewVariable, clock.get_skew_ppm())},
+                                  .log_path = inputs_.run_directory / "logs" / (stem + ".log")}});
+    fs::remove(plans_.back().command.log_path);
+    identity.site_name = scenario_.sites[site_index].name;
+    inputs_.authority.issue_credential(identity).save_file(directory_ / (stem + ".pem"));
+    return directory_ / stem;
+  }
+
+  void append_arguments(const std::vector<std::string>& arguments) {
+    std::ranges::copy(arguments, std::back_inserter(plans_.back().command.arguments));
+  }
+
+  [[nodiscard]] SocketAddress resolve_gateway(size_t observer_index, size_t site_index, int gateway_index) const {
+    const size_t number = inputs_.placement.get_gateway_number(site_index, gateway_index);
+    const bool is_emulated =
+        observer_index != site_index || std::ranges::any_of(scenario_.events, [&](const scenario::Event& event) {
+          const auto* partition = std::get_if<scenario::PartitionGateways>(&event.action);
+          return partition != nullptr && partition->site_index == site_index;
+        });
+    if (is_emulated && inputs_.address_plan != nullptr) return inputs_.address_plan->get_public_address(number);
+    return inputs_.placement.get_gateways()[number].listen_address;
+  }
+
+  void add_gateway(size_t number) {
+    const GatewayPlacement& gateway = inputs_.placement.get_gateways()[number];
+    const std::string name = fmt::format("{}/{}", scenario_.sites[gateway.site_index].name, gateway.gateway_index);
+    const std::string stem =
+        add_process("gateway", name, gateway.site_index,
+                    {.role = Role::kGateway, .index = static_cast<uint16_t>(gateway.gateway_index)});
+    GatewayFile file{
+        .gateway = scenario::make_gateway_config(scenario_, gateway.site_index, gateway.gateway_index,
+                                                 std::bind_front(&DeploymentWriter::resolve_gateway, this)),
+        .listen_address = gateway.listen_address,
+        .credential_file = fs::path(stem + ".pem").filename()};
+    if (inputs_.hooks.edit_gateway_file) inputs_.hooks.edit_gateway_file(file, inputs_.authority, directory_);
+    scenario::write_text_file(stem + ".toml", format_gateway_file(file));
+    ProcessPlan& plan = plans_.back();
+    plan.gateway_number = number;
+    plan.statistics_path = fs::path(plan.command.log_path).replace_extension(".json");
+    fs::remove(plan.statistics_path);
+    append_arguments({stem + ".toml", "--statistics-file", plan.statistics_path});
+  }
+
+  void add_client_arguments(const std::string& stem, size_t site_index, std::vector<SocketAddress> addresses,
+                            const fs::path& history_path) {
+    if (addresses.empty()) {
+      for (const GatewayPlacement& gateway : inputs_.placement.get_gateways()) {
+        if (gateway.site_index == site_index) addresses.push_back(gateway.listen_address);
+      }
+    }
+    for (const SocketAddress& address : addresses) append_arguments({"--gateway", format_socket_address(address)});
+    append_arguments({"--credential", stem + ".pem", "--scenario", inputs_.run_directory / "scenario.json", "--history",
+                      history_path});
+  }
+
+  void add_camera(size_t site_index, int camera_index) {
+    const std::string name = scenario::format_stream_name(scenario_.sites[site_index], camera_index);
+    const std::string stem =
+        add_process("camera", name, site_index, {.role = Role::kCamera, .index = static_cast<uint16_t>(camera_index)});
+    add_client_arguments(stem, site_index, {}, history::get_camera_path(inputs_.run_directory, name));
+    append_arguments(inputs_.hooks.camera_arguments);
+  }
+
+  void add_viewer(size_t viewer_index) {
+    const scenario::Viewer& viewer = scenario_.viewers[viewer_index];
+    const std::string stem =
+        add_process("viewer", viewer.name, viewer.site_index, {.role = Role::kViewer, .viewer_name = viewer.name});
+    add_client_arguments(
+        stem, viewer.site_index,
+        viewer.last_hop ? inputs_.address_plan->get_last_hop_addresses(viewer_index) : std::vector<SocketAddress>{},
+        history::get_viewer_path(inputs_.run_directory, viewer.name));
+  }
+
+  const DeploymentInputs& inputs_;
+  const scenario::Scenario& scenario_;
+  fs::path directory_ = inputs_.run_directory / "deployment";
+  std::vector<ProcessPlan> plans_;
+};
+
+}  // namespace
+
+std::vector<ProcessPlan> write_deployment(const DeploymentInputs& inputs) {
+  return DeploymentWriter(inputs).write_files();
+}
+
+}  // namespace viewcast::testbed

@@ -1,0 +1,45 @@
+// Writes what an operator would install, a credential for every process and a TOML file for every gateway, and lists
+// the commands that start them.
+#pragma once
+
+#include <functional>
+
+#include "config/gateway_config.h"
+#include "emulator/address_plan.h"
+#include "security/authority.h"
+#include "testbed/child_process.h"
+#include "testbed/placement.h"
+
+namespace viewcast::testbed {
+
+struct ProcessPlan {
+  Role role = Role::kGateway;
+  std::string name;  // "SITE/INDEX" for a gateway or a camera, or the viewer's name.
+  Command command;
+  size_t gateway_number = 0;              // For a gateway, its index in Placement::get_gateways.
+  std::filesystem::path statistics_path;  // For a gateway, what it writes when it stops.
+};
+
+// Lets a caller such as the demo extend the deployment.
+struct DeploymentHooks {
+  // Called before each gateway's file is written into `directory`.
+  std::function<void(GatewayFile& file, const Authority& authority, const std::filesystem::path& directory)>
+      edit_gateway_file;
+  // Appended to every camera's command.
+  std::vector<std::string> camera_arguments;
+};
+
+struct DeploymentInputs {
+  const scenario::Scenario& scenario;
+  const Placement& placement;
+  const emulator::AddressPlan* address_plan;  // Null without the emulator.
+  const Authority& authority;
+  const DeploymentHooks& hooks;
+  std::filesystem::path executable;
+  std::filesystem::path run_directory;  // Absolute.
+};
+
+// Fills deployment/ and empties logs/ in the run directory. The clients' commands still lack --start-time-us.
+std::vector<ProcessPlan> write_deployment(const DeploymentInputs& inputs);
+
+}  // namespace viewcast::testbed
