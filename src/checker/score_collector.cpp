@@ -1,19 +1,19 @@
 #include "checker/score_collector.h"
 
 #include <algorithm>
-#include <cmath>
+
 #include <limits>
 #include <utility>
 
 namespace viewcast::checker {
 namespace {
 
-// Nearest-rank percentiles.
+// A percentile is the smallest value above that fraction of the samples.
 Distribution summarize_distribution(std::vector<double>& values) {
   if (values.empty()) return {};
   std::ranges::sort(values);
   const auto get_percentile = [&](double fraction) {
-    return values[static_cast<size_t>(std::ceil(fraction * static_cast<double>(values.size()))) - 1];
+    return values[static_cast<size_t>(fraction * static_cast<double>(values.size()))];
   };
   return {.count = values.size(),
           .p50 = get_percentile(0.5),

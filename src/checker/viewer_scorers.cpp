@@ -87,23 +87,27 @@ class SwitchScorer final : public RankingObserver {
  public:
   SwitchScorer(const ViewerState& state, ScoreSamples& samples) : RankingObserver(state), samples_(samples) {}
 
-  void on_view_refused(const history::ViewRefused& /*refusal*/) override {
-    for (Change& change : changes_) change.is_refused = true;
-  }
+  void on_view_refused(const history::ViewRefused& /*refusal*/) override { refusal_times_.push_back(state_.now); }
 
   void on_instant(const ResolvedInstant& instant) override {
     const auto is_held = [&](const Change& change) { return instant.has_stream(change.top_stream); };
     complete_changes(std::find_if(changes_.rbegin(), changes_.rend(), is_held).base());
   }
 
-  void on_run_ended() override { complete_changes(changes_.end()); }
+  void on_run_ended() override {
+    complete_changes(changes_.end());
+    for (const auto [change_time, effect_time] : scored_changes_) {
+      const auto refusal = std::ranges::lower_bound(refusal_times_, change_time);
+      const bool is_refused = refusal != refusal_times_.end() && *refusal - change_time <= kViewChangeLimit;
+      samples_.refused_views.add_sample(is_refused || effect_time - change_time > kViewChangeLimit ? 1 : 0);
+    }
+  }
 
  private:
   struct Change {
     Duration time;
     StreamIndex top_stream;
     bool is_switch;  // To another top stream, at another site.
-    bool is_refused = false;
   };
 
   void on_ranking_changed(const RankingChange& change) override {
@@ -119,7 +123,7 @@ class SwitchScorer final : public RankingObserver {
       if (!state_.run.is_scored(window.start) || window.end > state_.run.get_end_time() ||
           state_.clock.is_paused_during(window))
         continue;
-      samples_.refused_views.add_sample(change.is_refused || state_.now > window.end ? 1 : 0);
+      scored_changes_.push_back({change.time, state_.now});
       if (change.is_switch) samples_.switch_ms.push_back(to_milliseconds(state_.now - change.time));
     }
     changes_.erase(changes_.begin(), end);
@@ -127,7 +131,9 @@ class SwitchScorer final : public RankingObserver {
 
   ScoreSamples& samples_;
   std::optional<StreamIndex> top_stream_;
-  std::vector<Change> changes_;  // Those that have not taken effect.
+  std::vector<Change> changes_;           // Those that have not taken effect.
+  std::vector<Interval> scored_changes_;  // From each change to its effect.
+  std::vector<Duration> refusal_times_;
 };
 
 // blank_ms, the latencies, and the counts of refusals and flips.

@@ -1,14 +1,18 @@
 #include "testbed/run_merge.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <nlohmann/json.hpp>
 
+#include "base/error.h"
+#include "base/read_file.h"
 #include "scenario/scenario_file.h"
-#include "testbed/text_file.h"
 
 namespace viewcast::testbed {
 namespace {
 
+constexpr size_t kMaxFileSize = scenario::kMaxScenarioFileSize;
 namespace fs = std::filesystem;
 using Json = nlohmann::ordered_json;
 
@@ -31,7 +35,7 @@ size_t copy_histories(const fs::path& source, const fs::path& destination) {
 std::string merge_runs(const MergeOptions& options) {
   const fs::path first_scenario_path = options.machine_directories.front() / "scenario.json";
   for (const fs::path& directory : options.machine_directories) {
-    if (read_text_file(directory / "scenario.json") != read_text_file(first_scenario_path)) {
+    if (read_file(directory / "scenario.json", kMaxFileSize) != read_file(first_scenario_path, kMaxFileSize)) {
       throw InputError(
           fmt::format("{} differs from {}", (directory / "scenario.json").string(), first_scenario_path.string()));
     }
@@ -49,7 +53,7 @@ std::string merge_runs(const MergeOptions& options) {
     const size_t history_count = copy_histories(directory / "cameras", options.output_directory / "cameras") +
                                  copy_histories(directory / "viewers", options.output_directory / "viewers");
     const fs::path report_path = directory / "testbed.json";
-    const Json report = Json::parse(exists(report_path) ? read_text_file(report_path) : "", nullptr, false);
+    const Json report = Json::parse(exists(report_path) ? read_file(report_path, kMaxFileSize) : "", nullptr, false);
     if (!report.is_object()) {
       summary += fmt::format("{}: no report, so the machine did not finish\n", directory.string());
       continue;

@@ -6,11 +6,12 @@
 #include <algorithm>
 #include <ctime>
 
-#include "testbed/text_file.h"
+#include "base/read_file.h"
 
 namespace viewcast::testbed {
 namespace {
 
+constexpr size_t kMaxFileSize = size_t{256} << 20;
 constexpr Duration kTrafficSampleInterval = 100ms;
 constexpr size_t kTrafficSampleCount = 11;
 constexpr int kMaxMemorySampleCount = 100;
@@ -20,7 +21,7 @@ constexpr Duration kDrainTime = 100ms;
 constexpr size_t kLogExcerptSize = 1000;
 
 std::string describe_exit(const ProcessPlan& plan, int wait_status, Duration time) {
-  const std::string log = read_text_file(plan.command.log_path);
+  const std::string log = read_file(plan.command.log_path, kMaxFileSize);
   return fmt::format("{} {} ended with {} at {:.3f} s. {} ends:\n{}", plan.command.arguments[1], plan.name,
                      format_wait_status(wait_status), to_seconds(time), plan.command.log_path.string(),
                      log.substr(log.size() - std::min(log.size(), kLogExcerptSize)));
@@ -97,7 +98,7 @@ RunReport Supervisor::stop_processes() {
   }
   for (size_t index = 0; index < report_.gateways.size(); ++index) {
     const std::filesystem::path& path = processes_[index].get_plan().statistics_path;
-    if (exists(path)) report_.gateways[index].statistics_json = read_text_file(path);
+    if (exists(path)) report_.gateways[index].statistics_json = read_file(path, kMaxFileSize);
   }
   processes_.clear();
   return report_;

@@ -6,14 +6,15 @@
 
 #include <algorithm>
 
+#include "base/read_file.h"
 #include "runtime/process_clock.h"
 #include "scenario/scenario_file.h"
 #include "testbed/supervisor.h"
-#include "testbed/text_file.h"
 
 namespace viewcast::testbed {
 namespace {
 
+constexpr size_t kMaxFileSize = 1 << 20;
 // The CPU time that a client needs to start and to load the scenario.
 constexpr Duration kClientStartTime = 30ms;
 constexpr double kMbpsPerWorker = 1500;
@@ -53,7 +54,7 @@ emulator::AddressPlan make_address_plan(const scenario::Scenario& scenario, Plac
 
 Authority load_authority(const TestbedOptions& options) {
   if (!options.machines) return Authority::create_space("testbed");
-  return Authority::parse_pem(read_text_file(options.machines->authority_file),
+  return Authority::parse_pem(read_file(options.machines->authority_file, kMaxFileSize),
                               options.machines->authority_file.string());
 }
 
