@@ -26,6 +26,8 @@ void receive_sample(z_loaned_sample_t* sample, void* context) {
 
 ZenohSession::ZenohSession(const std::string& tls_directory, Settings settings) {
   zc_init_log_from_env_or("off");
+  // Otherwise processes on one machine exchange large payloads through shared memory, and TLS carries only references.
+  settings.emplace("transport/shared_memory/enabled", "false");
   settings.emplace("scouting/multicast/enabled", "false");
   settings.emplace("scouting/gossip/enabled", "false");
   settings.emplace("transport/link/tls",

@@ -1,6 +1,8 @@
 #include "security/gcm_packet_cipher.h"
 
-#include <algorithm>
+#include <endian.h>
+
+#include <cstring>
 
 #include "security/aes_gcm.h"
 #include "security/openssl_objects.h"
@@ -15,9 +17,10 @@ struct PacketKey {
 
   [[nodiscard]] AesGcm::Nonce make_nonce(uint64_t packet_number) const {
     AesGcm::Nonce nonce = iv;
-    for (size_t index = 0; index < sizeof(packet_number); ++index) {
-      nonce[nonce.size() - 1 - index] ^= static_cast<uint8_t>(packet_number >> (8 * index));
-    }
+    uint64_t low_bytes = 0;
+    std::memcpy(&low_bytes, &iv[4], sizeof(low_bytes));
+    low_bytes ^= htobe64(packet_number);
+    std::memcpy(&nonce[4], &low_bytes, sizeof(low_bytes));
     return nonce;
   }
 };
@@ -66,7 +69,7 @@ class GcmPacketCipher final : public PacketCipher {
       : seal_keys_(seal_secret), open_keys_(open_secret) {}
 
   void seal_packet(uint64_t packet_number, ByteSpan header, ByteSpan body, MutableByteSpan output) override {
-    std::ranges::copy(body, std::ranges::copy(header, output.begin()).out);
+    assemble_plaintext(header, body, output);
     const PacketKey& key = seal_keys_.get_key(packet_number);
     key.cipher->encrypt_packet(key.make_nonce(packet_number), output);
   }

@@ -2,6 +2,7 @@
 // for the packets that follow. TlsSecurityProvider is the production implementation.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <optional>
 
@@ -33,6 +34,12 @@ class PacketCipher {
   virtual void seal_packet(uint64_t packet_number, ByteSpan header, ByteSpan body, MutableByteSpan output) = 0;
   // Decrypts in place. `packet` ends with its tag. After a result of false its content is undefined.
   virtual bool open_packet(uint64_t packet_number, MutableByteSpan packet) = 0;
+
+ protected:
+  // On pointers this is memmove; libstdc++ 12 compiles std::ranges::copy on spans to a slower loop.
+  static void assemble_plaintext(ByteSpan header, ByteSpan body, MutableByteSpan output) {
+    std::copy_n(body.data(), body.size(), std::copy_n(header.data(), header.size(), output.data()));
+  }
 };
 
 enum class HandshakeRole : uint8_t { kInitiator, kResponder };

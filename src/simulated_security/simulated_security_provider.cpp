@@ -39,7 +39,7 @@ class SimulatedCipher final : public PacketCipher {
   SimulatedCipher(uint64_t seal_key, uint64_t open_key) : seal_key_(seal_key), open_key_(open_key) {}
 
   void seal_packet(uint64_t packet_number, ByteSpan header, ByteSpan body, MutableByteSpan output) override {
-    std::ranges::copy(body, std::ranges::copy(header, output.begin()).out);
+    assemble_plaintext(header, body, output);
     const Tag tag = compute_tag(seal_key_, packet_number, output);
     std::memcpy(output.last(sizeof(tag)).data(), &tag, sizeof(tag));
   }
