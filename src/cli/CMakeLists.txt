@@ -14,6 +14,7 @@ target_link_libraries(viewcast PRIVATE
 
   viewcast_gateway_host
 
+  viewcast_fault_search
   viewcast_simulator
   viewcast_testbed
 

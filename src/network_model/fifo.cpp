@@ -91,6 +91,7 @@ FifoStatistics Fifo::get_statistics(Time now) const {
 }
 
 void Fifo::reset_statistics(Time now) {
+  earlier_byte_count_ += byte_count_;
   packet_count_ = byte_count_ = dropped_packet_count_ = 0;
   capacity_bytes_ = 0;
   capacity_time_ = now;

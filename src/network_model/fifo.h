@@ -41,7 +41,8 @@ class Fifo {
   [[nodiscard]] BitRate get_rate() const { return rate_; }
   [[nodiscard]] BitRate get_cross_traffic_rate() const { return cross_traffic_rate_; }
   [[nodiscard]] FifoStatistics get_statistics(Time now) const;
-  [[nodiscard]] uint64_t get_byte_count() const { return byte_count_; }
+  // Since construction: reset_statistics does not affect it.
+  [[nodiscard]] uint64_t get_byte_count() const { return earlier_byte_count_ + byte_count_; }
   void reset_statistics(Time now);
 
  private:
@@ -61,6 +62,7 @@ class Fifo {
 
   uint64_t packet_count_ = 0;
   uint64_t byte_count_ = 0;
+  uint64_t earlier_byte_count_ = 0;
   uint64_t dropped_packet_count_ = 0;
   double capacity_bytes_ = 0;  // What the line could have carried before capacity_time_.
   Time capacity_time_{};

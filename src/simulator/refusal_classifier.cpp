@@ -9,6 +9,7 @@ namespace {
 constexpr double kWireOverhead = 1.06;
 // Queueing, repair and the viewer's margin for clock error.
 constexpr Duration kHopAllowance = 30ms;
+constexpr Duration kRateWindow = 500ms;
 // Values closer than this ratio count as equal.
 constexpr float kValueMargin = 0.9F;
 
@@ -23,9 +24,22 @@ RefusalClassifier::RefusalClassifier(const Simulation& simulation)
       copy_rate_(BitRate::from_mbps(simulation.get_scenario().stream.mbps * simulation.get_scenario().rate_scale *
                                     kWireOverhead)) {}
 
+void RefusalClassifier::measure_uplink_rates() {
+  const Duration now = simulation_.get_time();
+  while (uplink_samples_.size() > 1 && uplink_samples_.front().time < now - kRateWindow) uplink_samples_.pop_front();
+  UplinkSample& newest = uplink_samples_.emplace_back(UplinkSample{.time = now});
+  const UplinkSample& oldest = uplink_samples_.front();
+  for (size_t site_index = 0; site_index < loads_.size(); ++site_index) {
+    newest.byte_counts.push_back(simulation_.get_network().get_uplink(site_index).get_byte_count());
+    const auto byte_count = static_cast<double>(newest.byte_counts[site_index] - oldest.byte_counts[site_index]);
+    loads_[site_index].uplink_rate = BitRate::from_transfer(byte_count, std::max(now - oldest.time, Duration{1}));
+  }
+}
+
 void RefusalClassifier::set_snapshot(const ForestSnapshot& snapshot) {
   snapshot_ = &snapshot;
   loads_.assign(simulation_.get_scenario().sites.size(), {});
+  measure_uplink_rates();
   for (const auto& [stream, tree] : snapshot.get_trees()) {
     for (const auto& [site_index, node] : tree) {
       for (const SiteId child : node.children) {
@@ -43,7 +57,14 @@ bool RefusalClassifier::has_spare_capacity(const network_model::Fifo& fifo, size
 }
 
 bool RefusalClassifier::has_spare_uplink(size_t site_index) const {
-  return has_spare_capacity(simulation_.get_network().get_uplink(site_index), loads_[site_index].sent_copies.size());
+  const network_model::Fifo& uplink = simulation_.get_network().get_uplink(site_index);
+  const SiteLoad& load = loads_[site_index];
+  // Loss repair makes a copy cost more than copy_rate_.
+  const BitRate measured_copy_rate =
+      load.uplink_rate / static_cast<double>(std::max<size_t>(load.sent_copies.size(), 1));
+  return has_spare_capacity(uplink, load.sent_copies.size()) &&
+         load.uplink_rate + std::max(copy_rate_, measured_copy_rate) <=
+             uplink.get_rate() - uplink.get_cross_traffic_rate();
 }
 
 bool RefusalClassifier::has_spare_link(size_t sender_index, size_t receiver_index) const {

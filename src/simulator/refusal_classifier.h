@@ -1,7 +1,7 @@
 // Judges a site's refusal for bandwidth against the true state of the network, which no gateway knows.
 #pragma once
 
-#include <map>
+#include <deque>
 
 #include "simulator/forest_snapshot.h"
 #include "simulator/loss_cause.h"
@@ -13,7 +13,7 @@ class RefusalClassifier {
   explicit RefusalClassifier(const Simulation& simulation);
 
   // Takes the trees to judge by. Capacity counts as idle if these trees' copies, at the scenario's stream rate plus
-  // wire overhead, leave it free.
+  // wire overhead, leave it free; on an uplink, the traffic of the last half second must also leave it free.
   void set_snapshot(const ForestSnapshot& snapshot);
 
   // Returns one of the four bandwidth causes.
@@ -28,8 +28,14 @@ class RefusalClassifier {
   struct SiteLoad {
     std::vector<Copy> sent_copies;
     size_t received_copy_count = 0;
+    BitRate uplink_rate;
+  };
+  struct UplinkSample {
+    Duration time;
+    std::vector<uint64_t> byte_counts;  // By site index.
   };
 
+  void measure_uplink_rates();
   [[nodiscard]] bool has_spare_capacity(const network_model::Fifo& fifo, size_t copy_count) const;
   [[nodiscard]] bool has_spare_link(size_t sender_index, size_t receiver_index) const;
   [[nodiscard]] bool has_spare_uplink(size_t site_index) const;
@@ -40,6 +46,7 @@ class RefusalClassifier {
   BitRate copy_rate_;
   const ForestSnapshot* snapshot_ = nullptr;
   std::vector<SiteLoad> loads_;
+  std::deque<UplinkSample> uplink_samples_;
 };
 
 }  // namespace viewcast::simulator

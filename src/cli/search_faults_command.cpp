@@ -1,0 +1,78 @@
+#include <fmt/core.h>
+
+#include <thread>
+
+#include "cli/command.h"
+#include "fault_search/fault_search.h"
+#include "fault_search/schedule_generator.h"
+#include "scenario/scenario_file.h"
+
+namespace viewcast {
+namespace {
+
+struct SearchArguments {
+  fault_search::SearchOptions options{.job_count = std::max(1U, std::thread::hardware_concurrency())};
+  std::vector<std::filesystem::path> schedule_paths;
+  std::optional<uint64_t> exported_seed;
+};
+
+void print_failure(uint64_t seed, const fault_search::Verdict& verdict) {
+  if (verdict.failure_kind.empty()) return;
+  fmt::print("seed {}: {}: {}\n", seed, verdict.failure_kind, verdict.detail);
+  static_cast<void>(std::fflush(stdout));
+}
+
+bool replay_schedules(const std::vector<std::filesystem::path>& paths) {
+  size_t failure_count = 0;
+  for (const std::filesystem::path& path : paths) {
+    const scenario::Scenario schedule = scenario::load_scenario(path);
+    const fault_search::Verdict verdict = fault_search::check_schedule(schedule);
+    print_failure(schedule.seed, verdict);
+    if (!verdict.failure_kind.empty()) ++failure_count;
+  }
+  fmt::print("{} of {} schedules failed\n", failure_count, paths.size());
+  return failure_count == 0;
+}
+
+bool search_schedules(const fault_search::SearchOptions& options) {
+  const fault_search::SearchSummary summary = search_faults(options, print_failure);
+  uint64_t failure_count = 0;
+  for (const auto& [kind, count] : summary.failure_counts) {
+    fmt::print("{:>7} {}\n", count, kind);
+    failure_count += count;
+  }
+  fmt::print("{} of {} schedules failed; {} recovered to less than {:.0f}% of the quality without faults\n",
+             failure_count, summary.schedule_count, summary.recovery_target_miss_count,
+             fault_search::kTargetRecoveredShare * 100);
+  return failure_count == 0;
+}
+
+void run_search_command(const SearchArguments& arguments) {
+  if (arguments.exported_seed) {
+    fmt::print("{}", format_scenario(fault_search::generate_schedule(*arguments.exported_seed)));
+    return;
+  }
+  const bool has_passed = arguments.schedule_paths.empty() ? search_schedules(arguments.options)
+                                                           : replay_schedules(arguments.schedule_paths);
+  if (!has_passed) throw CLI::RuntimeError(1);
+}
+
+const CommandRegistration kRegistration([](CLI::App& application) {
+  const auto arguments = std::make_shared<SearchArguments>();
+  fault_search::SearchOptions& options = arguments->options;
+  CLI::App& command = *application.add_subcommand("search-faults", "Check seeded fault schedules in the simulator");
+  command.add_option("--first-seed", options.first_seed, "Seed of the first schedule")->check(CLI::NonNegativeNumber);
+  command.add_option("--count", options.schedule_count, "Number of schedules")->check(CLI::PositiveNumber);
+  command.add_option("--jobs", options.job_count, "Worker processes")->check(CLI::Range(1, 1024));
+  CLI::Option* directory =
+      command.add_option("--output-directory", options.output_directory, "Directory for failing schedules");
+  command.add_flag("--shrink", options.shrinks_failures, "Reduce failing schedules before writing them")
+      ->needs(directory);
+  command.add_option("--replay", arguments->schedule_paths, "Check these schedule files instead of searching");
+  command.add_option("--export", arguments->exported_seed,
+                     "Print this seed's schedule as a scenario instead of searching");
+  command.callback([arguments] { run_search_command(*arguments); });
+});
+
+}  // namespace
+}  // namespace viewcast
