@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <tuple>
 
 #include "fault_search/schedule_check.h"
 

@@ -2,10 +2,10 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "base/error.h"
 #include "base/identifiers.h"
+#include "base/read_file.h"
 #include "config/gateway_config.h"
 #include "scenario/file_format.h"
 #include "scenario/scenario_file.h"
@@ -227,17 +227,7 @@ Scenario parse_scenario(std::string_view text, const std::string& file_name, std
 }
 
 Scenario load_scenario(const std::filesystem::path& path) {
-  std::error_code error;
-  const uintmax_t size = std::filesystem::file_size(path, error);
-  if (error) throw InputError(fmt::format("{}: {}", path.string(), error.message()));
-  if (size > kMaxScenarioFileSize) {
-    throw InputError(
-        fmt::format("{}: size is {} bytes, expected at most {}", path.string(), size, kMaxScenarioFileSize));
-  }
-  std::string text(size, '\0');
-  if (!std::ifstream(path, std::ios::binary).read(text.data(), static_cast<std::streamsize>(size))) {
-    throw InputError(fmt::format("{}: cannot be read", path.string()));
-  }
+  const std::string text = read_file(path, kMaxScenarioFileSize);
   std::vector<std::string> warnings;
   Scenario scenario = parse_scenario(text, path.string(), warnings);
   for (const std::string& warning : warnings) fmt::print(stderr, "viewcast: {}\n", warning);
