@@ -25,6 +25,22 @@ class Bottleneck {
     queue_.set_rate(capacity_);
   }
 
+  // As set_capacity, for a measured value. It remembers increases that had to be taken back.
+  void change_capacity(TimePoint now, BitRate capacity) {
+    if (capacity != capacity_) change_time_ = now;
+    if (capacity > capacity_) increase_time_ = now;
+    if (capacity < capacity_ * kFailedIncreaseRatio && now - increase_time_ < kIncreaseTrialTime) failure_time_ = now;
+    if (capacity < capacity_) increase_time_ = kDistantPast;
+    set_capacity(capacity);
+  }
+  [[nodiscard]] TimePoint get_change_time() const { return change_time_; }
+  // Other traffic in the queue makes a bottleneck look faster than the share that it leaves. So after a failed
+  // increase, a small one must hold before a large one follows.
+  [[nodiscard]] BitRate limit_increase(TimePoint now, BitRate capacity) const {
+    const bool is_doubtful = now - failure_time_ < kFailureMemory && now - increase_time_ >= kIncreaseTrialTime;
+    return std::min(capacity, capacity_ * (is_doubtful ? kCautiousIncreaseRatio : kMaxIncreaseRatio));
+  }
+
   [[nodiscard]] Duration get_backlog_limit() const { return backlog_limit_; }
   void set_backlog_limit(Duration limit) { backlog_limit_ = std::min(limit, kPacedBacklog); }
 
@@ -32,6 +48,15 @@ class Bottleneck {
   [[nodiscard]] const VirtualQueue& get_queue() const { return queue_; }
 
  private:
+  static constexpr double kMaxIncreaseRatio = 4;
+  static constexpr double kCautiousIncreaseRatio = 1.1;
+  static constexpr double kFailedIncreaseRatio = 0.9;
+  static constexpr Duration kIncreaseTrialTime = 1500ms;
+  static constexpr Duration kFailureMemory = 30s;
+
+  TimePoint change_time_ = kDistantPast;
+  TimePoint increase_time_ = kDistantPast;
+  TimePoint failure_time_ = kDistantPast;
   BitRate limit_;
   BitRate capacity_;
   Duration backlog_limit_ = kPacedBacklog;

@@ -40,7 +40,7 @@ class CapacityController::Implementation {
         prober_(config.seed),
         receive_buffer_rate_(
             BitRate::from_transfer(static_cast<double>(config.receive_buffer_size), kReceiveBufferTime)) {
-    set_uplink_capacity(uplink_, config.uplink_capacity);
+    set_uplink_capacity(kDistantPast, uplink_, config.uplink_capacity);
   }
 
  private:
@@ -134,8 +134,8 @@ void CapacityController::record_sent_packet(TimePoint now, PathId path_id, uint6
   Implementation& self = *implementation_;
   Path& path = self.get_path(path_id);
   const bool is_remote = path.kind == PathKind::kRemote;
-  path.log.record_packet(now, packet_number, wire_size, is_remote ? &self.uplink_.log : nullptr);
-  charge_packet(now, self.uplink_, path, wire_size);
+  const Duration backlog = charge_packet(now, self.uplink_, path, wire_size);
+  path.log.record_packet(now, packet_number, wire_size, backlog, is_remote ? &self.uplink_.log : nullptr);
   if (kind == PacketKind::kControl) {
     if (is_remote) self.sent_control_.record_packet(now, wire_size, self.uplink_.bottleneck.get_capacity());
     return;
@@ -231,11 +231,11 @@ size_t CapacityController::get_send_allowance(TimePoint now, PathId path_id) con
 
 TimePoint CapacityController::get_next_send_time(TimePoint now, PathId path_id) const {
   const Path& path = implementation_->get_path(path_id);
-  return std::max(now, get_send_time(implementation_->uplink_, path, path.link.get_backlog_limit()));
+  return get_send_time(now, implementation_->uplink_, path, path.link.get_backlog_limit());
 }
 
 TimePoint CapacityController::get_next_uplink_send_time(TimePoint now) const {
-  return std::max(now, get_uplink_send_time(implementation_->uplink_));
+  return get_uplink_send_time(now, implementation_->uplink_);
 }
 
 BitRate CapacityController::get_pacing_rate(PathId path_id) const {
@@ -298,7 +298,7 @@ void CapacityController::seed_path(TimePoint now, PathId path_id, BitRate capaci
 
 void CapacityController::seed_site_capacity(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity) {
   Implementation& self = *implementation_;
-  set_uplink_capacity(self.uplink_, uplink_capacity + self.sent_control_.get_rate());
+  set_uplink_capacity(now, self.uplink_, uplink_capacity + self.sent_control_.get_rate());
   self.uplink_.evidence_time = now;
   self.downlink_.set_capacity(downlink_capacity + self.received_control_.get_rate());
 }

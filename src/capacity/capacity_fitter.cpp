@@ -18,13 +18,19 @@ constexpr Duration kLongWindow = 2s;
 constexpr Duration kLongFitInterval = 400ms;
 constexpr double kMinShortWindowChange = 0.05;
 constexpr double kLargeChange = 0.15;
+constexpr Duration kTransitTolerance = 1ms;
 constexpr size_t kMinDegreesOfFreedom = 5;
 // Inside a site, the time that a busy process takes to read a burst resembles a queue of a few milliseconds.
 constexpr double kMinLocalDecreaseEvidenceUs = 5000;
 // Jitter delays packets in a burst more than single ones, which resembles a short queue.
 constexpr double kDecreaseEvidenceUsPerRatio = 5000;
 
+constexpr double kIncreaseEvidenceUsPerRatio = 2500;
+constexpr double kMaxIncreaseEvidenceUs = 500;
 constexpr double kMinEvidenceAgainstOperatorUs = 600;
+
+constexpr double kRecoveredShare = 0.9;
+constexpr Duration kUplinkSettlingTime = 1s;
 
 struct LinkFit {
   Path* path;
@@ -43,7 +49,10 @@ bool has_fresh_bulk_samples(const Path& path, TimePoint since_time) {
 void filter_result(SearchResult& result, BitRate current_capacity, Duration window_length) {
   const double ratio = result.capacity / current_capacity;
   const bool is_too_fine = window_length == kShortWindow && std::abs(ratio - 1) < kMinShortWindowChange;
-  const bool is_too_weak = ratio < 1 && result.mean_reduction_us < kDecreaseEvidenceUsPerRatio * (1 - ratio);
+  const double min_reduction_us = ratio < 1
+                                      ? kDecreaseEvidenceUsPerRatio * (1 - ratio)
+                                      : std::min(kIncreaseEvidenceUsPerRatio * (ratio - 1), kMaxIncreaseEvidenceUs);
+  const bool is_too_weak = result.mean_reduction_us < min_reduction_us;
   if (is_too_fine || is_too_weak) result = {.capacity = current_capacity, .is_upper_bound = is_too_fine};
 }
 
@@ -56,7 +65,11 @@ std::optional<LinkFit> make_link_fit(Path& path, Duration window_length, TimePoi
   if (path.log.get_samples().empty()) return std::nullopt;
   const TimePoint start_time = path.log.get_samples().back().send_time - window_length;
   if (path.bulk_send_time < start_time) return std::nullopt;
-  SampleWindow window(path.log, start_time, std::max(evidence_time, path.evidence_time));
+  SampleWindow window(
+      path.log, start_time, std::max(evidence_time, path.evidence_time),
+      {.transit_time = std::min(path.unqueued_transit_minimum.get_minimum(), path.long_transit_minimum.get_minimum()) -
+                       kTransitTolerance,
+       .end_time = path.unqueued_send_time});
   if (window.get_degrees_of_freedom() < kMinDegreesOfFreedom) return std::nullopt;
   const uint64_t first_index = path.log.find_sample_index(std::max({start_time, evidence_time, path.evidence_time}));
   const SampleInterval interval(path, first_index, path.log.get_samples().get_end_index() - 1);
@@ -93,15 +106,15 @@ void apply_link_fit(TimePoint now, const LinkFit& fit) {
                                                                    !path.is_measured && path.kind == PathKind::kRemote);
   if (result.verdict == Verdict::kSuspected || (is_accepted && !result.is_upper_bound)) path.is_probe_requested = true;
   if (result.is_upper_bound && result.verdict != Verdict::kSuspected) {
-    path.confirmed_time = now;
+    path.confirmed_time = std::max(path.confirmed_time, fit.start_time);
     path.is_measured = true;
   }
-  if (is_accepted || is_large_change(result, path.link.get_capacity())) {
+  if (is_accepted || (is_large_change(result, path.link.get_capacity()) && now - path.evidence_time > kLongWindow)) {
     path.evidence_time = std::max(path.evidence_time, fit.start_time - SampleWindow::kWarmupTime);
   }
   if (!is_accepted) return;
   if (result.capacity < path.link.get_capacity()) path.link.get_queue().raise_backlog(now, get_standing_delay(path));
-  set_link_capacity(now, path, result.capacity);
+  set_link_capacity(now, path, path.link.limit_increase(now, result.capacity));
 }
 
 // One window of all kRemote paths.
@@ -125,10 +138,12 @@ class SiteFit {
     SearchResult result = search_uplink(SearchDirection::kDown);
     if (result.verdict == Verdict::kUnchanged || !is_uplink_the_cause(result)) result = search_uplink_increase();
     if (result.verdict == Verdict::kSuspected) uplink_->is_probe_requested = true;
-    if (is_large_change(result, uplink_->bottleneck.get_capacity())) {
+    if (is_large_change(result, uplink_->bottleneck.get_capacity()) && now_ - uplink_->evidence_time > kLongWindow) {
       uplink_->evidence_time = std::max(uplink_->evidence_time, start_time_);
     }
     if (result.verdict == Verdict::kChanged && apply_uplink_fit(result)) return;
+    // The links would take up the error that remains in a new estimate of the uplink.
+    if (now_ - uplink_->bottleneck.get_change_time() < kUplinkSettlingTime) return;
     for (const LinkFit& fit : fits_) apply_link_fit(now_, fit);
   }
 
@@ -138,10 +153,19 @@ class SiteFit {
                          capacity);
   }
 
-  // An increase of the uplink must explain what faster links cannot, so each link is taken as fast as its fit allows.
-  static BitRate get_assumed_capacity(const LinkFit& fit, SearchDirection direction) {
-    if (direction == SearchDirection::kDown) return fit.path->link.get_capacity();
-    return fit.result.is_upper_bound ? fit.result.capacity : kMaxCapacity;
+  // An increase of the uplink must explain what faster links cannot. A link that the traffic has not filled may be
+  // as fast as its estimate or far faster, whichever fits better.
+  void append_link_errors(const LinkFit& fit, SearchDirection direction, std::vector<double>& errors_us) const {
+    const BitRate capacity = fit.path->link.get_capacity();
+    const size_t first_index = errors_us.size();
+    fit.window.append_errors(
+        schedule_, direction == SearchDirection::kUp ? std::max(capacity, fit.result.capacity) : capacity, errors_us);
+    if (direction == SearchDirection::kDown || fit.result.is_upper_bound) return;
+    std::vector<double> unlimited_errors_us;
+    fit.window.append_errors(schedule_, kMaxCapacity, unlimited_errors_us);
+    const std::span link_errors_us = std::span(errors_us).subspan(first_index);
+    if (sum_errors(unlimited_errors_us) < sum_errors(link_errors_us))
+      std::ranges::copy(unlimited_errors_us, link_errors_us.begin());
   }
 
   SearchResult search_uplink(SearchDirection direction) {
@@ -152,8 +176,7 @@ class SiteFit {
     const auto compute_errors = [&](BitRate capacity) {
       replay_uplink(capacity);
       std::vector<double> errors_us;
-      for (const LinkFit& fit : fits)
-        fit.window.append_errors(schedule_, get_assumed_capacity(fit, direction), errors_us);
+      for (const LinkFit& fit : fits) append_link_errors(fit, direction, errors_us);
       return errors_us;
     };
     size_t degrees_of_freedom = 0;
@@ -170,7 +193,8 @@ class SiteFit {
   SearchResult search_uplink_increase() {
     if (uplink_->bottleneck.get_capacity() == uplink_->bottleneck.get_limit()) return {};
     const SearchResult result = search_uplink(SearchDirection::kUp);
-    if (result.is_upper_bound && result.verdict == Verdict::kUnchanged) uplink_->confirmed_time = now_;
+    if (result.is_upper_bound && result.verdict == Verdict::kUnchanged)
+      uplink_->confirmed_time = std::max(uplink_->confirmed_time, start_time_);
     return result;
   }
 
@@ -189,11 +213,15 @@ class SiteFit {
   // Returns whether the capacity changed.
   bool apply_uplink_fit(const SearchResult& result) {
     const BitRate old_capacity = uplink_->bottleneck.get_capacity();
-    set_uplink_capacity(*uplink_, result.capacity);
+    // The search stops at a lower bound, so one that comes close to the operator's figure confirms that figure.
+    const BitRate recovered_capacity = uplink_->configured_capacity * kRecoveredShare;
+    const BitRate capacity = uplink_->bottleneck.limit_increase(now_, result.capacity);
+    const bool is_recovered = old_capacity < recovered_capacity && capacity > recovered_capacity;
+    set_uplink_capacity(now_, *uplink_, is_recovered ? uplink_->configured_capacity : capacity);
     if (uplink_->bottleneck.get_capacity() == old_capacity) return false;
     uplink_->evidence_time = std::max(uplink_->evidence_time, start_time_);
     if (result.capacity > old_capacity) {
-      uplink_->is_probe_requested = !result.is_upper_bound;
+      uplink_->is_probe_requested = !result.is_upper_bound && !is_recovered;
       return true;
     }
     for (Path* path : uplink_->paths) undo_link_decrease(*path, start_time_);

@@ -27,10 +27,6 @@ struct Candidate {
   double error_us = 0;
 };
 
-double sum_errors(const std::vector<double>& errors_us) {
-  return std::accumulate(errors_us.begin(), errors_us.end(), 0.0);
-}
-
 class Search {
  public:
   Search(const ErrorFunction& compute_errors, size_t degrees_of_freedom, BitRate current_capacity)
@@ -138,6 +134,10 @@ class Search {
 };
 
 }  // namespace
+
+double sum_errors(std::span<const double> errors_us) {
+  return std::accumulate(errors_us.begin(), errors_us.end(), 0.0);
+}
 
 SearchResult search_capacity(const ErrorFunction& compute_errors, size_t degrees_of_freedom, BitRate current_capacity,
                              SearchDirection direction) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <functional>
+#include <span>
 #include <vector>
 
 #include "base/units.h"
@@ -31,6 +32,7 @@ struct SearchResult {
   bool is_upper_bound = false;   // A capacity 10% above `capacity` fits significantly worse.
 };
 
+double sum_errors(std::span<const double> errors_us);
 SearchResult search_capacity(const ErrorFunction& compute_errors, size_t degrees_of_freedom, BitRate current_capacity,
                              SearchDirection direction);
 

@@ -9,6 +9,7 @@
 namespace viewcast {
 
 inline constexpr size_t kMaxFeedbackSize = 160;
+inline constexpr size_t kTypicalPacketSize = 1500;
 
 enum class PathId : uint32_t {};
 

@@ -30,10 +30,11 @@ double UplinkSchedule::get_start_time_us(const SentTrain& train) const {
   return offset < start_times_us_.size() ? start_times_us_[offset] : to_microseconds(train.send_time);
 }
 
-SampleWindow::SampleWindow(const SendLog& log, TimePoint start_time, TimePoint evidence_time)
+SampleWindow::SampleWindow(const SendLog& log, TimePoint start_time, TimePoint evidence_time, const TransitBound& bound)
     : log_(&log),
       first_train_index_(log.find_train_index(std::max(start_time - kWarmupTime, evidence_time))),
-      first_sample_index_(log.find_sample_index(std::max(start_time, evidence_time))) {
+      first_sample_index_(log.find_sample_index(std::max(start_time, evidence_time))),
+      bound_(bound) {
   const auto& samples = log.get_samples();
   for (uint64_t end_index = samples.get_end_index(); end_index > first_sample_index_;) {
     const TimePoint segment_start_time = samples[end_index - 1].send_time - kSegmentLength;
@@ -90,9 +91,12 @@ double SampleWindow::compute_segment_error(const Segment& segment) const {
   }
   const auto median = sorted_residuals_us_.begin() + (std::ssize(sorted_residuals_us_) - 1) / 2;
   std::ranges::nth_element(sorted_residuals_us_, median);
+  const double transit_us = samples[segment.end_index - 1].send_time <= bound_.end_time
+                                ? std::max(*median, static_cast<double>(bound_.transit_time.count()))
+                                : *median;
   double error_us = 0;
   for (uint64_t index = segment.begin_index; index < segment.end_index; ++index) {
-    const double excess_us = residuals_us_[index - first_sample_index_] - *median;
+    const double excess_us = residuals_us_[index - first_sample_index_] - transit_us;
     // The downlink can explain a late packet, but not an early one.
     if (excess_us < 0 || !samples[index].is_downlink_contended) error_us += std::abs(excess_us);
   }

@@ -3,7 +3,8 @@
 //
 // Samples are grouped into segments of about 100 ms. Each segment has its own unknown propagation delay, so the
 // comparison depends neither on the clock offset nor on steps in path delay. A segment's error is the sum of its
-// residuals' distances from their median, which a few late packets do not dominate.
+// residuals' distances from their median, which a few late packets do not dominate. Packets that met empty queues bound
+// that median from below, so a model that predicts a queue where none was reported has an error on every sample.
 #pragma once
 
 #include <span>
@@ -27,6 +28,12 @@ class UplinkSchedule {
   double microseconds_per_byte_ = 0;
 };
 
+// A lower bound on the propagation delay plus the clock offset, for packets sent until end_time.
+struct TransitBound {
+  Duration transit_time{};
+  TimePoint end_time = kDistantPast;
+};
+
 // The samples of one path that were sent at or after a start time.
 class SampleWindow {
  public:
@@ -34,7 +41,7 @@ class SampleWindow {
   static constexpr Duration kWarmupTime = 150ms;
 
   // Packets sent before evidence_time are not replayed.
-  SampleWindow(const SendLog& log, TimePoint start_time, TimePoint evidence_time);
+  SampleWindow(const SendLog& log, TimePoint start_time, TimePoint evidence_time, const TransitBound& bound);
 
   [[nodiscard]] size_t get_segment_count() const { return segments_.size(); }
   // Samples beyond the one that fixes each segment's propagation delay.
@@ -54,6 +61,7 @@ class SampleWindow {
   const SendLog* log_;
   uint64_t first_train_index_;
   uint64_t first_sample_index_;
+  TransitBound bound_;
   std::vector<Segment> segments_;  // Newest first.
   size_t degrees_of_freedom_ = 0;
   mutable std::vector<double> residuals_us_;

@@ -19,7 +19,6 @@ constexpr double kMinIncreaseRatio = 1.05;
 constexpr double kConfiguredTolerance = 0.04;
 constexpr Duration kStandingDelay = 20ms;
 constexpr Duration kStandingTime = 200ms;
-constexpr double kPacketSize = 1500;
 
 }  // namespace
 
@@ -30,7 +29,8 @@ DownlinkEstimator::DownlinkEstimator(BitRate configured_capacity) : configured_c
 bool DownlinkEstimator::record_packet(TimePoint now, DownlinkFlow& flow, size_t wire_size) {
   if (now - bin_start_time_ >= kBinLength) close_bin(now);
   // A busy downlink has no gaps. A paused process and an outage have.
-  if (standing_start_time_ != kNever && now - arrival_time_ > 8ms + capacity_.get_transfer_time(4 * kPacketSize)) {
+  if (standing_start_time_ != kNever &&
+      now - arrival_time_ > 8ms + capacity_.get_transfer_time(4 * kTypicalPacketSize)) {
     standing_start_time_ = kNever;
   }
   arrival_time_ = now;
@@ -92,7 +92,8 @@ bool DownlinkEstimator::has_decreased(TimePoint now) const {
 void DownlinkEstimator::close_bin(TimePoint now) {
   const auto bin_byte_count = static_cast<double>(byte_count_ - bin_start_byte_count_);
   // One packet less, since the bin's edges cut transmissions.
-  const BitRate rate = BitRate::from_transfer(std::max(0.0, bin_byte_count - kPacketSize), now - bin_start_time_);
+  const BitRate rate =
+      BitRate::from_transfer(std::max(0.0, bin_byte_count - kTypicalPacketSize), now - bin_start_time_);
   // What a late process reads at once inflates one bin, but not two in a row.
   epoch_peak_rates_.front() = std::max(epoch_peak_rates_.front(), std::min(rate, previous_bin_rate_));
   previous_bin_rate_ = rate;

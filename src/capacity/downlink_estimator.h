@@ -7,7 +7,7 @@
 
 #include <array>
 
-#include "base/identifiers.h"
+#include "capacity/capacity_types.h"
 #include "capacity/path_statistics.h"
 #include "capacity/virtual_queue.h"
 

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kDelayHysteresis = 1ms;
 constexpr int kSmoothingDivisor = 8;
+constexpr Duration kMaxUnqueuedBacklog = 4ms;
 // A loss next to this much queueing is taken for an overflow. The peak of a probe stays below it.
 constexpr Duration kOverflowDelay = 2 * kCongestedDelay;
 // A longer run of losses is an outage, which no loss repair covers.
@@ -66,6 +67,12 @@ bool apply_feedback(TimePoint now, const Feedback& feedback, Path& path) {
     path.clock.record_outbound_packet(sample->send_time, report.arrival_time);
     path.short_transit_minimum.add_value(sample->send_time, sample->transit_time);
     path.long_transit_minimum.add_value(sample->send_time, sample->transit_time);
+    if (const Duration backlog = path.log.get_trains()[sample->train_index].backlog;
+        backlog <= kMaxUnqueuedBacklog && !sample->is_downlink_contended &&
+        sample->packet_number == path.log.get_trains()[sample->train_index].first_packet_number) {
+      path.unqueued_transit_minimum.add_value(sample->send_time, sample->transit_time - backlog);
+      path.unqueued_send_time = sample->send_time;
+    }
     const Duration queue_delay =
         std::min<Duration>(sample->transit_time - path.short_transit_minimum.get_minimum(), 1s);
     path.queue_delay += (queue_delay - path.queue_delay) / (2 * kSmoothingDivisor);

@@ -106,7 +106,7 @@ void respond_to_overload(TimePoint now, Path& path, Uplink& uplink, const Sample
   const Duration backlog = std::min(interval.get_max_queue_delay() + kDrainMargin, VirtualQueue::kMaxBacklog);
   path.drain_test.reset();
   if (diagnosis.is_uplink) {
-    set_uplink_capacity(uplink, std::min(capacity, uplink.bottleneck.get_capacity()));
+    set_uplink_capacity(now, uplink, std::min(capacity, uplink.bottleneck.get_capacity()));
     uplink.bottleneck.get_queue().raise_backlog(now, backlog);
     uplink.evidence_time = now + backlog;
     for (Path* other : uplink.paths) undo_link_decrease(*other, interval.get_start_time() - kMinStandingTime);
@@ -148,7 +148,9 @@ void finish_drain_test(TimePoint now, Path& path, Uplink& uplink, TimePoint evid
   if (response >= kMinTestResponse) {
     respond_to_overload(now, path, uplink, before);
   } else {
-    path.long_transit_minimum.reset_minimum(path.short_transit_minimum.get_minimum());
+    path.long_transit_minimum.reset_minimum(
+        SampleInterval(path, first_index, samples.get_end_index() - 1).get_min_transit_time());
+    path.evidence_time = test.pause_time;
   }
 }
 

@@ -7,39 +7,65 @@ namespace {
 
 constexpr Duration kUplinkBurstBacklog = 2ms;
 constexpr Duration kLocalBurstBacklog = 1ms;
-constexpr size_t kMinAllowance = 1500;
+
+// While the uplink is below the operator's figure, its backlog alternates between two levels. That costs no throughput,
+// and the reported delays follow it only as long as the uplink really is that slow. The period is no multiple of a
+// common frame period.
+constexpr Duration kModulationPeriod = 77ms;
+constexpr Duration kLowPhaseLength = 31ms;
+constexpr Duration kLowBacklog = 2500us;
+
+// Not positive outside a low phase.
+Duration get_remaining_low_phase(TimePoint time, const Uplink& uplink) {
+  if (!is_uplink_reduced(uplink)) return 0us;
+  return kLowPhaseLength - ((time - kDistantPast) % kModulationPeriod);
+}
+
+Duration get_uplink_backlog_limit(TimePoint time, const Uplink& uplink) {
+  const Duration limit = uplink.bottleneck.get_backlog_limit();
+  return get_remaining_low_phase(time, uplink) > 0us ? std::min(limit, kLowBacklog) : limit;
+}
 
 }  // namespace
 
-TimePoint get_uplink_send_time(const Uplink& uplink) {
-  return std::max(uplink.bottleneck.get_queue().get_send_time(uplink.bottleneck.get_backlog_limit()),
-                  uplink.burst_queue.get_send_time(kUplinkBurstBacklog));
+TimePoint get_uplink_send_time(TimePoint now, const Uplink& uplink) {
+  const VirtualQueue& queue = uplink.bottleneck.get_queue();
+  const TimePoint time = std::max({now, queue.get_send_time(uplink.bottleneck.get_backlog_limit()),
+                                   uplink.burst_queue.get_send_time(kUplinkBurstBacklog)});
+  const Duration remaining_low_phase = get_remaining_low_phase(time, uplink);
+  if (remaining_low_phase <= 0us) return time;
+  return std::clamp(queue.get_send_time(kLowBacklog), time, time + remaining_low_phase);
 }
 
-TimePoint get_send_time(const Uplink& uplink, const Path& path, Duration link_backlog_limit) {
-  return std::max(path.link.get_queue().get_send_time(link_backlog_limit),
-                  path.kind == PathKind::kRemote ? get_uplink_send_time(uplink)
-                                                 : path.burst_queue.get_send_time(kLocalBurstBacklog));
+TimePoint get_send_time(TimePoint now, const Uplink& uplink, const Path& path, Duration link_backlog_limit) {
+  const TimePoint time = std::max(now, path.link.get_queue().get_send_time(link_backlog_limit));
+  return path.kind == PathKind::kRemote ? get_uplink_send_time(time, uplink)
+                                        : std::max(time, path.burst_queue.get_send_time(kLocalBurstBacklog));
 }
 
 size_t get_allowance(TimePoint now, const Uplink& uplink, const Path& path, Duration link_backlog_limit) {
-  if (get_send_time(uplink, path, link_backlog_limit) > now) return 0;
+  if (get_send_time(now, uplink, path, link_backlog_limit) > now) return 0;
   const size_t shared_room =
       path.kind == PathKind::kRemote
-          ? std::min(uplink.bottleneck.get_queue().get_room(now, uplink.bottleneck.get_backlog_limit()),
+          ? std::min(uplink.bottleneck.get_queue().get_room(now, get_uplink_backlog_limit(now, uplink)),
                      uplink.burst_queue.get_room(now, kUplinkBurstBacklog))
           : path.burst_queue.get_room(now, kLocalBurstBacklog);
-  return std::max(kMinAllowance, std::min(shared_room, path.link.get_queue().get_room(now, link_backlog_limit)));
+  return std::max(kTypicalPacketSize, std::min(shared_room, path.link.get_queue().get_room(now, link_backlog_limit)));
 }
 
-void charge_packet(TimePoint now, Uplink& uplink, Path& path, size_t wire_size) {
-  path.link.get_queue().add_bytes(now, wire_size);
-  if (path.kind == PathKind::kRemote) {
-    uplink.bottleneck.get_queue().add_bytes(now, wire_size);
-    uplink.burst_queue.add_bytes(now, wire_size);
-  } else {
+Duration charge_packet(TimePoint now, Uplink& uplink, Path& path, size_t wire_size) {
+  VirtualQueue& link_queue = path.link.get_queue();
+  link_queue.add_bytes(now, wire_size);
+  if (path.kind == PathKind::kLocal) {
     path.burst_queue.add_bytes(now, wire_size);
+    return link_queue.get_backlog(now);
   }
+  uplink.bottleneck.get_queue().add_bytes(now, wire_size);
+  uplink.burst_queue.add_bytes(now, wire_size);
+  const TimePoint link_entry_time = now + uplink.bottleneck.get_queue().get_backlog(now);
+  path.exit_time = std::clamp(path.exit_time, link_entry_time, link_entry_time + VirtualQueue::kMaxBacklog) +
+                   link_queue.get_transfer_time(wire_size);
+  return path.exit_time - now;
 }
 
 }  // namespace viewcast

@@ -5,10 +5,12 @@
 
 namespace viewcast {
 
-TimePoint get_uplink_send_time(const Uplink& uplink);
-// It may be in the past.
-TimePoint get_send_time(const Uplink& uplink, const Path& path, Duration link_backlog_limit);
+// Send times are `now` or later.
+TimePoint get_uplink_send_time(TimePoint now, const Uplink& uplink);
+
+TimePoint get_send_time(TimePoint now, const Uplink& uplink, const Path& path, Duration link_backlog_limit);
 size_t get_allowance(TimePoint now, const Uplink& uplink, const Path& path, Duration link_backlog_limit);
-void charge_packet(TimePoint now, Uplink& uplink, Path& path, size_t wire_size);
+// Returns the time that the packet spends in the virtual queues.
+Duration charge_packet(TimePoint now, Uplink& uplink, Path& path, size_t wire_size);
 
 }  // namespace viewcast

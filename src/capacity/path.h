@@ -33,7 +33,8 @@ struct Path {
   // Sending.
   SendLog log;
   Bottleneck link{kMaxCapacity};
-  VirtualQueue burst_queue;  // kLocal: protects the peer's socket buffer.
+  VirtualQueue burst_queue;            // kLocal: protects the peer's socket buffer.
+  TimePoint exit_time = kDistantPast;  // When the last packet leaves the link, after both virtual queues.
   TimePoint frame_send_time = kDistantPast;
   TimePoint bulk_send_time = kDistantPast;  // Of the last frame or probe packet.
   bool is_peer_downlink_full = false;
@@ -41,6 +42,9 @@ struct Path {
   // Delay and loss. The short minimum follows a route change; the long one outlasts a standing queue.
   WindowedMinimum short_transit_minimum{150ms};
   WindowedMinimum long_transit_minimum{1500ms};
+  WindowedMinimum unqueued_transit_minimum{
+      1500ms};                                  // Of packets that met almost no virtual backlog, less that backlog.
+  TimePoint unqueued_send_time = kDistantPast;  // Of the newest of them.
   Duration one_way_delay{};
   Duration queue_delay{};
   Duration round_trip_time{};

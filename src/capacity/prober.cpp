@@ -8,7 +8,7 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kProbeDuration = 40ms;
-constexpr double kMinProbeSize = 12 * 1500;
+constexpr double kMinProbeSize = 12 * kTypicalPacketSize;
 constexpr Duration kMaxProbeDuration = 150ms;
 constexpr Duration kIdleLinkBacklog = 25ms;
 constexpr Duration kIdleTime = 500ms;
@@ -38,7 +38,8 @@ TimePoint get_link_probe_time(TimePoint now, const Path& path) {
   if (path.is_probe_requested || (!is_local && path.probe_count < initial_probe_count)) return get_result_time(path);
   const BitRate capacity = path.link.get_capacity();
   const auto recent_byte_count = static_cast<double>(path.log.count_bytes_since(now - 500ms));
-  Duration interval = kRefreshProbeInterval;
+  // A decrease may be a mistake or short-lived, so probes follow it at growing intervals.
+  Duration interval = std::clamp((now - path.decrease_time) / 2, kLimitingProbeInterval, kRefreshProbeInterval);
   if (capacity < path.peak_capacity * 0.6 && now - path.decrease_time < kRecoveryTime) {
     interval = kRecoveryProbeInterval;
   } else if (recent_byte_count > kLimitingUtilization * capacity.get_byte_count(500ms)) {
@@ -71,7 +72,7 @@ std::optional<ProbeRequest> Prober::poll_probe(TimePoint now, Uplink& uplink, st
   const Duration backlog_limit = is_idle ? kIdleLinkBacklog : path_->link.get_backlog_limit();
   const size_t byte_count = get_allowance(now, uplink, *path_, backlog_limit);
   if (byte_count == 0) {
-    next_poll_time_ = get_send_time(uplink, *path_, backlog_limit);
+    next_poll_time_ = get_send_time(now, uplink, *path_, backlog_limit);
     return std::nullopt;
   }
   if (path_->kind == PathKind::kRemote) {
@@ -100,10 +101,9 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
   for (Path* path : local_paths) consider_path(path, get_link_probe_time(now, *path));
   for (Path* path : uplink.paths) consider_path(path, budget_ > 0us ? get_link_probe_time(now, *path) : kNever);
 
-  const BitRate uplink_capacity = uplink.bottleneck.get_capacity();
-  const bool is_uplink_due = uplink.is_probe_requested ||
-                             (uplink_capacity < std::min(uplink.configured_capacity, uplink.bottleneck.get_limit()) &&
-                              now - std::max(uplink_probe_time_, uplink.confirmed_time) > kRecoveryProbeInterval);
+  const bool is_uplink_due =
+      uplink.is_probe_requested ||
+      (is_uplink_reduced(uplink) && now - std::max(uplink_probe_time_, uplink.confirmed_time) > kRecoveryProbeInterval);
   if (Path* widest = is_uplink_due ? select_uplink_probe_path(uplink) : nullptr;
       widest != nullptr && now >= get_result_time(*widest) && now >= uplink.evidence_time) {
     path_ = widest;

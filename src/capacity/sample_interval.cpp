@@ -5,6 +5,15 @@
 
 namespace viewcast {
 
+Duration get_serialization_time(const Path& path) {
+  // The link, and the uplink and downlink together.
+  return std::min<Duration>(2 * path.link.get_capacity().get_transfer_time(kTypicalPacketSize), 15ms);
+}
+
+Duration get_queue_delay(const Path& path, const DelaySample& sample) {
+  return sample.transit_time - path.long_transit_minimum.get_minimum() - get_serialization_time(path);
+}
+
 SampleInterval::SampleInterval(const Path& path, uint64_t first_index, uint64_t last_index)
     : path_(&path),
       first_index_(first_index),
@@ -35,6 +44,10 @@ double SampleInterval::get_passed_byte_count() const {
 auto SampleInterval::get_samples() const {
   return std::views::iota(first_index_, last_index_ + 1) |
          std::views::transform([this](uint64_t index) { return path_->log.get_samples()[index]; });
+}
+
+Duration SampleInterval::get_min_transit_time() const {
+  return std::ranges::min(get_samples(), {}, &DelaySample::transit_time).transit_time;
 }
 
 Duration SampleInterval::get_min_queue_delay() const {

@@ -21,7 +21,8 @@ class SampleInterval {
   // The bytes that the bottleneck passed, including those that random loss took.
   [[nodiscard]] double get_passed_byte_count() const;
 
-  // These four visit every sample of the interval.
+  // These five visit every sample of the interval.
+  [[nodiscard]] Duration get_min_transit_time() const;
   [[nodiscard]] Duration get_min_queue_delay() const;
   [[nodiscard]] Duration get_max_queue_delay() const;
   // Of the samples that did not meet a contended downlink.
@@ -38,9 +39,9 @@ class SampleInterval {
   DelaySample last_;
 };
 
-// Relative to the least delay of the last few seconds.
-inline Duration get_queue_delay(const Path& path, const DelaySample& sample) {
-  return sample.transit_time - path.long_transit_minimum.get_minimum();
-}
+// About what a full-size packet takes longer than a small one.
+Duration get_serialization_time(const Path& path);
+// Relative to the least delay of the last few seconds. It can be slightly negative.
+Duration get_queue_delay(const Path& path, const DelaySample& sample);
 
 }  // namespace viewcast

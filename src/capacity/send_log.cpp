@@ -12,13 +12,15 @@ void discard_expired(RingBuffer<T>& log, TimePoint now) {
 
 }  // namespace
 
-void SendLog::record_packet(TimePoint now, uint64_t packet_number, size_t wire_size, UplinkLog* uplink_log) {
+void SendLog::record_packet(TimePoint now, uint64_t packet_number, size_t wire_size, Duration backlog,
+                            UplinkLog* uplink_log) {
   const bool is_same_train = !trains_.empty() && now - trains_.back().send_time <= kMaxTrainDuration &&
                              trains_.back().packet_size == wire_size &&
                              (uplink_log == nullptr || trains_.back().uplink_index + 1 == uplink_log->get_end_index());
   if (!is_same_train) {
     discard_old_entries(now, uplink_log);
     trains_.push_back({.send_time = now,
+                       .backlog = backlog,
                        .first_packet_number = packet_number,
                        .earlier_byte_count = sent_byte_count_,
                        .uplink_index = uplink_log != nullptr ? uplink_log->get_end_index() : 0,

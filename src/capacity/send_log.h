@@ -13,6 +13,7 @@ inline constexpr size_t kMaxLogLength = 1 << 17;
 // Packets of one size and one path that left together.
 struct SentTrain {
   TimePoint send_time;
+  Duration backlog{};  // The delay that the virtual queues predicted for its first packet.
   uint64_t first_packet_number = 0;
   uint64_t earlier_byte_count = 0;  // Sent on the path before this train.
   uint64_t uplink_index = 0;        // Of the same train in the UplinkLog.
@@ -41,7 +42,7 @@ struct DelaySample {
 class SendLog {
  public:
   // `uplink_log` is null for a kLocal path.
-  void record_packet(TimePoint now, uint64_t packet_number, size_t wire_size, UplinkLog* uplink_log);
+  void record_packet(TimePoint now, uint64_t packet_number, size_t wire_size, Duration backlog, UplinkLog* uplink_log);
   // Returns null if the packet is not in the log, or is not newer than the last sample's.
   const DelaySample* add_sample(const ArrivalReport& report);
 

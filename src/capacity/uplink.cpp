@@ -13,9 +13,9 @@ constexpr Duration kDecreaseEpisode = 600ms;
 
 }  // namespace
 
-void set_uplink_capacity(Uplink& uplink, BitRate capacity) {
+void set_uplink_capacity(TimePoint now, Uplink& uplink, BitRate capacity) {
   const bool is_near_configured = std::abs((capacity / uplink.configured_capacity) - 1) < kConfiguredTolerance;
-  uplink.bottleneck.set_capacity(is_near_configured ? uplink.configured_capacity : capacity);
+  uplink.bottleneck.change_capacity(now, is_near_configured ? uplink.configured_capacity : capacity);
   uplink.burst_queue.set_rate(uplink.bottleneck.get_capacity() * kBurstRateRatio);
 }
 
@@ -27,7 +27,7 @@ void set_link_capacity(TimePoint now, Path& path, BitRate capacity) {
     path.decrease_time = now;
   }
   path.is_measured = true;
-  path.link.set_capacity(capacity);
+  path.link.change_capacity(now, capacity);
 }
 
 void undo_link_decrease(Path& path, TimePoint time) {

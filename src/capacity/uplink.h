@@ -23,8 +23,12 @@ struct Uplink {
   TimePoint drain_test_time = kDistantPast;
 };
 
+inline bool is_uplink_reduced(const Uplink& uplink) {
+  return uplink.bottleneck.get_capacity() < std::min(uplink.configured_capacity, uplink.bottleneck.get_limit());
+}
+
 // Takes the operator's figure for a capacity that is within the measurement error of it.
-void set_uplink_capacity(Uplink& uplink, BitRate capacity);
+void set_uplink_capacity(TimePoint now, Uplink& uplink, BitRate capacity);
 // Remembers the old value of a decrease, so that undo_link_decrease can restore it.
 void set_link_capacity(TimePoint now, Path& path, BitRate capacity);
 // Another bottleneck has turned out to be the cause of what was attributed to the link at or after `time`.

@@ -23,6 +23,10 @@ class VirtualQueue {
   void set_rate(BitRate rate) { microseconds_per_byte_ = get_microseconds_per_byte(rate); }
   [[nodiscard]] BitRate get_rate() const { return BitRate::from_bps(8e6 / microseconds_per_byte_); }
 
+  [[nodiscard]] Duration get_transfer_time(size_t byte_count) const {
+    return Duration{std::llround(static_cast<double>(byte_count) * microseconds_per_byte_)};
+  }
+
   // The backlog is limited to kMaxBacklog: a real queue would have dropped the excess.
   void add_bytes(TimePoint now, size_t byte_count) {
     if (get_backlog(now) <= kDrainedBacklog) drain_time_ = now;
