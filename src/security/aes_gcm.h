@@ -11,7 +11,7 @@ namespace viewcast {
 class AesGcm {
  public:
   using Key = std::array<uint8_t, 16>;
-  using Nonce = std::array<uint8_t, 12>;
+  using Nonce = std::array<uint8_t, 16>;  // The last 4 bytes are padding.
 
   virtual ~AesGcm() = default;
   // In both, the last 16 bytes of `packet` are the tag.

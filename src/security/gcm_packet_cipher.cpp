@@ -2,7 +2,7 @@
 
 #include <endian.h>
 
-#include <cstring>
+#include <bit>
 
 #include "security/aes_gcm.h"
 #include "security/openssl_objects.h"
@@ -16,12 +16,9 @@ struct PacketKey {
   std::unique_ptr<AesGcm> cipher;
 
   [[nodiscard]] AesGcm::Nonce make_nonce(uint64_t packet_number) const {
-    AesGcm::Nonce nonce = iv;
-    uint64_t low_bytes = 0;
-    std::memcpy(&low_bytes, &iv[4], sizeof(low_bytes));
-    low_bytes ^= htobe64(packet_number);
-    std::memcpy(&nonce[4], &low_bytes, sizeof(low_bytes));
-    return nonce;
+    // One 16-byte store: a load that spans two recent stores would wait for the previous packet's encryption.
+    using Block [[gnu::vector_size(16)]] = uint64_t;
+    return std::bit_cast<AesGcm::Nonce>(std::bit_cast<Block>(iv) ^ Block{htole64(packet_number), 0});
   }
 };
 

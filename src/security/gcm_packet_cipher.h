@@ -1,7 +1,7 @@
 // Packet protection with AES-128-GCM.
 //
 // Each run of kPacketsPerKey packet numbers has its own key and IV, expanded from the direction's secret with HKDF, so
-// both sides rekey without a message. The nonce is the IV XOR the packet number, as in TLS 1.3. The connection id
+// both sides rekey without a message. The nonce is the IV XOR the little-endian packet number. The connection id
 // selects the secret and the packet number the nonce, so the tag covers the whole header without associated data.
 #pragma once
 
