@@ -12,7 +12,7 @@ struct SimulateArguments {
   std::filesystem::path output_directory;
   scenario::Overrides overrides;
   simulator::SimulationOptions options;
-  bool explains_losses = false;
+  simulator::OptionalReports reports;
   bool prints_json = false;
 };
 
@@ -20,7 +20,7 @@ void run_simulate_command(const SimulateArguments& arguments) {
   scenario::Scenario scenario = scenario::load_scenario(arguments.scenario_path);
   apply_overrides(arguments.overrides, scenario);
   const simulator::SimulatedRun run =
-      simulate_to_directory(scenario, arguments.options, arguments.explains_losses, arguments.output_directory);
+      simulate_to_directory(scenario, arguments.options, arguments.reports, arguments.output_directory);
   fmt::print("{}", arguments.prints_json ? format_report_json(run.report)
                                          : format_report_text(run.report) + run.loss_breakdown_text);
   if (!run.report.violation_counts.empty()) throw CLI::RuntimeError(1);
@@ -40,8 +40,10 @@ const CommandRegistration kRegistration([](CLI::App& application) {
   command.add_option("--threads", arguments->options.thread_count, "Threads; the result does not depend on it")
       ->check(CLI::Range(1, 256));
   command.add_flag("--tls", arguments->options.uses_tls, "Use real TLS and AES-GCM instead of their stand-in");
-  command.add_flag("--loss-breakdown", arguments->explains_losses,
+  command.add_flag("--loss-breakdown", arguments->reports.has_loss_breakdown,
                    "Attribute each lost point of view_quality to a cause");
+  command.add_flag("--timeline", arguments->reports.has_timeline,
+                   "Log changes of roles, trees and estimates to timeline.txt");
   command.add_flag("--json", arguments->prints_json, "Print the report as JSON");
   command.callback([arguments] { run_simulate_command(*arguments); });
 });

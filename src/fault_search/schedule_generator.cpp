@@ -107,7 +107,7 @@ void add_rankings(Scenario& scenario, double heal_time_s, Random& random) {
       times_s.insert(std::max(0.0, std::round(time_s * 1000) / 1000));
     }
     for (const double time_s : times_s) {
-      const bool is_cleared = time_s < *times_s.rbegin() && draw_boolean(random, 0.05);
+      const bool is_cleared = time_s > 0 && time_s < *times_s.rbegin() && draw_boolean(random, 0.05);
       viewer.rankings.push_back({time_s, is_cleared ? std::vector<std::string>{} : draw_ranking(scenario, random)});
     }
     viewer.rankings.push_back({scenario.duration_s - to_seconds(kDrainTime), {}});

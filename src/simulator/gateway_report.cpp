@@ -4,13 +4,12 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "simulator/status_names.h"
+
 namespace viewcast::simulator {
 namespace {
 
 using Json = nlohmann::ordered_json;
-
-// Indexed by StreamState.
-constexpr std::array kStreamStateNames{"joining", "flowing", "no_bandwidth", "unreachable", "offline"};
 
 double round_figure(double value) {
   return std::round(value * 1e4) / 1e4;
@@ -45,18 +44,14 @@ Json describe_link(const network_model::Link& link, const SiteStatus* site_statu
 }
 
 Json describe_tree_nodes(const GatewayStatus& status) {
-  const auto get_site_name = [&](SiteId site) {
-    const auto entry = std::ranges::find(status.sites, site, &SiteStatus::site);
-    return entry != status.sites.end() ? entry->site_name : status.site_name;
-  };
   Json nodes = Json::object();
   for (const TreeNodeStatus& node : status.tree_nodes) {
-    Json& object = nodes[get_site_name(node.stream.site) + "/" + std::to_string(node.stream.camera_index)];
-    object = {{"state", kStreamStateNames.at(static_cast<size_t>(node.state))},
+    Json& object = nodes[get_stream_name(status, node.stream)];
+    object = {{"state", get_stream_state_name(node.state)},
               {"value", round_figure(node.value)},
               {"arrival_delay_ms", to_milliseconds(node.arrival_delay)}};
-    if (node.parent != SiteId::kNone) object["parent"] = get_site_name(node.parent);
-    for (const SiteId child : node.children) object["children"].push_back(get_site_name(child));
+    if (node.parent != SiteId::kNone) object["parent"] = get_site_name(status, node.parent);
+    for (const SiteId child : node.children) object["children"].push_back(get_site_name(status, child));
   }
   return nodes;
 }

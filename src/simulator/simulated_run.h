@@ -9,13 +9,18 @@
 
 namespace viewcast::simulator {
 
+struct OptionalReports {
+  bool has_loss_breakdown = false;  // loss_breakdown.json
+  bool has_timeline = false;        // timeline.txt
+};
+
 struct SimulatedRun {
   checker::Report report;
   std::string loss_breakdown_text;
 };
 
-// Writes scenario.json, the histories, gateways.json and report.json, and loss_breakdown.json if `explains_losses`.
+// Writes scenario.json, the histories, gateways.json and report.json.
 SimulatedRun simulate_to_directory(const scenario::Scenario& scenario, const SimulationOptions& options,
-                                   bool explains_losses, const std::filesystem::path& output_directory);
+                                   OptionalReports reports, const std::filesystem::path& output_directory);
 
 }  // namespace viewcast::simulator

@@ -58,6 +58,12 @@ void Simulation::set_frame_observer(const FrameObserver& observer) {
   for (const auto& site : sites_) site->set_frame_observer(observer);
 }
 
+void Simulation::set_sampler(Duration interval, std::function<void()> take_sample) {
+  take_sample_ = std::move(take_sample);
+  sample_step_count_ = round_up_to_step(interval);
+  next_sample_step_ = step_;
+}
+
 void Simulation::run_window(Step end_step) {
   network_.apply_events(get_time());
   if (step_ == round_up_to_step(from_seconds(scenario_.warmup_s))) network_.reset_statistics(get_time());
@@ -76,9 +82,13 @@ void Simulation::run_window(Step end_step) {
 void Simulation::run_until(Duration time) {
   const Step end_step = round_up_to_step(time);
   while (step_ < end_step) {
+    if (step_ == next_sample_step_) {
+      take_sample_();
+      next_sample_step_ += sample_step_count_;
+    }
     const auto boundary = boundary_steps_.upper_bound(step_);
-    run_window(
-        std::min({end_step, step_ + window_step_count_, boundary == boundary_steps_.end() ? end_step : *boundary}));
+    run_window(std::min({end_step, next_sample_step_, step_ + window_step_count_,
+                         boundary == boundary_steps_.end() ? end_step : *boundary}));
   }
 }
 

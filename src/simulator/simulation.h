@@ -39,6 +39,8 @@ class Simulation {
   ~Simulation();
 
   void set_frame_observer(const FrameObserver& observer);
+  // Calls `take_sample` now and after each `interval`, between steps. Replaces the previous sampler.
+  void set_sampler(Duration interval, std::function<void()> take_sample);
 
   // Runs everything before the true time `time`.
   void run_until(Duration time);
@@ -66,6 +68,9 @@ class Simulation {
   int64_t step_;
   int64_t window_step_count_;
   std::set<int64_t> boundary_steps_;  // At which the network changes or its statistics restart.
+  std::function<void()> take_sample_;
+  int64_t sample_step_count_ = 0;
+  int64_t next_sample_step_ = INT64_MAX;
   std::vector<std::unique_ptr<SiteSimulator>> sites_;
   std::unique_ptr<WorkerPool> workers_;
   history::RunHistory history_;
