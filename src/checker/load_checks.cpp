@@ -58,7 +58,7 @@ class ViewerLoadCheck final : public ViewerObserver {
     const Duration time = from_seconds(entry.time_s);
     const Ranking ranking = state_.run.resolve_ranking(entry.streams);
     auto request = std::ranges::lower_bound(requests_, time, {}, &Request::time);
-    if (request != requests_.begin() && *std::prev(request)->ranking == ranking) return true;
+    if (request == requests_.begin() ? ranking.empty() : *std::prev(request)->ranking == ranking) return true;
     for (; request != requests_.end() && state_.clock.get_running_time(time, request->time) <= kMaxRequestDelay;
          ++request) {
       if (*request->ranking == ranking) return true;

@@ -7,3 +7,6 @@ add_custom_command(OUTPUT demo_scenario.inc
   DEPENDS ${PROJECT_SOURCE_DIR}/scenarios/rehearsal.json VERBATIM)
 target_sources(viewcast_testbed PRIVATE demo_scenario.inc)
 target_include_directories(viewcast_testbed PRIVATE ${CMAKE_CURRENT_BINARY_DIR})
+if(TARGET testbed_tests)
+  add_dependencies(testbed_tests viewcast)
+endif()

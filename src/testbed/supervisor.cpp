@@ -166,6 +166,7 @@ void Supervisor::reap_processes() {
     if (!wait_status || (*wait_status == 0 && now >= end_time_)) continue;
     if (now < 0s) throw std::runtime_error(describe_exit(process.get_plan(), *wait_status, now));
     report_.failures.push_back(describe_exit(process.get_plan(), *wait_status, now));
+    fmt::print(stderr, "{}\n", report_.failures.back());
   }
 }
 
