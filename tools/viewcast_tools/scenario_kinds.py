@@ -32,7 +32,9 @@ class Draft:
         return viewers.Audience(self.generator, self.sites, popularity_exponent)
 
     def add_viewers(self, make_view: Callable[[Json], Json], viewers_per_site: float = 5) -> None:
-        self.scenario["viewers"] = viewers.make_viewers(self.sites, round(viewers_per_site * len(self.sites)), make_view)
+        self.scenario["viewers"] = viewers.make_viewers(
+            self.sites, round(viewers_per_site * len(self.sites)), make_view
+        )
 
     def add_storm_viewers(self, storm_times_s: Sequence[float]) -> None:
         audience = self.make_audience()
@@ -52,10 +54,18 @@ def edit_smoke(draft: Draft) -> None:
     names = [site["name"] for site in draft.sites]
     for site in draft.sites:
         site["uplink_mbps"] = 400
-    links = [{"sites": names[index : index + 2], "mbps": 300, "delay_ms": 35, "jitter_ms": 1, "loss_percent": 0.02} for index in (0, 1)]
+    links = [
+        {"sites": names[index : index + 2], "mbps": 300, "delay_ms": 35, "jitter_ms": 1, "loss_percent": 0.02}
+        for index in (0, 1)
+    ]
     draft.scenario.update(duration_s=8, warmup_s=3, rate_scale=0.1, links=links)
     audience = draft.make_audience()
-    draft.add_viewers(lambda site: {"rankings": [{"time_s": time_s, "streams": audience.draw_ranking(site["name"])} for time_s in (0, 5)]}, 1)
+    draft.add_viewers(
+        lambda site: {
+            "rankings": [{"time_s": time_s, "streams": audience.draw_ranking(site["name"])} for time_s in (0, 5)]
+        },
+        1,
+    )
 
 
 def edit_spin_storm(draft: Draft) -> None:
@@ -93,7 +103,13 @@ def edit_hot_studio(draft: Draft) -> None:
     """Everyone else watches one studio with a 200 Mbps uplink."""
     audience = draft.make_audience()
     hot_site = next(site for site in draft.sites if site["uplink_mbps"] == 200)
-    draft.add_viewers(lambda site: {"rankings": [{"time_s": 0, "streams": audience.draw_ranking(site["name"], None if site is hot_site else hot_site)}]})
+    draft.add_viewers(
+        lambda site: {
+            "rankings": [
+                {"time_s": 0, "streams": audience.draw_ranking(site["name"], None if site is hot_site else hot_site)}
+            ]
+        }
+    )
 
 
 def edit_straggler(draft: Draft) -> None:
@@ -102,7 +118,10 @@ def edit_straggler(draft: Draft) -> None:
     streams = draft.list_popular_streams()
     for stream in streams[:2]:
         draft.add_event(8, "set_camera", stream=stream, publish_delay_ms=150)
-    link = min((link for link in draft.scenario["links"] if get_source_site(streams[4]) in link["sites"]), key=lambda link: link["delay_ms"])
+    link = min(
+        (link for link in draft.scenario["links"] if get_source_site(streams[4]) in link["sites"]),
+        key=lambda link: link["delay_ms"],
+    )
     draft.add_event(14, "set_link", sites=link["sites"], delay_ms=link["delay_ms"] + 150)
     for stream, phase_ms in zip(streams[2:4], (28, -14), strict=True):
         draft.add_event(21, "set_camera", stream=stream, phase_ms=phase_ms)
@@ -114,7 +133,9 @@ def edit_gateway_crash(draft: Draft) -> None:
     storm_times_s = (8, 17, 26)
     draft.add_storm_viewers(storm_times_s)
     faults = [("kill_gateway", "restart_after_s")] * 2 + [("pause_gateway", "duration_s")]
-    for time_s, site, (event_type, duration_field) in zip(storm_times_s, draft.generator.sample(draft.sites, 3), faults, strict=True):
+    for time_s, site, (event_type, duration_field) in zip(
+        storm_times_s, draft.generator.sample(draft.sites, 3), faults, strict=True
+    ):
         fault_time_s = round(time_s + draft.generator.uniform(0.3, 0.7), 3)
         draft.add_event(fault_time_s, event_type, site=site["name"], gateway="busiest", **{duration_field: 3})
 
@@ -135,13 +156,17 @@ def edit_festival(draft: Draft) -> None:
     """Many sites, a few of them popular, two storms, and a crash at the most popular site in the second."""
     draft.scenario.update(duration_s=25, rate_scale=0.1)
     audience = draft.make_audience(popularity_exponent=1.0)
-    draft.add_viewers(lambda site: viewers.make_storm_rankings(audience, site["name"], (10, 18)), FESTIVAL_VIEWERS_PER_SITE)
+    draft.add_viewers(
+        lambda site: viewers.make_storm_rankings(audience, site["name"], (10, 18)), FESTIVAL_VIEWERS_PER_SITE
+    )
     draft.add_event(18.5, "kill_gateway", site=draft.sites[0]["name"], gateway=0, restart_after_s=3)
 
 
 def edit_city_delays(draft: Draft) -> None:
     """The storms between randomly drawn cities, with their measured delays."""
-    draft.scenario.update(topology.make_city_network(draft.generator, len(draft.sites), draft.get_data_directory().load_round_trips_ms()))
+    draft.scenario.update(
+        topology.make_city_network(draft.generator, len(draft.sites), draft.get_data_directory().load_round_trips_ms())
+    )
     edit_spin_storm(draft)
 
 
@@ -151,7 +176,9 @@ def edit_viewer_traces(draft: Draft) -> None:
 
     def make_view(site: Json) -> Json:
         trace = load_trace(draft.generator.choice(paths), "x", "y", "z", "qx", "qy", "qz", "qw")
-        return viewers.make_recorded_view(draft.generator, audience.draw_site(site["name"])["stage"], trace, draft.scenario["duration_s"])
+        return viewers.make_recorded_view(
+            draft.generator, audience.draw_site(site["name"])["stage"], trace, draft.scenario["duration_s"]
+        )
 
     draft.add_viewers(make_view)
 
@@ -159,7 +186,9 @@ def edit_viewer_traces(draft: Draft) -> None:
 def edit_dance_clips(draft: Draft) -> None:
     """Each viewpoint is attached to a dancer of a motion-capture clip, pirouettes included."""
     clips = [load_trace(path, "x", "z", "heading_deg") for path in draft.get_data_directory().list_files("dance/*.csv")]
-    draft.add_viewers(lambda _: viewers.make_dancer_view(draft.generator, draft.generator.choice(clips), draft.scenario["duration_s"]))
+    draft.add_viewers(
+        lambda _: viewers.make_dancer_view(draft.generator, draft.generator.choice(clips), draft.scenario["duration_s"])
+    )
 
 
 def edit_throughput_traces(draft: Draft) -> None:
@@ -180,14 +209,29 @@ def index_by_kind(*functions: Callable[[Draft], None]) -> dict[str, Callable[[Dr
     return {function.__name__.removeprefix("edit_"): function for function in functions}
 
 
-SYNTHETIC_KINDS = index_by_kind(edit_smoke, edit_ample, edit_hot_studio, edit_rehearsal, edit_spin_storm, edit_straggler, edit_gateway_crash, edit_bad_links, edit_interframe, edit_festival)
+SYNTHETIC_KINDS = index_by_kind(
+    edit_smoke,
+    edit_ample,
+    edit_hot_studio,
+    edit_rehearsal,
+    edit_spin_storm,
+    edit_straggler,
+    edit_gateway_crash,
+    edit_bad_links,
+    edit_interframe,
+    edit_festival,
+)
 RECORDED_KINDS = index_by_kind(edit_city_delays, edit_viewer_traces, edit_dance_clips, edit_throughput_traces)
 KINDS = SYNTHETIC_KINDS | RECORDED_KINDS
 
 
-def generate_scenario(kind: str, seed: int, site_count: int | None = None, data_directory: DataDirectory | None = None) -> Json:
+def generate_scenario(
+    kind: str, seed: int, site_count: int | None = None, data_directory: DataDirectory | None = None
+) -> Json:
     """Return a scenario that depends only on the arguments. All kinds of one seed and size share their network."""
-    network = topology.make_geographic_network(random.Random(f"network {seed}"), site_count or (64 if kind == "festival" else 8))
+    network = topology.make_geographic_network(
+        random.Random(f"network {seed}"), site_count or (64 if kind == "festival" else 8)
+    )
     generator = random.Random(f"workload {seed}")
     scenario: Json = {
         "name": kind if site_count is None else f"{kind}_{site_count}",

@@ -63,7 +63,9 @@ def make_links(generator: random.Random, names: list[str], get_delay_ms: Callabl
     for first, second in itertools.combinations(names, 2):
         delay_ms = round(get_delay_ms(first, second))
         mbps = min(400, max(80, round(10_000 / max(delay_ms, 1) * generator.uniform(0.8, 1.4), -1)))
-        links.append({"sites": [first, second], "mbps": mbps, "delay_ms": delay_ms, "jitter_ms": 1, "loss_percent": 0.02})
+        links.append(
+            {"sites": [first, second], "mbps": mbps, "delay_ms": delay_ms, "jitter_ms": 1, "loss_percent": 0.02}
+        )
     return links
 
 
@@ -99,5 +101,7 @@ def make_city_network(generator: random.Random, site_count: int, round_trips_ms:
     city_by_name = dict(zip(names, cities, strict=True))
     return {
         "sites": make_sites(generator, names),
-        "links": make_links(generator, names, lambda first, second: round_trips_ms[city_by_name[second]][city_by_name[first]] / 2),
+        "links": make_links(
+            generator, names, lambda first, second: round_trips_ms[city_by_name[second]][city_by_name[first]] / 2
+        ),
     }

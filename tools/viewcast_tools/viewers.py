@@ -26,7 +26,10 @@ class Audience:
     popularity_exponent: float = 0.0
 
     def draw_site(self, excluded_name: str) -> Json:
-        weights = [0 if site["name"] == excluded_name else (index + 1) ** -self.popularity_exponent for index, site in enumerate(self.sites)]
+        weights = [
+            0 if site["name"] == excluded_name else (index + 1) ** -self.popularity_exponent
+            for index, site in enumerate(self.sites)
+        ]
         return self.generator.choices(self.sites, weights)[0]
 
     def draw_ranking(self, own_site: str, focus: Json | None = None) -> list[str]:
@@ -51,7 +54,11 @@ def make_viewers(sites: list[Json], viewer_count: int, make_view: Callable[[Json
 
 def make_storm_rankings(audience: Audience, own_site: str, storm_times_s: Sequence[float]) -> Json:
     generator = audience.generator
-    times_s = [round(time_s + generator.uniform(0, STORM_DURATION_S), 3) for time_s in storm_times_s if generator.random() < STORM_VIEWER_SHARE]
+    times_s = [
+        round(time_s + generator.uniform(0, STORM_DURATION_S), 3)
+        for time_s in storm_times_s
+        if generator.random() < STORM_VIEWER_SHARE
+    ]
     return {"rankings": [{"time_s": time_s, "streams": audience.draw_ranking(own_site)} for time_s in [0, *times_s]]}
 
 
@@ -76,7 +83,11 @@ def make_walk(audience: Audience, own_site: str, duration_s: float) -> Json:
             bearing, radius_m = generator.uniform(0, math.tau), generator.uniform(2.8, 4.0)
         speed = 0.8 * speed + generator.gauss(0, 0.12)
         bearing += speed
-        return (center[0] + radius_m * math.cos(bearing), EYE_HEIGHT_M, center[2] + radius_m * math.sin(bearing)), center
+        return (
+            center[0] + radius_m * math.cos(bearing),
+            EYE_HEIGHT_M,
+            center[2] + radius_m * math.sin(bearing),
+        ), center
 
     return make_poses(duration_s, 1.0, get_pose)
 
