@@ -45,11 +45,11 @@ std::optional<Verdict> run_with_invariants(Simulation& simulation) {
   return std::nullopt;
 }
 
-double compute_recovered_quality(const checker::Report& report) {
-  const auto qualities = std::span(report.scores.quality_by_second)
-                             .last((kMeasurementTime + kDrainTime).count())
-                             .first(kMeasurementTime.count());
-  return std::reduce(qualities.begin(), qualities.end()) / static_cast<double>(qualities.size());
+double compute_recovered_quality(const scenario::Scenario& schedule, const checker::Report& report) {
+  const auto end_second = static_cast<size_t>(schedule.duration_s) - kDrainTime.count();
+  std::vector<double> qualities = report.scores.quality_by_second;
+  qualities.resize(end_second);  // It ends with the last second in which a viewer has a ranking.
+  return std::reduce(qualities.end() - kMeasurementTime.count(), qualities.end()) / kMeasurementTime.count();
 }
 
 // A viewer that leaves for good changes the demand, so it leaves in the run without faults too.
@@ -57,9 +57,9 @@ double measure_fault_free_quality(scenario::Scenario schedule) {
   std::erase_if(schedule.events, [](const scenario::Event& event) {
     return event.duration_s || !std::holds_alternative<scenario::ViewerFault>(event.action);
   });
-  Simulation simulation(std::move(schedule));
+  Simulation simulation(schedule);
   simulation.run_to_end();
-  return compute_recovered_quality(checker::check_run(simulation.get_scenario(), simulation.collect_history()));
+  return compute_recovered_quality(schedule, checker::check_run(schedule, simulation.collect_history()));
 }
 
 }  // namespace
@@ -77,7 +77,7 @@ Verdict check_schedule(const scenario::Scenario& schedule) {
     const checker::Violation first = std::ranges::min(report.violations, {}, &checker::Violation::time);
     return {first.kind, fmt::format("at {:.3f} s: {}: {}", to_seconds(first.time), first.subject, first.detail)};
   }
-  const double quality = compute_recovered_quality(report);
+  const double quality = compute_recovered_quality(schedule, report);
   if (quality >= kTargetRecoveredShare) return {};  // No run can score more than 1.
   const double fault_free_quality = measure_fault_free_quality(schedule);
   return {

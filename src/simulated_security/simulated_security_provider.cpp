@@ -2,12 +2,10 @@
 // its plaintext, its number, its direction and the connection's context.
 #include "simulated_security/simulated_security_provider.h"
 
-#define XXH_INLINE_ALL
-#include <xxhash.h>
-
 #include <algorithm>
 #include <cstring>
 
+#include "base/xxhash.h"
 #include "wire/codec.h"
 
 namespace viewcast {

@@ -4,7 +4,13 @@
 
 namespace viewcast::simulator {
 
+namespace {
+
 using network_model::Route;
+
+constexpr size_t kCacheLineSize = 64;
+
+}  // namespace
 
 SiteNetwork::SiteNetwork(const scenario::Scenario& scenario, size_t site_index, network_model::NetworkModel& model,
                          Step first_step)
@@ -98,6 +104,9 @@ void SiteNetwork::pass_downlink(Datagram datagram) {
 }
 
 void SiteNetwork::receive_arrival(Datagram& datagram) {
+  // The bytes have left the CPU's cache while they were in flight.
+  const ByteSpan bytes = datagram.buffer.get_bytes();
+  for (size_t offset = 0; offset < bytes.size(); offset += kCacheLineSize) __builtin_prefetch(&bytes[offset]);
   if (datagram.is_duplicated) {
     Datagram copy{.buffer = DatagramBuffer(datagram.buffer.get_size()),
                   .source = datagram.source,

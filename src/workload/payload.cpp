@@ -1,13 +1,10 @@
 #include "workload/payload.h"
 
-#include <xxhash.h>
-#ifdef __x86_64__
-#include <xxh_x86dispatch.h>  // Redirects XXH3_64bits to the widest vector instructions that the CPU has.
-#endif
-
 #include <algorithm>
 #include <array>
 #include <cstring>
+
+#include "base/xxhash.h"
 
 namespace viewcast::workload {
 namespace {
