@@ -2,6 +2,7 @@
 //
 // Variants: "remote" puts every process in its own site, so the uplink scheduler and the capacity estimator handle
 // every packet; "local" puts all in one site; "remote-no-gro" is "remote" with the relay reading packet by packet.
+// The relay and the sinks batch their wakeups as gateways do, except in "remote-unbatched".
 #include <fmt/core.h>
 
 #include "link/transport.h"
@@ -28,7 +29,9 @@ class Node : public Endpoint, public TransportListener {
       : security_(create_tls_security_provider(authority.issue_credential(
             {Role::kGateway, options.variant == "local" ? "site" : fmt::format("site{}", index), index}))),
         host_({.listen_address = index == kRelayIndex ? kRelayAddress : SocketAddress{kRelayAddress.ip, 0},
-               .is_receive_offload_enabled = index != kRelayIndex || options.variant != "remote-no-gro"}),
+               .is_receive_offload_enabled = index != kRelayIndex || options.variant != "remote-no-gro",
+               .busy_turn_interval =
+                   index == kSourceIndex || options.variant == "remote-unbatched" ? 0us : kRelayTurnInterval}),
         transport_({.uplink_capacity = kLineRate,
                     .downlink_capacity = kLineRate,
                     .deadline = kDeadline,
@@ -106,7 +109,7 @@ int main(int argument_count, char** arguments) {
   const Authority authority = Authority::create_space("benchmark");
   const RelaySystem system{
       .name = "viewcast",
-      .variants = {"remote", "local", "remote-no-gro"},
+      .variants = {"remote", "local", "remote-no-gro", "remote-unbatched"},
       .run_relay = [&](const RelayOptions& options) { Node(authority, options, kRelayIndex).run_node(); },
       .run_source = [&](const RelayOptions& options,
                         FrameSource& source) { SourceNode(authority, options, source).run_node(); },

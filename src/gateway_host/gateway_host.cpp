@@ -110,7 +110,7 @@ void write_statistics(const std::filesystem::path& path, const Gateway& gateway,
 void run_gateway(const GatewayHostOptions& options) {
   GatewayFile file = load_gateway_file(options.configuration_file);
   const std::unique_ptr<SecurityProvider> security = load_security(file, options.configuration_file);
-  UdpHost host({.listen_address = file.listen_address});
+  UdpHost host({.listen_address = file.listen_address, .busy_turn_interval = kRelayTurnInterval});
   file.gateway.receive_buffer_size = host.get_receive_buffer_size();
   HostedGateway hosted(file, *security, host);
   for (const int signal_number : {SIGTERM, SIGINT}) {

@@ -13,6 +13,7 @@
 #include "runtime/process_clock.h"
 #include "runtime/receive_batch.h"
 #include "runtime/send_batch.h"
+#include "runtime/turn_limiter.h"
 
 namespace viewcast {
 namespace {
@@ -27,7 +28,9 @@ constexpr unsigned long kTimerSlackNs = 1000;  // The kernel's default is 50 us.
 class UdpHost::Implementation {
  public:
   explicit Implementation(const UdpHostConfig& config)
-      : socket(config), wakeup_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {}
+      : socket(config),
+        turn_limiter_(config.busy_turn_interval, socket.get_receive_buffer_size()),
+        wakeup_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {}
 
   void run_endpoint(Endpoint& endpoint) {
     check_system_call(prctl(PR_SET_TIMERSLACK, kTimerSlackNs), "prctl");
@@ -37,7 +40,10 @@ class UdpHost::Implementation {
       std::array<pollfd, 3> requests = {{{.fd = socket.get_descriptor(), .events = POLLIN},
                                          {.fd = wakeup_.get(), .events = POLLIN},
                                          {.fd = signals_.get(), .events = POLLIN}}};
+      const TimePoint turn_time = turn_limiter_.get_next_turn_time();
+      if (turn_time > read_process_clock()) wait_for_events({}, turn_time);
       wait_for_events(requests, next_time);
+      turn_limiter_.record_turn(read_process_clock());
       if (requests[0].revents != 0) receive_datagrams(endpoint);
       if (requests[2].revents != 0) run_signal_handlers();
       // Read first, so that the tasks which were posted before request_stop still run.
@@ -118,6 +124,7 @@ class UdpHost::Implementation {
 
   ReceiveBatch receive_batch_{socket, counters};
   TimePoint endpoint_time_ = kDistantPast;  // The latest time that was passed to the endpoint.
+  TurnLimiter turn_limiter_;
   FileDescriptor wakeup_;
   std::atomic<bool> is_wakeup_pending_ = false;
   std::mutex task_mutex_;

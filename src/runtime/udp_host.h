@@ -12,6 +12,8 @@
 
 namespace viewcast {
 
+inline constexpr Duration kRelayTurnInterval = 2ms;
+
 struct UdpHostConfig {
   // The default, [::]:0, takes a free port on every IPv4 and IPv6 address. A socket bound to an IPv4 address reaches
   // only IPv4 peers.
@@ -20,6 +22,9 @@ struct UdpHostConfig {
   size_t socket_buffer_size = size_t{8} << 20;
   // Off only to measure a receiver whose network interface does not coalesce datagrams.
   bool is_receive_offload_enabled = true;
+  // Under sustained load the loop turns once per interval, which delays datagrams, tasks and timers by up to that much;
+  // see turn_limiter.h. Gateways use kRelayTurnInterval. Clients, whose timers decide presentation, use 0.
+  Duration busy_turn_interval{};
 };
 
 struct UdpHostCounters {
