@@ -13,6 +13,8 @@ target_link_libraries(viewcast PRIVATE
   viewcast_checker
 
   viewcast_gateway_host
+  viewcast_monitoring
+  viewcast_report
 
   viewcast_fault_search
   viewcast_simulator

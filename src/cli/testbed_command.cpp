@@ -7,12 +7,14 @@
 #include "testbed/demo.h"
 #include "testbed/run_merge.h"
 #include "testbed/testbed.h"
+#include "testbed/web_deployment.h"
 
 namespace viewcast {
 namespace {
 
 struct TestbedArguments {
   std::string scenario_file;
+  std::string web_site_name;
   scenario::Overrides overrides;
   testbed::TestbedOptions options;
   testbed::MachineOptions machines;
@@ -26,6 +28,9 @@ void run_testbed(TestbedArguments& arguments) {
   scenario::Scenario scenario = scenario::load_scenario(arguments.scenario_file);
   scenario::apply_overrides(arguments.overrides, scenario);
   if (!arguments.machines.hosts.empty()) arguments.options.machines = arguments.machines;
+  if (!arguments.web_site_name.empty()) {
+    arguments.options.hooks = testbed::make_web_hooks(scenario, arguments.web_site_name, testbed::WebAddress::kOfRun);
+  }
   const testbed::RunReport report = testbed::run_testbed(scenario, arguments.options);
   if (!report.was_interrupted) {
     fmt::print("{}", testbed::format_run_report_text(report));
@@ -70,6 +75,8 @@ const CommandRegistration kTestbedRegistration([](CLI::App& application) {
   command->add_flag_callback(
       "--no-emulator", [arguments] { arguments->options.uses_emulator = false; }, "Use the real network between sites");
   add_machine_options(*command, arguments->machines);
+  command->add_option("--web", arguments->web_site_name,
+                      "Film dancers, and serve the viewer and dashboard at this site");
   command->callback([arguments] { run_testbed(*arguments); });
 });
 

@@ -5,12 +5,10 @@
 
 #include "base/error.h"
 #include "security/security_provider.h"
+#include "wire/client_messages.h"
 
 namespace viewcast {
 namespace {
-
-// Lets a gateway tell within a few hundred milliseconds that a client is gone.
-constexpr Duration kClientHeartbeatInterval = 100ms;
 
 // A client has no path to another site, so it has no uplink or downlink to share.
 TransportConfig make_transport_config(const ClientHost& host) {

@@ -4,12 +4,14 @@
 
 #include <csignal>
 #include <fstream>
+#include <future>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
 #include "gateway/gateway_context.h"
 #include "gateway_host/revocation_file.h"
 #include "gateway_host/status_log.h"
+#include "gateway_web/gateway_web_service.h"
 #include "runtime/address_text.h"
 #include "runtime/process_clock.h"
 #include "runtime/udp_host.h"
@@ -19,6 +21,7 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kHousekeepingInterval = 500ms;
+constexpr Duration kStatusTimeout = 1s;
 
 std::unique_ptr<SecurityProvider> load_security(const GatewayFile& file, const std::filesystem::path& path) {
   const Credential credential = Credential::load_file(file.credential_file);
@@ -87,8 +90,31 @@ class HostedGateway final : public Endpoint {
   bool is_stop_requested_ = false;
 };
 
+GatewayStatus get_host_status(TimePoint now, const Gateway& gateway, const UdpHost& host) {
+  GatewayStatus status = gateway.get_status(now);
+  status.drops.push_back({"socket_receive", host.get_counters().receive_drop_count});
+  status.drops.push_back({"socket_send", host.get_counters().send_drop_count});
+  return status;
+}
+
+// Called on the HTTP listener's thread.
+std::optional<SpaceStatus> read_status(StatusScope scope, Gateway& gateway, UdpHost& host) {
+  const auto result = std::make_shared<std::promise<SpaceStatus>>();
+  std::future<SpaceStatus> future = result->get_future();
+  host.post_task([scope, result, &gateway, &host](TimePoint now) {
+    SpaceStatus status{.gateway = get_host_status(now, gateway, host)};
+    if (scope == StatusScope::kSpace) {
+      gateway.request_space_status(now);
+      status.remote_gateways = gateway.get_remote_statuses();
+    }
+    result->set_value(std::move(status));
+  });
+  if (future.wait_for(kStatusTimeout) != std::future_status::ready) return std::nullopt;
+  return future.get();
+}
+
 void write_statistics(const std::filesystem::path& path, const Gateway& gateway, const UdpHost& host) {
-  const GatewayStatus status = gateway.get_status(read_process_clock());
+  const GatewayStatus status = get_host_status(read_process_clock(), gateway, host);
   const TransportStatistics statistics = gateway.get_transport_statistics();
   nlohmann::json document = {
       {"version", 1}, {"takeover_count", status.takeover_count}, {"uptime_s", to_seconds(status.uptime)}};
@@ -98,8 +124,6 @@ void write_statistics(const std::filesystem::path& path, const Gateway& gateway,
     document["uplink_bytes"][kind] = statistics.uplink_bytes.at(index);
   }
   for (const DropCount& drop : status.drops) document["drops"][drop.cause] = drop.count;
-  document["drops"]["socket_receive"] = host.get_counters().receive_drop_count;
-  document["drops"]["socket_send"] = host.get_counters().send_drop_count;
   if (!(std::ofstream(path) << document << std::flush)) {
     throw InputError(fmt::format("{}: the statistics file cannot be written", path.string()));
   }
@@ -118,6 +142,16 @@ void run_gateway(const GatewayHostOptions& options) {
   }
   hosted.write_log(read_process_clock(), fmt::format("{} listens on {}", format_identity(security->get_identity()),
                                                      format_socket_address(host.get_local_address())));
+  std::optional<GatewayWebService> web_service;
+  if (file.http) {
+    try {
+      web_service.emplace(*file.http, host.get_local_address(), file.gateway.deadline,
+                          [&](StatusScope scope) { return read_status(scope, hosted.get_gateway(), host); });
+    } catch (const InputError& error) {
+      throw InputError(fmt::format("{}: {}", options.configuration_file.string(), error.what()));
+    }
+    hosted.write_log(read_process_clock(), "serves " + web_service->get_url());
+  }
   host.run_endpoint(hosted);
   hosted.write_log(read_process_clock(), "stopped");
   if (!options.statistics_file.empty()) write_statistics(options.statistics_file, hosted.get_gateway(), host);

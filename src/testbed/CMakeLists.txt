@@ -1,5 +1,5 @@
 viewcast_add_module(testbed DEPENDS viewcast_checker viewcast_client viewcast_config viewcast_emulator viewcast_security
-                                    viewcast_workload)
+                                    viewcast_volumetric viewcast_workload)
 add_custom_command(OUTPUT demo_scenario.inc
   COMMAND ${CMAKE_COMMAND} -E echo_append "R\"json(" > demo_scenario.inc
   COMMAND ${CMAKE_COMMAND} -E cat ${PROJECT_SOURCE_DIR}/scenarios/rehearsal.json >> demo_scenario.inc

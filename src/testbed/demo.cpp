@@ -1,6 +1,7 @@
 #include "testbed/demo.h"
 
 #include <fmt/core.h>
+#include <unistd.h>
 
 #include <algorithm>
 
@@ -8,6 +9,7 @@
 #include "history/history_files.h"
 #include "scenario/scenario_file.h"
 #include "testbed/testbed.h"
+#include "testbed/web_deployment.h"
 
 namespace viewcast::testbed {
 namespace {
@@ -17,6 +19,7 @@ constexpr std::string_view kScenarioText =
     ;
 
 constexpr int kBarWidth = 30;
+constexpr double kBrowsingDurationS = 600;
 
 // Leaves at least half of the cores idle, because the gateways and the emulator need to run on time.
 double choose_rate_scale(size_t core_count) {
@@ -64,6 +67,21 @@ void print_summary(const scenario::Scenario& scenario, const checker::Scores& sc
              scores.latency_ms.p99);
 }
 
+RunReport run_with_pages(const scenario::Scenario& scenario, const std::filesystem::path& output_directory) {
+  return run_testbed(scenario,
+                     {.output_directory = output_directory,
+                      .hooks = make_web_hooks(scenario, scenario.sites.front().name, WebAddress::kLocalhostIfFree)});
+}
+
+// The scored run is too short to explore the pages. An open page reconnects by itself.
+void run_for_browsing(scenario::Scenario scenario, const std::filesystem::path& output_directory) {
+  fmt::print("\nThe studios start again for {:g} minutes, unscored, so that you can look around. Ctrl-C ends that.\n",
+             kBrowsingDurationS / 60);
+  scenario.duration_s = kBrowsingDurationS;
+  run_with_pages(scenario, output_directory);
+  std::filesystem::remove_all(output_directory);
+}
+
 }  // namespace
 
 int run_demo(const DemoOptions& options) {
@@ -74,14 +92,16 @@ int run_demo(const DemoOptions& options) {
                             scenario);
   print_introduction(scenario);
 
-  const TestbedOptions testbed_options{.output_directory = options.output_directory};
-  const RunReport run_report = run_testbed(scenario, testbed_options);
+  const RunReport run_report = run_with_pages(scenario, options.output_directory);
   if (run_report.was_interrupted) return get_exit_code(run_report);
 
   const checker::Report report = checker::check_run(scenario, history::read_run_history(options.output_directory));
   print_summary(scenario, report.scores);
   fmt::print("{}\n{}Every score: viewcast check {}\n", format_run_report_text(run_report),
              checker::format_violations(report), options.output_directory.string());
+  const bool is_interactive = isatty(STDIN_FILENO) != 0 && isatty(STDOUT_FILENO) != 0;
+  if (is_interactive && !options.duration_s && get_exit_code(run_report) == 0)
+    run_for_browsing(scenario, options.output_directory / "browsing");
   return get_exit_code(run_report);
 }
 

@@ -79,6 +79,7 @@ std::string format_run_report_json(const scenario::Scenario& scenario, const Run
   Json json{{"version", kFormatVersion},
             {"interrupted", report.was_interrupted},
             {"failures", report.failures},
+            {"start_time_us", report.start_time.count()},
             {"available_core_count", report.available_core_count},
             {"camera_cpu_cores", report.camera_cpu_cores},
             {"viewer_cpu_cores", report.viewer_cpu_cores},

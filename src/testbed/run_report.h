@@ -27,6 +27,7 @@ struct RunReport {
   double viewer_cpu_cores = 0;
   double launcher_cpu_cores = 0;  // Includes the emulator.
   size_t available_core_count = 0;
+  Duration start_time{};  // Time 0 on CLOCK_MONOTONIC, for a client that the launcher did not start.
   std::optional<emulator::EmulatorReport> emulator;
   std::optional<ClockReport> clock;  // For a run on several machines.
 };

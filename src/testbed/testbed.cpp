@@ -100,6 +100,7 @@ RunReport run_testbed(const scenario::Scenario& scenario, const TestbedOptions& 
   RunReport report = supervisor.stop_processes();
   if (emulator) report.emulator = std::move(emulator_report);
   if (alignment) report.clock = alignment->stop();
+  report.start_time = clock.get_start_time();
   report.available_core_count = count_available_cores();
   scenario::write_text_file(directory / "testbed.json", format_run_report_json(scenario, report));
   return report;

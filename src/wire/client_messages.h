@@ -16,6 +16,8 @@ namespace viewcast {
 inline constexpr size_t kMaxRankingLength = 64;
 // The longest silence of a gateway toward a viewer or camera.
 inline constexpr Duration kGatewayHeartbeatInterval = 50ms;
+// Lets a gateway tell within a few hundred milliseconds that a client is gone.
+inline constexpr Duration kClientHeartbeatInterval = 100ms;
 
 // Among the gateways of one site that claim is_active, the highest term wins, then the lowest gateway index.
 struct GatewayRole {

@@ -1,0 +1,1 @@
+viewcast_add_module(gateway_web DEPENDS viewcast_monitoring viewcast_web_bridge)

@@ -1,0 +1,1 @@
+viewcast_add_module(web_bridge DEPENDS viewcast_http viewcast_link viewcast_runtime viewcast_security viewcast_wire)

@@ -1,0 +1,44 @@
+// Usage: node build.js OUTPUT_DIRECTORY. Expects OUTPUT_DIRECTORY/package/viewcast_core.wasm, completes that npm package,
+// and writes the pages to OUTPUT_DIRECTORY/assets. The pages load the package's own bundle.
+// The tests and the benchmark go to OUTPUT_DIRECTORY/tests and OUTPUT_DIRECTORY/bench.
+import { execFileSync } from "node:child_process";
+import { copyFileSync, rmSync } from "node:fs";
+import { build } from "esbuild";
+
+const outputDirectory = process.argv[2];
+const packageDirectory = `${outputDirectory}/package`;
+const assetDirectory = `${outputDirectory}/assets`;
+const common = { bundle: true, format: "esm", target: "es2022", logLevel: "warning" };
+
+await build({ ...common, entryPoints: ["sdk/src/index.ts"], outfile: `${packageDirectory}/viewcast.js` });
+execFileSync("node_modules/.bin/tsc", ["--project", "sdk", "--outDir", packageDirectory], { stdio: "inherit" });
+
+rmSync(assetDirectory, { recursive: true, force: true });
+await build({
+  ...common,
+  entryPoints: ["pages/viewer/viewer.ts", "pages/dashboard/dashboard.ts", "pages/*.html", "pages/*.css", "examples/*"],
+  entryNames: "[name]",
+  outdir: assetDirectory,
+  loader: { ".html": "copy" },
+  minify: true,
+  plugins: [
+    {
+      name: "external-package",
+      setup: (bundler) =>
+        bundler.onResolve({ filter: /^viewcast$/ }, () => ({ path: "./viewcast.js", external: true })),
+    },
+  ],
+});
+await build({
+  ...common,
+  entryPoints: ["tests/*_test.ts", "bench/*.ts"],
+  outdir: outputDirectory,
+  outExtension: { ".js": ".cjs" },
+  format: "cjs",
+  platform: "node",
+  packages: "external",
+});
+copyFileSync("node_modules/three/LICENSE", `${assetDirectory}/three-license.txt`);
+for (const name of ["viewcast.js", "viewcast_core.wasm"]) {
+  copyFileSync(`${packageDirectory}/${name}`, `${assetDirectory}/${name}`);
+}

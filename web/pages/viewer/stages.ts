@@ -1,0 +1,105 @@
+// The scenery: a floor grid, and for each site a lit stage, its name, and its cameras in the colour of their state.
+import * as THREE from "three";
+import type { CameraLayout, SiteLayout } from "viewcast";
+import type { StreamState } from "./view_state.js";
+
+const STAGE_RADIUS = 1.5;
+const FRUSTUM_DEPTH = 0.09;
+const STATE_COLORS = { unranked: 0x2c3854, joining: 0xffc45c, granted: 0x4fdca4, refused: 0xff7085 };
+
+function paintTexture(
+  width: number,
+  height: number,
+  paint: (context: CanvasRenderingContext2D) => void,
+): THREE.Texture {
+  const canvas = Object.assign(document.createElement("canvas"), { width, height });
+  paint(canvas.getContext("2d") as CanvasRenderingContext2D);
+  return Object.assign(new THREE.CanvasTexture(canvas), { colorSpace: THREE.SRGBColorSpace, anisotropy: 8 });
+}
+
+function paintStageLight(context: CanvasRenderingContext2D): void {
+  const gradient = context.createRadialGradient(256, 256, 0, 256, 256, 256);
+  const stops = [
+    [0, 0.24],
+    [0.84, 0.05],
+    [0.885, 0.14],
+    [0.892, 0.9],
+    [0.902, 0.9],
+    [0.91, 0.12],
+    [1, 0],
+  ] as const;
+  for (const [offset, opacity] of stops) gradient.addColorStop(offset, `rgba(108, 170, 255, ${opacity})`);
+  context.fillStyle = gradient;
+  context.fillRect(0, 0, 512, 512);
+}
+
+function createLabel(text: string): THREE.Sprite {
+  const map = paintTexture(512, 128, (context) => {
+    Object.assign(context, {
+      font: "600 72px Inter, system-ui, sans-serif",
+      fillStyle: "#c9d6ee",
+      textAlign: "center",
+    });
+    context.fillText(text, 256, 88, 500);
+  });
+  const label = new THREE.Sprite(new THREE.SpriteMaterial({ map, depthWrite: false }));
+  label.scale.set(1.1, 0.275, 1);
+  return label;
+}
+
+function createFrustum(camera: CameraLayout) {
+  const x = FRUSTUM_DEPTH * Math.tan(camera.horizontalFovRadians / 2);
+  const y = FRUSTUM_DEPTH * Math.tan(camera.verticalFovRadians / 2);
+  const getCorner = (index: number) =>
+    new THREE.Vector3(index % 4 < 2 ? x : -x, (index + 1) % 4 < 2 ? y : -y, -FRUSTUM_DEPTH);
+  const points = [0, 1, 2, 3].flatMap((index) => [
+    new THREE.Vector3(),
+    getCorner(index),
+    getCorner(index),
+    getCorner(index + 1),
+  ]);
+  const frustum = new THREE.LineSegments(
+    new THREE.BufferGeometry().setFromPoints(points),
+    new THREE.LineBasicMaterial(),
+  );
+  frustum.position.set(...camera.position);
+  frustum.quaternion.set(...camera.orientation);
+  return frustum;
+}
+
+export class StageLayer extends THREE.Group {
+  readonly #frustums = new Map<string, ReturnType<typeof createFrustum>>();
+  readonly #resources: { dispose(): void }[] = [];
+  readonly #grid = new THREE.GridHelper(120, 120, 0x1a2338, 0x1a2338);
+  readonly #lightGeometry = new THREE.PlaneGeometry(2 * STAGE_RADIUS, 2 * STAGE_RADIUS).rotateX(-Math.PI / 2);
+  readonly #lightMaterial = new THREE.MeshBasicMaterial({
+    map: paintTexture(512, 512, paintStageLight),
+    transparent: true,
+    depthWrite: false,
+  });
+
+  setLayout(sites: SiteLayout[]): void {
+    for (const resource of this.#resources.splice(0)) resource.dispose();
+    this.#frustums.clear();
+    this.clear().add(this.#grid);
+    for (const site of sites) {
+      const light = new THREE.Mesh(this.#lightGeometry, this.#lightMaterial);
+      light.position.set(...site.stage).y += 0.002;
+      const label = createLabel(site.name);
+      label.position.set(...site.stage).y += 2.35;
+      this.add(light, label);
+      this.#resources.push(label.material, label.material.map as THREE.Texture);
+      for (const camera of site.cameras) {
+        const frustum = createFrustum(camera);
+        this.add(frustum);
+        this.#frustums.set(camera.stream, frustum);
+        this.#resources.push(frustum.geometry, frustum.material);
+      }
+    }
+  }
+
+  showStates(states: Map<string, StreamState>): void {
+    for (const [stream, frustum] of this.#frustums)
+      frustum.material.color.set(STATE_COLORS[states.get(stream)?.state ?? "unranked"]);
+  }
+}

@@ -1,0 +1,57 @@
+// What the page knows from the viewer's events: the ranking, each stream's state, and the recent instants.
+import type { RefusalReason, ViewerEvent } from "viewcast";
+
+export type StreamState = { state: "joining" | "granted" } | { state: "refused"; reason: RefusalReason };
+
+const WINDOW_MS = 2000;
+
+export class ViewState {
+  readonly #rankings = new Map<number, string[]>(); // By view, from the one in effect to the latest.
+  readonly #states = new Map<string, StreamState>();
+  #effectiveRanking: string[] = [];
+  #latestRanking: string[] = [];
+  #instants: { timeMs: number; latencyMs: number; size: number }[] = [];
+
+  applyEvent(event: ViewerEvent, timeMs: number): void {
+    if (event.type === "stream_status") {
+      this.#states.set(event.stream, event);
+    } else if (event.type === "view_sent") {
+      this.#latestRanking = event.ranking;
+      this.#rankings.set(event.viewId, event.ranking);
+      this.#expireStates();
+    } else if (event.type === "instant") {
+      this.#effectiveRanking = this.#rankings.get(event.viewId) ?? [];
+      for (const viewId of this.#rankings.keys()) if (viewId < event.viewId) this.#rankings.delete(viewId);
+      this.#expireStates();
+      this.#instants.push({
+        timeMs,
+        latencyMs: timeMs - Math.min(...event.frames.map((frame) => frame.captureTimeMs)),
+        size: event.frames.reduce((sum, frame) => sum + frame.payload.length, 0),
+      });
+    }
+    this.#instants = this.#instants.filter((instant) => instant.timeMs > timeMs - WINDOW_MS);
+  }
+
+  /** In rank order. */
+  getStreamStates(): Map<string, StreamState> {
+    return new Map(this.#latestRanking.map((stream) => [stream, this.#states.get(stream) ?? { state: "joining" }]));
+  }
+
+  getRates(): { instantsPerSecond: number; mbps: number; latencyMs: number | undefined } {
+    const instants = this.#instants.filter((instant) => instant.timeMs > performance.now() - WINDOW_MS);
+    const sumField = (field: "latencyMs" | "size") => instants.reduce((sum, instant) => sum + instant[field], 0);
+    return {
+      instantsPerSecond: (1000 * instants.length) / WINDOW_MS,
+      mbps: (8 * sumField("size")) / WINDOW_MS / 1000,
+      latencyMs: instants.length === 0 ? undefined : sumField("latencyMs") / instants.length,
+    };
+  }
+
+  // A status lasts until both the view in effect and the latest view omit its stream.
+  #expireStates(): void {
+    for (const stream of this.#states.keys()) {
+      if (!this.#latestRanking.includes(stream) && !this.#effectiveRanking.includes(stream))
+        this.#states.delete(stream);
+    }
+  }
+}

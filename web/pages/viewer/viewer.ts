@@ -1,0 +1,111 @@
+// The viewer page: gives the rendering camera's pose to the viewer, and draws the instants that it returns.
+import * as THREE from "three";
+import { Viewer, type Viewpoint } from "viewcast";
+import { getElement, getErrorMessage, loadToken, setNotice } from "../dom.js";
+import { Navigation } from "./navigation.js";
+import { renderPanel } from "./panel.js";
+import { PointCloudLayer } from "./point_clouds.js";
+import { StageLayer } from "./stages.js";
+import { ViewState } from "./view_state.js";
+
+const BACKGROUND_COLOR = 0x090c15;
+const VIEWPOINT_INTERVAL_MS = 1000 / 30;
+const PANEL_INTERVAL_MS = 200;
+
+const canvas = getElement("scene");
+const camera = new THREE.PerspectiveCamera(55, 1, 0.1, 200);
+// WebXR poses are relative to the camera's parent, which puts the headset where the desktop viewpoint was.
+const cameraRig = new THREE.Group().add(camera);
+const navigation = new Navigation(camera, canvas);
+const stages = new StageLayer();
+const clouds = new PointCloudLayer();
+const view = new ViewState();
+let shownLayout = "";
+
+function getViewpoint(): Viewpoint {
+  // The cone reaches a little past the left and right edges, where a dancer is still partly visible.
+  const halfExtent = 1 / Math.min(camera.projectionMatrix.elements[0], camera.projectionMatrix.elements[5]);
+  return {
+    position: camera.getWorldPosition(new THREE.Vector3()).toArray(),
+    orientation: camera.getWorldQuaternion(new THREE.Quaternion()).toArray(),
+    fovRadians: Math.min(2 * Math.atan(halfExtent) + 0.15, Math.PI),
+    maxStreamCount: (getElement("stream-count") as HTMLInputElement).valueAsNumber,
+  };
+}
+
+function refreshPage(viewer: Viewer): void {
+  const sites = viewer.getLayout().filter((site) => site.cameras.length > 0);
+  const layout = JSON.stringify(sites);
+  if (layout !== shownLayout) {
+    shownLayout = layout;
+    stages.setLayout(sites);
+    navigation.setLayout(sites);
+  }
+  stages.showStates(view.getStreamStates());
+  if (view.getRates().instantsPerSecond === 0) void clouds.showInstant([]);
+  renderPanel(view, viewer.getStatus(), clouds.pointCount);
+  setNotice(
+    clouds.decodeError === undefined ? undefined : `A stream cannot be shown: ${getErrorMessage(clouds.decodeError)}`,
+  );
+}
+
+async function offerVirtualReality(renderer: THREE.WebGLRenderer): Promise<void> {
+  const system = navigator.xr;
+  if (!system || !(await system.isSessionSupported("immersive-vr"))) return;
+  renderer.xr.enabled = true;
+  renderer.xr.addEventListener("sessionend", () => {
+    camera.position.applyMatrix4(cameraRig.matrixWorld);
+    cameraRig.position.set(0, 0, 0);
+    cameraRig.rotation.y = 0;
+    resizeCanvas(renderer);
+  });
+  getElement("enter-vr").hidden = false;
+  getElement("enter-vr").onclick = async () => {
+    const session = await system.requestSession("immersive-vr", { requiredFeatures: ["local-floor"] });
+    cameraRig.position.copy(camera.position).setY(0);
+    cameraRig.rotation.y = new THREE.Euler().setFromQuaternion(camera.quaternion, "YXZ").y;
+    await renderer.xr.setSession(session);
+  };
+}
+
+function resizeCanvas(renderer: THREE.WebGLRenderer): void {
+  if (renderer.xr.isPresenting) return;
+  renderer.setPixelRatio(Math.min(devicePixelRatio, 2));
+  renderer.setSize(innerWidth, innerHeight, false);
+  camera.aspect = innerWidth / innerHeight;
+  camera.fov = 55;
+  camera.updateProjectionMatrix();
+}
+
+function startRendering(): void {
+  const renderer = new THREE.WebGLRenderer({ canvas, antialias: true });
+  const scene = new THREE.Scene().add(cameraRig, stages, clouds);
+  scene.background = new THREE.Color(BACKGROUND_COLOR);
+  scene.fog = new THREE.Fog(BACKGROUND_COLOR, 6, 30);
+  resizeCanvas(renderer);
+  addEventListener("resize", () => resizeCanvas(renderer));
+  let previousTimeMs = performance.now();
+  renderer.setAnimationLoop((timeMs) => {
+    if (!renderer.xr.isPresenting) navigation.advance(Math.max(timeMs - previousTimeMs, 0) / 1000);
+    previousTimeMs = timeMs;
+    renderer.render(scene, camera);
+  });
+  void offerVirtualReality(renderer);
+}
+
+try {
+  startRendering();
+  const viewer = await Viewer.connect({
+    urls: [location.origin],
+    token: loadToken(),
+    ranker: new URLSearchParams(location.search).get("ranker") ?? undefined,
+    onEvent: (event, timeMs) => {
+      view.applyEvent(event, timeMs);
+      if (event.type === "instant") void clouds.showInstant(event.frames);
+    },
+  });
+  setInterval(() => viewer.setViewpoint(getViewpoint()), VIEWPOINT_INTERVAL_MS);
+  setInterval(() => refreshPage(viewer), PANEL_INTERVAL_MS);
+} catch (error) {
+  setNotice(getErrorMessage(error));
+}

@@ -1,0 +1,199 @@
+// The typed boundary of viewcast_core.wasm, whose other half is web/wasm/exports.cpp. It converts values and holds no
+// viewer logic.
+import type { DropCause, Frame, RefusalReason, SiteLayout, ViewerEvent, Viewpoint } from "./types.js";
+
+type Pointer = number;
+
+interface CoreExports {
+  memory: WebAssembly.Memory;
+  _initialize(): void;
+  allocateInput(size: number): Pointer;
+  createViewer(): Pointer;
+  openSocket(nowMs: number, socketId: number): void;
+  closeSocket(nowMs: number, socketId: number): void;
+  receiveMessage(nowMs: number, socketId: number): Pointer;
+  advance(nowMs: number): number;
+  setRanking(nowMs: number): Pointer;
+  setViewpoint(nowMs: number, ...values: number[]): Pointer;
+  pollEvent(nowMs: number): void;
+  reportLayout(): void;
+  getActiveSocket(): number;
+  getDeadlineMs(): number;
+  getDropCount(cause: number): number;
+}
+
+export interface Hello {
+  siteName: string;
+  gatewayIndex: number;
+  siteUrls: string[];
+}
+
+/** Its functions are called from inside the core, and must not call the core. */
+export interface CoreHost {
+  sendMessage(socketId: number, message: Uint8Array<ArrayBuffer>): void;
+  onHello(socketId: number, hello: Hello): void;
+}
+
+// In the order of FrameDropCause.
+const DROP_CAUSES: DropCause[] = [
+  "late",
+  "expired",
+  "overtaken",
+  "unranked",
+  "rank_order",
+  "unsynchronized",
+  "undecodable",
+  "malformed",
+];
+const WASI_BAD_DESCRIPTOR = 8;
+
+export class Core {
+  exports!: CoreExports;
+  // What the imports have collected during the current call.
+  #strings: string[] = [];
+  #frames: Frame[] = [];
+  #event: ViewerEvent | undefined;
+  #sites: SiteLayout[] = [];
+
+  static async load(url: string | URL, ranker: string, host: CoreHost): Promise<Core> {
+    const core = new Core();
+    // The C library links these for the message of a failed assertion, which then ends in a trap.
+    const rejectCall = () => WASI_BAD_DESCRIPTOR;
+    const { instance } = await WebAssembly.instantiateStreaming(fetch(url), {
+      host: core.#createImports(host),
+      wasi_snapshot_preview1: { fd_close: rejectCall, fd_seek: rejectCall, fd_write: rejectCall },
+    });
+    core.exports = instance.exports as unknown as CoreExports;
+    core.exports._initialize();
+    core.#writeInput(new TextEncoder().encode(ranker));
+    core.#throwIfError(core.exports.createViewer());
+    return core;
+  }
+
+  /** Returns an error message if the socket must be closed. */
+  receiveMessage(socketId: number, message: Uint8Array): string | undefined {
+    this.#writeInput(message);
+    const error = this.exports.receiveMessage(performance.now(), socketId);
+    return error === 0 ? undefined : this.#readString(error);
+  }
+
+  setRanking(streams: readonly string[]): void {
+    if (streams.some((stream) => stream.includes("\0"))) throw new RangeError("a stream name contains a zero byte");
+    this.#writeInput(new TextEncoder().encode(streams.map((stream) => `${stream}\0`).join("")));
+    this.#throwIfError(this.exports.setRanking(performance.now()));
+  }
+
+  setViewpoint({ position, orientation, fovRadians, maxStreamCount }: Viewpoint): void {
+    this.#throwIfError(
+      this.exports.setViewpoint(performance.now(), ...position, ...orientation, fovRadians, maxStreamCount),
+    );
+  }
+
+  pollEvent(nowMs: number): ViewerEvent | undefined {
+    this.#event = undefined;
+    this.exports.pollEvent(nowMs);
+    return this.#event;
+  }
+
+  getLayout(): SiteLayout[] {
+    this.exports.reportLayout();
+    return this.#sites.splice(0);
+  }
+
+  getDropCounts(): Record<DropCause, number> {
+    const entries = DROP_CAUSES.map((cause, index) => [cause, this.exports.getDropCount(index)]);
+    return Object.fromEntries(entries) as Record<DropCause, number>;
+  }
+
+  #createImports(host: CoreHost): WebAssembly.ModuleImports {
+    const addString = (text: Pointer) => this.#strings.push(this.#readString(text));
+    return {
+      sendMessage: (socketId: number, bytes: Pointer, size: number) =>
+        host.sendMessage(socketId, this.#copyBytes(bytes, size)),
+      addSiteUrl: addString,
+      onHello: (socketId: number, siteName: Pointer, gatewayIndex: number) =>
+        host.onHello(socketId, {
+          siteName: this.#readString(siteName),
+          gatewayIndex,
+          siteUrls: this.#strings.splice(0),
+        }),
+      addStream: addString,
+      addFrame: (
+        stream: Pointer,
+        epoch: bigint,
+        sequence: bigint,
+        captureTimeMs: number,
+        isKeyframe: number,
+        payload: Pointer,
+        size: number,
+      ) =>
+        this.#frames.push({
+          stream: this.#readString(stream),
+          epoch: BigInt.asUintN(64, epoch),
+          sequence: BigInt.asUintN(64, sequence),
+          captureTimeMs,
+          isKeyframe: isKeyframe !== 0,
+          payload: this.#copyBytes(payload, size),
+        }),
+      finishEvent: (type: number, viewId: number, reason: Pointer) => {
+        this.#event = this.#createEvent(type, viewId, this.#readString(reason) as RefusalReason | "none");
+      },
+      addSite: (name: Pointer, stage: Pointer) =>
+        this.#sites.push({ name: this.#readString(name), stage: this.#readFloats(stage, 3), cameras: [] }),
+      addCamera: (
+        index: number,
+        position: Pointer,
+        orientation: Pointer,
+        horizontalFovRadians: number,
+        verticalFovRadians: number,
+      ) => {
+        const site = this.#sites.at(-1);
+        site?.cameras.push({
+          stream: `${site.name}/${index}`,
+          position: this.#readFloats(position, 3),
+          orientation: this.#readFloats(orientation, 4),
+          horizontalFovRadians,
+          verticalFovRadians,
+        });
+      },
+    };
+  }
+
+  // `type` is a ViewerEvent::Type.
+  #createEvent(type: number, viewId: number, reason: RefusalReason | "none"): ViewerEvent {
+    const streams = this.#strings.splice(0);
+    const stream = streams[0] ?? "";
+    if (type === 1) return { type: "view_sent", viewId, ranking: streams };
+    if (type === 2) return { type: "view_acked", viewId };
+    if (type === 5) return { type: "instant", viewId, frames: this.#frames.splice(0) };
+    if (reason === "none") return { type: "stream_status", stream, state: "granted" };
+    return type === 3
+      ? { type: "view_refused", viewId, reason }
+      : { type: "stream_status", stream, state: "refused", reason };
+  }
+
+  #writeInput(bytes: Uint8Array): void {
+    // The allocation may grow the memory, which replaces its buffer.
+    const pointer = this.exports.allocateInput(bytes.length);
+    new Uint8Array(this.exports.memory.buffer).set(bytes, pointer);
+  }
+
+  #throwIfError(error: Pointer): void {
+    if (error !== 0) throw new RangeError(this.#readString(error));
+  }
+
+  #copyBytes(pointer: Pointer, size: number): Uint8Array<ArrayBuffer> {
+    return new Uint8Array(this.exports.memory.buffer, pointer, size).slice();
+  }
+
+  #readString(pointer: Pointer): string {
+    const bytes = new Uint8Array(this.exports.memory.buffer, pointer);
+    return new TextDecoder().decode(bytes.subarray(0, bytes.indexOf(0)));
+  }
+
+  #readFloats(pointer: Pointer, count: 3): [number, number, number];
+  #readFloats(pointer: Pointer, count: 4): [number, number, number, number];
+  #readFloats(pointer: Pointer, count: number): number[] {
+    return Array.from(new Float32Array(this.exports.memory.buffer, pointer, count));
+  }
+}

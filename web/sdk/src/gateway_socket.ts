@@ -1,0 +1,81 @@
+// Keeps a WebSocket to one gateway, and opens a new one whenever it closes or stays silent.
+
+// A connected gateway sends a heartbeat every 50 ms; a machine that lost power closes nothing.
+const SILENCE_TIMEOUT_MS = 3000;
+const MIN_RETRY_DELAY_MS = 200;
+const MAX_RETRY_DELAY_MS = 2000;
+
+export interface SocketListener {
+  onOpen(socket: GatewaySocket): void;
+  /** Returns an error message if the connection must be closed. */
+  onMessage(socket: GatewaySocket, message: Uint8Array): string | undefined;
+  onClose(socket: GatewaySocket): void;
+}
+
+let lastSocketId = 0;
+
+export class GatewaySocket {
+  /** Identifies the current connection. */
+  id = 0;
+  /** Known from the gateway's hello until the connection closes. */
+  gatewayIndex: number | undefined;
+  lastError = "no response";
+  #webSocket: WebSocket | undefined;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  #hasReceived = false;
+  #retryDelayMs = MIN_RETRY_DELAY_MS;
+
+  constructor(
+    readonly url: string,
+    private readonly token: string | undefined,
+    private readonly listener: SocketListener,
+  ) {
+    this.#openConnection();
+  }
+
+  sendMessage(message: Uint8Array<ArrayBuffer>): void {
+    if (this.#webSocket?.readyState === WebSocket.OPEN) this.#webSocket.send(message);
+  }
+
+  close(): void {
+    clearTimeout(this.#timer);
+    this.gatewayIndex = undefined;
+    if (this.#webSocket === undefined) return;
+    this.#webSocket.onopen = this.#webSocket.onmessage = this.#webSocket.onclose = null;
+    this.#webSocket.close();
+    this.#webSocket = undefined;
+  }
+
+  #openConnection(): void {
+    const protocols = this.token ? ["viewcast", `bearer.${this.token}`] : ["viewcast"];
+    const webSocket = new WebSocket(`${this.url.replace(/^http/, "ws")}/api/viewer`, protocols);
+    this.#webSocket = webSocket;
+    this.id = ++lastSocketId;
+    webSocket.binaryType = "arraybuffer";
+    webSocket.onopen = () => this.listener.onOpen(this);
+    webSocket.onclose = () => this.#retryConnection("the connection was refused or closed");
+    webSocket.onmessage = (event: MessageEvent<ArrayBuffer>) => {
+      this.#hasReceived = true;
+      const error = this.listener.onMessage(this, new Uint8Array(event.data));
+      if (error === undefined) this.#retryDelayMs = MIN_RETRY_DELAY_MS;
+      else this.#retryConnection(error);
+    };
+    this.#checkSilenceLater();
+  }
+
+  #checkSilenceLater(): void {
+    this.#hasReceived = false;
+    this.#timer = setTimeout(() => {
+      if (this.#hasReceived) this.#checkSilenceLater();
+      else this.#retryConnection(`no message for ${SILENCE_TIMEOUT_MS} ms`);
+    }, SILENCE_TIMEOUT_MS);
+  }
+
+  #retryConnection(error: string): void {
+    this.lastError = error;
+    this.close();
+    this.#timer = setTimeout(() => this.#openConnection(), this.#retryDelayMs);
+    this.#retryDelayMs = Math.min(2 * this.#retryDelayMs, MAX_RETRY_DELAY_MS);
+    this.listener.onClose(this);
+  }
+}

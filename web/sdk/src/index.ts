@@ -1,0 +1,3 @@
+export { decodePointCloud, type PointCloud } from "./point_cloud.js";
+export type * from "./types.js";
+export { Viewer } from "./viewer.js";

@@ -1,0 +1,171 @@
+// Drives the viewer core with WebSockets and timers. Ranking, playout and the choice of gateway are the core's.
+import { Core, type Hello } from "./core.js";
+import { GatewaySocket, type SocketListener } from "./gateway_socket.js";
+import type { SiteLayout, ViewerEvent, ViewerOptions, ViewerStatus, Viewpoint } from "./types.js";
+
+const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
+const MAX_GATEWAY_COUNT = 16;
+const MAX_TIMER_DELAY_MS = 1000;
+
+/** One viewer of a space. It works in a window and in a worker. */
+export class Viewer {
+  #core!: Core;
+  readonly #options: ViewerOptions;
+  readonly #sockets: GatewaySocket[] = [];
+  #siteName: string | undefined;
+  #resolveConnection: (() => void) | undefined;
+  #timer: ReturnType<typeof setTimeout> | undefined;
+  #timerTimeMs = Infinity;
+  #isClosed = false;
+
+  private constructor(options: ViewerOptions) {
+    this.#options = options;
+  }
+
+  /** Resolves once one gateway has answered. From then on the viewer reconnects and fails over by itself. */
+  static async connect(options: ViewerOptions): Promise<Viewer> {
+    if (options.urls.length === 0) throw new RangeError("urls is empty");
+    const viewer = new Viewer(options);
+    viewer.#core = await Core.load(
+      options.coreUrl ?? new URL("viewcast_core.wasm", import.meta.url),
+      options.ranker ?? "",
+      {
+        sendMessage: (socketId, message) => viewer.#findSocket(socketId)?.sendMessage(message),
+        onHello: (socketId, hello) => viewer.#receiveHello(socketId, hello),
+      },
+    );
+    try {
+      for (const url of options.urls) viewer.#addGateway(url);
+      await viewer.#waitForHello(options.connectTimeoutMs ?? DEFAULT_CONNECT_TIMEOUT_MS);
+    } catch (error) {
+      viewer.close();
+      throw error;
+    }
+    return viewer;
+  }
+
+  /** Requests `streams` ("SITE/INDEX"), best first. Throws a RangeError that names an invalid entry. */
+  setRanking(streams: readonly string[]): void {
+    this.#core.setRanking(streams);
+    queueMicrotask(() => this.#deliverEvents());
+  }
+
+  /** Ranks the space's cameras for `viewpoint`. Call it whenever the viewpoint moves, about 30 times a second. */
+  setViewpoint(viewpoint: Viewpoint): void {
+    this.#core.setViewpoint(viewpoint);
+    queueMicrotask(() => this.#deliverEvents());
+  }
+
+  /** Empty until the gateway has sent it. Changes when sites join or leave. */
+  getLayout(): SiteLayout[] {
+    return this.#core.getLayout();
+  }
+
+  getStatus(): ViewerStatus {
+    const activeId = this.#core.exports.getActiveSocket();
+    const gateways = this.#sockets.flatMap(({ gatewayIndex: index, url, id }) =>
+      index === undefined ? [] : [{ index, url, isActive: id === activeId }],
+    );
+    return {
+      siteName: this.#siteName ?? "",
+      deadlineMs: this.#core.exports.getDeadlineMs(),
+      gateways: gateways.sort((left, right) => left.index - right.index),
+      dropCounts: this.#core.getDropCounts(),
+    };
+  }
+
+  /** No event is delivered afterwards. */
+  close(): void {
+    this.#isClosed = true;
+    clearTimeout(this.#timer);
+    for (const socket of this.#sockets) socket.close();
+  }
+
+  readonly #socketListener: SocketListener = {
+    onOpen: (socket) => this.#core.exports.openSocket(performance.now(), socket.id),
+    onMessage: (socket, message) => {
+      const error = this.#core.receiveMessage(socket.id, message);
+      if (error === undefined) this.#deliverEvents();
+      return error;
+    },
+    onClose: (socket) => {
+      this.#core.exports.closeSocket(performance.now(), socket.id);
+      this.#deliverEvents();
+    },
+  };
+
+  #addGateway(url: string): void {
+    const { origin, protocol } = new URL(url);
+    if (protocol !== "http:" && protocol !== "https:") throw new RangeError(`URL "${url}" is neither http nor https`);
+    if (this.#sockets.length >= MAX_GATEWAY_COUNT || this.#sockets.some((socket) => socket.url === origin)) return;
+    this.#sockets.push(new GatewaySocket(origin, this.#options.token, this.#socketListener));
+  }
+
+  #findSocket(socketId: number): GatewaySocket | undefined {
+    return this.#sockets.find((socket) => socket.id === socketId);
+  }
+
+  #waitForHello(timeoutMs: number): Promise<void> {
+    return new Promise((resolve, reject) => {
+      const timer = setTimeout(() => {
+        const causes = this.#sockets.map((socket) => `${socket.url}: ${socket.lastError}`).join("; ");
+        const hint = "Check the token, and the gateway's http.viewer_credential and http.allowed_origins.";
+        reject(new Error(`No gateway answered within ${timeoutMs} ms (${causes}). ${hint}`));
+      }, timeoutMs);
+      this.#resolveConnection = () => {
+        clearTimeout(timer);
+        resolve();
+      };
+    });
+  }
+
+  #receiveHello(socketId: number, hello: Hello): void {
+    const socket = this.#findSocket(socketId);
+    if (socket) socket.gatewayIndex = hello.gatewayIndex;
+    this.#siteName = hello.siteName;
+    this.#resolveConnection?.();
+    // site_urls is by gateway index, and this gateway is already connected, perhaps under another name.
+    const otherUrls = hello.siteUrls.filter((_, index) => !this.#sockets.some((other) => other.gatewayIndex === index));
+    queueMicrotask(() => {
+      if (!this.#isClosed) for (const url of otherUrls) this.#addGateway(url);
+    });
+  }
+
+  // The clock is read anew for each event, so a slow listener cannot make the next instant late.
+  #deliverEvents(): void {
+    while (!this.#isClosed && this.#siteName !== undefined) {
+      this.#core.exports.advance(performance.now());
+      const pollTimeMs = performance.now();
+      const event = this.#core.pollEvent(pollTimeMs);
+      if (event === undefined) {
+        this.#setTimer(this.#core.exports.advance(performance.now()));
+        return;
+      }
+      this.#callListener(event, pollTimeMs);
+    }
+  }
+
+  #callListener(event: ViewerEvent, pollTimeMs: number): void {
+    try {
+      this.#options.onEvent(event, pollTimeMs);
+    } catch (error) {
+      reportError(error);
+    }
+  }
+
+  // A pending timer that is due earlier stays, because replacing it for every message costs more than one idle call.
+  #setTimer(timeMs: number): void {
+    const nowMs = performance.now();
+    const dueTimeMs = Math.min(timeMs, nowMs + MAX_TIMER_DELAY_MS);
+    if (dueTimeMs >= this.#timerTimeMs) return;
+    clearTimeout(this.#timer);
+    this.#timerTimeMs = dueTimeMs;
+    this.#timer = setTimeout(
+      () => {
+        this.#timerTimeMs = Infinity;
+        this.#deliverEvents();
+      },
+      Math.ceil(dueTimeMs - nowMs),
+    );
+  }
+}

@@ -1,0 +1,144 @@
+// The pages, the package and the operator's endpoints of one running space. Each test waits for a condition, and none
+// depends on how fast the machine is.
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import type { Browser, Page } from "playwright-core";
+import type * as Package from "viewcast";
+import { launchBrowser, makeScenario, openPage, runViewcast, TestbedRun, waitUntil } from "./harness.js";
+
+void describe("a running space", () => {
+  let browser: Browser;
+  let run: TestbedRun;
+  let url: string;
+
+  async function visitPage(path: string, checkPage: (page: Page) => Promise<void>): Promise<void> {
+    const errors: string[] = [];
+    const page = await openPage(browser, errors);
+    await page.goto(url + path);
+    await checkPage(page).finally(() => page.close());
+    assert.deepEqual(
+      errors.filter((error) => !error.includes("404")),
+      [],
+    );
+  }
+
+  function waitForText(page: Page, selector: string, text: RegExp): Promise<void> {
+    return page.locator(selector, { hasText: text }).first().waitFor();
+  }
+
+  before(async () => {
+    browser = await launchBrowser();
+    const events = [
+      { time_s: 0.5, type: "kill_camera", stream: "home/3" },
+      { time_s: 0.5, type: "set_camera", stream: "home/1", phase_ms: 30 },
+    ];
+    run = new TestbedRun(makeScenario({ events }));
+    url = await run.waitForUrl();
+    // The dashboard needs the active gateway, and the first may have lost the election.
+    const { site_urls } = (await (await fetch(`${url}/api/site`)).json()) as { site_urls: string[] };
+    await waitUntil("a gateway is active", async () => {
+      url = site_urls.find((candidate) => candidate !== url) ?? url;
+      return fetch(`${url}/healthz`).then(
+        async (response) => (await response.text()) === "active\n",
+        () => false,
+      );
+    });
+  });
+
+  after(async () => {
+    await browser.close();
+    await run.close();
+  });
+
+  void test("the example decodes the frames of another site", () =>
+    visitPage("/example", (page) => waitForText(page, "#output", /away\/\d: \d{3,} points/)));
+
+  void test("the viewer page follows the viewpoint and says why a stream is refused", () =>
+    visitPage("/?ranker=contribution", async (page) => {
+      await page.getByRole("button", { name: "away" }).click();
+      await waitForText(page, "#ranking li", /^1away\/\dgranted$/);
+      await waitForText(page, "#statistics", /\d,\d{3}points/);
+      await page.getByRole("button", { name: "home" }).click();
+      await waitForText(page, "#ranking li", /^1home\/2granted$/);
+      await waitForText(page, "#ranking li", /home\/3refused: offline/);
+    }));
+
+  void test("the dashboard shows another site's viewer, a tree and the faulty cameras", () =>
+    visitPage("/dashboard", async (page) => {
+      await waitForText(page, "#viewers tr", /away\s*native.*home\/0/);
+      await waitForText(page, "#sites tr", /home.*1 off grid by.*3 offline/);
+      await waitForText(page, "#links tr", /^home.*\d+ ms/);
+      await page.locator("#trees button", { hasText: "home/0" }).click();
+      await waitForText(page, "#map-title", /home\/0/);
+      await waitForText(page, "#map .edge", /\d+ ms/);
+    }));
+
+  void test("status and metrics describe the space", async () => {
+    await waitUntil("the tree of home/0 is reported", async () =>
+      /home\/0 +home > away\n/.test(await runViewcast("status", url)),
+    );
+    const status = JSON.parse(await runViewcast("status", url, "--json", "--site-only")) as {
+      gateways: { site: string }[];
+    };
+    assert.deepEqual(
+      status.gateways.map(({ site }) => site),
+      ["home"],
+    );
+    assert.match(await (await fetch(`${url}/metrics`)).text(), /^viewcast_camera_publishing\{camera="3"\} 0/m);
+  });
+
+  void test("decoded points lie on the stage, and damaged payloads and bad arguments are rejected", () =>
+    visitPage("/healthz", async (page) => {
+      const result = await page.evaluate(async (packageUrl) => {
+        const { Viewer, decodePointCloud } = (await import(packageUrl)) as typeof Package;
+        const payloads: Uint8Array<ArrayBuffer>[] = [];
+        const viewer = await Viewer.connect({
+          urls: [location.origin],
+          onEvent: (event) =>
+            payloads.push(...(event.type === "instant" ? event.frames.map((frame) => frame.payload) : [])),
+        });
+        viewer.setRanking(["away/1"]);
+        while (payloads[0] === undefined) await new Promise((resolve) => setTimeout(resolve, 50));
+        const payload = payloads[0];
+        const { positions } = await decodePointCloud(payload);
+        const getRange = (axis: number) => {
+          const values = positions.filter((_, index) => index % 3 === axis);
+          return [Math.min(...values), Math.max(...values)];
+        };
+        const failures = await Promise.allSettled([
+          decodePointCloud(payload.slice(0, 200)),
+          decodePointCloud(payload.with(4, 2)),
+          decodePointCloud(payload.with(9, 255).with(11, 255)),
+          decodePointCloud(payload.with(8, 1).with(9, 0)),
+          Viewer.connect({ urls: [location.origin], ranker: "best", onEvent: () => undefined }),
+          Promise.resolve().then(() => viewer.setRanking(["away"])),
+        ]);
+        return {
+          ranges: [0, 1, 2].map(getRange),
+          errors: failures.map((failure) => (failure.status === "rejected" ? String(failure.reason) : "")),
+        };
+      }, `${url}/viewcast.js`);
+
+      const [[minX, maxX], [minY, maxY], [minZ, maxZ]] = result.ranges as [
+        [number, number],
+        [number, number],
+        [number, number],
+      ];
+      assert.ok(minX > -1.5 && maxX < 1.5 && minZ > -5.5 && maxZ < -2.5, JSON.stringify(result.ranges));
+      assert.ok(Math.abs(minY) < 0.25 && maxY > 1.4 && maxY < 2.3, JSON.stringify(result.ranges));
+      const expectedErrors = [
+        /sections need/,
+        /version 2/,
+        /limits are/,
+        /inflates to over/,
+        /"best" is unknown/,
+        /"away"/,
+      ];
+      expectedErrors.forEach((pattern, index) => assert.match(result.errors[index] ?? "", pattern));
+    }));
+
+  void test("closed pages leave no session behind", () =>
+    waitUntil("no browser session is open", async () =>
+      /^viewcast_browser_sessions 0/m.test(await (await fetch(`${url}/metrics`)).text()),
+    ));
+});

@@ -1,0 +1,139 @@
+// Records what the package delivers in Chromium while a gateway is killed, and gives that history to `viewcast check`.
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { test } from "node:test";
+import { xxhash3 } from "hash-wasm";
+import type * as Package from "viewcast";
+import {
+  launchBrowser,
+  makeScenario,
+  measureClockOffsetUs,
+  openPage,
+  runViewcast,
+  TestbedRun,
+  type Scenario,
+} from "./harness.js";
+
+const RANKINGS = [
+  ["away/0", "away/1", "home/2"],
+  ["away/2", "home/2", "away/1", "home/3"],
+  ["home/0", "away/3"],
+];
+const KILL_TIME_S = 8;
+const DURATION_S = 16;
+// These also fail if the operating system starves a gateway or a camera, which the history cannot show. The simulator's
+// tests check them on the same viewer code; VIEWCAST_CHECK_TIMING=1 adds them here, on a machine with idle cores.
+const SCHEDULING_DEPENDENT_KINDS = process.env.VIEWCAST_CHECK_TIMING
+  ? []
+  : ["view_change.recovery", "rank_order.reason", "load.camera"];
+
+interface RecordedEvent {
+  event: string;
+  timeMs: number;
+  gatewayIndex?: number;
+  ranking?: string[];
+  frames?: { stream: string; payload: string }[];
+  [field: string]: unknown;
+}
+
+// Runs in the page. It changes the view every 700 ms, and returns once it has seen both gateways stop.
+async function recordHistory({
+  packageUrl,
+  rankings,
+}: {
+  packageUrl: string;
+  rankings: string[][];
+}): Promise<RecordedEvent[]> {
+  const { Viewer } = (await import(packageUrl)) as typeof Package;
+  const events: RecordedEvent[] = [];
+  let lastRunTimeMs = performance.now();
+  const recordStall = (timeMs: number) => {
+    if (timeMs - lastRunTimeMs > 20)
+      events.push({ event: "stall", timeMs, duration_us: Math.round(1000 * (timeMs - lastRunTimeMs)) });
+    lastRunTimeMs = timeMs;
+  };
+  setInterval(() => recordStall(performance.now()), 4);
+  const viewer = await Viewer.connect({
+    urls: [location.origin],
+    onEvent: (event, timeMs) => {
+      recordStall(timeMs);
+      const record: RecordedEvent = { ...event, event: event.type, timeMs, frames: undefined };
+      if ("viewId" in event) record.view_id = event.viewId;
+      if (event.type === "instant") {
+        record.gatewayIndex = viewer.getStatus().gateways.find((gateway) => gateway.isActive)?.index;
+        record.frames = event.frames.map(({ stream, payload }) => ({
+          stream,
+          payload: btoa(String.fromCharCode(...payload)),
+        }));
+      }
+      events.push(record);
+    },
+  });
+  for (let index = 0; viewer.getStatus().gateways.length > 0; ++index) {
+    viewer.setRanking(rankings[index % rankings.length] ?? []);
+    await new Promise((resolve) => setTimeout(resolve, 700));
+  }
+  return events;
+}
+
+/** Adds the browser to the run as one more viewer, with the rankings that it sent. Returns the violations. */
+async function checkHistory(directory: string, events: (RecordedEvent & { time_us: number })[]) {
+  const lines = [];
+  for (const event of events) {
+    const frames = event.frames?.map(async ({ stream, payload }) => ({
+      stream,
+      digest: await xxhash3(Buffer.from(payload, "base64")),
+    }));
+    lines.push(`${JSON.stringify({ ...event, frames: frames && (await Promise.all(frames)) })}\n`);
+  }
+  writeFileSync(`${directory}/viewers/browser.jsonl`, lines.join(""));
+  const scenario = JSON.parse(readFileSync(`${directory}/scenario.json`, "utf8")) as Scenario;
+  const views = events.filter(({ event }) => event === "view_sent");
+  const rankings = views
+    .slice(
+      Math.max(
+        0,
+        views.findLastIndex(({ time_us }) => time_us <= 0),
+      ),
+    )
+    .map(({ time_us, ranking }) => ({ time_s: Math.max(0, time_us / 1e6), streams: ranking }));
+  scenario.viewers = [{ name: "browser", site: "home", rankings }];
+  writeFileSync(`${directory}/scenario.json`, JSON.stringify(scenario));
+  const output = await runViewcast("check", directory, "--json");
+  assert.match(output, /^\{/);
+  const { violations } = JSON.parse(output) as { violations: { kind: string }[] };
+  return violations.filter(({ kind }) => !SCHEDULING_DEPENDENT_KINDS.includes(kind));
+}
+
+void test("a browser keeps the four promises across a gateway kill", async (context) => {
+  const browser = await launchBrowser();
+  context.after(() => browser.close());
+  const page = await openPage(browser);
+  const kill = { time_s: KILL_TIME_S, type: "kill_gateway", site: "home", gateway: "busiest" };
+  const run = new TestbedRun(makeScenario({ duration_s: DURATION_S, events: [kill], viewers: [] }));
+  context.after(() => run.close());
+  const url = await run.waitForUrl();
+  await page.goto(`${url}/healthz`);
+  const recorded = await page.evaluate(recordHistory, { packageUrl: `${url}/viewcast.js`, rankings: RANKINGS });
+  const offsetUs = (await measureClockOffsetUs(page)) - (await run.waitForEnd());
+  const events = recorded
+    .map((event) => ({ ...event, time_us: Math.round(1000 * event.timeMs + offsetUs) }))
+    .filter(({ time_us }) => time_us < DURATION_S * 1e6);
+
+  assert.deepEqual(await checkHistory(run.directory, events), []);
+
+  const instants = events.filter(({ event }) => event === "instant");
+  const resumedIndex = instants.findIndex(({ time_us }) => time_us > KILL_TIME_S * 1e6 + 300_000);
+  assert.ok(resumedIndex > 0, "instants arrive before and after the kill");
+  const gaps = instants.slice(1).map(({ time_us }, index) => time_us - (instants[index]?.time_us ?? 0));
+  context.diagnostic(
+    `${instants.length} instants, longest gap ${Math.max(...gaps) / 1000} ms, gateways ${[...new Set(instants.map((instant) => instant.gatewayIndex))].join(" then ")}`,
+  );
+  assert.ok(
+    instants.slice(resumedIndex).some(({ frames }) => frames?.some(({ stream }) => stream.startsWith("away/"))),
+  );
+
+  // The check can fail: a frame that is delivered under another stream's name is a violation.
+  Object.assign(instants[0]?.frames?.[0] ?? {}, { stream: "home/1" });
+  assert.ok((await checkHistory(run.directory, events)).some(({ kind }) => kind === "integrity.digest"));
+});

@@ -1,0 +1,151 @@
+// The WebAssembly module's interface; web/sdk/src/core.ts is its other half. One instance holds one viewer.
+//
+// Times are milliseconds of performance.now(). The script writes a function's variable-length argument into the buffer
+// from allocate_input. Results go out through imports. A function that returns a string returns an error message, or
+// null on success.
+#include <utility>
+
+#include "browser_viewer.h"
+
+#define VIEWCAST_EXPORT(name) __attribute__((export_name(#name))) name
+#define VIEWCAST_IMPORT(name) __attribute__((import_module("host"), import_name(#name))) name
+
+namespace viewcast {
+
+extern "C" {
+void VIEWCAST_IMPORT(sendMessage)(PeerId socket, const uint8_t* bytes, size_t size);
+void VIEWCAST_IMPORT(addSiteUrl)(const char* url);
+void VIEWCAST_IMPORT(onHello)(PeerId socket, const char* site_name, uint32_t gateway_index);
+void VIEWCAST_IMPORT(addStream)(const char* stream_name);
+void VIEWCAST_IMPORT(addFrame)(const char* stream_name, uint64_t epoch, uint64_t sequence, double capture_time_ms,
+                               bool is_keyframe, const uint8_t* payload, size_t size);
+void VIEWCAST_IMPORT(finishEvent)(uint32_t type, double view_id, const char* reason);
+void VIEWCAST_IMPORT(addSite)(const char* site_name, const float* stage);
+void VIEWCAST_IMPORT(addCamera)(uint32_t index, const float* position, const float* orientation,
+                                float horizontal_fov_radians, float vertical_fov_radians);
+}
+
+namespace {
+
+class ImportedSockets final : public BrowserSockets {
+  void send_message(PeerId socket, ByteSpan message) override { sendMessage(socket, message.data(), message.size()); }
+  void on_hello(PeerId socket, const BridgeHello& hello) override {
+    for (const std::string& url : hello.site_urls) addSiteUrl(url.c_str());
+    onHello(socket, hello.site_name.c_str(), hello.gateway_index);
+  }
+};
+
+ImportedSockets sockets;
+std::unique_ptr<BrowserViewer> viewer;
+ByteVector input;
+std::optional<std::string> last_error;
+
+TimePoint to_time_point(double time_ms) {
+  return TimePoint(from_milliseconds(time_ms));
+}
+
+const char* store_error(std::optional<std::string> error) {
+  last_error = std::move(error);
+  return last_error ? last_error->c_str() : nullptr;
+}
+
+}  // namespace
+
+extern "C" {
+
+uint8_t* VIEWCAST_EXPORT(allocateInput)(size_t size) {
+  input.resize(size);
+  return input.data();
+}
+
+// Input: the ranker's name.
+const char* VIEWCAST_EXPORT(createViewer)() {
+  const std::string name(input.begin(), input.end());
+  std::unique_ptr<Ranker> ranker = create_ranker(name);
+  if (!ranker) return store_error("ranker \"" + name + "\" is unknown");
+  viewer = std::make_unique<BrowserViewer>(std::move(ranker), sockets);
+  return nullptr;
+}
+
+void VIEWCAST_EXPORT(openSocket)(double now_ms, PeerId socket) {
+  viewer->open_socket(to_time_point(now_ms), socket);
+}
+
+void VIEWCAST_EXPORT(closeSocket)(double now_ms, PeerId socket) {
+  viewer->close_socket(to_time_point(now_ms), socket);
+}
+
+// Input: the message.
+const char* VIEWCAST_EXPORT(receiveMessage)(double now_ms, PeerId socket) {
+  return store_error(
+      viewer->receive_message(to_time_point(now_ms), socket, std::make_shared<ByteVector>(std::exchange(input, {}))));
+}
+
+double VIEWCAST_EXPORT(advance)(double now_ms) {
+  return to_milliseconds(viewer->advance(to_time_point(now_ms)).time_since_epoch());
+}
+
+// The functions below require that onHello has been called.
+
+// Input: stream names, each followed by a zero byte.
+const char* VIEWCAST_EXPORT(setRanking)(double now_ms) {
+  std::vector<std::string> names(1);
+  for (const uint8_t byte : input) {
+    if (byte == 0) {
+      names.emplace_back();
+    } else {
+      names.back().push_back(static_cast<char>(byte));
+    }
+  }
+  names.pop_back();
+  return store_error(viewer->get_core()->set_ranking(to_time_point(now_ms), names));
+}
+
+const char* VIEWCAST_EXPORT(setViewpoint)(double now_ms, float x, float y, float z, float rotation_x, float rotation_y,
+                                          float rotation_z, float rotation_w, float fov_radians,
+                                          size_t max_stream_count) {
+  const Viewpoint viewpoint{{x, y, z}, {rotation_x, rotation_y, rotation_z, rotation_w}, fov_radians, max_stream_count};
+  return store_error(viewer->get_core()->set_viewpoint(to_time_point(now_ms), viewpoint));
+}
+
+// Reports at most one event: addStream or addFrame for each of its streams, then finishEvent.
+void VIEWCAST_EXPORT(pollEvent)(double now_ms) {
+  ViewerCore& core = *viewer->get_core();
+  const std::optional<ViewerEvent> event = core.poll_event(to_time_point(now_ms));
+  if (!event) return;
+  if (event->type == ViewerEvent::Type::kStreamStatus) addStream(core.get_stream_name(event->stream).c_str());
+  for (const StreamId stream : event->ranking) addStream(core.get_stream_name(stream).c_str());
+  for (const PlayoutFrame& frame : event->frames) {
+    addFrame(core.get_stream_name(frame.stream).c_str(), frame.epoch, frame.sequence,
+             to_milliseconds(frame.capture_time.time_since_epoch()), frame.is_keyframe, frame.payload.data(),
+             frame.payload.size());
+  }
+  finishEvent(static_cast<uint32_t>(event->type), static_cast<double>(event->view_id), get_reason_name(event->reason));
+}
+
+// Calls addSite for each site, each followed by addCamera for its cameras.
+void VIEWCAST_EXPORT(reportLayout)() {
+  for (const SiteLayout& site : viewer->get_core()->get_layout().sites) {
+    addSite(site.site_name.c_str(), site.stage.data());
+    for (const CameraLayout& camera : site.cameras) {
+      addCamera(camera.camera_index, camera.position.data(), camera.orientation.data(), camera.horizontal_fov_radians,
+                camera.vertical_fov_radians);
+    }
+  }
+}
+
+PeerId VIEWCAST_EXPORT(getActiveSocket)() {
+  return viewer->get_core()->get_active_gateway();
+}
+
+double VIEWCAST_EXPORT(getDeadlineMs)() {
+  return to_milliseconds(viewer->get_core()->get_deadline());
+}
+
+// `cause` is a FrameDropCause.
+double VIEWCAST_EXPORT(getDropCount)(size_t cause) {
+  return static_cast<double>(viewer->get_core()->get_statistics().drop_counts.at(cause));
+}
+}
+
+}  // namespace viewcast
