@@ -51,6 +51,6 @@ add_custom_target(web_bench COMMAND ${node_command} bench/sdk_bench.cjs DEPENDS 
 if(VIEWCAST_BUILD_TESTS)
   foreach(suite pages promises)
     add_test(NAME Browser.${suite} COMMAND ${node_command} tests/${suite}_test.cjs)
-    set_tests_properties(Browser.${suite} PROPERTIES LABELS web RUN_SERIAL ON TIMEOUT 300)
+    set_tests_properties(Browser.${suite} PROPERTIES LABELS "web;external" RUN_SERIAL ON TIMEOUT 300)
   endforeach()
 endif()

@@ -108,7 +108,7 @@ std::string format_plots(const scenario::Scenario& scenario, const history::RunH
                          const checker::Scores& scores) {
   std::vector<PlotMarker> markers;
   for (const scenario::Event& event : scenario.events) {
-    if (event.time_s <= scenario.duration_s)
+    if (event.time_s <= scenario.duration_s && (markers.empty() || markers.back().x != event.time_s))
       markers.push_back({event.time_s, fmt::format("scenario event at {:g} s", event.time_s)});
   }
   const auto draw_time_plot = [&](std::vector<PlotSeries> series) {

@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
 import type * as Package from "viewcast";
+import type { SpaceStatus } from "../pages/dashboard/status.js";
 import { launchBrowser, makeScenario, openPage, runViewcast, TestbedRun, waitUntil } from "./harness.js";
 
 void describe("a running space", () => {
@@ -28,10 +29,7 @@ void describe("a running space", () => {
 
   before(async () => {
     browser = await launchBrowser();
-    const events = [
-      { time_s: 0.5, type: "kill_camera", stream: "home/3" },
-      { time_s: 0.5, type: "set_camera", stream: "home/1", phase_ms: 30 },
-    ];
+    const events = [{ time_s: 0.5, type: "kill_camera", stream: "home/3" }];
     run = new TestbedRun(makeScenario({ events }));
     url = await run.waitForUrl();
     // The dashboard needs the active gateway, and the first may have lost the election.
@@ -63,14 +61,23 @@ void describe("a running space", () => {
       await waitForText(page, "#ranking li", /home\/3refused: offline/);
     }));
 
-  void test("the dashboard shows another site's viewer, a tree and the faulty cameras", () =>
+  void test("the dashboard shows another site's viewer, a tree and an offline camera", () =>
     visitPage("/dashboard", async (page) => {
       await waitForText(page, "#viewers tr", /away\s*native.*home\/0/);
-      await waitForText(page, "#sites tr", /home.*1 off grid by.*3 offline/);
+      await waitForText(page, "#sites tr", /home.*3 offline/);
       await waitForText(page, "#links tr", /^home.*\d+ ms/);
       await page.locator("#trees button", { hasText: "home/0" }).click();
       await waitForText(page, "#map-title", /home\/0/);
       await waitForText(page, "#map .edge", /\d+ ms/);
+    }));
+
+  void test("the dashboard shows a camera off the grid, and keeps a name with markup as text", () =>
+    visitPage("/dashboard", async (page) => {
+      const status = (await (await fetch(`${url}/api/site`)).json()) as SpaceStatus;
+      status.gateways[0].site = "<b>x</b>";
+      status.gateways[0].cameras = [{ index: 1, is_publishing: true, is_off_grid: true, grid_offset_ms: 30 }];
+      await page.route("**/api/space", (route) => route.fulfill({ json: status }));
+      await waitForText(page, "#sites tr", /^<b>x<\/b>.*1 off grid by 30 ms/);
     }));
 
   void test("status and metrics describe the space", async () => {

@@ -101,8 +101,8 @@ async function checkHistory(directory: string, events: (RecordedEvent & { time_u
   writeFileSync(`${directory}/scenario.json`, JSON.stringify(scenario));
   const output = await runViewcast("check", directory, "--json");
   assert.match(output, /^\{/);
-  const { violations } = JSON.parse(output) as { violations: { kind: string }[] };
-  return violations.filter(({ kind }) => !SCHEDULING_DEPENDENT_KINDS.includes(kind));
+  const report = JSON.parse(output) as { violation_examples: { kind: string }[] };
+  return report.violation_examples.filter(({ kind }) => !SCHEDULING_DEPENDENT_KINDS.includes(kind));
 }
 
 void test("a browser keeps the four promises across a gateway kill", async (context) => {

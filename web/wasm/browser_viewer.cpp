@@ -5,8 +5,8 @@
 namespace viewcast {
 namespace {
 
-// A page's timers wait for the frame that it is rendering.
-constexpr Duration kWakeupMargin = 20ms;
+// Browsers delay a nested timer by at least 4 ms. The core adds the delay of polls that it measures.
+constexpr Duration kWakeupMargin = 6ms;
 constexpr Duration kAcknowledgmentInterval = 20ms;
 constexpr size_t kMaxUnacknowledgedSize = kBridgeWindowSize / 4;
 

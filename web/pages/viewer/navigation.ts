@@ -6,7 +6,7 @@ import { createElement, getElement } from "../dom.js";
 
 const TOUR_RADIANS_PER_SECOND = 0.07;
 const FLIGHT_TIME_CONSTANT_SECONDS = 0.3;
-const CLOSE_UP_DISTANCE = 3;
+const CLOSE_UP_DISTANCE = 3.4;
 
 interface Pose {
   position: THREE.Vector3;
@@ -91,7 +91,7 @@ export class Navigation {
       position: floorPoint
         .clone()
         .addScaledVector(direction, -distance)
-        .setY(floorPoint.y + 1.2 + 0.14 * distance),
+        .setY(floorPoint.y + 1.3 + 0.2 * distance),
       target: floorPoint.clone().setY(floorPoint.y + 1.05),
     };
   }

@@ -3,8 +3,9 @@ import * as THREE from "three";
 import type { CameraLayout, SiteLayout } from "viewcast";
 import type { StreamState } from "./view_state.js";
 
+const FLOOR_SIZE = 200;
 const STAGE_RADIUS = 1.5;
-const FRUSTUM_DEPTH = 0.09;
+const FRUSTUM_DEPTH = 0.06;
 const STATE_COLORS = { unranked: 0x2c3854, joining: 0xffc45c, granted: 0x4fdca4, refused: 0xff7085 };
 
 function paintTexture(
@@ -31,6 +32,22 @@ function paintStageLight(context: CanvasRenderingContext2D): void {
   for (const [offset, opacity] of stops) gradient.addColorStop(offset, `rgba(108, 170, 255, ${opacity})`);
   context.fillStyle = gradient;
   context.fillRect(0, 0, 512, 512);
+}
+
+// Drawn first and without depth, so that the dancers' reflections below it stay visible.
+function createFloor(): THREE.Mesh {
+  const map = paintTexture(128, 128, (context) => {
+    context.fillStyle = "#1d2842";
+    context.fillRect(0, 0, 128, 128);
+    context.fillStyle = "#0f1524";
+    context.fillRect(1, 1, 126, 126);
+  });
+  map.wrapS = map.wrapT = THREE.RepeatWrapping;
+  map.repeat.setScalar(FLOOR_SIZE);
+  const geometry = new THREE.PlaneGeometry(FLOOR_SIZE, FLOOR_SIZE, 20, 20).rotateX(-Math.PI / 2);
+  return Object.assign(new THREE.Mesh(geometry, new THREE.MeshBasicMaterial({ map, depthWrite: false })), {
+    renderOrder: -1,
+  });
 }
 
 function createLabel(text: string): THREE.Sprite {
@@ -70,7 +87,7 @@ function createFrustum(camera: CameraLayout) {
 export class StageLayer extends THREE.Group {
   readonly #frustums = new Map<string, ReturnType<typeof createFrustum>>();
   readonly #resources: { dispose(): void }[] = [];
-  readonly #grid = new THREE.GridHelper(120, 120, 0x1a2338, 0x1a2338);
+  readonly #floor = createFloor();
   readonly #lightGeometry = new THREE.PlaneGeometry(2 * STAGE_RADIUS, 2 * STAGE_RADIUS).rotateX(-Math.PI / 2);
   readonly #lightMaterial = new THREE.MeshBasicMaterial({
     map: paintTexture(512, 512, paintStageLight),
@@ -81,12 +98,12 @@ export class StageLayer extends THREE.Group {
   setLayout(sites: SiteLayout[]): void {
     for (const resource of this.#resources.splice(0)) resource.dispose();
     this.#frustums.clear();
-    this.clear().add(this.#grid);
+    this.clear().add(this.#floor);
     for (const site of sites) {
       const light = new THREE.Mesh(this.#lightGeometry, this.#lightMaterial);
       light.position.set(...site.stage).y += 0.002;
       const label = createLabel(site.name);
-      label.position.set(...site.stage).y += 2.35;
+      label.position.set(...site.stage).y += 2.2;
       this.add(light, label);
       this.#resources.push(label.material, label.material.map as THREE.Texture);
       for (const camera of site.cameras) {

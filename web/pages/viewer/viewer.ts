@@ -81,7 +81,7 @@ function startRendering(): void {
   const renderer = new THREE.WebGLRenderer({ canvas, antialias: true });
   const scene = new THREE.Scene().add(cameraRig, stages, clouds);
   scene.background = new THREE.Color(BACKGROUND_COLOR);
-  scene.fog = new THREE.Fog(BACKGROUND_COLOR, 6, 30);
+  scene.fog = new THREE.Fog(BACKGROUND_COLOR, 8, 32);
   resizeCanvas(renderer);
   addEventListener("resize", () => resizeCanvas(renderer));
   let previousTimeMs = performance.now();
