@@ -1,1 +1,1 @@
-viewcast_add_module(playout DEPENDS viewcast_wire)
+viewcast_add_module(playout DEPENDS viewcast_wire TEST_DEPENDS viewcast_checker)

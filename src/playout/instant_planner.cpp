@@ -92,26 +92,27 @@ InstantPlan build_plan(std::span<const Slot> slots, const Slot& anchor, TimePoin
   return plan;
 }
 
+bool meets_request(const InstantPlan& plan, const PlanRequest& request) {
+  return request.completion != Completion::kRequired ||
+         (plan.is_complete && plan.view_id >= request.min_complete_view_id);
+}
+
 // At equal weight, a complete instant of a later view answers that view. Otherwise the earlier view is kept, which
 // shows more and leaves both views to choose from at the next tick.
 bool is_better_plan(const InstantPlan& plan, const InstantPlan& best, const PlanRequest& request) {
   if (plan.delivered.empty() || best.delivered.empty()) return !plan.delivered.empty();
-  if (request.completion == Completion::kRequired && best.view_id < request.min_complete_view_id &&
-      plan.view_id >= request.min_complete_view_id) {
-    return true;
-  }
+  if (meets_request(plan, request) != meets_request(best, request)) return meets_request(plan, request);
   constexpr double kWeightTolerance = 1e-9;
   if (std::abs(plan.weight - best.weight) > kWeightTolerance) return plan.weight > best.weight;
   return plan.view_id > best.view_id ? plan.is_complete : plan.delivered.size() > best.delivered.size();
 }
 
-}  // namespace
-
-InstantPlan plan_instant(const PlanRequest& request, const ViewHistory& views, TrackMap& tracks) {
+InstantPlan find_best_plan(const PlanRequest& request, Completion max_completion, const ViewHistory& views,
+                           TrackMap& tracks) {
   InstantPlan best;
   for (const View& view : views.get_views()) {
     if (view.id > views.get_acknowledged_id()) break;
-    const Completion completion = view.id >= request.min_complete_view_id ? request.completion : Completion::kOptional;
+    const Completion completion = view.id >= request.min_complete_view_id ? max_completion : Completion::kOptional;
     const std::vector<Slot> slots = collect_slots(view, request.window_end, tracks);
     std::vector<Slot> anchors;
     std::ranges::copy_if(slots, std::back_inserter(anchors), [](const Slot& slot) { return slot.frame != nullptr; });
@@ -125,6 +126,14 @@ InstantPlan plan_instant(const PlanRequest& request, const ViewHistory& views, T
     }
   }
   return best;
+}
+
+}  // namespace
+
+InstantPlan plan_instant(const PlanRequest& request, const ViewHistory& views, TrackMap& tracks) {
+  InstantPlan plan = find_best_plan(request, std::min(request.completion, Completion::kPreferred), views, tracks);
+  if (meets_request(plan, request)) return plan;
+  return find_best_plan(request, Completion::kRequired, views, tracks);
 }
 
 }  // namespace viewcast

@@ -19,7 +19,7 @@ using TrackMap = std::map<StreamId, StreamTrack>;
 enum class Completion : uint8_t {
   kOptional,   // Refuse only the streams that would hold back a lower rank.
   kPreferred,  // Also refuse every other missing stream that has a true reason.
-  kRequired,   // Refuse every missing stream. One that has no other reason is unreachable.
+  kRequired,   // If that completes no view, refuse the remaining streams as unreachable.
 };
 
 struct PlanRequest {

@@ -31,6 +31,9 @@ void Playout::add_view(TimePoint now, std::vector<StreamId> ranking) {
     StreamTrack& track = tracks_.try_emplace(stream, stream, stream.site == local_site_).first->second;
     track.set_weight(now, 1 / static_cast<double>(index + 1));
   }
+  // A viewer that is not being served has nothing to recover.
+  if (now - instant_time_ > kRecoveryTimeout || live_tracks_.empty()) recovered_time_ = now;
+  pending_plan_.reset();
   views_.add_view(now, std::move(ranking));
   update_live_tracks(now);
   is_poll_time_stale_ = true;
@@ -62,6 +65,7 @@ void Playout::receive_frame(TimePoint now, PlayoutFrame frame) {
   StreamTrack& track = entry->second;
   FrameQueue& queue = track.get_queue();
   if (queue.is_duplicate(frame)) return;
+  pending_plan_.reset();
   is_poll_time_stale_ = true;
   const bool is_late = now > get_expiry_time(track, frame.capture_time);
   if (!is_late) track.record_arrival(now);
@@ -104,9 +108,9 @@ TimePoint Playout::get_next_poll_time(TimePoint now) {
 }
 
 std::optional<ViewerEvent> Playout::poll_refusal(TimePoint now) {
-  const View* unanswered = views_.find_unanswered_view();
+  const ViewTimer* unanswered = views_.find_unanswered_view();
   if (unanswered != nullptr && now >= unanswered->send_time + kViewTimeout) {
-    return views_.refuse_view(unanswered->id, RefusalReason::kTimeout);
+    return views_.refuse_view(unanswered->view_id, RefusalReason::kTimeout);
   }
   for (StreamTrack* track : live_tracks_) {
     if (!track->is_ranked()) continue;
@@ -123,7 +127,8 @@ RefusalReason Playout::get_whole_view_refusal() const {
     return track->is_ranked() && (!track->is_refused() || track->get_refusal_reason() == RefusalReason::kKeyframe ||
                                   track->get_queue().get_head() != nullptr);
   };
-  if (views_.find_unanswered_view() == nullptr || std::ranges::any_of(live_tracks_, can_be_delivered)) {
+  if (views_.find_unanswered_view() == nullptr || live_tracks_.empty() ||
+      std::ranges::any_of(live_tracks_, can_be_delivered)) {
     return RefusalReason::kNone;
   }
   return tracks_.find(views_.get_latest_view().ranking.front())->second.get_refusal_reason();
@@ -132,7 +137,7 @@ RefusalReason Playout::get_whole_view_refusal() const {
 TimePoint Playout::compute_next_poll_time(TimePoint now) const {
   if (views_.has_event() || get_whole_view_refusal() != RefusalReason::kNone) return now;
   TimePoint time = kNever;
-  if (const View* unanswered = views_.find_unanswered_view()) time = unanswered->send_time + kViewTimeout;
+  if (const ViewTimer* unanswered = views_.find_unanswered_view()) time = unanswered->send_time + kViewTimeout;
   for (const StreamTrack* track : live_tracks_) {
     if (track->is_ranked()) time = std::min(time, track->get_pending_refusal(now).time);
   }

@@ -2,7 +2,7 @@
 //
 // Nothing is decided ahead: each poll_event call looks at the oldest tick, and checks deadlines with the time of that
 // call. The tick is released as soon as no awaited stream is missing, or else when waiting longer would miss its
-// deadline or stall the render. If its plan needs a status change, the call returns that, and the next one plans again.
+// deadline or stall the render. The status changes that its plan needs are returned first.
 #pragma once
 
 #include "playout/instant_planner.h"
@@ -17,6 +17,8 @@ class Playout {
 
   Playout(SiteId local_site, Duration min_wakeup_margin) : local_site_(local_site), wakeup_(min_wakeup_margin) {}
 
+  // Drops the frames captured before `now`, which a previous process of the same viewer may have delivered.
+  void start_playout(TimePoint now) { close_ticks(now + kRemoteClockError); }
   void set_timing(Duration deadline, Duration period);
   // `ranking` holds distinct streams.
   void add_view(TimePoint now, std::vector<StreamId> ranking);
@@ -57,6 +59,7 @@ class Playout {
   [[nodiscard]] PlanRequest make_plan_request(TimePoint now, const Tick& tick) const;
   [[nodiscard]] bool is_in_capture_order(const InstantPlan& plan) const;
 
+  std::optional<InstantPlan> plan_due_tick(TimePoint now);
   std::optional<ViewerEvent> poll_tick(TimePoint now);
   ViewerEvent deliver_instant(TimePoint now, const InstantPlan& plan);
   void record_instant(TimePoint now, const InstantPlan& plan, TimePoint capture_time);
@@ -78,6 +81,9 @@ class Playout {
   PlayoutStatistics statistics_;
   WakeupEstimator wakeup_;
 
+  // The plan whose status changes are being reported. Planning again after each could undo the one before. Any change
+  // to the views or the queues discards it.
+  std::optional<InstantPlan> pending_plan_;
   TimePoint position_ = kDistantPast;  // Frames captured before this are overtaken.
   TimePoint instant_time_ = kDistantPast;
   TimePoint instant_capture_bound_ = kDistantPast;  // The last instant's earliest true capture was not after this.

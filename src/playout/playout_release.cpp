@@ -1,6 +1,7 @@
 // When the oldest tick is released, and its delivery. Ticks are found from the frames themselves and not from the
 // capture grid, so cameras that are off the grid together still form instants.
 #include <algorithm>
+#include <utility>
 
 #include "playout/playout.h"
 
@@ -67,16 +68,15 @@ TimePoint Playout::get_release_limit(TimePoint now, const Tick& tick) const {
 
 PlanRequest Playout::make_plan_request(TimePoint now, const Tick& tick) const {
   PlanRequest request{.now = now, .window_end = tick.end};
-  const View* unanswered = views_.find_unanswered_view();
-  const bool was_served = now - instant_time_ <= kRecoveryTimeout + kAbsenceHoldTime;
-  if (was_served && now >= recovered_time_ + kRecoveryTimeout - kRecoveryMargin) {
+  const ViewTimer* unanswered = views_.find_unanswered_view();
+  if (now >= recovered_time_ + kRecoveryTimeout - kRecoveryMargin) {
     request.completion = Completion::kRequired;
     for (const View& view : views_.get_views()) {
       if (view.send_time <= now - kJoinTimeout) request.min_complete_view_id = view.id;
     }
   } else if (unanswered != nullptr && now >= unanswered->send_time + kViewCompletionAge) {
     request.completion = Completion::kPreferred;
-    request.min_complete_view_id = unanswered->id;
+    request.min_complete_view_id = unanswered->view_id;
   }
   return request;
 }
@@ -92,12 +92,11 @@ bool Playout::is_in_capture_order(const InstantPlan& plan) const {
   });
 }
 
-std::optional<ViewerEvent> Playout::poll_tick(TimePoint now) {
-  drop_expired_frames(now);
+std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now) {
   while (const auto tick = find_oldest_tick()) {
     const bool is_awaiting = now < get_completion_time(*tick);
     if (is_awaiting && now < get_release_limit(now, *tick)) break;
-    const InstantPlan plan = plan_instant(make_plan_request(now, *tick), views_, tracks_);
+    InstantPlan plan = plan_instant(make_plan_request(now, *tick), views_, tracks_);
     if (plan.delivered.empty() && is_awaiting) {
       empty_plan_time_ = now;
       break;
@@ -106,13 +105,23 @@ std::optional<ViewerEvent> Playout::poll_tick(TimePoint now) {
       close_ticks(tick->end);
     } else if (!is_in_capture_order(plan)) {
       close_ticks(tick->end, FrameDropCause::kUnsynchronized);
-    } else if (!plan.status_changes.empty()) {
-      return plan.status_changes.front().track->report_status(now, plan.status_changes.front().reason);
     } else {
-      return deliver_instant(now, plan);
+      return plan;
     }
   }
   return std::nullopt;
+}
+
+std::optional<ViewerEvent> Playout::poll_tick(TimePoint now) {
+  drop_expired_frames(now);
+  const auto can_be_absent = [now](const StreamTrack* track) { return track->can_be_absent(now); };
+  if (!pending_plan_ || !std::ranges::all_of(pending_plan_->absent, can_be_absent)) pending_plan_ = plan_due_tick(now);
+  if (!pending_plan_) return std::nullopt;
+  std::vector<StatusChange>& changes = pending_plan_->status_changes;
+  if (changes.empty()) return deliver_instant(now, *std::exchange(pending_plan_, std::nullopt));
+  const StatusChange change = changes.front();
+  changes.erase(changes.begin());
+  return change.track->report_status(now, change.reason);
 }
 
 ViewerEvent Playout::deliver_instant(TimePoint now, const InstantPlan& plan) {
@@ -140,7 +149,6 @@ ViewerEvent Playout::deliver_instant(TimePoint now, const InstantPlan& plan) {
 
 void Playout::record_instant(TimePoint now, const InstantPlan& plan, TimePoint capture_time) {
   views_.record_instant(plan.view_id, plan.is_complete);
-  if (now - instant_time_ > kRecoveryTimeout + kAbsenceHoldTime) recovered_time_ = now;
   instant_time_ = now;
   if (plan.is_complete) {
     // The instant proves recovery from a crash before its capture and before the next view.
@@ -157,6 +165,7 @@ void Playout::record_instant(TimePoint now, const InstantPlan& plan, TimePoint c
 }
 
 void Playout::close_ticks(TimePoint end, std::optional<FrameDropCause> cause) {
+  pending_plan_.reset();
   position_ = std::max(position_, end);
   for (auto& [stream, track] : tracks_) {
     while (has_frame_before(track, end)) {

@@ -17,12 +17,17 @@ struct View {
   TimePoint send_time;
 };
 
+struct ViewTimer {
+  uint64_t view_id = 0;
+  TimePoint send_time;
+};
+
 class ViewHistory {
  public:
   // Past this, the oldest view that is not in effect is dropped, together with its unreported kViewSent event.
   static constexpr size_t kMaxViewCount = 64;
 
-  // An empty ranking discards all earlier views, and needs no answer.
+  // An empty ranking needs no answer. It discards all earlier views, whose timers run on.
   void add_view(TimePoint now, std::vector<StreamId> ranking);
   void acknowledge_view(uint64_t view_id);
   void record_instant(uint64_t view_id, bool is_complete);
@@ -40,12 +45,16 @@ class ViewHistory {
   [[nodiscard]] uint64_t get_acknowledged_id() const { return acknowledged_id_; }
   // The oldest view after `view_id`, or null.
   [[nodiscard]] const View* find_view_after(uint64_t view_id) const;
-  [[nodiscard]] const View* find_unanswered_view() const { return find_view_after(answered_id_); }
+  // The timer of the oldest unanswered view, or null.
+  [[nodiscard]] const ViewTimer* find_unanswered_view() const { return timers_.empty() ? nullptr : &timers_.front(); }
 
  private:
+  void answer_views(uint64_t last_view_id);
+  [[nodiscard]] const View* find_unreported_acknowledgement() const;
+
   std::deque<View> views_{View{}};
+  std::deque<ViewTimer> timers_;
   uint64_t effective_id_ = 0;
-  uint64_t answered_id_ = 0;
   uint64_t acknowledged_id_ = 0;
   uint64_t reported_sent_id_ = 0;
   uint64_t reported_acknowledged_id_ = 0;

@@ -33,7 +33,10 @@ class ViewerCore::Implementation {
   friend class ViewerCore;
 
   // The host's and the application's threads read the clock in either order.
-  TimePoint clamp_time(TimePoint now) { return now_ = std::max(now_, now); }
+  TimePoint clamp_time(TimePoint now) {
+    if (now_ == kDistantPast) playout_.start_playout(now);
+    return now_ = std::max(now_, now);
+  }
 
   void receive_message(PeerId gateway, Topic topic, ByteSpan message);
   TimePoint advance();

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <map>
+#include <stdexcept>
 
 #include "playout/playout.h"
 
@@ -58,7 +59,10 @@ class PlayoutDriver {
         playout_.drop_expired_frames(now_);
         continue;
       }
-      while (auto event = playout_.poll_event(now_)) events_.push_back({.time = now_, .event = std::move(*event)});
+      for (size_t event_count = 0; auto event = playout_.poll_event(now_); ++event_count) {
+        if (event_count == kMaxEventCountPerWakeup) throw std::runtime_error("poll_event returns events without end");
+        events_.push_back({.time = now_, .event = std::move(*event)});
+      }
       ++wakeup_count_;
     }
     now_ = end;
@@ -66,6 +70,8 @@ class PlayoutDriver {
   [[nodiscard]] size_t get_wakeup_count() const { return wakeup_count_; }
 
  private:
+  static constexpr size_t kMaxEventCountPerWakeup = 1000;
+
   Duration period_;
   Playout playout_{kLocalSite, 2ms};
   std::multimap<TimePoint, std::function<void(TimePoint)>> actions_;

@@ -29,6 +29,7 @@ class ViewerCoreTest : public testing::Test, public GatewayChannel {
   ViewerCoreTest() {
     connect_gateway(kFirst, {.is_active = true, .term = 1});
     connect_gateway(kSecond, {});
+    now_ += 50ms;
   }
 
   void send_state(TimePoint /*now*/, PeerId gateway, Topic topic, ByteSpan value) override {
@@ -53,9 +54,9 @@ class ViewerCoreTest : public testing::Test, public GatewayChannel {
     for (const PeerId gateway : {kFirst, kSecond}) receive_message(gateway, Topic::kViewStatus, ViewStatus{view_id});
   }
   void set_ranking(const std::vector<std::string>& names) { ASSERT_EQ(core_.set_ranking(now_, names), std::nullopt); }
-  void receive_frame(std::string_view stream, uint32_t sequence, bool is_keyframe) {
+  void receive_frame(std::string_view stream, uint32_t sequence, bool is_keyframe, Duration age = 20ms) {
     const auto bytes = std::make_shared<ByteVector>(encode_frame_envelope({.sequence = sequence}));
-    const FrameInfo info{get_stream(stream), sequence, now_ - 20ms, static_cast<uint32_t>(bytes->size()), is_keyframe};
+    const FrameInfo info{get_stream(stream), sequence, now_ - age, static_cast<uint32_t>(bytes->size()), is_keyframe};
     core_.receive_frame(now_, info, *bytes, bytes);
   }
 
@@ -195,6 +196,13 @@ TEST_F(ViewerCoreTest, NamesTheInvalidPartOfItsInputAndKeepsTheView) {
   EXPECT_THAT(core_.set_viewpoint(now_, {.orientation = {}}), Optional(HasSubstr("orientation")));
   EXPECT_THAT(core_.set_layout(now_, {{{.site_name = "a"}, {.site_name = "A"}}}), Optional(HasSubstr("repeats")));
   EXPECT_THAT(run_for(1ms), ElementsAre("sent 1"));
+}
+
+TEST_F(ViewerCoreTest, DropsAFrameCapturedBeforeItStarted) {
+  set_ranking({"nyc/1"});
+  acknowledge_everywhere(1);
+  receive_frame("nyc/1", 1, true, 60ms);
+  EXPECT_THAT(run_for(5ms), ElementsAre("sent 1", "acked 1"));
 }
 
 TEST_F(ViewerCoreTest, CountsAFrameWithoutAnEnvelope) {
