@@ -1,6 +1,7 @@
 // Process and network-namespace plumbing for benchmarks.
 #pragma once
 
+#include <sys/mman.h>
 #include <sys/types.h>
 
 #include <functional>
@@ -24,6 +25,14 @@ class ChildProcesses {
  private:
   std::vector<pid_t> process_ids_;
 };
+
+// Constructs an object in memory that later children share. It is never destroyed.
+template <typename Object>
+Object& create_shared_object() {
+  void* memory = mmap(nullptr, sizeof(Object), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) throw std::bad_alloc();
+  return *new (memory) Object;
+}
 
 // Throws unless the command exits with 0.
 void run_command(const std::vector<std::string>& arguments);

@@ -1,6 +1,5 @@
-add_library(viewcast_relay_job STATIC relay_job.cpp ../child_processes.cpp)
-target_include_directories(viewcast_relay_job PUBLIC ${PROJECT_SOURCE_DIR}/bench)
-target_link_libraries(viewcast_relay_job PUBLIC viewcast_runtime PRIVATE CLI11::CLI11)
+add_library(viewcast_relay_job STATIC relay_job.cpp)
+target_link_libraries(viewcast_relay_job PUBLIC viewcast_child_processes viewcast_runtime PRIVATE CLI11::CLI11)
 
 add_executable(relay_viewcast relay_viewcast.cpp)
 target_link_libraries(relay_viewcast PRIVATE viewcast_relay_job viewcast_link viewcast_security)

@@ -1,7 +1,6 @@
 #include "relay/relay_job.h"
 
 #include <fmt/core.h>
-#include <sys/mman.h>
 
 #include <CLI/CLI.hpp>
 #include <cstring>
@@ -54,9 +53,7 @@ void print_result(const RelaySystem& system, const RelayOptions& options, SinkRe
 
 void run_job(const RelaySystem& system, const RelayOptions& options) {
   enter_network_namespace();
-  void* shared_memory = mmap(nullptr, sizeof(SinkRecord), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-  VIEWCAST_ASSERT(shared_memory != MAP_FAILED);
-  SinkRecord& record = *new (shared_memory) SinkRecord;
+  auto& record = create_shared_object<SinkRecord>();
   const ByteVector expected_bytes = make_frame_bytes(options.frame_size);
   record.expected_bytes = expected_bytes;
   record.start_time = read_process_clock() + 2 * kStartInterval + from_seconds(options.warmup_s);

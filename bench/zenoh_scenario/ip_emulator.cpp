@@ -1,0 +1,65 @@
+#include "ip_emulator.h"
+
+#include <fcntl.h>
+#include <linux/if_tun.h>
+#include <net/if.h>
+#include <sys/ioctl.h>
+
+#include "child_processes.h"
+#include "runtime/process_clock.h"
+
+namespace viewcast {
+namespace {
+
+constexpr size_t kMtu = 1500;
+constexpr size_t kModelHeaderSize = 28;        // The model adds IPv4 and UDP headers to each size.
+constexpr size_t kDestinationHostOffset = 19;  // The last byte of the IPv4 destination.
+constexpr int kMaxReadCount = 64;
+
+}  // namespace
+
+std::string format_site_ip(size_t site_index) {
+  return "192.0.2." + std::to_string(site_index + 1);
+}
+
+void IpEmulator::enter_next_site() {
+  enter_network_namespace();
+  FileDescriptor interface(check_system_call(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), "/dev/net/tun"));
+  ifreq request{};
+  request.ifr_flags = IFF_TUN | IFF_NO_PI;
+  check_system_call(ioctl(interface.get(), TUNSETIFF, &request), "TUNSETIFF");
+  run_command({"ip", "address", "add", format_site_ip(interfaces_.size()) + "/24", "dev", request.ifr_name});
+  run_command({"ip", "link", "set", request.ifr_name, "txqueuelen", "10000", "up"});
+  interfaces_.push_back(std::move(interface));
+}
+
+void IpEmulator::read_packets(size_t site_index, Duration now) {
+  std::array<uint8_t, kMtu> packet{};
+  for (int count = 0; count < kMaxReadCount; ++count) {
+    const ssize_t size = read(interfaces_[site_index].get(), packet.data(), packet.size());
+    if (size < 0) return;
+    const size_t destination_index = packet[kDestinationHostOffset] - size_t{1};
+    if (static_cast<size_t>(size) < kModelHeaderSize || packet[0] >> 4 != 4 || destination_index >= interfaces_.size())
+      continue;
+    queue_.send_packet(now, network_model::make_site_route(site_index, destination_index), size - kModelHeaderSize,
+                       ByteVector(packet.begin(), packet.begin() + size));
+  }
+}
+
+// Polls without sleeping, which takes one core and keeps delivery punctual.
+void IpEmulator::forward_packets(TimePoint origin, TimePoint end_time) {
+  while (read_process_clock() < end_time) {
+    for (size_t index = 0; index < interfaces_.size(); ++index) read_packets(index, read_process_clock() - origin);
+    const Duration now = read_process_clock() - origin;
+    while (auto delivery = queue_.pop_delivery(now)) {
+      if (delivery->is_corrupted) continue;  // A checksum would reject it.
+      const ByteVector& packet = delivery->packet;
+      check_system_call(write(interfaces_[delivery->route.destination_index].get(), packet.data(), packet.size()),
+                        "write");
+      ++delivered_count_;
+      late_count_ += now - delivery->time > 5ms ? 1 : 0;
+    }
+  }
+}
+
+}  // namespace viewcast

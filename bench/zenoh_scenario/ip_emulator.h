@@ -1,0 +1,39 @@
+// The testbed's network model between network namespaces, one per site, so that it also carries TCP. Each namespace
+// has one TUN interface, whose packets this process delays, drops and delivers.
+#pragma once
+
+#include <string>
+
+#include "base/file_descriptor.h"
+#include "network_model/packet_queue.h"
+
+namespace viewcast {
+
+std::string format_site_ip(size_t site_index);
+
+class IpEmulator {
+ public:
+  static constexpr size_t kMaxSiteCount = 250;
+
+  explicit IpEmulator(const scenario::Scenario& scenario) : model_(scenario) {}
+
+  // Moves this process into the next site's new namespace. Processes that it then starts stay there.
+  void enter_next_site();
+  // Carries packets until `end_time`. `origin` is the scenario's time 0.
+  void forward_packets(TimePoint origin, TimePoint end_time);
+  // The share of packets that were delivered over 5 ms after their time.
+  [[nodiscard]] double get_late_share() const {
+    return static_cast<double>(late_count_) / static_cast<double>(delivered_count_);
+  }
+
+ private:
+  void read_packets(size_t site_index, Duration now);
+
+  network_model::NetworkModel model_;
+  network_model::PacketQueue<ByteVector> queue_{model_};
+  std::vector<FileDescriptor> interfaces_;
+  uint64_t delivered_count_ = 0;
+  uint64_t late_count_ = 0;
+};
+
+}  // namespace viewcast
