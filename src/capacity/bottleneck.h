@@ -5,7 +5,7 @@
 
 namespace viewcast {
 
-inline constexpr BitRate kMinCapacity = BitRate::from_mbps(0.1);
+inline constexpr BitRate kMinCapacity = BitRate::from_mbps(0.4);
 inline constexpr BitRate kMaxCapacity = BitRate::from_mbps(100'000);
 
 // The queue that pacing keeps in a busy bottleneck. It bridges a late wake-up, and it shows in the reported delays, so

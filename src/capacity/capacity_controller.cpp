@@ -27,6 +27,7 @@ constexpr Duration kReceiveBufferTime = 1700us;
 // However many senders share a receiver, each may send a frame in a quarter of its period.
 constexpr double kMinBurstToMeanRatio = 4;
 constexpr Duration kActivityTime = 500ms;
+constexpr double kDoubtfulSeedRatio = 0.15;
 constexpr Duration kDownlinkDetectionTime = 600ms;
 
 }  // namespace
@@ -288,6 +289,12 @@ BitRate CapacityController::get_downlink_capacity() const {
 
 void CapacityController::seed_path(TimePoint now, PathId path_id, BitRate capacity, double loss_ratio) {
   Path& path = implementation_->get_path(path_id);
+  // A seed far below the prior is probed as if the link had just lost that capacity.
+  if (capacity < path.link.get_capacity() * kDoubtfulSeedRatio && path.kind == PathKind::kRemote) {
+    path.peak_capacity = path.link.get_capacity();
+    path.decrease_time = now;
+    path.capacity_before_decrease = capacity;
+  }
   path.link.set_capacity(capacity);
   path.loss.seed_loss_ratio(std::clamp(loss_ratio, 0.0, 1.0));
   path.is_measured = true;

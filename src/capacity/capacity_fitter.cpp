@@ -46,12 +46,16 @@ bool has_fresh_bulk_samples(const Path& path, TimePoint since_time) {
 }
 
 // Withdraws a change that the window is too short or the evidence too weak for.
-void filter_result(SearchResult& result, BitRate current_capacity, Duration window_length) {
+void filter_result(SearchResult& result, const Bottleneck& bottleneck, Duration window_length) {
+  const BitRate current_capacity = bottleneck.get_capacity();
   const double ratio = result.capacity / current_capacity;
+  // The missing backlog is all the evidence that an increase can have.
+  const double backlog_share = to_seconds(bottleneck.get_backlog_limit()) / to_seconds(kPacedBacklog);
   const bool is_too_fine = window_length == kShortWindow && std::abs(ratio - 1) < kMinShortWindowChange;
-  const double min_reduction_us = ratio < 1
-                                      ? kDecreaseEvidenceUsPerRatio * (1 - ratio)
-                                      : std::min(kIncreaseEvidenceUsPerRatio * (ratio - 1), kMaxIncreaseEvidenceUs);
+  const double min_reduction_us =
+      ratio < 1
+          ? kDecreaseEvidenceUsPerRatio * (1 - ratio)
+          : std::min(kIncreaseEvidenceUsPerRatio * (ratio - 1), kMaxIncreaseEvidenceUs) * backlog_share * backlog_share;
   const bool is_too_weak = result.mean_reduction_us < min_reduction_us;
   if (is_too_fine || is_too_weak) result = {.capacity = current_capacity, .is_upper_bound = is_too_fine};
 }
@@ -91,7 +95,7 @@ void search_link(LinkFit& fit, const UplinkSchedule& schedule, Duration window_l
   };
   const BitRate capacity = fit.path->link.get_capacity();
   fit.result = search_capacity(compute_errors, fit.window.get_degrees_of_freedom(), capacity, fit.direction);
-  filter_result(fit.result, capacity, fit.path->is_measured ? window_length : kLongWindow);
+  filter_result(fit.result, fit.path->link, fit.path->is_measured ? window_length : kLongWindow);
 }
 
 // The queue that traffic above the new capacity has left in the network must drain before more is sent.
@@ -183,7 +187,7 @@ class SiteFit {
     for (const LinkFit& fit : fits) degrees_of_freedom += fit.window.get_degrees_of_freedom();
     const BitRate current_capacity = uplink_->bottleneck.get_capacity();
     SearchResult result = search_capacity(compute_errors, degrees_of_freedom, current_capacity, direction);
-    filter_result(result, current_capacity, window_length_);
+    filter_result(result, uplink_->bottleneck, window_length_);
     if (current_capacity == uplink_->configured_capacity && result.mean_reduction_us < kMinEvidenceAgainstOperatorUs) {
       result.verdict = Verdict::kUnchanged;
     }

@@ -15,7 +15,7 @@ constexpr double kMinUnexplainedLostCount = 4;
 constexpr int kMinLossyIntervals = 3;
 constexpr int kLossyWindowsPerTrial = 2;
 constexpr double kAcceptedLossDecay = 0.02;  // Per window.
-constexpr Duration kMinBacklogLimit = 2ms;
+constexpr Duration kMinBacklogLimit = 2500us;
 constexpr Duration kBacklogRecoveryStep = 1ms;
 constexpr Duration kBacklogRecoveryInterval = 5s;
 constexpr Duration kMaxTrialTime = 2s;
@@ -75,7 +75,7 @@ void LossTrial::add_samples(const Path& path) {
     ++window_.lossy_interval_count;
     window_.lossy_byte_count += interval.get_received_byte_count();
     window_.lossy_arrival_span += interval.get_arrival_span();
-    window_.lossy_queue_delay_sum += samples[index].transit_time - path.short_transit_minimum.get_minimum();
+    window_.lossy_queue_delay_sum += samples[index].transit_time - path.long_transit_minimum.get_minimum();
   }
   next_sample_index_ = samples.get_end_index();
 }

@@ -20,6 +20,7 @@ constexpr Duration kAttributionMargin = 100ms;
 constexpr Duration kMaxAttributionTime = 300ms;
 // The delivery rate of a short interval is imprecise. An error toward too little lets the queue drain.
 constexpr double kDeliveryRateRatio = 0.98;
+constexpr double kSharedBackoffRatio = 0.85;
 
 // The shortest interval that ends at the newest sample, queued throughout, and satisfies `is_conclusive`.
 std::optional<SampleInterval> find_queued_interval(const Path& path, TimePoint evidence_time, auto is_conclusive) {
@@ -84,7 +85,8 @@ Diagnosis diagnose_queue(const Uplink& uplink, const Path& queued_path, const Sa
     if (begin_index == end_index) continue;
     const SampleInterval other(*path, begin_index, end_index - 1);
     if (other.get_min_queue_delay() < shared_delay) return link;
-    has_second_path = true;
+    // An idle path may lead to the same site's standby, and share the link.
+    has_second_path |= path->bulk_send_time >= interval.get_start_time();
     sent_byte_count += other.get_sent_byte_count();
     passed_byte_count += other.get_passed_byte_count();
   }
@@ -97,6 +99,12 @@ Diagnosis diagnose_queue(const Uplink& uplink, const Path& queued_path, const Sa
                                        kAttributionMargin, kMaxAttributionTime);
   }
   return link;
+}
+
+// Otherwise the route may have become longer and lossy at once.
+bool is_bottleneck_known(const Uplink& uplink, const Path& path, const SampleInterval& interval) {
+  return !contains_outage(path, interval) && (interval.has_even_arrivals() || interval.is_downlink_contended() ||
+                                              diagnose_queue(uplink, path, interval).is_uplink);
 }
 
 // Lowers the capacity, and pauses until the queue has drained.
@@ -117,7 +125,11 @@ void respond_to_overload(TimePoint now, Path& path, Uplink& uplink, const Sample
   // The peer lowers its demand to its downlink's capacity. Until then, the pause empties the queue.
   if (interval.is_downlink_contended()) return;
   if (diagnosis.attribution_time > 0us) hold_reported_capacity(path, now + diagnosis.attribution_time);
-  set_link_capacity(now, path, std::min(capacity, path.link.get_capacity()));
+  // In a queue that it shares, a path's delivery rate is only its present share.
+  const BitRate old_capacity = path.link.get_capacity();
+  set_link_capacity(now, path,
+                    std::clamp(capacity, interval.has_even_arrivals() ? BitRate{} : old_capacity * kSharedBackoffRatio,
+                               old_capacity));
 }
 
 void start_drain_test(TimePoint now, Path& path, Uplink& uplink, const SampleInterval& interval) {
@@ -161,8 +173,8 @@ void detect_overload(TimePoint now, Path& path, Uplink& uplink) {
   const auto overflow = find_queued_interval(path, evidence_time, [&](const SampleInterval& interval) {
     return path.loss.is_excess_loss(interval.get_packet_count(), interval.get_lost_count());
   });
-  if (overflow) {
-    if (!contains_outage(path, *overflow)) respond_to_overload(now, path, uplink, *overflow);
+  if (overflow && is_bottleneck_known(uplink, path, *overflow)) {
+    respond_to_overload(now, path, uplink, *overflow);
   } else if (path.drain_test) {
     finish_drain_test(now, path, uplink, evidence_time);
   } else if (const auto standing = find_queued_interval(path, evidence_time, [&](const SampleInterval& interval) {

@@ -8,16 +8,17 @@ namespace {
 constexpr Duration kUplinkBurstBacklog = 2ms;
 constexpr Duration kLocalBurstBacklog = 1ms;
 
-// While the uplink is below the operator's figure, its backlog alternates between two levels. That costs no throughput,
-// and the reported delays follow it only as long as the uplink really is that slow. The period is no multiple of a
-// common frame period.
+// The uplink's backlog alternates between two levels, which costs no throughput. Reported delays follow it only if the
+// uplink is as slow as estimated, and the low phase gives every session of the site, the standby's too, nearly unqueued
+// packets for its clock. The period is no multiple of a common frame period.
 constexpr Duration kModulationPeriod = 77ms;
-constexpr Duration kLowPhaseLength = 31ms;
-constexpr Duration kLowBacklog = 2500us;
+constexpr Duration kLowPhaseLength = 28ms;
+constexpr Duration kLowBacklog = 3500us;
 
 // Not positive outside a low phase.
 Duration get_remaining_low_phase(TimePoint time, const Uplink& uplink) {
-  if (!is_uplink_reduced(uplink)) return 0us;
+  // Below the operator's cap, a backlog would be a burst above the cap.
+  if (uplink.bottleneck.get_capacity() == uplink.bottleneck.get_limit()) return kModulationPeriod;
   return kLowPhaseLength - ((time - kDistantPast) % kModulationPeriod);
 }
 

@@ -9,7 +9,7 @@ namespace {
 
 constexpr Duration kProbeDuration = 40ms;
 constexpr double kMinProbeSize = 12 * kTypicalPacketSize;
-constexpr Duration kMaxProbeDuration = 150ms;
+constexpr Duration kMaxProbeDuration = 300ms;
 constexpr Duration kIdleLinkBacklog = 25ms;
 constexpr Duration kIdleTime = 500ms;
 constexpr Duration kPollInterval = 100ms;
@@ -50,6 +50,12 @@ TimePoint get_link_probe_time(TimePoint now, const Path& path) {
   return std::max(std::max(path.probe_time, path.confirmed_time) + interval, get_result_time(path));
 }
 
+// At least a few packets, so that a very low estimate can still be disproved.
+Duration get_idle_link_backlog(const Path& path) {
+  return std::clamp<Duration>(path.link.get_capacity().get_transfer_time(3 * kTypicalPacketSize), kIdleLinkBacklog,
+                              4 * kIdleLinkBacklog);
+}
+
 // The widest link shows the uplink best.
 Path* select_uplink_probe_path(const Uplink& uplink) {
   Path* widest = nullptr;
@@ -69,7 +75,7 @@ std::optional<ProbeRequest> Prober::poll_probe(TimePoint now, Uplink& uplink, st
   if (path_ == nullptr) start_next_probe(now, uplink, local_paths);
   if (path_ == nullptr) return std::nullopt;
   const bool is_idle = now - path_->frame_send_time > kIdleTime && path_->link.get_backlog_limit() == kPacedBacklog;
-  const Duration backlog_limit = is_idle ? kIdleLinkBacklog : path_->link.get_backlog_limit();
+  const Duration backlog_limit = is_idle ? get_idle_link_backlog(*path_) : path_->link.get_backlog_limit();
   const size_t byte_count = get_allowance(now, uplink, *path_, backlog_limit);
   if (byte_count == 0) {
     next_poll_time_ = get_send_time(now, uplink, *path_, backlog_limit);

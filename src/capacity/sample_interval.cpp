@@ -4,6 +4,11 @@
 #include <ranges>
 
 namespace viewcast {
+namespace {
+
+constexpr Duration kEvenArrivalTolerance = 3ms;
+
+}  // namespace
 
 Duration get_serialization_time(const Path& path) {
   // The link, and the uplink and downlink together.
@@ -67,6 +72,23 @@ Duration SampleInterval::get_mean_queue_delay() const {
     ++count;
   }
   return from_seconds(sum_s / std::max(1.0, count));
+}
+
+bool SampleInterval::has_even_arrivals() const {
+  const double span_s = to_seconds(get_arrival_span());
+  const double received_byte_count = std::max(1.0, get_received_byte_count());
+  double byte_count = 0;
+  double deviation_sum_s = 0;
+  for (uint64_t index = first_index_ + 1; index <= last_index_; ++index) {
+    byte_count += SampleInterval(*path_, index - 1, index).get_received_byte_count();
+    const double elapsed_s = to_seconds(SampleInterval(*path_, first_index_, index).get_arrival_span());
+    deviation_sum_s += std::abs(elapsed_s - (span_s * byte_count / received_byte_count));
+  }
+  // Which packets were lost, small or large ones, is unknown.
+  const double tolerance_s =
+      to_seconds(kEvenArrivalTolerance) +
+      std::min(to_seconds(kEvenArrivalTolerance), span_s * kTypicalPacketSize / received_byte_count);
+  return deviation_sum_s <= tolerance_s * static_cast<double>(last_index_ - first_index_);
 }
 
 bool SampleInterval::is_downlink_contended() const {

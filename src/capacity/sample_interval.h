@@ -21,13 +21,16 @@ class SampleInterval {
   // The bytes that the bottleneck passed, including those that random loss took.
   [[nodiscard]] double get_passed_byte_count() const;
 
-  // These five visit every sample of the interval.
+  // These six visit every sample of the interval.
   [[nodiscard]] Duration get_min_transit_time() const;
   [[nodiscard]] Duration get_min_queue_delay() const;
   [[nodiscard]] Duration get_max_queue_delay() const;
   // Of the samples that did not meet a contended downlink.
   [[nodiscard]] Duration get_mean_queue_delay() const;
   [[nodiscard]] bool is_downlink_contended() const;
+  // Whether the packets arrived as a bottleneck of their own would space them. After a longer route or a shared
+  // bottleneck, they keep the bursts in which they left.
+  [[nodiscard]] bool has_even_arrivals() const;
 
  private:
   [[nodiscard]] auto get_samples() const;

@@ -1,16 +1,15 @@
 // The offset between a peer's monotonic clock and the local one.
 //
-// A packet's transit time, read from two clocks, is its delay plus or minus the offset. The least transit time of each
-// direction in an epoch of 1 s is nearly free of queueing and of process pauses, and half their difference measures
-// offset + asymmetry. A Kalman filter tracks offset and skew from these measurements, and trusts each the less, the
-// further its round trip exceeds the recent minimum.
+// Under the current offset, each direction has a base delay: the least delay seen. Queueing and process pauses only add
+// to it, for any length of time, so a delay above the base says nothing about the clock. Drift shows as one direction
+// falling below its base while the round trip does not, and only that moves the offset and teaches the skew.
 //
-// Clocks drift but do not step. A measurement that steps away from the prediction and stays there is therefore a change
-// of path asymmetry, and leaves the offset unchanged. The asymmetry of the first 2 s cannot be observed and is taken
-// as 0. Only an offset that contradicts causality, as after a suspended machine, restarts the estimate.
+// A round trip below the sum of the bases, or one that stays above it, is a route change. It moves the bases and not the
+// offset. What small changes leave of a difference between the bases is taken for error and removed slowly, so errors
+// cannot accumulate; a large step in one direction is remembered as path asymmetry. The asymmetry at the start cannot
+// be observed and is taken as 0. A negative delay, as after a suspended machine, restarts the estimate.
 #pragma once
 
-#include <array>
 #include <limits>
 
 #include "base/units.h"
@@ -25,45 +24,51 @@ class PeerClock {
   void record_inbound_packet(TimePoint now, TimePoint peer_send_time);
 
   // True after one packet in each direction. The functions below require it.
-  [[nodiscard]] bool is_ready() const { return phase_ != Phase::kEmpty; }
+  [[nodiscard]] bool is_ready() const { return exchange_count_ > 0; }
   [[nodiscard]] TimePoint to_local_time(TimePoint peer_time) const;
   // Peer time minus local time.
   [[nodiscard]] Duration get_offset(TimePoint now) const;
   [[nodiscard]] double get_skew_ppm() const { return skew_ * 1e6; }
-  // About three standard deviations, apart from the initial path asymmetry.
+  // Apart from the initial path asymmetry.
   [[nodiscard]] Duration get_error_bound() const;
 
  private:
-  enum class Phase : uint8_t { kEmpty, kAcquiring, kTracking };
-  static constexpr double kInfinity = std::numeric_limits<double>::infinity();
+  // One value per direction, under the current offset.
+  struct Delays {
+    double outbound_us = std::numeric_limits<double>::infinity();
+    double inbound_us = std::numeric_limits<double>::infinity();
+
+    [[nodiscard]] double get_round_trip_us() const { return outbound_us + inbound_us; }
+    [[nodiscard]] double get_asymmetry_us() const { return (outbound_us - inbound_us) / 2; }
+    void take_minimum(const Delays& other);
+  };
 
   [[nodiscard]] double predict_offset_us(TimePoint time) const;
-  void start_epoch(TimePoint now);
+  [[nodiscard]] bool is_acquiring(TimePoint now) const;
+  void shift_offset(TimePoint now, double shift_us);
   void acquire_offset(TimePoint now);
   void track_offset(TimePoint now);
-  void advance_filter(TimePoint now);
-  void update_filter(double innovation_us, double variance_us2);
-  void record_outlier(double innovation_us, double tolerance_us);
+  void lower_base_delays(TimePoint now);
+  void raise_base_delays();
+  void set_base_delays(const Delays& delays);
+  [[nodiscard]] double compute_correction_us() const;
 
-  Phase phase_ = Phase::kEmpty;
+  TimePoint start_time_;
+  TimePoint disagreement_time_ = kNever;  // Since when a large shift during acquisition has waited.
+int64_t exchange_count_ = 0;
   TimePoint reference_time_;
   double offset_us_ = 0;  // At reference_time_.
   double skew_ = 0;
-  double offset_variance_us2_ = 0;
-  double covariance_us_ = 0;
-  double skew_variance_ = 0;
+  double error_bound_us_ = 0;
 
-  // The least delays of the epoch, under the predicted offset.
-  TimePoint epoch_start_time_;
-  double outbound_delay_us_ = kInfinity;
-  double inbound_delay_us_ = kInfinity;
-
-  std::array<double, 6> recent_round_trips_us_{};
-  size_t epoch_count_ = 0;
-  double least_round_trip_us_ = kInfinity;
-  double asymmetry_us_ = 0;  // Half of outbound minus inbound delay.
-  double outlier_us_ = 0;
-  int outlier_count_ = 0;
+  Delays base_;
+  Delays epoch_;   // The least of about a second.
+  Delays period_;  // The least of several epochs.
+  int epoch_exchange_count_ = 0;
+  int dense_epoch_count_ = 0;  // Consecutive epochs with several exchanges.
+int period_epoch_count_ = 0;
+  double least_round_trip_us_ = 0;
+  double path_asymmetry_us_ = 0;
 };
 
 }  // namespace viewcast

@@ -77,6 +77,15 @@ TEST_F(PeerClockTest, CorrectsAOneWayQueueThatStoodDuringTheFirstSeconds) {
   EXPECT_LT(get_error_ms(), 2);
 }
 
+TEST_F(PeerClockTest, ExchangesThatStraddleAStepDoNotMoveAYoungEstimate) {
+  outbound_ms_ = inbound_ms_ = 190;
+  run_exchanges(0.5);
+  inbound_ms_ = 5;
+  EXPECT_LT(run_exchanges(0.2), 1);
+  outbound_ms_ = 5;
+  EXPECT_LT(run_exchanges(5), 1);
+}
+
 TEST_F(PeerClockTest, TracksOppositeSkewsOf400PpmForHours) {
   interval_s_ = 1;
   outbound_noise_ms_ = inbound_noise_ms_ = 5;
@@ -93,6 +102,24 @@ TEST_F(PeerClockTest, IgnoresQueueingInOneDirection) {
   run_exchanges(10);
   outbound_noise_ms_ = 50;
   EXPECT_LT(run_exchanges(600), 1.5);
+}
+
+// A paced uplink holds 8 ms for minutes, and an idle session meets an empty one only now and then.
+TEST_F(PeerClockTest, StandingQueuesTeachNoSkew) {
+  for (const double interval_s : {0.1, 1.2}) {
+    for (const double idle_s : {0.0, 3.0}) {
+      clock_ = {};
+      interval_s_ = interval_s;
+      skew_ = -200e-6;
+      outbound_ms_ = inbound_ms_ = 40;
+      run_exchanges(idle_s);
+      for (int index = 0; index < 3000; ++index) {
+        outbound_ms_ = random_.draw_uniform() < 0.9 ? 48.5 : random_.draw_uniform(42, 48);
+        inbound_ms_ = index % 500 < 250 ? 40 : random_.draw_uniform(44, 49);
+        ASSERT_LT(run_exchanges(interval_s / 2), 6) << interval_s << " s interval, " << idle_s << " s idle, " << index;
+      }
+    }
+  }
 }
 
 TEST_F(PeerClockTest, IgnoresAPausedProcess) {
@@ -119,11 +146,16 @@ TEST_F(PeerClockTest, DelayStepsDoNotMoveTheOffset) {
 TEST_F(PeerClockTest, ErrorsDoNotAccumulateOverHoursOfRouteChanges) {
   interval_s_ = 0.2;
   run_exchanges(10);
+  double late_error_sum_ms = 0;
   for (int step = 0; step < 1500; ++step) {
     outbound_ms_ = random_.draw_uniform(40, 100);
     inbound_ms_ = outbound_ms_ + (step % 3 == 0 ? random_.draw_uniform(-20, 20) : 0);
-    ASSERT_LT(run_exchanges(random_.draw_uniform(1, 15)), 4) << "step " << step;
+    const double error_ms = run_exchanges(random_.draw_uniform(1, 15));
+    // The midpoint of the round trip would err by up to 10 ms.
+    ASSERT_LT(error_ms, 7) << "step " << step;
+    if (step >= 1000) late_error_sum_ms += error_ms;
   }
+  EXPECT_LT(late_error_sum_ms / 500, 1.5);
 }
 
 TEST_F(PeerClockTest, FollowsAClockThatStoppedDuringSuspend) {
