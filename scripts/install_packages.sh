@@ -4,11 +4,11 @@
 set -euo pipefail
 
 missing_packages=()
-for package in $(sed 's/#.*//' "$@"); do
+while read -r package; do
   if ! dpkg-query --show --showformat='${db:Status-Status}\n' "$package" 2>/dev/null | grep -qx installed; then
     missing_packages+=("$package")
   fi
-done
+done < <(sed -E 's/#.*//; /^\s*$/d' "$@")
 ((${#missing_packages[@]} > 0)) || exit 0
 
 echo "Installing Debian packages: ${missing_packages[*]}" >&2

@@ -21,8 +21,11 @@ namespace viewcast::testbed {
 namespace {
 
 constexpr Duration kStallThreshold = 20ms;
-// A stall is measured from the planned wake-up, so its start is known to within this.
-constexpr Duration kMaxViewerSleep = 10ms;
+// A stall is measured from the planned wake-up, so up to one sleep of it goes unrecorded. Sleeps are short while a view
+// change is open, where a few milliseconds matter, and otherwise long enough for 1,000 viewers on one machine.
+constexpr Duration kMaxSleepDuringViewChange = 10ms;
+constexpr Duration kMaxSleep = 100ms;
+constexpr Duration kViewChangeLimit = 500ms;
 // Keeps the client alive while the launcher reads its CPU time.
 constexpr Duration kExitDelay = 1s;
 
@@ -109,10 +112,13 @@ void run_scenario_viewer(const ClientOptions& options) {
   if (!viewer_index) client.reject_identity();
   Viewer handle(client.wait_for_connection_time(), scenario.viewers[*viewer_index].ranker);
   std::string pending_lines;
-  workload::SyntheticViewer viewer(
-      scenario, *viewer_index, handle.get_handle(),
-      {.get_true_time = [&] { return clock.read_time(); },
-       .record_event = [&](const history::ViewerEvent& event) { pending_lines += history::format_line(event); }});
+  Duration view_change_end_time = Duration::min();
+  const auto record_event = [&](const history::ViewerEvent& event) {
+    pending_lines += history::format_line(event);
+    if (std::holds_alternative<history::ViewSent>(event.detail)) view_change_end_time = event.time + kViewChangeLimit;
+  };
+  workload::SyntheticViewer viewer(scenario, *viewer_index, handle.get_handle(),
+                                   {.get_true_time = [&] { return clock.read_time(); }, .record_event = record_event});
   const auto record_if_stalled = [&](Duration delay) {
     if (delay > kStallThreshold && clock.read_time() > 0s) viewer.record_stall(delay);
   };
@@ -125,7 +131,8 @@ void run_scenario_viewer(const ClientOptions& options) {
     const Duration sleep_time = clock.read_time();
     if (sleep_time - turn_time > kStallThreshold)
       record_if_stalled(sleep_time - turn_time - (read_cpu_time() - cpu_time));
-    const Duration wake_time = std::clamp(next_time, sleep_time, sleep_time + kMaxViewerSleep);
+    const Duration max_sleep = sleep_time < view_change_end_time ? kMaxSleepDuringViewChange : kMaxSleep;
+    const Duration wake_time = std::clamp(next_time, sleep_time, sleep_time + max_sleep);
     if (viewer.is_paused()) {
       clock.sleep_until(wake_time);
     } else {

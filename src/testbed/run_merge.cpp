@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/read_file.h"
 #include "scenario/scenario_file.h"
+#include "testbed/run_report.h"
 
 namespace viewcast::testbed {
 namespace {
@@ -48,19 +49,25 @@ std::string merge_runs(const MergeOptions& options) {
 
   std::string summary;
   Json machines = Json::object();
+  Json gateways = Json::object();
+  bool has_fallen_behind = false;
   std::vector<double> clock_errors_ms{0, 0};
   for (const fs::path& directory : options.machine_directories) {
     const size_t history_count = copy_histories(directory / "cameras", options.output_directory / "cameras") +
                                  copy_histories(directory / "viewers", options.output_directory / "viewers");
     const fs::path report_path = directory / "testbed.json";
-    const Json report = Json::parse(exists(report_path) ? read_file(report_path, kMaxFileSize) : "", nullptr, false);
+    Json report = Json::parse(exists(report_path) ? read_file(report_path, kMaxFileSize) : "", nullptr, false);
     if (!report.is_object()) {
       summary += fmt::format("{}: no report, so the machine did not finish\n", directory.string());
       continue;
     }
+    gateways.update(report.value("gateways", Json::object()));
+    report.erase("gateways");
     machines[directory.string()] = report;
-    if (report.value(Json::json_pointer("/emulator/fell_behind"), false))
+    if (report.value(Json::json_pointer("/emulator/fell_behind"), false)) {
+      has_fallen_behind = true;
       summary += fmt::format("{}: the emulator fell behind\n", directory.string());
+    }
     for (const Json& failure : report.value("failures", Json::array()))
       summary += fmt::format("{}: {}\n", directory.string(), failure.dump());
     // Only clients record times.
@@ -70,9 +77,12 @@ std::string merge_runs(const MergeOptions& options) {
   }
   std::ranges::sort(clock_errors_ms, std::greater{});
   const double tolerance_ms = clock_errors_ms[0] + clock_errors_ms[1];
-  scenario::write_text_file(
-      options.output_directory / "machines.json",
-      Json{{"version", 1}, {"clock_tolerance_ms", tolerance_ms}, {"machines", machines}}.dump(1) + '\n');
+  const Json report{{"version", kReportVersion},
+                    {"clock_tolerance_ms", tolerance_ms},
+                    {"emulator", {{"fell_behind", has_fallen_behind}}},
+                    {"machines", machines},
+                    {"gateways", gateways}};
+  scenario::write_text_file(options.output_directory / "testbed.json", report.dump(1) + '\n');
   return summary + fmt::format("Merged {} machines. Clock tolerance between any two clients: {:.2f} ms\n",
                                options.machine_directories.size(), tolerance_ms);
 }

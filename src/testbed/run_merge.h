@@ -12,7 +12,7 @@ struct MergeOptions {
   std::filesystem::path output_directory;
 };
 
-// Writes the histories, scenario.json and machines.json, and returns a summary that states the clock tolerance. Throws
+// Writes the histories, scenario.json and testbed.json, and returns a summary that states the clock tolerance. Throws
 // InputError if the scenarios differ or two machines ran the same client.
 std::string merge_runs(const MergeOptions& options);
 

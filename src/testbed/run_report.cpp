@@ -10,8 +10,6 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-constexpr int kFormatVersion = 1;
-
 double get_peak_memory_mb(const GatewayReport& gateway) {
   return gateway.resident_mb.empty() ? 0 : std::ranges::max(gateway.resident_mb);
 }
@@ -76,7 +74,7 @@ std::string format_run_report_json(const scenario::Scenario& scenario, const Run
                               {"statistics", parse_statistics(gateway)},
                               {"resident_mb", gateway.resident_mb}};
   }
-  Json json{{"version", kFormatVersion},
+  Json json{{"version", kReportVersion},
             {"interrupted", report.was_interrupted},
             {"failures", report.failures},
             {"start_time_us", report.start_time.count()},

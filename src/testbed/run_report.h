@@ -10,6 +10,8 @@
 
 namespace viewcast::testbed {
 
+inline constexpr int kReportVersion = 1;
+
 struct GatewayReport {
   std::string name;
   double cpu_cores = 0;

@@ -148,7 +148,7 @@ TEST_F(TestbedTest, MergesARunOnThreeMachines) {
             0)
       << read_output();
   expect_genuine_frames();
-  EXPECT_GT(read_json("run/machines.json")["clock_tolerance_ms"], 0);
+  EXPECT_GT(read_json("run/testbed.json")["clock_tolerance_ms"], 0);
 }
 
 TEST_F(TestbedTest, NamesAnUnknownSiteInTheMachineOptions) {
