@@ -43,8 +43,6 @@ class ScenarioClient {
     if (descriptor < 0)
       throw InputError(fmt::format("{}: {}", options.history_file, std::generic_category().message(errno)));
     history_ = FileDescriptor(descriptor);
-
-    scenario_.links = std::vector<scenario::Link>();
   }
 
   // Clients connect in the first half of the lead time, shortly after the gateways have started.

@@ -17,6 +17,23 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// What the clients of one site need. A thousand clients that each load a large scenario would take minutes of CPU time.
+scenario::Scenario extract_client_scenario(const scenario::Scenario& scenario, size_t site_index) {
+  scenario::Scenario part = scenario;
+  part.links.clear();
+  part.events.clear();
+  std::erase_if(part.viewers, [&](const scenario::Viewer& viewer) { return viewer.site_index != site_index; });
+  for (const scenario::Event& event : scenario.events) {
+    if (std::holds_alternative<scenario::SetCamera>(event.action)) part.events.push_back(event);
+    const auto* fault = std::get_if<scenario::ViewerFault>(&event.action);
+    if (const auto index =
+            fault != nullptr ? part.find_viewer(scenario.viewers[fault->viewer_index].name) : std::nullopt) {
+      part.events.push_back({event.time_s, event.duration_s, scenario::ViewerFault{*index, fault->signal}});
+    }
+  }
+  return part;
+}
+
 class DeploymentWriter {
  public:
   explicit DeploymentWriter(const DeploymentInputs& inputs) : inputs_(inputs), scenario_(inputs.scenario) {}
@@ -30,6 +47,8 @@ class DeploymentWriter {
     }
     for (size_t site_index = 0; site_index < scenario_.sites.size(); ++site_index) {
       if (!inputs_.placement.has_local_clients(site_index)) continue;
+      scenario::write_text_file(get_client_scenario_path(site_index),
+                                scenario::format_scenario(extract_client_scenario(scenario_, site_index)));
       for (int index = 0; index < scenario_.sites[site_index].camera_count; ++index) add_camera(site_index, index);
     }
     for (size_t index = 0; index < scenario_.viewers.size(); ++index) {
@@ -56,6 +75,10 @@ class DeploymentWriter {
     identity.site_name = scenario_.sites[site_index].name;
     inputs_.authority.issue_credential(identity).save_file(directory_ / (stem + ".pem"));
     return directory_ / stem;
+  }
+
+  [[nodiscard]] fs::path get_client_scenario_path(size_t site_index) const {
+    return directory_ / fmt::format("clients-{}.json", scenario_.sites[site_index].name);
   }
 
   void append_arguments(const std::vector<std::string>& arguments) {
@@ -101,8 +124,8 @@ class DeploymentWriter {
       }
     }
     for (const SocketAddress& address : addresses) append_arguments({"--gateway", format_socket_address(address)});
-    append_arguments({"--credential", stem + ".pem", "--scenario", inputs_.run_directory / "scenario.json", "--history",
-                      history_path});
+    append_arguments(
+        {"--credential", stem + ".pem", "--scenario", get_client_scenario_path(site_index), "--history", history_path});
   }
 
   void add_camera(size_t site_index, int camera_index) {
