@@ -2,6 +2,9 @@
 // has one TUN interface, whose packets this process delays, drops and delivers.
 #pragma once
 
+#include <atomic>
+#include <deque>
+#include <mutex>
 #include <string>
 
 #include "base/file_descriptor.h"
@@ -27,13 +30,25 @@ class IpEmulator {
   }
 
  private:
+  struct DuePacket {
+    TimePoint time;
+    ByteVector bytes;
+  };
+  // A write runs the receiver's TCP stack, which is too much work for one thread, so each site has its own.
+  struct Site {
+    FileDescriptor interface;
+    std::mutex mutex;
+    std::vector<DuePacket> due_packets;
+  };
+
   void read_packets(size_t site_index, Duration now);
+  void write_packets(Site& site);
 
   network_model::NetworkModel model_;
   network_model::PacketQueue<ByteVector> queue_{model_};
-  std::vector<FileDescriptor> interfaces_;
-  uint64_t delivered_count_ = 0;
-  uint64_t late_count_ = 0;
+  std::deque<Site> sites_;
+  std::atomic<uint64_t> delivered_count_ = 0;
+  std::atomic<uint64_t> late_count_ = 0;
 };
 
 }  // namespace viewcast

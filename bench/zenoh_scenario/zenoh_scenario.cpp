@@ -1,7 +1,8 @@
 // Runs a scenario with fixed rankings on Zenoh routers, one per site, over the testbed's network model.
 //
 // Zenoh gets what gateways do not: stream priorities from all viewers' rankings, an operator's choice of links, and no
-// duty to keep the promises. A frame scores its rank's weight if it reaches the viewer's site within the deadline.
+// duty to keep the promises. A frame scores its rank's weight if it reaches the viewer's site within the deadline, and
+// a frame of that site always does.
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -29,6 +30,7 @@ struct Options {
   std::string protocol = "tls";
   std::string congestion_control = "bbr";
   std::vector<std::string> links;  // "SITE:SITE". Empty for all of the scenario's.
+  long stream_limit = 10'000;
   int queue_size = 16;
   int drop_wait_us = 1000;
   scenario::Overrides overrides;
@@ -38,7 +40,11 @@ struct Stream {
   size_t index = 0;
   std::map<size_t, double> weight_by_site;  // Its share of view_quality at each site that views it.
   double total_weight = 0;
-  z_priority_t priority = Z_PRIORITY_BACKGROUND;
+  long heavier_count = 0;  // Of streams with a greater total_weight.
+
+  [[nodiscard]] z_priority_t get_priority() const {
+    return static_cast<z_priority_t>(std::min<long>(Z_PRIORITY_REAL_TIME + (heavier_count / 2), Z_PRIORITY_BACKGROUND));
+  }
 };
 
 // Frames that arrived in time, by site and stream.
@@ -59,10 +65,8 @@ std::map<std::string, Stream> list_viewed_streams(const scenario::Scenario& scen
     }
   }
   for (auto& [name, stream] : streams) {
-    const auto heavier_count = std::ranges::count_if(
+    stream.heavier_count = std::ranges::count_if(
         streams, [weight = stream.total_weight](const auto& other) { return other.second.total_weight > weight; });
-    stream.priority =
-        static_cast<z_priority_t>(std::min<long>(Z_PRIORITY_REAL_TIME + (heavier_count / 2), Z_PRIORITY_BACKGROUND));
   }
   return streams;
 }
@@ -147,9 +151,10 @@ class Benchmark {
     ZenohSession session(options_.tls_directory, make_settings(site_index));
     std::multimap<z_priority_t, const z_loaned_publisher_t*> publishers;
     for (const auto& [name, stream] : streams_) {
+      if (stream.heavier_count >= options_.stream_limit) continue;
       if (scenario_.find_source_site(name) == site_index) {
-        publishers.emplace(stream.priority,
-                           session.declare_publisher(name, stream.priority, Z_CONGESTION_CONTROL_DROP));
+        publishers.emplace(stream.get_priority(),
+                           session.declare_publisher(name, stream.get_priority(), Z_CONGESTION_CONTROL_DROP));
       }
       if (!stream.weight_by_site.contains(site_index)) continue;
       session.declare_subscriber(name, [this, &count = get_arrival_count(site_index, stream)](ByteSpan payload) {
@@ -178,8 +183,10 @@ class Benchmark {
     for (uint32_t tick = 0; tick < get_tick_count(); ++tick) scored_count += is_scored(tick) ? 1 : 0;
     double quality = 0;
     for (const auto& [name, stream] : streams_) {
-      for (const auto& [site_index, weight] : stream.weight_by_site)
-        quality += weight * get_arrival_count(site_index, stream) / scored_count;
+      for (const auto& [site_index, weight] : stream.weight_by_site) {
+        const bool is_local = scenario_.find_source_site(name) == site_index;
+        quality += is_local ? weight : weight * get_arrival_count(site_index, stream) / scored_count;
+      }
     }
     return quality;
   }
@@ -203,6 +210,8 @@ int main(int argument_count, char** arguments) {
   application.add_option("--protocol", options.protocol)->check(CLI::IsMember({"tls", "quic"}));
   application.add_option("--congestion-control", options.congestion_control, "TCP's algorithm");
   application.add_option("--links", options.links, "SITE:SITE pairs, comma-separated; default: all")->delimiter(',');
+  application.add_option("--stream-limit", options.stream_limit,
+                         "Only this many of the most viewed streams leave their site");
   application.add_option("--queue-size", options.queue_size, "64 kB batches per priority")->check(CLI::Range(1, 16));
   application.add_option("--drop-wait-us", options.drop_wait_us, "How long a full queue blocks before a drop");
   application.add_option("--duration-s", options.overrides.duration_s);
