@@ -47,12 +47,13 @@ class UdpHost::Implementation {
       if (requests[0].revents != 0) receive_datagrams(endpoint);
       if (requests[2].revents != 0) run_signal_handlers();
       // Read first, so that the tasks which were posted before request_stop still run.
-      should_stop = is_stop_requested.exchange(false);
+      should_stop = is_stop_requested;
       if (requests[1].revents != 0) acknowledge_wakeup();
       if (requests[1].revents != 0 || should_stop) run_tasks();
       next_time = endpoint.advance(update_time());
       send_batch.send_datagrams();
     }
+    is_stop_requested = false;
   }
 
   bool post_task(Task task) {

@@ -112,8 +112,9 @@ TEST(UdpHostTest, DatagramThatWaitedInTheSocketKeepsItsArrivalTime) {
   EXPECT_TRUE(has_kept_arrival_time);
 }
 
-TEST(UdpHostTest, TimerWakesTheLoopNoEarlierThanRequested) {
+TEST(UdpHostTest, TimerWakesASecondRunNoEarlierThanRequested) {
   RecordingEndpoint endpoint;
+  endpoint.run_until_received(0);
   const TimePoint start_time = read_process_clock();
   endpoint.run_until_received(1, 20ms);
   EXPECT_GE(read_process_clock() - start_time, 20ms);
