@@ -5,6 +5,7 @@
 #include "cli/command.h"
 #include "fault_search/fault_search.h"
 #include "fault_search/schedule_generator.h"
+#include "fault_search/soak.h"
 #include "scenario/scenario_file.h"
 
 namespace viewcast {
@@ -57,7 +58,26 @@ void run_search_command(const SearchArguments& arguments) {
   if (!has_passed) throw CLI::RuntimeError(1);
 }
 
-const CommandRegistration kRegistration([](CLI::App& application) {
+void run_soak_command(const fault_search::SoakOptions& options) {
+  const fault_search::SoakResult result = run_soak(options);
+  fmt::print("minute  view_quality  heap_kB\n");
+  for (size_t index = 0; index < result.qualities.size(); ++index) {
+    fmt::print("{:>6}  {:>12.4f}  {:>7}\n", options.period * (index + 1) / 1min, result.qualities[index], result.heap_sizes[index] / 1000);
+  }
+  print_failure(options.seed, result.verdict);
+  if (!result.verdict.failure_kind.empty()) throw CLI::RuntimeError(1);
+  fmt::print("No violation, no decay in quality and no growth in memory.\n");
+}
+
+const CommandRegistration kSoakRegistration([](CLI::App& application) {
+  const auto options = std::make_shared<fault_search::SoakOptions>();
+  CLI::App& command = *application.add_subcommand("soak", "Simulate hours of clock drift, viewer churn and faults");
+  command.add_option("--seed", options->seed, "Selects the topology and the faults")->check(CLI::NonNegativeNumber);
+  command.add_option("--period-count", options->period_count, "Number of 5-minute periods")->check(CLI::Range(2, 288));
+  command.callback([options] { run_soak_command(*options); });
+});
+
+const CommandRegistration kSearchRegistration([](CLI::App& application) {
   const auto arguments = std::make_shared<SearchArguments>();
   fault_search::SearchOptions& options = arguments->options;
   CLI::App& command = *application.add_subcommand("search-faults", "Check seeded fault schedules in the simulator");

@@ -64,6 +64,11 @@ double measure_fault_free_quality(scenario::Scenario schedule) {
 
 }  // namespace
 
+Verdict describe_first_violation(const checker::Report& report) {
+  const checker::Violation first = std::ranges::min(report.violations, {}, &checker::Violation::time);
+  return {first.kind, fmt::format("at {:.3f} s: {}: {}", to_seconds(first.time), first.subject, first.detail)};
+}
+
 Verdict check_schedule(const scenario::Scenario& schedule) {
   const double min_duration_s = to_seconds(kRecoveryTime + kMeasurementTime + kDrainTime);
   if (schedule.duration_s < min_duration_s) {
@@ -73,10 +78,7 @@ Verdict check_schedule(const scenario::Scenario& schedule) {
   Simulation simulation(schedule);
   if (const auto verdict = run_with_invariants(simulation)) return *verdict;
   const checker::Report report = checker::check_run(schedule, simulation.collect_history());
-  if (!report.violations.empty()) {
-    const checker::Violation first = std::ranges::min(report.violations, {}, &checker::Violation::time);
-    return {first.kind, fmt::format("at {:.3f} s: {}: {}", to_seconds(first.time), first.subject, first.detail)};
-  }
+  if (!report.violations.empty()) return describe_first_violation(report);
   const double quality = compute_recovered_quality(schedule, report);
   if (quality >= kTargetRecoveredShare) return {};  // No run can score more than 1.
   const double fault_free_quality = measure_fault_free_quality(schedule);

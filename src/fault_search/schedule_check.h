@@ -4,6 +4,7 @@
 #include <optional>
 #include <string>
 
+#include "checker/checker.h"
 #include "scenario/scenario.h"
 
 namespace viewcast::fault_search {
@@ -18,6 +19,9 @@ struct Verdict {
   std::string detail;
   bool meets_recovery_target = true;
 };
+
+// `report` must hold a violation.
+Verdict describe_first_violation(const checker::Report& report);
 
 // `schedule` has the phases of schedule_generator.h. Throws InputError if it is too short for them.
 Verdict check_schedule(const scenario::Scenario& schedule);

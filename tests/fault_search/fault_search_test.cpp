@@ -7,6 +7,7 @@
 
 #include "fault_search/child_process.h"
 #include "fault_search/schedule_generator.h"
+#include "fault_search/soak.h"
 #include "scenario/scenario_builder.h"
 #include "scenario/scenario_file.h"
 
@@ -76,6 +77,12 @@ TEST(FaultSearch, ChecksEachSeedOnceAndFindsNoFailure) {
     EXPECT_EQ(verdict.failure_kind, "") << "seed " << seed << ": " << verdict.detail;
   });
   EXPECT_THAT(seeds, testing::UnorderedElementsAre(5, 6, 7, 8, 9, 10, 11));
+}
+
+TEST(Soak, FourMinutesOfDriftChurnAndFaultsKeepQualityAndMemory) {
+  const SoakResult result = run_soak({.seed = 2, .period = 60s, .period_count = 4});
+  EXPECT_EQ(result.verdict.failure_kind, "") << result.verdict.detail;
+  EXPECT_THAT(result.qualities, testing::AllOf(testing::SizeIs(4), testing::Each(testing::Gt(0.5))));
 }
 
 std::vector<std::filesystem::path> list_regressions() {
