@@ -62,7 +62,8 @@ void run_soak_command(const fault_search::SoakOptions& options) {
   const fault_search::SoakResult result = run_soak(options);
   fmt::print("minute  view_quality  heap_kB\n");
   for (size_t index = 0; index < result.qualities.size(); ++index) {
-    fmt::print("{:>6}  {:>12.4f}  {:>7}\n", options.period * (index + 1) / 1min, result.qualities[index], result.heap_sizes[index] / 1000);
+    fmt::print("{:>6}  {:>12.4f}  {:>7}\n", options.period * (index + 1) / 1min, result.qualities[index],
+               result.heap_sizes[index] / 1000);
   }
   print_failure(options.seed, result.verdict);
   if (!result.verdict.failure_kind.empty()) throw CLI::RuntimeError(1);

@@ -67,7 +67,8 @@ TEST_F(ClientFaultsTest, ACameraOffTheGridIsLeftOutWithItsReasonAndTheRestKeepFl
 }
 
 TEST_F(ClientFaultsTest, ASiteOffTheGridStillYieldsTheBestSetThatFits) {
-  for (const char* stream : {"a/0", "a/1", "a/2", "b/0"}) add_event(0, {}, SetCamera{.stream = stream, .ignores_grid = true});
+  for (const char* stream : {"a/0", "a/1", "a/2", "b/0"})
+    add_event(0, {}, SetCamera{.stream = stream, .ignores_grid = true});
   for (scenario_.seed = 1; scenario_.seed <= 6; ++scenario_.seed) {
     run_scenario(4);
     double granted_weight = 0;
@@ -108,14 +109,16 @@ TEST_F(SystemTest, ThirtyViewersThatSwitchAtOnceCostTheCameraFewKeyFrames) {
   scenario_ = scenario::make_mesh_scenario(4);
   scenario_.stream.keyframe_interval = 1000;
   for (size_t index = 0; index < 30; ++index) {
-    add_viewer(scenario_, 1 + (index % 3), {"a/0"}).rankings.push_back({2 + (0.001 * static_cast<double>(index)), {"a/1"}});
+    add_viewer(scenario_, 1 + (index % 3), {"a/0"})
+        .rankings.push_back({2 + (0.001 * static_cast<double>(index)), {"a/1"}});
   }
   run_scenario(4);
   EXPECT_EQ(report_.scores.view_refused_share, 0);
   const auto is_requested_keyframe = [](const history::CapturedFrame& frame) {
     return frame.stream == "a/1" && frame.is_keyframe && frame.capture_time > 1s;
   };
-  EXPECT_THAT(std::ranges::count_if(simulation_->collect_history().frames, is_requested_keyframe), testing::AnyOf(1, 2));
+  EXPECT_THAT(std::ranges::count_if(simulation_->collect_history().frames, is_requested_keyframe),
+              testing::AnyOf(1, 2));
 }
 
 }  // namespace

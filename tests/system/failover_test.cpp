@@ -61,7 +61,8 @@ TEST_F(FailoverTest, TwoActiveGatewaysBreakNoPromiseAndOneYieldsAfterwards) {
   start_scenario(7);
   const auto count_active_gateways = [this](Duration time) {
     simulation_->run_until(time);
-    return std::ranges::count_if(std::array{0, 1}, [this](int index) { return simulation_->find_gateway(1, index)->is_active(); });
+    return std::ranges::count_if(std::array{0, 1},
+                                 [this](int index) { return simulation_->find_gateway(1, index)->is_active(); });
   };
   EXPECT_EQ(count_active_gateways(3s), 2);
   EXPECT_EQ(count_active_gateways(5s), 1);
@@ -78,7 +79,8 @@ TEST_F(FailoverTest, ASiteWhoseGatewaysAllRestartEmptyRejoinsUnaided) {
 
 TEST_F(SystemTest, OtherSitesRerouteWhatAVanishedSiteRelayed) {
   scenario_ = scenario::make_mesh_scenario(4);
-  std::erase_if(scenario_.links, [](const scenario::Link& link) { return link.site_indexes == std::array<size_t, 2>{0, 3}; });
+  std::erase_if(scenario_.links,
+                [](const scenario::Link& link) { return link.site_indexes == std::array<size_t, 2>{0, 3}; });
   add_viewer(scenario_, 3, {"a/0", "a/1"});
   start_scenario(2);
   simulation_->run_to_end();

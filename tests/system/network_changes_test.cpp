@@ -69,7 +69,8 @@ TEST_F(NetworkChangesTest, ASlowRampEndsWhereAFreshStartWould) {
   run_scenario(10);
   const double fresh_quality = get_quality(7, 10);
   link_.mbps = get_copies_mbps(1.2);
-  for (int step = 1; step <= 23; ++step) add_link_change(step, &LinkSettings::mbps, get_copies_mbps(1.2 + (0.1 * step)));
+  for (int step = 1; step <= 23; ++step)
+    add_link_change(step, &LinkSettings::mbps, get_copies_mbps(1.2 + (0.1 * step)));
   run_scenario(33);
   EXPECT_NEAR(fresh_quality, 0.88, 0.02);
   EXPECT_NEAR(get_quality(30, 33), fresh_quality, 0.02);

@@ -23,7 +23,8 @@ class SystemTest : public testing::Test {
   }
 
   void add_link_change(double time_s, double scenario::LinkSettings::* field, double value, size_t link_index = 0) {
-    add_event(time_s, {}, scenario::SetLink{scenario_.links.at(link_index).site_indexes, make_link_change(field, value)});
+    add_event(time_s, {},
+              scenario::SetLink{scenario_.links.at(link_index).site_indexes, make_link_change(field, value)});
   }
 
   void start_scenario(double duration_s, const simulator::SimulationOptions& options = {}) {
@@ -68,7 +69,8 @@ class SystemTest : public testing::Test {
       const auto* instant = std::get_if<history::Instant>(&event.detail);
       if (instant == nullptr) continue;
       for (const history::DeliveredFrame& frame : instant->frames) {
-        if (frame.stream == stream) deliveries.push_back({to_seconds(event.time), to_seconds(capture_times.at(frame.digest))});
+        if (frame.stream == stream)
+          deliveries.push_back({to_seconds(event.time), to_seconds(capture_times.at(frame.digest))});
       }
     }
     return deliveries;
@@ -83,18 +85,21 @@ class SystemTest : public testing::Test {
     };
     const int64_t captured_count = std::ranges::count_if(simulation_->collect_history().frames, is_counted);
     EXPECT_GT(captured_count, 0);
-    return captured_count - std::ranges::count_if(list_deliveries(viewer_name, stream), is_inside, &Delivery::capture_time_s);
+    return captured_count -
+           std::ranges::count_if(list_deliveries(viewer_name, stream), is_inside, &Delivery::capture_time_s);
   }
 
   // The first delivery at or after `start_s`. Its times are infinite if there is none.
-  [[nodiscard]] Delivery find_first_delivery(const std::string& viewer_name, const std::string& stream, double start_s) const {
+  [[nodiscard]] Delivery find_first_delivery(const std::string& viewer_name, const std::string& stream,
+                                             double start_s) const {
     const auto deliveries = list_deliveries(viewer_name, stream);
     const auto first = std::ranges::lower_bound(deliveries, start_s, {}, &Delivery::time_s);
     return first != deliveries.end() ? *first : Delivery{HUGE_VAL, HUGE_VAL};
   }
 
   // "granted", the reason of the refusal, or nothing if the viewer had no status for the stream by `time_s`.
-  [[nodiscard]] std::string get_stream_status(const std::string& viewer_name, const std::string& stream, double time_s) const {
+  [[nodiscard]] std::string get_stream_status(const std::string& viewer_name, const std::string& stream,
+                                              double time_s) const {
     std::string result;
     for (const history::ViewerEvent& event : get_events(viewer_name)) {
       const auto* status = std::get_if<history::StreamStatus>(&event.detail);
