@@ -1,6 +1,7 @@
 #include "link/control_sender.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "link/segment_format.h"
 
@@ -11,6 +12,9 @@ constexpr size_t kFragmentWindowSize = 48;
 constexpr Duration kCopySpacing = 4ms;
 constexpr Duration kTimeoutMargin = 10ms;
 constexpr uint32_t kMaxBackoffExponent = 4;
+// The budget for second copies: this share of the uplink, saved up for at most this long.
+constexpr double kCopyBudgetShare = 0.001;
+constexpr Duration kCopyBudgetWindow = 3s;
 
 }  // namespace
 
@@ -64,18 +68,20 @@ TimePoint ControlSender::write_due_chunks(TimePoint now, ControlWriter& writer) 
   return next_due_time_;
 }
 
-TimePoint ControlSender::write_fragments(TimePoint now, Topic topic, State& state, ControlWriter& writer) const {
+TimePoint ControlSender::write_fragments(TimePoint now, Topic topic, State& state, ControlWriter& writer) {
   TimePoint next_time = kNever;
   const size_t end = std::min(state.fragments.size(), state.first_unacknowledged_index + kFragmentWindowSize);
   for (size_t index = state.first_unacknowledged_index; index < end; ++index) {
     Transmission& fragment = state.fragments[index];
     if (fragment.due_time <= now) {
       const ByteSpan rest = ByteSpan(state.value).subspan(index * kStateFragmentSize);
+      const ByteSpan bytes = rest.first(std::min(rest.size(), kStateFragmentSize));
+      if (fragment.send_count++ == 0) fragment.copy_count = state.is_urgent ? choose_copy_count(now, bytes.size()) : 1;
       writer.add_chunk(StateChunk{.id = {topic, state.version, static_cast<uint16_t>(index)},
                                   .fragment_count = static_cast<uint16_t>(state.fragments.size()),
                                   .is_urgent = state.is_urgent,
-                                  .bytes = rest.first(std::min(rest.size(), kStateFragmentSize))});
-      fragment.due_time = now + get_resend_delay(state.is_urgent, ++fragment.send_count);
+                                  .bytes = bytes});
+      fragment.due_time = now + get_resend_delay(state.is_urgent, fragment);
     }
     next_time = std::min(next_time, fragment.due_time);
   }
@@ -83,31 +89,40 @@ TimePoint ControlSender::write_fragments(TimePoint now, Topic topic, State& stat
 }
 
 TimePoint ControlSender::write_events(TimePoint now, ControlWriter& writer) {
-  if (events_.empty()) return kNever;
-  for (Event& event : events_) {
-    if (event.transmission.due_time > now) continue;
-    writer.add_chunk(EventChunk{event.topic, event.sequence, event.bytes});
-    event.transmission.due_time = now + (kCopySpacing * ++event.transmission.send_count);
-  }
-  const uint32_t copy_count = std::max(2U, get_copy_count());  // Nothing else repairs a lost event.
-  std::erase_if(events_, [&](const Event& event) { return event.transmission.send_count >= copy_count; });
   TimePoint next_time = kNever;
-  for (const Event& event : events_) next_time = std::min(next_time, event.transmission.due_time);
+  for (Event& event : events_) {
+    Transmission& transmission = event.transmission;
+    if (transmission.due_time <= now) {
+      // Nothing else repairs a lost event.
+      if (transmission.send_count++ == 0)
+        transmission.copy_count = std::max(2U, choose_copy_count(now, event.bytes.size()));
+      writer.add_chunk(EventChunk{event.topic, event.sequence, event.bytes});
+      transmission.due_time =
+          transmission.send_count < transmission.copy_count ? now + get_resend_delay(true, transmission) : kNever;
+    }
+    next_time = std::min(next_time, transmission.due_time);
+  }
+  std::erase_if(events_, [](const Event& event) { return event.transmission.due_time == kNever; });
   return next_time;
 }
 
-uint32_t ControlSender::get_copy_count() const {
+uint32_t ControlSender::choose_copy_count(TimePoint now, size_t chunk_size) {
   if (path_.is_local()) return 1;  // The timeout is as quick as a copy.
   const double loss_ratio = path_.get_expected_loss_ratio();
-  if (loss_ratio < 0.002) return 2;
-  return loss_ratio < 0.05 ? 3 : 4;
+  if (loss_ratio > 0.05) return 4;
+  if (loss_ratio > 0.003) return 3;
+
+  LinkContext& context = path_.get_context();
+  const BitRate rate = context.capacity.get_uplink_capacity() * kCopyBudgetShare;
+  const Duration elapsed = std::min(now - std::exchange(context.copy_budget_time, now), kCopyBudgetWindow);
+  context.copy_budget.add_bytes(rate.get_byte_count(elapsed), rate.get_byte_count(kCopyBudgetWindow));
+  return context.copy_budget.spend_bytes(chunk_size + path_.get_packet_overhead()) ? 2 : 1;
 }
 
-Duration ControlSender::get_resend_delay(bool is_urgent, uint32_t send_count) const {
-  const uint32_t copy_count = is_urgent ? get_copy_count() : 1;
-  if (send_count < copy_count) return kCopySpacing * send_count;
+Duration ControlSender::get_resend_delay(bool is_urgent, const Transmission& transmission) const {
+  if (transmission.send_count < transmission.copy_count) return kCopySpacing * transmission.send_count;
   return path_.get_round_trip_time() + get_max_ack_delay(path_.is_local(), is_urgent) +
-         (kTimeoutMargin * (1 << std::min(send_count - copy_count, kMaxBackoffExponent)));
+         (kTimeoutMargin * (1 << std::min(transmission.send_count - transmission.copy_count, kMaxBackoffExponent)));
 }
 
 }  // namespace viewcast

@@ -2,7 +2,7 @@
 //
 // Only the newest value of a topic is kept. Each of its fragments is repeated until it is acknowledged, independently
 // of every other fragment, so a loss delays nothing else. Urgent values and events are sent several times at once,
-// more often the lossier the path is.
+// more often the lossier the path is. Where loss is rare, second copies share a small budget.
 #pragma once
 
 #include <deque>
@@ -34,6 +34,7 @@ class ControlSender {
   struct Transmission {
     TimePoint due_time = kDistantPast;  // kNever once it is acknowledged.
     uint32_t send_count = 0;
+    uint32_t copy_count = 0;  // How often it is sent before the first timeout.
   };
   struct State {
     uint64_t version = 0;
@@ -49,10 +50,10 @@ class ControlSender {
     Transmission transmission;
   };
 
-  TimePoint write_fragments(TimePoint now, Topic topic, State& state, ControlWriter& writer) const;
+  TimePoint write_fragments(TimePoint now, Topic topic, State& state, ControlWriter& writer);
   TimePoint write_events(TimePoint now, ControlWriter& writer);
-  [[nodiscard]] uint32_t get_copy_count() const;
-  [[nodiscard]] Duration get_resend_delay(bool is_urgent, uint32_t send_count) const;
+  uint32_t choose_copy_count(TimePoint now, size_t chunk_size);
+  [[nodiscard]] Duration get_resend_delay(bool is_urgent, const Transmission& transmission) const;
 
   PeerPath& path_;
   std::map<Topic, State> states_;

@@ -6,6 +6,9 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kTailPingDelay = 4ms;
+// A gateway has many viewers, and each ping wakes two processes. Until a loss is seen, the next frame may come first.
+constexpr Duration kLosslessViewerPingDelay = 35ms;
+constexpr Duration kViewerLossMemory = 30s;
 // After a recent loss the ping may be lost too, so several are sent.
 constexpr Duration kRecentLossAge = 500ms;
 constexpr uint32_t kLossyTailPingCount = 3;
@@ -134,7 +137,7 @@ void FrameSender::receive_nack(TimePoint now, const NackChunk& nack) {
 
 void FrameSender::retransmit_symbol(TimePoint now, const TransferPointer& transfer, OutgoingSegment& segment) {
   TransportStatistics& statistics = path_.get_context().statistics;
-  if (now + path_.get_transit_time() > transfer->options.arrival_deadline) {
+  if (now + path_.get_estimate().one_way_delay > transfer->options.arrival_deadline) {
     return statistics.count_drop(DropCause::kRepairLate);
   }
   if (!repair_planner_.reserve_retransmission(get_wire_size(segment))) {
@@ -159,7 +162,9 @@ TimePoint FrameSender::get_ping_time() const {
   const TimePoint small_packet_time =
       last_symbol_time_ >= control_time ? control_time + kMaxSmallPacketInterval : kNever;
   if (tail_ping_count_ == 0) return small_packet_time;
-  return std::min(small_packet_time, path_.get_last_send_time() + kTailPingDelay);
+  const bool is_lossless = path_.get_role() == Role::kViewer && last_symbol_time_ - last_loss_time_ > kViewerLossMemory;
+  return std::min(small_packet_time,
+                  path_.get_last_send_time() + (is_lossless ? kLosslessViewerPingDelay : kTailPingDelay));
 }
 
 size_t FrameSender::get_wire_size(const OutgoingSegment& segment) const {

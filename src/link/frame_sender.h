@@ -34,6 +34,7 @@ class FrameSender {
 
   // Scratch space of the send order's planning pass.
   Duration planned_busy_time{};
+  TimePoint planned_start_time;
 
  private:
   void create_segments(Transfer& transfer) const;

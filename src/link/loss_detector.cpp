@@ -5,10 +5,12 @@
 namespace viewcast {
 namespace {
 
-constexpr uint32_t kReportCount = 2;
+// The first reports get packets of their own, and the others wait for a packet that leaves anyway.
+constexpr uint32_t kPromptReportCount = 2;
+constexpr uint32_t kReportCount = 5;
 constexpr Duration kRepeatDelay = 6ms;
 constexpr Duration kMinReportInterval = 1ms;
-// A gap is kept this long, so that a late packet still shows how far the path reorders.
+constexpr Duration kGapLifetime = 150ms;
 constexpr Duration kMaxReorderingDelay = 40ms;
 // Each reported gap shortens the wait for reordering by this fraction.
 constexpr int kReorderingDecayDivisor = 32;
@@ -37,19 +39,19 @@ void LossDetector::fill_gap(TimePoint now, uint64_t packet_number) {
 TimePoint LossDetector::write_due_chunks(TimePoint now, ControlWriter& writer) {
   TimePoint next_time = kNever;
   const bool may_report = now >= earliest_report_time_;
+  std::erase_if(gaps_,
+                [&](const Gap& gap) { return gap.report_time == kNever && gap.detection_time + kGapLifetime < now; });
   for (Gap& gap : gaps_) {
-    if (may_report && gap.report_time <= now) {
+    const bool can_share = gap.report_time == kNever && gap.report_count < kReportCount && writer.has_chunks();
+    if (can_share || (may_report && gap.report_time <= now)) {
       writer.add_chunk(
           NackChunk{gap.begin, static_cast<uint32_t>(std::min<uint64_t>(gap.end - gap.begin, UINT32_MAX))});
-      gap.report_time = ++gap.report_count < kReportCount ? now + kRepeatDelay : kNever;
+      gap.report_time = ++gap.report_count < kPromptReportCount ? now + kRepeatDelay : kNever;
       if (gap.report_count == 1) reordering_delay_ -= reordering_delay_ / kReorderingDecayDivisor;
       earliest_report_time_ = now + kMinReportInterval;
     }
     next_time = std::min(next_time, gap.report_time);
   }
-  std::erase_if(gaps_, [&](const Gap& gap) {
-    return gap.report_time == kNever && gap.detection_time + kMaxReorderingDelay < now;
-  });
   return std::max(next_time, earliest_report_time_);
 }
 

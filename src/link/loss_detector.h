@@ -1,8 +1,8 @@
 // Reports the gaps in a peer's packet numbers.
 //
 // The sender knows what each packet held, so one report covers symbols, parity, retransmissions and whole frames, and
-// a hole that a relay inherited from its parent is never mistaken for a loss on this hop. A gap is reported twice,
-// after a wait that follows the reordering seen on the path.
+// a hole that a relay inherited from its parent is never mistaken for a loss on this hop. A gap is reported several
+// times, after a wait that follows the reordering seen on the path.
 #pragma once
 
 #include <vector>

@@ -13,7 +13,7 @@ constexpr Duration kConnectingHeartbeatInterval = 100ms;
 PeerLink::PeerLink(TimePoint now, const Host& host, PeerId peer, Identity identity, PathKind kind)
     : host_(host),
       identity_(std::move(identity)),
-      path_(now, host.context, peer, kind),
+      path_(now, host.context, peer, kind, identity_.role),
       local_queue_(host.context, PathKind::kLocal),
       queue_(kind == PathKind::kLocal ? local_queue_ : host.uplink_queue),
       frame_sender_(path_, mtu_prober_, queue_),

@@ -19,11 +19,12 @@ PacketKind to_packet_kind(TrafficKind kind) {
 
 }  // namespace
 
-PeerPath::PeerPath(TimePoint now, LinkContext& context, PeerId peer, PathKind kind)
+PeerPath::PeerPath(TimePoint now, LinkContext& context, PeerId peer, PathKind kind, Role role)
     : context_(context),
       peer_(peer),
       id_(context.capacity.add_path(now, peer, kind)),
       is_local_(kind == PathKind::kLocal),
+      role_(role),
       next_packet_number_(context.sessions.get_next_packet_number(peer)),
       last_receive_time_(now) {
   refresh_estimate();

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "capacity/capacity_controller.h"
+#include "link/byte_budget.h"
 #include "link/control_format.h"
 #include "link/frame_store.h"
 #include "session/session_table.h"
@@ -23,11 +24,14 @@ struct LinkContext {
   FrameStore& store;
   TransportStatistics& statistics;
   std::set<std::pair<TimePoint, PeerId>> timers;  // At most one per peer.
+  // For the second copies of urgent values on paths that show little loss.
+  ByteBudget copy_budget{0};
+  TimePoint copy_budget_time = kDistantPast;
 };
 
 class PeerPath {
  public:
-  PeerPath(TimePoint now, LinkContext& context, PeerId peer, PathKind kind);
+  PeerPath(TimePoint now, LinkContext& context, PeerId peer, PathKind kind, Role role);
   // Ends the path. Nothing may be sent afterwards.
   void close_path();
 
@@ -48,6 +52,7 @@ class PeerPath {
   [[nodiscard]] LinkContext& get_context() const { return context_; }
   [[nodiscard]] PeerId get_peer() const { return peer_; }
   [[nodiscard]] PathId get_id() const { return id_; }
+  [[nodiscard]] Role get_role() const { return role_; }
   [[nodiscard]] bool is_open() const { return is_open_; }
   [[nodiscard]] bool is_local() const { return is_local_; }
   [[nodiscard]] const PathEstimate& get_estimate() const { return estimate_; }
@@ -68,6 +73,7 @@ class PeerPath {
   PeerId peer_;
   PathId id_;
   bool is_local_;
+  Role role_;
   bool is_open_ = true;
   PathEstimate estimate_;
   Duration transit_time_{};

@@ -11,7 +11,7 @@ constexpr double kFrameLossCost = 8;
 // With inter-frame coding a loss also takes the frames up to the next key frame.
 constexpr double kDeltaStreamCostFactor = 4;
 // A repair that takes this long costs as much as the loss of the frame.
-constexpr Duration kDelayWorthOneLoss = 600ms;
+constexpr Duration kDelayWorthOneLoss = 3s;
 // From a loss to its report, and from the report to the retransmission, beyond the round trip.
 constexpr Duration kRetransmissionMargin = 8ms;
 constexpr double kRemoteBudgetRatio = 0.2;
@@ -64,16 +64,10 @@ RepairPlanner::Plan RepairPlanner::plan_repair(TimePoint now, const Transfer& tr
   return plan;
 }
 
-bool RepairPlanner::reserve_retransmission(size_t wire_size) {
-  if (budget_bytes_ < static_cast<double>(wire_size)) return false;
-  budget_bytes_ -= static_cast<double>(wire_size);
-  return true;
-}
-
 void RepairPlanner::record_sent_frame(TimePoint now, size_t frame_size) {
   const double ratio = path_.is_local() ? kLocalBudgetRatio : kRemoteBudgetRatio;
-  const auto refill_bytes = static_cast<double>(frame_size + path_.get_packet_overhead());
-  budget_bytes_ = std::min(std::max(kMaxBudgetBytes, ratio * refill_bytes), budget_bytes_ + (ratio * refill_bytes));
+  const double refill_bytes = ratio * static_cast<double>(frame_size + path_.get_packet_overhead());
+  budget_.add_bytes(refill_bytes, std::max(kMaxBudgetBytes, refill_bytes));
   const double decay = now - last_frame_time_ > kOverheadLifetime ? 0 : kOverheadDecayPerFrame;
   recent_wire_bytes_ *= decay;
   recent_frame_bytes_ *= decay;

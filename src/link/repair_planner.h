@@ -22,7 +22,7 @@ class RepairPlanner {
   // For a segment whose last source symbol leaves at `now`.
   [[nodiscard]] Plan plan_repair(TimePoint now, const Transfer& transfer, const SegmentLayout& layout) const;
   // Spends the retransmission budget, which sent frame bytes refill. Returns false if too little is left.
-  bool reserve_retransmission(size_t wire_size);
+  bool reserve_retransmission(size_t wire_size) { return budget_.spend_bytes(wire_size); }
   void record_symbol(size_t wire_size, size_t new_frame_bytes) {
     recent_wire_bytes_ += static_cast<double>(wire_size);
     recent_frame_bytes_ += static_cast<double>(new_frame_bytes);
@@ -38,7 +38,7 @@ class RepairPlanner {
   [[nodiscard]] double get_retransmission_discount(Duration slack, uint32_t source_count) const;
 
   const PeerPath& path_;
-  double budget_bytes_ = kMaxBudgetBytes / 8;
+  ByteBudget budget_{kMaxBudgetBytes / 8};
   double recent_wire_bytes_ = 0;
   double recent_frame_bytes_ = 0;
   TimePoint last_frame_time_ = kDistantPast;

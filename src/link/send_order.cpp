@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kStallTimeout = 25ms;
 constexpr BitRate kMinRate = BitRate::from_bps(1000);
 
-Duration get_send_duration(BitRate rate, const Transfer& transfer) {
-  return std::max(rate, kMinRate).get_transfer_time(static_cast<double>(transfer.pending_bytes));
+Duration get_send_duration(BitRate rate, size_t byte_count) {
+  return std::max(rate, kMinRate).get_transfer_time(static_cast<double>(byte_count));
 }
 
 BitRate get_path_rate(const Transfer& transfer) {
@@ -24,24 +24,36 @@ bool is_stalled(TimePoint now, const Transfer& transfer) {
   return transfer.is_starved() && now - transfer.frame->get_last_write_time() > kStallTimeout;
 }
 
-// Lower keys leave first.
-std::tuple<int, float, TimePoint> get_sort_key(SchedulingPolicy policy, const Transfer& transfer) {
+SendKey get_send_key(SchedulingPolicy policy, const Transfer& transfer) {
   const SendOptions& options = transfer.options;
   const Duration delay = transfer.sender->get_path().get_estimate().one_way_delay;
   if (policy == SchedulingPolicy::kStrictPriority || transfer.service_class >= ServiceClass::kDeferred) {
-    return {static_cast<int>(transfer.service_class), -options.priority, options.arrival_deadline - delay};
+    return {transfer.service_class, -options.priority, options.arrival_deadline - delay};
   }
   const bool is_on_target = transfer.service_class == ServiceClass::kOnTarget;
-  return {0, 0.0F, (is_on_target ? options.arrival_target : options.arrival_deadline) - delay};
+  return {.time = (is_on_target ? options.arrival_target : options.arrival_deadline) - delay};
 }
 
 // An insertion sort, since the transfers are nearly in order. It is stable, so equal keys do not interleave.
-void sort_transfers(SchedulingPolicy policy, std::vector<TransferPointer>& transfers) {
-  const auto get_key = [&](const TransferPointer& transfer) { return get_sort_key(policy, *transfer); };
+void sort_transfers(std::vector<TransferPointer>& transfers) {
+  const auto get_key = [](const TransferPointer& transfer) { return transfer->send_key; };
   for (auto next = transfers.begin(); next != transfers.end(); ++next) {
-    const auto key = get_key(*next);
-    if (next == transfers.begin() || !(key < get_key(next[-1]))) continue;
-    std::rotate(std::ranges::upper_bound(transfers.begin(), next, key, {}, get_key), next, next + 1);
+    if (next == transfers.begin() || get_key(next[-1]) <= get_key(*next)) continue;
+    std::rotate(std::ranges::upper_bound(transfers.begin(), next, get_key(*next), {}, get_key), next, next + 1);
+  }
+}
+
+// Turns the sorted times by which transfers must end into times by which they must start, last transfer first. It
+// counts whole frames, so that a transfer does not lose its position by making progress.
+void apply_path_rates(TimePoint now, std::span<const TransferPointer> transfers) {
+  for (const TransferPointer& transfer : transfers) transfer->sender->planned_start_time = kNever;
+  for (size_t index = transfers.size(); index-- > 0;) {
+    Transfer& transfer = *transfers[index];
+    if (transfer.service_class >= ServiceClass::kDeferred || is_stalled(now, transfer)) continue;
+    TimePoint& start_time = transfer.sender->planned_start_time;
+    start_time = std::min(start_time, transfer.send_key.time) -
+                 get_send_duration(get_path_rate(transfer), transfer.frame->get_info().size);
+    transfer.send_key.time = start_time;
   }
 }
 
@@ -61,49 +73,56 @@ Transfer* find_victim(TimePoint now, std::span<const TransferPointer> candidates
   return victim;
 }
 
-// Demotes one transfer if the sorted `transfers` cannot all be on time. Returns whether it did.
-bool demote_transfer(TimePoint now, std::optional<BitRate> uplink_rate, std::span<const TransferPointer> transfers) {
+// The transfer that must give way if the sorted `transfers` cannot all be on time, or null.
+Transfer* find_transfer_to_demote(TimePoint now, std::optional<BitRate> uplink_rate,
+                                  std::span<const TransferPointer> transfers) {
   for (const TransferPointer& transfer : transfers) transfer->sender->planned_busy_time = {};
   Duration uplink_busy_time{};
   for (size_t index = 0; index < transfers.size(); ++index) {
     const Transfer& transfer = *transfers[index];
     if (transfer.service_class >= ServiceClass::kDeferred) break;
     if (is_stalled(now, transfer)) continue;
-    if (uplink_rate) uplink_busy_time += get_send_duration(*uplink_rate, transfer);
-    const Duration path_busy_time = transfer.sender->planned_busy_time +=
-        get_send_duration(get_path_rate(transfer), transfer);
+    if (uplink_rate) uplink_busy_time += get_send_duration(*uplink_rate, transfer.pending_bytes);
+    Duration& path_busy_time = transfer.sender->planned_busy_time;
+    path_busy_time += get_send_duration(get_path_rate(transfer), transfer.pending_bytes);
 
-    const TimePoint arrival_time =
-        now + std::max(uplink_busy_time, path_busy_time) + transfer.sender->get_path().get_transit_time();
+    const PeerPath& path = transfer.sender->get_path();
     const SendOptions& options = transfer.options;
+    const TimePoint arrival_time = now + std::max(uplink_busy_time, path_busy_time) + path.get_transit_time();
     if (arrival_time <= options.arrival_target) continue;
-    const bool can_meet_target = transfer.service_class == ServiceClass::kOnTarget &&
-                                 get_earliest_arrival_time(now, uplink_rate, transfer) <= options.arrival_target;
-    if (!can_meet_target && arrival_time <= options.arrival_deadline) continue;
-
-    Transfer* victim =
-        find_victim(now, transfers.first(index + 1), path_busy_time > uplink_busy_time ? transfer.sender : nullptr);
-    const bool has_later_deadline = victim->service_class == ServiceClass::kOnTarget &&
-                                    victim->options.arrival_target < victim->options.arrival_deadline;
-    victim->service_class = has_later_deadline ? ServiceClass::kOnDeadline : ServiceClass::kDeferred;
-    return true;
+    // Nothing gives way for the sake of a time that the transfer would miss even if it were first.
+    const Duration queue_delay = path.get_transit_time() - path.get_estimate().one_way_delay;
+    const TimePoint best_time = get_earliest_arrival_time(now, uplink_rate, transfer) + queue_delay;
+    const bool has_target = transfer.service_class == ServiceClass::kOnTarget && best_time <= options.arrival_target;
+    if (!has_target && (arrival_time <= options.arrival_deadline || best_time > options.arrival_deadline)) continue;
+    return find_victim(now, transfers.first(index + 1), path_busy_time > uplink_busy_time ? transfer.sender : nullptr);
   }
-  return false;
+  return nullptr;
 }
 
 }  // namespace
 
 void plan_send_order(TimePoint now, SchedulingPolicy policy, std::optional<BitRate> uplink_rate,
                      std::vector<TransferPointer>& transfers) {
-  do {
-    sort_transfers(policy, transfers);
-  } while (policy == SchedulingPolicy::kEarliestTarget && demote_transfer(now, uplink_rate, transfers));
+  for (const TransferPointer& transfer : transfers) transfer->send_key = get_send_key(policy, *transfer);
+  sort_transfers(transfers);
+  if (policy == SchedulingPolicy::kStrictPriority) return;
+  while (Transfer* victim = find_transfer_to_demote(now, uplink_rate, transfers)) {
+    const bool has_later_deadline = victim->service_class == ServiceClass::kOnTarget &&
+                                    victim->options.arrival_target < victim->options.arrival_deadline;
+    victim->service_class = has_later_deadline ? ServiceClass::kOnDeadline : ServiceClass::kDeferred;
+    victim->send_key = get_send_key(policy, *victim);
+    sort_transfers(transfers);
+  }
+  if (!uplink_rate) return;
+  apply_path_rates(now, transfers);
+  sort_transfers(transfers);
 }
 
 TimePoint get_earliest_arrival_time(TimePoint now, std::optional<BitRate> uplink_rate, const Transfer& transfer) {
   const BitRate path_rate = get_path_rate(transfer);
-  return now + get_send_duration(std::min(path_rate, uplink_rate.value_or(path_rate)), transfer) +
-         transfer.sender->get_path().get_transit_time();
+  return now + get_send_duration(std::min(path_rate, uplink_rate.value_or(path_rate)), transfer.pending_bytes) +
+         transfer.sender->get_path().get_estimate().one_way_delay;
 }
 
 }  // namespace viewcast

@@ -15,12 +15,21 @@ enum class ServiceClass : uint8_t {
   kSpeculative,  // See SendOptions::is_speculative.
 };
 
+// Lower keys leave first.
+struct SendKey {
+  ServiceClass service_class = ServiceClass::kOnTarget;
+  float negated_priority = 0;
+  TimePoint time;
+  auto operator<=>(const SendKey&) const = default;
+};
+
 // One frame on its way to one peer.
 struct Transfer {
   FrameSender* sender = nullptr;
   FramePointer frame;  // Null once the transfer has been dropped.
   SendOptions options;
   ServiceClass service_class = ServiceClass::kOnTarget;
+  SendKey send_key;
   bool is_queued = false;
   bool is_sent = false;  // Every source symbol has left once.
   // The frame's received size when the transfer last ran out of bytes to forward.
