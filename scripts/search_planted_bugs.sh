@@ -1,0 +1,38 @@
+#!/usr/bin/env bash
+# Usage: scripts/search_planted_bugs.sh [SCHEDULE_COUNT [PATCH...]]
+#
+# Shows that the fault search can fail. Builds the committed sources in a temporary directory, applies each patch of
+# tests/fault_search/planted_bugs in turn, and searches the same seeds. Exits 1 if the search fails without a patch or
+# passes with one. CMAKE_BUILD_PARALLEL_LEVEL limits the number of jobs.
+set -euo pipefail
+repository=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
+readonly repository schedule_count=${1:-300} job_count=${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}
+(($# > 1)) || set -- "$schedule_count" "$repository"/tests/fault_search/planted_bugs/*.patch
+mapfile -t patches < <(realpath "${@:2}")
+
+work_directory=$(mktemp --directory)
+trap 'rm -rf "$work_directory"' EXIT
+git -C "$repository" archive HEAD | tar --extract --directory "$work_directory"
+cd "$work_directory"
+export CCACHE_BASEDIR=$work_directory
+cmake -B build -G Ninja -DVIEWCAST_BUILD_TESTS=OFF -DVIEWCAST_BUILD_WEB=OFF >/dev/null
+
+# Usage: search_schedules LABEL. Prints the number of failures of each kind, and sets failure_count.
+search_schedules() {
+  cmake --build build --target viewcast --parallel "$job_count" >build.log || { cat build.log && exit 2; }
+  build/viewcast search-faults --count "$schedule_count" --jobs "$job_count" >search.log 2>/dev/null || (($? == 1))
+  failure_count=$(grep --count '^seed ' search.log || true)
+  echo "$1: $failure_count of $schedule_count schedules failed"
+  grep '^ ' search.log || true
+}
+
+exit_code=0
+search_schedules "no patch"
+((failure_count == 0)) || exit_code=1
+for patch_path in "${patches[@]}"; do
+  patch --quiet --strip=1 --no-backup-if-mismatch --input="$patch_path"
+  search_schedules "$(basename "$patch_path" .patch)"
+  ((failure_count > 0)) || exit_code=1
+  patch --quiet --strip=1 --no-backup-if-mismatch --input="$patch_path" --reverse
+done
+exit $exit_code
