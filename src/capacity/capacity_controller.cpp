@@ -18,8 +18,10 @@ namespace {
 constexpr int kSetupBlockCount = 6;
 constexpr Duration kSetupInterval = 100ms;
 // A sender of frames writes blocks too: their timestamps feed the peer's clock and downlink estimate.
-constexpr Duration kSenderFeedbackInterval = 150ms;
-constexpr Duration kUsefulFeedbackInterval = 45ms;
+constexpr Duration kSenderFeedbackInterval = 200ms;
+constexpr Duration kMinFeedbackSpacing = 45ms;
+constexpr Duration kIdleFeedbackSpacing = 300ms;
+constexpr Duration kFeedbackAdvance = 70ms;
 constexpr BitRate kLocalPriorCapacity = BitRate::from_mbps(4000);
 constexpr BitRate kInitialBurstLimit = BitRate::from_mbps(200);
 // The local senders together may fill the socket buffer in this time.
@@ -110,6 +112,7 @@ PathId CapacityController::add_path(TimePoint now, PeerId peer, PathKind kind) {
   Path& path = **slot;
   path.peer = peer;
   path.kind = kind;
+  path.start_time = now;
   path.link.set_capacity(kind == PathKind::kRemote ? get_prior_capacity(self.uplink_) : kLocalPriorCapacity);
   path.burst_queue.set_rate(kInitialBurstLimit);
   self.get_paths(kind).push_back(&path);
@@ -146,7 +149,10 @@ void CapacityController::record_sent_packet(TimePoint now, PathId path_id, uint6
     return;
   }
   path.bulk_send_time = now;
-  if (kind == PacketKind::kFrame) path.frame_send_time = now;
+  if (kind == PacketKind::kFrame) {
+    path.frame_send_time = now;
+    if (is_remote) self.uplink_.frame_byte_count += wire_size;
+  }
   self.schedule_feedback(path_id, path, now + kSenderFeedbackInterval);
 }
 
@@ -187,7 +193,9 @@ size_t CapacityController::write_feedback(TimePoint now, PathId path_id, Mutable
 
 bool CapacityController::is_feedback_useful(TimePoint now, PathId path_id) const {
   const Path& path = implementation_->get_path(path_id);
-  return path.feedback_due_time <= now || now - path.feedback_send_time >= kUsefulFeedbackInterval;
+  const Duration spacing =
+      path.feedback_due_time <= now + kFeedbackAdvance ? kMinFeedbackSpacing : kIdleFeedbackSpacing;
+  return path.feedback_due_time <= now || now - path.feedback_send_time >= spacing;
 }
 
 bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan block) {

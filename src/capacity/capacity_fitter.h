@@ -1,18 +1,16 @@
 // Updates link and uplink capacities from the delay model, while no queue overflows.
 //
-// A short window reacts to large changes, and a long one refines. Each link proposes its own best capacity, and the
-// uplink proposes one capacity for all paths; whichever explains more of the error is applied.
+// Each link proposes its own best capacity, and the uplink proposes one capacity for all paths; whichever explains more
+// of the error is applied. While the current estimates fit as well as they usually do, most searches are skipped.
 #pragma once
 
 #include "capacity/uplink.h"
 
 namespace viewcast {
 
-inline constexpr Duration kFitInterval = 100ms;
-
 class CapacityFitter {
  public:
-  // Does nothing more often than every kFitInterval.
+  // Call them after new samples were added. Most calls return at once.
   void fit_remote_paths(TimePoint now, Uplink& uplink);
   static void fit_local_path(TimePoint now, Path& path);
 

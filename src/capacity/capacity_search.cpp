@@ -55,6 +55,7 @@ class Search {
     const auto fits_worse = [&](double ratio) {
       return evaluate_ratio(chosen.ratio * ratio).error_us - chosen.error_us > kSignificance * get_noise_us();
     };
+    result.noise_us = get_noise_us();
     result.is_upper_bound = fits_worse(1.1) && fits_worse(3);
     return result;
   }

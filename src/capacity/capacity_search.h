@@ -29,6 +29,7 @@ struct SearchResult {
   BitRate capacity;
   double error_reduction_us = 0;
   double mean_reduction_us = 0;  // Per sample.
+  double noise_us = 0;           // The mean error under the best capacity.
   bool is_upper_bound = false;   // A capacity 10% above `capacity` fits significantly worse.
 };
 

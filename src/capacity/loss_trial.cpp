@@ -19,6 +19,7 @@ constexpr Duration kMinBacklogLimit = 2500us;
 constexpr Duration kBacklogRecoveryStep = 1ms;
 constexpr Duration kBacklogRecoveryInterval = 5s;
 constexpr Duration kMaxTrialTime = 2s;
+constexpr Duration kMaxShallowQueueDelay = 24ms;
 
 }  // namespace
 
@@ -63,8 +64,10 @@ void LossTrial::add_samples(const Path& path) {
   for (uint64_t index = std::max(next_sample_index_, samples.get_begin_index() + 1); index < samples.get_end_index();
        ++index) {
     const SampleInterval interval(path, index - 1, index);
-    // A full downlink is the peer's to resolve.
-    if (interval.get_start_time() < window_.start_time || samples[index].is_downlink_contended) continue;
+    // A full downlink is the peer's to resolve, and a deep queue shows as delay.
+    if (interval.get_start_time() < window_.start_time || samples[index].is_downlink_contended ||
+        get_queue_delay(path, samples[index]) > kMaxShallowQueueDelay)
+      continue;
     // Not clamped, so that a reordered packet cancels the loss that it was taken for.
     const auto lost_count = static_cast<double>(samples[index].lost_count - samples[index - 1].lost_count);
     window_.end_time = interval.get_end_time();

@@ -20,6 +20,7 @@ struct DrainTest {
 struct Path {
   PeerId peer = PeerId::kNone;
   PathKind kind = PathKind::kRemote;
+  TimePoint start_time;
   PeerClock clock;
 
   // Receiving.
@@ -54,7 +55,8 @@ struct Path {
   // Capacity estimation.
   bool is_measured = false;                 // Otherwise the capacity is a prior.
   TimePoint evidence_time = kDistantPast;   // Packets sent earlier met another capacity, or an overflowing queue.
-  TimePoint long_fit_time = kDistantPast;   // When the long window was last fitted.
+  TimePoint search_time = kDistantPast;     // When the short window was last searched.
+  double noise_us = 0;                      // The mean error that the best capacity usually leaves.
   TimePoint confirmed_time = kDistantPast;  // When delays last showed that the capacity is no higher.
   TimePoint decrease_time = kDistantPast;
   BitRate capacity_before_decrease;
@@ -68,6 +70,7 @@ struct Path {
   bool is_probing_enabled = false;
   bool is_probe_requested = false;  // The last fit was inconclusive, or raised the capacity.
   int64_t probe_count = 0;
+  int64_t inconclusive_probe_count = 0;  // Consecutive requested probes that changed nothing.
   TimePoint probe_time = kDistantPast;
 };
 

@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kProbeDuration = 40ms;
 constexpr double kMinProbeSize = 12 * kTypicalPacketSize;
+constexpr size_t kMinTrainSize = 3 * kTypicalPacketSize;
 constexpr Duration kMaxProbeDuration = 300ms;
 constexpr Duration kIdleLinkBacklog = 25ms;
 constexpr Duration kIdleTime = 500ms;
@@ -16,11 +17,21 @@ constexpr Duration kPollInterval = 100ms;
 constexpr Duration kLimitingProbeInterval = 1s;
 constexpr Duration kRecoveryProbeInterval = 800ms;
 
-constexpr Duration kRefreshProbeInterval = 12s;
+constexpr Duration kRefreshInterval = 15s;
+constexpr Duration kBusyRefreshInterval = 45s;
+constexpr Duration kUtilizationWindow = 500ms;
+constexpr double kBusyUtilization = 0.75;
+constexpr double kRecoveringShare = 0.6;
+constexpr int kMaxInconclusiveProbes = 4;
 constexpr double kLimitingUtilization = 0.7;
 constexpr double kBudgetShare = 0.05;
 constexpr Duration kInitialBudget = 2s;
 constexpr Duration kMaxBudget = 300ms;
+
+BitRate get_path_capacity(const Uplink& uplink, const Path& path) {
+  return std::min(path.link.get_capacity(),
+                  path.kind == PathKind::kRemote ? uplink.bottleneck.get_capacity() : kMaxCapacity);
+}
 
 bool is_probe_possible(const Path& path) {
   return path.is_probing_enabled && path.clock.is_ready() && !path.is_peer_downlink_full;
@@ -31,29 +42,28 @@ TimePoint get_result_time(const Path& path) {
   return path.probe_time + path.round_trip_time + 250ms;
 }
 
-TimePoint get_link_probe_time(TimePoint now, const Path& path) {
+// While frames fill the uplink, only links that may limit them are worth padding.
+TimePoint get_link_probe_time(TimePoint now, const Path& path, bool is_uplink_busy) {
   const bool is_local = path.kind == PathKind::kLocal;
   if (!is_probe_possible(path) || (is_local && !path.is_measured)) return kNever;
-  const int initial_probe_count = path.is_measured ? kInitialProbeCount : 2 * kInitialProbeCount;
-  if (path.is_probe_requested || (!is_local && path.probe_count < initial_probe_count)) return get_result_time(path);
   const BitRate capacity = path.link.get_capacity();
-  const auto recent_byte_count = static_cast<double>(path.log.count_bytes_since(now - 500ms));
-  // A decrease may be a mistake or short-lived, so probes follow it at growing intervals.
-  Duration interval = std::clamp((now - path.decrease_time) / 2, kLimitingProbeInterval, kRefreshProbeInterval);
-  if (capacity < path.peak_capacity * 0.6 && now - path.decrease_time < kRecoveryTime) {
-    interval = kRecoveryProbeInterval;
-  } else if (recent_byte_count > kLimitingUtilization * capacity.get_byte_count(500ms)) {
-    interval = kLimitingProbeInterval;
-  } else if (is_local) {
-    return kNever;
-  }
-  return std::max(std::max(path.probe_time, path.confirmed_time) + interval, get_result_time(path));
-}
+  const auto recent_byte_count = static_cast<double>(path.log.count_bytes_since(now - kUtilizationWindow));
+  const bool is_limiting = recent_byte_count > kLimitingUtilization * capacity.get_byte_count(kUtilizationWindow);
+  const bool is_recovering =
+      capacity < path.peak_capacity * kRecoveringShare && now - path.decrease_time < kRecoveryTime;
+  const bool is_worthwhile = is_limiting || is_recovering || is_local || !is_uplink_busy;
+  const bool is_requested = path.is_probe_requested && path.inconclusive_probe_count < kMaxInconclusiveProbes;
+  const bool is_new = !is_local && path.probe_count < (path.is_measured ? kInitialProbeCount : 2 * kInitialProbeCount);
+  if (is_worthwhile && (is_requested || is_new)) return get_result_time(path);
+  if (is_local && !is_limiting && !is_recovering) return kNever;
 
-// At least a few packets, so that a very low estimate can still be disproved.
-Duration get_idle_link_backlog(const Path& path) {
-  return std::clamp<Duration>(path.link.get_capacity().get_transfer_time(3 * kTypicalPacketSize), kIdleLinkBacklog,
-                              4 * kIdleLinkBacklog);
+  // A decrease may be a mistake or short-lived, so probes follow it at growing intervals.
+  Duration interval = std::clamp((now - path.decrease_time) / 2, kLimitingProbeInterval,
+                                 is_uplink_busy ? kBusyRefreshInterval : kRefreshInterval);
+  if (is_limiting) interval = kLimitingProbeInterval;
+  if (is_recovering) interval = kRecoveryProbeInterval;
+  const TimePoint last_test_time = std::max({path.probe_time, path.confirmed_time, path.start_time});
+  return std::max(last_test_time + interval, get_result_time(path));
 }
 
 // The widest link shows the uplink best.
@@ -75,12 +85,15 @@ std::optional<ProbeRequest> Prober::poll_probe(TimePoint now, Uplink& uplink, st
   if (path_ == nullptr) start_next_probe(now, uplink, local_paths);
   if (path_ == nullptr) return std::nullopt;
   const bool is_idle = now - path_->frame_send_time > kIdleTime && path_->link.get_backlog_limit() == kPacedBacklog;
-  const Duration backlog_limit = is_idle ? get_idle_link_backlog(*path_) : path_->link.get_backlog_limit();
-  const size_t byte_count = get_allowance(now, uplink, *path_, backlog_limit);
-  if (byte_count == 0) {
+  const Duration backlog_limit = is_idle ? kIdleLinkBacklog : path_->link.get_backlog_limit();
+  const size_t allowance = get_allowance(now, uplink, *path_, backlog_limit);
+  if (allowance == 0) {
     next_poll_time_ = get_send_time(now, uplink, *path_, backlog_limit);
     return std::nullopt;
   }
+  // On a very slow path the paced backlog holds too few packets to show a dispersion.
+  const bool is_slow = get_path_capacity(uplink, *path_).get_byte_count(kPacedBacklog) < kMinTrainSize;
+  const size_t byte_count = is_slow ? kMinTrainSize : allowance;
   if (path_->kind == PathKind::kRemote) {
     budget_ -= uplink.bottleneck.get_capacity().get_transfer_time(static_cast<double>(byte_count));
   }
@@ -93,6 +106,7 @@ void Prober::remove_path(const Path& path) {
 
 void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* const> local_paths) {
   refill_budget(now);
+  measure_utilization(now, uplink);
   TimePoint earliest_time = kNever;
   bool has_candidate = false;
   const auto consider_path = [&](Path* path, TimePoint time) {
@@ -104,8 +118,9 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
     earliest_time = time;
     path_ = path;
   };
-  for (Path* path : local_paths) consider_path(path, get_link_probe_time(now, *path));
-  for (Path* path : uplink.paths) consider_path(path, budget_ > 0us ? get_link_probe_time(now, *path) : kNever);
+  for (Path* path : local_paths) consider_path(path, get_link_probe_time(now, *path, is_uplink_busy_));
+  for (Path* path : uplink.paths)
+    consider_path(path, budget_ > 0us ? get_link_probe_time(now, *path, is_uplink_busy_) : kNever);
 
   const bool is_uplink_due =
       uplink.is_probe_requested ||
@@ -122,10 +137,20 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
     return;
   }
   path_->probe_time = now;
+  path_->inconclusive_probe_count = path_->is_probe_requested ? path_->inconclusive_probe_count + 1 : 0;
   path_->is_probe_requested = false;
   ++path_->probe_count;
-  end_time_ =
-      now + std::clamp(path_->link.get_capacity().get_transfer_time(kMinProbeSize), kProbeDuration, kMaxProbeDuration);
+  end_time_ = now + std::clamp(get_path_capacity(uplink, *path_).get_transfer_time(kMinProbeSize), kProbeDuration,
+                               kMaxProbeDuration);
+}
+
+void Prober::measure_utilization(TimePoint now, const Uplink& uplink) {
+  if (now - utilization_time_ < kUtilizationWindow) return;
+  const auto byte_count = static_cast<double>(uplink.frame_byte_count - frame_byte_count_);
+  is_uplink_busy_ =
+      byte_count > kBusyUtilization * uplink.bottleneck.get_capacity().get_byte_count(now - utilization_time_);
+  utilization_time_ = now;
+  frame_byte_count_ = uplink.frame_byte_count;
 }
 
 void Prober::refill_budget(TimePoint now) {

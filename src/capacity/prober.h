@@ -27,6 +27,7 @@ class Prober {
 
  private:
   void start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* const> local_paths);
+  void measure_utilization(TimePoint now, const Uplink& uplink);
   void refill_budget(TimePoint now);
 
   Random random_;
@@ -34,6 +35,9 @@ class Prober {
   TimePoint end_time_;
   TimePoint next_poll_time_ = kNever;
   TimePoint uplink_probe_time_ = kDistantPast;
+  TimePoint utilization_time_ = kDistantPast;
+  uint64_t frame_byte_count_ = 0;
+  bool is_uplink_busy_ = false;
   TimePoint refill_time_ = kDistantPast;
   Duration budget_{};  // As time on the uplink.
 };

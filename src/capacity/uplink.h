@@ -15,6 +15,7 @@ struct Uplink {
   Bottleneck bottleneck;
   VirtualQueue burst_queue;  // Spreads a burst, which would otherwise leave at the speed of the network interface.
   UplinkLog log;
+  uint64_t frame_byte_count = 0;
   std::vector<Path*> paths;  // The kRemote paths, in the order in which they were added.
   // As in Path.
   TimePoint evidence_time = kDistantPast;
