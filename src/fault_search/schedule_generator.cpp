@@ -6,6 +6,7 @@
 #include <set>
 
 #include "fault_search/draws.h"
+#include "scenario/geometry.h"
 
 namespace viewcast::fault_search {
 namespace {
@@ -18,6 +19,7 @@ constexpr double kAmpleCopyCount = 40;
 // Queues hold time, not bytes, and at this rate the default of 50 ms would be only a few packets.
 constexpr double kQueueMs = 100;
 constexpr double kLatestFaultStartS = 3.5;
+constexpr double kStageSpacingM = 6;
 
 // Room for `copy_count` copies of a stream, and for control traffic.
 double compute_capacity_mbps(double copy_count) {
@@ -25,7 +27,7 @@ double compute_capacity_mbps(double copy_count) {
 }
 
 void add_sites(Scenario& scenario, Random& random) {
-  const size_t site_count = draw_element<size_t>(random, {2, 3, 3, 3, 4, 4, 4, 5});
+  const size_t site_count = draw_element<size_t>(random, {2, 2, 3, 3, 3, 3, 4, 4, 4, 5, 7});
   const bool is_overloaded = draw_boolean(random, 0.4);
   for (size_t index = 0; index < site_count; ++index) {
     const double copy_count = is_overloaded && draw_boolean(random, 0.6) ? random.draw_uniform(2, 6) : kAmpleCopyCount;
@@ -35,6 +37,7 @@ void add_sites(Scenario& scenario, Random& random) {
          .downlink_mbps = compute_capacity_mbps(kAmpleCopyCount),
          .gateway_count = draw_element(random, {1, 2, 2, 2, 2, 2, 2, 3}),
          .camera_count = index < 2 ? draw_element(random, {1, 2, 3}) : draw_element(random, {0, 1, 2}),
+         .stage = {kStageSpacingM * static_cast<double>(index), 0, 0},
          .clock_skew_ppm = draw_rounded(random, -400, 400)});
   }
   scenario.sites.back().is_behind_nat = draw_boolean(random, 0.15);
@@ -75,14 +78,18 @@ double draw_fault_start(const Scenario& scenario, Random& random) {
   return std::min(anchor_s, kLatestFaultStartS) + draw_logarithmic(random, 0.001, 0.6);
 }
 
+// From shorter than a heartbeat interval to longer than a session's idle timeout.
+double draw_fault_duration(Random& random) {
+  if (draw_boolean(random, 0.04)) return draw_rounded(random, 4, 20);
+  return draw_boolean(random, 0.4) ? draw_logarithmic(random, 0.01, 1) : draw_rounded(random, 0.2, 4);
+}
+
 // Returns the whole second at which the last fault heals.
 double add_faults(Scenario& scenario, Random& random) {
   const size_t fault_count = draw_element<size_t>(random, {1, 2, 2, 3, 3, 4, 5, 7});
   for (size_t index = 0; index < fault_count; ++index) {
     const double start_s = draw_fault_start(scenario, random);
-    const double duration_s =
-        draw_boolean(random, 0.4) ? draw_logarithmic(random, 0.01, 1) : draw_rounded(random, 0.2, 4);
-    add_random_fault(scenario, start_s, duration_s, random);
+    add_random_fault(scenario, start_s, draw_fault_duration(random), random);
   }
   double last_end_s = 0;
   for (const scenario::Event& event : scenario.events) {
@@ -97,21 +104,35 @@ double add_faults(Scenario& scenario, Random& random) {
 }
 
 // Half of the view changes fall within 300 ms of an event, so that faults hit each step of a view change.
-void add_rankings(Scenario& scenario, double heal_time_s, Random& random) {
-  for (scenario::Viewer& viewer : scenario.viewers) {
-    std::set<double> times_s{0};
-    for (size_t count = random.draw_index(6); count > 0; --count) {
-      const double event_time_s = scenario.events[random.draw_index(scenario.events.size())].time_s;
-      const double time_s = draw_boolean(random, 0.5) ? event_time_s + random.draw_uniform(-0.3, 0.3)
-                                                      : random.draw_uniform(0, heal_time_s + 1);
-      times_s.insert(std::max(0.0, std::round(time_s * 1000) / 1000));
-    }
-    for (const double time_s : times_s) {
-      const bool is_cleared = time_s > 0 && time_s < *times_s.rbegin() && draw_boolean(random, 0.05);
-      viewer.rankings.push_back({time_s, is_cleared ? std::vector<std::string>{} : draw_ranking(scenario, random)});
-    }
-    viewer.rankings.push_back({scenario.duration_s - to_seconds(kDrainTime), {}});
+void add_rankings(const Scenario& scenario, double heal_time_s, Random& random, scenario::Viewer& viewer) {
+  std::set<double> times_s{0};
+  for (size_t count = random.draw_index(6); count > 0; --count) {
+    const double event_time_s = scenario.events[random.draw_index(scenario.events.size())].time_s;
+    const double time_s = draw_boolean(random, 0.5) ? event_time_s + random.draw_uniform(-0.3, 0.3)
+                                                    : random.draw_uniform(0, heal_time_s + 1);
+    times_s.insert(std::max(0.0, std::round(time_s * 1000) / 1000));
   }
+  for (const double time_s : times_s) {
+    const bool is_cleared = time_s < *times_s.rbegin() && draw_boolean(random, 0.05);
+    viewer.rankings.push_back({time_s, is_cleared ? std::vector<std::string>{} : draw_ranking(scenario, random)});
+  }
+  viewer.rankings.push_back({scenario.duration_s - to_seconds(kDrainTime), {}});
+}
+
+// A fast walk, which changes the ranking many times a second. It ends looking straight up, which clears the view.
+void add_poses(const Scenario& scenario, double heal_time_s, Random& random, scenario::Viewer& viewer) {
+  const double length_m = kStageSpacingM * static_cast<double>(scenario.sites.size());
+  viewer.max_streams = 3;
+  for (int time_ms = 0; time_ms <= heal_time_s * 1000; time_ms += 200 + static_cast<int>(random.draw_index(1500))) {
+    viewer.poses.push_back({.time_s = time_ms / 1000.0,
+                            .position = {draw_rounded(random, -4, length_m), 1.6, draw_rounded(random, -5, 5)},
+                            .look_at = get_stage_center(scenario.sites[random.draw_index(2)])});
+  }
+  scenario::KeyPose pose = viewer.poses.back();
+  pose.time_s = scenario.duration_s - to_seconds(kDrainTime);
+  viewer.poses.push_back(pose);
+  pose.look_at = {pose.position[0], pose.position[1] + 1, pose.position[2]};
+  viewer.poses.push_back(pose);
 }
 
 }  // namespace
@@ -143,7 +164,9 @@ Scenario generate_schedule(uint64_t seed) {
   add_viewers(scenario, random);
   const double heal_time_s = add_faults(scenario, random);
   scenario.duration_s = heal_time_s + to_seconds(kRecoveryTime + kMeasurementTime + kDrainTime);
-  add_rankings(scenario, heal_time_s, random);
+  for (scenario::Viewer& viewer : scenario.viewers) {
+    (draw_boolean(random, 0.1) ? add_poses : add_rankings)(scenario, heal_time_s, random, viewer);
+  }
   return scenario;
 }
 

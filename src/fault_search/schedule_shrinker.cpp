@@ -43,6 +43,7 @@ Scenario shrink_schedule(Scenario schedule, const std::string& failure_kind) {
   for (size_t viewer_index = 0; viewer_index < schedule.viewers.size(); ++viewer_index) {
     Scenario candidate = schedule;
     candidate.viewers[viewer_index].rankings.clear();
+    candidate.viewers[viewer_index].poses.clear();
     if (try_candidate(candidate)) continue;
     // The last entry clears the view, and has to stay.
     for (size_t index = 0; index + 1 < schedule.viewers[viewer_index].rankings.size();) {

@@ -50,7 +50,10 @@ Scenario make_soak_scenario(const SoakOptions& options) {
   Scenario scenario = generate_schedule(options.seed);
   scenario.duration_s = to_seconds(options.period * options.period_count);
   scenario.events.clear();
-  for (scenario::Viewer& viewer : scenario.viewers) viewer.rankings.clear();
+  for (scenario::Viewer& viewer : scenario.viewers) {
+    viewer.rankings.clear();
+    viewer.poses.clear();
+  }
   for (double sign = 1; scenario::Site & site : scenario.sites) site.clock_skew_ppm = kSkewPpm * (sign = -sign);
   for (int index = 0; index < options.period_count; ++index) {
     add_period(scenario, to_seconds(options.period * index), static_cast<int>(options.period.count()));
