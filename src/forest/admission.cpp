@@ -1,6 +1,6 @@
 #include "forest/admission.h"
 
-#include <ranges>
+#include <cmath>
 
 namespace viewcast {
 namespace {
@@ -8,6 +8,7 @@ namespace {
 using namespace forest_parameters;
 
 constexpr double kMaxSpareCount = 16;
+constexpr float kWaitingBidStep = 0.03F;
 
 Verdict get_upstream_verdict(const SiteState& site, const TreeNode& node) {
   switch (node.state) {
@@ -32,10 +33,11 @@ uint16_t count_streams(BitRate spare, BitRate wire_rate) {
 
 }  // namespace
 
-void Admission::admit_requests() {
+void Admission::admit_requests(TimePoint now) {
   copies_.clear();
   admitted_by_bid_.clear();
   admitted_rate_ = {};
+
   for (auto& [id, neighbor] : site_.neighbors) neighbor.admitted_rate = {};
   for (auto& [stream, node] : site_.nodes) collect_copies(node);
   std::ranges::stable_sort(copies_, std::greater(), [](const Copy& copy) { return copy.request->effective_bid; });
@@ -44,13 +46,26 @@ void Admission::admit_requests() {
   std::ranges::stable_sort(admitted_by_bid_, {}, [](const Copy& copy) { return copy.price.bid; });
   admitted_by_value_ = admitted_by_bid_;
   std::ranges::stable_sort(admitted_by_value_, {}, [](const Copy& copy) { return copy.price.value; });
+  price_refusals(now);
+}
+
+void Admission::price_refusals(TimePoint now) {
+  float waiting_bid = 0;
   for (const Copy& copy : copies_) {
     if (copy.request->verdict == Verdict::kNoUpstream) copy.request->price = copy.node->upstream_price;
     if (copy.request->verdict != Verdict::kNoCapacity) continue;
     const BitRate link_spare = copy.neighbor->path.capacity * kAdmitUtilization - copy.neighbor->admitted_rate;
+    if (copy.node->state == StreamState::kFlowing && link_spare >= copy.wire_rate) {
+      waiting_bid = std::max(waiting_bid, copy.request->request.bid);
+    }
     copy.request->price =
         std::max(copy.request->request.bid, compute_prices(copy.child, link_spare, copy.wire_rate, 1, &Price::bid)[0]);
   }
+  // Values depend on it, and it depends on values, so it changes slowly and in steps.
+  const double gain =
+      std::min(1.0, to_seconds(now - std::exchange(update_time_, now)) / to_seconds(kWaitingBidTimeConstant));
+  smoothed_waiting_bid_ = std::lerp(smoothed_waiting_bid_, waiting_bid, static_cast<float>(gain));
+  if (std::abs(smoothed_waiting_bid_ - site_.waiting_bid) > kWaitingBidStep) site_.waiting_bid = smoothed_waiting_bid_;
 }
 
 // Refuses the requests that no capacity could satisfy, and prices the others.
@@ -94,6 +109,7 @@ void Admission::admit_copy(const Copy& copy) {
   const bool is_affordable =
       admitted_rate_ + copy.wire_rate <= site_.uplink_capacity * utilization &&
       copy.neighbor->admitted_rate + copy.wire_rate <= copy.neighbor->path.capacity * utilization;
+  if (request.verdict == Verdict::kNoCapacity) request.has_waited = !kRegrantBackfill;
   request.verdict = get_upstream_verdict(site_, *copy.node);
   if (!is_affordable && request.verdict != Verdict::kOffline) request.verdict = Verdict::kNoCapacity;
   if (!request.is_admitted()) return;
@@ -138,6 +154,7 @@ OfferMessage Admission::make_offer(SiteId neighbor_id) const {
   OfferMessage offer{
       .newest_request_id = neighbor.newest_request_id,
       .uplink_price = compute_prices(SiteId::kNone, site_.uplink_capacity, wire_rate, 1, &Price::bid)[0],
+
       .transfer_delay = std::chrono::round<std::chrono::milliseconds>(site_.get_transfer_delay(neighbor.path) / 2) * 2,
       .requests_adverts = neighbor.is_preferred,
       .nominal_uplink = site_.nominal_uplink};

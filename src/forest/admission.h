@@ -14,7 +14,7 @@ class Admission {
   explicit Admission(SiteState& site) : site_(site) {}
 
   // Sets the verdict of every ChildRequest.
-  void admit_requests();
+  void admit_requests(TimePoint now);
 
   // What further streams to `neighbor` would displace, after the last admit_requests.
   [[nodiscard]] OfferMessage make_offer(SiteId neighbor) const;
@@ -32,6 +32,7 @@ class Admission {
 
   void collect_copies(TreeNode& node);
   void admit_copy(const Copy& copy);
+  void price_refusals(TimePoint now);
   [[nodiscard]] std::vector<float> compute_prices(SiteId child, BitRate link_spare, BitRate wire_rate,
                                                   size_t price_count, float Price::* field) const;
 
@@ -40,6 +41,8 @@ class Admission {
   std::vector<Copy> admitted_by_bid_;  // Both from the cheapest to the dearest.
   std::vector<Copy> admitted_by_value_;
   BitRate admitted_rate_;
+  TimePoint update_time_ = kDistantPast;
+  float smoothed_waiting_bid_ = 0;
 };
 
 }  // namespace viewcast

@@ -14,17 +14,19 @@ float get_scarcity_cost(const Neighbor& neighbor, int added_count) {
     const int remaining_count = spare_count - static_cast<int>(neighbor.unpriced_request_count) - added_count;
     return kScarcityCost / static_cast<float>(1 + std::max(remaining_count, 0));
   };
-  return get_cost(neighbor.offer->spare_uplink_count) + (0.25F * get_cost(neighbor.offer->spare_link_count));
+  return get_cost(neighbor.offer->spare_uplink_count) +
+         (kLinkScarcityShare * get_cost(neighbor.offer->spare_link_count));
 }
 
 float get_delay_cost(const TreeNode& node, Duration arrival_delay) {
   const float subtree_value = std::max(node.value - node.weight, 0.F);
-  return (kDelayCostPerSecond * static_cast<float>(to_seconds(arrival_delay))) +
+  return (kDelayCostPerSecond * (1 + (kDelayValueShare * std::min(subtree_value, kMaxDelayValue))) *
+          static_cast<float>(to_seconds(arrival_delay))) +
          (arrival_delay > node.target_delay ? kLateCost * subtree_value : 0);
 }
 
-Price get_next_price(const Neighbor& neighbor) {
-  if (!neighbor.offer || neighbor.offer->prices.empty()) return {kUnknownPrice, kInfinitePrice};
+Price get_next_price(const SiteState& site, const Neighbor& neighbor) {
+  if (!neighbor.has_prices()) return {site.market_price + kUnknownPrice, kInfinitePrice};
   const std::vector<Price>& prices = neighbor.offer->prices;
   return prices[std::min<size_t>(neighbor.unpriced_request_count, prices.size() - 1)];
 }
@@ -89,12 +91,15 @@ class CandidateSearch {
     const SiteId source = node_.stream.site;
     const Holder* source_holder = find_holder(source);
     const Neighbor* source_neighbor = site_.find_neighbor(source);
-    const float source_price =
-        source_neighbor != nullptr && source_neighbor->offer ? source_neighbor->offer->uplink_price : kUnknownPrice;
+    const float source_price = source_neighbor != nullptr && source_neighbor->has_prices()
+                                   ? source_neighbor->offer->uplink_price
+                                   : site_.market_price + kUnknownPrice;
     // A site that joins for others moves toward the source, so that such requests cannot go round in a circle.
     const auto own_route = site_.routes.find(source);
     const bool is_relay = !node_.child_requests.empty() && own_route != site_.routes.end();
-    for (const auto& [id, neighbor] : site_.neighbors) {
+    if (source_price >= node_.value && !candidates_.empty()) return;
+    for (const SiteId id : site_.preferred_neighbors) {
+      const Neighbor& neighbor = site_.neighbors.at(id);
       const auto route = neighbor.routes.find(source);
       if (route == neighbor.routes.end() || id == source || find_holder(id) != nullptr || is_child(id)) continue;
       if (is_relay && route->second.delay >= own_route->second.route.delay) continue;
@@ -114,7 +119,7 @@ class CandidateSearch {
     if (neighbor == nullptr || is_silent(*neighbor, now_) || only_parent_.value_or(id) != id) return nullptr;
     const Duration arrival_delay = get_ready_delay(holding) + get_hop_delay(*neighbor) + kQueueAllowance;
     if (arrival_delay > node_.deadline_delay) return nullptr;
-    Price price = get_next_price(*neighbor);
+    Price price = get_next_price(site_, *neighbor);
     for (const Rejection& rejection : node_.rejections) {
       if (rejection.parent != id) continue;
       if (rejection.price >= kInfinitePrice) return nullptr;

@@ -58,7 +58,7 @@ class Forest::Implementation {
     remove_stale_neighbors(now);
     update_nodes(now);
     subscriber_.update_subscriptions(now);
-    admission_.admit_requests();
+    admission_.admit_requests(now);
     outbox_.send_changes(now);
     for (auto& [stream, node] : site.nodes) report_changes(now, node);
     if (now >= session_request_time_) request_sessions(now);
@@ -110,13 +110,15 @@ class Forest::Implementation {
                             .target_delay = std::min(request.target_delay, request.deadline_delay),
                             .is_speculative = request.value <= kMaxSpeculativeValue});
       if (std::erase_if(previous_edges_, [&](const ChildEdge& edge) { return edge.child == child.child; }) == 0) {
-        listener_.on_child_added(now, node.stream, node.edges.back(), request.max_cached_age);
+        listener_.on_child_added(now, node.stream, node.edges.back(),
+                                 child.has_waited ? Duration() : request.max_cached_age);
       }
     }
     for (const ChildEdge& edge : previous_edges_) listener_.on_child_removed(now, node.stream, edge.child);
-    if (std::exchange(node.reported_state, node.state) != node.state) {
-      listener_.on_stream_state_changed(now, node.stream, node.state);
-    }
+    // That a prefetch is refused says nothing about a viewer's request.
+    const StreamState state =
+        node.is_speculative() && node.state == StreamState::kNoBandwidth ? StreamState::kJoining : node.state;
+    if (std::exchange(node.reported_state, state) != state) listener_.on_stream_state_changed(now, node.stream, state);
   }
 
   void request_sessions(TimePoint now) {
@@ -182,6 +184,7 @@ void Forest::reset_neighbor_session(TimePoint now, SiteId neighbor) {
   implementation_->forget_neighbor(neighbor);
   // What was sent on the previous session may be lost, so an unanswered request gets a whole round trip again.
   for (auto& [stream, node] : implementation_->site.nodes) {
+    std::erase_if(node.rejections, [&](const Rejection& rejection) { return rejection.parent == neighbor; });
     node.for_each_subscription([&](Subscription& subscription) {
       if (subscription.parent == neighbor) subscription.request_time = now;
     });

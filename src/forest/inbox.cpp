@@ -1,5 +1,6 @@
 #include "forest/inbox.h"
 
+#include "forest/advert_format.h"
 #include "wire/codec.h"
 
 namespace viewcast {
@@ -67,7 +68,7 @@ void apply_requests(SiteState& site, SiteId child, std::vector<Request> requests
     auto known = std::ranges::find(child_requests, child, &ChildRequest::child);
     const bool is_new = known == child_requests.end() || known->request.id != request.id;
     if (known == child_requests.end()) known = child_requests.insert(known, {.child = child});
-    if (is_new && !known->is_admitted()) known->verdict = Verdict::kUnanswered;
+    if (is_new && !known->is_admitted()) *known = {.child = child};
     known->request = request;
     if (is_new && (!has_new_request || is_newer_request(request.id, newest_request_id))) newest_request_id = request.id;
     has_new_request |= is_new;
@@ -123,7 +124,7 @@ bool apply_message(SiteState& site, TimePoint now, SiteId sender, Topic topic, B
     }
     neighbor->second.offer = std::move(offer);
   } else if (topic == Topic::kForestAdvert) {
-    const std::optional advert = decode_message<AdvertMessage>(message);
+    const std::optional advert = decode_advert(message);
     if (!advert || !are_valid(advert->entries)) return false;
     apply_advert(site, sender, *advert);
   } else if (topic == Topic::kForestRoutes) {
@@ -140,10 +141,12 @@ void apply_neighbor_removal(SiteState& site, SiteId neighbor) {
   apply_requests(site, neighbor, {});
   apply_advert(site, neighbor, {});
   for (auto& [stream, node] : site.nodes) {
+    std::erase_if(node.rejections, [&](const Rejection& rejection) { return rejection.parent == neighbor; });
     if (node.next_subscription && node.next_subscription->parent == neighbor) node.next_subscription.reset();
     if (node.subscription && node.subscription->parent == neighbor) node.subscription.reset();
   }
   site.neighbors.erase(neighbor);
+  std::erase(site.preferred_neighbors, neighbor);
 }
 
 }  // namespace viewcast

@@ -99,6 +99,7 @@ struct OfferMessage {
   uint32_t newest_request_id = 0;  // The offer accounts for the receiver's requests up to this one.
   std::vector<Price> prices;       // Of the first, second, ... further stream; the last one repeats.
   float uplink_price = 0;          // The first price toward a site whose link is not full.
+
   uint16_t spare_uplink_count = 0;
   uint16_t spare_link_count = 0;
   Duration transfer_delay{};  // What sending and repairing a frame adds to the link's delay.
@@ -116,15 +117,11 @@ struct AdvertEntry {
   StreamId stream;
   Holding holding;
   SiteId parent = SiteId::kNone;
-
-  static auto tie_fields(auto& self) { return std::tie(self.stream, self.holding, self.parent); }
 };
 
-// The streams that the sender holds.
+// The streams that the sender holds, sorted by stream. advert_format.h encodes it.
 struct AdvertMessage {
   std::vector<AdvertEntry> entries;
-
-  static auto tie_fields(auto& self) { return std::tie(self.entries); }
 };
 
 // The fastest path from a site to the sender.

@@ -1,5 +1,6 @@
 #include "forest/outbox.h"
 
+#include "forest/advert_format.h"
 #include "forest/candidates.h"
 #include "forest/routes.h"
 #include "wire/codec.h"
@@ -9,7 +10,6 @@ namespace {
 
 using namespace forest_parameters;
 
-constexpr Duration kPeeringInterval = 250ms;
 constexpr Duration kMinAdvertInterval = 15ms;
 constexpr Duration kMaxAdvertInterval = 1s;
 constexpr Duration kRoutesInterval = 300ms;
@@ -63,8 +63,7 @@ void Outbox::send_changes(TimePoint now) {
   size_t offer_size = 0;
   for (auto& [id, neighbor] : site_.neighbors) {
     Channel& channel = channels_[id];
-    const bool is_in_use = !channel.peering.requests.empty() || !channel.peering.answers.empty();
-    neighbor.use_start_time = is_in_use ? std::min(neighbor.use_start_time, now) : kNever;
+    neighbor.use_start_time = channel.is_in_use ? std::min(neighbor.use_start_time, now) : kNever;
     send_peering(now, id, channel);
     if (is_offer_due || channel.peering_time == now) offer_size += send_offer(now, id, channel);
   }
@@ -77,13 +76,18 @@ void Outbox::collect_peerings() {
   for (auto& [id, channel] : channels_) {
     channel.peering.requests.clear();
     channel.peering.answers.clear();
+    channel.is_in_use = false;
   }
   for (auto& [stream, node] : site_.nodes) {
     node.for_each_subscription([&](const Subscription& subscription) {
-      channels_[subscription.parent].peering.requests.push_back(subscription.request);
+      Channel& channel = channels_[subscription.parent];
+      channel.peering.requests.push_back(subscription.request);
+      channel.is_in_use |= !subscription.is_refused();
     });
     for (const ChildRequest& child : node.child_requests) {
-      channels_[child.child].peering.answers.push_back(make_answer(site_, node, child));
+      Channel& channel = channels_[child.child];
+      channel.peering.answers.push_back(make_answer(site_, node, child));
+      channel.is_in_use |= child.is_admitted();
     }
   }
 }
@@ -127,13 +131,16 @@ size_t Outbox::send_adverts(TimePoint now) {
   }
   size_t sent_size = 0;
   for (const auto& [id, neighbor] : site_.neighbors) {
+    ByteVector& sent_advert = channels_[id].sent_advert;
+    if (!neighbor.receives_adverts && sent_advert.empty()) continue;
     AdvertMessage advert;
     for (const AdvertEntry& entry : entries) {
       if (!neighbor.receives_adverts) break;
       const bool is_in_time = entry.holding.path_delay + neighbor.path.one_way_delay < site_.config.deadline;
       if (entry.stream.site != id && (is_in_time || entry.parent == SiteId::kNone)) advert.entries.push_back(entry);
     }
-    sent_size += send_if_changed(now, id, Topic::kForestAdvert, encode_message(advert), channels_[id].sent_advert);
+    sent_size += send_if_changed(now, id, Topic::kForestAdvert, encode_advert(advert), sent_advert);
+    if (!neighbor.receives_adverts) sent_advert.clear();
   }
   return sent_size;
 }

@@ -21,6 +21,7 @@ class Outbox {
  private:
   struct Channel {
     PeeringMessage peering;
+    bool is_in_use = false;
     PeeringMessage sent_peering;
     TimePoint peering_time = kDistantPast;  // kDistantPast until the first message.
     std::optional<OfferMessage> sent_offer;

@@ -24,6 +24,14 @@ void choose_preferred_neighbors(SiteState& site) {
     const bool is_interested = neighbor.offer ? neighbor.offer->requests_adverts : neighbor.is_preferred;
     neighbor.receives_adverts = is_interested && receiver_count++ < kMaxAdvertReceiverCount;
   }
+  site.preferred_neighbors.clear();
+  std::vector<float> prices;
+  for (const auto& [id, neighbor] : site.neighbors) {
+    if (neighbor.is_preferred) site.preferred_neighbors.push_back(id);
+    if (neighbor.is_preferred && neighbor.has_prices()) prices.push_back(neighbor.offer->uplink_price);
+  }
+  std::ranges::sort(prices);
+  site.market_price = prices.empty() ? 0 : kMarketPriceShare * prices[prices.size() / 4];
 }
 
 void update_routes(SiteState& site) {

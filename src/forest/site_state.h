@@ -39,6 +39,8 @@ struct ChildRequest {
   SiteId child = SiteId::kNone;
   Request request;
   Verdict verdict = Verdict::kUnanswered;
+
+  bool has_waited = false;
   float effective_bid = 0;
   float price = 0;
 
@@ -75,7 +77,12 @@ struct TreeNode {
   std::vector<Referral> referrals;
   float fallback_price = kInfinitePrice;  // Of the best other parent.
   float upstream_price = 0;               // While refused: the bid to exceed.
+  uint32_t attempt_count = 0;             // Requests since the stream last flowed steadily or rose in value.
+  float attempt_value = 0;
+  TimePoint retry_time = kDistantPast;
   TimePoint review_time = kDistantPast;
+  TimePoint search_time = kDistantPast;  // Of the last search that found no affordable parent,
+  float search_value = 0;                // and the value at that time.
   TimePoint camera_connect_time = kDistantPast;
   bool is_camera_connected = false;
 
@@ -100,9 +107,12 @@ struct Neighbor {
   uint32_t newest_request_id = 0;       // Received from the neighbour.
   uint32_t unpriced_request_count = 0;  // Sent to the neighbour, and not reflected in its offer.
   BitRate admitted_rate;                // On the wire.
+
   bool is_preferred = false;
   bool receives_adverts = false;
-  TimePoint use_start_time = kNever;  // Since when a request has existed in either direction.
+  TimePoint use_start_time = kNever;  // Since when a request that is not refused has existed in either direction.
+
+  [[nodiscard]] bool has_prices() const { return offer && !offer->prices.empty(); }
 };
 
 struct Holder {
@@ -152,9 +162,12 @@ struct SiteState {
   BitRate uplink_capacity;
   BitRate downlink_capacity;
   BitRate nominal_uplink;  // The first known uplink capacity, rounded.
+  float waiting_bid = 0;   // The highest bid that only the full uplink refuses, smoothed.
+  float market_price = 0;  // The median of the preferred neighbours' uplink prices.
   BitRate typical_rate;    // The mean over the known streams.
   std::map<StreamId, TreeNode> nodes;
   std::map<SiteId, Neighbor> neighbors;
+  std::vector<SiteId> preferred_neighbors;
   std::map<SiteId, RouteEntry> routes;                        // By source.
   std::unordered_map<StreamId, std::vector<Holder>> holders;  // From the neighbours' adverts.
 };

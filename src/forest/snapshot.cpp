@@ -90,7 +90,7 @@ void restore_node(SiteState& site, TimePoint now, const SavedNode& saved) {
 ByteVector encode_snapshot(const SiteState& site) {
   Snapshot snapshot{.newest_request_id = site.newest_request_id, .nominal_uplink = site.nominal_uplink};
   for (const auto& [id, neighbor] : site.neighbors) {
-    if (neighbor.use_start_time == kNever) continue;
+    if (neighbor.use_start_time == kNever) continue;  // Standing requests are made again.
     snapshot.neighbors.push_back(
         {id, neighbor.path.one_way_delay, neighbor.path.capacity, static_cast<float>(neighbor.path.wire_overhead)});
   }

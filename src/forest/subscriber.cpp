@@ -1,5 +1,7 @@
 #include "forest/subscriber.h"
 
+#include <cmath>
+
 namespace viewcast {
 namespace {
 
@@ -7,7 +9,7 @@ using namespace forest_parameters;
 
 constexpr Duration kAnswerTimeout = 150ms;   // Beyond the round trip.
 constexpr Duration kPendingTimeout = 800ms;  // For a parent that is itself joining.
-constexpr Duration kRepackInterval = 60ms;   // Between two moves of this site.
+
 constexpr double kMaxLossRatio = 0.3;
 constexpr float kTransitPriceFactor = 100;
 
@@ -41,11 +43,12 @@ void add_rejection(TreeNode& node, SiteId parent, float price, TimePoint expiry_
   node.rejections.push_back({parent, price, expiry_time});
 }
 
-void record_refusal(TreeNode& node, const Subscription& subscription, TimePoint now) {
+void record_refusal(const SiteState& site, TreeNode& node, const Subscription& subscription, TimePoint now) {
   const bool has_price = get_refusal_state(subscription.answer.verdict) == StreamState::kNoBandwidth;
   add_rejection(node, subscription.parent,
                 has_price ? std::min(subscription.answer.price, kInfinitePrice / 2) : kInfinitePrice,
-                now + kRefusalMemory);
+                now + (has_price && !site.neighbors.at(subscription.parent).is_preferred ? kUnpricedRefusalMemory
+                                                                                         : kRefusalMemory));
   if (!subscription.answer.referrals.empty()) node.referrals = subscription.answer.referrals;
 }
 
@@ -143,7 +146,7 @@ void Subscriber::finish_move(TreeNode& node) {
   if (!node.next_subscription) return;
   Subscription& next = *node.next_subscription;
   if (next.is_refused()) {
-    record_refusal(node, next, now_);
+    record_refusal(site_, node, next, now_);
   } else if (has_failed(node, next)) {
     add_rejection(node, next.parent, kInfinitePrice, now_ + kFailureMemory);
   } else if (next.is_granted() || !node.is_upstream_granted()) {
@@ -172,18 +175,22 @@ bool Subscriber::has_failed(const TreeNode& node, const Subscription& subscripti
 }
 
 void Subscriber::join(TreeNode& node) {
+  const bool has_news =
+      node.value > node.search_value || (node.subscription && node.subscription->verdict_time > node.search_time);
+  if (!has_news && is_refusal(node.state) && now_ - node.search_time < kSearchInterval) return;
   if (node.subscription && node.subscription->is_refused()) {
     if (node.subscription->answer.verdict == Verdict::kOffline &&
         !is_silent(site_.neighbors.at(node.subscription->parent), now_)) {
       node.state = StreamState::kOffline;
       return;
     }
-    record_refusal(node, *node.subscription, now_);
+    record_refusal(site_, node, *node.subscription, now_);
     if (get_refusal_state(node.subscription->answer.verdict) == StreamState::kUnreachable) node.subscription.reset();
   } else if (node.subscription) {
     add_rejection(node, node.subscription->parent, kInfinitePrice, now_ + kFailureMemory);
   }
 
+  const bool was_speculative = node.reported_state == StreamState::kJoining;
   const std::vector<Candidate> candidates = find_candidates(site_, now_, node);
   const Candidate* best = nullptr;
   float best_cost = kInfinitePrice;
@@ -196,14 +203,25 @@ void Subscriber::join(TreeNode& node) {
                            : (candidate.price.bid > 0 ? 1.F : 0.F) + static_cast<float>(site_.random.draw_uniform());
     if (cost < best_cost) std::tie(best, best_cost) = std::pair(&candidate, cost);
   }
+  if (node.value > node.attempt_value * kIncumbentFactor) node.attempt_count = 0;
+  if (best != nullptr && node.attempt_count > 0 && now_ < node.retry_time) best = nullptr;
+  if (best != nullptr) {
+    // Each failed attempt doubles the wait for the next one, so that waiting sites do not rush from parent to parent.
+    const double scale = (std::exp2(std::min(node.attempt_count++, 16U)) - 1) * site_.random.draw_uniform(0.5, 1.5) /
+                         std::max(node.value, 0.25F);
+    node.retry_time = now_ + std::min(kMaxRetryInterval, std::chrono::round<Duration>(kRetryInterval * scale));
+    node.attempt_value = node.value;
+  }
   if (best == nullptr) {
+    node.search_time = now_;
+    node.search_value = node.value;
     wait_for_capacity(node, candidates);
   } else if (node.is_upstream_granted() && site_.traits.is_optimizing) {
     node.next_subscription = make_subscription(node, *best);
   } else {
     node.subscription = make_subscription(node, *best);
     node.meter.restart();
-    if (node.state == StreamState::kFlowing) node.state = StreamState::kJoining;
+    if (node.state == StreamState::kFlowing || was_speculative) node.state = StreamState::kJoining;
   }
 }
 
@@ -232,7 +250,7 @@ void Subscriber::wait_for_capacity(TreeNode& node, const std::vector<Candidate>&
   if (node.subscription) {
     const auto standing = std::ranges::find(candidates, node.subscription->parent, &Candidate::site);
     if (standing != candidates.end() && (get_cost(*standing) < get_cost(*cheapest) * kIncumbentFactor ||
-                                         now_ - node.subscription->request_time < kRefusalMemory)) {
+                                         now_ - node.subscription->request_time < kStandingTime)) {
       return;
     }
   }
@@ -246,6 +264,7 @@ void Subscriber::review_parent(TreeNode& node, Subscription& subscription) {
   if (node.next_subscription || now_ < node.review_time || now_ - subscription.verdict_time < kSettleTime) return;
   node.review_time = now_ + kReviewInterval;
   subscription.is_level_raised = false;
+  node.attempt_count = 0;
   subscription.request.level =
       std::max(subscription.request.level, choose_level(node, subscription.answer.holding.level));
   node.fallback_price = kInfinitePrice;
@@ -256,8 +275,9 @@ void Subscriber::review_parent(TreeNode& node, Subscription& subscription) {
   float best_cost = get_staying_cost(site_, node, subscription) - kRepackGain;
   for (const Candidate& candidate : candidates) {
     if (candidate.site == subscription.parent || !has_level_between(node, candidate.holding.level)) continue;
-    if (candidate.arrival_delay <= node.target_delay)
+    if (candidate.arrival_delay <= node.target_delay) {
       node.fallback_price = std::min(node.fallback_price, candidate.price.value);
+    }
     const float cost = candidate.price.bid + candidate.overhead_cost;
     if (cost < best_cost) std::tie(best, best_cost) = std::pair(&candidate, cost);
   }
@@ -278,15 +298,16 @@ Subscription Subscriber::make_subscription(const TreeNode& node, const Candidate
   const Duration period = site_.config.frame_period;
   const Duration last_frame_age = now_ + parent.path.one_way_delay - node.meter.get_capture_time();
   const bool is_repair = now_ - node.meter.get_arrival_time() < site_.config.deadline;
-  return {
-      .parent = candidate.site,
-      .request = {.stream = node.stream,
-                  .id = ++site_.newest_request_id,
-                  .level = choose_level(node, candidate.holding.level),
-                  .max_cached_age = is_repair ? last_frame_age - period / 2 : candidate.holding.arrival_delay + period},
-      .expected_holding = candidate.holding,
-      .request_time = now_,
-      .verdict_time = now_};
+  return {.parent = candidate.site,
+          .request = {.stream = node.stream,
+                      .id = ++site_.newest_request_id,
+                      .level = choose_level(node, candidate.holding.level),
+                      .max_cached_age = is_repair ? last_frame_age - period / 2
+                                                  : candidate.holding.arrival_delay +
+                                                        std::chrono::round<Duration>(period * kBackfillPeriods)},
+          .expected_holding = candidate.holding,
+          .request_time = now_,
+          .verdict_time = now_};
 }
 
 void Subscriber::update_holding(TreeNode& node) const {
