@@ -4,7 +4,6 @@
 #include <ranges>
 
 #include "base/random.h"
-#include "config/gateway_config.h"
 #include "wire/codec.h"
 
 namespace viewcast {

@@ -6,6 +6,7 @@
 
 #include <map>
 
+#include "config/gateway_config.h"
 #include "wire/gateway_messages.h"
 
 namespace viewcast {

@@ -1,0 +1,159 @@
+// One site's gateways, with scripted cameras and viewers.
+#include <gmock/gmock.h>
+
+#include "gateway/gateway_network.h"
+
+namespace viewcast::gateway_test {
+namespace {
+
+const Identity kCamera{.role = Role::kCamera, .site_name = "site0", .index = 0};
+const Identity kViewer{.role = Role::kViewer, .site_name = "site0", .viewer_name = "headset"};
+
+class ClientServiceTest : public testing::Test {
+ protected:
+  void SetUp() override {
+    viewer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 1, .ranking = {stream}});
+    network.run_for(10ms);
+  }
+
+  void publish_frames(size_t count, bool is_keyframe = true) {
+    for (size_t index = 0; index < count; ++index) {
+      camera.publish_frame(stream, is_keyframe);
+      network.run_for(67ms);
+    }
+  }
+
+  StreamId stream = make_stream(0, 0);
+  GatewayNetwork network;
+  GatewayNode& node = network.start_gateway(0, make_config(0));
+  ScriptedPeer& camera = network.connect_peer(node, kCamera);
+  ScriptedPeer& viewer = network.connect_peer(node, kViewer);
+};
+
+TEST_F(ClientServiceTest, ViewerGetsEveryFrameOfItsRankedStream) {
+  publish_frames(10);
+  EXPECT_EQ(viewer.frame_counts[stream], 10);
+  const ViewStatus status = viewer.find_message<ViewStatus>(Topic::kViewStatus).value();
+  EXPECT_EQ(status.view_id, 1);
+  EXPECT_EQ(status.streams.at(0).state, StreamState::kFlowing);
+}
+
+TEST_F(ClientServiceTest, NewViewerStartsWithTheCachedFramesThatAreStillInTime) {
+  publish_frames(10);
+  ScriptedPeer& newcomer = network.connect_peer(node, kViewer);
+  newcomer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 1, .ranking = {stream}});
+  network.run_for(5ms);
+  EXPECT_EQ(newcomer.frame_counts[stream], 4);
+}
+
+TEST_F(ClientServiceTest, RetainedStreamFlowsUntilTheViewDropsIt) {
+  viewer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 2, .retained = {stream}});
+  publish_frames(3);
+  viewer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 2});
+  network.run_for(5ms);
+  publish_frames(3);
+  EXPECT_EQ(viewer.frame_counts[stream], 3);
+}
+
+TEST_F(ClientServiceTest, StandbyAcknowledgesAViewWithoutStreamStates) {
+  network.start_gateway(1, make_config(1, 0, 2));
+  const GatewayNode& standby = network.start_gateway(1, make_config(1, 1, 2));
+  ScriptedPeer& client = network.connect_peer(standby, {.role = Role::kViewer, .site_name = "site1", .viewer_name = "a"});
+  client.send_state(Topic::kViewRequest, ViewRequest{.view_id = 7, .ranking = {stream}});
+  network.run_for(3ms);
+  EXPECT_FALSE(client.find_message<GatewayRole>(Topic::kGatewayRole).value().is_active);
+  EXPECT_EQ(client.find_message<ViewStatus>(Topic::kViewStatus).value().view_id, 7);
+  EXPECT_THAT(client.find_message<ViewStatus>(Topic::kViewStatus).value().streams, testing::IsEmpty());
+}
+
+TEST_F(ClientServiceTest, CameraCannotPublishAnotherCamerasStream) {
+  ScriptedPeer& other_camera = network.connect_peer(node, {.role = Role::kCamera, .site_name = "site0", .index = 1});
+  other_camera.publish_frame(stream);
+  network.run_for(20ms);
+  EXPECT_EQ(viewer.frame_counts[stream], 0);
+  EXPECT_EQ(node.get_drop_count("unauthorized_frame"), 1);
+}
+
+TEST_F(ClientServiceTest, ViewerAndRemoteGatewayCannotPublishALocalStream) {
+  network.connect_peer(node, kViewer).publish_frame(stream);
+  network.connect_peer(node, {.site_name = "site1"}).publish_frame(stream);
+  network.run_for(200ms);
+  EXPECT_EQ(viewer.frame_counts[stream], 0);
+  EXPECT_EQ(node.get_drop_count("unauthorized_frame"), 2);
+}
+
+TEST_F(ClientServiceTest, ClientOfAnotherSiteIsDisconnected) {
+  const ScriptedPeer& stranger =
+      network.connect_peer(node, {.role = Role::kViewer, .site_name = "site1", .viewer_name = "a"});
+  EXPECT_THAT(stranger.messages, testing::IsEmpty());
+  EXPECT_GE(node.get_drop_count("unauthorized_peer"), 1);
+  EXPECT_EQ(node.get_status().viewers.size(), 1);
+}
+
+TEST_F(ClientServiceTest, TopicOfAnotherRoleIsCountedAndIgnored) {
+  viewer.send_state(Topic::kSiblingState, SiblingState{.role = {.is_active = true, .term = 99}});
+  camera.send_state(Topic::kViewRequest, ViewRequest{.view_id = 1, .ranking = {stream}});
+  publish_frames(2);
+  EXPECT_TRUE(node.gateway.is_active());
+  EXPECT_EQ(camera.frame_counts[stream], 0);
+  EXPECT_EQ(node.get_drop_count("unauthorized_message"), 2);
+}
+
+TEST_F(ClientServiceTest, InvalidRankingLeavesThePreviousViewInEffect) {
+  ViewRequest oversized{.view_id = 3};
+  for (uint16_t index = 0; index <= kMaxRankingLength; ++index) oversized.ranking.push_back(make_stream(0, index));
+  for (const ViewRequest& request : {ViewRequest{.view_id = 2, .ranking = {stream, stream}}, oversized}) {
+    viewer.send_state(Topic::kViewRequest, request);
+    network.run_for(10ms);
+  }
+  EXPECT_EQ(viewer.find_message<ViewStatus>(Topic::kViewStatus).value().view_id, 1);
+  EXPECT_EQ(node.get_drop_count("malformed_message"), 2);
+}
+
+TEST_F(ClientServiceTest, LayoutIsSentOnlyOnRequest) {
+  EXPECT_FALSE(viewer.messages.contains(Topic::kSpaceLayout));
+  viewer.transport.set_state(viewer.get_time(), viewer.gateway, Topic::kLayoutRequest, ByteVector{1});
+  network.run_for(10ms);
+  EXPECT_EQ(viewer.find_message<SpaceLayout>(Topic::kSpaceLayout).value().sites.at(0).site_name, "site0");
+}
+
+TEST_F(ClientServiceTest, SimultaneousKeyframeRequestsReachTheCameraOnce) {
+  publish_frames(1);
+  publish_frames(10, false);
+  for (int index = 0; index < 30; ++index) {
+    const KeyframeRequest request{.stream = stream, .newest_frame_number = camera.next_frame_number - 1};
+    viewer.transport.send_event(viewer.get_time(), viewer.gateway, Topic::kKeyframeRequest, encode_message(request));
+    network.run_for(1ms);
+  }
+  EXPECT_EQ(camera.message_counts[Topic::kKeyframeRequest], 1);
+}
+
+TEST_F(ClientServiceTest, KeyframeOnItsWaySatisfiesARequest) {
+  publish_frames(1);
+  publish_frames(10, false);
+  const KeyframeRequest request{.stream = stream, .newest_frame_number = camera.next_frame_number - 1};
+  publish_frames(1);
+  viewer.transport.send_event(viewer.get_time(), viewer.gateway, Topic::kKeyframeRequest, encode_message(request));
+  network.run_for(10ms);
+  EXPECT_EQ(camera.message_counts[Topic::kKeyframeRequest], 0);
+}
+
+TEST_F(ClientServiceTest, GatewayRequestsAKeyframeAfterALostFrame) {
+  publish_frames(1);
+  publish_frames(10, false);
+  EXPECT_EQ(camera.message_counts[Topic::kKeyframeRequest], 0);
+  ++camera.next_frame_number;
+  publish_frames(2, false);
+  EXPECT_EQ(camera.message_counts[Topic::kKeyframeRequest], 1);
+}
+
+TEST_F(ClientServiceTest, RevokedViewerLosesItsSession) {
+  const std::array serials = {get_simulated_serial(kViewer)};
+  EXPECT_TRUE(node.gateway.update_revocation_list(node.get_time(), make_simulated_revocation_list(1, serials)));
+  publish_frames(3);
+  EXPECT_EQ(viewer.frame_counts[stream], 0);
+  EXPECT_TRUE(camera.messages.contains(Topic::kRevocationList));
+}
+
+}  // namespace
+}  // namespace viewcast::gateway_test

@@ -1,0 +1,130 @@
+// Gateway faults in the simulator, with production clients and the checker.
+#include "gateway/simulated_run.h"
+
+namespace viewcast::gateway_test {
+namespace {
+
+using scenario::GatewayFault;
+using scenario::Scenario;
+using scenario::Signal;
+
+// The parameter is the site that fails: a source, a relay or a receiver of each stream.
+class SiteFailoverTest : public testing::TestWithParam<size_t> {
+ protected:
+  void add_fault(double time_s, std::optional<double> duration_s, int gateway_index, Signal signal) {
+    scenario.events.push_back({time_s, duration_s, GatewayFault{GetParam(), gateway_index, signal}});
+  }
+
+  Scenario scenario = make_relay_scenario();
+};
+
+INSTANTIATE_TEST_SUITE_P(Sites, SiteFailoverTest, testing::Values(0, 1, 2));
+
+TEST_P(SiteFailoverTest, CrashIsDetectedWithin60MillisecondsAndCachedFramesFillTheGap) {
+  add_fault(4, std::nullopt, 0, Signal::kKill);
+  SimulatedRun run(scenario);
+  run.simulation.run_until(4060ms);
+  EXPECT_TRUE(run.get_status(GetParam(), 1).is_active);
+  // Detection, one round trip to the parent and one frame period.
+  EXPECT_LE(run.finish_run().blank_ms.max, 60 + 60 + 67);
+  EXPECT_EQ(run.count_missed_frames(2s, 7s), 0);
+}
+
+TEST_P(SiteFailoverTest, GatewaysStoppedOneByOneLoseNoFrame) {
+  scenario.duration_s = 10;
+  add_fault(3, 1.5, 0, Signal::kTerminate);
+  add_fault(6.03, 1.5, 1, Signal::kTerminate);
+  SimulatedRun run(scenario);
+  run.finish_run();
+  EXPECT_EQ(run.count_missed_frames(2s, 9s), 0);
+  EXPECT_TRUE(run.get_status(GetParam(), 0).is_active);
+}
+
+TEST_P(SiteFailoverTest, PausedGatewayResumesAsStandby) {
+  for (const double pause_s : {0.08, 0.3, 2.0}) {
+    scenario.events.clear();
+    add_fault(3, pause_s, 0, Signal::kStop);
+    SimulatedRun run(scenario);
+    run.finish_run();
+    EXPECT_FALSE(run.get_status(GetParam(), 0).is_active);
+    EXPECT_EQ(run.get_status(GetParam(), 1).takeover_count, 1);
+    EXPECT_EQ(run.count_missed_frames(2s, 7s), 0) << "pause_s " << pause_s;
+  }
+}
+
+TEST_P(SiteFailoverTest, PausedStandbyDoesNotTakeOver) {
+  add_fault(2, 3, 1, Signal::kStop);
+  SimulatedRun run(scenario);
+  run.finish_run();
+  EXPECT_EQ(run.get_status(GetParam(), 1).takeover_count, 0);
+}
+
+TEST_P(SiteFailoverTest, RestartedGatewayCanTakeOverWithinTwoSeconds) {
+  add_fault(2, 1, 0, Signal::kKill);
+  add_fault(5, std::nullopt, 1, Signal::kKill);
+  SimulatedRun run(scenario);
+  run.simulation.run_until(4900ms);
+  EXPECT_FALSE(run.get_status(GetParam(), 0).is_active);
+  run.finish_run();
+  EXPECT_EQ(run.count_missed_frames(4s, 7s), 0);
+}
+
+TEST_P(SiteFailoverTest, SiteResumesAtTheLiveEdgeAfterLosingBothGateways) {
+  scenario.duration_s = 10;
+  // The first fault raises the term, which the restarted gateway does not remember.
+  add_fault(2, 3, 0, Signal::kKill);
+  add_fault(4, std::nullopt, 1, Signal::kKill);
+  SimulatedRun run(scenario);
+  run.finish_run();
+  EXPECT_EQ(run.count_missed_frames(7s, 9s), 0);
+}
+
+TEST_P(SiteFailoverTest, TwoActiveGatewaysKeepThePromisesAndOneStepsDown) {
+  scenario.events.push_back({3, 2, scenario::PartitionGateways{GetParam()}});
+  SimulatedRun run(scenario);
+  run.simulation.run_until(4s);
+  EXPECT_TRUE(run.get_status(GetParam(), 0).is_active && run.get_status(GetParam(), 1).is_active);
+  run.finish_run();
+  EXPECT_FALSE(run.get_status(GetParam(), 0).is_active);
+  EXPECT_EQ(run.count_missed_frames(2s, 7s), 0);
+}
+
+TEST_P(SiteFailoverTest, ThreeGatewaysSurviveTwoCrashes) {
+  scenario.sites[GetParam()].gateway_count = 3;
+  add_fault(3, std::nullopt, 0, Signal::kKill);
+  add_fault(5, std::nullopt, 1, Signal::kKill);
+  SimulatedRun run(scenario);
+  run.finish_run();
+  EXPECT_EQ(run.count_missed_frames(2s, 7s), 0);
+  EXPECT_EQ(run.get_status(GetParam(), 2).takeover_count, 1);
+}
+
+TEST_P(SiteFailoverTest, SoleGatewayRejoinsWithinTwoSecondsOfItsRestart) {
+  scenario.sites[GetParam()].gateway_count = 1;
+  add_fault(2, 1, 0, Signal::kKill);
+  SimulatedRun run(scenario);
+  run.finish_run();
+  EXPECT_EQ(run.count_missed_frames(5s, 7s), 0);
+}
+
+TEST(FailoverTest, ViewSentJustBeforeACrashTakesEffect) {
+  Scenario scenario = make_relay_scenario();
+  scenario.viewers[2].rankings.push_back({3.995, {"a/3", "b/2"}});
+  scenario.events.push_back({4, std::nullopt, GatewayFault{2, 0}});
+  SimulatedRun run(scenario);
+  EXPECT_EQ(run.finish_run().view_refused_share, 0);
+  EXPECT_EQ(run.count_missed_frames("v2", "a/3", 4300ms, 7s), 0);
+}
+
+TEST(FailoverTest, ParentAndChildFailingTogetherRecover) {
+  Scenario scenario = make_relay_scenario();
+  for (size_t site_index = 0; site_index < 3; ++site_index) {
+    scenario.events.push_back({4, std::nullopt, GatewayFault{site_index, 0}});
+  }
+  SimulatedRun run(scenario);
+  EXPECT_LE(run.finish_run().blank_ms.max, 300);
+  EXPECT_EQ(run.count_missed_frames(4200ms, 7s), 0);
+}
+
+}  // namespace
+}  // namespace viewcast::gateway_test

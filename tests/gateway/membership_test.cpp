@@ -1,0 +1,175 @@
+// Spaces whose sites know only one other member's address.
+#include <gmock/gmock.h>
+
+#include "clock/capture_grid.h"
+#include "gateway/dial_planner.h"
+#include "gateway/gateway_network.h"
+
+namespace viewcast::gateway_test {
+namespace {
+
+using testing::UnorderedElementsAre;
+
+class MembershipTest : public testing::Test {
+ protected:
+  GatewayNode& start_site(size_t site_index, size_t known_site_index, bool is_behind_nat = false) {
+    GatewayConfig config = make_config(site_index);
+    if (known_site_index != site_index) config.peers = {{.addresses = {make_address(known_site_index, 0)}}};
+    if (is_behind_nat) config.public_addresses.clear();
+    return *(nodes[site_index] = &network.start_gateway(site_index, config));
+  }
+
+  // Only consecutive sites have a link.
+  void start_chain(size_t site_count) {
+    network.is_reachable = [](const SocketAddress& source, const SocketAddress& destination) {
+      return std::abs(source.ip.back() - destination.ip.back()) <= 1;
+    };
+    for (size_t index = 0; index < site_count; ++index) start_site(index, index == 0 ? 1 : index - 1);
+  }
+
+  std::vector<std::string> get_site_names(size_t site_index, bool needs_link) {
+    std::vector<std::string> names;
+    for (const SiteStatus& site : nodes.at(site_index)->get_status().sites) {
+      if (site.link || !needs_link) names.push_back(site.site_name);
+    }
+    return names;
+  }
+
+  ScriptedPeer& connect_camera(size_t site_index) {
+    return network.connect_peer(*nodes.at(site_index), {.role = Role::kCamera, .site_name = make_site_name(site_index)});
+  }
+
+  // A tick that the camera was told, in true time.
+  static TimePoint get_true_tick(const ScriptedPeer& camera) {
+    const TimePoint tick_time = camera.find_message<SpaceTiming>(Topic::kSpaceTiming).value().tick_time;
+    return camera.transport.to_local_time(camera.gateway, tick_time) - camera.clock_offset;
+  }
+
+  static Duration get_phase_distance(TimePoint first_tick, TimePoint second_tick) {
+    return std::chrono::abs(second_tick - find_nearest_tick(first_tick, 15, second_tick));
+  }
+
+  GatewayNetwork network;
+  std::map<size_t, GatewayNode*> nodes;
+};
+
+TEST_F(MembershipTest, NewSiteLinksToEverySiteThroughOneMember) {
+  for (size_t index = 0; index < 3; ++index) start_site(index, 0);
+  network.run_for(2s);
+  start_site(3, 2);
+  network.run_for(1s);
+  EXPECT_THAT(get_site_names(3, true), UnorderedElementsAre("site0", "site1", "site2"));
+  EXPECT_THAT(get_site_names(1, true), UnorderedElementsAre("site0", "site2", "site3"));
+}
+
+TEST_F(MembershipTest, SiteWithoutPublicAddressesDialsOut) {
+  start_site(0, 0);
+  start_site(1, 0);
+  start_site(2, 0, true);
+  network.run_for(2s);
+  EXPECT_THAT(get_site_names(1, true), UnorderedElementsAre("site0", "site2"));
+}
+
+TEST_F(MembershipTest, RecordsCrossSitesThatHaveNoLink) {
+  start_chain(5);
+  network.run_for(2s);
+  EXPECT_THAT(get_site_names(0, false), UnorderedElementsAre("site1", "site2", "site3", "site4"));
+  EXPECT_THAT(get_site_names(0, true), UnorderedElementsAre("site1"));
+}
+
+TEST_F(MembershipTest, SiteThatLeavesIsForgottenUntilItReturns) {
+  start_chain(3);
+  network.run_for(2s);
+  nodes[2]->gateway.request_stop(nodes[2]->get_time());
+  network.run_for(2s);
+  EXPECT_TRUE(nodes[2]->gateway.is_stopped());
+  EXPECT_THAT(get_site_names(0, false), UnorderedElementsAre("site1"));
+  start_site(2, 1);
+  network.run_for(2s);
+  EXPECT_THAT(get_site_names(0, false), UnorderedElementsAre("site1", "site2"));
+}
+
+TEST_F(MembershipTest, RestartedSiteReplacesItsOldRecord) {
+  start_chain(3);
+  network.run_for(2s);
+  for (const size_t camera_count : {3, 2, 4}) {
+    GatewayConfig config = make_config(2);
+    config.peers = {{.addresses = {make_address(1, 0)}}};
+    config.layout.cameras.resize(camera_count);
+    network.start_gateway(2, config);
+    network.run_for(2s);
+    const std::vector<SiteStatus> sites = nodes[0]->get_status().sites;
+    EXPECT_EQ(std::ranges::find(sites, "site2", &SiteStatus::site_name)->camera_count, camera_count);
+  }
+}
+
+TEST_F(MembershipTest, OneWayPathIsDownOnBothSidesUntilItHeals) {
+  start_chain(2);
+  network.run_for(1s);
+  network.is_reachable = [](const SocketAddress& source, const SocketAddress&) { return source.ip.back() == 0; };
+  network.run_for(4s);
+  EXPECT_THAT(get_site_names(0, true), testing::IsEmpty());
+  EXPECT_THAT(get_site_names(1, true), testing::IsEmpty());
+  network.is_reachable = [](const SocketAddress&, const SocketAddress&) { return true; };
+  network.run_for(300ms);
+  EXPECT_THAT(get_site_names(0, true), UnorderedElementsAre("site1"));
+  EXPECT_THAT(get_site_names(1, true), UnorderedElementsAre("site0"));
+}
+
+TEST_F(MembershipTest, RevocationSpreadsAndEndsTheSitesLinks) {
+  start_chain(4);
+  network.run_for(2s);
+  const std::array serials = {get_simulated_serial({.site_name = "site3"})};
+  nodes[0]->gateway.update_revocation_list(nodes[0]->get_time(), make_simulated_revocation_list(1, serials));
+  network.run_for(200ms);
+  EXPECT_THAT(get_site_names(2, true), UnorderedElementsAre("site1"));
+}
+
+TEST_F(MembershipTest, RemoteStatusIsSentOnRequestAndExpires) {
+  start_chain(2);
+  network.run_for(1s);
+  EXPECT_THAT(nodes[0]->gateway.get_remote_statuses(), testing::IsEmpty());
+  nodes[0]->gateway.request_space_status(nodes[0]->get_time());
+  network.run_for(200ms);
+  EXPECT_EQ(nodes[0]->gateway.get_remote_statuses().at(0).site_name, "site1");
+  network.run_for(6s);
+  EXPECT_THAT(nodes[0]->gateway.get_remote_statuses(), testing::IsEmpty());
+}
+
+TEST_F(MembershipTest, TicksAgreeWithinThreeSecondsAcrossLongLinks) {
+  network.site_delay = 180ms;
+  start_chain(5);
+  const ScriptedPeer& first_camera = connect_camera(0);
+  const ScriptedPeer& last_camera = connect_camera(4);
+  network.run_for(2900ms);
+  EXPECT_LT(get_phase_distance(get_true_tick(first_camera), get_true_tick(last_camera)), 2ms);
+}
+
+TEST_F(MembershipTest, RestartOfAnySiteLeavesTheTicksInPhase) {
+  start_chain(3);
+  network.run_for(3s);
+  const TimePoint original_tick = get_true_tick(connect_camera(0));
+  for (size_t index = 0; index < 3; ++index) {
+    start_site(index, index == 0 ? 1 : index - 1);
+    const ScriptedPeer& camera = connect_camera(index);
+    while (!camera.messages.contains(Topic::kSpaceTiming)) network.run_for(1ms);
+    EXPECT_LT(get_phase_distance(original_tick, get_true_tick(camera)), 2ms) << "site " << index;
+    network.run_for(3s);
+  }
+}
+
+TEST(DialPlannerTest, PlannedPairsAreSymmetricAndBoundedInALargeSpace) {
+  constexpr size_t kOtherSiteCount = 1000;
+  const SiteId own_site = make_site_id("own");
+  size_t planned_count = 0;
+  for (size_t index = 0; index < kOtherSiteCount; ++index) {
+    const SiteId site = make_site_id(make_site_name(index));
+    EXPECT_TRUE(is_pair_planned(own_site, site, kMaxPlannedSiteCount));
+    EXPECT_EQ(is_pair_planned(own_site, site, kOtherSiteCount), is_pair_planned(site, own_site, kOtherSiteCount));
+    planned_count += is_pair_planned(own_site, site, kOtherSiteCount) ? 1 : 0;
+  }
+  EXPECT_NEAR(planned_count, kMaxPlannedSiteCount, 30);
+}
+
+}  // namespace
+}  // namespace viewcast::gateway_test
