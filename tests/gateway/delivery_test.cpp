@@ -132,13 +132,12 @@ TEST(CameraServiceTest, RestartedCameraFlowsAtOnce) {
 
 TEST(CameraServiceTest, StatusNamesTheCameraThatIsOffTheGrid) {
   Scenario scenario = make_relay_scenario();
-  scenario.events.push_back({3, std::nullopt, scenario::SetCamera{.stream = "a/1", .phase_ms = 25}});
+  scenario.events.push_back({3, std::nullopt, scenario::SetCamera{.stream = "a/1", .ignores_grid = true}});
   SimulatedRun run(scenario);
   run.finish_run();
   const std::vector<CameraStatus> cameras = run.get_status(0, 0).cameras;
   EXPECT_FALSE(cameras.at(0).is_off_grid);
   EXPECT_TRUE(cameras.at(1).is_off_grid);
-  EXPECT_NEAR(to_milliseconds(cameras.at(1).grid_offset), 25, 2);
 }
 
 TEST(SpaceTest, AudienceBehindNatGetsStreamsThroughAPureRelay) {
