@@ -38,7 +38,8 @@ void ViewerService::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
   } else if (topic == Topic::kViewerReport) {
     viewer.report = context_.parse_message<ViewerReport>(bytes).value_or(viewer.report);
   } else if (const auto request = context_.parse_message<KeyframeRequest>(bytes)) {
-    if (std::ranges::count(viewer.streams, request->stream) > 0) keyframes_.request_for_viewer(now, *request);
+    // The request may overtake the view that ranks its stream.
+    keyframes_.request_for_viewer(now, *request);
   }
 }
 
