@@ -1,15 +1,19 @@
 #include "gateway/camera_service.h"
 
+#include <algorithm>
+
 namespace viewcast {
 namespace {
 
 // Two cameras that are off the grid by less than this, in opposite directions, still fit the 33 ms window.
 constexpr Duration kMaxGridOffset = 10ms;
 constexpr Duration kPublishingTimeout = 1s;
+constexpr Duration kRenewalInterval = 200ms;
+constexpr Duration kHeartbeatTimeout = 1200ms;
 
 }  // namespace
 
-CameraService::CameraService(GatewayContext& context) : context_(context) {
+CameraService::CameraService(GatewayContext& context) : context_(context), renewal_timer_(kRenewalInterval) {
   for (const CameraLayout& layout : context.config.layout.cameras) cameras_.try_emplace(layout.camera_index);
 }
 
@@ -30,6 +34,15 @@ void CameraService::report_cameras(TimePoint now) {
   for (const auto& [camera_index, camera] : cameras_) {
     context_.forest->set_camera_connected(now, {.site = context_.site, .camera_index = camera_index},
                                           !camera.sessions.empty());
+  }
+}
+
+void CameraService::advance(TimePoint now, bool is_sibling_unheard) {
+  if (!is_sibling_unheard || !context_.is_serving() || !renewal_timer_.poll_expiry(now)) return;
+  const auto is_heard = [&](PeerId peer) { return now < context_.transport.get_last_receive_time(peer) + kHeartbeatTimeout; };
+  for (const auto& [camera_index, camera] : cameras_) {
+    if (std::ranges::none_of(camera.sessions, is_heard)) continue;
+    context_.forest->set_camera_connected(now, {.site = context_.site, .camera_index = camera_index}, true);
   }
 }
 

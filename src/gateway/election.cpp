@@ -78,6 +78,10 @@ void Election::restart_after_stall() {
   }
 }
 
+bool Election::is_any_sibling_unheard() const {
+  return std::ranges::count_if(std::views::values(siblings_), &Sibling::is_alive) + 1 < static_cast<ptrdiff_t>(gateway_count_);
+}
+
 bool Election::is_outranked() const {
   return std::ranges::any_of(std::views::values(siblings_), [this](const Sibling& sibling) {
     return sibling.is_serving() &&
@@ -87,14 +91,12 @@ bool Election::is_outranked() const {
 
 bool Election::is_takeover_due() const {
   if (state_.is_stopping) return false;
-  size_t alive_count = 1;
   for (const Sibling& sibling : std::views::values(siblings_)) {
     const bool is_better = sibling.state.is_caught_up != state_.is_caught_up ? sibling.state.is_caught_up
                                                                              : sibling.gateway_index < gateway_index_;
     if (sibling.is_serving() || (sibling.is_candidate() && is_better)) return false;
-    if (sibling.is_alive()) ++alive_count;
   }
-  return alive_count >= gateway_count_ || start_wait_ >= kStartTimeout;
+  return !is_any_sibling_unheard() || start_wait_ >= kStartTimeout;
 }
 
 }  // namespace viewcast

@@ -60,6 +60,7 @@ class Election {
 
   [[nodiscard]] const SiblingState& get_state() const { return state_; }
   [[nodiscard]] const std::map<PeerId, Sibling>& get_siblings() const { return siblings_; }
+  [[nodiscard]] bool is_any_sibling_unheard() const;
   // When another gateway was last known to be active, or kDistantPast.
   [[nodiscard]] TimePoint get_predecessor_time() const { return predecessor_time_; }
 

@@ -36,6 +36,7 @@ class Failover {
   [[nodiscard]] bool is_stopping() const { return stop_request_time_.has_value(); }
   [[nodiscard]] bool is_drained(TimePoint now) const { return now >= drain_end_time_; }
   [[nodiscard]] TimePoint get_predecessor_time() const { return election_.get_predecessor_time(); }
+  [[nodiscard]] bool is_any_sibling_unheard() const { return election_.is_any_sibling_unheard(); }
   [[nodiscard]] bool is_sibling_active(PeerId peer) const;
   // The sites to which the active sibling has working paths.
   [[nodiscard]] const std::vector<ReplicatedPath>& get_replicated_paths() const { return path_replica_.paths; }

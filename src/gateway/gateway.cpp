@@ -55,6 +55,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     }
 
     parts_.neighbors.advance(now);
+    parts_.cameras.advance(now, parts_.failover.is_any_sibling_unheard());
     parts_.viewers.update_demand(now);
     const TimePoint forest_time = context_.is_serving() ? context_.forest->advance(now) : kNever;
     parts_.viewers.update_viewers(now);
