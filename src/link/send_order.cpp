@@ -10,6 +10,8 @@ namespace {
 // A frame that has not grown for this long waits for a repair upstream, or was dropped there.
 constexpr Duration kStallTimeout = 25ms;
 constexpr BitRate kMinRate = BitRate::from_bps(1000);
+// A transfer yields to higher priorities only until this long before it must start: room for frames still to come.
+constexpr Duration kYieldMargin = 30ms;
 
 Duration get_send_duration(BitRate rate, size_t byte_count) {
   return std::max(rate, kMinRate).get_transfer_time(static_cast<double>(byte_count));
@@ -34,13 +36,8 @@ SendKey get_send_key(SchedulingPolicy policy, const Transfer& transfer) {
   return {.time = (is_on_target ? options.arrival_target : options.arrival_deadline) - delay};
 }
 
-// An insertion sort, since the transfers are nearly in order. It is stable, so equal keys do not interleave.
-void sort_transfers(std::vector<TransferPointer>& transfers) {
-  const auto get_key = [](const TransferPointer& transfer) { return transfer->send_key; };
-  for (auto next = transfers.begin(); next != transfers.end(); ++next) {
-    if (next == transfers.begin() || get_key(next[-1]) <= get_key(*next)) continue;
-    std::rotate(std::ranges::upper_bound(transfers.begin(), next, get_key(*next), {}, get_key), next, next + 1);
-  }
+bool is_earlier(const TransferPointer& first, const TransferPointer& second) {
+  return std::tie(first->send_key, first->sequence) < std::tie(second->send_key, second->sequence);
 }
 
 // Turns the sorted times by which transfers must end into times by which they must start, last transfer first. It
@@ -49,11 +46,37 @@ void apply_path_rates(TimePoint now, std::span<const TransferPointer> transfers)
   for (const TransferPointer& transfer : transfers) transfer->sender->planned_start_time = kNever;
   for (size_t index = transfers.size(); index-- > 0;) {
     Transfer& transfer = *transfers[index];
-    if (transfer.service_class >= ServiceClass::kDeferred || is_stalled(now, transfer)) continue;
+    if (is_stalled(now, transfer)) continue;
     TimePoint& start_time = transfer.sender->planned_start_time;
     start_time = std::min(start_time, transfer.send_key.time) -
                  get_send_duration(get_path_rate(transfer), transfer.frame->get_info().size);
     transfer.send_key.time = start_time;
+  }
+}
+
+// Lawler's rule: fills the order from its end, each time with the lowest priority that can afford to wait that long.
+void apply_priorities(TimePoint now, std::optional<BitRate> uplink_rate, std::span<TransferPointer> transfers) {
+  const auto get_duration = [&](const Transfer& transfer) {
+    const BitRate rate = uplink_rate ? *uplink_rate : get_path_rate(transfer);
+    return is_stalled(now, transfer) ? 0us : get_send_duration(rate, transfer.pending_bytes);
+  };
+  const auto is_preferred = [](const TransferPointer& first, const TransferPointer& second) {
+    if (first->options.priority != second->options.priority) return first->options.priority > second->options.priority;
+    return is_earlier(first, second);
+  };
+  TimePoint end_time = now;
+  for (const TransferPointer& transfer : transfers) end_time += get_duration(*transfer);
+
+  std::vector<TransferPointer> candidates;  // A heap, the least preferred on top.
+  for (size_t position = transfers.size(), next = position; position-- > 0;) {
+    while (next > 0 && (candidates.empty() || transfers[next - 1]->send_key.time - kYieldMargin >= end_time)) {
+      candidates.push_back(std::move(transfers[--next]));
+      std::ranges::push_heap(candidates, is_preferred);
+    }
+    std::ranges::pop_heap(candidates, is_preferred);
+    transfers[position] = std::move(candidates.back());
+    candidates.pop_back();
+    end_time -= get_duration(*transfers[position]);
   }
 }
 
@@ -105,18 +128,22 @@ Transfer* find_transfer_to_demote(TimePoint now, std::optional<BitRate> uplink_r
 void plan_send_order(TimePoint now, SchedulingPolicy policy, std::optional<BitRate> uplink_rate,
                      std::vector<TransferPointer>& transfers) {
   for (const TransferPointer& transfer : transfers) transfer->send_key = get_send_key(policy, *transfer);
-  sort_transfers(transfers);
+  std::ranges::sort(transfers, is_earlier);
   if (policy == SchedulingPolicy::kStrictPriority) return;
   while (Transfer* victim = find_transfer_to_demote(now, uplink_rate, transfers)) {
     const bool has_later_deadline = victim->service_class == ServiceClass::kOnTarget &&
                                     victim->options.arrival_target < victim->options.arrival_deadline;
     victim->service_class = has_later_deadline ? ServiceClass::kOnDeadline : ServiceClass::kDeferred;
     victim->send_key = get_send_key(policy, *victim);
-    sort_transfers(transfers);
+    std::ranges::sort(transfers, is_earlier);
   }
-  if (!uplink_rate) return;
-  apply_path_rates(now, transfers);
-  sort_transfers(transfers);
+  const auto is_planned = [](const TransferPointer& transfer) {
+    return transfer->service_class < ServiceClass::kDeferred;
+  };
+  const std::span planned(transfers.begin(), std::ranges::partition_point(transfers, is_planned));
+  apply_path_rates(now, planned);
+  std::ranges::sort(planned, is_earlier);
+  if (policy == SchedulingPolicy::kPriorityWithinTargets) apply_priorities(now, uplink_rate, planned);
 }
 
 TimePoint get_earliest_arrival_time(TimePoint now, std::optional<BitRate> uplink_rate, const Transfer& transfer) {

@@ -1,11 +1,12 @@
-// The order in which queued transfers leave.
+// The order in which queued transfers leave: by priority, as far as that makes no transfer late.
 //
-// kEarliestTarget sends first what must leave first, which puts every frame on time whenever any order can. Priority
-// matters only when none can: as in the Moore-Hodgson algorithm, the first transfer that would be late displaces the
-// least valuable one ahead of it, which moves to the next ServiceClass.
-//
-// The transfers of one path then move forward by the time that they need at that path's own rate, so that a nearly
-// full link is not left idle while the uplink serves others.
+// 1. Sort by the time at which each must have left, which puts every transfer on time whenever any order can.
+// 2. If that order fails, then as in the Moore-Hodgson algorithm the first transfer that would be late displaces the
+//    least valuable one up to it, which moves to the next ServiceClass.
+// 3. Move the transfers of each path forward by the time that they need at that path's own rate, so that a nearly full
+//    link is not left idle while the uplink serves others.
+// 4. Let higher priorities pass the transfers that have time to spare. Large subtrees then get their frames early and
+//    at a steady delay, and a backlog falls on the leaves.
 #pragma once
 
 #include <optional>

@@ -20,6 +20,7 @@ void SendQueue::add_transfer(const TransferPointer& transfer) {
     transfers_.erase(oldest);
   }
   transfer->is_queued = true;
+  transfer->sequence = next_sequence_++;
   transfers_.push_back(transfer);
   plan_expiry_time_ = kDistantPast;
 }

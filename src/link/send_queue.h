@@ -34,6 +34,7 @@ class SendQueue {
   LinkContext& context_;
   bool is_uplink_;
   std::vector<TransferPointer> transfers_;
+  uint64_t next_sequence_ = 0;
   TimePoint plan_expiry_time_ = kDistantPast;
 };
 

@@ -30,6 +30,7 @@ struct Transfer {
   SendOptions options;
   ServiceClass service_class = ServiceClass::kOnTarget;
   SendKey send_key;
+  uint64_t sequence = 0;  // The order of entry into the queue, which breaks ties.
   bool is_queued = false;
   bool is_sent = false;  // Every source symbol has left once.
   // The frame's received size when the transfer last ran out of bytes to forward.

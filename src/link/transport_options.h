@@ -6,11 +6,13 @@
 
 namespace viewcast {
 
+// See journal/send-order.md.
 enum class SchedulingPolicy : uint8_t {
-  kEarliestTarget,
-  // Gives the highest priority the least latency, but makes frames of low priority late on an uplink that could carry
-  // them in time. See journal/send-order.md.
+  kPriorityWithinTargets,
+  // Needs no arrival targets, but makes frames of low priority late on an uplink that could carry them in time.
   kStrictPriority,
+  // Gives all peers the same slack, but lets a backlog delay large subtrees, whose new members then get late frames.
+  kEarliestTarget,
 };
 
 // kNackOnly adds no parity, but cannot repair a long link. kFecOnly adds no delay, but spends parity where a
@@ -26,7 +28,7 @@ struct TransportConfig {
   uint64_t seed = 0;                    // Differs from one start of the process to the next.
   size_t max_cache_bytes = 256 << 20;   // Beyond it the oldest frames leave the cache early.
   size_t receive_buffer_size = 212992;  // The socket's SO_RCVBUF, which limits how fast local peers may burst.
-  SchedulingPolicy scheduling_policy = SchedulingPolicy::kEarliestTarget;
+  SchedulingPolicy scheduling_policy = SchedulingPolicy::kPriorityWithinTargets;
   RepairPolicy repair_policy = RepairPolicy::kHybrid;
   uint64_t first_packet_number = 0;  // Of each session.
 };

@@ -38,9 +38,21 @@ class SchedulingTest : public TestNetwork {
   }
 };
 
-TEST_F(SchedulingTest, EarliestTargetDeliversWhatStrictPriorityMakesLate) {
+TEST_F(SchedulingTest, TargetsDeliverWhatStrictPriorityMakesLate) {
+  EXPECT_EQ(count_far_frames(SchedulingPolicy::kPriorityWithinTargets), kPeriodCount);
   EXPECT_EQ(count_far_frames(SchedulingPolicy::kEarliestTarget), kPeriodCount);
   EXPECT_LT(count_far_frames(SchedulingPolicy::kStrictPriority), kPeriodCount / 2);
+}
+
+TEST_F(SchedulingTest, AHighPriorityLeavesFirstWhileOthersHaveTimeToSpare) {
+  TestNode& source = add_source();
+  TestNode& near_child = add_child(source, 20);
+  TestNode& far_child = add_child(source, 100);
+  subscribe_streams(source, {&far_child, 1}, 5);
+  subscribe_streams(source, {&near_child, 5}, 1);
+  run_streams(source, 5);
+  EXPECT_EQ(far_child.get_frame_count(make_stream(4)), kPeriodCount);
+  EXPECT_LT(near_child.get_max_delay(make_stream(0)), 20ms + 11ms + 11ms);  // Delay, transfer and paced backlog.
 }
 
 TEST_F(SchedulingTest, OverloadDropsOnlyTheLowestPrioritiesAndCountsEachDrop) {
