@@ -25,7 +25,8 @@ class ViewerLoadCheck final : public ViewerObserver {
   }
 
   void on_run_ended() override {
-    if (!state_.viewer.poses.empty() && requests_.empty() && is_due(Duration::zero())) {
+    const auto needs_view = [&](const RankingChange& change) { return !change.ranking.empty() && is_due(change.time); };
+    if (!state_.viewer.poses.empty() && requests_.empty() && std::ranges::any_of(state_.scored_rankings, needs_view)) {
       state_.report_violation("load.viewer", "the viewer sent no view");
     }
     for (const scenario::RankingEntry& entry : state_.viewer.rankings) {

@@ -12,9 +12,9 @@ namespace {
 constexpr int kThreadNiceness = -15;
 constexpr Time kIdleInterval = 1s;
 
-bool is_later(const Packet& first, const Packet& second) {
-  return std::tie(first.time, first.sequence) > std::tie(second.time, second.sequence);
-}
+constexpr auto kIsLater = [](const Packet& first, const Packet& second) {
+  return first.time != second.time ? first.time > second.time : first.sequence > second.sequence;
+};
 
 size_t count_train_packets(std::span<const Packet> packets) {
   const Packet& first = packets.front();
@@ -82,12 +82,12 @@ void DeliveryWorker::run_loop(const std::stop_token& stop_token) {
 void DeliveryWorker::push_packet(Packet packet) {
   packet.sequence = next_sequence_++;
   heap_.push_back(std::move(packet));
-  std::ranges::push_heap(heap_, is_later);
+  std::ranges::push_heap(heap_, kIsLater);
 }
 
 void DeliveryWorker::collect_due_packets(Time now) {
   while (!heap_.empty() && heap_.front().time <= now) {
-    std::ranges::pop_heap(heap_, is_later);
+    std::ranges::pop_heap(heap_, kIsLater);
     Packet packet = std::move(heap_.back());
     heap_.pop_back();
     if (packet.passes_downlink) {

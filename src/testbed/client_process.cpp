@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <ctime>
@@ -28,6 +29,7 @@ constexpr Duration kMaxSleep = 100ms;
 constexpr Duration kViewChangeLimit = 500ms;
 // Keeps the client alive while the launcher reads its CPU time.
 constexpr Duration kExitDelay = 1s;
+constexpr int kRenderingNiceness = 10;
 
 class ScenarioClient {
  public:
@@ -92,6 +94,8 @@ void run_scenario_camera(const ClientOptions& options, const PayloadSourceFactor
   if (!scenario.find_source_site(stream_name)) client.reject_identity();
   auto payload_source = make_payload_source ? make_payload_source(scenario, stream_name) : nullptr;
   const Publisher publisher(client.wait_for_connection_time(), scenario.stream.fps);
+  // All cameras render at the same tick, on cores that they share with the gateways, which must not wait for them.
+  if (payload_source) setpriority(PRIO_PROCESS, gettid(), kRenderingNiceness);
   workload::SyntheticCamera camera(
       scenario, stream_name, publisher.get_handle(),
       {.get_true_time = [&] { return clock.read_time(); },

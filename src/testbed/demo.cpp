@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "checker/checker.h"
 #include "history/history_files.h"
@@ -21,10 +22,36 @@ constexpr std::string_view kScenarioText =
 constexpr int kBarWidth = 30;
 constexpr double kBrowsingDurationS = 600;
 
-// Leaves at least half of the cores idle, because the gateways and the emulator need to run on time.
-double choose_rate_scale(size_t core_count) {
-  if (core_count >= 8) return 1;
-  return core_count >= 4 ? 0.25 : 0.05;
+// Most of the CPU time goes to rendering and to waking processes for each frame, so a smaller machine needs fewer
+// frames, not only smaller ones.
+struct DemoSize {
+  size_t min_core_count;
+  double rate_scale;
+  double fps;
+  int camera_count;     // Per studio.
+  size_t viewer_count;  // Per studio.
+};
+constexpr std::array<DemoSize, 4> kDemoSizes{
+    {{16, 1, 15, 10, 5}, {8, 0.2, 15, 10, 5}, {4, 0.1, 10, 10, 3}, {0, 0.05, 10, 5, 2}}};
+
+// Capacities shrink with the number of cameras, so that the uplinks stay equally overloaded.
+void fit_to_machine(size_t core_count, scenario::Scenario& scenario) {
+  const DemoSize& size =
+      *std::ranges::find_if(kDemoSizes, [&](const DemoSize& entry) { return core_count >= entry.min_core_count; });
+  const double camera_share = static_cast<double>(size.camera_count) / scenario.sites.front().camera_count;
+  scenario.rate_scale = size.rate_scale;
+  scenario.stream.fps = size.fps;
+  for (scenario::Site& site : scenario.sites) {
+    site.camera_count = size.camera_count;
+    site.uplink_mbps *= camera_share;
+  }
+  std::vector<scenario::Viewer> viewers;
+  for (scenario::Viewer& viewer : scenario.viewers) {
+    viewer.max_streams = static_cast<int>(viewer.max_streams * camera_share);
+    if (std::cmp_less(std::ranges::count(viewers, viewer.site_index, &scenario::Viewer::site_index), size.viewer_count))
+      viewers.push_back(std::move(viewer));
+  }
+  scenario.viewers = std::move(viewers);
 }
 
 std::string format_bar(double share) {
@@ -41,8 +68,7 @@ void print_introduction(const scenario::Scenario& scenario) {
       "No uplink can send its cameras to every studio, so gateways relay and serve the highest ranks first.\n",
       scenario.sites.size(), camera_count, scenario.stream.mbps * scenario.rate_scale, scenario.viewers.size());
   if (scenario.rate_scale != 1)
-    fmt::print("Streams and links are scaled by {:g} for this machine; --rate-scale overrides that.\n",
-               scenario.rate_scale);
+    fmt::print("The load is reduced to fit this machine; --rate-scale 1 runs the full rehearsal.\n");
   fmt::print("\n");
   static_cast<void>(std::fflush(stdout));
 }
@@ -87,9 +113,8 @@ void run_for_browsing(scenario::Scenario scenario, const std::filesystem::path& 
 int run_demo(const DemoOptions& options) {
   std::vector<std::string> warnings;
   scenario::Scenario scenario = scenario::parse_scenario(kScenarioText, "rehearsal.json", warnings);
-  scenario::apply_overrides({.rate_scale = options.rate_scale.value_or(choose_rate_scale(count_available_cores())),
-                             .duration_s = options.duration_s},
-                            scenario);
+  if (!options.rate_scale) fit_to_machine(count_available_cores(), scenario);
+  scenario::apply_overrides({.rate_scale = options.rate_scale, .duration_s = options.duration_s}, scenario);
   print_introduction(scenario);
 
   const RunReport run_report = run_with_pages(scenario, options.output_directory);

@@ -8,7 +8,7 @@ namespace viewcast::testbed {
 
 struct DemoOptions {
   std::filesystem::path output_directory = "runs/demo";
-  std::optional<double> rate_scale;  // Chosen from the number of cores if absent.
+  std::optional<double> rate_scale;  // If absent, the load is fitted to the number of cores.
   std::optional<double> duration_s;
 };
 

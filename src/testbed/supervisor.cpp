@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cmath>
 #include <ctime>
 
 #include "base/read_file.h"
@@ -186,9 +187,8 @@ uint64_t Supervisor::get_recent_byte_count(size_t gateway_number) const {
 
 void Supervisor::sample_memory() {
   for (size_t index = 0; index < report_.gateways.size(); ++index) {
-    report_.gateways[index].resident_mb.push_back(
-        static_cast<double>(processes_[index].read_usage().resident_bytes / 100'000) /
-        10);  // NOLINT(bugprone-integer-division): rounds to 0.1 MB.
+    const auto resident_bytes = static_cast<double>(processes_[index].read_usage().resident_bytes);
+    report_.gateways[index].resident_mb.push_back(std::round(resident_bytes / 1e5) / 10);
   }
 }
 

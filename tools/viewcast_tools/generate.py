@@ -5,7 +5,7 @@ from pathlib import Path
 
 from viewcast_tools.recorded_data import DataDirectory
 from viewcast_tools.scenario import InputError, format_scenario
-from viewcast_tools.scenario_kinds import KINDS, SYNTHETIC_KINDS, generate_scenario
+from viewcast_tools.scenario_kinds import KINDS, RECORDED_KINDS, SYNTHETIC_KINDS, generate_scenario
 
 MIN_SITE_COUNT, MAX_SITE_COUNT = 8, 256
 
@@ -35,7 +35,7 @@ def write_scenario(
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    for kind in arguments.kinds or (KINDS if arguments.data_directory else SYNTHETIC_KINDS):
+    for kind in arguments.kinds or (SYNTHETIC_KINDS | RECORDED_KINDS if arguments.data_directory else SYNTHETIC_KINDS):
         print(
             write_scenario(
                 arguments.output_directory, kind, arguments.seed, arguments.site_count, arguments.data_directory

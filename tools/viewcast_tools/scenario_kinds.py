@@ -48,6 +48,14 @@ class Draft:
         return [stream for stream, _ in counts.most_common()]
 
 
+def add_link_drift(draft: Draft) -> None:
+    for time_s in range(6, draft.scenario["duration_s"], 3):
+        for link in draft.generator.sample(draft.scenario["links"], len(draft.sites) * 3 // 4):
+            mbps = round(link["mbps"] * draft.generator.uniform(0.7, 1.3))
+            delay_ms = round(link["delay_ms"] * draft.generator.uniform(0.93, 1.07))
+            draft.add_event(time_s, "set_link", sites=link["sites"], mbps=mbps, delay_ms=delay_ms)
+
+
 def edit_smoke(draft: Draft) -> None:
     """Three sites in a chain, so the ends need the middle one as a relay."""
     del draft.scenario["sites"][3:]
@@ -92,11 +100,7 @@ def edit_rehearsal(draft: Draft) -> None:
     """Viewers walk between the stages while link rates and delays drift."""
     audience = draft.make_audience()
     draft.add_viewers(lambda site: viewers.make_walk(audience, site["name"], draft.scenario["duration_s"]))
-    for time_s in range(6, draft.scenario["duration_s"], 3):
-        for link in draft.generator.sample(draft.scenario["links"], len(draft.sites) * 3 // 4):
-            mbps = round(link["mbps"] * draft.generator.uniform(0.7, 1.3))
-            delay_ms = round(link["delay_ms"] * draft.generator.uniform(0.93, 1.07))
-            draft.add_event(time_s, "set_link", sites=link["sites"], mbps=mbps, delay_ms=delay_ms)
+    add_link_drift(draft)
 
 
 def edit_hot_studio(draft: Draft) -> None:
@@ -162,6 +166,20 @@ def edit_festival(draft: Draft) -> None:
     draft.add_event(18.5, "kill_gateway", site=draft.sites[0]["name"], gateway=0, restart_after_s=3)
 
 
+def edit_soak(draft: Draft) -> None:
+    """Half an hour of storms at a quarter of the rate, while links drift and viewers and cameras leave and return."""
+    duration_s = 1800
+    draft.scenario.update(duration_s=duration_s, rate_scale=0.25)
+    draft.add_storm_viewers(range(10, duration_s, 10))
+    add_link_drift(draft)
+    for time_s in range(15, duration_s - 30, 30):
+        viewer, site = draft.generator.choice(draft.scenario["viewers"]), draft.generator.choice(draft.sites)
+        draft.add_event(time_s, "kill_viewer", viewer=viewer["name"], restart_after_s=7)
+        draft.add_event(
+            time_s + 10, "kill_camera", stream=f"{site['name']}/{draft.generator.randrange(10)}", restart_after_s=3
+        )
+
+
 def edit_city_delays(draft: Draft) -> None:
     """The storms between randomly drawn cities, with their measured delays."""
     draft.scenario.update(
@@ -222,7 +240,7 @@ SYNTHETIC_KINDS = index_by_kind(
     edit_festival,
 )
 RECORDED_KINDS = index_by_kind(edit_city_delays, edit_viewer_traces, edit_dance_clips, edit_throughput_traces)
-KINDS = SYNTHETIC_KINDS | RECORDED_KINDS
+KINDS = SYNTHETIC_KINDS | RECORDED_KINDS | index_by_kind(edit_soak)
 
 
 def generate_scenario(
