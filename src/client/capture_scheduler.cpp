@@ -5,13 +5,22 @@
 
 namespace viewcast {
 
+namespace {
+
+// Time to connect, so that the second tick, which is taken after the first capture, is on the grid.
+constexpr Duration kFirstTickDelay = 15ms;
+constexpr Duration kMaxGridOffset = 4ms;
+
+}  // namespace
+
 void CaptureScheduler::set_grid(TimePoint grid_time, double frames_per_second) {
   grid_time_ = grid_time;
+  has_shared_grid_ = true;
   frames_per_second_ = frames_per_second;
 }
 
 TimePoint CaptureScheduler::take_tick(TimePoint now) {
-  if (!grid_time_) grid_time_ = now;
+  if (!grid_time_) grid_time_ = now + kFirstTickDelay;
   const Duration period = from_seconds(1 / frames_per_second_);
   const TimePoint earliest_tick = std::max(tick_time_ + (period / 2), rate_limit_time_ - period);
   const TimePoint earliest_capture = std::max(now, earliest_tick + capture_offset_);
@@ -20,6 +29,11 @@ TimePoint CaptureScheduler::take_tick(TimePoint now) {
   // The grid runs on another clock, which may be faster than this one by up to 0.2%.
   rate_limit_time_ = std::max(rate_limit_time_, tick_time_) + (period * 998 / 1000);
   return tick_time_;
+}
+
+bool CaptureScheduler::is_on_grid(TimePoint capture_time) const {
+  return has_shared_grid_ && std::abs(std::remainder(to_seconds(capture_time - *grid_time_), 1 / frames_per_second_)) <=
+                                 to_seconds(kMaxGridOffset);
 }
 
 // The median of three follows a step after two frames, and ignores one late wake-up.

@@ -24,11 +24,14 @@ class CaptureScheduler {
   TimePoint take_tick(TimePoint now);
   void record_capture(TimePoint tick_time, TimePoint capture_time);
 
+  // False until set_grid.
+  [[nodiscard]] bool is_on_grid(TimePoint capture_time) const;
   [[nodiscard]] double get_frames_per_second() const { return frames_per_second_; }
 
  private:
   double frames_per_second_;
   std::optional<TimePoint> grid_time_;
+  bool has_shared_grid_ = false;
   TimePoint tick_time_ = kDistantPast;
   // Rises by a period per tick. A tick is at most one period before it, which bounds the average rate.
   TimePoint rate_limit_time_ = kDistantPast;

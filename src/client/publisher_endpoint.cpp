@@ -2,10 +2,9 @@
 
 #include <fmt/core.h>
 
-#include <cmath>
-
 #include "base/error.h"
 #include "base/random.h"
+#include "clock/capture_grid.h"
 #include "link/frame.h"
 #include "wire/codec.h"
 
@@ -60,17 +59,17 @@ PublisherEndpoint::PublisherEndpoint(const ClientHost& host, const viewcast_publ
 
 TimePoint PublisherEndpoint::take_tick() {
   const TimePoint now = get_time();
-  const GatewayState* active = selector_.get_active_gateway();
-  if (active != nullptr && active->timing && active->is_responsive(now)) {
-    follow_timing(now, active->peer, *active->timing);
-  }
+  follow_grid(now);
   return scheduler_.take_tick(now);
 }
 
 void PublisherEndpoint::publish_frame(const viewcast_outgoing_frame& frame) {
-  validate_frame(frame, get_time(), envelope_.capture_time);
+  const TimePoint now = get_time();
+  validate_frame(frame, now, envelope_.capture_time);
+  follow_grid(now);
   ++envelope_.sequence;
   envelope_.capture_time = TimePoint(Duration(frame.capture_time_us));
+  envelope_.site_stamp = make_site_stamp(now, envelope_.capture_time);
   const ByteVector header = encode_frame_envelope(envelope_);
   const FrameInfo info{.stream = stream_,
                        .frame_number = first_frame_number_ + static_cast<uint32_t>(envelope_.sequence),
@@ -131,13 +130,34 @@ TimePoint PublisherEndpoint::advance_client(TimePoint now) {
   return kNever;
 }
 
-// Translates the grid point nearest to now, so that clock skew does not accumulate since timing.tick_time.
-void PublisherEndpoint::follow_timing(TimePoint now, PeerId gateway, const SpaceTiming& timing) {
-  const double frames_per_second = timing.frames_per_second;
-  const Duration age = now - get_transport().to_local_time(gateway, timing.tick_time);
-  const TimePoint recent_tick_time =
-      timing.tick_time + from_seconds(std::round(to_seconds(age) * frames_per_second) / frames_per_second);
-  scheduler_.set_grid(get_transport().to_local_time(gateway, recent_tick_time), frames_per_second);
+const GatewayState* PublisherEndpoint::find_timing_source(TimePoint now) const {
+  const GatewayState* active = selector_.get_active_gateway();
+  return active != nullptr && active->timing && active->is_responsive(now) ? active : nullptr;
+}
+
+// The second step removes the clock skew that has accumulated since recent_gateway_time.
+TimePoint PublisherEndpoint::to_gateway_time(PeerId gateway, TimePoint time, TimePoint recent_gateway_time) const {
+  TimePoint gateway_time = recent_gateway_time;
+  for (int step = 0; step < 2; ++step) gateway_time += time - get_transport().to_local_time(gateway, gateway_time);
+  return gateway_time;
+}
+
+void PublisherEndpoint::follow_grid(TimePoint now) {
+  const GatewayState* source = find_timing_source(now);
+  if (source == nullptr) return;
+  const SpaceTiming& timing = *source->timing;
+  const TimePoint tick_time = find_nearest_tick(timing.tick_time, timing.frames_per_second,
+                                                to_gateway_time(source->peer, now, timing.tick_time));
+  scheduler_.set_grid(get_transport().to_local_time(source->peer, tick_time), timing.frames_per_second);
+}
+
+SiteStamp PublisherEndpoint::make_site_stamp(TimePoint now, TimePoint capture_time) const {
+  SiteStamp stamp{.is_off_grid = !scheduler_.is_on_grid(capture_time)};
+  if (const GatewayState* source = find_timing_source(now)) {
+    stamp.clock_id = source->timing->clock_id;
+    stamp.capture_time = to_gateway_time(source->peer, capture_time, source->timing->tick_time);
+  }
+  return stamp;
 }
 
 }  // namespace viewcast

@@ -30,7 +30,11 @@ class PublisherEndpoint final : public ClientEndpoint {
   void on_frame_started(TimePoint /*now*/, PeerId /*peer*/, const FramePointer& /*frame*/) override {}
   void on_frame_completed(TimePoint /*now*/, PeerId /*peer*/, const FramePointer& /*frame*/) override {}
 
-  void follow_timing(TimePoint now, PeerId gateway, const SpaceTiming& timing);
+  // The active gateway, if it is responsive and has stated its timing; otherwise null.
+  [[nodiscard]] const GatewayState* find_timing_source(TimePoint now) const;
+  [[nodiscard]] TimePoint to_gateway_time(PeerId gateway, TimePoint time, TimePoint recent_gateway_time) const;
+  void follow_grid(TimePoint now);
+  [[nodiscard]] SiteStamp make_site_stamp(TimePoint now, TimePoint capture_time) const;
 
   StreamId stream_;
   GatewaySelector selector_;

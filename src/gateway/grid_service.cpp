@@ -14,6 +14,7 @@ constexpr Duration kConfirmationTimeout = 1800ms;
 GridService::GridService(GatewayContext& context, const Failover& failover, uint32_t grid_id)
     : context_(context),
       failover_(failover),
+      clock_id_(grid_id),
       grid_(TimePoint{}, context.config.frames_per_second, grid_id),
       is_confirmed_(context.config.peers.empty() && context.config.public_addresses.empty()) {}
 
@@ -97,7 +98,8 @@ void GridService::send_phase(TimePoint now, PeerId peer, bool is_urgent) {
   } else if (is_confirmed_) {
     const SpaceTiming timing{.deadline = context_.config.deadline,
                              .frames_per_second = context_.config.frames_per_second,
-                             .tick_time = phase.tick_time};
+                             .tick_time = phase.tick_time,
+                             .clock_id = clock_id_};
     context_.send_state(now, peer, Topic::kSpaceTiming, timing, is_urgent);
   }
 }

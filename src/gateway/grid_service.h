@@ -38,6 +38,7 @@ class GridService {
 
   GatewayContext& context_;
   const Failover& failover_;
+  uint32_t clock_id_;
   CaptureGrid grid_;
   std::set<PeerId> recipients_;
   std::map<PeerId, GridPhase> peer_phases_;  // On each peer's clock.

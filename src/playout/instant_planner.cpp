@@ -2,23 +2,18 @@
 
 #include <algorithm>
 #include <cmath>
-#include <iterator>
+
+#include "playout/sync_window.h"
 
 namespace viewcast {
 namespace {
 
-// A stream of one view. `frame` is null unless it has a decodable frame in the tick.
+// A stream of one view.
 struct Slot {
   StreamTrack* track = nullptr;
-  const PlayoutFrame* frame = nullptr;
-
-  [[nodiscard]] TimePoint get_earliest_time() const { return frame->capture_time - track->get_clock_error(); }
-  [[nodiscard]] TimePoint get_latest_time() const { return frame->capture_time + track->get_clock_error(); }
-  // Whether the true capture time is certain to lie in the sync window that starts with `anchor`.
-  [[nodiscard]] bool fits_window(const Slot& anchor) const {
-    return frame != nullptr && get_earliest_time() >= anchor.get_earliest_time() &&
-           get_latest_time() <= anchor.get_earliest_time() + kSyncWindow;
-  }
+  bool has_frame = false;  // A decodable one, in the tick.
+  bool is_selected = false;
+  RefusalReason sync_failure = RefusalReason::kNone;  // Why a frame is not selected.
 };
 
 std::vector<Slot> collect_slots(const View& view, TimePoint window_end, TrackMap& tracks) {
@@ -27,36 +22,41 @@ std::vector<Slot> collect_slots(const View& view, TimePoint window_end, TrackMap
   for (const StreamId stream : view.ranking) {
     StreamTrack& track = tracks.find(stream)->second;
     const PlayoutFrame* head = track.get_queue().get_head();
-    const bool is_usable = head != nullptr && head->capture_time < window_end && track.get_queue().is_decodable(*head);
-    slots.push_back({.track = &track, .frame = is_usable ? head : nullptr});
+    const bool has_frame = head != nullptr && head->capture_time < window_end && track.get_queue().is_decodable(*head);
+    slots.push_back({.track = &track, .has_frame = has_frame});
   }
   return slots;
 }
 
-// The camera is to blame only for an offset that asymmetric paths cannot explain.
-RefusalReason diagnose_sync_failure(const Slot& slot, const Slot& anchor) {
-  const bool do_intervals_overlap =
-      slot.get_earliest_time() <= anchor.get_latest_time() && anchor.get_earliest_time() <= slot.get_latest_time();
-  return do_intervals_overlap ? RefusalReason::kUnreachable : RefusalReason::kUnsynchronized;
+// Selects the frame of `anchor`, and then in rank order every frame that is synchronized with those selected.
+void select_frames(std::span<Slot> slots, const Slot& anchor) {
+  for (Slot& slot : slots) slot = {.track = slot.track, .has_frame = slot.has_frame, .is_selected = &slot == &anchor};
+  for (Slot& slot : slots) {
+    if (!slot.has_frame || slot.is_selected) continue;
+    const auto conflict = std::ranges::find_if(slots, [&](const Slot& other) {
+      return other.is_selected && !are_heads_synchronized(*slot.track, *other.track);
+    });
+    slot.is_selected = conflict == slots.end();
+    if (!slot.is_selected) slot.sync_failure = diagnose_sync_failure(*slot.track, *conflict->track);
+  }
 }
 
-RefusalReason find_refusal_reason(const Slot& slot, const Slot& anchor, TimePoint now, Completion completion) {
-  if (slot.frame != nullptr) return diagnose_sync_failure(slot, anchor);
+RefusalReason find_refusal_reason(const Slot& slot, TimePoint now, Completion completion) {
+  if (slot.has_frame) return slot.sync_failure;
   const RefusalReason reason = slot.track->diagnose_absence(now);
   return reason == RefusalReason::kNone && completion == Completion::kRequired ? RefusalReason::kUnreachable : reason;
 }
 
 // The number of leading slots that the instant covers: up to the last frame that no missing stream holds back, or all
 // of them if the instant is to be complete.
-size_t count_covered_slots(std::span<const Slot> slots, const Slot& anchor, TimePoint now, Completion completion) {
+size_t count_covered_slots(std::span<const Slot> slots, TimePoint now, Completion completion) {
   size_t covered_count = 0;
   bool can_complete = completion != Completion::kOptional;
   for (size_t index = 0; index < slots.size(); ++index) {
     const Slot& slot = slots[index];
-    if (slot.fits_window(anchor)) {
+    if (slot.is_selected) {
       covered_count = index + 1;
-    } else if (!slot.track->is_refused() &&
-               find_refusal_reason(slot, anchor, now, completion) == RefusalReason::kNone) {
+    } else if (!slot.track->is_refused() && find_refusal_reason(slot, now, completion) == RefusalReason::kNone) {
       if (!slot.track->can_be_absent(now)) return covered_count;
       can_complete = false;
     }
@@ -64,26 +64,27 @@ size_t count_covered_slots(std::span<const Slot> slots, const Slot& anchor, Time
   return can_complete ? slots.size() : covered_count;
 }
 
-InstantPlan build_plan(std::span<const Slot> slots, const Slot& anchor, TimePoint now, Completion completion) {
+InstantPlan build_plan(std::span<const Slot> slots, TimePoint now, Completion completion) {
   InstantPlan plan{.is_complete = true};
-  const size_t covered_count = count_covered_slots(slots, anchor, now, completion);
+  const size_t covered_count = count_covered_slots(slots, now, completion);
   for (size_t index = 0; index < slots.size(); ++index) {
     const Slot& slot = slots[index];
     StreamTrack& track = *slot.track;
-    if (index < covered_count && slot.fits_window(anchor)) {
+    if (slot.is_selected && index < covered_count) {
       plan.delivered.push_back(&track);
       plan.weight += track.get_weight();
       if (!track.is_granted()) plan.status_changes.push_back({.track = &track});
       continue;
     }
-    if (slot.frame != nullptr && !slot.fits_window(anchor)) {
-      plan.unsynchronized.push_back({.track = &track, .reason = diagnose_sync_failure(slot, anchor)});
+    const StatusChange refusal{.track = &track, .reason = find_refusal_reason(slot, now, completion)};
+    if (slot.sync_failure != RefusalReason::kNone) plan.unsynchronized.push_back(refusal);
+    if (track.is_refused()) {
+      if (track.is_reason_superseded(refusal.reason)) plan.status_changes.push_back(refusal);
+      continue;
     }
-    if (track.is_refused()) continue;
-    const RefusalReason reason = find_refusal_reason(slot, anchor, now, completion);
-    const bool prefers_refusal = completion != Completion::kOptional && reason != RefusalReason::kNone;
+    const bool prefers_refusal = completion != Completion::kOptional && refusal.reason != RefusalReason::kNone;
     if (index < covered_count && (prefers_refusal || !track.can_be_absent(now))) {
-      plan.status_changes.push_back({.track = &track, .reason = reason});
+      plan.status_changes.push_back(refusal);
       continue;
     }
     if (index < covered_count) plan.absent.push_back(&track);
@@ -113,12 +114,11 @@ InstantPlan find_best_plan(const PlanRequest& request, Completion max_completion
   for (const View& view : views.get_views()) {
     if (view.id > views.get_acknowledged_id()) break;
     const Completion completion = view.id >= request.min_complete_view_id ? max_completion : Completion::kOptional;
-    const std::vector<Slot> slots = collect_slots(view, request.window_end, tracks);
-    std::vector<Slot> anchors;
-    std::ranges::copy_if(slots, std::back_inserter(anchors), [](const Slot& slot) { return slot.frame != nullptr; });
-    std::ranges::stable_sort(anchors, {}, &Slot::get_earliest_time);
-    for (const Slot& anchor : anchors) {
-      InstantPlan plan = build_plan(slots, anchor, request.now, completion);
+    std::vector<Slot> slots = collect_slots(view, request.window_end, tracks);
+    for (const Slot& anchor : slots) {
+      if (!anchor.has_frame) continue;
+      select_frames(slots, anchor);
+      InstantPlan plan = build_plan(slots, request.now, completion);
       plan.view_id = view.id;
       const bool does_every_frame_fit = plan.unsynchronized.empty();
       if (is_better_plan(plan, best, request)) best = std::move(plan);

@@ -52,7 +52,7 @@ class Playout {
 
   [[nodiscard]] std::optional<Tick> find_oldest_tick() const;
   [[nodiscard]] TimePoint get_expiry_time(const StreamTrack& track, TimePoint capture_time) const;
-  [[nodiscard]] Duration get_tick_span() const;
+  [[nodiscard]] TimePoint get_tick_end(TimePoint capture_time) const;
   // When the tick has no awaited stream left, and when it is released despite one.
   [[nodiscard]] TimePoint get_completion_time(const Tick& tick) const;
   [[nodiscard]] TimePoint get_release_limit(TimePoint now, const Tick& tick) const;

@@ -15,6 +15,9 @@ constexpr Duration kMaxJoinStall = 330ms;
 // From this age of an unanswered view, missing streams are refused if that makes its instant complete.
 constexpr Duration kViewCompletionAge = 350ms;
 
+// Without instants for this long, the phase of the last one says nothing about the cameras.
+constexpr Duration kPhaseLifetime = 1s;
+
 bool has_frame_before(const StreamTrack& track, TimePoint end) {
   const QueuedFrame* head = track.get_queue().get_head();
   return head != nullptr && head->capture_time < end;
@@ -22,9 +25,12 @@ bool has_frame_before(const StreamTrack& track, TimePoint end) {
 
 }  // namespace
 
-// More than half a period, so that two groups of cameras at any phase difference meet in one tick.
-Duration Playout::get_tick_span() const {
-  return period_ * 5 / 8;
+// A tick lasts one period, so it has one frame of every stream. It is centred on the phase of the last instant, so it
+// has every frame that could join that instant's streams.
+TimePoint Playout::get_tick_end(TimePoint capture_time) const {
+  const bool has_phase = capture_time >= position_ && capture_time < instant_time_ + period_ + kPhaseLifetime;
+  if (!has_phase) return capture_time + (period_ / 2);
+  return position_ + (period_ * (((capture_time - position_) / period_) + 1));
 }
 
 TimePoint Playout::get_expiry_time(const StreamTrack& track, TimePoint capture_time) const {
@@ -37,7 +43,7 @@ std::optional<Playout::Tick> Playout::find_oldest_tick() const {
     if (const QueuedFrame* head = track->get_queue().get_head()) tick.start = std::min(tick.start, head->capture_time);
   }
   if (tick.start == kNever) return std::nullopt;
-  tick.end = tick.start + get_tick_span();
+  tick.end = get_tick_end(tick.start);
   for (const StreamTrack* track : live_tracks_) {
     if (!has_frame_before(*track, tick.end)) continue;
     const QueuedFrame& head = *track->get_queue().get_head();
@@ -52,7 +58,7 @@ TimePoint Playout::get_completion_time(const Tick& tick) const {
   TimePoint time = kDistantPast;
   for (const StreamTrack* track : live_tracks_) {
     if (!track->is_ranked() || has_frame_before(*track, tick.end)) continue;
-    time = std::max(time, track->get_wait_limit(tick.start, tick.end, period_));
+    time = std::max(time, track->get_wait_limit(tick.end, period_));
   }
   return time;
 }
@@ -127,22 +133,24 @@ std::optional<ViewerEvent> Playout::poll_tick(TimePoint now) {
 ViewerEvent Playout::deliver_instant(TimePoint now, const InstantPlan& plan) {
   ViewerEvent event{.type = ViewerEvent::Type::kInstant, .view_id = plan.view_id};
   TimePoint capture_time = kNever;
+  TimePoint last_capture_time = kDistantPast;
   instant_capture_bound_ = kNever;
   instant_streams_.clear();
-  for (StreamTrack* track : live_tracks_) track->set_sync_failure(RefusalReason::kNone);
-  for (const StatusChange& failure : plan.unsynchronized) failure.track->set_sync_failure(failure.reason);
+  for (StreamTrack* track : live_tracks_) {
+    const auto failure = std::ranges::find(plan.unsynchronized, track, &StatusChange::track);
+    track->set_sync_failure(failure == plan.unsynchronized.end() ? RefusalReason::kNone : failure->reason);
+    if (std::ranges::find(plan.delivered, track) == plan.delivered.end()) track->get_queue().record_gap();
+  }
   for (StreamTrack* track : plan.absent) track->record_absence(now);
   for (StreamTrack* track : plan.delivered) {
     const PlayoutFrame& frame = event.frames.emplace_back(track->deliver_frame(now));
     capture_time = std::min(capture_time, frame.capture_time);
+    last_capture_time = std::max(last_capture_time, frame.capture_time);
     instant_capture_bound_ = std::min(instant_capture_bound_, frame.capture_time + track->get_clock_error());
     instant_streams_.push_back(frame.stream);
   }
-  for (StreamTrack* track : live_tracks_) {
-    if (std::ranges::find(plan.delivered, track) == plan.delivered.end()) track->get_queue().record_gap();
-  }
   record_instant(now, plan, capture_time);
-  close_ticks(capture_time + get_tick_span());
+  close_ticks(capture_time + ((last_capture_time - capture_time + period_) / 2));
   update_live_tracks(now);
   return event;
 }

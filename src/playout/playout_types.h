@@ -8,6 +8,7 @@
 #include "base/bytes.h"
 #include "base/identifiers.h"
 #include "base/units.h"
+#include "wire/frame_envelope.h"
 
 namespace viewcast {
 
@@ -22,6 +23,7 @@ struct PlayoutFrame {
   uint64_t sequence = 0;
   TimePoint capture_time;         // On this process's clock.
   TimePoint source_capture_time;  // On the publisher's clock.
+  SiteStamp site_stamp;
   bool is_keyframe = true;
   ByteSpan payload;
   std::shared_ptr<const void> owner;  // Keeps `payload` valid.

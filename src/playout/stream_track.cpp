@@ -48,6 +48,18 @@ void StreamTrack::record_absence(TimePoint now) {
   ++consecutive_absence_count_;
 }
 
+void StreamTrack::set_sync_failure(RefusalReason reason) {
+  constexpr int kMaxCount = 1000;
+  sync_failure_ = reason;
+  sync_failure_count_ = reason == RefusalReason::kNone ? 0 : std::min(sync_failure_count_ + 1, kMaxCount);
+}
+
+bool StreamTrack::is_reason_superseded(RefusalReason reason) const {
+  if (reason == get_refusal_reason() || is_refusal(gateway_state_)) return false;
+  return reason == RefusalReason::kUnsynchronized ||
+         (reason == RefusalReason::kKeyframe && get_refusal_reason() == RefusalReason::kOffline);
+}
+
 ViewerEvent StreamTrack::report_status(TimePoint now, RefusalReason reason) {
   status_ = reason;
   status_time_ = now;
@@ -58,10 +70,9 @@ bool StreamTrack::is_joining(TimePoint now) const {
   return is_ranked() && delivered_capture_time_ < rank_time_ && now < rank_time_ + kJoinTimeout;
 }
 
-TimePoint StreamTrack::get_wait_limit(TimePoint window_start, TimePoint window_end, Duration period) const {
-  // Another stream's frame opens the window, and this stream's may be earlier by their clock errors.
-  const TimePoint earliest_capture_time = window_end - std::max(period, window_end - window_start);
-  const auto is_in_window = [&](TimePoint time) { return time >= earliest_capture_time && time < window_end; };
+TimePoint StreamTrack::get_wait_limit(TimePoint window_end, Duration period) const {
+  const TimePoint window_start = window_end - period;
+  const auto is_in_window = [&](TimePoint time) { return time >= window_start && time < window_end; };
   if (std::ranges::any_of(started_frames_, is_in_window, &FrameInfo::capture_time)) return kNever;
   if (const QueuedFrame* later_frame = queue_.get_head()) {
     // Loss repair may still fill a gap in a flowing stream. A stream that starts later never had this frame.

@@ -44,7 +44,9 @@ class StreamTrack {
   // The stream is granted, and missing from an instant that holds a lower rank.
   void record_absence(TimePoint now);
   // Why the stream's frame did not fit the last instant's window; kNone if it did.
-  void set_sync_failure(RefusalReason reason) { sync_failure_ = reason; }
+  void set_sync_failure(RefusalReason reason);
+  // Of consecutive instants.
+  [[nodiscard]] int get_sync_failure_count() const { return sync_failure_count_; }
 
   // kNone grants the stream.
   ViewerEvent report_status(TimePoint now, RefusalReason reason);
@@ -53,10 +55,13 @@ class StreamTrack {
   [[nodiscard]] bool is_refused() const { return get_refusal_reason() != RefusalReason::kNone; }
   [[nodiscard]] RefusalReason get_refusal_reason() const { return status_.value_or(RefusalReason::kNone); }
 
+  // Whether a refused stream should be refused again at once, because its frames show `reason` to be the true one.
+  [[nodiscard]] bool is_reason_superseded(RefusalReason reason) const;
+
   // Whether the stream is new in the latest view, and its live frames have not had the time to arrive.
   [[nodiscard]] bool is_joining(TimePoint now) const;
-  // Until when it is worth waiting for a frame captured in [window_start, window_end), which is not queued.
-  [[nodiscard]] TimePoint get_wait_limit(TimePoint window_start, TimePoint window_end, Duration period) const;
+  // Until when it is worth waiting for a frame captured in the period before window_end, which is not queued.
+  [[nodiscard]] TimePoint get_wait_limit(TimePoint window_end, Duration period) const;
   // Whether a ranked stream has, or may have, no key frame to start from, neither queued nor arriving.
   [[nodiscard]] bool needs_keyframe(TimePoint now) const;
   // Of the frames that have begun to arrive; nothing if the stream does not flow.
@@ -84,6 +89,7 @@ class StreamTrack {
   TimePoint arrival_time_ = kDistantPast;
   std::deque<FrameInfo> started_frames_;  // The newest kMaxStartedFrameCount, in capture order.
   RefusalReason sync_failure_ = RefusalReason::kNone;
+  int sync_failure_count_ = 0;
 
   std::optional<RefusalReason> status_;
   TimePoint status_time_ = kDistantPast;

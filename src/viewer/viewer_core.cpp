@@ -241,6 +241,7 @@ void ViewerCore::receive_frame(TimePoint now, const FrameInfo& info, ByteSpan by
                                                      .sequence = parsed->envelope.sequence,
                                                      .capture_time = info.capture_time,
                                                      .source_capture_time = parsed->envelope.capture_time,
+                                                     .site_stamp = parsed->envelope.site_stamp,
                                                      .is_keyframe = info.is_keyframe,
                                                      .payload = parsed->payload,
                                                      .owner = std::move(owner)});

@@ -35,8 +35,11 @@ struct SpaceTiming {
   Duration deadline{};
   float frames_per_second = 0;
   TimePoint tick_time;
+  uint32_t clock_id = 0;  // Random for each start of the gateway.
 
-  static auto tie_fields(auto& self) { return std::tie(self.deadline, self.frames_per_second, self.tick_time); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.deadline, self.frames_per_second, self.tick_time, self.clock_id);
+  }
 };
 
 inline constexpr float kMinFramesPerSecond = 0.1F;

@@ -9,12 +9,22 @@
 
 namespace viewcast {
 
+// A capture as the publisher's gateway sees it.
+struct SiteStamp {
+uint32_t clock_id = 0; // SpaceTiming::clock_id, or 0 if the publisher has no gateway.
+TimePoint capture_time; // On that clock.
+bool is_off_grid = false; // Also while the publisher knows no grid.
+
+static auto tie_fields(auto& self) { return std::tie(self.clock_id, self.capture_time, self.is_off_grid); }
+};
+
 struct FrameEnvelope {
   uint32_t epoch = 0;      // Random for each start of a publisher.
   uint64_t sequence = 0;   // Rises by 1 per frame of an epoch.
   TimePoint capture_time;  // On the publisher's clock.
+SiteStamp site_stamp;
 
-  static auto tie_fields(auto& self) { return std::tie(self.epoch, self.sequence, self.capture_time); }
+  static auto tie_fields(auto& self) { return std::tie(self.epoch, self.sequence, self.capture_time, self.site_stamp); }
 };
 
 struct EnvelopedPayload {

@@ -33,6 +33,8 @@ TEST_F(CaptureSchedulerTest, ReachesANewGridInOneStep) {
   scheduler_.set_grid(TimePoint(17ms), 20);
   const TimePoint next = capture_frame();
   EXPECT_EQ(next.time_since_epoch() % kPeriod, 17ms);
+  EXPECT_TRUE(scheduler_.is_on_grid(next));
+  EXPECT_FALSE(scheduler_.is_on_grid(previous));
   EXPECT_GE(next - previous, kPeriod / 2);
   EXPECT_LE(next - previous, kPeriod * 3 / 2);
 }

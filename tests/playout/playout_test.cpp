@@ -23,6 +23,8 @@ struct Flow {
   Duration phase{};
   int keyframe_interval = 1;
   uint64_t epoch = 1;
+  uint32_t clock_id = 0;
+  Duration clock_error{};
 };
 
 class PlayoutTest : public testing::Test, public PlayoutDriver {
@@ -39,11 +41,13 @@ class PlayoutTest : public testing::Test, public PlayoutDriver {
     for (const char letter : letters) {
       for (int tick = flow.first_tick; tick < flow.end_tick; ++tick) {
         const TimePoint capture_time = get_tick_time(tick) + flow.phase;
-        schedule_frame(capture_time + flow.latency, {.stream = get_stream(letter),
-                                                     .epoch = flow.epoch,
-                                                     .sequence = static_cast<uint64_t>(tick),
-                                                     .capture_time = capture_time,
-                                                     .is_keyframe = tick % flow.keyframe_interval == 0});
+        schedule_frame(capture_time + flow.latency,
+                       {.stream = get_stream(letter),
+                        .epoch = flow.epoch,
+                        .sequence = static_cast<uint64_t>(tick),
+                        .capture_time = capture_time + flow.clock_error,
+                        .site_stamp = {flow.clock_id, capture_time + 1h, flow.phase != 0ms},
+                        .is_keyframe = tick % flow.keyframe_interval == 0});
       }
     }
   }
@@ -234,12 +238,52 @@ TEST_F(PlayoutTest, FollowsOffGridCamerasWhenTheyAreWorthMore) {
   EXPECT_THAT(get_instants(3, 29), Each("AB"));
 }
 
+TEST_F(PlayoutTest, SettlesOnOneSetOfFreeRunningCameras) {
+  request_view(0ms, "ABCD");
+  for (const auto& [letter, phase] : {std::pair{"A", 0ms}, {"B", 43ms}, {"C", 24ms}, {"D", 35ms}}) {
+    send_frames(letter, {.end_tick = 40, .latency = 30ms, .phase = phase, .clock_id = 5});
+  }
+  run_until(get_tick_time(15));
+  const size_t status_count = select_events(Type::kStreamStatus).size();
+  const size_t instant_count = select_events(Type::kInstant).size();
+  run_until(get_tick_time(35));
+  EXPECT_EQ(select_events(Type::kInstant).size(), instant_count + 20);
+  EXPECT_EQ(select_events(Type::kStreamStatus).size(), status_count);
+}
+
 TEST_F(PlayoutTest, AllowsLocalStreamsMoreSpreadThanRemoteOnes) {
   request_view(0ms, "xy");
   send_frames("x", {.end_tick = 10});
   send_frames("y", {.end_tick = 10, .phase = 30ms});
   run_until(get_tick_time(12));
   EXPECT_THAT(get_instants(0, 10), Each("xy"));
+}
+
+TEST_F(PlayoutTest, ComparesFramesOfOneSiteOnItsGatewaysClock) {
+  request_view(0ms, "ABC");
+  send_frames("A", {.end_tick = 10, .clock_id = 5});
+  send_frames("B", {.end_tick = 10, .phase = 28ms, .clock_id = 5});
+  send_frames("C", {.end_tick = 10, .clock_id = 5, .clock_error = -10ms});
+  run_until(get_tick_time(12));
+  EXPECT_THAT(get_instants(1, 10), Each("ABC"));
+}
+
+TEST_F(PlayoutTest, DoesNotBlameCamerasOnTheGridForAClockError) {
+  request_view(0ms, "AB");
+  send_frames("A", {.end_tick = 30, .clock_error = -8ms});
+  send_frames("B", {.end_tick = 30, .clock_error = 8ms});
+  run_until(get_tick_time(32));
+  EXPECT_THAT(get_refusals(), ElementsAre("B unreachable"));
+}
+
+TEST_F(PlayoutTest, ReplacesAWithdrawnReasonByTheTrueOne) {
+  request_view(0ms, "AB");
+  schedule_state(TimePoint(1ms), get_stream('B'), StreamState::kOffline);
+  schedule_state(get_tick_time(5), get_stream('B'), StreamState::kFlowing);
+  send_frames("A", {.end_tick = 10, .latency = 200ms});
+  send_frames("B", {.first_tick = 5, .end_tick = 10, .phase = 30ms});
+  run_until(get_tick_time(12));
+  EXPECT_THAT(get_refusals(), ElementsAre("B offline", "B unsynchronized"));
 }
 
 TEST_F(PlayoutTest, WaitsForAKeyFrameAfterALostFrame) {

@@ -75,10 +75,12 @@ class RandomRun {
         loss_ratio = draw_choice({0.0, 0.0, 0.0, 0.05, 0.5, 1.0});
       }
       const TimePoint capture_time = driver_.get_tick_time(tick) + phase;
-      const PlayoutFrame frame{.stream = stream,
-                               .sequence = static_cast<uint64_t>(tick),
-                               .capture_time = capture_time + clock_error,
-                               .is_keyframe = (tick + stream.camera_index) % scenario_.stream.keyframe_interval == 0};
+      const PlayoutFrame frame{
+          .stream = stream,
+          .sequence = static_cast<uint64_t>(tick),
+          .capture_time = capture_time + clock_error,
+          .site_stamp = {.clock_id = draw_choice({0U, 1U, 1U, 1U}), .capture_time = capture_time + 1h},
+          .is_keyframe = (tick + stream.camera_index) % scenario_.stream.keyframe_interval == 0};
       history_.frames.push_back({.stream = get_name(stream),
                                  .capture_time = capture_time.time_since_epoch(),
                                  .digest = frame.sequence,

@@ -53,15 +53,15 @@ TEST_F(ClientFaultsTest, APausedViewerChangesNeitherTheLatencyOfOthersNorGateway
 }
 
 TEST_F(ClientFaultsTest, ACameraOffTheGridIsLeftOutWithItsReasonAndTheRestKeepFlowing) {
-  // Free-running cameras draw their phases from the seed, so some seeds put a/1 outside the window and others inside.
-  add_event(0, {}, SetCamera{.stream = "a/1", .ignores_grid = true});
+  // Free-running cameras draw their phases from the seed, so some seeds put a/2 outside the window and others inside.
+  add_event(0, {}, SetCamera{.stream = "a/2", .ignores_grid = true});
   std::set<std::string> statuses;
   for (scenario_.seed = 1; scenario_.seed <= 8; ++scenario_.seed) {
     run_scenario(4);
-    const std::string status = get_stream_status("v0", "a/1", 4);
+    const std::string status = get_stream_status("v0", "a/2", 4);
     statuses.insert(status);
-    for (const char* stream : {"a/0", "b/0", "a/2"}) EXPECT_EQ(count_missed_frames("v0", stream, 2, 3.5), 0) << stream;
-    EXPECT_EQ(count_missed_frames("v0", "a/1", 2, 3.5) == 0, status == "granted");
+    for (const char* stream : {"a/0", "b/0", "a/1"}) EXPECT_EQ(count_missed_frames("v0", stream, 2, 3.5), 0) << stream;
+    EXPECT_EQ(count_missed_frames("v0", "a/2", 2, 3.5) == 0, status == "granted");
   }
   EXPECT_THAT(statuses, testing::ElementsAre("granted", "unsynchronized"));
 }
