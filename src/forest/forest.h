@@ -39,7 +39,7 @@ class Forest {
   [[nodiscard]] StreamState get_stream_state(StreamId stream) const;
   // SiteId::kNone without a parent.
   [[nodiscard]] SiteId get_parent(StreamId stream) const;
-  // Whether frames flow or are about to, in either direction. Such a path needs 50 ms heartbeats and probing.
+  // Whether frames flow or are about to, in either direction. Such a path needs fast heartbeats and probing.
   [[nodiscard]] bool is_neighbor_in_use(SiteId neighbor) const;
   // Whether the neighbour is in the bounded set that gets this site's adverts. Such a path needs probing.
   [[nodiscard]] bool is_neighbor_preferred(SiteId neighbor) const;

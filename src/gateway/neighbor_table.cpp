@@ -11,8 +11,8 @@ namespace {
 constexpr Duration kFastPollInterval = 20ms;
 constexpr Duration kIdlePollInterval = 400ms;
 
-// A link in use has fast heartbeats. They outlast the use, because the peer learns of its end a one-way delay later.
-constexpr Duration kFastHeartbeatInterval = 50ms;
+// A link in use has fast heartbeats, three within the Forest's silence timeout. They outlast the use, because the peer learns of its end a one-way delay later.
+constexpr Duration kFastHeartbeatInterval = 80ms;
 constexpr Duration kFastHeartbeatLinger = 500ms;
 constexpr Duration kFastTimeout = 500ms;
 constexpr Duration kIdleHeartbeatInterval = 1s;
