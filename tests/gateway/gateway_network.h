@@ -33,7 +33,7 @@ inline StreamId make_stream(size_t site_index, uint16_t camera_index) {
 
 // A site with public addresses, one camera and no peers.
 inline GatewayConfig make_config(size_t site_index, uint16_t gateway_index = 0, size_t gateway_count = 1) {
-  GatewayConfig config{.layout = {.site_name = make_site_name(site_index), .cameras = {CameraLayout{}}},
+  GatewayConfig config{.layout = {.site_name = make_site_name(site_index), .cameras = {{.horizontal_fov_radians = 1, .vertical_fov_radians = 1}}},
                        .gateway_index = gateway_index,
                        .uplink_capacity = BitRate::from_mbps(20),
                        .downlink_capacity = BitRate::from_mbps(20)};
