@@ -22,7 +22,15 @@ class Bottleneck {
   [[nodiscard]] BitRate get_limit() const { return limit_; }
   void set_capacity(BitRate capacity) {
     capacity_ = std::clamp(capacity, kMinCapacity, limit_);
-    queue_.set_rate(capacity_);
+    queue_.set_rate(get_usable_capacity());
+  }
+  // For traffic that passes the bottleneck without passing this process.
+  void set_reserved_rate(BitRate rate) {
+    reserved_rate_ = rate;
+    set_capacity(capacity_);
+  }
+  [[nodiscard]] BitRate get_usable_capacity() const {
+    return std::max(capacity_ - reserved_rate_, capacity_ * kMinUsableShare);
   }
 
   // As set_capacity, for a measured value. It remembers increases that had to be taken back.
@@ -33,10 +41,14 @@ class Bottleneck {
     if (capacity < capacity_) increase_time_ = kDistantPast;
     set_capacity(capacity);
   }
+  // The capacity is a delivery rate measured over a standing queue. For a while, that overrules small increases.
+  void hold_capacity(TimePoint now) { hold_time_ = now; }
   [[nodiscard]] TimePoint get_change_time() const { return change_time_; }
   // Other traffic in the queue makes a bottleneck look faster than the share that it leaves. So after a failed
   // increase, a small one must hold before a large one follows.
   [[nodiscard]] BitRate limit_increase(TimePoint now, BitRate capacity) const {
+    if (now - hold_time_ < kHoldTime && capacity < capacity_ * kCautiousIncreaseRatio)
+      return std::min(capacity, capacity_);
     const bool is_doubtful = now - failure_time_ < kFailureMemory && now - increase_time_ >= kIncreaseTrialTime;
     return std::min(capacity, capacity_ * (is_doubtful ? kCautiousIncreaseRatio : kMaxIncreaseRatio));
   }
@@ -48,17 +60,21 @@ class Bottleneck {
   [[nodiscard]] const VirtualQueue& get_queue() const { return queue_; }
 
  private:
+  static constexpr double kMinUsableShare = 0.95;
   static constexpr double kMaxIncreaseRatio = 4;
   static constexpr double kCautiousIncreaseRatio = 1.1;
   static constexpr double kFailedIncreaseRatio = 0.9;
   static constexpr Duration kIncreaseTrialTime = 1500ms;
   static constexpr Duration kFailureMemory = 30s;
+  static constexpr Duration kHoldTime = 8s;
 
   TimePoint change_time_ = kDistantPast;
+  TimePoint hold_time_ = kDistantPast;
   TimePoint increase_time_ = kDistantPast;
   TimePoint failure_time_ = kDistantPast;
   BitRate limit_;
   BitRate capacity_;
+  BitRate reserved_rate_;
   Duration backlog_limit_ = kPacedBacklog;
   VirtualQueue queue_;
 };

@@ -29,8 +29,17 @@ constexpr Duration kReceiveBufferTime = 1700us;
 // However many senders share a receiver, each may send a frame in a quarter of its period.
 constexpr double kMinBurstToMeanRatio = 4;
 constexpr Duration kActivityTime = 500ms;
+// The standby keeps the same sessions open through the same uplink. Unreserved, its heartbeats would make the queue of
+// a saturated uplink grow by a few milliseconds each second.
+constexpr BitRate kStandbyRatePerPath = BitRate::from_bps(700);
 constexpr double kDoubtfulSeedRatio = 0.15;
 constexpr Duration kDownlinkDetectionTime = 600ms;
+
+constexpr double kMaxControlShare = 0.12;
+
+BitRate restore_configured_capacity(BitRate seed, BitRate configured_capacity) {
+  return seed > configured_capacity * (1 - kMaxControlShare) ? std::max(seed, configured_capacity) : seed;
+}
 
 }  // namespace
 
@@ -52,6 +61,10 @@ class CapacityController::Implementation {
 
   [[nodiscard]] Path& get_path(PathId id) const { return *paths_[static_cast<size_t>(id)]; }
   std::vector<Path*>& get_paths(PathKind kind) { return kind == PathKind::kRemote ? uplink_.paths : local_paths_; }
+
+  void reserve_standby_rate() {
+    uplink_.bottleneck.set_reserved_rate(kStandbyRatePerPath * static_cast<double>(uplink_.paths.size()));
+  }
 
   // A timer that an earlier block has made obsolete stays in the heap until it reaches the top.
   void schedule_feedback(PathId id, Path& path, TimePoint time) {
@@ -116,6 +129,7 @@ PathId CapacityController::add_path(TimePoint now, PeerId peer, PathKind kind) {
   path.link.set_capacity(kind == PathKind::kRemote ? get_prior_capacity(self.uplink_) : kLocalPriorCapacity);
   path.burst_queue.set_rate(kInitialBurstLimit);
   self.get_paths(kind).push_back(&path);
+  self.reserve_standby_rate();
   const PathId id{static_cast<uint32_t>(slot - self.paths_.begin())};
   self.schedule_feedback(id, path, now);
   return id;
@@ -126,6 +140,7 @@ void CapacityController::remove_path(PathId path_id) {
   Path& path = self.get_path(path_id);
   self.prober_.remove_path(path);
   std::erase(self.get_paths(path.kind), &path);
+  self.reserve_standby_rate();
   self.paths_[static_cast<size_t>(path_id)].reset();
 }
 
@@ -254,7 +269,7 @@ BitRate CapacityController::get_pacing_rate(PathId path_id) const {
 }
 
 BitRate CapacityController::get_uplink_pacing_rate() const {
-  return implementation_->uplink_.bottleneck.get_capacity();
+  return implementation_->uplink_.bottleneck.get_usable_capacity();
 }
 
 std::optional<ProbeRequest> CapacityController::poll_probe(TimePoint now) {
@@ -288,7 +303,7 @@ PathEstimate CapacityController::get_path_estimate(PathId path_id) const {
 }
 
 BitRate CapacityController::get_uplink_capacity() const {
-  return implementation_->sent_control_.get_net_capacity(implementation_->uplink_.bottleneck.get_capacity());
+  return implementation_->sent_control_.get_net_capacity(get_uplink_pacing_rate());
 }
 
 BitRate CapacityController::get_downlink_capacity() const {
@@ -313,9 +328,12 @@ void CapacityController::seed_path(TimePoint now, PathId path_id, BitRate capaci
 
 void CapacityController::seed_site_capacity(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity) {
   Implementation& self = *implementation_;
-  set_uplink_capacity(now, self.uplink_, uplink_capacity + self.sent_control_.get_rate());
+  // The seed is net of the active gateway's control traffic, which may exceed this one's by far.
+  const BitRate capacity = uplink_capacity + self.sent_control_.get_rate();
+  set_uplink_capacity(now, self.uplink_, restore_configured_capacity(capacity, self.uplink_.configured_capacity));
   self.uplink_.evidence_time = now;
-  self.downlink_.set_capacity(downlink_capacity + self.received_control_.get_rate());
+  self.downlink_.set_capacity(restore_configured_capacity(downlink_capacity + self.received_control_.get_rate(),
+                                                          self.downlink_.get_configured_capacity()));
 }
 
 }  // namespace viewcast

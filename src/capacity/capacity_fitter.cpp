@@ -85,8 +85,9 @@ class SiteFit {
   }
 
   SearchResult search_uplink(SearchDirection direction) {
+    // A link that has not been measured can explain any queue.
     const auto is_usable = [&](const LinkFit& fit) {
-      return direction == SearchDirection::kDown || !fit.is_congested();
+      return direction == SearchDirection::kDown ? fit.get_path().is_measured : !fit.is_congested();
     };
     auto fits = std::views::filter(fits_, is_usable);
     if (fits.empty()) return {};
@@ -112,7 +113,7 @@ class SiteFit {
     double link_reduction_us = 0;
     int affected_count = 0;
     for (const LinkFit& fit : fits_) {
-      if (fit.get_result().capacity >= fit.get_path().link.get_capacity()) continue;
+      if (!fit.get_path().is_measured || fit.get_result().capacity >= fit.get_path().link.get_capacity()) continue;
       link_reduction_us += fit.get_result().error_reduction_us;
       ++affected_count;
     }

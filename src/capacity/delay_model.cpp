@@ -69,12 +69,14 @@ void SampleWindow::compute_residuals(const UplinkSchedule& uplink, BitRate link_
     const double uplink_packet_us = train.packet_size * uplink.get_microseconds_per_byte();
     const double link_packet_us = train.packet_size * link_us_per_byte;
     const double start_time_us = uplink.get_start_time_us(train);
+    double link_start_time_us = std::max(idle_time_us, start_time_us + uplink_packet_us);
     const auto get_exit_time_us = [&](double packet_count) {
-      return std::max(std::max(idle_time_us, start_time_us + uplink_packet_us) + (packet_count * link_packet_us),
+      return std::max(link_start_time_us + (packet_count * link_packet_us),
                       start_time_us + (packet_count * uplink_packet_us) + link_packet_us);
     };
     for (; sample_index < samples.get_end_index() && samples[sample_index].train_index == train_index; ++sample_index) {
       const DelaySample& sample = samples[sample_index];
+      link_start_time_us -= static_cast<double>(sample.overflow_count) * link_packet_us;
       const auto packet_count = static_cast<double>(sample.packet_number - train.first_packet_number + 1);
       residuals_us_.push_back(to_microseconds(sample.send_time + sample.transit_time) - get_exit_time_us(packet_count));
     }

@@ -31,6 +31,7 @@ class DownlinkEstimator {
   void set_capacity(BitRate capacity);
 
   [[nodiscard]] BitRate get_capacity() const { return capacity_; }
+  [[nodiscard]] BitRate get_configured_capacity() const { return configured_capacity_; }
   [[nodiscard]] bool is_full() const;
   [[nodiscard]] bool has_decreased(TimePoint now) const;  // In the last few hundred milliseconds.
 

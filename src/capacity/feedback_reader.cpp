@@ -21,7 +21,7 @@ struct LossTotals {
   bool is_random = true;
 };
 
-void add_losses(const Path& path, const DelaySample& previous, const DelaySample& sample, LossTotals& totals) {
+void add_losses(const Path& path, const DelaySample& previous, DelaySample& sample, LossTotals& totals) {
   const auto packet_count = static_cast<int64_t>(sample.packet_number - previous.packet_number);
   const int64_t lost_count = std::min(sample.lost_count - previous.lost_count, packet_count);
   const Duration queue_delay =
@@ -29,6 +29,7 @@ void add_losses(const Path& path, const DelaySample& previous, const DelaySample
   const bool is_outage =
       lost_count * 2 > packet_count &&
       (lost_count > kMaxRandomBurstLength || (lost_count > 3 && sample.send_time - previous.send_time > 150ms));
+  if (queue_delay >= kOverflowDelay) sample.overflow_count = std::max<int64_t>(0, lost_count);
   if (queue_delay >= kOverflowDelay || is_outage) {
     totals.is_random = false;
     return;
@@ -62,7 +63,7 @@ bool apply_feedback(TimePoint now, const Feedback& feedback, Path& path) {
   const uint64_t first_new_index = samples.get_end_index();
   LossTotals totals;
   for (const ArrivalReport& report : feedback.reports) {
-    const DelaySample* sample = path.log.add_sample(report);
+    DelaySample* sample = path.log.add_sample(report);
     if (sample == nullptr) continue;
     path.clock.record_outbound_packet(sample->send_time, report.arrival_time);
     path.short_transit_minimum.add_value(sample->send_time, sample->transit_time);

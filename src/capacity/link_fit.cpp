@@ -44,7 +44,8 @@ std::optional<LinkFit> LinkFit::create(Path& path, Duration window_length, TimeP
   const uint64_t first_index = path.log.find_sample_index(std::max(fit.start_time_, evidence_time));
   const SampleInterval interval(path, first_index, samples.get_end_index() - 1);
   fit.is_congested_ = path.loss_trial.is_loss_unexplained(interval.get_packet_count(), interval.get_lost_count()) ||
-                      interval.get_mean_queue_delay() > kCongestedDelay;
+                      interval.get_mean_queue_delay() > kCongestedDelay ||
+                      interval.get_max_queue_delay() > 3 * kCongestedDelay;
   return fit;
 }
 
@@ -88,7 +89,10 @@ void LinkFit::apply_result(TimePoint now) const {
   advance_evidence_time(now, result_, path.link.get_capacity(), replay_start_time, path.evidence_time);
   if (!is_accepted) return;
   path.evidence_time = std::max(path.evidence_time, replay_start_time);
-  if (result_.capacity < path.link.get_capacity()) path.link.get_queue().raise_backlog(now, get_standing_delay());
+  if (result_.capacity < path.link.get_capacity()) {
+    path.link.get_queue().raise_backlog(now, get_standing_delay());
+    if (is_congested_) path.evidence_time = now;
+  }
   set_link_capacity(now, path, path.link.limit_increase(now, result_.capacity));
 }
 

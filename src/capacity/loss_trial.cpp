@@ -16,9 +16,10 @@ constexpr int kMinLossyIntervals = 3;
 constexpr int kLossyWindowsPerTrial = 2;
 constexpr double kAcceptedLossDecay = 0.02;  // Per window.
 constexpr Duration kMinBacklogLimit = 2500us;
-constexpr Duration kBacklogRecoveryStep = 1ms;
+constexpr Duration kBacklogStep = 1ms;
 constexpr Duration kBacklogRecoveryInterval = 5s;
 constexpr Duration kMaxTrialTime = 2s;
+constexpr double kArrivalRateRatio = 0.97;
 constexpr Duration kMaxShallowQueueDelay = 24ms;
 
 }  // namespace
@@ -41,11 +42,8 @@ void LossTrial::update_path(TimePoint now, Path& path, Uplink& uplink) {
   } else if (window_.lossy_interval_count < kMinLossyIntervals ||
              !is_loss_unexplained(window_.packet_count, window_.lost_count)) {
     lossy_window_count_ = 0;
+    adjust_backlog_limit(now, path);
     accepted_loss_ratio_ += kAcceptedLossDecay * ((window_.lost_count / window_.packet_count) - accepted_loss_ratio_);
-    if (now - backlog_change_time_ >= kBacklogRecoveryInterval) {
-      backlog_change_time_ = now;
-      path.link.set_backlog_limit(path.link.get_backlog_limit() + kBacklogRecoveryStep);
-    }
   } else if (++lossy_window_count_ >= kLossyWindowsPerTrial && window_.lossy_arrival_span > 0us) {
     start_trial(now, path);
     next_start_time = now + initial_backlog_limit_;
@@ -83,6 +81,17 @@ void LossTrial::add_samples(const Path& path) {
   next_sample_index_ = samples.get_end_index();
 }
 
+// A shortened limit grows back slowly, and retreats when that brings a little loss.
+void LossTrial::adjust_backlog_limit(TimePoint now, Path& path) {
+  const Duration limit = path.link.get_backlog_limit();
+  if (limit == kPacedBacklog) return;
+  const bool is_lossy =
+      window_.lost_count >= (2 * accepted_loss_ratio_ * window_.packet_count) + kMinUnexplainedLostCount;
+  if (!is_lossy && now - backlog_change_time_ < kBacklogRecoveryInterval) return;
+  backlog_change_time_ = now;
+  path.link.set_backlog_limit(is_lossy ? std::max(kMinBacklogLimit, limit - kBacklogStep) : limit + kBacklogStep);
+}
+
 void LossTrial::start_trial(TimePoint now, Path& path) {
   is_running_ = true;
   lossy_window_count_ = 0;
@@ -91,9 +100,9 @@ void LossTrial::start_trial(TimePoint now, Path& path) {
   initial_backlog_limit_ = path.link.get_backlog_limit();
   hold_reported_capacity(path, now + kMaxTrialTime);
   const BitRate arrival_rate = BitRate::from_transfer(window_.lossy_byte_count, window_.lossy_arrival_span);
-  path.link.set_capacity(std::min(initial_capacity_, arrival_rate));
+  path.link.set_capacity(std::min(initial_capacity_, arrival_rate * kArrivalRateRatio));
   const Duration queue_delay = window_.lossy_queue_delay_sum / window_.lossy_interval_count;
-  path.link.set_backlog_limit(std::max(kMinBacklogLimit, std::min(queue_delay, initial_backlog_limit_) * 6 / 10));
+  path.link.set_backlog_limit(std::max(kMinBacklogLimit, std::min(queue_delay, initial_backlog_limit_) / 2));
   path.evidence_time = now;
   path.is_probe_requested = now - path.frame_send_time > kMinWindowLength;
 }

@@ -33,6 +33,7 @@ class LossTrial {
   };
 
   void add_samples(const Path& path);
+  void adjust_backlog_limit(TimePoint now, Path& path);
   void start_trial(TimePoint now, Path& path);
   void finish_trial(TimePoint now, Path& path);
 

@@ -11,9 +11,9 @@ constexpr Duration kMinOverflowTime = 70ms;
 constexpr double kMinOverflowPackets = 12;
 constexpr Duration kMinStandingTime = 300ms;
 constexpr Duration kMaxIntervalLength = 600ms;
-constexpr Duration kTestPause = 25ms;  // As a backlog: 15 ms more than pacing allows.
+constexpr Duration kTestPause = 30ms;  // As a backlog: 20 ms more than pacing allows.
 constexpr Duration kTestResultTime = 100ms;
-constexpr Duration kMinTestResponse = 5ms;
+constexpr Duration kMinTestResponse = 4ms;
 constexpr Duration kUplinkTestInterval = 1s;
 constexpr Duration kDrainMargin = 8ms;
 constexpr Duration kAttributionMargin = 100ms;
@@ -69,7 +69,7 @@ struct Diagnosis {
 Diagnosis diagnose_queue(const Uplink& uplink, const Path& queued_path, const SampleInterval& interval) {
   Diagnosis link{.delivery_rate =
                      BitRate::from_transfer(interval.get_passed_byte_count(), interval.get_arrival_span())};
-  if (queued_path.kind == PathKind::kLocal) return link;
+  if (queued_path.kind == PathKind::kLocal || !queued_path.is_measured) return link;
   const Duration shared_delay = std::max(interval.get_min_queue_delay() / 2, kCongestedDelay * 3 / 4);
   double sent_byte_count = interval.get_sent_byte_count();
   double passed_byte_count = interval.get_passed_byte_count();
@@ -86,7 +86,7 @@ Diagnosis diagnose_queue(const Uplink& uplink, const Path& queued_path, const Sa
     const SampleInterval other(*path, begin_index, end_index - 1);
     if (other.get_min_queue_delay() < shared_delay) return link;
     // An idle path may lead to the same site's standby, and share the link.
-    has_second_path |= path->bulk_send_time >= interval.get_start_time();
+    has_second_path |= path->is_measured && path->bulk_send_time >= interval.get_start_time();
     sent_byte_count += other.get_sent_byte_count();
     passed_byte_count += other.get_passed_byte_count();
   }
@@ -139,7 +139,7 @@ void start_drain_test(TimePoint now, Path& path, Uplink& uplink, const SampleInt
     uplink.drain_test_time = now;
   }
   (is_uplink ? uplink.bottleneck : path.link).get_queue().raise_backlog(now, kTestPause);
-  path.drain_test = {.queue_start_time = interval.get_start_time(), .pause_time = now};
+  path.drain_test = {.queue_start_time = interval.get_start_time(), .pause_time = now, .is_uplink = is_uplink};
 }
 
 void finish_drain_test(TimePoint now, Path& path, Uplink& uplink, TimePoint evidence_time) {
@@ -159,7 +159,8 @@ void finish_drain_test(TimePoint now, Path& path, Uplink& uplink, TimePoint evid
                             SampleInterval(path, pause_index, samples.get_end_index() - 1).get_min_queue_delay();
   if (response >= kMinTestResponse) {
     respond_to_overload(now, path, uplink, before);
-  } else {
+    (test.is_uplink ? uplink.bottleneck : path.link).hold_capacity(now);
+  } else if (!test.is_uplink || ++path.failed_drain_test_count % 2 == 0) {
     path.long_transit_minimum.reset_minimum(
         SampleInterval(path, first_index, samples.get_end_index() - 1).get_min_transit_time());
     path.evidence_time = test.pause_time;

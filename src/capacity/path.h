@@ -15,6 +15,7 @@ namespace viewcast {
 struct DrainTest {
   TimePoint queue_start_time;
   TimePoint pause_time;
+  bool is_uplink = false;
 };
 
 struct Path {
@@ -64,6 +65,8 @@ struct Path {
   std::optional<BitRate> held_capacity;  // Reported in place of a decrease that may still be undone.
   TimePoint hold_end_time;
   std::optional<DrainTest> drain_test;
+  int64_t failed_drain_test_count =
+      0;  // Of the uplink. Routes rarely change on all paths at once, so a test is repeated.
   LossTrial loss_trial;
 
   // Probing.

@@ -32,7 +32,7 @@ void SendLog::record_packet(TimePoint now, uint64_t packet_number, size_t wire_s
   if (uplink_log != nullptr) uplink_log->back().byte_count += wire_size;
 }
 
-const DelaySample* SendLog::add_sample(const ArrivalReport& report) {
+DelaySample* SendLog::add_sample(const ArrivalReport& report) {
   if (trains_.empty()) return nullptr;
   // Distances from the newest packet number are unaffected by its wrap.
   const uint64_t newest_number = trains_.back().first_packet_number + trains_.back().packet_count - 1;

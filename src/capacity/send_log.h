@@ -36,6 +36,7 @@ struct DelaySample {
   uint64_t train_index = 0;
   uint64_t sent_byte_count = 0;  // On the path, up to and including this packet.
   int64_t lost_count = 0;        // On the path, before this packet.
+  int64_t overflow_count = 0;    // Packets since the previous sample that a full queue dropped.
   bool is_downlink_contended = false;
 };
 
@@ -44,7 +45,7 @@ class SendLog {
   // `uplink_log` is null for a kLocal path.
   void record_packet(TimePoint now, uint64_t packet_number, size_t wire_size, Duration backlog, UplinkLog* uplink_log);
   // Returns null if the packet is not in the log, or is not newer than the last sample's.
-  const DelaySample* add_sample(const ArrivalReport& report);
+  DelaySample* add_sample(const ArrivalReport& report);
 
   [[nodiscard]] const RingBuffer<SentTrain>& get_trains() const { return trains_; }
   [[nodiscard]] const RingBuffer<DelaySample>& get_samples() const { return samples_; }

@@ -10,6 +10,8 @@ constexpr Duration kAcquisitionTime = 2s;
 constexpr int64_t kAcquisitionExchanges = 10;
 constexpr int64_t kTrustedExchanges = 3;
 constexpr Duration kDisagreementTime = 400ms;
+constexpr Duration kProbationTime = 10s;
+constexpr double kMaxLikelyAsymmetryUs = 11'000;
 constexpr Duration kEpochLength = 1s;
 constexpr int kEpochsPerPeriod = 8;
 constexpr double kMaxSkew = 1000e-6;
@@ -62,7 +64,7 @@ void PeerClock::record_inbound_packet(TimePoint now, TimePoint peer_send_time) {
   }
   ++exchange_count_;
   ++epoch_exchange_count_;
-  if (is_acquiring(now)) {
+  if (is_acquiring(now) || is_acquisition_refuted(now)) {
     acquire_offset(now);
   } else if (now - reference_time_ >= kEpochLength) {
     track_offset(now);
@@ -94,6 +96,12 @@ bool PeerClock::is_acquiring(TimePoint now) const {
   return now - start_time_ < kAcquisitionTime || exchange_count_ < kAcquisitionExchanges || disagreement_time_ != kNever;
 }
 
+// A queue that stood in one direction since the session opened is likelier than so asymmetric a route change.
+bool PeerClock::is_acquisition_refuted(TimePoint now) const {
+ return now - start_time_ < kProbationTime && std::abs(epoch_.get_asymmetry_us()) > kMaxLikelyAsymmetryUs &&
+ epoch_.get_round_trip_us() < least_round_trip_us_ - kMaxLikelyAsymmetryUs;
+}
+
 void PeerClock::shift_offset(TimePoint now, double shift_us) {
   offset_us_ = predict_offset_us(now) + shift_us;
   reference_time_ = now;
@@ -111,7 +119,8 @@ void PeerClock::acquire_offset(TimePoint now) {
 // The two directions report a route change at different times.
 if (exchange_count_ > kTrustedExchanges && std::abs(base_.get_asymmetry_us()) > kMinSparseStepUs) {
  if (disagreement_time_ == kNever) disagreement_time_ = now;
- if (now - disagreement_time_ < kDisagreementTime) return shift_offset(now, 0);
+ error_bound_us_ = std::abs(base_.get_asymmetry_us());
+if (now - disagreement_time_ < kDisagreementTime) return shift_offset(now, 0);
 }
 disagreement_time_ = kNever;
 shift_offset(now, base_.get_asymmetry_us());

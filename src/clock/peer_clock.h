@@ -45,7 +45,8 @@ class PeerClock {
 
   [[nodiscard]] double predict_offset_us(TimePoint time) const;
   [[nodiscard]] bool is_acquiring(TimePoint now) const;
-  void shift_offset(TimePoint now, double shift_us);
+  [[nodiscard]] bool is_acquisition_refuted(TimePoint now) const;
+void shift_offset(TimePoint now, double shift_us);
   void acquire_offset(TimePoint now);
   void track_offset(TimePoint now);
   void lower_base_delays(TimePoint now);

@@ -73,8 +73,8 @@ TEST_F(PeerClockTest, CorrectsAOneWayQueueThatStoodDuringTheFirstSeconds) {
   outbound_ms_ = 90;
   run_exchanges(4);
   outbound_ms_ = 40;
-  run_exchanges(1500);
-  EXPECT_LT(get_error_ms(), 2);
+  run_exchanges(0.6);
+  EXPECT_LT(run_exchanges(20), 1.5);
 }
 
 TEST_F(PeerClockTest, ExchangesThatStraddleAStepDoNotMoveAYoungEstimate) {
