@@ -12,7 +12,7 @@ class Acceptor {
  public:
   // When it is reached, the handshake whose initiator was silent longest is dropped.
   static constexpr size_t kMaxPendingCount = 1024;
-  // Limits the CPU time that unauthenticated senders can use to about a tenth of a core.
+  // Limits the CPU time that unauthenticated senders can use: each Hello costs a key exchange and a signature.
   static constexpr double kMaxHandshakesPerSecond = 500;
 
   Acceptor(SessionContext& context, const Dialer& dialer) : context_(context), dialer_(dialer) {}
