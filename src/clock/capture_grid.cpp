@@ -28,7 +28,7 @@ TimePoint find_nearest_tick(TimePoint tick_time, float frames_per_second, TimePo
 }
 
 CaptureGrid::CaptureGrid(TimePoint now, float frames_per_second, uint32_t grid_id)
-    : frames_per_second_(frames_per_second), phase_{.grid_id = grid_id, .creation_time = now, .tick_time = now} {}
+    : phase_{.grid_id = grid_id, .creation_time = now, .tick_time = now, .frames_per_second = frames_per_second} {}
 
 bool CaptureGrid::merge_phase(TimePoint now, const GridPhase& phase) {
   const Duration age_difference = get_age(now, phase) - get_age(now, phase_);
@@ -65,12 +65,12 @@ Duration CaptureGrid::steer_phase(TimePoint now, std::span<const GridPhase> neig
 
 GridPhase CaptureGrid::get_phase(TimePoint now) const {
   GridPhase phase = phase_;
-  phase.tick_time = find_nearest_tick(phase_.tick_time, frames_per_second_, now);
+  phase.tick_time = find_nearest_tick(phase_.tick_time, phase_.frames_per_second, now);
   return phase;
 }
 
 Duration CaptureGrid::get_tick_offset(TimePoint time) const {
-  return time - find_nearest_tick(phase_.tick_time, frames_per_second_, time);
+  return time - find_nearest_tick(phase_.tick_time, phase_.frames_per_second, time);
 }
 
 }  // namespace viewcast

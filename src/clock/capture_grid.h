@@ -15,7 +15,7 @@ namespace viewcast {
 // The tick_time + n / frames_per_second, for an integer n, that is nearest to `time`.
 TimePoint find_nearest_tick(TimePoint tick_time, float frames_per_second, TimePoint time);
 
-// Every GridPhase in this interface is on the local clock.
+// Every GridPhase in this interface is on the local clock, and has the grid's frame rate.
 class CaptureGrid {
  public:
   static constexpr Duration kSteerInterval = 250ms;
@@ -33,7 +33,6 @@ class CaptureGrid {
   [[nodiscard]] Duration get_tick_offset(TimePoint time) const;
 
  private:
-  float frames_per_second_;
   GridPhase phase_;
 };
 

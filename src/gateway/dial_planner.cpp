@@ -7,9 +7,9 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kPlanInterval = 1s;
-constexpr Duration kDemandLifetime = 30s;
-constexpr size_t kMaxDemandedSiteCount = 128;
-constexpr size_t kNearestSiteCount = 16;
+constexpr Duration kDemandLifetime = 5s;
+constexpr size_t kMaxDemandedSiteCount = 8;
+constexpr size_t kNearestSiteCount = 12;
 constexpr Duration kExplorationInterval = 3s;
 
 }  // namespace
@@ -31,9 +31,9 @@ DialPlanner::DialPlanner(GatewayContext& context, const SiteDirectory& directory
       exploration_timer_(kExplorationInterval) {}
 
 void DialPlanner::request_site(TimePoint now, SiteId site) {
-  if (demand_expiry_times_.size() >= kMaxDemandedSiteCount && !demand_expiry_times_.contains(site)) return;
-  const bool is_new = demand_expiry_times_.insert_or_assign(site, now + kDemandLifetime).second;
-  if (is_new && !dialed_sites_.contains(site)) plan_timer_.expire_now();
+  // A demand is not renewed, so a site that cannot be reached or is of no use yields its slot to the next one.
+  if (demand_expiry_times_.size() >= kMaxDemandedSiteCount || dialed_sites_.contains(site)) return;
+  if (demand_expiry_times_.try_emplace(site, now + kDemandLifetime).second) plan_timer_.expire_now();
 }
 
 void DialPlanner::advance(TimePoint now) {

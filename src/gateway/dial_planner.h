@@ -2,7 +2,7 @@
 //
 // In a space of up to kMaxPlannedSiteCount other sites it dials all. In a larger one it dials
 // - a random subset of about that size, chosen by a hash of the pair, so that both sides choose alike;
-// - sites on demand, for kDemandLifetime, and sites whose link is in use;
+// - up to kMaxDemandedSiteCount sites on demand, and sites whose link is in use;
 // - the kNearestSiteCount nearest sites that it has met, and one further site at a time in order to meet more.
 // A standby dials the same subset, and the sites to which the active gateway has links.
 #pragma once
@@ -17,7 +17,7 @@
 
 namespace viewcast {
 
-inline constexpr size_t kMaxPlannedSiteCount = 96;
+inline constexpr size_t kMaxPlannedSiteCount = 72;
 
 // Symmetric in its first two arguments. `other_site_count` excludes the own site.
 bool is_pair_planned(SiteId first_site, SiteId second_site, size_t other_site_count);

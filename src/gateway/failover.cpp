@@ -100,11 +100,12 @@ void Failover::advance_stop(TimePoint now) {
     drain_end_time_ = now;
     return;
   }
-  const bool has_successor = std::ranges::any_of(std::views::values(election_.get_siblings()), [](const auto& sibling) {
-    return sibling.is_candidate() && sibling.state.is_caught_up;
-  });
-  const bool has_siblings = context_.config.site_gateways.size() > 1;
-  if (!has_successor && has_siblings && now < *stop_request_time_ + kMaxHandoverWait) return;
+  const auto siblings = std::views::values(election_.get_siblings());
+  const bool has_candidate = std::ranges::any_of(siblings, &Election::Sibling::is_candidate);
+  const bool has_successor = std::ranges::any_of(
+      siblings, [](const Election::Sibling& sibling) { return sibling.is_candidate() && sibling.state.is_caught_up; });
+  if (has_candidate && !has_successor && now < *stop_request_time_ + kMaxHandoverWait) return;
+  is_site_leaving_ = !has_candidate;
   send_forest_replica(now, true);
   context_.is_draining = true;
   drain_end_time_ = now + std::min(context_.config.deadline + kDrainMargin, kMaxDrainTime);

@@ -35,6 +35,8 @@ class Failover {
   [[nodiscard]] TimePoint get_next_time() const { return poll_timer_.get_next_time(); }
   [[nodiscard]] bool is_stopping() const { return stop_request_time_.has_value(); }
   [[nodiscard]] bool is_drained(TimePoint now) const { return now >= drain_end_time_; }
+  // True once, when the site's last gateway starts to drain.
+  bool take_site_departure() { return std::exchange(is_site_leaving_, false); }
   [[nodiscard]] TimePoint get_predecessor_time() const { return election_.get_predecessor_time(); }
   [[nodiscard]] bool is_any_sibling_unheard() const { return election_.is_any_sibling_unheard(); }
   [[nodiscard]] bool is_sibling_active(PeerId peer) const;
@@ -65,6 +67,7 @@ class Failover {
 
   std::optional<TimePoint> stop_request_time_;
   TimePoint drain_end_time_ = kNever;
+  bool is_site_leaving_ = false;
 };
 
 }  // namespace viewcast

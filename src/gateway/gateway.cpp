@@ -49,10 +49,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     const GatewayRole role = parts_.failover.advance_election(now);
     if (role != context_.role) change_role(now, role);
     if (parts_.failover.is_drained(now)) return stop_gateway(now);
-    if (context_.is_draining && !has_left_ && config_.site_gateways.size() <= 1) {
-      has_left_ = true;
-      parts_.membership.leave_space(now);
-    }
+    if (parts_.failover.take_site_departure()) parts_.membership.leave_space(now);
 
     parts_.neighbors.advance(now);
     parts_.cameras.advance(now, parts_.failover.is_any_sibling_unheard());
@@ -274,7 +271,6 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   std::function<void(TimePoint, const FrameInfo&)> frame_observer_;
   std::optional<TimePoint> start_time_;
   uint64_t takeover_count_ = 0;
-  bool has_left_ = false;
   bool is_stopped_ = false;
 };
 

@@ -23,7 +23,9 @@ std::vector<SiteStatus> collect_sites(const GatewayContext& context, const Gatew
     sites.push_back({.site = site,
                      .site_name = entry.record.layout.site_name,
                      .camera_count = entry.record.layout.cameras.size(),
-                     .link = parts.neighbors.get_link_status(site)});
+                     .link = parts.neighbors.get_link_status(site),
+                     .frames_per_second = entry.record.frames_per_second,
+                     .deadline = entry.record.deadline});
   }
   return sites;
 }

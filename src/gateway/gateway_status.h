@@ -45,8 +45,12 @@ struct SiteStatus {
   std::string site_name;
   size_t camera_count = 0;
   std::optional<LinkStatus> link;  // Empty without a working direct path.
+  float frames_per_second = 0;
+  Duration deadline{};
 
-  static auto tie_fields(auto& self) { return std::tie(self.site, self.site_name, self.camera_count, self.link); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.site, self.site_name, self.camera_count, self.link, self.frames_per_second, self.deadline);
+  }
 };
 
 struct ViewerStatus {

@@ -40,7 +40,7 @@ void GridService::remove_peer(PeerId peer) {
 
 void GridService::receive_phase(TimePoint now, PeerId peer, ByteSpan bytes) {
   const auto phase = context_.parse_message<GridPhase>(bytes);
-  if (!phase) return;
+  if (!phase || phase->frames_per_second != context_.config.frames_per_second) return;
   peer_phases_[peer] = *phase;
   is_grid_changed_ |= grid_.merge_phase(now, translate_phase(now, peer, *phase));
   // A sibling that started at the same time knows no more than this gateway.
@@ -67,7 +67,8 @@ GridPhase GridService::translate_phase(TimePoint now, PeerId peer, const GridPha
   const TimePoint tick_time = find_nearest_tick(phase.tick_time, context_.config.frames_per_second, now - clock_offset);
   return {.grid_id = phase.grid_id,
           .creation_time = phase.creation_time + clock_offset,
-          .tick_time = transport.to_local_time(peer, tick_time)};
+          .tick_time = transport.to_local_time(peer, tick_time),
+          .frames_per_second = phase.frames_per_second};
 }
 
 // The active gateway steers by the other sites, and a standby by the active gateway.

@@ -25,7 +25,10 @@ ByteVector encode_space_layout(const SiteDirectory& directory) {
 Membership::Membership(GatewayContext& context, uint64_t seed)
     : context_(context),
       random_(seed),
-      directory_({.layout = context.config.layout, .addresses = context.config.public_addresses}),
+      directory_({.layout = context.config.layout,
+                  .addresses = context.config.public_addresses,
+                  .frames_per_second = context.config.frames_per_second,
+                  .deadline = context.config.deadline}),
       published_digest_(directory_.get_digest()),
       publish_timer_(kPublishInterval) {}
 

@@ -12,6 +12,15 @@ std::string describe_role(const GatewayStatus& status) {
   return status.is_active ? fmt::format("active, term {}", status.term) : "standby";
 }
 
+std::string describe_site(const SiteStatus& site, const GatewayStatus& status) {
+  std::string text = site.link ? fmt::format("linked to gateway {}", site.link->gateway_index) : "no direct link";
+  if (site.frames_per_second != status.frames_per_second || site.deadline != status.deadline) {
+    text += fmt::format("; its [space] differs: frames_per_second = {}, deadline_ms = {}", site.frames_per_second,
+                        to_milliseconds(site.deadline));
+  }
+  return text;
+}
+
 std::string describe_camera(const CameraStatus& camera) {
   if (!camera.is_connected) return "not connected";
   if (camera.is_off_grid) return "off the capture grid";
@@ -31,8 +40,7 @@ std::vector<std::string> StatusLog::describe_changes(const GatewayStatus& status
                  sibling.is_alive ? "up" : "down");
   }
   for (const SiteStatus& site : status.sites) {
-    record_state(fmt::format("site {}", site.site_name),
-                 site.link ? fmt::format("linked to gateway {}", site.link->gateway_index) : "no direct link");
+    record_state(fmt::format("site {}", site.site_name), describe_site(site, status));
   }
   for (const CameraStatus& camera : status.cameras) {
     record_state(fmt::format("camera {}/{}", status.site_name, camera.camera_index), describe_camera(camera));

@@ -36,8 +36,11 @@ struct GridPhase {
   uint32_t grid_id = 0;
   TimePoint creation_time;
   TimePoint tick_time;
+  float frames_per_second = 0;
 
-  static auto tie_fields(auto& self) { return std::tie(self.grid_id, self.creation_time, self.tick_time); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.grid_id, self.creation_time, self.tick_time, self.frames_per_second);
+  }
 };
 
 // What a site announces about itself. Only that site raises the version.
@@ -46,8 +49,12 @@ struct SiteRecord {
   bool has_left = false;
   SiteLayout layout;
   std::vector<SocketAddress> addresses;
+  float frames_per_second = 0;
+  Duration deadline{};
 
-  static auto tie_fields(auto& self) { return std::tie(self.version, self.has_left, self.layout, self.addresses); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.version, self.has_left, self.layout, self.addresses, self.frames_per_second, self.deadline);
+  }
 };
 
 // Equal for two gateways that hold the same records.

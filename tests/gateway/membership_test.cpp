@@ -36,7 +36,8 @@ class MembershipTest : public testing::Test {
   }
 
   ScriptedPeer& connect_camera(size_t site_index) {
-    return network.connect_peer(*nodes.at(site_index), {.role = Role::kCamera, .site_name = make_site_name(site_index)});
+    return network.connect_peer(*nodes.at(site_index),
+                                {.role = Role::kCamera, .site_name = make_site_name(site_index)});
   }
 
   // A tick that the camera was told, in true time.
@@ -156,6 +157,20 @@ TEST_F(MembershipTest, RestartOfAnySiteLeavesTheTicksInPhase) {
     EXPECT_LT(get_phase_distance(original_tick, get_true_tick(camera)), 2ms) << "site " << index;
     network.run_for(3s);
   }
+}
+
+TEST_F(MembershipTest, SiteWithAnotherFrameRateDoesNotMoveTheTicks) {
+  start_site(0, 0);
+  const ScriptedPeer& camera = connect_camera(0);
+  network.run_for(2s);
+  const TimePoint original_tick = get_true_tick(camera);
+  GatewayConfig config = make_config(1);
+  config.peers = {{.addresses = {make_address(0, 0)}}};
+  config.frames_per_second = 24;
+  network.start_gateway(1, config);
+  network.run_for(5s);
+  EXPECT_LT(get_phase_distance(original_tick, get_true_tick(camera)), 100us);
+  EXPECT_EQ(nodes[0]->get_status().sites.at(0).frames_per_second, 24);
 }
 
 TEST(DialPlannerTest, PlannedPairsAreSymmetricAndBoundedInALargeSpace) {

@@ -70,6 +70,8 @@ TEST(StatusLogTest, OnlyChangesAreLogged) {
   EXPECT_THAT(log.describe_changes(status), ElementsAre("role: standby", "site lon: no direct link"));
   status.sites[0].link = LinkStatus{.gateway_index = 1};
   EXPECT_THAT(log.describe_changes(status), ElementsAre("site lon: linked to gateway 1"));
+  status.sites[0].frames_per_second = 30;
+  EXPECT_THAT(log.describe_changes(status), ElementsAre(HasSubstr("differs: frames_per_second = 30")));
 }
 
 }  // namespace
