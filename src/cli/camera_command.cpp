@@ -1,6 +1,7 @@
 #include "base/error.h"
 #include "cli/client_options.h"
 #include "testbed/figure_source.h"
+#include "volumetric/figure_camera.h"
 
 namespace viewcast {
 namespace {
@@ -9,13 +10,16 @@ struct CameraArguments {
   testbed::ClientOptions client;
   bool films_figure = false;
   std::filesystem::path layout_file;
+  int image_height = FigureCamera::kDefaultImageHeight;
 };
 
 void run_camera(const CameraArguments& arguments) {
-  if (!arguments.layout_file.empty()) testbed::run_figure_camera(arguments.client, arguments.layout_file);
+  if (!arguments.layout_file.empty())
+    testbed::run_figure_camera(arguments.client, arguments.layout_file, arguments.image_height);
   if (arguments.client.scenario_file.empty()) throw InputError("camera needs --scenario, or --figure with --layout");
-  testbed::run_scenario_camera(
-      arguments.client, arguments.films_figure ? testbed::create_figure_source : testbed::PayloadSourceFactory());
+  testbed::run_scenario_camera(arguments.client, arguments.films_figure
+                                                     ? testbed::make_figure_factory(arguments.image_height)
+                                                     : testbed::PayloadSourceFactory());
 }
 
 const CommandRegistration kRegistration([](CLI::App& application) {
@@ -28,6 +32,10 @@ const CommandRegistration kRegistration([](CLI::App& application) {
       ->add_option("--layout", arguments->layout_file, "With --figure: the gateway file that holds this camera's pose")
       ->needs(figure)
       ->excludes(scenario);
+  command->add_option("--image-height", arguments->image_height, "With --figure: the rows of the camera's sensor")
+      ->capture_default_str()
+      ->check(CLI::Range(FigureCamera::kMinImageHeight, FigureCamera::kMaxImageHeight))
+      ->needs(figure);
   command->callback([arguments] { run_camera(*arguments); });
 });
 

@@ -19,8 +19,8 @@ constexpr size_t kMinPaddingSize = 16;
 
 class FigureSource final : public workload::PayloadSource {
  public:
-  FigureSource(const SiteLayout& site, size_t camera_index, uint64_t seed)
-      : camera_(site, site.cameras.at(camera_index)), padding_source_(seed) {}
+  FigureSource(const SiteLayout& site, size_t camera_index, int image_height, uint64_t seed)
+      : camera_(site, site.cameras.at(camera_index), image_height), padding_source_(seed) {}
 
   ByteSpan generate_payload(Duration capture_time, size_t target_size, bool is_keyframe) override {
     payload_ = camera_.capture_payload(to_seconds(capture_time), target_size - std::min(target_size, kMinPaddingSize));
@@ -38,15 +38,16 @@ class FigureSource final : public workload::PayloadSource {
 
 }  // namespace
 
-std::unique_ptr<workload::PayloadSource> create_figure_source(const scenario::Scenario& scenario,
-                                                              const std::string& stream_name) {
-  const scenario::Site& site = scenario.sites.at(scenario.find_source_site(stream_name).value());
-  return std::make_unique<FigureSource>(scenario::make_site_layout(site),
-                                        parse_stream_name(stream_name).value().camera_index,
-                                        scenario::derive_seed(scenario, "padding " + stream_name));
+PayloadSourceFactory make_figure_factory(int image_height) {
+  return [image_height](const scenario::Scenario& scenario, const std::string& stream_name) {
+    const scenario::Site& site = scenario.sites.at(scenario.find_source_site(stream_name).value());
+    return std::make_unique<FigureSource>(scenario::make_site_layout(site),
+                                          parse_stream_name(stream_name).value().camera_index, image_height,
+                                          scenario::derive_seed(scenario, "padding " + stream_name));
+  };
 }
 
-void run_figure_camera(const ClientOptions& options, const std::filesystem::path& gateway_file) {
+void run_figure_camera(const ClientOptions& options, const std::filesystem::path& gateway_file, int image_height) {
   const SiteLayout site = load_gateway_file(gateway_file).gateway.layout;
   const Identity identity = Credential::load_file(options.credential_file).get_identity();
   const auto layout = std::ranges::find(site.cameras, identity.index, &CameraLayout::camera_index);
@@ -55,7 +56,7 @@ void run_figure_camera(const ClientOptions& options, const std::filesystem::path
     throw InputError(fmt::format("{}: {} is not among the [[cameras]] of {}", options.credential_file,
                                  format_identity(identity), gateway_file.string()));
   }
-  FigureCamera camera(site, *layout);
+  FigureCamera camera(site, *layout, image_height);
   Publisher publisher({options.gateway_addresses, options.credential_file});
   while (true) {
     const int64_t tick_time_us = publisher.take_tick_us();

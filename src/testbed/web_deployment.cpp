@@ -3,10 +3,15 @@
 #include <fmt/core.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <cmath>
+
 #include "base/error.h"
 #include "base/file_descriptor.h"
 #include "runtime/address_text.h"
 #include "runtime/native_address.h"
+#include "testbed/testbed.h"
+#include "volumetric/figure_camera.h"
 
 namespace viewcast::testbed {
 namespace {
@@ -26,6 +31,17 @@ bool can_listen_on_localhost(int gateway_count) {
     if (bind(listener.get(), &address.generic, sizeof(address.ipv4)) != 0) return false;
   }
   return true;
+}
+
+// A frame's cost is about proportional to its area. All cameras together get kCpuShare of the cores.
+int choose_image_height(const scenario::Scenario& scenario) {
+  constexpr double kCpuShare = 0.1;
+  constexpr double kDefaultFrameCpuSeconds = 1e-3;
+  double demand_cores = kDefaultFrameCpuSeconds;
+  for (const scenario::Site& site : scenario.sites)
+    demand_cores += site.camera_count * scenario.stream.fps * kDefaultFrameCpuSeconds;
+  const double scale = std::sqrt(kCpuShare * static_cast<double>(count_available_cores()) / demand_cores);
+  return static_cast<int>(FigureCamera::kDefaultImageHeight * std::clamp(scale, 0.25, 1.0));
 }
 
 }  // namespace
@@ -50,7 +66,8 @@ DeploymentHooks make_web_hooks(const scenario::Scenario& scenario, const std::st
     fmt::print("Viewer:    {0}/\nDashboard: {0}/dashboard\n\n", http.site_urls.front());
     static_cast<void>(std::fflush(stdout));
   };
-  return {.edit_gateway_file = add_listener, .camera_arguments = {"--figure"}};
+  return {.edit_gateway_file = add_listener,
+          .camera_arguments = {"--figure", "--image-height", std::to_string(choose_image_height(scenario))}};
 }
 
 }  // namespace viewcast::testbed

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <cstring>
 
 #include "base/error.h"
 
@@ -114,21 +115,21 @@ float get_illumination(const Vector3f& normal) {
   return std::min(1.0F, 0.42F + (0.08F * normal.y()) + (0.6F * std::max(key, 0.0F)) + (0.42F * std::max(fill, 0.0F)));
 }
 
-// Each background pixel takes the colour of the nearest foreground pixel of its row within kPaddingPixels.
+// Each run of background pixels in a row takes the colours of its foreground neighbours, up to its middle.
 void pad_foreground(const DepthImage& image, std::vector<uint8_t>& colors) {
-  constexpr int kPaddingPixels = 8;
-  const int width = image.camera.width;
+  const auto fill_pixels = [&](size_t begin, size_t end, size_t source) {
+    const std::array color = {colors[3 * source], colors[(3 * source) + 1], colors[(3 * source) + 2]};
+    for (size_t pixel = begin; pixel < end; ++pixel) std::memcpy(&colors[3 * pixel], color.data(), color.size());
+  };
+  constexpr size_t kPaddingPixels = 8;
+  const auto width = static_cast<size_t>(image.camera.width);
   for (size_t row = 0; row < image.depths.size(); row += width) {
-    const auto is_background = [&](int x) { return x >= 0 && x < width && image.depths[row + x] == 0; };
-    for (int x = 0; x < width; ++x) {
-      if (is_background(x)) continue;
-      for (const int step : {-1, 1}) {
-        for (int distance = 1; distance <= kPaddingPixels && is_background(x + (step * distance)); ++distance) {
-          // Leftward padding stops halfway to the previous foreground pixel, which has already padded rightward.
-          if (step < 0 && x >= 2 * distance && !is_background(x - (2 * distance)) && distance > 1) break;
-          std::copy_n(&colors[3 * (row + x)], 3, &colors[3 * (row + x + (static_cast<ptrdiff_t>(step) * distance))]);
-        }
-      }
+    for (size_t begin = row, end = row; begin < row + width; begin = ++end) {
+      while (end < row + width && image.depths[end] == 0) ++end;
+      if (end == begin) continue;
+      const size_t padding = std::min(kPaddingPixels, (end - begin + 1) / 2);
+      if (begin > row) fill_pixels(begin, begin + padding, begin - 1);
+      if (end < row + width) fill_pixels(end - padding, end, end);
     }
   }
 }

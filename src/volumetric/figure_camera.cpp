@@ -6,8 +6,12 @@
 
 namespace viewcast {
 
-FigureCamera::FigureCamera(SiteLayout site, const CameraLayout& camera)
-    : site_(std::move(site)), camera_(camera), encoder_(std::make_unique<PayloadEncoder>()) {}
+FigureCamera::FigureCamera(SiteLayout site, const CameraLayout& camera, int max_image_height)
+    : site_(std::move(site)),
+      camera_(camera),
+      encoder_(std::make_unique<PayloadEncoder>()),
+      max_image_height_(max_image_height),
+      image_height_(max_image_height) {}
 
 FigureCamera::~FigureCamera() = default;
 
@@ -19,7 +23,7 @@ ByteVector FigureCamera::capture_payload(double time_seconds, size_t max_size) {
     const DepthImage image = render_depth(PinholeCamera::from_layout(camera_, image_height_), capsules);
     ByteVector payload = encoder_->encode_payload(image, shade_image(image, capsules));
     if (payload.size() <= max_size || image_height_ == kMinImageHeight) {
-      if (payload.size() * 4 < max_size * 3) image_height_ = std::min(image_height_ + 1, kMaxImageHeight);
+      if (payload.size() * 4 < max_size * 3) image_height_ = std::min(image_height_ + 1, max_image_height_);
       return payload;
     }
     image_height_ = std::max(image_height_ * 7 / 8, kMinImageHeight);

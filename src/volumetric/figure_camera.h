@@ -13,20 +13,22 @@ class PayloadEncoder;
 class FigureCamera {
  public:
   static constexpr int kMinImageHeight = 16;
-  static constexpr int kMaxImageHeight = 360;
+  static constexpr int kDefaultImageHeight = 360;
+  static constexpr int kMaxImageHeight = 1080;
 
-  FigureCamera(SiteLayout site, const CameraLayout& camera);
+  FigureCamera(SiteLayout site, const CameraLayout& camera, int max_image_height = kDefaultImageHeight);
   ~FigureCamera();
 
   // Cameras of one site show the same pose if they pass the same `time_seconds`. The resolution follows `max_size`:
-  // the result exceeds it only at kMinImageHeight, where a payload has about 800 bytes.
+  // the result exceeds it only at kMinImageHeight.
   ByteVector capture_payload(double time_seconds, size_t max_size);
 
  private:
   SiteLayout site_;
   CameraLayout camera_;
   std::unique_ptr<PayloadEncoder> encoder_;
-  int image_height_ = kMaxImageHeight;
+  int max_image_height_;
+  int image_height_;
 };
 
 }  // namespace viewcast
