@@ -4,9 +4,9 @@ import { OrbitControls } from "three/addons/controls/OrbitControls.js";
 import type { SiteLayout } from "viewcast";
 import { createElement, getElement } from "../dom.js";
 
-const TOUR_RADIANS_PER_SECOND = 0.07;
+const TOUR_RADIANS_PER_SECOND = 0.05;
 const FLIGHT_TIME_CONSTANT_SECONDS = 0.3;
-const CLOSE_UP_DISTANCE = 3.4;
+const CLOSE_UP_DISTANCE = 4;
 
 interface Pose {
   position: THREE.Vector3;
@@ -72,7 +72,7 @@ export class Navigation {
     return this.#getPoseFacing(
       this.#center.clone().addScaledVector(direction, this.#radius),
       direction,
-      Math.max(1.1 * this.#radius, 4),
+      Math.max(1.38 * this.#radius, 4),
     );
   }
 
@@ -92,7 +92,7 @@ export class Navigation {
         .clone()
         .addScaledVector(direction, -distance)
         .setY(floorPoint.y + 1.3 + 0.2 * distance),
-      target: floorPoint.clone().setY(floorPoint.y + 1.05),
+      target: floorPoint.clone().setY(floorPoint.y + 1.15),
     };
   }
 }

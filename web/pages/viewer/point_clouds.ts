@@ -36,7 +36,7 @@ export class PointCloudLayer extends THREE.Group {
           pixelsPerRadian: { value: 0 },
           pointSpacing: { value: 0 },
           isReflection: { value: isReflection },
-          floorColor: { value: new THREE.Vector3(0.08, 0.115, 0.19) },
+          floorColor: { value: new THREE.Vector3(0.05, 0.07, 0.13) },
         },
       }),
   );

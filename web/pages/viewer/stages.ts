@@ -3,7 +3,7 @@ import * as THREE from "three";
 import type { CameraLayout, SiteLayout } from "viewcast";
 import type { StreamState } from "./view_state.js";
 
-const FLOOR_SIZE = 200;
+const FLOOR_RADIUS = 24;
 const STAGE_RADIUS = 1.5;
 const FRUSTUM_DEPTH = 0.06;
 const STATE_COLORS = { unranked: 0x2c3854, joining: 0xffc45c, granted: 0x4fdca4, refused: 0xff7085 };
@@ -15,7 +15,7 @@ function paintTexture(
 ): THREE.Texture {
   const canvas = Object.assign(document.createElement("canvas"), { width, height });
   paint(canvas.getContext("2d") as CanvasRenderingContext2D);
-  return Object.assign(new THREE.CanvasTexture(canvas), { colorSpace: THREE.SRGBColorSpace, anisotropy: 8 });
+  return Object.assign(new THREE.CanvasTexture(canvas), { colorSpace: THREE.SRGBColorSpace });
 }
 
 function paintStageLight(context: CanvasRenderingContext2D): void {
@@ -34,20 +34,16 @@ function paintStageLight(context: CanvasRenderingContext2D): void {
   context.fillRect(0, 0, 512, 512);
 }
 
-// Drawn first and without depth, so that the dancers' reflections below it stay visible.
-function createFloor(): THREE.Mesh {
-  const map = paintTexture(128, 128, (context) => {
-    context.fillStyle = "#1d2842";
-    context.fillRect(0, 0, 128, 128);
-    context.fillStyle = "#0f1524";
-    context.fillRect(1, 1, 126, 126);
-  });
-  map.wrapS = map.wrapT = THREE.RepeatWrapping;
-  map.repeat.setScalar(FLOOR_SIZE);
-  const geometry = new THREE.PlaneGeometry(FLOOR_SIZE, FLOOR_SIZE, 20, 20).rotateX(-Math.PI / 2);
-  return Object.assign(new THREE.Mesh(geometry, new THREE.MeshBasicMaterial({ map, depthWrite: false })), {
-    renderOrder: -1,
-  });
+// Short lines, because a software renderer shades a textured floor too slowly, and clips long lines wrongly.
+function createFloor(): THREE.LineSegments {
+  const points: THREE.Vector3[] = [];
+  for (let x = -FLOOR_RADIUS; x <= FLOOR_RADIUS; ++x) {
+    for (let z = -FLOOR_RADIUS; z < FLOOR_RADIUS; ++z) {
+      points.push(new THREE.Vector3(x, 0, z), new THREE.Vector3(x, 0, z + 1));
+      points.push(new THREE.Vector3(z, 0, x), new THREE.Vector3(z + 1, 0, x));
+    }
+  }
+  return new THREE.LineSegments(new THREE.BufferGeometry().setFromPoints(points), new THREE.LineBasicMaterial({ color: 0x18213a }));
 }
 
 function createLabel(text: string): THREE.Sprite {

@@ -9,11 +9,12 @@ import { StageLayer } from "./stages.js";
 import { ViewState } from "./view_state.js";
 
 const BACKGROUND_COLOR = 0x090c15;
+const VERTICAL_FOV_DEGREES = 46;
 const VIEWPOINT_INTERVAL_MS = 1000 / 30;
 const PANEL_INTERVAL_MS = 200;
 
 const canvas = getElement("scene");
-const camera = new THREE.PerspectiveCamera(55, 1, 0.1, 200);
+const camera = new THREE.PerspectiveCamera(VERTICAL_FOV_DEGREES, 1, 0.1, 200);
 // WebXR poses are relative to the camera's parent, which puts the headset where the desktop viewpoint was.
 const cameraRig = new THREE.Group().add(camera);
 const navigation = new Navigation(camera, canvas);
@@ -73,7 +74,7 @@ function resizeCanvas(renderer: THREE.WebGLRenderer): void {
   renderer.setPixelRatio(Math.min(devicePixelRatio, 2));
   renderer.setSize(innerWidth, innerHeight, false);
   camera.aspect = innerWidth / innerHeight;
-  camera.fov = 55;
+  camera.fov = VERTICAL_FOV_DEGREES;
   camera.updateProjectionMatrix();
 }
 
@@ -81,7 +82,7 @@ function startRendering(): void {
   const renderer = new THREE.WebGLRenderer({ canvas, antialias: true });
   const scene = new THREE.Scene().add(cameraRig, stages, clouds);
   scene.background = new THREE.Color(BACKGROUND_COLOR);
-  scene.fog = new THREE.Fog(BACKGROUND_COLOR, 8, 32);
+  scene.fog = new THREE.Fog(BACKGROUND_COLOR, 8, 30);
   resizeCanvas(renderer);
   addEventListener("resize", () => resizeCanvas(renderer));
   let previousTimeMs = performance.now();
