@@ -119,6 +119,7 @@ std::string format_plots(const scenario::Scenario& scenario, const history::RunH
   std::vector<PlotSeries> latency_series = make_latency_series(seconds);
   latency_series.push_back({"deadline", {{0, scenario.deadline_ms}, {scenario.duration_s, scenario.deadline_ms}}});
   std::vector<PlotBar> rank_bars;
+  rank_bars.reserve(scores.delivery_by_rank.size());
   for (const double share : scores.delivery_by_rank)
     rank_bars.push_back({fmt::format("rank {}", rank_bars.size() + 1), share});
 

@@ -33,6 +33,8 @@ void BrowserOutbox::push_frame(const FrameInfo& info, ByteVector bytes, TimePoin
 void BrowserOutbox::receive_acknowledgment(TimePoint now, const BridgeAcknowledgment& acknowledgment) {
   clock_.add_sample(now, acknowledgment.send_time);
   acknowledged_size_ = std::clamp(acknowledgment.received_size, acknowledged_size_, sent_size_);
+  while (!frames_in_flight_.empty() && frames_in_flight_.front().first <= acknowledged_size_)
+    frames_in_flight_.pop_front();
 }
 
 std::optional<ByteVector> BrowserOutbox::take_message(TimePoint now) {
@@ -50,6 +52,8 @@ std::optional<ByteVector> BrowserOutbox::take_message(TimePoint now) {
 }
 
 std::optional<ByteVector> BrowserOutbox::take_frame_message(TimePoint now) {
+  if (!frames_in_flight_.empty() && now - frames_in_flight_.front().second > kMaxAcknowledgmentDelay)
+    return std::nullopt;
   const auto frame = std::ranges::min_element(frames_, {}, [&](const QueuedFrame& candidate) {
     return std::pair(std::ranges::find(ranking_, candidate.info.stream), candidate.info.capture_time);
   });
@@ -59,6 +63,7 @@ std::optional<ByteVector> BrowserOutbox::take_frame_message(TimePoint now) {
   ByteVector message = encode_bridge_message(BridgeMessageType::kFrame, encode_message(header), frame->bytes);
   queued_size_ -= frame->bytes.size();
   frames_.erase(frame);
+  frames_in_flight_.emplace_back(sent_size_ + message.size(), now);
   return message;
 }
 

@@ -17,6 +17,8 @@ class BrowserOutbox {
  public:
   static constexpr size_t kMaxQueuedSize = 4 * size_t{kMaxFrameSize};
   static constexpr size_t kMaxQueuedFrameCount = 1024;
+  // While a frame is unacknowledged for longer, further frames would only age in the browser's queue.
+  static constexpr Duration kMaxAcknowledgmentDelay = 150ms;
 
   void push_hello(const BridgeHello& hello);
   void push_state(Topic topic, ByteSpan value);
@@ -50,6 +52,8 @@ class BrowserOutbox {
   size_t queued_size_ = 0;
   std::vector<StreamId> ranking_;
   BrowserClock clock_;
+  // sent_size_ after each unacknowledged frame, and its send time. Bounded by kBridgeWindowSize.
+  std::deque<std::pair<uint64_t, TimePoint>> frames_in_flight_;
   uint64_t sent_size_ = 0;
   uint64_t acknowledged_size_ = 0;
   uint64_t dropped_frame_count_ = 0;

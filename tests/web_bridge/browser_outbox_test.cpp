@@ -74,6 +74,17 @@ TEST_F(BrowserOutboxTest, StopsAtAFullWindowAndDropsTheOldestUntilThePageReads) 
   EXPECT_EQ(outbox_.take_dropped_frame_count(), 2);
 }
 
+TEST_F(BrowserOutboxTest, HoldsFramesButNotHeartbeatsWhileThePageLagsBehind) {
+  push_frame(0, 1);
+  ASSERT_THAT(take_frames(), ElementsAre(1));
+  push_frame(0, 2);
+  EXPECT_THAT(take_frames(151ms), ElementsAre());
+  outbox_.push_heartbeat();
+  EXPECT_TRUE(outbox_.take_message(kStart + 151ms));
+  outbox_.receive_acknowledgment(kStart + 160ms, {kStart + 160ms, taken_size_});
+  EXPECT_THAT(take_frames(160ms), ElementsAre(2));
+}
+
 TEST(BrowserOutbox, SendsNothingBeforeItKnowsTheBrowsersClock) {
   BrowserOutbox outbox;
   outbox.push_hello({});

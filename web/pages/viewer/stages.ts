@@ -43,7 +43,10 @@ function createFloor(): THREE.LineSegments {
       points.push(new THREE.Vector3(z, 0, x), new THREE.Vector3(z + 1, 0, x));
     }
   }
-  return new THREE.LineSegments(new THREE.BufferGeometry().setFromPoints(points), new THREE.LineBasicMaterial({ color: 0x18213a }));
+  return new THREE.LineSegments(
+    new THREE.BufferGeometry().setFromPoints(points),
+    new THREE.LineBasicMaterial({ color: 0x18213a }),
+  );
 }
 
 function createLabel(text: string): THREE.Sprite {

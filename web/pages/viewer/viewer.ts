@@ -5,6 +5,7 @@ import { getElement, getErrorMessage, loadToken, setNotice } from "../dom.js";
 import { Navigation } from "./navigation.js";
 import { renderPanel } from "./panel.js";
 import { PointCloudLayer } from "./point_clouds.js";
+import { RenderThrottle } from "./render_throttle.js";
 import { StageLayer } from "./stages.js";
 import { ViewState } from "./view_state.js";
 
@@ -86,8 +87,13 @@ function startRendering(): void {
   resizeCanvas(renderer);
   addEventListener("resize", () => resizeCanvas(renderer));
   let previousTimeMs = performance.now();
-  renderer.setAnimationLoop((timeMs) => {
-    if (!renderer.xr.isPresenting) navigation.advance(Math.max(timeMs - previousTimeMs, 0) / 1000);
+  const throttle = new RenderThrottle();
+  renderer.setAnimationLoop(() => {
+    const timeMs = performance.now();
+    if (!renderer.xr.isPresenting) {
+      if (!throttle.admitFrame(timeMs)) return;
+      navigation.advance((timeMs - previousTimeMs) / 1000);
+    }
     previousTimeMs = timeMs;
     renderer.render(scene, camera);
   });
