@@ -40,9 +40,11 @@ class QualityScorer final : public ViewerObserver {
   }
 
   void on_run_ended() override {
-    const auto tick_count = std::lround(state_.run.get_scenario().duration_s / period_s_);
-    for (int64_t tick = 0; tick < tick_count; ++tick)
-      count_tick(from_seconds((static_cast<double>(tick) + 0.5) * period_s_));
+    const scenario::Scenario& scenario = state_.run.get_scenario();
+    const auto end_tick = std::lround((scenario.duration_s - scenario.warmup_s) / period_s_);
+    for (auto tick = -static_cast<int64_t>((scenario.warmup_s / period_s_) + 1e-6); tick < end_tick; ++tick) {
+      count_tick(from_seconds(scenario.warmup_s + (static_cast<double>(tick) * period_s_)));
+    }
     quality_.numerator = std::min(quality_.numerator, quality_.denominator);
     if (quality_.denominator > 0) samples_.quality_by_viewer[state_.viewer.name] = quality_;
   }
@@ -50,7 +52,7 @@ class QualityScorer final : public ViewerObserver {
  private:
   void count_tick(Duration time) {
     const Ranking& ranking = find_ranking_at(state_.scored_rankings, time);
-    if (ranking.empty() || state_.clock.is_paused_during({time, time})) return;
+    if (ranking.empty() || state_.clock.is_paused_during({time + 1us, time + 1us})) return;
     get_ratio(samples_.quality_by_second, time / 1s).denominator += 1;
     if (!state_.run.is_scored(time)) return;
     quality_.denominator += 1;
