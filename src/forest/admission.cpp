@@ -79,7 +79,7 @@ void Admission::collect_copies(TreeNode& node) {
     if (node.subscription && request.level <= node.holding.level) {
       child.verdict = Verdict::kLevelConflict;
     } else if (!is_refusal(node.state) && earliest_delay > request.deadline_delay) {
-      child.verdict = Verdict::kUnreachable;
+      child.verdict = Verdict::kTooLate;
     } else {
       copies_.push_back({.node = &node,
                          .request = &child,
@@ -91,7 +91,7 @@ void Admission::collect_copies(TreeNode& node) {
     }
   }
   const std::span copies = std::span(copies_).subspan(first_index);
-  if (site_.is_source(node) && site_.traits.topology == Topology::kForest && !copies.empty()) {
+  if (site_.is_source(node) && site_.traits.topology != Topology::kMesh && !copies.empty()) {
     Copy& first_copy = *std::ranges::max_element(copies, {}, [](const Copy& copy) {
       return copy.is_incumbent ? copy.price.value * kIncumbentFactor : copy.price.bid;
     });
@@ -109,7 +109,7 @@ void Admission::admit_copy(const Copy& copy) {
   const bool is_affordable =
       admitted_rate_ + copy.wire_rate <= site_.uplink_capacity * utilization &&
       copy.neighbor->admitted_rate + copy.wire_rate <= copy.neighbor->path.capacity * utilization;
-  if (request.verdict == Verdict::kNoCapacity) request.has_waited = !kRegrantBackfill;
+  if (request.verdict == Verdict::kNoCapacity) request.has_waited = true;
   request.verdict = get_upstream_verdict(site_, *copy.node);
   if (!is_affordable && request.verdict != Verdict::kOffline) request.verdict = Verdict::kNoCapacity;
   if (!request.is_admitted()) return;
@@ -155,9 +155,7 @@ OfferMessage Admission::make_offer(SiteId neighbor_id) const {
       .newest_request_id = neighbor.newest_request_id,
       .uplink_price = compute_prices(SiteId::kNone, site_.uplink_capacity, wire_rate, 1, &Price::bid)[0],
 
-      .transfer_delay = std::chrono::round<std::chrono::milliseconds>(site_.get_transfer_delay(neighbor.path) / 2) * 2,
-      .requests_adverts = neighbor.is_preferred,
-      .nominal_uplink = site_.nominal_uplink};
+      .transfer_delay = std::chrono::round<std::chrono::milliseconds>(site_.get_transfer_delay(neighbor.path) / 2) * 2};
   const std::vector<float> bids = compute_prices(neighbor_id, link_spare, wire_rate, kPriceCount, &Price::bid);
   const std::vector<float> values = compute_prices(neighbor_id, link_spare, wire_rate, kPriceCount, &Price::value);
   for (size_t index = 0; index < kPriceCount; ++index) offer.prices.push_back({bids[index], values[index]});

@@ -20,8 +20,7 @@ float get_scarcity_cost(const Neighbor& neighbor, int added_count) {
 
 float get_delay_cost(const TreeNode& node, Duration arrival_delay) {
   const float subtree_value = std::max(node.value - node.weight, 0.F);
-  return (kDelayCostPerSecond * (1 + (kDelayValueShare * std::min(subtree_value, kMaxDelayValue))) *
-          static_cast<float>(to_seconds(arrival_delay))) +
+  return (kDelayCostPerSecond * static_cast<float>(to_seconds(arrival_delay))) +
          (arrival_delay > node.target_delay ? kLateCost * subtree_value : 0);
 }
 
@@ -31,18 +30,20 @@ Price get_next_price(const SiteState& site, const Neighbor& neighbor) {
   return prices[std::min<size_t>(neighbor.unpriced_request_count, prices.size() - 1)];
 }
 
+// The most central of the sites with the largest uplink.
 SiteId find_hub(const SiteState& site) {
-  std::pair best{site.nominal_uplink, site.config.site};
+  std::tuple best{site.nominal_uplink, -site.mean_neighbor_delay, site.config.site};
   for (const auto& [id, neighbor] : site.neighbors) {
-    if (neighbor.offer) best = std::max(best, std::pair{neighbor.offer->nominal_uplink, id});
+    if (neighbor.offer)
+      best = std::max(best, std::tuple{neighbor.offer->nominal_uplink, -neighbor.offer->mean_neighbor_delay, id});
   }
-  return best.second;
+  return std::get<SiteId>(best);
 }
 
 class CandidateSearch {
  public:
-  CandidateSearch(const SiteState& site, TimePoint now, const TreeNode& node) : site_(site), now_(now), node_(node) {
-    if (const auto entry = site.holders.find(node.stream); entry != site.holders.end()) holders_ = entry->second;
+  CandidateSearch(const SiteState& site, TimePoint now, const TreeNode& node)
+      : site_(site), now_(now), node_(node), holders_(site.get_holders(node.stream)) {
     if (site.traits.topology == Topology::kMesh) only_parent_ = node.stream.site;
     if (site.traits.topology == Topology::kStar) {
       const SiteId hub = find_hub(site);
@@ -151,11 +152,12 @@ std::vector<Candidate> find_candidates(const SiteState& site, TimePoint now, con
 float get_staying_cost(const SiteState& site, const TreeNode& node, const Subscription& subscription) {
   const Neighbor& parent = site.neighbors.at(subscription.parent);
   const Duration arrival_delay = get_ready_delay(subscription.answer.holding) + get_hop_delay(parent) + kQueueAllowance;
-  return get_scarcity_cost(parent, 0) + get_delay_cost(node, arrival_delay);
+  return (kLossCost * node.value * static_cast<float>(node.meter.get_loss_ratio())) + get_scarcity_cost(parent, 0) +
+         get_delay_cost(node, arrival_delay);
 }
 
 Duration get_hop_delay(const Neighbor& neighbor) {
-  return neighbor.path.one_way_delay + (neighbor.offer ? neighbor.offer->transfer_delay : kQueueAllowance);
+  return neighbor.path.one_way_delay + (neighbor.offer ? neighbor.offer->transfer_delay : kDefaultTransferDelay);
 }
 
 bool is_silent(const Neighbor& neighbor, TimePoint now) {

@@ -6,6 +6,7 @@
 #include "forest/demand.h"
 #include "forest/inbox.h"
 #include "forest/outbox.h"
+#include "forest/planned/plan_exchange.h"
 #include "forest/snapshot.h"
 #include "forest/subscriber.h"
 
@@ -42,7 +43,15 @@ class Forest::Implementation {
 
   void forget_neighbor(SiteId neighbor) {
     outbox_.forget_neighbor(neighbor);
+    plan_exchange_.forget_neighbor(neighbor);
     request_update();
+  }
+
+  bool receive_message(TimePoint now, SiteId neighbor, Topic topic, ByteSpan message) {
+    const bool is_plan = topic == Topic::kPlanInput || topic == Topic::kPlanOutput;
+    if (is_plan || topic == Topic::kForestPeering) request_update();
+    return is_plan ? plan_exchange_.receive_message(neighbor, topic, message)
+                   : apply_message(site, now, neighbor, topic, message);
   }
 
   SiteState site;
@@ -57,6 +66,7 @@ class Forest::Implementation {
     is_update_requested_ = false;
     remove_stale_neighbors(now);
     update_nodes(now);
+    if (site.traits.topology == Topology::kPlanned) plan_exchange_.update(now);
     subscriber_.update_subscriptions(now);
     admission_.admit_requests(now);
     outbox_.send_changes(now);
@@ -73,7 +83,7 @@ class Forest::Implementation {
     for (auto entry = site.neighbors.begin(); entry != site.neighbors.end();) {
       const auto& [id, neighbor] = *entry++;
       if (now - neighbor.path_time <= kPathTimeout) continue;
-      outbox_.forget_neighbor(id);
+      forget_neighbor(id);
       apply_neighbor_removal(site, id);
     }
   }
@@ -134,6 +144,7 @@ class Forest::Implementation {
   Admission admission_{site};
   Subscriber subscriber_{site};
   Outbox outbox_{site, admission_, listener_};
+  PlanExchange plan_exchange_{site, listener_};
   std::vector<ChildEdge> previous_edges_;
   TimePoint update_time_ = kDistantPast;
   TimePoint session_request_time_ = kDistantPast;
@@ -197,8 +208,7 @@ void Forest::remove_neighbor(TimePoint /*now*/, SiteId neighbor) {
 }
 
 bool Forest::receive_message(TimePoint now, SiteId neighbor, Topic topic, ByteSpan message) {
-  if (topic == Topic::kForestPeering) implementation_->request_update();
-  return apply_message(implementation_->site, now, neighbor, topic, message);
+  return implementation_->receive_message(now, neighbor, topic, message);
 }
 
 void Forest::record_frame(TimePoint now, SiteId sender, const FrameInfo& info) {

@@ -119,7 +119,7 @@ bool apply_message(SiteState& site, TimePoint now, SiteId sender, Topic topic, B
   } else if (topic == Topic::kForestOffer) {
     std::optional offer = decode_message<OfferMessage>(message);
     if (!offer || !are_valid(offer->prices) || !is_valid_price(offer->uplink_price) ||
-        !is_valid_delay(offer->transfer_delay)) {
+        !is_valid_delay(offer->transfer_delay) || !is_valid_delay(offer->mean_neighbor_delay)) {
       return false;
     }
     neighbor->second.offer = std::move(offer);

@@ -41,8 +41,9 @@ enum class Verdict : uint8_t {
   kPending,        // Capacity is reserved, and the parent is itself joining.
   kNoCapacity,     // The bid is below the parent's price.
   kNoUpstream,     // The parent is refused the stream for lack of bandwidth.
-  kUnreachable,    // The parent has no path that meets the deadline.
+  kUnreachable,    // The parent has no working path to the source.
   kOffline,        // The camera is not publishing.
+  kTooLate,        // Frames from this parent would miss the request's deadline.
   kLevelConflict,  // The request's level is not above the parent's.
 };
 
@@ -104,12 +105,14 @@ struct OfferMessage {
   uint16_t spare_link_count = 0;
   Duration transfer_delay{};  // What sending and repairing a frame adds to the link's delay.
   bool requests_adverts = false;
-  BitRate nominal_uplink;
+  BitRate nominal_uplink;  // These two choose the hub of Topology::kStar, and are otherwise 0.
+  Duration mean_neighbor_delay{};
 
   bool operator==(const OfferMessage&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.newest_request_id, self.prices, self.uplink_price, self.spare_uplink_count,
-                    self.spare_link_count, self.transfer_delay, self.requests_adverts, self.nominal_uplink);
+                    self.spare_link_count, self.transfer_delay, self.requests_adverts, self.nominal_uplink,
+                    self.mean_neighbor_delay);
   }
 };
 

@@ -14,10 +14,9 @@ constexpr Duration kMinAdvertInterval = 15ms;
 constexpr Duration kMaxAdvertInterval = 1s;
 constexpr Duration kRoutesInterval = 300ms;
 constexpr size_t kPacketOverhead = 100;  // Headers and the acknowledgement.
-constexpr float kUrgentBidFactor = 1.3F;
 
 bool is_urgent_change(const Request& request, const Request& sent) {
-  return request.id != sent.id || request.bid > sent.bid * kUrgentBidFactor || sent.bid > request.bid * 2 ||
+  return request.id != sent.id || request.bid > sent.bid * kUrgentRise || sent.bid > request.bid * kUrgentFall ||
          request.target_delay < sent.target_delay - 15ms || request.deadline_delay > sent.deadline_delay + 15ms;
 }
 
@@ -29,6 +28,10 @@ template <typename T>
 bool has_urgent_change(const std::vector<T>& items, const std::vector<T>& sent_items) {
   return !std::ranges::equal(items, sent_items,
                              [](const T& item, const T& sent) { return !is_urgent_change(item, sent); });
+}
+
+Duration get_peering_interval(const SiteState& site) {
+  return kPeeringInterval * std::clamp<int64_t>(std::ssize(site.neighbors), 8, 32);
 }
 
 // The granted children that are nearest to this site, and so hold the stream earliest.
@@ -97,7 +100,7 @@ void Outbox::send_peering(TimePoint now, SiteId neighbor, Channel& channel) {
   const PeeringMessage& sent = channel.sent_peering;
   const bool is_urgent = channel.peering_time == kDistantPast || has_urgent_change(peering.requests, sent.requests) ||
                          has_urgent_change(peering.answers, sent.answers);
-  if (!is_urgent && (now - channel.peering_time < kPeeringInterval ||
+  if (!is_urgent && (now - channel.peering_time < get_peering_interval(site_) ||
                      (peering.requests == sent.requests && peering.answers == sent.answers))) {
     return;
   }
@@ -109,11 +112,14 @@ void Outbox::send_peering(TimePoint now, SiteId neighbor, Channel& channel) {
 // A neighbour that neither gets adverts nor has a request here gets an offer without prices, which never goes stale.
 size_t Outbox::send_offer(TimePoint now, SiteId id, Channel& channel) {
   const Neighbor& neighbor = site_.neighbors.at(id);
-  const OfferMessage offer = neighbor.receives_adverts || !channel.peering.answers.empty()
-                                 ? admission_.make_offer(id)
-                                 : OfferMessage{.transfer_delay = kQueueAllowance,
-                                                .requests_adverts = neighbor.is_preferred,
-                                                .nominal_uplink = site_.nominal_uplink};
+  OfferMessage offer = neighbor.receives_adverts || !channel.peering.answers.empty()
+                           ? admission_.make_offer(id)
+                           : OfferMessage{.transfer_delay = kDefaultTransferDelay};
+  offer.requests_adverts = neighbor.is_preferred;
+  if (site_.traits.topology == Topology::kStar) {
+    offer.nominal_uplink = site_.nominal_uplink;
+    offer.mean_neighbor_delay = site_.mean_neighbor_delay;
+  }
   if (offer == channel.sent_offer) return 0;
   channel.sent_offer = offer;
   const ByteVector message = encode_message(offer);

@@ -18,7 +18,7 @@ constexpr std::array kPolicies{
     PolicyEntry{Policy::kHub, "hub", {.topology = Topology::kStar}},
     PolicyEntry{Policy::kUnranked, "unranked", {.is_ranked = false}},
     PolicyEntry{Policy::kViewcastClassic, "viewcast_classic", {.is_optimizing = false}},
-    PolicyEntry{Policy::kPlanned, "planned", {}},
+    PolicyEntry{Policy::kPlanned, "planned", {.topology = Topology::kPlanned, .is_optimizing = false}},
 };
 
 const PolicyEntry& get_entry(Policy policy) {

@@ -6,9 +6,10 @@
 namespace viewcast {
 
 enum class Topology : uint8_t {
-  kForest,  // Any site relays.
-  kMesh,    // Only the source sends.
-  kStar,    // Everything passes the site with the largest uplink.
+  kForest,   // Any site relays.
+  kMesh,     // Only the source sends.
+  kStar,     // Everything passes the site with the largest uplink.
+  kPlanned,  // One site chooses every parent.
 };
 
 struct PolicyTraits {

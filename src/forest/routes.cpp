@@ -30,8 +30,12 @@ void choose_preferred_neighbors(SiteState& site) {
     if (neighbor.is_preferred) site.preferred_neighbors.push_back(id);
     if (neighbor.is_preferred && neighbor.has_prices()) prices.push_back(neighbor.offer->uplink_price);
   }
+  Duration total_delay{};
+  for (const Neighbor* neighbor : neighbors) total_delay += neighbor->path.one_way_delay;
+  const Duration mean_delay = total_delay / std::max<int64_t>(std::ssize(neighbors), 1);
+  if (std::chrono::abs(mean_delay - site.mean_neighbor_delay) > kDelayHysteresis) site.mean_neighbor_delay = mean_delay;
   std::ranges::sort(prices);
-  site.market_price = prices.empty() ? 0 : kMarketPriceShare * prices[prices.size() / 4];
+  site.market_price = prices.empty() ? 0 : prices[prices.size() / 4];
 }
 
 void update_routes(SiteState& site) {

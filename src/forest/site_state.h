@@ -26,6 +26,7 @@ struct Subscription {
   TimePoint verdict_time;
   float max_bid = kInfinitePrice;  // Finite while it is a move that the stream does not depend on.
   bool is_level_raised = false;
+  bool is_settled = false;
 
   [[nodiscard]] bool is_granted() const { return answer.verdict == Verdict::kGranted; }
   [[nodiscard]] bool is_joining() const {
@@ -75,9 +76,11 @@ struct TreeNode {
   std::optional<Subscription> next_subscription;
   std::vector<Rejection> rejections;
   std::vector<Referral> referrals;
-  float fallback_price = kInfinitePrice;  // Of the best other parent.
+  float fallback_price = kInfinitePrice;  // Of moving to the best other parent.
   float upstream_price = 0;               // While refused: the bid to exceed.
-  uint32_t attempt_count = 0;             // Requests since the stream last flowed steadily or rose in value.
+  float flap_count = 0;                   // Changes of parent, decaying since flap_time.
+  TimePoint flap_time = kDistantPast;
+  uint32_t attempt_count = 0;  // Requests since the stream last flowed steadily or rose in value.
   float attempt_value = 0;
   TimePoint retry_time = kDistantPast;
   TimePoint review_time = kDistantPast;
@@ -142,6 +145,10 @@ struct SiteState {
     const auto entry = neighbors.find(site);
     return entry == neighbors.end() ? nullptr : &entry->second;
   }
+  [[nodiscard]] std::span<const Holder> get_holders(StreamId stream) const {
+    const auto entry = holders.find(stream);
+    return entry == holders.end() ? std::span<const Holder>() : entry->second;
+  }
   [[nodiscard]] bool is_source(const TreeNode& node) const { return node.stream.site == config.site; }
   [[nodiscard]] BitRate get_rate(const TreeNode& node) const {
     return node.rate > BitRate() ? node.rate : typical_rate;
@@ -155,6 +162,12 @@ struct SiteState {
     return send_time + path.repair_delay;
   }
 
+  [[nodiscard]] double get_mean_wire_overhead() const {
+    double total = 0;
+    for (const auto& [id, neighbor] : neighbors) total += neighbor.path.wire_overhead;
+    return neighbors.empty() ? 1 : total / static_cast<double>(neighbors.size());
+  }
+
   ForestConfig config;
   PolicyTraits traits;
   Random random;
@@ -164,10 +177,12 @@ struct SiteState {
   BitRate nominal_uplink;  // The first known uplink capacity, rounded.
   float waiting_bid = 0;   // The highest bid that only the full uplink refuses, smoothed.
   float market_price = 0;  // The median of the preferred neighbours' uplink prices.
-  BitRate typical_rate;    // The mean over the known streams.
+  Duration mean_neighbor_delay{};
+  BitRate typical_rate;  // The mean over the known streams.
   std::map<StreamId, TreeNode> nodes;
   std::map<SiteId, Neighbor> neighbors;
   std::vector<SiteId> preferred_neighbors;
+  std::map<StreamId, SiteId> planned_parents;                 // Only with Topology::kPlanned.
   std::map<SiteId, RouteEntry> routes;                        // By source.
   std::unordered_map<StreamId, std::vector<Holder>> holders;  // From the neighbours' adverts.
 };

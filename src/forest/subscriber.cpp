@@ -10,7 +10,6 @@ using namespace forest_parameters;
 constexpr Duration kAnswerTimeout = 150ms;   // Beyond the round trip.
 constexpr Duration kPendingTimeout = 800ms;  // For a parent that is itself joining.
 
-constexpr double kMaxLossRatio = 0.3;
 constexpr float kTransitPriceFactor = 100;
 
 uint32_t get_lowest_child_level(const TreeNode& node) {
@@ -52,12 +51,22 @@ void record_refusal(const SiteState& site, TreeNode& node, const Subscription& s
   if (!subscription.answer.referrals.empty()) node.referrals = subscription.answer.referrals;
 }
 
+void decay_flap_count(TreeNode& node, TimePoint now) {
+  node.flap_count *=
+      static_cast<float>(std::exp2(-to_seconds(now - std::exchange(node.flap_time, now)) / to_seconds(kFlapHalfLife)));
+}
+
+// A node that changes parent again and again becomes dearer to move, which ends any cycle of displacements.
+float get_flap_factor(const TreeNode& node) {
+  return std::pow(kFlapFactor, std::clamp(std::ceil(node.flap_count) - kFreeFlapCount, 0.F, 16.F));
+}
+
 void update_request(const TreeNode& node, Subscription& subscription) {
   Request& request = subscription.request;
   request.value = std::min(node.value, subscription.max_bid);
   request.bid = request.value;
   if (subscription.is_granted()) {
-    request.bid = std::min(request.value, node.fallback_price + kMoveCost + (kMoveCostPerValue * node.value));
+    request.bid = std::min(request.value, node.fallback_price);
   }
   request.target_delay = node.target_delay;
   request.deadline_delay = node.deadline_delay;
@@ -87,10 +96,7 @@ void Subscriber::update_subscriptions(TimePoint now) {
     return node->value * (is_incumbent(*node) ? kIncumbentFactor : 1);
   });
 
-  double wire_overhead = 1;
-  for (const auto& [id, neighbor] : site_.neighbors) {
-    wire_overhead += (neighbor.path.wire_overhead - 1) / static_cast<double>(site_.neighbors.size());
-  }
+  const double wire_overhead = site_.get_mean_wire_overhead();
   BitRate downlink_rate;
   float lowest_value = 0;
   for (TreeNode* node : nodes) {
@@ -113,7 +119,9 @@ void Subscriber::update_node(TreeNode& node) {
   std::erase_if(node.rejections, [&](const Rejection& rejection) { return rejection.expiry_time <= now_; });
   node.for_each_subscription([&](Subscription& subscription) { resolve_level_conflict(node, subscription); });
   finish_move(node);
-  if (!node.subscription || node.subscription->is_refused() || has_failed(node, *node.subscription)) {
+  if (site_.traits.topology == Topology::kPlanned) {
+    follow_plan(node);
+  } else if (!node.subscription || node.subscription->is_refused() || has_failed(node, *node.subscription)) {
     node.fallback_price = kInfinitePrice;
     if (!node.next_subscription) join(node);
   } else if (node.subscription->is_granted()) {
@@ -126,6 +134,30 @@ void Subscriber::update_node(TreeNode& node) {
   }
   node.for_each_subscription([&](Subscription& subscription) { update_request(node, subscription); });
   update_holding(node);
+}
+
+void Subscriber::follow_plan(TreeNode& node) {
+  const auto entry = site_.planned_parents.find(node.stream);
+  if (entry == site_.planned_parents.end() || !site_.neighbors.contains(entry->second)) {
+    unsubscribe(node);
+    node.state = entry == site_.planned_parents.end() ? StreamState::kJoining : StreamState::kNoBandwidth;
+    return;
+  }
+  std::optional<Subscription>& subscription = node.next_subscription ? node.next_subscription : node.subscription;
+  if (!subscription || subscription->parent != entry->second ||
+      subscription->answer.verdict == Verdict::kLevelConflict) {
+    Candidate parent{.site = entry->second};
+    for (const Holder& holder : site_.get_holders(node.stream)) {
+      if (holder.site == parent.site) parent.holding = holder.holding;
+    }
+    if (subscription && subscription->parent == parent.site) parent.holding = subscription->answer.holding;
+    (node.is_upstream_granted() ? node.next_subscription : node.subscription) = make_subscription(node, parent);
+  }
+  if (!node.subscription) return;
+  const bool is_flowing =
+      node.subscription->is_granted() && node.meter.get_arrival_time() >= node.subscription->verdict_time;
+  node.state = is_flowing ? StreamState::kFlowing : StreamState::kJoining;
+  if (node.subscription->is_refused()) node.state = get_refusal_state(node.subscription->answer.verdict);
 }
 
 // Asks again above the parent's level, unless that happened a moment ago: the parent may then be a descendant.
@@ -145,11 +177,11 @@ void Subscriber::resolve_level_conflict(TreeNode& node, Subscription& subscripti
 void Subscriber::finish_move(TreeNode& node) {
   if (!node.next_subscription) return;
   Subscription& next = *node.next_subscription;
-  if (next.is_refused()) {
+  if (next.is_refused() && site_.traits.topology != Topology::kPlanned) {
     record_refusal(site_, node, next, now_);
-  } else if (has_failed(node, next)) {
+  } else if (!next.is_refused() && has_failed(node, next)) {
     add_rejection(node, next.parent, kInfinitePrice, now_ + kFailureMemory);
-  } else if (next.is_granted() || !node.is_upstream_granted()) {
+  } else if (!next.is_joining() || !node.is_upstream_granted()) {
     next.max_bid = kInfinitePrice;
     node.subscription = std::move(next);
     node.fallback_price = kInfinitePrice;
@@ -185,7 +217,8 @@ void Subscriber::join(TreeNode& node) {
       return;
     }
     record_refusal(site_, node, *node.subscription, now_);
-    if (get_refusal_state(node.subscription->answer.verdict) == StreamState::kUnreachable) node.subscription.reset();
+    const Verdict verdict = node.subscription->answer.verdict;
+    if (verdict == Verdict::kTooLate || verdict == Verdict::kLevelConflict) node.subscription.reset();
   } else if (node.subscription) {
     add_rejection(node, node.subscription->parent, kInfinitePrice, now_ + kFailureMemory);
   }
@@ -263,6 +296,10 @@ void Subscriber::wait_for_capacity(TreeNode& node, const std::vector<Candidate>&
 void Subscriber::review_parent(TreeNode& node, Subscription& subscription) {
   if (node.next_subscription || now_ < node.review_time || now_ - subscription.verdict_time < kSettleTime) return;
   node.review_time = now_ + kReviewInterval;
+  if (!std::exchange(subscription.is_settled, true)) {
+    decay_flap_count(node, now_);
+    ++node.flap_count;
+  }
   subscription.is_level_raised = false;
   node.attempt_count = 0;
   subscription.request.level =
@@ -272,11 +309,13 @@ void Subscriber::review_parent(TreeNode& node, Subscription& subscription) {
 
   const std::vector<Candidate> candidates = find_candidates(site_, now_, node);
   const Candidate* best = nullptr;
-  float best_cost = get_staying_cost(site_, node, subscription) - kRepackGain;
+  decay_flap_count(node, now_);
+  const float move_cost = (kMoveCost + (kMoveCostPerValue * node.value)) * get_flap_factor(node);
+  float best_cost = get_staying_cost(site_, node, subscription) - (kRepackGain * get_flap_factor(node));
   for (const Candidate& candidate : candidates) {
     if (candidate.site == subscription.parent || !has_level_between(node, candidate.holding.level)) continue;
     if (candidate.arrival_delay <= node.target_delay) {
-      node.fallback_price = std::min(node.fallback_price, candidate.price.value);
+      node.fallback_price = std::min(node.fallback_price, candidate.price.value + move_cost);
     }
     const float cost = candidate.price.bid + candidate.overhead_cost;
     if (cost < best_cost) std::tie(best, best_cost) = std::pair(&candidate, cost);

@@ -27,6 +27,7 @@ class Subscriber {
   void resolve_level_conflict(TreeNode& node, Subscription& subscription);
   void finish_move(TreeNode& node);
   [[nodiscard]] bool has_failed(const TreeNode& node, const Subscription& subscription) const;
+  void follow_plan(TreeNode& node);
   void join(TreeNode& node);
   void wait_for_capacity(TreeNode& node, const std::vector<Candidate>& candidates);
   void review_parent(TreeNode& node, Subscription& subscription);

@@ -24,6 +24,8 @@ enum class Topic : uint8_t {
   kForestAdvert = 25,   // state: AdvertMessage
   kForestRoutes = 26,   // state: RoutesMessage
   kForestOffer = 27,    // state: OfferMessage
+  kPlanInput = 28,      // state: PlanInput
+  kPlanOutput = 29,     // state: PlanOutput
   kPathHealth = 32,     // state: PathHealth
   kStatusRequest = 33,  // event: empty
   kStatusReport = 34,   // state: GatewayStatus
