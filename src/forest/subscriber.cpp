@@ -223,6 +223,9 @@ void Subscriber::join(TreeNode& node) {
     add_rejection(node, node.subscription->parent, kInfinitePrice, now_ + kFailureMemory);
   }
 
+  const bool is_refused_again = node.attempt_count > 0 && node.subscription && node.subscription->is_refused() &&
+                                get_refusal_state(node.subscription->answer.verdict) == StreamState::kNoBandwidth &&
+                                node.meter.get_arrival_time() < node.subscription->request_time;
   const bool was_speculative = node.reported_state == StreamState::kJoining;
   const std::vector<Candidate> candidates = find_candidates(site_, now_, node);
   const Candidate* best = nullptr;
@@ -255,6 +258,7 @@ void Subscriber::join(TreeNode& node) {
     node.subscription = make_subscription(node, *best);
     node.meter.restart();
     if (node.state == StreamState::kFlowing || was_speculative) node.state = StreamState::kJoining;
+    if (is_refused_again) node.state = StreamState::kNoBandwidth;
   }
 }
 
@@ -317,7 +321,9 @@ void Subscriber::review_parent(TreeNode& node, Subscription& subscription) {
     if (candidate.arrival_delay <= node.target_delay) {
       node.fallback_price = std::min(node.fallback_price, candidate.price.value + move_cost);
     }
-    const float cost = candidate.price.bid + candidate.overhead_cost;
+    // A displaced copy is interrupted even if it finds another parent, which a mere gain in delay does not justify.
+    const float price = candidate.price.value < kInfinitePrice ? candidate.price.value : candidate.price.bid;
+    const float cost = price + candidate.overhead_cost;
     if (cost < best_cost) std::tie(best, best_cost) = std::pair(&candidate, cost);
   }
   if (best == nullptr || now_ < repack_time_) return;

@@ -6,13 +6,8 @@
 #include "forest/parameters.h"
 
 namespace viewcast {
-namespace {
 
 using namespace forest_parameters;
-
-constexpr size_t kMaxPlacementsPerRequest = 3;
-
-}  // namespace
 
 void Planner::update_plan(const std::map<SiteId, PlanInput>& inputs) {
   load_inputs(inputs);
@@ -23,11 +18,11 @@ void Planner::update_plan(const std::map<SiteId, PlanInput>& inputs) {
       if (stream.site != id && !senders_.contains({stream, id})) requests.push({weight, {stream, id}});
     }
   }
-  for (size_t budget = kMaxPlacementsPerRequest * requests.size(); budget > 0 && !requests.empty(); --budget) {
-    const Copy copy = requests.top().second;
-    requests.pop();
-    if (senders_.contains(copy)) continue;
-    if (const std::optional displaced = place_copy(copy)) requests.emplace(get_weight(*displaced), *displaced);
+  for (; !requests.empty(); requests.pop()) {
+    if (senders_.contains(requests.top().second)) continue;
+    // A displaced copy may only displace one of lower weight, so the chain ends.
+    std::optional<Copy> displaced = place_copy(requests.top().second, true);
+    while (displaced) displaced = place_copy(*displaced, false);
   }
 }
 
@@ -77,7 +72,7 @@ void Planner::remove_infeasible_copies() {
 }
 
 // Returns the copy that it displaced at the sender.
-std::optional<Planner::Copy> Planner::place_copy(const Copy& copy) {
+std::optional<Planner::Copy> Planner::place_copy(const Copy& copy, bool may_move_leaves) {
   const float weight = get_weight(copy);
   std::optional<Copy> released;
   if (sites_.at(copy.receiver).spare_downlink_count <= 0) {
@@ -87,7 +82,7 @@ std::optional<Planner::Copy> Planner::place_copy(const Copy& copy) {
     }
     if (!released) return std::nullopt;
   }
-  const std::optional<Room> room = find_holder_room(copy, true);
+  const std::optional<Room> room = find_holder_room(copy, may_move_leaves);
   if (!room || room->price * kIncumbentFactor >= weight) {
     if (!released) place_through_transit(copy);
     return std::nullopt;

@@ -46,7 +46,7 @@ class Planner {
 
   void load_inputs(const std::map<SiteId, PlanInput>& inputs);
   void remove_infeasible_copies();
-  std::optional<Copy> place_copy(const Copy& copy);
+  std::optional<Copy> place_copy(const Copy& copy, bool may_move_leaves);
   void place_through_transit(const Copy& copy);
   [[nodiscard]] std::optional<Room> find_holder_room(const Copy& copy, bool may_move_leaves) const;
   [[nodiscard]] std::optional<Room> find_room(SiteId sender, const Copy& copy, bool may_move_leaves) const;
