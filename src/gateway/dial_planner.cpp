@@ -3,14 +3,18 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/random.h"
+
 namespace viewcast {
 namespace {
 
 constexpr Duration kPlanInterval = 1s;
-constexpr Duration kDemandLifetime = 5s;
-constexpr size_t kMaxDemandedSiteCount = 8;
 constexpr size_t kNearestSiteCount = 12;
-constexpr Duration kExplorationInterval = 3s;
+// A trial gives the Forest time to start using a site. One that was of no use is not tried again for a while.
+constexpr Duration kTrialDuration = 5s;
+constexpr Duration kTrialMemory = 30s;
+constexpr ptrdiff_t kMaxDemandedSiteCount = 8;
+constexpr Duration kExplorationInterval = 5s;
 
 }  // namespace
 
@@ -26,14 +30,16 @@ DialPlanner::DialPlanner(GatewayContext& context, const SiteDirectory& directory
       directory_(directory),
       neighbors_(neighbors),
       failover_(failover),
-      random_(seed),
+      explored_site_(static_cast<SiteId>(seed)),
       plan_timer_(kPlanInterval),
       exploration_timer_(kExplorationInterval) {}
 
 void DialPlanner::request_site(TimePoint now, SiteId site) {
-  // A demand is not renewed, so a site that cannot be reached or is of no use yields its slot to the next one.
-  if (demand_expiry_times_.size() >= kMaxDemandedSiteCount || dialed_sites_.contains(site)) return;
-  if (demand_expiry_times_.try_emplace(site, now + kDemandLifetime).second) plan_timer_.expire_now();
+  if (dialed_sites_.contains(site) || trial_end_times_.contains(site)) return;
+  const auto is_running = [now](const auto& trial) { return trial.second > now; };
+  if (std::ranges::count_if(trial_end_times_, is_running) >= kMaxDemandedSiteCount) return;
+  trial_end_times_[site] = now + kTrialDuration;
+  plan_timer_.expire_now();
 }
 
 void DialPlanner::advance(TimePoint now) {
@@ -57,13 +63,15 @@ DialPlanner::AddressBook DialPlanner::get_address_book() const {
   return address_book;
 }
 
-std::set<SiteId> DialPlanner::get_needed_sites() const {
+std::set<SiteId> DialPlanner::get_needed_sites(TimePoint now) const {
   std::set<SiteId> sites;
   if (!context_.forest) {
     for (const ReplicatedPath& path : failover_.get_replicated_paths()) sites.insert(path.site);
     return sites;
   }
-  for (const SiteId site : std::views::keys(demand_expiry_times_)) sites.insert(site);
+  for (const auto& [site, end_time] : trial_end_times_) {
+    if (now < end_time) sites.insert(site);
+  }
   std::vector<std::pair<Duration, SiteId>> sites_by_delay;
   for (const SiteId site : neighbors_.get_linked_sites()) {
     if (context_.forest->is_neighbor_in_use(site)) sites.insert(site);
@@ -74,19 +82,25 @@ std::set<SiteId> DialPlanner::get_needed_sites() const {
   return sites;
 }
 
-void DialPlanner::explore_site(TimePoint now, const AddressBook& address_book) {
-  if (address_book.size() <= kMaxPlannedSiteCount || !context_.is_serving() || !exploration_timer_.poll_expiry(now)) {
-    return;
+// Visits the sites in a cycle from a random start: one at a time, or many while this site has few links.
+void DialPlanner::explore_sites(TimePoint now, const AddressBook& address_book) {
+  if (address_book.size() <= kMaxPlannedSiteCount || !context_.is_serving()) return;
+  serving_start_time_ = std::min(serving_start_time_, now);
+  if (now < serving_start_time_ + kPlanInterval) return;
+  const bool has_few_links = neighbors_.get_linked_sites().size() < kNearestSiteCount;
+  if (!has_few_links && !exploration_timer_.poll_expiry(now)) return;
+  for (size_t count = has_few_links ? kMaxPlannedSiteCount : 1; count > 0; --count) {
+    const auto next = address_book.upper_bound(explored_site_);
+    explored_site_ = (next == address_book.end() ? address_book.begin() : next)->first;
+    trial_end_times_[explored_site_] = now + kTrialDuration;
   }
-  const auto index = static_cast<ptrdiff_t>(random_.draw_index(address_book.size()));
-  demand_expiry_times_.try_emplace(std::next(address_book.begin(), index)->first, now + kExplorationInterval);
 }
 
 void DialPlanner::update_sessions(TimePoint now) {
   const AddressBook address_book = get_address_book();
-  std::erase_if(demand_expiry_times_, [now](const auto& entry) { return entry.second <= now; });
-  explore_site(now, address_book);
-  const std::set<SiteId> needed_sites = get_needed_sites();
+  std::erase_if(trial_end_times_, [now](const auto& trial) { return trial.second + kTrialMemory <= now; });
+  explore_sites(now, address_book);
+  const std::set<SiteId> needed_sites = get_needed_sites(now);
 
   std::set<SiteId> sites;
   std::set<SocketAddress> addresses;

@@ -3,14 +3,14 @@
 // In a space of up to kMaxPlannedSiteCount other sites it dials all. In a larger one it dials
 // - a random subset of about that size, chosen by a hash of the pair, so that both sides choose alike;
 // - up to kMaxDemandedSiteCount sites on demand, and sites whose link is in use;
-// - the kNearestSiteCount nearest sites that it has met, and one further site at a time in order to meet more.
+// - the kNearestSiteCount nearest sites that it has met, and one further site at a time in order to meet more;
+// - every site in turn while it has fewer links than that, because the subset may hold none of its few links.
 // A standby dials the same subset, and the sites to which the active gateway has links.
 #pragma once
 
 #include <map>
 #include <set>
 
-#include "base/random.h"
 #include "gateway/failover.h"
 #include "gateway/neighbor_table.h"
 #include "gateway/site_directory.h"
@@ -35,16 +35,17 @@ class DialPlanner {
   using AddressBook = std::map<SiteId, const std::vector<SocketAddress>*>;
 
   [[nodiscard]] AddressBook get_address_book() const;
-  [[nodiscard]] std::set<SiteId> get_needed_sites() const;
-  void explore_site(TimePoint now, const AddressBook& address_book);
+  [[nodiscard]] std::set<SiteId> get_needed_sites(TimePoint now) const;
+  void explore_sites(TimePoint now, const AddressBook& address_book);
   void update_sessions(TimePoint now);
 
   GatewayContext& context_;
   const SiteDirectory& directory_;
   NeighborTable& neighbors_;
   const Failover& failover_;
-  Random random_;
-  std::map<SiteId, TimePoint> demand_expiry_times_;
+  SiteId explored_site_;
+  TimePoint serving_start_time_ = kNever;
+  std::map<SiteId, TimePoint> trial_end_times_;
   std::set<SiteId> dialed_sites_;
   std::set<SocketAddress> dialed_addresses_;
   DirectoryDigest planned_digest_;

@@ -173,6 +173,36 @@ TEST_F(MembershipTest, SiteWithAnotherFrameRateDoesNotMoveTheTicks) {
   EXPECT_EQ(nodes[0]->get_status().sites.at(0).frames_per_second, 24);
 }
 
+class LargeSpaceTest : public MembershipTest {
+ protected:
+  static constexpr size_t kSiteCount = 144;
+
+  // Every file lists every site, but only the first running_count sites run.
+  void start_sites(size_t running_count) {
+    for (size_t index = 0; index < running_count; ++index) {
+      GatewayConfig config = make_config(index);
+      for (size_t peer_index = 0; peer_index < kSiteCount; ++peer_index) {
+        if (peer_index != index) config.peers.push_back({make_site_name(peer_index), {make_address(peer_index, 0)}});
+      }
+      nodes[index] = &network.start_gateway(index, config);
+    }
+  }
+};
+
+TEST_F(LargeSpaceTest, SiteWithFewLinksFindsThoseOutsideItsPlannedSubset) {
+  start_sites(8);
+  network.run_for(3s);
+  for (size_t index = 0; index < 8; ++index) EXPECT_EQ(get_site_names(index, true).size(), 7);
+}
+
+TEST_F(LargeSpaceTest, WellConnectedSiteLinksToASubsetAndKnowsEverySite) {
+  constexpr size_t kRunningCount = 48;
+  start_sites(kRunningCount);
+  network.run_for(3s);
+  EXPECT_EQ(get_site_names(0, false).size(), kRunningCount - 1);
+  EXPECT_NEAR(get_site_names(0, true).size(), kRunningCount / 2, 10);
+}
+
 TEST(DialPlannerTest, PlannedPairsAreSymmetricAndBoundedInALargeSpace) {
   constexpr size_t kOtherSiteCount = 1000;
   const SiteId own_site = make_site_id("own");
