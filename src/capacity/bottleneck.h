@@ -43,13 +43,14 @@ class Bottleneck {
   }
   // The capacity is a delivery rate measured over a standing queue. For a while, that overrules small increases.
   void hold_capacity(TimePoint now) { hold_time_ = now; }
+  [[nodiscard]] bool has_increase_failed(TimePoint now) const { return now - failure_time_ < kFailureMemory; }
   [[nodiscard]] TimePoint get_change_time() const { return change_time_; }
   // Other traffic in the queue makes a bottleneck look faster than the share that it leaves. So after a failed
   // increase, a small one must hold before a large one follows.
   [[nodiscard]] BitRate limit_increase(TimePoint now, BitRate capacity) const {
     if (now - hold_time_ < kHoldTime && capacity < capacity_ * kCautiousIncreaseRatio)
       return std::min(capacity, capacity_);
-    const bool is_doubtful = now - failure_time_ < kFailureMemory && now - increase_time_ >= kIncreaseTrialTime;
+    const bool is_doubtful = has_increase_failed(now) && now - increase_time_ >= kIncreaseTrialTime;
     return std::min(capacity, capacity_ * (is_doubtful ? kCautiousIncreaseRatio : kMaxIncreaseRatio));
   }
 

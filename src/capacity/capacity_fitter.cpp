@@ -38,6 +38,7 @@ class SiteFit {
 
   void run() {
     if (fits_.empty()) return;
+    select_uplink_model();
     if (search_links() && fit_uplink()) return;
     // The links would take up the error that remains in a new estimate of the uplink.
     if (now_ - uplink_->bottleneck.get_change_time() < kUplinkSettlingTime) return;
@@ -47,7 +48,23 @@ class SiteFit {
  private:
   void replay_uplink(BitRate capacity) {
     schedule_.replay_log(uplink_->log, std::max(start_time_ - SampleWindow::kWarmupTime, uplink_->evidence_time),
-                         capacity);
+                         capacity, uplink_->has_cross_traffic ? uplink_->configured_capacity : capacity);
+  }
+
+  // Other traffic and a slower line leave the same share, but the same backlog delays less on the faster line. Taking
+  // that for spare capacity makes an increase fail, and only then is the other model tried.
+  void select_uplink_model() {
+    if (!is_uplink_reduced(*uplink_)) uplink_->has_cross_traffic = false;
+    if (!is_uplink_reduced(*uplink_) || !uplink_->bottleneck.has_increase_failed(now_)) return;
+    const auto measure_error_us = [&](bool has_cross_traffic) {
+      uplink_->has_cross_traffic = has_cross_traffic;
+      replay_uplink(uplink_->bottleneck.get_capacity());
+      double error_us = 0;
+      for (const LinkFit& fit : fits_) error_us += fit.measure_error(schedule_).first;
+      return error_us;
+    };
+    const double slow_line_error_us = measure_error_us(false);
+    uplink_->has_cross_traffic = measure_error_us(true) < slow_line_error_us;
   }
 
   // Returns whether the uplink is worth a search.

@@ -13,15 +13,19 @@ constexpr size_t kMinSegmentSamples = 3;
 
 }  // namespace
 
-void UplinkSchedule::replay_log(const UplinkLog& log, TimePoint start_time, BitRate capacity) {
-  microseconds_per_byte_ = viewcast::get_microseconds_per_byte(capacity);
+void UplinkSchedule::replay_log(const UplinkLog& log, TimePoint start_time, BitRate capacity, BitRate line_rate) {
+  microseconds_per_byte_ = viewcast::get_microseconds_per_byte(std::max(capacity, line_rate));
+  const double drain_us_per_byte = viewcast::get_microseconds_per_byte(capacity);
+  const double share = microseconds_per_byte_ / drain_us_per_byte;
   first_index_ = log.find_partition_index([&](const UplinkTrain& train) { return train.send_time < start_time; });
   start_times_us_.resize(log.get_end_index() - first_index_);
   double idle_time_us = to_microseconds(kDistantPast);
   for (size_t offset = 0; offset < start_times_us_.size(); ++offset) {
     const UplinkTrain& train = log[first_index_ + offset];
-    start_times_us_[offset] = std::max(idle_time_us, to_microseconds(train.send_time));
-    idle_time_us = start_times_us_[offset] + (static_cast<double>(train.byte_count) * microseconds_per_byte_);
+    const double send_time_us = to_microseconds(train.send_time);
+    const double backlog_us = std::max(0.0, idle_time_us - send_time_us);
+    start_times_us_[offset] = send_time_us + (share * backlog_us);
+    idle_time_us = send_time_us + backlog_us + (static_cast<double>(train.byte_count) * drain_us_per_byte);
   }
 }
 

@@ -17,7 +17,8 @@ namespace viewcast {
 // When each train of the UplinkLog starts to pass an uplink of a given capacity.
 class UplinkSchedule {
  public:
-  void replay_log(const UplinkLog& log, TimePoint start_time, BitRate capacity);
+  // If line_rate exceeds `capacity`, evenly spaced traffic of others takes the difference.
+  void replay_log(const UplinkLog& log, TimePoint start_time, BitRate capacity, BitRate line_rate);
   // A train that was not replayed starts at its send time.
   [[nodiscard]] double get_start_time_us(const SentTrain& train) const;
   [[nodiscard]] double get_microseconds_per_byte() const { return microseconds_per_byte_; }

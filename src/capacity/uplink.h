@@ -16,7 +16,8 @@ struct Uplink {
   VirtualQueue burst_queue;  // Spreads a burst, which would otherwise leave at the speed of the network interface.
   UplinkLog log;
   uint64_t frame_byte_count = 0;
-  std::vector<Path*> paths;  // The kRemote paths, in the order in which they were added.
+  bool has_cross_traffic = false;  // The line is as fast as configured, and others take what the estimate lacks.
+  std::vector<Path*> paths;        // The kRemote paths, in the order in which they were added.
   // As in Path.
   TimePoint evidence_time = kDistantPast;
   TimePoint confirmed_time = kDistantPast;
