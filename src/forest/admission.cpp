@@ -26,6 +26,11 @@ Verdict get_upstream_verdict(const SiteState& site, const TreeNode& node) {
   return !site.is_source(node) && node.is_upstream_granted() ? Verdict::kGranted : Verdict::kPending;
 }
 
+void smooth_waiting_bid(WaitingBid& bid, double gain) {
+  bid.smoothed = std::lerp(bid.smoothed, std::exchange(bid.current, 0.F), static_cast<float>(gain));
+  if (std::abs(bid.smoothed - bid.value) > kWaitingBidStep) bid.value = bid.smoothed;
+}
+
 uint16_t count_streams(BitRate spare, BitRate wire_rate) {
   return static_cast<uint16_t>(wire_rate > BitRate() ? std::clamp(spare / wire_rate, 0.0, kMaxSpareCount)
                                                      : kMaxSpareCount);
@@ -50,22 +55,23 @@ void Admission::admit_requests(TimePoint now) {
 }
 
 void Admission::price_refusals(TimePoint now) {
-  float waiting_bid = 0;
   for (const Copy& copy : copies_) {
     if (copy.request->verdict == Verdict::kNoUpstream) copy.request->price = copy.node->upstream_price;
     if (copy.request->verdict != Verdict::kNoCapacity) continue;
     const BitRate link_spare = copy.neighbor->path.capacity * kAdmitUtilization - copy.neighbor->admitted_rate;
-    if (copy.node->state == StreamState::kFlowing && link_spare >= copy.wire_rate) {
+    if (copy.node->state == StreamState::kFlowing) {
+      float& waiting_bid = (link_spare < copy.wire_rate ? copy.neighbor->waiting_bid : site_.waiting_bid).current;
       waiting_bid = std::max(waiting_bid, copy.request->request.bid);
     }
     copy.request->price =
         std::max(copy.request->request.bid, compute_prices(copy.child, link_spare, copy.wire_rate, 1, &Price::bid)[0]);
   }
-  // Values depend on it, and it depends on values, so it changes slowly and in steps.
   const double gain =
       std::min(1.0, to_seconds(now - std::exchange(update_time_, now)) / to_seconds(kWaitingBidTimeConstant));
-  smoothed_waiting_bid_ = std::lerp(smoothed_waiting_bid_, waiting_bid, static_cast<float>(gain));
-  if (std::abs(smoothed_waiting_bid_ - site_.waiting_bid) > kWaitingBidStep) site_.waiting_bid = smoothed_waiting_bid_;
+  smooth_waiting_bid(site_.waiting_bid, gain);
+  for (auto& [id, neighbor] : site_.neighbors) smooth_waiting_bid(neighbor.waiting_bid, gain);
+  site_.spare_uplink_count =
+      count_streams(site_.uplink_capacity * kAdmitUtilization - admitted_rate_, site_.typical_rate);
 }
 
 // Refuses the requests that no capacity could satisfy, and prices the others.
@@ -74,7 +80,7 @@ void Admission::collect_copies(TreeNode& node) {
   for (ChildRequest& child : node.child_requests) {
     Neighbor& neighbor = site_.neighbors.at(child.child);
     const Request& request = child.request;
-    const bool is_incumbent = child.is_admitted();
+    const bool is_incumbent = child.is_admitted() && child.is_carried;
     const Duration earliest_delay = node.holding.path_delay + neighbor.path.one_way_delay;
     if (node.subscription && request.level <= node.holding.level) {
       child.verdict = Verdict::kLevelConflict;
@@ -112,7 +118,9 @@ void Admission::admit_copy(const Copy& copy) {
   if (request.verdict == Verdict::kNoCapacity) request.has_waited = true;
   request.verdict = get_upstream_verdict(site_, *copy.node);
   if (!is_affordable && request.verdict != Verdict::kOffline) request.verdict = Verdict::kNoCapacity;
-  if (!request.is_admitted()) return;
+  request.is_carried =
+      request.verdict == Verdict::kGranted || (request.verdict == Verdict::kPending && request.is_carried);
+  if (!request.is_carried) return;
   admitted_rate_ += copy.wire_rate;
   copy.neighbor->admitted_rate += copy.wire_rate;
   admitted_by_bid_.push_back(copy);

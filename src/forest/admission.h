@@ -42,7 +42,6 @@ class Admission {
   std::vector<Copy> admitted_by_value_;
   BitRate admitted_rate_;
   TimePoint update_time_ = kDistantPast;
-  float smoothed_waiting_bid_ = 0;
 };
 
 }  // namespace viewcast

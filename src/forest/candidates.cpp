@@ -95,20 +95,28 @@ class CandidateSearch {
     const float source_price = source_neighbor != nullptr && source_neighbor->has_prices()
                                    ? source_neighbor->offer->uplink_price
                                    : site_.market_price + kUnknownPrice;
+    const bool has_holder_candidate = !candidates_.empty();
     // A site that joins for others moves toward the source, so that such requests cannot go round in a circle.
     const auto own_route = site_.routes.find(source);
     const bool is_relay = !node_.child_requests.empty() && own_route != site_.routes.end();
-    if (source_price >= node_.value && !candidates_.empty()) return;
+
     for (const SiteId id : site_.preferred_neighbors) {
       const Neighbor& neighbor = site_.neighbors.at(id);
       const auto route = neighbor.routes.find(source);
       if (route == neighbor.routes.end() || id == source || find_holder(id) != nullptr || is_child(id)) continue;
       if (is_relay && route->second.delay >= own_route->second.route.delay) continue;
+      const bool has_spare = neighbor.has_prices() &&
+                             neighbor.offer->prices.front().bid <= kMaxSpeculativeValue * kIncumbentFactor &&
+                             neighbor.offer->spare_uplink_count >= kMinRelaySpareCount;
+      const float route_price = route->second.price.value_or(source_price);
+      if (route_price >= node_.value && !has_spare && has_holder_candidate) continue;
       const Duration delay = route->second.delay + (2 * kQueueAllowance * route->second.hop_count) +
                              (source_holder != nullptr ? source_holder->holding.path_delay : Duration());
       if (Candidate* candidate = add_candidate(id, {kLevelStep * route->second.hop_count, delay, delay})) {
         candidate->is_transit = true;
-        candidate->price = {candidate->price.bid + source_price, kInfinitePrice};
+        candidate->relay_spare_count = has_spare ? neighbor.offer->spare_uplink_count : 0;
+        candidate->price = {std::max(candidate->price.bid, get_next_price(site_, neighbor).bid + route_price),
+                            kInfinitePrice};
         candidate->overhead_cost += kTransitCost;
         candidate->round_trip_time += 2 * route->second.delay;
       }

@@ -17,6 +17,8 @@ struct Candidate {
   Price price;
   float overhead_cost = 0;  // Every cost apart from the price.
   bool is_transit = false;
+  uint16_t relay_spare_count =
+      0;  // How many copies a transit candidate could send, if that is enough to pool requests.
 };
 
 // The candidates that meet node.deadline_delay and are not in the node's subtree. It includes the current parent.

@@ -10,10 +10,11 @@ using namespace forest_parameters;
 
 // What a child adds to the value of holding the stream here. Without the stream, the child might find another parent,
 // and the capacity that it uses here would go to the best request that now waits.
-float get_added_value(const SiteState& site, const Request& request) {
+float get_added_value(const SiteState& site, const Neighbor& child, const Request& request) {
   if (!site.traits.is_optimizing) return request.value;
   const float value = std::lerp(request.value, request.bid, kChildBidShare);
-  return std::max(value - (kSurplusShare * site.waiting_bid), 2 * kMaxSpeculativeValue);
+  return std::max(value - (kSurplusShare * std::max(site.waiting_bid.value, child.waiting_bid.value)),
+                  2 * kMaxSpeculativeValue);
 }
 
 }  // namespace
@@ -32,7 +33,7 @@ void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
       speculative_value = std::max(speculative_value, child.request.value);
       continue;
     }
-    value += get_added_value(site, child.request);
+    value += get_added_value(site, site.neighbors.at(child.child), child.request);
     const Duration hop_delay = path.one_way_delay + site.get_transfer_delay(path) + kQueueAllowance;
     node.target_delay = std::min(node.target_delay, child.request.target_delay - hop_delay);
   }

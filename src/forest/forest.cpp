@@ -16,7 +16,8 @@ namespace {
 using namespace forest_parameters;
 
 constexpr Duration kPathTimeout = 2s;  // For a neighbour that is known only from a snapshot.
-constexpr Duration kSessionRequestInterval = 1s;
+constexpr Duration kSessionRequestInterval = 250ms;
+constexpr size_t kMaxSessionRequestCount = 8;
 
 BitRate round_to_two_digits(BitRate rate) {
   const double unit = std::pow(10, std::floor(std::log10(rate.to_bps())) - 1);
@@ -112,7 +113,7 @@ class Forest::Implementation {
     previous_edges_.swap(node.edges);
     node.edges.clear();
     for (const ChildRequest& child : node.child_requests) {
-      if (!child.is_admitted()) continue;
+      if (!child.is_admitted() || !child.is_carried) continue;
       const Request& request = child.request;
       node.edges.push_back({.child = child.child,
                             .priority = request.value,
@@ -133,11 +134,20 @@ class Forest::Implementation {
 
   void request_sessions(TimePoint now) {
     session_request_time_ = now + kSessionRequestInterval;
+    std::map<SiteId, float> values;
     for (const auto& [stream, node] : site.nodes) {
       if (site.is_source(node) || node.is_speculative() || node.is_upstream_granted()) continue;
-      listener_.request_neighbor(now, stream.site);
-      for (const Referral& referral : node.referrals) listener_.request_neighbor(now, referral.site);
+      if (node.value <= site.market_price) continue;  // Any parent would probably refuse it.
+      if (site.get_holders(stream).empty()) values[stream.site] += node.value;
+      for (const Referral& referral : node.referrals) values[referral.site] += node.value / 2;
     }
+    std::vector<std::pair<float, SiteId>> sites;
+    for (const auto& [id, value] : values) {
+      if (!site.neighbors.contains(id)) sites.emplace_back(value, id);
+    }
+    std::ranges::sort(sites, std::greater());
+    sites.resize(std::min(sites.size(), kMaxSessionRequestCount));
+    for (const auto& [value, id] : sites) listener_.request_neighbor(now, id);
   }
 
   ForestListener& listener_;

@@ -77,7 +77,7 @@ class ForestListener {
   virtual void on_child_added(TimePoint now, StreamId stream, const ChildEdge& edge, Duration max_cached_age) = 0;
   virtual void on_child_removed(TimePoint now, StreamId stream, SiteId child) = 0;
   virtual void on_stream_state_changed(TimePoint now, StreamId stream, StreamState state) = 0;
-  // A session to `site` would be useful. Repeated about once a second while that holds.
+  // A session to `site` would be useful. Repeated while that holds.
   virtual void request_neighbor(TimePoint now, SiteId site) = 0;
 };
 

@@ -29,7 +29,7 @@ bool is_valid(const AdvertEntry& entry) {
 }
 
 bool is_valid(const Route& route) {
-  return route.delay >= Duration() && is_valid_delay(route.delay);
+  return route.delay >= Duration() && is_valid_delay(route.delay) && is_valid_price(route.price.value_or(0));
 }
 
 bool is_valid(const Price& price) {

@@ -2,6 +2,7 @@
 // or repeated message does no harm. Delays count from a frame's capture.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/identifiers.h"
@@ -132,8 +133,9 @@ struct Route {
   SiteId source = SiteId::kNone;
   Duration delay{};
   uint8_t hop_count = 0;
+  std::optional<float> price;  // What one more stream on the path would displace, if the sender knows it.
 
-  static auto tie_fields(auto& self) { return std::tie(self.source, self.delay, self.hop_count); }
+  static auto tie_fields(auto& self) { return std::tie(self.source, self.delay, self.hop_count, self.price); }
 };
 
 struct RoutesMessage {

@@ -66,6 +66,12 @@ inline constexpr double kBackfillPeriods = 2;
 inline constexpr Duration kRepackInterval = 60ms;
 inline constexpr float kLinkScarcityShare = 0.25F;
 
+inline constexpr double kDownlinkShare = 0.975;
+inline constexpr double kSpeculativeDownlinkShare = 0.85;
+inline constexpr double kMoveDownlinkShare = 0.92;
+inline constexpr double kBackfillDownlinkShare = 0.9;
+
+inline constexpr uint16_t kMinRelaySpareCount = 4;
 inline constexpr float kFlapFactor = 1.6F;
 inline constexpr Duration kFlapHalfLife = 6s;
 inline constexpr float kFreeFlapCount = 2;

@@ -1,5 +1,7 @@
 #include "forest/routes.h"
 
+#include <cmath>
+
 namespace viewcast {
 namespace {
 
@@ -7,6 +9,15 @@ using namespace forest_parameters;
 
 constexpr Duration kDelayHysteresis = 8ms;
 constexpr uint8_t kMaxHopCount = 12;
+constexpr float kPriceStep = 0.05F;
+
+std::optional<float> get_route_price(const SiteState& site, SiteId source, const Neighbor& last_hop) {
+  const auto route = last_hop.routes.find(source);
+  const std::optional<float> upstream_price = route == last_hop.routes.end() ? 0 : route->second.price;
+  if (!upstream_price || !last_hop.is_preferred || !last_hop.has_prices()) return std::nullopt;
+  const float price = *upstream_price + last_hop.offer->prices.front().bid + site.downlink_price;
+  return std::min(std::ceil(price / kPriceStep) * kPriceStep, kInfinitePrice);
+}
 
 }  // namespace
 
@@ -60,6 +71,7 @@ void update_routes(SiteState& site) {
         std::chrono::abs(get_cost(previous->second.route) - get_cost(entry.route)) < kDelayHysteresis) {
       entry = previous->second;
     }
+    entry.route.price = get_route_price(site, source, site.neighbors.at(entry.last_hop));
   }
   site.routes = std::move(entries);
 }

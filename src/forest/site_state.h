@@ -42,6 +42,7 @@ struct ChildRequest {
   Verdict verdict = Verdict::kUnanswered;
 
   bool has_waited = false;
+  bool is_carried = false;
   float effective_bid = 0;
   float price = 0;
 
@@ -101,6 +102,14 @@ struct TreeNode {
   }
 };
 
+// The highest bid that a full uplink or link refuses. Values depend on it, and it depends on values, so it changes
+// slowly and in steps.
+struct WaitingBid {
+  float current = 0;
+  float smoothed = 0;
+  float value = 0;
+};
+
 struct Neighbor {
   NeighborPath path;
   TimePoint path_time = kDistantPast;
@@ -111,6 +120,7 @@ struct Neighbor {
   uint32_t unpriced_request_count = 0;  // Sent to the neighbour, and not reflected in its offer.
   BitRate admitted_rate;                // On the wire.
 
+  WaitingBid waiting_bid;
   bool is_preferred = false;
   bool receives_adverts = false;
   TimePoint use_start_time = kNever;  // Since when a request that is not refused has existed in either direction.
@@ -175,7 +185,9 @@ struct SiteState {
   BitRate uplink_capacity;
   BitRate downlink_capacity;
   BitRate nominal_uplink;  // The first known uplink capacity, rounded.
-  float waiting_bid = 0;   // The highest bid that only the full uplink refuses, smoothed.
+  WaitingBid waiting_bid;
+  float downlink_price = 0;  // What one more incoming stream would displace.
+  uint16_t spare_uplink_count = 0;
   float market_price = 0;  // The median of the preferred neighbours' uplink prices.
   Duration mean_neighbor_delay{};
   BitRate typical_rate;  // The mean over the known streams.

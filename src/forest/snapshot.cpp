@@ -80,7 +80,10 @@ void restore_node(SiteState& site, TimePoint now, const SavedNode& saved) {
   }
   for (const SavedChild& child : saved.children) {
     if (!site.neighbors.contains(child.child)) continue;
-    node.child_requests.push_back({.child = child.child, .request = child.request, .verdict = child.verdict});
+    node.child_requests.push_back({.child = child.child,
+                                   .request = child.request,
+                                   .verdict = child.verdict,
+                                   .is_carried = child.verdict == Verdict::kGranted});
     node.child_requests.back().request.max_cached_age = site.config.deadline;
   }
 }

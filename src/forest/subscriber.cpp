@@ -11,6 +11,7 @@ constexpr Duration kAnswerTimeout = 150ms;   // Beyond the round trip.
 constexpr Duration kPendingTimeout = 800ms;  // For a parent that is itself joining.
 
 constexpr float kTransitPriceFactor = 100;
+constexpr float kRelayStandingCost = 0.5F;
 
 uint32_t get_lowest_child_level(const TreeNode& node) {
   uint32_t level = kMaxLevel;
@@ -98,10 +99,12 @@ void Subscriber::update_subscriptions(TimePoint now) {
 
   const double wire_overhead = site_.get_mean_wire_overhead();
   BitRate downlink_rate;
+  BitRate real_rate;
   float lowest_value = 0;
   for (TreeNode* node : nodes) {
     const BitRate wire_rate = site_.get_rate(*node) * wire_overhead;
-    const double utilization = is_incumbent(*node) ? kKeepUtilization : kAdmitUtilization;
+    const double utilization = (is_incumbent(*node) ? kKeepUtilization : kAdmitUtilization) *
+                               (node->is_speculative() ? kSpeculativeDownlinkShare : kDownlinkShare);
     if (downlink_rate + wire_rate > site_.downlink_capacity * utilization) {
       unsubscribe(*node);
       node->state = StreamState::kNoBandwidth;
@@ -111,8 +114,14 @@ void Subscriber::update_subscriptions(TimePoint now) {
     update_node(*node);
     if (!is_incumbent(*node)) continue;
     downlink_rate += wire_rate;
+    if (node->is_speculative()) continue;
+    real_rate += wire_rate * (node->next_subscription ? 2 : 1);
     lowest_value = node->value;
   }
+  downlink_utilization_ =
+      (real_rate + (site_.typical_rate * wire_overhead)) / std::max(site_.downlink_capacity, BitRate::from_bps(1));
+  site_.downlink_price =
+      downlink_utilization_ > kAdmitUtilization * kDownlinkShare ? lowest_value * kIncumbentFactor : 0;
 }
 
 void Subscriber::update_node(TreeNode& node) {
@@ -269,8 +278,12 @@ void Subscriber::wait_for_capacity(TreeNode& node, const std::vector<Candidate>&
     node.state = is_flowing && node.is_upstream_granted() ? StreamState::kFlowing : StreamState::kUnreachable;
     if (node.state == StreamState::kFlowing || candidates.empty()) return;
   }
-  // The price behind a site that does not hold the stream is only a guess, so a request stands there as a last resort.
-  const auto get_cost = [](const Candidate& candidate) {
+  // Requests that stand at one relay with spare capacity add up, and together may outbid what none could alone. At any
+  // other site that does not hold the stream, a request stands only as a last resort.
+  const auto get_cost = [&](const Candidate& candidate) {
+    if (candidate.relay_spare_count > site_.spare_uplink_count)
+      return (kRelayStandingCost + candidate.overhead_cost) / static_cast<float>(candidate.relay_spare_count) /
+             kTransitPriceFactor;
     return (candidate.price.bid + candidate.overhead_cost) * (candidate.is_transit ? kTransitPriceFactor : 1);
   };
   const auto cheapest = std::ranges::min_element(candidates, {}, get_cost);
@@ -279,7 +292,8 @@ void Subscriber::wait_for_capacity(TreeNode& node, const std::vector<Candidate>&
     return;
   }
   node.state = StreamState::kNoBandwidth;
-  node.upstream_price = cheapest->price.bid;
+  node.upstream_price =
+      std::ranges::min(candidates, {}, [](const Candidate& each) { return each.price.bid; }).price.bid;
   if (node.is_speculative()) {
     unsubscribe(node);
     return;
@@ -326,7 +340,7 @@ void Subscriber::review_parent(TreeNode& node, Subscription& subscription) {
     const float cost = price + candidate.overhead_cost;
     if (cost < best_cost) std::tie(best, best_cost) = std::pair(&candidate, cost);
   }
-  if (best == nullptr || now_ < repack_time_) return;
+  if (best == nullptr || now_ < repack_time_ || downlink_utilization_ > kMoveDownlinkShare) return;
   repack_time_ = now_ + kRepackInterval;
   node.next_subscription = make_subscription(node, *best);
   node.next_subscription->max_bid = std::max(best->price.bid * kIncumbentFactor, 2 * kMaxSpeculativeValue);
@@ -347,9 +361,12 @@ Subscription Subscriber::make_subscription(const TreeNode& node, const Candidate
           .request = {.stream = node.stream,
                       .id = ++site_.newest_request_id,
                       .level = choose_level(node, candidate.holding.level),
-                      .max_cached_age = is_repair ? last_frame_age - period / 2
-                                                  : candidate.holding.arrival_delay +
-                                                        std::chrono::round<Duration>(period * kBackfillPeriods)},
+                      .max_cached_age =
+                          is_repair ? last_frame_age - period / 2
+                                    : candidate.holding.arrival_delay +
+                                          std::chrono::round<Duration>(
+                                              period *
+                                              (downlink_utilization_ > kBackfillDownlinkShare ? 0 : kBackfillPeriods))},
           .expected_holding = candidate.holding,
           .request_time = now_,
           .verdict_time = now_};

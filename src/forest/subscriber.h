@@ -37,6 +37,7 @@ class Subscriber {
   SiteState& site_;
   TimePoint now_;
   TimePoint repack_time_ = kDistantPast;
+  double downlink_utilization_ = 0;  // By streams that are not speculative, with one more stream.
 };
 
 }  // namespace viewcast
