@@ -104,6 +104,7 @@ ViewerClock::ViewerClock(const Scenario& scenario, size_t viewer_index,
     if (fault == nullptr || fault->viewer_index != viewer_index) continue;
     Interval pause = get_event_interval(scenario, index);
     if (fault->signal.value_or(Signal::kStop) != Signal::kStop) {
+      restart_times_.push_back(pause.end);
       // A restarted viewer has no obligation before its first request.
       const auto first_request = std::ranges::find_if(events, [&](const history::ViewerEvent& event) {
         return event.time >= pause.end && std::holds_alternative<history::ViewSent>(event.detail);
@@ -131,6 +132,10 @@ Duration ViewerClock::get_running_time(Duration start, Duration end) const {
 
 bool ViewerClock::is_paused_during(const Interval& interval) const {
   return std::ranges::any_of(pauses_, [&](const Interval& pause) { return pause.overlaps(interval); });
+}
+
+size_t ViewerClock::count_restarts(Duration time) const {
+  return std::ranges::count_if(restart_times_, [&](Duration restart_time) { return restart_time <= time; });
 }
 
 bool has_offline_cause(const Scenario& scenario, std::string_view stream_name, Duration time) {

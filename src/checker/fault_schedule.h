@@ -32,7 +32,11 @@ class ViewerClock {
   // Whether a scheduled pause overlaps `interval`.
   [[nodiscard]] bool is_paused_during(const Interval& interval) const;
 
+  // How often the viewer's process has been replaced by `time`.
+  [[nodiscard]] size_t count_restarts(Duration time) const;
+
  private:
+  std::vector<Duration> restart_times_;
   std::vector<Interval> pauses_;
   std::vector<Interval> stalls_;  // In time order.
 };

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <deque>
 #include <unordered_map>
+#include <utility>
 
 #include "checker/promise_checks.h"
 
@@ -20,6 +21,9 @@ class RankOrderCheck final : public ViewerObserver {
 
   void on_instant(const ResolvedInstant& instant) override {
     ++instant_count_;
+    // A new process has received nothing and missed nothing.
+    const size_t restart_count = state_.clock.count_restarts(state_.now);
+    if (std::exchange(restart_count_, restart_count) != restart_count) streams_.clear();
     if (instant.ranking == nullptr) {
       state_.report_violation("rank_order.unranked", "view {} was never sent", instant.view_id);
       return;
@@ -72,6 +76,7 @@ class RankOrderCheck final : public ViewerObserver {
   }
 
   size_t instant_count_ = 0;
+  size_t restart_count_ = 0;
   std::unordered_map<StreamIndex, Stream> streams_;
 };
 

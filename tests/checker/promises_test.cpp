@@ -85,6 +85,14 @@ TEST_F(PromisesTest, FindsFourthDroppedFrameInTenSeconds) {
   EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.absences"));
 }
 
+TEST_F(PromisesTest, RestartButNotPauseClearsTheDroppedFrames) {
+  for (const int tick : {10, 20, 30, 70}) remove_frames("b/0", tick, tick + 1);
+  scenario_.events.push_back({5, 0.01, scenario::ViewerFault{}});
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.absences"));
+  scenario_.events[0].action = scenario::ViewerFault{.signal = scenario::Signal::kKill};
+  EXPECT_THAT(get_violation_kinds(), IsEmpty());
+}
+
 TEST_F(PromisesTest, FindsThirdDroppedFrameInARow) {
   remove_frames("b/0", 50, 53);
   std::ranges::find(events_, get_delivery_time(52), &history::ViewerEvent::time)->time -= 60ms;
