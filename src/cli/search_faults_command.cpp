@@ -4,7 +4,6 @@
 
 #include "cli/command.h"
 #include "fault_search/fault_search.h"
-#include "fault_search/schedule_generator.h"
 #include "fault_search/soak.h"
 #include "scenario/scenario_file.h"
 
@@ -14,6 +13,8 @@ namespace {
 struct SearchArguments {
   fault_search::SearchOptions options{.job_count = std::max(1U, std::thread::hardware_concurrency())};
   std::vector<std::filesystem::path> schedule_paths;
+  std::filesystem::path base_path;
+  scenario::Overrides base_overrides;
   std::optional<uint64_t> exported_seed;
 };
 
@@ -48,9 +49,12 @@ bool search_schedules(const fault_search::SearchOptions& options) {
   return failure_count == 0;
 }
 
-void run_search_command(const SearchArguments& arguments) {
+void run_search_command(SearchArguments& arguments) {
+  if (!arguments.base_path.empty()) {
+    apply_overrides(arguments.base_overrides, arguments.options.base.emplace(scenario::load_scenario(arguments.base_path)));
+  }
   if (arguments.exported_seed) {
-    fmt::print("{}", format_scenario(fault_search::generate_schedule(*arguments.exported_seed)));
+    fmt::print("{}", format_scenario(make_schedule(arguments.options, *arguments.exported_seed)));
     return;
   }
   const bool has_passed = arguments.schedule_paths.empty() ? search_schedules(arguments.options)
@@ -89,6 +93,8 @@ const CommandRegistration kSearchRegistration([](CLI::App& application) {
       command.add_option("--output-directory", options.output_directory, "Directory for failing schedules");
   command.add_flag("--shrink", options.shrinks_failures, "Reduce failing schedules before writing them")
       ->needs(directory);
+  CLI::Option* base = command.add_option("--base", arguments->base_path, "Draw only faults, on this scenario's sites and views");
+  command.add_option("--rate-scale", arguments->base_overrides.rate_scale, "Replaces the base's rate_scale")->needs(base);
   command.add_option("--replay", arguments->schedule_paths, "Check these schedule files instead of searching");
   command.add_option("--export", arguments->exported_seed,
                      "Print this seed's schedule as a scenario instead of searching");

@@ -12,8 +12,8 @@
 namespace viewcast::fault_search {
 namespace {
 
-// Far above what a schedule takes, also under sanitizers.
-constexpr rlim_t kMaxCpuTimeS = 120;
+// Far above what a schedule takes, also under sanitizers or on an 8-site base at full rate.
+constexpr rlim_t kMaxCpuTimeS = 600;
 constexpr size_t kMaxDetailLength = 600;
 
 std::string format_verdict(uint64_t seed, const Verdict& verdict) {
@@ -28,7 +28,7 @@ std::pair<uint64_t, Verdict> parse_verdict(const std::string& line) {
 }
 
 Verdict check_seed(const SearchOptions& options, uint64_t seed) {
-  scenario::Scenario schedule = generate_schedule(seed);
+  scenario::Scenario schedule = make_schedule(options, seed);
   Verdict verdict = check_schedule_isolated(schedule);
   if (verdict.failure_kind.empty() || options.output_directory.empty()) return verdict;
   if (options.shrinks_failures) {
@@ -40,6 +40,10 @@ Verdict check_seed(const SearchOptions& options, uint64_t seed) {
 }
 
 }  // namespace
+
+scenario::Scenario make_schedule(const SearchOptions& options, uint64_t seed) {
+  return options.base ? generate_schedule(seed, *options.base) : generate_schedule(seed);
+}
 
 Verdict check_schedule_isolated(const scenario::Scenario& schedule) {
   LinePipe pipe;
@@ -56,6 +60,7 @@ Verdict check_schedule_isolated(const scenario::Scenario& schedule) {
 
 SearchSummary search_faults(const SearchOptions& options,
                             const std::function<void(uint64_t seed, const Verdict& verdict)>& report_verdict) {
+  make_schedule(options, options.first_seed);  // Reports a bad base here, and not once per worker.
   if (!options.output_directory.empty()) std::filesystem::create_directories(options.output_directory);
   LinePipe pipe;
   std::vector<pid_t> worker_ids(std::min<uint64_t>(options.job_count, options.schedule_count));

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/error.h"
 #include "fault_search/draws.h"
 #include "scenario/geometry.h"
 
@@ -116,10 +117,9 @@ void add_rankings(const Scenario& scenario, double heal_time_s, Random& random, 
     const bool is_cleared = time_s < *times_s.rbegin() && draw_boolean(random, 0.05);
     viewer.rankings.push_back({time_s, is_cleared ? std::vector<std::string>{} : draw_ranking(scenario, random)});
   }
-  viewer.rankings.push_back({scenario.duration_s - to_seconds(kDrainTime), {}});
 }
 
-// A fast walk, which changes the ranking many times a second. It ends looking straight up, which clears the view.
+// A fast walk, which changes the ranking many times a second.
 void add_poses(const Scenario& scenario, double heal_time_s, Random& random, scenario::Viewer& viewer) {
   const double length_m = kStageSpacingM * static_cast<double>(scenario.sites.size());
   viewer.max_streams = 3;
@@ -128,11 +128,25 @@ void add_poses(const Scenario& scenario, double heal_time_s, Random& random, sce
                             .position = {draw_rounded(random, -4, length_m), 1.6, draw_rounded(random, -5, 5)},
                             .look_at = get_stage_center(scenario.sites[random.draw_index(2)])});
   }
+}
+
+// A pose viewer clears its view by looking straight up.
+void clear_view(double time_s, scenario::Viewer& viewer) {
+  if (viewer.poses.empty()) {
+    viewer.rankings.push_back({time_s, {}});
+    return;
+  }
   scenario::KeyPose pose = viewer.poses.back();
-  pose.time_s = scenario.duration_s - to_seconds(kDrainTime);
+  pose.time_s = time_s;
   viewer.poses.push_back(pose);
   pose.look_at = {pose.position[0], pose.position[1] + 1, pose.position[2]};
   viewer.poses.push_back(pose);
+}
+
+void add_final_phases(Scenario& scenario, double heal_time_s) {
+  const double clear_time_s = heal_time_s + to_seconds(kRecoveryTime + kMeasurementTime);
+  for (scenario::Viewer& viewer : scenario.viewers) clear_view(clear_time_s, viewer);
+  scenario.duration_s = clear_time_s + to_seconds(kDrainTime);
 }
 
 }  // namespace
@@ -163,10 +177,33 @@ Scenario generate_schedule(uint64_t seed) {
   add_links(scenario, random);
   add_viewers(scenario, random);
   const double heal_time_s = add_faults(scenario, random);
-  scenario.duration_s = heal_time_s + to_seconds(kRecoveryTime + kMeasurementTime + kDrainTime);
   for (scenario::Viewer& viewer : scenario.viewers) {
     (draw_boolean(random, 0.1) ? add_poses : add_rankings)(scenario, heal_time_s, random, viewer);
   }
+  add_final_phases(scenario, heal_time_s);
+  return scenario;
+}
+
+Scenario generate_schedule(uint64_t seed, Scenario base) {
+  const auto has_camera = [](const scenario::Site& site) { return site.camera_count > 0; };
+  if (base.links.empty() || base.viewers.empty() || std::ranges::none_of(base.sites, has_camera)) {
+    throw InputError(fmt::format("--base: scenario \"{}\" needs a link, a camera and a viewer", base.name));
+  }
+  Scenario scenario = std::move(base);
+  scenario.name = fmt::format("schedule_{}", seed);
+  scenario.seed = seed;
+  scenario.warmup_s = 0;
+  scenario.events.clear();
+  Random random(derive_seed(scenario, "schedule"));
+  const double heal_time_s = add_faults(scenario, random);
+  const auto compress_times = [&](auto& entries) {
+    for (auto& entry : entries) entry.time_s = std::min(entry.time_s / scenario.duration_s, 1.0) * (heal_time_s + 1);
+  };
+  for (scenario::Viewer& viewer : scenario.viewers) {
+    compress_times(viewer.rankings);
+    compress_times(viewer.poses);
+  }
+  add_final_phases(scenario, heal_time_s);
   return scenario;
 }
 

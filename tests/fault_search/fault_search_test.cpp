@@ -17,7 +17,7 @@ namespace {
 using scenario::Scenario;
 
 // Passes, unless a test adds a fault that never heals.
-Scenario make_schedule() {
+Scenario make_passing_schedule() {
   Scenario schedule = scenario::make_mesh_scenario(2);
   schedule.duration_s = 12;
   schedule.stream.mbps = 0.3;
@@ -41,21 +41,32 @@ TEST(ScheduleGenerator, SchedulesAreValidScenariosAndCoverEveryKindOfEvent) {
   EXPECT_EQ(action_indexes.size(), std::variant_size_v<scenario::Action>);
 }
 
+TEST(ScheduleGenerator, KeepsTheSitesOfABaseAndCompressesItsViewChanges) {
+  Scenario base = scenario::make_mesh_scenario(3);
+  base.duration_s = 1000;
+  add_viewer(base, 1, {"a/0"}).rankings.push_back({900, {"c/3"}});
+  const Scenario schedule = generate_schedule(1, base);
+  EXPECT_EQ(schedule.sites.back().name, "c");
+  EXPECT_FALSE(schedule.events.empty());
+  EXPECT_LT(schedule.viewers[0].rankings.at(1).time_s, schedule.duration_s - 9);
+  EXPECT_EQ(check_schedule(schedule).failure_kind, "");
+}
+
 TEST(ScheduleCheck, FindsASubscriptionThatOutlivesTheSchedule) {
-  Scenario schedule = make_schedule();
+  Scenario schedule = make_passing_schedule();
   EXPECT_EQ(check_schedule(schedule).failure_kind, "");
   schedule.viewers[0].rankings.pop_back();
   EXPECT_EQ(check_schedule(schedule).failure_kind, "invariant.leaked_subscription");
 }
 
 TEST(ScheduleCheck, FindsTwoActiveGateways) {
-  Scenario schedule = make_schedule();
+  Scenario schedule = make_passing_schedule();
   schedule.events.push_back({1, {}, scenario::PartitionGateways{1}});
   EXPECT_EQ(check_schedule(schedule).failure_kind, "invariant.role_conflict");
 }
 
 TEST(ScheduleCheck, FindsQualityThatDoesNotRecoverAndShrinksToItsCause) {
-  Scenario schedule = make_schedule();
+  Scenario schedule = make_passing_schedule();
   schedule.events.push_back({1, {}, scenario::CameraFault{"a/0"}});
   EXPECT_EQ(check_schedule_isolated(schedule).failure_kind, "liveness.quality");
   const Scenario shrunk = shrink_schedule(schedule, "liveness.quality");
