@@ -51,7 +51,8 @@ bool search_schedules(const fault_search::SearchOptions& options) {
 
 void run_search_command(SearchArguments& arguments) {
   if (!arguments.base_path.empty()) {
-    apply_overrides(arguments.base_overrides, arguments.options.base.emplace(scenario::load_scenario(arguments.base_path)));
+    apply_overrides(arguments.base_overrides,
+                    arguments.options.base.emplace(scenario::load_scenario(arguments.base_path)));
   }
   if (arguments.exported_seed) {
     fmt::print("{}", format_scenario(make_schedule(arguments.options, *arguments.exported_seed)));
@@ -93,8 +94,10 @@ const CommandRegistration kSearchRegistration([](CLI::App& application) {
       command.add_option("--output-directory", options.output_directory, "Directory for failing schedules");
   command.add_flag("--shrink", options.shrinks_failures, "Reduce failing schedules before writing them")
       ->needs(directory);
-  CLI::Option* base = command.add_option("--base", arguments->base_path, "Draw only faults, on this scenario's sites and views");
-  command.add_option("--rate-scale", arguments->base_overrides.rate_scale, "Replaces the base's rate_scale")->needs(base);
+  CLI::Option* base =
+      command.add_option("--base", arguments->base_path, "Draw only faults, on this scenario's sites and views");
+  command.add_option("--rate-scale", arguments->base_overrides.rate_scale, "Replaces the base's rate_scale")
+      ->needs(base);
   command.add_option("--replay", arguments->schedule_paths, "Check these schedule files instead of searching");
   command.add_option("--export", arguments->exported_seed,
                      "Print this seed's schedule as a scenario instead of searching");
