@@ -1,0 +1,61 @@
+# Relay efficiency
+
+## Problem
+
+The targets are twice Zenoh's output per CPU-second, and a quarter of a core per gateway in `rehearsal`. The first
+measurement gave 6.0 and 10.3 Gbit per CPU-second at fan-out 1 and 4, and 0.38 cores. The machine was shared: the same
+AES-GCM call took 93 ns or 158 ns from one second to the next, so only alternating runs are compared below.
+
+## A wrong first baseline
+
+Zenoh first scored 17.3 at fan-out 4. Its profile showed 0.1% in AES. Version 1.7 moves large payloads between processes
+of one machine through shared memory by default, and TLS carried only references. With that off it scores 6.2 to 7.4, with
+26% in AES.
+
+## Changes, each by itself
+
+| change | gain |
+| --- | --- |
+| ipsec-mb instead of OpenSSL 3.0's AES-GCM | 135 against 942 ns per 1,451 bytes |
+| `memmove` instead of `std::ranges::copy`, which libstdc++ 12 compiles to a loop on spans; the nonce by words | 6.0 to 6.4 at fan-out 1, 10.3 to 11.1 at 4 (single runs) |
+| The nonce in one 16-byte store | 17 ns per packet. An 8-byte load across two stores had taken 7% of the relay's samples |
+| Wakeup batching, 2 ms | 6.4 to 7.4 at fan-out 1, 11.0 to 12.6 at 4 |
+| Link-time optimization, left off because it slows every link | About 8% (5 pairs: -3%, 17%, 12%, 1%, 16%) |
+| Header and body through GCM's init, update and finalize, without a copy | A loss: 181 ns, against 27 + 135 for a copy and one call |
+
+### Wakeup batching
+
+In `rehearsal` a gateway made 5,000 turns a second, and 22% of its samples were in switching and waking tasks. One run
+each, 12 s:
+
+| interval | busiest gateway, cores | all gateways | `view_quality` | latency p50 |
+| --- | --- | --- | --- | --- |
+| none | 0.38 | 2.84 | 0.855 | 236 ms |
+| 1 ms | 0.27 | 2.14 | 0.862 | 233 ms |
+| 2 ms | 0.23 | 1.84 | 0.854 | 240 ms |
+
+2 ms is the first that meets the target. A token bucket of 64 turns keeps an idle hop immediate. In the relay job at
+fan-out 4, batching at the relay alone gained nothing: on loopback the sender pays for waking each receiver, once per
+train. The gain there comes from the receivers batching too.
+
+## Sealing once at the source
+
+Sealing a payload once would leave each hop only authentication. Both designs were approximated by patching the cipher
+call. Three alternating runs, in Gbit per CPU-second:
+
+| per hop | fan-out 1 | fan-out 4 |
+| --- | --- | --- |
+| Decrypt and encrypt (kept) | 8.3, 6.5, 6.7 | 13.3, 13.5, 12.3 |
+| GMAC over the packet | 6.0, 7.9, 7.6 | 14.9, 14.1, 13.4 |
+| Only 16 header bytes protected | 7.9, 8.7, 7.2 | 17.5, 16.7, 16.8 |
+
+GMAC costs 103 ns against 137, because AES and GHASH run on different units, and gains about 6% overall. It needs a key
+per stream, distributed to viewers and replaced at each revocation. Protecting only headers gains 26% at fan-out 4, but
+a forged or corrupted byte would travel down the whole tree and ruin its frame, where today the packet is dropped and
+repaired at the first hop. Per-hop encryption stays.
+
+## What bounds it now
+
+At fan-out 4 the samples are 41% kernel (copies, and allocating, zeroing and freeing pages), 27% AES-GCM, 9% copies into
+and out of the frame buffer, and 21% our own code, with no function above 1.5%. Without our own code the relay would reach
+about 16, so the target of 13.8 is close to this design's limit; it is missed by 9%. Without GRO, 58% is the kernel's.
