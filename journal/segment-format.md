@@ -26,7 +26,7 @@ byte each for count and index, makes a segment one Reed-Solomon block, and needs
 **NACKs name packet numbers, not symbols.** A relay forwards past holes that it inherited and pauses a frame for a more
 urgent one, so a receiver cannot tell from symbol indexes or from a timer what was lost on this hop. A gap in packet
 numbers is unambiguous, and also covers a wholly lost frame, a lost description and a lost retransmission. The sender
-looks the numbers up in a run-length history. The same reports detect an MTU black hole: 16 large packets lost in a row.
+looks the numbers up in a run-length history. The same reports detect an MTU black hole: 10 large packets lost in a row.
 
 **Wrong guess.** Urgent control values were first sent once on a path that had carried 2,000 packets without loss.
 Capacity probes reach that count in the first second, which proves nothing about the next minute, and the test of a

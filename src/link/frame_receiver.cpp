@@ -9,6 +9,16 @@ constexpr uint32_t kExtensionStepSize = 48 << 10;
 // Bounds the work that a peer can cause with scattered segments. Loss alone stays far below it.
 constexpr size_t kMaxRangeCount = 2048;
 
+// A pooled buffer has left the CPU's cache. Its next bytes are fetched while the next packet is decrypted.
+void prefetch_range(const Frame& frame, SegmentLayout::Range range) {
+  constexpr uint32_t kCacheLineSize = 64;
+  constexpr uint32_t kMaxPrefetchSize = 1536;
+  const uint32_t end = std::min(range.end, range.begin + kMaxPrefetchSize);
+  for (uint32_t offset = range.begin; offset < end; offset += kCacheLineSize) {
+    __builtin_prefetch(frame.get_bytes().data() + offset, 1);
+  }
+}
+
 }  // namespace
 
 void FrameReceiver::receive_symbol(TimePoint now, uint64_t packet_number, ByteSpan packet) {
@@ -64,6 +74,7 @@ void FrameReceiver::write_source(TimePoint now, Segment& segment, uint32_t index
   }
   const uint32_t previous_size = frame->get_received_size();
   segment.layout->write_symbol(now, *frame, index, symbol);
+  if (index + 1 < segment.source_count) prefetch_range(*frame, segment.layout->get_frame_range(index + 1));
   for (size_t position = 0; index == 0 && position < segment.held_indexes.size(); ++position) {
     const uint32_t held_index = segment.held_indexes[position];
     if (held_index >= segment.source_count) continue;

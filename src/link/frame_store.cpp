@@ -19,11 +19,19 @@ FrameStore::Entry* FrameStore::find_entry(const FrameInfo& info) {
 FramePointer FrameStore::add_frame(const FrameInfo& info, TimePoint start_time) {
   while (!ages_.empty() && (ages_.size() >= kMaxFrameCount || cached_bytes_ + info.size > config_.max_cache_bytes)) {
     statistics_.count_drop(DropCause::kReceiveCacheFull);
-    evict_oldest_frame();
+    evict_frame(*ages_.begin());
   }
+  if (const auto stream = streams_.find(info.stream);
+      stream != streams_.end() && stream->second.size() >= kMaxStreamFrameCount) {
+    statistics_.count_drop(DropCause::kReceiveCacheFull);
+    const Entry& oldest = stream->second.front();
+    evict_frame({oldest.origin, info.stream, oldest.frame_number});
+  }
+  const TimePoint origin = std::min(info.capture_time, start_time);
   auto frame = std::make_shared<Frame>(info, start_time, pool_.allocate_buffer(info.size));
-  streams_[info.stream].push_back({.frame_number = info.frame_number, .size = info.size, .frame = frame});
-  ages_.push({std::min(info.capture_time, start_time), info.stream, info.frame_number});
+  streams_[info.stream].push_back(
+      {.frame_number = info.frame_number, .size = info.size, .origin = origin, .frame = frame});
+  ages_.insert({origin, info.stream, info.frame_number});
   cached_bytes_ += info.size;
   mean_frame_size_ += (info.size - mean_frame_size_) * (mean_frame_size_ == 0 ? 1 : kFrameSizeGain);
   return frame;
@@ -37,13 +45,13 @@ void FrameStore::release_frame(const FrameInfo& info) {
 }
 
 void FrameStore::evict_frames(TimePoint now) {
-  while (!ages_.empty() && ages_.top().origin + config_.deadline < now) evict_oldest_frame();
+  while (!ages_.empty() && ages_.begin()->origin + config_.deadline < now) evict_frame(*ages_.begin());
 }
 
-void FrameStore::evict_oldest_frame() {
-  const auto stream = streams_.find(ages_.top().stream);
-  const auto entry = std::ranges::find(stream->second, ages_.top().frame_number, &Entry::frame_number);
-  ages_.pop();
+void FrameStore::evict_frame(Age age) {
+  const auto stream = streams_.find(age.stream);
+  const auto entry = std::ranges::find(stream->second, age.frame_number, &Entry::frame_number);
+  ages_.erase(age);
   if (entry->frame) {
     cached_bytes_ -= entry->size;
     if (!entry->frame->is_complete()) statistics_.count_drop(DropCause::kReceiveIncomplete);

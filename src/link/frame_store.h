@@ -2,7 +2,7 @@
 // deadline, or earlier, the oldest first, when the cache is full.
 #pragma once
 
-#include <queue>
+#include <set>
 #include <unordered_map>
 
 #include "link/buffer_pool.h"
@@ -14,11 +14,14 @@ namespace viewcast {
 
 class FrameStore {
  public:
-  static constexpr size_t kMaxFrameCount = 16384;
+  static constexpr size_t kMaxFrameCount = 65536;
+  // So that one camera's flood displaces only its own frames.
+  static constexpr size_t kMaxStreamFrameCount = 512;
 
   struct Entry {
     uint32_t frame_number = 0;
     uint32_t size = 0;
+    TimePoint origin;                // The capture time, or the arrival of a frame that claims a later capture.
     FramePointer frame;              // Null after release_frame.
     std::vector<PeerId> recipients;  // The peers for which the frame is queued, or to which it was sent.
   };
@@ -44,19 +47,19 @@ class FrameStore {
 
  private:
   struct Age {
-    TimePoint origin;  // The capture time, or the arrival of a frame that claims a later capture.
+    TimePoint origin;
     StreamId stream;
     uint32_t frame_number;
     auto operator<=>(const Age&) const = default;
   };
 
-  void evict_oldest_frame();
+  void evict_frame(Age age);
 
   const TransportConfig& config_;
   TransportStatistics& statistics_;
   BufferPool pool_;
   std::unordered_map<StreamId, std::vector<Entry>> streams_;
-  std::priority_queue<Age, std::vector<Age>, std::greater<>> ages_;
+  std::set<Age> ages_;
   size_t cached_bytes_ = 0;
   double mean_frame_size_ = 0;
 };

@@ -15,12 +15,11 @@ class LossDetector {
  public:
   static constexpr size_t kMaxGapCount = 256;
 
-  explicit LossDetector(PeerPath& path)
-      : path_(path), next_packet_number_(path.get_context().config.first_packet_number) {}
+  explicit LossDetector(PeerPath& path) : path_(path) {}
 
   void record_packet(TimePoint now, uint64_t packet_number) {
-    if (packet_number == next_packet_number_) {
-      ++next_packet_number_;
+    if (packet_number == next_packet_number_ || next_packet_number_ == 0) {
+      next_packet_number_ = packet_number + 1;
     } else if (packet_number > next_packet_number_) {
       add_gap(now, packet_number);
     } else {
@@ -43,8 +42,8 @@ class LossDetector {
   void fill_gap(TimePoint now, uint64_t packet_number);
 
   PeerPath& path_;
-  uint64_t next_packet_number_;
-  std::vector<Gap> gaps_;  // In ascending order.
+  uint64_t next_packet_number_ = 0;  // 0 until the first packet.
+  std::vector<Gap> gaps_;            // In ascending order.
   Duration reordering_delay_{};
   TimePoint earliest_report_time_ = kDistantPast;
 };

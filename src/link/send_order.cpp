@@ -1,6 +1,7 @@
 #include "link/send_order.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "link/frame_sender.h"
 
@@ -12,6 +13,8 @@ constexpr Duration kStallTimeout = 25ms;
 constexpr BitRate kMinRate = BitRate::from_bps(1000);
 // A transfer yields to higher priorities only until this long before it must start: room for frames still to come.
 constexpr Duration kYieldMargin = 30ms;
+constexpr Duration kLeadPerPriorityDoubling = 20ms;
+constexpr float kMinPriority = 0.1F;
 
 Duration get_send_duration(BitRate rate, size_t byte_count) {
   return std::max(rate, kMinRate).get_transfer_time(static_cast<double>(byte_count));
@@ -54,28 +57,31 @@ void apply_path_rates(TimePoint now, std::span<const TransferPointer> transfers)
   }
 }
 
-// Lawler's rule: fills the order from its end, each time with the lowest priority that can afford to wait that long.
+// Lawler's rule: fills the order from its end, each time with the least preferred transfer that can wait that long.
 void apply_priorities(TimePoint now, std::optional<BitRate> uplink_rate, std::span<TransferPointer> transfers) {
   const auto get_duration = [&](const Transfer& transfer) {
     const BitRate rate = uplink_rate ? *uplink_rate : get_path_rate(transfer);
     return is_stalled(now, transfer) ? 0us : get_send_duration(rate, transfer.pending_bytes);
   };
-  const auto is_preferred = [](const TransferPointer& first, const TransferPointer& second) {
-    if (first->options.priority != second->options.priority) return first->options.priority > second->options.priority;
-    return is_earlier(first, second);
-  };
   TimePoint end_time = now;
   for (const TransferPointer& transfer : transfers) end_time += get_duration(*transfer);
 
-  std::vector<TransferPointer> candidates;  // A heap, the least preferred on top.
+  struct Candidate {
+    std::pair<TimePoint, uint64_t> preference;  // Lower is better.
+    TransferPointer transfer;
+  };
+  std::vector<Candidate> heap;
   for (size_t position = transfers.size(), next = position; position-- > 0;) {
-    while (next > 0 && (candidates.empty() || transfers[next - 1]->send_key.time - kYieldMargin >= end_time)) {
-      candidates.push_back(std::move(transfers[--next]));
-      std::ranges::push_heap(candidates, is_preferred);
+    while (next > 0 && (heap.empty() || transfers[next - 1]->send_key.time - kYieldMargin >= end_time)) {
+      TransferPointer& transfer = transfers[--next];
+      const double level = std::log2(std::max(kMinPriority, transfer->options.priority));
+      const Duration lead = from_seconds(level * to_seconds(kLeadPerPriorityDoubling));
+      heap.push_back({{transfer->send_key.time - lead, transfer->sequence}, std::move(transfer)});
+      std::ranges::push_heap(heap, {}, &Candidate::preference);
     }
-    std::ranges::pop_heap(candidates, is_preferred);
-    transfers[position] = std::move(candidates.back());
-    candidates.pop_back();
+    std::ranges::pop_heap(heap, {}, &Candidate::preference);
+    transfers[position] = std::move(heap.back().transfer);
+    heap.pop_back();
     end_time -= get_duration(*transfers[position]);
   }
 }

@@ -1,12 +1,12 @@
-// The order in which queued transfers leave: by priority, as far as that makes no transfer late.
+// The order in which queued transfers leave: by urgency, corrected by priority as far as that makes none late.
 //
 // 1. Sort by the time at which each must have left, which puts every transfer on time whenever any order can.
 // 2. If that order fails, then as in the Moore-Hodgson algorithm the first transfer that would be late displaces the
 //    least valuable one up to it, which moves to the next ServiceClass.
 // 3. Move the transfers of each path forward by the time that they need at that path's own rate, so that a nearly full
 //    link is not left idle while the uplink serves others.
-// 4. Let higher priorities pass the transfers that have time to spare. Large subtrees then get their frames early and
-//    at a steady delay, and a backlog falls on the leaves.
+// 4. Give each transfer a lead that grows with its priority, over those that have time to spare. Large subtrees then
+//    get their frames early and at a steady delay, and a backlog falls on the leaves.
 #pragma once
 
 #include <optional>

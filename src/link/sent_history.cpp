@@ -7,7 +7,7 @@ namespace {
 
 // Longer than a round trip plus the longest wait for a small packet that reveals a loss.
 constexpr Duration kRetentionTime = 1200ms;
-constexpr uint32_t kBlackHoleLossCount = 16;
+constexpr uint32_t kBlackHoleLossCount = 10;
 
 }  // namespace
 

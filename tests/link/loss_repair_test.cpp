@@ -107,6 +107,44 @@ TEST_F(LossRepairTest, HeavyBurstLossOnAFullLinkStaysInBudget) {
   EXPECT_LE(result.max_delay, 300ms);
 }
 
+TEST_F(LossRepairTest, RetransmissionsStopAtTheirBudget) {
+  config.repair_policy = RepairPolicy::kNackOnly;
+  TestNode& source = add_gateway();
+  TestNode& sink = add_gateway();
+  connect_nodes(source, sink, {.mbps = 1000, .delay_ms = 5});
+  run_for(3s);
+  subscribe_streams(source, {&sink}, 1);
+  change_link(source, sink, &LinkSettings::loss_percent, 40);
+  publish_frames(source, 300);
+  const TransportStatistics statistics = source.transport.get_statistics();
+  EXPECT_GT(statistics.get_drop_count(DropCause::kRepairBudget), 0);
+  EXPECT_LE(statistics.get_sent_bytes(TrafficKind::kRepair), statistics.get_sent_bytes(TrafficKind::kPayload) * 0.21);
+}
+
+TEST_F(LossRepairTest, ASegmentStartsAnewWhenItsHeaderCannotReachIt) {
+  config.repair_policy = RepairPolicy::kNackOnly;
+  TestNode& source = add_gateway();
+  TestNode& relay = add_gateway(20'000);
+  TestNode& sink = add_gateway();
+  connect_nodes(source, relay, {.mbps = 1000, .delay_ms = 80});
+  connect_nodes(relay, sink, {.mbps = 20'000, .delay_ms = 1});
+  run_for(3s);
+  subscribe_streams(source, {&relay}, 1);
+  subscribe_streams(relay, {&sink}, 2);
+  // The relay waits 160 ms for one symbol, and meanwhile sends more than 2^15 other packets to the sink.
+  drop_filter = [&, index = 0](const TestNode& node, size_t size) mutable {
+    return &node == &source && size > 1280 && size < 1500 && index++ == 5;
+  };
+  source.publish_frame(make_stream(0), kFrameSize);
+  run_for(100ms);
+  for (int frame = 0; frame < 40'000; ++frame) {
+    relay.publish_frame(make_stream(1), 10);
+    if (frame % 100 == 0) run_for(250us);
+  }
+  run_for(200ms);
+  EXPECT_EQ(sink.get_frame_count(make_stream(0)), 1);
+}
+
 TEST_F(LossRepairTest, TheLossOfAnyOnePacketIsRepairedWithinARoundTrip) {
   config.repair_policy = RepairPolicy::kNackOnly;
   TestNode& source = add_gateway();

@@ -47,9 +47,9 @@ TEST_F(SchedulingTest, TargetsDeliverWhatStrictPriorityMakesLate) {
 TEST_F(SchedulingTest, AHighPriorityLeavesFirstWhileOthersHaveTimeToSpare) {
   TestNode& source = add_source();
   TestNode& near_child = add_child(source, 20);
-  TestNode& far_child = add_child(source, 100);
+  TestNode& far_child = add_child(source, 40);
   subscribe_streams(source, {&far_child, 1}, 5);
-  subscribe_streams(source, {&near_child, 5}, 1);
+  subscribe_streams(source, {&near_child, 16}, 1);
   run_streams(source, 5);
   EXPECT_EQ(far_child.get_frame_count(make_stream(4)), kPeriodCount);
   EXPECT_LT(near_child.get_max_delay(make_stream(0)), 20ms + 11ms + 11ms);  // Delay, transfer and paced backlog.
