@@ -42,7 +42,6 @@ void Admission::admit_requests(TimePoint now) {
   copies_.clear();
   admitted_by_bid_.clear();
   admitted_rate_ = {};
-
   for (auto& [id, neighbor] : site_.neighbors) neighbor.admitted_rate = {};
   for (auto& [stream, node] : site_.nodes) collect_copies(node);
   std::ranges::stable_sort(copies_, std::greater(), [](const Copy& copy) { return copy.request->effective_bid; });
@@ -92,7 +91,7 @@ void Admission::collect_copies(TreeNode& node) {
                          .child = child.child,
                          .neighbor = &neighbor,
                          .wire_rate = site_.get_rate(node) * neighbor.path.wire_overhead,
-                         .price = {request.bid, request.value},
+                         .price = {request.bid, std::max(request.value, request.bid)},
                          .is_incumbent = is_incumbent});
     }
   }
@@ -162,7 +161,6 @@ OfferMessage Admission::make_offer(SiteId neighbor_id) const {
   OfferMessage offer{
       .newest_request_id = neighbor.newest_request_id,
       .uplink_price = compute_prices(SiteId::kNone, site_.uplink_capacity, wire_rate, 1, &Price::bid)[0],
-
       .transfer_delay = std::chrono::round<std::chrono::milliseconds>(site_.get_transfer_delay(neighbor.path) / 2) * 2};
   const std::vector<float> bids = compute_prices(neighbor_id, link_spare, wire_rate, kPriceCount, &Price::bid);
   const std::vector<float> values = compute_prices(neighbor_id, link_spare, wire_rate, kPriceCount, &Price::value);

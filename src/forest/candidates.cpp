@@ -7,6 +7,7 @@ using namespace forest_parameters;
 
 constexpr Duration kSilenceTimeout = 250ms;
 constexpr int kMaxTreeDepth = 16;
+constexpr uint16_t kMinRelaySpareCount = 4;
 
 float get_scarcity_cost(const Neighbor& neighbor, int added_count) {
   if (!neighbor.offer) return kScarcityCost;
@@ -34,8 +35,8 @@ Price get_next_price(const SiteState& site, const Neighbor& neighbor) {
 SiteId find_hub(const SiteState& site) {
   std::tuple best{site.nominal_uplink, -site.mean_neighbor_delay, site.config.site};
   for (const auto& [id, neighbor] : site.neighbors) {
-    if (neighbor.offer)
-      best = std::max(best, std::tuple{neighbor.offer->nominal_uplink, -neighbor.offer->mean_neighbor_delay, id});
+    if (!neighbor.offer) continue;
+    best = std::max(best, std::tuple{neighbor.offer->nominal_uplink, -neighbor.offer->mean_neighbor_delay, id});
   }
   return std::get<SiteId>(best);
 }

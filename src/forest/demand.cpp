@@ -8,12 +8,14 @@ namespace {
 
 using namespace forest_parameters;
 
+constexpr Duration kCameraTimeout = 600ms;
+
 // What a child adds to the value of holding the stream here. Without the stream, the child might find another parent,
 // and the capacity that it uses here would go to the best request that now waits.
 float get_added_value(const SiteState& site, const Neighbor& child, const Request& request) {
   if (!site.traits.is_optimizing) return request.value;
-  const float value = std::lerp(request.value, request.bid, kChildBidShare);
-  return std::max(value - (kSurplusShare * std::max(site.waiting_bid.value, child.waiting_bid.value)),
+  const float value = std::lerp(request.value, std::min(request.bid, request.value), kChildBidShare);
+  return std::max(value - (kWaitingBidFactor * std::max(site.waiting_bid.value, child.waiting_bid.value)),
                   2 * kMaxSpeculativeValue);
 }
 

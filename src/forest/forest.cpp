@@ -13,8 +13,10 @@
 namespace viewcast {
 namespace {
 
-using namespace forest_parameters;
+using forest_parameters::kMaxSpeculativeValue;
 
+constexpr Duration kUpdateInterval = 20ms;
+constexpr Duration kMinUpdateInterval = 2ms;
 constexpr Duration kPathTimeout = 2s;  // For a neighbour that is known only from a snapshot.
 constexpr Duration kSessionRequestInterval = 250ms;
 constexpr size_t kMaxSessionRequestCount = 8;
@@ -168,7 +170,10 @@ Forest::~Forest() = default;
 
 void Forest::set_local_demand(TimePoint /*now*/, std::span<const StreamDemand> demand) {
   SiteState& site = implementation_->site;
-  for (auto& [stream, node] : site.nodes) node.weight = node.predicted_weight = 0;
+  for (auto& [stream, node] : site.nodes) {
+    node.weight = node.predicted_weight = 0;
+    node.flap_count /= 2;
+  }
   for (const StreamDemand& entry : demand) {
     TreeNode& node = site.get_or_add_node(entry.stream);
     node.weight += entry.weight;
@@ -205,7 +210,7 @@ void Forest::reset_neighbor_session(TimePoint now, SiteId neighbor) {
   implementation_->forget_neighbor(neighbor);
   // What was sent on the previous session may be lost, so an unanswered request gets a whole round trip again.
   for (auto& [stream, node] : implementation_->site.nodes) {
-    std::erase_if(node.rejections, [&](const Rejection& rejection) { return rejection.parent == neighbor; });
+    node.forget_rejection(neighbor);
     node.for_each_subscription([&](Subscription& subscription) {
       if (subscription.parent == neighbor) subscription.request_time = now;
     });

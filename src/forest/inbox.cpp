@@ -141,7 +141,7 @@ void apply_neighbor_removal(SiteState& site, SiteId neighbor) {
   apply_requests(site, neighbor, {});
   apply_advert(site, neighbor, {});
   for (auto& [stream, node] : site.nodes) {
-    std::erase_if(node.rejections, [&](const Rejection& rejection) { return rejection.parent == neighbor; });
+    node.forget_rejection(neighbor);
     if (node.next_subscription && node.next_subscription->parent == neighbor) node.next_subscription.reset();
     if (node.subscription && node.subscription->parent == neighbor) node.subscription.reset();
   }

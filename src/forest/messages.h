@@ -39,7 +39,7 @@ struct Request {
 enum class Verdict : uint8_t {
   kUnanswered,
   kGranted,
-  kPending,        // Capacity is reserved, and the parent is itself joining.
+  kPending,        // The bid suffices, and the parent is itself joining.
   kNoCapacity,     // The bid is below the parent's price.
   kNoUpstream,     // The parent is refused the stream for lack of bandwidth.
   kUnreachable,    // The parent has no working path to the source.

@@ -10,6 +10,9 @@ namespace {
 
 using namespace forest_parameters;
 
+constexpr Duration kPeeringIntervalPerNeighbor = 12ms;
+constexpr float kUrgentRise = 1.3F;
+constexpr float kUrgentFall = 2;
 constexpr Duration kMinAdvertInterval = 15ms;
 constexpr Duration kMaxAdvertInterval = 1s;
 constexpr Duration kRoutesInterval = 300ms;
@@ -31,7 +34,7 @@ bool has_urgent_change(const std::vector<T>& items, const std::vector<T>& sent_i
 }
 
 Duration get_peering_interval(const SiteState& site) {
-  return kPeeringInterval * std::clamp<int64_t>(std::ssize(site.neighbors), 8, 32);
+  return kPeeringIntervalPerNeighbor * std::clamp<int64_t>(std::ssize(site.neighbors), 8, 32);
 }
 
 // The granted children that are nearest to this site, and so hold the stream earliest.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 #include <span>
 #include <unordered_map>
@@ -24,9 +25,9 @@ struct Subscription {
   Holding expected_holding;  // The parent's, as advertised.
   TimePoint request_time;
   TimePoint verdict_time;
-  float max_bid = kInfinitePrice;  // Finite while it is a move that the stream does not depend on.
-  bool is_level_raised = false;
-  bool is_settled = false;
+  float max_bid = kInfinitePrice;                 // Finite while it is a move that the stream does not depend on.
+  bool is_level_raised = false;                   // After a level conflict.
+  TimePoint settled_verdict_time = kDistantPast;  // Of the last grant that was counted as a flap.
 
   [[nodiscard]] bool is_granted() const { return answer.verdict == Verdict::kGranted; }
   [[nodiscard]] bool is_joining() const {
@@ -40,11 +41,12 @@ struct ChildRequest {
   SiteId child = SiteId::kNone;
   Request request;
   Verdict verdict = Verdict::kUnanswered;
-
+  // A request that stood refused gets no cached frames: on a full uplink they would delay every other copy.
   bool has_waited = false;
+  // It uses capacity. A pending request does so only if it was granted before, so a join that fails displaces nothing.
   bool is_carried = false;
   float effective_bid = 0;
-  float price = 0;
+  float price = 0;  // While refused: the bid to exceed.
 
   [[nodiscard]] bool is_admitted() const { return verdict == Verdict::kGranted || verdict == Verdict::kPending; }
 };
@@ -54,6 +56,14 @@ struct Rejection {
   SiteId parent = SiteId::kNone;
   float price = kInfinitePrice;
   TimePoint expiry_time;
+};
+
+struct JoinSearch {
+  TimePoint time = kDistantPast;  // Of the last search that found no affordable parent,
+  float value = 0;                // and the node's value at that time.
+  uint32_t attempt_count = 0;     // Requests since the stream last flowed steadily or rose in value.
+  float attempt_value = 0;
+  TimePoint retry_time = kDistantPast;
 };
 
 struct TreeNode {
@@ -79,14 +89,11 @@ struct TreeNode {
   std::vector<Referral> referrals;
   float fallback_price = kInfinitePrice;  // Of moving to the best other parent.
   float upstream_price = 0;               // While refused: the bid to exceed.
-  float flap_count = 0;                   // Changes of parent, decaying since flap_time.
-  TimePoint flap_time = kDistantPast;
-  uint32_t attempt_count = 0;  // Requests since the stream last flowed steadily or rose in value.
-  float attempt_value = 0;
-  TimePoint retry_time = kDistantPast;
+  JoinSearch search;
+  float flap_count = 0;  // Recent changes of parent.
   TimePoint review_time = kDistantPast;
-  TimePoint search_time = kDistantPast;  // Of the last search that found no affordable parent,
-  float search_value = 0;                // and the value at that time.
+
+  // At the source.
   TimePoint camera_connect_time = kDistantPast;
   bool is_camera_connected = false;
 
@@ -96,6 +103,12 @@ struct TreeNode {
 
   [[nodiscard]] bool is_speculative() const { return value <= forest_parameters::kMaxSpeculativeValue; }
   [[nodiscard]] bool is_upstream_granted() const { return subscription && subscription->is_granted(); }
+  [[nodiscard]] float get_flap_factor(float factor_per_flap) const {
+    return std::pow(factor_per_flap, std::clamp(std::ceil(flap_count) - forest_parameters::kFreeFlapCount, 0.F, 8.F));
+  }
+  void forget_rejection(SiteId parent) {
+    std::erase_if(rejections, [&](const Rejection& rejection) { return rejection.parent == parent; });
+  }
   void for_each_subscription(const auto& visit) {
     if (subscription) visit(*subscription);
     if (next_subscription) visit(*next_subscription);
@@ -119,7 +132,6 @@ struct Neighbor {
   uint32_t newest_request_id = 0;       // Received from the neighbour.
   uint32_t unpriced_request_count = 0;  // Sent to the neighbour, and not reflected in its offer.
   BitRate admitted_rate;                // On the wire.
-
   WaitingBid waiting_bid;
   bool is_preferred = false;
   bool receives_adverts = false;
@@ -182,21 +194,26 @@ struct SiteState {
   PolicyTraits traits;
   Random random;
   uint32_t newest_request_id;
-  BitRate uplink_capacity;
-  BitRate downlink_capacity;
-  BitRate nominal_uplink;  // The first known uplink capacity, rounded.
-  WaitingBid waiting_bid;
-  float downlink_price = 0;  // What one more incoming stream would displace.
-  uint16_t spare_uplink_count = 0;
-  float market_price = 0;  // The median of the preferred neighbours' uplink prices.
-  Duration mean_neighbor_delay{};
   BitRate typical_rate;  // The mean over the known streams.
+
+  BitRate uplink_capacity;
+  uint16_t spare_uplink_count = 0;
+  WaitingBid waiting_bid;
+  BitRate downlink_capacity;
+  double downlink_utilization = 0;  // By the streams that are not speculative, and one more.
+  float downlink_price = 0;         // What one more incoming stream would displace.
+  float market_price = 0;           // The lower quartile of the preferred neighbours' uplink prices.
+
   std::map<StreamId, TreeNode> nodes;
   std::map<SiteId, Neighbor> neighbors;
   std::vector<SiteId> preferred_neighbors;
-  std::map<StreamId, SiteId> planned_parents;                 // Only with Topology::kPlanned.
   std::map<SiteId, RouteEntry> routes;                        // By source.
   std::unordered_map<StreamId, std::vector<Holder>> holders;  // From the neighbours' adverts.
+
+  // Only for the baseline policies.
+  BitRate nominal_uplink;  // The first known uplink capacity, rounded.
+  Duration mean_neighbor_delay{};
+  std::map<StreamId, SiteId> planned_parents;
 };
 
 // When frames are expected to be complete at a holder that has an urgent child.
