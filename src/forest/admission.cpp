@@ -9,6 +9,7 @@ using namespace forest_parameters;
 
 constexpr double kMaxSpareCount = 16;
 constexpr float kWaitingBidStep = 0.03F;
+constexpr float kMinWaitingBidChange = 0.25F;  // Per kWaitingBidTimeConstant.
 
 Verdict get_upstream_verdict(const SiteState& site, const TreeNode& node) {
   switch (node.state) {
@@ -27,7 +28,10 @@ Verdict get_upstream_verdict(const SiteState& site, const TreeNode& node) {
 }
 
 void smooth_waiting_bid(WaitingBid& bid, double gain) {
-  bid.smoothed = std::lerp(bid.smoothed, std::exchange(bid.current, 0.F), static_cast<float>(gain));
+  // The least speed ends the change in finite time, so that it does not disturb trees that have come to rest.
+  const float difference = std::exchange(bid.current, 0.F) - bid.smoothed;
+  const float max_change = static_cast<float>(gain) * std::max(std::abs(difference), kMinWaitingBidChange);
+  bid.smoothed += std::clamp(difference, -max_change, max_change);
   if (std::abs(bid.smoothed - bid.value) > kWaitingBidStep) bid.value = bid.smoothed;
 }
 

@@ -12,7 +12,7 @@ using namespace forest_parameters;
 constexpr Duration kSearchInterval = 40ms;
 constexpr Duration kRetryInterval = 20ms;  // At a value of 1.
 constexpr Duration kMaxRetryInterval = 2s;
-constexpr Duration kMinStandingTime = 2s;
+constexpr Duration kMinStandingTime = 1s;
 constexpr float kPreferenceFactor = 100;  // Between the classes of candidate at which a request may stand.
 constexpr float kRelayStandingCost = 0.5F;
 
