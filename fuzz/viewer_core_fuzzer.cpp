@@ -42,11 +42,10 @@ void apply_input(FuzzedDataProvider& input, ViewerCore& core, TimePoint now) {
       return static_cast<void>(core.set_ranking(now, names));
     }
     default:
-      return static_cast<void>(
-          core.set_viewpoint(now, {.position = {input.ConsumeFloatingPoint<float>(), 1, 5},
-                                   .orientation = {0, input.ConsumeFloatingPoint<float>(), 0, 1},
-                                   .fov_radians = 2,
-                                   .max_stream_count = 6}));
+      return static_cast<void>(core.set_viewpoint(now, {.position = {input.ConsumeFloatingPoint<float>(), 1, 5},
+                                                        .orientation = {0, input.ConsumeFloatingPoint<float>(), 0, 1},
+                                                        .fov_radians = 2,
+                                                        .max_stream_count = 6}));
   }
 }
 

@@ -50,6 +50,7 @@ struct ChildEdge {
   Duration deadline_delay{};  // A frame that reaches the child later is of no use.
   Duration target_delay{};    // A frame that reaches the child later is of no use to part of its subtree.
   bool is_speculative = false;
+  bool is_continuation = true;  // The child had the stream until it made this request.
 };
 
 // One stream that this site requests, holds or publishes, for the operator and for invariant checks.

@@ -8,6 +8,7 @@ void ChildForwarder::forward_frame(TimePoint now, const FramePointer& frame) {
 }
 
 void ChildForwarder::start_edge(TimePoint now, StreamId stream, const ChildEdge& edge, Duration max_cached_age) {
+  if (!edge.is_continuation) context_.transport.await_keyframe(now, neighbors_.get_link_peer(edge.child), stream);
   for (const FramePointer& frame : context_.transport.get_cached_frames(stream)) {
     if (now - frame->get_info().capture_time < max_cached_age) send_frame(now, frame, edge);
   }

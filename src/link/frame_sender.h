@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "link/decoding_gaps.h"
 #include "link/mtu_prober.h"
 #include "link/repair_planner.h"
 #include "link/sent_history.h"
@@ -27,6 +28,7 @@ class FrameSender {
   TimePoint write_due_chunks(TimePoint now, ControlWriter& writer);
   void remove_expired_transfers(TimePoint now);
 
+  [[nodiscard]] DecodingGaps& get_decoding_gaps() { return decoding_gaps_; }
   [[nodiscard]] PeerPath& get_path() const { return path_; }
   [[nodiscard]] double get_wire_overhead(TimePoint now) const {
     return repair_planner_.get_wire_overhead(now, mtu_prober_.get_expected_mtu());
@@ -50,6 +52,7 @@ class FrameSender {
   SendQueue& queue_;
   RepairPlanner repair_planner_;
   SentHistory history_;
+  DecodingGaps decoding_gaps_;
   std::deque<TransferPointer> retained_transfers_;  // Kept for retransmission until their deadlines.
   ByteVector symbol_buffer_;
   TimePoint last_symbol_time_ = kDistantPast;

@@ -34,6 +34,9 @@ class PeerLink {
   void set_probing(TimePoint now, bool is_enabled);
   void send_frame(TimePoint now, const FramePointer& frame, const SendOptions& options);
   void cancel_stream(StreamId stream);
+  void await_keyframe(TimePoint now, StreamId stream) {
+    frame_sender_.get_decoding_gaps().open_gap(now, stream, kDistantPast);
+  }
 
   // Whether the listener has been told of the peer.
   [[nodiscard]] bool is_connected() const { return is_connected_; }

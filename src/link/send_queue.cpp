@@ -19,6 +19,7 @@ void SendQueue::add_transfer(const TransferPointer& transfer) {
     drop_transfer(**oldest, DropCause::kSendQueueFull);
     transfers_.erase(oldest);
   }
+  transfer->sender->get_decoding_gaps().record_queued_frame(transfer->frame->get_info());
   transfer->is_queued = true;
   transfer->sequence = next_sequence_++;
   transfers_.push_back(transfer);
@@ -74,12 +75,28 @@ std::optional<BitRate> SendQueue::get_uplink_rate() const {
 void SendQueue::update_plan(TimePoint now) {
   for (const TransferPointer& transfer : transfers_) drop_if_late(now, *transfer);
   remove_dequeued_transfers();
+  if (is_uplink_) defer_undecodable_transfers(now);
   plan_send_order(now, context_.config.scheduling_policy, get_uplink_rate(), transfers_);
   plan_expiry_time_ = now + kPlanLifetime;
 }
 
+void SendQueue::defer_undecodable_transfers(TimePoint now) {
+  const auto is_inter_coded = [](const TransferPointer& transfer) { return !transfer->frame->get_info().is_keyframe; };
+  has_inter_coded_stream_ = has_inter_coded_stream_ || std::ranges::any_of(transfers_, is_inter_coded);
+  if (!has_inter_coded_stream_) return;
+  for (const TransferPointer& transfer : transfers_) {
+    transfer->sender->get_decoding_gaps().record_queued_frame(transfer->frame->get_info());
+  }
+  for (const TransferPointer& transfer : transfers_) {
+    if (!transfer->sender->get_decoding_gaps().is_undecodable(now, transfer->frame->get_info())) continue;
+    transfer->service_class = ServiceClass::kSpeculative;
+  }
+}
+
 void SendQueue::drop_if_late(TimePoint now, Transfer& transfer) {
   if (get_earliest_arrival_time(now, get_uplink_rate(), transfer) <= transfer.options.arrival_deadline) return;
+  const FrameInfo& info = transfer.frame->get_info();
+  if (has_inter_coded_stream_) transfer.sender->get_decoding_gaps().open_gap(now, info.stream, info.capture_time);
   if (transfer.is_sent) return drop_transfer(transfer, DropCause::kRepairLate);
   if (!transfer.frame->is_complete()) return drop_transfer(transfer, DropCause::kSendIncomplete);
   const bool gave_way = transfer.service_class != ServiceClass::kOnTarget;

@@ -26,6 +26,7 @@ class SendQueue {
  private:
   [[nodiscard]] std::optional<BitRate> get_uplink_rate() const;
   void update_plan(TimePoint now);
+  void defer_undecodable_transfers(TimePoint now);
   void drop_if_late(TimePoint now, Transfer& transfer);
   void drop_transfer(Transfer& transfer, DropCause cause);
   TimePoint send_transfer(TimePoint now, const TransferPointer& transfer);
@@ -33,6 +34,7 @@ class SendQueue {
 
   LinkContext& context_;
   bool is_uplink_;
+  bool has_inter_coded_stream_ = false;
   std::vector<TransferPointer> transfers_;
   uint64_t next_sequence_ = 0;
   TimePoint plan_expiry_time_ = kDistantPast;

@@ -175,6 +175,10 @@ void Transport::cancel_stream(PeerId peer, StreamId stream) {
   if (auto* link = implementation_->find_link(peer)) link->cancel_stream(stream);
 }
 
+void Transport::await_keyframe(TimePoint now, PeerId peer, StreamId stream) {
+  if (auto* link = implementation_->find_link(peer)) link->await_keyframe(now, stream);
+}
+
 void Transport::set_deadline(Duration deadline) {
   implementation_->config.deadline = deadline;
 }

@@ -95,6 +95,8 @@ class Transport final : public Endpoint {
   void send_frame(TimePoint now, PeerId peer, const FramePointer& frame, const SendOptions& options);
   // Drops the queued frames of `stream` whose transmission to `peer` has not begun.
   void cancel_stream(PeerId peer, StreamId stream);
+  // `peer` has no frame of `stream` to decode from, so until a key frame it gets others only with spare capacity.
+  void await_keyframe(TimePoint now, PeerId peer, StreamId stream);
   void set_deadline(Duration deadline);
 
   [[nodiscard]] TimePoint to_local_time(PeerId peer, TimePoint peer_time) const;
