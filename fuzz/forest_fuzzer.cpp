@@ -1,0 +1,71 @@
+// Three neighbours send arbitrary messages to a Forest that has a camera and viewers, or it loads an arbitrary
+// snapshot. The input is a policy (1 byte), then a sequence of: neighbour and milliseconds to wait (1 byte), topic (1
+// byte), message size (1 byte), message.
+#include <algorithm>
+#include <array>
+
+#include "forest/forest.h"
+
+namespace viewcast {
+namespace {
+
+constexpr SiteId kSite{4};
+constexpr std::array kNeighbors{SiteId{1}, SiteId{5}, SiteId{6}};
+constexpr std::array kTopics{Topic::kForestPeering, Topic::kForestAdvert, Topic::kForestRoutes,
+                             Topic::kForestOffer,   Topic::kPlanInput,    Topic::kPlanOutput};
+constexpr size_t kMaxMessageCount = 60;
+
+class IdleListener final : public ForestListener {
+  void send_state(TimePoint /*now*/, SiteId /*neighbor*/, Topic /*topic*/, ByteSpan /*value*/,
+                  bool /*is_urgent*/) override {}
+  void on_child_added(TimePoint /*now*/, StreamId /*stream*/, const ChildEdge& /*edge*/,
+                      Duration /*max_cached_age*/) override {}
+  void on_child_removed(TimePoint /*now*/, StreamId /*stream*/, SiteId /*child*/) override {}
+  void on_stream_state_changed(TimePoint /*now*/, StreamId /*stream*/, StreamState /*state*/) override {}
+  void request_neighbor(TimePoint /*now*/, SiteId /*site*/) override {}
+};
+
+void advance_forest(Forest& forest, TimePoint now, uint32_t frame_number) {
+  forest.set_site_capacity(now, BitRate::from_mbps(40), BitRate::from_mbps(60));
+  for (const SiteId neighbor : kNeighbors) {
+    forest.set_neighbor_path(now, neighbor,
+                             {.one_way_delay = 20ms, .capacity = BitRate::from_mbps(35), .last_receive_time = now});
+  }
+  forest.record_frame(now, kSite, {{kSite, 0}, frame_number, now, 125000});
+  forest.record_frame(now, kNeighbors[0], {{kNeighbors[0], 0}, frame_number, now - 30ms, 125000});
+  forest.advance(now);
+}
+
+void run_input(ByteSpan input) {
+  if (input.empty()) return;
+  IdleListener listener;
+  const auto policy = static_cast<Policy>(input[0] % (static_cast<int>(Policy::kPlanned) + 1));
+  Forest forest({.site = kSite, .policy = policy}, listener);
+  TimePoint now(1s);
+  input = input.subspan(1);
+  forest.load_snapshot(now, input);
+  const std::array<StreamDemand, 2> demand{{{{kNeighbors[0], 0}, 1}, {{kNeighbors[1], 0}, 0.5F}}};
+  forest.set_local_demand(now, demand);
+  for (uint32_t count = 0; count < kMaxMessageCount; ++count) {
+    advance_forest(forest, now, count);
+    if (input.size() < 3) break;
+    const SiteId neighbor = kNeighbors.at(input[0] % kNeighbors.size());
+    const ByteSpan message = input.subspan(3, std::min<size_t>(input[2], input.size() - 3));
+    if (input[1] == UINT8_MAX) {
+      forest.remove_neighbor(now, neighbor);
+    } else {
+      forest.receive_message(now, neighbor, kTopics.at(input[1] % kTopics.size()), message);
+    }
+    now += 2ms + (input[0] * 1ms);
+    input = input.subspan(3 + message.size());
+  }
+  static_cast<void>(forest.save_snapshot(now));
+}
+
+}  // namespace
+}  // namespace viewcast
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  viewcast::run_input({data, size});
+  return 0;
+}
