@@ -39,7 +39,6 @@ std::optional<JsonField> JsonField::find_member(std::string_view key) const {
   const auto member = value_->find(key);
   if (member == value_->end()) return std::nullopt;
   document_->visited_members.insert(&*member);
-  if (member->is_null()) return std::nullopt;
   return JsonField(*member, get_member_path(key), *document_);
 }
 

@@ -28,7 +28,7 @@ class JsonField {
   // Throws InputError.
   [[noreturn]] void reject_value(std::string_view expectation) const;
 
-  // Each of these throws InputError if the value has another type or is out of range. A null member counts as absent.
+  // Each of these throws InputError if the value has another type or is out of range.
   [[nodiscard]] JsonField get_member(std::string_view key) const;
   [[nodiscard]] std::optional<JsonField> find_member(std::string_view key) const;
   [[nodiscard]] std::vector<JsonField> get_elements(size_t min_count, size_t max_count) const;

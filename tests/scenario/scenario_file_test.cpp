@@ -103,7 +103,8 @@ TEST(ScenarioFile, ErrorsNameFileFieldAndValue) {
   const std::vector<Case> cases{
       {"/sites/1/uplink_mbps", -3, "sites[1].uplink_mbps is -3"},
       {"/sites/1/uplink_mbps", "200", R"(sites[1].uplink_mbps is "200")"},
-      {"/sites/1/uplink_mbps", nullptr, "sites[1].uplink_mbps is missing"},
+      {"/rate_scale", nullptr, "rate_scale is null"},
+      {"/sites/1", {{"name", "b"}}, "sites[1].uplink_mbps is missing"},
       {"/sites/1/name", "A", R"(sites[1].name is "A")"},
       {"/sites/0/camera_count", 2.5, "sites[0].camera_count is 2.5"},
       {"/links/0/sites/1", "x", R"(links[0].sites[1] is "x")"},
