@@ -40,7 +40,7 @@ Each figure is a mean of 4 to 8 seeds, and differences under 0.003 are noise. Th
 | Delay difference inside the bid | within noise | +0.002 | no |
 | Prefetch at half the real priority | 0 | -0.019 | no |
 | Prefetch at 15% of it | -0.002 | +0.001 | no |
-| No prefetch and no lingering | 0 | +0.002 | kept, for links with room: `ample` switches in 109 ms, `direct` in 135 |
+| No prefetch and no lingering | 0 | +0.002 | kept, for links with room; not measured alone there |
 | No cached frames at a join | -0.009, switch p50 159 to 186 ms | 0 | |
 | Two periods of cached frames instead of one | switch p50 159 to 136 ms | -0.004 | yes |
 | Cached frames also for a request that stood refused | -0.003, latency +14 ms | -0.001 | no |
@@ -54,7 +54,7 @@ Each figure is a mean of 4 to 8 seeds, and differences under 0.003 are noise. Th
 
 ## Wrong guesses
 
-- **The first copy should bid the sum of all requests at the source.** It oscillated in 9 of 40 random networks: the
+- **The first copy should bid the sum of all requests at the source.** Nine of 40 random networks never came to rest, most because the
   sum won the copy, the waiting sites moved to the new holder, the sum fell, and the copy was displaced. When every
   uplink is full, a second copy costs the market price anyway, so the sum was also wrong. The first copy now bids only
   its own value, and is merely not movable.
@@ -75,5 +75,5 @@ streams worth 0.05 to 0.2 points, mostly a first copy that went to a distant sit
 point-seconds, 2.1 points on average, of which the round trip of the join is the larger part.
 
 Excess latency stays at 135 to 150 ms under overload. The bound needs the 37 uplink slots of the two Asian sites, so
-some low ranks travel there and back, and an instant waits for its slowest stream. `direct` has 55 ms and `planned`,
-which leaves those slots partly idle, 118 ms. Every setting that cut 10 ms cost about half a point.
+some low ranks travel there and back, and an instant waits for its slowest stream. `direct` has 55 ms and `planned`
+118 ms. No setting of the delay cost or the admission limit brought it under 127 ms.
