@@ -36,13 +36,16 @@ class Bottleneck {
   // As set_capacity, for a measured value. It remembers increases that had to be taken back.
   void change_capacity(TimePoint now, BitRate capacity) {
     if (capacity != capacity_) change_time_ = now;
-    if (capacity > capacity_) increase_time_ = now;
+    if (capacity > capacity_) past_increase_time_ = increase_time_ = now;
     if (capacity < capacity_ * kFailedIncreaseRatio && now - increase_time_ < kIncreaseTrialTime) failure_time_ = now;
     if (capacity < capacity_) increase_time_ = kDistantPast;
     set_capacity(capacity);
   }
-  // The capacity is a delivery rate measured over a standing queue. For a while, that overrules small increases.
-  void hold_capacity(TimePoint now) { hold_time_ = now; }
+  // The capacity is a delivery rate measured over a standing queue. If an increase caused that queue, it overrules
+  // small increases for a while.
+  void hold_capacity(TimePoint now) {
+    if (now - past_increase_time_ < kFailureMemory) hold_time_ = now;
+  }
   [[nodiscard]] bool has_increase_failed(TimePoint now) const { return now - failure_time_ < kFailureMemory; }
   [[nodiscard]] TimePoint get_change_time() const { return change_time_; }
   // Other traffic in the queue makes a bottleneck look faster than the share that it leaves. So after a failed
@@ -71,7 +74,8 @@ class Bottleneck {
 
   TimePoint change_time_ = kDistantPast;
   TimePoint hold_time_ = kDistantPast;
-  TimePoint increase_time_ = kDistantPast;
+  TimePoint past_increase_time_ = kDistantPast;
+  TimePoint increase_time_ = kDistantPast;  // Unless a decrease has followed.
   TimePoint failure_time_ = kDistantPast;
   BitRate limit_;
   BitRate capacity_;

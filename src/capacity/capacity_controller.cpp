@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <queue>
+#include <utility>
 
 #include "base/error.h"
 #include "capacity/capacity_fitter.h"
@@ -108,6 +109,7 @@ class CapacityController::Implementation {
   std::vector<Path*> local_paths_;
   std::priority_queue<FeedbackTimer, std::vector<FeedbackTimer>, std::greater<>> feedback_timers_;
   BitRate receive_buffer_rate_;
+  uint64_t handshake_byte_count_ = 0;
   int64_t local_sender_count_ = 0;
   TimePoint sender_count_time_ = kDistantPast;
 };
@@ -185,6 +187,15 @@ void CapacityController::record_received_packet(TimePoint now, PathId path_id, u
   self.schedule_feedback(path_id, path, path.arrivals.get_report_time());
 }
 
+void CapacityController::record_handshake_total(TimePoint now, uint64_t byte_count) {
+  Implementation& self = *implementation_;
+  // The standby opens the same sessions at the same time.
+  const uint64_t new_byte_count = 2 * (byte_count - std::exchange(self.handshake_byte_count_, byte_count));
+  if (new_byte_count == 0 || self.uplink_.paths.empty()) return;
+  self.uplink_.bottleneck.get_queue().add_bytes(now, new_byte_count);
+  append_uplink_train(self.uplink_.log, {.send_time = now, .byte_count = new_byte_count});
+}
+
 size_t CapacityController::write_feedback(TimePoint now, PathId path_id, MutableByteSpan output) {
   VIEWCAST_ASSERT(output.size() >= kMaxFeedbackSize);
   Implementation& self = *implementation_;
@@ -223,13 +234,15 @@ bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan b
   if (path.kind == PathKind::kRemote) {
     self.downlink_.record_transit_time(now, path.peer, path.downlink_flow, now - feedback->send_time);
   }
-  if (!apply_feedback(now, *feedback, path)) return true;
+  const std::optional<Duration> excess_delay = apply_feedback(now, *feedback, path);
+  if (!excess_delay) return true;
   detect_overload(now, path, self.uplink_);
   path.loss_trial.update_path(now, path, self.uplink_);
   if (feedback->has_downlink_decreased) undo_link_decrease(path, now - path.round_trip_time - kDownlinkDetectionTime);
   if (now >= path.hold_end_time) path.held_capacity.reset();
   if (path.kind == PathKind::kRemote) {
     self.fitter_.fit_remote_paths(now, self.uplink_);
+    drain_uplink(now, self.uplink_, path, *excess_delay);
   } else {
     CapacityFitter::fit_local_path(now, path);
   }

@@ -32,6 +32,9 @@ class CapacityController {
   void record_sent_packet(TimePoint now, PathId path, uint64_t packet_number, size_t wire_size, PacketKind kind);
   void record_received_packet(TimePoint now, PathId path, uint64_t packet_number, size_t wire_size, PacketKind kind);
 
+  // byte_count is the total so far. Handshakes belong to no path, and are charged to the uplink.
+  void record_handshake_total(TimePoint now, uint64_t byte_count);
+
   // Writes a block into `output`, which holds at least kMaxFeedbackSize bytes, and returns its size. The packet that
   // carries it must leave at `now`. Put a block in every heartbeat, and send one when poll_due_feedback says so.
   size_t write_feedback(TimePoint now, PathId path, MutableByteSpan output);

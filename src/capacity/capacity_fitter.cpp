@@ -19,6 +19,7 @@ constexpr Duration kMaxReportDelay = 250ms;
 // Inside a site, the time that a busy process takes to read a burst resembles a queue of a few milliseconds.
 constexpr Duration kMinLocalQueueDelay = 5ms;
 constexpr double kMinEvidenceAgainstOperatorUs = 600;
+constexpr double kMaxLossAboveOperator = 0.025;
 constexpr double kRecoveredShare = 0.9;
 constexpr Duration kUplinkSettlingTime = 1s;
 
@@ -90,7 +91,7 @@ class SiteFit {
   bool fit_uplink() {
     SearchResult result = search_uplink(SearchDirection::kDown);
     if (result.verdict == Verdict::kUnchanged || !is_uplink_the_cause(result)) {
-      if (uplink_->bottleneck.get_capacity() == uplink_->bottleneck.get_limit()) return false;
+      if (!is_uplink_increase_possible()) return false;
       result = search_uplink(SearchDirection::kUp);
       if (result.is_upper_bound && result.verdict == Verdict::kUnchanged) {
         uplink_->confirmed_time = std::max(uplink_->confirmed_time, start_time_);
@@ -99,6 +100,18 @@ class SiteFit {
     if (result.verdict == Verdict::kSuspected) uplink_->is_probe_requested = true;
     advance_evidence_time(now_, result, uplink_->bottleneck.get_capacity(), start_time_, uplink_->evidence_time);
     return result.verdict == Verdict::kChanged && apply_uplink_result(result);
+  }
+
+  // A full queue has a constant delay, as an empty one has. Each path alone may lose too few packets to tell.
+  [[nodiscard]] bool is_uplink_increase_possible() const {
+    double packet_count = 0;
+    double lost_count = 0;
+    for (const LinkFit& fit : fits_) {
+      packet_count += fit.get_packet_count();
+      lost_count += fit.get_lost_count();
+    }
+    return uplink_->bottleneck.get_capacity() < uplink_->bottleneck.get_limit() &&
+           (is_uplink_reduced(*uplink_) || lost_count < kMaxLossAboveOperator * packet_count);
   }
 
   SearchResult search_uplink(SearchDirection direction) {

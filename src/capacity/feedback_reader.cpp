@@ -56,35 +56,42 @@ void update_delays(TimePoint now, const Feedback& feedback, Path& path) {
   if (std::chrono::abs(delay - path.one_way_delay) > std::min(kDelayHysteresis, delay / 4)) path.one_way_delay = delay;
 }
 
+// Returns how much later than predicted the sample was.
+Duration record_transit_time(const DelaySample& sample, Path& path) {
+  path.short_transit_minimum.add_value(sample.send_time, sample.transit_time);
+  path.long_transit_minimum.add_value(sample.send_time, sample.transit_time);
+  const SentTrain& train = path.log.get_trains()[sample.train_index];
+  const uint64_t earlier_packet_count = sample.packet_number - train.first_packet_number;
+  if (train.backlog <= kMaxUnqueuedBacklog && earlier_packet_count == 0 && !sample.is_downlink_contended) {
+    path.unqueued_transit_minimum.add_value(sample.send_time, sample.transit_time - train.backlog);
+    path.unqueued_send_time = sample.send_time;
+  }
+  const Duration queue_delay = std::min<Duration>(sample.transit_time - path.short_transit_minimum.get_minimum(), 1s);
+  path.queue_delay += (queue_delay - path.queue_delay) / (2 * kSmoothingDivisor);
+  return sample.transit_time - path.long_transit_minimum.get_minimum() - train.backlog -
+         path.link.get_queue().get_transfer_time(earlier_packet_count * train.packet_size);
+}
+
 }  // namespace
 
-bool apply_feedback(TimePoint now, const Feedback& feedback, Path& path) {
+std::optional<Duration> apply_feedback(TimePoint now, const Feedback& feedback, Path& path) {
   const auto& samples = path.log.get_samples();
-  const uint64_t first_new_index = samples.get_end_index();
+  std::optional<Duration> excess_delay;
   LossTotals totals;
   for (const ArrivalReport& report : feedback.reports) {
     DelaySample* sample = path.log.add_sample(report);
     if (sample == nullptr) continue;
     path.clock.record_outbound_packet(sample->send_time, report.arrival_time);
-    path.short_transit_minimum.add_value(sample->send_time, sample->transit_time);
-    path.long_transit_minimum.add_value(sample->send_time, sample->transit_time);
-    if (const Duration backlog = path.log.get_trains()[sample->train_index].backlog;
-        backlog <= kMaxUnqueuedBacklog && !sample->is_downlink_contended &&
-        sample->packet_number == path.log.get_trains()[sample->train_index].first_packet_number) {
-      path.unqueued_transit_minimum.add_value(sample->send_time, sample->transit_time - backlog);
-      path.unqueued_send_time = sample->send_time;
-    }
-    const Duration queue_delay =
-        std::min<Duration>(sample->transit_time - path.short_transit_minimum.get_minimum(), 1s);
-    path.queue_delay += (queue_delay - path.queue_delay) / (2 * kSmoothingDivisor);
+    excess_delay = std::min(excess_delay.value_or(Duration::max()), record_transit_time(*sample, path));
     if (samples.size() > 1) add_losses(path, samples[samples.get_end_index() - 2], *sample, totals);
   }
   path.clock.record_inbound_packet(now, feedback.send_time);
   path.is_peer_downlink_full = feedback.is_downlink_full;
-  if (samples.get_end_index() == first_new_index) return false;
-  update_loss(now, feedback, totals, path);
-  update_delays(now, feedback, path);
-  return true;
+  if (excess_delay) {
+    update_loss(now, feedback, totals, path);
+    update_delays(now, feedback, path);
+  }
+  return excess_delay;
 }
 
 }  // namespace viewcast

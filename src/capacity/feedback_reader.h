@@ -4,7 +4,8 @@
 
 namespace viewcast {
 
-// Updates the clock, the samples, and the delay and loss statistics of `path`. Returns whether a sample was added.
-bool apply_feedback(TimePoint now, const Feedback& feedback, Path& path);
+// Updates the clock, the samples, and the delay and loss statistics of `path`. Returns nothing if no sample was added,
+// and otherwise the least time by which one was later than the virtual queues predicted.
+std::optional<Duration> apply_feedback(TimePoint now, const Feedback& feedback, Path& path);
 
 }  // namespace viewcast

@@ -43,7 +43,9 @@ std::optional<LinkFit> LinkFit::create(Path& path, Duration window_length, TimeP
   if (fit.get_degrees_of_freedom() < kMinDegreesOfFreedom) return std::nullopt;
   const uint64_t first_index = path.log.find_sample_index(std::max(fit.start_time_, evidence_time));
   const SampleInterval interval(path, first_index, samples.get_end_index() - 1);
-  fit.is_congested_ = path.loss_trial.is_loss_unexplained(interval.get_packet_count(), interval.get_lost_count()) ||
+  fit.packet_count_ = interval.get_packet_count();
+  fit.lost_count_ = interval.get_lost_count();
+  fit.is_congested_ = path.loss_trial.is_loss_unexplained(fit.packet_count_, fit.lost_count_) ||
                       interval.get_mean_queue_delay() > kCongestedDelay ||
                       interval.get_max_queue_delay() > 3 * kCongestedDelay;
   return fit;

@@ -30,6 +30,8 @@ class LinkFit {
   [[nodiscard]] const SearchResult& get_result() const { return result_; }
   // Lost packets, and a queue that drains, both make delays fall below the model's without any spare capacity.
   [[nodiscard]] bool is_congested() const { return is_congested_; }
+  [[nodiscard]] double get_packet_count() const { return packet_count_; }
+  [[nodiscard]] double get_lost_count() const { return lost_count_; }
   // The queue that traffic above a new capacity has left in the network.
   [[nodiscard]] Duration get_standing_delay() const;
 
@@ -40,6 +42,8 @@ class LinkFit {
   Duration window_length_;
   TimePoint start_time_;
   SampleWindow window_;
+  double packet_count_ = 0;
+  double lost_count_ = 0;
   bool is_congested_ = false;
   bool has_searched_ = false;
   SearchResult result_;

@@ -15,6 +15,7 @@ constexpr Duration kTestPause = 30ms;  // As a backlog: 20 ms more than pacing a
 constexpr Duration kTestResultTime = 100ms;
 constexpr Duration kMinTestResponse = 4ms;
 constexpr Duration kUplinkTestInterval = 1s;
+constexpr Duration kMaxQueueAge = 3s;
 constexpr Duration kDrainMargin = 8ms;
 constexpr Duration kAttributionMargin = 100ms;
 constexpr Duration kMaxAttributionTime = 300ms;
@@ -84,7 +85,13 @@ Diagnosis diagnose_queue(const Uplink& uplink, const Path& queued_path, const Sa
     const uint64_t end_index = path->log.find_sample_index(interval.get_end_time() + 1us);
     if (begin_index == end_index) continue;
     const SampleInterval other(*path, begin_index, end_index - 1);
-    if (other.get_min_queue_delay() < shared_delay) return link;
+    if (other.get_min_queue_delay() < shared_delay) {
+      // A session that opened while the queue stood cannot see it.
+      if (path->start_time >
+          std::max(queued_path.start_time + kMinStandingTime, interval.get_start_time() - kMaxQueueAge))
+        continue;
+      return link;
+    }
     // An idle path may lead to the same site's standby, and share the link.
     has_second_path |= path->is_measured && path->bulk_send_time >= interval.get_start_time();
     sent_byte_count += other.get_sent_byte_count();

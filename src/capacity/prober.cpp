@@ -23,9 +23,13 @@ constexpr Duration kUtilizationWindow = 500ms;
 constexpr double kBusyUtilization = 0.75;
 constexpr double kRecoveringShare = 0.6;
 constexpr int kMaxInconclusiveProbes = 4;
+constexpr BitRate kAmpleLocalCapacity = BitRate::from_mbps(500);
+// After a probe, the uplink stays free of padding for this share of the time that the probe took on it, so that
+// handshakes and other unpaced traffic find room.
+constexpr double kPauseShare = 0.5;
 constexpr double kLimitingUtilization = 0.7;
 constexpr double kBudgetShare = 0.05;
-constexpr Duration kInitialBudget = 2s;
+constexpr Duration kInitialBudget = 1500ms;
 constexpr Duration kMaxBudget = 300ms;
 
 BitRate get_path_capacity(const Uplink& uplink, const Path& path) {
@@ -55,12 +59,13 @@ TimePoint get_link_probe_time(TimePoint now, const Path& path, bool is_uplink_bu
   const bool is_requested = path.is_probe_requested && path.inconclusive_probe_count < kMaxInconclusiveProbes;
   const bool is_new = !is_local && path.probe_count < (path.is_measured ? kInitialProbeCount : 2 * kInitialProbeCount);
   if (is_worthwhile && (is_requested || is_new)) return get_result_time(path);
-  if (is_local && !is_limiting && !is_recovering) return kNever;
+  if (is_local && !is_limiting && capacity > kAmpleLocalCapacity) return kNever;
 
   // A decrease may be a mistake or short-lived, so probes follow it at growing intervals.
   Duration interval = std::clamp((now - path.decrease_time) / 2, kLimitingProbeInterval,
                                  is_uplink_busy ? kBusyRefreshInterval : kRefreshInterval);
-  if (is_limiting) interval = kLimitingProbeInterval;
+  // Padding inside the site costs no uplink.
+  if (is_limiting || is_local) interval = kLimitingProbeInterval;
   if (is_recovering) interval = kRecoveryProbeInterval;
   const TimePoint last_test_time = std::max({path.probe_time, path.confirmed_time, path.start_time});
   return std::max(last_test_time + interval, get_result_time(path));
@@ -81,7 +86,11 @@ Path* select_uplink_probe_path(const Uplink& uplink) {
 
 std::optional<ProbeRequest> Prober::poll_probe(TimePoint now, Uplink& uplink, std::span<Path* const> local_paths) {
   if (now < next_poll_time_) return std::nullopt;
-  if (path_ != nullptr && now >= end_time_) path_ = nullptr;
+  if (path_ != nullptr && now >= end_time_) {
+    path_ = nullptr;
+    next_poll_time_ = now + from_seconds(to_seconds(start_budget_ - budget_) * kPauseShare);
+    if (next_poll_time_ > now) return std::nullopt;
+  }
   if (path_ == nullptr) start_next_probe(now, uplink, local_paths);
   if (path_ == nullptr) return std::nullopt;
   const bool is_idle = now - path_->frame_send_time > kIdleTime && path_->link.get_backlog_limit() == kPacedBacklog;
@@ -119,8 +128,9 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
     path_ = path;
   };
   for (Path* path : local_paths) consider_path(path, get_link_probe_time(now, *path, is_uplink_busy_));
+  const bool has_room = budget_ > 0us && !uplink.drainer.has_drained_recently(now);
   for (Path* path : uplink.paths)
-    consider_path(path, budget_ > 0us ? get_link_probe_time(now, *path, is_uplink_busy_) : kNever);
+    consider_path(path, has_room ? get_link_probe_time(now, *path, is_uplink_busy_) : kNever);
 
   const bool is_uplink_due =
       uplink.is_probe_requested ||
@@ -136,6 +146,7 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
         has_candidate ? now + from_seconds(to_seconds(kPollInterval) * random_.draw_uniform(0.5, 1.5)) : kNever;
     return;
   }
+  start_budget_ = budget_;
   path_->probe_time = now;
   path_->inconclusive_probe_count = path_->is_probe_requested ? path_->inconclusive_probe_count + 1 : 0;
   path_->is_probe_requested = false;

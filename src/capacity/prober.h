@@ -39,7 +39,8 @@ class Prober {
   uint64_t frame_byte_count_ = 0;
   bool is_uplink_busy_ = false;
   TimePoint refill_time_ = kDistantPast;
-  Duration budget_{};  // As time on the uplink.
+  Duration start_budget_{};  // When the running probe started.
+  Duration budget_{};        // As time on the uplink.
 };
 
 }  // namespace viewcast

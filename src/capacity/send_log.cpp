@@ -12,20 +12,25 @@ void discard_expired(RingBuffer<T>& log, TimePoint now) {
 
 }  // namespace
 
+void append_uplink_train(UplinkLog& log, const UplinkTrain& train) {
+  discard_expired(log, train.send_time);
+  log.push_back(train);
+}
+
 void SendLog::record_packet(TimePoint now, uint64_t packet_number, size_t wire_size, Duration backlog,
                             UplinkLog* uplink_log) {
   const bool is_same_train = !trains_.empty() && now - trains_.back().send_time <= kMaxTrainDuration &&
                              trains_.back().packet_size == wire_size &&
                              (uplink_log == nullptr || trains_.back().uplink_index + 1 == uplink_log->get_end_index());
   if (!is_same_train) {
-    discard_old_entries(now, uplink_log);
+    discard_old_entries(now);
     trains_.push_back({.send_time = now,
                        .backlog = backlog,
                        .first_packet_number = packet_number,
                        .earlier_byte_count = sent_byte_count_,
                        .uplink_index = uplink_log != nullptr ? uplink_log->get_end_index() : 0,
                        .packet_size = static_cast<uint32_t>(wire_size)});
-    if (uplink_log != nullptr) uplink_log->push_back({.send_time = now});
+    if (uplink_log != nullptr) append_uplink_train(*uplink_log, {.send_time = now});
   }
   ++trains_.back().packet_count;
   sent_byte_count_ += wire_size;
@@ -71,9 +76,9 @@ uint64_t SendLog::count_bytes_since(TimePoint time) const {
   return index == trains_.get_end_index() ? 0 : sent_byte_count_ - trains_[index].earlier_byte_count;
 }
 
-void SendLog::discard_old_entries(TimePoint now, UplinkLog* uplink_log) {
+void SendLog::discard_old_entries(TimePoint now) {
   discard_expired(trains_, now);
-  if (uplink_log != nullptr) discard_expired(*uplink_log, now);
+
   while (!samples_.empty() && samples_.front().train_index < trains_.get_begin_index()) samples_.pop_front();
 }
 

@@ -28,6 +28,8 @@ struct UplinkTrain {
 // The trains of all kRemote paths, in send order.
 using UplinkLog = RingBuffer<UplinkTrain>;
 
+void append_uplink_train(UplinkLog& log, const UplinkTrain& train);
+
 // One reported packet.
 struct DelaySample {
   TimePoint send_time;
@@ -55,7 +57,7 @@ class SendLog {
   [[nodiscard]] uint64_t count_bytes_since(TimePoint time) const;
 
  private:
-  void discard_old_entries(TimePoint now, UplinkLog* uplink_log);
+  void discard_old_entries(TimePoint now);
 
   RingBuffer<SentTrain> trains_;
   RingBuffer<DelaySample> samples_;

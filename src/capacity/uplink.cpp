@@ -8,6 +8,7 @@ namespace {
 constexpr double kConfiguredTolerance = 0.035;
 constexpr double kBurstRateRatio = 2.5;
 constexpr double kPriorShareOfUplink = 0.4;
+constexpr double kMinDrainedShare = 0.8;
 constexpr size_t kMinPathsForPrior = 3;
 constexpr Duration kDecreaseEpisode = 600ms;
 
@@ -49,6 +50,15 @@ void update_uplink_backlog_limit(Uplink& uplink) {
 
 TimePoint get_evidence_time(const Uplink& uplink, const Path& path) {
   return path.kind == PathKind::kRemote ? std::max(uplink.evidence_time, path.evidence_time) : path.evidence_time;
+}
+
+void drain_uplink(TimePoint now, Uplink& uplink, const Path& path, Duration excess_delay) {
+  const TimePoint send_time = path.log.get_samples().back().send_time;
+  // The responses to an overload drain the queue themselves. With much other traffic, the queue is their evidence.
+  if (send_time < uplink.evidence_time || now - uplink.drain_test_time < kDecreaseEpisode ||
+      uplink.bottleneck.get_capacity() < uplink.configured_capacity * kMinDrainedShare)
+    return;
+  uplink.drainer.record_excess_delay(now, path.peer, send_time, excess_delay, uplink.bottleneck.get_queue());
 }
 
 BitRate get_prior_capacity(const Uplink& uplink) {

@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "capacity/path.h"
+#include "capacity/uplink_drainer.h"
 
 namespace viewcast {
 
@@ -15,6 +16,7 @@ struct Uplink {
   Bottleneck bottleneck;
   VirtualQueue burst_queue;  // Spreads a burst, which would otherwise leave at the speed of the network interface.
   UplinkLog log;
+  UplinkDrainer drainer;
   uint64_t frame_byte_count = 0;
   bool has_cross_traffic = false;  // The line is as fast as configured, and others take what the estimate lacks.
   std::vector<Path*> paths;        // The kRemote paths, in the order in which they were added.
@@ -40,6 +42,8 @@ void hold_reported_capacity(Path& path, TimePoint end_time);
 // A short queue that one path has met may be the uplink's.
 void update_uplink_backlog_limit(Uplink& uplink);
 TimePoint get_evidence_time(const Uplink& uplink, const Path& path);
+// excess_delay is the result of apply_feedback.
+void drain_uplink(TimePoint now, Uplink& uplink, const Path& path, Duration excess_delay);
 // For a path that has not been measured: the lower quartile of those that have.
 BitRate get_prior_capacity(const Uplink& uplink);
 

@@ -50,7 +50,8 @@ void PeerClock::Delays::take_minimum(const Delays& other) {
 }
 
 void PeerClock::record_outbound_packet(TimePoint local_send_time, TimePoint peer_receive_time) {
-  epoch_.take_minimum({.outbound_us = to_microseconds(peer_receive_time - local_send_time) - predict_offset_us(local_send_time)});
+  epoch_.take_minimum(
+      {.outbound_us = to_microseconds(peer_receive_time - local_send_time) - predict_offset_us(local_send_time)});
 }
 
 void PeerClock::record_inbound_packet(TimePoint now, TimePoint peer_send_time) {
@@ -93,13 +94,14 @@ double PeerClock::predict_offset_us(TimePoint time) const {
 }
 
 bool PeerClock::is_acquiring(TimePoint now) const {
-  return now - start_time_ < kAcquisitionTime || exchange_count_ < kAcquisitionExchanges || disagreement_time_ != kNever;
+  return now - start_time_ < kAcquisitionTime || exchange_count_ < kAcquisitionExchanges ||
+         disagreement_time_ != kNever;
 }
 
 // A queue that stood in one direction since the session opened is likelier than so asymmetric a route change.
 bool PeerClock::is_acquisition_refuted(TimePoint now) const {
- return now - start_time_ < kProbationTime && std::abs(epoch_.get_asymmetry_us()) > kMaxLikelyAsymmetryUs &&
- epoch_.get_round_trip_us() < least_round_trip_us_ - kMaxLikelyAsymmetryUs;
+  return now - start_time_ < kProbationTime && std::abs(epoch_.get_asymmetry_us()) > kMaxLikelyAsymmetryUs &&
+         epoch_.get_round_trip_us() < least_round_trip_us_ - kMaxLikelyAsymmetryUs;
 }
 
 void PeerClock::shift_offset(TimePoint now, double shift_us) {
@@ -116,14 +118,14 @@ void PeerClock::acquire_offset(TimePoint now) {
   const double drift_us = kMaxSkew * std::abs(to_microseconds(now - reference_time_));
   base_ = {.outbound_us = base_.outbound_us + drift_us, .inbound_us = base_.inbound_us + drift_us};
   base_.take_minimum(epoch_);
-// The two directions report a route change at different times.
-if (exchange_count_ > kTrustedExchanges && std::abs(base_.get_asymmetry_us()) > kMinSparseStepUs) {
- if (disagreement_time_ == kNever) disagreement_time_ = now;
- error_bound_us_ = std::abs(base_.get_asymmetry_us());
-if (now - disagreement_time_ < kDisagreementTime) return shift_offset(now, 0);
-}
-disagreement_time_ = kNever;
-shift_offset(now, base_.get_asymmetry_us());
+  // The two directions report a route change at different times.
+  if (exchange_count_ > kTrustedExchanges && std::abs(base_.get_asymmetry_us()) > kMinSparseStepUs) {
+    if (disagreement_time_ == kNever) disagreement_time_ = now;
+    error_bound_us_ = std::abs(base_.get_asymmetry_us());
+    if (now - disagreement_time_ < kDisagreementTime) return shift_offset(now, 0);
+  }
+  disagreement_time_ = kNever;
+  shift_offset(now, base_.get_asymmetry_us());
   least_round_trip_us_ = base_.get_round_trip_us();
   base_ = {.outbound_us = least_round_trip_us_ / 2, .inbound_us = least_round_trip_us_ / 2};
   period_ = {};
@@ -132,21 +134,23 @@ shift_offset(now, base_.get_asymmetry_us());
 }
 
 void PeerClock::track_offset(TimePoint now) {
-dense_epoch_count_ = epoch_exchange_count_ >= kDenseEpochExchanges ? std::min(dense_epoch_count_ + 1, kMinDenseEpochs) : 0;
+  dense_epoch_count_ =
+      epoch_exchange_count_ >= kDenseEpochExchanges ? std::min(dense_epoch_count_ + 1, kMinDenseEpochs) : 0;
   lower_base_delays(now);
   const double correction_us = compute_correction_us();
   const double residual_asymmetry_us = base_.get_asymmetry_us() - path_asymmetry_us_;
   least_round_trip_us_ = std::min(least_round_trip_us_, base_.get_round_trip_us());
-const bool is_path_fastest = base_.get_round_trip_us() < least_round_trip_us_ + (2 * kNoiseUs);
-const double symmetry_shift_us = (is_path_fastest ? kFastSymmetryGain : kSlowSymmetryGain) * residual_asymmetry_us;
+  const bool is_path_fastest = base_.get_round_trip_us() < least_round_trip_us_ + (2 * kNoiseUs);
+  const double symmetry_shift_us = (is_path_fastest ? kFastSymmetryGain : kSlowSymmetryGain) * residual_asymmetry_us;
   shift_offset(now, correction_us + symmetry_shift_us);
   base_.outbound_us -= symmetry_shift_us;
   base_.inbound_us += symmetry_shift_us;
   const double window_us = std::min(kMinSkewWindowUs + to_microseconds(now - start_time_), kMaxSkewWindowUs);
   skew_ = std::clamp(skew_ + (2 * correction_us / window_us), -kMaxSkew, kMaxSkew);
 
-  const double error_us = (2 * (kNoiseUs + std::abs(correction_us))) + std::abs(residual_asymmetry_us) +
-                          std::clamp((epoch_.get_round_trip_us() - base_.get_round_trip_us()) / 4, 0.0, kInitialErrorBoundUs);
+  const double error_us =
+      (2 * (kNoiseUs + std::abs(correction_us))) + std::abs(residual_asymmetry_us) +
+      std::clamp((epoch_.get_round_trip_us() - base_.get_round_trip_us()) / 4, 0.0, kInitialErrorBoundUs);
   error_bound_us_ += kErrorBoundGain * (error_us - error_bound_us_);
 
   // A path that is faster than ever bounds the offset better than the first one did.
@@ -165,7 +169,8 @@ void PeerClock::lower_base_delays(TimePoint now) {
   if (decrease_us > max_drift_us) {
     delays.take_minimum(epoch_);
   } else if (round_trip_decrease_us > 0) {
-    delays = {.outbound_us = base_.outbound_us - (round_trip_decrease_us / 2), .inbound_us = base_.inbound_us - (round_trip_decrease_us / 2)};
+    delays = {.outbound_us = base_.outbound_us - (round_trip_decrease_us / 2),
+              .inbound_us = base_.inbound_us - (round_trip_decrease_us / 2)};
   }
   set_base_delays(delays);
 }

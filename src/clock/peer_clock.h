@@ -4,10 +4,10 @@
 // to it, for any length of time, so a delay above the base says nothing about the clock. Drift shows as one direction
 // falling below its base while the round trip does not, and only that moves the offset and teaches the skew.
 //
-// A round trip below the sum of the bases, or one that stays above it, is a route change. It moves the bases and not the
-// offset. What small changes leave of a difference between the bases is taken for error and removed slowly, so errors
-// cannot accumulate; a large step in one direction is remembered as path asymmetry. The asymmetry at the start cannot
-// be observed and is taken as 0. A negative delay, as after a suspended machine, restarts the estimate.
+// A round trip below the sum of the bases, or one that stays above it, is a route change. It moves the bases and not
+// the offset. What small changes leave of a difference between the bases is taken for error and removed slowly, so
+// errors cannot accumulate; a large step in one direction is remembered as path asymmetry. The asymmetry at the start
+// cannot be observed and is taken as 0. A negative delay, as after a suspended machine, restarts the estimate.
 #pragma once
 
 #include <limits>
@@ -46,7 +46,7 @@ class PeerClock {
   [[nodiscard]] double predict_offset_us(TimePoint time) const;
   [[nodiscard]] bool is_acquiring(TimePoint now) const;
   [[nodiscard]] bool is_acquisition_refuted(TimePoint now) const;
-void shift_offset(TimePoint now, double shift_us);
+  void shift_offset(TimePoint now, double shift_us);
   void acquire_offset(TimePoint now);
   void track_offset(TimePoint now);
   void lower_base_delays(TimePoint now);
@@ -56,7 +56,7 @@ void shift_offset(TimePoint now, double shift_us);
 
   TimePoint start_time_;
   TimePoint disagreement_time_ = kNever;  // Since when a large shift during acquisition has waited.
-int64_t exchange_count_ = 0;
+  int64_t exchange_count_ = 0;
   TimePoint reference_time_;
   double offset_us_ = 0;  // At reference_time_.
   double skew_ = 0;
@@ -67,7 +67,7 @@ int64_t exchange_count_ = 0;
   Delays period_;  // The least of several epochs.
   int epoch_exchange_count_ = 0;
   int dense_epoch_count_ = 0;  // Consecutive epochs with several exchanges.
-int period_epoch_count_ = 0;
+  int period_epoch_count_ = 0;
   double least_round_trip_us_ = 0;
   double path_asymmetry_us_ = 0;
 };

@@ -75,6 +75,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
   TimePoint advance(TimePoint now) {
     latest_time = now;
     TimePoint next_time = sessions.advance(now);
+    capacity.record_handshake_total(now, sessions.get_counters().handshake_byte_count);
     closed_links.clear();
     store.evict_frames(now);
     while (const auto peer = capacity.poll_due_feedback(now)) links.at(*peer)->run_timers(now, true);

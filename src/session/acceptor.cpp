@@ -49,7 +49,7 @@ void Acceptor::handle_hello(TimePoint now, const SocketAddress& source, const Si
     entry = pending_handshakes_.emplace(hello.handshake_id, std::move(pending)).first;
   }
   timers_.set_timer(hello.handshake_id, now + kPendingTimeout);
-  send_datagram(context_.sink, source, entry->second.response);
+  context_.send_handshake(source, entry->second.response);
 }
 
 std::unique_ptr<Session> Acceptor::handle_finish(TimePoint now, const SocketAddress& source, const Signal& finish) {

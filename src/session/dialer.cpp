@@ -83,7 +83,7 @@ void Dialer::start_attempt(TimePoint now, Dial& dial) {
 }
 
 void Dialer::transmit_flight(TimePoint now, Dial& dial) {
-  send_datagram(context_.sink, dial.address, dial.attempt->datagram);
+  context_.send_handshake(dial.address, dial.attempt->datagram);
   // The jitter spreads the retransmissions of dials that started together.
   const double interval_s = to_seconds(get_retransmission_interval(now - dial.attempt->flight_start_time));
   timers_.set_timer(dial.address, now + from_seconds(interval_s * context_.random.draw_uniform(0.8, 1.0)));

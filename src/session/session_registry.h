@@ -82,6 +82,10 @@ struct SessionContext {
   [[nodiscard]] ConnectionParameters make_parameters(const ConnectionIdLease& lease) const {
     return {instance_id, lease.get_id(), config.first_packet_number};
   }
+  void send_handshake(const SocketAddress& destination, ByteSpan datagram) {
+    counters.handshake_byte_count += datagram.size() + destination.get_header_size();
+    send_datagram(sink, destination, datagram);
+  }
   [[nodiscard]] bool has_capacity_for(const Session& session) const {
     return registry.get_session_count() < config.max_peer_count || registry.find_predecessor(session) != nullptr;
   }

@@ -35,6 +35,7 @@ struct SessionCounters {
   uint64_t overload_count = 0;            // Handshakes dropped at a limit of rate, pending handshakes or peers.
   uint64_t connected_count = 0;
   uint64_t address_change_count = 0;
+  uint64_t handshake_byte_count = 0;  // Sent in hellos and their responses, with IP and UDP headers.
 };
 
 // The last thing that was learned from a dialed address.

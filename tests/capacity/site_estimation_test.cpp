@@ -96,6 +96,20 @@ TEST(UplinkTest, BacksOffForOtherTrafficAndReturns) {
   EXPECT_NEAR(network.get_uplink_mbps(0), 400, 4);
 }
 
+TEST(UplinkTest, AQueueThatUnpacedTrafficLeftInASaturatedUplinkDrains) {
+  scenario::Scenario scenario = make_sites();
+  scenario.sites[0].uplink_mbps = 379;  // 24 streams take 98% of it.
+  scenario.events.push_back({.time_s = 3, .duration_s = 0.02, .action = scenario::CrossTraffic{.mbps = 700}});
+  TestNetwork network(scenario);
+  overload_uplink(network);
+  network.run_until(4);
+  network.reset_statistics();
+  network.run_until(4.5);
+  EXPECT_LT(network.get_model().get_uplink(0).get_statistics(4500ms).queue_delay_p95_ms, 14);
+  network.run_until(7);
+  EXPECT_NEAR(network.get_uplink_mbps(0), 379, 4);
+}
+
 TEST(DownlinkTest, AHalvedDownlinkIsFoundByItsReceiver) {
   scenario::Scenario scenario = make_sites();
   scenario.events.push_back({.time_s = 4, .action = scenario::SetSite{.downlink_mbps = 200}});
