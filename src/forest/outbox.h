@@ -31,7 +31,7 @@ class Outbox {
 
   void collect_peerings();
   void send_peering(TimePoint now, SiteId neighbor, Channel& channel);
-  size_t send_offer(TimePoint now, SiteId neighbor, Channel& channel);
+  size_t send_offer(TimePoint now, SiteId id, Channel& channel);
   size_t send_adverts(TimePoint now);
   void send_routes(TimePoint now);
   size_t send_if_changed(TimePoint now, SiteId neighbor, Topic topic, ByteVector message, ByteVector& sent_message);
