@@ -4,7 +4,7 @@
 // Run it with `cmake --build build --target web_bench`.
 import { readFileSync } from "node:fs";
 import type * as Package from "viewcast";
-import { launchBrowser, makeScenario, measureClockOffsetUs, openPage, TestbedRun } from "../tests/harness.js";
+import { launchBrowser, makeScenario, measureClockOffsetUs, TestbedRun } from "../tests/harness.js";
 
 const STREAMS = ["home/0", "home/1", "home/2", "home/3"];
 const START_US = 2e6;
@@ -19,21 +19,47 @@ interface HistoryLine {
   frames?: { digest: string }[];
 }
 
-// Runs in the page, until the gateways stop.
-async function recordInstants({ packageUrl, streams }: { packageUrl: string; streams: string[] }) {
+interface Instant {
+  timeMs: number;
+  captureTimeMs: number;
+  size: number;
+}
+
+// Runs in the browser, until the gateways stop. Returns times on the clock that starts at `timeOrigin`.
+async function recordInstants(url: string, streams: string[], timeOrigin: number): Promise<Instant[]> {
+  const packageUrl = `${url}/viewcast.js`;
+  const shiftMs = performance.timeOrigin - timeOrigin;
   const { Viewer } = (await import(packageUrl)) as typeof Package;
-  const instants: { timeMs: number; captureTimeMs: number; size: number }[] = [];
+  const instants: Instant[] = [];
   const viewer = await Viewer.connect({
-    urls: [location.origin],
+    urls: [url],
     onEvent: (event) => {
       if (event.type !== "instant") return;
       const size = event.frames.reduce((sum, frame) => sum + frame.payload.length, 0);
-      instants.push({ timeMs: performance.now(), captureTimeMs: event.frames[0]?.captureTimeMs ?? 0, size });
+      instants.push({
+        timeMs: performance.now() + shiftMs,
+        captureTimeMs: (event.frames[0]?.captureTimeMs ?? 0) + shiftMs,
+        size,
+      });
     },
   });
   viewer.setRanking(streams);
   while (viewer.getStatus().gateways.length > 0) await new Promise((resolve) => setTimeout(resolve, 200));
   return instants;
+}
+
+// Playwright has every WebSocket message of a page or dedicated worker copied to it as text, which would be most of
+// the measured cost. It does not attach to a shared worker.
+function recordInSharedWorker({ source, streams }: { source: string; streams: string[] }): Promise<Instant[]> {
+  const call = `(${source})(...${JSON.stringify([location.origin, streams, performance.timeOrigin])})`;
+  const script = new Blob([`onconnect = async (event) => event.ports[0].postMessage(await ${call}.catch(String));`], {
+    type: "text/javascript",
+  });
+  return new Promise((resolve, reject) => {
+    new SharedWorker(URL.createObjectURL(script), { type: "module" }).port.onmessage = ({
+      data,
+    }: MessageEvent<Instant[] | string>) => (typeof data === "string" ? reject(new Error(data)) : resolve(data));
+  });
 }
 
 function readHistory(path: string): HistoryLine[] {
@@ -45,7 +71,7 @@ function readHistory(path: string): HistoryLine[] {
 
 async function measureRate(streamMbps: number): Promise<void> {
   const browser = await launchBrowser();
-  const page = await openPage(browser);
+  const page = await browser.newPage({ bypassCSP: true });
   const viewers = [{ name: "native", site: "home", rankings: [{ time_s: 0, streams: STREAMS }] }];
   const site = { name: "home", camera_count: STREAMS.length, uplink_mbps: 100, downlink_mbps: 100, stage: [0, 0, 0] };
   const stream = { fps: 15, mbps: streamMbps, size_jitter: 0 };
@@ -53,7 +79,7 @@ async function measureRate(streamMbps: number): Promise<void> {
   try {
     const url = await run.waitForUrl();
     await page.goto(`${url}/healthz`);
-    const instants = await page.evaluate(recordInstants, { packageUrl: `${url}/viewcast.js`, streams: STREAMS });
+    const instants = await page.evaluate(recordInSharedWorker, { source: recordInstants.toString(), streams: STREAMS });
     const offsetUs = (await measureClockOffsetUs(page)) - (await run.waitForEnd());
     const captures = readHistory(`${run.directory}/cameras/home-0.jsonl`).filter(
       ({ capture_us }) => capture_us >= START_US && capture_us < END_US,

@@ -72,7 +72,7 @@ export class Navigation {
     return this.#getPoseFacing(
       this.#center.clone().addScaledVector(direction, this.#radius),
       direction,
-      Math.max(1.38 * this.#radius, 4),
+      Math.max(1.45 * this.#radius, 4),
     );
   }
 

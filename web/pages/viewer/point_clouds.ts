@@ -13,13 +13,15 @@ const VERTEX_SHADER = `
     vec4 viewPosition = modelViewMatrix * vec4(position * vec3(1.0, isReflection ? -1.0 : 1.0, 1.0), 1.0);
     gl_Position = projectionMatrix * viewPosition;
     gl_PointSize = max(1.5, 1.5 * pointSpacing * pixelsPerRadian / -viewPosition.z);
-    splatColor = vec4(pointColor, isReflection ? 0.22 * exp(-1.8 * position.y) : 1.0);
+    splatColor = vec4(pointColor, isReflection ? 0.26 * (1.0 - position.y / 0.8) : 1.0);
+    // A clipped point costs a software renderer much less than a discarded one.
+    if (splatColor.a <= 0.0) gl_Position = vec4(2.0, 2.0, 2.0, 1.0);
   }`;
 const FRAGMENT_SHADER = `
   uniform vec3 floorColor;
   varying vec4 splatColor;
   void main() {
-    if (length(gl_PointCoord - 0.5) > 0.5 || splatColor.a < 0.015) discard;
+    if (length(gl_PointCoord - 0.5) > 0.5) discard;
     gl_FragColor = vec4(mix(floorColor, splatColor.rgb, splatColor.a), 1.0);
   }`;
 
