@@ -47,6 +47,16 @@ a 4 ms timer in 2 s). Messages queued in the renderer. 4 MiB is 3 s of these str
 The pause gains nearly everything. The bridge's rule stays, because it bounds the backlog by time for applications that do not
 pause. Running the viewer in a worker was not tried: the instant would still wait for the same thread, after its deadline check.
 
+The points are what the software GPU is slow at: the longest gaps of the page's thread were 190 ms with everything, 167 without the
+floor, 89 without reflections and 56 without points. Clipping the faded part of each reflection in the vertex shader took
+the demo's frames from about 120 to 70 ms.
+
+## Throughput
+
+The first benchmark gave 4.3 ms of added latency at 60 Mbps and 53 ms at 400, and collapsed above that. It measured Playwright, which
+has each WebSocket message of a page copied to it as text. In a shared worker, to which it does not attach, the same code
+adds under half of that at 60 Mbps and a fifth at 400, and carries 2 Gbps. The copies in the bridge and in the package were therefore left alone.
+
 ## Testing the promises without flaking
 
 The browser's history goes to the same checker as native histories, with stalls recorded from a 4 ms timer and the page's clock

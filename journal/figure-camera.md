@@ -31,6 +31,6 @@ At 360 rows the demo's cameras used 1.8 cores, against 0.6 with random payloads 
 | --- | --- |
 | Follow each capsule's span from row to row instead of testing its whole rectangle | Depth 375 against 424 to 509 µs at 360 rows, and no gain at 160. Removed: hits cost the time, not misses. |
 | Pad colours by runs instead of by pixel | Shading 273 against 283 µs, within noise. Kept, because it is simpler. |
-| Choose the rows from the number of cores | Kept: 146 rows on 2 cores, 360 from 13 cores. |
+| Choose the rows from the number of cores | Kept: for 80 cameras, 146 rows on 2 cores and 360 from 13 cores. |
 
 No stage dominates, so vectorizing one would gain at most a third, while the resolution gains a factor of 4.

@@ -6,6 +6,7 @@ import { createElement, getElement } from "../dom.js";
 
 const TOUR_RADIANS_PER_SECOND = 0.05;
 const FLIGHT_TIME_CONSTANT_SECONDS = 0.3;
+const MIN_RING_STAGE_COUNT = 5;
 const CLOSE_UP_DISTANCE = 4;
 
 interface Pose {
@@ -17,7 +18,8 @@ export class Navigation {
   readonly #controls: OrbitControls;
   readonly #center = new THREE.Vector3();
   #radius = 0;
-  #tourAngle = 0;
+  #isRing = false;
+  #tourAngle = -Math.PI / 2;
   /** Undefined while the user steers. */
   #getDestination: (() => Pose) | undefined = () => this.#getTourPose();
 
@@ -40,9 +42,10 @@ export class Navigation {
     const stages = sites.map((site) => new THREE.Vector3(...site.stage));
     new THREE.Box3().setFromPoints(stages).getCenter(this.#center);
     this.#radius = Math.max(0, ...stages.map((stage) => stage.distanceTo(this.#center)));
-    // The tour starts toward the first stage.
+    this.#isRing = sites.length >= MIN_RING_STAGE_COUNT;
+    // The tour of a ring starts toward the first stage.
     const toFirstStage = stages[0]?.clone().sub(this.#center);
-    if (toFirstStage) this.#tourAngle = Math.atan2(toFirstStage.z, toFirstStage.x);
+    if (toFirstStage && this.#isRing) this.#tourAngle = Math.atan2(toFirstStage.z, toFirstStage.x);
     getElement("sites").replaceChildren(
       this.#createButton("Tour", () => this.#getTourPose()),
       ...sites.map((site) => this.#createButton(site.name, () => this.#getCloseUpPose(site))),
@@ -66,9 +69,11 @@ export class Navigation {
     return button;
   }
 
-  // Looks outward across the centre, from where the neighbouring stages are about equally far.
+  // Circles a few stages from outside. In a ring it looks outward across the centre, from where the neighbouring stages
+  // are about equally far.
   #getTourPose(): Pose {
     const direction = new THREE.Vector3(Math.cos(this.#tourAngle), 0, Math.sin(this.#tourAngle));
+    if (!this.#isRing) return this.#getPoseFacing(this.#center, direction, CLOSE_UP_DISTANCE + 1.45 * this.#radius);
     return this.#getPoseFacing(
       this.#center.clone().addScaledVector(direction, this.#radius),
       direction,

@@ -26,7 +26,7 @@ function createRankingRow([stream, status]: [string, StreamState], index: number
 export function renderPanel(view: ViewState, status: ViewerStatus, pointCount: number): void {
   const rows = [...view.getStreamStates()].map(createRankingRow);
   getElement("ranking").replaceChildren(
-    ...(rows.length > 0 ? rows : [createElement("small", {}, "No stage is in view")]),
+    ...(rows.length > 0 ? rows : [createElement("small", {}, "No camera contributes to this view")]),
   );
 
   const { instantsPerSecond, mbps, latencyMs } = view.getRates();
