@@ -8,6 +8,8 @@ namespace {
 
 // What a lost frame costs, in frames' worth of bytes. See journal/loss-repair.md.
 constexpr double kFrameLossCost = 8;
+// A frame of lower priority than one viewer's top rank costs proportionally less, down to this factor.
+constexpr float kMinPriorityFactor = 0.5F;
 // With inter-frame coding a loss also takes the frames up to the next key frame.
 constexpr double kDeltaStreamCostFactor = 4;
 // A repair that takes this long costs as much as the loss of the frame.
@@ -27,6 +29,14 @@ constexpr double kDefaultFrameSize = 100'000;
 
 LossModel RepairPlanner::get_loss_model() const {
   return {path_.get_expected_loss_ratio(), path_.get_estimate().mean_loss_burst_length};
+}
+
+// In multiples of one segment's size.
+double RepairPlanner::get_loss_cost(const Transfer& transfer) const {
+  const bool has_delta_frames = path_.get_context().store.has_delta_frames(transfer.frame->get_info().stream);
+  return kFrameLossCost * static_cast<double>(transfer.segments.size()) *
+         std::clamp(transfer.options.priority, kMinPriorityFactor, 1.0F) *
+         (has_delta_frames ? kDeltaStreamCostFactor : 1);
 }
 
 // The share of a loss's cost that remains when retransmissions may use `slack`.
@@ -51,9 +61,7 @@ RepairPlanner::Plan RepairPlanner::plan_repair(TimePoint now, const Transfer& tr
   // Loss inside a site comes from full buffers, which parity would only fill further.
   if (path_.is_local() && discount < 1) return {.needs_tail_ping = true};
 
-  const double loss_cost =
-      kFrameLossCost * static_cast<double>(transfer.segments.size()) *
-      (context.store.has_delta_frames(transfer.frame->get_info().stream) ? kDeltaStreamCostFactor : 1);
+  const double loss_cost = get_loss_cost(transfer);
   const LossModel model = get_loss_model();
   Plan plan;
   if (context.config.repair_policy != RepairPolicy::kNackOnly) {

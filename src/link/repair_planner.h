@@ -35,6 +35,7 @@ class RepairPlanner {
   static constexpr double kMaxBudgetBytes = 512 << 10;
 
   [[nodiscard]] LossModel get_loss_model() const;
+  [[nodiscard]] double get_loss_cost(const Transfer& transfer) const;
   [[nodiscard]] double get_retransmission_discount(Duration slack, uint32_t source_count) const;
 
   const PeerPath& path_;

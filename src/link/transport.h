@@ -32,7 +32,8 @@ struct PathStatus {
   BitRate capacity;  // Toward the peer, of this path alone; the uplink may be smaller.
   double loss_ratio = 0;
   double wire_overhead = 1;  // Bytes on the wire per frame byte: headers and loss repair.
-  // The time that a frame's parity takes. Retransmissions need no reserve: they use only a frame's own slack.
+  // The time that a frame's parity and headers take. Retransmissions need no reserve: they use only a frame's own
+  // slack.
   Duration repair_delay{};
   Duration clock_error{};  // The bound on to_local_time's error, apart from path asymmetry.
   TimePoint last_receive_time;

@@ -19,12 +19,12 @@ class LossRepairTest : public TestNetwork {
  protected:
   static constexpr uint16_t kStreamCount = 4;
 
-  RepairResult measure_repair(const LinkSettings& settings, size_t period_count = 500) {
+  RepairResult measure_repair(const LinkSettings& settings, size_t period_count = 500, float priority = 1) {
     TestNode& source = add_gateway(200);
     TestNode& sink = add_gateway();
     connect_nodes(source, sink, settings);
     run_for(3s);
-    subscribe_streams(source, {&sink}, kStreamCount);
+    subscribe_streams(source, {&sink, priority}, kStreamCount);
     publish_frames(source, 45, kStreamCount);
     reset_frame_delays();
     const TransportStatistics before = source.transport.get_statistics();
@@ -65,6 +65,12 @@ TEST_F(LossRepairTest, ParityRepairsALongLossyLink) {
   EXPECT_GE(result.on_time_ratio, 0.995);
   EXPECT_LE(result.repair_ratio, 0.12);
   EXPECT_NEAR(result.reported_overhead, result.wire_overhead, 0.02);
+}
+
+TEST_F(LossRepairTest, ALowPriorityGetsLessParity) {
+  const RepairResult result = measure_repair(make_lossy_link(180), 1000, 0.2F);
+  EXPECT_GE(result.on_time_ratio, 0.99);
+  EXPECT_LE(result.repair_ratio, 0.1);
 }
 
 TEST_F(LossRepairTest, ACleanLongLinkCarriesLittleRepair) {
