@@ -200,7 +200,7 @@ TEST_F(LargeSpaceTest, WellConnectedSiteLinksToASubsetAndKnowsEverySite) {
   start_sites(kRunningCount);
   network.run_for(3s);
   EXPECT_EQ(get_site_names(0, false).size(), kRunningCount - 1);
-  EXPECT_NEAR(get_site_names(0, true).size(), kRunningCount / 2, 10);
+  EXPECT_NEAR(get_site_names(0, true).size(), kRunningCount / 2.0, 10);
 }
 
 TEST(DialPlannerTest, PlannedPairsAreSymmetricAndBoundedInALargeSpace) {
