@@ -3,17 +3,19 @@
 #include <algorithm>
 #include <ranges>
 
-#include "base/random.h"
+#include "session/session_table.h"
 
 namespace viewcast {
 namespace {
 
 constexpr Duration kPlanInterval = 1s;
-constexpr size_t kNearestSiteCount = 12;
+constexpr size_t kNearestSiteCount = NeighborTable::kMinLinkCount;
 // A trial gives the Forest time to start using a site. One that was of no use is not tried again for a while.
 constexpr Duration kTrialDuration = 5s;
 constexpr Duration kTrialMemory = 30s;
 constexpr ptrdiff_t kMaxDemandedSiteCount = 8;
+// Requests repeat every second. Acting on a share of them spreads the handshakes that a storm sends to one source.
+constexpr double kDemandProbability = 0.2;
 constexpr Duration kExplorationInterval = 5s;
 
 }  // namespace
@@ -30,12 +32,16 @@ DialPlanner::DialPlanner(GatewayContext& context, const SiteDirectory& directory
       directory_(directory),
       neighbors_(neighbors),
       failover_(failover),
-      explored_site_(static_cast<SiteId>(seed)),
+      random_(seed),
+      explored_site_(static_cast<SiteId>(random_.draw_bits())),
       plan_timer_(kPlanInterval),
       exploration_timer_(kExplorationInterval) {}
 
 void DialPlanner::request_site(TimePoint now, SiteId site) {
-  if (dialed_sites_.contains(site) || trial_end_times_.contains(site)) return;
+  if (neighbors_.is_site_dialed(site) || neighbors_.get_link_peer(site) != PeerId::kNone ||
+      trial_end_times_.contains(site) || random_.draw_uniform() >= kDemandProbability) {
+    return;
+  }
   const auto is_running = [now](const auto& trial) { return trial.second > now; };
   if (std::ranges::count_if(trial_end_times_, is_running) >= kMaxDemandedSiteCount) return;
   trial_end_times_[site] = now + kTrialDuration;
@@ -87,7 +93,7 @@ void DialPlanner::explore_sites(TimePoint now, const AddressBook& address_book) 
   if (address_book.size() <= kMaxPlannedSiteCount || !context_.is_serving()) return;
   serving_start_time_ = std::min(serving_start_time_, now);
   if (now < serving_start_time_ + kPlanInterval) return;
-  const bool has_few_links = neighbors_.get_linked_sites().size() < kNearestSiteCount;
+  const bool has_few_links = neighbors_.has_few_links();
   if (!has_few_links && !exploration_timer_.poll_expiry(now)) return;
   for (size_t count = has_few_links ? kMaxPlannedSiteCount : 1; count > 0; --count) {
     const auto next = address_book.upper_bound(explored_site_);
@@ -123,10 +129,18 @@ void DialPlanner::update_sessions(TimePoint now) {
     if (!dialed_addresses_.contains(address)) context_.transport.start_dialing(now, address);
   }
   dialed_addresses_ = std::move(addresses);
-  // A site that needs the session dials it again, and this side closes only what it dialed.
-  for (const SiteId site : std::exchange(dialed_sites_, std::move(sites))) {
-    if (!dialed_sites_.contains(site) && address_book.contains(site)) neighbors_.disconnect_site(now, site);
+  neighbors_.set_dialed_sites(now, std::move(sites));
+}
+
+std::vector<DialFailure> DialPlanner::get_failures() const {
+  std::vector<DialFailure> failures;
+  for (const SocketAddress& address : dialed_addresses_) {
+    const DialStatus status = context_.transport.get_session_table().get_dial_status(address);
+    if (status == DialStatus::kPeerNotTrusted) failures.push_back({address, "its credential is foreign or revoked"});
+    if (status == DialStatus::kCredentialRefused) failures.push_back({address, "it refuses this gateway's credential"});
+    if (status == DialStatus::kOwnAddress) failures.push_back({address, "it is this gateway's own address"});
   }
+  return failures;
 }
 
 void DialPlanner::stop_dialing() {

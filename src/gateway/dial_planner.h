@@ -11,6 +11,7 @@
 #include <map>
 #include <set>
 
+#include "base/random.h"
 #include "gateway/failover.h"
 #include "gateway/neighbor_table.h"
 #include "gateway/site_directory.h"
@@ -31,6 +32,8 @@ class DialPlanner {
   void advance(TimePoint now);
   void stop_dialing();
 
+  [[nodiscard]] std::vector<DialFailure> get_failures() const;
+
  private:
   using AddressBook = std::map<SiteId, const std::vector<SocketAddress>*>;
 
@@ -43,10 +46,10 @@ class DialPlanner {
   const SiteDirectory& directory_;
   NeighborTable& neighbors_;
   const Failover& failover_;
+  Random random_;
   SiteId explored_site_;
   TimePoint serving_start_time_ = kNever;
   std::map<SiteId, TimePoint> trial_end_times_;
-  std::set<SiteId> dialed_sites_;
   std::set<SocketAddress> dialed_addresses_;
   DirectoryDigest planned_digest_;
   IntervalTimer plan_timer_;

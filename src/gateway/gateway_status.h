@@ -95,6 +95,14 @@ struct DropCount {
   static auto tie_fields(auto& self) { return std::tie(self.cause, self.count); }
 };
 
+// A dialed address that answers, and with which no session is possible.
+struct DialFailure {
+  SocketAddress address;
+  std::string reason;
+
+  static auto tie_fields(auto& self) { return std::tie(self.address, self.reason); }
+};
+
 struct GatewayStatus {
   std::string site_name;
   uint16_t gateway_index = 0;
@@ -115,12 +123,13 @@ struct GatewayStatus {
   std::vector<ViewerStatus> viewers;
   std::vector<CameraStatus> cameras;
   std::vector<DropCount> drops;
+  std::vector<DialFailure> dial_failures;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.site_name, self.gateway_index, self.is_active, self.is_stopping, self.term,
                     self.takeover_count, self.uptime, self.deadline, self.frames_per_second, self.uplink_capacity,
                     self.downlink_capacity, self.clock_error, self.siblings, self.sites, self.tree_nodes, self.viewers,
-                    self.cameras, self.drops);
+                    self.cameras, self.drops, self.dial_failures);
   }
 };
 

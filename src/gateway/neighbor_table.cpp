@@ -11,7 +11,8 @@ namespace {
 constexpr Duration kFastPollInterval = 20ms;
 constexpr Duration kIdlePollInterval = 400ms;
 
-// A link in use has fast heartbeats, three within the Forest's silence timeout. They outlast the use, because the peer learns of its end a one-way delay later.
+// A link in use has fast heartbeats, three within the Forest's silence timeout. They outlast the use, because the peer
+// learns of its end a one-way delay later.
 constexpr Duration kFastHeartbeatInterval = 80ms;
 constexpr Duration kFastHeartbeatLinger = 500ms;
 constexpr Duration kFastTimeout = 500ms;
@@ -57,7 +58,7 @@ void NeighborTable::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
     session.role = context_.parse_message<GatewayRole>(bytes).value_or(session.role);
     session.claim_time = now;
   } else if (const auto health = context_.parse_message<PathHealth>(bytes)) {
-    session.is_peer_receiving = health->is_receiving;
+    session.peer_health = *health;
   }
   update_link(now, site, neighbor);
 }
@@ -124,26 +125,27 @@ PeerId NeighborTable::select_active_gateway(const Neighbor& neighbor) const {
   return best_peer;
 }
 
-// Returns whether the path works in both directions, and tells the peer when its packets stop or resume.
-bool NeighborTable::check_path_health(TimePoint now, Neighbor& neighbor, PeerId peer) {
+// Returns whether both sides hear each other and have room for a link, and tells the peer of any change on this side.
+bool NeighborTable::check_path_health(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer) {
   Session& session = neighbor.sessions.at(peer);
   const TimePoint last_receive_time = context_.transport.get_last_receive_time(peer);
   const Link& link = neighbor.link;
-  Duration timeout = session.is_reported_silent ? kFastTimeout : kIdleTimeout;
+  Duration timeout = session.own_health.is_receiving ? kIdleTimeout : kFastTimeout;
   if (link.peer == peer && now > link.fast_start_time + kFastTimeout && now < link.fast_end_time)
     timeout = kFastTimeout;
-  const bool is_silent = now > last_receive_time + timeout;
-  if (is_silent != session.is_reported_silent) {
-    session.is_reported_silent = is_silent;
-    context_.send_state(now, peer, Topic::kPathHealth, PathHealth{.is_receiving = !is_silent});
-  }
-  return !is_silent && session.is_peer_receiving;
+  const PathHealth& peer_health = session.peer_health;
+  const bool has_room = link.peer != PeerId::kNone || link_count_ < kMaxLinkCount || is_site_dialed(site);
+  const PathHealth health{.is_receiving = now <= last_receive_time + timeout,
+                          .is_full = !has_room && !peer_health.needs_link,
+                          .needs_link = peer_health.is_full && has_few_links()};
+  if (std::exchange(session.own_health, health) != health) context_.send_state(now, peer, Topic::kPathHealth, health);
+  return health.is_receiving && !health.is_full && peer_health.is_receiving && !peer_health.is_full;
 }
 
 void NeighborTable::update_link(TimePoint now, SiteId site, Neighbor& neighbor) {
   if (!context_.forest) return;
   const PeerId peer = select_active_gateway(neighbor);
-  if (peer == PeerId::kNone || !check_path_health(now, neighbor, peer)) {
+  if (peer == PeerId::kNone || !check_path_health(now, site, neighbor, peer)) {
     // The successor's claim may trail the news that its predecessor stepped down. Until then the link stays.
     const auto current = neighbor.sessions.find(neighbor.link.peer);
     if (peer == PeerId::kNone && current != neighbor.sessions.end() &&
@@ -170,6 +172,7 @@ void NeighborTable::open_link(TimePoint now, SiteId site, Neighbor& neighbor, Pe
   }
   close_link(neighbor, is_handover);
 
+  ++link_count_;
   neighbor.link = {.peer = peer, .term = session.role.term, .grace_end_time = now + round_trip_time};
   context_.transport.set_heartbeat_interval(peer, kIdleHeartbeatInterval);
   if (neighbor.seed) context_.transport.seed_path(now, peer, *neighbor.seed);
@@ -183,9 +186,11 @@ void NeighborTable::open_link(TimePoint now, SiteId site, Neighbor& neighbor, Pe
 void NeighborTable::close_link(Neighbor& neighbor, bool is_peer_draining) {
   const PeerId peer = std::exchange(neighbor.link, {}).peer;
   if (peer == PeerId::kNone) return;
+  --link_count_;
   if (neighbor.sessions.contains(peer)) {
     context_.transport.set_probing(peer, false);
-    const bool has_failed = neighbor.sessions.at(peer).role.is_active && context_.forest != nullptr;
+    const Session& session = neighbor.sessions.at(peer);
+    const bool has_failed = context_.forest && session.role.is_active && !session.peer_health.is_full;
     context_.transport.set_heartbeat_interval(peer, has_failed ? kFailedHeartbeatInterval : kStandbyHeartbeatInterval);
   }
   listener_.on_link_down(peer, neighbor.sessions.contains(peer) && !is_peer_draining);
@@ -228,6 +233,12 @@ void NeighborTable::send_forest_state(TimePoint now, SiteId site, Topic topic, B
                                 .receiver_term = neighbors_.at(site).link.term,
                                 .message = {value.begin(), value.end()}};
   context_.send_state(now, peer, topic, envelope, is_urgent);
+}
+
+void NeighborTable::set_dialed_sites(TimePoint now, std::set<SiteId> sites) {
+  for (const SiteId site : std::exchange(dialed_sites_, std::move(sites))) {
+    if (!is_site_dialed(site)) disconnect_site(now, site);
+  }
 }
 
 void NeighborTable::disconnect_site(TimePoint now, SiteId site) {

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "gateway/gateway_context.h"
 #include "gateway/gateway_status.h"
@@ -23,6 +24,11 @@ class NeighborListener {
 
 class NeighborTable {
  public:
+  // Beyond it a site gets a link only if this gateway dials it, so that a popular source's control traffic is bounded.
+  static constexpr size_t kMaxLinkCount = 88;
+  // With fewer links a site looks for more, and nobody refuses it.
+  static constexpr size_t kMinLinkCount = 12;
+
   NeighborTable(GatewayContext& context, NeighborListener& listener);
 
   void add_session(TimePoint now, PeerId peer);
@@ -33,10 +39,14 @@ class NeighborTable {
   void advance(TimePoint now);
 
   void send_forest_state(TimePoint now, SiteId site, Topic topic, ByteSpan value, bool is_urgent);
-  void disconnect_site(TimePoint now, SiteId site);
+  // Closes the sessions to each site that was in the previous set and is not in this one. A site that needs such a
+  // session dials it again.
+  void set_dialed_sites(TimePoint now, std::set<SiteId> sites);
+  [[nodiscard]] bool is_site_dialed(SiteId site) const { return dialed_sites_.contains(site); }
 
   // PeerId::kNone unless the link is up.
   [[nodiscard]] PeerId get_link_peer(SiteId site) const;
+  [[nodiscard]] bool has_few_links() const { return link_count_ < kMinLinkCount; }
   [[nodiscard]] bool has_active_gateway(SiteId site) const;
   [[nodiscard]] std::optional<LinkStatus> get_link_status(SiteId site) const;
   // The sites whose link is up.
@@ -49,8 +59,8 @@ class NeighborTable {
     uint16_t gateway_index = 0;
     GatewayRole role;
     TimePoint claim_time;  // When `role` arrived.
-    bool is_peer_receiving = true;
-    bool is_reported_silent = false;
+    PathHealth peer_health;
+    PathHealth own_health;
     std::map<Topic, ForestEnvelope> forest_messages;
   };
   struct Link {
@@ -71,7 +81,8 @@ class NeighborTable {
   void receive_envelope(TimePoint now, PeerId peer, Topic topic, ForestEnvelope envelope);
   void deliver_envelope(TimePoint now, SiteId site, Topic topic, const ForestEnvelope& envelope);
   [[nodiscard]] PeerId select_active_gateway(const Neighbor& neighbor) const;
-  bool check_path_health(TimePoint now, Neighbor& neighbor, PeerId peer);
+  void disconnect_site(TimePoint now, SiteId site);
+  bool check_path_health(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer);
   void update_link(TimePoint now, SiteId site, Neighbor& neighbor);
   void open_link(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer);
   void close_link(Neighbor& neighbor, bool is_peer_draining);
@@ -81,6 +92,8 @@ class NeighborTable {
   GatewayContext& context_;
   NeighborListener& listener_;
   std::map<SiteId, Neighbor> neighbors_;
+  std::set<SiteId> dialed_sites_;
+  size_t link_count_ = 0;
   IntervalTimer poll_timer_;
 };
 

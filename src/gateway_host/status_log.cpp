@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "runtime/address_text.h"
+
 namespace viewcast {
 namespace {
 
@@ -44,6 +46,9 @@ std::vector<std::string> StatusLog::describe_changes(const GatewayStatus& status
   }
   for (const CameraStatus& camera : status.cameras) {
     record_state(fmt::format("camera {}/{}", status.site_name, camera.camera_index), describe_camera(camera));
+  }
+  for (const DialFailure& failure : status.dial_failures) {
+    record_state(fmt::format("no session with {}", format_socket_address(failure.address)), failure.reason);
   }
   return lines;
 }

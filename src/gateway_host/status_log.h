@@ -11,7 +11,7 @@ namespace viewcast {
 
 class StatusLog {
  public:
-  // One line for each role, sibling, link and camera whose state differs from the previous call's.
+  // One line for each role, sibling, link, camera and failed address whose state differs from the previous call's.
   std::vector<std::string> describe_changes(const GatewayStatus& status);
 
  private:

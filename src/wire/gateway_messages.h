@@ -24,11 +24,14 @@ struct ForestEnvelope {
   static auto tie_fields(auto& self) { return std::tie(self.sender_term, self.receiver_term, self.message); }
 };
 
-// Tells a peer whose packets do not arrive, which it cannot see for itself on a path that fails in one direction.
+// Tells a peer why it has no link. On a path that fails in one direction, it cannot see that for itself.
 struct PathHealth {
   bool is_receiving = true;
+  bool is_full = false;     // The sender has as many links as it takes.
+  bool needs_link = false;  // The answer to is_full of a site with few links, which is then accepted anyway.
 
-  static auto tie_fields(auto& self) { return std::tie(self.is_receiving); }
+  bool operator==(const PathHealth&) const = default;
+  static auto tie_fields(auto& self) { return std::tie(self.is_receiving, self.is_full, self.needs_link); }
 };
 
 // A capture grid: its identity, the time of its creation, and one recent tick.

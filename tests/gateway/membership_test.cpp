@@ -203,6 +203,36 @@ TEST_F(LargeSpaceTest, WellConnectedSiteLinksToASubsetAndKnowsEverySite) {
   EXPECT_NEAR(get_site_names(0, true).size(), kRunningCount / 2.0, 10);
 }
 
+TEST_F(LargeSpaceTest, FullGatewayAcceptsOnlySitesThatHaveFewOtherLinks) {
+  constexpr size_t kHubCount = NeighborTable::kMinLinkCount + 1;
+  constexpr size_t kLeafCount = 110;
+  network.is_reachable = [](const SocketAddress& source, const SocketAddress& destination) {
+    return (source.ip.back() < kHubCount) != (destination.ip.back() < kHubCount);
+  };
+  for (size_t index = 1; index < kHubCount; ++index) start_site(index, index);
+  for (size_t index = kHubCount; index < kHubCount + kLeafCount; ++index) {
+    GatewayConfig config = make_config(index);
+    for (size_t hub = 0; hub < kHubCount; ++hub) config.peers.push_back({.addresses = {make_address(hub, 0)}});
+    network.start_gateway(index, config);
+  }
+  network.run_for(800ms);
+  EXPECT_EQ(get_site_names(1, true).size(), kLeafCount);
+
+  start_site(0, 0);
+  network.run_for(2s);
+  EXPECT_GE(get_site_names(0, true).size(), NeighborTable::kMaxLinkCount);
+  EXPECT_LT(get_site_names(0, true).size(), kLeafCount);
+}
+
+TEST_F(MembershipTest, StatusNamesAnAddressThatRefusesTheCredential) {
+  start_site(0, 0);
+  const std::array serials = {get_simulated_serial({.site_name = "site1"})};
+  nodes[0]->gateway.update_revocation_list(nodes[0]->get_time(), make_simulated_revocation_list(1, serials));
+  start_site(1, 0);
+  network.run_for(1s);
+  EXPECT_EQ(nodes[1]->get_status().dial_failures.at(0).address, make_address(0, 0));
+}
+
 TEST(DialPlannerTest, PlannedPairsAreSymmetricAndBoundedInALargeSpace) {
   constexpr size_t kOtherSiteCount = 1000;
   const SiteId own_site = make_site_id("own");
