@@ -18,10 +18,13 @@ constexpr size_t kDriftSampleCount = 100;
 
 // A reply is the request with reference_time_us filled in.
 struct Probe {
-  int64_t send_time_us = 0;  // On the prober's monotonic clock.
+  int64_t start_unix_time_us = 0;  // Identifies the run: the launcher of an earlier one may still answer.
+  int64_t send_time_us = 0;        // On the prober's monotonic clock.
   int64_t reference_time_us = 0;
 
-  static auto tie_fields(auto& self) { return std::tie(self.send_time_us, self.reference_time_us); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.start_unix_time_us, self.send_time_us, self.reference_time_us);
+  }
 };
 
 emulator::EmulatorSocket bind_socket(const SocketAddress& address) {
@@ -45,7 +48,8 @@ Duration convert_to_monotonic(double unix_time_s) {
 }  // namespace
 
 ClockAlignment::ClockAlignment(const SocketAddress& reference_address, bool is_reference, double start_unix_time_s)
-    : reference_address_(reference_address),
+    : start_unix_time_(from_seconds(start_unix_time_s)),
+      reference_address_(reference_address),
       is_reference_(is_reference),
       socket_(bind_socket(is_reference ? reference_address : SocketAddress::from_ipv4(0, 0))),
       clock_(convert_to_monotonic(start_unix_time_s)) {
@@ -58,8 +62,9 @@ ClockAlignment::ClockAlignment(const SocketAddress& reference_address, bool is_r
     OffsetRange range;
     while (range.sample_count < kAlignmentSampleCount && !is_too_late()) exchange_probes(kProbeInterval, range);
     if (range.sample_count == 0)
-      throw InputError(fmt::format("the first gateway's launcher did not answer at {} before --start-time",
-                                   format_socket_address(reference_address)));
+      throw InputError(
+          fmt::format("the first gateway's launcher did not answer at {} in time; it needs the same --start-time",
+                      format_socket_address(reference_address)));
     clock_ = emulator::RunClock(clock_.get_start_time() - range.get_midpoint());
     report_.alignment_error = std::chrono::abs(range.maximum - range.minimum) / 2;
   }
@@ -73,7 +78,9 @@ ClockReport ClockAlignment::stop() {
 
 void ClockAlignment::exchange_probes(Duration duration, OffsetRange& range) const {
   const Duration end_time = clock_.read_time() + duration;
-  if (!is_reference_) send_probe(socket_, reference_address_, {.send_time_us = read_host_monotonic_clock().count()});
+  if (!is_reference_)
+    send_probe(socket_, reference_address_,
+               {.start_unix_time_us = start_unix_time_.count(), .send_time_us = read_host_monotonic_clock().count()});
   for (Duration left = duration; left > 0s; left = end_time - clock_.read_time()) {
     pollfd request{.fd = socket_.get_descriptor(), .events = POLLIN};
     poll(&request, 1, static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(left).count()));
@@ -84,9 +91,9 @@ void ClockAlignment::exchange_probes(Duration duration, OffsetRange& range) cons
 void ClockAlignment::handle_probe(const emulator::ReceivedTrain& datagram, OffsetRange& range) const {
   const Duration now = clock_.read_time();
   const std::optional<Probe> probe = decode_message<Probe>(datagram.bytes);
-  if (!probe) return;
+  if (!probe || probe->start_unix_time_us != start_unix_time_.count()) return;
   if (is_reference_) {
-    send_probe(socket_, datagram.source, {probe->send_time_us, now.count()});
+    send_probe(socket_, datagram.source, {probe->start_unix_time_us, probe->send_time_us, now.count()});
   } else if (datagram.source == reference_address_) {
     const Duration reference_time(probe->reference_time_us);
     range.minimum = std::max(range.minimum, reference_time - now);

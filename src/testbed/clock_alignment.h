@@ -40,6 +40,7 @@ class ClockAlignment {
   void handle_probe(const emulator::ReceivedTrain& datagram, OffsetRange& range) const;
   void measure_drift(const std::stop_token& stop_token);
 
+  Duration start_unix_time_;
   SocketAddress reference_address_;
   bool is_reference_;
   emulator::EmulatorSocket socket_;
