@@ -118,6 +118,8 @@ bool has_failed(const SiteState& site, TimePoint now, const TreeNode& node, cons
     return now - subscription.request_time > 2 * parent.path.one_way_delay + kAnswerTimeout;
   }
   if (subscription.answer.verdict == Verdict::kPending) return now - subscription.verdict_time > kPendingTimeout;
+  const bool is_first_frame_due = node.meter.get_arrival_time() < subscription.verdict_time;
+  if (is_first_frame_due && subscription.answer.holding.path_delay + get_hop_delay(parent) > node.deadline_delay) return true;
   const bool is_current = node.subscription && &subscription == &*node.subscription;
   return is_stalled(site, now, node, subscription.verdict_time) ||
          (is_current && node.meter.get_loss_ratio() > kMaxLossRatio);
