@@ -1,0 +1,47 @@
+# Fault search
+
+## Problem
+
+The promises must hold under any fault, and the ten shipped scenarios contain four gateway faults between them. The search
+has to try 10,000 schedules in minutes, and each failure has to be small enough to diagnose.
+
+## Decisions
+
+| question | options | choice and reason |
+| --- | --- | --- |
+| Size of a schedule | The 8-site scenarios cost 9 CPU-seconds each at a tenth of their rate; 2 to 7 sites with 0.6 Mbps streams cost 0.15. | Small by default: 60 times as many schedules. `--base` keeps the large form. Its first 60 schedules found no defect that the small ones had not. |
+| Isolation | Threads, or a process per schedule. | A process. A failed assertion or a hang is then one verdict and can be shrunk. System time is about 5% of the total. |
+| Reference run for liveness | Always, or only when needed. | Only if the recovered quality is below 0.98, since no reference can exceed 1. |
+| Regression tests | Seeds, or scenario files. | Shrunk files. Any change to the generator changes what a seed means; this one changed on its first day. |
+| Where faults fall | Uniformly, or near each other. | Half start within 0.6 s of another's start or end, and half of the view changes within 0.3 s of a fault. Most shrunk failures below need two faults. |
+
+Queues in schedules hold 100 ms. At 0.6 Mbps per stream the default of 50 ms would be a handful of packets. One-way delay
+changes are limited to 4 ms per link, so that no path exceeds the 20 ms of asymmetry for which the promises hold.
+
+## What it found
+
+| failure | cause |
+| --- | --- |
+| `integrity.order`, 2% of schedules | A viewer that restarted within the deadline got cached frames older than those that its predecessor had shown. |
+| `liveness.quality` | A link estimate that had fallen to its floor and was then handed to a standby never rose again. |
+| `liveness.quality` | A 170 ms step in delay was taken for a full queue, and collapsed the estimates of the link and of the uplink. |
+| `liveness.quality` | A last hop on which every stream was refused was idle, and so was never probed again. |
+| `liveness.quality` | A downlink estimate stayed low after the capacity had returned. |
+| `integrity.late`, `synchronization.spread` | A session that opened through a standing queue took the queue for a clock offset. |
+| `rank_order.reason` | With two active gateways, the one that the cameras did not follow reported them offline. |
+| `rank_order.reason` | A restarted camera's first frame was off the grid, and other streams were refused as unsynchronized for it. |
+
+## What was wrong with the search itself
+
+- The first version took the last five entries of the checker's per-second quality as the last five seconds. That list ends
+  with the last second in which a viewer has a ranking, so the window lay 3 s too early. Three of the first five liveness
+  failures were this; they were slow recoveries, but within the 5 s allowed.
+- The checker demanded a `view_sent` for an empty first ranking, and from a pose viewer that never faces a stage.
+- The checker added up a stream's absences from before and after a viewer was killed. The new process is a new viewer and
+  cannot know of them.
+
+## Does it have teeth?
+
+Nine planted bugs, 300 schedules each, were all found; the rarest in 9 schedules. As a second opinion on the checker, 409
+schedules that use only the basic event types were also run through an independently written checker, which reported no
+violation either.
