@@ -52,6 +52,10 @@ Each figure is a mean of 4 to 8 seeds, and differences under 0.003 are noise. Th
 | Admitting only to 96% | -0.004, latency -7 ms | +0.004 | no |
 | Telling viewers `bandwidth` after the first parent refuses | refused views 3.5% to 2.2% | 1.9% to 1.4% | yes |
 
+On `interframe` (four seeds, 25 s) a displaced stream also loses the frames up to a key frame. Tripling the cost of
+moving such a stream gave 0.807 to 0.814. Planning each hop for the size of a key frame and raising its bid by 30%
+together left the score at 0.807, and cut refused views from 19% to 16% and latency by 9 ms.
+
 ## Wrong guesses
 
 - **The first copy should bid the sum of all requests at the source.** Nine of 40 random networks never came to rest, most because the

@@ -16,7 +16,7 @@ constexpr uint32_t kSizeWindow = 90;
 
 void ArrivalMeter::record_frame(TimePoint now, const FrameInfo& info) {
   arrival_time_ = now;
-  record_size(info.size);
+  record_size(info);
   if (info.capture_time <= capture_time_) {
     loss_ratio_ = std::max(0.0, loss_ratio_ - kLossGain);  // It was counted as missing.
     return;
@@ -44,9 +44,17 @@ void ArrivalMeter::record_delay(Duration delay) {
   if (std::chrono::abs(smoothed_delay_ - delay_) >= kDelayStep) delay_ = smoothed_delay_;
 }
 
-void ArrivalMeter::record_size(uint32_t size) {
-  size_sample_count_ = std::min(size_sample_count_ + 1, kSizeWindow);
-  mean_frame_size_ += (size - mean_frame_size_) / size_sample_count_;
+void ArrivalMeter::record_size(const FrameInfo& info) {
+  const auto add_sample = [&](double& mean_size, uint32_t& sample_count) {
+    sample_count = std::min(sample_count + 1, kSizeWindow);
+    mean_size += (info.size - mean_size) / sample_count;
+  };
+  add_sample(mean_frame_size_, size_sample_count_);
+  if (info.is_keyframe) add_sample(mean_keyframe_size_, keyframe_sample_count_);
+}
+
+double ArrivalMeter::get_keyframe_size_ratio() const {
+  return mean_frame_size_ > 0 ? std::max(mean_keyframe_size_ / mean_frame_size_, 1.0) : 1;
 }
 
 }  // namespace viewcast

@@ -16,12 +16,15 @@ class ArrivalMeter {
   [[nodiscard]] Duration get_delay() const { return delay_; }
   [[nodiscard]] double get_loss_ratio() const { return loss_ratio_; }
   [[nodiscard]] double get_mean_frame_size() const { return mean_frame_size_; }
+  // The size of a key frame over the mean size; 1 if every frame is a key frame, or none has arrived.
+  [[nodiscard]] double get_keyframe_size_ratio() const;
+  [[nodiscard]] bool has_inter_frames() const { return get_keyframe_size_ratio() > 1; }
   [[nodiscard]] TimePoint get_arrival_time() const { return arrival_time_; }
   [[nodiscard]] TimePoint get_capture_time() const { return capture_time_; }
 
  private:
   void record_delay(Duration delay);
-  void record_size(uint32_t size);
+  void record_size(const FrameInfo& info);
 
   TimePoint arrival_time_ = kDistantPast;
   TimePoint capture_time_ = kDistantPast;
@@ -32,6 +35,8 @@ class ArrivalMeter {
   double loss_ratio_ = 0;
   uint32_t size_sample_count_ = 0;
   double mean_frame_size_ = 0;
+  uint32_t keyframe_sample_count_ = 0;
+  double mean_keyframe_size_ = 0;
 };
 
 }  // namespace viewcast

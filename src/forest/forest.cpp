@@ -17,6 +17,9 @@ using forest_parameters::kMaxSpeculativeValue;
 
 constexpr Duration kUpdateInterval = 20ms;
 constexpr Duration kMinUpdateInterval = 2ms;
+constexpr double kKeyframeRatioStep = 0.2;
+constexpr double kMaxKeyframeRatio =
+    4;                                 // Beyond it, planning for key frames would rule out paths that serve the others.
 constexpr Duration kPathTimeout = 2s;  // For a neighbour that is known only from a snapshot.
 constexpr Duration kSessionRequestInterval = 250ms;
 constexpr size_t kMaxSessionRequestCount = 8;
@@ -94,12 +97,16 @@ class Forest::Implementation {
   void update_nodes(TimePoint now) {
     for (auto& [id, neighbor] : site.neighbors) neighbor.unpriced_request_count = 0;
     BitRate total_rate;
+    double total_keyframe_ratio = 0;
     int rate_count = 0;
     for (auto& [stream, node] : site.nodes) {
       if (site.is_source(node)) update_source(site, now, node);
       update_demand(site, now, node);
-      total_rate += node.rate;
-      rate_count += node.rate > BitRate() ? 1 : 0;
+      if (node.rate > BitRate()) {
+        total_rate += node.rate;
+        total_keyframe_ratio += node.meter.get_keyframe_size_ratio();
+        ++rate_count;
+      }
       node.for_each_subscription([&](const Subscription& subscription) {
         Neighbor& parent = site.neighbors.at(subscription.parent);
         if (parent.offer && !subscription.is_refused() && now - subscription.request_time < 1s &&
@@ -108,7 +115,11 @@ class Forest::Implementation {
         }
       });
     }
-    if (rate_count > 0) site.typical_rate = total_rate / rate_count;
+    if (rate_count == 0) return;
+    site.typical_rate = total_rate / rate_count;
+    const double keyframe_ratio = std::min(kMaxKeyframeRatio, total_keyframe_ratio / rate_count);
+    if (std::abs(keyframe_ratio - site.keyframe_size_ratio) > kKeyframeRatioStep)
+      site.keyframe_size_ratio = keyframe_ratio;
   }
 
   void report_changes(TimePoint now, TreeNode& node) {
@@ -121,7 +132,8 @@ class Forest::Implementation {
                             .priority = request.value,
                             .deadline_delay = request.deadline_delay,
                             .target_delay = std::min(request.target_delay, request.deadline_delay),
-                            .is_speculative = request.value <= kMaxSpeculativeValue});
+                            .is_speculative = request.value <= kMaxSpeculativeValue,
+                            .is_continuation = request.is_continuation && !child.has_waited});
       if (std::erase_if(previous_edges_, [&](const ChildEdge& edge) { return edge.child == child.child; }) == 0) {
         listener_.on_child_added(now, node.stream, node.edges.back(),
                                  child.has_waited ? Duration() : request.max_cached_age);

@@ -27,12 +27,13 @@ struct Request {
   float bid = 0;       // What is lost without this copy: less than `value` if another parent is available.
   Duration target_delay{};
   Duration deadline_delay{};
-  Duration max_cached_age{};  // The parent starts with the cached frames that are younger than this.
+  Duration max_cached_age{};     // The parent starts with the cached frames that are younger than this.
+  bool is_continuation = false;  // Those frames follow the last one that the child has.
 
   bool operator==(const Request&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.stream, self.id, self.level, self.value, self.bid, self.target_delay, self.deadline_delay,
-                    self.max_cached_age);
+                    self.max_cached_age, self.is_continuation);
   }
 };
 

@@ -12,6 +12,11 @@ inline constexpr double kKeepUtilization = 1.0;
 // A new bid displaces a granted one only if it is greater by this factor.
 inline constexpr float kIncumbentFactor = 1.15F;
 
+// An interrupted inter-frame stream also loses the frames up to a key frame, so its granted copy bids more
+// and is dearer to move.
+inline constexpr float kInterFrameBidFactor = 1.5F;
+inline constexpr float kInterFrameMoveFactor = 4;
+
 // The downlink queues in the network, where rank is unknown. These are the shares of it up to which the site takes
 // streams, prefetches, holds two copies during a move, and asks for more than the newest cached frame.
 inline constexpr double kDownlinkShare = 0.975;

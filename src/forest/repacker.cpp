@@ -51,7 +51,8 @@ void Repacker::review_parent(TimePoint now, TreeNode& node, Subscription& subscr
   if (node.is_speculative() || !site_.traits.is_optimizing) return;
 
   const std::vector<Candidate> candidates = find_candidates(site_, now, node);
-  const float flap_factor = node.get_flap_factor(kFlapMoveFactor);
+  const float flap_factor =
+      node.get_flap_factor(kFlapMoveFactor) * (node.meter.has_inter_frames() ? kInterFrameMoveFactor : 1);
   const float move_cost = (kMoveCost + (kMoveCostPerValue * node.value)) * flap_factor;
   const Candidate* best = nullptr;
   float best_cost = get_staying_cost(site_, node, subscription) - (kRepackGain * flap_factor);

@@ -176,10 +176,11 @@ struct SiteState {
     return node.rate > BitRate() ? node.rate : typical_rate;
   }
 
-  // What sending and repairing one frame adds to the delay of `path`.
+  // What sending and repairing one key frame adds to the delay of `path`.
   [[nodiscard]] Duration get_transfer_delay(const NeighborPath& path) const {
     const BitRate capacity = std::min(path.capacity, uplink_capacity);
-    const double frame_size = typical_rate.get_byte_count(config.frame_period) * path.wire_overhead;
+    const double frame_size =
+        typical_rate.get_byte_count(config.frame_period) * keyframe_size_ratio * path.wire_overhead;
     const Duration send_time = capacity > typical_rate ? capacity.get_transfer_time(frame_size) : Duration();
     return send_time + path.repair_delay;
   }
@@ -194,7 +195,8 @@ struct SiteState {
   PolicyTraits traits;
   Random random;
   uint32_t newest_request_id;
-  BitRate typical_rate;  // The mean over the known streams.
+  BitRate typical_rate;            // The mean over the known streams.
+  double keyframe_size_ratio = 1;  // The same.
 
   BitRate uplink_capacity;
   uint16_t spare_uplink_count = 0;

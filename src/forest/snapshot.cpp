@@ -85,6 +85,7 @@ void restore_node(SiteState& site, TimePoint now, const SavedNode& saved) {
                                    .verdict = child.verdict,
                                    .is_carried = child.verdict == Verdict::kGranted});
     node.child_requests.back().request.max_cached_age = site.config.deadline;
+    node.child_requests.back().request.is_continuation = true;
   }
 }
 

@@ -21,11 +21,15 @@ uint32_t get_lowest_child_level(const TreeNode& node) {
   return level;
 }
 
+bool is_continuation(const SiteState& site, TimePoint now, const TreeNode& node) {
+  return now - node.meter.get_arrival_time() < site.config.deadline;
+}
+
 // A stream that flowed a moment ago continues after its last frame. A new one starts a little before the newest frame,
 // because viewers play out later than most parents hold it.
 Duration get_max_cached_age(const SiteState& site, TimePoint now, const TreeNode& node, const Candidate& candidate) {
   const Duration period = site.config.frame_period;
-  if (now - node.meter.get_arrival_time() < site.config.deadline) {
+  if (is_continuation(site, now, node)) {
     return now + site.neighbors.at(candidate.site).path.one_way_delay - node.meter.get_capture_time() - period / 2;
   }
   const double period_count = site.downlink_utilization > kBackfillDownlinkShare ? 0 : kBackfillPeriodCount;
@@ -91,7 +95,8 @@ Subscription make_subscription(SiteState& site, TimePoint now, const TreeNode& n
           .request = {.stream = node.stream,
                       .id = ++site.newest_request_id,
                       .level = choose_level(node, candidate.holding.level),
-                      .max_cached_age = get_max_cached_age(site, now, node, candidate)},
+                      .max_cached_age = get_max_cached_age(site, now, node, candidate),
+                      .is_continuation = is_continuation(site, now, node)},
           .expected_holding = candidate.holding,
           .request_time = now,
           .verdict_time = now};
@@ -119,7 +124,8 @@ bool has_failed(const SiteState& site, TimePoint now, const TreeNode& node, cons
   }
   if (subscription.answer.verdict == Verdict::kPending) return now - subscription.verdict_time > kPendingTimeout;
   const bool is_first_frame_due = node.meter.get_arrival_time() < subscription.verdict_time;
-  if (is_first_frame_due && subscription.answer.holding.path_delay + get_hop_delay(parent) > node.deadline_delay) return true;
+  if (is_first_frame_due && subscription.answer.holding.path_delay + get_hop_delay(parent) > node.deadline_delay)
+    return true;
   const bool is_current = node.subscription && &subscription == &*node.subscription;
   return is_stalled(site, now, node, subscription.verdict_time) ||
          (is_current && node.meter.get_loss_ratio() > kMaxLossRatio);
@@ -156,7 +162,8 @@ void refresh_subscriptions(const SiteState& site, TreeNode& node) {
     request.value = std::min(node.value, subscription.max_bid);
     request.bid = request.value;
     if (subscription.is_granted() && !node.is_speculative()) {
-      request.bid = std::min(request.value * node.get_flap_factor(kFlapBidFactor), node.fallback_price);
+      const float coding_factor = node.meter.has_inter_frames() ? kInterFrameBidFactor : 1;
+      request.bid = std::min(request.value * node.get_flap_factor(kFlapBidFactor) * coding_factor, node.fallback_price);
     }
     request.target_delay = node.target_delay;
     request.deadline_delay = node.deadline_delay;
