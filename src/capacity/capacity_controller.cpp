@@ -200,7 +200,7 @@ size_t CapacityController::write_feedback(TimePoint now, PathId path_id, Mutable
   VIEWCAST_ASSERT(output.size() >= kMaxFeedbackSize);
   Implementation& self = *implementation_;
   Path& path = self.get_path(path_id);
-  Feedback feedback{.send_time = now, .is_reply_requested = !path.clock.is_ready()};
+  Feedback feedback{.send_time = now, .is_reply_requested = !path.is_ready};
   if (path.kind == PathKind::kLocal) {
     feedback.burst_limit = self.get_burst_limit(now);
   } else {
@@ -210,7 +210,7 @@ size_t CapacityController::write_feedback(TimePoint now, PathId path_id, Mutable
   path.arrivals.take_reports(feedback);
   path.feedback_send_time = now;
   path.feedback_due_time = kNever;
-  if (path.clock.is_ready() && path.setup_block_count < kSetupBlockCount) ++path.setup_block_count;
+  if (path.is_ready && path.setup_block_count < kSetupBlockCount) ++path.setup_block_count;
   if (path.setup_block_count < kSetupBlockCount) self.schedule_feedback(path_id, path, now + kSetupInterval);
   const ByteVector block = encode_feedback(feedback);
   std::ranges::copy(block, output.begin());
@@ -297,7 +297,7 @@ TimePoint CapacityController::get_next_poll_time() const {
 }
 
 bool CapacityController::is_path_ready(PathId path_id) const {
-  return implementation_->get_path(path_id).clock.is_ready();
+  return implementation_->get_path(path_id).is_ready;
 }
 
 TimePoint CapacityController::to_local_time(PathId path_id, TimePoint peer_time) const {

@@ -62,7 +62,8 @@ class CapacityController {
   // When poll_due_feedback or poll_probe next has work. Call it after both have returned nothing.
   [[nodiscard]] TimePoint get_next_poll_time() const;
 
-  // Whether the clock offset and the delay are known: one round trip after add_path, if no packet is lost.
+  // Whether the clock offset and the delay are known: one round trip after add_path, if no packet is lost. A
+  // kLocal path whose round trip exceeds 9 ms takes up to six.
   [[nodiscard]] bool is_path_ready(PathId path) const;
   // The path must be ready.
   [[nodiscard]] TimePoint to_local_time(PathId path, TimePoint peer_time) const;

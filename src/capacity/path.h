@@ -23,6 +23,7 @@ struct Path {
   PathKind kind = PathKind::kRemote;
   TimePoint start_time;
   PeerClock clock;
+  bool is_ready = false;
 
   // Receiving.
   ArrivalRecorder arrivals;

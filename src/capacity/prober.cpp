@@ -38,7 +38,7 @@ BitRate get_path_capacity(const Uplink& uplink, const Path& path) {
 }
 
 bool is_probe_possible(const Path& path) {
-  return path.is_probing_enabled && path.clock.is_ready() && !path.is_peer_downlink_full;
+  return path.is_probing_enabled && path.is_ready && !path.is_peer_downlink_full;
 }
 
 // When the last probe has been reported and fitted.

@@ -85,8 +85,11 @@ Duration PeerClock::get_offset(TimePoint now) const {
 }
 
 Duration PeerClock::get_error_bound() const {
-  // No asymmetry exceeds half the round trip.
-  return from_microseconds(std::min(error_bound_us_, kNoiseUs + std::abs(base_.get_round_trip_us() / 2)));
+  return std::min(from_microseconds(error_bound_us_), get_worst_case_error());
+}
+
+Duration PeerClock::get_worst_case_error() const {
+  return from_microseconds(kNoiseUs + std::abs(base_.get_round_trip_us() / 2));
 }
 
 double PeerClock::predict_offset_us(TimePoint time) const {

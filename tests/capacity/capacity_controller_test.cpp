@@ -31,6 +31,30 @@ TEST(CapacityControllerTest, APathIsReadyAfterOneRoundTrip) {
   EXPECT_NEAR(to_milliseconds(network.get_estimate(0, 1).one_way_delay), 50, 0.3);
 }
 
+TEST(CapacityControllerTest, ALocalPathIsNotReadyWithAnOffsetFromAStalledExchange) {
+  CapacityController gateway(kConfig);
+  CapacityController camera({});
+  const PathId gateway_path = gateway.add_path(kNow, PeerId{1}, PathKind::kLocal);
+  const PathId camera_path = camera.add_path(kNow, PeerId{1}, PathKind::kLocal);
+  TimePoint now = kNow;
+  const auto send_block = [&](CapacityController& sender, PathId sender_path, CapacityController& receiver,
+                              PathId receiver_path, uint64_t packet_number, Duration delay) {
+    ByteVector block(kMaxFeedbackSize);
+    block.resize(sender.write_feedback(now, sender_path, block));
+    sender.record_sent_packet(now, sender_path, packet_number, 80, PacketKind::kControl);
+    now += delay;
+    receiver.record_received_packet(now, receiver_path, packet_number, 80, PacketKind::kControl);
+    ASSERT_TRUE(receiver.read_feedback(now, receiver_path, block));
+  };
+  send_block(gateway, gateway_path, camera, camera_path, 0, 300ms);
+  send_block(camera, camera_path, gateway, gateway_path, 0, 100us);
+  EXPECT_FALSE(gateway.is_path_ready(gateway_path));
+  send_block(gateway, gateway_path, camera, camera_path, 1, 100us);
+  send_block(camera, camera_path, gateway, gateway_path, 1, 100us);
+  ASSERT_TRUE(gateway.is_path_ready(gateway_path));
+  EXPECT_LT(std::chrono::abs(gateway.to_local_time(gateway_path, now) - now), 200us);
+}
+
 TEST(CapacityControllerTest, TheAllowanceStartsExactlyAtTheNextSendTime) {
   CapacityController controller(kConfig);
   const PathId path = controller.add_path(kNow, PeerId{1}, PathKind::kRemote);
