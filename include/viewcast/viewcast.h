@@ -96,6 +96,9 @@ VIEWCAST_API viewcast_result viewcast_publisher_publish_frame(viewcast_publisher
 VIEWCAST_API viewcast_result viewcast_publisher_get_status(viewcast_publisher* publisher,
                                                            viewcast_publisher_status* status);
 
+/* Why no gateway of the site has a session, as a constant string; NULL if one has. The library keeps trying. */
+VIEWCAST_API const char* viewcast_publisher_get_connection_error(viewcast_publisher* publisher);
+
 /* ---- Viewer ---- */
 
 typedef struct viewcast_viewer viewcast_viewer;
@@ -225,6 +228,9 @@ VIEWCAST_API viewcast_result viewcast_viewer_wait(viewcast_viewer* viewer, int64
 VIEWCAST_API int viewcast_viewer_get_file_descriptor(viewcast_viewer* viewer);
 
 VIEWCAST_API viewcast_result viewcast_viewer_get_status(viewcast_viewer* viewer, viewcast_viewer_status* status);
+
+/* As viewcast_publisher_get_connection_error. */
+VIEWCAST_API const char* viewcast_viewer_get_connection_error(viewcast_viewer* viewer);
 
 #ifdef __cplusplus
 }

@@ -75,6 +75,9 @@ class Publisher {
     detail::check_result(viewcast_publisher_get_status(get_handle(), &status));
     return status;
   }
+  [[nodiscard]] const char* get_connection_error() const {
+    return viewcast_publisher_get_connection_error(get_handle());
+  }
   [[nodiscard]] viewcast_publisher* get_handle() const { return handle_.get(); }
 
  private:
@@ -115,6 +118,7 @@ class Viewer {
     detail::check_result(viewcast_viewer_get_status(get_handle(), &status));
     return status;
   }
+  [[nodiscard]] const char* get_connection_error() const { return viewcast_viewer_get_connection_error(get_handle()); }
   [[nodiscard]] viewcast_viewer* get_handle() const { return handle_.get(); }
 
  private:

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "security/security_provider.h"
+#include "session/session_table.h"
 #include "wire/client_messages.h"
 
 namespace viewcast {
@@ -44,6 +45,18 @@ TimePoint ClientEndpoint::advance(TimePoint now) {
   return has_unhandled_input_ ? now + 1us : std::min(client_time, transport_time);
 }
 
+const char* ClientEndpoint::get_connection_error() const {
+  if (!gateways_.empty()) return nullptr;
+  for (const SocketAddress& address : host_.gateway_addresses) {
+    const DialStatus status = transport_.get_session_table().get_dial_status(address);
+    if (status == DialStatus::kPeerNotTrusted) return "the gateway's credential is of another space, or is revoked";
+    if (status == DialStatus::kCredentialRefused)
+      return "the gateway refuses this credential: it is of another space, or is revoked";
+  }
+  return has_met_other_peer_ ? "a gateway address leads to a peer that is not a gateway of this credential's site"
+                             : "no gateway answers";
+}
+
 const Identity& ClientEndpoint::get_identity() const {
   return host_.security->get_identity();
 }
@@ -54,6 +67,7 @@ bool ClientEndpoint::is_gateway(PeerId peer) const {
 
 void ClientEndpoint::on_peer_connected(TimePoint now, PeerId peer, const Identity& identity) {
   if (identity.role != Role::kGateway || identity.get_site_id() != get_identity().get_site_id()) {
+    has_met_other_peer_ = true;
     transport_.disconnect_peer(now, peer);
     return;
   }

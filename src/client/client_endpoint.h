@@ -22,6 +22,9 @@ class ClientEndpoint : public Endpoint, protected TransportListener {
   [[nodiscard]] std::unique_lock<std::mutex> lock_state() { return std::unique_lock(mutex_); }
   [[nodiscard]] TimePoint get_time() const { return host_.get_time(); }
 
+  // Null while a gateway has a session. The caller holds the mutex.
+  [[nodiscard]] const char* get_connection_error() const;
+
  protected:
   virtual void on_gateway_connected(TimePoint now, PeerId gateway, uint16_t gateway_index) = 0;
   virtual void on_gateway_disconnected(TimePoint now, PeerId gateway) = 0;
@@ -43,6 +46,7 @@ class ClientEndpoint : public Endpoint, protected TransportListener {
   std::mutex mutex_;
   Transport transport_;
   std::vector<PeerId> gateways_;
+  bool has_met_other_peer_ = false;
   bool is_dialing_ = false;
   bool has_unhandled_input_ = false;
 };

@@ -82,3 +82,8 @@ viewcast_result viewcast_publisher_get_status(viewcast_publisher* publisher, vie
     require_argument(status, "status") = publisher->endpoint.get_status();
   });
 }
+
+const char* viewcast_publisher_get_connection_error(viewcast_publisher* publisher) {
+  const auto lock = publisher->endpoint.lock_state();
+  return publisher->endpoint.get_connection_error();
+}

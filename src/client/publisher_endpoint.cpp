@@ -155,6 +155,7 @@ SiteStamp PublisherEndpoint::make_site_stamp(TimePoint now, TimePoint capture_ti
   SiteStamp stamp{.is_off_grid = !scheduler_.is_on_grid(capture_time)};
   if (const GatewayState* source = find_timing_source(now)) {
     stamp.clock_id = source->timing->clock_id;
+    stamp.clock_error = get_transport().get_path_status(source->peer).one_way_delay;
     stamp.capture_time = to_gateway_time(source->peer, capture_time, source->timing->tick_time);
   }
   return stamp;

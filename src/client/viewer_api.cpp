@@ -131,3 +131,8 @@ viewcast_result viewcast_viewer_get_status(viewcast_viewer* viewer, viewcast_vie
     require_argument(status, "status") = get_viewer_status(viewer->endpoint.get_core());
   });
 }
+
+const char* viewcast_viewer_get_connection_error(viewcast_viewer* viewer) {
+  const auto lock = viewer->endpoint.lock_state();
+  return viewer->endpoint.get_connection_error();
+}

@@ -67,6 +67,7 @@ void Playout::receive_frame(TimePoint now, PlayoutFrame frame) {
   if (queue.is_duplicate(frame)) return;
   pending_plan_.reset();
   is_poll_time_stale_ = true;
+  track.set_hop_delays(frame.site_stamp.clock_error, gateway_delay_);
   const bool is_late = now > get_expiry_time(track, frame.capture_time);
   if (!is_late) track.record_arrival(now);
   if (is_late || frame.capture_time < position_) {

@@ -20,6 +20,7 @@ class Playout {
   // Drops the frames captured before `now`, which a previous process of the same viewer may have delivered.
   void start_playout(TimePoint now) { close_ticks(now + kRemoteClockError); }
   void set_timing(Duration deadline, Duration period);
+  void set_gateway_delay(Duration one_way_delay) { gateway_delay_ = one_way_delay; }
   // `ranking` holds distinct streams.
   void add_view(TimePoint now, std::vector<StreamId> ranking);
   void acknowledge_view(uint64_t view_id);
@@ -56,6 +57,7 @@ class Playout {
   // When the tick has no awaited stream left, and when it is released despite one.
   [[nodiscard]] TimePoint get_completion_time(const Tick& tick) const;
   [[nodiscard]] TimePoint get_release_limit(TimePoint now, const Tick& tick) const;
+  [[nodiscard]] bool can_answer_view(TimePoint now, const InstantPlan& plan) const;
   [[nodiscard]] PlanRequest make_plan_request(TimePoint now, const Tick& tick) const;
   [[nodiscard]] bool is_in_capture_order(const InstantPlan& plan) const;
 
@@ -75,6 +77,7 @@ class Playout {
   SiteId local_site_;
   Duration deadline_ = 300ms;
   Duration period_ = 66667us;
+  Duration gateway_delay_{};
   ViewHistory views_;
   TrackMap tracks_;
   std::vector<StreamTrack*> live_tracks_;

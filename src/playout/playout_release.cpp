@@ -12,8 +12,6 @@ namespace {
 // and at 15 frames per second the gap stays within the absence allowance. Each further tick may add as much again.
 constexpr Duration kMaxStragglerStall = 170ms;
 constexpr Duration kMaxJoinStall = 330ms;
-// From this age of an unanswered view, missing streams are refused if that makes its instant complete.
-constexpr Duration kViewCompletionAge = 350ms;
 
 // Without instants for this long, the phase of the last one says nothing about the cameras.
 constexpr Duration kPhaseLifetime = 1s;
@@ -64,12 +62,21 @@ TimePoint Playout::get_completion_time(const Tick& tick) const {
 }
 
 TimePoint Playout::get_release_limit(TimePoint now, const Tick& tick) const {
-  const bool is_join_pending = std::ranges::any_of(live_tracks_, [&](const StreamTrack* track) {
-    return track->is_joining(now) && !track->is_refused() && !has_frame_before(*track, tick.end);
-  });
+  bool is_join_pending = false;
+  double awaited_less_held_weight = 0;
+  for (const StreamTrack* track : live_tracks_) {
+    if (has_frame_before(*track, tick.end)) {
+      awaited_less_held_weight -= track->get_weight();
+    } else if (!track->is_refused() || track->get_wait_limit(tick.end, period_) > now) {
+      awaited_less_held_weight += track->get_weight();
+      is_join_pending = is_join_pending || (track->is_joining(now) && !track->is_refused());
+    }
+  }
+  // A late wake-up loses what is held, and an early release what is awaited.
+  const Duration margin = awaited_less_held_weight > 0 ? wakeup_.get_median_margin() : wakeup_.get_margin();
   const TimePoint turn_time = std::max(instant_time_ + period_, tick.first_arrival_time);
   const TimePoint stall_limit = turn_time + (is_join_pending ? kMaxJoinStall : kMaxStragglerStall);
-  return std::min(stall_limit, tick.expiry_time) - wakeup_.get_margin();
+  return std::min(stall_limit, tick.expiry_time) - margin;
 }
 
 PlanRequest Playout::make_plan_request(TimePoint now, const Tick& tick) const {
@@ -87,6 +94,11 @@ PlanRequest Playout::make_plan_request(TimePoint now, const Tick& tick) const {
   return request;
 }
 
+// A view is better answered by an overdue instant without its stragglers than by a timeout.
+bool Playout::can_answer_view(TimePoint now, const InstantPlan& plan) const {
+  return plan.is_complete && plan.view_id >= views_.find_unanswered_view()->view_id && now >= instant_time_ + period_;
+}
+
 // A stream of the last instant is in order by its sequence. Any other must be later by more than the clock errors,
 // which at high frame rates means that a tick is skipped when a stream enters.
 bool Playout::is_in_capture_order(const InstantPlan& plan) const {
@@ -101,8 +113,11 @@ bool Playout::is_in_capture_order(const InstantPlan& plan) const {
 std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now) {
   while (const auto tick = find_oldest_tick()) {
     const bool is_awaiting = now < get_completion_time(*tick);
-    if (is_awaiting && now < get_release_limit(now, *tick)) break;
+    const bool is_early = is_awaiting && now < get_release_limit(now, *tick);
+    const ViewTimer* unanswered = views_.find_unanswered_view();
+    if (is_early && (unanswered == nullptr || now < unanswered->send_time + kViewTimeout)) break;
     InstantPlan plan = plan_instant(make_plan_request(now, *tick), views_, tracks_);
+    if (is_early && !can_answer_view(now, plan)) break;
     if (plan.delivered.empty() && is_awaiting) {
       empty_plan_time_ = now;
       break;

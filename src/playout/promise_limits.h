@@ -14,6 +14,8 @@ inline constexpr Duration kSyncWindow = 33ms;
 
 // A view takes effect or is refused within 500 ms. The margin covers a wake-up that is up to 20 ms late.
 inline constexpr Duration kViewTimeout = 478ms;
+// From this age of an unanswered view, missing streams are refused if that makes its instant complete.
+inline constexpr Duration kViewCompletionAge = 350ms;
 
 // A granted stream that was delivered within 250 ms may be absent from 3 instants in 10 s, 2 of them in a row. The
 // margins cover the difference between the library's and the application's clock readings.

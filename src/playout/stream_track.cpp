@@ -22,6 +22,13 @@ void StreamTrack::set_weight(TimePoint now, double weight) {
   weight_ = weight;
 }
 
+// A viewer may be on a slow wireless hop, whose asymmetry the promises bound. A camera's hop is slow only if its clock
+// offset was measured during a stall.
+void StreamTrack::set_hop_delays(Duration publisher_delay, Duration viewer_delay) {
+  const Duration local_error = std::clamp(publisher_delay + viewer_delay, kLocalClockError, kRemoteClockError);
+  clock_error_ = std::max(publisher_delay, is_local_ ? local_error : kRemoteClockError);
+}
+
 void StreamTrack::set_gateway_state(TimePoint now, StreamState state) {
   if (is_refusal(gateway_state_) && !is_refusal(state)) gateway_grant_time_ = now;
   gateway_state_ = state;
@@ -67,7 +74,10 @@ ViewerEvent StreamTrack::report_status(TimePoint now, RefusalReason reason) {
 }
 
 bool StreamTrack::is_joining(TimePoint now) const {
-  return is_ranked() && delivered_capture_time_ < rank_time_ && now < rank_time_ + kJoinTimeout;
+  // Cached frames from before the request may be followed by a gap, which is still part of the join.
+  const bool has_joined =
+      delivered_capture_time_ >= rank_time_ || (delivery_time_ >= rank_time_ && now >= rank_time_ + kViewCompletionAge);
+  return is_ranked() && !has_joined && now < rank_time_ + kJoinTimeout;
 }
 
 TimePoint StreamTrack::get_wait_limit(TimePoint window_end, Duration period) const {

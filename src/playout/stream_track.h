@@ -24,7 +24,9 @@ class StreamTrack {
 
   [[nodiscard]] StreamId get_stream() const { return stream_; }
   // The bound on the error of this stream's capture times.
-  [[nodiscard]] Duration get_clock_error() const { return is_local_ ? kLocalClockError : kRemoteClockError; }
+  [[nodiscard]] Duration get_clock_error() const { return clock_error_; }
+  // Each argument is half the round trip of a hop, which bounds the error that its asymmetry can cause.
+  void set_hop_delays(Duration publisher_delay, Duration viewer_delay);
   [[nodiscard]] FrameQueue& get_queue() { return queue_; }
   [[nodiscard]] const FrameQueue& get_queue() const { return queue_; }
 
@@ -79,6 +81,7 @@ class StreamTrack {
 
   StreamId stream_;
   bool is_local_;
+  Duration clock_error_ = kRemoteClockError;
   FrameQueue queue_;
   double weight_ = 0;
   TimePoint rank_time_ = kDistantPast;

@@ -19,7 +19,8 @@ Separation measure_separation(const StreamTrack& first, const StreamTrack& secon
   const SiteStamp& second_stamp = second_frame.site_stamp;
   if (first_frame.stream.site == second_frame.stream.site && first_stamp.clock_id != 0 &&
       first_stamp.clock_id == second_stamp.clock_id) {
-    return {std::chrono::abs(first_stamp.capture_time - second_stamp.capture_time), 2 * kLocalClockError};
+    return {std::chrono::abs(first_stamp.capture_time - second_stamp.capture_time),
+            std::max(first_stamp.clock_error, kLocalClockError) + std::max(second_stamp.clock_error, kLocalClockError)};
   }
   return {std::chrono::abs(first_frame.capture_time - second_frame.capture_time),
           first.get_clock_error() + second.get_clock_error()};

@@ -21,16 +21,20 @@ class WakeupEstimator {
     if (delay > kMaxDelay) return;
     delays_[sample_count_++ % delays_.size()] = delay;
     auto sorted_delays = delays_;
-    std::ranges::nth_element(sorted_delays, sorted_delays.begin() + 1, std::greater{});
+    std::ranges::sort(sorted_delays, std::greater{});
     percentile_ = sorted_delays[1];
+    median_ = sorted_delays[sorted_delays.size() / 2];
   }
   [[nodiscard]] Duration get_margin() const { return min_margin_ + percentile_; }
+  // For an instant that holds less than it awaits.
+  [[nodiscard]] Duration get_median_margin() const { return (min_margin_ / 2) + median_; }
 
  private:
   Duration min_margin_;
   std::array<Duration, 64> delays_{};
   size_t sample_count_ = 0;
   Duration percentile_{};
+  Duration median_{};
 };
 
 }  // namespace viewcast

@@ -222,6 +222,10 @@ void ViewerCore::receive_message(TimePoint now, PeerId gateway, Topic topic, Byt
   implementation_->receive_message(gateway, topic, message);
 }
 
+void ViewerCore::set_gateway_delay(Duration one_way_delay) {
+  implementation_->playout_.set_gateway_delay(one_way_delay);
+}
+
 void ViewerCore::record_frame_start(const FrameInfo& info) {
   implementation_->playout_.record_frame_start(info);
 }

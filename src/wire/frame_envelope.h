@@ -14,8 +14,9 @@ struct SiteStamp {
 uint32_t clock_id = 0; // SpaceTiming::clock_id, or 0 if the publisher has no gateway.
 TimePoint capture_time; // On that clock.
 bool is_off_grid = false; // Also while the publisher knows no grid.
+Duration clock_error{}; // Half the round trip to the gateway, which bounds the error of capture_time.
 
-static auto tie_fields(auto& self) { return std::tie(self.clock_id, self.capture_time, self.is_off_grid); }
+static auto tie_fields(auto& self) { return std::tie(self.clock_id, self.capture_time, self.is_off_grid, self.clock_error); }
 };
 
 struct FrameEnvelope {

@@ -2,7 +2,6 @@
 #include <gmock/gmock.h>
 #include <poll.h>
 
-#include <cstdlib>
 #include <filesystem>
 #include <map>
 #include <thread>
@@ -14,6 +13,7 @@
 #include "runtime/udp_host.h"
 #include "security/authority.h"
 #include "security/tls_security_provider.h"
+#include "support/temporary_directory.h"
 #include "viewcast/viewcast.hpp"
 #include "wire/client_messages.h"
 #include "wire/codec.h"
@@ -79,19 +79,13 @@ class LoopbackGateway final : public TransportListener {
 
 class CApiTest : public testing::Test {
  protected:
-  CApiTest() {
-    std::string pattern = testing::TempDir() + "viewcast-client-XXXXXX";
-    directory_ = mkdtemp(pattern.data());
-  }
-  ~CApiTest() override { std::filesystem::remove_all(directory_); }
-
   ConnectionOptions make_connection(Role role) {
-    const std::filesystem::path path = directory_ / format_role(role);
+    const std::filesystem::path path = directory_.get_path() / format_role(role);
     authority_.issue_credential({role, "nyc", 0, role == Role::kViewer ? "headset" : ""}).save_file(path);
     return {.gateway_addresses = {gateway_.get_address()}, .credential_path = path};
   }
 
-  std::filesystem::path directory_;
+  TemporaryDirectory directory_;
   Authority authority_ = Authority::create_space("test");
   LoopbackGateway gateway_{authority_.issue_credential({Role::kGateway, "nyc"}), 1};
 };
@@ -129,6 +123,7 @@ TEST_F(CApiTest, DeliversAPublishedFrameByteForByte) {
   EXPECT_STREQ(frame.stream, "nyc/0");
   EXPECT_TRUE(std::string_view(static_cast<const char*>(frame.payload), frame.payload_size) == payload);
   EXPECT_EQ(frame.sequence, 1);
+  EXPECT_EQ(viewer.get_connection_error(), nullptr);
   EXPECT_EQ(frame.source_capture_time_us, capture_time_us);
   EXPECT_EQ(viewer.get_status().delivered_frame_count, 1);
 }
@@ -152,12 +147,28 @@ TEST_F(CApiTest, NamesWhatIsWrongWithItsOptions) {
   EXPECT_THAT([&] { Viewer{options}; }, ThrowsMessage<Error>(HasSubstr("viewer's credential")));
   EXPECT_THAT([&] { Publisher(options, -1); }, ThrowsMessage<Error>(HasSubstr("frames_per_second = -1")));
   EXPECT_THAT([&] { Viewer(make_connection(Role::kViewer), "best"); }, ThrowsMessage<Error>(HasSubstr("\"best\"")));
-  options.credential_path = directory_ / "missing.pem";
+  options.credential_path = directory_.get_path() / "missing.pem";
   EXPECT_THAT([&] { Publisher{options}; }, ThrowsMessage<Error>(HasSubstr("missing.pem")));
   options.gateway_addresses.clear();
   EXPECT_THAT([&] { Publisher{options}; }, ThrowsMessage<Error>(HasSubstr("gateway_count = 0")));
   EXPECT_EQ(viewcast_viewer_create(nullptr, nullptr), VIEWCAST_ERROR_INVALID_ARGUMENT);
   EXPECT_EQ(viewcast_viewer_poll(nullptr, nullptr), VIEWCAST_ERROR_INVALID_ARGUMENT);
+}
+
+TEST_F(CApiTest, SaysWhyItCannotConnect) {
+  const ConnectionOptions options = make_connection(Role::kCamera);
+  const std::map<std::string, Credential> credentials_by_message{
+      {"another space", Authority::create_space("other").issue_credential({Role::kCamera, "nyc"})},
+      {"this credential's site", authority_.issue_credential({Role::kCamera, "lon"})}};
+  for (const auto& [message, credential] : credentials_by_message) {
+    credential.save_file(options.credential_path);
+    const Publisher publisher(options);
+    for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {
+      if (std::string_view(publisher.get_connection_error()) != "no gateway answers") break;
+      publisher.wait_until(publisher.get_time_us() + 50'000);
+    }
+    EXPECT_THAT(publisher.get_connection_error(), HasSubstr(message));
+  }
 }
 
 TEST_F(CApiTest, RejectsAnInvalidFrame) {

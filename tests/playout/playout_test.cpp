@@ -204,6 +204,26 @@ TEST_F(PlayoutTest, RefusesTheViewAndThenItsStreamsWhenNothingAnswers) {
   EXPECT_THAT(get_refusals(), ElementsAre("A unreachable", "B unreachable"));
 }
 
+TEST_F(PlayoutTest, AnswersAViewWithAnOverdueInstantRatherThanATimeout) {
+  request_view(1000ms, "AB");
+  send_frames("A", {.first_tick = 13, .end_tick = 15, .latency = 200ms});
+  send_frames("A", {.first_tick = 19, .end_tick = 22, .latency = 200ms});
+  send_frames("B", {.first_tick = 15, .end_tick = 16, .latency = 200ms});
+  run_until(TimePoint(1500ms));
+  EXPECT_THAT(select_events(Type::kViewRefused), IsEmpty());
+  EXPECT_THAT(get_instants(19, 20), ElementsAre("A"));
+  EXPECT_THAT(get_refusals(), ElementsAre("B unreachable"));
+}
+
+TEST_F(PlayoutTest, WidensTheDeadlineMarginOfLocalStreamsOnASlowLastHop) {
+  get_playout().set_gateway_delay(8ms);
+  request_view(0ms, "x");
+  send_frames("x", {.end_tick = 1, .latency = 291ms});
+  send_frames("x", {.first_tick = 1, .end_tick = 2, .latency = 293ms});
+  run_until(get_tick_time(7));
+  EXPECT_THAT(get_instants(0, 2), ElementsAre("x", ""));
+}
+
 TEST_F(PlayoutTest, RefusesAViewAtOnceWhenAllItsStreamsAreRefused) {
   request_view(0ms, "A");
   schedule_state(TimePoint(10ms), get_stream('A'), StreamState::kNoBandwidth);
