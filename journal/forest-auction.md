@@ -64,8 +64,8 @@ together left the score at 0.807, and cut refused views from 19% to 16% and late
   its own value, and is merely not movable.
 - **A subtree is worth the sum of its viewers.** Two low ranks in a chain use two uplink slots. Subtracting the waiting
   bid was the largest single gain.
-- **Prefetch would pay on moving viewpoints.** Under overload no capacity is spare, and a stream enters a pose viewer's
-  ranking at the bottom and climbs, which is a prefetch already.
+- **Prefetch below every real request would pay on moving viewpoints.** Under overload no capacity is spare. Raising
+  its priority lost points, but that test also raised the streams of the view just left. See expected-weights.md.
 - **Delay-only moves may displace movable copies.** They formed cycles, and interrupted the displaced stream. A move
   now pays the full value of what it displaces.
 - **A smoothed waiting bid is harmless.** Its exponential tail crossed a step seconds after the trees were at rest, and

@@ -7,13 +7,20 @@ namespace viewcast {
 
 bool is_valid_request(const ViewRequest& request) {
   return std::max({request.ranking.size(), request.retained.size(), request.predicted.size()}) <= kMaxRankingLength &&
+         request.expected.size() <= kMaxExpectedCount &&
          std::set<StreamId>(request.ranking.begin(), request.ranking.end()).size() == request.ranking.size();
 }
 
 void SiteDemand::add_request(const ViewRequest& request, size_t admitted_count) {
+  const bool is_expected = !request.expected.empty() && admitted_count >= request.ranking.size();
   for (size_t index = 0; index < request.ranking.size(); ++index) {
     StreamDemand& demand = streams_[request.ranking[index]];
-    (index < admitted_count ? demand.weight : demand.predicted_weight) += get_rank_weight(index);
+    // A ranked stream keeps a weight above every prefetch, whatever is expected.
+    const float weight = get_rank_weight(is_expected ? kMaxRankingLength - 1 : index);
+    (index < admitted_count ? demand.weight : demand.predicted_weight) += weight;
+  }
+  for (const PredictedStream& expected : request.expected) {
+    if (is_expected) streams_[expected.stream].weight += std::clamp(expected.weight, 0.0F, 1.0F);
   }
   for (size_t index = 0; index < request.retained.size(); ++index) {
     streams_[request.retained[index]].predicted_weight += get_rank_weight(index);

@@ -34,7 +34,7 @@ void ViewerService::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
   Viewer& viewer = viewers_.at(peer);
   if (topic == Topic::kViewRequest) {
     auto request = context_.parse_message<ViewRequest>(bytes);
-    if (request) receive_request(peer, std::move(*request));
+    if (request) receive_request(now, peer, std::move(*request));
   } else if (topic == Topic::kViewerReport) {
     viewer.report = context_.parse_message<ViewerReport>(bytes).value_or(viewer.report);
   } else if (const auto request = context_.parse_message<KeyframeRequest>(bytes)) {
@@ -43,7 +43,7 @@ void ViewerService::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
   }
 }
 
-void ViewerService::receive_request(PeerId peer, ViewRequest request) {
+void ViewerService::receive_request(TimePoint now, PeerId peer, ViewRequest request) {
   if (!is_valid_request(request)) {
     ++context_.rejections.malformed_message_count;
     return;
@@ -54,6 +54,7 @@ void ViewerService::receive_request(PeerId peer, ViewRequest request) {
     if (std::ranges::count(viewer.streams, stream) == 0) viewer.streams.push_back(stream);
   }
   viewer.request = std::move(request);
+  viewer.request_time = now;
   viewer.is_paused = false;
   changed_viewers_.insert(peer);
   is_demand_changed_ = true;
@@ -92,6 +93,10 @@ void ViewerService::update_demand(TimePoint now) {
 }
 
 void ViewerService::poll_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
+  if (viewer.request && !viewer.request->expected.empty() && now - viewer.request_time > kExpectedWeightLifetime) {
+    viewer.request->expected.clear();  // The application may have stopped giving poses in mid-motion.
+    is_demand_changed_ = true;
+  }
   const PathStatus path = context_.transport.get_path_status(peer);
   std::vector<BitRate> rates;
   rates.reserve(viewer.streams.size());

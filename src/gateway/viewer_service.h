@@ -40,6 +40,7 @@ class ViewerService {
  private:
   struct Viewer {
     std::optional<ViewRequest> request;
+    TimePoint request_time;
     std::vector<StreamId> streams;  // The ranking, then the retained streams.
     // The last hop carries this many of `streams`.
     size_t admitted_count = SIZE_MAX;
@@ -55,7 +56,7 @@ class ViewerService {
     bool is_admitted = false;
   };
 
-  void receive_request(PeerId peer, ViewRequest request);
+  void receive_request(TimePoint now, PeerId peer, ViewRequest request);
   void poll_viewer(TimePoint now, PeerId peer, Viewer& viewer);
   void update_subscriptions(TimePoint now, PeerId peer, Viewer& viewer);
   void remove_subscription(PeerId peer, StreamId stream);

@@ -21,7 +21,13 @@ struct Horizon {
   Duration duration;
   float confidence;
 };
-constexpr std::array<Horizon, 2> kHorizons{{{150ms, 0.8F}, {300ms, 0.5F}}};
+constexpr std::array<Horizon, 3> kHorizons{{{150ms, 0.8F}, {300ms, 0.5F}, {450ms, 0.3F}}};
+
+void add_mean_weights(std::span<const StreamId> ranking, std::map<StreamId, float>& weights) {
+  for (size_t index = 0; index < ranking.size(); ++index) {
+    weights[ranking[index]] += 1.0F / static_cast<float>((index + 1) * (kHorizons.size() + 1));
+  }
+}
 
 }  // namespace
 
@@ -50,8 +56,18 @@ Viewpoint StreamPredictor::extrapolate_viewpoint(Duration horizon) const {
 std::vector<PredictedStream> StreamPredictor::predict_streams(TimePoint now, Ranker& ranker,
                                                               std::span<const StreamId> ranking) {
   std::erase_if(predictions_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  std::map<StreamId, float> mean_weights;
+  add_mean_weights(ranking, mean_weights);
+  bool is_changing = false;
   for (const Horizon& horizon : kHorizons) {
-    add_predictions(now, ranker.rank_streams(extrapolate_viewpoint(horizon.duration)), horizon.confidence);
+    const std::vector<StreamId> future_ranking = ranker.rank_streams(extrapolate_viewpoint(horizon.duration));
+    add_predictions(now, future_ranking, horizon.confidence);
+    add_mean_weights(future_ranking, mean_weights);
+    is_changing |= !std::ranges::equal(future_ranking, ranking);
+  }
+  expected_weights_.clear();
+  for (const auto& [stream, weight] : mean_weights) {
+    if (is_changing) expected_weights_.push_back({stream, weight});
   }
   Viewpoint widened = samples_.back().viewpoint;
   widened.max_stream_count += kNeighborCount;

@@ -1,4 +1,4 @@
-// Predicts the streams that a moving viewpoint will rank next, so that its site can prefetch them.
+// Predicts the streams that a moving viewpoint will rank next, so that its site can bid for them in time.
 //
 // The pose is extrapolated at constant linear and angular velocity, and ranked at several horizons. Streams just below
 // the end of the current ranking, which are the neighbours of ranked cameras, get a low weight. A prediction is kept
@@ -23,6 +23,9 @@ class StreamPredictor {
   [[nodiscard]] Viewpoint extrapolate_viewpoint(Duration horizon) const;
   // Streams outside `ranking`, the most valuable first. Requires a recorded viewpoint.
   std::vector<PredictedStream> predict_streams(TimePoint now, Ranker& ranker, std::span<const StreamId> ranking);
+  // Each stream's mean 1 / rank over the present and the horizons, as of the last predict_streams. Empty if the ranking
+  // is not expected to change.
+  [[nodiscard]] const std::vector<PredictedStream>& get_expected_weights() const { return expected_weights_; }
 
  private:
   struct Sample {
@@ -38,6 +41,7 @@ class StreamPredictor {
 
   std::deque<Sample> samples_;
   std::map<StreamId, Prediction> predictions_;
+  std::vector<PredictedStream> expected_weights_;
 };
 
 }  // namespace viewcast

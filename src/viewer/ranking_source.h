@@ -28,6 +28,9 @@ class RankingSource {
 
   [[nodiscard]] const std::vector<StreamId>& get_ranking() const { return ranking_; }
   [[nodiscard]] const std::vector<PredictedStream>& get_predicted_streams() const { return predicted_; }
+  [[nodiscard]] std::vector<PredictedStream> get_expected_weights() const {
+    return viewpoint_ ? predictor_.get_expected_weights() : std::vector<PredictedStream>();
+  }
   [[nodiscard]] const SpaceLayout& get_layout() const { return layout_; }
   [[nodiscard]] std::string get_stream_name(StreamId stream) const;
 

@@ -156,7 +156,10 @@ void ViewerCore::Implementation::acknowledge_views() {
 void ViewerCore::Implementation::send_view_request() {
   const View& latest = playout_.get_views().get_latest_view();
   if (latest.id == 0) return;
-  ViewRequest request{.view_id = latest.id, .ranking = latest.ranking, .predicted = source_.get_predicted_streams()};
+  ViewRequest request{.view_id = latest.id,
+                      .ranking = latest.ranking,
+                      .predicted = source_.get_predicted_streams(),
+                      .expected = source_.get_expected_weights()};
   for (const StreamId stream : playout_.get_views().get_effective_ranking()) {
     if (std::ranges::find(latest.ranking, stream) == latest.ranking.end()) request.retained.push_back(stream);
   }

@@ -14,6 +14,8 @@
 namespace viewcast {
 
 inline constexpr size_t kMaxRankingLength = 64;
+inline constexpr size_t kMaxExpectedCount = 4 * kMaxRankingLength;
+inline constexpr Duration kExpectedWeightLifetime = 600ms;
 // The longest silence of a gateway toward a viewer or camera.
 inline constexpr Duration kGatewayHeartbeatInterval = 50ms;
 // Lets a gateway tell within a few hundred milliseconds that a client is gone.
@@ -63,8 +65,13 @@ struct ViewRequest {
   std::vector<StreamId> retained;
   // The site prefetches these, and does not send them to the viewer.
   std::vector<PredictedStream> predicted;
+  // Of a moving viewpoint: each stream's mean weight over the time that a join takes. The site bids these in place of
+  // the ranking's weights, for kExpectedWeightLifetime.
+  std::vector<PredictedStream> expected;
 
-  static auto tie_fields(auto& self) { return std::tie(self.view_id, self.ranking, self.retained, self.predicted); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.view_id, self.ranking, self.retained, self.predicted, self.expected);
+  }
 };
 
 struct StreamStatus {

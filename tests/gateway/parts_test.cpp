@@ -22,6 +22,14 @@ TEST(SiteDemandTest, WeightsAddUpAndUnadmittedRanksCountAsPredicted) {
   EXPECT_FLOAT_EQ(streams.at(1).weight, 1.5);
 }
 
+TEST(SiteDemandTest, ExpectedWeightsReplaceThoseOfTheRanking) {
+  SiteDemand demand;
+  demand.add_request({.ranking = {kFirstStream}, .expected = {{kSecondStream, 0.75F}}}, 1);
+  const std::vector<StreamDemand> streams = demand.get_streams();
+  EXPECT_FLOAT_EQ(streams.at(0).weight, 1.0F / kMaxRankingLength);
+  EXPECT_FLOAT_EQ(streams.at(1).weight, 0.75);
+}
+
 TEST(LastHopAdmissionTest, CapacityNearAStreamBoundaryChangesTheCountOnce) {
   const std::vector<BitRate> rates(4, BitRate::from_mbps(10));
   size_t count = rates.size();

@@ -65,6 +65,7 @@ TEST_F(ContributionRankerTest, PredictsTheSiteThatATurningViewerWillFace) {
   EXPECT_EQ(predicted.front().stream, get_stream("left/0"));
   EXPECT_THAT(predicted, Contains(Field(&PredictedStream::stream, get_stream("near/1"))));
   EXPECT_THAT(predicted, testing::Not(Contains(Field(&PredictedStream::stream, ranking.front()))));
+  EXPECT_THAT(predictor_.get_expected_weights(), Contains(Field(&PredictedStream::stream, get_stream("left/0"))));
 }
 
 TEST_F(ContributionRankerTest, PredictsOnlyNeighborsAtLowWeightForAViewerAtRest) {
@@ -73,6 +74,7 @@ TEST_F(ContributionRankerTest, PredictsOnlyNeighborsAtLowWeightForAViewerAtRest)
   ASSERT_EQ(predicted.size(), 2);
   EXPECT_EQ(predicted.front().stream, get_stream("near/1"));
   EXPECT_LE(predicted.front().weight, 0.1F);
+  EXPECT_THAT(predictor_.get_expected_weights(), IsEmpty());
 }
 
 }  // namespace
