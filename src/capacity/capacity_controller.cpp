@@ -190,10 +190,14 @@ void CapacityController::record_received_packet(TimePoint now, PathId path_id, u
 void CapacityController::record_handshake_total(TimePoint now, uint64_t byte_count) {
   Implementation& self = *implementation_;
   // The standby opens the same sessions at the same time.
-  const uint64_t new_byte_count = 2 * (byte_count - std::exchange(self.handshake_byte_count_, byte_count));
-  if (new_byte_count == 0 || self.uplink_.paths.empty()) return;
-  self.uplink_.bottleneck.get_queue().add_bytes(now, new_byte_count);
-  append_uplink_train(self.uplink_.log, {.send_time = now, .byte_count = new_byte_count});
+  charge_uplink(now, 2 * (byte_count - std::exchange(self.handshake_byte_count_, byte_count)));
+}
+
+void CapacityController::charge_uplink(TimePoint now, uint64_t byte_count) {
+  Uplink& uplink = implementation_->uplink_;
+  if (byte_count == 0 || uplink.paths.empty()) return;
+  uplink.bottleneck.get_queue().add_bytes(now, byte_count);
+  append_uplink_train(uplink.log, {.send_time = now, .byte_count = byte_count});
 }
 
 size_t CapacityController::write_feedback(TimePoint now, PathId path_id, MutableByteSpan output) {

@@ -1,6 +1,7 @@
 #include "gateway/failover.h"
 
 #include <algorithm>
+#include <numeric>
 #include <ranges>
 
 namespace viewcast {
@@ -17,6 +18,8 @@ constexpr Duration kMaxHandoverWait = 1s;
 // Covers a round trip to the farthest parent, which sends here until it learns of the successor.
 constexpr Duration kDrainMargin = 400ms;
 constexpr Duration kMaxDrainTime = 950ms;
+// The most uplink time that one report takes from this gateway.
+constexpr Duration kMaxUsageDuration = 50ms;
 
 }  // namespace
 
@@ -55,6 +58,11 @@ void Failover::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan
     if (!forest_replica_.is_final) return;
     election_.accept_handover(peer, forest_replica_.term);
     poll_timer_.expire_now();
+  } else if (topic == Topic::kUplinkUsage) {
+    const auto usage = context_.parse_message<UplinkUsage>(bytes);
+    const auto max_byte_count =
+        static_cast<uint64_t>(context_.transport.get_uplink_capacity().get_byte_count(kMaxUsageDuration));
+    if (usage) context_.transport.charge_uplink(now, std::min<uint64_t>(usage->byte_count, max_byte_count));
   } else if (auto replica = context_.parse_message<PathReplica>(bytes)) {
     path_replica_ = std::move(*replica);
   }
@@ -133,6 +141,22 @@ void Failover::send_forest_replica(TimePoint now, bool is_final) {
   if (bytes.size() > kMaxStateSize)
     bytes = encode_message(ForestReplica{.term = context_.role.term, .is_final = is_final});
   for (const PeerId peer : siblings_) context_.transport.set_state(now, peer, Topic::kForestReplica, bytes, false);
+}
+
+void Failover::report_uplink_usage(TimePoint now) {
+  const bool is_sibling_draining =
+      std::ranges::any_of(std::views::values(election_.get_siblings()),
+                          [](const auto& sibling) { return sibling.has_handed_over && sibling.is_alive(); });
+  if (!context_.is_draining && !is_sibling_draining) {
+    reported_uplink_bytes_.reset();
+    return;
+  }
+  const TransportStatistics statistics = context_.transport.get_statistics();
+  const uint64_t total = std::reduce(statistics.uplink_bytes.begin(), statistics.uplink_bytes.end());
+  const uint64_t byte_count = total - std::exchange(reported_uplink_bytes_, total).value_or(total);
+  if (byte_count == 0) return;
+  const ByteVector usage = encode_message(UplinkUsage{.byte_count = static_cast<uint32_t>(byte_count)});
+  for (const PeerId peer : siblings_) context_.transport.send_event(now, peer, Topic::kUplinkUsage, usage);
 }
 
 void Failover::restore_state(TimePoint now) {

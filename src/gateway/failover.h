@@ -29,6 +29,8 @@ class Failover {
   GatewayRole advance_election(TimePoint now);
   // Call it after the Forest has advanced.
   void replicate_state(TimePoint now);
+  // During a handover both gateways send frames. Each paces for the sum, or together they overflow the uplink's queue.
+  void report_uplink_usage(TimePoint now);
   // Gives the new Forest and the Transport what the predecessor replicated.
   void restore_state(TimePoint now);
 
@@ -67,6 +69,7 @@ class Failover {
 
   std::optional<TimePoint> stop_request_time_;
   TimePoint drain_end_time_ = kNever;
+  std::optional<uint64_t> reported_uplink_bytes_;
   bool is_site_leaving_ = false;
 };
 

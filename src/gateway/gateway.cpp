@@ -62,6 +62,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     parts_.membership.advance(now);
     parts_.dial_planner.advance(now);
     if (parts_.status_exchange.advance(now)) parts_.status_exchange.send_status(now, get_status(now));
+    parts_.failover.report_uplink_usage(now);
     const TimePoint transport_time = transport_.advance(now);
     // The election's poll also paces the parts whose timers are coarser.
     return std::max(now + 1us, std::min({forest_time, transport_time, parts_.failover.get_next_time()}));
@@ -175,6 +176,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
       case Topic::kSiblingState:
       case Topic::kForestReplica:
       case Topic::kPathReplica:
+      case Topic::kUplinkUsage:
         return parts_.failover.receive_message(now, peer, topic, message);
       case Topic::kSiteRecord:
       case Topic::kDirectoryDigest:

@@ -28,6 +28,7 @@ bool is_topic_authorized(PeerKind kind, Topic topic) {
     case Topic::kSiblingState:
     case Topic::kForestReplica:
     case Topic::kPathReplica:
+    case Topic::kUplinkUsage:
       return kind == PeerKind::kSibling;
     case Topic::kGatewayRole:
     case Topic::kPathHealth:

@@ -209,6 +209,10 @@ BitRate Transport::get_downlink_capacity() const {
   return implementation_->capacity.get_downlink_capacity();
 }
 
+void Transport::charge_uplink(TimePoint now, uint64_t byte_count) {
+  implementation_->capacity.charge_uplink(now, byte_count);
+}
+
 void Transport::seed_path(TimePoint now, PeerId peer, const PathSeed& seed) {
   auto* link = implementation_->find_link(peer);
   if (link == nullptr) return;

@@ -107,6 +107,8 @@ class Transport final : public Endpoint {
   // What frames may use, after control traffic.
   [[nodiscard]] BitRate get_uplink_capacity() const;
   [[nodiscard]] BitRate get_downlink_capacity() const;
+  // Bytes that another gateway of the site has just sent through the uplink. The pacer leaves room for them.
+  void charge_uplink(TimePoint now, uint64_t byte_count);
   void seed_path(TimePoint now, PeerId peer, const PathSeed& seed);
   void seed_site_capacity(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity);
   [[nodiscard]] TransportStatistics get_statistics() const;

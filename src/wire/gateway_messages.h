@@ -113,6 +113,13 @@ struct ForestReplica {
   static auto tie_fields(auto& self) { return std::tie(self.term, self.is_final, self.snapshot); }
 };
 
+// What the sender has put on the site's uplink since its previous report.
+struct UplinkUsage {
+  uint32_t byte_count = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.byte_count); }
+};
+
 struct ReplicatedPath {
   SiteId site = SiteId::kNone;
   BitRate capacity;  // 0 for a path that was never probed.

@@ -39,6 +39,7 @@ enum class Topic : uint8_t {
   kSiblingState = 48,   // state: SiblingState
   kForestReplica = 49,  // state: ForestReplica
   kPathReplica = 50,    // state: PathReplica
+  kUplinkUsage = 51,    // event: UplinkUsage
 };
 
 }  // namespace viewcast

@@ -116,6 +116,26 @@ TEST(FailoverTest, ViewSentJustBeforeACrashTakesEffect) {
   EXPECT_EQ(run.count_missed_frames("v2", "a/3", 4300ms, 7s), 0);
 }
 
+TEST(FailoverTest, HandoverOnAFullUplinkDoesNotFillItsQueue) {
+  Scenario scenario = scenario::make_mesh_scenario(2);
+  scenario.duration_s = 8;
+  scenario.stream.mbps = 6;
+  scenario.sites[0].uplink_mbps = 28;
+  scenario.queue_ms = 25;
+  scenario::add_viewer(scenario, 1, {"a/0", "a/1", "a/2", "a/3"});
+  // The predecessor is still sending two cameras' frames when the other two publish to the successor.
+  for (const char* stream : {"a/2", "a/3"}) {
+    scenario.events.push_back({0, std::nullopt, scenario::SetCamera{.stream = stream, .publish_delay_ms = 5}});
+  }
+  SimulatedRun reference_run(scenario);
+  reference_run.simulation.run_until(4s);
+  const Duration tick_time = reference_run.get_deliveries("v0", "a/0").rbegin()->first;
+  scenario.events.push_back({to_seconds(tick_time + 1003ms), std::nullopt, GatewayFault{0, 0, Signal::kTerminate}});
+  SimulatedRun run(scenario);
+  run.finish_run();
+  EXPECT_EQ(run.count_missed_frames(3s, 7s), 0);
+}
+
 TEST(FailoverTest, ParentAndChildFailingTogetherRecover) {
   Scenario scenario = make_relay_scenario();
   for (size_t site_index = 0; site_index < 3; ++site_index) {
