@@ -60,6 +60,24 @@ breaks an order that was feasible.
 empties in every period and the figure is the same, so it comes from the depth of the trees and from one period's burst
 per hop. No send order moved it by more than 11 ms.
 
+## Feeding a standing backlog back to admission
+
+Two real-process runs of `bad_links` scored 0.77 against 0.81 in the simulator. The drop log of one showed a gateway with
+40 frames queued for seconds, dropping frames of many streams in turn: more was admitted than left, and nothing told
+admission. The cause was not found, and five later runs did not repeat it. To reproduce the condition, the reported wire
+overhead was lowered by 3% in the simulator. 18 s; each cell is `view_quality` / lost / median excess latency:
+
+| time to drain the backlog | `spin_storm`, 3% error | `bad_links`, 3% error | `spin_storm` | `rehearsal` | `bad_links` |
+| --- | --- | --- | --- | --- | --- |
+| no feedback | 87.3 / 0.55 / 174 | 83.0 / 1.44 / 185 | 88.3 / 0.06 / 120 | 87.1 / 0.24 / 154 | 84.1 / 0.40 / 127 |
+| 3 s | 88.4 / 0.17 / 155 | 84.1 / 0.71 / 155 | 88.2 / 0.06 / 123 | 87.1 / 0.26 / 153 | 84.1 / 0.38 / 127 |
+| 1.2 s | 88.4 / 0.21 / 144 | 83.9 / 0.59 / 151 | 88.2 / 0.08 / 124 | 87.0 / 0.24 / 154 | 84.1 / 0.38 / 126 |
+
+It gains a point and 20 to 30 ms when an estimate is wrong, and is within noise when it is right. The default is 2 s. These runs
+reduced the uplink only when no single link explained its backlog. A test then showed that a backlog gathered on one
+fast link hid a full uplink, so now both are reduced. Against no feedback that version is 0.0 to 0.2 points higher on
+`spin_storm`, `rehearsal`, `interframe` and 24 sites of `festival`.
+
 ## CPU
 
 In the relay benchmark the code of `src/link` is under 10% of the relay's time, and the copy into the frame buffer

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "link/backlog_meter.h"
 #include "link/decoding_gaps.h"
 #include "link/mtu_prober.h"
 #include "link/repair_planner.h"
@@ -34,7 +35,10 @@ class FrameSender {
     return repair_planner_.get_wire_overhead(now, mtu_prober_.get_expected_mtu());
   }
 
-  // Scratch space of the send order's planning pass.
+  // Of this path's part of the uplink's queue.
+  BacklogMeter backlog_meter;
+  // Scratch space of the queue's planning pass.
+  size_t queued_bytes = 0;
   Duration planned_busy_time{};
   TimePoint planned_start_time;
 

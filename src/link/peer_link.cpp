@@ -139,7 +139,7 @@ PathStatus PeerLink::get_status(TimePoint now) const {
   const double extra_bytes = (wire_overhead - 1) * host_.context.store.get_mean_frame_size();
   return {.one_way_delay = estimate.one_way_delay,
           .queue_delay = estimate.queue_delay,
-          .capacity = estimate.capacity,
+          .capacity = frame_sender_.backlog_meter.reduce_capacity(now, estimate.capacity),
           .loss_ratio = estimate.loss_ratio,
           .wire_overhead = wire_overhead,
           .repair_delay = estimate.capacity > BitRate() ? estimate.capacity.get_transfer_time(extra_bytes) : 0ms,

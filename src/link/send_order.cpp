@@ -16,10 +16,6 @@ constexpr Duration kYieldMargin = 30ms;
 constexpr Duration kLeadPerPriorityDoubling = 20ms;
 constexpr float kMinPriority = 0.1F;
 
-Duration get_send_duration(BitRate rate, size_t byte_count) {
-  return std::max(rate, kMinRate).get_transfer_time(static_cast<double>(byte_count));
-}
-
 BitRate get_path_rate(const Transfer& transfer) {
   const PeerPath& path = transfer.sender->get_path();
   return path.get_context().capacity.get_pacing_rate(path.get_id());
@@ -130,6 +126,10 @@ Transfer* find_transfer_to_demote(TimePoint now, std::optional<BitRate> uplink_r
 }
 
 }  // namespace
+
+Duration get_send_duration(BitRate rate, size_t byte_count) {
+  return std::max(rate, kMinRate).get_transfer_time(static_cast<double>(byte_count));
+}
 
 void plan_send_order(TimePoint now, SchedulingPolicy policy, std::optional<BitRate> uplink_rate,
                      std::vector<TransferPointer>& transfers) {

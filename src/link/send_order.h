@@ -16,6 +16,9 @@
 
 namespace viewcast {
 
+// Finite also at a rate of 0.
+Duration get_send_duration(BitRate rate, size_t byte_count);
+
 // `uplink_rate` is nullopt for a queue that does not use the uplink.
 void plan_send_order(TimePoint now, SchedulingPolicy policy, std::optional<BitRate> uplink_rate,
                      std::vector<TransferPointer>& transfers);

@@ -1,6 +1,7 @@
 #include "link/send_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "link/frame_sender.h"
 #include "link/send_order.h"
@@ -78,6 +79,23 @@ void SendQueue::update_plan(TimePoint now) {
   if (is_uplink_) defer_undecodable_transfers(now);
   plan_send_order(now, context_.config.scheduling_policy, get_uplink_rate(), transfers_);
   plan_expiry_time_ = now + kPlanLifetime;
+  if (is_uplink_) measure_backlogs(now);
+}
+
+void SendQueue::measure_backlogs(TimePoint now) {
+  size_t uplink_bytes = 0;
+  for (const TransferPointer& transfer : transfers_) {
+    if (transfer->service_class == ServiceClass::kSpeculative || !transfer->frame->is_complete()) continue;
+    transfer->sender->queued_bytes += transfer->pending_bytes;
+    uplink_bytes += transfer->pending_bytes;
+  }
+  backlog_meter_.record_backlog(now, get_send_duration(*get_uplink_rate(), uplink_bytes));
+  for (const TransferPointer& transfer : transfers_) {
+    FrameSender& sender = *transfer->sender;
+    if (sender.queued_bytes == 0) continue;
+    const BitRate rate = context_.capacity.get_pacing_rate(sender.get_path().get_id());
+    sender.backlog_meter.record_backlog(now, get_send_duration(rate, std::exchange(sender.queued_bytes, 0)));
+  }
 }
 
 void SendQueue::defer_undecodable_transfers(TimePoint now) {

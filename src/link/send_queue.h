@@ -7,6 +7,7 @@
 
 #include <functional>
 
+#include "link/backlog_meter.h"
 #include "link/peer_path.h"
 #include "link/transfer.h"
 
@@ -23,9 +24,12 @@ class SendQueue {
   // Returns when to call it again. It must also be called when a queued frame has grown.
   TimePoint send_transfers(TimePoint now);
 
+  [[nodiscard]] const BacklogMeter& get_backlog_meter() const { return backlog_meter_; }
+
  private:
   [[nodiscard]] std::optional<BitRate> get_uplink_rate() const;
   void update_plan(TimePoint now);
+  void measure_backlogs(TimePoint now);
   void defer_undecodable_transfers(TimePoint now);
   void drop_if_late(TimePoint now, Transfer& transfer);
   void drop_transfer(Transfer& transfer, DropCause cause);
@@ -36,6 +40,7 @@ class SendQueue {
   bool is_uplink_;
   bool has_inter_coded_stream_ = false;
   std::vector<TransferPointer> transfers_;
+  BacklogMeter backlog_meter_;
   uint64_t next_sequence_ = 0;
   TimePoint plan_expiry_time_ = kDistantPast;
 };

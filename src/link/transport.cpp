@@ -202,7 +202,8 @@ TimePoint Transport::get_last_receive_time(PeerId peer) const {
 }
 
 BitRate Transport::get_uplink_capacity() const {
-  return implementation_->capacity.get_uplink_capacity();
+  return implementation_->uplink_queue.get_backlog_meter().reduce_capacity(
+      implementation_->latest_time, implementation_->capacity.get_uplink_capacity());
 }
 
 BitRate Transport::get_downlink_capacity() const {

@@ -104,7 +104,7 @@ class Transport final : public Endpoint {
   [[nodiscard]] PathStatus get_path_status(PeerId peer) const;
   // Much cheaper than get_path_status.
   [[nodiscard]] TimePoint get_last_receive_time(PeerId peer) const;
-  // What frames may use, after control traffic.
+  // What frames may use, after control traffic. Like PathStatus::capacity, it is lower while a backlog stands.
   [[nodiscard]] BitRate get_uplink_capacity() const;
   [[nodiscard]] BitRate get_downlink_capacity() const;
   // Bytes that another gateway of the site has just sent through the uplink. The pacer leaves room for them.

@@ -79,6 +79,26 @@ TEST_F(SchedulingTest, OverloadDropsOnlyTheLowestPrioritiesAndCountsEachDrop) {
   EXPECT_LT(child.transport.get_statistics().get_drop_count(DropCause::kReceiveIncomplete), frame_count / 20);
 }
 
+TEST_F(SchedulingTest, AStandingBacklogLowersTheReportedCapacityUntilItDrains) {
+  TestNode& source = add_source();
+  TestNode& child = add_child(source, 40);
+  TestNode& slow_child = add_child(source, 40, 40);
+  const auto get_uplink_mbps = [&] { return source.transport.get_uplink_capacity().to_mbps(); };
+  subscribe_streams(source, {&child}, 7);
+  publish_frames(source, 45, 6);
+  EXPECT_GT(get_uplink_mbps(), 99);
+  publish_frames(source, 45, 7);
+  EXPECT_LT(get_uplink_mbps(), 96);
+
+  source.subscriptions.clear();
+  subscribe_streams(source, {&slow_child}, 3);
+  publish_frames(source, 45, 3);
+  EXPECT_LT(source.get_path_status(slow_child).capacity.to_mbps(), 38.5);
+  publish_frames(source, 15, 1);
+  EXPECT_GT(get_uplink_mbps(), 99);
+  EXPECT_GT(source.get_path_status(slow_child).capacity.to_mbps(), 39);
+}
+
 TEST_F(SchedulingTest, ABacklogLosesItsOldestFrames) {
   TestNode& source = add_source();
   TestNode& child = add_child(source, 40);
