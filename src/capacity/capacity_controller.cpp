@@ -1,14 +1,14 @@
-// Wires the parts together, and schedules feedback blocks.
+// Wires the parts together.
 #include "capacity/capacity_controller.h"
 
 #include <algorithm>
-#include <queue>
 #include <utility>
 
 #include "base/error.h"
 #include "capacity/capacity_fitter.h"
 #include "capacity/control_meter.h"
 #include "capacity/feedback_reader.h"
+#include "capacity/feedback_scheduler.h"
 #include "capacity/overload_detector.h"
 #include "capacity/pacing.h"
 #include "capacity/prober.h"
@@ -16,13 +16,8 @@
 namespace viewcast {
 namespace {
 
-constexpr int kSetupBlockCount = 6;
-constexpr Duration kSetupInterval = 100ms;
 // A sender of frames writes blocks too: their timestamps feed the peer's clock and downlink estimate.
 constexpr Duration kSenderFeedbackInterval = 200ms;
-constexpr Duration kMinFeedbackSpacing = 45ms;
-constexpr Duration kIdleFeedbackSpacing = 300ms;
-constexpr Duration kFeedbackAdvance = 70ms;
 constexpr BitRate kLocalPriorCapacity = BitRate::from_mbps(4000);
 constexpr BitRate kInitialBurstLimit = BitRate::from_mbps(200);
 // The local senders together may fill the socket buffer in this time.
@@ -58,29 +53,12 @@ class CapacityController::Implementation {
 
  private:
   friend class CapacityController;
-  using FeedbackTimer = std::pair<TimePoint, PathId>;
 
   [[nodiscard]] Path& get_path(PathId id) const { return *paths_[static_cast<size_t>(id)]; }
   std::vector<Path*>& get_paths(PathKind kind) { return kind == PathKind::kRemote ? uplink_.paths : local_paths_; }
 
   void reserve_standby_rate() {
     uplink_.bottleneck.set_reserved_rate(kStandbyRatePerPath * static_cast<double>(uplink_.paths.size()));
-  }
-
-  // A timer that an earlier block has made obsolete stays in the heap until it reaches the top.
-  void schedule_feedback(PathId id, Path& path, TimePoint time) {
-    if (time >= path.feedback_due_time) return;
-    path.feedback_due_time = time;
-    feedback_timers_.emplace(time, id);
-  }
-
-  void discard_obsolete_timers() {
-    while (!feedback_timers_.empty()) {
-      const auto [time, id] = feedback_timers_.top();
-      const auto& path = paths_[static_cast<size_t>(id)];
-      if (path != nullptr && path->feedback_due_time == time) return;
-      feedback_timers_.pop();
-    }
   }
 
   [[nodiscard]] BitRate get_burst_limit(TimePoint now) {
@@ -107,7 +85,8 @@ class CapacityController::Implementation {
   ControlMeter received_control_;
   std::vector<std::unique_ptr<Path>> paths_;  // By PathId; null if the PathId is free.
   std::vector<Path*> local_paths_;
-  std::priority_queue<FeedbackTimer, std::vector<FeedbackTimer>, std::greater<>> feedback_timers_;
+  FeedbackScheduler scheduler_;
+  SiteRoundTrips site_round_trips_;
   BitRate receive_buffer_rate_;
   uint64_t handshake_byte_count_ = 0;
   int64_t local_sender_count_ = 0;
@@ -133,7 +112,7 @@ PathId CapacityController::add_path(TimePoint now, PeerId peer, PathKind kind) {
   self.get_paths(kind).push_back(&path);
   self.reserve_standby_rate();
   const PathId id{static_cast<uint32_t>(slot - self.paths_.begin())};
-  self.schedule_feedback(id, path, now);
+  self.scheduler_.add_path(now, id);
   return id;
 }
 
@@ -141,9 +120,14 @@ void CapacityController::remove_path(PathId path_id) {
   Implementation& self = *implementation_;
   Path& path = self.get_path(path_id);
   self.prober_.remove_path(path);
+  self.scheduler_.remove_path(path_id);
   std::erase(self.get_paths(path.kind), &path);
   self.reserve_standby_rate();
   self.paths_[static_cast<size_t>(path_id)].reset();
+}
+
+void CapacityController::set_peer_site(PathId path_id, SiteId site) {
+  implementation_->get_path(path_id).site = site;
 }
 
 void CapacityController::set_probing(PathId path_id, bool is_enabled) {
@@ -170,7 +154,7 @@ void CapacityController::record_sent_packet(TimePoint now, PathId path_id, uint6
     path.frame_send_time = now;
     if (is_remote) self.uplink_.frame_byte_count += wire_size;
   }
-  self.schedule_feedback(path_id, path, now + kSenderFeedbackInterval);
+  self.scheduler_.request_block(path_id, now + kSenderFeedbackInterval);
 }
 
 void CapacityController::record_received_packet(TimePoint now, PathId path_id, uint64_t packet_number, size_t wire_size,
@@ -184,7 +168,7 @@ void CapacityController::record_received_packet(TimePoint now, PathId path_id, u
   }
   if (kind == PacketKind::kFrame) path.frame_receive_time = now;
   path.arrivals.record_packet(now, packet_number, kind, is_contended);
-  self.schedule_feedback(path_id, path, path.arrivals.get_report_time());
+  self.scheduler_.request_block(path_id, path.arrivals.get_report_time());
 }
 
 void CapacityController::record_handshake_total(TimePoint now, uint64_t byte_count) {
@@ -212,20 +196,14 @@ size_t CapacityController::write_feedback(TimePoint now, PathId path_id, Mutable
     feedback.has_downlink_decreased = self.downlink_.has_decreased(now);
   }
   path.arrivals.take_reports(feedback);
-  path.feedback_send_time = now;
-  path.feedback_due_time = kNever;
-  if (path.is_ready && path.setup_block_count < kSetupBlockCount) ++path.setup_block_count;
-  if (path.setup_block_count < kSetupBlockCount) self.schedule_feedback(path_id, path, now + kSetupInterval);
+  self.scheduler_.record_block(now, path_id, path.is_ready);
   const ByteVector block = encode_feedback(feedback);
   std::ranges::copy(block, output.begin());
   return block.size();
 }
 
 bool CapacityController::is_feedback_useful(TimePoint now, PathId path_id) const {
-  const Path& path = implementation_->get_path(path_id);
-  const Duration spacing =
-      path.feedback_due_time <= now + kFeedbackAdvance ? kMinFeedbackSpacing : kIdleFeedbackSpacing;
-  return path.feedback_due_time <= now || now - path.feedback_send_time >= spacing;
+  return implementation_->scheduler_.is_block_useful(now, path_id);
 }
 
 bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan block) {
@@ -233,12 +211,13 @@ bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan b
   Path& path = self.get_path(path_id);
   const std::optional<Feedback> feedback = decode_feedback(block);
   if (!feedback) return false;
-  if (feedback->is_reply_requested) self.schedule_feedback(path_id, path, now);
+  if (feedback->is_reply_requested) self.scheduler_.request_block(path_id, now);
   if (feedback->burst_limit) Implementation::apply_burst_limit(now, path, *feedback->burst_limit);
   if (path.kind == PathKind::kRemote) {
     self.downlink_.record_transit_time(now, path.peer, path.downlink_flow, now - feedback->send_time);
   }
   const std::optional<Duration> excess_delay = apply_feedback(now, *feedback, path);
+  update_readiness(now, path, self.site_round_trips_);
   if (!excess_delay) return true;
   detect_overload(now, path, self.uplink_);
   path.loss_trial.update_path(now, path, self.uplink_);
@@ -255,14 +234,9 @@ bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan b
 }
 
 std::optional<PeerId> CapacityController::poll_due_feedback(TimePoint now) {
-  Implementation& self = *implementation_;
-  self.discard_obsolete_timers();
-  if (self.feedback_timers_.empty() || self.feedback_timers_.top().first > now) return std::nullopt;
-  Path& path = self.get_path(self.feedback_timers_.top().second);
-  self.feedback_timers_.pop();
-  path.feedback_due_time = kNever;
-  path.feedback_send_time = kDistantPast;
-  return path.peer;
+  const std::optional<PathId> path_id = implementation_->scheduler_.poll_due_path(now);
+  if (!path_id) return std::nullopt;
+  return implementation_->get_path(*path_id).peer;
 }
 
 size_t CapacityController::get_send_allowance(TimePoint now, PathId path_id) const {
@@ -296,8 +270,7 @@ std::optional<ProbeRequest> CapacityController::poll_probe(TimePoint now) {
 
 TimePoint CapacityController::get_next_poll_time() const {
   const Implementation& self = *implementation_;
-  return std::min(self.prober_.get_next_poll_time(),
-                  self.feedback_timers_.empty() ? kNever : self.feedback_timers_.top().first);
+  return std::min(self.prober_.get_next_poll_time(), self.scheduler_.get_next_poll_time());
 }
 
 bool CapacityController::is_path_ready(PathId path_id) const {

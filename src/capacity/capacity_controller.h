@@ -25,6 +25,8 @@ class CapacityController {
   PathId add_path(TimePoint now, PeerId peer, PathKind kind);
   // A later add_path may reuse the PathId.
   void remove_path(PathId path);
+  // Lets a new path compare its round trip with that of other paths to the same site.
+  void set_peer_site(PathId path, SiteId site);
   void set_probing(PathId path, bool is_enabled);
 
   // Every packet of the session, control packets too. Sent packet numbers are consecutive, from any start. Received
@@ -65,7 +67,7 @@ class CapacityController {
   [[nodiscard]] TimePoint get_next_poll_time() const;
 
   // Whether the clock offset and the delay are known: one round trip after add_path, if no packet is lost. A
-  // kLocal path whose round trip exceeds 9 ms takes up to six.
+  // round trip that is implausibly long would put a queue or a stall into the offset, and defers it.
   [[nodiscard]] bool is_path_ready(PathId path) const;
   // The path must be ready.
   [[nodiscard]] TimePoint to_local_time(PathId path, TimePoint peer_time) const;

@@ -1,6 +1,7 @@
 #include "capacity/downlink_estimator.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "capacity/bottleneck.h"
 
@@ -17,6 +18,11 @@ constexpr Duration kBinLength = 12ms;
 constexpr Duration kEpochLength = 200ms;
 constexpr double kMinIncreaseRatio = 1.05;
 constexpr double kConfiguredTolerance = 0.04;
+constexpr double kRecoveryRatio = 1.25;
+constexpr Duration kMinExcessBacklog = 5ms;
+constexpr int kExcessEpochsPerStep = 3;
+constexpr double kIdleUtilization = 0.25;
+constexpr int kIdleEpochsPerStep = 4;
 constexpr Duration kStandingDelay = 20ms;
 constexpr Duration kStandingTime = 200ms;
 
@@ -35,6 +41,10 @@ bool DownlinkEstimator::record_packet(TimePoint now, DownlinkFlow& flow, size_t 
   }
   arrival_time_ = now;
   byte_count_ += wire_size;
+  if (capacity_ < configured_capacity_) {
+    has_epoch_excess_ |= excess_queue_.get_backlog(now) > kMinExcessBacklog;
+    if (!has_epoch_excess_) excess_queue_.add_bytes(now, wire_size);
+  }
 
   // A packet that did not queue finds the virtual queue empty when its own transmission starts.
   const Duration backlog = queue_.get_backlog(now);
@@ -79,6 +89,9 @@ void DownlinkEstimator::set_capacity(BitRate capacity) {
                                   capacity < configured_capacity_ * (1 + kConfiguredTolerance);
   capacity_ = std::clamp(is_near_configured ? configured_capacity_ : capacity, kMinCapacity, kMaxCapacity);
   queue_.set_rate(capacity_ * kBusyRateRatio);
+  excess_queue_.set_rate(capacity_ * kRecoveryRatio);
+  excess_epoch_count_ = 0;
+  idle_epoch_count_ = 0;
 }
 
 bool DownlinkEstimator::is_full() const {
@@ -114,6 +127,17 @@ void DownlinkEstimator::close_epoch(TimePoint now) {
   if (rate > capacity_ * kMinIncreaseRatio) set_capacity(rate);
   std::shift_right(epoch_peak_rates_.begin(), epoch_peak_rates_.end(), 1);
   epoch_peak_rates_.front() = BitRate{};
+  recover_capacity();
+}
+
+// Frames of a few packets fill no bin, and a downlink that admits no stream sees no frames at all.
+void DownlinkEstimator::recover_capacity() {
+  if (capacity_ >= configured_capacity_) return;
+  excess_epoch_count_ = std::exchange(has_epoch_excess_, false) ? excess_epoch_count_ + 1 : 0;
+  idle_epoch_count_ = mean_rate_ < capacity_ * kIdleUtilization ? idle_epoch_count_ + 1 : 0;
+  if (excess_epoch_count_ >= kExcessEpochsPerStep || idle_epoch_count_ >= kIdleEpochsPerStep) {
+    set_capacity(std::min(capacity_ * kRecoveryRatio, configured_capacity_));
+  }
 }
 
 void DownlinkEstimator::restart_standing_queue(TimePoint now) {

@@ -38,6 +38,7 @@ class DownlinkEstimator {
  private:
   void close_bin(TimePoint now);
   void close_epoch(TimePoint now);
+  void recover_capacity();
   void restart_standing_queue(TimePoint now);
 
   BitRate configured_capacity_;
@@ -58,6 +59,12 @@ class DownlinkEstimator {
   uint64_t epoch_start_byte_count_ = 0;
   std::array<BitRate, 5> epoch_peak_rates_{};  // Newest first.
   BitRate mean_rate_;
+
+  // Short bursts: a virtual queue that is faster than the estimate fills only if the downlink is faster still.
+  VirtualQueue excess_queue_;
+  bool has_epoch_excess_ = false;
+  int excess_epoch_count_ = 0;
+  int idle_epoch_count_ = 0;
 
   // Since when every timestamped packet has been late.
   TimePoint standing_start_time_ = kNever;

@@ -9,7 +9,8 @@ namespace {
 
 constexpr Duration kDelayHysteresis = 1ms;
 constexpr int kSmoothingDivisor = 8;
-constexpr Duration kMaxLocalClockError = 5ms;
+constexpr Duration kMaxLocalRoundTripTime = 9ms;
+constexpr Duration kMaxReadinessDelay = 5s;
 constexpr int64_t kSlowLocalExchanges = 6;
 constexpr Duration kMaxUnqueuedBacklog = 4ms;
 // A loss next to this much queueing is taken for an overflow. The peak of a probe stays below it.
@@ -58,13 +59,6 @@ void update_delays(TimePoint now, const Feedback& feedback, Path& path) {
   if (std::chrono::abs(delay - path.one_way_delay) > std::min(kDelayHysteresis, delay / 4)) path.one_way_delay = delay;
 }
 
-// Inside a site, a long round trip is more likely a stalled process than a slow path, and half of it would be error.
-bool is_clock_usable(const Path& path) {
-  return path.clock.is_ready() &&
-         (path.kind == PathKind::kRemote || path.clock.get_worst_case_error() <= kMaxLocalClockError ||
-          path.clock.get_exchange_count() >= kSlowLocalExchanges);
-}
-
 // Returns how much later than predicted the sample was.
 Duration record_transit_time(const DelaySample& sample, Path& path) {
   path.short_transit_minimum.add_value(sample.send_time, sample.transit_time);
@@ -95,13 +89,27 @@ std::optional<Duration> apply_feedback(TimePoint now, const Feedback& feedback, 
     if (samples.size() > 1) add_losses(path, samples[samples.get_end_index() - 2], *sample, totals);
   }
   path.clock.record_inbound_packet(now, feedback.send_time);
-  path.is_ready |= is_clock_usable(path);
   path.is_peer_downlink_full = feedback.is_downlink_full;
   if (excess_delay) {
     update_loss(now, feedback, totals, path);
     update_delays(now, feedback, path);
   }
   return excess_delay;
+}
+
+void update_readiness(TimePoint now, Path& path, SiteRoundTrips& site_round_trips) {
+  if (!path.clock.is_ready()) return;
+  const Duration round_trip_time = path.clock.get_base_round_trip_time();
+  if (path.kind == PathKind::kLocal) {
+    // A long round trip is more likely a stalled process than a slow path.
+    path.is_ready |= path.clock.is_settled() && round_trip_time <= kMaxLocalRoundTripTime;
+    path.is_ready |= path.clock.get_exchange_count() >= kSlowLocalExchanges;
+  } else if (!path.is_ready) {
+    path.is_ready = now - path.start_time > kMaxReadinessDelay ||
+                    (path.clock.is_settled() && !site_round_trips.is_inflated(now, path.site, round_trip_time));
+  } else if (path.site != SiteId::kNone) {
+    site_round_trips.record_round_trip(now, path.site, round_trip_time);
+  }
 }
 
 }  // namespace viewcast

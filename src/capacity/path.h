@@ -21,6 +21,7 @@ struct DrainTest {
 struct Path {
   PeerId peer = PeerId::kNone;
   PathKind kind = PathKind::kRemote;
+  SiteId site = SiteId::kNone;
   TimePoint start_time;
   PeerClock clock;
   bool is_ready = false;
@@ -29,9 +30,6 @@ struct Path {
   ArrivalRecorder arrivals;
   DownlinkFlow downlink_flow;
   TimePoint frame_receive_time = kDistantPast;
-  TimePoint feedback_send_time = kDistantPast;
-  TimePoint feedback_due_time = kNever;
-  int setup_block_count = 0;  // Blocks sent at short intervals, so that both clocks converge early.
 
   // Sending.
   SendLog log;
@@ -45,8 +43,8 @@ struct Path {
   // Delay and loss. The short minimum follows a route change; the long one outlasts a standing queue.
   WindowedMinimum short_transit_minimum{150ms};
   WindowedMinimum long_transit_minimum{1500ms};
-  WindowedMinimum unqueued_transit_minimum{
-      1500ms};                                  // Of packets that met almost no virtual backlog, less that backlog.
+  // Of packets that met almost no virtual backlog, less that backlog.
+  WindowedMinimum unqueued_transit_minimum{1500ms};
   TimePoint unqueued_send_time = kDistantPast;  // Of the newest of them.
   Duration one_way_delay{};
   Duration queue_delay{};
@@ -66,8 +64,8 @@ struct Path {
   std::optional<BitRate> held_capacity;  // Reported in place of a decrease that may still be undone.
   TimePoint hold_end_time;
   std::optional<DrainTest> drain_test;
-  int64_t failed_drain_test_count =
-      0;  // Of the uplink. Routes rarely change on all paths at once, so a test is repeated.
+  // Routes rarely change on all paths at once, so a failed test of the uplink is repeated.
+  int64_t failed_drain_test_count = 0;
   LossTrial loss_trial;
 
   // Probing.

@@ -10,8 +10,7 @@ constexpr Duration kAcquisitionTime = 2s;
 constexpr int64_t kAcquisitionExchanges = 10;
 constexpr int64_t kTrustedExchanges = 3;
 constexpr Duration kDisagreementTime = 400ms;
-constexpr Duration kProbationTime = 10s;
-constexpr double kMaxLikelyAsymmetryUs = 11'000;
+constexpr Duration kProbationTime = 8s;
 constexpr Duration kEpochLength = 1s;
 constexpr int kEpochsPerPeriod = 8;
 constexpr double kMaxSkew = 1000e-6;
@@ -85,11 +84,12 @@ Duration PeerClock::get_offset(TimePoint now) const {
 }
 
 Duration PeerClock::get_error_bound() const {
-  return std::min(from_microseconds(error_bound_us_), get_worst_case_error());
+  // No asymmetry exceeds half the round trip.
+  return std::min(from_microseconds(error_bound_us_), from_microseconds(kNoiseUs) + (get_base_round_trip_time() / 2));
 }
 
-Duration PeerClock::get_worst_case_error() const {
-  return from_microseconds(kNoiseUs + std::abs(base_.get_round_trip_us() / 2));
+Duration PeerClock::get_base_round_trip_time() const {
+  return from_microseconds(std::max(0.0, base_.get_round_trip_us()));
 }
 
 double PeerClock::predict_offset_us(TimePoint time) const {
@@ -101,10 +101,10 @@ bool PeerClock::is_acquiring(TimePoint now) const {
          disagreement_time_ != kNever;
 }
 
-// A queue that stood in one direction since the session opened is likelier than so asymmetric a route change.
+// A queue that stood in one direction since the session opened is likelier than an asymmetric route change so soon.
 bool PeerClock::is_acquisition_refuted(TimePoint now) const {
-  return now - start_time_ < kProbationTime && std::abs(epoch_.get_asymmetry_us()) > kMaxLikelyAsymmetryUs &&
-         epoch_.get_round_trip_us() < least_round_trip_us_ - kMaxLikelyAsymmetryUs;
+  return now - start_time_ < kProbationTime && std::abs(epoch_.get_asymmetry_us()) > kMinDenseStepUs &&
+         epoch_.get_round_trip_us() < least_round_trip_us_ - kMinDenseStepUs;
 }
 
 void PeerClock::shift_offset(TimePoint now, double shift_us) {

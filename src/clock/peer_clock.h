@@ -29,8 +29,9 @@ class PeerClock {
   // Peer time minus local time.
   [[nodiscard]] Duration get_offset(TimePoint now) const;
   [[nodiscard]] double get_skew_ppm() const { return skew_ * 1e6; }
-  // Half the least recent round trip: no asymmetry can cause a greater error.
-  [[nodiscard]] Duration get_worst_case_error() const;
+  [[nodiscard]] Duration get_base_round_trip_time() const;
+  // False while a large correction waits for confirmation.
+  [[nodiscard]] bool is_settled() const { return disagreement_time_ == kNever; }
   [[nodiscard]] int64_t get_exchange_count() const { return exchange_count_; }
   // Apart from the initial path asymmetry.
   [[nodiscard]] Duration get_error_bound() const;

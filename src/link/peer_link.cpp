@@ -18,6 +18,7 @@ PeerLink::PeerLink(TimePoint now, const Host& host, PeerId peer, Identity identi
       queue_(kind == PathKind::kLocal ? local_queue_ : host.uplink_queue),
       frame_sender_(path_, mtu_prober_, queue_),
       frame_receiver_(path_, host.frame_listener) {
+  host.context.capacity.set_peer_site(path_.get_id(), identity_.get_site_id());
   path_.request_timer(now);
 }
 

@@ -31,28 +31,71 @@ TEST(CapacityControllerTest, APathIsReadyAfterOneRoundTrip) {
   EXPECT_NEAR(to_milliseconds(network.get_estimate(0, 1).one_way_delay), 50, 0.3);
 }
 
-TEST(CapacityControllerTest, ALocalPathIsNotReadyWithAnOffsetFromAStalledExchange) {
-  CapacityController gateway(kConfig);
-  CapacityController camera({});
-  const PathId gateway_path = gateway.add_path(kNow, PeerId{1}, PathKind::kLocal);
-  const PathId camera_path = camera.add_path(kNow, PeerId{1}, PathKind::kLocal);
-  TimePoint now = kNow;
-  const auto send_block = [&](CapacityController& sender, PathId sender_path, CapacityController& receiver,
-                              PathId receiver_path, uint64_t packet_number, Duration delay) {
+// A path of `local` to a peer with the same clock.
+class Session {
+ public:
+  Session(CapacityController& local, TimePoint& now, PathKind kind)
+      : now_(&now),
+        local_(&local),
+        local_path_(local.add_path(now, PeerId{1}, kind)),
+        peer_path_(peer_.add_path(now, PeerId{1}, kind)) {
+    local.set_peer_site(local_path_, make_site_id("lon"));
+  }
+
+  void exchange_blocks(Duration outbound_delay, Duration inbound_delay) {
+    send_block(*local_, local_path_, peer_, peer_path_, outbound_delay);
+    send_block(peer_, peer_path_, *local_, local_path_, inbound_delay);
+    ++packet_number_;
+  }
+  [[nodiscard]] bool is_ready() const { return local_->is_path_ready(local_path_); }
+  [[nodiscard]] Duration get_error() const {
+    return std::chrono::abs(local_->to_local_time(local_path_, *now_) - *now_);
+  }
+
+ private:
+  void send_block(CapacityController& sender, PathId sender_path, CapacityController& receiver, PathId receiver_path,
+                  Duration delay) {
     ByteVector block(kMaxFeedbackSize);
-    block.resize(sender.write_feedback(now, sender_path, block));
-    sender.record_sent_packet(now, sender_path, packet_number, 80, PacketKind::kControl);
-    now += delay;
-    receiver.record_received_packet(now, receiver_path, packet_number, 80, PacketKind::kControl);
-    ASSERT_TRUE(receiver.read_feedback(now, receiver_path, block));
-  };
-  send_block(gateway, gateway_path, camera, camera_path, 0, 300ms);
-  send_block(camera, camera_path, gateway, gateway_path, 0, 100us);
-  EXPECT_FALSE(gateway.is_path_ready(gateway_path));
-  send_block(gateway, gateway_path, camera, camera_path, 1, 100us);
-  send_block(camera, camera_path, gateway, gateway_path, 1, 100us);
-  ASSERT_TRUE(gateway.is_path_ready(gateway_path));
-  EXPECT_LT(std::chrono::abs(gateway.to_local_time(gateway_path, now) - now), 200us);
+    block.resize(sender.write_feedback(*now_, sender_path, block));
+    sender.record_sent_packet(*now_, sender_path, packet_number_, 80, PacketKind::kControl);
+    *now_ += delay;
+    receiver.record_received_packet(*now_, receiver_path, packet_number_, 80, PacketKind::kControl);
+    ASSERT_TRUE(receiver.read_feedback(*now_, receiver_path, block));
+  }
+
+  TimePoint* now_;
+  CapacityController* local_;
+  CapacityController peer_{kConfig};
+  PathId local_path_;
+  PathId peer_path_;
+  uint64_t packet_number_ = 0;
+};
+
+TEST(CapacityControllerTest, ALocalPathIsNotReadyWithAnOffsetFromAStalledExchange) {
+  CapacityController controller(kConfig);
+  TimePoint now = kNow;
+  Session session(controller, now, PathKind::kLocal);
+  session.exchange_blocks(300ms, 100us);
+  EXPECT_FALSE(session.is_ready());
+  session.exchange_blocks(100us, 100us);
+  ASSERT_TRUE(session.is_ready());
+  EXPECT_LT(session.get_error(), 200us);
+}
+
+TEST(CapacityControllerTest, ASessionThatOpensThroughAStandingQueueWaitsUntilItDrains) {
+  CapacityController controller(kConfig);
+  TimePoint now = kNow;
+  Session old_session(controller, now, PathKind::kRemote);
+  for (int index = 0; index < 100; ++index) old_session.exchange_blocks(25ms, 25ms);
+  Session new_session(controller, now, PathKind::kRemote);
+  for (int index = 0; index < 10; ++index) {
+    old_session.exchange_blocks(25ms, 125ms);
+    new_session.exchange_blocks(25ms, 125ms);
+    ASSERT_FALSE(new_session.is_ready());
+  }
+  for (int index = 0; index < 12 && !new_session.is_ready(); ++index) new_session.exchange_blocks(25ms, 25ms);
+  ASSERT_TRUE(new_session.is_ready());
+  EXPECT_LT(new_session.get_error(), 1ms);
 }
 
 TEST(CapacityControllerTest, TheAllowanceStartsExactlyAtTheNextSendTime) {

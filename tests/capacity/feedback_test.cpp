@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "capacity/arrival_recorder.h"
 
 namespace viewcast {
@@ -78,8 +80,8 @@ TEST(ArrivalRecorderTest, ReportsBothEndsOfABurstAndAFewPacketsBetween) {
   recorder.record_packet(kNow + 30ms, 24, PacketKind::kFrame, false);
   Feedback feedback;
   recorder.take_reports(feedback);
-  std::vector<uint32_t> numbers;
-  for (const ArrivalReport& report : feedback.reports) numbers.push_back(report.packet_number);
+  std::vector<uint32_t> numbers(feedback.reports.size());
+  std::ranges::transform(feedback.reports, numbers.begin(), &ArrivalReport::packet_number);
   EXPECT_EQ(numbers, (std::vector<uint32_t>{0, 10, 20, 23, 24}));
 }
 

@@ -1,0 +1,46 @@
+#include "capacity/feedback_scheduler.h"
+
+#include <algorithm>
+
+namespace viewcast {
+namespace {
+
+constexpr int kSetupBlockCount = 6;
+constexpr Duration kSetupInterval = 100ms;
+// A block that is due within kMaxAdvance takes the next control packet, and any other at most every kIdleSpacing.
+constexpr Duration kMaxAdvance = 70ms;
+constexpr Duration kMinSpacing = 45ms;
+constexpr Duration kIdleSpacing = 300ms;
+
+}  // namespace
+
+void FeedbackScheduler::add_path(TimePoint now, PathId path) {
+  timings_.resize(std::max(timings_.size(), static_cast<size_t>(path) + 1));
+  request_block(path, now);
+}
+
+void FeedbackScheduler::record_block(TimePoint now, PathId path, bool is_path_ready) {
+  Timing& timing = get_timing(path);
+  timing.send_time = now;
+  timing.due_time = kNever;
+  if (is_path_ready && timing.setup_block_count < kSetupBlockCount) ++timing.setup_block_count;
+  if (timing.setup_block_count < kSetupBlockCount) request_block(path, now + kSetupInterval);
+}
+
+bool FeedbackScheduler::is_block_useful(TimePoint now, PathId path) const {
+  const Timing& timing = timings_[static_cast<size_t>(path)];
+  const Duration spacing = timing.due_time <= now + kMaxAdvance ? kMinSpacing : kIdleSpacing;
+  return timing.due_time <= now || now - timing.send_time >= spacing;
+}
+
+std::optional<PathId> FeedbackScheduler::poll_due_path(TimePoint now) {
+  while (!timers_.empty() && get_timing(timers_.top().second).due_time != timers_.top().first) timers_.pop();
+  if (get_next_poll_time() > now) return std::nullopt;
+  const PathId path = timers_.top().second;
+  timers_.pop();
+  get_timing(path).due_time = kNever;
+  get_timing(path).send_time = kDistantPast;
+  return path;
+}
+
+}  // namespace viewcast

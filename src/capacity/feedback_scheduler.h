@@ -1,0 +1,44 @@
+// Decides when each path's next feedback block is due.
+#pragma once
+
+#include <queue>
+#include <vector>
+
+#include "capacity/capacity_types.h"
+
+namespace viewcast {
+
+class FeedbackScheduler {
+ public:
+  // The first block is due at once.
+  void add_path(TimePoint now, PathId path);
+  void remove_path(PathId path) { get_timing(path) = {}; }
+
+  // Makes a block due at `time`, unless one is due earlier.
+  void request_block(PathId path, TimePoint time) {
+    if (time >= get_timing(path).due_time) return;
+    get_timing(path).due_time = time;
+    timers_.emplace(time, path);
+  }
+  void record_block(TimePoint now, PathId path, bool is_path_ready);
+
+  [[nodiscard]] bool is_block_useful(TimePoint now, PathId path) const;
+  std::optional<PathId> poll_due_path(TimePoint now);
+  [[nodiscard]] TimePoint get_next_poll_time() const { return timers_.empty() ? kNever : timers_.top().first; }
+
+ private:
+  struct Timing {
+    TimePoint send_time = kDistantPast;
+    TimePoint due_time = kNever;
+    int setup_block_count = 0;  // Sent at short intervals, so that both clocks converge early.
+  };
+  using Timer = std::pair<TimePoint, PathId>;
+
+  Timing& get_timing(PathId path) { return timings_[static_cast<size_t>(path)]; }
+
+  std::vector<Timing> timings_;  // By PathId.
+  // A timer that an earlier block has made obsolete stays until it reaches the top.
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+};
+
+}  // namespace viewcast
