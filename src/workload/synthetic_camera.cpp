@@ -50,6 +50,7 @@ void SyntheticCamera::apply_settings(Duration now) {
 
 void SyntheticCamera::schedule_capture() {
   const int64_t previous_capture_time_us = next_capture_.capture_time_us;
+  const Duration previous_true_capture_time = next_capture_.true_capture_time;
   const Duration true_now = host_.get_true_time();
   const int64_t now_us = viewcast_publisher_get_time_us(publisher_);
   if (ignores_grid_) {
@@ -63,7 +64,9 @@ void SyntheticCamera::schedule_capture() {
     next_capture_ = {.tick_time_us = tick_time_us,
                      .capture_time_us = std::max(tick_time_us + phase_.count(), previous_capture_time_us + 1)};
   }
-  next_capture_.true_capture_time = true_now + Duration{next_capture_.capture_time_us - now_us};
+  // The conversion ignores skew, which must not reverse two captures that a step in phase_ms has pushed together.
+  next_capture_.true_capture_time =
+      std::max(true_now + Duration{next_capture_.capture_time_us - now_us}, previous_true_capture_time + 1us);
 }
 
 // The first frame is a key frame, as with any encoder. The seed shortens the first interval, which staggers cameras.

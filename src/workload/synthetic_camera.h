@@ -28,7 +28,7 @@ class SyntheticCamera {
   struct Capture {
     int64_t tick_time_us = 0;     // On the library's clock.
     int64_t capture_time_us = 0;  // On the library's clock.
-    Duration true_capture_time{};
+    Duration true_capture_time = Duration::min();
     Duration true_publish_time{};
     bool is_keyframe = true;
   };
