@@ -9,6 +9,7 @@ target_link_libraries(viewcast PRIVATE
   viewcast_base
   viewcast_space
   viewcast_doctor
+  viewcast_stream_io
 
   viewcast_checker
 

@@ -6,6 +6,16 @@
 
 namespace viewcast {
 
+// An option whose value is one of the keys of `choices`, in any letter case.
+template <typename Choice>
+CLI::Option* add_choice_option(CLI::App& command, const std::string& name, Choice& choice,
+                               const std::map<std::string, Choice>& choices, const std::string& description) {
+  return command
+      .add_option_function<std::string>(
+          name, [&choice, choices](const std::string& key) { choice = choices.at(key); }, description)
+      ->transform(CLI::IsMember(choices, CLI::ignore_case));
+}
+
 // Returns the --scenario option, which selects the synthetic mode.
 inline CLI::Option* add_client_options(CLI::App& command, testbed::ClientOptions& options) {
   command

@@ -1,13 +1,46 @@
+#include "base/error.h"
 #include "cli/client_options.h"
+#include "stream_io/stream_commands.h"
 
 namespace viewcast {
 namespace {
 
+struct ViewerArguments {
+  testbed::ClientOptions client;
+  OutputOptions output;
+};
+
+void run_viewer(const ViewerArguments& arguments) {
+  if (!arguments.client.scenario_file.empty()) {
+    testbed::run_scenario_viewer(arguments.client);
+    return;
+  }
+  if (arguments.output.ranking.empty() && !arguments.output.reads_rankings) {
+    throw InputError("viewer needs --stream, --rankings-from-stdin or --scenario");
+  }
+  receive_view({arguments.client.gateway_addresses, arguments.client.credential_file}, arguments.output);
+}
+
 const CommandRegistration kRegistration([](CLI::App& application) {
-  auto options = std::make_shared<testbed::ClientOptions>();
-  CLI::App* command = application.add_subcommand("viewer", "Receive a view and record what arrives");
-  add_client_options(*command, *options)->required();
-  command->callback([options] { testbed::run_scenario_viewer(*options); });
+  auto arguments = std::make_shared<ViewerArguments>();
+  OutputOptions& output = arguments->output;
+  CLI::App* command = application.add_subcommand("viewer", "Receive a view and write its best stream");
+  CLI::Option* scenario = add_client_options(*command, arguments->client);
+  for (CLI::Option* option : {
+           command->add_option("--stream", output.ranking, "The ranking: SITE/INDEX of each stream, best first"),
+           command->add_flag("--rankings-from-stdin", output.reads_rankings, "Each input line replaces the ranking"),
+           command->add_option("--output", output.path, "The file or pipe for the frames; - is standard output"),
+           add_choice_option(*command, "--format", output.format,
+                             {{"raw", OutputFormat::kRaw}, {"framed", OutputFormat::kFramed}},
+                             "Payloads alone (the default), or each with a size header"),
+           command->add_option("--frame-count", output.max_frame_count, "Exit after this many frames")
+               ->check(CLI::Range(int64_t{1}, INT64_MAX)),
+           command->add_option("--timeout-s", output.timeout_s, "Fail after this long without a frame")
+               ->check(CLI::Range(0.001, 1e6)),
+       }) {
+    option->excludes(scenario);
+  }
+  command->callback([arguments] { run_viewer(*arguments); });
 });
 
 }  // namespace
