@@ -17,6 +17,8 @@ constexpr ptrdiff_t kMaxDemandedSiteCount = 8;
 // Requests repeat every second. Acting on a share of them spreads the handshakes that a storm sends to one source.
 constexpr double kDemandProbability = 0.2;
 constexpr Duration kExplorationInterval = 5s;
+// Every handshake begins with silence, so it is a failure only after this long.
+constexpr Duration kResponseTimeout = 3s;
 
 }  // namespace
 
@@ -130,15 +132,29 @@ void DialPlanner::update_sessions(TimePoint now) {
   }
   dialed_addresses_ = std::move(addresses);
   neighbors_.set_dialed_sites(now, std::move(sites));
+  record_silent_addresses(now);
 }
 
-std::vector<DialFailure> DialPlanner::get_failures() const {
+void DialPlanner::record_silent_addresses(TimePoint now) {
+  std::map<SocketAddress, TimePoint> previous_times = std::exchange(silence_start_times_, {});
+  for (const SocketAddress& address : dialed_addresses_) {
+    if (context_.transport.get_session_table().get_dial_status(address) != DialStatus::kNoResponse) continue;
+    silence_start_times_[address] = previous_times.try_emplace(address, now).first->second;
+  }
+}
+
+std::vector<DialFailure> DialPlanner::get_failures(TimePoint now) const {
   std::vector<DialFailure> failures;
   for (const SocketAddress& address : dialed_addresses_) {
     const DialStatus status = context_.transport.get_session_table().get_dial_status(address);
     if (status == DialStatus::kPeerNotTrusted) failures.push_back({address, "its credential is foreign or revoked"});
     if (status == DialStatus::kCredentialRefused) failures.push_back({address, "it refuses this gateway's credential"});
     if (status == DialStatus::kOwnAddress) failures.push_back({address, "it is this gateway's own address"});
+    const auto silence = silence_start_times_.find(address);
+    if (status == DialStatus::kNoResponse && silence != silence_start_times_.end() &&
+        now - silence->second >= kResponseTimeout) {
+      failures.push_back({address, "it does not answer"});
+    }
   }
   return failures;
 }

@@ -32,7 +32,7 @@ class DialPlanner {
   void advance(TimePoint now);
   void stop_dialing();
 
-  [[nodiscard]] std::vector<DialFailure> get_failures() const;
+  [[nodiscard]] std::vector<DialFailure> get_failures(TimePoint now) const;
 
  private:
   using AddressBook = std::map<SiteId, const std::vector<SocketAddress>*>;
@@ -41,6 +41,7 @@ class DialPlanner {
   [[nodiscard]] std::set<SiteId> get_needed_sites(TimePoint now) const;
   void explore_sites(TimePoint now, const AddressBook& address_book);
   void update_sessions(TimePoint now);
+  void record_silent_addresses(TimePoint now);
 
   GatewayContext& context_;
   const SiteDirectory& directory_;
@@ -51,6 +52,7 @@ class DialPlanner {
   TimePoint serving_start_time_ = kNever;
   std::map<SiteId, TimePoint> trial_end_times_;
   std::set<SocketAddress> dialed_addresses_;
+  std::map<SocketAddress, TimePoint> silence_start_times_;  // Of the dialed addresses that do not answer.
   DirectoryDigest planned_digest_;
   IntervalTimer plan_timer_;
   IntervalTimer exploration_timer_;

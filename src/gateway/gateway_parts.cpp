@@ -48,7 +48,7 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
                        .viewers = parts.viewers.get_statuses(),
                        .cameras = parts.cameras.get_statuses(now),
                        .drops = collect_drops(context),
-                       .dial_failures = parts.dial_planner.get_failures()};
+                       .dial_failures = parts.dial_planner.get_failures(now)};
   if (context.is_serving()) status.tree_nodes = context.forest->get_tree_nodes();
   for (CameraStatus& camera : status.cameras) {
     if (camera.is_publishing) camera.rate = parts.monitor.get_rate({context.site, camera.camera_index});

@@ -47,8 +47,13 @@ std::vector<std::string> StatusLog::describe_changes(const GatewayStatus& status
   for (const CameraStatus& camera : status.cameras) {
     record_state(fmt::format("camera {}/{}", status.site_name, camera.camera_index), describe_camera(camera));
   }
+  // A failure that has ended is forgotten, so that its recurrence is logged.
+  const std::set<std::string> previous_failures = std::exchange(dial_failures_, {});
   for (const DialFailure& failure : status.dial_failures) {
-    record_state(fmt::format("no session with {}", format_socket_address(failure.address)), failure.reason);
+    const std::string line =
+        fmt::format("no session with {}: {}", format_socket_address(failure.address), failure.reason);
+    if (!previous_failures.contains(line)) lines.push_back(line);
+    dial_failures_.insert(line);
   }
   return lines;
 }

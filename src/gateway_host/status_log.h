@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -16,6 +17,7 @@ class StatusLog {
 
  private:
   std::map<std::string, std::string> states_;
+  std::set<std::string> dial_failures_;
 };
 
 }  // namespace viewcast
