@@ -1,0 +1,34 @@
+"""Publish a camera's frames, or receive synchronized instants of ranked streams.
+
+These are bindings of libviewcast, whose header viewcast.h documents the behaviour of each call. Times are microseconds
+of CLOCK_MONOTONIC. Space is in metres, right-handed, +Y up, and a pose looks along its -Z axis, as in OpenXR.
+"""
+
+from ._client import get_version
+from ._events import Event, Frame, Instant, Reason, StreamStatus, ViewAcked, ViewRefused, ViewSent
+from ._layout import CameraLayout, Pose, SiteLayout
+from ._native import ConfigurationError, Error, InvalidArgumentError
+from ._publisher import Publisher, PublisherStatus
+from ._viewer import Viewer, ViewerStatus
+
+__all__ = [
+    "CameraLayout",
+    "ConfigurationError",
+    "Error",
+    "Event",
+    "Frame",
+    "Instant",
+    "InvalidArgumentError",
+    "Pose",
+    "Publisher",
+    "PublisherStatus",
+    "Reason",
+    "SiteLayout",
+    "StreamStatus",
+    "ViewAcked",
+    "ViewRefused",
+    "ViewSent",
+    "Viewer",
+    "ViewerStatus",
+    "get_version",
+]

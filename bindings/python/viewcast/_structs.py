@@ -1,0 +1,117 @@
+"""The structs of viewcast.h. A test compares each size and offset with the C compiler's."""
+
+from ctypes import (
+    POINTER,
+    Structure,
+    c_bool,
+    c_char_p,
+    c_double,
+    c_float,
+    c_int,
+    c_int64,
+    c_size_t,
+    c_uint16,
+    c_uint64,
+    c_void_p,
+)
+
+
+class ConnectionOptions(Structure):
+    _fields_ = (("gateway_addresses", POINTER(c_char_p)), ("gateway_count", c_size_t), ("credential_path", c_char_p))
+
+
+class PublisherOptions(Structure):
+    _fields_ = (("connection", ConnectionOptions), ("frames_per_second", c_double))
+
+
+class OutgoingFrame(Structure):
+    _fields_ = (
+        ("payload", c_char_p),
+        ("payload_size", c_size_t),
+        ("capture_time_us", c_int64),
+        ("tick_time_us", c_int64),
+        ("is_keyframe", c_bool),
+    )
+
+
+class PublisherStatus(Structure):
+    _fields_ = (
+        ("is_connected", c_bool),
+        ("frames_per_second", c_double),
+        ("published_frame_count", c_uint64),
+    )
+
+
+class ViewerOptions(Structure):
+    _fields_ = (("connection", ConnectionOptions), ("ranker", c_char_p))
+
+
+class Pose(Structure):
+    _fields_ = (("orientation", c_float * 4), ("position", c_float * 3))
+
+
+class Viewpoint(Structure):
+    _fields_ = (("pose", Pose), ("fov_radians", c_float), ("max_stream_count", c_size_t))
+
+
+class CameraLayout(Structure):
+    _fields_ = (
+        ("camera_index", c_uint16),
+        ("pose", Pose),
+        ("horizontal_fov_radians", c_float),
+        ("vertical_fov_radians", c_float),
+    )
+
+
+class SiteLayout(Structure):
+    _fields_ = (
+        ("site_name", c_char_p),
+        ("stage", c_float * 3),
+        ("cameras", POINTER(CameraLayout)),
+        ("camera_count", c_size_t),
+        ("dancer_positions", POINTER(c_float * 3)),
+        ("dancer_count", c_size_t),
+    )
+
+
+class Frame(Structure):
+    _fields_ = (
+        ("stream", c_char_p),
+        ("payload", c_void_p),
+        ("payload_size", c_size_t),
+        ("epoch", c_uint64),
+        ("sequence", c_uint64),
+        ("capture_time_us", c_int64),
+        ("source_capture_time_us", c_int64),
+        ("is_keyframe", c_bool),
+    )
+
+
+class Event(Structure):
+    _fields_ = (
+        ("type", c_int),
+        ("view_id", c_uint64),
+        ("ranking", POINTER(c_char_p)),
+        ("ranking_length", c_size_t),
+        ("stream", c_char_p),
+        ("is_granted", c_bool),
+        ("reason", c_int),
+        ("frames", POINTER(Frame)),
+        ("frame_count", c_size_t),
+    )
+
+
+class ViewerStatus(Structure):
+    _fields_ = (
+        ("is_connected", c_bool),
+        ("instant_count", c_uint64),
+        ("delivered_frame_count", c_uint64),
+        ("late_frame_count", c_uint64),
+        ("expired_frame_count", c_uint64),
+        ("overtaken_frame_count", c_uint64),
+        ("unranked_frame_count", c_uint64),
+        ("rank_order_frame_count", c_uint64),
+        ("unsynchronized_frame_count", c_uint64),
+        ("undecodable_frame_count", c_uint64),
+        ("malformed_frame_count", c_uint64),
+    )

@@ -1,0 +1,155 @@
+"""`viewcast camera --input` and `viewcast viewer` against a real gateway, with ffmpeg at both ends."""
+
+import socket
+import struct
+import subprocess
+
+from support import EXECUTABLE, SiteTestCase, hash_pictures, run_program
+
+from viewcast_tools.local_site import TIMEOUT_S, LocalSite, wait_until
+
+HEADER = struct.Struct("<IBBH")
+# Parameter sets only at the start, as some hardware encoders write them, and 3 slices per picture.
+ENCODER_OPTIONS = "-c:v libx264 -pix_fmt yuv420p -tune zerolatency -g 5 -x264-params slices=3 -flags +global_header"
+
+
+def parse_frames(data):
+    frames = []
+    while len(data) >= HEADER.size and len(data) >= (end := HEADER.size + HEADER.unpack_from(data)[0]):
+        frames.append((data[HEADER.size : end], bool(HEADER.unpack_from(data)[2])))
+        data = data[end:]
+    return frames
+
+
+class CommandTest(SiteTestCase):
+    def encode_video(self, name, source):
+        container, path = self.site.directory / f"{name}.mp4", self.site.directory / f"{name}.h264"
+        run_program("ffmpeg", "-f", "lavfi", "-i", source, "-frames:v", "40", *ENCODER_OPTIONS.split(), container)
+        stream = subprocess.check_output(["ffmpeg", "-v", "error", "-i", container, *["-c", "copy", "-f", "h264", "-"]])
+        units = stream.split(b"\0\0\1")[1:]
+        first_index = next(index for index, unit in enumerate(units) if unit[0] & 0x1F == 5)
+        units = units[:first_index] + [unit for unit in units[first_index:] if unit[0] & 0x1F not in (7, 8)]
+        path.write_bytes(b"".join(b"\0\0\1" + unit for unit in units))
+        return path
+
+    def start_viewer(self, *arguments, **options):
+        self.output_path = self.site.directory / "output"
+        self.output_path.touch()
+        arguments = ("--format", "framed", "--output", self.output_path, *arguments)
+        return self.site.start_client("viewer", "viewer-lobby", *arguments, **options)
+
+    def read_frames(self):
+        return parse_frames(self.output_path.read_bytes())
+
+    def wait_for_frames(self, viewer, source, frame_count):
+        """Waits for further frames whose last two slices occur in `source`."""
+        start = len(self.read_frames())
+
+        def count_frames():
+            slices = [payload.split(b"\0\0\0\1")[-2:] for payload, _ in self.read_frames()[start:]]
+            return sum(first in source and second in source for first, second in slices)
+
+        wait_until(lambda: count_frames() >= frame_count, viewer.read_log)
+
+    def test_ffmpeg_decodes_what_a_viewer_receives_across_view_changes(self):
+        sources = [self.encode_video("a", "testsrc2=size=320x240"), self.encode_video("b", "mandelbrot=size=256x144")]
+        camera_indices = {digest: index for index, path in enumerate(sources) for digest in hash_pictures(path)}
+        self.assertEqual(len(camera_indices), 80)
+        # Camera 0 loops over a file, and camera 1 reads a pipe that never ends.
+        self.site.start_client("camera", "camera-0", "--input", sources[0], "--loop")
+        repeater = self.site.start_process(
+            ["sh", "-c", 'while cat "$0"; do :; done', sources[1]], stdout=subprocess.PIPE
+        )
+        self.site.start_client("camera", "camera-1", "--input", "-", stdin=repeater.process.stdout)
+        viewer = self.start_viewer("--rankings-from-stdin", stdin=subprocess.PIPE, bufsize=0)
+
+        for index in (0, 1, 0):
+            viewer.process.stdin.write(f"studio/{index}\r\n".encode())
+            self.wait_for_frames(viewer, sources[index].read_bytes(), 12)
+        viewer.stop_process()
+
+        frames = self.read_frames()
+        received_path = self.site.directory / "received.h264"
+        received_path.write_bytes(b"".join(payload for payload, _ in frames))
+        # A picture that differs from the source's in any bit is a KeyError.
+        cameras = [camera_indices[digest] for digest in hash_pictures(received_path)]
+        self.assertEqual(len(cameras), len(frames))
+        self.assertRegex("".join(map(str, cameras)), "^0{12,}1{12,}0{12,}$")
+
+    def test_a_live_pipe_at_twice_the_rate_of_the_space_stays_decodable(self):
+        options = "-v error -re -f lavfi -i testsrc2=size=160x120:rate=60 -c:v libx264 -tune zerolatency -g 5 -f h264 -"
+        encoder = self.site.start_process(["ffmpeg", "-nostdin", *options.split()], stdout=subprocess.PIPE)
+        self.site.start_client("camera", "camera-0", "--input", "-", "--live", stdin=encoder.process.stdout)
+        path = self.site.directory / "received.h264"
+        viewer = self.site.start_client(
+            "viewer", "viewer-lobby", "--stream", "studio/0", "--output", path, "--frame-count", "20"
+        )
+        self.assertEqual(viewer.process.wait(TIMEOUT_S), 0)
+        self.assertEqual(len(hash_pictures(path)), 20)
+
+    def test_files_and_framed_input_arrive_unchanged(self):
+        payloads = [b"first", bytes(range(256)) * 1000]
+        paths = [self.site.directory / f"{index}.bin" for index in range(2)]
+        for path, payload in zip(paths, payloads, strict=True):
+            path.write_bytes(payload)
+        self.site.start_client("camera", "camera-0", "--format", "FILES", "--loop", "--input", *paths)
+        first_viewer = self.start_viewer("--stream", "studio/0")
+        wait_until(lambda: len(set(self.read_frames())) >= 2, first_viewer.read_log)
+        first_viewer.stop_process()
+        frames = self.read_frames()
+        self.assertEqual(set(frames), {(payload, True) for payload in payloads})
+
+        paths[0].write_bytes(HEADER.pack(3, 1, 1, 0) + b"key" + HEADER.pack(5, 1, 0, 0) + b"delta")
+        self.site.start_client("camera", "camera-1", "--format", "framed", "--loop", "--input", paths[0])
+        self.output_path.unlink()
+        second_viewer = self.start_viewer("--stream", "studio/1")
+        wait_until(lambda: len(set(self.read_frames())) >= 2, second_viewer.read_log)
+        self.assertEqual(set(self.read_frames()), {(b"key", True), (b"delta", False)})
+
+    def test_a_camera_exits_at_the_end_of_its_input(self):
+        camera = self.site.start_client("camera", "camera-0", "--input", self.encode_video("a", "testsrc2"))
+        self.assertEqual(camera.process.wait(TIMEOUT_S), 0)
+        self.assertIn("published 40 frames, skipped 0", camera.read_log())
+
+    def test_bad_input_exits_with_a_message_that_names_it(self):
+        self.encode_video("a", "testsrc2")
+        (self.site.directory / "empty").touch()
+        for arguments, message in [
+            (["camera", "camera-0", "--input", "a.mp4"], "a.mp4: the input does not begin with an H.264 start code"),
+            (["camera", "camera-0", "--input", "absent"], "absent: cannot open"),
+            (["camera", "camera-0", "--input", "empty", "--format", "framed", "--loop"], "empty: the input has no key"),
+            (["camera", "camera-0", "--input", "a.h264", "--live"], "a.h264: --live needs a pipe"),
+            (["camera", "viewer-lobby", "--input", "a.h264"], "needs a camera's credential"),
+            (["viewer", "viewer-lobby", "--stream", "studio"], "--stream: "),
+            (["viewer", "viewer-lobby"], "viewer needs --stream"),
+        ]:
+            with self.subTest(message):
+                client = self.site.start_client(*arguments)
+                self.assertEqual(client.process.wait(TIMEOUT_S), 2)
+                self.assertIn(message, client.read_log())
+
+    def test_clients_say_why_they_are_not_connected(self):
+        self.site.run_command("credential", "revoke", "space", "camera", "studio/0")
+        camera = self.site.start_client("camera", "camera-0", "--format", "files", "--loop", "--input", "gateway.toml")
+        camera.wait_for_log("refuses this credential")
+
+        other_site = self.enterContext(LocalSite(EXECUTABLE))
+        other_site.address = self.site.address
+        other_site.start_client("viewer", "viewer-lobby", "--stream", "studio/0").wait_for_log("another space")
+
+        self.site.address = self.bind_silent_socket()
+        viewer = self.site.start_client("viewer", "viewer-lobby", "--stream", "studio/0", "--timeout-s", "0.2")
+        self.assertEqual(viewer.process.wait(TIMEOUT_S), 1)
+        self.assertIn("no gateway answers", viewer.read_log())
+
+    def test_a_gateway_says_why_it_has_no_session_with_a_peer(self):
+        silent_address = self.bind_silent_socket()
+        peers = f'[[peers]]\naddresses = ["{silent_address}", "{self.site.address}"]\n'
+        gateway = self.enterContext(LocalSite(EXECUTABLE, extra_configuration=peers)).gateway
+        gateway.wait_for_log(f"{self.site.address}: its credential is foreign")
+        gateway.wait_for_log(f"{silent_address}: it does not answer")
+
+    def bind_silent_socket(self):
+        silent_socket = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        silent_socket.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{silent_socket.getsockname()[1]}"

@@ -1,0 +1,92 @@
+"""The installed product, away from the checkout and the build tree.
+
+The installation is a package made from the build tree and unpacked, or the prefix in VIEWCAST_PREFIX.
+"""
+
+import os
+import re
+import shutil
+import tempfile
+import unittest
+import urllib.request
+from pathlib import Path
+
+from deployment_guide import check_guide
+from support import DEADLINE_MS, EXECUTABLE, SOURCE_DIRECTORY, run_program
+
+from viewcast_tools.local_site import TIMEOUT_S, LocalSite
+
+
+class InstallationTest(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.directory = Path(cls.enterClassContext(tempfile.TemporaryDirectory(prefix="viewcast-package-")))
+        cls.package = None
+        if "VIEWCAST_PREFIX" in os.environ:
+            cls.prefix = Path(os.environ["VIEWCAST_PREFIX"])
+        else:
+            run_program("cpack", "--config", EXECUTABLE.parent / "CPackConfig.cmake", "-B", cls.directory)
+            [cls.package] = cls.directory.glob("*.deb")
+            run_program("dpkg", "-x", cls.package, cls.directory / "root")
+            cls.prefix = cls.directory / "root/usr"
+        cls.executable = cls.prefix / "bin/viewcast"
+        cls.examples = cls.prefix / "share/doc/viewcast/examples"
+        [library] = cls.prefix.rglob("libviewcast.so")
+        cls.environment = {
+            "PATH": os.environ["PATH"],
+            "LD_LIBRARY_PATH": str(library.parent),
+            "PKG_CONFIG_PATH": str(library.parent / "pkgconfig"),
+            "PYTHONPATH": str(cls.prefix / "lib/python3/dist-packages"),
+        }
+
+    def start_site(self, **options):
+        return self.enterContext(LocalSite(self.executable, 30, DEADLINE_MS, self.environment, **options))
+
+    def check_examples(self, publisher, viewer):
+        site = self.start_site()
+        site.start_process([*publisher, site.get_credential("camera-0"), site.address])
+        viewer_process = site.start_process([*viewer, site.get_credential("viewer-lobby"), site.address])
+        viewer_process.wait_for_log(r"(?s)(studio/0: \d+ bytes\n.*?){5}")
+
+    def test_the_deployment_guide_delivers_frames(self):
+        check_guide(self, self.executable, self.prefix / "lib/systemd/system/viewcast-gateway.service", {})
+
+    def test_the_package_depends_on_its_libraries_and_holds_no_build_path(self):
+        if self.package is None:
+            self.skipTest("VIEWCAST_PREFIX is set")
+        dependencies = run_program("dpkg-deb", "--field", self.package, "Depends").stdout
+        self.assertLessEqual({"adduser", "libc6", "libisal2", "libssl3"}, set(re.findall(r"[\w+.-]+", dependencies)))
+        self.assertNotIn("PATH", run_program("readelf", "--dynamic", self.executable).stdout)
+        for path in [*self.prefix.rglob("*.cmake"), *self.prefix.rglob("*.pc")]:
+            self.assertNotIn(str(SOURCE_DIRECTORY), path.read_text())
+
+    def test_the_gateway_serves_the_installed_pages(self):
+        site = self.start_site(extra_configuration='[http]\nlisten = "127.0.0.1:0"\n')
+        url = site.gateway.wait_for_log(r"serves (\S+)\n")[1].rstrip("/")
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        with opener.open(f"{url}/viewcast_core.wasm", timeout=TIMEOUT_S) as response:
+            self.assertEqual(response.read(), (self.prefix / "share/viewcast/web/viewcast_core.wasm").read_bytes())
+
+    def test_the_c_examples_build_with_pkg_config_and_run(self):
+        flags = run_program("pkg-config", "--cflags", "--libs", "viewcast", env=self.environment).stdout.split()
+        for name in ("publisher", "viewer"):
+            source = self.examples / f"{name}.c"
+            run_program("cc", "-std=c99", "-Wall", "-Wpedantic", "-Werror", source, *flags, "-o", self.directory / name)
+        self.check_examples([self.directory / "publisher"], [self.directory / "viewer"])
+
+    def test_the_cpp_examples_build_with_the_cmake_package_and_run(self):
+        build = self.directory / "examples"
+        run_program("cmake", "-S", self.examples, "-B", build, "-G", "Ninja", f"-DCMAKE_PREFIX_PATH={self.prefix}")
+        run_program("cmake", "--build", build)
+        self.check_examples([build / "example_publisher_cpp"], [build / "example_viewer_cpp"])
+
+    def test_the_python_examples_run(self):
+        self.check_examples(*(["/usr/bin/python3", self.examples / name] for name in ("publisher.py", "viewer.py")))
+
+    def test_pip_installs_the_bindings_with_their_types(self):
+        source = shutil.copytree(SOURCE_DIRECTORY / "bindings/python", self.directory / "bindings")
+        target = self.directory / "site-packages"
+        options = ["--no-index", "--no-build-isolation", "--no-cache-dir", "--target", target]
+        run_program("/usr/bin/python3", "-m", "pip", "install", *options, source)
+        self.assertTrue((target / "viewcast/py.typed").exists())
+        run_program("/usr/bin/python3", "-c", "import viewcast", env=self.environment | {"PYTHONPATH": str(target)})
