@@ -79,8 +79,8 @@ VIEWCAST_API void viewcast_publisher_destroy(viewcast_publisher* publisher);
 
 VIEWCAST_API int64_t viewcast_publisher_get_time_us(viewcast_publisher* publisher);
 
-/* Returns the time of the next capture: later than the tick of the previous call, and not in the past. Call it once per
- * frame, after capturing the previous one. Ticks continue while no gateway answers. */
+/* Returns the next tick: later than that of the previous call, and such that its capture is not in the past. Call it
+ * once per frame, after capturing the previous one. Ticks continue while no gateway answers. */
 VIEWCAST_API int64_t viewcast_publisher_take_tick_us(viewcast_publisher* publisher);
 
 /* Sleeps until time_us. */

@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "base/endpoint.h"
-#include "base/identifiers.h"
 #include "viewcast/viewcast.h"
 
 namespace viewcast {
@@ -23,7 +22,6 @@ struct ClientHost {
   std::function<TimePoint()> get_time;  // The process's monotonic clock, as passed to the Endpoint.
   DatagramSink* sink = nullptr;
   SecurityProvider* security = nullptr;
-  Identity identity;
   std::vector<SocketAddress> gateway_addresses;
   uint64_t seed = 0;                     // Differs from one start of the process to the next.
   size_t receive_buffer_size = 212'992;  // Of the socket. It limits how fast a gateway may send a burst.
