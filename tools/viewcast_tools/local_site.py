@@ -29,7 +29,8 @@ class LoggedProcess:
     def __init__(self, arguments: list[str | Path], log_path: Path, **options: Any) -> None:
         self.log_path = log_path
         with log_path.open("wb") as log:
-            self.process = subprocess.Popen(arguments, **{"stdout": log, "stderr": log} | options)
+            options.setdefault("stdout", log)
+            self.process = subprocess.Popen(arguments, stderr=log, **options)
 
     def read_log(self) -> str:
         return self.log_path.read_text(errors="replace")
