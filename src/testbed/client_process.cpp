@@ -29,7 +29,7 @@ constexpr Duration kMaxSleep = 100ms;
 constexpr Duration kViewChangeLimit = 500ms;
 // Keeps the client alive while the launcher reads its CPU time.
 constexpr Duration kExitDelay = 1s;
-constexpr int kRenderingNiceness = 10;
+constexpr int kCameraNiceness = 10;
 
 class ScenarioClient {
  public:
@@ -87,6 +87,9 @@ Duration read_cpu_time() {
 }  // namespace
 
 void run_scenario_camera(const ClientOptions& options, const PayloadSourceFactory& make_payload_source) {
+  // All cameras fire at the same tick, on cores that they share with the gateways. A gateway that waited for them would
+  // overflow a small socket buffer.
+  setpriority(PRIO_PROCESS, 0, std::max(getpriority(PRIO_PROCESS, 0), kCameraNiceness));
   const ScenarioClient client(options, Role::kCamera);
   const scenario::Scenario& scenario = client.get_scenario();
   const emulator::RunClock& clock = client.get_clock();
@@ -94,8 +97,7 @@ void run_scenario_camera(const ClientOptions& options, const PayloadSourceFactor
   if (!scenario.find_source_site(stream_name)) client.reject_identity();
   auto payload_source = make_payload_source ? make_payload_source(scenario, stream_name) : nullptr;
   const Publisher publisher(client.wait_for_connection_time(), scenario.stream.fps);
-  // All cameras render at the same tick, on cores that they share with the gateways, which must not wait for them.
-  if (payload_source) setpriority(PRIO_PROCESS, gettid(), kRenderingNiceness);
+
   workload::SyntheticCamera camera(
       scenario, stream_name, publisher.get_handle(),
       {.get_true_time = [&] { return clock.read_time(); },
