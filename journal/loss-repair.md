@@ -58,8 +58,6 @@ tuned.
   control packets, for 5 bytes each, and the test loses none.
 - **The measured loss ratio alone is not enough.** At 0.02% one stream sees a loss every 4 s, so an estimate over a few
   seconds is often 0. The model never assumes less than 1 / (5,000 + packets since the last loss).
-- **Two copies of every urgent value** were half of 630,000 peering messages in 10 s of `festival`, where control is not
-  scaled down with the streams. On paths with little loss, second copies now share 0.1% of the uplink.
 
 ## Not built: parity across frames
 

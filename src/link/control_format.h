@@ -11,6 +11,7 @@
 namespace viewcast {
 
 inline constexpr size_t kStateFragmentSize = 1100;
+inline constexpr uint8_t kMaxBaseDistance = 16;
 
 // Ends the chunks: the rest of the packet is filler.
 struct PaddingChunk {
@@ -39,8 +40,12 @@ struct StateChunk {
   FragmentId id;
   uint16_t fragment_count = 1;
   bool is_urgent = false;
+  // Unless 0, `bytes` is a delta (link/delta_codec.h) from the acknowledged value this many versions earlier.
+  uint8_t base_distance = 0;
   ByteSpan bytes;
-  static auto tie_fields(auto& self) { return std::tie(self.id, self.fragment_count, self.is_urgent, self.bytes); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.id, self.fragment_count, self.is_urgent, self.base_distance, self.bytes);
+  }
 };
 
 struct StateAckChunk {

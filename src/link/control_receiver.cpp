@@ -17,6 +17,7 @@ bool is_valid_fragment(const StateChunk& chunk) {
   if (chunk.id.index >= chunk.fragment_count || (chunk.fragment_count - 1) * kStateFragmentSize > kMaxStateSize) {
     return false;
   }
+  if (chunk.base_distance != 0 && chunk.fragment_count > 1) return false;
   const bool is_last = chunk.id.index + 1 == chunk.fragment_count;
   return is_last ? chunk.bytes.size() <= kStateFragmentSize : chunk.bytes.size() == kStateFragmentSize;
 }
@@ -28,8 +29,10 @@ std::optional<ByteSpan> ControlReceiver::receive_state(TimePoint now, const Stat
   if (chunk.id.version < state.version) return std::nullopt;
   const bool is_new = chunk.id.version > state.version;
   const size_t max_size = chunk.fragment_count * kStateFragmentSize;
-  if (!is_valid_fragment(chunk) || (is_new ? get_reassembly_bytes() + max_size > kMaxReassemblyBytes
-                                           : chunk.fragment_count != state.has_fragment.size())) {
+  bool is_valid = is_valid_fragment(chunk) && (is_new ? get_reassembly_bytes() + max_size <= kMaxReassemblyBytes
+                                                      : chunk.fragment_count == state.has_fragment.size());
+  if (is_valid && is_new && chunk.fragment_count == 1) is_valid = store_single_fragment(state, chunk);
+  if (!is_valid) {
     path_.get_context().statistics.count_drop(DropCause::kPacketMalformed);
     return std::nullopt;
   }
@@ -43,7 +46,7 @@ std::optional<ByteSpan> ControlReceiver::receive_state(TimePoint now, const Stat
   if (state.has_fragment[chunk.id.index]) return std::nullopt;
   state.has_fragment[chunk.id.index] = true;
   --state.missing_count;
-  if (chunk.fragment_count == 1) return chunk.bytes;
+  if (chunk.fragment_count == 1) return chunk.base_distance == 0 ? chunk.bytes : state.bases.at(state.version);
 
   const size_t offset = chunk.id.index * kStateFragmentSize;
   std::ranges::copy(chunk.bytes, state.value.begin() + offset);
@@ -51,6 +54,22 @@ std::optional<ByteSpan> ControlReceiver::receive_state(TimePoint now, const Stat
   if (state.missing_count > 0) return std::nullopt;
   completed_value_ = std::exchange(state.value, {});
   return completed_value_;
+}
+
+// Returns false if the chunk is a delta that cannot be decoded.
+bool ControlReceiver::store_single_fragment(State& state, const StateChunk& chunk) {
+  if (chunk.base_distance != 0) {
+    const auto base = state.bases.find(chunk.id.version - chunk.base_distance);
+    if (base == state.bases.end()) return false;
+    std::optional<ByteVector> value = path_.get_context().delta_codec.decode_delta(base->second, chunk.bytes);
+    if (!value) return false;
+    state.bases.erase(state.bases.begin(), base);  // The peer never returns to an older base.
+    state.bases.emplace(chunk.id.version, std::move(*value));
+  } else if (!path_.is_local()) {
+    state.bases.emplace(chunk.id.version, ByteVector(chunk.bytes.begin(), chunk.bytes.end()));
+  }
+  std::erase_if(state.bases, [&](const auto& base) { return chunk.id.version - base.first > kMaxBaseDistance; });
+  return true;
 }
 
 bool ControlReceiver::receive_event(const EventChunk& chunk) {

@@ -30,8 +30,10 @@ class ControlReceiver {
     size_t missing_count = 0;
     std::vector<bool> has_fragment;
     ByteVector value;
+    std::map<uint64_t, ByteVector> bases;  // Recent values of one fragment, by version.
   };
 
+  bool store_single_fragment(State& state, const StateChunk& chunk);
   void queue_ack(TimePoint now, const StateChunk& chunk);
   [[nodiscard]] size_t get_reassembly_bytes() const;
 

@@ -26,6 +26,10 @@ void ControlSender::set_state(TimePoint now, Topic topic, ByteSpan value, bool i
                                  state.fragments[0].send_count == 0;
   ++state.version;
   state.value.assign(value.begin(), value.end());
+  if (!path_.is_local() && value.size() <= kStateFragmentSize) state.bases.emplace(state.version, state.value);
+  std::erase_if(state.bases, [&](const auto& base) {
+    return base.first < state.base_version || base.first + kMaxBaseDistance < state.version;
+  });
   state.is_urgent = is_urgent || is_urgent_pending;
   state.fragments.assign(std::max<size_t>(1, divide_rounding_up(value.size(), kStateFragmentSize)), {});
   state.first_unacknowledged_index = 0;
@@ -49,6 +53,7 @@ void ControlSender::receive_ack(TimePoint now, const FragmentId& id) {
   const auto found = states_.find(id.topic);
   if (found == states_.end()) return;
   State& state = found->second;
+  if (id.index == 0 && state.bases.contains(id.version)) state.base_version = std::max(state.base_version, id.version);
   if (id.version != state.version || id.index >= state.fragments.size()) return;
   state.fragments[id.index].due_time = kNever;
   size_t& index = state.first_unacknowledged_index;
@@ -75,17 +80,25 @@ TimePoint ControlSender::write_fragments(TimePoint now, Topic topic, State& stat
     Transmission& fragment = state.fragments[index];
     if (fragment.due_time <= now) {
       const ByteSpan rest = ByteSpan(state.value).subspan(index * kStateFragmentSize);
-      const ByteSpan bytes = rest.first(std::min(rest.size(), kStateFragmentSize));
+      const std::optional<ByteVector> delta = encode_delta(state);
+      const ByteSpan bytes = delta ? *delta : rest.first(std::min(rest.size(), kStateFragmentSize));
       if (fragment.send_count++ == 0) fragment.copy_count = state.is_urgent ? choose_copy_count(now, bytes.size()) : 1;
       writer.add_chunk(StateChunk{.id = {topic, state.version, static_cast<uint16_t>(index)},
                                   .fragment_count = static_cast<uint16_t>(state.fragments.size()),
                                   .is_urgent = state.is_urgent,
+                                  .base_distance = static_cast<uint8_t>(delta ? state.version - state.base_version : 0),
                                   .bytes = bytes});
       fragment.due_time = now + get_resend_delay(state.is_urgent, fragment);
     }
     next_time = std::min(next_time, fragment.due_time);
   }
   return next_time;
+}
+
+std::optional<ByteVector> ControlSender::encode_delta(const State& state) {
+  const auto base = state.bases.find(state.base_version);
+  if (base == state.bases.end() || state.fragments.size() > 1) return std::nullopt;
+  return path_.get_context().delta_codec.encode_delta(base->second, state.value);
 }
 
 TimePoint ControlSender::write_events(TimePoint now, ControlWriter& writer) {

@@ -2,7 +2,8 @@
 //
 // Only the newest value of a topic is kept. Each of its fragments is repeated until it is acknowledged, independently
 // of every other fragment, so a loss delays nothing else. Urgent values and events are sent several times at once,
-// more often the lossier the path is. Where loss is rare, second copies share a small budget.
+// more often the lossier the path is. Where loss is rare, second copies share a small budget. Between sites a
+// value of one fragment travels as a delta from the newest one that the peer has acknowledged.
 #pragma once
 
 #include <deque>
@@ -42,6 +43,8 @@ class ControlSender {
     bool is_urgent = false;
     std::vector<Transmission> fragments;
     size_t first_unacknowledged_index = 0;
+    std::map<uint64_t, ByteVector> bases;  // Recent values of one fragment, by version.
+    uint64_t base_version = 0;             // The newest of them that was acknowledged.
   };
   struct Event {
     Topic topic;
@@ -51,6 +54,7 @@ class ControlSender {
   };
 
   TimePoint write_fragments(TimePoint now, Topic topic, State& state, ControlWriter& writer);
+  std::optional<ByteVector> encode_delta(const State& state);
   TimePoint write_events(TimePoint now, ControlWriter& writer);
   uint32_t choose_copy_count(TimePoint now, size_t chunk_size);
   [[nodiscard]] Duration get_resend_delay(bool is_urgent, const Transmission& transmission) const;

@@ -7,6 +7,7 @@
 #include "capacity/capacity_controller.h"
 #include "link/byte_budget.h"
 #include "link/control_format.h"
+#include "link/delta_codec.h"
 #include "link/frame_store.h"
 #include "session/session_table.h"
 
@@ -27,6 +28,7 @@ struct LinkContext {
   // For the second copies of urgent values on paths that show little loss.
   ByteBudget copy_budget{0};
   TimePoint copy_budget_time = kDistantPast;
+  DeltaCodec delta_codec;
 };
 
 class PeerPath {

@@ -65,6 +65,32 @@ TEST_F(ControlChannelTest, NeverMixesOrReordersVersions) {
   EXPECT_EQ(last_version, 200);
 }
 
+TEST_F(ControlChannelTest, SmallChangesTravelAsDeltasAndArriveExactly) {
+  connect_pair({.mbps = 100, .delay_ms = 40, .loss_percent = 10, .reorder_percent = 20});
+  const auto get_control_bytes = [&] {
+    return sender.transport.get_statistics().get_sent_bytes(TrafficKind::kControl);
+  };
+  const uint64_t initial_bytes = get_control_bytes();
+  Random random(1);
+  std::vector<ByteVector> values = {make_value(1100, 1)};
+  for (int step = 0; step < 1000; ++step) {
+    ByteVector value = values.back();
+    value.resize(step % 200 == 199 ? 1101 : 1100 - (step % 2));
+    ++value[random.draw_index(1000)];
+    set_state(Topic::kForestAdvert, values.emplace_back(std::move(value)), false);
+    run_for(step % 100 < 20 ? 1ms : 200ms);  // The quick changes outrun every acknowledged base.
+  }
+  run_for(3s);
+  auto next = values.begin();
+  for (const TestNode::Message& message : receiver.messages) {
+    next = std::find(next, values.end(), message.bytes);
+    ASSERT_NE(next++, values.end());
+  }
+  EXPECT_EQ(next, values.end());
+  EXPECT_EQ(receiver.transport.get_statistics().get_drop_count(DropCause::kPacketMalformed), 0);
+  EXPECT_LT(get_control_bytes() - initial_bytes, 1000 * 1100 / 2);
+}
+
 TEST_F(ControlChannelTest, AnUrgentValueSurvivesALossWithoutARoundTrip) {
   connect_pair();
   drop_next_packet();

@@ -4,6 +4,8 @@
 #include <numeric>
 
 #include "base/random.h"
+#include "link/control_format.h"
+#include "link/delta_codec.h"
 #include "link/erasure_code.h"
 #include "link/frame_store.h"
 #include "link/repair_model.h"
@@ -97,6 +99,17 @@ TEST(SegmentLayoutTest, RejectsADescriptionThatDoesNotMatchItsSymbols) {
   EXPECT_FALSE(is_accepted({{.size = 2500}, 1, 2500}, 3));
   EXPECT_FALSE(is_accepted({{.size = 2500}, UINT32_MAX - 10, 2500}, 3));
   EXPECT_FALSE(is_accepted({{.size = kMaxFrameSize + 1}, 0, 2500}, 3));
+}
+
+TEST(DeltaCodecTest, RejectsTruncatedAndOversizedDeltas) {
+  DeltaCodec codec;
+  const ByteVector base(100, 1);
+  const ByteVector value(kStateFragmentSize, 1);
+  const ByteVector delta = codec.encode_delta(base, value).value();
+  EXPECT_FALSE(codec.decode_delta(base, ByteSpan(delta).first(delta.size() - 1)));
+  EXPECT_FALSE(codec.decode_delta(base, codec.encode_delta(base, ByteVector(kStateFragmentSize + 1, 1)).value()));
+  EXPECT_EQ(codec.decode_delta(base, delta), value);
+  EXPECT_FALSE(codec.encode_delta(base, get_expected_bytes({.size = 500})));
 }
 
 TEST(FrameStoreTest, AFullCacheEvictsTheOldestFrame) {
