@@ -13,7 +13,10 @@ from viewcast_tools.local_site import LocalSite
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 # Frames a second and frames in flight.
 LATENCY_LOAD = (30, 1)
-THROUGHPUT_LOAD = (1000, 4)
+THROUGHPUT_WINDOW = 4
+# A space runs at 1,000 frames a second at most, and a gateway admits 3.6 Gbps to a new viewer.
+MAX_FRAMES_PER_SECOND = 1000
+MAX_BYTES_PER_SECOND = 400_000_000
 
 
 def measure_latencies_us(build: Path, mode: str, size: int, load: tuple[int, int], duration_s: int) -> list[int]:
@@ -35,18 +38,19 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build-directory", type=Path, default=SOURCE_DIRECTORY / "build")
     parser.add_argument("--modes", nargs="+", default=["c", "cpp", "python", "python-busy"])
-    parser.add_argument("--sizes", nargs="+", type=int, default=[1000, 1_000_000])
+    parser.add_argument("--sizes", nargs="+", type=int, default=[1000, 1_000_000, 8_000_000])
     parser.add_argument("--repeat-count", type=int, default=3)
-    parser.add_argument("--duration-s", type=int, default=2)
+    parser.add_argument("--duration-s", type=int, default=1)
     options = parser.parse_args()
     build = options.build_directory.resolve()
     print("| Frame, bytes | SDK | Median latency, ms | Frames a second | Mbps |\n| --- | --- | --- | --- | --- |")
     for size in options.sizes:
+        throughput_load = (min(MAX_FRAMES_PER_SECOND, MAX_BYTES_PER_SECOND // size), THROUGHPUT_WINDOW)
         latencies_ms, rates = defaultdict(list), defaultdict(list)
         for mode in options.modes * options.repeat_count:
             latencies_us = measure_latencies_us(build, mode, size, LATENCY_LOAD, options.duration_s)
             latencies_ms[mode].append(statistics.median(latencies_us) / 1000)
-            frame_count = len(measure_latencies_us(build, mode, size, THROUGHPUT_LOAD, options.duration_s))
+            frame_count = len(measure_latencies_us(build, mode, size, throughput_load, options.duration_s))
             rates[mode].append(frame_count / options.duration_s)
         for mode in options.modes:
             columns = [format_spread(latencies_ms[mode], 2), format_spread(rates[mode], 0)]
