@@ -46,6 +46,11 @@ Figures below are from the tests' virtual network unless they name a scenario.
 Searching every 100 ms took 11% of the simulator's CPU at rate_scale 0.1. Searches are now skipped while the error is
 usual; the replay takes 3.5% in `rehearsal` at full rate.
 
+## Real processes
+
+With the same commit, `view_quality` on the testbed and in the simulator was 0.998 and 0.998 on `ample` (no refusal),
+0.883 and 0.887 on `spin_storm`, and 0.808 and 0.812 on `bad_links`.
+
 ## What is left
 
 On uplinks that follow public throughput traces (74 steps in 30 s), `view_quality` was 0.826 against a bound of 0.863.

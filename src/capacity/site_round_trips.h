@@ -15,7 +15,7 @@ class SiteRoundTrips {
  public:
   void record_round_trip(TimePoint now, SiteId site, Duration round_trip_time) {
     Entry& entry = entries_[site];
-    if (round_trip_time <= entry.round_trip_time + kTolerance || now - entry.time > kLifetime) {
+    if (round_trip_time <= entry.round_trip_time + kTolerance || now - entry.time > kReplacementAge) {
       entry = {.round_trip_time = round_trip_time, .time = now};
     }
   }
@@ -27,7 +27,9 @@ class SiteRoundTrips {
   }
 
  private:
-  static constexpr Duration kLifetime = 3s;
+  // A longer round trip replaces one that no session confirms any more. Without sessions, an entry outlasts a restart.
+  static constexpr Duration kReplacementAge = 3s;
+  static constexpr Duration kLifetime = 10s;
   static constexpr Duration kTolerance = 2ms;
   // Both uplinks' paced backlogs stay below it.
   static constexpr Duration kMaxInflation = 22ms;

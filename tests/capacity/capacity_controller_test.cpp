@@ -104,8 +104,7 @@ TEST(CapacityControllerTest, TheAllowanceStartsExactlyAtTheNextSendTime) {
   controller.seed_path(kNow, path, BitRate::from_mbps(1000), 0);
   uint64_t packet_number = 0;
   size_t byte_count = 0;
-  int train_count = 0;
-  for (TimePoint now = kNow; now < kNow + 1s; ++train_count) {
+  for (TimePoint now = kNow; now < kNow + 1s;) {
     byte_count += send_allowance(controller, now, path, packet_number);
     now = controller.get_next_send_time(now, path);
     ASSERT_EQ(controller.get_send_allowance(now - 1us, path), 0U);
