@@ -47,3 +47,11 @@ during a storm. Asking for key frames sooner or more often gained nothing, which
 frames cause as many losses as they repair.
 
 The camera's limit (a burst of 4, then 1 in 6, at least 2 apart) keeps any 60 frames under a third key frames.
+
+## Key-frame requests, from the gateway's side
+
+Gateways first dropped a request for a stream that the viewer did not rank. The request travels in the same packet as the
+view and is read first, so each join waited 100 ms for the repeat: removing the check took the median switch on
+`interframe` from 447 to about 375 ms. On four seeds with a base of 0.760, these gained nothing beyond the noise of 0.005: a
+request by the sender that drops a frame (0.763), and starting a new child at the cached key frame (0.754). Three times the
+priority for key frames lost 2.7 points, and 10% of uplink headroom 1.3.
