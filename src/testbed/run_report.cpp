@@ -95,8 +95,10 @@ std::string format_run_report_text(const RunReport& report) {
   double max_cpu_cores = 0;
   double max_memory_mb = 0;
   double max_control_kbps = 0;
+  uint64_t socket_drop_count = 0;
   for (const GatewayReport& gateway : report.gateways) {
     gateway_cpu_cores += gateway.cpu_cores;
+    socket_drop_count += parse_statistics(gateway).value(Json::json_pointer("/drops/socket_receive"), uint64_t{0});
     max_cpu_cores = std::max(max_cpu_cores, gateway.cpu_cores);
     max_memory_mb = std::max(max_memory_mb, get_peak_memory_mb(gateway));
     max_control_kbps = std::max(max_control_kbps, get_control_kbps(gateway));
@@ -108,6 +110,10 @@ std::string format_run_report_text(const RunReport& report) {
   text += fmt::format("{:<32}{:.2f} cores, {:.0f} MB, {:.0f} kbit/s of control to other sites\n", "maximum per gateway",
                       max_cpu_cores, max_memory_mb, max_control_kbps);
   if (report.emulator) text += format_emulator_text(*report.emulator, report.duration_s);
+  if (socket_drop_count > 0 && report.has_small_socket_buffers) {
+    text += fmt::format("WARNING: the gateways' sockets overflowed {} times. Raise net.core.rmem_max to {}.\n",
+                        socket_drop_count, kRecommendedSocketBufferSize);
+  }
   for (const std::string& failure : report.failures) text += fmt::format("FAILURE: {}\n", failure);
   return text;
 }

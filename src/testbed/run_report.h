@@ -11,6 +11,7 @@
 namespace viewcast::testbed {
 
 inline constexpr int kReportVersion = 1;
+inline constexpr size_t kRecommendedSocketBufferSize = 4 << 20;
 
 struct GatewayReport {
   std::string name;
@@ -29,6 +30,7 @@ struct RunReport {
   double viewer_cpu_cores = 0;
   double launcher_cpu_cores = 0;  // Includes the emulator.
   size_t available_core_count = 0;
+  bool has_small_socket_buffers = false;
   Duration start_time{};  // Time 0 on CLOCK_MONOTONIC, for a client that the launcher did not start.
   std::optional<emulator::EmulatorReport> emulator;
   std::optional<ClockReport> clock;  // For a run on several machines.

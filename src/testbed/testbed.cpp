@@ -1,6 +1,7 @@
 #include "testbed/testbed.h"
 
 #include <fmt/core.h>
+#include <netinet/in.h>
 #include <sched.h>
 #include <sys/resource.h>
 
@@ -8,6 +9,7 @@
 
 #include "base/read_file.h"
 #include "runtime/process_clock.h"
+#include "runtime/udp_socket.h"
 #include "scenario/scenario_file.h"
 #include "testbed/supervisor.h"
 
@@ -102,6 +104,9 @@ RunReport run_testbed(const scenario::Scenario& scenario, const TestbedOptions& 
   if (alignment) report.clock = alignment->stop();
   report.start_time = clock.get_start_time();
   report.available_core_count = count_available_cores();
+  report.has_small_socket_buffers =
+      UdpSocket({.listen_address = SocketAddress::from_ipv4(INADDR_LOOPBACK, 0)}).get_receive_buffer_size() <
+      kRecommendedSocketBufferSize;
   scenario::write_text_file(directory / "testbed.json", format_run_report_json(scenario, report));
   return report;
 }

@@ -1,0 +1,57 @@
+# Running the testbed on many machines
+
+## Problem
+
+The promises compare a camera's time with a viewer's to within milliseconds, the machines' wall clocks agreed only within
+tens of milliseconds, and one test steps a wall clock on purpose.
+
+## Options for a common time
+
+| option | verdict |
+| --- | --- |
+| Trust the wall clocks | The error is as large as the 33 ms window |
+| Correct the histories when merging | Views and events would still happen at the wrong times |
+| **Take time 0 from one machine by probes before the run, then use the monotonic clock** | Chosen. The strict bound is half the least round trip: about 1 ms a machine |
+
+Tolerances between two clients came to 3 to 6 ms, and 9 ms where drift had to be measured over 260 ms paths. No run
+needed the allowance.
+
+The first version did not tell runs apart. A launcher that started while the previous run's reference was still alive
+aligned to that one, 25 s off. The merge showed a tolerance of 50 s, which is how it was found. Probes now carry the start
+time.
+
+## The emulator on several machines
+
+Every machine has a socket for every gateway, on the same port numbers. The sender's emulator applies the uplink and the
+link and forwards to the receiver's, which applies the downlink. That keeps one owner for each queue, and needed only two
+flags in the forwarding decision.
+
+## Results that surprised
+
+- Full rate worked at once on 24 machines (0.870, against 0.867 on one), although the tunnels cost about a core.
+- Packing sites failed: 128 sites at two per 4-core machine scored 0.35 with 100 violations, and 256 at four per machine
+  0.01. With 4 cores for each site they scored 0.61 (the simulator: 0.62) and 0.51. The processes' own CPU time was only
+  half of the machine in the failed runs, so the tunnels' cost per packet is the likely rest. The build also changed
+  between the two attempts.
+- Overloaded machines break more than timing. In every starved run some frames were late or out of synchronization, so
+  clock offsets that are measured through long scheduling delays are not yet safe.
+- The festival on one machine was tried at `rate_scale` 0.02 on 10 cores, and at 0.1 and 0.05 on a share of 10 and 21 of
+  32 busy cores. Quality was 0.00, 0.00 and 0.04. It was not tried on an idle machine.
+
+## Small socket buffers
+
+Twenty `gateway_crash` runs from generator seeds 101 to 120, at full rate on 8-core machines, had no violation. Sixteen
+scored 0.77 to 0.87; the two below 0.84 were those in which the emulator fell behind. The other four ran with
+`net.core.rmem_max` at 212,992 and scored 0.43 to 0.75: all 80 cameras fire at one tick, the gateways wait for a core, and
+their sockets overflow. One 16 s run of each remedy, on different machines:
+
+| clients' scheduling | datagram trains dropped at gateways | `view_quality` |
+| --- | --- | --- |
+| default | 49,816 | 0.660 |
+| `SCHED_BATCH` | 33,672 | 0.720 |
+| niceness 10 | 15,570 | 0.795 |
+| both | 12,999 | 0.804 |
+| **niceness 10 for cameras only** | not recorded | 0.762 (0.862 with 4 MiB buffers) |
+
+Viewers keep their priority because they hold the deadlines. Several `SO_REUSEPORT` sockets for one gateway would multiply
+the buffer without root, and were not tried.
