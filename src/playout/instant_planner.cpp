@@ -119,6 +119,8 @@ InstantPlan find_best_plan(const PlanRequest& request, Completion max_completion
       if (!anchor.has_frame) continue;
       select_frames(slots, anchor);
       InstantPlan plan = build_plan(slots, request.now, completion);
+      if (!plan.is_complete && completion != Completion::kOptional)
+        plan = build_plan(slots, request.now, Completion::kOptional);
       plan.view_id = view.id;
       const bool does_every_frame_fit = plan.unsynchronized.empty();
       if (is_better_plan(plan, best, request)) best = std::move(plan);

@@ -53,9 +53,15 @@ std::optional<Playout::Tick> Playout::find_oldest_tick() const {
 
 TimePoint Playout::get_completion_time(const Tick& tick) const {
   if (views_.get_acknowledged_id() < views_.get_latest_view().id) return kNever;
+  // While the latest view has no frame at all, the view in effect is what the application shows.
+  const bool has_ranked_frame = std::ranges::any_of(
+      live_tracks_, [](const StreamTrack* track) { return track->is_ranked() && has_frame_before(*track, kNever); });
+  const std::span<const StreamId> shown_streams =
+      has_ranked_frame ? std::span<const StreamId>() : views_.get_effective_ranking();
   TimePoint time = kDistantPast;
   for (const StreamTrack* track : live_tracks_) {
-    if (!track->is_ranked() || has_frame_before(*track, tick.end)) continue;
+    const bool is_awaited = track->is_ranked() || std::ranges::count(shown_streams, track->get_stream()) > 0;
+    if (!is_awaited || has_frame_before(*track, tick.end)) continue;
     time = std::max(time, track->get_wait_limit(tick.end, period_));
   }
   return time;
@@ -90,6 +96,10 @@ PlanRequest Playout::make_plan_request(TimePoint now, const Tick& tick) const {
   } else if (unanswered != nullptr && now >= unanswered->send_time + kViewCompletionAge) {
     request.completion = Completion::kPreferred;
     request.min_complete_view_id = unanswered->view_id;
+  } else if (tick.start > recovered_time_ + (kMaxConsecutiveAbsences + 1) * period_) {
+    // The streams that still flow may stop too, and then no later instant can prove recovery.
+    request.completion = Completion::kPreferred;
+    request.min_complete_view_id = views_.get_latest_view().id;
   }
   return request;
 }

@@ -140,6 +140,17 @@ TEST_F(PlayoutTest, RefusesAStreamOnlyWhenItsAbsenceAllowanceIsUsedUp) {
   EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
 }
 
+TEST_F(PlayoutTest, RefusesAMissingLowestRankAtItsThirdAbsence) {
+  request_view(0ms, "AB");
+  send_frames("A", {.end_tick = 23});
+  send_frames("B", {.end_tick = 20});
+  run_until(get_tick_time(22) + 280ms);
+  EXPECT_THAT(get_refusals(), IsEmpty());
+  run_until(get_tick_time(22) + 290ms);
+  EXPECT_THAT(get_instants(20, 23), Each("A"));
+  EXPECT_THAT(get_refusals(), ElementsAre("B unreachable"));
+}
+
 TEST_F(PlayoutTest, WaitsForARepairedFrameThatItsSuccessorOvertook) {
   request_view(0ms, "AB");
   send_frames("B", {.end_tick = 30});
@@ -222,6 +233,16 @@ TEST_F(PlayoutTest, WidensTheDeadlineMarginOfLocalStreamsOnASlowLastHop) {
   send_frames("x", {.first_tick = 1, .end_tick = 2, .latency = 293ms});
   run_until(get_tick_time(7));
   EXPECT_THAT(get_instants(0, 2), ElementsAre("x", ""));
+}
+
+TEST_F(PlayoutTest, KeepsThePreviousViewCompleteWhileTheNewOneIsRefused) {
+  request_view(0ms, "xA");
+  send_frames("x", {.end_tick = 40, .latency = 5ms});
+  send_frames("A", {.end_tick = 40});
+  request_view(1000ms, "B");
+  schedule_state(TimePoint(1010ms), get_stream('B'), StreamState::kNoBandwidth);
+  run_until(get_tick_time(41));
+  EXPECT_THAT(get_instants(0, 40), Each("xA"));
 }
 
 TEST_F(PlayoutTest, RefusesAViewAtOnceWhenAllItsStreamsAreRefused) {
