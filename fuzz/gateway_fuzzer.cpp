@@ -11,7 +11,8 @@ void run_input(ByteSpan input) {
   GatewayNetwork network;
   GatewayNode& node = network.start_gateway(0, make_config(0));
   const std::array<ScriptedPeer*, 4> peers = {
-      &network.connect_peer(node, {.site_name = "site0", .index = 1}), &network.connect_peer(node, {.site_name = "site1"}),
+      &network.connect_peer(node, {.site_name = "site0", .index = 1}),
+      &network.connect_peer(node, {.site_name = "site1"}),
       &network.connect_peer(node, {.role = Role::kCamera, .site_name = "site0"}),
       &network.connect_peer(node, {.role = Role::kViewer, .site_name = "site0", .viewer_name = "viewer"})};
   peers[1]->send_state(Topic::kGatewayRole, GatewayRole{.is_active = true, .term = 1});

@@ -28,7 +28,7 @@ flags in the forwarding decision.
 
 ## Results that surprised
 
-- Full rate worked at once on 24 machines (0.870, against 0.867 on one), although the tunnels cost about a core.
+- Full rate worked at once on 24 machines (0.870, against 0.867 on one), although the tunnels cost over a core.
 - Packing sites failed: 128 sites at two per 4-core machine scored 0.35 with 100 violations, and 256 at four per machine
   0.01. With 4 cores for each site they scored 0.61 (the simulator: 0.62) and 0.51. The processes' own CPU time was only
   half of the machine in the failed runs, so the tunnels' cost per packet is the likely rest. The build also changed

@@ -39,7 +39,9 @@ void CameraService::report_cameras(TimePoint now) {
 
 void CameraService::advance(TimePoint now, bool is_sibling_unheard) {
   if (!is_sibling_unheard || !context_.is_serving() || !renewal_timer_.poll_expiry(now)) return;
-  const auto is_heard = [&](PeerId peer) { return now < context_.transport.get_last_receive_time(peer) + kHeartbeatTimeout; };
+  const auto is_heard = [&](PeerId peer) {
+    return now < context_.transport.get_last_receive_time(peer) + kHeartbeatTimeout;
+  };
   for (const auto& [camera_index, camera] : cameras_) {
     if (std::ranges::none_of(camera.sessions, is_heard)) continue;
     context_.forest->set_camera_connected(now, {.site = context_.site, .camera_index = camera_index}, true);

@@ -79,7 +79,8 @@ void Election::restart_after_stall() {
 }
 
 bool Election::is_any_sibling_unheard() const {
-  return std::ranges::count_if(std::views::values(siblings_), &Sibling::is_alive) + 1 < static_cast<ptrdiff_t>(gateway_count_);
+  return std::ranges::count_if(std::views::values(siblings_), &Sibling::is_alive) + 1 <
+         static_cast<ptrdiff_t>(gateway_count_);
 }
 
 bool Election::is_outranked() const {

@@ -102,8 +102,8 @@ TEST(GatewayFileTest, ErrorNamesFileFieldAndValue) {
   for (const Case& test_case : cases) {
     std::string text = read_manual_example();
     text.replace(text.find(test_case.original), test_case.original.size(), test_case.replacement);
-    EXPECT_THAT([&] { parse_text(text); },
-                ThrowsMessage<InputError>(testing::AllOf(HasSubstr("nyc.toml"), HasSubstr(test_case.expected_message))));
+    EXPECT_THAT([&] { parse_text(text); }, ThrowsMessage<InputError>(testing::AllOf(
+                                               HasSubstr("nyc.toml"), HasSubstr(test_case.expected_message))));
   }
 }
 

@@ -58,7 +58,8 @@ TEST_F(ClientServiceTest, RetainedStreamFlowsUntilTheViewDropsIt) {
 TEST_F(ClientServiceTest, StandbyAcknowledgesAViewWithoutStreamStates) {
   network.start_gateway(1, make_config(1, 0, 2));
   const GatewayNode& standby = network.start_gateway(1, make_config(1, 1, 2));
-  ScriptedPeer& client = network.connect_peer(standby, {.role = Role::kViewer, .site_name = "site1", .viewer_name = "a"});
+  ScriptedPeer& client =
+      network.connect_peer(standby, {.role = Role::kViewer, .site_name = "site1", .viewer_name = "a"});
   client.send_state(Topic::kViewRequest, ViewRequest{.view_id = 7, .ranking = {stream}});
   network.run_for(3ms);
   EXPECT_FALSE(client.find_message<GatewayRole>(Topic::kGatewayRole).value().is_active);

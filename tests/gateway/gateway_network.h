@@ -2,8 +2,8 @@
 // can send what no client library would. Each node has its own clock offset.
 #pragma once
 
-#include <functional>
 #include <fmt/core.h>
+#include <functional>
 
 #include <algorithm>
 #include <map>
@@ -20,7 +20,8 @@ namespace viewcast::gateway_test {
 
 // The address of node `node_index` of site `site_index`. Gateways take the first node indexes.
 constexpr SocketAddress make_address(size_t site_index, size_t node_index) {
-  return SocketAddress::from_ipv4(0x0A000000 + static_cast<uint32_t>(site_index), static_cast<uint16_t>(node_index + 1));
+  return SocketAddress::from_ipv4(0x0A000000 + static_cast<uint32_t>(site_index),
+                                  static_cast<uint16_t>(node_index + 1));
 }
 
 inline std::string make_site_name(size_t site_index) {
@@ -33,11 +34,13 @@ inline StreamId make_stream(size_t site_index, uint16_t camera_index) {
 
 // A site with public addresses, one camera and no peers.
 inline GatewayConfig make_config(size_t site_index, uint16_t gateway_index = 0, size_t gateway_count = 1) {
-  GatewayConfig config{.layout = {.site_name = make_site_name(site_index), .cameras = {{.horizontal_fov_radians = 1, .vertical_fov_radians = 1}}},
+  GatewayConfig config{.layout = {.site_name = make_site_name(site_index),
+                                  .cameras = {{.horizontal_fov_radians = 1, .vertical_fov_radians = 1}}},
                        .gateway_index = gateway_index,
                        .uplink_capacity = BitRate::from_mbps(20),
                        .downlink_capacity = BitRate::from_mbps(20)};
-  for (size_t index = 0; index < gateway_count; ++index) config.site_gateways.push_back(make_address(site_index, index));
+  for (size_t index = 0; index < gateway_count; ++index)
+    config.site_gateways.push_back(make_address(site_index, index));
   config.public_addresses = config.site_gateways;
   return config;
 }
@@ -79,7 +82,8 @@ struct GatewayNode final : Node {
 struct ScriptedPeer final : Node, TransportListener {
   ScriptedPeer(const SocketAddress& node_address, const Identity& identity, uint64_t seed)
       : Node(node_address, identity, seed * 7919ms),
-        transport({BitRate::from_mbps(20), BitRate::from_mbps(20), std::nullopt, 300ms, seed}, *security, *this, *this) {}
+        transport({BitRate::from_mbps(20), BitRate::from_mbps(20), std::nullopt, 300ms, seed}, *security, *this,
+                  *this) {}
 
   Endpoint& get_endpoint() override { return transport; }
 

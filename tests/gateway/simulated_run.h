@@ -16,7 +16,8 @@ namespace viewcast::gateway_test {
 // Sites a, b and c in a line, so that b relays between the viewers of a and c. b's viewer watches both.
 inline scenario::Scenario make_relay_scenario() {
   scenario::Scenario scenario = scenario::make_mesh_scenario(3);
-  std::erase_if(scenario.links, [](const scenario::Link& link) { return link.site_indexes == std::array<size_t, 2>{0, 2}; });
+  std::erase_if(scenario.links,
+                [](const scenario::Link& link) { return link.site_indexes == std::array<size_t, 2>{0, 2}; });
   scenario::add_viewer(scenario, 0, {"c/0", "b/0", "a/1"});
   scenario::add_viewer(scenario, 1, {"a/0", "c/0"});
   scenario::add_viewer(scenario, 2, {"a/0", "a/1", "b/0"});
