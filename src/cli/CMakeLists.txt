@@ -10,6 +10,7 @@ target_link_libraries(viewcast PRIVATE
   viewcast_space
   viewcast_doctor
   viewcast_stream_io
+  viewcast_calibration
 
   viewcast_checker
 
