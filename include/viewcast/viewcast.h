@@ -105,7 +105,7 @@ typedef struct viewcast_viewer viewcast_viewer;
 
 typedef struct viewcast_viewer_options {
   viewcast_connection_options connection;
-  /* How viewcast_viewer_set_pose ranks streams. NULL selects the library's default; "contribution" is the reference
+  /* How viewcast_viewer_set_pose ranks streams. NULL selects "coverage"; "contribution" is the reference
    * formula. */
   const char* ranker;
 } viewcast_viewer_options;

@@ -1,1 +1,3 @@
 viewcast_add_module(view DEPENDS viewcast_wire)
+# Lets the loops over surface samples vectorize.
+target_compile_options(viewcast_view PRIVATE -fno-math-errno -fno-trapping-math)

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <memory>
+#include <span>
 #include <string_view>
 #include <vector>
 
@@ -22,11 +23,13 @@ class Ranker {
  public:
   virtual ~Ranker() = default;
   virtual void set_layout(const SpaceLayout& layout) = 0;
+  // The ranking that the viewer has requested. A ranker may prefer its streams, since each change costs a join.
+  virtual void set_current_ranking(std::span<const StreamId> /*ranking*/) {}
   // At most viewpoint.max_stream_count distinct streams, best first.
   virtual std::vector<StreamId> rank_streams(const Viewpoint& viewpoint) = 0;
 };
 
-// An empty name selects the default. Returns null for an unknown name.
+// "contribution" or "coverage"; an empty name selects "coverage". Returns null for an unknown name.
 std::unique_ptr<Ranker> create_ranker(std::string_view name);
 
 }  // namespace viewcast

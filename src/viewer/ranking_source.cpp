@@ -84,6 +84,7 @@ std::optional<std::string> RankingSource::set_stream_names(std::span<const std::
   }
   for (const std::string_view name : stream_names) record_site_name(name.substr(0, name.find('/')));
   ranking_ = std::move(ranking);
+  ranker_->set_current_ranking(ranking_);
   predicted_.clear();
   viewpoint_.reset();
   return std::nullopt;
@@ -123,6 +124,7 @@ std::string RankingSource::get_stream_name(StreamId stream) const {
 void RankingSource::rank_viewpoint(TimePoint now) {
   if (!viewpoint_) return;
   ranking_ = ranker_->rank_streams(*viewpoint_);
+  ranker_->set_current_ranking(ranking_);
   predicted_ = predictor_.predict_streams(now, *ranker_, ranking_);
 }
 
