@@ -11,6 +11,7 @@ target_link_libraries(viewcast PRIVATE
   viewcast_doctor
   viewcast_stream_io
   viewcast_calibration
+  viewcast_recording
 
   viewcast_checker
 

@@ -1,0 +1,33 @@
+// Any bytes are rejected with an InputError, or yield frames that survive writing and reading again.
+#include <sstream>
+
+#include "base/error.h"
+#include "recording/recording_reader.h"
+#include "recording/recording_writer.h"
+
+namespace viewcast::recording {
+namespace {
+
+std::string copy_recording(const std::string& bytes) {
+  std::istringstream input(bytes);
+  RecordingReader reader(input, "input");
+  std::string copy;
+  RecordingWriter writer([&copy](ByteSpan part) { copy.append(part.begin(), part.end()); });
+  while (const auto frame = reader.read_frame()) writer.write_frame(*frame);
+  writer.finish_file();
+  return copy;
+}
+
+}  // namespace
+}  // namespace viewcast::recording
+
+extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
+  std::string copy;
+  try {
+    copy = viewcast::recording::copy_recording({data, data + size});
+  } catch (const viewcast::InputError&) {
+    return 0;
+  }
+  VIEWCAST_ASSERT(viewcast::recording::copy_recording(copy) == copy);
+  return 0;
+}

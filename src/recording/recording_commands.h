@@ -1,0 +1,40 @@
+// The main loops of `viewcast record` and `viewcast replay`. Both use the public API, and log to standard error.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+
+#include "viewcast/viewcast.hpp"
+
+namespace viewcast::recording {
+
+struct RecordOptions {
+  ConnectionOptions connection;
+  std::filesystem::path file;  // Must not exist.
+  std::vector<std::string> ranking;
+  std::optional<viewcast_viewpoint> viewpoint;  // Replaces `ranking`.
+};
+
+// Records until should_stop(recorded frame count), which is called at least every 50 ms. Returns that count.
+uint64_t record_view(const RecordOptions& options, const std::function<bool(uint64_t)>& should_stop);
+
+struct ReplayCamera {
+  std::string stream_name;      // In the recording.
+  std::string credential_path;  // Determines the stream that is published.
+};
+
+struct ReplayOptions {
+  std::filesystem::path file;
+  std::vector<std::string> gateway_addresses;
+  std::vector<ReplayCamera> cameras;
+  bool is_looping = false;
+};
+
+// Starts once every camera is connected, and publishes each recorded instant on one tick of the capture grid.
+void replay_recording(const ReplayOptions& options);
+
+// One line for each stream.
+std::string describe_recording(const std::filesystem::path& file);
+
+}  // namespace viewcast::recording
