@@ -61,7 +61,9 @@ class ViewerCore::Implementation {
   bool is_request_stale_ = false;
   bool needs_layout_ = false;
   bool has_application_layout_ = false;
-  std::map<PeerId, ByteVector> unapplied_layouts_;
+  // The newest of each gateway. A gateway that becomes active again does not repeat its layout.
+  std::map<PeerId, ByteVector> layouts_;
+  PeerId layout_gateway_ = PeerId::kNone;  // Whose entry of layouts_ is in effect.
 
   bool has_inter_coded_stream_ = false;
   std::map<StreamId, TimePoint> keyframe_request_times_;
@@ -79,7 +81,8 @@ void ViewerCore::Implementation::receive_message(PeerId gateway, Topic topic, By
     status->second = std::move(*decoded);
     are_stream_states_stale_ = true;
   } else if (topic == Topic::kSpaceLayout && !has_application_layout_) {
-    unapplied_layouts_[gateway].assign(message.begin(), message.end());
+    layouts_[gateway].assign(message.begin(), message.end());
+    if (gateway == layout_gateway_) layout_gateway_ = PeerId::kNone;
   }
 }
 
@@ -121,8 +124,9 @@ void ViewerCore::Implementation::follow_active_gateway() {
   }
   if (active == nullptr) return;
   if (active->timing) playout_.set_timing(active->timing->deadline, get_frame_period(*active->timing));
-  if (const auto encoded = unapplied_layouts_.extract(peer)) {
-    auto layout = decode_message<SpaceLayout>(encoded.mapped());
+  if (peer != layout_gateway_ && layouts_.contains(peer)) {
+    layout_gateway_ = peer;
+    auto layout = decode_message<SpaceLayout>(layouts_.at(peer));
     if (layout && !source_.set_layout(now_, std::move(*layout))) update_view();
   }
 }
@@ -217,7 +221,7 @@ void ViewerCore::remove_gateway(TimePoint now, PeerId gateway) {
   self.clamp_time(now);
   self.selector_.remove_gateway(gateway);
   self.statuses_.erase(gateway);
-  self.unapplied_layouts_.erase(gateway);
+  self.layouts_.erase(gateway);
 }
 
 void ViewerCore::receive_message(TimePoint now, PeerId gateway, Topic topic, ByteSpan message) {
@@ -278,7 +282,7 @@ std::optional<std::string> ViewerCore::set_layout(TimePoint now, const SpaceLayo
   Implementation& self = *implementation_;
   if (auto error = self.source_.set_layout(self.clamp_time(now), layout)) return error;
   self.has_application_layout_ = true;
-  self.unapplied_layouts_.clear();
+  self.layouts_.clear();
   self.update_view();
   return std::nullopt;
 }
