@@ -27,6 +27,9 @@ changes are limited to 4 ms per link, so that no path exceeds the 20 ms of asymm
 | `liveness.quality` | A 170 ms step in delay was taken for a full queue, and collapsed the estimates of the link and of the uplink. |
 | `liveness.quality` | A last hop on which every stream was refused was idle, and so was never probed again. |
 | `liveness.quality` | A downlink estimate stayed low after the capacity had returned. |
+| `liveness.quality` | After a takeover, a low link estimate from the predecessor counted as confirmed for 15 s. Probing every seed raised `blank_ms` p95 on `gateway_crash` from 410 to 470 ms (three seeds); probing those below 0.6 of the prior left it at 413. |
+| `liveness.quality` | A restarted gateway was active for 5 ms and sent a layout with only its own site. The viewer kept it, because the gateway that it returned to had nothing new to send. |
+| `liveness.quality` | Small inter-coded frames got no parity, so one random loss cost a tenth of the measured window (journal/loss-repair.md). |
 | `integrity.late`, `synchronization.spread` | A session that opened through a standing queue took the queue for a clock offset. |
 | `rank_order.reason` | With two active gateways, the one that the cameras did not follow reported them offline. |
 | `rank_order.reason` | A restarted camera's first frame was off the grid, and other streams were refused as unsynchronized for it. |
@@ -39,6 +42,11 @@ changes are limited to 4 ms per link, so that no path exceeds the 20 ms of asymm
 - The checker demanded a `view_sent` for an empty first ranking, and from a pose viewer that never faces a stage.
 - The checker added up a stream's absences from before and after a viewer was killed. The new process is a new viewer and
   cannot know of them.
+- The synthetic camera could log two true capture times in reverse order after a negative step in `phase_ms`.
+- Still open: the generator can draw a lone gateway fault together with a change that leaves nothing to deliver for a second,
+  such as the only ranked camera publishing after the deadline (seed 31709) or a downlink that falls to a thirtieth (20733).
+  The checker counts neither as another fault, and reports `view_change.recovery`. No seed up to 10,000 draws this. The
+  check was not loosened, and excluding such pairs would also remove them from the other checks.
 
 ## Does it have teeth?
 

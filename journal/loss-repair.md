@@ -48,8 +48,10 @@ the stream and the forest leave the parent. `bad_links`, 14 s, six seeds:
 
 The optimum is flat. Chosen: 8, falling to 4 with the priority, the lowest cost that keeps 99.5% of frames on time on a
 long link at 1% loss. Letting the cost rise above 8 for large subtrees gained nothing on 24 sites of `festival` (74.7
-against 74.9). The factor of 4 for inter-frame coding is an estimate of the frames until the next key frame, and was not
-tuned.
+against 74.9). The factor for inter-frame coding estimates the frames until the next key frame. At 4, frames of four
+packets got no parity at 0.2% loss, and the fault search met a single loss that cost a tenth of two seconds' quality. On that
+schedule's topology without faults (60 s, six seeds), 8 raised the mean from 0.991 to 0.996; on `interframe` at 0.3 of its rate
+(three seeds) it gave 0.798 against 0.801, within the noise.
 
 ## What failed
 

@@ -11,7 +11,7 @@ constexpr double kFrameLossCost = 8;
 // A frame of lower priority than one viewer's top rank costs proportionally less, down to this factor.
 constexpr float kMinPriorityFactor = 0.5F;
 // With inter-frame coding a loss also takes the frames up to the next key frame.
-constexpr double kDeltaStreamCostFactor = 4;
+constexpr double kDeltaStreamCostFactor = 8;
 // A repair that takes this long costs as much as the loss of the frame.
 constexpr Duration kDelayWorthOneLoss = 3s;
 // From a loss to its report, and from the report to the retransmission, beyond the round trip.
