@@ -1,4 +1,4 @@
-// Both splitters accept or reject an input, and cut it into frames, independently of the chunk size.
+// Each splitter accepts or rejects an input, and cuts it into frames, independently of the chunk size.
 #include <optional>
 
 #include "base/error.h"
@@ -24,7 +24,8 @@ std::optional<std::vector<EncodedFrame>> split_stream(decltype(create_h264_split
 }  // namespace viewcast
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  for (const auto create_splitter : {viewcast::create_h264_splitter, viewcast::create_framed_splitter}) {
+  for (const auto create_splitter :
+       {viewcast::create_h264_splitter, viewcast::create_flv_splitter, viewcast::create_framed_splitter}) {
     VIEWCAST_ASSERT(viewcast::split_stream(create_splitter, {data, size}, size) ==
                     viewcast::split_stream(create_splitter, {data, size}, 1 + (size % 5)));
   }

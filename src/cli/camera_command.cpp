@@ -32,8 +32,11 @@ void run_camera(const CameraArguments& arguments) {
 CLI::Option* add_input_options(CLI::App& command, InputOptions& options) {
   CLI::Option* input = command.add_option("--input", options.paths, "Files or pipes to publish; - is standard input");
   add_choice_option(command, "--format", options.format,
-                    {{"h264", InputFormat::kH264}, {"framed", InputFormat::kFramed}, {"files", InputFormat::kFiles}},
-                    "H.264 Annex B (the default), frames with a size header, or one frame per file")
+                    {{"h264", InputFormat::kH264},
+                     {"flv", InputFormat::kFlv},
+                     {"framed", InputFormat::kFramed},
+                     {"files", InputFormat::kFiles}},
+                    "H.264 Annex B (the default), H.264 in FLV, frames with a size header, or one frame per file")
       ->needs(input);
   CLI::Option* loop = command.add_flag("--loop", options.is_looping, "Repeat the input files")->needs(input);
   command.add_flag("--live", options.is_live, "Never block the pipe's writer; skip to a key frame if it is ahead")

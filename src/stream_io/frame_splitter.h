@@ -27,6 +27,8 @@ class FrameSplitter {
 
 // Each frame is an access unit. An IDR picture is a key frame, and carries every parameter set seen so far.
 std::unique_ptr<FrameSplitter> create_h264_splitter(FrameHandler on_frame);
+// The same frames, from H.264 in an FLV container.
+std::unique_ptr<FrameSplitter> create_flv_splitter(FrameHandler on_frame);
 // Each frame follows a FrameHeader.
 std::unique_ptr<FrameSplitter> create_framed_splitter(FrameHandler on_frame);
 // The whole stream is one key frame.

@@ -21,6 +21,13 @@ bool wait_until_readable(int descriptor, Duration timeout) {
   return ppoll(&request, 1, &limit, nullptr) > 0;
 }
 
+std::unique_ptr<FrameSplitter> create_splitter(InputFormat format, FrameHandler on_frame) {
+  if (format == InputFormat::kH264) return create_h264_splitter(std::move(on_frame));
+  if (format == InputFormat::kFlv) return create_flv_splitter(std::move(on_frame));
+  if (format == InputFormat::kFramed) return create_framed_splitter(std::move(on_frame));
+  return create_whole_file_splitter(std::move(on_frame));
+}
+
 void validate_path(const std::string& path, const InputOptions& options) {
   if (path != "-" && access(path.c_str(), R_OK) != 0) {
     throw InputError(fmt::format("{}: cannot open: {}", path, std::generic_category().message(errno)));
@@ -58,11 +65,8 @@ void InputReader::open_file() {
   // O_NONBLOCK lets a FIFO open before its writer does.
   file_ = FileDescriptor(check_system_call(
       path == "-" ? dup(STDIN_FILENO) : open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC), "cannot open"));
-  const auto create_splitter = options_.format == InputFormat::kH264     ? create_h264_splitter
-                               : options_.format == InputFormat::kFramed ? create_framed_splitter
-                                                                         : create_whole_file_splitter;
   has_keyframe_ = false;
-  splitter_ = create_splitter([this](EncodedFrame frame) {
+  splitter_ = create_splitter(options_.format, [this](EncodedFrame frame) {
     has_keyframe_ |= frame.is_keyframe;
     backlog_.add_frame(std::move(frame));
   });

@@ -10,7 +10,7 @@
 
 namespace viewcast {
 
-enum class InputFormat : uint8_t { kH264, kFramed, kFiles };
+enum class InputFormat : uint8_t { kH264, kFlv, kFramed, kFiles };
 
 struct InputOptions {
   std::vector<std::string> paths;  // "-" is standard input.

@@ -76,10 +76,11 @@ class CommandTest(SiteTestCase):
         self.assertEqual(len(cameras), len(frames))
         self.assertRegex("".join(map(str, cameras)), "^0{12,}1{12,}0{12,}$")
 
-    def test_a_live_pipe_at_twice_the_rate_of_the_space_stays_decodable(self):
-        options = "-v error -re -f lavfi -i testsrc2=size=160x120:rate=60 -c:v libx264 -tune zerolatency -g 5 -f h264 -"
-        encoder = self.site.start_process(["ffmpeg", "-nostdin", *options.split()], stdout=subprocess.PIPE)
-        self.site.start_client("camera", "camera-0", "--input", "-", "--live", stdin=encoder.process.stdout)
+    def test_a_live_flv_pipe_at_twice_the_rate_of_the_space_stays_decodable(self):
+        options = f"-nostdin -v error -re -f lavfi -i testsrc2=size=160x120:rate=60 {ENCODER_OPTIONS} -f flv -"
+        encoder = self.site.start_process(["ffmpeg", *options.split()], stdout=subprocess.PIPE)
+        arguments = ["--input", "-", "--live", "--format", "flv"]
+        self.site.start_client("camera", "camera-0", *arguments, stdin=encoder.process.stdout)
         path = self.site.directory / "received.h264"
         viewer = self.site.start_client(
             "viewer", "viewer-lobby", "--stream", "studio/0", "--output", path, "--frame-count", "20"

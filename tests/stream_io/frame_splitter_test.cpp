@@ -41,6 +41,14 @@ std::vector<EncodedFrame> split_stream(ByteSpan stream, size_t chunk_size = SIZE
   return frames;
 }
 
+void expect_errors(decltype(create_h264_splitter)* create_splitter,
+                   const std::vector<std::pair<ByteVector, const char*>>& streams_and_messages) {
+  for (const auto& entry : streams_and_messages) {
+    EXPECT_THAT([&] { split_stream(entry.first, 65'536, create_splitter); },
+                ThrowsMessage<InputError>(HasSubstr(entry.second)));
+  }
+}
+
 TEST(H264SplitterTest, GroupsSlicesIntoAccessUnitsForAnyChunkSizeAndStartCode) {
   const std::vector<ByteVector> units = {kSps, kPps, kSei, kIdrSlice, kSecondIdrSlice, kSlice, kSei, kSlice};
   for (const ByteVector& start_code : {ByteVector{0, 0, 1}, ByteVector{0, 0, 0, 0, 0, 1}}) {
@@ -77,15 +85,40 @@ TEST(H264SplitterTest, EmitsAFrameAsSoonAsTheNextOneBegins) {
 }
 
 TEST(H264SplitterTest, NamesTheCauseOfBadInput) {
-  const std::pair<ByteVector, const char*> cases[] = {
-      {{0, 0, 0, 0x20, 'f', 't', 'y', 'p'}, "convert a container"},
-      {join_nal_units({{0x40, 0x01, 0x0C}}), "0x40 is not H.264"},
-      {join_nal_units({{0x67, 0x42}}), "SPS of 2 bytes"},
-      {{}, "no IDR picture"},
-      {join_nal_units({ByteVector(9 << 20, 0x65)}), "exceeds the limit"}};
-  for (const auto& test_case : cases) {
-    EXPECT_THAT([&] { split_stream(test_case.first, 65'536); }, ThrowsMessage<InputError>(HasSubstr(test_case.second)));
+  expect_errors(create_h264_splitter, {{{0, 0, 0, 0x20, 'f', 't', 'y', 'p'}, "convert a container"},
+                                       {join_nal_units({{0x40, 0x01, 0x0C}}), "0x40 is not H.264"},
+                                       {join_nal_units({{0x67, 0x42}}), "SPS of 2 bytes"},
+                                       {{}, "no IDR picture"},
+                                       {join_nal_units({ByteVector(9 << 20, 0x65)}), "exceeds the limit"}});
+}
+
+ByteVector make_flv_stream(const std::vector<ByteVector>& video_tags) {
+  ByteVector stream = {'F', 'L', 'V', 1, 1, 0, 0, 0, 9};
+  for (const ByteVector& body : video_tags) {
+    stream.insert(stream.end(), {0, 0, 0, 0, 9, 0, 0, static_cast<uint8_t>(body.size()), 0, 0, 0, 0, 0, 0, 0});
+    stream.insert(stream.end(), body.begin(), body.end());
   }
+  return stream;
+}
+
+TEST(FlvSplitterTest, EmitsAFrameWithItsLastByte) {
+  const ByteVector stream = make_flv_stream({{0x17, 0,    0, 0,    0,    1,    0x42, 0, 0x1E, 0xFD, 0xE1, 0,   6,
+                                              0x67, 0x42, 0, 0x1E, 0x80, 0x11, 1,    0, 3,    0x68, 0xCE, 0x11},
+                                             {0x17, 1, 0, 0, 0, 0, 2, 0x65, 0x88, 0, 3, 0x65, 0x10, 0x33}});
+  std::vector<EncodedFrame> frames;
+  const auto splitter = create_flv_splitter([&](EncodedFrame frame) { frames.push_back(std::move(frame)); });
+  for (const uint8_t& byte : stream) {
+    EXPECT_TRUE(frames.empty());
+    splitter->append_bytes({&byte, 1});
+  }
+  EXPECT_THAT(frames, ElementsAre(EncodedFrame{join_nal_units({kSps, kPps, {0x65, 0x88}, kSecondIdrSlice}), true}));
+}
+
+TEST(FlvSplitterTest, NamesTheCauseOfBadInput) {
+  expect_errors(create_flv_splitter,
+                {{join_nal_units({kSps}), "header of FLV"},
+                 {make_flv_stream({{0x12, 0}}), "0x12 is not H.264"},
+                 {make_flv_stream({{0x17, 1, 0, 0, 0, 0, 0, 0, 9, 0x65}}), "1 bytes left for a field of 9"}});
 }
 
 TEST(FramedSplitterTest, ReadsSizesAndKeyframeFlagsForAnyChunkSize) {
@@ -97,13 +130,9 @@ TEST(FramedSplitterTest, ReadsSizesAndKeyframeFlagsForAnyChunkSize) {
 }
 
 TEST(FramedSplitterTest, NamesTheCauseOfBadInput) {
-  const std::pair<ByteVector, const char*> cases[] = {{{2, 0, 0, 0, 1, 1, 0, 0, 'h'}, "ends 9 bytes into frame 0"},
-                                                      {{0, 0, 0, 0, 7, 1, 0, 0}, "version = 7"},
-                                                      {{0, 0, 0, 1, 1, 1, 0, 0}, "16777216 bytes"}};
-  for (const auto& test_case : cases) {
-    EXPECT_THAT([&] { split_stream(test_case.first, SIZE_MAX, create_framed_splitter); },
-                ThrowsMessage<InputError>(HasSubstr(test_case.second)));
-  }
+  expect_errors(create_framed_splitter, {{{2, 0, 0, 0, 1, 1, 0, 0, 'h'}, "ends 9 bytes into frame 0"},
+                                         {{0, 0, 0, 0, 7, 1, 0, 0}, "version = 7"},
+                                         {{0, 0, 0, 1, 1, 1, 0, 0}, "16777216 bytes"}});
 }
 
 }  // namespace
