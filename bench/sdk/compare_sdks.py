@@ -37,7 +37,7 @@ def format_spread(values: list[float], digit_count: int) -> str:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--build-directory", type=Path, default=SOURCE_DIRECTORY / "build")
-    parser.add_argument("--modes", nargs="+", default=["c", "cpp", "python", "python-busy"])
+    parser.add_argument("--modes", nargs="+", default=["c", "cpp", "python", "python-busy", "python-busy-tuned"])
     parser.add_argument("--sizes", nargs="+", type=int, default=[1000, 1_000_000, 8_000_000])
     parser.add_argument("--repeat-count", type=int, default=3)
     parser.add_argument("--duration-s", type=int, default=1)

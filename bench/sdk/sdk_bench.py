@@ -1,4 +1,7 @@
-"""The loop of sdk_bench.cpp, with the same arguments. The mode `python-busy` adds a thread that runs Python code."""
+"""The loop of sdk_bench.cpp, with the same arguments.
+
+The mode `python-busy` adds a thread that runs Python code, and `python-busy-tuned` also shortens the switch interval.
+"""
 
 import sys
 import threading
@@ -39,7 +42,9 @@ def run_loop(publisher: viewcast.Publisher, viewer: viewcast.Viewer, size: int, 
 
 def main() -> None:
     mode, gateway, camera_credential, viewer_credential, *numbers = sys.argv[1:]
-    if mode == "python-busy":
+    if mode == "python-busy-tuned":
+        sys.setswitchinterval(0.0002)
+    if mode != "python":
         threading.Thread(target=occupy_interpreter, daemon=True).start()
     with (
         viewcast.Publisher([gateway], camera_credential) as publisher,

@@ -1,0 +1,26 @@
+# One Debian package, and a guide that is its own test
+
+**One package.** The gateway, the library, the bindings and the pages compress to 3 MB, so separate packages would add only
+choices. `dpkg-shlibdeps` derives the dependencies.
+
+**Link-time optimization only in the package.** It gains about 8% in relay throughput per CPU-second (5 alternating pairs,
+from -3% to +17%), and slows every link. `./run package` has its own build tree; from a fresh clone it took 3 minutes with 6
+jobs. CI packages the ordinary build tree with the same install rules.
+
+**An upgrade does not restart the service.** Debian's convention is to restart, but an automatic upgrade could then stop both
+gateways of a site at once.
+
+**The guide's test.** A separate loopback section would have tested commands that no studio runs. The test runs the real
+blocks with `ssh` and `sudo` mocked, and gives each host a directory and a loopback address, so that the ports stay as
+written. It changes only the list of studios and the deadline, which is 5 s so that a busy machine cannot fail it.
+
+**Checked once by hand.**
+
+| Check | Result |
+| --- | --- |
+| `apt-get install` in a minimal Debian 12 chroot, the gateway as user `viewcast`, a camera and a viewer, reinstall, purge | Frames delivered; keys got the group through the setgid directory |
+| `Sdk.package` on the optimized package, and on `cmake --install` from a `file://` clone, with the prefix and the clone moved afterwards | Passed |
+| The gateway's system calls under strace, against the unit's filter | 59 distinct calls, none blocked; no writable executable mapping |
+| `systemd-analyze security --offline` | Exposure 1.6 |
+
+The unit has not run under systemd itself.
