@@ -1,0 +1,136 @@
+"""The audit's checker passes a faultless record, and reports each fault that is planted in it."""
+
+import copy
+import unittest
+from collections.abc import Callable
+
+from viewcast_audit import plan
+from viewcast_audit.fault_checks import check_run
+from viewcast_audit.records import Record, Run
+
+SECOND_US = plan.SECOND_US
+PERIOD_US = 66_667
+LATENCY_US = 100_000
+TICK_COUNT = 270
+VIEWER = "ber/v0"
+RANKING = ["nyc/0", "nyc/1", "nyc/3", "tyo/0"]
+STOP_TICK = 165
+PLAN = plan.Plan(
+    TICK_COUNT * PERIOD_US,
+    1,
+    [plan.Fault("revoke", "nyc", 4 * SECOND_US, 0, False), plan.Fault("stop", "nyc", 11 * SECOND_US, 0, False)],
+    {VIEWER: [plan.View(0, RANKING)]},
+)
+
+
+def make_record(event: str, time_us: int, **fields: object) -> Record:
+    return {"event": event, "time_us": time_us, **fields}
+
+
+def make_run() -> Run:
+    frames = [
+        make_record(
+            "frame",
+            tick * PERIOD_US,
+            stream=stream,
+            digest=f"{stream}@{tick}",
+            is_keyframe=stream != "nyc/3" or tick % 30 == 0,
+        )
+        for stream in plan.STREAMS
+        for tick in range(TICK_COUNT)
+    ]
+    records = [make_record("view_sent", 0, view_id=1, ranking=RANKING), make_record("view_acked", 1, view_id=1)]
+    records += [make_record("status", 2, stream=stream, state="granted") for stream in RANKING]
+    records += [
+        make_record(
+            "instant", tick * PERIOD_US + LATENCY_US, view_id=1, frames=[[name, f"{name}@{tick}"] for name in RANKING]
+        )
+        for tick in range(TICK_COUNT)
+    ]
+    records.append(make_record("end", PLAN.duration_us + LATENCY_US))
+    operations = [
+        make_record(event, fault.time_us, kind=fault.kind, site=fault.site, has_storm=False)
+        for fault in PLAN.faults
+        for event in ("fault", "healed")
+    ]
+    return Run(frames, {VIEWER: records}, operations)
+
+
+def get_instant(run: Run, tick: int) -> Record:
+    return next(record for record in run.viewers[VIEWER] if record["time_us"] == tick * PERIOD_US + LATENCY_US)
+
+
+def get_frame(run: Run, digest: str) -> Record:
+    return next(frame for frame in run.frames if frame["digest"] == digest)
+
+
+def insert_record(run: Run, event: str, time_us: int, **fields: object) -> None:
+    run.viewers[VIEWER].append(make_record(event, time_us, **fields))
+    run.viewers[VIEWER].sort(key=lambda record: record["time_us"])
+
+
+def remove_frames(run: Run, ticks: range, streams: list[str]) -> None:
+    for tick in ticks:
+        instant = get_instant(run, tick)
+        instant["frames"] = [frame for frame in instant["frames"] if frame[0] not in streams]
+
+
+def replace_digest(run: Run, tick: int, digest: str) -> None:
+    get_instant(run, tick)["frames"][0][1] = digest
+
+
+def add_operation(run: Run, event: str, **fields: object) -> None:
+    run.operations.append(make_record(event, 0, site="nyc", **fields))
+
+
+PLANTED_FAULTS: list[tuple[str, Callable[[Run], object]]] = [
+    ("integrity.digest", lambda run: replace_digest(run, 20, "corrupt")),
+    ("integrity.digest", lambda run: replace_digest(run, 20, "nyc/1@20")),
+    ("integrity.order", lambda run: replace_digest(run, 20, "nyc/0@19")),
+    ("integrity.late", lambda run: get_instant(run, 269).update(time_us=269 * PERIOD_US + 300_001)),
+    ("integrity.undecodable", lambda run: remove_frames(run, range(20, 21), ["nyc/3"])),
+    ("rank.unranked", lambda run: get_instant(run, 20)["frames"].append(["lon/0", "lon/0@20"])),
+    ("rank.not_granted", lambda run: insert_record(run, "status", SECOND_US, stream="nyc/0", state="bandwidth")),
+    ("rank.missing", lambda run: remove_frames(run, range(1), ["nyc/0"])),
+    ("rank.absences", lambda run: remove_frames(run, range(20, 23), ["nyc/0"])),
+    ("rank.absences", lambda run: remove_frames(run, range(20, 100, 20), ["nyc/0"])),
+    ("rank.silence", lambda run: remove_frames(run, range(20, 36), ["tyo/0"])),
+    ("view.id_order", lambda run: insert_record(run, "view_sent", SECOND_US, view_id=1, ranking=RANKING)),
+    ("view.regression", lambda run: get_instant(run, 20).update(view_id=0)),
+    ("view.unacknowledged", lambda run: run.viewers[VIEWER].pop(1)),
+    ("view.timeout", lambda run: remove_frames(run, range(7), ["tyo/0"])),
+    ("view.recovery", lambda run: remove_frames(run, range(STOP_TICK, STOP_TICK + 14), ["tyo/0"])),
+    ("sync.spread", lambda run: get_frame(run, "nyc/0@20").update(time_us=20 * PERIOD_US + 33_001)),
+    ("sync.order", lambda run: get_frame(run, "nyc/0@20").update(time_us=19 * PERIOD_US)),
+    ("stop.frame_loss", lambda run: remove_frames(run, range(STOP_TICK, STOP_TICK + 1), ["nyc/0"])),
+    ("stop.exit", lambda run: add_operation(run, "stopped", exit_code=0, duration_us=2_000_001)),
+    ("process.exit", lambda run: add_operation(run, "unexpected_exit")),
+    ("process.roles", lambda run: add_operation(run, "roles", roles=["active", "active"])),
+    ("liveness.blank", lambda run: remove_frames(run, range(240, 265), RANKING)),
+    ("liveness.refusal", lambda run: insert_record(run, "status", SECOND_US, stream="tyo/0", state="unreachable")),
+    ("reason.untrue", lambda run: insert_record(run, "status", 3 * SECOND_US, stream="tyo/0", state="offline")),
+    ("reason.untrue", lambda run: insert_record(run, "status", 3 * SECOND_US, stream="tyo/0", state="keyframe")),
+    ("revocation.camera", lambda run: get_instant(run, 200)["frames"].append(["lon/4", "lon/4@200"])),
+    ("revocation.viewer", lambda run: run.viewers.update({plan.REVOKED_VIEWER: run.viewers[VIEWER]})),
+    ("load.camera", lambda run: run.frames.__delitem__(slice(-20, None))),
+    ("load.viewer", lambda run: run.viewers[VIEWER].pop()),
+    ("load.faults", lambda run: run.operations.pop()),
+]
+
+
+class AuditCheckerTest(unittest.TestCase):
+    def test_passes_a_faultless_record(self) -> None:
+        self.assertEqual(check_run(make_run(), PLAN).violations, [])
+
+    def test_allows_two_absences_in_a_row(self) -> None:
+        run = make_run()
+        remove_frames(run, range(20, 22), ["nyc/0"])
+        self.assertEqual(check_run(run, PLAN).violations, [])
+
+    def test_reports_each_planted_fault(self) -> None:
+        faultless_run = make_run()
+        for check, plant_fault in PLANTED_FAULTS:
+            with self.subTest(check):
+                run = copy.deepcopy(faultless_run)
+                plant_fault(run)
+                self.assertIn(check, {violation.check for violation in check_run(run, PLAN).violations})

@@ -1,0 +1,1 @@
+"""A black-box audit of the promises: real gateways under load and faults, recorded by clients of the public SDK."""

@@ -1,0 +1,86 @@
+"""Runs four sites under overload and faults, and checks what their clients recorded. Exits with 1 on a violation."""
+
+import argparse
+import collections
+import multiprocessing
+import os
+import sys
+import time
+from pathlib import Path
+
+from .fault_checks import check_run
+from .plan import FIRST_SLOT_US, SECOND_US, SITES, SLOT_US, Plan, draw_plan
+from .records import get_time_us, read_run
+from .site_runner import run_site
+from .space import Space
+
+_STARTUP_US = 3 * SECOND_US
+_PRINTED_VIOLATIONS_PER_CHECK = 12
+
+
+def _parse_options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="viewcast_audit", description=__doc__)
+    parser.add_argument("--executable", type=Path, default=Path("build/viewcast"))
+    parser.add_argument("--output-directory", type=Path, required=True)
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--duration-s", type=int, default=109, help="the default applies each kind of fault once")
+    parser.add_argument("--uplink-scale", type=float, default=1, help="from 3, no uplink is overloaded")
+    parser.add_argument("--base-port", type=int, default=17400)
+    machines = parser.add_argument_group("separate machines")
+    machines.add_argument("--hosts", nargs=len(SITES), metavar="IPV4", help=f"the addresses of {', '.join(SITES)}")
+    machines.add_argument("--step", choices=("prepare", "site", "check"))
+    machines.add_argument("--site-index", type=int, choices=range(len(SITES)))
+    machines.add_argument("--start-unix-s", type=float, help="when the views start; the same on every machine")
+    options = parser.parse_args()
+    if options.duration_s * SECOND_US < FIRST_SLOT_US + SLOT_US:
+        parser.error(f"--duration-s {options.duration_s}: expected at least {(FIRST_SLOT_US + SLOT_US) // SECOND_US}")
+    if options.step in ("prepare", "site") and not options.hosts:
+        parser.error(f"--step {options.step} needs --hosts")
+    if options.step == "site" and (options.site_index is None or (options.start_unix_s or 0) < time.time() + 3):
+        parser.error("--step site needs --site-index, and --start-unix-s at least 3 s in the future")
+    if options.step in (None, "prepare") and (options.output_directory / "gateways").exists():
+        parser.error(f"--output-directory {options.output_directory} already holds a run")
+    return options
+
+
+def _run_all_sites(space: Space, run_plan: Plan) -> None:
+    start_time_us = get_time_us() + _STARTUP_US
+    processes = [
+        multiprocessing.Process(target=run_site, args=(space, run_plan, site, start_time_us, False)) for site in SITES
+    ]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+
+
+def _print_result(directory: Path, run_plan: Plan) -> bool:
+    result = check_run(read_run(directory), run_plan)
+    print("\n".join(result.summary))
+    counts: collections.Counter[str] = collections.Counter()
+    for violation in result.violations:
+        counts[violation.check] += 1
+        if counts[violation.check] <= _PRINTED_VIOLATIONS_PER_CHECK:
+            print(f"{violation.time_us / 1e6:8.3f}  {violation.check}  {violation.subject}: {violation.detail}")
+    print(f"violations: {dict(counts) or 'none'}")
+    return not counts
+
+
+def main() -> int:
+    options = _parse_options()
+    run_plan = draw_plan(options.seed, options.duration_s, options.uplink_scale)
+    # Loopback addresses derived from the process id keep concurrent runs apart.
+    hosts = options.hosts or [f"127.{1 + os.getpid() % 250}.0.{index + 1}" for index in range(len(SITES))]
+    space = Space(options.executable.resolve(), options.output_directory.resolve(), hosts, options.base_port)
+    if options.step in (None, "prepare"):
+        space.create_files(run_plan)
+    if options.step is None:
+        _run_all_sites(space, run_plan)
+    if options.step == "site":
+        start_time_us = get_time_us() + int((options.start_unix_s - time.time()) * SECOND_US)
+        run_site(space, run_plan, SITES[options.site_index], start_time_us, True)
+    return int(options.step in (None, "check") and not _print_result(space.directory, run_plan))
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,188 @@
+"""What is promised about each fault, checked on all records of a run, and the figures that go with it."""
+
+import collections
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from . import plan
+from .plan import SECOND_US
+from .records import Record, Run
+from .viewer_checks import Capture, Timeline, Violation, check_view_timers, index_captures, replay_viewer
+
+_SINGLE_GATEWAY_FAULTS = ("crash", "crash_standby", "pause", "stop")
+_STOP_DURATION_US = 2 * SECOND_US
+_REVOCATION_DELAY_US = 3 * SECOND_US
+# On a full uplink, docs/failover.md allows a graceful stop to cost frames of the ranks below these.
+_LOSSLESS_RANK_COUNT = 2
+
+
+@dataclass
+class Result:
+    violations: list[Violation]
+    summary: list[str]
+
+
+def _get_operations(run: Run, event: str) -> list[Record]:
+    return [record for record in run.operations if record["event"] == event]
+
+
+def _check_recovery(timeline: Timeline, fault: Record) -> Iterator[Violation]:
+    """Only an instant that was captured after the fault shows that delivery has resumed."""
+    start_us = fault["time_us"]
+    limit_us = timeline.extend_by_stalls(start_us, SECOND_US)
+    acked_id = max(
+        (ack["view_id"] for ack in timeline.get_records("view_acked") if ack["time_us"] < start_us), default=0
+    )
+    has_resumed = any(
+        instant.is_complete
+        and instant.view_id >= acked_id
+        and start_us < instant.captures[0].time_us
+        and instant.time_us <= limit_us
+        for instant in timeline.instants
+    )
+    ranking = [view["ranking"] for view in timeline.get_records("view_sent") if view["time_us"] < limit_us][-1]
+    refused = {
+        refusal.stream
+        for refusal in timeline.refusals
+        if refusal.reason == "bandwidth" and refusal.start_time_us <= limit_us <= refusal.end_time_us
+    }
+    if not has_resumed and not refused.issuperset(ranking):
+        yield Violation("view.recovery", timeline.name, start_us, f"no complete instant 1 s after {fault['kind']}")
+
+
+def _find_missed_frames(timeline: Timeline, captures: list[Capture], start_us: int) -> Iterator[tuple[int, Capture]]:
+    """Yields (rank, capture) for the 2 s around a fault, of streams that missed nothing in the 1.5 s before those."""
+    delivered = {capture for instant in timeline.instants for capture in instant.captures}
+    ranking = [view["ranking"] for view in timeline.get_records("view_sent") if view["time_us"] < start_us][-1]
+    window_us = start_us - plan.DEADLINE_MS * 1000
+    nearby = [capture for capture in captures if -1_500_000 <= capture.time_us - window_us < 2 * SECOND_US]
+    for rank, stream in enumerate(ranking, 1):
+        missed = [capture for capture in nearby if capture.stream == stream and capture not in delivered]
+        if all(capture.time_us >= window_us for capture in missed):
+            yield from ((rank, capture) for capture in missed)
+
+
+def _check_liveness(timeline: Timeline, slot_end_us: int) -> Iterator[Violation]:
+    """Late in a slot, instants flow, and only a lack of bandwidth explains a lasting refusal."""
+    start_us, end_us = slot_end_us - 1_400_000, slot_end_us - 400_000
+    lasting = [item for item in timeline.refusals if item.start_time_us <= start_us and end_us <= item.end_time_us]
+    for refusal in lasting:
+        if refusal.reason != "bandwidth" and refusal.stream != plan.REVOKED_STREAM:
+            yield Violation("liveness.refusal", timeline.name, start_us, f"{refusal.stream} is still {refusal.reason}")
+    if len(lasting) < plan.RANKING_LENGTH and not any(start_us <= item.time_us <= end_us for item in timeline.instants):
+        yield Violation("liveness.blank", timeline.name, start_us, "no instant for 1 s")
+
+
+def _check_reasons(timeline: Timeline, faults: list[Record]) -> Iterator[Violation]:
+    """A camera is offline only if it was restarted within 5 s, or is revoked."""
+    for refusal in timeline.refusals:
+        if refusal.reason == "offline" and refusal.start_time_us > 2 * SECOND_US:
+            is_true = refusal.stream == plan.REVOKED_STREAM or any(
+                fault["kind"] == "restart_camera"
+                and fault["site"] == plan.get_site(refusal.stream)
+                and 0 <= refusal.start_time_us - fault["time_us"] <= 5 * SECOND_US
+                for fault in faults
+            )
+        else:
+            is_true = refusal.reason != "keyframe" or refusal.stream.endswith(f"/{plan.INTER_CODED_CAMERA_INDEX}")
+        if not is_true:
+            yield Violation("reason.untrue", timeline.name, refusal.start_time_us, f"{refusal.stream} {refusal.reason}")
+
+
+def _check_revocation(timeline: Timeline, revocation_time_us: int) -> Iterator[Violation]:
+    for instant in timeline.instants:
+        if instant.time_us > revocation_time_us + _REVOCATION_DELAY_US:
+            if timeline.name == plan.REVOKED_VIEWER:
+                yield Violation("revocation.viewer", timeline.name, instant.time_us, "received an instant")
+            elif any(capture.stream == plan.REVOKED_STREAM for capture in instant.captures):
+                yield Violation("revocation.camera", timeline.name, instant.time_us, f"received {plan.REVOKED_STREAM}")
+
+
+def _check_operations(run: Run) -> Iterator[Violation]:
+    for record in run.operations:
+        if record["event"] == "unexpected_exit":
+            yield Violation("process.exit", record["site"], record["time_us"], str(record))
+        elif record["event"] == "stopped" and (record["exit_code"] or record["duration_us"] > _STOP_DURATION_US):
+            yield Violation("stop.exit", record["site"], record["time_us"], str(record))
+        elif record["event"] == "roles" and sorted(record["roles"]) != ["active", "standby"]:
+            yield Violation("process.roles", record["site"], record["time_us"], str(record["roles"]))
+
+
+def _check_load(run: Run, run_plan: plan.Plan) -> Iterator[Violation]:
+    frame_counts = collections.Counter(frame["stream"] for frame in run.frames if frame["time_us"] >= 0)
+    for stream in plan.STREAMS:
+        if frame_counts[stream] < 0.95 * plan.FRAMES_PER_SECOND * run_plan.duration_us / SECOND_US:
+            yield Violation("load.camera", stream, 0, f"only {frame_counts[stream]} frames")
+    for name, views in run_plan.views.items():
+        events = [record["event"] for record in run.viewers.get(name, [])]
+        if events.count("view_sent") != len(views) or "end" not in events:
+            yield Violation("load.viewer", name, 0, f"{events.count('view_sent')} of {len(views)} views, or no end")
+    if (fault_count := len(_get_operations(run, "healed"))) != len(run_plan.faults):
+        yield Violation("load.faults", "run", 0, f"{fault_count} of {len(run_plan.faults)} faults")
+
+
+def _measure_quality(timelines: list[Timeline], start_us: int, end_us: int) -> float:
+    weight = sum(
+        1 / (instant.latest_ranking.index(capture.stream) + 1)
+        for timeline in timelines
+        for instant in timeline.instants
+        for capture in instant.captures
+        if start_us <= capture.time_us < end_us and capture.stream in instant.latest_ranking
+    )
+    tick_count = (end_us - start_us) * plan.FRAMES_PER_SECOND / SECOND_US
+    return weight / (len(timelines) * tick_count * sum(1 / rank for rank in range(1, plan.RANKING_LENGTH + 1)))
+
+
+def _measure_gap_ms(timeline: Timeline, start_us: int, end_us: int) -> int:
+    times_us = [start_us, *(item.time_us for item in timeline.instants if start_us < item.time_us < end_us), end_us]
+    return max(later - earlier for earlier, later in itertools.pairwise(times_us)) // 1000
+
+
+def _check_fault(
+    fault: Record, timelines: list[Timeline], captures: list[Capture], run_plan: plan.Plan, result: Result
+) -> None:
+    start_us = fault["time_us"]
+    end_us = start_us + plan.SLOT_US - 100_000
+    missed_count = 0
+    for timeline in timelines:
+        result.violations += _check_liveness(timeline, end_us)
+        if fault["kind"] in _SINGLE_GATEWAY_FAULTS:
+            result.violations += _check_recovery(timeline, fault)
+        for rank, capture in () if fault["has_storm"] else _find_missed_frames(timeline, captures, start_us):
+            missed_count += 1
+            if fault["kind"] == "stop" and (rank <= _LOSSLESS_RANK_COUNT or not run_plan.is_overloaded()):
+                detail = f"{capture.stream} at rank {rank}, after the stop at {fault['site']}"
+                result.violations.append(Violation("stop.frame_loss", timeline.name, capture.time_us, detail))
+    gap_ms = max(_measure_gap_ms(timeline, start_us - 100_000, start_us + 3 * SECOND_US) for timeline in timelines)
+    result.summary.append(
+        f"{start_us / 1e6:7.2f}  {fault['kind']:23}{fault['site']:5}{gap_ms:7}"
+        f"{'storm' if fault['has_storm'] else missed_count:>8}"
+        f"{_measure_quality(timelines, start_us, start_us + 2 * SECOND_US):9.3f}"
+        f"{_measure_quality(timelines, end_us - 2_400_000, end_us - 400_000):7.3f}"
+    )
+
+
+def check_run(run: Run, run_plan: plan.Plan) -> Result:
+    result = Result([*_check_load(run, run_plan), *_check_operations(run)], [])
+    captures = index_captures(run.frames)
+    timelines = [replay_viewer(name, records, captures, run.clock_error_us) for name, records in run.viewers.items()]
+    faults = _get_operations(run, "fault")
+    for timeline in timelines:
+        result.violations += [*timeline.violations, *check_view_timers(timeline), *_check_reasons(timeline, faults)]
+        for fault in faults:
+            if fault["kind"] == "revoke":
+                result.violations += _check_revocation(timeline, fault["time_us"])
+    members = [timeline for timeline in timelines if timeline.name != plan.REVOKED_VIEWER]
+    result.summary.append(" time_s  fault                  site  gap_ms  missed  quality  later")
+    for fault in faults:
+        _check_fault(fault, members, list(captures.values()), run_plan, result)
+    counts = collections.Counter(record["event"] for records in run.viewers.values() for record in records)
+    frame_count = sum(len(instant.captures) for timeline in timelines for instant in timeline.instants)
+    result.summary.append(
+        f"{frame_count} frames in {counts['instant']} instants; {counts['view_sent']} views, {counts['view_refused']} "
+        f"refused; {counts['stall']} viewer stalls and {len(_get_operations(run, 'proxy_stall'))} proxy stalls over "
+        f"20 ms; clock tolerance {run.clock_error_us} us"
+    )
+    result.violations.sort(key=lambda violation: violation.time_us)
+    return result

@@ -1,0 +1,131 @@
+"""What an audit run does, drawn from a seed alone, so that every machine of a run derives the same plan.
+
+Four studios publish five 15 Mbps streams each. Time is divided into slots; each slot starts with one fault, which heals
+within 2 s, and ends with a window in which the space must have recovered. Times are microseconds from the run's start.
+"""
+
+import random
+from dataclasses import dataclass
+
+SECOND_US = 1_000_000
+SITES = ("nyc", "lon", "ber", "tyo")
+UPLINK_MBPS = {"nyc": 120, "lon": 150, "ber": 90, "tyo": 80}
+DELAY_MS = {"nyc-lon": 38, "nyc-ber": 48, "nyc-tyo": 85, "lon-ber": 12, "lon-tyo": 115, "ber-tyo": 125}
+GATEWAY_INDEXES = (0, 1)
+CAMERA_COUNT = 5
+INTER_CODED_CAMERA_INDEX = 3
+VIEWERS_PER_SITE = 3
+RANKING_LENGTH = 6
+FRAMES_PER_SECOND = 15
+STREAM_MBPS = 15
+DEADLINE_MS = 300
+STREAMS = tuple(f"{site}/{index}" for site in SITES for index in range(CAMERA_COUNT))
+VIEWERS = tuple(f"{site}/v{index}" for site in SITES for index in range(VIEWERS_PER_SITE))
+REVOKED_SITE = "lon"
+REVOKED_STREAM = "lon/4"
+REVOKED_VIEWER = "lon/v2"
+
+FIRST_SLOT_US = 4 * SECOND_US
+SLOT_US = 7 * SECOND_US
+
+# The kind of each fault, and whether a storm of view changes coincides with it.
+_FAULT_KINDS = (
+    ("crash", False),
+    ("crash", True),
+    ("crash_standby", True),
+    ("pause", False),
+    ("pause", True),
+    ("stop", False),
+    ("stop", False),
+    ("stop", True),
+    ("crash_site_old_state", False),
+    ("crash_site_empty_state", True),
+    ("cut_site", True),
+    ("cut_gateway", False),
+    ("restart_camera", False),
+    ("none", True),
+)
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    site: str
+    time_us: int
+    duration_us: int
+    has_storm: bool
+
+
+@dataclass(frozen=True)
+class View:
+    time_us: int
+    ranking: list[str]
+
+
+@dataclass(frozen=True)
+class Plan:
+    duration_us: int
+    uplink_scale: float
+    faults: list[Fault]
+    views: dict[str, list[View]]
+
+    def get_uplink_mbps(self, site: str) -> float:
+        return UPLINK_MBPS[site] * self.uplink_scale
+
+    def is_overloaded(self) -> bool:
+        mesh_mbps = CAMERA_COUNT * STREAM_MBPS * (len(SITES) - 1)
+        return any(self.get_uplink_mbps(site) < mesh_mbps for site in SITES)
+
+
+def get_site(member: str) -> str:
+    return member.partition("/")[0]
+
+
+def get_delay_ms(site: str, other_site: str) -> int:
+    return DELAY_MS["-".join(sorted((site, other_site), key=SITES.index))]
+
+
+def _draw_faults(generator: random.Random, duration_us: int) -> list[Fault]:
+    """The revocation comes first, so that every later restart can bring back a list from before it."""
+    faults = [Fault("revoke", SITES[0], FIRST_SLOT_US, 0, False)]
+    kinds: list[tuple[str, bool]] = []
+    for slot_us in range(FIRST_SLOT_US + SLOT_US, duration_us - SLOT_US + 1, SLOT_US):
+        kinds = kinds or generator.sample(_FAULT_KINDS, len(_FAULT_KINDS))
+        kind, has_storm = kinds.pop()
+        site = REVOKED_SITE if kind == "crash_site_old_state" else generator.choice(SITES)
+        time_us = slot_us + generator.randrange(100_000)
+        faults.append(Fault(kind, site, time_us, generator.randrange(80_000, 1_000_000), has_storm))
+    return faults
+
+
+def _draw_ranking(generator: random.Random, previous: list[str]) -> list[str]:
+    """Two thirds of the view is one studio and the rest another, and the first studio is the most watched."""
+    ranking = previous
+    while ranking == previous:
+        near_site = generator.choice((SITES[0], *SITES))
+        far_site = generator.choice([site for site in SITES if site != near_site])
+        indexes = [generator.randrange(CAMERA_COUNT) for _ in range(2)]
+        ranking = [f"{near_site}/{(indexes[0] + step) % CAMERA_COUNT}" for step in range(RANKING_LENGTH - 2)]
+        ranking.insert(1, f"{far_site}/{indexes[1]}")
+        ranking.append(f"{far_site}/{(indexes[1] + 1) % CAMERA_COUNT}")
+    return ranking
+
+
+def _draw_views(generator: random.Random, faults: list[Fault], is_constant: bool) -> list[View]:
+    """Views change only in storms, so a loss near a fault without a storm is that fault's."""
+    times_us = [0]
+    for fault in faults:
+        if fault.has_storm and not is_constant:
+            change_count = generator.randint(1, 8)
+            times_us += sorted(fault.time_us + generator.randrange(-300_000, 700_000) for _ in range(change_count))
+    views: list[View] = []
+    for time_us in times_us:
+        views.append(View(time_us, _draw_ranking(generator, views[-1].ranking if views else [])))
+    return views
+
+
+def draw_plan(seed: int, duration_s: int, uplink_scale: float) -> Plan:
+    generator = random.Random(seed)
+    faults = _draw_faults(generator, duration_s * SECOND_US)
+    views = {viewer: _draw_views(generator, faults, viewer.endswith("v0")) for viewer in VIEWERS}
+    return Plan(duration_s * SECOND_US, uplink_scale, faults, views)

@@ -1,0 +1,164 @@
+"""Runs one site's processes, and applies the faults that the plan aims at that site."""
+
+import contextlib
+import ctypes
+import http.client
+import multiprocessing
+import shutil
+import signal
+import subprocess
+import sys
+from collections.abc import Callable
+
+from . import clients, clock_sampler, plan
+from .proxy import Proxy
+from .records import Recorder, get_time_us, sleep_until
+from .space import Space
+
+_STOP_TIMEOUT_S = 10
+
+
+class SiteRunner(contextlib.ExitStack):
+    """Leaving the context kills every process that was started."""
+
+    def __init__(self, space: Space, run_plan: plan.Plan, site: str) -> None:
+        super().__init__()
+        self._space = space
+        self._plan = run_plan
+        self._site = site
+        self._recorder = Recorder(space.directory, site, "operations")
+        self._is_cut = multiprocessing.RawArray(ctypes.c_bool, len(plan.GATEWAY_INDEXES))
+        self._gateways: dict[int, subprocess.Popen[bytes]] = {}
+        self._cameras: dict[str, multiprocessing.Process] = {}
+
+    def run_plan(self, start_time_us: int, has_own_clock: bool) -> None:
+        space, site = self._space, self._site
+        self._recorder.append_record("start", time_us=start_time_us)
+        if has_own_clock and site == plan.SITES[0]:
+            self._start_function(clock_sampler.serve_time, space.get_clock_address())
+        elif has_own_clock:
+            recorder = Recorder(space.directory, site, "clock")
+            self._start_function(clock_sampler.sample_offsets, space.get_clock_address(), recorder)
+        proxy = self._start_function(Proxy(space, site, self._plan.get_uplink_mbps(site), self._is_cut).forward_forever)
+        for index in plan.GATEWAY_INDEXES:
+            self._start_gateway(index)
+        for index in range(plan.CAMERA_COUNT):
+            self._start_camera(f"{site}/{index}")
+        viewers = [
+            self._start_function(clients.run_viewer, space, name, self._plan, start_time_us)
+            for name in plan.VIEWERS
+            if plan.get_site(name) == site
+        ]
+        for fault in self._plan.faults:
+            if fault.site == site:
+                self._apply_fault(fault, start_time_us + fault.time_us)
+        for viewer in viewers:
+            viewer.join()
+        for index in plan.GATEWAY_INDEXES:
+            self._record_unexpected_exit(f"gateway {index}", self._gateways[index].poll())
+        for name, process in (*self._cameras.items(), ("proxy", proxy)):
+            self._record_unexpected_exit(name, process.exitcode)
+        # Other sites' viewers may end slightly later.
+        sleep_until(get_time_us() + plan.SECOND_US)
+
+    def _record_unexpected_exit(self, name: str, exit_code: int | None) -> None:
+        if exit_code is not None:
+            self._recorder.append_record("unexpected_exit", time_us=get_time_us(), name=name, exit_code=exit_code)
+
+    def _start_function(self, function: Callable[..., None], *arguments: object) -> multiprocessing.Process:
+        process = multiprocessing.Process(target=function, args=arguments)
+        process.start()
+        self.callback(process.join)
+        self.callback(process.kill)
+        return process
+
+    def _start_camera(self, stream: str) -> None:
+        self._cameras[stream] = self._start_function(clients.run_camera, self._space, stream)
+
+    def _start_gateway(self, index: int) -> None:
+        gateway = (self._site, index)
+        with self._space.get_gateway_path(gateway, ".log").open("ab") as log:
+            arguments = (self._space.executable, "gateway", self._space.get_gateway_path(gateway, ".toml"))
+            self._gateways[index] = self.enter_context(subprocess.Popen(arguments, stdout=log, stderr=log))
+        self.callback(self._gateways[index].kill)
+
+    def _kill_gateway(self, index: int) -> None:
+        self._record_unexpected_exit(f"gateway {index}", self._gateways[index].poll())
+        self._gateways[index].kill()
+
+    def _find_active_index(self) -> int:
+        """Asks the health endpoints. Anything but one active gateway is recorded."""
+        roles = []
+        for index in plan.GATEWAY_INDEXES:
+            connection = http.client.HTTPConnection(*self._space.get_http_address((self._site, index)), timeout=2)
+            with contextlib.closing(connection):
+                try:
+                    connection.request("GET", "/healthz")
+                    roles.append(connection.getresponse().read().decode().strip())
+                except OSError as error:
+                    roles.append(str(error))
+        self._recorder.append_record("roles", time_us=get_time_us(), roles=roles)
+        return roles.index("active") if "active" in roles else 0
+
+    def _apply_fault(self, fault: plan.Fault, time_us: int) -> None:
+        sleep_until(time_us - 100_000)
+        active_index = self._find_active_index()
+        sleep_until(time_us)
+        self._recorder.append_record("fault", time_us=get_time_us(), kind=fault.kind, has_storm=fault.has_storm)
+        end_time_us = time_us + fault.duration_us
+        match fault.kind:
+            case "revoke":
+                self._restore_state(active_index, has_revocations=True)
+            case "crash":
+                self._crash_gateways([active_index], end_time_us, has_old_state=fault.has_storm)
+            case "crash_standby":
+                self._crash_gateways([1 - active_index], end_time_us, has_old_state=False)
+            case "crash_site_old_state" | "crash_site_empty_state":
+                self._crash_gateways([*plan.GATEWAY_INDEXES], end_time_us, fault.kind == "crash_site_old_state")
+            case "pause":
+                self._gateways[active_index].send_signal(signal.SIGSTOP)
+                sleep_until(end_time_us)
+                self._gateways[active_index].send_signal(signal.SIGCONT)
+            case "stop":
+                self._gateways[active_index].terminate()
+                exit_code = self._gateways[active_index].wait(_STOP_TIMEOUT_S)
+                duration_us = get_time_us() - time_us
+                self._recorder.append_record("stopped", time_us=time_us, duration_us=duration_us, exit_code=exit_code)
+                self._start_gateway(active_index)
+            case "cut_site" | "cut_gateway":
+                self._is_cut[:] = [fault.kind == "cut_site" or index == active_index for index in plan.GATEWAY_INDEXES]
+                sleep_until(end_time_us + plan.SECOND_US)
+                self._is_cut[:] = [False] * len(plan.GATEWAY_INDEXES)
+            case "restart_camera":
+                self._restart_cameras(end_time_us)
+        self._recorder.append_record("healed", time_us=get_time_us(), kind=fault.kind)
+
+    def _restore_state(self, index: int, has_revocations: bool) -> None:
+        path = self._space.get_gateway_path((self._site, index), ".crl")
+        shutil.copyfile(self._space.get_revocations_path(has_revocations), path)
+
+    def _crash_gateways(self, indexes: list[int], restart_time_us: int, has_old_state: bool) -> None:
+        """The revocation list is a gateway's only stored state. It returns from before the revocation, or absent."""
+        for index in indexes:
+            self._kill_gateway(index)
+        sleep_until(restart_time_us)
+        for index in indexes:
+            self._gateways[index].wait()
+            self._space.get_gateway_path((self._site, index), ".crl").unlink(missing_ok=True)
+            if has_old_state:
+                self._restore_state(index, has_revocations=False)
+            self._start_gateway(index)
+
+    def _restart_cameras(self, restart_time_us: int) -> None:
+        for stream, process in self._cameras.items():
+            self._record_unexpected_exit(stream, process.exitcode)
+            process.kill()
+        sleep_until(restart_time_us)
+        for stream in self._cameras:
+            self._start_camera(stream)
+
+
+def run_site(space: Space, run_plan: plan.Plan, site: str, start_time_us: int, has_own_clock: bool) -> None:
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
+    with SiteRunner(space, run_plan, site) as runner:
+        runner.run_plan(start_time_us, has_own_clock)
