@@ -8,6 +8,8 @@
 namespace viewcast {
 namespace {
 
+constexpr int kInputErrorExitCode = 2;
+
 std::vector<CommandRegistration::AddCommand>& get_registered_commands() {
   static std::vector<CommandRegistration::AddCommand> commands;
   return commands;
@@ -20,8 +22,19 @@ int run_command(int argument_count, char** arguments) {
   for (const auto add_command : get_registered_commands()) add_command(application);
   try {
     application.parse(argument_count, arguments);
+  } catch (const CLI::Success& request) {
+    return application.exit(request);
+  } catch (const CLI::RuntimeError& result) {
+    return result.get_exit_code();
   } catch (const CLI::ParseError& error) {
-    return application.exit(error);
+    if (!application.get_subcommands().empty()) {
+      application.exit(error);
+    } else if (argument_count > 1) {
+      throw InputError(fmt::format("unknown subcommand \"{}\"; viewcast --help lists them", arguments[1]));
+    } else {
+      fmt::print(stderr, "{}", application.help());
+    }
+    return kInputErrorExitCode;
   }
   return 0;
 }
@@ -39,7 +52,7 @@ int main(int argument_count, char** arguments) {
     return viewcast::run_command(argument_count, arguments);
   } catch (const viewcast::InputError& error) {
     fmt::print(stderr, "viewcast: {}\n", error.what());
-    return 2;
+    return viewcast::kInputErrorExitCode;
   } catch (const std::exception& error) {
     fmt::print(stderr, "viewcast: {}\n", error.what());
     return 1;

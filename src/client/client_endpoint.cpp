@@ -65,9 +65,17 @@ bool ClientEndpoint::is_gateway(PeerId peer) const {
   return std::ranges::find(gateways_, peer) != gateways_.end();
 }
 
+bool ClientEndpoint::is_own_site_gateway(const Identity& identity) const {
+  return identity.role == Role::kGateway && identity.get_site_id() == get_identity().get_site_id();
+}
+
+// Another site's gateway often closes the session before on_peer_connected.
+void ClientEndpoint::on_peer_authenticated(const Identity& identity) {
+  if (!is_own_site_gateway(identity)) has_met_other_peer_ = true;
+}
+
 void ClientEndpoint::on_peer_connected(TimePoint now, PeerId peer, const Identity& identity) {
-  if (identity.role != Role::kGateway || identity.get_site_id() != get_identity().get_site_id()) {
-    has_met_other_peer_ = true;
+  if (!is_own_site_gateway(identity)) {
     transport_.disconnect_peer(now, peer);
     return;
   }

@@ -38,6 +38,9 @@ class ClientEndpoint : public Endpoint, protected TransportListener {
   [[nodiscard]] bool is_gateway(PeerId peer) const;
 
  private:
+  [[nodiscard]] bool is_own_site_gateway(const Identity& identity) const;
+
+  void on_peer_authenticated(const Identity& identity) final;
   void on_peer_connected(TimePoint now, PeerId peer, const Identity& identity) final;
   void on_peer_disconnected(TimePoint now, PeerId peer) final;
   void on_message(TimePoint now, PeerId peer, Topic topic, ByteSpan message) final;

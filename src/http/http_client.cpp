@@ -45,6 +45,12 @@ HttpResponse exchange_messages(asio::io_context& context, Stream& stream, const 
           .body = std::move(parser.get().body())};
 }
 
+std::string_view get_remedy(const boost::system::error_code& error) {
+  if (error == asio::error::connection_refused) return "; check that the gateway runs and has this http.listen";
+  if (error.category() != asio::error::get_ssl_category()) return "";
+  return ERR_GET_REASON(error.value()) == SSL_R_WRONG_VERSION_NUMBER ? "; the listener has no TLS, use http://" : "";
+}
+
 }  // namespace
 
 HttpResponse fetch_http_response(const Origin& server, const HttpRequest& request,
@@ -71,7 +77,8 @@ HttpResponse fetch_http_response(const Origin& server, const HttpRequest& reques
   complete_operation(context, tls_stream.async_handshake(asio::ssl::stream_base::client, asio::use_future));
   return exchange_messages(context, tls_stream, server, request);
 } catch (const boost::system::system_error& error) {
-  throw std::runtime_error(fmt::format("GET {}{} failed: {}", server.format_url(), request.path, error.what()));
+  throw std::runtime_error(
+      fmt::format("GET {}{} failed: {}{}", server.format_url(), request.path, error.what(), get_remedy(error.code())));
 }
 
 }  // namespace viewcast

@@ -33,6 +33,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
     const PathKind kind = identity.get_site_id() == site ? PathKind::kLocal : PathKind::kRemote;
     const PeerLink::Host host{context, uplink_queue, writer, listener, *this};
     links[peer] = std::make_unique<PeerLink>(now, host, peer, identity, kind);
+    listener.on_peer_authenticated(identity);
   }
 
   void on_session_disconnected(TimePoint now, PeerId peer) override {

@@ -53,7 +53,9 @@ struct PathSeed {
 class TransportListener {
  public:
   virtual ~TransportListener() = default;
-  // Called once the peer is authenticated and its clock offset and delay are known. Precedes its other callbacks.
+  // Called when a handshake completes. The peer may close the session before on_peer_connected.
+  virtual void on_peer_authenticated(const Identity& /*identity*/) {}
+  // Called once the peer is authenticated and its clock offset and delay are known. Precedes the callbacks below.
   virtual void on_peer_connected(TimePoint now, PeerId peer, const Identity& identity) = 0;
   virtual void on_peer_disconnected(TimePoint now, PeerId peer) = 0;
   // A newer value of a state topic, or an event.

@@ -119,8 +119,9 @@ PemBundle parse_pem_bundle(std::string_view pem_text, size_t certificate_count, 
     throw InputError(fmt::format("{}: found no unencrypted Ed25519 PRIVATE KEY block in ASCII PEM form", source_name));
   }
   if (bundle.certificates.size() != certificate_count) {
-    throw InputError(fmt::format("{}: found {} CERTIFICATE blocks, expected {}", source_name,
-                                 bundle.certificates.size(), certificate_count));
+    throw InputError(fmt::format(
+        "{}: found {} CERTIFICATE blocks, expected {}; an authority's file has 1, and an issued credential has 2",
+        source_name, bundle.certificates.size(), certificate_count));
   }
   if (!is_matching)
     throw InputError(fmt::format("{}: the private key does not match the first certificate", source_name));

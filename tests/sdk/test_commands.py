@@ -129,10 +129,33 @@ class CommandTest(SiteTestCase):
                 self.assertEqual(client.process.wait(TIMEOUT_S), 2)
                 self.assertIn(message, client.read_log())
 
+    def test_a_usage_error_exits_with_code_2_and_names_the_cause(self):
+        for arguments, message in [
+            ([], "Subcommands:"),
+            (["gatway", "gateway.toml"], 'unknown subcommand "gatway"'),
+            (["gateway"], "file is required"),
+            (["gateway", "gateway.toml", "--verbose"], "--verbose"),
+        ]:
+            with self.subTest(message):
+                command = self.site.start_process([EXECUTABLE, *arguments])
+                self.assertEqual(command.process.wait(TIMEOUT_S), 2)
+                self.assertIn(message, command.read_log())
+
+    def test_status_says_what_to_check_if_nothing_listens(self):
+        closed_socket = self.enterContext(socket.socket())
+        closed_socket.bind(("127.0.0.1", 0))
+        command = self.site.start_process([EXECUTABLE, "status", f"127.0.0.1:{closed_socket.getsockname()[1]}"])
+        self.assertEqual(command.process.wait(TIMEOUT_S), 1)
+        self.assertRegex(command.read_log(), "Connection refused.*http.listen")
+
     def test_clients_say_why_they_are_not_connected(self):
         self.site.run_command("credential", "revoke", "space", "camera", "studio/0")
         camera = self.site.start_client("camera", "camera-0", "--format", "files", "--loop", "--input", "gateway.toml")
         camera.wait_for_log("refuses this credential")
+
+        self.site.run_command("credential", "issue", "space", "viewer", "elsewhere/lobby")
+        visitor = self.site.start_client("viewer", "../elsewhere/viewer-lobby", "--stream", "studio/0")
+        visitor.wait_for_log("not a gateway of this credential's site")
 
         other_site = self.enterContext(LocalSite(EXECUTABLE))
         other_site.address = self.site.address
