@@ -49,6 +49,7 @@ Each figure is a mean of 4 to 8 seeds, and differences under 0.003 are noise. Th
 | Delay cost 4 per second | -0.007, flips 61 to 96 | | |
 | A cost for arriving near the deadline | 0 to -0.004 | -0.001 to -0.008 | no |
 | Aiming 40 ms before the deadline | -0.008 | -0.012 | no |
+| A move costs more when its round trip would make frames late (at 0.4 of the rate) | +0.001, rank 1 98.3% to 98.5% | +0.001, rank 1 97.7% to 98.0%, flips 115 to 105 | yes |
 | Admitting only to 96% | -0.004, latency -7 ms | +0.004 | no |
 | Telling viewers `bandwidth` after the first parent refuses | refused views 3.5% to 2.2% | 1.9% to 1.4% | yes |
 

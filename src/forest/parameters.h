@@ -35,17 +35,18 @@ inline constexpr float kLingerValue = 0.0005F;
 inline constexpr Duration kLingerTime = 1500ms;
 
 // The costs that parent selection adds to a price.
-inline constexpr float kMoveCost = 0.025F;          // For displacing a copy that has another parent to go to,
-inline constexpr float kMoveCostPerValue = 0.04F;   // and for each unit of its value.
-inline constexpr float kScarcityCost = 0.06F;       // For taking a parent's last spare uplink capacity,
-inline constexpr float kLinkScarcityShare = 0.25F;  // and the share of that for the link's.
-inline constexpr float kDelayCostPerSecond = 1.2F;  // For arrival delay.
-inline constexpr float kJoinCostPerSecond = 1;      // For the round trip of a join, per unit of value.
-inline constexpr float kLateCost = 0.8F;            // For missing the subtree's target, per unit of its value.
-inline constexpr float kLossCost = 3;               // For the share of frames lost, per unit of value.
-inline constexpr float kTransitCost = 0.15F;        // For a parent that must first join.
-inline constexpr float kUnknownPrice = 0.05F;       // Above the market price, for a parent without an offer.
-inline constexpr float kRepackGain = 0.025F;        // The least gain for which a flowing stream moves.
+inline constexpr float kMoveCost = 0.025F;           // For displacing a copy that has another parent to go to,
+inline constexpr float kMoveCostPerValue = 0.04F;    // and for each unit of its value.
+inline constexpr float kOutageCostPerSecond = 1.5F;  // For frames that the move would make late, per unit of value.
+inline constexpr float kScarcityCost = 0.06F;        // For taking a parent's last spare uplink capacity,
+inline constexpr float kLinkScarcityShare = 0.25F;   // and the share of that for the link's.
+inline constexpr float kDelayCostPerSecond = 1.2F;   // For arrival delay.
+inline constexpr float kJoinCostPerSecond = 1;       // For the round trip of a join, per unit of value.
+inline constexpr float kLateCost = 0.8F;             // For missing the subtree's target, per unit of its value.
+inline constexpr float kLossCost = 3;                // For the share of frames lost, per unit of value.
+inline constexpr float kTransitCost = 0.15F;         // For a parent that must first join.
+inline constexpr float kUnknownPrice = 0.05F;        // Above the market price, for a parent without an offer.
+inline constexpr float kRepackGain = 0.025F;         // The least gain for which a flowing stream moves.
 
 // Flap damping: each recent change of parent beyond kFreeFlapCount multiplies the costs of moving, and the bid of a
 // granted copy.

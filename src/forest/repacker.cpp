@@ -26,6 +26,12 @@ float get_move_price(const Candidate& candidate) {
   return candidate.price.value < kInfinitePrice ? candidate.price.value : candidate.price.bid;
 }
 
+// After a displacement, the next frame comes from the new parent's cache a round trip later than it would have.
+float get_outage_cost(const TreeNode& node, const Candidate& candidate) {
+  const Duration outage = node.holding.arrival_delay + candidate.round_trip_time - node.target_delay;
+  return kOutageCostPerSecond * node.value * static_cast<float>(std::max(to_seconds(outage), 0.0));
+}
+
 Subscription make_move(SiteState& site, TimePoint now, const TreeNode& node, SiteId old_parent,
                        const Candidate& parent) {
   Subscription move = make_subscription(site, now, node, parent);
@@ -59,7 +65,8 @@ void Repacker::review_parent(TimePoint now, TreeNode& node, Subscription& subscr
   for (const Candidate& candidate : candidates) {
     if (candidate.site == subscription.parent || !has_level_between(node, candidate.holding.level)) continue;
     if (candidate.arrival_delay <= node.target_delay) {
-      node.fallback_price = std::min(node.fallback_price, candidate.price.value + move_cost);
+      node.fallback_price =
+          std::min(node.fallback_price, candidate.price.value + move_cost + get_outage_cost(node, candidate));
     }
     const float cost = get_move_price(candidate) + candidate.overhead_cost;
     if (cost < best_cost) std::tie(best, best_cost) = std::pair(&candidate, cost);
