@@ -7,6 +7,7 @@
 #include <fstream>
 #include <nlohmann/json.hpp>
 
+#include "base/bounded_json.h"
 #include "base/error.h"
 
 namespace viewcast::history {
@@ -16,7 +17,6 @@ namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
 constexpr size_t kMaxLineSize = 1 << 20;
-constexpr int kMaxNestingDepth = 16;
 constexpr int64_t kMaxMagnitude = int64_t{1} << 53;
 
 std::string quote_text(const std::string& text) {
@@ -106,13 +106,7 @@ uint64_t get_digest(const Json& object) {
 }
 
 Json parse_object(std::string_view line) {
-  Json object = Json::parse(
-      line,
-      [](int depth, Json::parse_event_t, Json&) {
-        if (depth > kMaxNestingDepth) throw InputError(fmt::format("JSON is nested deeper than {}", kMaxNestingDepth));
-        return true;
-      },
-      false);
+  Json object = parse_bounded_json(line);
   if (!object.is_object()) throw InputError("the line is not a JSON object");
   return object;
 }
@@ -154,6 +148,11 @@ std::vector<fs::path> list_history_files(const fs::path& directory) {
   return paths;
 }
 
+// Records that only carriage returns separate are not one truncated record.
+bool is_truncated_record(std::string_view line) {
+  return line.starts_with('{') && line.find('\r') == std::string_view::npos && !Json::accept(line);
+}
+
 template <typename Record>
 void read_records(const fs::path& path, Record (*parse_line)(std::string_view), std::vector<Record>& records) {
   std::ifstream file(path, std::ios::binary);
@@ -167,7 +166,7 @@ void read_records(const fs::path& path, Record (*parse_line)(std::string_view), 
     }
     const std::string_view line(buffer.data(), static_cast<size_t>(file.gcount()) - (file.eof() ? 0 : 1));
     if (line.find_first_not_of(" \t\r") == std::string_view::npos) continue;
-    if (file.eof() && line.starts_with('{') && !Json::accept(line)) break;
+    if (file.eof() && is_truncated_record(line)) break;
     try {
       records.push_back(parse_line(line));
     } catch (const InputError& error) {

@@ -4,12 +4,12 @@
 
 #include <cmath>
 
+#include "base/bounded_json.h"
 #include "base/error.h"
 
 namespace viewcast::scenario {
 namespace {
 
-constexpr int kMaxNestingDepth = 16;
 constexpr size_t kMaxQuotedLength = 80;
 constexpr size_t kMaxWarningCount = 20;
 
@@ -112,16 +112,10 @@ void JsonField::report_unknown_members(std::vector<std::string>& warnings) const
 }
 
 nlohmann::json parse_json(std::string_view text, const std::string& file_name) {
-  const auto limit_depth = [&](int depth, nlohmann::json::parse_event_t /*event*/, nlohmann::json& /*value*/) {
-    if (depth > kMaxNestingDepth) {
-      throw InputError(fmt::format("{}: nesting is deeper than {} levels", file_name, kMaxNestingDepth));
-    }
-    return true;
-  };
   try {
-    return nlohmann::json::parse(text, limit_depth);
-  } catch (const nlohmann::json::exception& error) {
-    throw InputError(fmt::format("{}: not valid UTF-8 JSON: {}", file_name, error.what()));
+    return parse_bounded_json(text);
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", file_name, error.what()));
   }
 }
 

@@ -52,7 +52,7 @@ class JsonField {
   Document* document_;
 };
 
-// Throws InputError for a syntax error or for nesting deeper than 16 levels.
+// Throws InputError for a syntax error, or beyond the limits of parse_bounded_json.
 nlohmann::json parse_json(std::string_view text, const std::string& file_name);
 
 }  // namespace viewcast::scenario

@@ -7,6 +7,7 @@
 #include <nlohmann/json.hpp>
 #include <set>
 
+#include "base/bounded_json.h"
 #include "base/error.h"
 
 namespace viewcast {
@@ -15,7 +16,6 @@ namespace {
 using Json = nlohmann::json;
 
 constexpr int kFormatVersion = 1;
-constexpr int kMaxNestingDepth = 4;
 
 void check_keys(const Json& object, const std::set<std::string>& keys) {
   if (!object.is_object()) throw InputError(fmt::format("expected an object, found {}", object.type_name()));
@@ -45,10 +45,7 @@ CredentialLedger CredentialLedger::parse_json(std::string_view text, std::string
   CredentialLedger ledger;
   std::string location(source_name);
   try {
-    const Json document = Json::parse(text, [](int depth, Json::parse_event_t /*event*/, Json& /*value*/) {
-      if (depth > kMaxNestingDepth) throw InputError(fmt::format("nested deeper than {} levels", kMaxNestingDepth));
-      return true;
-    });
+    const Json document = parse_bounded_json(text);
     check_keys(document, {"version", "credentials"});
     if (document.at("version") != kFormatVersion) {
       throw InputError(fmt::format("version is {}, expected {}", document.at("version").dump(), kFormatVersion));

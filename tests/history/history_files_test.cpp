@@ -47,6 +47,11 @@ TEST_F(HistoryFilesTest, IgnoresLastLineThatWasCutOff) {
   EXPECT_EQ(read_viewer_text(line_ + "\n" + line_.substr(0, 20)).viewers["v"].size(), 1);
 }
 
+TEST_F(HistoryFilesTest, RefusesLinesThatEndInACarriageReturnAlone) {
+  EXPECT_THAT([&] { read_viewer_text(line_ + "\r" + line_ + "\r"); },
+              ThrowsMessage<InputError>(HasSubstr("v.jsonl:1: not valid UTF-8 JSON")));
+}
+
 TEST_F(HistoryFilesTest, ErrorNamesFileLineFieldAndValue) {
   EXPECT_THAT([&] { read_viewer_text(line_ + "\n" + R"({"event": "stall", "time_us": "soon"})" + "\n"); },
               ThrowsMessage<InputError>(HasSubstr(R"(v.jsonl:2: field "time_us" is "soon")")));

@@ -144,7 +144,7 @@ TEST(ScenarioFile, ByteOrderMarkAndCarriageReturnsChangeNothing) {
 
 TEST(ScenarioFile, RejectsBadSyntaxAndDeepNesting) {
   EXPECT_THAT([] { parse_text("{\n\"name\": 1,}"); }, ThrowsMessage<InputError>(HasSubstr("line 2")));
-  EXPECT_THAT([] { parse_text(std::string(1000000, '[')); }, ThrowsMessage<InputError>(HasSubstr("nesting")));
+  EXPECT_THAT([] { parse_text(std::string(1000000, '[')); }, ThrowsMessage<InputError>(HasSubstr("nested")));
 }
 
 TEST(ScenarioOverrides, ShortDurationLeavesTimeToScore) {
