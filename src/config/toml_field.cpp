@@ -14,6 +14,8 @@ namespace {
 constexpr size_t kMaxQuotedLength = 80;
 // toml++ 3.3 limits the nesting of arrays and inline tables, but recurses without limit over dotted keys.
 constexpr ptrdiff_t kMaxDotsPerLine = 1000;
+// Dotted keys in nested inline tables add up over lines. A key precedes an '=' on its line.
+constexpr ptrdiff_t kMaxKeyDotsPerFile = 10'000;
 
 std::string format_value(const toml::node& node) {
   if (node.is_table()) return "a table";
@@ -28,14 +30,17 @@ void check_text(std::string_view text, const std::string& file_name) {
   if (text.starts_with("\xFF\xFE") || text.starts_with("\xFE\xFF")) {
     throw InputError(fmt::format("{}: the file is encoded as UTF-16; save it as UTF-8", file_name));
   }
-  size_t line_number = 1;
-  ptrdiff_t dot_count = 0;
-  for (const char character : text) {
-    if (character == '\n') {
-      ++line_number;
-      dot_count = 0;
-    } else if (character == '.' && ++dot_count > kMaxDotsPerLine) {
+  ptrdiff_t key_dot_count = 0;
+  for (size_t line_number = 1; !text.empty(); ++line_number) {
+    const std::string_view line = text.substr(0, text.find('\n'));
+    text.remove_prefix(std::min(text.size(), line.size() + 1));
+    if (std::ranges::count(line, '.') > kMaxDotsPerLine) {
       throw InputError(fmt::format("{}:{}: the line has more than {} dots", file_name, line_number, kMaxDotsPerLine));
+    }
+    key_dot_count += std::ranges::count(line.substr(0, line.rfind('=') + 1), '.');
+    if (key_dot_count > kMaxKeyDotsPerFile) {
+      throw InputError(fmt::format("{}:{}: the file has more than {} dots in keys and inline tables", file_name,
+                                   line_number, kMaxKeyDotsPerFile));
     }
   }
 }

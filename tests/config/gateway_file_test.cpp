@@ -29,6 +29,12 @@ std::string read_manual_example() {
   return manual.substr(start, manual.find("```", start) - start);
 }
 
+std::string repeat_text(std::string_view text, size_t count) {
+  std::string result;
+  for (size_t index = 0; index < count; ++index) result += text;
+  return result;
+}
+
 TEST(GatewayFileTest, ManualsExampleIsValid) {
   const GatewayFile file = parse_text(read_manual_example());
   EXPECT_EQ(file.credential_file, "/etc/viewcast/nyc-gateway-0.pem");
@@ -97,7 +103,9 @@ TEST(GatewayFileTest, ErrorNamesFileFieldAndValue) {
       {"deadline_ms = 300", "policy = \"fastest\"", "space.policy = \"fastest\""},
       {"version = 1", "\xFF\xFEv", "UTF-16"},
       {"version = 1", "a = " + std::string(100'000, '['), "nested"},
-      {"version = 1", std::regex_replace(std::string(100'000, 'a'), std::regex("a"), "a.") + "a = 1", "1000 dots"},
+      {"version = 1", repeat_text("a.", 100'000) + "a = 1", "1000 dots"},
+      {"version = 1", "a = [" + repeat_text("\n{" + repeat_text("a.", 990) + "a = [", 120) + repeat_text("]}", 120) + "]",
+       "10000 dots"},
   };
   for (const Case& test_case : cases) {
     std::string text = read_manual_example();
