@@ -12,6 +12,7 @@ bool is_valid_request(const ViewRequest& request) {
 }
 
 void SiteDemand::add_request(const ViewRequest& request, size_t admitted_count) {
+  ranked_streams_.insert(ranked_streams_.end(), request.ranking.begin(), request.ranking.end());
   const bool is_expected = !request.expected.empty() && admitted_count >= request.ranking.size();
   for (size_t index = 0; index < request.ranking.size(); ++index) {
     StreamDemand& demand = streams_[request.ranking[index]];
@@ -34,6 +35,13 @@ std::vector<StreamDemand> SiteDemand::get_streams() const {
   std::vector<StreamDemand> streams;
   streams.reserve(streams_.size());
   for (const auto& [stream, demand] : streams_) streams.emplace_back(demand).stream = stream;
+  if (streams.size() <= kMaxStreamCount) return streams;
+  const std::set<StreamId> ranked_streams(ranked_streams_.begin(), ranked_streams_.end());
+  std::ranges::stable_sort(streams, std::greater(), [&](const StreamDemand& demand) {
+    return std::tuple(ranked_streams.contains(demand.stream), demand.weight, demand.predicted_weight);
+  });
+  streams.resize(kMaxStreamCount);
+  std::ranges::sort(streams, {}, &StreamDemand::stream);
   return streams;
 }
 

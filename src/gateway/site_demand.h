@@ -18,13 +18,17 @@ bool is_valid_request(const ViewRequest& request);
 
 class SiteDemand {
  public:
+  // Half of what a forest message holds. The rest is left for the streams that the site relays.
+  static constexpr size_t kMaxStreamCount = 2048;
+
   // Only the first admitted_count ranks reach the viewer. The others count as predicted, like the retained streams.
   void add_request(const ViewRequest& request, size_t admitted_count);
-  // Ordered by stream.
+  // Ordered by stream. Beyond kMaxStreamCount, unranked streams are left out first, then those of the lowest weight.
   [[nodiscard]] std::vector<StreamDemand> get_streams() const;
 
  private:
   std::map<StreamId, StreamDemand> streams_;
+  std::vector<StreamId> ranked_streams_;
 };
 
 }  // namespace viewcast

@@ -19,13 +19,12 @@ FrameStore::Entry* FrameStore::find_entry(const FrameInfo& info) {
 FramePointer FrameStore::add_frame(const FrameInfo& info, TimePoint start_time) {
   while (!ages_.empty() && (ages_.size() >= kMaxFrameCount || cached_bytes_ + info.size > config_.max_cache_bytes)) {
     statistics_.count_drop(DropCause::kReceiveCacheFull);
-    evict_frame(*ages_.begin());
+    evict_frame(choose_displaced_frame(info));
   }
   if (const auto stream = streams_.find(info.stream);
       stream != streams_.end() && stream->second.size() >= kMaxStreamFrameCount) {
     statistics_.count_drop(DropCause::kReceiveCacheFull);
-    const Entry& oldest = stream->second.front();
-    evict_frame({oldest.origin, info.stream, oldest.frame_number});
+    evict_frame(get_oldest_frame(info.stream));
   }
   const TimePoint origin = std::min(info.capture_time, start_time);
   auto frame = std::make_shared<Frame>(info, start_time, pool_.allocate_buffer(info.size));
@@ -35,6 +34,20 @@ FramePointer FrameStore::add_frame(const FrameInfo& info, TimePoint start_time) 
   cached_bytes_ += info.size;
   mean_frame_size_ += (info.size - mean_frame_size_) * (mean_frame_size_ == 0 ? 1 : kFrameSizeGain);
   return frame;
+}
+
+// A stream that holds more than an equal share of the cache displaces its own frames.
+FrameStore::Age FrameStore::choose_displaced_frame(const FrameInfo& added) const {
+  size_t stream_bytes = 0;
+  if (const auto stream = streams_.find(added.stream); stream != streams_.end()) {
+    for (const Entry& entry : stream->second) stream_bytes += entry.frame ? entry.size : 0;
+  }
+  return stream_bytes > cached_bytes_ / streams_.size() ? get_oldest_frame(added.stream) : *ages_.begin();
+}
+
+FrameStore::Age FrameStore::get_oldest_frame(StreamId stream) const {
+  const Entry& oldest = *std::ranges::min_element(streams_.at(stream), {}, &Entry::origin);
+  return {oldest.origin, stream, oldest.frame_number};
 }
 
 void FrameStore::release_frame(const FrameInfo& info) {

@@ -53,6 +53,8 @@ class FrameStore {
     auto operator<=>(const Age&) const = default;
   };
 
+  [[nodiscard]] Age choose_displaced_frame(const FrameInfo& added) const;
+  [[nodiscard]] Age get_oldest_frame(StreamId stream) const;
   void evict_frame(Age age);
 
   const TransportConfig& config_;

@@ -87,7 +87,10 @@ struct SessionContext {
     send_datagram(sink, destination, datagram);
   }
   [[nodiscard]] bool has_capacity_for(const Session& session) const {
-    return registry.get_session_count() < config.max_peer_count || registry.find_predecessor(session) != nullptr;
+    // One viewer credential opens any number of sessions, so a quarter of the table is reserved for the other roles.
+    const size_t reserved_count = session.credential.identity.role == Role::kViewer ? config.max_peer_count / 4 : 0;
+    return registry.get_session_count() + reserved_count < config.max_peer_count ||
+           registry.find_predecessor(session) != nullptr;
   }
   void send_signal(const SocketAddress& destination, const Signal& signal) {
     send_datagram(sink, destination, encode_signal(signal));

@@ -22,7 +22,7 @@ struct SessionConfig {
   uint64_t seed = 0;                 // Differs between processes, and from one start of a process to the next.
   Duration redial_timeout = 2500ms;  // After this much silence a dialer starts a handshake beside the session.
   Duration idle_timeout = 10s;       // After this much silence the session ends.
-  size_t max_peer_count = 4096;      // At most 32,768.
+  size_t max_peer_count = 4096;      // At most 32,768. Viewers fill at most three quarters of it.
   uint64_t first_packet_number = 0;  // Of each session. Below 2^62.
 };
 

@@ -67,6 +67,27 @@ TEST_F(ClientServiceTest, StandbyAcknowledgesAViewWithoutStreamStates) {
   EXPECT_THAT(client.find_message<ViewStatus>(Topic::kViewStatus).value().streams, testing::IsEmpty());
 }
 
+// Unlimited demand makes the site's requests exceed one forest message, which the source rejects as a whole.
+TEST_F(ClientServiceTest, RequestsForThousandsOfUnknownStreamsDoNotBlockOtherViewers) {
+  GatewayConfig config = make_config(1);
+  config.peers = {{.addresses = {node.address}}};
+  const GatewayNode& remote_node = network.start_gateway(1, config);
+  const Identity identity{.role = Role::kViewer, .site_name = "site1", .viewer_name = "lobby"};
+  network.run_for(2s);
+  for (uint16_t camera_index = 1; camera_index < 5000;) {
+    ViewRequest request{.view_id = 1};
+    while (request.expected.size() < kMaxExpectedCount) request.expected.push_back({make_stream(0, camera_index++), 1});
+    network.connect_peer(remote_node, identity).send_state(Topic::kViewRequest, request);
+  }
+  ScriptedPeer& remote_viewer = network.connect_peer(remote_node, identity);
+  remote_viewer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 1, .ranking = {make_stream(0, 1), stream}});
+  publish_frames(15);
+  const size_t previous_count = remote_viewer.frame_counts[stream];
+  publish_frames(8);
+  EXPECT_EQ(remote_viewer.frame_counts[stream] - previous_count, 8);
+  EXPECT_EQ(node.get_drop_count("malformed_message"), 0);
+}
+
 TEST_F(ClientServiceTest, CameraCannotPublishAnotherCamerasStream) {
   ScriptedPeer& other_camera = network.connect_peer(node, {.role = Role::kCamera, .site_name = "site0", .index = 1});
   other_camera.publish_frame(stream);

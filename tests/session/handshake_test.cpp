@@ -149,6 +149,22 @@ TEST(HandshakeTest, ViewersShareACredentialUpToThePeerLimit) {
   EXPECT_GT(gateway.table.get_counters().overload_count, 0);
 }
 
+TEST(HandshakeTest, ViewersCannotLockOutCamerasAndGateways) {
+  SessionNetwork network;
+  const Node& gateway = network.add_node(1, make_gateway_identity("nyc"), {.max_peer_count = 8});
+  for (uint16_t port = 2; port < 12; ++port) {
+    network.add_node(port, {.role = Role::kViewer, .site_name = "nyc", .viewer_name = "lobby"}).dial_node(gateway);
+  }
+  network.run_for(1s);
+  Node& camera = network.add_node(20, {.role = Role::kCamera, .site_name = "nyc"});
+  Node& neighbor = network.add_node(21, make_gateway_identity("lon"));
+  camera.dial_node(gateway);
+  neighbor.dial_node(gateway);
+  network.run_for(1s);
+  EXPECT_EQ(camera.events, "+");
+  EXPECT_EQ(neighbor.events, "+");
+}
+
 TEST(HandshakeTest, DialingTheOwnAddressCreatesNoPeer) {
   GatewayPair pair;
   pair.first->dial_node(*pair.first);
