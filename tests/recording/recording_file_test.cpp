@@ -3,6 +3,7 @@
 #include <sstream>
 
 #include "base/error.h"
+#include "base/read_file.h"
 #include "recording/recording_reader.h"
 #include "recording/recording_writer.h"
 
@@ -19,6 +20,10 @@ struct ReadResult {
   size_t frame_count = 0;
   std::string damage;
 };
+
+std::string read_sample(const std::string& name) {
+  return read_file(VIEWCAST_SOURCE_DIRECTORY "/fuzz/samples/recording/" + name, kMaxRecordSize);
+}
 
 class RecordingFileTest : public testing::Test {
  protected:
@@ -80,6 +85,16 @@ TEST_F(RecordingFileTest, EveryFieldOfEveryFrameIsReadBack) {
   const ReadResult result = read_frames(file);
   EXPECT_EQ(result.frame_count, kChunkCount * kFramesPerChunk);
   EXPECT_EQ(result.damage, "");
+}
+
+// McapWriter of @mcap/core 2.2.2 wrote the same frames, a JSON channel and a metadata record.
+TEST_F(RecordingFileTest, FileOfTheOfficialWriterIsRead) {
+  EXPECT_THAT(read_frames(read_sample("mcap_core.mcap")), testing::FieldsAre(kChunkCount * kFramesPerChunk, ""));
+}
+
+// The streaming and the indexed reader of @mcap/core 2.2.2 accept this sample, with CRC validation.
+TEST_F(RecordingFileTest, OutputEqualsTheValidatedSample) {
+  EXPECT_EQ(file, read_sample("viewcast.mcap"));
 }
 
 TEST_F(RecordingFileTest, FileTruncatedAtAnyByteOpensUpToItsLastCompleteChunk) {
