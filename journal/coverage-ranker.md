@@ -1,0 +1,48 @@
+# The coverage ranker
+
+## Problem
+
+The contribution formula scores each camera alone. With several sites in view it spends its streams on the nearest one,
+and on a dense rig it picks neighbours that see the same surface and ignores their narrow frusta. The benchmark showed
+15% of pixels missing at 4 streams with 8 rings, and 3% on an 81-camera rig. The target was half of that, in under 100 µs.
+
+## Design
+
+Only floor positions are known, so the body is statistical: 512 quasi-random samples with normals. Camera visibilities are
+bytes, computed once per layout; a gain is one dot product. The ground truth is a different model, the ray-cast capsule
+dancer, so that the ranker cannot score by sharing its assumptions.
+
+## Options tried
+
+Tuning used 51 short traces, a third of one of the two trace sets; docs/ranking.md reports all 180. Each row changes one
+thing against the first. Cells are missing pixels in percent, and joins per second at 4 streams.
+
+| Variant | ring (16), 2 streams | 8 rings, 4 | hifi4g, 4 | joins, ring (16) | joins, hifi4g |
+| --- | --- | --- | --- | --- | --- |
+| Hysteresis 1.3, first pick repeated, self-occlusion | 1.25 | 4.01 | 0.80 | 0.58 | 0.87 |
+| First pick not repeated | 1.39 | 4.01 | 0.77 | 0.61 | 0.90 |
+| No self-occlusion | 1.21 | 3.90 | 0.76 | 0.56 | 0.82 |
+| Full visibility from an incidence cosine of 0.15, not 0.3 | 1.39 | 4.00 | 0.80 | 0.67 | 0.86 |
+| No hysteresis | 1.03 | 3.96 | 0.75 | 4.96 | 6.87 |
+| Hysteresis 1.15 for selection, 1.5 for order | 1.21 | 3.98 | 0.78 | 1.15 | 1.44 |
+| Hysteresis 1.6 | 1.37 | 3.99 | 0.84 | 0.36 | 0.62 |
+| The contribution formula | 1.37 | 11.92 | 3.02 | 0.62 | 1.60 |
+
+- **Hysteresis is essential.** Plain greedy selection starts up to 8 times the formula's joins, because near ties flip and
+  each flip changes every later pick. 1.6 was the only value tried with fewer joins than the formula on every rig. It costs
+  up to 0.1 points at 4 streams, and up to 4 points at 2 streams with several sites.
+- **Self-occlusion was a wrong guess.** Each sample had a random cone of blocked directions, so that adjacent cameras
+  would miss the same samples. Removing it changed nothing or helped: normals and frusta already spread the picks.
+- **Repeating the first pick** given the others, to straddle the viewer at 2 streams, gained at most 0.2 points and cost
+  another pass over all cameras. Removed.
+- **One pass with both hysteresis factors multiplied** (1.3 each) was the first version. It lost at 2 streams on the
+  16-camera ring over all traces, 1.8 against the formula's 1.0. Selecting first and ordering second gives 1.17.
+- Predictions call the ranker too, so the ranker cannot take its last result as the incumbent. `set_current_ranking` says
+  which ranking was requested.
+
+## What missed
+
+Half is not reached on single rings, the Panoptic Kinects or the RealSense rig. Four of 8 to 16 wide cameras already
+recover over 99% of a dancer, or, on the RealSense rig, 1.5 of the 2.2 missing points are outside every frustum. What
+remains depends on where the limbs are, which floor positions do not tell. The benchmark's dancer also stays near its
+reported position; the cost of stale positions was not measured.
