@@ -99,11 +99,14 @@ TEST(LinkEstimationTest, RecoversFrom80To400MbpsAt180MsWithinThreeSeconds) {
   TestNetwork network(scenario);
   network.get_flow(0, 1).demand = kOverloadDemand;
   network.run_until(5.6);
+  EXPECT_GT(network.get_link_mbps(0, 1), 70);
   EXPECT_LT(network.get_link_mbps(0, 1), 100);
   network.run_until(6.5);
   EXPECT_NEAR(network.get_link_mbps(0, 1), 80, 2);
   network.run_until(13);
   EXPECT_GT(network.get_link_mbps(0, 1), 380);
+  // One round trip of 5 frames, plus 3.
+  EXPECT_LE(network.get_flow(0, 1).top_stream_miss_count, 8);
 }
 
 TEST(LinkEstimationTest, ALinkShapedBelowOneStreamRecoversUnaided) {

@@ -151,8 +151,8 @@ TEST_F(PeerClockTest, ErrorsDoNotAccumulateOverHoursOfRouteChanges) {
     outbound_ms_ = random_.draw_uniform(40, 100);
     inbound_ms_ = outbound_ms_ + (step % 3 == 0 ? random_.draw_uniform(-20, 20) : 0);
     const double error_ms = run_exchanges(random_.draw_uniform(1, 15));
-    // The midpoint of the round trip would err by up to 10 ms.
-    ASSERT_LT(error_ms, 7) << "step " << step;
+    // The midpoint of the round trip would err by up to 10 ms. Two hops must fit playout's margin of 11 ms.
+    ASSERT_LT(error_ms, 5.5) << "step " << step;
     if (step >= 1000) late_error_sum_ms += error_ms;
   }
   EXPECT_LT(late_error_sum_ms / 500, 1.5);
