@@ -2,8 +2,8 @@
 
 ## Problem
 
-The brief's static study says that joins in global rank order reach 97-98% of the bound and the same joins in random
-order 78-83%. Requests arrive in random order, at eight sites, up to 180 ms apart. Something has to turn arrival order
+A static study made before the design found that joins in global rank order reach 97-98% of the bound, and the same
+joins in random order 78-83%. Requests arrive in random order, at eight sites, up to 180 ms apart. Something has to turn arrival order
 into rank order without a round trip to a controller.
 
 ## Options

@@ -51,10 +51,10 @@ class Bottleneck {
   // Other traffic in the queue makes a bottleneck look faster than the share that it leaves. So after a failed
   // increase, a small one must hold before a large one follows.
   [[nodiscard]] BitRate limit_increase(TimePoint now, BitRate capacity) const {
-    if (now - hold_time_ < kHoldTime && capacity < capacity_ * kCautiousIncreaseRatio)
+    if (now - hold_time_ < kHoldTime && capacity < capacity_ * kBackoffIncreaseRatio)
       return std::min(capacity, capacity_);
-    const bool is_doubtful = has_increase_failed(now) && now - increase_time_ >= kIncreaseTrialTime;
-    return std::min(capacity, capacity_ * (is_doubtful ? kCautiousIncreaseRatio : kMaxIncreaseRatio));
+    const bool is_backing_off = has_increase_failed(now) && now - increase_time_ >= kIncreaseTrialTime;
+    return std::min(capacity, capacity_ * (is_backing_off ? kBackoffIncreaseRatio : kMaxIncreaseRatio));
   }
 
   [[nodiscard]] Duration get_backlog_limit() const { return backlog_limit_; }
@@ -66,7 +66,7 @@ class Bottleneck {
  private:
   static constexpr double kMinUsableShare = 0.95;
   static constexpr double kMaxIncreaseRatio = 4;
-  static constexpr double kCautiousIncreaseRatio = 1.1;
+  static constexpr double kBackoffIncreaseRatio = 1.1;
   static constexpr double kFailedIncreaseRatio = 0.9;
   static constexpr Duration kIncreaseTrialTime = 1500ms;
   static constexpr Duration kFailureMemory = 30s;

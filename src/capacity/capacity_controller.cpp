@@ -28,7 +28,7 @@ constexpr Duration kActivityTime = 500ms;
 // The standby keeps the same sessions open through the same uplink. Unreserved, its heartbeats would make the queue of
 // a saturated uplink grow by a few milliseconds each second.
 constexpr BitRate kStandbyRatePerPath = BitRate::from_bps(700);
-constexpr double kDoubtfulSeedRatio = 0.6;
+constexpr double kMinConfirmedSeedRatio = 0.6;
 constexpr Duration kDownlinkDetectionTime = 600ms;
 
 constexpr double kMaxControlShare = 0.12;
@@ -146,7 +146,7 @@ void CapacityController::record_sent_packet(TimePoint now, PathId path_id, uint6
     return;
   }
   if (kind == PacketKind::kProbe && !self.prober_.is_probing(path)) {
-    path.loss.excuse_packet(now);  // An MTU probe.
+    path.loss.exclude_packet(now);  // An MTU probe.
     return;
   }
   path.bulk_send_time = now;
@@ -303,7 +303,7 @@ BitRate CapacityController::get_downlink_capacity() const {
 void CapacityController::seed_path(TimePoint now, PathId path_id, BitRate capacity, double loss_ratio) {
   Path& path = implementation_->get_path(path_id);
   // A seed well below the prior is probed as if the link had just lost that capacity.
-  if (capacity < path.link.get_capacity() * kDoubtfulSeedRatio && path.kind == PathKind::kRemote) {
+  if (capacity < path.link.get_capacity() * kMinConfirmedSeedRatio && path.kind == PathKind::kRemote) {
     path.peak_capacity = path.link.get_capacity();
     path.decrease_time = now;
     path.capacity_before_decrease = capacity;

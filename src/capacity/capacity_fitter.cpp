@@ -29,7 +29,7 @@ class SiteFit {
   SiteFit(TimePoint now, Uplink& uplink, Duration window_length)
       : now_(now), uplink_(&uplink), window_length_(window_length) {
     for (Path* path : uplink.paths) {
-      std::optional<LinkFit> fit = LinkFit::create(*path, window_length, get_evidence_time(uplink, *path));
+      std::optional<LinkFit> fit = LinkFit::create_fit(*path, window_length, get_evidence_time(uplink, *path));
       // A path that has stopped reporting says nothing about the present.
       if (!fit || now - fit->get_start_time() > window_length + path->round_trip_time + kMaxReportDelay) continue;
       start_time_ = std::min(start_time_, fit->get_start_time());
@@ -202,7 +202,7 @@ void CapacityFitter::fit_local_path(TimePoint now, Path& path) {
   // A slow path is probed, and two probes must fit the window.
   const Duration window_length = path.is_measured ? 3 * kShortWindow : kShortWindow;
   if (now - path.search_time < kShortFitInterval) return;
-  std::optional<LinkFit> fit = LinkFit::create(path, window_length, path.evidence_time);
+  std::optional<LinkFit> fit = LinkFit::create_fit(path, window_length, path.evidence_time);
   if (!fit) return;
   fit->search_capacity(now, UplinkSchedule{});
   const SearchResult& result = fit->get_result();

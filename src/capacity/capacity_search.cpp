@@ -51,7 +51,7 @@ class Search {
       chosen = best_.ratio > 1 ? find_lowest_equivalent() : best_;
       if (std::abs(chosen.ratio - 1) < kMinChange) chosen = current_;
     }
-    if (chosen.ratio != 1) result = judge_change(chosen);
+    if (chosen.ratio != 1) result = evaluate_change(chosen);
     const auto fits_worse = [&](double ratio) {
       return evaluate_ratio(chosen.ratio * ratio).error_us - chosen.error_us > kSignificance * get_noise_us();
     };
@@ -111,7 +111,7 @@ class Search {
     return high;
   }
 
-  [[nodiscard]] SearchResult judge_change(const Candidate& chosen) const {
+  [[nodiscard]] SearchResult evaluate_change(const Candidate& chosen) const {
     const std::vector<double> errors_us = (*compute_errors_)(current_capacity_ * chosen.ratio);
     double largest_reduction_us = 0;
     for (size_t index = 0; index < errors_us.size(); ++index) {

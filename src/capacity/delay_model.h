@@ -44,7 +44,6 @@ class SampleWindow {
   // Packets sent before evidence_time are not replayed.
   SampleWindow(const SendLog& log, TimePoint start_time, TimePoint evidence_time, const TransitBound& bound);
 
-  [[nodiscard]] size_t get_segment_count() const { return segments_.size(); }
   // Samples beyond the one that fixes each segment's propagation delay.
   [[nodiscard]] size_t get_degrees_of_freedom() const { return degrees_of_freedom_; }
   // Appends one error per segment, in microseconds.

@@ -36,7 +36,7 @@ LinkFit::LinkFit(Path& path, Duration window_length, TimePoint evidence_time)
       window_(path.log, start_time_, evidence_time, get_transit_bound(path)),
       result_{.capacity = path.link.get_capacity()} {}
 
-std::optional<LinkFit> LinkFit::create(Path& path, Duration window_length, TimePoint evidence_time) {
+std::optional<LinkFit> LinkFit::create_fit(Path& path, Duration window_length, TimePoint evidence_time) {
   const auto& samples = path.log.get_samples();
   if (samples.empty() || samples.back().send_time - path.bulk_send_time > window_length) return std::nullopt;
   LinkFit fit(path, window_length, evidence_time);

@@ -14,7 +14,7 @@ inline constexpr Duration kLongWindow = 2s;
 class LinkFit {
  public:
   // Returns nothing if the window has too few samples.
-  static std::optional<LinkFit> create(Path& path, Duration window_length, TimePoint evidence_time);
+  static std::optional<LinkFit> create_fit(Path& path, Duration window_length, TimePoint evidence_time);
 
   // Returns the error under the current estimates, and what it has usually been, both in microseconds.
   std::pair<double, double> measure_error(const UplinkSchedule& schedule) const;

@@ -46,12 +46,13 @@ TimePoint get_send_time(TimePoint now, const Uplink& uplink, const Path& path, D
 
 size_t get_allowance(TimePoint now, const Uplink& uplink, const Path& path, Duration link_backlog_limit) {
   if (get_send_time(now, uplink, path, link_backlog_limit) > now) return 0;
-  const size_t shared_room =
+  const size_t shared_free_bytes =
       path.kind == PathKind::kRemote
-          ? std::min(uplink.bottleneck.get_queue().get_room(now, get_uplink_backlog_limit(now, uplink)),
-                     uplink.burst_queue.get_room(now, kUplinkBurstBacklog))
-          : path.burst_queue.get_room(now, kLocalBurstBacklog);
-  return std::max(kTypicalPacketSize, std::min(shared_room, path.link.get_queue().get_room(now, link_backlog_limit)));
+          ? std::min(uplink.bottleneck.get_queue().get_free_bytes(now, get_uplink_backlog_limit(now, uplink)),
+                     uplink.burst_queue.get_free_bytes(now, kUplinkBurstBacklog))
+          : path.burst_queue.get_free_bytes(now, kLocalBurstBacklog);
+  return std::max(kTypicalPacketSize,
+                  std::min(shared_free_bytes, path.link.get_queue().get_free_bytes(now, link_backlog_limit)));
 }
 
 Duration charge_packet(TimePoint now, Uplink& uplink, Path& path, size_t wire_size) {

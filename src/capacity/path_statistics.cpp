@@ -13,7 +13,7 @@ constexpr double kPriorPackets = 30;  // Without loss.
 constexpr double kSeedPackets = 500;
 constexpr double kBurstWindow = 50;
 constexpr double kMaxLossRatio = 0.9;
-constexpr Duration kExcuseTime = 2s;
+constexpr Duration kExclusionTime = 2s;
 
 }  // namespace
 
@@ -34,10 +34,10 @@ void WindowedMinimum::reset_minimum(Duration value) {
 }
 
 void LossEstimator::record_packets(TimePoint now, double packet_count, double lost_count) {
-  if (now < excuse_end_time_) {
-    const double excused_count = std::clamp(lost_count, 0.0, excused_count_);
-    excused_count_ -= excused_count;
-    lost_count -= excused_count;
+  if (now < exclusion_end_time_) {
+    const double excluded_count = std::clamp(lost_count, 0.0, excluded_count_);
+    excluded_count_ -= excluded_count;
+    lost_count -= excluded_count;
   }
   const double elapsed_s = update_time_ == kDistantPast ? 0 : to_seconds(now - update_time_);
   update_time_ = now;
@@ -59,9 +59,9 @@ void LossEstimator::seed_loss_ratio(double loss_ratio) {
   lost_count_ = loss_ratio * (kSeedPackets + kPriorPackets);
 }
 
-void LossEstimator::excuse_packet(TimePoint now) {
-  excused_count_ = now < excuse_end_time_ ? excused_count_ + 1 : 1;
-  excuse_end_time_ = now + kExcuseTime;
+void LossEstimator::exclude_packet(TimePoint now) {
+  excluded_count_ = now < exclusion_end_time_ ? excluded_count_ + 1 : 1;
+  exclusion_end_time_ = now + kExclusionTime;
 }
 
 double LossEstimator::get_loss_ratio() const {

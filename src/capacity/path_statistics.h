@@ -31,7 +31,7 @@ class LossEstimator {
   void record_bursts(double burst_count, double lost_count);
   void seed_loss_ratio(double loss_ratio);
   // A packet leaves that may be too large for the path, so one loss in the next 2 s says nothing.
-  void excuse_packet(TimePoint now);
+  void exclude_packet(TimePoint now);
 
   [[nodiscard]] double get_loss_ratio() const;
   [[nodiscard]] double get_mean_burst_length() const;
@@ -40,8 +40,8 @@ class LossEstimator {
 
  private:
   TimePoint update_time_ = kDistantPast;
-  TimePoint excuse_end_time_ = kDistantPast;
-  double excused_count_ = 0;
+  TimePoint exclusion_end_time_ = kDistantPast;
+  double excluded_count_ = 0;
   double packet_count_ = 0;
   double lost_count_ = 0;
   double burst_count_ = 0;

@@ -55,10 +55,10 @@ TimePoint get_link_probe_time(TimePoint now, const Path& path, bool is_uplink_bu
   const bool is_limiting = recent_byte_count > kLimitingUtilization * capacity.get_byte_count(kUtilizationWindow);
   const bool is_recovering =
       capacity < path.peak_capacity * kRecoveringShare && now - path.decrease_time < kRecoveryTime;
-  const bool is_worthwhile = is_limiting || is_recovering || is_local || !is_uplink_busy;
+  const bool is_eligible = is_limiting || is_recovering || is_local || !is_uplink_busy;
   const bool is_requested = path.is_probe_requested && path.inconclusive_probe_count < kMaxInconclusiveProbes;
   const bool is_new = !is_local && path.probe_count < (path.is_measured ? kInitialProbeCount : 2 * kInitialProbeCount);
-  if (is_worthwhile && (is_requested || is_new)) return get_result_time(path);
+  if (is_eligible && (is_requested || is_new)) return get_result_time(path);
   if (is_local && !is_limiting && capacity > kAmpleLocalCapacity) return kNever;
 
   // A decrease may be a mistake or short-lived, so probes follow it at growing intervals.
@@ -128,9 +128,9 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
     path_ = path;
   };
   for (Path* path : local_paths) consider_path(path, get_link_probe_time(now, *path, is_uplink_busy_));
-  const bool has_room = budget_ > 0us && !uplink.drainer.has_drained_recently(now);
+  const bool has_budget = budget_ > 0us && !uplink.drainer.has_drained_recently(now);
   for (Path* path : uplink.paths)
-    consider_path(path, has_room ? get_link_probe_time(now, *path, is_uplink_busy_) : kNever);
+    consider_path(path, has_budget ? get_link_probe_time(now, *path, is_uplink_busy_) : kNever);
 
   const bool is_uplink_due =
       uplink.is_probe_requested ||

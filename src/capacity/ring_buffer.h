@@ -22,7 +22,7 @@ class RingBuffer {
   T& back() { return (*this)[end_index_ - 1]; }
 
   void push_back(const T& value) {
-    if (size() == slots_.size()) grow();
+    if (size() == slots_.size()) double_capacity();
     (*this)[end_index_++] = value;
   }
   void pop_front() { ++begin_index_; }
@@ -43,7 +43,7 @@ class RingBuffer {
   }
 
  private:
-  void grow() {
+  void double_capacity() {
     std::vector<T> slots(std::max<size_t>(8, slots_.size() * 2));
     for (uint64_t index = begin_index_; index < end_index_; ++index) slots[index & (slots.size() - 1)] = (*this)[index];
     slots_ = std::move(slots);

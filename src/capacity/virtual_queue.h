@@ -51,9 +51,9 @@ class VirtualQueue {
            (is_drain_due ? std::min(backlog, kDrainedBacklog) : backlog);
   }
   // The bytes that raise the backlog to backlog_limit.
-  [[nodiscard]] size_t get_room(TimePoint now, Duration backlog_limit) const {
-    const double room_us = static_cast<double>(backlog_limit.count()) - get_backlog_us(now);
-    return static_cast<size_t>(std::max(0.0, room_us) / microseconds_per_byte_);
+  [[nodiscard]] size_t get_free_bytes(TimePoint now, Duration backlog_limit) const {
+    const double free_time_us = static_cast<double>(backlog_limit.count()) - get_backlog_us(now);
+    return static_cast<size_t>(std::max(0.0, free_time_us) / microseconds_per_byte_);
   }
 
  private:

@@ -1,8 +1,6 @@
 #include <fmt/core.h>
 
-#include <fstream>
-
-#include "base/error.h"
+#include "base/write_file.h"
 #include "cli/command.h"
 #include "history/history_files.h"
 #include "report/report_page.h"
@@ -24,8 +22,7 @@ void write_report(const ReportArguments& arguments) {
   const std::string page =
       report::format_report_page(scenario, history, checker::check_run(scenario, history, options));
   const auto path = arguments.output_file.empty() ? arguments.run_directory / "report.html" : arguments.output_file;
-  if (!(std::ofstream(path) << page << std::flush))
-    throw InputError(fmt::format("{}: cannot be written", path.string()));
+  write_text_file(path, page);
   fmt::print("{}\n", path.string());
 }
 

@@ -32,9 +32,9 @@ CaptureGrid::CaptureGrid(TimePoint now, float frames_per_second, uint32_t grid_i
 
 bool CaptureGrid::merge_phase(TimePoint now, const GridPhase& phase) {
   const Duration age_difference = get_age(now, phase) - get_age(now, phase_);
-  const bool is_senior =
+  const bool has_precedence =
       std::chrono::abs(age_difference) > kAgeTolerance ? age_difference > Duration{0} : phase.grid_id < phase_.grid_id;
-  const bool is_adopted = is_senior && phase.grid_id != phase_.grid_id;
+  const bool is_adopted = has_precedence && phase.grid_id != phase_.grid_id;
   if (is_adopted) {
     phase_.grid_id = phase.grid_id;
     phase_.tick_time = phase.tick_time;

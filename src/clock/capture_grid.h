@@ -1,6 +1,6 @@
 // The ticks on which all cameras of a space capture, kept on one process's clock.
 //
-// Each gateway starts a grid of its own, and takes over any senior grid that a peer shows it: the older one, or among
+// Each gateway starts a grid of its own, and takes over any peer's grid that has precedence: the older one, or among
 // grids of about the same age the one with the lower id. A restarted site therefore follows the running space, and the
 // space does not move. Holders of the same grid steer toward the mean phase of their neighbours, which cancels clock
 // drift with no master; the grid's creator has no further role.
@@ -22,7 +22,7 @@ class CaptureGrid {
 
   CaptureGrid(TimePoint now, float frames_per_second, uint32_t grid_id);
 
-  // Adopts `phase` if its grid is senior. Returns whether the grid's id or creation time changed.
+  // Adopts `phase` if its grid has precedence. Returns whether the grid's id or creation time changed.
   bool merge_phase(TimePoint now, const GridPhase& phase);
   // Call it every kSteerInterval. Returns the largest distance to a neighbour's ticks.
   Duration steer_phase(TimePoint now, std::span<const GridPhase> neighbor_phases);

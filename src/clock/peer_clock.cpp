@@ -10,7 +10,7 @@ constexpr Duration kAcquisitionTime = 2s;
 constexpr int64_t kAcquisitionExchanges = 10;
 constexpr int64_t kTrustedExchanges = 3;
 constexpr Duration kDisagreementTime = 400ms;
-constexpr Duration kProbationTime = 8s;
+constexpr Duration kReacquisitionTime = 8s;
 constexpr Duration kEpochLength = 1s;
 constexpr int kEpochsPerPeriod = 8;
 constexpr double kMaxSkew = 1000e-6;
@@ -103,7 +103,7 @@ bool PeerClock::is_acquiring(TimePoint now) const {
 
 // A queue that stood in one direction since the session opened is likelier than an asymmetric route change so soon.
 bool PeerClock::is_acquisition_refuted(TimePoint now) const {
-  return now - start_time_ < kProbationTime && std::abs(epoch_.get_asymmetry_us()) > kMinDenseStepUs &&
+  return now - start_time_ < kReacquisitionTime && std::abs(epoch_.get_asymmetry_us()) > kMinDenseStepUs &&
          epoch_.get_round_trip_us() < least_round_trip_us_ - kMinDenseStepUs;
 }
 

@@ -52,7 +52,7 @@ class AddressPlan {
   [[nodiscard]] size_t get_port_count() const { return ports_.size(); }
   [[nodiscard]] const EmulatorSocket& get_socket(size_t port_index) const { return ports_[port_index].socket; }
 
-  // Returns nothing for a stranger's datagram, and for one that a NAT or a partition inside a site drops.
+  // Returns nothing for a datagram from an unknown source, and for one that a NAT or a partition inside a site drops.
   std::optional<Forwarding> route_datagram(const network_model::NetworkModel& model, size_t port_index,
                                            const SocketAddress& source);
 

@@ -5,6 +5,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/write_file.h"
 #include "fault_search/child_process.h"
 #include "fault_search/schedule_generator.h"
 #include "scenario/scenario_file.h"
@@ -35,7 +36,7 @@ Verdict check_seed(const SearchOptions& options, uint64_t seed) {
     schedule = shrink_schedule(schedule, verdict.failure_kind);
     verdict = check_schedule_isolated(schedule);
   }
-  scenario::write_text_file(options.output_directory / (schedule.name + ".json"), format_scenario(schedule));
+  write_text_file(options.output_directory / (schedule.name + ".json"), format_scenario(schedule));
   return verdict;
 }
 

@@ -78,7 +78,7 @@ double compute_mean(std::span<const double> values) {
   return std::reduce(values.begin(), values.end()) / static_cast<double>(values.size());
 }
 
-Verdict judge_trends(const SoakResult& result) {
+Verdict check_trends(const SoakResult& result) {
   const size_t quarter_count = std::max<size_t>(1, result.qualities.size() / 4);
   const double early_quality = compute_mean(std::span(result.qualities).first(quarter_count));
   const double late_quality = compute_mean(std::span(result.qualities).last(quarter_count));
@@ -111,7 +111,7 @@ SoakResult run_soak(const SoakOptions& options) {
   for (size_t start = 0; start < qualities.size(); start += second_count) {
     result.qualities.push_back(compute_mean(std::span(qualities).subspan(start, second_count)));
   }
-  result.verdict = report.violations.empty() ? judge_trends(result) : describe_first_violation(report);
+  result.verdict = report.violations.empty() ? check_trends(result) : describe_first_violation(report);
   return result;
 }
 

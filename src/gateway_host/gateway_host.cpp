@@ -3,11 +3,11 @@
 #include <fmt/core.h>
 
 #include <csignal>
-#include <fstream>
 #include <future>
 #include <nlohmann/json.hpp>
 
 #include "base/error.h"
+#include "base/write_file.h"
 #include "gateway/gateway_context.h"
 #include "gateway_host/revocation_file.h"
 #include "gateway_host/status_log.h"
@@ -20,7 +20,7 @@
 namespace viewcast {
 namespace {
 
-constexpr Duration kHousekeepingInterval = 500ms;
+constexpr Duration kMaintenanceInterval = 500ms;
 constexpr Duration kStatusTimeout = 1s;
 
 std::unique_ptr<SecurityProvider> load_security(const GatewayFile& file, const std::filesystem::path& path) {
@@ -54,10 +54,10 @@ class HostedGateway final : public Endpoint {
   }
 
   TimePoint advance(TimePoint now) override {
-    if (housekeeping_timer_.poll_expiry(now)) run_housekeeping(now);
+    if (maintenance_timer_.poll_expiry(now)) run_maintenance(now);
     const TimePoint next_time = gateway_.advance(now);
     if (gateway_.is_stopped()) host_.request_stop();
-    return std::min(next_time, housekeeping_timer_.get_next_time());
+    return std::min(next_time, maintenance_timer_.get_next_time());
   }
 
   void handle_stop_signal(TimePoint now) {
@@ -72,7 +72,7 @@ class HostedGateway final : public Endpoint {
   Gateway& get_gateway() { return gateway_; }
 
  private:
-  void run_housekeeping(TimePoint now) {
+  void run_maintenance(TimePoint now) {
     for (const std::string& line : status_log_.describe_changes(gateway_.get_status(now))) write_log(now, line);
     try {
       revocation_file_.synchronize_list(now);
@@ -86,7 +86,7 @@ class HostedGateway final : public Endpoint {
   RevocationFile revocation_file_;
   StatusLog status_log_;
   TimePoint start_time_;
-  IntervalTimer housekeeping_timer_{kHousekeepingInterval};
+  IntervalTimer maintenance_timer_{kMaintenanceInterval};
   bool is_stop_requested_ = false;
 };
 
@@ -124,9 +124,7 @@ void write_statistics(const std::filesystem::path& path, const Gateway& gateway,
     document["uplink_bytes"][kind] = statistics.uplink_bytes.at(index);
   }
   for (const DropCount& drop : status.drops) document["drops"][drop.cause] = drop.count;
-  if (!(std::ofstream(path) << document << std::flush)) {
-    throw InputError(fmt::format("{}: the statistics file cannot be written", path.string()));
-  }
+  write_text_file(path, document.dump());
 }
 
 }  // namespace

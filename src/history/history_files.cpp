@@ -9,6 +9,7 @@
 
 #include "base/bounded_json.h"
 #include "base/error.h"
+#include "base/write_file.h"
 
 namespace viewcast::history {
 namespace {
@@ -175,11 +176,6 @@ void read_records(const fs::path& path, Record (*parse_line)(std::string_view), 
   }
 }
 
-void write_text(const fs::path& path, const std::string& text) {
-  std::ofstream file(path, std::ios::binary);
-  if (!(file << text << std::flush)) throw InputError(fmt::format("{}: cannot write the file", path.string()));
-}
-
 }  // namespace
 
 std::string format_line(const CapturedFrame& frame) {
@@ -242,11 +238,11 @@ void write_run_history(const fs::path& run_directory, const RunHistory& history)
   prepare_run_directory(run_directory);
   std::map<std::string, std::string> text_by_stream;
   for (const CapturedFrame& frame : history.frames) text_by_stream[frame.stream] += format_line(frame);
-  for (const auto& [stream, text] : text_by_stream) write_text(get_camera_path(run_directory, stream), text);
+  for (const auto& [stream, text] : text_by_stream) write_text_file(get_camera_path(run_directory, stream), text);
   for (const auto& [name, events] : history.viewers) {
     std::string text;
     for (const ViewerEvent& event : events) text += format_line(event);
-    write_text(get_viewer_path(run_directory, name), text);
+    write_text_file(get_viewer_path(run_directory, name), text);
   }
 }
 

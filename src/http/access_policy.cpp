@@ -6,7 +6,7 @@
 #include <algorithm>
 
 #include "base/error.h"
-#include "base/read_file.h"
+#include "security/private_file.h"
 
 namespace viewcast {
 
@@ -54,11 +54,7 @@ bool is_loopback_address(const SocketAddress& address) {
 std::string load_token_file(const std::filesystem::path& path) {
   constexpr size_t kMinTokenLength = 16;
   constexpr size_t kMaxTokenLength = 256;
-  std::string token = read_file(path, 4096);
-  if ((std::filesystem::status(path).permissions() & std::filesystem::perms::others_all) !=
-      std::filesystem::perms::none) {
-    throw InputError(fmt::format("{0}: every user can access the token file; run chmod 600 {0}", path.string()));
-  }
+  std::string token = read_private_file(path, 4096);
   if (token.starts_with("\xEF\xBB\xBF")) token.erase(0, 3);
   token.erase(token.find_last_not_of(" \t\r\n") + 1).erase(0, token.find_first_not_of(" \t\r\n"));
   const auto is_token_character = [](unsigned char letter) {

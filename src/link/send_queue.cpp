@@ -117,8 +117,8 @@ void SendQueue::drop_if_late(TimePoint now, Transfer& transfer) {
   if (has_inter_coded_stream_) transfer.sender->get_decoding_gaps().open_gap(now, info.stream, info.capture_time);
   if (transfer.is_sent) return drop_transfer(transfer, DropCause::kRepairLate);
   if (!transfer.frame->is_complete()) return drop_transfer(transfer, DropCause::kSendIncomplete);
-  const bool gave_way = transfer.service_class != ServiceClass::kOnTarget;
-  drop_transfer(transfer, gave_way ? DropCause::kSendOverload : DropCause::kSendDeadline);
+  const bool was_deprioritized = transfer.service_class != ServiceClass::kOnTarget;
+  drop_transfer(transfer, was_deprioritized ? DropCause::kSendOverload : DropCause::kSendDeadline);
 }
 
 void SendQueue::drop_transfer(Transfer& transfer, DropCause cause) {

@@ -32,9 +32,6 @@ void apply_overrides(const Overrides& overrides, Scenario& scenario);
 // Returns JSON that parse_scenario reads back to an equal scenario.
 std::string format_scenario(const Scenario& scenario);
 
-// Replaces the file. Throws InputError.
-void write_text_file(const std::filesystem::path& path, std::string_view text);
-
 // Creates `output_directory` with empty cameras/ and viewers/ directories, and writes scenario.json into it. Of an
 // earlier run it removes only the *.jsonl files in those two directories.
 void prepare_run_directory(const Scenario& scenario, const std::filesystem::path& output_directory);

@@ -3,9 +3,8 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <fstream>
 
-#include "base/error.h"
+#include "base/write_file.h"
 #include "history/history_files.h"
 #include "scenario/file_format.h"
 #include "scenario/scenario_file.h"
@@ -184,11 +183,6 @@ std::string format_scenario(const Scenario& scenario) {
   for (const Viewer& viewer : scenario.viewers) root["viewers"].push_back(format_viewer(scenario, viewer));
   for (const Event& event : scenario.events) root["events"].push_back(EventWriter(scenario, event).format_event());
   return root.dump() + "\n";
-}
-
-void write_text_file(const std::filesystem::path& path, std::string_view text) {
-  std::ofstream file(path, std::ios::binary);
-  if (!(file << text).flush()) throw InputError(fmt::format("{}: cannot be written", path.string()));
 }
 
 void prepare_run_directory(const Scenario& scenario, const std::filesystem::path& output_directory) {

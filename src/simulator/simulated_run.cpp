@@ -1,5 +1,6 @@
 #include "simulator/simulated_run.h"
 
+#include "base/write_file.h"
 #include "history/history_files.h"
 #include "scenario/scenario_file.h"
 #include "simulator/gateway_report.h"
@@ -21,16 +22,16 @@ SimulatedRun simulate_to_directory(const scenario::Scenario& scenario, const Sim
     simulation.set_sampler(Timeline::kSampleInterval, [&] { timeline.record_sample(simulation); });
   if (reports.has_loss_breakdown) {
     const LossBreakdown breakdown = run_with_loss_breakdown(simulation);
-    scenario::write_text_file(breakdown_path, format_loss_breakdown_json(simulation, breakdown));
+    write_text_file(breakdown_path, format_loss_breakdown_json(simulation, breakdown));
     run.loss_breakdown_text = format_loss_breakdown_text(simulation, breakdown);
   }
   simulation.run_to_end();
-  if (reports.has_timeline) scenario::write_text_file(timeline_path, timeline.get_text());
+  if (reports.has_timeline) write_text_file(timeline_path, timeline.get_text());
   const history::RunHistory& history = simulation.collect_history();
   write_run_history(output_directory, history);
-  scenario::write_text_file(output_directory / "gateways.json", format_gateway_report(simulation));
+  write_text_file(output_directory / "gateways.json", format_gateway_report(simulation));
   run.report = checker::check_run(scenario, history);
-  scenario::write_text_file(output_directory / "report.json", format_report_json(run.report));
+  write_text_file(output_directory / "report.json", format_report_json(run.report));
   return run;
 }
 

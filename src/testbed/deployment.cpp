@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "base/write_file.h"
 #include "history/history_files.h"
 #include "runtime/address_text.h"
 #include "runtime/process_clock.h"
@@ -47,8 +48,8 @@ class DeploymentWriter {
     }
     for (size_t site_index = 0; site_index < scenario_.sites.size(); ++site_index) {
       if (!inputs_.placement.has_local_clients(site_index)) continue;
-      scenario::write_text_file(get_client_scenario_path(site_index),
-                                scenario::format_scenario(extract_client_scenario(scenario_, site_index)));
+      write_text_file(get_client_scenario_path(site_index),
+                      scenario::format_scenario(extract_client_scenario(scenario_, site_index)));
       for (int index = 0; index < scenario_.sites[site_index].camera_count; ++index) add_camera(site_index, index);
     }
     for (size_t index = 0; index < scenario_.viewers.size(); ++index) {
@@ -108,7 +109,7 @@ class DeploymentWriter {
         .listen_address = gateway.listen_address,
         .credential_file = fs::path(stem + ".pem").filename()};
     if (inputs_.hooks.edit_gateway_file) inputs_.hooks.edit_gateway_file(file, inputs_.authority, directory_);
-    scenario::write_text_file(stem + ".toml", format_gateway_file(file));
+    write_text_file(stem + ".toml", format_gateway_file(file));
     ProcessPlan& plan = plans_.back();
     plan.gateway_number = number;
     plan.statistics_path = fs::path(plan.command.log_path).replace_extension(".json");

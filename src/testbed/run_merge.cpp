@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/read_file.h"
+#include "base/write_file.h"
 #include "scenario/scenario_file.h"
 #include "testbed/run_report.h"
 
@@ -82,7 +83,7 @@ std::string merge_runs(const MergeOptions& options) {
                     {"emulator", {{"fell_behind", has_fallen_behind}}},
                     {"machines", machines},
                     {"gateways", gateways}};
-  scenario::write_text_file(options.output_directory / "testbed.json", report.dump(1) + '\n');
+  write_text_file(options.output_directory / "testbed.json", report.dump(1) + '\n');
   return summary + fmt::format("Merged {} machines. Clock tolerance between any two clients: {:.2f} ms\n",
                                options.machine_directories.size(), tolerance_ms);
 }

@@ -8,6 +8,7 @@
 #include <algorithm>
 
 #include "base/read_file.h"
+#include "base/write_file.h"
 #include "runtime/process_clock.h"
 #include "runtime/udp_socket.h"
 #include "scenario/scenario_file.h"
@@ -107,7 +108,7 @@ RunReport run_testbed(const scenario::Scenario& scenario, const TestbedOptions& 
   report.has_small_socket_buffers =
       UdpSocket({.listen_address = SocketAddress::from_ipv4(INADDR_LOOPBACK, 0)}).get_receive_buffer_size() <
       kRecommendedSocketBufferSize;
-  scenario::write_text_file(directory / "testbed.json", format_run_report_json(scenario, report));
+  write_text_file(directory / "testbed.json", format_run_report_json(scenario, report));
   return report;
 }
 

@@ -111,7 +111,7 @@ TEST_F(PromisesTest, FindsHistoryThatEndsEarly) {
   EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.starved"));
 }
 
-TEST_F(PromisesTest, PauseExcusesTimingObligations) {
+TEST_F(PromisesTest, PauseSuspendsTimingChecks) {
   remove_instants(50, 80);
   scenario_.events.push_back({5, 3, scenario::ViewerFault{}});
   EXPECT_THAT(get_violation_kinds(), IsEmpty());
@@ -145,7 +145,7 @@ TEST_F(PromisesTest, FindsUnansweredViewChangeUnlessRefused) {
   EXPECT_THAT(get_violation_kinds(), IsEmpty());
 }
 
-TEST_F(PromisesTest, StallExcusesUnansweredViewChange) {
+TEST_F(PromisesTest, StallExemptsUnansweredViewChange) {
   change_view({"b/3"}, 105);
   add_event(10400ms, history::Stall{30ms});
   EXPECT_THAT(get_violation_kinds(), IsEmpty());

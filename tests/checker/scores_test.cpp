@@ -44,7 +44,7 @@ TEST_F(ScoresTest, OnlyTheFirstInstantOfATickCounts) {
   EXPECT_NEAR(check().scores.view_quality, 1 - (2.0 / 11 / 180), kEpsilon);
 }
 
-TEST_F(ScoresTest, OldViewEarnsNothingDuringASwitch) {
+TEST_F(ScoresTest, OldViewScoresZeroDuringASwitch) {
   change_view({"b/3"}, 103);
   const Scores scores = check().scores;
   EXPECT_NEAR(scores.view_quality, 177.0 / 180, kEpsilon);

@@ -25,7 +25,7 @@ TEST(CaptureGridTest, RestartedGatewayFollowsTheRunningGridWhateverItsId) {
 }
 
 // The first grid beats the last by age, and loses to the middle one by id, which in turn loses to the last by id.
-TEST(CaptureGridTest, CyclicSeniorityEndsInOneGrid) {
+TEST(CaptureGridTest, CyclicPrecedenceEndsInOneGrid) {
   std::vector<CaptureGrid> grids = {{TimePoint(0ms), kFramesPerSecond, 3},
                                     {TimePoint(710ms), kFramesPerSecond, 2},
                                     {TimePoint(1420ms), kFramesPerSecond, 1}};

@@ -104,7 +104,8 @@ TEST(GatewayFileTest, ErrorNamesFileFieldAndValue) {
       {"version = 1", "\xFF\xFEv", "UTF-16"},
       {"version = 1", "a = " + std::string(100'000, '['), "nested"},
       {"version = 1", repeat_text("a.", 100'000) + "a = 1", "1000 dots"},
-      {"version = 1", "a = [" + repeat_text("\n{" + repeat_text("a.", 990) + "a = [", 120) + repeat_text("]}", 120) + "]",
+      {"version = 1",
+       "a = [" + repeat_text("\n{" + repeat_text("a.", 990) + "a = [", 120) + repeat_text("]}", 120) + "]",
        "10000 dots"},
   };
   for (const Case& test_case : cases) {

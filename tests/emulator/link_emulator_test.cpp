@@ -159,7 +159,7 @@ TEST_F(LinkEmulatorTest, DropsDatagramsAboveTheMtu) {
   EXPECT_THAT(receive_numbers(2, 1), ElementsAre(1));
 }
 
-TEST_F(LinkEmulatorTest, DropsAcrossPartitionsAndFromStrangers) {
+TEST_F(LinkEmulatorTest, DropsAcrossPartitionsAndFromUnknownSources) {
   scenario_.events.push_back({0, 1000, scenario::Partition{.sides = {{{0}, {1}}}}});
   scenario_.events.push_back({0, 1000, scenario::PartitionGateways{1}});
   start_emulator();

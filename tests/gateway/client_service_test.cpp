@@ -40,10 +40,10 @@ TEST_F(ClientServiceTest, ViewerGetsEveryFrameOfItsRankedStream) {
 
 TEST_F(ClientServiceTest, NewViewerStartsWithTheCachedFramesThatAreStillInTime) {
   publish_frames(10);
-  ScriptedPeer& newcomer = network.connect_peer(node, kViewer);
-  newcomer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 1, .ranking = {stream}});
+  ScriptedPeer& new_viewer = network.connect_peer(node, kViewer);
+  new_viewer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 1, .ranking = {stream}});
   network.run_for(5ms);
-  EXPECT_EQ(newcomer.frame_counts[stream], 4);
+  EXPECT_EQ(new_viewer.frame_counts[stream], 4);
 }
 
 TEST_F(ClientServiceTest, RetainedStreamFlowsUntilTheViewDropsIt) {
@@ -105,9 +105,9 @@ TEST_F(ClientServiceTest, ViewerAndRemoteGatewayCannotPublishALocalStream) {
 }
 
 TEST_F(ClientServiceTest, ClientOfAnotherSiteIsDisconnected) {
-  const ScriptedPeer& stranger =
+  const ScriptedPeer& foreign_client =
       network.connect_peer(node, {.role = Role::kViewer, .site_name = "site1", .viewer_name = "a"});
-  EXPECT_THAT(stranger.messages, testing::IsEmpty());
+  EXPECT_THAT(foreign_client.messages, testing::IsEmpty());
   EXPECT_GE(node.get_drop_count("unauthorized_peer"), 1);
   EXPECT_EQ(node.get_status().viewers.size(), 1);
 }

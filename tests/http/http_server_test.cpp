@@ -217,7 +217,7 @@ TEST_F(HttpServerTest, ReadsATokenFileAsEditorsSaveIt) {
   }
   const auto path = write_private_file("token", kToken);
   std::filesystem::permissions(path, std::filesystem::perms::others_read, std::filesystem::perm_options::add);
-  EXPECT_THAT([&] { load_token_file(path); }, ThrowsMessage<InputError>(HasSubstr("chmod 600")));
+  EXPECT_THAT([&] { load_token_file(path); }, ThrowsMessage<InputError>(HasSubstr("chmod o=")));
 }
 
 TEST_F(HttpServerTest, LoadsOnlyAssetsOfKnownTypes) {

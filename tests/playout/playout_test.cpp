@@ -309,7 +309,7 @@ TEST_F(PlayoutTest, ComparesFramesOfOneSiteOnItsGatewaysClock) {
   EXPECT_THAT(get_instants(1, 10), Each("ABC"));
 }
 
-TEST_F(PlayoutTest, DoesNotBlameCamerasOnTheGridForAClockError) {
+TEST_F(PlayoutTest, DoesNotAttributeAClockErrorToCamerasOnTheGrid) {
   request_view(0ms, "AB");
   send_frames("A", {.end_tick = 30, .clock_error = -8ms});
   send_frames("B", {.end_tick = 30, .clock_error = 8ms});

@@ -123,7 +123,7 @@ TEST(UdpHostTest, TimerWakesASecondRunNoEarlierThanRequested) {
 TEST(UdpHostTest, TasksFromAnotherThreadRunInOrderBeforeTheLoopStops) {
   RecordingEndpoint endpoint;
   std::vector<int> values;
-  const std::jthread poster([&] {
+  const std::jthread posting_thread([&] {
     for (int value = 0; value < 10'000; ++value) {
       endpoint.host.post_task([&values, value](TimePoint /*now*/) { values.push_back(value); });
     }

@@ -159,13 +159,13 @@ TEST_F(SessionTableTest, ReplayOfAWholeHandshakeCreatesNoSession) {
 
 TEST_F(SessionTableTest, ForeignCredentialGetsNoSessionInEitherDirection) {
   const Credential foreign_credential = Authority::create_space("space").issue_credential(kCameraIdentity);
-  Node& foreigner = network_.add_node(3, create_tls_security_provider(foreign_credential));
-  foreigner.dial_node(gateway_);
-  gateway_.dial_node(foreigner);
+  Node& foreign_node = network_.add_node(3, create_tls_security_provider(foreign_credential));
+  foreign_node.dial_node(gateway_);
+  gateway_.dial_node(foreign_node);
   network_.run_for(5s);
   EXPECT_THAT(gateway_.events, IsEmpty());
-  EXPECT_THAT(foreigner.events, IsEmpty());
-  EXPECT_EQ(gateway_.table.get_dial_status(foreigner.address), DialStatus::kPeerNotTrusted);
+  EXPECT_THAT(foreign_node.events, IsEmpty());
+  EXPECT_EQ(gateway_.table.get_dial_status(foreign_node.address), DialStatus::kPeerNotTrusted);
 }
 
 TEST_F(SessionTableTest, RevocationEndsTheLiveSessionAndRefusesNewOnes) {

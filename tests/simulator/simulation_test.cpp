@@ -103,7 +103,7 @@ TEST_F(SimulationTest, CamerasOfferTheScenariosRateAndKeyFrameInterval) {
   for (const auto& frame : frames) EXPECT_NEAR(frame.size / (frame.is_keyframe ? 55000.0 : 5000.0), 1, 0.1001);
 }
 
-TEST_F(SimulationTest, LossBreakdownBlamesAFullUplink) {
+TEST_F(SimulationTest, LossBreakdownAttributesLossToAFullUplink) {
   scenario_.sites[0].uplink_mbps = get_copies_mbps(1.5);
   EXPECT_EQ(find_largest_cause(compute_losses()), LossCause::kBandwidthFull);
 }

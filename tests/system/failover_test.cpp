@@ -77,7 +77,7 @@ TEST_F(FailoverTest, ASiteWhoseGatewaysAllRestartEmptyRejoinsUnaided) {
   EXPECT_GE(get_quality(6, 8), 0.98);
 }
 
-TEST_F(SystemTest, OtherSitesRerouteWhatAVanishedSiteRelayed) {
+TEST_F(SystemTest, OtherSitesRerouteWhatAFailedSiteRelayed) {
   scenario_ = scenario::make_mesh_scenario(4);
   std::erase_if(scenario_.links,
                 [](const scenario::Link& link) { return link.site_indexes == std::array<size_t, 2>{0, 3}; });

@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/read_file.h"
+#include "base/write_file.h"
 #include "checker/checker.h"
 #include "history/history_files.h"
 #include "scenario/scenario_builder.h"
@@ -55,7 +56,7 @@ class TestbedTest : public testing::Test {
   std::unique_ptr<ChildProcess> start_testbed(const std::string& run_name = "run",
                                               std::vector<std::string> arguments = {}) {
     const fs::path path = directory_ / (run_name + ".json");
-    scenario::write_text_file(path, scenario::format_scenario(scenario_));
+    write_text_file(path, scenario::format_scenario(scenario_));
     arguments.insert(arguments.begin(), {"testbed", path, "--output-directory", directory_ / run_name});
     return start_command(arguments);
   }
@@ -129,7 +130,7 @@ TEST_P(LauncherSignalTest, LeavesNoProcessBehindAlsoIfOneIsPaused) {
 INSTANTIATE_TEST_SUITE_P(InterruptAndKill, LauncherSignalTest, testing::Values(SIGINT, SIGKILL));
 
 TEST_F(TestbedTest, MergesARunOnThreeMachines) {
-  scenario::write_text_file(directory_ / "authority.pem", Authority::create_space("test").format_pem());
+  write_text_file(directory_ / "authority.pem", Authority::create_space("test").format_pem());
   // Loopback addresses of this process alone stand in for the machines.
   const auto format_host = [](int machine) {
     return fmt::format("127.{}.{}.{}", (machine * 64) + (getpid() >> 16), (getpid() >> 8) & 255, getpid() & 255);

@@ -82,15 +82,15 @@ std::optional<Planner::Copy> Planner::place_copy(const Copy& copy, bool may_move
     }
     if (!released) return std::nullopt;
   }
-  const std::optional<Room> room = find_holder_room(copy, may_move_leaves);
-  if (!room || room->price * kIncumbentFactor >= weight) {
+  const std::optional<Slot> slot = find_holder_slot(copy, may_move_leaves);
+  if (!slot || slot->price * kIncumbentFactor >= weight) {
     if (!released) place_through_transit(copy);
     return std::nullopt;
   }
-  if (room->displaced) remove_copy(*room->displaced);
-  if (released && released != room->displaced) remove_copy(*released);
-  add_copy(copy, room->sender);
-  return room->displaced;
+  if (slot->displaced) remove_copy(*slot->displaced);
+  if (released && released != slot->displaced) remove_copy(*released);
+  add_copy(copy, slot->sender);
+  return slot->displaced;
 }
 
 void Planner::place_through_transit(const Copy& copy) {
@@ -99,10 +99,10 @@ void Planner::place_through_transit(const Copy& copy) {
     if (id == copy.receiver || id == copy.stream.site || senders_.contains(transit_copy) ||
         site.spare_downlink_count <= 0)
       continue;
-    const std::optional<Room> first_room = find_holder_room(transit_copy, false);
-    if (!first_room || first_room->displaced) continue;
-    add_copy(transit_copy, first_room->sender);
-    if (const std::optional<Room> room = find_room(id, copy, false); room && !room->displaced) {
+    const std::optional<Slot> first_slot = find_holder_slot(transit_copy, false);
+    if (!first_slot || first_slot->displaced) continue;
+    add_copy(transit_copy, first_slot->sender);
+    if (const std::optional<Slot> slot = find_slot(id, copy, false); slot && !slot->displaced) {
       add_copy(copy, id);
       return;
     }
@@ -110,14 +110,14 @@ void Planner::place_through_transit(const Copy& copy) {
   }
 }
 
-// The cheapest room at a holder other than the copy's present sender.
-std::optional<Planner::Room> Planner::find_holder_room(const Copy& copy, bool may_move_leaves) const {
+// The cheapest slot at a holder other than the copy's present sender.
+std::optional<Planner::Slot> Planner::find_holder_slot(const Copy& copy, bool may_move_leaves) const {
   const auto present = senders_.find(copy);
-  std::optional<Room> best;
+  std::optional<Slot> best;
   const auto try_holder = [&](SiteId holder) {
     if (holder == copy.receiver || (present != senders_.end() && present->second == holder)) return;
-    const std::optional<Room> room = find_room(holder, copy, may_move_leaves);
-    if (room && (!best || room->cost < best->cost)) best = room;
+    const std::optional<Slot> slot = find_slot(holder, copy, may_move_leaves);
+    if (slot && (!best || slot->cost < best->cost)) best = slot;
   };
   if (sites_.contains(copy.stream.site)) try_holder(copy.stream.site);
   for (auto held = senders_.lower_bound({copy.stream}); held != senders_.end() && held->first.stream == copy.stream;
@@ -127,28 +127,28 @@ std::optional<Planner::Room> Planner::find_holder_room(const Copy& copy, bool ma
   return best;
 }
 
-std::optional<Planner::Room> Planner::find_room(SiteId sender_id, const Copy& copy, bool may_move_leaves) const {
+std::optional<Planner::Slot> Planner::find_slot(SiteId sender_id, const Copy& copy, bool may_move_leaves) const {
   const Site& sender = sites_.at(sender_id);
   const auto link = sender.links.find(copy.receiver);
   const std::optional<Duration> sender_delay = get_arrival_delay({copy.stream, sender_id});
   if (link == sender.links.end() || !sender_delay || *sender_delay + link->second.delay >= deadline_)
     return std::nullopt;
-  Room room{.sender = sender_id};
+  Slot slot{.sender = sender_id};
   if (sender.spare_uplink_count <= 0 || link->second.spare_count <= 0) {
     for (const Copy& sent : sender.sent_copies) {
       if (sent.stream == copy.stream || (link->second.spare_count <= 0 && sent.receiver != copy.receiver) ||
           !is_leaf(sent))
         continue;
       float price = get_weight(sent);
-      const std::optional<Room> other_room = may_move_leaves ? find_holder_room(sent, false) : std::nullopt;
-      if (other_room) price = std::min(price, other_room->price + kMoveCost + (kMoveCostPerValue * price));
-      if (!room.displaced || price < room.price) std::tie(room.displaced, room.price) = std::pair(sent, price);
+      const std::optional<Slot> other_slot = may_move_leaves ? find_holder_slot(sent, false) : std::nullopt;
+      if (other_slot) price = std::min(price, other_slot->price + kMoveCost + (kMoveCostPerValue * price));
+      if (!slot.displaced || price < slot.price) std::tie(slot.displaced, slot.price) = std::pair(sent, price);
     }
-    if (!room.displaced) return std::nullopt;
+    if (!slot.displaced) return std::nullopt;
   }
-  room.cost = room.price + (kScarcityCost / static_cast<float>(std::max(sender.spare_uplink_count, 1))) +
+  slot.cost = slot.price + (kScarcityCost / static_cast<float>(std::max(sender.spare_uplink_count, 1))) +
               (kDelayCostPerSecond * static_cast<float>(to_seconds(*sender_delay + link->second.delay)));
-  return room;
+  return slot;
 }
 
 // nullopt if the copy is cut off from the source.

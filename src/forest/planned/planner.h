@@ -1,8 +1,9 @@
 // Plans every tree from the demand and capacities of all sites.
 //
 // The plan changes incrementally, so that streams which need not move keep flowing. Requests join in global order of
-// weight, each at the on-time holder where room is cheapest: spare capacity, a leaf that can move to another holder, or
-// a leaf of lower weight. A request that no holder can serve may pass through one site that does not watch the stream.
+// weight, each at the on-time holder where a slot is cheapest: spare capacity, a leaf that can move to another holder,
+// or a leaf of lower weight. A request that no holder can serve may pass through one site that does not watch the
+// stream.
 #pragma once
 
 #include <map>
@@ -37,7 +38,7 @@ class Planner {
     std::vector<Copy> sent_copies;
   };
   // What it takes to send one more copy.
-  struct Room {
+  struct Slot {
     SiteId sender = SiteId::kNone;
     float price = 0;
     float cost = 0;
@@ -48,8 +49,8 @@ class Planner {
   void remove_infeasible_copies();
   std::optional<Copy> place_copy(const Copy& copy, bool may_move_leaves);
   void place_through_transit(const Copy& copy);
-  [[nodiscard]] std::optional<Room> find_holder_room(const Copy& copy, bool may_move_leaves) const;
-  [[nodiscard]] std::optional<Room> find_room(SiteId sender, const Copy& copy, bool may_move_leaves) const;
+  [[nodiscard]] std::optional<Slot> find_holder_slot(const Copy& copy, bool may_move_leaves) const;
+  [[nodiscard]] std::optional<Slot> find_slot(SiteId sender, const Copy& copy, bool may_move_leaves) const;
   [[nodiscard]] std::optional<Duration> get_arrival_delay(const Copy& copy) const;
   [[nodiscard]] float get_weight(const Copy& copy) const;
   [[nodiscard]] bool is_leaf(const Copy& copy) const;

@@ -77,12 +77,12 @@ export function createSiteTable(status: SpaceStatus): HTMLElement {
 
 function createLinkCell(link: Link | null | undefined): Child {
   if (!link) return "";
-  const isStrained = link.loss_percent >= 1 || link.queue_delay_ms >= 15;
+  const isDegraded = link.loss_percent >= 1 || link.queue_delay_ms >= 15;
   const title = `Queue ${link.queue_delay_ms} ms, loss ${link.loss_percent}%, clock error ${link.clock_error_ms} ms`;
   const delay = createElement("small", {}, `${link.delay_ms.toFixed(0)} ms`);
   return createElement(
     "span",
-    { title, class: isStrained ? "warning" : "" },
+    { title, class: isDegraded ? "warning" : "" },
     link.capacity_mbps.toFixed(link.capacity_mbps < 10 ? 1 : 0),
     delay,
   );
