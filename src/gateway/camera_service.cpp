@@ -37,8 +37,8 @@ void CameraService::report_cameras(TimePoint now) {
   }
 }
 
-void CameraService::advance(TimePoint now, bool is_sibling_unheard) {
-  if (!is_sibling_unheard || !context_.is_serving() || !renewal_timer_.poll_expiry(now)) return;
+void CameraService::advance(TimePoint now, bool may_miss_frames) {
+  if (!may_miss_frames || !context_.is_serving() || !renewal_timer_.poll_expiry(now)) return;
   const auto is_heard = [&](PeerId peer) {
     return now < context_.transport.get_last_receive_time(peer) + kHeartbeatTimeout;
   };

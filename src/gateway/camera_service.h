@@ -17,9 +17,9 @@ class CameraService {
   void remove_camera(TimePoint now, PeerId peer);
   // Tells a new Forest which cameras are connected.
   void report_cameras(TimePoint now);
-  // While a sibling is unheard, it may be active and have the cameras' frames. A camera that is heard but sends no
-  // frames is then not known to be offline, and its connection is renewed at the Forest.
-  void advance(TimePoint now, bool is_sibling_unheard);
+  // Frames may be missing because an unheard sibling is active and has them, or because cameras have not been told the
+  // role yet. A camera that is heard is then not known to be offline, and its connection is renewed at the Forest.
+  void advance(TimePoint now, bool may_miss_frames);
   // `grid_offset` is the capture time less the nearest tick.
   void record_frame(TimePoint now, const FrameInfo& info, Duration grid_offset);
   void send_keyframe_request(TimePoint now, const KeyframeRequest& request);

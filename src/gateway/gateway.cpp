@@ -46,13 +46,15 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
       start_time_ = now;
       parts_.grid.start_grid(now);
     }
+    // A peer sends its revocation list before its grid, and the previous call has ended the revoked sessions.
+    if (!context_.is_open_to_clients && parts_.grid.is_confirmed()) open_to_clients(now);
     const GatewayRole role = parts_.failover.advance_election(now);
     if (role != context_.role) change_role(now, role);
     if (parts_.failover.is_drained(now)) return stop_gateway(now);
     if (parts_.failover.take_site_departure()) parts_.membership.leave_space(now);
 
     parts_.neighbors.advance(now);
-    parts_.cameras.advance(now, parts_.failover.is_any_sibling_unheard());
+    parts_.cameras.advance(now, parts_.failover.is_any_sibling_unheard() || !context_.is_open_to_clients);
     parts_.viewers.update_demand(now);
     const TimePoint forest_time = context_.is_serving() ? context_.forest->advance(now) : kNever;
     parts_.viewers.update_viewers(now);
@@ -68,11 +70,23 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     return std::max(now + 1us, std::min({forest_time, transport_time, parts_.failover.get_next_time()}));
   }
 
+  void open_to_clients(TimePoint now) {
+    context_.is_open_to_clients = true;
+    for (const auto& [peer, entry] : context_.peers) {
+      if (entry.is_client()) send_role(now, peer, entry);
+    }
+    parts_.viewers.reset_service();
+  }
+
+  void send_role(TimePoint now, PeerId peer, const Peer& entry) {
+    if (entry.kind == PeerKind::kRemoteGateway || (entry.is_client() && context_.is_open_to_clients)) {
+      context_.send_state(now, peer, Topic::kGatewayRole, context_.role);
+    }
+  }
+
   void change_role(TimePoint now, const GatewayRole& role) {
     context_.role = role;
-    for (const auto& [peer, entry] : context_.peers) {
-      if (entry.kind != PeerKind::kSibling) context_.send_state(now, peer, Topic::kGatewayRole, role);
-    }
+    for (const auto& [peer, entry] : context_.peers) send_role(now, peer, entry);
     if (context_.is_draining) return;
     context_.forest.reset();
     if (role.is_active) start_forest(now);
@@ -133,7 +147,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     }
     context_.peers[peer] = *entry;
     send_revocation_list(now, peer);
-    if (entry->kind != PeerKind::kSibling) context_.send_state(now, peer, Topic::kGatewayRole, context_.role);
+    send_role(now, peer, *entry);
     if (entry->kind != PeerKind::kRemoteGateway) parts_.grid.add_recipient(now, peer);
     if (entry->is_client()) transport_.set_heartbeat_interval(peer, kGatewayHeartbeatInterval);
     switch (entry->kind) {
@@ -202,9 +216,9 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
 
   bool accept_frame(TimePoint now, PeerId peer, const FrameInfo& info) override {
     const auto entry = context_.peers.find(peer);
-    const bool is_accepted = entry != context_.peers.end() &&
-                             is_stream_authorized(entry->second, context_.site, info.stream) &&
-                             info.capture_time < now + kMaxCaptureLead;
+    const bool is_accepted =
+        entry != context_.peers.end() && (context_.is_open_to_clients || !entry->second.is_client()) &&
+        is_stream_authorized(entry->second, context_.site, info.stream) && info.capture_time < now + kMaxCaptureLead;
     if (!is_accepted) ++context_.rejections.unauthorized_frame_count;
     return is_accepted;
   }

@@ -31,6 +31,9 @@ struct GatewayContext {
   // Exists on the active gateway. A stopping gateway keeps it, frozen, to forward the frames in flight.
   std::unique_ptr<Forest> forest;
   bool is_draining = false;
+  // False from the start until the gateway has met the space or given up waiting for it. Its stored revocation list may
+  // be old or missing, so until then it exchanges no frames with clients, and tells them no role.
+  bool is_open_to_clients = false;
   RejectionCounts rejections;
 
   // Whether this gateway runs the site's Forest and answers for the site.

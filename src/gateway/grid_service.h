@@ -26,6 +26,8 @@ class GridService {
   void receive_phase(TimePoint now, PeerId peer, ByteSpan bytes);
   void advance(TimePoint now);
 
+  // Whether another site or a running sibling has been heard, or the wait for them has ended.
+  [[nodiscard]] bool is_confirmed() const { return is_confirmed_; }
   [[nodiscard]] Duration get_tick_offset(TimePoint time) const { return grid_.get_tick_offset(time); }
   // The largest distance to the ticks of a gateway by which this one steers.
   [[nodiscard]] Duration get_phase_error() const { return phase_error_; }

@@ -117,7 +117,7 @@ void ViewerService::update_viewers(TimePoint now) {
   for (const PeerId peer : std::exchange(changed_viewers_, {})) {
     Viewer& viewer = viewers_.at(peer);
     if (!viewer.request) continue;
-    if (context_.is_serving()) update_subscriptions(now, peer, viewer);
+    if (context_.is_serving() && context_.is_open_to_clients) update_subscriptions(now, peer, viewer);
     send_status(now, peer, viewer);
   }
 }

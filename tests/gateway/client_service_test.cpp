@@ -12,6 +12,7 @@ const Identity kViewer{.role = Role::kViewer, .site_name = "site0", .viewer_name
 class ClientServiceTest : public testing::Test {
  protected:
   void SetUp() override {
+    network.run_for(2s);  // A gateway that hears no other site opens to its clients after 1.8 s.
     viewer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 1, .ranking = {stream}});
     network.run_for(10ms);
   }
@@ -58,6 +59,7 @@ TEST_F(ClientServiceTest, RetainedStreamFlowsUntilTheViewDropsIt) {
 TEST_F(ClientServiceTest, StandbyAcknowledgesAViewWithoutStreamStates) {
   network.start_gateway(1, make_config(1, 0, 2));
   const GatewayNode& standby = network.start_gateway(1, make_config(1, 1, 2));
+  network.run_for(2s);
   ScriptedPeer& client =
       network.connect_peer(standby, {.role = Role::kViewer, .site_name = "site1", .viewer_name = "a"});
   client.send_state(Topic::kViewRequest, ViewRequest{.view_id = 7, .ranking = {stream}});

@@ -126,6 +126,34 @@ TEST_F(MembershipTest, RevocationSpreadsAndEndsTheSitesLinks) {
   EXPECT_THAT(get_site_names(2, true), UnorderedElementsAre("site1"));
 }
 
+TEST_F(MembershipTest, SiteThatRestartsWithoutItsRevocationListServesNoRevokedClient) {
+  const Identity revoked_camera_identity{.role = Role::kCamera, .site_name = "site1", .index = 1};
+  const Identity revoked_viewer_identity{.role = Role::kViewer, .site_name = "site1", .viewer_name = "revoked"};
+  const std::array serials = {get_simulated_serial(revoked_camera_identity),
+                              get_simulated_serial(revoked_viewer_identity)};
+  network.site_delay = 100ms;
+  start_site(0, 0);
+  nodes[0]->gateway.update_revocation_list(nodes[0]->get_time(), make_simulated_revocation_list(1, serials));
+  const GatewayNode& node = start_site(1, 0);
+  ScriptedPeer& camera = connect_camera(1);
+  ScriptedPeer& revoked_camera = network.connect_peer(node, revoked_camera_identity);
+  ScriptedPeer& viewer = network.connect_peer(node, {.role = Role::kViewer, .site_name = "site1", .viewer_name = "a"});
+  ScriptedPeer& revoked_viewer = network.connect_peer(node, revoked_viewer_identity);
+  const ViewRequest request{.view_id = 1, .ranking = {make_stream(1, 0), make_stream(1, 1)}};
+  viewer.send_state(Topic::kViewRequest, request);
+  revoked_viewer.send_state(Topic::kViewRequest, request);
+
+  for (size_t index = 0; index < 20; ++index) {
+    camera.publish_frame(make_stream(1, 0));
+    if (revoked_camera.gateway != PeerId::kNone) revoked_camera.publish_frame(make_stream(1, 1));
+    network.run_for(67ms);
+  }
+
+  EXPECT_GT(viewer.frame_counts[make_stream(1, 0)], 0);
+  EXPECT_EQ(viewer.frame_counts[make_stream(1, 1)], 0);
+  EXPECT_THAT(revoked_viewer.frame_counts, testing::IsEmpty());
+}
+
 TEST_F(MembershipTest, RemoteStatusIsSentOnRequestAndExpires) {
   start_chain(2);
   network.run_for(1s);
