@@ -127,6 +127,12 @@ class AuditCheckerTest(unittest.TestCase):
         remove_frames(run, range(20, 22), ["nyc/0"])
         self.assertEqual(check_run(run, PLAN).violations, [])
 
+    def test_does_not_blame_a_stop_for_a_tick_that_the_cameras_missed(self) -> None:
+        run = make_run()
+        remove_frames(run, range(STOP_TICK, STOP_TICK + 1), ["nyc/0"])
+        get_frame(run, f"tyo/0@{STOP_TICK}")["time_us"] += 11_001
+        self.assertEqual(check_run(run, PLAN).violations, [])
+
     def test_reports_each_planted_fault(self) -> None:
         faultless_run = make_run()
         for check, plant_fault in PLANTED_FAULTS:

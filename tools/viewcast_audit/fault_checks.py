@@ -10,8 +10,9 @@ from .plan import SECOND_US
 from .records import Record, Run
 from .viewer_checks import Capture, Timeline, Violation, check_view_timers, index_captures, replay_viewer
 
-_SINGLE_GATEWAY_FAULTS = ("crash", "crash_standby", "pause", "stop")
+_SINGLE_GATEWAY_FAULTS = ("crash", "crash_standby", "pause", "stop", "upgrade")
 _STOP_DURATION_US = 2 * SECOND_US
+_REMOTE_SPREAD_US = 11_000
 _REVOCATION_DELAY_US = 3 * SECOND_US
 # On a full uplink, docs/failover.md allows a graceful stop to cost frames of the ranks below these.
 _LOSSLESS_RANK_COUNT = 2
@@ -51,16 +52,35 @@ def _check_recovery(timeline: Timeline, fault: Record) -> Iterator[Violation]:
         yield Violation("view.recovery", timeline.name, start_us, f"no complete instant 1 s after {fault['kind']}")
 
 
-def _find_missed_frames(timeline: Timeline, captures: list[Capture], start_us: int) -> Iterator[tuple[int, Capture]]:
-    """Yields (rank, capture) for the 2 s around a fault, of streams that missed nothing in the 1.5 s before those."""
+def _is_tick_spread(missed: Capture, captures: list[Capture]) -> bool:
+    """Whether the audit's own cameras, descheduled, captured that tick further apart than docs/playout.md delivers."""
+    half_period_us = SECOND_US // plan.FRAMES_PER_SECOND // 2
+    times_us = [capture.time_us for capture in captures if abs(capture.time_us - missed.time_us) < half_period_us]
+    return max(times_us) - min(times_us) > _REMOTE_SPREAD_US
+
+
+def _find_missed_frames(timeline: Timeline, captures: list[Capture], fault: Record) -> Iterator[tuple[int, Capture]]:
+    """Yields (rank, capture) for the time around a fault, of streams that missed nothing in the 1.5 s before it."""
+    start_us = fault["time_us"]
+    duration_us = (5 if fault["kind"] == "upgrade" else 2) * SECOND_US
     delivered = {capture for instant in timeline.instants for capture in instant.captures}
     ranking = [view["ranking"] for view in timeline.get_records("view_sent") if view["time_us"] < start_us][-1]
     window_us = start_us - plan.DEADLINE_MS * 1000
-    nearby = [capture for capture in captures if -1_500_000 <= capture.time_us - window_us < 2 * SECOND_US]
+    nearby = [
+        capture
+        for capture in captures
+        if capture.stream in ranking and -1_500_000 <= capture.time_us - window_us < duration_us
+    ]
     for rank, stream in enumerate(ranking, 1):
         missed = [capture for capture in nearby if capture.stream == stream and capture not in delivered]
-        if all(capture.time_us >= window_us for capture in missed):
-            yield from ((rank, capture) for capture in missed)
+        if any(capture.time_us < window_us for capture in missed):
+            continue
+        explained_indexes: set[int] = set()
+        for capture in missed:
+            if _is_tick_spread(capture, nearby) or (not capture.is_keyframe and capture.index - 1 in explained_indexes):
+                explained_indexes.add(capture.index)
+            else:
+                yield rank, capture
 
 
 def _check_liveness(timeline: Timeline, slot_end_us: int) -> Iterator[Violation]:
@@ -149,9 +169,9 @@ def _check_fault(
         result.violations += _check_liveness(timeline, end_us)
         if fault["kind"] in _SINGLE_GATEWAY_FAULTS:
             result.violations += _check_recovery(timeline, fault)
-        for rank, capture in () if fault["has_storm"] else _find_missed_frames(timeline, captures, start_us):
+        for rank, capture in () if fault["has_storm"] else _find_missed_frames(timeline, captures, fault):
             missed_count += 1
-            if fault["kind"] == "stop" and (rank <= _LOSSLESS_RANK_COUNT or not run_plan.is_overloaded()):
+            if fault["kind"] in ("stop", "upgrade") and (rank <= _LOSSLESS_RANK_COUNT or not run_plan.is_overloaded()):
                 detail = f"{capture.stream} at rank {rank}, after the stop at {fault['site']}"
                 result.violations.append(Violation("stop.frame_loss", timeline.name, capture.time_us, detail))
     gap_ms = max(_measure_gap_ms(timeline, start_us - 100_000, start_us + 3 * SECOND_US) for timeline in timelines)
@@ -177,8 +197,8 @@ def check_run(run: Run, run_plan: plan.Plan) -> Result:
     result.summary.append(" time_s  fault                  site  gap_ms  missed  quality  later")
     for fault in faults:
         _check_fault(fault, members, list(captures.values()), run_plan, result)
-    counts = collections.Counter(record["event"] for records in run.viewers.values() for record in records)
-    frame_count = sum(len(instant.captures) for timeline in timelines for instant in timeline.instants)
+    counts = collections.Counter(record["event"] for timeline in members for record in timeline.records)
+    frame_count = sum(len(instant.captures) for timeline in members for instant in timeline.instants)
     result.summary.append(
         f"{frame_count} frames in {counts['instant']} instants; {counts['view_sent']} views, {counts['view_refused']} "
         f"refused; {counts['stall']} viewer stalls and {len(_get_operations(run, 'proxy_stall'))} proxy stalls over "

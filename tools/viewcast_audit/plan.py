@@ -1,7 +1,8 @@
 """What an audit run does, drawn from a seed alone, so that every machine of a run derives the same plan.
 
 Four studios publish five 15 Mbps streams each. Time is divided into slots; each slot starts with one fault, which heals
-within 2 s, and ends with a window in which the space must have recovered. Times are microseconds from the run's start.
+within 2 s (an upgrade within 4 s), and ends with a window in which the space must have recovered. Times are
+microseconds from the run's start.
 """
 
 import random
@@ -35,7 +36,7 @@ _FAULT_KINDS = (
     ("crash_standby", True),
     ("pause", False),
     ("pause", True),
-    ("stop", False),
+    ("upgrade", False),
     ("stop", False),
     ("stop", True),
     ("crash_site_old_state", False),

@@ -16,6 +16,7 @@ from .records import Recorder, get_time_us, sleep_until
 from .space import Space
 
 _STOP_TIMEOUT_S = 10
+_UPGRADE_INTERVAL_US = 2 * plan.SECOND_US  # As in docs/deployment.md.
 
 
 class SiteRunner(contextlib.ExitStack):
@@ -120,11 +121,11 @@ class SiteRunner(contextlib.ExitStack):
                 sleep_until(end_time_us)
                 self._gateways[active_index].send_signal(signal.SIGCONT)
             case "stop":
-                self._gateways[active_index].terminate()
-                exit_code = self._gateways[active_index].wait(_STOP_TIMEOUT_S)
-                duration_us = get_time_us() - time_us
-                self._recorder.append_record("stopped", time_us=time_us, duration_us=duration_us, exit_code=exit_code)
-                self._start_gateway(active_index)
+                self._restart_gracefully(active_index)
+            case "upgrade":
+                self._restart_gracefully(active_index)
+                sleep_until(get_time_us() + _UPGRADE_INTERVAL_US)
+                self._restart_gracefully(1 - active_index)
             case "cut_site" | "cut_gateway":
                 self._is_cut[:] = [fault.kind == "cut_site" or index == active_index for index in plan.GATEWAY_INDEXES]
                 sleep_until(end_time_us + plan.SECOND_US)
@@ -132,6 +133,14 @@ class SiteRunner(contextlib.ExitStack):
             case "restart_camera":
                 self._restart_cameras(end_time_us)
         self._recorder.append_record("healed", time_us=get_time_us(), kind=fault.kind)
+
+    def _restart_gracefully(self, index: int) -> None:
+        time_us = get_time_us()
+        self._gateways[index].terminate()
+        exit_code = self._gateways[index].wait(_STOP_TIMEOUT_S)
+        duration_us = get_time_us() - time_us
+        self._recorder.append_record("stopped", time_us=time_us, duration_us=duration_us, exit_code=exit_code)
+        self._start_gateway(index)
 
     def _restore_state(self, index: int, has_revocations: bool) -> None:
         path = self._space.get_gateway_path((self._site, index), ".crl")
