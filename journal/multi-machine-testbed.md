@@ -55,3 +55,10 @@ their sockets overflow. One 16 s run of each remedy, on different machines:
 
 Viewers keep their priority because they hold the deadlines. Several `SO_REUSEPORT` sockets for one gateway would multiply
 the buffer without root, and were not tried.
+
+## A decay that was not one
+
+In the first 30-minute run, quality held at 0.855 for 900 s and then fell to 0.57, with flat memory and no violation.
+Counter wrap, a leak of tree edges and clock drift were all wrong guesses. Only viewers restarted after 900 s were affected,
+and they received only cameras restarted after 900 s. At 895 s the executable had been replaced by a build with a longer
+frame envelope, and the launcher restarted clients from that path. Restarts now execute the launcher's own image.

@@ -67,7 +67,7 @@ class DeploymentWriter {
     const scenario::SiteClock clock = scenario::make_site_clock(scenario_, site_index);
     plans_.push_back({.role = identity.role,
                       .name = name,
-                      .command = {.arguments = {inputs_.executable, subcommand},
+                      .command = {.arguments = {fs::read_symlink(kOwnExecutable), subcommand},
                                   .environment = {fmt::format("{}={}", kClockOffsetVariable,
                                                               std::lround(clock.get_offset_ms() * 1000)),
                                                   fmt::format("{}={:.6f}", kClockSkewVariable, clock.get_skew_ppm())},

@@ -12,6 +12,9 @@
 
 namespace viewcast::testbed {
 
+// Every process of a run is a subcommand of the launcher's executable.
+inline constexpr const char* kOwnExecutable = "/proc/self/exe";
+
 struct ProcessPlan {
   Role role = Role::kGateway;
   std::string name;  // "SITE/INDEX" for a gateway or a camera, or the viewer's name.
@@ -35,7 +38,7 @@ struct DeploymentInputs {
   const emulator::AddressPlan* address_plan;  // Null without the emulator.
   const Authority& authority;
   const DeploymentHooks& hooks;
-  std::filesystem::path executable;
+
   std::filesystem::path run_directory;  // Absolute.
 };
 

@@ -12,6 +12,8 @@ void SupervisedProcess::start() {
   silent_socket_.reset();
   child_ = std::make_unique<ChildProcess>(plan_.command);
   if (pause_count_ > 0) child_->send_signal(SIGSTOP);
+  // Restarts run the launcher's own image, also if a build has replaced its file in the meantime.
+  plan_.command.arguments.front() = kOwnExecutable;
 }
 
 void SupervisedProcess::begin_fault(Signal signal) {

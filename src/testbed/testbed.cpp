@@ -77,9 +77,8 @@ RunReport run_testbed(const scenario::Scenario& scenario, const TestbedOptions& 
 
   const std::filesystem::path directory = absolute(options.output_directory);
   scenario::prepare_run_directory(scenario, directory);
-  std::vector<ProcessPlan> plans =
-      write_deployment({scenario, placement, address_plan ? &*address_plan : nullptr, load_authority(options),
-                        options.hooks, options.executable, directory});
+  std::vector<ProcessPlan> plans = write_deployment({scenario, placement, address_plan ? &*address_plan : nullptr,
+                                                     load_authority(options), options.hooks, directory});
   fmt::print(stderr, "Starting {} processes for \"{}\": {:g} s at rate_scale {:g}\n", plans.size(), scenario.name,
              scenario.duration_s, scenario.rate_scale);
 

@@ -8,7 +8,7 @@ namespace viewcast::testbed {
 
 struct TestbedOptions {
   std::filesystem::path output_directory;
-  std::filesystem::path executable = std::filesystem::read_symlink("/proc/self/exe");
+
   bool uses_emulator = true;
   std::optional<MachineOptions> machines;  // Absent for a run on one machine.
   DeploymentHooks hooks;
