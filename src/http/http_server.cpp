@@ -90,6 +90,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
 
   void dispatch_request() {
     const auto& message = parser_->get();
+    if (message.count(http::field::host) > 1 || message.count(http::field::origin) > 1) {
+      return write_response(make_text_response(400, "malformed request: more than one Host or Origin header"));
+    }
     const HttpRequest request = convert_request(message);
     const bool is_public_path = server_.application.is_public_path(request.path);
     if (auto rejection = server_.policy.check_request(read_steady_clock(), client_address_, request, is_public_path)) {

@@ -111,6 +111,15 @@ TEST_F(HttpServerTest, AcceptsOnlyKnownHostsAndOrigins) {
   }
 }
 
+TEST_F(HttpServerTest, RefusesASecondHostOrOriginHeader) {
+  const HttpServer server({.listen_address = kLoopback}, application_);
+  const std::string request = "GET / HTTP/1.1\r\nHost: localhost\r\nOrigin: http://localhost\r\n";
+  EXPECT_THAT(RawConnection(server).exchange_bytes(request + "\r\n"), StartsWith("HTTP/1.1 200"));
+  for (const char* header : {"Host: other.test\r\n\r\n", "Origin: http://other.test\r\n\r\n"}) {
+    EXPECT_THAT(RawConnection(server).exchange_bytes(request + header), StartsWith("HTTP/1.1 400")) << header;
+  }
+}
+
 TEST_F(HttpServerTest, RefusesAnAddressBeyondLoopbackWithoutBothTlsAndToken) {
   HttpServerConfig without_token = make_tls_config("server");
   without_token.access.token.clear();
