@@ -20,6 +20,7 @@ function(viewcast_add_tests name)
     target_compile_definitions(${name}_tests PRIVATE VIEWCAST_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
                                                      VIEWCAST_BINARY_DIRECTORY="${PROJECT_BINARY_DIR}")
     target_link_libraries(${name}_tests PRIVATE ${ARGN} GTest::gmock_main)
-    gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 PROPERTIES LABELS ${name})
+    gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
+                         PROPERTIES LABELS ${name} TIMEOUT 900)
   endif()
 endfunction()
