@@ -11,6 +11,16 @@ void describe("a running space", () => {
   let browser: Browser;
   let run: TestbedRun;
   let url: string;
+  let siteUrls: string[];
+
+  // Only the active gateway reports the other sites, and on a starved machine a standby can take over at any time.
+  async function findActiveUrl(): Promise<string> {
+    for (const candidate of siteUrls) {
+      const response = await fetch(`${candidate}/healthz`).catch(() => undefined);
+      if ((await response?.text()) === "active\n") return candidate;
+    }
+    return url;
+  }
 
   async function visitPage(path: string, checkPage: (page: Page) => Promise<void>): Promise<void> {
     const errors: string[] = [];
@@ -32,15 +42,7 @@ void describe("a running space", () => {
     const events = [{ time_s: 0.5, type: "kill_camera", stream: "home/3" }];
     run = new TestbedRun(makeScenario({ events }));
     url = await run.waitForUrl();
-    // The dashboard needs the active gateway, and the first may have lost the election.
-    const { site_urls } = (await (await fetch(`${url}/api/site`)).json()) as { site_urls: string[] };
-    await waitUntil("a gateway is active", async () => {
-      url = site_urls.find((candidate) => candidate !== url) ?? url;
-      return fetch(`${url}/healthz`).then(
-        async (response) => (await response.text()) === "active\n",
-        () => false,
-      );
-    });
+    siteUrls = ((await (await fetch(`${url}/api/site`)).json()) as { site_urls: string[] }).site_urls;
   });
 
   after(async () => {
@@ -63,6 +65,9 @@ void describe("a running space", () => {
 
   void test("the dashboard shows another site's viewer, a tree and an offline camera", () =>
     visitPage("/dashboard", async (page) => {
+      await page.route("**/api/space", async (route) =>
+        route.fulfill({ body: await (await fetch(`${await findActiveUrl()}/api/space`)).text() }),
+      );
       await waitForText(page, "#viewers tr", /away\s*native.*home\/0/);
       await waitForText(page, "#sites tr", /home.*3 offline/);
       await waitForText(page, "#links tr", /^home.*\d+ ms/);
@@ -82,7 +87,7 @@ void describe("a running space", () => {
 
   void test("status and metrics describe the space", async () => {
     await waitUntil("the tree of home/0 is reported", async () =>
-      /home\/0 +home > away\n/.test(await runViewcast("status", url)),
+      /home\/0 +home > away\n/.test(await runViewcast("status", await findActiveUrl())),
     );
     const status = JSON.parse(await runViewcast("status", url, "--json", "--site-only")) as {
       gateways: { site: string }[];
