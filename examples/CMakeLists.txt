@@ -12,3 +12,8 @@ foreach(language c cpp)
     target_link_libraries(example_${name}_${language} PRIVATE viewcast::viewcast)
   endforeach()
 endforeach()
+
+if(VIEWCAST_SANITIZERS)
+  # Only the C++ driver links the parts of the sanitizers' runtime that the library needs.
+  set_target_properties(example_publisher_c example_viewer_c PROPERTIES LINKER_LANGUAGE CXX)
+endif()
