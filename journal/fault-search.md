@@ -37,7 +37,8 @@ changes are limited to 4 ms per link, so that no path exceeds the 20 ms of asymm
 Two runs of seeds 1 to 10,000, as the fixes went in, had no violation of a promise or an invariant. The first had four
 liveness failures and the second one, seed 6713. That one is not a slow recovery: an uplink that barely holds four inter-coded
 copies, on a 181 ms path with a 250 ms deadline, keeps losing key frames with or without the faults, and the two runs' dips
-fell into different seconds. The over-admission is not fixed, so the seed may pass or fail after any change.
+fell into different seconds. The over-admission is not fixed, so the seed may pass or fail after any change. It passed in a
+third run, after unrelated changes, in which no seed failed.
 
 ## What was wrong with the search itself
 
