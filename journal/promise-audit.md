@@ -76,6 +76,7 @@ Ten cores, one run each.
 | Before the fix | 1 | full | 77,701 | 1 revocation, 8 reasons, and the 2 of the wrong check |
 | Before the fix | 2 | 3 times | 98,927 | 1 reason |
 | After | 1, with a stop in place of the upgrade | full | 77,229 | 0 |
+| After | 1 | full | 77,838 | 0 |
 | After | 3 | full | 80,851 | 0 |
 | After | 3 | 3 times | 100,852 | 0 |
 | After | 4 | full | 84,183 | 0 |
