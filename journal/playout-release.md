@@ -63,3 +63,11 @@ repeated, so the gain of this change is not measured.
   few. In the 14 that remained in three runs of `spin_storm`, a stream was still joining or waiting for bandwidth.
 - Status damping was considered and not built. Most flips mirror real grants and preemptions; about a fifth follow
   a lost frame past the allowance, and holding those streams refused would trade frames for fewer flips.
+
+## The margin of the view timer
+
+The timer first ran 478 ms, which allows for one wake-up that is 20 ms late. One of 21 real `gateway_crash` runs, on an
+8-core machine where other viewers recorded stalls, had a view that was not answered within 500 ms. Its history was not
+kept, so the cause is inferred: the timer is unconditional, and a process can be delayed just under 20 ms in its turn and
+again in its wake-up without recording a stall. The timer now runs 458 ms. That refuses a few more views that were about
+to complete.

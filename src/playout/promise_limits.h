@@ -12,8 +12,9 @@ inline constexpr Duration kLocalClockError = 1ms;
 
 inline constexpr Duration kSyncWindow = 33ms;
 
-// A view takes effect or is refused within 500 ms. The margin covers a wake-up that is up to 20 ms late.
-inline constexpr Duration kViewTimeout = 478ms;
+// A view takes effect or is refused within 500 ms. The margin covers two scheduling delays of 20 ms in a row: one in
+// the application's previous turn, and one in the wake-up.
+inline constexpr Duration kViewTimeout = 458ms;
 // From this age of an unanswered view, missing streams are refused if that makes its instant complete.
 inline constexpr Duration kViewCompletionAge = 350ms;
 

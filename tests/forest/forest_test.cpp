@@ -162,24 +162,43 @@ TEST(Forest, DirectPolicyNeverRelaysAndHubPolicyAlwaysDoes) {
   }
 }
 
+constexpr uint64_t kSeedCount = 40;
 constexpr uint64_t kSiteCount = 6;
 constexpr uint16_t kCameraCount = 3;
 
-void add_random_sites(ForestNetwork& network, Random& random) {
+// Makes two draws in a stated order, since that of function arguments depends on the compiler. Each order gives a
+// different network for the same seed.
+struct RandomSource {
+  Random random;
+  bool is_reversed = false;
+
+  auto draw_pair(const auto& draw_first, const auto& draw_second) {
+    if (!is_reversed) return std::pair{draw_first(), draw_second()};
+    const auto second = draw_second();
+    return std::pair{draw_first(), second};
+  }
+};
+
+void add_random_sites(ForestNetwork& network, RandomSource& source) {
+  Random& random = source.random;
   for (uint64_t index = 0; index < kSiteCount; ++index) {
     network.add_site(fmt::format("s{}", index), static_cast<double>(2 + random.draw_index(4)), kCameraCount);
     for (uint64_t other = 0; other < index; ++other) {
-      network.set_link(fmt::format("s{}", index), fmt::format("s{}", other),
-                       from_milliseconds(random.draw_uniform(5, 70)), static_cast<double>(1 + random.draw_index(4)));
+      const auto [delay_ms, stream_count] =
+          source.draw_pair([&] { return random.draw_uniform(5, 70); }, [&] { return 1 + random.draw_index(4); });
+      network.set_link(fmt::format("s{}", index), fmt::format("s{}", other), from_milliseconds(delay_ms), static_cast<double>(stream_count));
     }
   }
 }
 
-void set_random_demand(ForestNetwork& network, Random& random, uint64_t site_index) {
+void set_random_demand(ForestNetwork& network, RandomSource& source) {
+  Random& random = source.random;
+  const uint64_t site_index = random.draw_index(kSiteCount);
   std::map<std::string, float> weights;
   for (int rank = 1; rank <= 6; ++rank) {
-    weights[fmt::format("s{}/{}", random.draw_index(3), random.draw_index(kCameraCount))] +=
-        1.F / static_cast<float>(rank);
+    const auto [source_index, camera_index] =
+        source.draw_pair([&] { return random.draw_index(3); }, [&] { return random.draw_index(kCameraCount); });
+    weights[fmt::format("s{}/{}", source_index, camera_index)] += 1.F / static_cast<float>(rank);
   }
   network.set_demand(fmt::format("s{}", site_index), weights);
 }
@@ -187,12 +206,13 @@ void set_random_demand(ForestNetwork& network, Random& random, uint64_t site_ind
 class RandomForest : public ::testing::TestWithParam<uint64_t> {};
 
 TEST_P(RandomForest, FormsNoLoopWithStaleMessagesAndComesToRest) {
-  Random random(GetParam());
-  ForestNetwork network(Policy::kViewcast, GetParam());
-  add_random_sites(network, random);
+  const uint64_t seed = GetParam() % kSeedCount;
+  RandomSource source{Random(seed), GetParam() >= kSeedCount};
+  ForestNetwork network(Policy::kViewcast, seed);
+  add_random_sites(network, source);
   network.set_message_jitter(300ms);
   for (int change_index = 0; change_index < 60; ++change_index) {
-    set_random_demand(network, random, random.draw_index(kSiteCount));
+    set_random_demand(network, source);
     network.run_for(100ms);
   }
   network.set_message_jitter({});
@@ -203,7 +223,7 @@ TEST_P(RandomForest, FormsNoLoopWithStaleMessagesAndComesToRest) {
   EXPECT_EQ(network.get_edge_change_count(), edge_change_count);
 }
 
-INSTANTIATE_TEST_SUITE_P(Seeds, RandomForest, ::testing::Range<uint64_t>(0, 40));
+INSTANTIATE_TEST_SUITE_P(Seeds, RandomForest, ::testing::Range<uint64_t>(0, 2 * kSeedCount));
 
 }  // namespace
 }  // namespace viewcast::testing
