@@ -70,7 +70,8 @@ together left the score at 0.807, and cut refused views from 19% to 16% and late
 - **Delay-only moves may displace movable copies.** They formed cycles, and interrupted the displaced stream. A move
   now pays the full value of what it displaces.
 - **A smoothed waiting bid is harmless.** Its exponential tail crossed a step seconds after the trees were at rest, and
-  set off a cascade. It now moves with a least speed.
+  set off a cascade. It now moves with a least speed. The flap count's continuous decay did the same in 1 of 80 random
+  networks, and now halves after 30 s without a change.
 
 ## What bounds it
 

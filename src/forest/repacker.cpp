@@ -12,13 +12,17 @@ using namespace forest_parameters;
 constexpr Duration kSettleTime = 300ms;  // Before a new copy may move or be displaced cheaply.
 constexpr Duration kReviewInterval = 100ms;
 constexpr Duration kMoveInterval = 60ms;  // Between two moves of this site.
-constexpr Duration kFlapHalfLife = 60s;
+constexpr Duration kFlapHalfLife = 30s;
 
+// The count decays in whole steps. A continuous decay would release a held move seconds after the trees came to rest.
 void update_flap_count(TimePoint now, TreeNode& node, Subscription& subscription) {
-  const Duration elapsed = now - std::exchange(node.review_time, now);
-  node.flap_count *= static_cast<float>(std::exp2(-to_seconds(elapsed) / to_seconds(kFlapHalfLife)));
-  if (std::exchange(subscription.settled_verdict_time, subscription.verdict_time) != subscription.verdict_time)
+  if (std::exchange(subscription.settled_verdict_time, subscription.verdict_time) != subscription.verdict_time) {
     ++node.flap_count;
+    node.flap_time = now;
+  } else if (now - node.flap_time >= kFlapHalfLife) {
+    node.flap_count /= 2;
+    node.flap_time = now;
+  }
 }
 
 // A displaced copy is interrupted even if it finds another parent, which a mere gain in delay does not justify.
@@ -48,6 +52,7 @@ void Repacker::review_parent(TimePoint now, TreeNode& node, Subscription& subscr
   if (node.next_subscription || now - node.review_time < kReviewInterval ||
       now - subscription.verdict_time < kSettleTime)
     return;
+  node.review_time = now;
   update_flap_count(now, node, subscription);
   subscription.is_level_raised = false;
   subscription.request.level =

@@ -90,7 +90,8 @@ struct TreeNode {
   float fallback_price = kInfinitePrice;  // Of moving to the best other parent.
   float upstream_price = 0;               // While refused: the bid to exceed.
   JoinSearch search;
-  float flap_count = 0;  // Recent changes of parent.
+  float flap_count = 0;                // Recent changes of parent.
+  TimePoint flap_time = kDistantPast;  // When the count last rose or decayed.
   TimePoint review_time = kDistantPast;
 
   // At the source.

@@ -186,7 +186,8 @@ void add_random_sites(ForestNetwork& network, RandomSource& source) {
     for (uint64_t other = 0; other < index; ++other) {
       const auto [delay_ms, stream_count] =
           source.draw_pair([&] { return random.draw_uniform(5, 70); }, [&] { return 1 + random.draw_index(4); });
-      network.set_link(fmt::format("s{}", index), fmt::format("s{}", other), from_milliseconds(delay_ms), static_cast<double>(stream_count));
+      network.set_link(fmt::format("s{}", index), fmt::format("s{}", other), from_milliseconds(delay_ms),
+                       static_cast<double>(stream_count));
     }
   }
 }

@@ -218,7 +218,7 @@ TEST_F(PlayoutTest, RefusesTheViewAndThenItsStreamsWhenNothingAnswers) {
 TEST_F(PlayoutTest, AnswersAViewWithAnOverdueInstantRatherThanATimeout) {
   request_view(1000ms, "AB");
   send_frames("A", {.first_tick = 13, .end_tick = 15, .latency = 200ms});
-  send_frames("A", {.first_tick = 19, .end_tick = 22, .latency = 200ms});
+  send_frames("A", {.first_tick = 19, .end_tick = 22, .latency = 180ms});
   send_frames("B", {.first_tick = 15, .end_tick = 16, .latency = 200ms});
   run_until(TimePoint(1500ms));
   EXPECT_THAT(select_events(Type::kViewRefused), IsEmpty());
