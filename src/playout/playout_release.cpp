@@ -32,7 +32,7 @@ TimePoint Playout::get_tick_end(TimePoint capture_time) const {
 }
 
 TimePoint Playout::get_expiry_time(const StreamTrack& track, TimePoint capture_time) const {
-  return capture_time + deadline_ - track.get_clock_error();
+  return capture_time + deadline_ - track.get_deadline_margin();
 }
 
 std::optional<Playout::Tick> Playout::find_oldest_tick() const {

@@ -12,6 +12,10 @@ constexpr Duration kArrivalTimeout = 300ms;
 // The shortest time for which a reason stands, unless the gateway states another.
 constexpr Duration kReasonHoldTime = 1s;
 
+constexpr Duration kMaxWirelessDelay = 8ms;
+// Covers the gateway's own estimate of a camera's clock, whose error the viewer does not learn.
+constexpr Duration kMinDeadlineMargin = 8ms;
+
 constexpr size_t kMaxStartedFrameCount = 16;
 
 }  // namespace
@@ -27,6 +31,11 @@ void StreamTrack::set_weight(TimePoint now, double weight) {
 void StreamTrack::set_hop_delays(Duration publisher_delay, Duration viewer_delay) {
   const Duration local_error = std::clamp(publisher_delay + viewer_delay, kLocalClockError, kRemoteClockError);
   clock_error_ = std::max(publisher_delay, is_local_ ? local_error : kRemoteClockError);
+  // Under CPU starvation either hop's offset can be wrong by most of its round trip. That of the viewer's hop is common
+  // to all streams, so it matters only for the deadline.
+  const Duration stall_error = 2 * (publisher_delay + std::max(viewer_delay - kMaxWirelessDelay, Duration()));
+  deadline_margin_ =
+      std::max({clock_error_, kMinDeadlineMargin, stall_error + std::min(viewer_delay, kMaxWirelessDelay)});
 }
 
 void StreamTrack::set_gateway_state(TimePoint now, StreamState state) {

@@ -25,6 +25,7 @@ class StreamTrack {
   [[nodiscard]] StreamId get_stream() const { return stream_; }
   // The bound on the error of this stream's capture times.
   [[nodiscard]] Duration get_clock_error() const { return clock_error_; }
+  [[nodiscard]] Duration get_deadline_margin() const { return deadline_margin_; }
   // Each argument is half the round trip of a hop, which bounds the error that its asymmetry can cause.
   void set_hop_delays(Duration publisher_delay, Duration viewer_delay);
   [[nodiscard]] FrameQueue& get_queue() { return queue_; }
@@ -82,6 +83,7 @@ class StreamTrack {
   StreamId stream_;
   bool is_local_;
   Duration clock_error_ = kRemoteClockError;
+  Duration deadline_margin_ = kRemoteClockError;
   FrameQueue queue_;
   double weight_ = 0;
   TimePoint rank_time_ = kDistantPast;

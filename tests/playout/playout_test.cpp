@@ -235,6 +235,15 @@ TEST_F(PlayoutTest, WidensTheDeadlineMarginOfLocalStreamsOnASlowLastHop) {
   EXPECT_THAT(get_instants(0, 2), ElementsAre("x", ""));
 }
 
+TEST_F(PlayoutTest, WidensTheDeadlineMarginFurtherWhenTheLastHopWasMeasuredThroughAStall) {
+  get_playout().set_gateway_delay(28ms);
+  request_view(0ms, "x");
+  send_frames("x", {.end_tick = 1, .latency = 251ms});
+  send_frames("x", {.first_tick = 1, .end_tick = 2, .latency = 253ms});
+  run_until(get_tick_time(7));
+  EXPECT_THAT(get_instants(0, 2), ElementsAre("x", ""));
+}
+
 TEST_F(PlayoutTest, KeepsThePreviousViewCompleteWhileTheNewOneIsRefused) {
   request_view(0ms, "xA");
   send_frames("x", {.end_tick = 40, .latency = 5ms});
