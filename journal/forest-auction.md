@@ -57,6 +57,12 @@ On `interframe` (four seeds, 25 s) a displaced stream also loses the frames up t
 moving such a stream gave 0.807 to 0.814. Planning each hop for the size of a key frame and raising its bid by 30%
 together left the score at 0.807, and cut refused views from 19% to 16% and latency by 9 ms.
 
+On viewpoints attached to the dance clips the default was behind `viewcast_classic`, 0.924 against 0.935 (three seeds,
+22 s). Less prefetch, no lingering, no repacking and fewer cached frames changed nothing; switching displacement off gave
+0.937. Streams there live for a fraction of a second, so a displacement never pays back. A site now offers no copy while
+its demand turns over faster than a limit: 0.932 at 2.5 a second, 0.937 at 1.5 and at 0.9. At 1.5, `rehearsal` is
+unchanged to four decimals.
+
 ## Wrong guesses
 
 - **The first copy should bid the sum of all requests at the source.** Nine of 40 random networks never came to rest, most because the

@@ -9,6 +9,7 @@ namespace {
 using namespace forest_parameters;
 
 constexpr Duration kCameraTimeout = 600ms;
+constexpr Duration kTurnoverTimeConstant = 3s;
 
 // What a child adds to the value of holding the stream here. Without the stream, the child might find another parent,
 // and the capacity that it uses here would go to the best request that now waits.
@@ -20,6 +21,32 @@ float get_added_value(const SiteState& site, const Neighbor& child, const Reques
 }
 
 }  // namespace
+
+void apply_local_demand(SiteState& site, TimePoint now, std::span<const StreamDemand> demand) {
+  float total_weight = 0;
+  float added_weight = 0;
+  for (const StreamDemand& entry : demand) {
+    total_weight += entry.weight;
+    added_weight += std::max(entry.weight - site.get_or_add_node(entry.stream).weight, 0.F);
+  }
+  const double added_share = total_weight > 0 ? added_weight / total_weight : 0;
+  site.turnover_per_second = get_turnover_per_second(site, now) + (added_share / to_seconds(kTurnoverTimeConstant));
+  site.turnover_time = now;
+
+  for (auto& [stream, node] : site.nodes) {
+    node.weight = node.predicted_weight = 0;
+    node.flap_count /= 2;
+  }
+  for (const StreamDemand& entry : demand) {
+    TreeNode& node = site.nodes.at(entry.stream);
+    node.weight += entry.weight;
+    node.predicted_weight += entry.predicted_weight;
+  }
+}
+
+double get_turnover_per_second(const SiteState& site, TimePoint now) {
+  return site.turnover_per_second * std::exp(-to_seconds(now - site.turnover_time) / to_seconds(kTurnoverTimeConstant));
+}
 
 void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
   const Duration viewer_deadline = site.config.deadline - kPlayoutMargin;

@@ -5,6 +5,10 @@
 
 namespace viewcast {
 
+// Replaces the weights of the site's viewers, and measures how fast they change.
+void apply_local_demand(SiteState& site, TimePoint now, std::span<const StreamDemand> demand);
+double get_turnover_per_second(const SiteState& site, TimePoint now);
+
 // Sets the node's value, target_delay and deadline_delay from its viewers and children. A value of 0 means that the
 // stream is not needed.
 void update_demand(const SiteState& site, TimePoint now, TreeNode& node);

@@ -180,17 +180,8 @@ Forest::Forest(const ForestConfig& config, ForestListener& listener)
 
 Forest::~Forest() = default;
 
-void Forest::set_local_demand(TimePoint /*now*/, std::span<const StreamDemand> demand) {
-  SiteState& site = implementation_->site;
-  for (auto& [stream, node] : site.nodes) {
-    node.weight = node.predicted_weight = 0;
-    node.flap_count /= 2;
-  }
-  for (const StreamDemand& entry : demand) {
-    TreeNode& node = site.get_or_add_node(entry.stream);
-    node.weight += entry.weight;
-    node.predicted_weight += entry.predicted_weight;
-  }
+void Forest::set_local_demand(TimePoint now, std::span<const StreamDemand> demand) {
+  apply_local_demand(implementation_->site, now, demand);
   implementation_->request_update();
 }
 

@@ -54,6 +54,10 @@ inline constexpr float kFreeFlapCount = 2;
 inline constexpr float kFlapMoveFactor = 2;
 inline constexpr float kFlapBidFactor = 1.15F;
 
+// A site whose demand is replaced more often than this offers no copy for displacement: the interruption would cost
+// more than the freed capacity earns before the demand changes again.
+inline constexpr double kMaxTurnoverPerSecond = 1.5;
+
 // Delays.
 inline constexpr Duration kPlayoutMargin = 15ms;         // From arrival at the gateway to the deadline.
 inline constexpr Duration kDefaultTransferDelay = 10ms;  // For a link without an offer.

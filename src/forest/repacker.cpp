@@ -2,6 +2,7 @@
 
 #include <cmath>
 
+#include "forest/demand.h"
 #include "forest/subscription.h"
 
 namespace viewcast {
@@ -65,11 +66,12 @@ void Repacker::review_parent(TimePoint now, TreeNode& node, Subscription& subscr
   const float flap_factor =
       node.get_flap_factor(kFlapMoveFactor) * (node.meter.has_inter_frames() ? kInterFrameMoveFactor : 1);
   const float move_cost = (kMoveCost + (kMoveCostPerValue * node.value)) * flap_factor;
+  const bool is_displaceable = get_turnover_per_second(site_, now) < kMaxTurnoverPerSecond;
   const Candidate* best = nullptr;
   float best_cost = get_staying_cost(site_, node, subscription) - (kRepackGain * flap_factor);
   for (const Candidate& candidate : candidates) {
     if (candidate.site == subscription.parent || !has_level_between(node, candidate.holding.level)) continue;
-    if (candidate.arrival_delay <= node.target_delay) {
+    if (is_displaceable && candidate.arrival_delay <= node.target_delay) {
       node.fallback_price =
           std::min(node.fallback_price, candidate.price.value + move_cost + get_outage_cost(node, candidate));
     }

@@ -207,6 +207,9 @@ struct SiteState {
   float downlink_price = 0;         // What one more incoming stream would displace.
   float market_price = 0;           // The lower quartile of the preferred neighbours' uplink prices.
 
+  double turnover_per_second = 0;  // The share of the viewers' weight that moves to other streams, smoothed.
+  TimePoint turnover_time = kDistantPast;
+
   std::map<StreamId, TreeNode> nodes;
   std::map<SiteId, Neighbor> neighbors;
   std::vector<SiteId> preferred_neighbors;
