@@ -83,3 +83,16 @@ Ten cores, one run each.
 
 The steps for separate machines were tried on one machine only, with each site in a time namespace of its own: no
 violation in 18 s, at a clock tolerance of 30 us.
+
+## Repeated after the last fixes
+
+At 1e4882e, on 8-core machines. The one later change of code affects only sites whose demand turns over 1.5 times a second.
+
+| Where | Seed | Frames checked | Violations |
+| --- | --- | --- | --- |
+| Four machines, clock tolerance 2.6 ms | 5 | 80,492 | 0 |
+| One machine | 8, 9, 10, 12 | 342,460 | 0 |
+| One machine | 11 | 88,535 | 6 `stop.frame_loss` |
+
+The four promises held in all six. In seed 11, six frames of ranks 1 and 2 were lost within 2 s of a graceful stop of a site
+with a full uplink. That is not fixed, and its cause is not known; failover.md states it as a limit.
