@@ -11,6 +11,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "http/connection_table.h"
 #include "http/websocket_connection.h"
 
 namespace viewcast {
@@ -37,8 +38,8 @@ HttpRequest convert_request(const http::request<http::empty_body>& message) {
       beast::iequals(authorization.substr(0, 7), "Bearer ")) {
     request.token = std::string(authorization.substr(7));
   }
-  for (const auto protocol : http::token_list(message[http::field::sec_websocket_protocol])) {
-    if (protocol.starts_with("bearer.")) request.token = std::string(protocol.substr(7));
+  for (const std::string& protocol : list_subprotocols(message)) {
+    if (protocol.starts_with("bearer.")) request.token = protocol.substr(7);
   }
   return request;
 }
@@ -46,18 +47,16 @@ HttpRequest convert_request(const http::request<http::empty_body>& message) {
 struct ServerState {
   AccessPolicy policy;
   HttpApplication& application;
-  // Each connection holds a copy, so use_count() - 1 counts them.
-  std::shared_ptr<void> connection_slot = std::make_shared<char>();
+  ConnectionTable connections{kMaxHttpConnectionCount};
 };
 
 template <typename Stream>
 class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream>> {
  public:
-  HttpConnection(Stream stream, std::string client_address, ServerState& server)
-      : stream_(std::move(stream)),
-        client_address_(std::move(client_address)),
-        server_(server),
-        connection_slot_(server.connection_slot) {}
+  HttpConnection(Stream stream, std::shared_ptr<ConnectionSlot> slot, ServerState& server)
+      : stream_(std::move(stream)), server_(server), slot_(std::move(slot)) {
+    slot_->close_connection = [this] { beast::get_lowest_layer(stream_).close(); };
+  }
 
   void start_reading() {
     if constexpr (std::is_same_v<Stream, TlsStream>) {
@@ -95,7 +94,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
     }
     const HttpRequest request = convert_request(message);
     const bool is_public_path = server_.application.is_public_path(request.path);
-    if (auto rejection = server_.policy.check_request(read_steady_clock(), client_address_, request, is_public_path)) {
+    if (auto rejection =
+            server_.policy.check_request(read_steady_clock(), slot_->client_address, request, is_public_path)) {
       return write_response(std::move(*rejection));
     }
     if ((message.method() != http::verb::get && message.method() != http::verb::head) || !parser_->is_done()) {
@@ -119,7 +119,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
       });
     });
     if (!handler) return false;
-    std::make_shared<WebSocketConnection<Stream>>(std::move(stream_), std::move(handler), connection_slot_)
+    slot_->close_connection = nullptr;
+    std::make_shared<WebSocketConnection<Stream>>(std::move(stream_), std::move(handler), slot_)
         ->accept_upgrade(parser_->get(), *signal);
     return true;
   }
@@ -144,9 +145,8 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
   }
 
   Stream stream_;
-  std::string client_address_;
   ServerState& server_;
-  std::shared_ptr<void> connection_slot_;
+  std::shared_ptr<ConnectionSlot> slot_;
   beast::flat_buffer buffer_;
   std::optional<http::request_parser<http::empty_body>> parser_;
   http::response<http::string_body> response_;
@@ -168,14 +168,18 @@ std::optional<asio::ssl::context> load_tls_context(const HttpServerConfig& confi
   if (config.tls_certificate_file.empty()) return std::nullopt;
   asio::ssl::context context(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
-  const auto check_result = [](const beast::error_code& error, const char* key, const std::filesystem::path& path) {
-    if (error) throw InputError(fmt::format("{} \"{}\" is unusable: {}", key, path.string(), error.message()));
-  };
+  // Without a callback, OpenSSL prompts on the terminal for the passphrase of an encrypted key.
+  context.set_password_callback([](size_t /*max_size*/, auto /*purpose*/) { return std::string(); });
   beast::error_code error;
-  check_result(context.use_certificate_chain_file(config.tls_certificate_file, error), "http.tls_certificate",
-               config.tls_certificate_file);
-  check_result(context.use_private_key_file(config.tls_key_file, asio::ssl::context::pem, error), "http.tls_key",
-               config.tls_key_file);
+  if (context.use_certificate_chain_file(config.tls_certificate_file, error)) {
+    throw InputError(fmt::format(R"(http.tls_certificate "{}" is not a readable PEM certificate chain: {})",
+                                 config.tls_certificate_file.string(), error.message()));
+  }
+  if (context.use_private_key_file(config.tls_key_file, asio::ssl::context::pem, error)) {
+    throw InputError(
+        fmt::format(R"(http.tls_key "{}" is not the certificate's key in PEM form, without a passphrase: {})",
+                    config.tls_key_file.string(), error.message()));
+  }
   if (SSL_CTX_check_private_key(context.native_handle()) != 1) {
     throw InputError(
         fmt::format("http.tls_key \"{}\" does not match http.tls_certificate", config.tls_key_file.string()));
@@ -211,23 +215,22 @@ class HttpServer::Implementation {
         retry_timer_.expires_after(100ms);
         return retry_timer_.async_wait([this](beast::error_code /*error*/) { accept_connection(); });
       }
-      if (state_.connection_slot.use_count() <= static_cast<long>(kMaxHttpConnectionCount)) {
-        start_connection(std::move(socket));
+      if (const auto slot = state_.connections.acquire_slot(client_endpoint_.address().to_string())) {
+        start_connection(std::move(socket), slot);
       }
       accept_connection();
     });
   }
 
-  void start_connection(tcp::socket socket) {
+  void start_connection(tcp::socket socket, const std::shared_ptr<ConnectionSlot>& slot) {
     const int is_enabled = 1;
     setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(int));
     setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSocketBytes, sizeof(int));
-    const std::string client_address = client_endpoint_.address().to_string();
     if (tls_context_) {
-      std::make_shared<HttpConnection<TlsStream>>(TlsStream(std::move(socket), *tls_context_), client_address, state_)
+      std::make_shared<HttpConnection<TlsStream>>(TlsStream(std::move(socket), *tls_context_), slot, state_)
           ->start_reading();
     } else {
-      std::make_shared<HttpConnection<beast::tcp_stream>>(beast::tcp_stream(std::move(socket)), client_address, state_)
+      std::make_shared<HttpConnection<beast::tcp_stream>>(beast::tcp_stream(std::move(socket)), slot, state_)
           ->start_reading();
     }
   }

@@ -24,6 +24,8 @@ constexpr const char* kToken = "0123456789abcdef";
 constexpr std::string_view kUpgradeRequest =
     "GET /socket HTTP/1.1\r\nHost: localhost\r\nConnection: Upgrade\r\nUpgrade: websocket\r\n"
     "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n";
+// A final binary frame of 2 bytes, with a mask of zeros.
+constexpr std::string_view kBinaryFrame{"\x82\x82\0\0\0\0hi", 8};
 
 // Returns one message, and then closes the connection.
 class EchoHandler final : public WebSocketHandler {
@@ -155,6 +157,17 @@ TEST_F(HttpServerTest, NamesAnUnusableKeyAndAnAddressInUse) {
               ThrowsMessage<InputError>(HasSubstr("in use")));
 }
 
+TEST_F(HttpServerTest, RefusesAnEncryptedKeyWithoutPromptingForItsPassphrase) {
+  HttpServerConfig config = make_tls_config("server");
+  const std::string plain_key_file = std::exchange(config.tls_key_file, directory_.get_path() / "encrypted.key");
+  const std::string command =
+      "openssl pkey -aes128 -passout pass:secret -in " + plain_key_file + " -out " + config.tls_key_file.string();
+  ASSERT_EQ(std::system(command.c_str()), 0);
+  testing::internal::CaptureStderr();  // OpenSSL prompts there if the process has no terminal.
+  EXPECT_THAT([&] { HttpServer(config, application_); }, ThrowsMessage<InputError>(HasSubstr("without a passphrase")));
+  EXPECT_EQ(testing::internal::GetCapturedStderr(), "");
+}
+
 TEST_F(HttpServerTest, RejectsMalformedOversizedAndWritingRequests) {
   const HttpServer server({kLoopback}, application_);
   const std::vector<std::pair<std::string, std::string>> cases = {
@@ -175,13 +188,18 @@ TEST_F(HttpServerTest, AnswersHeadWithoutABodyAndKeepsTheConnection) {
               StartsWith("HTTP/1.1 200"));
 }
 
-TEST_F(HttpServerTest, ClosesConnectionsBeyondTheLimit) {
-  const HttpServer server({kLoopback}, application_);
-  std::vector<RawConnection> connections;
-  while (connections.size() <= kMaxHttpConnectionCount) connections.emplace_back(server);
-  const std::string request = "HEAD / HTTP/1.1\r\nHost: localhost\r\n\r\n";
-  EXPECT_EQ(connections.back().exchange_bytes(request), "");
-  EXPECT_THAT(connections[kMaxHttpConnectionCount - 1].exchange_bytes(request), StartsWith("HTTP/1.1 200"));
+TEST_F(HttpServerTest, IdleConnectionsWithoutTheTokenExcludeNoOne) {
+  const HttpServer server({.listen_address = kLoopback, .access = {.token = kToken}}, application_);
+  RawConnection websocket(server);
+  ASSERT_THAT(websocket.exchange_bytes(std::string(kUpgradeRequest) + "Authorization: Bearer " + kToken + "\r\n\r\n"),
+              StartsWith("HTTP/1.1 101"));
+  std::vector<RawConnection> idle_connections;
+  while (idle_connections.size() + 1 < kMaxHttpConnectionCount) idle_connections.emplace_back(server);
+  EXPECT_EQ(fetch_http_response(server.get_origin(), {.path = "/private", .token = kToken}).status_code, 200);
+  const std::string request = "HEAD /public HTTP/1.1\r\nHost: localhost\r\n\r\n";
+  EXPECT_EQ(idle_connections[0].exchange_bytes(request), "");
+  EXPECT_THAT(idle_connections[1].exchange_bytes(request), StartsWith("HTTP/1.1 200"));
+  EXPECT_EQ(websocket.exchange_bytes(kBinaryFrame, "hi"), "\x82\x02hi");
 }
 
 TEST_F(HttpServerTest, WebSocketNeedsTheTokenAndAnAllowedOrigin) {
@@ -193,16 +211,30 @@ TEST_F(HttpServerTest, WebSocketNeedsTheTokenAndAnAllowedOrigin) {
               StartsWith("HTTP/1.1 403"));
   RawConnection connection(server);
   EXPECT_THAT(connection.exchange_bytes(request + "\r\n"), HasSubstr("Sec-WebSocket-Protocol: viewcast\r\n"));
-  // A final binary frame of 2 bytes, with a mask of zeros.
-  EXPECT_EQ(connection.exchange_bytes({"\x82\x82\0\0\0\0hi", 8}), "\x82\x02hi");
+  EXPECT_EQ(connection.exchange_bytes(kBinaryFrame, "hi"), "\x82\x02hi");
 }
 
-TEST_F(HttpServerTest, ClosesAWebSocketThatAnnouncesAnOversizedMessage) {
+TEST_F(HttpServerTest, SubprotocolsMayBeSpreadOverSeveralHeaders) {
+  const HttpServer server({.listen_address = kLoopback, .access = {.token = kToken}}, application_);
+  std::string request(kUpgradeRequest);
+  for (const std::string& protocol : std::vector<std::string>{"other", std::string("bearer.") + kToken, "viewcast"}) {
+    request += "Sec-WebSocket-Protocol: " + protocol + "\r\n";
+  }
+  EXPECT_THAT(RawConnection(server).exchange_bytes(request + "\r\n"),
+              HasSubstr("Sec-WebSocket-Protocol: viewcast\r\n"));
+}
+
+TEST_F(HttpServerTest, WebSocketEndsWithACloseFrameThatGivesTheCause) {
   const HttpServer server({kLoopback}, application_);
-  RawConnection connection(server);
-  ASSERT_THAT(connection.exchange_bytes(std::string(kUpgradeRequest) + "\r\n"), StartsWith("HTTP/1.1 101"));
-  // A frame of 65,535 bytes is answered by a close frame with code 1009.
-  EXPECT_EQ(connection.exchange_bytes({"\x82\xFE\xFF\xFF\0\0\0\0", 8}, "\xF1"), "\x88\x02\x03\xF1");
+  const std::vector<std::pair<std::string_view, std::string>> cases = {
+      {kBinaryFrame, "\x82\x02hi\x88\x02\x03\xE9"},            // The handler closes: code 1001.
+      {{"\x81\x82\0\0\0\0hi", 8}, "\x88\x02\x03\xEB"},         // A text message: code 1003.
+      {{"\x82\xFE\xFF\xFF\0\0\0\0", 8}, "\x88\x02\x03\xF1"}};  // A frame of 65,535 bytes: code 1009.
+  for (const auto& [frame, expected_reply] : cases) {
+    RawConnection connection(server);
+    ASSERT_THAT(connection.exchange_bytes(std::string(kUpgradeRequest) + "\r\n"), StartsWith("HTTP/1.1 101"));
+    EXPECT_EQ(connection.exchange_bytes(frame, expected_reply), expected_reply);
+  }
 }
 
 TEST(AccessPolicy, LimitsEachClientsRequestRate) {

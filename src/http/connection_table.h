@@ -1,0 +1,33 @@
+// Limits a listener's connections without letting one client exclude the others.
+//
+// When the table is full, a new connection replaces the oldest one of the client address that has the most. A WebSocket
+// has passed the access policy, and is never replaced.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <string>
+#include <vector>
+
+namespace viewcast {
+
+struct ConnectionSlot {
+  std::string client_address;
+  std::function<void()> close_connection;  // Empty if the connection must not be replaced.
+};
+
+class ConnectionTable {
+ public:
+  explicit ConnectionTable(size_t max_connection_count) : max_connection_count_(max_connection_count) {}
+
+  // The slot is in use until it is destroyed or replaced. Returns null if the table is full and none can be replaced.
+  std::shared_ptr<ConnectionSlot> acquire_slot(std::string client_address);
+
+ private:
+  bool evict_connection();
+
+  size_t max_connection_count_;
+  std::vector<std::weak_ptr<ConnectionSlot>> slots_;  // Oldest first.
+};
+
+}  // namespace viewcast
