@@ -43,5 +43,14 @@ TEST(BoundedJson, ASyntaxErrorNamesItsPosition) {
               ThrowsMessage<InputError>(HasSubstr("JSON: parse error at line 2, column 3")));
 }
 
+TEST(BoundedJsonTest, DuplicateKeyIsNamedWithItsLine) {
+  for (const char* text : {"{\"a\": 1, \"b\": {\"c\": 2},\n \"a\": 3}", "[{\"a\": 1,\n\"\\u0061\" : 1}]"}) {
+    EXPECT_THAT(
+        [&] { parse_bounded_json(text); },
+        ThrowsMessage<InputError>(HasSubstr("key \"a\" occurs twice in one object, the second time on line 2")));
+  }
+  EXPECT_EQ(parse_bounded_json(R"({"a": {"a": "a"}, "b": [{"a": "\"a\":"}, {"a": 1}], "": 0})").size(), 3);
+}
+
 }  // namespace
 }  // namespace viewcast
