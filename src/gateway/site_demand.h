@@ -13,7 +13,8 @@ constexpr float get_rank_weight(size_t rank_index) {
   return 1.0F / static_cast<float>(rank_index + 1);
 }
 
-// Whether each list of `request` is within its limit, and its ranking has no duplicates.
+// Whether each list of `request` is within its limit and has no duplicates, and its expected weights bid no more
+// than a ranking could.
 bool is_valid_request(const ViewRequest& request);
 
 class SiteDemand {

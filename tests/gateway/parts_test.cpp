@@ -30,6 +30,21 @@ TEST(SiteDemandTest, ExpectedWeightsReplaceThoseOfTheRanking) {
   EXPECT_FLOAT_EQ(streams.at(1).weight, 0.75);
 }
 
+TEST(SiteDemandTest, OneViewerCannotBidMoreThanARanking) {
+  EXPECT_TRUE(is_valid_request({.expected = {{kFirstStream, 0.75F}, {kSecondStream, 0.75F}}}));
+  EXPECT_FALSE(is_valid_request({.expected = {{kFirstStream, 1}, {kSecondStream, 0.75F}}}));
+  EXPECT_FALSE(is_valid_request({.expected = {{kFirstStream, 0.75F}, {kFirstStream, 0.75F}}}));
+  EXPECT_FALSE(is_valid_request({.predicted = {{kFirstStream, 1}, {kFirstStream, 1}}}));
+  EXPECT_FALSE(is_valid_request({.retained = {kFirstStream, kFirstStream}}));
+  ViewRequest request;  // The mean of four disjoint rankings of the greatest length.
+  for (uint16_t index = 0; index < kMaxExpectedCount; ++index) {
+    request.expected.push_back({{kFirstStream.site, index}, get_rank_weight(index / 4) / 4});
+  }
+  EXPECT_TRUE(is_valid_request(request));
+  request.expected.back().weight = 0.1F;
+  EXPECT_FALSE(is_valid_request(request));
+}
+
 TEST(LastHopAdmissionTest, CapacityNearAStreamBoundaryChangesTheCountOnce) {
   const std::vector<BitRate> rates(4, BitRate::from_mbps(10));
   size_t count = rates.size();
