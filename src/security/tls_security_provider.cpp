@@ -61,7 +61,8 @@ class TlsHandshake final : public Handshake {
   [[nodiscard]] const PeerCredential& get_peer_credential() const override { return peer_credential_.value(); }
 
   std::unique_ptr<PacketCipher> create_cipher(ByteSpan context) override {
-    constexpr std::string_view kLabel = "EXPORTER-viewcast-session-1";
+    // Only a label with this prefix needs no registration; see SSL_export_keying_material(3).
+    constexpr std::string_view kLabel = "EXPERIMENTAL-viewcast-session-1";
     std::array<TrafficSecret, 2> secrets{};  // The initiator's, then the responder's.
     check_openssl(SSL_export_keying_material(connection_.get(), reinterpret_cast<uint8_t*>(&secrets), sizeof(secrets),
                                              kLabel.data(), kLabel.size(), context.data(), context.size(), 1) == 1);

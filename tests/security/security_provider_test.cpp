@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "security/authority.h"
 #include "security/certificate.h"
+#include "security/gcm_packet_cipher.h"
 #include "security/tls_security_provider.h"
 #include "simulated_security/simulated_security_provider.h"
 
@@ -40,6 +41,32 @@ struct HandshakeRun {
   bool is_complete = false;
 };
 
+// The initiator is an OpenSSL client with default settings, which verifies nothing.
+struct PlainClientRun {
+  PlainClientRun(SecurityProvider& responder_security, X509* certificate, EVP_PKEY* key, X509* intermediate)
+      : responder(responder_security.create_handshake(HandshakeRole::kResponder)) {
+    SSL_set_bio(client.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
+    check_openssl(certificate == nullptr ||
+                  (SSL_use_certificate(client.get(), certificate) == 1 && SSL_use_PrivateKey(client.get(), key) == 1));
+    check_openssl(SSL_set1_groups_list(client.get(), "X25519") == 1 &&
+                  (intermediate == nullptr || SSL_add1_chain_cert(client.get(), intermediate) == 1));
+    std::optional<ByteVector> answer = ByteVector{};
+    for (int round = 0; round < 2 && answer; ++round) {
+      BIO_write(SSL_get_rbio(client.get()), answer->data(), static_cast<int>(answer->size()));
+      SSL_connect(client.get());
+      ByteVector flight(BIO_ctrl_pending(SSL_get_wbio(client.get())));
+      BIO_read(SSL_get_wbio(client.get()), flight.data(), static_cast<int>(flight.size()));
+      answer = responder->process_flight(flight);
+    }
+    is_accepted = answer.has_value();
+  }
+
+  OpenSslPointer<SSL_CTX> context = adopt_object(SSL_CTX_new(TLS_client_method()));
+  OpenSslPointer<SSL> client = adopt_object(SSL_new(context.get()));
+  std::unique_ptr<Handshake> responder;
+  bool is_accepted = false;
+};
+
 class SecurityProviderTest : public testing::Test {
  protected:
   Authority authority_ = Authority::create_space("space");
@@ -61,6 +88,21 @@ TEST_F(SecurityProviderTest, HandshakeProvesBothIdentitiesAndBindsTheContext) {
   }
 }
 
+TEST_F(SecurityProviderTest, SecretsComeFromTheExporterAsTheProtocolSpecifies) {
+  const Credential::KeyMaterial& member = viewer_credential_.get_key_material();
+  const PlainClientRun run(*gateway_, member.certificate.get(), member.private_key.get(), nullptr);
+  ASSERT_TRUE(run.is_accepted);
+  const std::string label = "EXPERIMENTAL-viewcast-session-1";
+  const ByteVector context{7};
+  std::array<TrafficSecret, 2> secrets{};
+  ASSERT_EQ(SSL_export_keying_material(run.client.get(), reinterpret_cast<uint8_t*>(&secrets), sizeof(secrets),
+                                       label.data(), label.size(), context.data(), context.size(), 1),
+            1);
+  ByteVector packet(kAuthenticationTagSize);
+  create_gcm_packet_cipher(secrets[0], secrets[1])->seal_packet(0, {}, {}, packet);
+  EXPECT_TRUE(run.responder->create_cipher(context)->open_packet(0, packet));
+}
+
 TEST_F(SecurityProviderTest, AlteredFlightFailsTheHandshake) {
   const std::vector<size_t> sizes = HandshakeRun(*viewer_, *gateway_).flight_sizes;
   for (size_t offset = 5; offset < sizes[0] + sizes[1] + sizes[2]; offset += 23) {
@@ -78,23 +120,7 @@ TEST_F(SecurityProviderTest, ResponderRefusesCertificatesThatItsAuthorityDidNotS
       create_member_certificate(kGateway, *foreign.private_key, *member.certificate, *member.private_key);
 
   const auto is_accepted = [&](X509* certificate, EVP_PKEY* key, X509* intermediate) {
-    const auto context = adopt_object(SSL_CTX_new(TLS_client_method()));
-    const auto client = adopt_object(SSL_new(context.get()));
-    SSL_set_bio(client.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
-    check_openssl(certificate == nullptr ||
-                  (SSL_use_certificate(client.get(), certificate) == 1 && SSL_use_PrivateKey(client.get(), key) == 1));
-    check_openssl(SSL_set1_groups_list(client.get(), "X25519") == 1 &&
-                  (intermediate == nullptr || SSL_add1_chain_cert(client.get(), intermediate) == 1));
-    const auto responder = gateway_->create_handshake(HandshakeRole::kResponder);
-    std::optional<ByteVector> answer = ByteVector{};
-    for (int round = 0; round < 2 && answer; ++round) {
-      BIO_write(SSL_get_rbio(client.get()), answer->data(), static_cast<int>(answer->size()));
-      SSL_connect(client.get());
-      ByteVector flight(BIO_ctrl_pending(SSL_get_wbio(client.get())));
-      BIO_read(SSL_get_wbio(client.get()), flight.data(), static_cast<int>(flight.size()));
-      answer = responder->process_flight(flight);
-    }
-    return answer.has_value();
+    return PlainClientRun(*gateway_, certificate, key, intermediate).is_accepted;
   };
   EXPECT_TRUE(is_accepted(member.certificate.get(), member.private_key.get(), nullptr));
   EXPECT_FALSE(is_accepted(nullptr, nullptr, nullptr));
