@@ -64,6 +64,7 @@ class RigPlacer {
     ImportedRig result{.format_name = rig_.format_name, .warnings = warnings_};
     for (uint16_t index = 0; const RigCamera& camera : rig_.cameras) {
       result.cameras.push_back(make_layout(camera, index++));
+      result.camera_names.push_back(camera.name);
     }
     return result;
   }

@@ -29,7 +29,8 @@ struct ImportOptions {
 
 struct ImportedRig {
   std::string format_name;
-  std::vector<CameraLayout> cameras;  // Indexed from 0 in the file's order.
+  std::vector<CameraLayout> cameras;      // Indexed from 0 in the file's order.
+  std::vector<std::string> camera_names;  // Each camera's name, serial number or image as a JSON value, or empty.
   std::vector<std::string> warnings;
 };
 

@@ -17,6 +17,8 @@ constexpr scenario::Range kPixelRange{1, 1e7};
 constexpr scenario::Range kAngleRange{0.001, std::numbers::pi};
 constexpr size_t kMaxListLength = 100'000;
 constexpr double kRotationTolerance = 0.02;
+constexpr std::array<std::string_view, 5> kPerspectiveModels{"SIMPLE_PINHOLE", "PINHOLE", "SIMPLE_RADIAL", "RADIAL",
+                                                             "OPENCV"};
 
 Eigen::MatrixXd read_matrix(const JsonField& field, size_t min_row_count, size_t max_row_count, size_t column_count) {
   const std::vector<JsonField> rows = field.get_elements(min_row_count, max_row_count);
@@ -28,6 +30,11 @@ Eigen::MatrixXd read_matrix(const JsonField& field, size_t min_row_count, size_t
     ++row_index;
   }
   return matrix;
+}
+
+std::string read_camera_name(const JsonField& entry, std::string_view key) {
+  const auto name = entry.find_member(key);
+  return name ? name->get_value().dump(-1, ' ', /*ensure_ascii=*/true) : "";
 }
 
 void check_rotation(const JsonField& field, const Eigen::Matrix3d& rotation) {
@@ -65,7 +72,8 @@ RigCamera read_panoptic_camera(const JsonField& entry) {
     return compute_fov_radians(resolution[axis].get_number(kPixelRange),
                                intrinsic_rows[axis].get_elements(3, 3)[axis].get_number(kPixelRange));
   };
-  return {.position = -world_to_camera.transpose() * translation,
+  return {.name = read_camera_name(entry, "name"),
+          .position = -world_to_camera.transpose() * translation,
           .rotation = convert_opencv_rotation(world_to_camera.transpose()),
           .fov_radians = Eigen::Vector2d{read_fov_radians(0), read_fov_radians(1)}};
 }
@@ -94,21 +102,22 @@ Rig read_cwipc_rig(const JsonField& list) {
   for (const JsonField& entry : list.get_elements(1, kMaxListLength)) {
     if (entry.find_boolean("disabled").value_or(false)) continue;
     RigCamera camera = read_camera_to_world(entry.get_member("trafo"));
+    camera.name = read_camera_name(entry, "serial");
     camera.rotation = convert_opencv_rotation(camera.rotation);
     rig.cameras.push_back(camera);
   }
   return rig;
 }
 
-// A frame's intrinsics replace those at the top level. Files of the original NeRF have angles, not focal lengths.
+// As in nerfstudio's parser, a frame's intrinsics count only where the top level has none. Files of the original NeRF
+// have angles, not focal lengths.
 std::optional<Eigen::Vector2d> read_nerfstudio_fov(const JsonField& root, const JsonField& frame) {
   const auto find_number = [&](std::string_view key, scenario::Range range) {
-    const auto number = frame.find_number(key, range);
-    return number ? number : root.find_number(key, range);
+    const auto number = root.find_number(key, range);
+    return number ? number : frame.find_number(key, range);
   };
-  const auto model = (frame.find_member("camera_model") ? frame : root).find_member("camera_model");
-  const std::string model_name = model ? model->get_string() : "OPENCV";
-  if (model_name.find("FISHEYE") != std::string::npos || model_name == "EQUIRECTANGULAR") return std::nullopt;
+  const auto model = (root.find_member("camera_model") ? root : frame).find_member("camera_model");
+  if (model && std::ranges::count(kPerspectiveModels, model->get_string()) == 0) return std::nullopt;
   const auto find_fov_radians = [&](std::string_view size_key, std::string_view focal_key, std::string_view angle_key) {
     const auto size = find_number(size_key, kPixelRange);
     const auto focal_length = find_number(focal_key, kPixelRange);
@@ -123,6 +132,7 @@ Rig read_nerfstudio_rig(const JsonField& root) {
   Rig rig{.format_name = "nerfstudio", .up = Eigen::Vector3d::UnitZ()};
   for (const JsonField& frame : root.get_member("frames").get_elements(1, kMaxListLength)) {
     RigCamera camera = read_camera_to_world(frame.get_member("transform_matrix"));
+    camera.name = read_camera_name(frame, "file_path");
     camera.fov_radians = read_nerfstudio_fov(root, frame);
     rig.cameras.push_back(camera);
   }

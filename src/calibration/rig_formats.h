@@ -9,6 +9,7 @@
 namespace viewcast::calibration {
 
 struct RigCamera {
+  std::string name;  // As a JSON value. Empty if the file has none.
   Eigen::Vector3d position;
   Eigen::Matrix3d rotation;  // Camera to world, for a camera that looks along -Z with +Y up.
   std::optional<Eigen::Vector2d> fov_radians;

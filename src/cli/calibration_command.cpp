@@ -15,8 +15,12 @@ struct ImportArguments {
 void print_camera_tables(const ImportArguments& arguments) {
   const calibration::ImportedRig rig = import_rig_file(arguments.file, arguments.options);
   for (const std::string& warning : rig.warnings) fmt::print(stderr, "viewcast: warning: {}\n", warning);
-  fmt::print("\n# {} cameras from a {} file. [site] needs stage = [{}]\n{}", rig.cameras.size(), rig.format_name,
-             fmt::join(arguments.options.stage, ", "), format_camera_tables(rig.cameras));
+  fmt::print("\n# {} cameras from a {} file. [site] needs stage = [{}]\n", rig.cameras.size(), rig.format_name,
+             fmt::join(arguments.options.stage, ", "));
+  for (size_t index = 0; index < rig.camera_names.size(); ++index) {
+    if (!rig.camera_names[index].empty()) fmt::print("# Camera {} is {}\n", index, rig.camera_names[index]);
+  }
+  fmt::print("{}", format_camera_tables(rig.cameras));
 }
 
 template <typename Value>

@@ -96,6 +96,23 @@ TEST(CalibrationTest, NerfstudioRigWithYDownTakesItsUpDirectionFromTheCameras) {
   EXPECT_THAT(import_json(document, {.radius_meters = 3, .up = std::array{0.0, -2.0, 0.0}}).warnings, IsEmpty());
 }
 
+TEST(CalibrationTest, NerfstudioTopLevelIntrinsicsHavePrecedence) {
+  expect_sample_rig(import_json(edit_sample("nerfstudio", "/frames/0/fl_y", 100), kNerfstudioOptions));
+}
+
+TEST(CalibrationTest, NerfstudioModelsWithoutAPerspectiveProjectionNeedAFieldOfView) {
+  for (const char* model : {"OPENCV_FISHEYE", "EQUIRECTANGULAR", "OMNIDIRECTIONALSTEREO_L", "VR180_R", "ORTHOPHOTO"}) {
+    expect_error(edit_sample("nerfstudio", "/camera_model", model), kNerfstudioOptions, "pass --fov-deg");
+  }
+}
+
+TEST(CalibrationTest, EachIndexHasTheNameOfItsCameraInTheFile) {
+  EXPECT_THAT(import_json(read_sample("cwipc"), kCwipcOptions).camera_names, ElementsAre(R"("1")", R"("3")"));
+  EXPECT_THAT(
+      import_json(edit_sample("nerfstudio", "/frames/1/file_path", "a\nb.png"), kNerfstudioOptions).camera_names,
+      ElementsAre("", R"("a\nb.png")"));
+}
+
 TEST(CalibrationTest, PlacementRotatesCounterClockwiseAndThenTranslates) {
   const ImportedRig rig = import_json(read_sample("panoptic"), {.stage = {10, 2, -5}, .yaw_degrees = 90});
   expect_camera(rig.cameras[0], {13, 3, -5}, {-1, 0, 0});
@@ -108,7 +125,6 @@ TEST(CalibrationTest, ByteOrderMarkIsAccepted) {
 TEST(CalibrationTest, ErrorNamesWhatTheFileLacks) {
   expect_error(read_sample("cwipc"), {}, "pass --fov-deg");
   expect_error(read_sample("nerfstudio"), {}, "which is 6 units");
-  expect_error(edit_sample("nerfstudio", "/camera_model", "OPENCV_FISHEYE"), kNerfstudioOptions, "pass --fov-deg");
   expect_error(read_sample("panoptic"), {.camera_type = "vga"}, R"(["hd","kinect-color"])");
   expect_error({{"sensors", json::array()}, {"panopticCalibDataSource", "dome.json"}}, {}, R"(import "dome.json")");
   expect_error({{"rig", 1}}, {}, "expected a top-level");
