@@ -1,2 +1,3 @@
 find_library(ISAL_LIBRARY isal REQUIRED)
-viewcast_add_module(recording DEPENDS viewcast_stream_io ${ISAL_LIBRARY})
+find_library(ZSTD_LIBRARY zstd REQUIRED)
+viewcast_add_module(recording DEPENDS viewcast_stream_io ${ISAL_LIBRARY} ${ZSTD_LIBRARY})

@@ -1,6 +1,7 @@
 #include "recording/recording_reader.h"
 
 #include <fmt/core.h>
+#include <zstd.h>
 
 #include <algorithm>
 
@@ -71,16 +72,30 @@ FieldReader RecordingReader::read_file_bytes(size_t size) {
 }
 
 void RecordingReader::open_chunk(FieldReader fields) {
-  fields.read_bytes(3 * sizeof(uint64_t));  // The time range and the uncompressed size.
+  fields.read_bytes(2 * sizeof(uint64_t));  // The time range.
+  const auto uncompressed_size = fields.read_integer<uint64_t>();
   const auto crc = fields.read_integer<uint32_t>();
   const std::string compression = fields.read_string();
-  const ByteSpan records = fields.read_bytes(fields.read_integer<uint64_t>());
-  if (!compression.empty()) {
-    throw InputError(fmt::format("{}: the chunk at byte {} has compression \"{}\", expected none", file_name_,
+  ByteSpan records = fields.read_bytes(fields.read_integer<uint64_t>());
+  if (compression == "zstd") {
+    records = decompress_records(records, uncompressed_size);
+  } else if (!compression.empty()) {
+    throw InputError(fmt::format("{}: the chunk at byte {} has compression \"{}\", expected none or zstd", file_name_,
                                  record_offset_, make_printable(compression)));
   }
   if (crc != 0 && crc != compute_crc32(records)) throw MalformedRecord("the chunk's CRC does not match");
   chunk_records_ = FieldReader(records);
+}
+
+ByteSpan RecordingReader::decompress_records(ByteSpan compressed, uint64_t size) {
+  if (size > kMaxRecordSize) {
+    throw MalformedRecord(fmt::format("its uncompressed size {} exceeds {}", size, kMaxRecordSize));
+  }
+  if (decompressed_.size() < size) decompressed_.resize(size);
+  if (ZSTD_decompress(decompressed_.data(), size, compressed.data(), compressed.size()) != size) {
+    throw MalformedRecord(fmt::format("the chunk does not decompress to its stated {} bytes", size));
+  }
+  return ByteSpan(decompressed_).first(size);
 }
 
 void RecordingReader::add_channel(FieldReader fields) {
@@ -88,7 +103,10 @@ void RecordingReader::add_channel(FieldReader fields) {
   fields.read_integer<uint16_t>();  // The schema.
   std::string topic = fields.read_string();
   const std::string encoding = fields.read_string();
-  if (!encoding.starts_with("viewcast.frame.")) return;
+  if (!encoding.starts_with("viewcast.frame.")) {
+    stream_names_.try_emplace(channel_id);
+    return;
+  }
   if (encoding != kFrameEncoding) {
     throw InputError(fmt::format("{}: channel {} has message_encoding \"{}\", expected \"{}\"", file_name_, channel_id,
                                  make_printable(encoding), kFrameEncoding));
@@ -100,8 +118,12 @@ void RecordingReader::add_channel(FieldReader fields) {
 }
 
 std::optional<RecordedFrame> RecordingReader::decode_frame(FieldReader fields) const {
-  const auto stream_name = stream_names_.find(fields.read_integer<uint16_t>());
-  if (stream_name == stream_names_.end()) return std::nullopt;
+  const auto channel_id = fields.read_integer<uint16_t>();
+  const auto stream_name = stream_names_.find(channel_id);
+  if (stream_name == stream_names_.end()) {
+    throw MalformedRecord(fmt::format("a message has channel {}, which no earlier record declares", channel_id));
+  }
+  if (stream_name->second.empty()) return std::nullopt;
   fields.read_integer<uint32_t>();  // The low half of the sequence number.
   RecordedFrame frame{.stream_name = stream_name->second};
   frame.instant_time_ns = fields.read_integer<uint64_t>();

@@ -17,8 +17,8 @@ class RecordingReader {
   // Throws InputError if `input`, which must outlive the reader, does not start as an MCAP file.
   RecordingReader(std::istream& input, std::string file_name);
 
-  // The frame's views are valid until the next call. Throws InputError for a compressed chunk or another format
-  // version.
+  // The frame's views are valid until the next call. Throws InputError for a compression other than zstd, or another
+  // format version.
   std::optional<RecordedFrame> read_frame();
   // After the last frame: empty if the data section was complete.
   [[nodiscard]] const std::string& get_damage() const { return damage_; }
@@ -32,6 +32,7 @@ class RecordingReader {
   Record read_record();
   FieldReader read_file_bytes(size_t size);
   void open_chunk(FieldReader fields);
+  ByteSpan decompress_records(ByteSpan compressed, uint64_t size);
   void add_channel(FieldReader fields);
   [[nodiscard]] std::optional<RecordedFrame> decode_frame(FieldReader fields) const;
 
@@ -40,8 +41,9 @@ class RecordingReader {
   uint64_t file_offset_ = kMagic.size();
   uint64_t record_offset_ = 0;
   ByteVector buffer_;
-  FieldReader chunk_records_;  // What is left of the open chunk, in buffer_.
-  std::map<uint16_t, std::string> stream_names_;
+  ByteVector decompressed_;
+  FieldReader chunk_records_;                     // What is left of the open chunk, in one of the two buffers.
+  std::map<uint16_t, std::string> stream_names_;  // By channel. Empty for another encoding.
   bool is_finished_ = false;
   std::string damage_;
 };

@@ -92,6 +92,23 @@ TEST_F(RecordingFileTest, FileOfTheOfficialWriterIsRead) {
   EXPECT_THAT(read_frames(read_sample("mcap_core.mcap")), testing::FieldsAre(kChunkCount * kFramesPerChunk, ""));
 }
 
+// The same writer with zstd, which is the default of the official C++ and Python writers.
+TEST_F(RecordingFileTest, CompressedChunksAreRead) {
+  EXPECT_THAT(read_frames(read_sample("mcap_core_zstd.mcap")), testing::FieldsAre(kChunkCount * kFramesPerChunk, ""));
+}
+
+TEST_F(RecordingFileTest, CompressedChunkWithAWrongOrExcessiveSizeEndsTheRecording) {
+  for (const auto& [size, cause] : {std::pair(uint64_t{1}, "does not decompress"), {UINT64_MAX, "exceeds"}}) {
+    const std::string bytes =
+        make_file(Opcode::kChunk, ByteVector(16), size, uint32_t{0}, std::string_view("zstd"), uint64_t{0});
+    EXPECT_THAT(read_frames(bytes).damage, HasSubstr(cause));
+  }
+}
+
+TEST_F(RecordingFileTest, MessageOfAnUndeclaredChannelIsReported) {
+  EXPECT_THAT(read_frames(make_file(Opcode::kHeader)).damage, HasSubstr("channel 1, which no earlier record declares"));
+}
+
 // The streaming and the indexed reader of @mcap/core 2.2.2 accept this sample, with CRC validation.
 TEST_F(RecordingFileTest, OutputEqualsTheValidatedSample) {
   EXPECT_EQ(file, read_sample("viewcast.mcap"));
@@ -139,7 +156,7 @@ TEST_F(RecordingFileTest, UnsupportedFilesAreRejectedWithTheCause) {
   const std::map<std::string, std::string> files{
       {"magic number", "RIFF"},
       {"viewcast.frame.v2", make_channel_file("nyc/0", "viewcast.frame.v2")},
-      {"\"zstd\"", make_file(Opcode::kChunk, ByteVector(28), std::string_view("zstd"), uint64_t{0})}};
+      {"\"lz4\"", make_file(Opcode::kChunk, ByteVector(28), std::string_view("lz4"), uint64_t{0})}};
   for (const auto& entry : files) {
     EXPECT_THAT([&] { return read_frames(entry.second); }, ThrowsMessage<InputError>(HasSubstr(entry.first)));
   }
