@@ -300,16 +300,16 @@ BitRate CapacityController::get_downlink_capacity() const {
   return implementation_->received_control_.get_net_capacity(implementation_->downlink_.get_capacity());
 }
 
-void CapacityController::seed_path(TimePoint now, PathId path_id, BitRate capacity, double loss_ratio) {
+void CapacityController::seed_path(TimePoint now, PathId path_id, const PathSeed& seed) {
   Path& path = implementation_->get_path(path_id);
   // A seed well below the prior is probed as if the link had just lost that capacity.
-  if (capacity < path.link.get_capacity() * kMinConfirmedSeedRatio && path.kind == PathKind::kRemote) {
+  if (seed.capacity < path.link.get_capacity() * kMinConfirmedSeedRatio && path.kind == PathKind::kRemote) {
     path.peak_capacity = path.link.get_capacity();
     path.decrease_time = now;
-    path.capacity_before_decrease = capacity;
+    path.capacity_before_decrease = seed.capacity;
   }
-  path.link.set_capacity(capacity);
-  path.loss.seed_loss_ratio(std::clamp(loss_ratio, 0.0, 1.0));
+  path.link.set_capacity(seed.capacity);
+  path.loss.continue_estimate(seed.loss_ratio, seed.mean_loss_burst_length);
   path.is_measured = true;
   path.evidence_time = now;
   path.probe_time = now;

@@ -11,6 +11,7 @@
 #include "base/bytes.h"
 #include "base/identifiers.h"
 #include "capacity/capacity_types.h"
+#include "wire/path_seed.h"
 
 namespace viewcast {
 
@@ -77,7 +78,7 @@ class CapacityController {
   [[nodiscard]] BitRate get_downlink_capacity() const;
 
   // The arguments are values that the getters of another controller of this site returned.
-  void seed_path(TimePoint now, PathId path, BitRate capacity, double loss_ratio);
+  void seed_path(TimePoint now, PathId path, const PathSeed& seed);
   void seed_site_capacity(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity);
 
  private:

@@ -59,6 +59,13 @@ void LossEstimator::seed_loss_ratio(double loss_ratio) {
   lost_count_ = loss_ratio * (kSeedPackets + kPriorPackets);
 }
 
+void LossEstimator::continue_estimate(double loss_ratio, double mean_burst_length) {
+  packet_count_ = kLossWindowPackets;
+  lost_count_ = std::clamp(loss_ratio, 0.0, kMaxLossRatio) * (packet_count_ + kPriorPackets);
+  burst_count_ = std::min(lost_count_, kBurstWindow);
+  burst_packet_count_ = (std::clamp(mean_burst_length, 1.0, kBurstWindow) * (burst_count_ + 1)) - 1;
+}
+
 void LossEstimator::exclude_packet(TimePoint now) {
   excluded_count_ = now < exclusion_end_time_ ? excluded_count_ + 1 : 1;
   exclusion_end_time_ = now + kExclusionTime;

@@ -30,6 +30,8 @@ class LossEstimator {
   void record_packets(TimePoint now, double packet_count, double lost_count);
   void record_bursts(double burst_count, double lost_count);
   void seed_loss_ratio(double loss_ratio);
+  // Takes the results of another estimator, with the weight of a full window.
+  void continue_estimate(double loss_ratio, double mean_burst_length);
   // A packet leaves that may be too large for the path, so one loss in the next 2 s says nothing.
   void exclude_packet(TimePoint now);
 

@@ -45,16 +45,16 @@ void ArrivalMeter::record_delay(Duration delay) {
 }
 
 void ArrivalMeter::record_size(const FrameInfo& info) {
-  const auto add_sample = [&](double& mean_size, uint32_t& sample_count) {
-    sample_count = std::min(sample_count + 1, kSizeWindow);
-    mean_size += (info.size - mean_size) / sample_count;
+  const auto add_sample = [&](float& mean_size, uint32_t& sample_count) {
+    sample_count = std::min(sample_count, kSizeWindow - 1) + 1;
+    mean_size += (static_cast<float>(info.size) - mean_size) / static_cast<float>(sample_count);
   };
-  add_sample(mean_frame_size_, size_sample_count_);
-  if (info.is_keyframe) add_sample(mean_keyframe_size_, keyframe_sample_count_);
+  add_sample(sizes_.mean_size, sizes_.frame_count);
+  if (info.is_keyframe) add_sample(sizes_.mean_keyframe_size, sizes_.keyframe_count);
 }
 
 double ArrivalMeter::get_keyframe_size_ratio() const {
-  return mean_frame_size_ > 0 ? std::max(mean_keyframe_size_ / mean_frame_size_, 1.0) : 1;
+  return sizes_.mean_size > 0 ? std::max(sizes_.mean_keyframe_size / sizes_.mean_size, 1.F) : 1;
 }
 
 }  // namespace viewcast

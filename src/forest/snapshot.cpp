@@ -40,11 +40,13 @@ struct SavedNode {
   StreamState state = StreamState::kJoining;
   BitRate rate;
   Holding holding;
+  FrameSizes frame_sizes;
   std::optional<SavedSubscription> subscription;
   std::vector<SavedChild> children;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.stream, self.state, self.rate, self.holding, self.subscription, self.children);
+    return std::tie(self.stream, self.state, self.rate, self.holding, self.frame_sizes, self.subscription,
+                    self.children);
   }
 };
 
@@ -64,6 +66,7 @@ void restore_node(SiteState& site, TimePoint now, const SavedNode& saved) {
   node.state = std::min(saved.state, StreamState::kOffline);
   node.rate = saved.rate;
   node.holding = saved.holding;
+  node.meter = ArrivalMeter(saved.frame_sizes);
   node.demand_time = now;
   if (site.is_source(node)) {
     node.camera_connect_time = now;
@@ -99,7 +102,8 @@ ByteVector encode_snapshot(const SiteState& site) {
         {id, neighbor.path.one_way_delay, neighbor.path.capacity, static_cast<float>(neighbor.path.wire_overhead)});
   }
   for (const auto& [stream, node] : site.nodes) {
-    SavedNode& saved = snapshot.nodes.emplace_back(SavedNode{stream, node.state, node.rate, node.holding});
+    SavedNode& saved = snapshot.nodes.emplace_back(
+        SavedNode{stream, node.state, node.rate, node.holding, node.meter.get_frame_sizes()});
     if (node.subscription)
       saved.subscription = {node.subscription->parent, node.subscription->request, node.subscription->answer};
     for (const ChildRequest& child : node.child_requests) {

@@ -216,7 +216,7 @@ void NeighborTable::update_link_activity(TimePoint now, SiteId site, Neighbor& n
 void NeighborTable::report_path(TimePoint now, SiteId site, Neighbor& neighbor) {
   const Link& link = neighbor.link;
   const PathStatus path = context_.transport.get_path_status(link.peer);
-  if (link.is_probing) neighbor.seed = {.capacity = path.capacity, .loss_ratio = static_cast<float>(path.loss_ratio)};
+  if (link.is_probing) neighbor.seed = path.seed;
   context_.forest->set_neighbor_path(
       now, site,
       {.one_way_delay = path.one_way_delay,
@@ -287,18 +287,14 @@ std::vector<SiteId> NeighborTable::get_linked_sites() const {
 
 std::vector<ReplicatedPath> NeighborTable::save_paths() const {
   std::vector<ReplicatedPath> paths;
-  for (const SiteId site : get_linked_sites()) {
-    const PathSeed seed = neighbors_.at(site).seed.value_or(PathSeed{});
-    paths.push_back({.site = site, .capacity = seed.capacity, .loss_ratio = seed.loss_ratio});
-  }
+  for (const SiteId site : get_linked_sites()) paths.push_back({.site = site, .seed = neighbors_.at(site).seed});
   return paths;
 }
 
 void NeighborTable::load_paths(const std::vector<ReplicatedPath>& paths) {
   for (const ReplicatedPath& path : paths) {
     const auto entry = neighbors_.find(path.site);
-    if (entry == neighbors_.end() || path.capacity <= BitRate()) continue;
-    entry->second.seed = {.capacity = path.capacity, .loss_ratio = std::clamp(path.loss_ratio, 0.0F, 1.0F)};
+    if (entry != neighbors_.end() && path.seed) entry->second.seed = path.seed;
   }
 }
 

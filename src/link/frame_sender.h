@@ -28,6 +28,9 @@ class FrameSender {
   // Returns when a ping is next due.
   TimePoint write_due_chunks(TimePoint now, ControlWriter& writer);
   void remove_expired_transfers(TimePoint now);
+  void seed_wire_overhead(TimePoint now, double wire_overhead) {
+    repair_planner_.seed_wire_overhead(now, wire_overhead);
+  }
 
   [[nodiscard]] DecodingGaps& get_decoding_gaps() { return decoding_gaps_; }
   [[nodiscard]] PeerPath& get_path() const { return path_; }

@@ -118,6 +118,11 @@ void PeerLink::set_probing(TimePoint now, bool is_enabled) {
   mtu_prober_.set_enabled(now, is_enabled);
 }
 
+void PeerLink::seed_path(TimePoint now, const PathSeed& seed) {
+  path_.seed_estimate(now, seed);
+  frame_sender_.seed_wire_overhead(now, seed.wire_overhead);
+}
+
 void PeerLink::send_frame(TimePoint now, const FramePointer& frame, const SendOptions& options) {
   FrameStore::Entry* entry = host_.context.store.find_entry(frame->get_info());
   if (entry == nullptr) return host_.context.statistics.count_drop(DropCause::kSendDeadline);
@@ -147,7 +152,12 @@ PathStatus PeerLink::get_status(TimePoint now) const {
           .clock_error = estimate.clock_error,
           .last_receive_time = path_.get_last_receive_time(),
           .address = host_.context.sessions.get_address(path_.get_peer()),
-          .mtu = mtu_prober_.get_mtu()};
+          .mtu = mtu_prober_.get_mtu(),
+          .seed = {.capacity = estimate.capacity,
+                   .loss_ratio = static_cast<float>(estimate.loss_ratio),
+                   .mean_loss_burst_length = static_cast<float>(estimate.mean_loss_burst_length),
+                   .packet_count_since_loss = path_.get_packet_count_since_loss(),
+                   .wire_overhead = static_cast<float>(wire_overhead)}};
 }
 
 }  // namespace viewcast

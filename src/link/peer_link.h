@@ -32,6 +32,7 @@ class PeerLink {
 
   void set_heartbeat_interval(TimePoint now, Duration interval);
   void set_probing(TimePoint now, bool is_enabled);
+  void seed_path(TimePoint now, const PathSeed& seed);
   void send_frame(TimePoint now, const FramePointer& frame, const SendOptions& options);
   void cancel_stream(StreamId stream);
   void await_keyframe(TimePoint now, StreamId stream) {

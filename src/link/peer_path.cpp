@@ -72,6 +72,12 @@ void PeerPath::refresh_estimate() {
   packet_overhead_ = context_.sessions.get_address(peer_).get_header_size() + kSessionOverhead;
 }
 
+void PeerPath::seed_estimate(TimePoint now, const PathSeed& seed) {
+  context_.capacity.seed_path(now, id_, seed);
+  packet_count_since_loss_ = seed.packet_count_since_loss;
+  refresh_estimate();
+}
+
 void PeerPath::set_timer(TimePoint time) {
   if (!is_open_ || time == timer_time_) return;
   auto node = context_.timers.extract({timer_time_, peer_});

@@ -42,6 +42,7 @@ class PeerPath {
   void record_received_packet(TimePoint now, uint64_t packet_number, size_t plaintext_size, PacketKind kind);
   // Copies the capacity controller's estimate and the session's address, which are read per packet.
   void refresh_estimate();
+  void seed_estimate(TimePoint now, const PathSeed& seed);
   // The peer reported a lost packet.
   void record_loss() { packet_count_since_loss_ = 0; }
 
@@ -63,6 +64,7 @@ class PeerPath {
   [[nodiscard]] Duration get_round_trip_time() const { return 2 * transit_time_; }
   // The measured loss ratio, or a higher one while too few packets have been sent to prove it.
   [[nodiscard]] double get_expected_loss_ratio() const;
+  [[nodiscard]] uint64_t get_packet_count_since_loss() const { return packet_count_since_loss_; }
   // IP, UDP and session bytes per packet.
   [[nodiscard]] size_t get_packet_overhead() const { return packet_overhead_; }
   [[nodiscard]] uint64_t get_next_packet_number() const { return next_packet_number_; }

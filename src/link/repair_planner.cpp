@@ -24,6 +24,7 @@ constexpr Duration kOverheadLifetime = 2s;
 // The predicted overhead weighs as much as this many sent frames.
 constexpr double kPredictionFrameCount = 8;
 constexpr double kDefaultFrameSize = 100'000;
+constexpr double kMaxSeededOverhead = 10;
 
 }  // namespace
 
@@ -82,11 +83,21 @@ void RepairPlanner::record_sent_frame(TimePoint now, size_t frame_size) {
   last_frame_time_ = now;
 }
 
+void RepairPlanner::seed_wire_overhead(TimePoint now, double wire_overhead) {
+  recent_frame_bytes_ = get_mean_frame_size() / (1 - kOverheadDecayPerFrame);
+  recent_wire_bytes_ = recent_frame_bytes_ * std::clamp(wire_overhead, 1.0, kMaxSeededOverhead);
+  last_frame_time_ = now;
+}
+
+double RepairPlanner::get_mean_frame_size() const {
+  const double mean_size = path_.get_context().store.get_mean_frame_size();
+  return mean_size > 0 ? mean_size : kDefaultFrameSize;
+}
+
 // The prediction is for a frame of the mean size that has half its deadline to spare when it leaves.
 double RepairPlanner::get_wire_overhead(TimePoint now, size_t mtu) const {
   const LinkContext& context = path_.get_context();
-  const double mean_size = context.store.get_mean_frame_size();
-  const double frame_size = mean_size > 0 ? mean_size : kDefaultFrameSize;
+  const double frame_size = get_mean_frame_size();
   const auto header_size = static_cast<double>(path_.get_packet_overhead() + kSymbolHeaderSize);
   const double packet_count = std::ceil(frame_size / (static_cast<double>(mtu) - header_size));
   const auto source_count = static_cast<uint32_t>(std::min<double>(packet_count, kMaxSourceCount));

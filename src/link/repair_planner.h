@@ -28,12 +28,15 @@ class RepairPlanner {
     recent_frame_bytes_ += static_cast<double>(new_frame_bytes);
   }
   void record_sent_frame(TimePoint now, size_t frame_size);
+  // As if the path had just carried many frames at wire_overhead.
+  void seed_wire_overhead(TimePoint now, double wire_overhead);
 
   [[nodiscard]] double get_wire_overhead(TimePoint now, size_t mtu) const;
 
  private:
   static constexpr double kMaxBudgetBytes = 512 << 10;
 
+  [[nodiscard]] double get_mean_frame_size() const;
   [[nodiscard]] LossModel get_loss_model() const;
   [[nodiscard]] double get_loss_cost(const Transfer& transfer) const;
   [[nodiscard]] double get_retransmission_discount(Duration slack, uint32_t source_count) const;

@@ -216,10 +216,7 @@ void Transport::charge_uplink(TimePoint now, uint64_t byte_count) {
 }
 
 void Transport::seed_path(TimePoint now, PeerId peer, const PathSeed& seed) {
-  auto* link = implementation_->find_link(peer);
-  if (link == nullptr) return;
-  implementation_->capacity.seed_path(now, link->get_path().get_id(), seed.capacity, seed.loss_ratio);
-  link->get_path().refresh_estimate();
+  if (auto* link = implementation_->find_link(peer)) link->seed_path(now, seed);
 }
 
 void Transport::seed_site_capacity(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity) {

@@ -15,6 +15,7 @@
 #include "link/frame.h"
 #include "link/transport_options.h"
 #include "link/transport_statistics.h"
+#include "wire/path_seed.h"
 #include "wire/topic.h"
 
 namespace viewcast {
@@ -39,14 +40,7 @@ struct PathStatus {
   TimePoint last_receive_time;
   SocketAddress address;
   size_t mtu = 0;
-};
-
-// What the transport learned about a path. A standby that takes over starts from the active gateway's values.
-struct PathSeed {
-  BitRate capacity;
-  float loss_ratio = 0;
-
-  static auto tie_fields(auto& self) { return std::tie(self.capacity, self.loss_ratio); }
+  PathSeed seed;  // For seed_path.
 };
 
 // Callbacks may call the Transport.

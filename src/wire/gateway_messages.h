@@ -7,6 +7,7 @@
 #include "base/bytes.h"
 #include "base/socket_address.h"
 #include "wire/client_messages.h"
+#include "wire/path_seed.h"
 #include "wire/topic.h"
 
 namespace viewcast {
@@ -122,10 +123,9 @@ struct UplinkUsage {
 
 struct ReplicatedPath {
   SiteId site = SiteId::kNone;
-  BitRate capacity;  // 0 for a path that was never probed.
-  float loss_ratio = 0;
+  std::optional<PathSeed> seed;  // None for a path that was never probed.
 
-  static auto tie_fields(auto& self) { return std::tie(self.site, self.capacity, self.loss_ratio); }
+  static auto tie_fields(auto& self) { return std::tie(self.site, self.seed); }
 };
 
 // Lists every site to which the active gateway has a working path.

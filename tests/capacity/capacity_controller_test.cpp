@@ -101,7 +101,7 @@ TEST(CapacityControllerTest, ASessionThatOpensThroughAStandingQueueWaitsUntilItD
 TEST(CapacityControllerTest, TheAllowanceStartsExactlyAtTheNextSendTime) {
   CapacityController controller(kConfig);
   const PathId path = controller.add_path(kNow, PeerId{1}, PathKind::kRemote);
-  controller.seed_path(kNow, path, BitRate::from_mbps(1000), 0);
+  controller.seed_path(kNow, path, {.capacity = BitRate::from_mbps(1000)});
   uint64_t packet_number = 0;
   size_t byte_count = 0;
   for (TimePoint now = kNow; now < kNow + 1s;) {
@@ -127,7 +127,7 @@ TEST(CapacityControllerTest, CapacitiesAreNetOfControlTraffic) {
 TEST(CapacityControllerTest, AStandbyStartsFromTheSeeds) {
   CapacityController controller(kConfig);
   const PathId path = controller.add_path(kNow, PeerId{1}, PathKind::kRemote);
-  controller.seed_path(kNow, path, BitRate::from_mbps(123), 0.01);
+  controller.seed_path(kNow, path, {.capacity = BitRate::from_mbps(123), .loss_ratio = 0.01F});
   controller.seed_site_capacity(kNow, BitRate::from_mbps(100), BitRate::from_mbps(300));
   EXPECT_DOUBLE_EQ(controller.get_path_estimate(path).capacity.to_mbps(), 123);
   EXPECT_NEAR(controller.get_path_estimate(path).loss_ratio, 0.01, 1e-9);

@@ -136,6 +136,41 @@ TEST(FailoverTest, HandoverOnAFullUplinkDoesNotFillItsQueue) {
   EXPECT_EQ(run.count_missed_frames(3s, 7s), 0);
 }
 
+// Site a's uplink carries the five streams of b's viewer with 2% to spare, and its gateways stop in turn.
+Scenario make_full_uplink_scenario() {
+  Scenario scenario = scenario::make_mesh_scenario(2);
+  scenario.duration_s = 24;
+  scenario.stream.mbps = 6;
+  scenario.sites[0].camera_count = 5;
+  scenario.sites[0].uplink_mbps = 31.85;
+  scenario.links[0].settings.delay_ms = 120;
+  scenario::add_viewer(scenario, 1, {"a/0", "a/1", "a/2", "a/3", "a/4"});
+  return scenario;
+}
+
+size_t count_frames_missed_in_stops(Scenario scenario, size_t site_index) {
+  for (int index = 0; index < 4; ++index) {
+    scenario.events.push_back({9 + (3.517 * index), 1, GatewayFault{site_index, index % 2, Signal::kTerminate}});
+  }
+  SimulatedRun run(scenario);
+  run.finish_run();
+  return run.count_missed_frames(8s, 23s);
+}
+
+TEST(FailoverTest, SuccessorOnAFullUplinkKeepsTheMeasuredStreamRates) {
+  Scenario scenario = make_full_uplink_scenario();
+  scenario.stream.size_jitter = 0.3;
+  scenario.sites[0].uplink_mbps = 32.6;
+  EXPECT_EQ(count_frames_missed_in_stops(scenario, 0), 0);
+}
+
+TEST(FailoverTest, FullUplinkKeepsItsLossRepairWhenEitherEndHandsOver) {
+  Scenario scenario = make_full_uplink_scenario();
+  scenario.stream.size_jitter = 0;
+  EXPECT_EQ(count_frames_missed_in_stops(scenario, 0), 0);
+  EXPECT_EQ(count_frames_missed_in_stops(scenario, 1), 0);
+}
+
 TEST(FailoverTest, ParentAndChildFailingTogetherRecover) {
   Scenario scenario = make_relay_scenario();
   for (size_t site_index = 0; site_index < 3; ++site_index) {
