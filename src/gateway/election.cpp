@@ -40,11 +40,13 @@ void Election::accept_handover(PeerId peer, uint64_t term) {
   is_handover_offered_ = true;
 }
 
-void Election::advance(TimePoint now) {
+TimePoint Election::advance(TimePoint now) {
   observe_silence(now);
+  Duration interval = kPollInterval;
   for (const Sibling& sibling : std::views::values(siblings_)) {
     if (!sibling.is_serving()) continue;
     predecessor_time_ = std::max(predecessor_time_, sibling.last_receive_time);
+    interval = std::min(interval, kActiveTimeout - sibling.silence);
     start_wait_ = kStartTimeout;
     is_handover_offered_ = false;
   }
@@ -54,6 +56,7 @@ void Election::advance(TimePoint now) {
     state_.role = {.is_active = true, .term = ++state_.highest_term, .is_handover = is_handover_offered_};
     is_handover_offered_ = false;
   }
+  return now + interval;
 }
 
 void Election::observe_silence(TimePoint now) {

@@ -25,7 +25,6 @@ class Election {
   static constexpr Duration kPollInterval = 10ms;
   static constexpr Duration kActiveHeartbeatInterval = 10ms;
   static constexpr Duration kStandbyHeartbeatInterval = 40ms;
-  // With kPollInterval, a crash is detected within 60 ms.
   static constexpr Duration kActiveTimeout = 50ms;
   static constexpr Duration kStandbyTimeout = 200ms;
   // How long a starting gateway waits for siblings that it has not heard from.
@@ -55,8 +54,8 @@ class Election {
   // This gateway no longer takes over.
   void set_stopping() { state_.is_stopping = true; }
 
-  // Call it every kPollInterval and after new input.
-  void advance(TimePoint now);
+  // Call it after new input, and at the time that it returns.
+  TimePoint advance(TimePoint now);
 
   [[nodiscard]] const SiblingState& get_state() const { return state_; }
   [[nodiscard]] const std::map<PeerId, Sibling>& get_siblings() const { return siblings_; }

@@ -39,7 +39,7 @@ void Failover::add_sibling(TimePoint now, PeerId peer) {
 void Failover::remove_sibling(PeerId peer) {
   siblings_.erase(peer);
   election_.remove_sibling(peer);
-  poll_timer_.expire_now();
+  poll_time_ = kDistantPast;
 }
 
 void Failover::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes) {
@@ -47,7 +47,7 @@ void Failover::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan
     const auto state = context_.parse_message<SiblingState>(bytes);
     if (!state) return;
     election_.set_sibling_state(now, peer, context_.peers.at(peer).identity.index, *state);
-    poll_timer_.expire_now();
+    poll_time_ = kDistantPast;
   } else if (topic == Topic::kForestReplica) {
     auto replica = context_.parse_message<ForestReplica>(bytes);
     // A gateway that resumes after a pause may still replicate its outdated term.
@@ -57,7 +57,7 @@ void Failover::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan
     first_replica_time_ = std::min(first_replica_time_, now);
     if (!forest_replica_.is_final) return;
     election_.accept_handover(peer, forest_replica_.term);
-    poll_timer_.expire_now();
+    poll_time_ = kDistantPast;
   } else if (topic == Topic::kUplinkUsage) {
     const auto usage = context_.parse_message<UplinkUsage>(bytes);
     const auto max_byte_count =
@@ -72,16 +72,16 @@ void Failover::request_stop(TimePoint now) {
   if (stop_request_time_) return;
   stop_request_time_ = now;
   election_.set_stopping();
-  poll_timer_.expire_now();
+  poll_time_ = kDistantPast;
 }
 
 GatewayRole Failover::advance_election(TimePoint now) {
-  if (!poll_timer_.poll_expiry(now)) return announced_state_.role;
+  if (now < poll_time_) return announced_state_.role;
   for (const PeerId peer : siblings_) {
     election_.set_last_receive_time(peer, context_.transport.get_last_receive_time(peer));
   }
   election_.set_caught_up(is_caught_up(now));
-  election_.advance(now);
+  poll_time_ = election_.advance(now);
   if (election_.get_state() != announced_state_) {
     announced_state_ = election_.get_state();
     for (const PeerId peer : siblings_) announce_state(now, peer);
@@ -144,13 +144,7 @@ void Failover::send_forest_replica(TimePoint now, bool is_final) {
 }
 
 void Failover::report_uplink_usage(TimePoint now) {
-  const bool is_sibling_draining =
-      std::ranges::any_of(std::views::values(election_.get_siblings()),
-                          [](const auto& sibling) { return sibling.has_handed_over && sibling.is_alive(); });
-  if (!context_.is_draining && !is_sibling_draining) {
-    reported_uplink_bytes_.reset();
-    return;
-  }
+  if (!context_.is_draining) return;
   const TransportStatistics statistics = context_.transport.get_statistics();
   const uint64_t total = std::reduce(statistics.uplink_bytes.begin(), statistics.uplink_bytes.end());
   const uint64_t byte_count = total - std::exchange(reported_uplink_bytes_, total).value_or(total);

@@ -29,12 +29,12 @@ class Failover {
   GatewayRole advance_election(TimePoint now);
   // Call it after the Forest has advanced.
   void replicate_state(TimePoint now);
-  // During a handover both gateways send frames. Each paces for the sum, or together they overflow the uplink's queue.
+  // During a handover both gateways send frames. The successor paces for the sum, so the older frames leave first.
   void report_uplink_usage(TimePoint now);
   // Gives the new Forest and the Transport what the predecessor replicated.
   void restore_state(TimePoint now);
 
-  [[nodiscard]] TimePoint get_next_time() const { return poll_timer_.get_next_time(); }
+  [[nodiscard]] TimePoint get_next_time() const { return poll_time_; }
   [[nodiscard]] bool is_stopping() const { return stop_request_time_.has_value(); }
   [[nodiscard]] bool is_drained(TimePoint now) const { return now >= drain_end_time_; }
   // True once, when the site's last gateway starts to drain.
@@ -57,7 +57,7 @@ class Failover {
   Election election_;
   SiblingState announced_state_;
   std::set<PeerId> siblings_;
-  IntervalTimer poll_timer_{Election::kPollInterval};
+  TimePoint poll_time_ = kDistantPast;
 
   bool is_forest_changed_ = false;
   TimePoint forest_send_time_ = kDistantPast;

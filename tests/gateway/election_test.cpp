@@ -42,6 +42,17 @@ TEST_F(ElectionTest, StartingGatewayWaitsForAnAbsentSiblingUntilTheTimeout) {
   EXPECT_TRUE(is_active());
 }
 
+TEST_F(ElectionTest, TakeoverDoesNotWaitForTheNextPeriodicPoll) {
+  follow_active_sibling();
+  const TimePoint last_receive_time = now + 3ms;
+  election.set_last_receive_time(kSibling, last_receive_time);
+  for (TimePoint next_time = now + Election::kPollInterval; !is_active();) {
+    now = next_time;
+    next_time = election.advance(now);
+  }
+  EXPECT_EQ(now - last_receive_time, Election::kActiveTimeout);
+}
+
 TEST_F(ElectionTest, StandbyTakesOverAfterTheTimeoutWithAHigherTerm) {
   follow_active_sibling();
   run_for(Election::kActiveTimeout - Election::kPollInterval);
