@@ -64,6 +64,7 @@ class IntervalTimer {
     return true;
   }
   void expire_now() { next_time_ = kDistantPast; }
+  [[nodiscard]] TimePoint get_next_time() const { return next_time_; }
 
  private:
   Duration interval_;
