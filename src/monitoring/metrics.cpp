@@ -11,6 +11,11 @@ namespace {
 
 using Labels = std::vector<prometheus::ClientMetric::Label>;
 
+// The base unit of Prometheus is the byte.
+double to_bytes_per_second(BitRate rate) {
+  return rate.to_bps() / 8;
+}
+
 class MetricSet {
  public:
   // A name that ends in "_total" is a counter, any other a gauge.
@@ -44,9 +49,10 @@ void add_gateway_metrics(MetricSet& metrics, const GatewayStatus& gateway) {
   metrics.add_sample("gateway_uptime_seconds", "Time since the process started.", to_seconds(gateway.uptime));
   metrics.add_sample("siblings_alive", "Other gateways of the site that respond.",
                      std::ranges::count(gateway.siblings, true, &SiblingStatus::is_alive));
-  metrics.add_sample("uplink_capacity_bits_per_second", "Measured uplink capacity.", gateway.uplink_capacity.to_bps());
-  metrics.add_sample("downlink_capacity_bits_per_second", "Measured downlink capacity.",
-                     gateway.downlink_capacity.to_bps());
+  metrics.add_sample("uplink_capacity_bytes_per_second", "Measured uplink capacity.",
+                     to_bytes_per_second(gateway.uplink_capacity));
+  metrics.add_sample("downlink_capacity_bytes_per_second", "Measured downlink capacity.",
+                     to_bytes_per_second(gateway.downlink_capacity));
   metrics.add_sample("clock_error_seconds", "Largest distance between this site's ticks and a neighbour's.",
                      to_seconds(gateway.clock_error));
   for (const DropCount& drop : gateway.drops) {
@@ -63,8 +69,8 @@ void add_link_metrics(MetricSet& metrics, const SiteStatus& site) {
   const Labels labels = {{"peer_site", site.site_name}};
   metrics.add_sample("link_up", "1 if a direct path to the site works.", site.link.has_value(), labels);
   if (!site.link) return;
-  metrics.add_sample("link_capacity_bits_per_second", "Measured capacity toward the site.",
-                     site.link->capacity.to_bps(), labels);
+  metrics.add_sample("link_capacity_bytes_per_second", "Measured capacity toward the site.",
+                     to_bytes_per_second(site.link->capacity), labels);
   metrics.add_sample("link_delay_seconds", "One-way delay without queueing.", to_seconds(site.link->one_way_delay),
                      labels);
   metrics.add_sample("link_queue_delay_seconds", "Queueing in the network.", to_seconds(site.link->queue_delay),
@@ -78,7 +84,7 @@ void add_camera_metrics(MetricSet& metrics, const CameraStatus& camera) {
   metrics.add_sample("camera_off_grid", "1 if the camera misses the capture grid.", camera.is_off_grid, labels);
   metrics.add_sample("camera_grid_offset_seconds", "Capture time less the nearest tick.",
                      to_seconds(camera.grid_offset), labels);
-  metrics.add_sample("camera_rate_bits_per_second", "The stream's rate.", camera.rate.to_bps(), labels);
+  metrics.add_sample("camera_rate_bytes_per_second", "The stream's rate.", to_bytes_per_second(camera.rate), labels);
   metrics.add_sample("camera_frames_total", "Frames received.", camera.frame_count, labels);
   metrics.add_sample("camera_keyframe_requests_total", "Key frame requests sent, after merging.",
                      camera.keyframe_request_count, labels);

@@ -72,7 +72,7 @@ TEST(StatusText, RejectsOtherDocuments) {
 TEST(Metrics, UseBaseUnitsAndGiveViewersOfOneNameDistinctSeries) {
   const std::string text = format_metrics(make_status());
   EXPECT_THAT(text, HasSubstr("# TYPE viewcast_drops_total counter\nviewcast_drops_total{cause=\"send_deadline\"} 12"));
-  EXPECT_THAT(text, HasSubstr("viewcast_link_capacity_bits_per_second{peer_site=\"lon\"} 200000000"));
+  EXPECT_THAT(text, HasSubstr("viewcast_link_capacity_bytes_per_second{peer_site=\"lon\"} 25000000"));
   EXPECT_THAT(text, HasSubstr("viewcast_link_up{peer_site=\"ber\"} 0"));
   EXPECT_THAT(text, HasSubstr("viewcast_viewer_quality_ratio{viewer=\"browser\",session=\"1\"} 0.75"));
 }
