@@ -12,7 +12,7 @@ from pathlib import Path
 from viewcast_tools.bound import compute_bound
 from viewcast_tools.generate import write_scenario
 from viewcast_tools.recorded_data import DataDirectory, load_trace
-from viewcast_tools.scenario import InputError, compute_ranking, format_scenario
+from viewcast_tools.scenario import InputError, compute_ranking, format_scenario, load_scenario
 from viewcast_tools.scenario_kinds import KINDS, SYNTHETIC_KINDS, generate_scenario
 
 EXECUTABLE = os.environ["VIEWCAST_EXECUTABLE"]
@@ -106,6 +106,22 @@ class GeneratorTest(unittest.TestCase):
     def test_error_names_the_file_column_and_value(self):
         with self.assertRaisesRegex(InputError, 'trace.csv: column "x" has "far"'):
             load_trace(self.write_file("trace.csv", "time_s,x\n0,far\n"), "x")
+
+    def test_trace_may_be_separated_by_semicolons_or_tabs(self):
+        for text in ("time_s;x\n1;2.5\n", "time_s\tx\n1\t2.5\n"):
+            self.assertEqual(load_trace(self.write_file("trace.csv", text), "x"), [(1, 2.5)])
+
+    def test_ambiguous_tables_are_rejected(self):
+        for text, cause in (("time_s,x\n1,2,5\n", "has 3 cells"), ("time_s,x,x\n1,2,5\n", '2 columns "x"')):
+            with self.assertRaisesRegex(InputError, cause):
+                load_trace(self.write_file("trace.csv", text), "x")
+        self.write_file("latency/rtt.csv", "city,Oslo\nOslo,0\nTotal,0\n")
+        with self.assertRaisesRegex(InputError, 'city "Total" has a row but no column'):
+            DataDirectory(self.directory).load_round_trips_ms()
+
+    def test_duplicate_scenario_key_is_rejected(self):
+        with self.assertRaisesRegex(InputError, 'key "seed" occurs twice'):
+            load_scenario(self.write_file("scenario.json", '{"seed": 1, "seed": 2}'))
 
     def test_benchmark_prints_the_table_and_draws_the_plots(self):
         command = [

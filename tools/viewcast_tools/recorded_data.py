@@ -1,4 +1,4 @@
-"""Reads a user's data directory. docs/performance.md describes its layout."""
+"""Reads a user's data directory. docs/scenarios.md describes its layout."""
 
 import bisect
 import csv
@@ -28,6 +28,9 @@ class DataDirectory:
         path = self.list_files("latency/*.csv")[0]
         rows = read_rows(path, ("city",))
         cities = [row["city"].lower() for row in rows]
+        for city, row in zip(cities, rows, strict=True):
+            if not city or city not in row:
+                raise InputError(f'{path}: city "{row["city"]}" has a row but no column')
         return {
             city: {other: parse_number(path, other, row[other]) for other in cities if row.get(other)}
             for city, row in zip(cities, rows, strict=True)
@@ -35,20 +38,26 @@ class DataDirectory:
 
 
 def read_rows(path: Path, columns: tuple[str, ...]) -> list[dict[str, str]]:
-    """Return the rows by lower-case column name. Accepts a byte order mark, any line ending and blank lines."""
+    """Return the rows by lower-case column name. Commas, semicolons or tabs separate the cells."""
     try:
         if path.stat().st_size > MAX_FILE_SIZE:
             raise InputError(f"{path}: the file is larger than {MAX_FILE_SIZE} bytes")
         with path.open(encoding="utf-8-sig", newline="") as file:
-            lines = [[cell.strip() for cell in line] for line in csv.reader(file) if "".join(line).strip()]
+            text_lines = [line for line in file if line.strip()]
+        delimiter = csv.Sniffer().sniff(text_lines[0], delimiters=",;\t").delimiter if text_lines else ","
+        reader = csv.reader(text_lines, delimiter=delimiter)
+        lines = [[cell.strip() for cell in line] for line in reader if "".join(line).strip()]
     except (OSError, UnicodeError, csv.Error) as error:
         raise InputError(f"{path}: {error}") from error
     if len(lines) < 2:
         raise InputError(f"{path}: expected a header and at least one row")
     header = [name.lower() for name in lines[0]]
     for column in columns:
-        if column not in header:
-            raise InputError(f'{path}: the comma-separated header has no column "{column}"')
+        if header.count(column) != 1:
+            raise InputError(f'{path}: the first line has {header.count(column)} columns "{column}", expected 1')
+    for line in lines[1:]:
+        if any(line[len(header) :]):
+            raise InputError(f"{path}: the row {line[:8]} has {len(line)} cells, but the header has {len(header)}")
     return [dict.fromkeys(columns, "") | dict(zip(header, line, strict=False)) for line in lines[1:]]
 
 

@@ -19,10 +19,19 @@ class InputError(Exception):
     """Bad input from the user. The message names the file and the value."""
 
 
+def make_json_object(members: list[tuple[str, Any]]) -> Json:
+    result: Json = {}
+    for key, value in members:
+        if key in result:
+            raise ValueError(f'key "{key}" occurs twice in one object')
+        result[key] = value
+    return result
+
+
 def load_scenario(path: Path) -> Json:
     try:
-        scenario = json.loads(path.read_text(encoding="utf-8-sig"))
-    except (OSError, ValueError) as error:
+        scenario = json.loads(path.read_text(encoding="utf-8-sig"), object_pairs_hook=make_json_object)
+    except (OSError, ValueError, RecursionError) as error:
         raise InputError(f"{path}: {error}") from error
     if not isinstance(scenario, dict):
         raise InputError(f"{path}: expected a JSON object")
