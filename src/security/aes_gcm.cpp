@@ -50,7 +50,8 @@ class OpenSslAesGcm final : public AesGcm {
 
 #if defined(__x86_64__)
 
-// The functions that ipsec-mb selects for this CPU. They keep no state, so every thread may use them.
+// The functions that ipsec-mb selects for this CPU. Every thread may use them: they share only an error code, which
+// valid arguments never set.
 struct GcmFunctions {
   aes_gcm_pre_t expand_key;
   aes_gcm_enc_dec_t encrypt;
