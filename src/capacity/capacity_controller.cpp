@@ -112,7 +112,7 @@ PathId CapacityController::add_path(TimePoint now, PeerId peer, PathKind kind) {
   self.get_paths(kind).push_back(&path);
   self.reserve_standby_rate();
   const PathId id{static_cast<uint32_t>(slot - self.paths_.begin())};
-  self.scheduler_.add_path(now, id);
+  self.scheduler_.add_path(now, id, kind);
   return id;
 }
 
@@ -169,6 +169,7 @@ void CapacityController::record_received_packet(TimePoint now, PathId path_id, u
   if (kind == PacketKind::kFrame) path.frame_receive_time = now;
   path.arrivals.record_packet(now, packet_number, kind, is_contended);
   self.scheduler_.request_block(path_id, path.arrivals.get_report_time());
+  self.scheduler_.expedite_block(now, path_id);
 }
 
 void CapacityController::record_handshake_total(TimePoint now, uint64_t byte_count) {
@@ -202,6 +203,10 @@ size_t CapacityController::write_feedback(TimePoint now, PathId path_id, Mutable
   return block.size();
 }
 
+bool CapacityController::is_feedback_due(TimePoint now, PathId path_id) const {
+  return implementation_->scheduler_.is_block_due(now, path_id);
+}
+
 bool CapacityController::is_feedback_useful(TimePoint now, PathId path_id) const {
   return implementation_->scheduler_.is_block_useful(now, path_id);
 }
@@ -211,7 +216,10 @@ bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan b
   Path& path = self.get_path(path_id);
   const std::optional<Feedback> feedback = decode_feedback(block);
   if (!feedback) return false;
-  if (feedback->is_reply_requested) self.scheduler_.request_block(path_id, now);
+  if (feedback->is_reply_requested) {
+    self.scheduler_.request_block(path_id, now);
+    self.scheduler_.expedite_block(now, path_id);
+  }
   if (feedback->burst_limit) Implementation::apply_burst_limit(now, path, *feedback->burst_limit);
   if (path.kind == PathKind::kRemote) {
     self.downlink_.record_transit_time(now, path.peer, path.downlink_flow, now - feedback->send_time);

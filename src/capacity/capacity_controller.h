@@ -43,6 +43,8 @@ class CapacityController {
   // Writes a block into `output`, which holds at least kMaxFeedbackSize bytes, and returns its size. The packet that
   // carries it must leave at `now`. Put a block in every heartbeat, and send one when poll_due_feedback says so.
   size_t write_feedback(TimePoint now, PathId path, MutableByteSpan output);
+  // For a kLocal path, poll_due_feedback lags behind this. Ask it before sending frames on that path.
+  [[nodiscard]] bool is_feedback_due(TimePoint now, PathId path) const;
   // Whether a control packet that leaves now for another reason should carry a block, which saves a packet later.
   [[nodiscard]] bool is_feedback_useful(TimePoint now, PathId path) const;
   // Call it after record_received_packet for the packet that carried `block`. Returns false if it is malformed.

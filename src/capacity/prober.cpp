@@ -119,7 +119,8 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
   TimePoint earliest_time = kNever;
   bool has_candidate = false;
   const auto consider_path = [&](Path* path, TimePoint time) {
-    has_candidate |= path->is_probing_enabled;
+    // A local path that needs no probe is considered again at its next feedback.
+    has_candidate |= path->is_probing_enabled && (path->kind == PathKind::kRemote || time != kNever);
     if (time > now) return;
     // Sites that start together would otherwise probe the same downlink at the same time.
     time -= from_seconds(random_.draw_uniform(0, to_seconds(kPollInterval)));

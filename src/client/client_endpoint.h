@@ -1,7 +1,7 @@
 // What a publisher and a viewer share: a Transport with sessions to the gateways of their own site, and to nobody else.
 //
 // The host calls the Endpoint functions, and the application the subclass's, from different threads. The former take
-// the mutex; the caller of the latter holds it. Only the host's thread sends.
+// the mutex; the caller of the latter holds it. Only the former send.
 #pragma once
 
 #include <mutex>

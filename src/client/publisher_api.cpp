@@ -72,7 +72,7 @@ viewcast_result viewcast_publisher_publish_frame(viewcast_publisher* publisher, 
       const auto lock = require_argument(publisher, "publisher").endpoint.lock_state();
       publisher->endpoint.publish_frame(require_argument(frame, "frame"));
     }
-    if (publisher->socket_host) publisher->socket_host->request_advance();
+    if (publisher->socket_host) publisher->socket_host->run_turn();
   });
 }
 

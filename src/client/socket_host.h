@@ -21,6 +21,7 @@ class SocketHost {
   // Must be called before the endpoint is destroyed.
   void stop_thread();
   void request_advance() { socket_.request_advance(); }
+  void run_turn() { socket_.run_turn(); }
 
  private:
   std::vector<SocketAddress> gateway_addresses_;

@@ -1,9 +1,9 @@
 // The viewer's half of the C API.
 #include "client/api_errors.h"
-#include "client/poll_timer.h"
 #include "client/socket_host.h"
 #include "client/viewer_conversion.h"
 #include "client/viewer_endpoint.h"
+#include "runtime/poll_timer.h"
 
 using namespace viewcast;  // NOLINT(google-build-using-namespace): the C API is in the global namespace.
 
@@ -105,9 +105,9 @@ viewcast_result viewcast_viewer_poll(viewcast_viewer* viewer, viewcast_event* ev
     std::optional<ViewerEvent> next_event = endpoint.get_core().poll_event(now);
     if (next_event) *event = viewer->event_storage.store_event(std::move(*next_event), endpoint.get_core());
     endpoint.update_poll_time(now);
+    const bool has_message = event->type == VIEWCAST_EVENT_INSTANT && endpoint.get_core().has_message_to_send();
     lock.unlock();
-    // An instant may end a view change or break a decoder's chain, and the gateway must hear of both.
-    if (event->type == VIEWCAST_EVENT_INSTANT && viewer->socket_host) viewer->socket_host->request_advance();
+    if (has_message && viewer->socket_host) viewer->socket_host->request_advance();
     return next_event ? VIEWCAST_OK : VIEWCAST_NO_EVENT;
   });
 }

@@ -6,14 +6,19 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kTailPingDelay = 4ms;
-// A gateway has many viewers, and each ping wakes two processes. Until a loss is seen, the next frame may come first.
-constexpr Duration kLosslessViewerPingDelay = 35ms;
-constexpr Duration kViewerLossMemory = 30s;
+// Inside a site each ping wakes a client, and loss comes from bursts that overflow a buffer. Until a loss is seen, the
+// next frame may come first: after a small frame that of the next tick, and for a viewer that of another stream.
+constexpr Duration kSmallFramePingDelay = 75ms;
+constexpr size_t kMaxSmallFrameSize = 20'000;
+constexpr Duration kViewerPingDelay = 35ms;
+constexpr Duration kLocalLossMemory = 30s;
 // After a recent loss the ping may be lost too, so several are sent.
 constexpr Duration kRecentLossAge = 500ms;
 constexpr uint32_t kLossyTailPingCount = 3;
 // While frames flow a small packet leaves at least this often, which reveals a path that drops only large ones.
 constexpr Duration kMaxSmallPacketInterval = 200ms;
+// Longer than the interval of a sender's feedback, which leaves with a frame.
+constexpr Duration kMaxLocalSmallPacketInterval = 400ms;
 
 }  // namespace
 
@@ -76,6 +81,7 @@ size_t FrameSender::send_symbols(TimePoint now, const TransferPointer& transfer,
   if (sent_bytes < allowance) transfer->starved_size = transfer->frame->get_received_size();
   if (sent_bytes > 0) {
     last_symbol_time_ = now;
+    last_frame_size_ = transfer->frame->get_info().size;
     path_.request_timer(get_ping_time());
   }
   return sent_bytes;
@@ -150,21 +156,24 @@ void FrameSender::retransmit_symbol(TimePoint now, const TransferPointer& transf
   if (path_.is_local()) path_.request_timer(now);
 }
 
-TimePoint FrameSender::write_due_chunks(TimePoint now, ControlWriter& writer) {
-  if (now < get_ping_time()) return get_ping_time();
+void FrameSender::write_due_chunks(TimePoint now, ControlWriter& writer) {
+  if (now < get_ping_time()) return;
   if (!writer.has_chunks()) writer.add_chunk(PingChunk{});
   if (tail_ping_count_ > 0) --tail_ping_count_;
-  return tail_ping_count_ > 0 ? now + kTailPingDelay : kNever;
 }
 
 TimePoint FrameSender::get_ping_time() const {
   const TimePoint control_time = path_.get_last_control_send_time();
-  const TimePoint small_packet_time =
-      last_symbol_time_ >= control_time ? control_time + kMaxSmallPacketInterval : kNever;
+  const Duration small_packet_interval = path_.is_local() ? kMaxLocalSmallPacketInterval : kMaxSmallPacketInterval;
+  const TimePoint small_packet_time = last_symbol_time_ >= control_time ? control_time + small_packet_interval : kNever;
   if (tail_ping_count_ == 0) return small_packet_time;
-  const bool is_lossless = path_.get_role() == Role::kViewer && last_symbol_time_ - last_loss_time_ > kViewerLossMemory;
-  return std::min(small_packet_time,
-                  path_.get_last_send_time() + (is_lossless ? kLosslessViewerPingDelay : kTailPingDelay));
+  return std::min(small_packet_time, path_.get_last_send_time() + get_tail_ping_delay());
+}
+
+Duration FrameSender::get_tail_ping_delay() const {
+  if (!path_.is_local() || last_symbol_time_ - last_loss_time_ <= kLocalLossMemory) return kTailPingDelay;
+  if (last_frame_size_ <= kMaxSmallFrameSize) return kSmallFramePingDelay;
+  return path_.get_role() == Role::kViewer ? kViewerPingDelay : kTailPingDelay;
 }
 
 size_t FrameSender::get_wire_size(const OutgoingSegment& segment) const {

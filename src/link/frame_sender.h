@@ -25,8 +25,9 @@ class FrameSender {
   // Sends the transfer's available symbols until `allowance` bytes are reached. Returns the bytes sent.
   size_t send_symbols(TimePoint now, const TransferPointer& transfer, size_t allowance);
   void receive_nack(TimePoint now, const NackChunk& nack);
-  // Returns when a ping is next due.
-  TimePoint write_due_chunks(TimePoint now, ControlWriter& writer);
+  void write_due_chunks(TimePoint now, ControlWriter& writer);
+  // When write_due_chunks next has work.
+  [[nodiscard]] TimePoint get_ping_time() const;
   void remove_expired_transfers(TimePoint now);
   void seed_wire_overhead(TimePoint now, double wire_overhead) {
     repair_planner_.seed_wire_overhead(now, wire_overhead);
@@ -50,9 +51,9 @@ class FrameSender {
   void send_symbol(TimePoint now, const TransferPointer& transfer, uint32_t segment_index, uint32_t symbol_index);
   void finish_sources(TimePoint now, Transfer& transfer, OutgoingSegment& segment);
   void retransmit_symbol(TimePoint now, const TransferPointer& transfer, OutgoingSegment& segment);
+  [[nodiscard]] Duration get_tail_ping_delay() const;
   [[nodiscard]] size_t get_wire_size(const OutgoingSegment& segment) const;
   [[nodiscard]] size_t get_pending_bytes(const Transfer& transfer) const;
-  [[nodiscard]] TimePoint get_ping_time() const;
 
   PeerPath& path_;
   MtuProber& mtu_prober_;
@@ -63,6 +64,7 @@ class FrameSender {
   std::deque<TransferPointer> retained_transfers_;  // Kept for retransmission until their deadlines.
   ByteVector symbol_buffer_;
   TimePoint last_symbol_time_ = kDistantPast;
+  size_t last_frame_size_ = 0;
   TimePoint last_loss_time_ = kDistantPast;
   uint32_t tail_ping_count_ = 0;  // Still to be sent.
 };

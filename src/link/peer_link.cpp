@@ -83,19 +83,21 @@ void PeerLink::receive_feedback(TimePoint now, ByteSpan block) {
 void PeerLink::run_timers(TimePoint now, bool is_feedback_due) {
   ControlWriter& writer = host_.writer;
   writer.begin_packets(now, path_);
-  if (is_feedback_due || now >= get_heartbeat_time()) writer.add_feedback();
+  if (host_.context.capacity.is_feedback_due(now, path_.get_id()) || is_feedback_due || now >= get_heartbeat_time())
+    writer.add_feedback();
   mtu_prober_.write_due_chunks(writer);
   TimePoint next_time = loss_detector_.write_due_chunks(now, writer);
   next_time = std::min(next_time, control_sender_.write_due_chunks(now, writer));
-  next_time = std::min(next_time, frame_sender_.write_due_chunks(now, writer));
+  frame_sender_.write_due_chunks(now, writer);
   next_time = std::min(next_time, control_receiver_.write_due_chunks(now, writer));
   writer.flush_packet();
   next_time = std::min(next_time, mtu_prober_.send_due_probe(now));
   frame_sender_.remove_expired_transfers(now);
   frame_receiver_.remove_expired_segments(now);
 
-  path_.set_timer(std::max(now + 1us, std::min(next_time, get_heartbeat_time())));
-  path_.request_timer(local_queue_.send_transfers(now));
+  // Sent frames postpone the ping and the heartbeat.
+  next_time = std::min(next_time, local_queue_.send_transfers(now));
+  path_.set_timer(std::max(now + 1us, std::min({next_time, frame_sender_.get_ping_time(), get_heartbeat_time()})));
 }
 
 TimePoint PeerLink::get_heartbeat_time() const {

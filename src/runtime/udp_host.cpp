@@ -9,7 +9,9 @@
 #include <csignal>
 #include <map>
 #include <mutex>
+#include <thread>
 
+#include "runtime/poll_timer.h"
 #include "runtime/process_clock.h"
 #include "runtime/receive_batch.h"
 #include "runtime/send_batch.h"
@@ -20,7 +22,6 @@ namespace {
 
 // After a stall, the backlog is read before timers run, so that they do not take it for silence; but only this long.
 constexpr Duration kMaxReceiveTime = 4ms;
-constexpr Duration kMaxWaitTime = 60s;
 constexpr unsigned long kTimerSlackNs = 1000;  // The kernel's default is 50 us.
 
 }  // namespace
@@ -34,15 +35,22 @@ class UdpHost::Implementation {
 
   void run_endpoint(Endpoint& endpoint) {
     check_system_call(prctl(PR_SET_TIMERSLACK, kTimerSlackNs), "prctl");
-    TimePoint next_time = kDistantPast;
+    std::unique_lock lock(turn_mutex_);
+    next_time_ = kDistantPast;
     bool should_stop = false;
     while (!should_stop) {
-      std::array<pollfd, 3> requests = {{{.fd = socket.get_descriptor(), .events = POLLIN},
+      std::array<pollfd, 4> requests = {{{.fd = socket.get_descriptor(), .events = POLLIN},
                                          {.fd = wakeup_.get(), .events = POLLIN},
-                                         {.fd = signals_.get(), .events = POLLIN}}};
-      const TimePoint turn_time = turn_limiter_.get_next_turn_time();
-      if (turn_time > read_process_clock()) wait_for_events({}, turn_time);
-      wait_for_events(requests, next_time);
+                                         {.fd = signals_.get(), .events = POLLIN},
+                                         {.fd = timer_.get_file_descriptor(), .events = POLLIN}}};
+      if (!wait_for_turn_limit(std::span(requests).first(3))) {
+        timer_.set_time(next_time_);
+        idle_endpoint_ = &endpoint;
+        lock.unlock();
+        poll_descriptors(requests, -1);
+        lock.lock();
+        idle_endpoint_ = nullptr;
+      }
       turn_limiter_.record_turn(read_process_clock());
       if (requests[0].revents != 0) receive_datagrams(endpoint);
       if (requests[2].revents != 0) run_signal_handlers();
@@ -50,10 +58,17 @@ class UdpHost::Implementation {
       should_stop = is_stop_requested;
       if (requests[1].revents != 0) acknowledge_wakeup();
       if (requests[1].revents != 0 || should_stop) run_tasks();
-      next_time = endpoint.advance(update_time());
-      send_batch.send_datagrams();
+      advance_endpoint(endpoint);
     }
     is_stop_requested = false;
+  }
+
+  void run_turn() {
+    const std::unique_lock lock(turn_mutex_, std::try_to_lock);
+    if (!lock || idle_endpoint_ == nullptr) return wake_loop();
+    receive_datagrams(*idle_endpoint_);
+    advance_endpoint(*idle_endpoint_);
+    timer_.set_time(next_time_);
   }
 
   bool post_task(Task task) {
@@ -87,11 +102,24 @@ class UdpHost::Implementation {
  private:
   TimePoint update_time() { return endpoint_time_ = std::max(endpoint_time_, read_process_clock()); }
 
-  static void wait_for_events(std::span<pollfd> requests, TimePoint next_time) {
-    const int64_t wait_us = std::clamp(next_time - read_process_clock(), 0us, kMaxWaitTime).count();
-    const timespec timeout{.tv_sec = wait_us / 1'000'000, .tv_nsec = wait_us % 1'000'000 * 1000};
-    const int result = ppoll(requests.data(), requests.size(), &timeout, nullptr);
-    if (errno != EINTR) check_system_call(result, "ppoll");
+  // Returns whether a descriptor is ready.
+  static bool poll_descriptors(std::span<pollfd> requests, int timeout_ms) {
+    const int result = poll(requests.data(), requests.size(), timeout_ms);
+    if (result < 0 && errno != EINTR) check_system_call(result, "poll");
+    return result > 0;
+  }
+
+  // Returns whether the limit delayed the turn and there is work by now, which spares a busy loop its timer.
+  bool wait_for_turn_limit(std::span<pollfd> requests) const {
+    const Duration delay = turn_limiter_.get_next_turn_time() - read_process_clock();
+    if (delay <= 0us) return false;
+    std::this_thread::sleep_for(delay);
+    return poll_descriptors(requests, 0) || read_process_clock() >= next_time_;
+  }
+
+  void advance_endpoint(Endpoint& endpoint) {
+    next_time_ = endpoint.advance(update_time());
+    send_batch.send_datagrams();
   }
 
   void receive_datagrams(Endpoint& endpoint) {
@@ -123,6 +151,10 @@ class UdpHost::Implementation {
     for (const Task& task : tasks) task(update_time());
   }
 
+  std::mutex turn_mutex_;              // Held by the thread that calls the endpoint.
+  Endpoint* idle_endpoint_ = nullptr;  // Set while the loop waits for its descriptors.
+  TimePoint next_time_;                // What the endpoint's advance last returned.
+  PollTimer timer_;
   ReceiveBatch receive_batch_{socket, counters};
   TimePoint endpoint_time_ = kDistantPast;  // The latest time that was passed to the endpoint.
   TurnLimiter turn_limiter_;
@@ -157,6 +189,10 @@ bool UdpHost::post_task(Task task) {
 
 void UdpHost::request_advance() {
   implementation_->wake_loop();
+}
+
+void UdpHost::run_turn() {
+  implementation_->run_turn();
 }
 
 void UdpHost::set_signal_handler(int signal_number, Task handler) {

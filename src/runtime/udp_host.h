@@ -57,6 +57,8 @@ class UdpHost final : public DatagramSink {
   bool post_task(Task task);
   // Thread-safe. Makes the loop call advance soon.
   void request_advance();
+  // Thread-safe. The same without a wakeup: if the loop is idle, the calling thread receives, advances and sends.
+  void run_turn();
   // Runs `handler` on the loop's thread when the process gets `signal_number`. Call it before the process starts any
   // thread, because it blocks the signal and threads inherit that.
   void set_signal_handler(int signal_number, Task handler);

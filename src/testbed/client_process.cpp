@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <ctime>
+#include <deque>
 #include <system_error>
 
 #include "base/error.h"
@@ -22,10 +23,12 @@ namespace viewcast::testbed {
 namespace {
 
 constexpr Duration kStallThreshold = 20ms;
-// A stall is measured from the planned wake-up, so up to one sleep of it goes unrecorded. Sleeps are short while a view
-// change is open, where a few milliseconds matter, and otherwise long enough for 1,000 viewers on one machine.
-constexpr Duration kMaxSleepDuringViewChange = 10ms;
+// A stall is measured from the planned wake-up, so up to one sleep of it goes unrecorded. Sleeps are short just before
+// the limit of a view change, where a few milliseconds matter, and otherwise long enough for 1,000 viewers on one
+// machine.
+constexpr Duration kMaxSleepNearLimit = 10ms;
 constexpr Duration kMaxSleep = 100ms;
+constexpr Duration kNearLimitAge = 450ms;
 constexpr Duration kViewChangeLimit = 500ms;
 // Keeps the client alive while the launcher reads its CPU time.
 constexpr Duration kExitDelay = 1s;
@@ -80,6 +83,13 @@ class ScenarioClient {
   FileDescriptor history_;
 };
 
+// Removes the view changes that have passed their limit from `view_send_times`.
+Duration get_latest_wake_time(Duration now, std::deque<Duration>& view_send_times) {
+  while (!view_send_times.empty() && now >= view_send_times.front() + kViewChangeLimit) view_send_times.pop_front();
+  if (view_send_times.empty()) return now + kMaxSleep;
+  return std::clamp(view_send_times.front() + kNearLimitAge, now + kMaxSleepNearLimit, now + kMaxSleep);
+}
+
 Duration read_cpu_time() {
   return Duration(std::clock() * 1'000'000 / CLOCKS_PER_SEC);
 }
@@ -116,10 +126,10 @@ void run_scenario_viewer(const ClientOptions& options) {
   if (!viewer_index) client.reject_identity();
   Viewer handle(client.wait_for_connection_time(), scenario.viewers[*viewer_index].ranker);
   std::string pending_lines;
-  Duration view_change_end_time = Duration::min();
+  std::deque<Duration> view_send_times;
   const auto record_event = [&](const history::ViewerEvent& event) {
     pending_lines += history::format_line(event);
-    if (std::holds_alternative<history::ViewSent>(event.detail)) view_change_end_time = event.time + kViewChangeLimit;
+    if (std::holds_alternative<history::ViewSent>(event.detail)) view_send_times.push_back(event.time);
   };
   workload::SyntheticViewer viewer(scenario, *viewer_index, handle.get_handle(),
                                    {.get_true_time = [&] { return clock.read_time(); }, .record_event = record_event});
@@ -135,8 +145,7 @@ void run_scenario_viewer(const ClientOptions& options) {
     const Duration sleep_time = clock.read_time();
     if (sleep_time - turn_time > kStallThreshold)
       record_if_stalled(sleep_time - turn_time - (read_cpu_time() - cpu_time));
-    const Duration max_sleep = sleep_time < view_change_end_time ? kMaxSleepDuringViewChange : kMaxSleep;
-    const Duration wake_time = std::clamp(next_time, sleep_time, sleep_time + max_sleep);
+    const Duration wake_time = std::clamp(next_time, sleep_time, get_latest_wake_time(sleep_time, view_send_times));
     if (viewer.is_paused()) {
       clock.sleep_until(wake_time);
     } else {

@@ -23,7 +23,7 @@ struct GatewayState {
   TimePoint last_receive_time;
 
   [[nodiscard]] bool is_responsive(TimePoint now) const {
-    return now - last_receive_time < kGatewayHeartbeatInterval * 5 / 2;
+    return now - last_receive_time < get_heartbeat_interval(role) * 9 / 4;
   }
 };
 

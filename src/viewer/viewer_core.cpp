@@ -14,7 +14,7 @@ namespace viewcast {
 namespace {
 
 // A gateway that has not acknowledged a view after this long counts as down, however responsive it seems.
-constexpr Duration kAcknowledgementTimeout = 150ms;
+constexpr Duration kAcknowledgementTimeout = 100ms;
 // The refusals of a gateway that has been silent for this long are void.
 constexpr Duration kStatusTimeout = 1s;
 constexpr Duration kKeyframeRequestInterval = 100ms;
@@ -152,7 +152,10 @@ void ViewerCore::Implementation::acknowledge_views() {
     const View* missing_view = views.find_view_after(view_id);
     const bool is_overdue = missing_view != nullptr && now_ - missing_view->send_time > kAcknowledgementTimeout;
     held_by_any_id = std::max(held_by_any_id, view_id);
-    if (gateway.is_responsive(now_) && !is_overdue) held_by_all_id = std::min(held_by_all_id, view_id);
+    // Its sibling has taken over, and so has noticed its silence sooner than this viewer can.
+    const bool is_superseded = gateway.role.is_active && &gateway != selector_.get_active_gateway();
+    if (gateway.is_responsive(now_) && !is_overdue && !is_superseded)
+      held_by_all_id = std::min(held_by_all_id, view_id);
   }
   playout_.acknowledge_view(std::min(held_by_any_id, held_by_all_id));
 }
@@ -299,6 +302,13 @@ std::optional<ViewerEvent> ViewerCore::poll_event(TimePoint now) {
   // The view in effect determines the retained streams.
   self.is_request_stale_ |= self.playout_.get_views().get_views().front().id != oldest_view_id;
   return event;
+}
+
+bool ViewerCore::has_message_to_send() const {
+  const Implementation& self = *implementation_;
+  const auto needs_keyframe = [&](const StreamTrack* track) { return track->needs_keyframe(self.now_); };
+  return self.is_request_stale_ ||
+         (self.has_inter_coded_stream_ && std::ranges::any_of(self.playout_.get_live_tracks(), needs_keyframe));
 }
 
 TimePoint ViewerCore::get_next_poll_time(TimePoint now) {

@@ -3,7 +3,7 @@
 //
 // The host reports sessions, messages and complete frames, and calls advance after any input (set_* and poll_event
 // too) and at the time that advance returned. The application calls poll_event at get_next_poll_time, until it returns
-// nothing. Only advance sends. Gateways must send something at least every kGatewayHeartbeatInterval.
+// nothing. Only advance sends. Gateways must send something at least every get_heartbeat_interval.
 #pragma once
 
 #include <memory>
@@ -65,6 +65,9 @@ class ViewerCore {
   void request_layout();
 
   std::optional<ViewerEvent> poll_event(TimePoint now);
+  // An instant may end a view change or break a decoder's chain, and the gateway must hear of both. While this is
+  // false, poll_event needs no advance after it.
+  [[nodiscard]] bool has_message_to_send() const;
   // Not later than `now` if a poll is due.
   [[nodiscard]] TimePoint get_next_poll_time(TimePoint now);
 

@@ -14,6 +14,7 @@
 namespace viewcast {
 namespace {
 
+constexpr Duration kMinBrowserHeartbeatInterval = 20ms;
 constexpr Duration kConnectTimeout = 5s;
 
 // WebSocketHandler's functions run on the server's thread, all others on the session's own. They share the outbox.
@@ -113,7 +114,7 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
     const TimePoint next_time = transport_.advance(now);
     if (gateway_ == PeerId::kNone) {
       if (now > connect_timeout_time_) close_session();
-    } else if (transport_.get_last_receive_time(gateway_) > heartbeat_time_ + kGatewayHeartbeatInterval / 4) {
+    } else if (transport_.get_last_receive_time(gateway_) > heartbeat_time_ + kMinBrowserHeartbeatInterval) {
       heartbeat_time_ = now;
       update_outbox([](BrowserOutbox& outbox) { outbox.push_heartbeat(); });
     }

@@ -16,10 +16,8 @@ namespace viewcast {
 inline constexpr size_t kMaxRankingLength = 64;
 inline constexpr size_t kMaxExpectedCount = 4 * kMaxRankingLength;
 inline constexpr Duration kExpectedWeightLifetime = 600ms;
-// The longest silence of a gateway toward a viewer or camera.
-inline constexpr Duration kGatewayHeartbeatInterval = 50ms;
-// Lets a gateway tell within a few hundred milliseconds that a client is gone.
-inline constexpr Duration kClientHeartbeatInterval = 100ms;
+// The longest silence of a viewer or camera toward a gateway.
+inline constexpr Duration kClientHeartbeatInterval = 500ms;
 
 // Among the gateways of one site that claim is_active, the highest term wins, then the lowest gateway index.
 struct GatewayRole {
@@ -31,6 +29,12 @@ struct GatewayRole {
   bool operator==(const GatewayRole&) const = default;
   static auto tie_fields(auto& self) { return std::tie(self.is_active, self.term, self.is_handover); }
 };
+
+// The longest silence of a gateway toward a viewer or camera. Failover does not wait for it: a successor announces
+// itself with a higher term.
+constexpr Duration get_heartbeat_interval(const GatewayRole& role) {
+  return role.is_active ? 200ms : 500ms;
+}
 
 // Cameras capture at tick_time + n / frames_per_second, for every integer n.
 struct SpaceTiming {

@@ -207,6 +207,26 @@ TEST_F(FrameDeliveryTest, TenCamerasFiringTogetherFitTheDefaultSocketBuffer) {
   }
 }
 
+TEST_F(FrameDeliveryTest, SmallFramesInsideASiteNeedNoTimerBetweenThem) {
+  TestNode& gateway = add_gateway();
+  TestNode& camera = add_client(gateway, Role::kCamera);
+  TestNode& viewer = add_client(gateway, Role::kViewer);
+  subscribe_streams(camera, {&gateway}, 1);
+  subscribe_streams(gateway, {&viewer}, 1);
+  run_for(2s);
+  publish_frames(camera, 30, 1, 10'000);
+  int timer_count = 0;
+  for (int period = 0; period < 30; ++period) {
+    const Duration next_frame_time = camera.true_time + kFramePeriod;
+    camera.publish_frame(kStream, 10'000);
+    run_for(3ms);
+    for (const TestNode* client : {&camera, &viewer}) timer_count += client->wake_time <= next_frame_time ? 1 : 0;
+    run_for(kFramePeriod - 3ms);
+  }
+  EXPECT_EQ(viewer.get_frame_count(kStream), 60);
+  EXPECT_LE(timer_count, 2);  // Each dialer checks its session every 2.5 s.
+}
+
 TEST_F(FrameDeliveryTest, APausedViewerChangesNeitherLatencyNorMemory) {
   TestNode& gateway = add_gateway();
   TestNode& paused_viewer = add_client(gateway, Role::kViewer);

@@ -134,6 +134,39 @@ TEST(UdpHostTest, TasksFromAnotherThreadRunInOrderBeforeTheLoopStops) {
   EXPECT_TRUE(std::ranges::is_sorted(values));
 }
 
+// Asks for a timer only in a turn of the thread that created it, and stops the loop when that timer expires.
+class ForeignTurnEndpoint final : public Endpoint {
+ public:
+  void receive_datagram(TimePoint /*now*/, const SocketAddress& /*source*/, MutableByteSpan /*datagram*/) override {}
+  TimePoint advance(TimePoint now) override {
+    if (std::this_thread::get_id() == creator_id_) {
+      stop_time_ = now + 1ms;
+      has_foreign_turn = true;
+    } else if (now >= stop_time_) {
+      host.request_stop();
+    }
+    return std::max(stop_time_, now + 1us);
+  }
+
+  UdpHost host{{.listen_address = kLoopback}};
+  std::atomic<bool> has_foreign_turn = false;
+
+ private:
+  std::thread::id creator_id_ = std::this_thread::get_id();
+  TimePoint stop_time_ = kNever;
+};
+
+TEST(UdpHostTest, AnotherThreadRunsATurnOfAnIdleLoopAndSetsItsTimer) {
+  ForeignTurnEndpoint endpoint;
+  const std::jthread loop_thread([&] { endpoint.host.run_endpoint(endpoint); });
+  for (int attempt = 0; attempt < 10'000 && !endpoint.has_foreign_turn; ++attempt) {
+    std::this_thread::sleep_for(1ms);
+    endpoint.host.run_turn();
+  }
+  EXPECT_TRUE(endpoint.has_foreign_turn);
+  if (!endpoint.has_foreign_turn) endpoint.host.request_stop();
+}
+
 TEST(UdpHostTest, TaskQueueIsBounded) {
   UdpHost host({.listen_address = kLoopback});
   size_t accepted_count = 0;

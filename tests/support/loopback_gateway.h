@@ -30,7 +30,7 @@ class LoopbackGateway final : public TransportListener {
   [[nodiscard]] std::string get_address() const { return format_socket_address(socket_.get_local_address()); }
 
   void on_peer_connected(TimePoint now, PeerId peer, const Identity& /*identity*/) override {
-    transport_.set_heartbeat_interval(peer, kGatewayHeartbeatInterval);
+    transport_.set_heartbeat_interval(peer, get_heartbeat_interval({.is_active = true}));
     transport_.set_state(now, peer, Topic::kGatewayRole, encode_message(GatewayRole{.is_active = true, .term = term_}));
     transport_.set_state(now, peer, Topic::kSpaceTiming, encode_message(SpaceTiming{kDeadline, 25, now}));
   }

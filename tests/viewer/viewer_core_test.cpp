@@ -134,8 +134,32 @@ TEST_F(ViewerCoreTest, FollowsTheHighestTermUnlessThatGatewayIsSilent) {
   run_for(1ms);
   EXPECT_EQ(core_.get_active_gateway(), kSecond);
   silence_times_[kSecond] = now_;
-  run_for(200ms);
+  run_for(2 * get_heartbeat_interval({.is_active = true}));
+  EXPECT_EQ(core_.get_active_gateway(), kSecond);
+  run_for(60ms);
   EXPECT_EQ(core_.get_active_gateway(), kFirst);
+}
+
+TEST_F(ViewerCoreTest, DoesNotWaitForTheAcknowledgementOfASupersededGateway) {
+  silence_times_[kFirst] = now_;
+  receive_message(kSecond, Topic::kGatewayRole, GatewayRole{.is_active = true, .term = 2});
+  set_ranking({"nyc/1"});
+  receive_message(kSecond, Topic::kViewStatus, ViewStatus{1});
+  EXPECT_THAT(run_for(1ms), ElementsAre("sent 1", "acked 1"));
+}
+
+TEST_F(ViewerCoreTest, HasAMessageToSendOnlyAfterTheInstantThatEndsAViewChange) {
+  set_ranking({"nyc/1"});
+  acknowledge_everywhere(1);
+  for (uint32_t sequence = 1; sequence <= 2; ++sequence) {
+    receive_frame("nyc/1", sequence, true);
+    core_.advance(now_);
+    while (core_.poll_event(now_)) {
+    }
+    EXPECT_EQ(core_.get_statistics().instant_count, sequence);
+    EXPECT_EQ(core_.has_message_to_send(), sequence == 1);
+    now_ += 67ms;
+  }
 }
 
 TEST_F(ViewerCoreTest, TakesRefusalsOnlyFromTheActiveGateway) {

@@ -1,4 +1,4 @@
-#include "client/poll_timer.h"
+#include "runtime/poll_timer.h"
 
 #include <poll.h>
 #include <sys/timerfd.h>

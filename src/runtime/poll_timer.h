@@ -1,5 +1,5 @@
-// A file descriptor that is readable from a set time on. The kernel wakes the application itself, so an instant that is
-// released at its deadline suffers one wake-up delay and not two.
+// A file descriptor that is readable from a set time on. One thread can move the time without waking the thread that
+// waits for it.
 #pragma once
 
 #include "base/file_descriptor.h"
