@@ -18,9 +18,10 @@ struct SearchArguments {
   std::optional<uint64_t> exported_seed;
 };
 
-void print_failure(uint64_t seed, const fault_search::Verdict& verdict) {
-  if (verdict.failure_kind.empty()) return;
-  fmt::print("seed {}: {}: {}\n", seed, verdict.failure_kind, verdict.detail);
+void print_verdict(uint64_t seed, const fault_search::Verdict& verdict) {
+  if (verdict.failure_kind.empty() && verdict.meets_recovery_target) return;
+  fmt::print("seed {}: {}: {}\n", seed,
+             verdict.failure_kind.empty() ? "below the recovery target" : verdict.failure_kind, verdict.detail);
   static_cast<void>(std::fflush(stdout));
 }
 
@@ -29,7 +30,7 @@ bool replay_schedules(const std::vector<std::filesystem::path>& paths) {
   for (const std::filesystem::path& path : paths) {
     const scenario::Scenario schedule = scenario::load_scenario(path);
     const fault_search::Verdict verdict = fault_search::check_schedule(schedule);
-    print_failure(schedule.seed, verdict);
+    print_verdict(schedule.seed, verdict);
     if (!verdict.failure_kind.empty()) ++failure_count;
   }
   fmt::print("{} of {} schedules failed\n", failure_count, paths.size());
@@ -37,7 +38,7 @@ bool replay_schedules(const std::vector<std::filesystem::path>& paths) {
 }
 
 bool search_schedules(const fault_search::SearchOptions& options) {
-  const fault_search::SearchSummary summary = search_faults(options, print_failure);
+  const fault_search::SearchSummary summary = search_faults(options, print_verdict);
   uint64_t failure_count = 0;
   for (const auto& [kind, count] : summary.failure_counts) {
     fmt::print("{:>7} {}\n", count, kind);
@@ -70,7 +71,7 @@ void run_soak_command(const fault_search::SoakOptions& options) {
     fmt::print("{:>6}  {:>12.4f}  {:>7}\n", options.period * (index + 1) / 1min, result.qualities[index],
                result.heap_sizes[index] / 1000);
   }
-  print_failure(options.seed, result.verdict);
+  print_verdict(options.seed, result.verdict);
   if (!result.verdict.failure_kind.empty()) throw CLI::RuntimeError(1);
   fmt::print("No violation, no decay in quality and no growth in memory.\n");
 }
