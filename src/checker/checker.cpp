@@ -32,7 +32,7 @@ Report check_run(const scenario::Scenario& scenario, const history::RunHistory& 
                                make_starvation_check(state),
                                make_reason_check(state),
                                make_view_change_check(state),
-                               make_recovery_check(state, fault_times),
+                               make_recovery_check(state, fault_times, path_delays),
                                make_viewer_load_check(state),
                                make_quality_scorer(state, samples),
                                make_switch_scorer(state, samples),

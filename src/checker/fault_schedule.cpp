@@ -151,6 +151,18 @@ bool has_unsynchronized_cause(const Scenario& scenario, std::string_view stream_
   });
 }
 
+double get_max_publish_delay_ms(const Scenario& scenario, std::string_view stream_name, const Interval& interval) {
+  double delay_ms = 0;
+  for (const Event& event : scenario.events) {
+    const auto* change = std::get_if<SetCamera>(&event.action);
+    const Duration time = from_seconds(event.time_s);
+    if (change == nullptr || change->stream != stream_name || !change->publish_delay_ms || time > interval.end)
+      continue;
+    delay_ms = std::max(time <= interval.start ? 0 : delay_ms, *change->publish_delay_ms);
+  }
+  return delay_ms;
+}
+
 std::vector<Duration> find_single_gateway_faults(const Scenario& scenario) {
   std::vector<Duration> times;
   for (size_t index = 0; index < scenario.events.size(); ++index) {

@@ -45,6 +45,10 @@ class ViewerClock {
 bool has_offline_cause(const scenario::Scenario& scenario, std::string_view stream_name, Duration time);
 bool has_unsynchronized_cause(const scenario::Scenario& scenario, std::string_view stream_name, Duration time);
 
+// The longest that the camera of `stream_name` delays its frames during `interval`.
+double get_max_publish_delay_ms(const scenario::Scenario& scenario, std::string_view stream_name,
+                                const Interval& interval);
+
 // The start times of the gateway crashes and pauses that leave their site a gateway, with no other fault in force
 // from 2 s before to kRecoveryLimit after.
 std::vector<Duration> find_single_gateway_faults(const scenario::Scenario& scenario);

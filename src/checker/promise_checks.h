@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "checker/score_collector.h"
 #include "checker/viewer_replay.h"
 
 namespace viewcast::checker {
@@ -16,7 +17,8 @@ std::unique_ptr<ViewerObserver> make_reason_check(const ViewerState& state);
 
 std::unique_ptr<ViewerObserver> make_view_change_check(const ViewerState& state);
 // `fault_times` is the result of find_single_gateway_faults.
-std::unique_ptr<ViewerObserver> make_recovery_check(const ViewerState& state, const std::vector<Duration>& fault_times);
+std::unique_ptr<ViewerObserver> make_recovery_check(const ViewerState& state, const std::vector<Duration>& fault_times,
+                                                    PathDelays& path_delays);
 
 std::unique_ptr<ViewerObserver> make_viewer_load_check(const ViewerState& state);
 void check_camera_load(const RunIndex& run, Report& report);

@@ -1,5 +1,6 @@
 // Promise 3: a view change takes effect or is refused in time, and an acknowledged view survives a gateway fault.
 #include <algorithm>
+#include <functional>
 
 #include "checker/promise_checks.h"
 
@@ -56,15 +57,15 @@ class ViewChangeCheck final : public ViewerObserver {
 // Frames that were in flight at the fault prove nothing, so only an instant captured after it counts as recovery.
 class RecoveryCheck final : public ViewerObserver {
  public:
-  RecoveryCheck(const ViewerState& state, const std::vector<Duration>& fault_times)
-      : ViewerObserver(state), fault_times_(fault_times) {}
+  RecoveryCheck(const ViewerState& state, const std::vector<Duration>& fault_times, PathDelays& path_delays)
+      : ViewerObserver(state), fault_times_(fault_times), path_delays_(path_delays) {}
 
   void on_time_advanced() override {
     for (; next_fault_index_ < fault_times_.size() && fault_times_[next_fault_index_] < state_.now;
          ++next_fault_index_) {
       const Duration time = fault_times_[next_fault_index_];
       // A view with no stream to deliver before the fault has nothing to resume.
-      if (!acked_view_id_ || is_wholly_refused(acked_view_id_, "") ||
+      if (!acked_view_id_ || is_wholly_refused(acked_view_id_, [](StreamIndex) { return true; }) ||
           state_.clock.is_paused_during({time, time + kRecoveryLimit}))
         continue;
       pending_.push_back({time, *acked_view_id_});
@@ -72,7 +73,10 @@ class RecoveryCheck final : public ViewerObserver {
 
     std::erase_if(pending_, [&](const Recovery& recovery) {
       if (state_.get_running_time_since(recovery.fault_time) <= kRecoveryLimit) return false;
-      if (is_wholly_refused(state_.latest_view_id, "bandwidth")) return true;
+      const auto is_excused = [&](StreamIndex stream) {
+        return state_.statuses.at(stream)->reason == "bandwidth" || is_published_late(stream, recovery.fault_time);
+      };
+      if (is_wholly_refused(state_.latest_view_id, is_excused)) return true;
       state_.report_violation("view_change.recovery",
                               "view {} did not resume within 1 s of the gateway fault at {:.3f} s", recovery.view_id,
                               to_seconds(recovery.fault_time));
@@ -99,15 +103,30 @@ class RecoveryCheck final : public ViewerObserver {
     uint64_t view_id;
   };
 
-  // An empty `reason` matches every reason.
-  [[nodiscard]] bool is_wholly_refused(std::optional<uint64_t> view_id, std::string_view reason) const {
+  [[nodiscard]] bool is_wholly_refused(std::optional<uint64_t> view_id,
+                                       const std::function<bool(StreamIndex)>& is_excused) const {
     const Ranking* ranking = state_.find_ranking(view_id);
     return ranking != nullptr && std::ranges::all_of(*ranking, [&](StreamIndex stream) {
-             return state_.is_refused(stream) && state_.statuses.at(stream)->reason.starts_with(reason);
+             return state_.is_refused(stream) && is_excused(stream);
            });
   }
 
+  // Whether even the fastest path cannot deliver the camera's frames by the deadline.
+  [[nodiscard]] bool is_published_late(StreamIndex stream, Duration fault_time) const {
+    const StreamRecord& record = state_.run.get_stream(stream);
+    if (!record.site_index) return false;
+    const scenario::Scenario& scenario = state_.run.get_scenario();
+    const double publish_delay_ms = get_max_publish_delay_ms(scenario, record.name, {fault_time, state_.now});
+    const double path_delay_ms =
+        path_delays_.compute_delays_ms(state_.viewer.site_index, fault_time)[*record.site_index];
+    return publish_delay_ms > 0 && publish_delay_ms + path_delay_ms + kClockErrorMs > scenario.deadline_ms;
+  }
+
+  // Half the delay asymmetry for which the promises hold. A viewer must drop frames that have less to spare.
+  static constexpr double kClockErrorMs = 10;
+
   const std::vector<Duration>& fault_times_;
+  PathDelays& path_delays_;
   size_t next_fault_index_ = 0;
   std::optional<uint64_t> acked_view_id_;
   std::vector<Recovery> pending_;
@@ -119,9 +138,9 @@ std::unique_ptr<ViewerObserver> make_view_change_check(const ViewerState& state)
   return std::make_unique<ViewChangeCheck>(state);
 }
 
-std::unique_ptr<ViewerObserver> make_recovery_check(const ViewerState& state,
-                                                    const std::vector<Duration>& fault_times) {
-  return std::make_unique<RecoveryCheck>(state, fault_times);
+std::unique_ptr<ViewerObserver> make_recovery_check(const ViewerState& state, const std::vector<Duration>& fault_times,
+                                                    PathDelays& path_delays) {
+  return std::make_unique<RecoveryCheck>(state, fault_times, path_delays);
 }
 
 }  // namespace viewcast::checker

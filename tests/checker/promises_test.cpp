@@ -196,6 +196,20 @@ TEST_F(RecoveryTest, IsNotRequiredWhenRefusedForBandwidth) {
   EXPECT_THAT(get_violation_kinds(), IsEmpty());
 }
 
+TEST_F(RecoveryTest, IsNotRequiredOnlyIfEveryCameraPublishesTooLateForItsPath) {
+  crash_gateway("unreachable");
+  const auto delay_camera = [&](double time_s, const std::string& stream, double delay_ms) {
+    scenario_.events.push_back(
+        {time_s, std::nullopt, scenario::SetCamera{.stream = stream, .publish_delay_ms = delay_ms}});
+  };
+  delay_camera(5.1, "b/0", 270);
+  delay_camera(5.1, "b/1", 270);
+  delay_camera(5.1, "b/2", 250);
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("view_change.recovery"));
+  delay_camera(5.2, "b/2", 270);
+  EXPECT_THAT(get_violation_kinds(), IsEmpty());
+}
+
 TEST_F(RecoveryTest, IsNotRequiredDuringAnotherFault) {
   crash_gateway("unreachable");
   scenario_.events.push_back({5.5, 0.2, scenario::Partition{}});
