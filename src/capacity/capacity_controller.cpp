@@ -189,7 +189,8 @@ size_t CapacityController::write_feedback(TimePoint now, PathId path_id, Mutable
   VIEWCAST_ASSERT(output.size() >= kMaxFeedbackSize);
   Implementation& self = *implementation_;
   Path& path = self.get_path(path_id);
-  Feedback feedback{.send_time = now, .is_reply_requested = !path.is_ready};
+  Feedback feedback{.send_time = now,
+                    .is_reply_requested = std::exchange(path.is_reply_needed, false) || !path.is_ready};
   if (path.kind == PathKind::kLocal) {
     feedback.burst_limit = self.get_burst_limit(now);
   } else {
@@ -239,6 +240,15 @@ bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan b
   }
   if (path.is_probing_enabled && self.prober_.get_next_poll_time() == kNever) self.prober_.request_poll(now);
   return true;
+}
+
+void CapacityController::request_reply(TimePoint now, PathId path_id) {
+  implementation_->get_path(path_id).is_reply_needed = true;
+  implementation_->scheduler_.request_block(path_id, now);
+}
+
+TimePoint CapacityController::get_acknowledged_send_time(PathId path_id) const {
+  return implementation_->get_path(path_id).acknowledged_send_time;
 }
 
 std::optional<PeerId> CapacityController::poll_due_feedback(TimePoint now) {

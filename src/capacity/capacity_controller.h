@@ -49,6 +49,10 @@ class CapacityController {
   [[nodiscard]] bool is_feedback_useful(TimePoint now, PathId path) const;
   // Call it after record_received_packet for the packet that carried `block`. Returns false if it is malformed.
   bool read_feedback(TimePoint now, PathId path, ByteSpan block);
+  // Makes a block due that the peer answers at once.
+  void request_reply(TimePoint now, PathId path);
+  // Of the newest packet that the peer has reported, or kDistantPast.
+  [[nodiscard]] TimePoint get_acknowledged_send_time(PathId path) const;
   // A peer whose feedback is due. Call it until it returns nothing, and call write_feedback for each result.
   std::optional<PeerId> poll_due_feedback(TimePoint now);
 

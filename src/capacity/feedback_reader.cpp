@@ -84,6 +84,7 @@ std::optional<Duration> apply_feedback(TimePoint now, const Feedback& feedback, 
   for (const ArrivalReport& report : feedback.reports) {
     DelaySample* sample = path.log.add_sample(report);
     if (sample == nullptr) continue;
+    path.acknowledged_send_time = sample->send_time;
     path.clock.record_outbound_packet(sample->send_time, report.arrival_time);
     excess_delay = std::min(excess_delay.value_or(Duration::max()), record_transit_time(*sample, path));
     if (samples.size() > 1) add_losses(path, samples[samples.get_end_index() - 2], *sample, totals);

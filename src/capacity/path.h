@@ -39,6 +39,8 @@ struct Path {
   TimePoint frame_send_time = kDistantPast;
   TimePoint bulk_send_time = kDistantPast;  // Of the last frame or probe packet.
   bool is_peer_downlink_full = false;
+  bool is_reply_needed = false;
+  TimePoint acknowledged_send_time = kDistantPast;  // Of the newest packet that the peer has reported.
 
   // Delay and loss. The short minimum follows a route change; the long one outlasts a standing queue.
   WindowedMinimum short_transit_minimum{150ms};

@@ -86,6 +86,12 @@ bool Election::is_any_sibling_unheard() const {
          static_cast<ptrdiff_t>(gateway_count_);
 }
 
+bool Election::is_active_sibling_isolated() const {
+  auto active_siblings = std::views::values(siblings_) | std::views::filter(&Sibling::is_serving);
+  return !state_.role.is_active && !active_siblings.empty() &&
+         std::ranges::all_of(active_siblings, &SiblingState::is_isolated, &Sibling::state);
+}
+
 bool Election::is_outranked() const {
   return std::ranges::any_of(std::views::values(siblings_), [this](const Sibling& sibling) {
     return sibling.is_serving() &&
@@ -95,6 +101,7 @@ bool Election::is_outranked() const {
 
 bool Election::is_takeover_due() const {
   if (state_.is_stopping) return false;
+  if (is_replacement_due_) return true;
   for (const Sibling& sibling : std::views::values(siblings_)) {
     const bool is_better = sibling.state.is_caught_up != state_.is_caught_up ? sibling.state.is_caught_up
                                                                              : sibling.gateway_index < gateway_index_;

@@ -2,7 +2,8 @@
 //
 // A gateway starts as a standby. When no live sibling is active, the best live standby (caught up first, then the
 // lowest index) takes over with a term above all that it knows. An active gateway steps down when a live sibling
-// outranks it. There is no quorum: two actives waste bandwidth and break no promise, while none blanks every viewer.
+// outranks it. A standby that reaches other sites also replaces an isolated active gateway. There is no quorum: two
+// actives waste bandwidth and break no promise, while none blanks every viewer.
 //
 // A sibling's silence is counted only while this process runs. A poll that comes late adds at most kMaxObservedStep,
 // so a process that was descheduled reads its socket several times before it judges.
@@ -51,6 +52,11 @@ class Election {
   void remove_sibling(PeerId peer) { siblings_.erase(peer); }
 
   void set_caught_up(bool is_caught_up) { state_.is_caught_up = is_caught_up; }
+  // The results of the IsolationMonitor.
+  void set_isolation(bool is_isolated, bool is_replacement_due) {
+    state_.is_isolated = is_isolated;
+    is_replacement_due_ = is_replacement_due;
+  }
   // This gateway no longer takes over.
   void set_stopping() { state_.is_stopping = true; }
 
@@ -60,6 +66,7 @@ class Election {
   [[nodiscard]] const SiblingState& get_state() const { return state_; }
   [[nodiscard]] const std::map<PeerId, Sibling>& get_siblings() const { return siblings_; }
   [[nodiscard]] bool is_any_sibling_unheard() const;
+  [[nodiscard]] bool is_active_sibling_isolated() const;
   // When another gateway was last known to be active, or kDistantPast.
   [[nodiscard]] TimePoint get_predecessor_time() const { return predecessor_time_; }
 
@@ -77,6 +84,7 @@ class Election {
   TimePoint predecessor_time_ = kDistantPast;
   Duration start_wait_{};
   bool is_handover_offered_ = false;
+  bool is_replacement_due_ = false;
 };
 
 }  // namespace viewcast

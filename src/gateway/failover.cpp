@@ -27,6 +27,7 @@ Failover::Failover(GatewayContext& context, NeighborTable& neighbors)
     : context_(context),
       neighbors_(neighbors),
       election_(context.config.gateway_index, context.config.site_gateways.size()),
+      isolation_monitor_(context),
       path_timer_(kPathReplicaInterval) {}
 
 void Failover::add_sibling(TimePoint now, PeerId peer) {
@@ -81,6 +82,10 @@ GatewayRole Failover::advance_election(TimePoint now) {
     election_.set_last_receive_time(peer, context_.transport.get_last_receive_time(peer));
   }
   election_.set_caught_up(is_caught_up(now));
+  if (context_.config.site_gateways.size() > 1) {
+    isolation_monitor_.advance(now, election_.is_active_sibling_isolated());
+    election_.set_isolation(isolation_monitor_.is_isolated(), isolation_monitor_.is_replacement_due(now));
+  }
   poll_time_ = election_.advance(now);
   if (election_.get_state() != announced_state_) {
     announced_state_ = election_.get_state();
@@ -121,7 +126,8 @@ void Failover::advance_stop(TimePoint now) {
 
 void Failover::replicate_state(TimePoint now) {
   if (siblings_.empty() || !context_.is_serving()) return;
-  if (path_timer_.poll_expiry(now)) {
+  // An isolated gateway closes its links, and its successor needs their last estimates.
+  if (!isolation_monitor_.is_isolated() && path_timer_.poll_expiry(now)) {
     const PathReplica replica{.uplink_capacity = context_.transport.get_uplink_capacity(),
                               .downlink_capacity = context_.transport.get_downlink_capacity(),
                               .paths = neighbors_.save_paths()};

@@ -10,6 +10,7 @@
 #include "gateway/election.h"
 #include "gateway/gateway_context.h"
 #include "gateway/gateway_status.h"
+#include "gateway/isolation_monitor.h"
 #include "gateway/neighbor_table.h"
 
 namespace viewcast {
@@ -55,6 +56,7 @@ class Failover {
   GatewayContext& context_;
   NeighborTable& neighbors_;
   Election election_;
+  IsolationMonitor isolation_monitor_;
   SiblingState announced_state_;
   std::set<PeerId> siblings_;
   TimePoint poll_time_ = kDistantPast;

@@ -202,6 +202,17 @@ TimePoint Transport::get_last_receive_time(PeerId peer) const {
   return link != nullptr ? link->get_path().get_last_receive_time() : kDistantPast;
 }
 
+TimePoint Transport::get_acknowledged_send_time(PeerId peer) const {
+  auto* link = implementation_->find_link(peer);
+  return link != nullptr ? implementation_->capacity.get_acknowledged_send_time(link->get_path().get_id())
+                         : kDistantPast;
+}
+
+void Transport::request_acknowledgement(TimePoint now, PeerId peer) {
+  if (auto* link = implementation_->find_link(peer))
+    implementation_->capacity.request_reply(now, link->get_path().get_id());
+}
+
 BitRate Transport::get_uplink_capacity() const {
   return implementation_->uplink_queue.get_backlog_meter().reduce_capacity(
       implementation_->latest_time, implementation_->capacity.get_uplink_capacity());

@@ -100,6 +100,9 @@ class Transport final : public Endpoint {
   [[nodiscard]] PathStatus get_path_status(PeerId peer) const;
   // Much cheaper than get_path_status.
   [[nodiscard]] TimePoint get_last_receive_time(PeerId peer) const;
+  // Of the newest packet that `peer` has acknowledged. It does so with its next heartbeat, or at once on request.
+  [[nodiscard]] TimePoint get_acknowledged_send_time(PeerId peer) const;
+  void request_acknowledgement(TimePoint now, PeerId peer);
   // What frames may use, after control traffic. Like PathStatus::capacity, it is lower while a backlog stands.
   [[nodiscard]] BitRate get_uplink_capacity() const;
   [[nodiscard]] BitRate get_downlink_capacity() const;

@@ -99,10 +99,11 @@ struct SiblingState {
   uint64_t highest_term = 0;  // Of any gateway of the site, as far as the sender knows.
   bool is_caught_up = false;  // A standby that has the active gateway's state and sessions.
   bool is_stopping = false;
+  bool is_isolated = false;  // An active gateway that gets no acknowledgement from any other site.
 
   bool operator==(const SiblingState&) const = default;
   static auto tie_fields(auto& self) {
-    return std::tie(self.role, self.highest_term, self.is_caught_up, self.is_stopping);
+    return std::tie(self.role, self.highest_term, self.is_caught_up, self.is_stopping, self.is_isolated);
   }
 };
 
