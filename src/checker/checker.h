@@ -46,6 +46,7 @@ struct Scores {
   std::map<std::string, double> quality_by_site;
   std::map<std::string, double> quality_by_viewer;
   // view_quality of each second of the run, warm-up included.
+  // An instant counts in the second of its deadline, so that a delay within the deadline moves nothing.
   std::vector<double> quality_by_second;
 };
 

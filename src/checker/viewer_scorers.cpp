@@ -35,7 +35,8 @@ class QualityScorer final : public ViewerObserver {
       if (is_scored && state_.is_remote(ranking[position]))
         get_ratio(samples_.delivery_by_rank, position).numerator += 1;
     }
-    get_ratio(samples_.quality_by_second, state_.now / 1s).numerator += weight;
+    const Duration due_time = instant.captures->start + from_seconds(state_.run.get_scenario().deadline_ms / 1000);
+    get_ratio(samples_.quality_by_second, std::max(due_time, state_.now) / 1s).numerator += weight;
     if (is_scored) quality_.numerator += weight;
   }
 
