@@ -23,6 +23,9 @@ constexpr Duration kMinExcessBacklog = 5ms;
 constexpr int kExcessEpochsPerStep = 3;
 constexpr double kIdleUtilization = 0.25;
 constexpr int kIdleEpochsPerStep = 4;
+// Below this capacity a bin holds under four packets, and arrivals may never show that it has returned.
+constexpr BitRate kMinObservableCapacity = BitRate::from_mbps(4);
+constexpr int kUnobservedEpochsPerStep = 8;
 constexpr Duration kStandingDelay = 20ms;
 constexpr Duration kStandingTime = 200ms;
 
@@ -92,6 +95,7 @@ void DownlinkEstimator::set_capacity(BitRate capacity) {
   excess_queue_.set_rate(capacity_ * kRecoveryRatio);
   excess_epoch_count_ = 0;
   idle_epoch_count_ = 0;
+  unchanged_epoch_count_ = 0;
 }
 
 bool DownlinkEstimator::is_full() const {
@@ -135,7 +139,8 @@ void DownlinkEstimator::recover_capacity() {
   if (capacity_ >= configured_capacity_) return;
   excess_epoch_count_ = std::exchange(has_epoch_excess_, false) ? excess_epoch_count_ + 1 : 0;
   idle_epoch_count_ = mean_rate_ < capacity_ * kIdleUtilization ? idle_epoch_count_ + 1 : 0;
-  if (excess_epoch_count_ >= kExcessEpochsPerStep || idle_epoch_count_ >= kIdleEpochsPerStep) {
+  const bool is_trial_due = capacity_ < kMinObservableCapacity && ++unchanged_epoch_count_ >= kUnobservedEpochsPerStep;
+  if (is_trial_due || excess_epoch_count_ >= kExcessEpochsPerStep || idle_epoch_count_ >= kIdleEpochsPerStep) {
     set_capacity(std::min(capacity_ * kRecoveryRatio, configured_capacity_));
   }
 }

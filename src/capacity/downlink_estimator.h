@@ -65,6 +65,7 @@ class DownlinkEstimator {
   bool has_epoch_excess_ = false;
   int excess_epoch_count_ = 0;
   int idle_epoch_count_ = 0;
+  int unchanged_epoch_count_ = 0;
 
   // Since when every timestamped packet has been late.
   TimePoint standing_start_time_ = kNever;
