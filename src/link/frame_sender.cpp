@@ -37,16 +37,21 @@ void FrameSender::add_frame(TimePoint now, const FramePointer& frame, const Send
 }
 
 void FrameSender::remove_expired_transfers(TimePoint now) {
-  const TimePoint oldest_capture_time = now - path_.get_context().config.deadline;
-  while (!retained_transfers_.empty()) {
-    const Transfer& oldest = *retained_transfers_.front();
-    if (oldest.frame && oldest.options.arrival_deadline >= now &&
-        oldest.frame->get_start_time() >= oldest_capture_time) {
-      break;
-    }
-    retained_transfers_.pop_front();
-  }
+  while (get_expiry_time() < now) retained_transfers_.pop_front();
   history_.remove_expired_runs(now);
+}
+
+TimePoint FrameSender::get_expiry_time() const {
+  if (retained_transfers_.empty()) return kNever;
+  const Transfer& oldest = *retained_transfers_.front();
+  if (!oldest.frame) return kDistantPast;
+  return std::min(oldest.options.arrival_deadline,
+                  oldest.frame->get_start_time() + path_.get_context().config.deadline);
+}
+
+// While frames flow, each new one removes the expired ones.
+TimePoint FrameSender::get_timer_time() const {
+  return std::min(get_ping_time(), std::max(get_expiry_time(), last_symbol_time_ + kSmallFramePingDelay));
 }
 
 void FrameSender::create_segments(Transfer& transfer) const {

@@ -26,8 +26,8 @@ class FrameSender {
   size_t send_symbols(TimePoint now, const TransferPointer& transfer, size_t allowance);
   void receive_nack(TimePoint now, const NackChunk& nack);
   void write_due_chunks(TimePoint now, ControlWriter& writer);
-  // When write_due_chunks next has work.
-  [[nodiscard]] TimePoint get_ping_time() const;
+  // When write_due_chunks or remove_expired_transfers next has work.
+  [[nodiscard]] TimePoint get_timer_time() const;
   void remove_expired_transfers(TimePoint now);
   void seed_wire_overhead(TimePoint now, double wire_overhead) {
     repair_planner_.seed_wire_overhead(now, wire_overhead);
@@ -51,6 +51,8 @@ class FrameSender {
   void send_symbol(TimePoint now, const TransferPointer& transfer, uint32_t segment_index, uint32_t symbol_index);
   void finish_sources(TimePoint now, Transfer& transfer, OutgoingSegment& segment);
   void retransmit_symbol(TimePoint now, const TransferPointer& transfer, OutgoingSegment& segment);
+  [[nodiscard]] TimePoint get_expiry_time() const;  // Of the oldest retained transfer.
+  [[nodiscard]] TimePoint get_ping_time() const;
   [[nodiscard]] Duration get_tail_ping_delay() const;
   [[nodiscard]] size_t get_wire_size(const OutgoingSegment& segment) const;
   [[nodiscard]] size_t get_pending_bytes(const Transfer& transfer) const;

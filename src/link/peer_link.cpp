@@ -97,7 +97,7 @@ void PeerLink::run_timers(TimePoint now, bool is_feedback_due) {
 
   // Sent frames postpone the ping and the heartbeat.
   next_time = std::min(next_time, local_queue_.send_transfers(now));
-  path_.set_timer(std::max(now + 1us, std::min({next_time, frame_sender_.get_ping_time(), get_heartbeat_time()})));
+  path_.set_timer(std::max(now + 1us, std::min({next_time, frame_sender_.get_timer_time(), get_heartbeat_time()})));
 }
 
 TimePoint PeerLink::get_heartbeat_time() const {
