@@ -168,6 +168,7 @@ void Failover::restore_state(TimePoint now) {
     context_.transport.seed_site_capacity(now, path_replica_.uplink_capacity, path_replica_.downlink_capacity);
   }
   neighbors_.load_paths(path_replica_.paths);
+  neighbors_.continue_term(forest_replica_.term, replica_receive_time_ - kChangedForestInterval);
 }
 
 bool Failover::is_sibling_active(PeerId peer) const {

@@ -66,7 +66,9 @@ void NeighborTable::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
 void NeighborTable::receive_envelope(TimePoint now, PeerId peer, Topic topic, ForestEnvelope envelope) {
   const SiteId site = context_.peers.at(peer).site;
   Neighbor& neighbor = neighbors_.at(site);
-  const ForestEnvelope& stored = neighbor.sessions.at(peer).forest_messages[topic] = std::move(envelope);
+  Session& session = neighbor.sessions.at(peer);
+  session.envelope_time = now;
+  const ForestEnvelope& stored = session.forest_messages[topic] = std::move(envelope);
   if (neighbor.link.peer == peer) {
     deliver_envelope(now, site, topic, stored);
   } else {
@@ -75,15 +77,15 @@ void NeighborTable::receive_envelope(TimePoint now, PeerId peer, Topic topic, Fo
 }
 
 void NeighborTable::deliver_envelope(TimePoint now, SiteId site, Topic topic, const ForestEnvelope& envelope) {
-  const bool is_current =
-      envelope.sender_term == neighbors_.at(site).link.term && envelope.receiver_term == context_.role.term;
-  if (!is_current || !context_.is_serving()) return;
+  const bool is_own = envelope.receiver_term == context_.role.term || envelope.receiver_term == predecessor_term_;
+  if (envelope.sender_term != neighbors_.at(site).link.term || !is_own || !context_.is_serving()) return;
   if (!context_.forest->receive_message(now, site, topic, envelope.message)) {
     ++context_.rejections.malformed_message_count;
   }
 }
 
 void NeighborTable::reset_links(TimePoint now) {
+  if (!context_.forest) predecessor_term_.reset();
   for (auto& [site, neighbor] : neighbors_) {
     close_link(neighbor, false);
     update_link(now, site, neighbor);
@@ -233,6 +235,10 @@ void NeighborTable::send_forest_state(TimePoint now, SiteId site, Topic topic, B
                                 .receiver_term = neighbors_.at(site).link.term,
                                 .message = {value.begin(), value.end()}};
   context_.send_state(now, peer, topic, envelope, is_urgent);
+  if (!is_urgent || topic != Topic::kForestPeering) return;
+  for (const PeerId standby : std::views::keys(neighbors_.at(site).sessions)) {
+    if (standby != peer) context_.send_state(now, standby, topic, envelope, false);
+  }
 }
 
 void NeighborTable::set_dialed_sites(TimePoint now, std::set<SiteId> sites) {
@@ -289,6 +295,16 @@ std::vector<ReplicatedPath> NeighborTable::save_paths() const {
   std::vector<ReplicatedPath> paths;
   for (const SiteId site : get_linked_sites()) paths.push_back({.site = site, .seed = neighbors_.at(site).seed});
   return paths;
+}
+
+void NeighborTable::continue_term(uint64_t term, TimePoint start_time) {
+  predecessor_term_ = term;
+  for (Neighbor& neighbor : std::views::values(neighbors_)) {
+    for (Session& session : std::views::values(neighbor.sessions)) {
+      // The replica has newer bids than these, since only urgent changes are mirrored.
+      if (session.envelope_time < start_time) session.forest_messages.clear();
+    }
+  }
 }
 
 void NeighborTable::load_paths(const std::vector<ReplicatedPath>& paths) {

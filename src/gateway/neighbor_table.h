@@ -3,6 +3,9 @@
 // A link joins this gateway, while it is active, to the other site's active gateway. It is up while packets arrive in
 // both directions. Each session keeps the newest value of every Forest topic, and a link that comes up replays those
 // that were addressed from the peer's current term to the own one. No order of roles and messages loses state.
+//
+// Urgent requests and answers are mirrored to the other site's standbys. A successor takes those that its predecessor
+// may have missed, which saves a join that coincides with a crash a round trip.
 #pragma once
 
 #include <map>
@@ -53,6 +56,8 @@ class NeighborTable {
   [[nodiscard]] std::vector<SiteId> get_linked_sites() const;
   [[nodiscard]] std::vector<ReplicatedPath> save_paths() const;
   void load_paths(const std::vector<ReplicatedPath>& paths);
+  // The new Forest continues the one of `term`, and lacks the mirrored messages that have arrived since start_time.
+  void continue_term(uint64_t term, TimePoint start_time);
 
  private:
   struct Session {
@@ -62,6 +67,7 @@ class NeighborTable {
     PathHealth peer_health;
     PathHealth own_health;
     std::map<Topic, ForestEnvelope> forest_messages;
+    TimePoint envelope_time = kDistantPast;  // When the newest of them arrived.
   };
   struct Link {
     PeerId peer = PeerId::kNone;
@@ -94,6 +100,7 @@ class NeighborTable {
   std::map<SiteId, Neighbor> neighbors_;
   std::set<SiteId> dialed_sites_;
   size_t link_count_ = 0;
+  std::optional<uint64_t> predecessor_term_;
   IntervalTimer poll_timer_;
 };
 

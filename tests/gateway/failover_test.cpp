@@ -116,6 +116,15 @@ TEST(FailoverTest, ViewSentJustBeforeACrashTakesEffect) {
   EXPECT_EQ(run.count_missed_frames("v2", "a/3", 4300ms, 7s), 0);
 }
 
+TEST(FailoverTest, RequestInFlightToACrashedParentCostsNoFurtherRoundTrip) {
+  Scenario scenario = scenario::make_mesh_scenario(2, 150);
+  scenario::add_viewer(scenario, 1, {"a/0"}).rankings.push_back({3.9, {"a/1"}});
+  scenario.events.push_back({4, std::nullopt, GatewayFault{0, 0}});
+  SimulatedRun run(scenario);
+  // One round trip and one frame period.
+  EXPECT_LE(run.finish_run().switch_ms.max, 300 + 67);
+}
+
 TEST(FailoverTest, HandoverOnAFullUplinkDoesNotFillItsQueue) {
   Scenario scenario = scenario::make_mesh_scenario(2);
   scenario.duration_s = 8;
