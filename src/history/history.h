@@ -66,6 +66,9 @@ struct Instant {
 };
 
 // The operating system kept the viewer from running for `duration`, up to the event's time.
+// A viewer records a longer scheduling delay as a Stall.
+inline constexpr Duration kStallThreshold = 20ms;
+
 struct Stall {
   Duration duration{};
 

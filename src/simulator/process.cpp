@@ -1,5 +1,8 @@
 #include "simulator/process.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "base/error.h"
 
 namespace viewcast::simulator {
@@ -26,7 +29,15 @@ void Process::kill_program() {
   is_socket_open_ = false;  // A destructor's last datagrams must not leave.
   is_terminating_ = false;
   program_.reset();
+  unsent_datagrams_.clear();
   clear_socket();
+}
+
+void Process::end_stall() {
+  is_stalled_ = false;
+  for (const auto& [destination, bytes] : std::exchange(unsent_datagrams_, {})) {
+    std::ranges::copy(bytes, allocate_datagram(destination, bytes.size()).begin());
+  }
 }
 
 void Process::terminate_program() {
@@ -37,7 +48,7 @@ void Process::terminate_program() {
 
 void Process::deliver_datagram(Datagram& datagram) {
   if (!is_socket_open_ || datagram.destination.port != location_.port) return;
-  if (is_paused() && received_byte_count_ + datagram.buffer.get_size() > kSocketBufferSize) return;
+  if ((is_paused() || is_stalled_) && received_byte_count_ + datagram.buffer.get_size() > kSocketBufferSize) return;
   received_byte_count_ += datagram.buffer.get_size();
   received_datagrams_.push_back(std::move(datagram));
 }
@@ -67,6 +78,7 @@ MutableByteSpan Process::allocate_datagram(const SocketAddress& destination, siz
     discarded_buffer_ = DatagramBuffer(size);
     return discarded_buffer_.get_bytes();
   }
+  if (is_stalled_) return unsent_datagrams_.emplace_back(destination, size).second;
   sent_byte_count_ += size;
   ++sent_datagram_count_;
   return network_.send_datagram(step_, location_, Location::from_address(destination), size);

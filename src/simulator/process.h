@@ -25,6 +25,9 @@ class Process final : public DatagramSink {
   void terminate_program();
   // Pauses may overlap, so they are counted.
   void add_pauses(int count_change) { pause_count_ += count_change; }
+  // Holds back the datagrams that the program sends until end_stall, as if it were preempted before the system call.
+  void begin_stall() { is_stalled_ = true; }
+  void end_stall();
 
   void deliver_datagram(Datagram& datagram);
   // Passes the queued datagrams to the program and advances it. Returns the step of its next timer, if it has one.
@@ -35,6 +38,7 @@ class Process final : public DatagramSink {
   // Null while no program runs, or if it is a client.
   [[nodiscard]] const Gateway* get_gateway() const { return program_ ? program_->get_gateway() : nullptr; }
   [[nodiscard]] bool is_paused() const { return pause_count_ > 0; }
+  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
   [[nodiscard]] uint64_t get_sent_byte_count() const { return sent_byte_count_; }
   [[nodiscard]] uint64_t get_sent_datagram_count() const { return sent_datagram_count_; }
 
@@ -46,6 +50,8 @@ class Process final : public DatagramSink {
   const Step& step_;
   scenario::SiteClock clock_;
   int pause_count_ = 0;
+  bool is_stalled_ = false;
+  std::vector<std::pair<SocketAddress, ByteVector>> unsent_datagrams_;
   bool is_socket_open_ = false;
   bool is_terminating_ = false;
   std::vector<Datagram> received_datagrams_;

@@ -2,7 +2,7 @@
 //
 // Sites affect each other only through links, so each site runs by itself for a window as long as the shortest link
 // delay, and then the sites exchange their datagrams. That keeps one site's state in the CPU's cache, and lets sites
-// run on several threads. The histories depend only on the scenario: not on the thread count, and not on the times at
+// run on several threads. The histories depend only on the scenario and the stalls: not on the thread count, and not on the times at
 // which the caller interrupts the run.
 #pragma once
 
@@ -21,12 +21,20 @@ namespace viewcast::simulator {
 class SiteSimulator;
 class WorkerPool;
 
+// A starved CPU. Each turn of a process is preempted with `probability`, for a uniform time of up to max_duration. Its
+// datagrams leave after that time, and it reads those that have arrived no earlier.
+struct StallOptions {
+  double probability = 0;
+  double max_duration_ms = 40;
+};
+
 struct SimulationOptions {
   // Real TLS and AES-GCM instead of the simulated security provider, which has the same round trips and sizes. It is
   // off because it only slows the run down; turn it on to test the TLS provider under faults. See
   // journal/simulator-design.md.
   bool uses_tls = false;
   size_t thread_count = 1;
+  StallOptions stalls;
 };
 
 // Called when a frame is complete at a gateway, from the thread that runs its site. Times are true times.

@@ -17,10 +17,11 @@ constexpr Duration kBusiestWindow = 1s;
 }  // namespace
 
 SiteSimulator::SiteSimulator(const scenario::Scenario& scenario, size_t site_index, network_model::NetworkModel& model,
-                             SecurityProviderFactory create_security_provider, Step first_step)
+                             SecurityProviderFactory create_security_provider, StallOptions stalls, Step first_step)
     : scenario_(scenario),
       site_index_(site_index),
       create_security_provider_(std::move(create_security_provider)),
+      stalls_(stalls),
       clock_(make_site_clock(scenario, site_index)),
       random_(derive_seed(scenario, "processes " + scenario.sites[site_index].name)),
       step_(first_step),
@@ -150,6 +151,18 @@ void SiteSimulator::mark_runnable(size_t process_index) {
   if (!std::exchange(slots_[process_index].is_runnable, true)) runnable_indexes_.push_back(process_index);
 }
 
+void SiteSimulator::begin_stall(size_t process_index) {
+  const Duration duration = from_milliseconds(random_.draw_uniform(0, stalls_.max_duration_ms));
+  slots_[process_index].process.begin_stall();
+  schedule_action((step_ * kStepDuration) + duration, [this, process_index, duration] {
+    Slot& slot = slots_[process_index];
+    slot.process.end_stall();
+    mark_runnable(process_index);
+    if (slot.identity.role != Role::kViewer || duration <= history::kStallThreshold || step_ <= 0) return;
+    slot.viewer_events.push_back({step_ * kStepDuration, history::Stall{duration}});
+  });
+}
+
 void SiteSimulator::run_step() {
   for (Datagram& datagram : network_.take_next_deliveries()) {
     const size_t process_index = datagram.destination.process_index;
@@ -164,6 +177,8 @@ void SiteSimulator::run_step() {
   for (const size_t process_index : runnable_indexes_) {
     Slot& slot = slots_[process_index];
     slot.is_runnable = false;
+    if (slot.process.is_stalled()) continue;
+    if (stalls_.probability > 0 && random_.draw_uniform() < stalls_.probability) begin_stall(process_index);
     const std::optional<Step> timer_step = slot.process.run_program();
     if (timer_step && timer_step != slot.timer_step) timers_.add_item(*timer_step, process_index);
     slot.timer_step = timer_step;

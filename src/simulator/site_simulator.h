@@ -17,7 +17,7 @@ using SecurityProviderFactory = std::function<std::unique_ptr<SecurityProvider>(
 class SiteSimulator {
  public:
   SiteSimulator(const scenario::Scenario& scenario, size_t site_index, network_model::NetworkModel& model,
-                SecurityProviderFactory create_security_provider, Step first_step);
+                SecurityProviderFactory create_security_provider, StallOptions stalls, Step first_step);
 
   // Runs the steps before `end_step`.
   void run_until(Step end_step);
@@ -55,11 +55,13 @@ class SiteSimulator {
   void start_program(size_t process_index);
   void report_frame(const FrameInfo& info) const;
   void mark_runnable(size_t process_index);
+  void begin_stall(size_t process_index);
   void run_step();
 
   const scenario::Scenario& scenario_;
   size_t site_index_;
   SecurityProviderFactory create_security_provider_;
+  StallOptions stalls_;
   FrameObserver frame_observer_;
   scenario::SiteClock clock_;
   Random random_;

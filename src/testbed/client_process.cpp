@@ -22,7 +22,6 @@
 namespace viewcast::testbed {
 namespace {
 
-constexpr Duration kStallThreshold = 20ms;
 // A stall is measured from the planned wake-up, so up to one sleep of it goes unrecorded. Sleeps are short just before
 // the limit of a view change, where a few milliseconds matter, and otherwise long enough for 1,000 viewers on one
 // machine.
@@ -134,7 +133,7 @@ void run_scenario_viewer(const ClientOptions& options) {
   workload::SyntheticViewer viewer(scenario, *viewer_index, handle.get_handle(),
                                    {.get_true_time = [&] { return clock.read_time(); }, .record_event = record_event});
   const auto record_if_stalled = [&](Duration delay) {
-    if (delay > kStallThreshold && clock.read_time() > 0s) viewer.record_stall(delay);
+    if (delay > history::kStallThreshold && clock.read_time() > 0s) viewer.record_stall(delay);
   };
   // The last turn starts after the end, so that a stall up to the end is recorded.
   for (Duration turn_time = clock.read_time(); turn_time <= client.get_end_time() || !pending_lines.empty();) {
@@ -143,7 +142,7 @@ void run_scenario_viewer(const ClientOptions& options) {
     client.append_history(pending_lines);
     pending_lines.clear();
     const Duration sleep_time = clock.read_time();
-    if (sleep_time - turn_time > kStallThreshold)
+    if (sleep_time - turn_time > history::kStallThreshold)
       record_if_stalled(sleep_time - turn_time - (read_cpu_time() - cpu_time));
     const Duration wake_time = std::clamp(next_time, sleep_time, get_latest_wake_time(sleep_time, view_send_times));
     if (viewer.is_paused()) {
