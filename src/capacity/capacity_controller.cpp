@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/frame_info.h"
 #include "capacity/capacity_fitter.h"
 #include "capacity/control_meter.h"
 #include "capacity/feedback_reader.h"
@@ -299,6 +300,13 @@ TimePoint CapacityController::to_local_time(PathId path_id, TimePoint peer_time)
   return implementation_->get_path(path_id).clock.to_local_time(peer_time);
 }
 
+Duration CapacityController::get_clock_error(TimePoint now, PathId path_id) const {
+  const Path& path = implementation_->get_path(path_id);
+  if (!path.clock.is_ready()) return kMaxClockError;
+  return std::min(kMaxClockError, path.kind == PathKind::kLocal ? path.clock.get_absolute_error_bound(now)
+                                                                : path.clock.get_excess_error_bound(now));
+}
+
 PathEstimate CapacityController::get_path_estimate(PathId path_id) const {
   const Path& path = implementation_->get_path(path_id);
   return {.one_way_delay = path.one_way_delay,
@@ -306,8 +314,7 @@ PathEstimate CapacityController::get_path_estimate(PathId path_id) const {
           .round_trip_time = path.round_trip_time,
           .capacity = path.held_capacity.value_or(path.link.get_capacity()),
           .loss_ratio = path.loss.get_loss_ratio(),
-          .mean_loss_burst_length = path.loss.get_mean_burst_length(),
-          .clock_error = path.clock.get_error_bound()};
+          .mean_loss_burst_length = path.loss.get_mean_burst_length()};
 }
 
 BitRate CapacityController::get_uplink_capacity() const {

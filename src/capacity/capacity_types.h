@@ -46,7 +46,6 @@ struct PathEstimate {
   BitRate capacity;            // Of this path alone; the uplink may be smaller.
   double loss_ratio = 0;       // Random loss. Loss in a full queue is left out.
   double mean_loss_burst_length = 1;
-  Duration clock_error{};  // The bound on to_local_time's error, apart from path asymmetry.
 };
 
 }  // namespace viewcast

@@ -39,10 +39,13 @@ const CommandRegistration kRegistration([](CLI::App& application) {
   command.add_option("--duration-s", arguments->overrides.duration_s, "Replaces the scenario's duration_s");
   command.add_option("--threads", arguments->options.thread_count, "Threads; the result does not depend on it")
       ->check(CLI::Range(1, 256));
-  command.add_option("--stall-probability", arguments->options.stalls.probability, "Share of the processes' turns that are preempted")
+  command
+      .add_option("--stall-probability", arguments->options.stalls.probability,
+                  "Share of the processes' turns that are preempted")
       ->check(CLI::Range(0.0, 1.0));
   command.add_option("--max-stall-ms", arguments->options.stalls.max_duration_ms, "Longest preemption")
-      ->check(CLI::Range(0.0, 10'000.0))->capture_default_str();
+      ->check(CLI::Range(0.0, 10'000.0))
+      ->capture_default_str();
   command.add_flag("--tls", arguments->options.uses_tls, "Use real TLS and AES-GCM instead of their stand-in");
   command.add_flag("--loss-breakdown", arguments->reports.has_loss_breakdown,
                    "Attribute each lost point of view_quality to a cause");

@@ -9,6 +9,7 @@
 #include <optional>
 
 #include "base/units.h"
+#include "wire/frame_envelope.h"
 
 namespace viewcast {
 
@@ -24,8 +25,8 @@ class CaptureScheduler {
   TimePoint take_tick(TimePoint now);
   void record_capture(TimePoint tick_time, TimePoint capture_time);
 
-  // False until set_grid.
-  [[nodiscard]] bool is_on_grid(TimePoint capture_time) const;
+  // `tick_time` is the tick that the capture was meant for, if any.
+  [[nodiscard]] GridState get_grid_state(std::optional<TimePoint> tick_time, TimePoint capture_time) const;
   [[nodiscard]] double get_frames_per_second() const { return frames_per_second_; }
 
  private:

@@ -70,6 +70,9 @@ void PublisherEndpoint::publish_frame(const viewcast_outgoing_frame& frame) {
   ++envelope_.sequence;
   envelope_.capture_time = TimePoint(Duration(frame.capture_time_us));
   envelope_.site_stamp = make_site_stamp(now, envelope_.capture_time);
+  const auto tick_time =
+      frame.tick_time_us == 0 ? std::nullopt : std::optional(TimePoint(Duration(frame.tick_time_us)));
+  envelope_.grid_state = scheduler_.get_grid_state(tick_time, envelope_.capture_time);
   const ByteVector header = encode_frame_envelope(envelope_);
   const FrameInfo info{.stream = stream_,
                        .frame_number = first_frame_number_ + static_cast<uint32_t>(envelope_.sequence),
@@ -78,7 +81,7 @@ void PublisherEndpoint::publish_frame(const viewcast_outgoing_frame& frame) {
                        .is_keyframe = frame.is_keyframe};
   get_transport().create_frame(info, header, {static_cast<const uint8_t*>(frame.payload), frame.payload_size});
   keyframes_.record_frame(info.frame_number, info.is_keyframe);
-  if (frame.tick_time_us != 0) scheduler_.record_capture(TimePoint(Duration(frame.tick_time_us)), info.capture_time);
+  if (tick_time) scheduler_.record_capture(*tick_time, info.capture_time);
 }
 
 viewcast_publisher_status PublisherEndpoint::get_status() const {
@@ -151,14 +154,12 @@ void PublisherEndpoint::follow_grid(TimePoint now) {
   scheduler_.set_grid(get_transport().to_local_time(source->peer, tick_time), timing.frames_per_second);
 }
 
-SiteStamp PublisherEndpoint::make_site_stamp(TimePoint now, TimePoint capture_time) const {
-  SiteStamp stamp{.is_off_grid = !scheduler_.is_on_grid(capture_time)};
-  if (const GatewayState* source = find_timing_source(now)) {
-    stamp.clock_id = source->timing->clock_id;
-    stamp.clock_error = get_transport().get_path_status(source->peer).one_way_delay;
-    stamp.capture_time = to_gateway_time(source->peer, capture_time, source->timing->tick_time);
-  }
-  return stamp;
+CaptureStamp PublisherEndpoint::make_site_stamp(TimePoint now, TimePoint capture_time) const {
+  const GatewayState* source = find_timing_source(now);
+  if (source == nullptr) return {};
+  return {.clock_id = source->timing->clock_id,
+          .capture_time = to_gateway_time(source->peer, capture_time, source->timing->tick_time),
+          .clock_error = get_transport().get_path_status(source->peer).clock_error};
 }
 
 }  // namespace viewcast

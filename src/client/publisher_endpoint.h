@@ -34,7 +34,7 @@ class PublisherEndpoint final : public ClientEndpoint {
   [[nodiscard]] const GatewayState* find_timing_source(TimePoint now) const;
   [[nodiscard]] TimePoint to_gateway_time(PeerId gateway, TimePoint time, TimePoint recent_gateway_time) const;
   void follow_grid(TimePoint now);
-  [[nodiscard]] SiteStamp make_site_stamp(TimePoint now, TimePoint capture_time) const;
+  [[nodiscard]] CaptureStamp make_site_stamp(TimePoint now, TimePoint capture_time) const;
 
   StreamId stream_;
   GatewaySelector selector_;

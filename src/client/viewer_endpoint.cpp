@@ -54,8 +54,7 @@ void ViewerEndpoint::on_frame_started(TimePoint /*now*/, PeerId /*peer*/, const 
   core_.record_frame_start(frame->get_info());
 }
 
-void ViewerEndpoint::on_frame_completed(TimePoint now, PeerId peer, const FramePointer& frame) {
-  core_.set_gateway_delay(get_transport().get_path_status(peer).one_way_delay);
+void ViewerEndpoint::on_frame_completed(TimePoint now, PeerId /*peer*/, const FramePointer& frame) {
   core_.receive_frame(now, frame->get_info(), frame->get_bytes(), frame);
 }
 

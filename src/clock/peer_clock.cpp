@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace viewcast {
 namespace {
@@ -9,6 +10,8 @@ namespace {
 constexpr Duration kAcquisitionTime = 2s;
 constexpr int64_t kAcquisitionExchanges = 10;
 constexpr int64_t kTrustedExchanges = 3;
+// Fewer delays may agree by chance, so what they confirm is not remembered.
+constexpr int64_t kConfirmingExchanges = 5;
 constexpr Duration kDisagreementTime = 400ms;
 constexpr Duration kReacquisitionTime = 8s;
 constexpr Duration kEpochLength = 1s;
@@ -30,8 +33,12 @@ constexpr double kFastSymmetryGain = 0.3;
 constexpr double kSlowSymmetryGain = 0.03;
 constexpr double kAsymmetryDecayUs = 35;  // Per epoch.
 constexpr double kSmallAsymmetryUs = 25'000;
-constexpr double kInitialErrorBoundUs = 5000;
-constexpr double kErrorBoundGain = 0.25;
+// Half the difference between the two directions that the promises allow.
+constexpr double kMaxPathAsymmetryUs = 10'000;
+// The worst error measured over hours of asymmetric route changes.
+constexpr double kMaxAsymmetryErrorUs = 5500;
+constexpr double kMaxSkewError = 250e-6;
+constexpr double kMaxConfirmedUncertaintyUs = 5000;
 
 double to_microseconds(Duration duration) {
   return static_cast<double>(duration.count());
@@ -48,20 +55,24 @@ void PeerClock::Delays::take_minimum(const Delays& other) {
   inbound_us = std::min(inbound_us, other.inbound_us);
 }
 
+void PeerClock::Delays::take_maximum(const Delays& other) {
+  outbound_us = std::max(outbound_us, other.outbound_us);
+  inbound_us = std::max(inbound_us, other.inbound_us);
+}
+
 void PeerClock::record_outbound_packet(TimePoint local_send_time, TimePoint peer_receive_time) {
-  epoch_.take_minimum(
+  exchange_.take_minimum(
       {.outbound_us = to_microseconds(peer_receive_time - local_send_time) - predict_offset_us(local_send_time)});
 }
 
 void PeerClock::record_inbound_packet(TimePoint now, TimePoint peer_send_time) {
-  epoch_.take_minimum({.inbound_us = to_microseconds(now - peer_send_time) + predict_offset_us(now)});
+  exchange_.inbound_us = to_microseconds(now - peer_send_time) + predict_offset_us(now);
+  epoch_.take_minimum(exchange_);
+  const bool is_causal = std::min(epoch_.outbound_us, epoch_.inbound_us) >= -kCausalityToleranceUs;
+  if (is_ready() && !is_causal && !std::isinf(epoch_.outbound_us)) restart_acquisition();
+  record_exchange(now);
   if (std::isinf(epoch_.outbound_us)) return;
-  if (!is_ready() || std::min(epoch_.outbound_us, epoch_.inbound_us) < -kCausalityToleranceUs) {
-    start_time_ = now;
-    exchange_count_ = 0;
-    path_asymmetry_us_ = 0;
-    base_ = {};
-  }
+  if (!is_ready()) start_time_ = now;
   ++exchange_count_;
   ++epoch_exchange_count_;
   if (is_acquiring(now) || is_acquisition_refuted(now)) {
@@ -71,6 +82,7 @@ void PeerClock::record_inbound_packet(TimePoint now, TimePoint peer_send_time) {
   } else {
     return;
   }
+  recent_.take_maximum(base_);
   epoch_ = {};
   epoch_exchange_count_ = 0;
 }
@@ -83,9 +95,20 @@ Duration PeerClock::get_offset(TimePoint now) const {
   return from_microseconds(predict_offset_us(now));
 }
 
-Duration PeerClock::get_error_bound() const {
-  // No asymmetry exceeds half the round trip.
-  return std::min(from_microseconds(error_bound_us_), from_microseconds(kNoiseUs) + (get_base_round_trip_time() / 2));
+Duration PeerClock::get_absolute_error_bound(TimePoint now) const {
+  return from_microseconds(std::max(0.0, get_recent_delays(now).get_maximum_us()));
+}
+
+Duration PeerClock::get_excess_error_bound(TimePoint now) const {
+  const Delays recent = get_recent_delays(now);
+  const double asymmetry_us = is_asymmetry_implausible() ? 0 : path_asymmetry_us_;
+  const double residual_us = base_.get_asymmetry_us() - asymmetry_us;
+  const Delays limits =
+      base_uncertainty_.get_sum(2 * (std::max(0.0, recent.outbound_us - base_.outbound_us) + residual_us),
+                                2 * (std::max(0.0, recent.inbound_us - base_.inbound_us) - residual_us));
+  const double bound_us =
+      (limits.get_maximum_us() / 2) + std::abs(correction_us_) + std::min(std::abs(asymmetry_us), kMaxAsymmetryErrorUs);
+  return from_microseconds(std::clamp(bound_us, 0.0, std::max(0.0, recent.get_maximum_us())));
 }
 
 Duration PeerClock::get_base_round_trip_time() const {
@@ -98,7 +121,7 @@ double PeerClock::predict_offset_us(TimePoint time) const {
 
 bool PeerClock::is_acquiring(TimePoint now) const {
   return now - start_time_ < kAcquisitionTime || exchange_count_ < kAcquisitionExchanges ||
-         disagreement_time_ != kNever;
+         disagreement_time_ != kNever || !are_bases_confirmed_;
 }
 
 // A queue that stood in one direction since the session opened is likelier than an asymmetric route change so soon.
@@ -107,66 +130,116 @@ bool PeerClock::is_acquisition_refuted(TimePoint now) const {
          epoch_.get_round_trip_us() < least_round_trip_us_ - kMinDenseStepUs;
 }
 
+bool PeerClock::is_path_fastest() const {
+  return base_.get_round_trip_us() < least_round_trip_us_ + (2 * kNoiseUs);
+}
+
+// Such a step is the end of a queue that has stood since the session opened, or half of a symmetric route change.
+bool PeerClock::is_asymmetry_implausible() const {
+  return is_path_fastest() && std::abs(path_asymmetry_us_) > kMaxPathAsymmetryUs + kNoiseUs;
+}
+
+PeerClock::Delays PeerClock::get_recent_delays(TimePoint now) const {
+  const double drift_us = kMaxSkewError * std::abs(to_microseconds(now - recent_time_));
+  return recent_.get_sum(drift_us, drift_us);
+}
+
+PeerClock::Delays PeerClock::compute_base_uncertainty() const {
+  return {.outbound_us = outbound_window_.compute_uncertainty_us(base_.outbound_us),
+          .inbound_us = inbound_window_.compute_uncertainty_us(base_.inbound_us)};
+}
+
+double PeerClock::get_base_decrease_us() const {
+  return std::max(base_.outbound_us - epoch_.outbound_us, base_.inbound_us - epoch_.inbound_us);
+}
+
+void PeerClock::record_exchange(TimePoint now) {
+  recent_ = get_recent_delays(now);
+  recent_time_ = now;
+  recent_.take_minimum(exchange_);
+  if (!std::isinf(exchange_.outbound_us)) outbound_window_.add_delay(exchange_.outbound_us);
+  inbound_window_.add_delay(exchange_.inbound_us);
+  exchange_ = {};
+}
+
+void PeerClock::restart_acquisition() {
+  exchange_count_ = 0;
+  path_asymmetry_us_ = 0;
+  base_ = {};
+  recent_ = epoch_;
+  outbound_window_ = inbound_window_ = {};
+}
+
+// For drift, which does not change what earlier packets have shown of the path.
 void PeerClock::shift_offset(TimePoint now, double shift_us) {
   offset_us_ = predict_offset_us(now) + shift_us;
   reference_time_ = now;
-  for (Delays* delays : {&epoch_, &period_}) {
-    delays->outbound_us -= shift_us;
-    delays->inbound_us += shift_us;
-  }
+  for (Delays* delays : {&epoch_, &period_, &recent_}) *delays = delays->get_sum(-shift_us, shift_us);
+}
+
+// For an error that the bases share.
+void PeerClock::shift_offset_and_bases(TimePoint now, double shift_us) {
+  shift_offset(now, shift_us);
+  base_ = base_.get_sum(-shift_us, shift_us);
+  outbound_window_.shift_delays(-shift_us);
+  inbound_window_.shift_delays(shift_us);
 }
 
 // The least delay of each direction so far. Each ages by the greatest drift, so that a new one replaces it in time.
 void PeerClock::acquire_offset(TimePoint now) {
   const double drift_us = kMaxSkew * std::abs(to_microseconds(now - reference_time_));
-  base_ = {.outbound_us = base_.outbound_us + drift_us, .inbound_us = base_.inbound_us + drift_us};
+  base_ = base_.get_sum(drift_us, drift_us);
+  const double decrease_us = get_base_decrease_us();
   base_.take_minimum(epoch_);
+  if (exchange_count_ <= kConfirmingExchanges || decrease_us > base_uncertainty_.get_maximum_us())
+    base_uncertainty_ = {};
+  base_uncertainty_ = base_uncertainty_.get_sum(drift_us, drift_us);
+  base_uncertainty_.take_minimum(compute_base_uncertainty());
+  are_bases_confirmed_ = base_uncertainty_.get_maximum_us() <= kMaxConfirmedUncertaintyUs;
   // The two directions report a route change at different times.
   if (exchange_count_ > kTrustedExchanges && std::abs(base_.get_asymmetry_us()) > kMinSparseStepUs) {
     if (disagreement_time_ == kNever) disagreement_time_ = now;
-    error_bound_us_ = std::abs(base_.get_asymmetry_us());
     if (now - disagreement_time_ < kDisagreementTime) return shift_offset(now, 0);
   }
   disagreement_time_ = kNever;
-  shift_offset(now, base_.get_asymmetry_us());
+  shift_offset_and_bases(now, base_.get_asymmetry_us());
   least_round_trip_us_ = base_.get_round_trip_us();
-  base_ = {.outbound_us = least_round_trip_us_ / 2, .inbound_us = least_round_trip_us_ / 2};
+  path_asymmetry_us_ = 0;
   period_ = {};
   period_epoch_count_ = 0;
-  error_bound_us_ = kInitialErrorBoundUs;
 }
 
 void PeerClock::track_offset(TimePoint now) {
   dense_epoch_count_ =
       epoch_exchange_count_ >= kDenseEpochExchanges ? std::min(dense_epoch_count_ + 1, kMinDenseEpochs) : 0;
   lower_base_delays(now);
-  const double correction_us = compute_correction_us();
-  const double residual_asymmetry_us = base_.get_asymmetry_us() - path_asymmetry_us_;
+  correction_us_ = compute_correction_us();
   least_round_trip_us_ = std::min(least_round_trip_us_, base_.get_round_trip_us());
-  const bool is_path_fastest = base_.get_round_trip_us() < least_round_trip_us_ + (2 * kNoiseUs);
-  const double symmetry_shift_us = (is_path_fastest ? kFastSymmetryGain : kSlowSymmetryGain) * residual_asymmetry_us;
-  shift_offset(now, correction_us + symmetry_shift_us);
-  base_.outbound_us -= symmetry_shift_us;
-  base_.inbound_us += symmetry_shift_us;
+  shift_offset(now, correction_us_);
   const double window_us = std::min(kMinSkewWindowUs + to_microseconds(now - start_time_), kMaxSkewWindowUs);
-  skew_ = std::clamp(skew_ + (2 * correction_us / window_us), -kMaxSkew, kMaxSkew);
+  skew_ = std::clamp(skew_ + (2 * correction_us_ / window_us), -kMaxSkew, kMaxSkew);
+  reduce_asymmetry(now);
+  raise_base_delays();
+  base_uncertainty_.take_minimum(compute_base_uncertainty());
+}
 
-  const double error_us =
-      (2 * (kNoiseUs + std::abs(correction_us))) + std::abs(residual_asymmetry_us) +
-      std::clamp((epoch_.get_round_trip_us() - base_.get_round_trip_us()) / 4, 0.0, kInitialErrorBoundUs);
-  error_bound_us_ += kErrorBoundGain * (error_us - error_bound_us_);
-
+void PeerClock::reduce_asymmetry(TimePoint now) {
+  double gain = is_path_fastest() ? kFastSymmetryGain : kSlowSymmetryGain;
+  if (std::exchange(was_asymmetry_implausible_, is_asymmetry_implausible()) && is_asymmetry_implausible()) {
+    path_asymmetry_us_ = 0;
+    gain = 1;
+  }
+  shift_offset_and_bases(now, gain * (base_.get_asymmetry_us() - path_asymmetry_us_));
   // A path that is faster than ever bounds the offset better than the first one did.
-  if (std::abs(path_asymmetry_us_) < kSmallAsymmetryUs || is_path_fastest) {
+  if (std::abs(path_asymmetry_us_) < kSmallAsymmetryUs || is_path_fastest()) {
     path_asymmetry_us_ -= std::clamp(path_asymmetry_us_, -kAsymmetryDecayUs, kAsymmetryDecayUs);
   }
-  raise_base_delays();
 }
 
 // A delay below its base is a route change if the round trip is lower too, or if no clock drifts that fast.
 void PeerClock::lower_base_delays(TimePoint now) {
   const double max_drift_us = (3 * kNoiseUs) + (kMaxSkew * to_microseconds(now - reference_time_));
-  const double decrease_us = std::max(base_.outbound_us - epoch_.outbound_us, base_.inbound_us - epoch_.inbound_us);
+  const double decrease_us = get_base_decrease_us();
   const double round_trip_decrease_us = base_.get_round_trip_us() - epoch_.get_round_trip_us();
   Delays delays = base_;
   if (decrease_us > max_drift_us) {
@@ -189,6 +262,9 @@ void PeerClock::raise_base_delays() {
 void PeerClock::set_base_delays(const Delays& delays) {
   const double min_step_us = dense_epoch_count_ >= kMinDenseEpochs ? kMinDenseStepUs : kMinSparseStepUs;
   const double step_us = delays.get_asymmetry_us() - base_.get_asymmetry_us();
+  // A higher base may be a queue or a run of stalls.
+  base_uncertainty_ = base_uncertainty_.get_sum(std::max(0.0, delays.outbound_us - base_.outbound_us),
+                                                std::max(0.0, delays.inbound_us - base_.inbound_us));
   base_ = delays;
   if (std::abs(step_us) <= kNoiseUs) return;
   if (std::abs(step_us) > min_step_us) path_asymmetry_us_ += step_us;

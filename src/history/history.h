@@ -65,10 +65,10 @@ struct Instant {
   bool operator==(const Instant&) const = default;
 };
 
-// The operating system kept the viewer from running for `duration`, up to the event's time.
 // A viewer records a longer scheduling delay as a Stall.
 inline constexpr Duration kStallThreshold = 20ms;
 
+// The operating system kept the viewer from running for `duration`, up to the event's time.
 struct Stall {
   Duration duration{};
 

@@ -19,6 +19,14 @@ void prefetch_range(const Frame& frame, SegmentLayout::Range range) {
   }
 }
 
+FrameInfo translate_frame_info(TimePoint now, const PeerPath& path, FrameInfo info) {
+  const CapacityController& capacity = path.get_context().capacity;
+  info.sender_stamp = {static_cast<uint32_t>(path.get_peer()), info.capture_time, info.clock_error};
+  info.capture_time = capacity.to_local_time(path.get_id(), info.capture_time);
+  info.clock_error = std::min(info.clock_error + capacity.get_clock_error(now, path.get_id()), kMaxClockError);
+  return info;
+}
+
 }  // namespace
 
 void FrameReceiver::receive_symbol(TimePoint now, uint64_t packet_number, ByteSpan packet) {
@@ -93,8 +101,7 @@ void FrameReceiver::open_segment(TimePoint now, Segment& segment, ByteSpan first
   LinkContext& context = path_.get_context();
   segment.layout = SegmentLayout::parse_first_symbol(first_symbol, segment.source_count);
   if (!segment.layout) return context.statistics.count_drop(DropCause::kPacketMalformed);
-  FrameInfo info = segment.layout->get_description().frame;
-  info.capture_time = context.capacity.to_local_time(path_.get_id(), info.capture_time);
+  const FrameInfo info = translate_frame_info(now, path_, segment.layout->get_description().frame);
   segment.is_rejected = !is_frame_accepted(now, segment, info);
   if (segment.is_rejected || !path_.is_open()) return;
 

@@ -151,7 +151,7 @@ PathStatus PeerLink::get_status(TimePoint now) const {
           .loss_ratio = estimate.loss_ratio,
           .wire_overhead = wire_overhead,
           .repair_delay = estimate.capacity > BitRate() ? estimate.capacity.get_transfer_time(extra_bytes) : 0ms,
-          .clock_error = estimate.clock_error,
+          .clock_error = host_.context.capacity.get_clock_error(now, path_.get_id()),
           .last_receive_time = path_.get_last_receive_time(),
           .address = host_.context.sessions.get_address(path_.get_peer()),
           .mtu = mtu_prober_.get_mtu(),

@@ -23,6 +23,7 @@ std::optional<SegmentLayout> SegmentLayout::parse_first_symbol(ByteSpan first_sy
   reader.read(layout.description_);
   const auto& [frame, offset, length] = layout.description_;
   if (!reader.is_valid() || frame.size > kMaxFrameSize || uint64_t{offset} + length > frame.size) return std::nullopt;
+  if (!is_valid_clock_error(frame.clock_error)) return std::nullopt;
 
   layout.description_size_ = prefix.size() - reader.get_remaining_size();
   layout.source_count_ = source_count;

@@ -17,7 +17,7 @@ inline constexpr size_t kSymbolHeaderSize = 4;
 inline constexpr uint32_t kMaxSourceCount = 192;
 inline constexpr uint32_t kMaxParityCount = 64;
 inline constexpr uint32_t kMaxPacketDistance = 0x7FFF;
-inline constexpr size_t kMaxDescriptionSize = 40;
+inline constexpr size_t kMaxDescriptionSize = 44;
 
 using SymbolSet = std::bitset<kMaxSourceCount + kMaxParityCount>;
 
@@ -53,7 +53,7 @@ struct SegmentDescription {
 
   static auto tie_fields(auto& self) {
     return std::tie(self.frame.stream, self.frame.frame_number, self.frame.capture_time, self.frame.size,
-                    self.frame.is_keyframe, self.offset, self.length);
+                    self.frame.is_keyframe, self.frame.clock_error, self.offset, self.length);
   }
 };
 

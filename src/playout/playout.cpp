@@ -15,6 +15,11 @@ bool contains_stream(std::span<const StreamId> ranking, StreamId stream) {
 
 }  // namespace
 
+void Playout::start_playout(TimePoint now) {
+  close_ticks(now + kRemoteClockMargin);
+  instant_capture_bound_ = now;
+}
+
 void Playout::set_timing(Duration deadline, Duration period) {
   if (deadline == deadline_ && period == period_) return;
   deadline_ = deadline;
@@ -28,7 +33,7 @@ void Playout::add_view(TimePoint now, std::vector<StreamId> ranking) {
   }
   for (size_t index = 0; index < ranking.size(); ++index) {
     const StreamId stream = ranking[index];
-    StreamTrack& track = tracks_.try_emplace(stream, stream, stream.site == local_site_).first->second;
+    StreamTrack& track = tracks_.try_emplace(stream, stream).first->second;
     track.set_weight(now, 1 / static_cast<double>(index + 1));
   }
   // A viewer that is not being served has nothing to recover.
@@ -67,8 +72,8 @@ void Playout::receive_frame(TimePoint now, PlayoutFrame frame) {
   if (queue.is_duplicate(frame)) return;
   pending_plan_.reset();
   is_poll_time_stale_ = true;
-  track.set_hop_delays(frame.site_stamp.clock_error, gateway_delay_);
-  const bool is_late = now > get_expiry_time(track, frame.capture_time);
+  frame.clock_margin = frame.stream.site == local_site_ ? kLocalClockMargin : kRemoteClockMargin;
+  const bool is_late = now > get_expiry_time(frame);
   if (!is_late) track.record_arrival(now);
   if (is_late || frame.capture_time < position_) {
     queue.record_skipped_frame(frame);

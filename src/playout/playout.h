@@ -18,9 +18,8 @@ class Playout {
   Playout(SiteId local_site, Duration min_wakeup_margin) : local_site_(local_site), wakeup_(min_wakeup_margin) {}
 
   // Drops the frames captured before `now`, which a previous process of the same viewer may have delivered.
-  void start_playout(TimePoint now) { close_ticks(now + kRemoteClockError); }
+  void start_playout(TimePoint now);
   void set_timing(Duration deadline, Duration period);
-  void set_gateway_delay(Duration one_way_delay) { gateway_delay_ = one_way_delay; }
   // `ranking` holds distinct streams.
   void add_view(TimePoint now, std::vector<StreamId> ranking);
   void acknowledge_view(uint64_t view_id);
@@ -52,7 +51,7 @@ class Playout {
   };
 
   [[nodiscard]] std::optional<Tick> find_oldest_tick() const;
-  [[nodiscard]] TimePoint get_expiry_time(const StreamTrack& track, TimePoint capture_time) const;
+  [[nodiscard]] TimePoint get_expiry_time(const PlayoutFrame& frame) const;
   [[nodiscard]] TimePoint get_tick_end(TimePoint capture_time) const;
   // When the tick has no awaited stream left, and when it is released despite one.
   [[nodiscard]] TimePoint get_completion_time(const Tick& tick) const;
@@ -64,7 +63,7 @@ class Playout {
   std::optional<InstantPlan> plan_due_tick(TimePoint now);
   std::optional<ViewerEvent> poll_tick(TimePoint now);
   ViewerEvent deliver_instant(TimePoint now, const InstantPlan& plan);
-  void record_instant(TimePoint now, const InstantPlan& plan, TimePoint capture_time);
+  void record_instant(TimePoint now, const InstantPlan& plan, std::span<const PlayoutFrame> frames);
   // Drops the frames captured before `end`, and any that arrive later. Without a cause, each gets its own.
   void close_ticks(TimePoint end, std::optional<FrameDropCause> cause = std::nullopt);
 
@@ -77,7 +76,6 @@ class Playout {
   SiteId local_site_;
   Duration deadline_ = 300ms;
   Duration period_ = 66667us;
-  Duration gateway_delay_{};
   ViewHistory views_;
   TrackMap tracks_;
   std::vector<StreamTrack*> live_tracks_;

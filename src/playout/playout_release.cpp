@@ -31,8 +31,8 @@ TimePoint Playout::get_tick_end(TimePoint capture_time) const {
   return position_ + (period_ * (((capture_time - position_) / period_) + 1));
 }
 
-TimePoint Playout::get_expiry_time(const StreamTrack& track, TimePoint capture_time) const {
-  return capture_time + deadline_ - track.get_deadline_margin();
+TimePoint Playout::get_expiry_time(const PlayoutFrame& frame) const {
+  return frame.get_earliest_capture_time() + deadline_;
 }
 
 std::optional<Playout::Tick> Playout::find_oldest_tick() const {
@@ -45,7 +45,7 @@ std::optional<Playout::Tick> Playout::find_oldest_tick() const {
   for (const StreamTrack* track : live_tracks_) {
     if (!has_frame_before(*track, tick.end)) continue;
     const QueuedFrame& head = *track->get_queue().get_head();
-    tick.expiry_time = std::min(tick.expiry_time, get_expiry_time(*track, head.capture_time));
+    tick.expiry_time = std::min(tick.expiry_time, get_expiry_time(head));
     tick.first_arrival_time = std::min(tick.first_arrival_time, head.arrival_time);
   }
   return tick;
@@ -114,7 +114,7 @@ bool Playout::can_answer_view(TimePoint now, const InstantPlan& plan) const {
 bool Playout::is_in_capture_order(const InstantPlan& plan) const {
   return std::ranges::all_of(plan.delivered, [this](const StreamTrack* track) {
     const PlayoutFrame& frame = *track->get_queue().get_head();
-    return frame.capture_time - track->get_clock_error() > instant_capture_bound_ ||
+    return frame.get_earliest_capture_time() > instant_capture_bound_ ||
            (track->get_queue().is_later_in_epoch(frame) &&
             std::ranges::find(instant_streams_, frame.stream) != instant_streams_.end());
   });
@@ -139,6 +139,7 @@ std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now) {
     } else {
       return plan;
     }
+    drop_expired_frames(now);  // A later tick expires earlier if its clock errors are larger.
   }
   return std::nullopt;
 }
@@ -157,37 +158,38 @@ std::optional<ViewerEvent> Playout::poll_tick(TimePoint now) {
 
 ViewerEvent Playout::deliver_instant(TimePoint now, const InstantPlan& plan) {
   ViewerEvent event{.type = ViewerEvent::Type::kInstant, .view_id = plan.view_id};
-  TimePoint capture_time = kNever;
-  TimePoint last_capture_time = kDistantPast;
-  instant_capture_bound_ = kNever;
-  instant_streams_.clear();
   for (StreamTrack* track : live_tracks_) {
     const auto failure = std::ranges::find(plan.unsynchronized, track, &StatusChange::track);
     track->set_sync_failure(failure == plan.unsynchronized.end() ? RefusalReason::kNone : failure->reason);
     if (std::ranges::find(plan.delivered, track) == plan.delivered.end()) track->get_queue().record_gap();
   }
   for (StreamTrack* track : plan.absent) track->record_absence(now);
-  for (StreamTrack* track : plan.delivered) {
-    const PlayoutFrame& frame = event.frames.emplace_back(track->deliver_frame(now));
-    capture_time = std::min(capture_time, frame.capture_time);
-    last_capture_time = std::max(last_capture_time, frame.capture_time);
-    instant_capture_bound_ = std::min(instant_capture_bound_, frame.capture_time + track->get_clock_error());
-    instant_streams_.push_back(frame.stream);
-  }
-  record_instant(now, plan, capture_time);
-  close_ticks(capture_time + ((last_capture_time - capture_time + period_) / 2));
+  for (StreamTrack* track : plan.delivered) event.frames.push_back(track->deliver_frame(now));
+  record_instant(now, plan, event.frames);
   update_live_tracks(now);
   return event;
 }
 
-void Playout::record_instant(TimePoint now, const InstantPlan& plan, TimePoint capture_time) {
+void Playout::record_instant(TimePoint now, const InstantPlan& plan, std::span<const PlayoutFrame> frames) {
+  TimePoint capture_time = kNever;
+  TimePoint last_capture_time = kDistantPast;
+  TimePoint earliest_capture_time = kNever;
+  instant_capture_bound_ = kNever;
+  instant_streams_.clear();
+  for (const PlayoutFrame& frame : frames) {
+    capture_time = std::min(capture_time, frame.capture_time);
+    last_capture_time = std::max(last_capture_time, frame.capture_time);
+    earliest_capture_time = std::min(earliest_capture_time, frame.get_earliest_capture_time());
+    instant_capture_bound_ = std::min(instant_capture_bound_, frame.get_latest_capture_time());
+    instant_streams_.push_back(frame.stream);
+  }
   views_.record_instant(plan.view_id, plan.is_complete);
   instant_time_ = now;
   if (plan.is_complete) {
     // The instant proves recovery from a crash before its capture and before the next view.
     const View* next_view = views_.find_view_after(plan.view_id);
     const TimePoint next_view_time = next_view == nullptr ? kNever : next_view->send_time;
-    recovered_time_ = std::max(recovered_time_, std::min(capture_time - kRemoteClockError, next_view_time));
+    recovered_time_ = std::max(recovered_time_, std::min(earliest_capture_time, next_view_time));
   }
   double total_weight = 0;
   for (const StreamTrack* track : live_tracks_) total_weight += track->get_weight();
@@ -195,6 +197,7 @@ void Playout::record_instant(TimePoint now, const InstantPlan& plan, TimePoint c
   statistics_.delivered_frame_count += plan.delivered.size();
   statistics_.delivered_quality_sum += plan.weight / total_weight;
   statistics_.latency_sum += now - capture_time;
+  close_ticks(capture_time + ((last_capture_time - capture_time + period_) / 2));
 }
 
 void Playout::close_ticks(TimePoint end, std::optional<FrameDropCause> cause) {

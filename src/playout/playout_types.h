@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/bytes.h"
+#include "base/frame_info.h"
 #include "base/identifiers.h"
 #include "base/units.h"
 #include "wire/frame_envelope.h"
@@ -23,10 +24,18 @@ struct PlayoutFrame {
   uint64_t sequence = 0;
   TimePoint capture_time;         // On this process's clock.
   TimePoint source_capture_time;  // On the publisher's clock.
-  SiteStamp site_stamp;
+  Duration clock_error{};         // Of capture_time, as in FrameInfo.
+  Duration clock_margin{};        // Set by Playout: what clock_error leaves out.
+  CaptureStamp site_stamp;        // On the clock of the publisher's gateway.
+  CaptureStamp gateway_stamp;     // On the clock of the viewer's gateway.
+  GridState grid_state = GridState::kUnaligned;
   bool is_keyframe = true;
   ByteSpan payload;
   std::shared_ptr<const void> owner;  // Keeps `payload` valid.
+
+  // The true capture time lies between these two.
+  [[nodiscard]] TimePoint get_earliest_capture_time() const { return capture_time - clock_error - clock_margin; }
+  [[nodiscard]] TimePoint get_latest_capture_time() const { return capture_time + clock_error + clock_margin; }
 };
 
 struct ViewerEvent {

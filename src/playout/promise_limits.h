@@ -5,10 +5,10 @@
 
 namespace viewcast {
 
-// A capture time is translated hop by hop with offsets that assume symmetric paths. An end-to-end asymmetry of 20 ms
-// shifts it by half of that; the rest covers the offset estimators.
-inline constexpr Duration kRemoteClockError = 11ms;
-inline constexpr Duration kLocalClockError = 1ms;
+// Added to the clock error that a frame carries. Offsets between sites assume symmetric paths, so an end-to-end
+// asymmetry of 20 ms shifts a capture time by half of that. The rest covers rounding, and drift since the capture.
+inline constexpr Duration kRemoteClockMargin = 10'500us;
+inline constexpr Duration kLocalClockMargin = 250us;
 
 inline constexpr Duration kSyncWindow = 33ms;
 

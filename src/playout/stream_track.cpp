@@ -12,10 +12,6 @@ constexpr Duration kArrivalTimeout = 300ms;
 // The shortest time for which a reason stands, unless the gateway states another.
 constexpr Duration kReasonHoldTime = 1s;
 
-constexpr Duration kMaxWirelessDelay = 8ms;
-// Covers the gateway's own estimate of a camera's clock, whose error the viewer does not learn.
-constexpr Duration kMinDeadlineMargin = 8ms;
-
 constexpr size_t kMaxStartedFrameCount = 16;
 
 }  // namespace
@@ -24,18 +20,6 @@ void StreamTrack::set_weight(TimePoint now, double weight) {
   if (weight > 0 && !is_ranked()) rank_time_ = now;
   if (weight == 0 && is_ranked()) unrank_time_ = now;
   weight_ = weight;
-}
-
-// A viewer may be on a slow wireless hop, whose asymmetry the promises bound. A camera's hop is slow only if its clock
-// offset was measured during a stall.
-void StreamTrack::set_hop_delays(Duration publisher_delay, Duration viewer_delay) {
-  const Duration local_error = std::clamp(publisher_delay + viewer_delay, kLocalClockError, kRemoteClockError);
-  clock_error_ = std::max(publisher_delay, is_local_ ? local_error : kRemoteClockError);
-  // Under CPU starvation either hop's offset can be wrong by most of its round trip. That of the viewer's hop is common
-  // to all streams, so it matters only for the deadline.
-  const Duration stall_error = 2 * (publisher_delay + std::max(viewer_delay - kMaxWirelessDelay, Duration()));
-  deadline_margin_ =
-      std::max({clock_error_, kMinDeadlineMargin, stall_error + std::min(viewer_delay, kMaxWirelessDelay)});
 }
 
 void StreamTrack::set_gateway_state(TimePoint now, StreamState state) {

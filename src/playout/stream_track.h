@@ -20,14 +20,9 @@ struct PendingRefusal {
 
 class StreamTrack {
  public:
-  StreamTrack(StreamId stream, bool is_local) : stream_(stream), is_local_(is_local) {}
+  explicit StreamTrack(StreamId stream) : stream_(stream) {}
 
   [[nodiscard]] StreamId get_stream() const { return stream_; }
-  // The bound on the error of this stream's capture times.
-  [[nodiscard]] Duration get_clock_error() const { return clock_error_; }
-  [[nodiscard]] Duration get_deadline_margin() const { return deadline_margin_; }
-  // Each argument is half the round trip of a hop, which bounds the error that its asymmetry can cause.
-  void set_hop_delays(Duration publisher_delay, Duration viewer_delay);
   [[nodiscard]] FrameQueue& get_queue() { return queue_; }
   [[nodiscard]] const FrameQueue& get_queue() const { return queue_; }
 
@@ -81,9 +76,6 @@ class StreamTrack {
   [[nodiscard]] RefusalReason get_gateway_reason() const;
 
   StreamId stream_;
-  bool is_local_;
-  Duration clock_error_ = kRemoteClockError;
-  Duration deadline_margin_ = kRemoteClockError;
   FrameQueue queue_;
   double weight_ = 0;
   TimePoint rank_time_ = kDistantPast;

@@ -1,5 +1,7 @@
 #include "playout/sync_window.h"
 
+#include <cmath>
+
 namespace viewcast {
 namespace {
 
@@ -12,35 +14,42 @@ struct Separation {
   Duration error{};
 };
 
-Separation measure_separation(const StreamTrack& first, const StreamTrack& second) {
-  const PlayoutFrame& first_frame = *first.get_queue().get_head();
-  const PlayoutFrame& second_frame = *second.get_queue().get_head();
-  const SiteStamp& first_stamp = first_frame.site_stamp;
-  const SiteStamp& second_stamp = second_frame.site_stamp;
-  if (first_frame.stream.site == second_frame.stream.site && first_stamp.clock_id != 0 &&
-      first_stamp.clock_id == second_stamp.clock_id) {
-    return {std::chrono::abs(first_stamp.capture_time - second_stamp.capture_time),
-            std::max(first_stamp.clock_error, kLocalClockError) + std::max(second_stamp.clock_error, kLocalClockError)};
+bool is_same_clock(const CaptureStamp& first, const CaptureStamp& second) {
+  return first.clock_id != 0 && first.clock_id == second.clock_id;
+}
+
+Separation measure_separation(const PlayoutFrame& first, const PlayoutFrame& second) {
+  const auto compare_times = [](const auto& left, const auto& right) {
+    return Separation{std::chrono::abs(left.capture_time - right.capture_time), left.clock_error + right.clock_error};
+  };
+  if (first.stream.site == second.stream.site && is_same_clock(first.site_stamp, second.site_stamp)) {
+    const auto [distance, error] = compare_times(first.site_stamp, second.site_stamp);
+    return {distance, error + (2 * kLocalClockMargin)};
   }
-  return {std::chrono::abs(first_frame.capture_time - second_frame.capture_time),
-          first.get_clock_error() + second.get_clock_error()};
+  const auto [distance, error] = is_same_clock(first.gateway_stamp, second.gateway_stamp)
+                                     ? compare_times(first.gateway_stamp, second.gateway_stamp)
+                                     : compare_times(first, second);
+  const Duration margin = first.clock_margin + second.clock_margin;
+  if (first.grid_state != GridState::kOnGrid || second.grid_state != GridState::kOnGrid)
+    return {distance, error + margin};
+  return {distance, from_seconds(std::hypot(to_seconds(error), to_seconds(margin)))};
 }
 
 }  // namespace
 
 bool are_heads_synchronized(const StreamTrack& first, const StreamTrack& second) {
-  const Separation separation = measure_separation(first, second);
+  const Separation separation = measure_separation(*first.get_queue().get_head(), *second.get_queue().get_head());
   return separation.distance + separation.error <= kSyncWindow;
 }
 
 RefusalReason diagnose_sync_failure(const StreamTrack& excluded, const StreamTrack& selected) {
-  const Separation separation = measure_separation(excluded, selected);
-  const bool do_frames_differ = separation.distance > separation.error;
-  const bool is_off_grid = excluded.get_queue().get_head()->site_stamp.is_off_grid;
-  const bool is_either_off_grid = is_off_grid || selected.get_queue().get_head()->site_stamp.is_off_grid;
+  const PlayoutFrame& excluded_frame = *excluded.get_queue().get_head();
+  const PlayoutFrame& selected_frame = *selected.get_queue().get_head();
+  const Separation separation = measure_separation(excluded_frame, selected_frame);
+  const bool has_missed_grid = excluded_frame.grid_state == GridState::kMissed;
   const bool is_persistent = excluded.get_sync_failure_count() >= kMaxTransientFailureCount;
-  const bool is_camera_at_fault =
-      is_persistent ? do_frames_differ || is_either_off_grid : do_frames_differ && is_off_grid;
+  const bool is_camera_at_fault = is_persistent ? has_missed_grid || selected_frame.grid_state == GridState::kMissed
+                                                : has_missed_grid && separation.distance > separation.error;
   return is_camera_at_fault ? RefusalReason::kUnsynchronized : RefusalReason::kUnreachable;
 }
 

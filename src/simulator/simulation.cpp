@@ -48,7 +48,8 @@ Simulation::Simulation(scenario::Scenario scenario, const SimulationOptions& opt
   }
   const SecurityProviderFactory create_security_provider = make_security_provider_factory(options.uses_tls);
   for (size_t site_index = 0; site_index < scenario_.sites.size(); ++site_index) {
-    sites_.push_back(std::make_unique<SiteSimulator>(scenario_, site_index, network_, create_security_provider, options.stalls, step_));
+    sites_.push_back(std::make_unique<SiteSimulator>(scenario_, site_index, network_, create_security_provider,
+                                                     options.stalls, step_));
   }
 }
 

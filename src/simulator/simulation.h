@@ -2,8 +2,8 @@
 //
 // Sites affect each other only through links, so each site runs by itself for a window as long as the shortest link
 // delay, and then the sites exchange their datagrams. That keeps one site's state in the CPU's cache, and lets sites
-// run on several threads. The histories depend only on the scenario and the stalls: not on the thread count, and not on the times at
-// which the caller interrupts the run.
+// run on several threads. The histories depend only on the scenario and the stalls: not on the thread count, and not on
+// the times at which the caller interrupts the run.
 #pragma once
 
 #include <functional>

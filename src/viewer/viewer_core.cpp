@@ -232,10 +232,6 @@ void ViewerCore::receive_message(TimePoint now, PeerId gateway, Topic topic, Byt
   implementation_->receive_message(gateway, topic, message);
 }
 
-void ViewerCore::set_gateway_delay(Duration one_way_delay) {
-  implementation_->playout_.set_gateway_delay(one_way_delay);
-}
-
 void ViewerCore::record_frame_start(const FrameInfo& info) {
   implementation_->playout_.record_frame_start(info);
 }
@@ -244,7 +240,7 @@ void ViewerCore::receive_frame(TimePoint now, const FrameInfo& info, ByteSpan by
                                std::shared_ptr<const void> owner) {
   Implementation& self = *implementation_;
   const auto parsed = parse_enveloped_payload(bytes);
-  if (!parsed) {
+  if (!parsed || !is_valid_clock_error(info.clock_error) || !is_valid_clock_error(info.sender_stamp.clock_error)) {
     self.playout_.count_malformed_frame();
     return;
   }
@@ -255,7 +251,10 @@ void ViewerCore::receive_frame(TimePoint now, const FrameInfo& info, ByteSpan by
                                                      .sequence = parsed->envelope.sequence,
                                                      .capture_time = info.capture_time,
                                                      .source_capture_time = parsed->envelope.capture_time,
+                                                     .clock_error = info.clock_error,
                                                      .site_stamp = parsed->envelope.site_stamp,
+                                                     .gateway_stamp = info.sender_stamp,
+                                                     .grid_state = parsed->envelope.grid_state,
                                                      .is_keyframe = info.is_keyframe,
                                                      .payload = parsed->payload,
                                                      .owner = std::move(owner)});

@@ -44,8 +44,6 @@ class ViewerCore {
   void add_gateway(TimePoint now, PeerId gateway, uint16_t gateway_index);
   void remove_gateway(TimePoint now, PeerId gateway);
   void receive_message(TimePoint now, PeerId gateway, Topic topic, ByteSpan message);
-  // Optional: half the round trip to the active gateway, which widens the margins for this site's own streams.
-  void set_gateway_delay(Duration one_way_delay);
   // Optional: the first packet of a frame has arrived, so its instant should wait for it.
   void record_frame_start(const FrameInfo& info);
   // `bytes` is the whole frame, envelope included, and stays valid while `owner` lives. info.capture_time is on the

@@ -14,7 +14,7 @@ std::optional<EnvelopedPayload> parse_enveloped_payload(ByteSpan frame_bytes) {
   if (frame_bytes.empty() || frame_bytes.front() >= frame_bytes.size()) return std::nullopt;
   const size_t envelope_size = frame_bytes.front();
   const auto envelope = decode_message<FrameEnvelope>(frame_bytes.subspan(1, envelope_size));
-  if (!envelope || envelope->site_stamp.clock_error < 0us || envelope->site_stamp.clock_error > 1h) return std::nullopt;
+  if (!envelope || !is_valid_clock_error(envelope->site_stamp.clock_error)) return std::nullopt;
   return EnvelopedPayload{.envelope = *envelope, .payload = frame_bytes.subspan(1 + envelope_size)};
 }
 

@@ -5,29 +5,28 @@
 #include <tuple>
 
 #include "base/bytes.h"
-#include "base/units.h"
+#include "base/frame_info.h"
 
 namespace viewcast {
 
-// A capture as the publisher's gateway sees it.
-struct SiteStamp {
-  uint32_t clock_id = 0;     // SpaceTiming::clock_id, or 0 if the publisher has no gateway.
-  TimePoint capture_time;    // On that clock.
-  bool is_off_grid = false;  // Also while the publisher knows no grid.
-  Duration clock_error{};    // Half the round trip to the gateway, which bounds the error of capture_time.
-
-  static auto tie_fields(auto& self) {
-    return std::tie(self.clock_id, self.capture_time, self.is_off_grid, self.clock_error);
-  }
+// A capture's relation to the grid that its publisher knows.
+enum class GridState : uint8_t {
+  kUnaligned,  // The grid is unknown, or has moved since the camera's tick.
+  kOnGrid,
+  kMissed,  // The camera missed its tick, or takes no ticks and missed the grid.
 };
 
 struct FrameEnvelope {
   uint32_t epoch = 0;      // Random for each start of a publisher.
   uint64_t sequence = 0;   // Rises by 1 per frame of an epoch.
   TimePoint capture_time;  // On the publisher's clock.
-  SiteStamp site_stamp;
+  // On the clock of the publisher's gateway, whose id is SpaceTiming::clock_id. Empty if the publisher has no gateway.
+  CaptureStamp site_stamp;
+  GridState grid_state = GridState::kUnaligned;
 
-  static auto tie_fields(auto& self) { return std::tie(self.epoch, self.sequence, self.capture_time, self.site_stamp); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.epoch, self.sequence, self.capture_time, self.site_stamp, self.grid_state);
+  }
 };
 
 struct EnvelopedPayload {

@@ -13,6 +13,7 @@ namespace {
 constexpr double kMinPayloadSize = 16;
 // A frame that the process was too late to publish for this long is lost, as in a camera's full driver queue.
 constexpr Duration kMaxPublishLateness = 1s;
+constexpr Duration kMaxClockReadTime = 100us;
 
 }  // namespace
 
@@ -48,11 +49,19 @@ void SyntheticCamera::apply_settings(Duration now) {
   }
 }
 
+// A preemption between the two readings would put its whole length into the history's capture time.
+std::pair<Duration, int64_t> SyntheticCamera::read_clocks() const {
+  while (true) {
+    const Duration true_now = host_.get_true_time();
+    const int64_t now_us = viewcast_publisher_get_time_us(publisher_);
+    if (host_.get_true_time() - true_now <= kMaxClockReadTime) return {true_now, now_us};
+  }
+}
+
 void SyntheticCamera::schedule_capture() {
   const int64_t previous_capture_time_us = next_capture_.capture_time_us;
   const Duration previous_true_capture_time = next_capture_.true_capture_time;
-  const Duration true_now = host_.get_true_time();
-  const int64_t now_us = viewcast_publisher_get_time_us(publisher_);
+  const auto [true_now, now_us] = read_clocks();
   if (ignores_grid_) {
     const double period_us = 1e6 / scenario_.stream.fps;
     const double earliest_us =

@@ -34,6 +34,8 @@ class SyntheticCamera {
   };
 
   void apply_settings(Duration now);
+  // The true time and the library's time of one moment.
+  [[nodiscard]] std::pair<Duration, int64_t> read_clocks() const;
   void schedule_capture();
   bool decide_keyframe();
   size_t draw_frame_size(bool is_keyframe);

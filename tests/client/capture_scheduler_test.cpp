@@ -33,8 +33,10 @@ TEST_F(CaptureSchedulerTest, ReachesANewGridInOneStep) {
   scheduler_.set_grid(TimePoint(17ms), 20);
   const TimePoint next = capture_frame();
   EXPECT_EQ(next.time_since_epoch() % kPeriod, 17ms);
-  EXPECT_TRUE(scheduler_.is_on_grid(next));
-  EXPECT_FALSE(scheduler_.is_on_grid(previous));
+  EXPECT_EQ(scheduler_.get_grid_state(next, next), GridState::kOnGrid);
+  EXPECT_EQ(scheduler_.get_grid_state(previous, previous), GridState::kUnaligned);
+  EXPECT_EQ(scheduler_.get_grid_state(std::nullopt, previous), GridState::kMissed);
+  EXPECT_EQ(scheduler_.get_grid_state(next, next + 10ms), GridState::kMissed);
   EXPECT_GE(next - previous, kPeriod / 2);
   EXPECT_LE(next - previous, kPeriod * 3 / 2);
 }

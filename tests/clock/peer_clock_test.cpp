@@ -30,6 +30,13 @@ class PeerClockTest : public ::testing::Test {
     return std::abs(to_milliseconds(clock_.to_local_time(get_peer_time(time_s_)) - TimePoint{from_seconds(time_s_)}));
   }
 
+  [[nodiscard]] double get_excess_bound_ms() const {
+    return to_milliseconds(clock_.get_excess_error_bound(get_receive_time()));
+  }
+  [[nodiscard]] TimePoint get_receive_time() const {
+    return TimePoint{from_seconds(time_s_ + ((outbound_ms_ + inbound_ms_) / 1e3))};
+  }
+
   // Returns the greatest error.
   double run_exchanges(double duration_s) {
     double max_error_ms = 0;
@@ -151,7 +158,7 @@ TEST_F(PeerClockTest, ErrorsDoNotAccumulateOverHoursOfRouteChanges) {
     outbound_ms_ = random_.draw_uniform(40, 100);
     inbound_ms_ = outbound_ms_ + (step % 3 == 0 ? random_.draw_uniform(-20, 20) : 0);
     const double error_ms = run_exchanges(random_.draw_uniform(1, 15));
-    // The midpoint of the round trip would err by up to 10 ms. Two hops must fit playout's margin of 11 ms.
+    // The midpoint of the round trip would err by up to 10 ms.
     ASSERT_LT(error_ms, 5.5) << "step " << step;
     if (step >= 1000) late_error_sum_ms += error_ms;
   }
@@ -169,9 +176,57 @@ TEST_F(PeerClockTest, ErrorBoundCoversTheErrorAndShrinks) {
   outbound_noise_ms_ = inbound_noise_ms_ = 5;
   for (int index = 0; index < 2000; ++index) {
     exchange_packets();
-    ASSERT_LE(get_error_ms(), to_milliseconds(clock_.get_error_bound())) << "exchange " << index;
+    ASSERT_LE(get_error_ms(), get_excess_bound_ms()) << "exchange " << index;
   }
-  EXPECT_LT(clock_.get_error_bound(), 2ms);
+  EXPECT_LT(get_excess_bound_ms(), 2);
+}
+
+TEST_F(PeerClockTest, ErrorBoundCoversStallsInOneDirectionAndRecoversAfterThem) {
+  inbound_noise_ms_ = 200;
+  int large_error_count = 0;
+  int uncovered_count = 0;
+  for (int session = 0; session < 100; ++session) {
+    clock_ = {};
+    for (int index = 0; index < 200; ++index) {
+      exchange_packets();
+      if (get_error_ms() > 10) ++large_error_count;
+      if (get_error_ms() > get_excess_bound_ms()) ++uncovered_count;
+    }
+  }
+  EXPECT_GT(large_error_count, 1000);
+  // A few stalls of equal length cannot be told from a longer path.
+  EXPECT_LT(uncovered_count, large_error_count / 50);
+  inbound_noise_ms_ = 1;
+  run_exchanges(2);
+  EXPECT_LT(run_exchanges(10), 1);
+  EXPECT_LT(get_excess_bound_ms(), 2);
+}
+
+TEST_F(PeerClockTest, ErrorBoundGrowsWhileNoPacketArrives) {
+  run_exchanges(10);
+  EXPECT_LT(get_excess_bound_ms(), 1);
+  time_s_ += 20;
+  EXPECT_GT(get_excess_bound_ms(), 4);
+}
+
+TEST_F(PeerClockTest, AbsoluteErrorBoundCoversAConstantDelayInOneDirection) {
+  outbound_ms_ = 0;
+  inbound_ms_ = 30;
+  run_exchanges(5);
+  EXPECT_GT(get_error_ms(), 14);
+  const double bound_ms = to_milliseconds(clock_.get_absolute_error_bound(get_receive_time()));
+  EXPECT_GE(bound_ms, get_error_ms());
+  EXPECT_LT(bound_ms, 16);
+}
+
+TEST_F(PeerClockTest, CorrectsAOneWayQueueThatStoodForTheFirstMinute) {
+  outbound_ms_ = 90;
+  run_exchanges(60);
+  outbound_ms_ = 40;
+  run_exchanges(1.1);
+  EXPECT_LE(get_error_ms(), get_excess_bound_ms());
+  run_exchanges(1.1);
+  EXPECT_LT(run_exchanges(20), 1.5);
 }
 
 }  // namespace

@@ -25,6 +25,8 @@ struct Flow {
   uint64_t epoch = 1;
   uint32_t clock_id = 0;
   Duration clock_error{};
+  Duration error_bound{};
+  Duration last_hop_error_bound{};  // Part of error_bound.
 };
 
 class PlayoutTest : public testing::Test, public PlayoutDriver {
@@ -41,13 +43,17 @@ class PlayoutTest : public testing::Test, public PlayoutDriver {
     for (const char letter : letters) {
       for (int tick = flow.first_tick; tick < flow.end_tick; ++tick) {
         const TimePoint capture_time = get_tick_time(tick) + flow.phase;
-        schedule_frame(capture_time + flow.latency,
-                       {.stream = get_stream(letter),
-                        .epoch = flow.epoch,
-                        .sequence = static_cast<uint64_t>(tick),
-                        .capture_time = capture_time + flow.clock_error,
-                        .site_stamp = {flow.clock_id, capture_time + 1h, flow.phase != 0ms},
-                        .is_keyframe = tick % flow.keyframe_interval == 0});
+        schedule_frame(
+            capture_time + flow.latency,
+            {.stream = get_stream(letter),
+             .epoch = flow.epoch,
+             .sequence = static_cast<uint64_t>(tick),
+             .capture_time = capture_time + flow.clock_error,
+             .clock_error = flow.error_bound,
+             .site_stamp = {flow.clock_id, capture_time + 1h},
+             .gateway_stamp = {1, capture_time + flow.clock_error + 2h, flow.error_bound - flow.last_hop_error_bound},
+             .grid_state = flow.phase == 0ms ? GridState::kOnGrid : GridState::kMissed,
+             .is_keyframe = tick % flow.keyframe_interval == 0});
       }
     }
   }
@@ -226,22 +232,46 @@ TEST_F(PlayoutTest, AnswersAViewWithAnOverdueInstantRatherThanATimeout) {
   EXPECT_THAT(get_refusals(), ElementsAre("B unreachable"));
 }
 
-TEST_F(PlayoutTest, WidensTheDeadlineMarginOfLocalStreamsOnASlowLastHop) {
-  get_playout().set_gateway_delay(8ms);
+TEST_F(PlayoutTest, TakesEachFramesErrorBoundFromItsDeadline) {
   request_view(0ms, "x");
-  send_frames("x", {.end_tick = 1, .latency = 291ms});
-  send_frames("x", {.first_tick = 1, .end_tick = 2, .latency = 293ms});
-  run_until(get_tick_time(7));
-  EXPECT_THAT(get_instants(0, 2), ElementsAre("x", ""));
+  send_frames("x", {.end_tick = 1, .latency = 271ms, .error_bound = 28ms});
+  send_frames("x", {.first_tick = 1, .end_tick = 2, .latency = 273ms, .error_bound = 28ms});
+  send_frames("x", {.first_tick = 2, .end_tick = 3, .latency = 299ms});
+  run_until(get_tick_time(8));
+  EXPECT_THAT(get_instants(0, 3), ElementsAre("x", "", "x"));
 }
 
-TEST_F(PlayoutTest, WidensTheDeadlineMarginFurtherWhenTheLastHopWasMeasuredThroughAStall) {
-  get_playout().set_gateway_delay(28ms);
-  request_view(0ms, "x");
-  send_frames("x", {.end_tick = 1, .latency = 251ms});
-  send_frames("x", {.first_tick = 1, .end_tick = 2, .latency = 253ms});
+TEST_F(PlayoutTest, AddsPathAsymmetryToTheErrorBoundOfARemoteFrame) {
+  request_view(0ms, "A");
+  send_frames("A", {.end_tick = 1, .latency = 273ms, .error_bound = 16ms});
+  send_frames("A", {.first_tick = 1, .end_tick = 2, .latency = 274ms, .error_bound = 16ms});
   run_until(get_tick_time(7));
-  EXPECT_THAT(get_instants(0, 2), ElementsAre("x", ""));
+  EXPECT_THAT(get_instants(0, 2), ElementsAre("A", ""));
+}
+
+TEST_F(PlayoutTest, DoesNotJoinNeighbouringTicksThatAClockErrorMakesLookSimultaneous) {
+  request_view(0ms, "AB");
+  send_frames("A", {.end_tick = 30, .latency = 100ms});
+  send_frames("B", {.end_tick = 30, .latency = 100ms, .clock_error = 62ms, .error_bound = 55ms});
+  run_until(get_tick_time(34));
+  EXPECT_THAT(get_instants(3, 30), Each("A"));
+  EXPECT_THAT(get_refusals(), ElementsAre("B unreachable"));
+}
+
+TEST_F(PlayoutTest, AddsAllWorstCasesOnlyForAFrameOffTheGrid) {
+  request_view(0ms, "ABC");
+  send_frames("A", {.end_tick = 10, .error_bound = 4ms});
+  send_frames("B", {.end_tick = 10, .clock_error = 5ms, .error_bound = 4ms});
+  send_frames("C", {.end_tick = 10, .phase = 5ms, .error_bound = 4ms});
+  run_until(get_tick_time(12));
+  EXPECT_THAT(get_instants(1, 10), Each("AB"));
+}
+
+TEST_F(PlayoutTest, LeavesTheSharedLastHopOutOfTheSyncWindow) {
+  request_view(0ms, "AB");
+  send_frames("AB", {.end_tick = 10, .error_bound = 21ms, .last_hop_error_bound = 20ms});
+  run_until(get_tick_time(12));
+  EXPECT_THAT(get_instants(1, 10), Each("AB"));
 }
 
 TEST_F(PlayoutTest, KeepsThePreviousViewCompleteWhileTheNewOneIsRefused) {
@@ -324,6 +354,14 @@ TEST_F(PlayoutTest, DoesNotAttributeAClockErrorToCamerasOnTheGrid) {
   send_frames("B", {.end_tick = 30, .clock_error = 8ms});
   run_until(get_tick_time(32));
   EXPECT_THAT(get_refusals(), ElementsAre("B unreachable"));
+}
+
+TEST_F(PlayoutTest, DoesNotBlameCamerasOnTheGridWhenTheirSitesGridsDisagree) {
+  request_view(0ms, "xA");
+  send_frames("x", {.end_tick = 30});
+  send_frames("A", {.end_tick = 30, .clock_error = 28ms});
+  run_until(get_tick_time(32));
+  EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
 }
 
 TEST_F(PlayoutTest, ReplacesAWithdrawnReasonByTheTrueOne) {

@@ -63,15 +63,17 @@ class RandomRun {
   }
 
   void draw_frames(StreamId stream) {
-    const Duration max_error = stream.site == PlayoutDriver::kLocalSite ? 500us : 10ms;
+    const Duration max_error = stream.site == PlayoutDriver::kLocalSite ? 0ms : 10ms;
     const Duration phase = draw_choice({0, 0, 1}) * draw_duration(0ms, driver_.get_tick_time(1).time_since_epoch());
     Duration latency{};
     Duration clock_error{};
+    Duration error_bound{};
     double loss_ratio = 0;
     for (int tick = 0; driver_.get_tick_time(tick) < TimePoint(kRunDuration); ++tick) {
       if (tick == 0 || random_.draw_uniform() < 1 / scenario_.stream.fps) {
         latency = draw_duration(1ms, from_milliseconds(scenario_.deadline_ms * 1.1));
-        clock_error = draw_choice({-1, 0, 0, 1}) * max_error;
+        error_bound = draw_choice({0us, 500us, 500us, 500us, 5000us, 40000us});
+        clock_error = draw_choice({-1, 0, 0, 1}) * (max_error + error_bound);
         loss_ratio = draw_choice({0.0, 0.0, 0.0, 0.05, 0.5, 1.0});
       }
       const TimePoint capture_time = driver_.get_tick_time(tick) + phase;
@@ -79,6 +81,7 @@ class RandomRun {
           .stream = stream,
           .sequence = static_cast<uint64_t>(tick),
           .capture_time = capture_time + clock_error,
+          .clock_error = error_bound,
           .site_stamp = {.clock_id = draw_choice({0U, 1U, 1U, 1U}), .capture_time = capture_time + 1h},
           .is_keyframe = (tick + stream.camera_index) % scenario_.stream.keyframe_interval == 0};
       history_.frames.push_back({.stream = get_name(stream),

@@ -46,6 +46,7 @@ std::optional<std::string> BrowserViewer::receive_message(TimePoint now, PeerId 
     auto header = decode_message<BridgeFrame>(message->header);
     if (!header) return "the gateway sent a malformed frame header";
     header->info.size = static_cast<uint32_t>(message->body.size());
+    header->info.sender_stamp.clock_id = static_cast<uint32_t>(socket);  // Every bridge numbers its peers alike.
     core_->receive_frame(now, header->info, message->body, std::move(bytes));
   }
   return std::nullopt;
