@@ -23,4 +23,14 @@ written. It changes only the list of studios and the deadline, which is 5 s so t
 | The gateway's system calls under strace, against the unit's filter | 59 distinct calls, none blocked; no writable executable mapping |
 | `systemd-analyze security --offline` | Exposure 1.6 |
 
-The unit has not run under systemd itself.
+**The guide under systemd.** A user who is not root ran the README's commands in a fresh Debian 12 container on 2 cores,
+and then every block of the deployment guide, unchanged, against 16 containers that booted systemd 252 and sshd. They
+had the guide's addresses on an isolated bridge, without NAT, and the package's dependencies in their apt cache.
+
+| Check | Result |
+| --- | --- |
+| Installation, the test pattern, the upgrade loop and a revocation | Exit code 0; 30 pictures decoded; a distant gateway stored the list |
+| The unit | `systemd-analyze verify` is silent, exposure 1.4; runs as `viewcast` at nice -5 with its system call filter; restarts after SIGKILL; a purge stops and disables it |
+| `journalctl` as the guide gave it | Showed nothing without `sudo`. Fixed |
+| `./run test` | Three SDK tests took libgcrypt's warning about locked memory, which ffmpeg prints in such a container, for a decoding error. They now read the level of each line |
+| An idle space on links of over 20 Gbps | A gateway sent 563 Mbps of probe padding, although its file stated an uplink of 200 Mbps |

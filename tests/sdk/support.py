@@ -22,10 +22,11 @@ def run_program(*arguments, **options):
 
 def hash_pictures(path):
     """Decodes strictly, and returns the MD5 of each picture."""
-    input_options = "-v error -xerror -err_detect explode -f h264"
+    input_options = "-v level+error -xerror -err_detect explode -f h264"
     output_options = "-autoscale 0 -fps_mode passthrough -f framemd5 -"
     result = run_program("ffmpeg", "-nostdin", *input_options.split(), "-i", path, *output_options.split())
-    if result.stderr:
+    # Lines without a level come from ffmpeg's libraries, such as libgcrypt's warning that it cannot lock memory.
+    if any(f"[{level}]" in result.stderr for level in ("error", "fatal", "panic")):
         raise AssertionError(result.stderr)
     return [line.split()[-1] for line in result.stdout.splitlines() if not line.startswith("#")]
 
