@@ -272,6 +272,10 @@ TimePoint CapacityController::get_next_uplink_send_time(TimePoint now) const {
   return get_uplink_send_time(now, implementation_->uplink_);
 }
 
+void CapacityController::record_uplink_wakeup_delay(Duration delay) {
+  record_wakeup_delay(implementation_->uplink_, delay);
+}
+
 BitRate CapacityController::get_pacing_rate(PathId path_id) const {
   const Path& path = implementation_->get_path(path_id);
   const BitRate capacity = path.link.get_capacity();

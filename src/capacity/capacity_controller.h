@@ -63,6 +63,8 @@ class CapacityController {
   [[nodiscard]] TimePoint get_next_send_time(TimePoint now, PathId path) const;
   // The same for the uplink alone. Until then no kRemote path has an allowance.
   [[nodiscard]] TimePoint get_next_uplink_send_time(TimePoint now) const;
+  // How long after that time a waiting sender ran. Pacing keeps enough backlog to bridge the usual delay.
+  void record_uplink_wakeup_delay(Duration delay);
   // The rates at which a backlog drains now, for predicting when a queued frame leaves.
   [[nodiscard]] BitRate get_pacing_rate(PathId path) const;
   [[nodiscard]] BitRate get_uplink_pacing_rate() const;

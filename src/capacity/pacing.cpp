@@ -15,27 +15,53 @@ constexpr Duration kModulationPeriod = 77ms;
 constexpr Duration kLowPhaseLength = 28ms;
 constexpr Duration kLowBacklog = 3500us;
 
+// The backlogs above keep the uplink busy through a wakeup that is this late. On a machine that is often later, they
+// grow by the excess, which the steps make follow the 98th percentile. See journal/cpu-per-wakeup.md.
+constexpr Duration kCoveredWakeupDelay = 2ms;
+constexpr Duration kMaxExcessWakeupDelay = 6ms;
+constexpr Duration kWakeupDelayRise = 250us;
+constexpr Duration kWakeupDelayFall = 5us;
+
+// Below the operator's cap, a backlog would be a burst above the cap.
+bool is_capped(const Uplink& uplink) {
+  return uplink.bottleneck.get_capacity() == uplink.bottleneck.get_limit();
+}
+
+Duration get_low_backlog(const Uplink& uplink) {
+  return kLowBacklog + (is_capped(uplink) ? 0us : uplink.excess_wakeup_delay);
+}
+
+// The burst queue drains more than twice as fast as the uplink.
+Duration get_burst_backlog(const Uplink& uplink) {
+  return kUplinkBurstBacklog + (uplink.excess_wakeup_delay / 2);
+}
+
 // Not positive outside a low phase.
 Duration get_remaining_low_phase(TimePoint time, const Uplink& uplink) {
-  // Below the operator's cap, a backlog would be a burst above the cap.
-  if (uplink.bottleneck.get_capacity() == uplink.bottleneck.get_limit()) return kModulationPeriod;
+  if (is_capped(uplink)) return kModulationPeriod;
   return kLowPhaseLength - ((time - kDistantPast) % kModulationPeriod);
 }
 
 Duration get_uplink_backlog_limit(TimePoint time, const Uplink& uplink) {
   const Duration limit = uplink.bottleneck.get_backlog_limit();
-  return get_remaining_low_phase(time, uplink) > 0us ? std::min(limit, kLowBacklog) : limit;
+  return get_remaining_low_phase(time, uplink) > 0us ? std::min(limit, get_low_backlog(uplink)) : limit;
 }
 
 }  // namespace
 
+void record_wakeup_delay(Uplink& uplink, Duration delay) {
+  Duration& excess = uplink.excess_wakeup_delay;
+  excess += delay > kCoveredWakeupDelay + excess ? kWakeupDelayRise : -kWakeupDelayFall;
+  excess = std::clamp(excess, 0us, kMaxExcessWakeupDelay);
+}
+
 TimePoint get_uplink_send_time(TimePoint now, const Uplink& uplink) {
   const VirtualQueue& queue = uplink.bottleneck.get_queue();
   const TimePoint time = std::max({now, queue.get_send_time(uplink.bottleneck.get_backlog_limit()),
-                                   uplink.burst_queue.get_send_time(kUplinkBurstBacklog)});
+                                   uplink.burst_queue.get_send_time(get_burst_backlog(uplink))});
   const Duration remaining_low_phase = get_remaining_low_phase(time, uplink);
   if (remaining_low_phase <= 0us) return time;
-  return std::clamp(queue.get_send_time(kLowBacklog), time, time + remaining_low_phase);
+  return std::clamp(queue.get_send_time(get_low_backlog(uplink)), time, time + remaining_low_phase);
 }
 
 TimePoint get_send_time(TimePoint now, const Uplink& uplink, const Path& path, Duration link_backlog_limit) {
@@ -49,7 +75,7 @@ size_t get_allowance(TimePoint now, const Uplink& uplink, const Path& path, Dura
   const size_t shared_free_bytes =
       path.kind == PathKind::kRemote
           ? std::min(uplink.bottleneck.get_queue().get_free_bytes(now, get_uplink_backlog_limit(now, uplink)),
-                     uplink.burst_queue.get_free_bytes(now, kUplinkBurstBacklog))
+                     uplink.burst_queue.get_free_bytes(now, get_burst_backlog(uplink)))
           : path.burst_queue.get_free_bytes(now, kLocalBurstBacklog);
   return std::max(kTypicalPacketSize,
                   std::min(shared_free_bytes, path.link.get_queue().get_free_bytes(now, link_backlog_limit)));

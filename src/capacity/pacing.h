@@ -5,6 +5,8 @@
 
 namespace viewcast {
 
+// The sender came `delay` after the time that get_uplink_send_time had given it.
+void record_wakeup_delay(Uplink& uplink, Duration delay);
 // Send times are `now` or later.
 TimePoint get_uplink_send_time(TimePoint now, const Uplink& uplink);
 

@@ -14,6 +14,7 @@ inline constexpr Duration kRecoveryTime = 60s;
 struct Uplink {
   BitRate configured_capacity;
   Bottleneck bottleneck;
+  Duration excess_wakeup_delay{};  // See pacing.cpp.
   VirtualQueue burst_queue;  // Spreads a burst, which would otherwise leave at the speed of the network interface.
   UplinkLog log;
   UplinkDrainer drainer;

@@ -35,10 +35,12 @@ void SendQueue::cancel_transfers(const std::function<bool(const Transfer&)>& is_
 }
 
 TimePoint SendQueue::send_transfers(TimePoint now) {
+  const TimePoint resume_time = std::exchange(uplink_resume_time_, kNever);
+  if (resume_time <= now) context_.capacity.record_uplink_wakeup_delay(now - resume_time);
   if (transfers_.empty()) return kNever;
   const auto get_uplink_time = [&] { return is_uplink_ ? context_.capacity.get_next_uplink_send_time(now) : now; };
   TimePoint uplink_time = get_uplink_time();
-  if (uplink_time > now) return uplink_time;
+  if (uplink_time > now) return uplink_resume_time_ = uplink_time;
   if (now >= plan_expiry_time_) update_plan(now);
 
   TimePoint next_time = kNever;
@@ -53,7 +55,8 @@ TimePoint SendQueue::send_transfers(TimePoint now) {
   }
   if (has_dequeued) remove_dequeued_transfers();
   if (transfers_.empty()) return kNever;
-  return uplink_time > now ? uplink_time : next_time;
+  if (uplink_time > now) return uplink_resume_time_ = uplink_time;
+  return next_time;
 }
 
 // Returns when the transfer's path next has an allowance, or kNever if the transfer does not wait for one.

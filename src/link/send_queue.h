@@ -42,6 +42,7 @@ class SendQueue {
   std::vector<TransferPointer> transfers_;
   BacklogMeter backlog_meter_;
   uint64_t next_sequence_ = 0;
+  TimePoint uplink_resume_time_ = kNever;  // While the queue waits for the uplink.
   TimePoint plan_expiry_time_ = kDistantPast;
 };
 

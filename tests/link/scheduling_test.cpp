@@ -55,6 +55,25 @@ TEST_F(SchedulingTest, AHighPriorityLeavesFirstWhileOthersHaveTimeToSpare) {
   EXPECT_LT(near_child.get_max_delay(make_stream(0)), 20ms + 11ms + 11ms);  // Delay, transfer and paced backlog.
 }
 
+TEST_F(SchedulingTest, ASenderThatRunsOnlyEvery6MillisecondsStillFillsItsUplink) {
+  TestNode& source = add_gateway(100);
+  TestNode& child = add_child(source, 20);
+  subscribe_streams(source, {&child}, 6);
+  constexpr Duration kTurnInterval = 6ms;
+  for (size_t period = 0; period < kPeriodCount; ++period) {
+    for (uint16_t index = 0; index < 6; ++index) source.publish_frame(make_stream(index), kFrameSize);
+    for (Duration time{}; time + kTurnInterval <= kFramePeriod; time += kTurnInterval) {
+      run_for(10us);
+      source.is_paused = true;
+      run_for(kTurnInterval - 10us);
+      source.is_paused = false;
+    }
+    run_for(kFramePeriod % kTurnInterval);
+  }
+  run_for(400ms);
+  for (uint16_t index = 0; index < 6; ++index) EXPECT_EQ(child.get_frame_count(make_stream(index)), kPeriodCount);
+}
+
 TEST_F(SchedulingTest, OverloadDropsOnlyTheLowestPrioritiesAndCountsEachDrop) {
   TestNode& source = add_source();
   TestNode& child = add_child(source, 40);
