@@ -12,6 +12,9 @@ constexpr Duration kBurstGap = 4ms;
 constexpr Duration kMinReportDelay = 40ms;
 constexpr Duration kMaxReportDelay = 100ms;
 constexpr uint32_t kPacketsPerEarlyReport = 48;
+// So much loss is probably an overflowing queue, which costs frames of every rank until the sender learns of it.
+constexpr int32_t kOverflowLostCount = 12;
+constexpr Duration kOverflowReportDelay = 10ms;
 constexpr Duration kBurstMemory = 500ms;
 
 }  // namespace
@@ -44,6 +47,9 @@ void ArrivalRecorder::record_packet(TimePoint now, uint64_t packet_number, Packe
   is_newest_selected_ = false;
   const Duration interval = kind == PacketKind::kProbe ? kProbeSelectionInterval : kFrameSelectionInterval;
   if (is_path_busy && (is_burst_start || now - selection_time_ >= interval)) select_newest_packet();
+  if (static_cast<int32_t>(lost_count_ - reported_lost_count_) >= kOverflowLostCount) {
+    report_time_ = std::min(report_time_, now + kOverflowReportDelay);
+  }
   if (reports_.size() >= kMaxArrivalReports - 2) report_time_ = std::min(report_time_, now);
 }
 
@@ -54,6 +60,7 @@ void ArrivalRecorder::take_reports(Feedback& feedback) {
   reports_.clear();
   report_time_ = kNever;
   bulk_count_ = 0;
+  reported_lost_count_ = lost_count_;
 }
 
 void ArrivalRecorder::select_newest_packet() {

@@ -30,6 +30,7 @@ class ArrivalRecorder {
   TimePoint report_time_ = kNever;
   uint32_t bulk_count_ = 0;  // Frame and probe packets since the last block.
   uint32_t lost_count_ = 0;
+  uint32_t reported_lost_count_ = 0;
   uint32_t loss_burst_count_ = 0;
 };
 

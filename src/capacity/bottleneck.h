@@ -36,8 +36,15 @@ class Bottleneck {
   // As set_capacity, for a measured value. It remembers increases that had to be taken back.
   void change_capacity(TimePoint now, BitRate capacity) {
     if (capacity != capacity_) change_time_ = now;
-    if (capacity > capacity_) past_increase_time_ = increase_time_ = now;
-    if (capacity < capacity_ * kFailedIncreaseRatio && now - increase_time_ < kIncreaseTrialTime) failure_time_ = now;
+    if (capacity > capacity_) {
+      past_increase_time_ = increase_time_ = now;
+      capacity_before_increase_ = capacity_;
+    }
+    // A fall far below the earlier capacity is a change of the bottleneck, whatever preceded it.
+    if (now - increase_time_ < kIncreaseTrialTime && capacity < capacity_ * kFailedIncreaseRatio &&
+        capacity > capacity_before_increase_ * kMinRevertedRatio) {
+      failure_time_ = now;
+    }
     if (capacity < capacity_) increase_time_ = kDistantPast;
     set_capacity(capacity);
   }
@@ -68,6 +75,7 @@ class Bottleneck {
   static constexpr double kMaxIncreaseRatio = 4;
   static constexpr double kBackoffIncreaseRatio = 1.1;
   static constexpr double kFailedIncreaseRatio = 0.9;
+  static constexpr double kMinRevertedRatio = 0.75;
   static constexpr Duration kIncreaseTrialTime = 1500ms;
   static constexpr Duration kFailureMemory = 30s;
   static constexpr Duration kHoldTime = 8s;
@@ -79,6 +87,7 @@ class Bottleneck {
   TimePoint failure_time_ = kDistantPast;
   BitRate limit_;
   BitRate capacity_;
+  BitRate capacity_before_increase_;
   BitRate reserved_rate_;
   Duration backlog_limit_ = kPacedBacklog;
   VirtualQueue queue_;

@@ -21,6 +21,7 @@ constexpr Duration kMinLocalQueueDelay = 5ms;
 constexpr double kMinEvidenceAgainstOperatorUs = 600;
 constexpr double kMaxLossAboveOperator = 0.025;
 constexpr double kRecoveredShare = 0.9;
+constexpr double kMaxTentativeIncreaseRatio = 1.1;
 constexpr Duration kUplinkSettlingTime = 1s;
 
 // One window of all kRemote paths.
@@ -131,7 +132,15 @@ class SiteFit {
     for (const LinkFit& fit : fits) degrees_of_freedom += fit.get_degrees_of_freedom();
     const BitRate current_capacity = uplink_->bottleneck.get_capacity();
     SearchResult result = search_capacity(compute_errors, degrees_of_freedom, current_capacity, direction);
+    const bool is_increase_of_share = uplink_->has_cross_traffic && direction == SearchDirection::kUp;
+    // On the faster line a backlog delays less, so its absence is less evidence too.
+    if (is_increase_of_share) result.mean_reduction_us *= uplink_->configured_capacity / current_capacity;
     filter_result(result, uplink_->bottleneck, window_length_);
+    // Jitter can keep that evidence inconclusive for good, and a small step is cheap to take back.
+    if (is_increase_of_share && result.verdict == Verdict::kSuspected) {
+      result.verdict = Verdict::kChanged;
+      result.capacity = std::min(result.capacity, current_capacity * kMaxTentativeIncreaseRatio);
+    }
     if (current_capacity == uplink_->configured_capacity && result.mean_reduction_us < kMinEvidenceAgainstOperatorUs) {
       result.verdict = Verdict::kUnchanged;
     }

@@ -53,6 +53,15 @@ TEST(FeedbackTest, AReportWithoutLossTakesTwoBytes) {
             2U);
 }
 
+TEST(ArrivalRecorderTest, ReportsHeavyLossEarly) {
+  ArrivalRecorder recorder;
+  recorder.record_packet(kNow, 1, PacketKind::kFrame, false);
+  recorder.record_packet(kNow, 5, PacketKind::kFrame, false);
+  EXPECT_EQ(recorder.get_report_time(), kNow + 100ms);
+  recorder.record_packet(kNow, 15, PacketKind::kFrame, false);
+  EXPECT_EQ(recorder.get_report_time(), kNow + 10ms);
+}
+
 TEST(FeedbackTest, OmitsTheOldestReportsThatDoNotFit) {
   const Feedback feedback = make_feedback(kMaxArrivalReports, 80'000, 200s, 600);
   const ByteVector block = encode_feedback(feedback);

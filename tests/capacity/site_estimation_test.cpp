@@ -96,6 +96,28 @@ TEST(UplinkTest, BacksOffForOtherTrafficAndReturns) {
   EXPECT_NEAR(network.get_uplink_mbps(0), 400, 4);
 }
 
+TEST(UplinkTest, ReturnsAfterHeavyOtherTrafficDespiteJitter) {
+  scenario::Scenario scenario = make_sites({.mbps = 200, .jitter_ms = 4, .loss_percent = 1});
+  scenario.rate_scale = 0.4;
+  scenario.events.push_back({.time_s = 3, .duration_s = 12, .action = scenario::CrossTraffic{.mbps = 280}});
+  TestNetwork network(scenario);
+  overload_uplink(network);
+  network.run_until(19);
+  EXPECT_NEAR(network.get_uplink_mbps(0), 400, 4);
+}
+
+TEST(UplinkTest, AFallSoonAfterARiseIsNotTakenForOtherTraffic) {
+  scenario::Scenario scenario = make_sites({.mbps = 200, .jitter_ms = 4, .loss_percent = 1});
+  scenario.rate_scale = 0.5;
+  for (const auto& [time_s, mbps] : {std::pair{3.0, 220.0}, {6, 340}, {7.7, 120}, {11, 400}}) {
+    scenario.events.push_back({.time_s = time_s, .action = scenario::SetSite{.uplink_mbps = mbps}});
+  }
+  TestNetwork network(scenario);
+  overload_uplink(network);
+  network.run_until(12.2);
+  EXPECT_NEAR(network.get_uplink_mbps(0), 400, 4);
+}
+
 TEST(UplinkTest, AQueueThatUnpacedTrafficLeftInASaturatedUplinkDrains) {
   scenario::Scenario scenario = make_sites();
   scenario.sites[0].uplink_mbps = 379;  // 24 streams take 98% of it.
