@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <utility>
+
 #include "base/error.h"
 #include "base/random.h"
 #include "clock/capture_grid.h"
@@ -16,6 +18,7 @@ constexpr double kDefaultFramesPerSecond = 15;
 constexpr Duration kMaxCaptureLead = 1ms;
 constexpr Duration kMaxCaptureAge = 1h;
 constexpr Duration kConnectionTimeout = 1s;
+constexpr Duration kPublishingTimeout = 2s;
 
 double choose_frames_per_second(double requested) {
   if (requested == 0) return kDefaultFramesPerSecond;
@@ -80,6 +83,7 @@ void PublisherEndpoint::publish_frame(const viewcast_outgoing_frame& frame) {
                        .size = static_cast<uint32_t>(header.size() + frame.payload_size),
                        .is_keyframe = frame.is_keyframe};
   get_transport().create_frame(info, header, {static_cast<const uint8_t*>(frame.payload), frame.payload_size});
+  if (now < info.capture_time + deadline_) publishing_end_time_ = now + kPublishingTimeout;
   keyframes_.record_frame(info.frame_number, info.is_keyframe);
   if (tick_time) scheduler_.record_capture(*tick_time, info.capture_time);
 }
@@ -93,6 +97,7 @@ viewcast_publisher_status PublisherEndpoint::get_status() const {
 
 void PublisherEndpoint::on_gateway_connected(TimePoint now, PeerId gateway, uint16_t gateway_index) {
   selector_.add_gateway(now, gateway, gateway_index);
+  sent_is_publishing_.reset();
 }
 
 void PublisherEndpoint::on_gateway_disconnected(TimePoint /*now*/, PeerId gateway) {
@@ -108,10 +113,25 @@ void PublisherEndpoint::on_gateway_message(TimePoint /*now*/, PeerId gateway, To
 }
 
 TimePoint PublisherEndpoint::advance_client(TimePoint now) {
+  send_new_frames(now);
+  return send_camera_state(now);
+}
+
+TimePoint PublisherEndpoint::send_camera_state(TimePoint now) {
+  const CameraState state{.is_publishing = now < publishing_end_time_};
+  if (std::exchange(sent_is_publishing_, state.is_publishing) != state.is_publishing) {
+    for (const GatewayState& gateway : selector_.get_gateways()) {
+      get_transport().set_state(now, gateway.peer, Topic::kCameraState, encode_message(state));
+    }
+  }
+  return state.is_publishing ? publishing_end_time_ : kNever;
+}
+
+void PublisherEndpoint::send_new_frames(TimePoint now) {
   Transport& transport = get_transport();
   selector_.select_gateway(now, [&](PeerId peer) { return transport.get_last_receive_time(peer); });
   const GatewayState* active = selector_.get_active_gateway();
-  if (active == nullptr) return kNever;
+  if (active == nullptr) return;
   if (active->timing && active->timing->deadline != deadline_) {
     deadline_ = active->timing->deadline;
     transport.set_deadline(deadline_);
@@ -123,14 +143,13 @@ TimePoint PublisherEndpoint::advance_client(TimePoint now) {
     // A gateway that hands over forwards the frames that it has.
     if (!active->role.is_handover) sent_capture_time_ = kDistantPast;
   }
-  if (sent_capture_time_ == envelope_.capture_time) return kNever;
+  if (sent_capture_time_ == envelope_.capture_time) return;
   for (const FramePointer& frame : transport.get_cached_frames(stream_)) {
     if (frame->get_info().capture_time <= sent_capture_time_) continue;
     const TimePoint deadline = frame->get_info().capture_time + deadline_;
     transport.send_frame(now, destination_, frame, {.arrival_deadline = deadline, .arrival_target = deadline});
   }
   sent_capture_time_ = envelope_.capture_time;
-  return kNever;
 }
 
 const GatewayState* PublisherEndpoint::find_timing_source(TimePoint now) const {

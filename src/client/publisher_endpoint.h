@@ -33,6 +33,9 @@ class PublisherEndpoint final : public ClientEndpoint {
   // The active gateway, if it is responsive and has stated its timing; otherwise null.
   [[nodiscard]] const GatewayState* find_timing_source(TimePoint now) const;
   [[nodiscard]] TimePoint to_gateway_time(PeerId gateway, TimePoint time, TimePoint recent_gateway_time) const;
+  // Returns when the state changes next, unless a frame is published.
+  TimePoint send_camera_state(TimePoint now);
+  void send_new_frames(TimePoint now);
   void follow_grid(TimePoint now);
   [[nodiscard]] CaptureStamp make_site_stamp(TimePoint now, TimePoint capture_time) const;
 
@@ -43,6 +46,8 @@ class PublisherEndpoint final : public ClientEndpoint {
   Duration deadline_ = TransportConfig{}.deadline;
   FrameEnvelope envelope_;  // Of the last frame.
   uint32_t first_frame_number_ = 0;
+  TimePoint publishing_end_time_ = kDistantPast;
+  std::optional<bool> sent_is_publishing_;  // Empty if a gateway has not been told.
   PeerId destination_ = PeerId::kNone;
   TimePoint sent_capture_time_ = kDistantPast;  // Later frames have not been sent to destination_.
 };

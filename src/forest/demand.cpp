@@ -82,7 +82,8 @@ void update_source(const SiteState& site, TimePoint now, TreeNode& node) {
   const Duration timeout = std::max(kCameraTimeout, 4 * site.config.frame_period);
   if (now - node.meter.get_arrival_time() < timeout) {
     node.state = StreamState::kFlowing;
-  } else if (now - node.camera_connect_time >= timeout) {
+  } else if (now - node.camera_connect_time >= timeout &&
+             (node.is_camera_connected || now >= site.config.first_offline_time)) {
     node.state = StreamState::kOffline;
   } else if (node.state != StreamState::kFlowing) {
     node.state = StreamState::kJoining;

@@ -25,6 +25,7 @@ struct ForestConfig {
   Duration frame_period = 66667us;
   Policy policy = Policy::kViewcast;
   uint64_t seed = 0;
+  TimePoint first_offline_time = kDistantPast;  // Until then, a camera without a session may still be connecting.
 };
 
 // The merged demand of the site's own viewers for one stream.

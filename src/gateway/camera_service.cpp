@@ -1,6 +1,7 @@
 #include "gateway/camera_service.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace viewcast {
 namespace {
@@ -19,13 +20,13 @@ CameraService::CameraService(GatewayContext& context) : context_(context), renew
 
 void CameraService::add_camera(TimePoint now, PeerId peer) {
   const StreamId stream = context_.peers.at(peer).get_stream();
-  cameras_[stream.camera_index].sessions.insert(peer);
+  cameras_[stream.camera_index].sessions.try_emplace(peer);
   if (context_.is_serving()) context_.forest->set_camera_connected(now, stream, true);
 }
 
 void CameraService::remove_camera(TimePoint now, PeerId peer) {
   const StreamId stream = context_.peers.at(peer).get_stream();
-  std::set<PeerId>& sessions = cameras_.at(stream.camera_index).sessions;
+  std::map<PeerId, CameraState>& sessions = cameras_.at(stream.camera_index).sessions;
   sessions.erase(peer);
   if (context_.is_serving()) context_.forest->set_camera_connected(now, stream, !sessions.empty());
 }
@@ -37,13 +38,22 @@ void CameraService::report_cameras(TimePoint now) {
   }
 }
 
-void CameraService::advance(TimePoint now, bool may_miss_frames) {
-  if (!may_miss_frames || !context_.is_serving() || !renewal_timer_.poll_expiry(now)) return;
-  const auto is_heard = [&](PeerId peer) {
-    return now < context_.transport.get_last_receive_time(peer) + kHeartbeatTimeout;
+void CameraService::receive_state(PeerId peer, ByteSpan message) {
+  CameraState& state = cameras_.at(context_.peers.at(peer).get_stream().camera_index).sessions.at(peer);
+  state = context_.parse_message<CameraState>(message).value_or(state);
+}
+
+void CameraService::advance(TimePoint now) {
+  if (!renewal_timer_.poll_expiry(now)) return;
+  read_time_ = std::min(now, std::min(read_time_, now) + (2 * kRenewalInterval));
+  if (!context_.is_serving()) return;
+  const auto is_publishing = [&](const auto& session) {
+    const auto& [peer, state] = session;
+    return state.is_publishing && read_time_ < context_.transport.get_last_receive_time(peer) + kHeartbeatTimeout;
   };
   for (const auto& [camera_index, camera] : cameras_) {
-    if (std::ranges::none_of(camera.sessions, is_heard)) continue;
+    if (now < camera.last_frame_time + kRenewalInterval || std::ranges::none_of(camera.sessions, is_publishing))
+      continue;
     context_.forest->set_camera_connected(now, {.site = context_.site, .camera_index = camera_index}, true);
   }
 }
@@ -60,7 +70,7 @@ void CameraService::send_keyframe_request(TimePoint now, const KeyframeRequest& 
   const auto entry = cameras_.find(request.stream.camera_index);
   if (entry == cameras_.end()) return;
   ++entry->second.status.keyframe_request_count;
-  for (const PeerId peer : entry->second.sessions) {
+  for (const PeerId peer : std::views::keys(entry->second.sessions)) {
     context_.transport.send_event(now, peer, Topic::kKeyframeRequest, encode_message(request));
   }
 }

@@ -41,7 +41,6 @@ class Failover {
   // True once, when the site's last gateway starts to drain.
   bool take_site_departure() { return std::exchange(is_site_leaving_, false); }
   [[nodiscard]] TimePoint get_predecessor_time() const { return election_.get_predecessor_time(); }
-  [[nodiscard]] bool is_any_sibling_unheard() const { return election_.is_any_sibling_unheard(); }
   [[nodiscard]] bool is_sibling_active(PeerId peer) const;
   // The sites to which the active sibling has working paths.
   [[nodiscard]] const std::vector<ReplicatedPath>& get_replicated_paths() const { return path_replica_.paths; }

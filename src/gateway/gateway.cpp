@@ -54,7 +54,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     if (parts_.failover.take_site_departure()) parts_.membership.leave_space(now);
 
     parts_.neighbors.advance(now);
-    parts_.cameras.advance(now, parts_.failover.is_any_sibling_unheard() || !context_.is_open_to_clients);
+    parts_.cameras.advance(now);
     parts_.viewers.update_demand(now);
     const TimePoint forest_time = context_.is_serving() ? context_.forest->advance(now) : kNever;
     parts_.viewers.update_viewers(now);
@@ -97,12 +97,14 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
 
   void start_forest(TimePoint now) {
     ForestListener& listener = *this;
-    context_.forest = std::make_unique<Forest>(ForestConfig{.site = context_.site,
-                                                            .deadline = config_.deadline,
-                                                            .frame_period = context_.frame_period,
-                                                            .policy = config_.policy,
-                                                            .seed = random_.draw_bits()},
-                                               listener);
+    context_.forest = std::make_unique<Forest>(
+        ForestConfig{.site = context_.site,
+                     .deadline = config_.deadline,
+                     .frame_period = context_.frame_period,
+                     .policy = config_.policy,
+                     .seed = random_.draw_bits(),
+                     .first_offline_time = start_time_.value_or(now) + CameraService::kConnectionTime},
+        listener);
     parts_.failover.restore_state(now);
     parts_.cameras.report_cameras(now);
     const TimePoint predecessor_time = parts_.failover.get_predecessor_time();
@@ -187,6 +189,8 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
       case Topic::kViewRequest:
       case Topic::kViewerReport:
         return parts_.viewers.receive_message(now, peer, topic, message);
+      case Topic::kCameraState:
+        return parts_.cameras.receive_state(peer, message);
       case Topic::kSiblingState:
       case Topic::kForestReplica:
       case Topic::kPathReplica:

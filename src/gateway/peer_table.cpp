@@ -23,6 +23,8 @@ bool is_topic_authorized(PeerKind kind, Topic topic) {
     case Topic::kViewerReport:
     case Topic::kLayoutRequest:
       return kind == PeerKind::kViewer;
+    case Topic::kCameraState:
+      return kind == PeerKind::kCamera;
     case Topic::kKeyframeRequest:
       return kind == PeerKind::kViewer || kind == PeerKind::kRemoteGateway;
     case Topic::kSiblingState:

@@ -101,6 +101,13 @@ struct ViewerReport {
   static auto tie_fields(auto& self) { return std::tie(self.quality, self.latency); }
 };
 
+// Tells a gateway that misses frames whether to blame the camera.
+struct CameraState {
+  bool is_publishing = false;  // A frame was published before its deadline within the last 2 s.
+
+  static auto tie_fields(auto& self) { return std::tie(self.is_publishing); }
+};
+
 struct KeyframeRequest {
   StreamId stream;
   // The newest frame that the requester has seen, if the stream reaches it. A later key frame is already on its way

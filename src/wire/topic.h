@@ -17,6 +17,8 @@ enum class Topic : uint8_t {
   kViewerReport = 10,   // state: ViewerReport
   kSpaceLayout = 11,    // state: SpaceLayout
   kLayoutRequest = 12,  // state: one byte, 1 while the viewer needs kSpaceLayout
+  // Camera to gateway.
+  kCameraState = 13,  // state: CameraState
   // Toward a stream's camera, hop by hop.
   kKeyframeRequest = 16,  // event: KeyframeRequest
   // Between the active gateways of two sites. Topics 24 to 31 belong to the Forest, and travel in a ForestEnvelope.

@@ -24,6 +24,10 @@ class ClientServiceTest : public testing::Test {
     }
   }
 
+  [[nodiscard]] StreamState get_stream_state() const {
+    return viewer.find_message<ViewStatus>(Topic::kViewStatus).value().streams.at(0).state;
+  }
+
   StreamId stream = make_stream(0, 0);
   GatewayNetwork network;
   GatewayNode& node = network.start_gateway(0, make_config(0));
@@ -37,6 +41,37 @@ TEST_F(ClientServiceTest, ViewerGetsEveryFrameOfItsRankedStream) {
   const ViewStatus status = viewer.find_message<ViewStatus>(Topic::kViewStatus).value();
   EXPECT_EQ(status.view_id, 1);
   EXPECT_EQ(status.streams.at(0).state, StreamState::kFlowing);
+}
+
+TEST_F(ClientServiceTest, CameraIsNotOfflineWhileItMayStillBeConnectingAfterTheGatewaysStart) {
+  viewer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 2, .ranking = {make_stream(0, 1)}});
+  network.run_for(2500ms);
+  EXPECT_EQ(get_stream_state(), StreamState::kJoining);
+  network.run_for(1s);
+  EXPECT_EQ(get_stream_state(), StreamState::kOffline);
+}
+
+TEST_F(ClientServiceTest, CameraWhoseFramesDoNotArriveIsOfflineOnlyIfItSaysSo) {
+  camera.transport.set_heartbeat_interval(camera.gateway, kClientHeartbeatInterval);
+  camera.send_state(Topic::kCameraState, CameraState{.is_publishing = true});
+  network.run_for(6s);
+  EXPECT_EQ(get_stream_state(), StreamState::kJoining);
+  camera.send_state(Topic::kCameraState, CameraState{.is_publishing = false});
+  network.run_for(1s);
+  EXPECT_EQ(get_stream_state(), StreamState::kOffline);
+}
+
+TEST_F(ClientServiceTest, StalledGatewayDoesNotBlameTheCamera) {
+  camera.send_state(Topic::kCameraState, CameraState{.is_publishing = true});
+  publish_frames(60);
+  // The gateway's timers run after a stall of 2 s, before it has read any of the camera's packets.
+  network.kill_node(camera);
+  node.clock_offset += 2s;
+  viewer.clock_offset += 2s;
+  network.run_for(500ms);
+  EXPECT_EQ(get_stream_state(), StreamState::kFlowing);
+  network.run_for(2s);
+  EXPECT_EQ(get_stream_state(), StreamState::kOffline);
 }
 
 TEST_F(ClientServiceTest, NewViewerStartsWithTheCachedFramesThatAreStillInTime) {
