@@ -10,13 +10,12 @@ constexpr Duration kDelayStep = 4ms;
 constexpr double kLossGain = 0.1;
 constexpr uint32_t kMaxCountedGap = 3;      // One outage, such as a failover upstream, is not steady loss.
 constexpr uint32_t kStartupFrameCount = 3;  // Cached frames at a join are older than the path makes them.
-constexpr uint32_t kSizeWindow = 90;
 
 }  // namespace
 
 void ArrivalMeter::record_frame(TimePoint now, const FrameInfo& info) {
   arrival_time_ = now;
-  record_size(info);
+  sizes_.record_frame(info);
   if (info.capture_time <= capture_time_) {
     loss_ratio_ = std::max(0.0, loss_ratio_ - kLossGain);  // It was counted as missing.
     return;
@@ -42,19 +41,6 @@ void ArrivalMeter::record_delay(Duration delay) {
     smoothed_delay_ += (delay - smoothed_delay_) / (delay > smoothed_delay_ ? 3 : 6);
   }
   if (std::chrono::abs(smoothed_delay_ - delay_) >= kDelayStep) delay_ = smoothed_delay_;
-}
-
-void ArrivalMeter::record_size(const FrameInfo& info) {
-  const auto add_sample = [&](float& mean_size, uint32_t& sample_count) {
-    sample_count = std::min(sample_count, kSizeWindow - 1) + 1;
-    mean_size += (static_cast<float>(info.size) - mean_size) / static_cast<float>(sample_count);
-  };
-  add_sample(sizes_.mean_size, sizes_.frame_count);
-  if (info.is_keyframe) add_sample(sizes_.mean_keyframe_size, sizes_.keyframe_count);
-}
-
-double ArrivalMeter::get_keyframe_size_ratio() const {
-  return sizes_.mean_size > 0 ? std::max(sizes_.mean_keyframe_size / sizes_.mean_size, 1.F) : 1;
 }
 
 }  // namespace viewcast

@@ -9,6 +9,7 @@ namespace {
 using namespace forest_parameters;
 
 constexpr Duration kCameraTimeout = 600ms;
+constexpr float kMaxRelayPrice = 1;  // An offer's price is infinite if the uplink is too small for one stream.
 constexpr Duration kTurnoverTimeConstant = 3s;
 
 // What a child adds to the value of holding the stream here. Without the stream, the child might find another parent,
@@ -78,6 +79,19 @@ void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
   node.deadline_delay = std::chrono::floor<std::chrono::milliseconds>(node.deadline_delay);
 }
 
+float get_tree_price(const SiteState& site, const TreeNode& node) {
+  float price = 0;
+  for (const ChildEdge& edge : node.edges) {
+    const Neighbor* child = site.find_neighbor(edge.child);
+    if (child != nullptr && !edge.is_speculative) price += std::max(site.waiting_bid.value, child->waiting_bid.value);
+  }
+  for (const Holder& holder : site.get_holders(node.stream)) {
+    const Neighbor* parent = site.find_neighbor(holder.parent);
+    if (parent != nullptr && parent->offer) price += std::min(parent->offer->uplink_price, kMaxRelayPrice);
+  }
+  return price;
+}
+
 void update_source(const SiteState& site, TimePoint now, TreeNode& node) {
   const Duration timeout = std::max(kCameraTimeout, 4 * site.config.frame_period);
   if (now - node.meter.get_arrival_time() < timeout) {
@@ -90,7 +104,7 @@ void update_source(const SiteState& site, TimePoint now, TreeNode& node) {
   }
   if (!node.meter.has_delay()) return;
   node.holding = {.path_delay = node.meter.get_delay(), .arrival_delay = node.meter.get_delay()};
-  const BitRate rate = BitRate::from_transfer(node.meter.get_mean_frame_size(), site.config.frame_period);
+  const BitRate rate = BitRate::from_transfer(node.meter.get_sizes().get_mean_frame_size(), site.config.frame_period);
   if (std::abs(rate.to_bps() - node.rate.to_bps()) > 0.005 * rate.to_bps()) node.rate = rate;
 }
 

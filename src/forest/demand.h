@@ -16,4 +16,7 @@ void update_demand(const SiteState& site, TimePoint now, TreeNode& node);
 // Sets the state, rate and holding of a stream of this site's own cameras.
 void update_source(const SiteState& site, TimePoint now, TreeNode& node);
 
+// At the source: the summed prices of the capacity that the edges of the stream's tree use, as far as adverts tell.
+float get_tree_price(const SiteState& site, const TreeNode& node);
+
 }  // namespace viewcast

@@ -104,7 +104,7 @@ class Forest::Implementation {
       update_demand(site, now, node);
       if (node.rate > BitRate()) {
         total_rate += node.rate;
-        total_keyframe_ratio += node.meter.get_keyframe_size_ratio();
+        total_keyframe_ratio += node.meter.get_sizes().get_keyframe_size_ratio();
         ++rate_count;
       }
       node.for_each_subscription([&](const Subscription& subscription) {
@@ -255,6 +255,13 @@ SiteId Forest::get_parent(StreamId stream) const {
   const TreeNode* node = implementation_->find_node(stream);
   return node != nullptr && node->subscription && !node->subscription->is_refused() ? node->subscription->parent
                                                                                     : SiteId::kNone;
+}
+
+float Forest::get_keyframe_cost(StreamId stream) const {
+  const TreeNode* node = implementation_->find_node(stream);
+  if (node == nullptr) return 0;
+  return get_tree_price(implementation_->site, *node) *
+         static_cast<float>(node->meter.get_sizes().get_keyframe_size_ratio() - 1);
 }
 
 bool Forest::is_neighbor_in_use(SiteId neighbor_id) const {

@@ -39,6 +39,9 @@ class Forest {
   [[nodiscard]] StreamState get_stream_state(StreamId stream) const;
   // SiteId::kNone without a parent.
   [[nodiscard]] SiteId get_parent(StreamId stream) const;
+  // At the source: the price of the capacity that one more key frame takes on the known edges of the stream's tree, in
+  // frames times 1 / rank.
+  [[nodiscard]] float get_keyframe_cost(StreamId stream) const;
   // Whether frames flow or are about to, in either direction. Such a path needs fast heartbeats and probing.
   [[nodiscard]] bool is_neighbor_in_use(SiteId neighbor) const;
   // Whether the neighbour is in the bounded set that gets this site's adverts. Such a path needs probing.

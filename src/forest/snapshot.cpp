@@ -40,7 +40,7 @@ struct SavedNode {
   StreamState state = StreamState::kJoining;
   BitRate rate;
   Holding holding;
-  FrameSizes frame_sizes;
+  SizeMeter frame_sizes;
   std::optional<SavedSubscription> subscription;
   std::vector<SavedChild> children;
 
@@ -102,8 +102,8 @@ ByteVector encode_snapshot(const SiteState& site) {
         {id, neighbor.path.one_way_delay, neighbor.path.capacity, static_cast<float>(neighbor.path.wire_overhead)});
   }
   for (const auto& [stream, node] : site.nodes) {
-    SavedNode& saved = snapshot.nodes.emplace_back(
-        SavedNode{stream, node.state, node.rate, node.holding, node.meter.get_frame_sizes()});
+    SavedNode& saved =
+        snapshot.nodes.emplace_back(SavedNode{stream, node.state, node.rate, node.holding, node.meter.get_sizes()});
     if (node.subscription)
       saved.subscription = {node.subscription->parent, node.subscription->request, node.subscription->answer};
     for (const ChildRequest& child : node.child_requests) {

@@ -162,7 +162,7 @@ void refresh_subscriptions(const SiteState& site, TreeNode& node) {
     request.value = std::min(node.value, subscription.max_bid);
     request.bid = request.value;
     if (subscription.is_granted() && !node.is_speculative()) {
-      const float coding_factor = node.meter.has_inter_frames() ? kInterFrameBidFactor : 1;
+      const float coding_factor = node.meter.get_sizes().has_inter_frames() ? kInterFrameBidFactor : 1;
       request.bid = std::min(request.value * node.get_flap_factor(kFlapBidFactor) * coding_factor, node.fallback_price);
     }
     request.target_delay = node.target_delay;

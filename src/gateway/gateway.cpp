@@ -58,6 +58,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     parts_.viewers.update_demand(now);
     const TimePoint forest_time = context_.is_serving() ? context_.forest->advance(now) : kNever;
     parts_.viewers.update_viewers(now);
+    parts_.keyframes.advance(now);
     parts_.failover.replicate_state(now);
     parts_.monitor.advance(now);
     parts_.grid.advance(now);
@@ -207,7 +208,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
         return parts_.status_exchange.receive_message(now, peer, topic, message);
       case Topic::kKeyframeRequest:
         if (entry->second.kind == PeerKind::kViewer) return parts_.viewers.receive_message(now, peer, topic, message);
-        return parts_.keyframes.receive_request(now, message);
+        return parts_.keyframes.receive_request(now, peer, message);
       case Topic::kGridPhase:
         return parts_.grid.receive_phase(now, peer, message);
       case Topic::kRevocationList:
@@ -243,9 +244,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     }
     if (!context_.is_serving()) return;
     context_.forest->record_frame(now, context_.peers.at(peer).site, info);
-    if (!is_decodable && parts_.viewers.is_stream_watched(info.stream)) {
-      parts_.keyframes.request_for_viewer(now, {.stream = info.stream, .newest_frame_number = info.frame_number});
-    }
+    if (!is_decodable) parts_.viewers.request_keyframe(now, info);
   }
 
   void send_state(TimePoint now, SiteId neighbor, Topic topic, ByteSpan value, bool is_urgent) override {

@@ -1,14 +1,30 @@
 #include "gateway/keyframe_router.h"
 
+#include <algorithm>
+#include <ranges>
+
+#include "gateway/site_demand.h"
+
 namespace viewcast {
 namespace {
 
-constexpr size_t kMaxPendingRequestCount = 1024;
+constexpr size_t kMaxPendingStreamCount = 1024;
+constexpr float kMaxWeight = 1e6;  // Keeps sums finite.
+// A viewer repeats its request every 100 ms.
+constexpr Duration kViewerRequestLifetime = 150ms;
+// The share of the deadline for which a parent's cache can still get a key frame to a new child in time.
+constexpr double kCachedKeyframeDeadlineShare = 0.6;
+// For how much longer a site is expected to wait, if the camera is not asked now.
+constexpr Duration kExpectedWaitTime = 400ms;
+// Key frames are requested in bursts, when capacity is dearer than its price shows.
+constexpr double kBurstCostFactor = 4;
+// However low the weight. The camera may make no key frames of its own.
+constexpr Duration kMaxWaitTime = 600ms;
 
 }  // namespace
 
-void KeyframeRouter::request_for_viewer(TimePoint now, KeyframeRequest request) {
-  if (!context_.forest || context_.forest->get_stream_state(request.stream) == StreamState::kNoBandwidth) return;
+void KeyframeRouter::request_for_viewer(TimePoint now, PeerId viewer, KeyframeRequest request) {
+  if (!context_.forest) return;
   const StreamHistory* history = monitor_.find_history(request.stream);
   if (!request.newest_frame_number && history != nullptr &&
       now < history->newest.capture_time + context_.config.deadline) {
@@ -16,38 +32,96 @@ void KeyframeRouter::request_for_viewer(TimePoint now, KeyframeRequest request) 
     if (now < history->newest_keyframe.capture_time + context_.config.deadline) return;
     request.newest_frame_number = history->newest.frame_number;
   }
-  route_request(now, request);
+  request.weight = std::min(request.weight, get_rank_weight(0));
+  add_waiter(now, viewer, request, kViewerRequestLifetime);
 }
 
-void KeyframeRouter::receive_request(TimePoint now, ByteSpan bytes) {
-  if (const auto request = context_.parse_message<KeyframeRequest>(bytes)) route_request(now, *request);
+void KeyframeRouter::receive_request(TimePoint now, PeerId peer, ByteSpan bytes) {
+  const auto request = context_.parse_message<KeyframeRequest>(bytes);
+  if (!request || !context_.forest) return;
+  add_waiter(now, peer, *request, get_repeat_interval(peer) + context_.frame_period);
 }
 
-void KeyframeRouter::route_request(TimePoint now, const KeyframeRequest& request) {
-  if (!context_.forest) return;
+void KeyframeRouter::add_waiter(TimePoint now, PeerId peer, const KeyframeRequest& request, Duration lifetime) {
+  const StreamId stream = request.stream;
+  if (is_keyframe_in_flight(now, request)) return;
+  if (pending_streams_.size() >= kMaxPendingStreamCount && !pending_streams_.contains(stream)) return;
+  Waiter& waiter = pending_streams_[stream].waiters.try_emplace(peer, Waiter{.start_time = now}).first->second;
+  waiter.request = request;
+  waiter.request.weight = std::clamp(request.weight, 0.F, kMaxWeight);
+  waiter.expiry_time = now + lifetime;
+}
+
+// A site that does not get the stream yet may find a recent key frame in its parent's cache. If not, it asks again.
+bool KeyframeRouter::is_keyframe_in_flight(TimePoint now, const KeyframeRequest& request) const {
   const StreamHistory* history = monitor_.find_history(request.stream);
-  if (history != nullptr && now < history->newest_keyframe.capture_time + (2 * context_.config.deadline) &&
-      is_request_satisfied(request.newest_frame_number, history->newest_keyframe.frame_number)) {
-    return;
+  if (history == nullptr) return false;
+  const Duration age = now - history->newest_keyframe.capture_time;
+  if (request.newest_frame_number) {
+    return age < 2 * context_.config.deadline &&
+           is_request_satisfied(request.newest_frame_number, history->newest_keyframe.frame_number);
   }
-  std::erase_if(answer_deadlines_, [now](const auto& entry) { return entry.second <= now; });
-  if (answer_deadlines_.contains(request.stream) || answer_deadlines_.size() >= kMaxPendingRequestCount) return;
-
-  Duration round_trip_time{};
-  if (request.stream.site == context_.site) {
-    cameras_.send_keyframe_request(now, request);
-  } else {
-    PeerId peer = neighbors_.get_link_peer(request.stream.site);
-    if (peer == PeerId::kNone) peer = neighbors_.get_link_peer(context_.forest->get_parent(request.stream));
-    if (peer == PeerId::kNone) return;
-    context_.transport.send_event(now, peer, Topic::kKeyframeRequest, encode_message(request));
-    round_trip_time = 2 * context_.transport.get_path_status(peer).one_way_delay;
-  }
-  answer_deadlines_[request.stream] = now + round_trip_time + (2 * context_.frame_period);
+  return age < kCachedKeyframeDeadlineShare * context_.config.deadline && request.stream.site == context_.site &&
+         context_.forest->get_keyframe_cost(request.stream) > 0;
 }
 
 void KeyframeRouter::record_frame(const FrameInfo& info) {
-  if (info.is_keyframe) answer_deadlines_.erase(info.stream);
+  if (info.is_keyframe) pending_streams_.erase(info.stream);
+}
+
+void KeyframeRouter::advance(TimePoint now) {
+  if (!context_.forest) pending_streams_.clear();
+  for (auto& [stream, pending] : pending_streams_) {
+    std::erase_if(pending.waiters, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+    if (pending.waiters.empty() || now < pending.repeat_time) continue;
+    if (stream.site == context_.site) {
+      request_from_camera(now, stream, pending);
+    } else {
+      request_from_upstream(now, stream, pending);
+    }
+  }
+  std::erase_if(pending_streams_,
+                [now](const auto& entry) { return entry.second.waiters.empty() && now >= entry.second.repeat_time; });
+}
+
+bool KeyframeRouter::is_keyframe_due(TimePoint now, StreamId stream, const PendingStream& pending) const {
+  double lost_weight = 0;  // Summed over frames.
+  for (const Waiter& waiter : std::views::values(pending.waiters)) {
+    const float weight = waiter.request.weight;
+    const Duration wait_time = now - waiter.start_time;
+    if (weight >= get_rank_weight(0) || wait_time >= kMaxWaitTime) return true;
+    lost_weight += weight * to_seconds(wait_time + kExpectedWaitTime) / to_seconds(context_.frame_period);
+  }
+  return lost_weight >= kBurstCostFactor * context_.forest->get_keyframe_cost(stream);
+}
+
+void KeyframeRouter::request_from_camera(TimePoint now, StreamId stream, PendingStream& pending) {
+  if (!is_keyframe_due(now, stream, pending)) return;
+  KeyframeRequest request{.stream = stream};
+  if (const StreamHistory* history = monitor_.find_history(stream)) {
+    request.newest_frame_number = history->newest.frame_number;
+  }
+  cameras_.send_keyframe_request(now, request);
+  pending.repeat_time = now + (2 * context_.frame_period);
+}
+
+void KeyframeRouter::request_from_upstream(TimePoint now, StreamId stream, PendingStream& pending) {
+  const SiteId parent = context_.forest->get_parent(stream);
+  if (parent == SiteId::kNone) return;
+  PeerId peer = neighbors_.get_link_peer(stream.site);
+  if (peer == PeerId::kNone) peer = neighbors_.get_link_peer(parent);
+  if (peer == PeerId::kNone) return;
+  KeyframeRequest merged{.stream = stream};
+  for (const Waiter& waiter : std::views::values(pending.waiters)) {
+    if (!merged.newest_frame_number) merged.newest_frame_number = waiter.request.newest_frame_number;
+    merged.weight += waiter.request.weight;
+  }
+  context_.transport.send_event(now, peer, Topic::kKeyframeRequest, encode_message(merged));
+  pending.repeat_time = now + get_repeat_interval(peer);
+}
+
+Duration KeyframeRouter::get_repeat_interval(PeerId peer) const {
+  return 2 * (context_.transport.get_path_status(peer).one_way_delay + context_.frame_period);
 }
 
 }  // namespace viewcast

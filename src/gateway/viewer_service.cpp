@@ -39,7 +39,7 @@ void ViewerService::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
     viewer.report = context_.parse_message<ViewerReport>(bytes).value_or(viewer.report);
   } else if (const auto request = context_.parse_message<KeyframeRequest>(bytes)) {
     // The request may overtake the view that ranks its stream.
-    keyframes_.request_for_viewer(now, *request);
+    keyframes_.request_for_viewer(now, peer, *request);
   }
 }
 
@@ -180,12 +180,16 @@ void ViewerService::send_status(TimePoint now, PeerId peer, Viewer& viewer) {
   viewer.statuses = std::move(status.streams);
 }
 
-bool ViewerService::is_stream_watched(StreamId stream) const {
-  const auto entry = subscriptions_.find(stream);
-  return entry != subscriptions_.end() &&
-         std::ranges::any_of(std::views::values(entry->second), [](const Subscription& subscription) {
-           return subscription.is_ranked && subscription.is_admitted;
-         });
+void ViewerService::request_keyframe(TimePoint now, const FrameInfo& undecodable) {
+  const auto entry = subscriptions_.find(undecodable.stream);
+  if (entry == subscriptions_.end()) return;
+  for (const auto& [peer, subscription] : entry->second) {
+    if (!subscription.is_ranked || !subscription.is_admitted) continue;
+    keyframes_.request_for_viewer(now, peer,
+                                  {.stream = undecodable.stream,
+                                   .newest_frame_number = undecodable.frame_number,
+                                   .weight = subscription.priority});
+  }
 }
 
 std::vector<ViewerStatus> ViewerService::get_statuses() const {

@@ -33,8 +33,8 @@ class ViewerService {
   void update_viewers(TimePoint now);
 
   void forward_frame(TimePoint now, const FramePointer& frame);
-  // Whether a viewer ranks the stream and gets its frames.
-  [[nodiscard]] bool is_stream_watched(StreamId stream) const;
+  // On behalf of each viewer that ranks the stream and gets its frames.
+  void request_keyframe(TimePoint now, const FrameInfo& undecodable);
   [[nodiscard]] std::vector<ViewerStatus> get_statuses() const;
 
  private:

@@ -186,7 +186,8 @@ void ViewerCore::Implementation::request_keyframes(PeerId gateway) {
     if (!track->needs_keyframe(now_) || !keyframe_request_times_.try_emplace(track->get_stream(), now_).second)
       continue;
     const KeyframeRequest request{.stream = track->get_stream(),
-                                  .newest_frame_number = track->get_newest_frame_number(now_)};
+                                  .newest_frame_number = track->get_newest_frame_number(now_),
+                                  .weight = static_cast<float>(track->get_weight())};
     channel_.send_event(now_, gateway, Topic::kKeyframeRequest, encode_message(request));
   }
 }

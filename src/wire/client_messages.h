@@ -113,8 +113,9 @@ struct KeyframeRequest {
   // The newest frame that the requester has seen, if the stream reaches it. A later key frame is already on its way
   // there, so it satisfies the request.
   std::optional<uint32_t> newest_frame_number;
+  float weight = 0;  // The sum of 1 / rank over the viewers that wait.
 
-  static auto tie_fields(auto& self) { return std::tie(self.stream, self.newest_frame_number); }
+  static auto tie_fields(auto& self) { return std::tie(self.stream, self.newest_frame_number, self.weight); }
 };
 
 // Whether the key frame `keyframe_number` satisfies a KeyframeRequest with newest_frame_number.
