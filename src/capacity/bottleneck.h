@@ -22,15 +22,7 @@ class Bottleneck {
   [[nodiscard]] BitRate get_limit() const { return limit_; }
   void set_capacity(BitRate capacity) {
     capacity_ = std::clamp(capacity, kMinCapacity, limit_);
-    queue_.set_rate(get_usable_capacity());
-  }
-  // For traffic that passes the bottleneck without passing this process.
-  void set_reserved_rate(BitRate rate) {
-    reserved_rate_ = rate;
-    set_capacity(capacity_);
-  }
-  [[nodiscard]] BitRate get_usable_capacity() const {
-    return std::max(capacity_ - reserved_rate_, capacity_ * kMinUsableShare);
+    queue_.set_rate(capacity_);
   }
 
   // As set_capacity, for a measured value. It remembers increases that had to be taken back.
@@ -71,7 +63,6 @@ class Bottleneck {
   [[nodiscard]] const VirtualQueue& get_queue() const { return queue_; }
 
  private:
-  static constexpr double kMinUsableShare = 0.95;
   static constexpr double kMaxIncreaseRatio = 4;
   static constexpr double kBackoffIncreaseRatio = 1.1;
   static constexpr double kFailedIncreaseRatio = 0.9;
@@ -88,7 +79,6 @@ class Bottleneck {
   BitRate limit_;
   BitRate capacity_;
   BitRate capacity_before_increase_;
-  BitRate reserved_rate_;
   Duration backlog_limit_ = kPacedBacklog;
   VirtualQueue queue_;
 };

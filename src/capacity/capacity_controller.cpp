@@ -26,9 +26,6 @@ constexpr Duration kReceiveBufferTime = 1700us;
 // However many senders share a receiver, each may send a frame in a quarter of its period.
 constexpr double kMinBurstToMeanRatio = 4;
 constexpr Duration kActivityTime = 500ms;
-// The standby keeps the same sessions open through the same uplink. Unreserved, its heartbeats would make the queue of
-// a saturated uplink grow by a few milliseconds each second.
-constexpr BitRate kStandbyRatePerPath = BitRate::from_bps(700);
 constexpr double kMinConfirmedSeedRatio = 0.6;
 constexpr Duration kDownlinkDetectionTime = 600ms;
 
@@ -57,10 +54,6 @@ class CapacityController::Implementation {
 
   [[nodiscard]] Path& get_path(PathId id) const { return *paths_[static_cast<size_t>(id)]; }
   std::vector<Path*>& get_paths(PathKind kind) { return kind == PathKind::kRemote ? uplink_.paths : local_paths_; }
-
-  void reserve_standby_rate() {
-    uplink_.bottleneck.set_reserved_rate(kStandbyRatePerPath * static_cast<double>(uplink_.paths.size()));
-  }
 
   [[nodiscard]] BitRate get_burst_limit(TimePoint now) {
     if (now - sender_count_time_ > kActivityTime / 5) {
@@ -111,7 +104,6 @@ PathId CapacityController::add_path(TimePoint now, PeerId peer, PathKind kind) {
   path.link.set_capacity(kind == PathKind::kRemote ? get_prior_capacity(self.uplink_) : kLocalPriorCapacity);
   path.burst_queue.set_rate(kInitialBurstLimit);
   self.get_paths(kind).push_back(&path);
-  self.reserve_standby_rate();
   const PathId id{static_cast<uint32_t>(slot - self.paths_.begin())};
   self.scheduler_.add_path(now, id, kind);
   return id;
@@ -123,7 +115,6 @@ void CapacityController::remove_path(PathId path_id) {
   self.prober_.remove_path(path);
   self.scheduler_.remove_path(path_id);
   std::erase(self.get_paths(path.kind), &path);
-  self.reserve_standby_rate();
   self.paths_[static_cast<size_t>(path_id)].reset();
 }
 
@@ -175,15 +166,15 @@ void CapacityController::record_received_packet(TimePoint now, PathId path_id, u
 
 void CapacityController::record_handshake_total(TimePoint now, uint64_t byte_count) {
   Implementation& self = *implementation_;
-  // The standby opens the same sessions at the same time.
-  charge_uplink(now, 2 * (byte_count - std::exchange(self.handshake_byte_count_, byte_count)));
+  charge_uplink(now, byte_count - std::exchange(self.handshake_byte_count_, byte_count), 0);
 }
 
-void CapacityController::charge_uplink(TimePoint now, uint64_t byte_count) {
+void CapacityController::charge_uplink(TimePoint now, uint64_t byte_count, uint64_t control_byte_count) {
   Uplink& uplink = implementation_->uplink_;
   if (byte_count == 0 || uplink.paths.empty()) return;
   uplink.bottleneck.get_queue().add_bytes(now, byte_count);
   append_uplink_train(uplink.log, {.send_time = now, .byte_count = byte_count});
+  implementation_->sent_control_.record_packet(now, control_byte_count, uplink.bottleneck.get_capacity());
 }
 
 size_t CapacityController::write_feedback(TimePoint now, PathId path_id, MutableByteSpan output) {
@@ -283,7 +274,7 @@ BitRate CapacityController::get_pacing_rate(PathId path_id) const {
 }
 
 BitRate CapacityController::get_uplink_pacing_rate() const {
-  return implementation_->uplink_.bottleneck.get_usable_capacity();
+  return implementation_->uplink_.bottleneck.get_capacity();
 }
 
 std::optional<ProbeRequest> CapacityController::poll_probe(TimePoint now) {

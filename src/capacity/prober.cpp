@@ -24,6 +24,8 @@ constexpr double kBusyUtilization = 0.75;
 constexpr double kRecoveringShare = 0.6;
 constexpr int kMaxInconclusiveProbes = 4;
 constexpr BitRate kAmpleLocalCapacity = BitRate::from_mbps(500);
+// Padding finds no use for capacity beyond this multiple of the configured uplink. Frames that fill it do.
+constexpr double kAmpleUplinkRatio = 2;
 // After a probe, the uplink stays free of padding for this share of the time that the probe took on it, so that
 // handshakes and other unpaced traffic find room.
 constexpr double kPauseShare = 0.5;
@@ -37,6 +39,10 @@ BitRate get_path_capacity(const Uplink& uplink, const Path& path) {
                   path.kind == PathKind::kRemote ? uplink.bottleneck.get_capacity() : kMaxCapacity);
 }
 
+bool is_ample(const Uplink& uplink, BitRate capacity) {
+  return capacity > uplink.configured_capacity * kAmpleUplinkRatio;
+}
+
 bool is_probe_possible(const Path& path) {
   return path.is_probing_enabled && path.is_ready && !path.is_peer_downlink_full;
 }
@@ -47,12 +53,13 @@ TimePoint get_result_time(const Path& path) {
 }
 
 // While frames fill the uplink, only links that may limit them are worth padding.
-TimePoint get_link_probe_time(TimePoint now, const Path& path, bool is_uplink_busy) {
+TimePoint get_link_probe_time(TimePoint now, const Uplink& uplink, const Path& path, bool is_uplink_busy) {
   const bool is_local = path.kind == PathKind::kLocal;
   if (!is_probe_possible(path) || (is_local && !path.is_measured)) return kNever;
   const BitRate capacity = path.link.get_capacity();
   const auto recent_byte_count = static_cast<double>(path.log.count_bytes_since(now - kUtilizationWindow));
   const bool is_limiting = recent_byte_count > kLimitingUtilization * capacity.get_byte_count(kUtilizationWindow);
+  if (!is_local && !is_limiting && is_ample(uplink, capacity)) return kNever;
   const bool is_recovering =
       capacity < path.peak_capacity * kRecoveringShare && now - path.decrease_time < kRecoveryTime;
   const bool is_eligible = is_limiting || is_recovering || is_local || !is_uplink_busy;
@@ -128,13 +135,13 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
     earliest_time = time;
     path_ = path;
   };
-  for (Path* path : local_paths) consider_path(path, get_link_probe_time(now, *path, is_uplink_busy_));
+  for (Path* path : local_paths) consider_path(path, get_link_probe_time(now, uplink, *path, is_uplink_busy_));
   const bool has_budget = budget_ > 0us && !uplink.drainer.has_drained_recently(now);
   for (Path* path : uplink.paths)
-    consider_path(path, has_budget ? get_link_probe_time(now, *path, is_uplink_busy_) : kNever);
+    consider_path(path, has_budget ? get_link_probe_time(now, uplink, *path, is_uplink_busy_) : kNever);
 
   const bool is_uplink_due =
-      uplink.is_probe_requested ||
+      (uplink.is_probe_requested && (is_uplink_busy_ || !is_ample(uplink, uplink.bottleneck.get_capacity()))) ||
       (is_uplink_reduced(uplink) && now - std::max(uplink_probe_time_, uplink.confirmed_time) > kRecoveryProbeInterval);
   if (Path* widest = is_uplink_due ? select_uplink_probe_path(uplink) : nullptr;
       widest != nullptr && now >= get_result_time(*widest) && now >= uplink.evidence_time) {

@@ -20,6 +20,11 @@ constexpr Duration kDrainMargin = 400ms;
 constexpr Duration kMaxDrainTime = 950ms;
 // The most uplink time that one report takes from this gateway.
 constexpr Duration kMaxUsageDuration = 50ms;
+// A standby's heartbeats are reported once they amount to a full packet.
+constexpr uint64_t kMinReportedByteCount = 1500;
+// A standby that starts in a large space opens hundreds of sessions, while frames fill the uplink.
+constexpr double kStandbyHandshakeShare = 0.15;
+constexpr BitRate kMinStandbyHandshakeRate = BitRate::from_mbps(1);
 
 }  // namespace
 
@@ -28,7 +33,9 @@ Failover::Failover(GatewayContext& context, NeighborTable& neighbors)
       neighbors_(neighbors),
       election_(context.config.gateway_index, context.config.site_gateways.size()),
       isolation_monitor_(context),
-      path_timer_(kPathReplicaInterval) {}
+      path_timer_(kPathReplicaInterval) {
+  update_handshake_limit();
+}
 
 void Failover::add_sibling(TimePoint now, PeerId peer) {
   siblings_.insert(peer);
@@ -63,7 +70,9 @@ void Failover::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan
     const auto usage = context_.parse_message<UplinkUsage>(bytes);
     const auto max_byte_count =
         static_cast<uint64_t>(context_.transport.get_uplink_capacity().get_byte_count(kMaxUsageDuration));
-    if (usage) context_.transport.charge_uplink(now, std::min<uint64_t>(usage->byte_count, max_byte_count));
+    if (!usage) return;
+    context_.transport.charge_uplink(now, std::min(usage->byte_count, max_byte_count),
+                                     std::min(usage->control_byte_count, max_byte_count));
   } else if (auto replica = context_.parse_message<PathReplica>(bytes)) {
     path_replica_ = std::move(*replica);
   }
@@ -89,10 +98,18 @@ GatewayRole Failover::advance_election(TimePoint now) {
   poll_time_ = election_.advance(now);
   if (election_.get_state() != announced_state_) {
     announced_state_ = election_.get_state();
+    update_handshake_limit();
     for (const PeerId peer : siblings_) announce_state(now, peer);
   }
   if (stop_request_time_ && drain_end_time_ == kNever) advance_stop(now);
   return announced_state_.role;
+}
+
+void Failover::update_handshake_limit() {
+  const HandshakeLimit limit{
+      .rate = std::max(context_.config.uplink_capacity * kStandbyHandshakeShare, kMinStandbyHandshakeRate),
+      .exempt_addresses = context_.config.site_gateways};
+  context_.transport.set_handshake_limit(announced_state_.role.is_active ? std::nullopt : std::optional(limit));
 }
 
 void Failover::announce_state(TimePoint now, PeerId peer) {
@@ -150,12 +167,22 @@ void Failover::send_forest_replica(TimePoint now, bool is_final) {
 }
 
 void Failover::report_uplink_usage(TimePoint now) {
-  if (!context_.is_draining) return;
+  if (context_.is_serving()) {
+    reported_usage_.reset();
+    return;
+  }
   const TransportStatistics statistics = context_.transport.get_statistics();
-  const uint64_t total = std::reduce(statistics.uplink_bytes.begin(), statistics.uplink_bytes.end());
-  const uint64_t byte_count = total - std::exchange(reported_uplink_bytes_, total).value_or(total);
-  if (byte_count == 0) return;
-  const ByteVector usage = encode_message(UplinkUsage{.byte_count = static_cast<uint32_t>(byte_count)});
+  const uint64_t handshake_byte_count = context_.transport.get_session_table().get_counters().handshake_byte_count;
+  const UplinkUsage total{
+      .byte_count = std::reduce(statistics.uplink_bytes.begin(), statistics.uplink_bytes.end(), handshake_byte_count),
+      .control_byte_count = statistics.uplink_bytes[static_cast<size_t>(TrafficKind::kControl)]};
+  const UplinkUsage previous = reported_usage_.value_or(total);
+  reported_usage_ = previous;
+  if (total.byte_count < previous.byte_count + kMinReportedByteCount) return;
+  reported_usage_ = total;
+  const ByteVector usage =
+      encode_message(UplinkUsage{.byte_count = total.byte_count - previous.byte_count,
+                                 .control_byte_count = total.control_byte_count - previous.control_byte_count});
   for (const PeerId peer : siblings_) context_.transport.send_event(now, peer, Topic::kUplinkUsage, usage);
 }
 

@@ -30,7 +30,7 @@ class Failover {
   GatewayRole advance_election(TimePoint now);
   // Call it after the Forest has advanced.
   void replicate_state(TimePoint now);
-  // During a handover both gateways send frames. The successor paces for the sum, so the older frames leave first.
+  // A standby and a draining gateway use the uplink too. The active gateway paces for the sum.
   void report_uplink_usage(TimePoint now);
   // Gives the new Forest and the Transport what the predecessor replicated.
   void restore_state(TimePoint now);
@@ -49,6 +49,7 @@ class Failover {
  private:
   void announce_state(TimePoint now, PeerId peer);
   void send_forest_replica(TimePoint now, bool is_final);
+  void update_handshake_limit();
   void advance_stop(TimePoint now);
   [[nodiscard]] bool is_caught_up(TimePoint now) const;
 
@@ -70,7 +71,7 @@ class Failover {
 
   std::optional<TimePoint> stop_request_time_;
   TimePoint drain_end_time_ = kNever;
-  std::optional<uint64_t> reported_uplink_bytes_;
+  std::optional<UplinkUsage> reported_usage_;  // Totals; none while this gateway serves.
   bool is_site_leaving_ = false;
 };
 

@@ -15,13 +15,13 @@
 #include "link/frame.h"
 #include "link/transport_options.h"
 #include "link/transport_statistics.h"
+#include "session/session_table.h"
 #include "wire/path_seed.h"
 #include "wire/topic.h"
 
 namespace viewcast {
 
 class SecurityProvider;
-class SessionTable;
 
 inline constexpr size_t kMaxStateSize = 1 << 20;
 inline constexpr size_t kMaxEventSize = 1000;
@@ -107,7 +107,9 @@ class Transport final : public Endpoint {
   [[nodiscard]] BitRate get_uplink_capacity() const;
   [[nodiscard]] BitRate get_downlink_capacity() const;
   // Bytes that another gateway of the site has just sent through the uplink. The pacer leaves room for them.
-  void charge_uplink(TimePoint now, uint64_t byte_count);
+  // control_byte_count of them are control traffic, which lasts and therefore lowers get_uplink_capacity.
+  void charge_uplink(TimePoint now, uint64_t byte_count, uint64_t control_byte_count);
+  void set_handshake_limit(std::optional<HandshakeLimit> limit);
   void seed_path(TimePoint now, PeerId peer, const PathSeed& seed);
   void seed_site_capacity(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity);
   [[nodiscard]] TransportStatistics get_statistics() const;

@@ -24,6 +24,7 @@ bool Acceptor::admit_handshake(TimePoint now) {
 }
 
 void Acceptor::handle_hello(TimePoint now, const SocketAddress& source, const Signal& hello) {
+  if (!context_.handshake_limiter.is_start_allowed(now, source)) return;
   auto entry = pending_handshakes_.find(hello.handshake_id);
   if (entry == pending_handshakes_.end()) {
     if (!admit_handshake(now)) return;
@@ -49,7 +50,7 @@ void Acceptor::handle_hello(TimePoint now, const SocketAddress& source, const Si
     entry = pending_handshakes_.emplace(hello.handshake_id, std::move(pending)).first;
   }
   timers_.set_timer(hello.handshake_id, now + kPendingTimeout);
-  context_.send_handshake(source, entry->second.response);
+  context_.send_handshake(now, source, entry->second.response);
 }
 
 std::unique_ptr<Session> Acceptor::handle_finish(TimePoint now, const SocketAddress& source, const Signal& finish) {

@@ -83,7 +83,9 @@ void Dialer::start_attempt(TimePoint now, Dial& dial) {
 }
 
 void Dialer::transmit_flight(TimePoint now, Dial& dial) {
-  context_.send_handshake(dial.address, dial.attempt->datagram);
+  if (dial.attempt->session || context_.handshake_limiter.is_start_allowed(now, dial.address)) {
+    context_.send_handshake(now, dial.address, dial.attempt->datagram);
+  }
   // The jitter spreads the retransmissions of dials that started together.
   const double interval_s = to_seconds(get_retransmission_interval(now - dial.attempt->flight_start_time));
   timers_.set_timer(dial.address, now + from_seconds(interval_s * context_.random.draw_uniform(0.8, 1.0)));

@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "base/random.h"
+#include "session/handshake_limiter.h"
 #include "session/replay_window.h"
 #include "session/session_packets.h"
 
@@ -78,12 +79,15 @@ struct SessionContext {
   InstanceId instance_id;
   SessionCounters counters;
   SessionRegistry registry;
+  HandshakeLimiter handshake_limiter;
 
   [[nodiscard]] ConnectionParameters make_parameters(const ConnectionIdLease& lease) const {
     return {instance_id, lease.get_id(), config.first_packet_number};
   }
-  void send_handshake(const SocketAddress& destination, ByteSpan datagram) {
-    counters.handshake_byte_count += datagram.size() + destination.get_header_size();
+  void send_handshake(TimePoint now, const SocketAddress& destination, ByteSpan datagram) {
+    const size_t wire_size = datagram.size() + destination.get_header_size();
+    counters.handshake_byte_count += wire_size;
+    handshake_limiter.record_flight(now, destination, wire_size);
     send_datagram(sink, destination, datagram);
   }
   [[nodiscard]] bool has_capacity_for(const Session& session) const {

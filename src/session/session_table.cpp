@@ -234,6 +234,10 @@ void SessionTable::disconnect_peer(TimePoint now, PeerId peer) {
   implementation_->end_session(now, peer, /*should_notify_peer=*/true);
 }
 
+void SessionTable::set_handshake_limit(std::optional<HandshakeLimit> limit) {
+  implementation_->context.handshake_limiter.set_limit(std::move(limit));
+}
+
 uint64_t SessionTable::send_packet(PeerId peer, ByteSpan header, ByteSpan body) {
   Session& session = implementation_->get_session(peer);
   const uint64_t packet_number = session.next_packet_number++;

@@ -7,6 +7,7 @@
 
 #include <memory>
 #include <optional>
+#include <vector>
 
 #include "base/endpoint.h"
 #include "security/security_provider.h"
@@ -24,6 +25,12 @@ struct SessionConfig {
   Duration idle_timeout = 10s;       // After this much silence the session ends.
   size_t max_peer_count = 4096;      // At most 32,768. Viewers fill at most three quarters of it.
   uint64_t first_packet_number = 0;  // Of each session. Below 2^62.
+};
+
+// Handshakes start only while their recent bytes stay within `rate`. The others are retried.
+struct HandshakeLimit {
+  BitRate rate;
+  std::vector<SocketAddress> exempt_addresses;
 };
 
 struct SessionCounters {
@@ -73,6 +80,8 @@ class SessionTable final : public Endpoint {
   [[nodiscard]] DialStatus get_dial_status(const SocketAddress& address) const;
   // Notifies the peer, unreliably. Does nothing if `peer` is unknown.
   void disconnect_peer(TimePoint now, PeerId peer);
+
+  void set_handshake_limit(std::optional<HandshakeLimit> limit);
 
   // The functions below require a connected `peer`.
 

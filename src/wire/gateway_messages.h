@@ -117,9 +117,10 @@ struct ForestReplica {
 
 // What the sender has put on the site's uplink since its previous report.
 struct UplinkUsage {
-  uint32_t byte_count = 0;
+  uint64_t byte_count = 0;
+  uint64_t control_byte_count = 0;  // A part of byte_count.
 
-  static auto tie_fields(auto& self) { return std::tie(self.byte_count); }
+  static auto tie_fields(auto& self) { return std::tie(self.byte_count, self.control_byte_count); }
 };
 
 struct ReplicatedPath {

@@ -69,6 +69,22 @@ TEST(UplinkTest, FindsCapacityAboveTheConfiguredFigure) {
   EXPECT_NEAR(network.get_uplink_mbps(0), 600, 20);
 }
 
+TEST(UplinkTest, AnIdleSiteStopsProbingFarAboveTheConfiguredFigure) {
+  scenario::Scenario scenario = make_sites({.mbps = 20'000});
+  for (size_t site_index = 0; site_index < kSiteCount; ++site_index) {
+    scenario.events.push_back(
+        {.time_s = -1.9,
+         .action = scenario::SetSite{.site_index = site_index, .uplink_mbps = 20'000, .downlink_mbps = 20'000}});
+  }
+  TestNetwork network(scenario);
+  network.run_until(8);
+  const uint64_t byte_count = network.get_model().get_uplink(0).get_byte_count();
+  network.run_until(25);
+  // Under 1% of the configured 40 Mbps.
+  EXPECT_LT(network.get_model().get_uplink(0).get_byte_count() - byte_count,
+            BitRate::from_mbps(0.4).get_byte_count(17s));
+}
+
 TEST(UplinkTest, NeverExceedsTheOperatorsLimit) {
   TestNetwork network(make_sites(), {.uplink_limit = BitRate::from_mbps(25)});
   overload_uplink(network);

@@ -180,6 +180,25 @@ TEST(FailoverTest, FullUplinkKeepsItsLossRepairWhenEitherEndHandsOver) {
   EXPECT_EQ(count_frames_missed_in_stops(scenario, 1), 0);
 }
 
+TEST(FailoverTest, HandshakesOfARestartedStandbyDoNotOverflowAFullUplink) {
+  Scenario scenario = scenario::make_mesh_scenario(24);
+  std::erase_if(scenario.links, [](const scenario::Link& link) { return link.site_indexes[0] != 0; });
+  for (scenario::Site& site : scenario.sites) {
+    site.camera_count = 0;
+    site.gateway_count = 4;
+  }
+  scenario.queue_ms = 40;
+  scenario.sites[0].gateway_count = 2;
+  scenario.sites[0].camera_count = 4;
+  scenario.sites[0].uplink_mbps = 7;
+  scenario::add_viewer(scenario, 1, {"a/0", "a/1", "a/2", "a/3"});
+  scenario.events.push_back({3, 1, GatewayFault{0, 1}});
+  SimulatedRun run(scenario);
+  run.finish_run();
+  EXPECT_EQ(run.count_missed_frames("v0", "a/0", 3s, 7s), 0);
+  EXPECT_EQ(run.count_missed_frames("v0", "a/1", 3s, 7s), 0);
+}
+
 TEST(FailoverTest, ParentAndChildFailingTogetherRecover) {
   Scenario scenario = make_relay_scenario();
   for (size_t site_index = 0; site_index < 3; ++site_index) {

@@ -1,0 +1,36 @@
+// Enforces a HandshakeLimit, as a token bucket.
+//
+// Only a Hello and its Response wait for tokens. A Finish borrows them, so a handshake that has begun completes.
+#pragma once
+
+#include <algorithm>
+
+#include "session/session_table.h"
+
+namespace viewcast {
+
+class HandshakeLimiter {
+ public:
+  void set_limit(std::optional<HandshakeLimit> limit) { limit_ = std::move(limit); }
+
+  [[nodiscard]] bool is_start_allowed(TimePoint now, const SocketAddress& address) const {
+    return !limit_ || is_exempt(address) || refill_time_ < now + kBurstTime;
+  }
+  void record_flight(TimePoint now, const SocketAddress& address, size_t wire_size) {
+    if (!limit_ || is_exempt(address)) return;
+    refill_time_ = std::max(refill_time_, now) + limit_->rate.get_transfer_time(static_cast<double>(wire_size));
+  }
+
+ private:
+  // The shortest retransmission interval, so that dials that started together can use the whole rate.
+  static constexpr Duration kBurstTime = 100ms;
+
+  [[nodiscard]] bool is_exempt(const SocketAddress& address) const {
+    return limit_ && std::ranges::count(limit_->exempt_addresses, address) > 0;
+  }
+
+  std::optional<HandshakeLimit> limit_;
+  TimePoint refill_time_ = kDistantPast;  // When the bucket is full again.
+};
+
+}  // namespace viewcast
