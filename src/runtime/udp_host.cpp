@@ -51,8 +51,10 @@ class UdpHost::Implementation {
         lock.lock();
         idle_endpoint_ = nullptr;
       }
-      turn_limiter_.record_turn(read_process_clock());
+      const TimePoint turn_time = read_process_clock();
+      const uint64_t previous_byte_count = counters.received_byte_count;
       if (requests[0].revents != 0) receive_datagrams(endpoint);
+      turn_limiter_.record_turn(turn_time, counters.received_byte_count - previous_byte_count);
       if (requests[2].revents != 0) run_signal_handlers();
       // Read first, so that the tasks which were posted before request_stop still run.
       should_stop = is_stop_requested;
@@ -110,11 +112,13 @@ class UdpHost::Implementation {
   }
 
   // Returns whether the limit delayed the turn and there is work by now, which spares a busy loop its timer.
-  bool wait_for_turn_limit(std::span<pollfd> requests) const {
+  bool wait_for_turn_limit(std::span<pollfd> requests) {
     const Duration delay = turn_limiter_.get_next_turn_time() - read_process_clock();
     if (delay <= 0us) return false;
     std::this_thread::sleep_for(delay);
-    return poll_descriptors(requests, 0) || read_process_clock() >= next_time_;
+    const TimePoint now = read_process_clock();
+    turn_limiter_.record_wakeup_delay(now - turn_limiter_.get_next_turn_time());
+    return poll_descriptors(requests, 0) || now >= next_time_;
   }
 
   void advance_endpoint(Endpoint& endpoint) {

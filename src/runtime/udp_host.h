@@ -22,8 +22,9 @@ struct UdpHostConfig {
   size_t socket_buffer_size = size_t{8} << 20;
   // Off only to measure a receiver whose network interface does not coalesce datagrams.
   bool is_receive_offload_enabled = true;
-  // Under sustained load the loop turns once per interval, which delays datagrams, tasks and timers by up to that much;
-  // see turn_limiter.h. Gateways use kRelayTurnInterval. Clients, whose timers decide presentation, use 0.
+  // Under sustained load the loop turns once per interval, which delays datagrams, tasks and timers by up to that much,
+  // or more on an overloaded machine; see turn_limiter.h. Gateways use kRelayTurnInterval. Clients, whose timers decide
+  // presentation, use 0.
   Duration busy_turn_interval{};
 };
 

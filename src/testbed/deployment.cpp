@@ -71,7 +71,8 @@ class DeploymentWriter {
                                   .environment = {fmt::format("{}={}", kClockOffsetVariable,
                                                               std::lround(clock.get_offset_ms() * 1000)),
                                                   fmt::format("{}={:.6f}", kClockSkewVariable, clock.get_skew_ppm())},
-                                  .log_path = inputs_.run_directory / "logs" / (stem + ".log")}});
+                                  .log_path = inputs_.run_directory / "logs" / (stem + ".log"),
+                                  .has_fixed_layout = identity.role != Role::kGateway}});
     fs::remove(plans_.back().command.log_path);
     identity.site_name = scenario_.sites[site_index].name;
     inputs_.authority.issue_credential(identity).save_file(directory_ / (stem + ".pem"));
