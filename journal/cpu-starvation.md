@@ -20,9 +20,8 @@ measured while a process stalls in one direction is wrong by up to the round tri
 Moving capture times was a wrong guess: it is safe for the deadline, but it made frames of neighbouring ticks look
 simultaneous. A margin cannot do that.
 
-## What remains
+## What remained
 
-The gateway translates a camera's frames with its own estimate of the camera's clock, and the viewer learns only the
-publisher's error bound. The fix is to carry an error bound with each frame and add every hop's to it. Starved runs also
-miss the 1 s recovery after a crash, and give refusal reasons that the scenario does not explain. The festival on one idle 32-core machine, at `rate_scale` 0.03, still had 12 late frames and one
-instant out of order.
+The viewer learnt only the publisher's error bound, not that of each hop. The festival on one idle 32-core machine, at
+`rate_scale` 0.03, still had 12 late frames and one instant out of order. [clock-error-bound.md](clock-error-bound.md)
+replaced these margins.

@@ -103,11 +103,11 @@ Duration PeerClock::get_excess_error_bound(TimePoint now) const {
   const Delays recent = get_recent_delays(now);
   const double asymmetry_us = is_asymmetry_implausible() ? 0 : path_asymmetry_us_;
   const double residual_us = base_.get_asymmetry_us() - asymmetry_us;
-  const Delays limits =
-      base_uncertainty_.get_sum(2 * (std::max(0.0, recent.outbound_us - base_.outbound_us) + residual_us),
-                                2 * (std::max(0.0, recent.inbound_us - base_.inbound_us) - residual_us));
-  const double bound_us =
-      (limits.get_maximum_us() / 2) + std::abs(correction_us_) + std::min(std::abs(asymmetry_us), kMaxAsymmetryErrorUs);
+  // The offset is too low by at most the outbound excess, plus half of what the inbound base hides; and vice versa.
+  const double too_low_us = std::max(0.0, recent.outbound_us - base_.outbound_us) + (base_uncertainty_.inbound_us / 2);
+  const double too_high_us = std::max(0.0, recent.inbound_us - base_.inbound_us) + (base_uncertainty_.outbound_us / 2);
+  const double bound_us = std::max(too_low_us + residual_us, too_high_us - residual_us) + std::abs(correction_us_) +
+                          std::min(std::abs(asymmetry_us), kMaxAsymmetryErrorUs);
   return from_microseconds(std::clamp(bound_us, 0.0, std::max(0.0, recent.get_maximum_us())));
 }
 

@@ -24,7 +24,7 @@ void ArrivalMeter::record_frame(TimePoint now, const FrameInfo& info) {
     const uint32_t missing_count = std::min(info.frame_number - frame_number_ - 1, kMaxCountedGap);
     loss_ratio_ = (1 - ((1 - loss_ratio_) * std::pow(1 - kLossGain, missing_count))) * (1 - kLossGain);
   }
-  record_delay(now - info.capture_time);
+  record_delay(now - info.capture_time + info.clock_error);
   capture_time_ = info.capture_time;
   frame_number_ = info.frame_number;
 }

@@ -159,7 +159,9 @@ void SiteSimulator::begin_stall(size_t process_index) {
     slot.process.end_stall();
     mark_runnable(process_index);
     if (slot.identity.role != Role::kViewer || duration <= history::kStallThreshold || step_ <= 0) return;
-    slot.viewer_events.push_back({step_ * kStepDuration, history::Stall{duration}});
+    history::ViewerEvent& event = slot.viewer_events.emplace_back();
+    event.time = step_ * kStepDuration;
+    event.detail = history::Stall{duration};
   });
 }
 

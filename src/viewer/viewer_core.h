@@ -33,7 +33,7 @@ struct ViewerConfig {
   // Translated capture times of this site's streams have no error from path asymmetry. May be kNone.
   SiteId site = SiteId::kNone;
   // An instant that waits for a straggler is released this much, plus the measured delay of polls, before its deadline.
-  Duration wakeup_margin = 2ms;
+  Duration wakeup_margin = 1ms;
 };
 
 class ViewerCore {

@@ -24,5 +24,13 @@ TEST_F(StarvationTest, StallsCostQualityAndNoPromise) {
   }
 }
 
+TEST_F(StarvationTest, ACameraThatStallsForASecondIsNotOffline) {
+  add_viewer(scenario_, 1, {"a/0", "a/1"});
+  add_event(3, 1.2, scenario::CameraFault{"a/1", scenario::Signal::kStop});
+  run_scenario(6);
+  EXPECT_EQ(get_stream_status("v0", "a/1", 4.2), "unreachable");
+  EXPECT_EQ(report_.scores.refusals_by_reason.count("offline"), 0);
+}
+
 }  // namespace
 }  // namespace viewcast
