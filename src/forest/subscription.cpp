@@ -7,6 +7,8 @@ using namespace forest_parameters;
 
 constexpr Duration kAnswerTimeout = 150ms;   // Beyond the round trip.
 constexpr Duration kPendingTimeout = 800ms;  // For a parent that is itself joining.
+// A full parent withholds the frames that its child cannot decode, and the source may delay the key frame.
+constexpr Duration kKeyframeTimeout = 600ms;
 constexpr double kMaxLossRatio = 0.3;
 constexpr Duration kRefusalMemory = 400ms;
 constexpr Duration kUnpricedRefusalMemory = 3s;  // No offer will tell that the price has fallen.
@@ -113,7 +115,10 @@ bool is_flowing(const TreeNode& node) {
 }
 
 bool is_stalled(const SiteState& site, TimePoint now, const TreeNode& node, TimePoint start_time) {
-  return now - std::max(node.meter.get_arrival_time(), start_time) > kAnswerTimeout + 3 * site.config.frame_period;
+  const bool has_arrived = node.meter.get_arrival_time() != kDistantPast;
+  const bool is_inter_coded = has_arrived ? node.meter.get_sizes().has_inter_frames() : site.keyframe_size_ratio > 1;
+  const Duration timeout = kAnswerTimeout + (3 * site.config.frame_period) + (is_inter_coded ? kKeyframeTimeout : 0ms);
+  return now - std::max(node.meter.get_arrival_time(), start_time) > timeout;
 }
 
 bool has_failed(const SiteState& site, TimePoint now, const TreeNode& node, const Subscription& subscription) {

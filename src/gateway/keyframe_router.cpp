@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "gateway/site_demand.h"
+#include "link/send_order.h"
 
 namespace viewcast {
 namespace {
@@ -20,6 +21,10 @@ constexpr Duration kExpectedWaitTime = 400ms;
 constexpr double kBurstCostFactor = 4;
 // However low the weight. The camera may make no key frames of its own.
 constexpr Duration kMaxWaitTime = 600ms;
+// Requested key frames may take this share of a full uplink, and draw it this far ahead.
+constexpr double kBudgetUplinkShare = 0.15;
+constexpr Duration kMaxBudgetLead = 400ms;
+constexpr Duration kMaxCharge = 1s;  // So that an uplink estimate near 0 does not block requests for long.
 
 }  // namespace
 
@@ -71,32 +76,57 @@ void KeyframeRouter::record_frame(const FrameInfo& info) {
 
 void KeyframeRouter::advance(TimePoint now) {
   if (!context_.forest) pending_streams_.clear();
+  std::vector<std::pair<double, StreamId>> due_streams;
   for (auto& [stream, pending] : pending_streams_) {
     std::erase_if(pending.waiters, [now](const auto& entry) { return entry.second.expiry_time <= now; });
     if (pending.waiters.empty() || now < pending.repeat_time) continue;
-    if (stream.site == context_.site) {
-      request_from_camera(now, stream, pending);
-    } else {
+    if (stream.site != context_.site) {
       request_from_upstream(now, stream, pending);
+    } else if (is_keyframe_due(now, stream, pending)) {
+      due_streams.emplace_back(get_lost_weight(now, pending), stream);
     }
+  }
+  std::ranges::sort(due_streams, std::greater());
+  for (const StreamId stream : std::views::values(due_streams)) {
+    PendingStream& pending = pending_streams_.at(stream);
+    if (pending.is_charged || charge_budget(now, stream)) request_from_camera(now, stream, pending);
   }
   std::erase_if(pending_streams_,
                 [now](const auto& entry) { return entry.second.waiters.empty() && now >= entry.second.repeat_time; });
 }
 
-bool KeyframeRouter::is_keyframe_due(TimePoint now, StreamId stream, const PendingStream& pending) const {
-  double lost_weight = 0;  // Summed over frames.
+// In frames times 1 / rank: so far, and from now on if the camera is not asked.
+double KeyframeRouter::get_lost_weight(TimePoint now, const PendingStream& pending) const {
+  double weighted_time_s = 0;
   for (const Waiter& waiter : std::views::values(pending.waiters)) {
-    const float weight = waiter.request.weight;
-    const Duration wait_time = now - waiter.start_time;
-    if (weight >= get_rank_weight(0) || wait_time >= kMaxWaitTime) return true;
-    lost_weight += weight * to_seconds(wait_time + kExpectedWaitTime) / to_seconds(context_.frame_period);
+    weighted_time_s += waiter.request.weight * to_seconds(now - waiter.start_time + kExpectedWaitTime);
   }
-  return lost_weight >= kBurstCostFactor * context_.forest->get_keyframe_cost(stream);
+  return weighted_time_s / to_seconds(context_.frame_period);
+}
+
+bool KeyframeRouter::is_keyframe_due(TimePoint now, StreamId stream, const PendingStream& pending) const {
+  const auto is_urgent = [now](const Waiter& waiter) {
+    return waiter.request.weight >= get_rank_weight(0) || now - waiter.start_time >= kMaxWaitTime;
+  };
+  return std::ranges::any_of(std::views::values(pending.waiters), is_urgent) ||
+         get_lost_weight(now, pending) >= kBurstCostFactor * context_.forest->get_keyframe_cost(stream);
+}
+
+// Returns false if the budget is spent. A tree with spare capacity needs none.
+bool KeyframeRouter::charge_budget(TimePoint now, StreamId stream) {
+  const StreamHistory* history = monitor_.find_history(stream);
+  const size_t copy_count = context_.forest->get_children(stream).size();
+  if (history == nullptr || context_.forest->get_keyframe_cost(stream) == 0) return true;
+  if (budget_time_ > now + kMaxBudgetLead) return false;
+  const double extra_size = std::max(history->keyframe_size - history->mean_frame_size, 0.F);
+  const BitRate rate = context_.transport.get_uplink_capacity() * kBudgetUplinkShare;
+  const Duration charge = get_send_duration(rate, static_cast<size_t>(extra_size) * copy_count);
+  budget_time_ = std::max(budget_time_, now) + std::min(charge, kMaxCharge);
+  return true;
 }
 
 void KeyframeRouter::request_from_camera(TimePoint now, StreamId stream, PendingStream& pending) {
-  if (!is_keyframe_due(now, stream, pending)) return;
+  pending.is_charged = true;
   KeyframeRequest request{.stream = stream};
   if (const StreamHistory* history = monitor_.find_history(stream)) {
     request.newest_frame_number = history->newest.frame_number;

@@ -6,7 +6,10 @@
 //
 // A key frame takes extra capacity on every edge of the stream's tree. The source therefore asks the camera only when
 // the waiting has cost more than that capacity is worth: at once for a top rank or while capacity is spare, and
-// otherwise late enough that one key frame serves several sites. See journal/key-frames.md.
+// otherwise late enough that one key frame serves several sites.
+//
+// Key frames that overload an uplink are lost, and requested again. To stop that loop, a site's cameras share a budget
+// of its uplink, which goes to the stream with the most lost weight. See journal/key-frames.md.
 #pragma once
 
 #include <map>
@@ -41,11 +44,14 @@ class KeyframeRouter {
   struct PendingStream {
     std::map<PeerId, Waiter> waiters;
     TimePoint repeat_time = kDistantPast;  // By which the key frame for the last request should have arrived.
+    bool is_charged = false;               // To the budget.
   };
 
   void add_waiter(TimePoint now, PeerId peer, const KeyframeRequest& request, Duration lifetime);
   [[nodiscard]] bool is_keyframe_in_flight(TimePoint now, const KeyframeRequest& request) const;
+  [[nodiscard]] double get_lost_weight(TimePoint now, const PendingStream& pending) const;
   [[nodiscard]] bool is_keyframe_due(TimePoint now, StreamId stream, const PendingStream& pending) const;
+  bool charge_budget(TimePoint now, StreamId stream);
   void request_from_camera(TimePoint now, StreamId stream, PendingStream& pending);
   void request_from_upstream(TimePoint now, StreamId stream, PendingStream& pending);
   [[nodiscard]] Duration get_repeat_interval(PeerId peer) const;
@@ -55,6 +61,7 @@ class KeyframeRouter {
   const StreamMonitor& monitor_;
   CameraService& cameras_;
   std::map<StreamId, PendingStream> pending_streams_;
+  TimePoint budget_time_ = kDistantPast;  // Up to which the budget has been spent.
 };
 
 }  // namespace viewcast

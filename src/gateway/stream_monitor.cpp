@@ -42,7 +42,10 @@ void StreamMonitor::record_started_frame(const FrameInfo& info) {
   history.mean_frame_size += (size - history.mean_frame_size) * kSizeSmoothingFactor;
   const FramePosition position{.capture_time = info.capture_time, .frame_number = info.frame_number};
   if (info.capture_time > history.newest.capture_time) history.newest = position;
-  if (info.is_keyframe && info.capture_time > history.newest_keyframe.capture_time) history.newest_keyframe = position;
+  if (info.is_keyframe && info.capture_time > history.newest_keyframe.capture_time) {
+    history.newest_keyframe = position;
+    history.keyframe_size = size;
+  }
 }
 
 bool StreamMonitor::record_completed_frame(const FrameInfo& info) {

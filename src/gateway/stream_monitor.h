@@ -15,6 +15,7 @@ struct FramePosition {
 
 struct StreamHistory {
   float mean_frame_size = 0;
+  float keyframe_size = 0;  // Of newest_keyframe.
   // Of the frames that have started to arrive.
   FramePosition newest;
   FramePosition newest_keyframe;

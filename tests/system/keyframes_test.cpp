@@ -57,5 +57,14 @@ TEST_F(KeyframesTest, ATopRankGetsAKeyFrameAtOnceOnAFullUplink) {
   EXPECT_LE(find_first_delivery("v1", "a/0", 8).time_s, 8.15);
 }
 
+TEST_F(KeyframesTest, RequestsOfTopRanksStayWithinTheBudgetOfAFullUplink) {
+  auto& rankings = add_viewer(scenario_, 0, {"a/3"}).rankings;
+  for (int index = 0; index < 20; ++index) rankings.push_back({8 + (0.4 * index), {fmt::format("a/{}", index % 2)}});
+  run_scenario(16);
+  // A key frame takes about 100 ms of the uplink, of which the budget is 15%.
+  EXPECT_THAT(count_keyframes("a/0", 8) + count_keyframes("a/1", 8), testing::AllOf(testing::Ge(8), testing::Le(14)));
+  EXPECT_EQ(count_missed_frames("v0", "a/0", 8, 15.5), 0);
+}
+
 }  // namespace
 }  // namespace viewcast
