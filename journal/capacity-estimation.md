@@ -34,8 +34,36 @@ Figures below are from the tests' virtual network unless they name a scenario.
 | Cross traffic at 70%: 35-80% of frames on time | The line is still fast, so the backlog delays less, which looks like spare capacity | A second uplink model, tried after a failed increase | 94-96% |
 | 256 sites: 48 ms standing queues, 754 late frames | Handshakes and the standby were not paced, and a pacer at 100% never drains a queue | Pauses between probes and the uplink drainer: 334. Charging handshakes and ignoring young sessions' evidence: 13. Charging them twice, for the standby: 0. | 0 |
 
+## The model with cross traffic was a trap
+
+One source with an uplink of 100 to 300 Mbps and four receivers, 24 seeds of 45 s, a third of them with 4 ms of jitter and
+0.8% loss. The uplink changes every 2 to 5 s ("steps"), or unresponsive traffic takes up to 70% of it for 4 to 12 s. In
+the worst runs the estimate stayed at a third of the capacity for over 20 s. The model with cross traffic predicts a third of
+the queueing at a third of the share, so the absence of a queue never reached the evidence threshold. That model is also the
+nearer one to any uplink that has become faster, and a real fall within 1.5 s of a rise counted as a failed increase.
+
+| `view_quality`, in points | steps | cross traffic |
+| --- | --- | --- |
+| bound: whole streams, no reaction time | 57.9 | 49.7 |
+| before | 54.7 | 46.0 |
+| evidence scaled by the share | 55.1 | 48.3 |
+| that, and a fall to under 0.75 of the earlier capacity is no failed increase | 55.4 | 48.3 |
+| the first, and inconclusive evidence raises the share by 10% | 55.4 | 48.5 |
+| the first two, and the receiver reports 12 lost packets within 10 ms | 55.6 | |
+| not kept: forgetting the failure when the slow line fits clearly better | 54.9 | 46.5 |
+| not kept: forgetting it after 6 s instead of 30 s | | 46.1 |
+
+The four kept changes raise `throughput_traces` from 81.6 to 82.0 and leave `bad_links` at 85.9 against 85.8 (six seeds each).
+
+## Probing without a limit
+
+An idle gateway with a 400 Mbps uplink on a 30 Gbps network sent 563 Mbps of padding: each increase asked for another probe,
+and the budget is a share of the estimate. Padding now stops at twice the configured uplink, unless frames fill the path.
+
 ## Tried without gain
 
+- On the steps above: an overflow recognized after 40 ms instead of 70 (-0.1, as its rate is less exact); fits every 50 ms
+  (0.0); changes from 2.5% in the short window (+0.1).
 - A paced backlog of 6 ms instead of 10 ms: mean `view_quality` 0.838 against 0.837 over 12 runs of six scenarios, within
   the noise. 10 ms stays, for its tolerance of late wake-ups.
 - Probing less on a busy uplink did not move `view_quality` beyond the noise (0.724 to 0.700 and 0.648 to 0.657 on two

@@ -40,9 +40,37 @@ a full 200 Mbps uplink, where a 22 s run without faults missed 3:
 | simulator, seed 2 | 15 | 9 |
 | real processes | 121 | 6 |
 
-On a source with more demand than uplink, 8 stops still missed 115 frames against 31 without faults. We did not find the
-cause. We considered holding the successor's frames until the backlog has drained; that does not help a relay, which
+We considered holding the successor's frames until the backlog has drained; that does not help a relay, which
 receives on both gateways for a round trip.
+
+*A graceful stop still evicted streams.* The audit saw ranks 4 and 5 refused for up to 7.4 s, and six frames of ranks 1 and 2
+lost. We suspected the wire overhead, the joint pacing and resent frames. The simulator's timeline showed the eviction 20 ms
+after the takeover, before any of them could act: the successor's size meter was empty, so it took each stream's rate from
+its first frame, which is 10% off, and several times off with inter-frame coding. Relays admit by the source's figure, so
+they evicted too. The table counts frames missed in 96 stops on the audit's four sites (12 seeds, half with 0.02% loss), of
+streams that had missed none in the 1.5 s before:
+
+| | ranks 1 and 2 | ranks 3 to 6 | stops without a miss |
+| --- | --- | --- | --- |
+| before | 11 | 494 | 74 |
+| frame sizes replicated | 5 | 6 | 89 |
+| also the wire overhead, the loss bursts and the packets since the last loss | 5 | 3 | 92 |
+
+What remains is the background of random loss and moves: on 12 other lossy seeds 11 of 96 stops had a miss, and 14 of the same
+96 windows without any stop. Without random loss, 128 of 128 stops missed nothing. The second step matters where the uplink
+has under 2% to spare, because a new path assumes one loss in 5,000 packets and adds parity: its regression test misses 147
+frames without it. We did not replicate the MTU, whose first round trip at 1,280 bytes costs 0.6%, nor refused requests and
+flap counts; 1 of 192 stops visibly rearranged trees.
+
+*Joint pacing starved the predecessor.* Each gateway paced for the other, and whichever reached its send time first kept the
+uplink. On a 96% full uplink the predecessor's last frame missed its deadline behind newer ones (1 of 28 stops). Now only the
+successor yields (0 of 80), at the price of up to 10 ms more queue for a moment.
+
+*A restarted standby overflowed the uplink.* On 64 sites and a 20 Mbps uplink, its 126 handshakes halved the active gateway's
+estimate, and the site's delivered frames per tick fell from 1,300 to 62. Slowing the dials alone prolonged the unaccounted
+overload. A standby now limits its handshakes in both directions to 15% of the uplink, and reports all its bytes as a draining
+gateway does: the estimate stays, and the worst tick has 564 frames. The reports replaced a fixed reserve of 700 bit/s per
+path, and the guess that a standby's handshakes equal the active gateway's.
 
 *False `offline`.* The fault search cut a site's gateways apart. The cameras followed one, and the other told remote sites
 that they were offline. A camera that is heard is now never offline while a sibling is unheard.
@@ -52,7 +80,19 @@ times showed errors of up to 30 ms, growing by 1 ms a second: the peer clock had
 
 ## What bounds `blank_ms` in a storm
 
-The longest gaps on four seeds of `gateway_crash` were 447, 533, 486 and 565 ms in the simulator, against a target of 500.
-The gaps that we traced were view changes to a far site within 400 ms of a fault on their path. The join's round trip,
-the detection and the round trip of the takeover's announcement add up. Sending each stream to the standby too would remove
-the last, at twice the downlink.
+Most gaps over 500 ms were joins whose request or answer was on its way to the gateway that crashed. The neighbour sent it
+again only after the successor's announcement. `gateway_crash` in the simulator, means over 8 seeds:
+
+| | longest gap | p95 of the viewers' longest gaps | refused views | `view_quality` |
+| --- | --- | --- | --- | --- |
+| before | 609 ms | 502 ms | 6.8% | 0.884 |
+| urgent requests and answers mirrored to the standby (chosen) | 511 ms | 433 ms | 5.6% | 0.883 |
+| neighbours' offers and adverts replicated to the standby | 567 ms | 502 ms | 6.9% | 0.885 |
+| both | 544 ms | 456 ms | 5.6% | 0.883 |
+
+Mirroring adds 11% to the control bytes of 8 sites. We expected more of the adverts, since a successor joins blindly for a
+round trip; they gained nothing beyond the noise, and were removed. Waking the standby at the timeout itself, not at its next
+poll, saves up to 10 ms.
+
+Three of the eight seeds still exceed 500 ms. A receiver that crashes just before the first frame
+of a long join pays the round trip twice. Sending each stream to the standby too would remove that, at twice the downlink.

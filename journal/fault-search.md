@@ -49,10 +49,24 @@ third run, after unrelated changes, in which no seed failed.
 - The checker added up a stream's absences from before and after a viewer was killed. The new process is a new viewer and
   cannot know of them.
 - The synthetic camera could log two true capture times in reverse order after a negative step in `phase_ms`.
-- Still open: the generator can draw a lone gateway fault together with a change that leaves nothing to deliver for a second,
-  such as the only ranked camera publishing after the deadline (seed 31709) or a downlink that falls to a thirtieth (20733).
-  The checker counts neither as another fault, and reports `view_change.recovery`. No seed up to 10,000 draws this. The
-  check was not loosened, and excluding such pairs would also remove them from the other checks.
+- The checker demanded recovery from a gateway fault while the only ranked camera published 298 ms after capture, on a 7 ms
+  link with a 300 ms deadline (seed 31709). No product can deliver that. A stream is now excused if its publish delay, its
+  fastest path and 10 ms of clock error exceed the deadline, and a view only if all its streams are excused. Counting every
+  camera change as a fault would have been looser.
+- Seed 20733 cuts a downlink to a thirtieth 84 ms after a gateway's pause. The check is right: the viewer must get frames or
+  be told `bandwidth` within 1 s. That seed and 6713 pass today, without a fix aimed at them.
+
+## Recovery to within 2%
+
+36 of 4,000 schedules ended more than 2% below their run without faults. We had guessed estimates that stay low.
+
+| count | cause | action |
+| --- | --- | --- |
+| 24 | The measurement. Quality was summed by delivery time over a window that ends when the views are cleared, so an instant that waited for a repair fell out of it, and one tick is 3% of 2 s. | An instant counts in the second of its deadline. The window begins that much sooner after the faults. |
+| 1 | A downlink estimate of 1.8 Mbps that frames of two packets never contradict (the one failure, at 0.80) | Below 4 Mbps it rises by a quarter every 1.6 s |
+| 1 | An uplink estimate that stayed at 3.9 of 26.9 Mbps after cross traffic | [capacity-estimation.md](capacity-estimation.md#the-model-with-cross-traffic-was-a-trap) |
+| 4 | Frames lost at random in the window; with inter-frame coding one loss costs several | None; the run without faults is as likely to have them |
+| 6 | Uplinks of about 2 Mbps that hold their last copy with little to spare | Not fixed, and not traced one by one. A granted copy may stay where a new one is not admitted, so history decides. |
 
 ## Does it have teeth?
 

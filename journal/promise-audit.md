@@ -55,11 +55,10 @@ These are promised too, and the audit does not exercise them:
    The audit's outages are too short to show it.
 3. **On a full uplink a graceful stop can cost a stream, not "a few frames".** An upgrade of the 80 Mbps site (seed 3)
    refused streams of ranks 4 and 5 for `bandwidth` for 3.6 to 7.4 s: 171 frames. With spare capacity the same
-   upgrade lost none. A likely cause, not verified: five streams fill 98% of that uplink, and the successor's new paths
-   start from a predicted wire overhead, since the measured one is not replicated. Not fixed; the manual now says so.
+   upgrade lost none. Fixed; [failover.md](failover.md) has the cause.
 4. **An active gateway that loses only its paths to other sites is not replaced,** although its standby still has them.
-   No promise breaks, since viewers are told `unreachable`, but the site is cut off for as long as the fault lasts. Not
-   fixed; it is now a stated limit in failover.md.
+   No promise breaks, since viewers are told `unreachable`, but the site is cut off for as long as the fault lasts. Fixed
+   ([isolated-gateway.md](isolated-gateway.md)).
 
 ## A wrong check
 
@@ -95,4 +94,4 @@ At 1e4882e, on 8-core machines. The one later change of code affects only sites 
 | One machine | 11 | 88,535 | 6 `stop.frame_loss` |
 
 The four promises held in all six. In seed 11, six frames of ranks 1 and 2 were lost within 2 s of a graceful stop of a site
-with a full uplink. That is not fixed, and its cause is not known; failover.md states it as a limit.
+with a full uplink. After the fix of finding 3, seed 11 missed no frame of any rank in its stop and its upgrade.

@@ -14,7 +14,7 @@ _SINGLE_GATEWAY_FAULTS = ("crash", "crash_standby", "pause", "stop", "upgrade")
 _STOP_DURATION_US = 2 * SECOND_US
 _REMOTE_SPREAD_US = 11_000
 _REVOCATION_DELAY_US = 3 * SECOND_US
-# On a full uplink, docs/failover.md allows a graceful stop to cost the lowest ranks. These top ranks must lose nothing.
+# On a full uplink, docs/failover.md allows a graceful stop to displace a low rank. These top ranks must lose nothing.
 _LOSSLESS_RANK_COUNT = 2
 
 
