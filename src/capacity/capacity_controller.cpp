@@ -166,15 +166,17 @@ void CapacityController::record_received_packet(TimePoint now, PathId path_id, u
 
 void CapacityController::record_handshake_total(TimePoint now, uint64_t byte_count) {
   Implementation& self = *implementation_;
-  charge_uplink(now, byte_count - std::exchange(self.handshake_byte_count_, byte_count), 0);
+  charge_uplink(now, {.byte_count = byte_count - std::exchange(self.handshake_byte_count_, byte_count)});
 }
 
-void CapacityController::charge_uplink(TimePoint now, uint64_t byte_count, uint64_t control_byte_count) {
+void CapacityController::charge_uplink(TimePoint now, const UplinkUsage& usage) {
   Uplink& uplink = implementation_->uplink_;
-  if (byte_count == 0 || uplink.paths.empty()) return;
-  uplink.bottleneck.get_queue().add_bytes(now, byte_count);
-  append_uplink_train(uplink.log, {.send_time = now, .byte_count = byte_count});
-  implementation_->sent_control_.record_packet(now, control_byte_count, uplink.bottleneck.get_capacity());
+  if (usage.byte_count == 0 || uplink.paths.empty()) return;
+  uplink.bottleneck.get_queue().add_bytes(now, usage.byte_count);
+  append_uplink_train(uplink.log, {.send_time = now, .byte_count = usage.byte_count});
+  implementation_->sent_control_.record_packet(now, usage.control_byte_count, uplink.bottleneck.get_capacity());
+  // A late report puts a queue into the log where there was none, which would look like spare capacity.
+  if (usage.is_draining) uplink.evidence_time = std::max(uplink.evidence_time, now);
 }
 
 size_t CapacityController::write_feedback(TimePoint now, PathId path_id, MutableByteSpan output) {

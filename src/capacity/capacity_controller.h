@@ -12,6 +12,7 @@
 #include "base/identifiers.h"
 #include "capacity/capacity_types.h"
 #include "wire/path_seed.h"
+#include "wire/uplink_usage.h"
 
 namespace viewcast {
 
@@ -37,8 +38,8 @@ class CapacityController {
 
   // byte_count is the total so far. Handshakes belong to no path, and are charged to the uplink.
   void record_handshake_total(TimePoint now, uint64_t byte_count);
-  // Bytes that passed the uplink on none of these paths, control_byte_count of them in control packets.
-  void charge_uplink(TimePoint now, uint64_t byte_count, uint64_t control_byte_count);
+  // Bytes that passed the uplink on none of these paths.
+  void charge_uplink(TimePoint now, const UplinkUsage& usage);
 
   // Writes a block into `output`, which holds at least kMaxFeedbackSize bytes, and returns its size. The packet that
   // carries it must leave at `now`. Put a block in every heartbeat, and send one when poll_due_feedback says so.

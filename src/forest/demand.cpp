@@ -32,11 +32,12 @@ void apply_local_demand(SiteState& site, TimePoint now, std::span<const StreamDe
   }
   const double added_share = total_weight > 0 ? added_weight / total_weight : 0;
   site.turnover_per_second = get_turnover_per_second(site, now) + (added_share / to_seconds(kTurnoverTimeConstant));
-  site.turnover_time = now;
+  // The first demand after a takeover is the one that the flaps were counted under.
+  const bool is_first_demand = std::exchange(site.turnover_time, now) == kDistantPast;
 
   for (auto& [stream, node] : site.nodes) {
     node.weight = node.predicted_weight = 0;
-    node.flap_count /= 2;
+    if (!is_first_demand) node.flap_count /= 2;
   }
   for (const StreamDemand& entry : demand) {
     TreeNode& node = site.nodes.at(entry.stream);

@@ -41,12 +41,13 @@ struct SavedNode {
   BitRate rate;
   Holding holding;
   SizeMeter frame_sizes;
+  float flap_count = 0;
   std::optional<SavedSubscription> subscription;
   std::vector<SavedChild> children;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.stream, self.state, self.rate, self.holding, self.frame_sizes, self.subscription,
-                    self.children);
+    return std::tie(self.stream, self.state, self.rate, self.holding, self.frame_sizes, self.flap_count,
+                    self.subscription, self.children);
   }
 };
 
@@ -67,7 +68,8 @@ void restore_node(SiteState& site, TimePoint now, const SavedNode& saved) {
   node.rate = saved.rate;
   node.holding = saved.holding;
   node.meter = ArrivalMeter(saved.frame_sizes);
-  node.demand_time = now;
+  node.flap_count = saved.flap_count;
+  node.demand_time = node.flap_time = now;
   if (site.is_source(node)) {
     node.camera_connect_time = now;
   } else if (saved.subscription && site.neighbors.contains(saved.subscription->parent)) {
@@ -79,6 +81,7 @@ void restore_node(SiteState& site, TimePoint now, const SavedNode& saved) {
                          .expected_holding = saved.subscription->answer.holding,
                          .request_time = now,
                          .verdict_time = resume_time};
+    if (node.state == StreamState::kFlowing) node.subscription->settled_verdict_time = resume_time;
     node.subscription->request.stream = node.stream;
   }
   for (const SavedChild& child : saved.children) {
@@ -102,8 +105,8 @@ ByteVector encode_snapshot(const SiteState& site) {
         {id, neighbor.path.one_way_delay, neighbor.path.capacity, static_cast<float>(neighbor.path.wire_overhead)});
   }
   for (const auto& [stream, node] : site.nodes) {
-    SavedNode& saved =
-        snapshot.nodes.emplace_back(SavedNode{stream, node.state, node.rate, node.holding, node.meter.get_sizes()});
+    SavedNode& saved = snapshot.nodes.emplace_back(
+        SavedNode{stream, node.state, node.rate, node.holding, node.meter.get_sizes(), node.flap_count});
     if (node.subscription)
       saved.subscription = {node.subscription->parent, node.subscription->request, node.subscription->answer};
     for (const ChildRequest& child : node.child_requests) {

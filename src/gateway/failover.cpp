@@ -67,12 +67,13 @@ void Failover::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan
     election_.accept_handover(peer, forest_replica_.term);
     poll_time_ = kDistantPast;
   } else if (topic == Topic::kUplinkUsage) {
-    const auto usage = context_.parse_message<UplinkUsage>(bytes);
+    auto usage = context_.parse_message<UplinkUsage>(bytes);
     const auto max_byte_count =
         static_cast<uint64_t>(context_.transport.get_uplink_capacity().get_byte_count(kMaxUsageDuration));
     if (!usage) return;
-    context_.transport.charge_uplink(now, std::min(usage->byte_count, max_byte_count),
-                                     std::min(usage->control_byte_count, max_byte_count));
+    usage->byte_count = std::min(usage->byte_count, max_byte_count);
+    usage->control_byte_count = std::min(usage->control_byte_count, usage->byte_count);
+    context_.transport.charge_uplink(now, *usage);
   } else if (auto replica = context_.parse_message<PathReplica>(bytes)) {
     path_replica_ = std::move(*replica);
   }
@@ -182,7 +183,8 @@ void Failover::report_uplink_usage(TimePoint now) {
   reported_usage_ = total;
   const ByteVector usage =
       encode_message(UplinkUsage{.byte_count = total.byte_count - previous.byte_count,
-                                 .control_byte_count = total.control_byte_count - previous.control_byte_count});
+                                 .control_byte_count = total.control_byte_count - previous.control_byte_count,
+                                 .is_draining = context_.is_draining});
   for (const PeerId peer : siblings_) context_.transport.send_event(now, peer, Topic::kUplinkUsage, usage);
 }
 

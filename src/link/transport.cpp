@@ -222,8 +222,8 @@ BitRate Transport::get_downlink_capacity() const {
   return implementation_->capacity.get_downlink_capacity();
 }
 
-void Transport::charge_uplink(TimePoint now, uint64_t byte_count, uint64_t control_byte_count) {
-  implementation_->capacity.charge_uplink(now, byte_count, control_byte_count);
+void Transport::charge_uplink(TimePoint now, const UplinkUsage& usage) {
+  implementation_->capacity.charge_uplink(now, usage);
 }
 
 void Transport::set_handshake_limit(std::optional<HandshakeLimit> limit) {

@@ -18,6 +18,7 @@
 #include "session/session_table.h"
 #include "wire/path_seed.h"
 #include "wire/topic.h"
+#include "wire/uplink_usage.h"
 
 namespace viewcast {
 
@@ -107,8 +108,7 @@ class Transport final : public Endpoint {
   [[nodiscard]] BitRate get_uplink_capacity() const;
   [[nodiscard]] BitRate get_downlink_capacity() const;
   // Bytes that another gateway of the site has just sent through the uplink. The pacer leaves room for them.
-  // control_byte_count of them are control traffic, which lasts and therefore lowers get_uplink_capacity.
-  void charge_uplink(TimePoint now, uint64_t byte_count, uint64_t control_byte_count);
+  void charge_uplink(TimePoint now, const UplinkUsage& usage);
   void set_handshake_limit(std::optional<HandshakeLimit> limit);
   void seed_path(TimePoint now, PeerId peer, const PathSeed& seed);
   void seed_site_capacity(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity);

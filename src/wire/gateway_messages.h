@@ -9,6 +9,7 @@
 #include "wire/client_messages.h"
 #include "wire/path_seed.h"
 #include "wire/topic.h"
+#include "wire/uplink_usage.h"
 
 namespace viewcast {
 
@@ -113,14 +114,6 @@ struct ForestReplica {
   ByteVector snapshot;
 
   static auto tie_fields(auto& self) { return std::tie(self.term, self.is_final, self.snapshot); }
-};
-
-// What the sender has put on the site's uplink since its previous report.
-struct UplinkUsage {
-  uint64_t byte_count = 0;
-  uint64_t control_byte_count = 0;  // A part of byte_count.
-
-  static auto tie_fields(auto& self) { return std::tie(self.byte_count, self.control_byte_count); }
 };
 
 struct ReplicatedPath {

@@ -85,6 +85,17 @@ TEST(UplinkTest, AnIdleSiteStopsProbingFarAboveTheConfiguredFigure) {
             BitRate::from_mbps(0.4).get_byte_count(17s));
 }
 
+TEST(UplinkTest, LateReportsOfADrainingGatewayAreNoEvidenceOfSpareCapacity) {
+  TestNetwork network(make_sites());
+  overload_uplink(network);
+  network.run_until(4);
+  // Each report is of 12 ms of bytes that have long left the uplink.
+  network.run_until(5, [&] {
+    network.get_controller(0).charge_uplink(network.get_local_time(0), {.byte_count = 60'000, .is_draining = true});
+  });
+  network.run_until(7, [&] { ASSERT_NEAR(network.get_uplink_mbps(0), 400, 4); });
+}
+
 TEST(UplinkTest, NeverExceedsTheOperatorsLimit) {
   TestNetwork network(make_sites(), {.uplink_limit = BitRate::from_mbps(25)});
   overload_uplink(network);

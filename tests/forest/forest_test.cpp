@@ -1,7 +1,9 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "forest/demand.h"
 #include "forest/forest_network.h"
+#include "forest/snapshot.h"
 
 namespace viewcast::testing {
 namespace {
@@ -146,6 +148,18 @@ TEST(Forest, ContinuesFromASnapshotWithoutLosingAFrame) {
   network.fail_over("source");
   network.run_for(1s);
   EXPECT_EQ(network.count_frames("a", "source/0") - frame_count, 30U);
+}
+
+TEST(Forest, FlapDampingSurvivesASnapshotAndTheFirstDemand) {
+  const ForestConfig config{.site = make_site_id("a")};
+  const StreamId stream{make_site_id("source"), 0};
+  SiteState predecessor(config);
+  predecessor.get_or_add_node(stream).flap_count = 5;
+  SiteState successor(config);
+  ASSERT_TRUE(apply_snapshot(successor, TimePoint(), encode_snapshot(predecessor)));
+  const std::array demand{StreamDemand{.stream = stream, .weight = 1}};
+  apply_local_demand(successor, TimePoint(), demand);
+  EXPECT_EQ(successor.nodes.at(stream).flap_count, 5);
 }
 
 TEST(Forest, DirectPolicyNeverRelaysAndHubPolicyAlwaysDoes) {

@@ -1,0 +1,17 @@
+// What a gateway that does not serve has put on the site's uplink since its previous report.
+#pragma once
+
+#include <cstdint>
+#include <tuple>
+
+namespace viewcast {
+
+struct UplinkUsage {
+  uint64_t byte_count = 0;
+  uint64_t control_byte_count = 0;  // A part of byte_count.
+  bool is_draining = false;         // The other bytes are frames, not handshakes.
+
+  static auto tie_fields(auto& self) { return std::tie(self.byte_count, self.control_byte_count, self.is_draining); }
+};
+
+}  // namespace viewcast
