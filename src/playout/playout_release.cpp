@@ -61,8 +61,9 @@ TimePoint Playout::get_completion_time(const Tick& tick) const {
   TimePoint time = kDistantPast;
   for (const StreamTrack* track : live_tracks_) {
     const bool is_awaited = track->is_ranked() || std::ranges::count(shown_streams, track->get_stream()) > 0;
-    if (!is_awaited || has_frame_before(*track, tick.end)) continue;
-    time = std::max(time, track->get_wait_limit(tick.end, period_));
+    if (!is_awaited) continue;
+    time = std::max(time, has_frame_before(*track, tick.end) ? track->get_predecessor_wait_limit(period_, deadline_)
+                                                             : track->get_wait_limit(tick.end, period_));
   }
   return time;
 }

@@ -86,6 +86,11 @@ TimePoint StreamTrack::get_wait_limit(TimePoint window_end, Duration period) con
   return std::max({rank_time_, gateway_grant_time_, arrival_time_}) + kExpectationTimeout;
 }
 
+TimePoint StreamTrack::get_predecessor_wait_limit(Duration period, Duration deadline) const {
+  if (queue_.is_chain_broken() || queue_.is_decodable(*queue_.get_head())) return kDistantPast;
+  return delivered_capture_time_ + period + deadline;
+}
+
 bool StreamTrack::needs_keyframe(TimePoint now) const {
   if (!is_ranked() || is_refusal(gateway_state_)) return false;
   if (!get_newest_frame_number(now)) return is_joining(now);

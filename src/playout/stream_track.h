@@ -60,6 +60,8 @@ class StreamTrack {
   [[nodiscard]] bool is_joining(TimePoint now) const;
   // Until when it is worth waiting for a frame captured in the period before window_end, which is not queued.
   [[nodiscard]] TimePoint get_wait_limit(TimePoint window_end, Duration period) const;
+  // Until when loss repair may still supply the frame that the oldest queued one depends on. Only with a queued frame.
+  [[nodiscard]] TimePoint get_predecessor_wait_limit(Duration period, Duration deadline) const;
   // Whether a ranked stream has, or may have, no key frame to start from, neither queued nor arriving.
   [[nodiscard]] bool needs_keyframe(TimePoint now) const;
   // Of the frames that have begun to arrive; nothing if the stream does not flow.

@@ -386,6 +386,18 @@ TEST_F(PlayoutTest, WaitsForAKeyFrameAfterALostFrame) {
   EXPECT_EQ(get_drop_count(FrameDropCause::kUndecodable), 7);
 }
 
+TEST_F(PlayoutTest, AwaitsTheRepairOfAnOvertakenFrameOfItsOnlyInterCodedStream) {
+  request_view(0ms, "A");
+  send_frames("A", {.end_tick = 12, .keyframe_interval = 10});
+  send_frames("A", {.first_tick = 12, .end_tick = 13, .latency = 270ms, .keyframe_interval = 10});
+  send_frames("A", {.first_tick = 13, .end_tick = 22, .keyframe_interval = 10});
+  send_frames("A", {.first_tick = 23, .end_tick = 35, .keyframe_interval = 10});
+  run_until(get_tick_time(36));
+  EXPECT_THAT(get_instants(0, 22), Each("A"));
+  EXPECT_THAT(get_instants(22, 30), Each(""));
+  EXPECT_THAT(get_instants(30, 35), Each("A"));
+}
+
 TEST_F(PlayoutTest, ResumesAtTheLiveEdgeWithoutRefusalsAfterTheApplicationPauses) {
   request_view(0ms, "Ax");
   send_frames("Ax", {.end_tick = 70});
