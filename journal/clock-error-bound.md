@@ -76,6 +76,17 @@ Runs with a violation:
 | Fixed margins | 64 | 30 | 20 | 30 | 1 | 0.720 |
 | Bound | 0 | 0 | 0 | 0 | 0 | 0.695 |
 
+3,000 further spaces had no violation but three missed recoveries, all with stalls of up to 400 ms in every process.
+
+Real processes: 60 runs of four 8-studio scenarios, 14 s each, on one or two cores at `rate_scale` 0.1 and 0.3, where
+quality is 0.00 to 0.56. None of their 84,000 scored instants was late, out of sync or out of order. At the former rate of 1
+in 132 that proves little by itself. Two kinds of violation remain, both only on one core:
+
+- Ten runs had `offline` without a cause in the scenario. Each time the camera's history has a gap just before, and the
+  synthetic camera drops only frames that it is over 1 s late for: it really did not publish.
+- All 12 runs with a crash missed the 1 s recovery. In the cases examined, either nothing was delivered at all, or only
+  streams of the previous view, and an instant cannot be empty.
+
 ## Cost
 
 A remote frame's bound is 2.5 ms at the median and 7 ms at the 99th percentile, against a true error of about 1 ms. Each
