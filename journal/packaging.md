@@ -33,4 +33,5 @@ had the guide's addresses on an isolated bridge, without NAT, and the package's 
 | The unit | `systemd-analyze verify` is silent, exposure 1.4; runs as `viewcast` at nice -5 with its system call filter; restarts after SIGKILL; a purge stops and disables it |
 | `journalctl` as the guide gave it | Showed nothing without `sudo`. Fixed |
 | `./run test` | Three SDK tests took libgcrypt's warning about locked memory, which ffmpeg prints in such a container, for a decoding error. They now read the level of each line |
-| An idle space on links of over 20 Gbps | A gateway sent 563 Mbps of probe padding, although its file stated an uplink of 200 Mbps |
+| An idle space on links of over 20 Gbps | A gateway sent 563 Mbps of probe padding, although its file stated an uplink of 200 Mbps. Probing now stops at twice the configured uplink; this run was not repeated |
+| A fresh clone without a compiler cache, packages already installed, 2 cores shared with other work | `./run demo` took 9 minutes. `./run test` then took 7, of which 152 s ran the 781 tests; all passed |
