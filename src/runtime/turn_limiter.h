@@ -29,7 +29,7 @@ class TurnLimiter {
   // `now` is when the turn began, and `batch_size` the bytes that it received.
   void record_turn(TimePoint now, size_t batch_size) {
     if (batch_size > max_batch_size_) large_batch_time_ = now;
-    const Duration interval = interval_ + (now > large_batch_time_ + kLargeBatchMemory ? get_extension() : 0us);
+    const Duration interval = interval_ + update_extension(now);
     next_turn_time_ = std::clamp(next_turn_time_, now - kBurstTurnCount * interval, now) + interval;
   }
   // How long after get_next_turn_time a sleep until then ended.
@@ -43,18 +43,23 @@ class TurnLimiter {
   static constexpr double kArrivalRateMbps = 10'000;
   static constexpr Duration kLargeBatchMemory = 2s;
   static constexpr Duration kUncontendedWakeupDelay = 200us;
-  static constexpr int kExtensionPerDelay = 20;
+  static constexpr int kExtensionPerDelay = 40;
+  static constexpr int kDecayTimePerExtension = 4000;
   static constexpr double kDelayGain = 1.0 / 128;
 
-  [[nodiscard]] Duration get_extension() const {
+  // It decays slowly, because the extension itself ends the late wakeups.
+  Duration update_extension(TimePoint now) {
     const Duration excess_delay = from_seconds(mean_wakeup_delay_s_) - kUncontendedWakeupDelay;
-    return std::clamp(excess_delay * kExtensionPerDelay, 0us, kMaxExtension);
+    const Duration extension = std::clamp(excess_delay * kExtensionPerDelay, 0us, kMaxExtension);
+    extension_end_time_ = std::max(extension_end_time_, now + (extension * kDecayTimePerExtension));
+    return now > large_batch_time_ + kLargeBatchMemory ? (extension_end_time_ - now) / kDecayTimePerExtension : 0us;
   }
 
   Duration interval_;
   size_t max_batch_size_;
   double mean_wakeup_delay_s_ = 0;
   TimePoint large_batch_time_ = kDistantPast;
+  TimePoint extension_end_time_ = kDistantPast;
   TimePoint next_turn_time_ = kDistantPast;
 };
 

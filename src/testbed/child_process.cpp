@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 #include <sys/personality.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -31,13 +32,14 @@ std::vector<const char*> make_pointer_list(const std::vector<std::string>& strin
 // vfork, because fork would make the emulator's threads fault on every page that they write, and posix_spawn cannot set
 // the parent-death signal. The child shares the parent's memory, so it only makes system calls.
 [[gnu::noinline]] pid_t spawn_process(const char* const* arguments, const char* const* environment, int log_descriptor,
-                                      bool has_fixed_layout) {
+                                      const Command& command) {
   const pid_t parent_pid = getpid();
   sigset_t no_signals;
   sigemptyset(&no_signals);
   const pid_t pid = vfork();  // NOLINT(bugprone-unsafe-functions)
   if (pid != 0) return pid;
-  if (has_fixed_layout) personality(ADDR_NO_RANDOMIZE);
+  if (command.has_fixed_layout) personality(ADDR_NO_RANDOMIZE);
+  if (command.niceness) setpriority(PRIO_PROCESS, 0, *command.niceness);
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) == 0 && getppid() == parent_pid && setpgid(0, 0) == 0 &&
       dup2(log_descriptor, STDOUT_FILENO) >= 0 && dup2(log_descriptor, STDERR_FILENO) >= 0 &&
       sigprocmask(SIG_SETMASK, &no_signals, nullptr) == 0) {
@@ -53,7 +55,7 @@ ChildProcess::ChildProcess(const Command& command) {
   if (descriptor < 0) throw std::system_error(errno, std::generic_category(), command.log_path);
   const FileDescriptor log(descriptor);
   pid_ = spawn_process(make_pointer_list(command.arguments).data(),
-                       make_pointer_list(command.environment, environ).data(), log.get(), command.has_fixed_layout);
+                       make_pointer_list(command.environment, environ).data(), log.get(), command);
   if (pid_ < 0) throw std::system_error(errno, std::generic_category(), "cannot start " + command.arguments.front());
 }
 

@@ -20,6 +20,7 @@ struct Command {
   // Disables address randomization where the system allows it. Processes with one layout share the CPU's branch
   // predictions, which makes the wakeups of a thousand clients a fifth cheaper.
   bool has_fixed_layout = false;
+  std::optional<int> niceness;  // Applied if the user may.
 };
 
 struct ResourceUsage {

@@ -15,6 +15,7 @@
 #include "history/history_files.h"
 #include "scenario/scenario_file.h"
 #include "security/credential.h"
+#include "testbed/testbed.h"
 #include "viewcast/viewcast.hpp"
 #include "workload/synthetic_camera.h"
 #include "workload/synthetic_viewer.h"
@@ -96,9 +97,11 @@ Duration read_cpu_time() {
 }  // namespace
 
 void run_scenario_camera(const ClientOptions& options, const PayloadSourceFactory& make_payload_source) {
-  // All cameras fire at the same tick, on cores that they share with the gateways. A gateway that waited for them would
-  // overflow a small socket buffer.
-  setpriority(PRIO_PROCESS, 0, std::max(getpriority(PRIO_PROCESS, 0), kCameraNiceness));
+  // All cameras fire at the same tick, on cores that they share with the gateways. A gateway must not wait for them if
+  // they render, or if that would overflow its socket buffer. Otherwise a low priority only makes their frames late.
+  if (make_payload_source || has_small_socket_buffers()) {
+    setpriority(PRIO_PROCESS, 0, std::max(getpriority(PRIO_PROCESS, 0), kCameraNiceness));
+  }
   const ScenarioClient client(options, Role::kCamera);
   const scenario::Scenario& scenario = client.get_scenario();
   const emulator::RunClock& clock = client.get_clock();

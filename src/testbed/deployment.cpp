@@ -18,6 +18,9 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// A deployed gateway does not share its cores with its clients, so here it should not wait for them.
+constexpr int kGatewayNiceness = -8;
+
 // What the clients of one site need. A thousand clients that each load a large scenario would take minutes of CPU time.
 scenario::Scenario extract_client_scenario(const scenario::Scenario& scenario, size_t site_index) {
   scenario::Scenario part = scenario;
@@ -113,6 +116,7 @@ class DeploymentWriter {
     write_text_file(stem + ".toml", format_gateway_file(file));
     ProcessPlan& plan = plans_.back();
     plan.gateway_number = number;
+    plan.command.niceness = kGatewayNiceness;
     plan.statistics_path = fs::path(plan.command.log_path).replace_extension(".json");
     fs::remove(plan.statistics_path);
     append_arguments({stem + ".toml", "--statistics-file", plan.statistics_path});

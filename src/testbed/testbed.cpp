@@ -32,9 +32,9 @@ void raise_descriptor_limit() {
   setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-// Control traffic is not scaled, so a site counts for at least kMinSiteMbps.
+// Control traffic is not scaled, and slow links leave no trains, so a site counts for at least kMinSiteMbps.
 size_t choose_worker_count(const scenario::Scenario& scenario, const Placement& placement) {
-  constexpr double kMinSiteMbps = 100;
+  constexpr double kMinSiteMbps = 180;
   double mbps = 0;
   for (const GatewayPlacement& gateway : placement.get_gateways()) {
     const scenario::Site& site = scenario.sites[gateway.site_index];
@@ -66,6 +66,11 @@ Authority load_authority(const TestbedOptions& options) {
 size_t count_available_cores() {
   cpu_set_t cores;
   return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+bool has_small_socket_buffers() {
+  const UdpSocket socket({.listen_address = SocketAddress::from_ipv4(INADDR_LOOPBACK, 0)});
+  return socket.get_receive_buffer_size() < kRecommendedSocketBufferSize;
 }
 
 RunReport run_testbed(const scenario::Scenario& scenario, const TestbedOptions& options) {
@@ -104,9 +109,7 @@ RunReport run_testbed(const scenario::Scenario& scenario, const TestbedOptions& 
   if (alignment) report.clock = alignment->stop();
   report.start_time = clock.get_start_time();
   report.available_core_count = count_available_cores();
-  report.has_small_socket_buffers =
-      UdpSocket({.listen_address = SocketAddress::from_ipv4(INADDR_LOOPBACK, 0)}).get_receive_buffer_size() <
-      kRecommendedSocketBufferSize;
+  report.has_small_socket_buffers = has_small_socket_buffers();
   write_text_file(directory / "testbed.json", format_run_report_json(scenario, report));
   return report;
 }

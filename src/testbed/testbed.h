@@ -16,6 +16,8 @@ struct TestbedOptions {
 
 // The number of cores that this process may run on.
 size_t count_available_cores();
+// Whether net.core.rmem_max is below the recommended size.
+bool has_small_socket_buffers();
 
 // Writes the histories, scenario.json and testbed.json into the output directory. Call it from the main thread, before
 // any other thread exists.

@@ -33,12 +33,13 @@ void record_wakeup_delays(TurnLimiter& limiter, Duration delay) {
   for (int index = 0; index < 1000; ++index) limiter.record_wakeup_delay(delay);
 }
 
-TEST(TurnLimiterTest, LateWakeupsExtendTheIntervalUntilTheyEnd) {
+TEST(TurnLimiterTest, LateWakeupsExtendTheIntervalForAtMost20SecondsAfterTheyEnd) {
   TurnLimiter limiter(2ms, 4 << 20);
   record_wakeup_delays(limiter, 1ms);
   EXPECT_NEAR(count_turns(limiter, TimePoint{0s}, 7s), 1000 + TurnLimiter::kBurstTurnCount, 1);
   record_wakeup_delays(limiter, 100us);
-  EXPECT_NEAR(count_turns(limiter, TimePoint{8s}, 1s), 500 + TurnLimiter::kBurstTurnCount, 1);
+  EXPECT_LT(count_turns(limiter, TimePoint{8s}, 1s), 250);
+  EXPECT_NEAR(count_turns(limiter, TimePoint{28s}, 1s), 500 + TurnLimiter::kBurstTurnCount, 1);
 }
 
 TEST(TurnLimiterTest, BatchesThatMightFillTheSocketBufferPreventAnExtension) {
