@@ -79,6 +79,27 @@ usual; the replay takes 3.5% in `rehearsal` at full rate.
 With the same commit, `view_quality` on the testbed and in the simulator was 0.998 and 0.998 on `ample` (no refusal),
 0.883 and 0.887 on `spin_storm`, and 0.808 and 0.812 on `bad_links`.
 
+## Where the last tenth of an uplink goes
+
+A full 200 Mbps uplink in `spin_storm` carries 12 streams of 15 Mbps, which is 90%.
+
+| share | use |
+| --- | --- |
+| 3.3% | Headers: 28 bytes of IP and UDP, 16 of the tag, 9 of our own |
+| 0.8% | Loss repair at 0.02% loss; 6 to 8% on `bad_links` |
+| 0.2% | Control |
+| 5.7% | The remainder, less than one stream. Probes and prefetches use some of it |
+
+A thirteenth stream would need all overhead below 2.6%, of which IP and UDP take 1.9%. Uplinks of 300 and 400 Mbps, whose
+remainder is small, are 98 to 99.8% busy. Using the remainder means granting and refusing one stream in turn every few
+seconds; we did not build that churn. Admitting closer to the capacity, four seeds each:
+
+| admit, keep | `spin_storm` | `rehearsal` | `bad_links` | added median latency |
+| --- | --- | --- | --- | --- |
+| 0.985, 1.0 (kept) | 88.4 | 88.4 | 84.6 | |
+| 0.997, 1.0 | 88.6 | 88.4 | 84.8 | 1 ms |
+| 1.005, 1.02 | 88.5 | 88.2 | 85.3 | 10 ms |
+
 ## What is left
 
 On uplinks that follow public throughput traces (74 steps in 30 s), `view_quality` was 0.826 against a bound of 0.863.

@@ -59,12 +59,19 @@ streams that had missed none in the 1.5 s before:
 What remains is the background of random loss and moves: on 12 other lossy seeds 11 of 96 stops had a miss, and 14 of the same
 96 windows without any stop. Without random loss, 128 of 128 stops missed nothing. The second step matters where the uplink
 has under 2% to spare, because a new path assumes one loss in 5,000 packets and adds parity: its regression test misses 147
-frames without it. We did not replicate the MTU, whose first round trip at 1,280 bytes costs 0.6%, nor refused requests and
-flap counts; 1 of 192 stops visibly rearranged trees.
+frames without it. We did not replicate the MTU, whose first round trip at 1,280 bytes costs 0.6%, nor refused requests; 1 of 192 stops
+visibly rearranged trees.
 
 *Joint pacing starved the predecessor.* Each gateway paced for the other, and whichever reached its send time first kept the
 uplink. On a 96% full uplink the predecessor's last frame missed its deadline behind newer ones (1 of 28 stops). Now only the
 successor yields (0 of 80), at the price of up to 10 ms more queue for a moment.
+
+*Two more causes need scheduling delays.* On a loaded machine the audit's seed 3 still lost 33 frames of rank 2, and a site
+swapped two streams at its takeover; we inferred that its bids had lost their flap counts, and replicate them now. With stalls
+of up to 12 ms in the simulator, one successor raised its uplink estimate from 120 to 265 Mbps. A late report of the
+predecessor's bytes puts a queue into the log where there was none, so samples from a drain are now discarded. With stalls
+of up to 14 ms, 195 of 256 stops missed nothing before these two changes and 200 after, against 204 of the same windows
+without a stop. Replicating fallback prices as well gained nothing.
 
 *A restarted standby overflowed the uplink.* On 64 sites and a 20 Mbps uplink, its 126 handshakes halved the active gateway's
 estimate, and the site's delivered frames per tick fell from 1,300 to 62. Slowing the dials alone prolonged the unaccounted
@@ -77,6 +84,13 @@ that they were offline. A camera that is heard is now never offline while a sibl
 
 *False `unsynchronized` after takeovers* looked like a fault of the capture grid. Comparing translated with true capture
 times showed errors of up to 30 ms, growing by 1 ms a second: the peer clock had learned a skew from a standing queue.
+
+## Crashes of a hot source
+
+The changes above did not help `crashes` of docs/failover.md (simulator, four seeds): 0.915 before them, and 0.914 with the
+replicated rates, path seeds and mirrored requests. It then fell to 0.904 in three steps of 0.3 to 0.4 points, nearly all
+in the second after each crash. The first step holds the clock error bound and the pacing for late wake-ups, the second the
+standby's reports, the third the flap counts. Each is near the noise, and we did not isolate them.
 
 ## What bounds `blank_ms` in a storm
 
@@ -94,5 +108,5 @@ Mirroring adds 11% to the control bytes of 8 sites. We expected more of the adve
 round trip; they gained nothing beyond the noise, and were removed. Waking the standby at the timeout itself, not at its next
 poll, saves up to 10 ms.
 
-Three of the eight seeds still exceed 500 ms. A receiver that crashes just before the first frame
+Three or four of the eight seeds still exceed 500 ms, depending on the commit. A receiver that crashes just before the first frame
 of a long join pays the round trip twice. Sending each stream to the standby too would remove that, at twice the downlink.

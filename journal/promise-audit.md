@@ -94,4 +94,16 @@ At 1e4882e, on 8-core machines. The one later change of code affects only sites 
 | One machine | 11 | 88,535 | 6 `stop.frame_loss` |
 
 The four promises held in all six. In seed 11, six frames of ranks 1 and 2 were lost within 2 s of a graceful stop of a site
-with a full uplink. After the fix of finding 3, seed 11 missed no frame of any rank in its stop and its upgrade.
+with a full uplink.
+
+After the fixes of finding 3, on six cores of a machine with a load average of up to 230:
+
+| Build | Seed | Violations |
+| --- | --- | --- |
+| Rates and path seeds replicated | 11 | 0; no frame of any rank missed in the stop and the upgrade |
+| The same, later | 3 | 33 `stop.frame_loss` |
+| Also flap counts, and no fit during a drain | 3 | 0; one frame of a low rank missed |
+| The same | 11 | 5 `stop.frame_loss` |
+
+The last five are one frame of an inter-coded stream and the four that depend on it, at one viewer, 0.8 s after the stop.
+That viewer lost frames of the same stream 1.4 s later too, so the stop may not be the cause; we could not tell.
