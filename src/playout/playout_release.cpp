@@ -12,6 +12,8 @@ namespace {
 // and at 15 frames per second the gap stays within the absence allowance. Each further tick may add as much again.
 constexpr Duration kMaxStragglerStall = 170ms;
 constexpr Duration kMaxJoinStall = 330ms;
+// A late wake-up costs an inter-coded stream every frame up to a key frame, and that key frame loads its whole tree.
+constexpr Duration kInterCodedMargin = 4ms;
 
 // Without instants for this long, the phase of the last one says nothing about the cameras.
 constexpr Duration kPhaseLifetime = 1s;
@@ -70,17 +72,20 @@ TimePoint Playout::get_completion_time(const Tick& tick) const {
 
 TimePoint Playout::get_release_limit(TimePoint now, const Tick& tick) const {
   bool is_join_pending = false;
+  bool holds_inter_coded_frame = false;
   double awaited_less_held_weight = 0;
   for (const StreamTrack* track : live_tracks_) {
     if (has_frame_before(*track, tick.end)) {
       awaited_less_held_weight -= track->get_weight();
+      holds_inter_coded_frame = holds_inter_coded_frame || track->get_queue().is_inter_coded();
     } else if (!track->is_refused() || track->get_wait_limit(tick.end, period_) > now) {
       awaited_less_held_weight += track->get_weight();
       is_join_pending = is_join_pending || (track->is_joining(now) && !track->is_refused());
     }
   }
   // A late wake-up loses what is held, and an early release what is awaited.
-  const Duration margin = awaited_less_held_weight > 0 ? wakeup_.get_median_margin() : wakeup_.get_margin();
+  Duration margin = awaited_less_held_weight > 0 ? wakeup_.get_median_margin() : wakeup_.get_margin();
+  if (holds_inter_coded_frame) margin = wakeup_.get_margin() + kInterCodedMargin;
   const TimePoint turn_time = std::max(instant_time_ + period_, tick.first_arrival_time);
   const TimePoint stall_limit = turn_time + (is_join_pending ? kMaxJoinStall : kMaxStragglerStall);
   return std::min(stall_limit, tick.expiry_time) - margin;

@@ -398,6 +398,15 @@ TEST_F(PlayoutTest, AwaitsTheRepairOfAnOvertakenFrameOfItsOnlyInterCodedStream) 
   EXPECT_THAT(get_instants(30, 35), Each("A"));
 }
 
+TEST_F(PlayoutTest, AShortStallAtTheDeadlineDoesNotBreakAnInterCodedStream) {
+  request_view(0ms, "A");
+  send_frames("A", {.end_tick = 20, .keyframe_interval = 20});
+  request_view(get_tick_time(5).time_since_epoch(), "AB");  // B is awaited, and never arrives.
+  for (int tick = 5; tick < 10; ++tick) schedule_pause(get_tick_time(tick) + 286ms, get_tick_time(tick) + 292ms);
+  run_until(get_tick_time(25));
+  EXPECT_THAT(get_instants(0, 20), Each("A"));
+}
+
 TEST_F(PlayoutTest, ResumesAtTheLiveEdgeWithoutRefusalsAfterTheApplicationPauses) {
   request_view(0ms, "Ax");
   send_frames("Ax", {.end_tick = 70});
