@@ -341,8 +341,10 @@ void CapacityController::seed_path(TimePoint now, PathId path_id, const PathSeed
 void CapacityController::seed_site_capacity(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity) {
   Implementation& self = *implementation_;
   // The seed is net of the active gateway's control traffic, which may exceed this one's by far.
-  const BitRate capacity = uplink_capacity + self.sent_control_.get_rate();
-  set_uplink_capacity(now, self.uplink_, restore_configured_capacity(capacity, self.uplink_.configured_capacity));
+  const BitRate capacity =
+      restore_configured_capacity(uplink_capacity + self.sent_control_.get_rate(), self.uplink_.configured_capacity);
+  set_uplink_capacity(now, self.uplink_, capacity);
+  self.sent_control_.raise_rate(get_uplink_pacing_rate() - uplink_capacity);
   self.uplink_.evidence_time = now;
   self.downlink_.set_capacity(restore_configured_capacity(downlink_capacity + self.received_control_.get_rate(),
                                                           self.downlink_.get_configured_capacity()));

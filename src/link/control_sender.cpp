@@ -78,21 +78,29 @@ TimePoint ControlSender::write_fragments(TimePoint now, Topic topic, State& stat
   const size_t end = std::min(state.fragments.size(), state.first_unacknowledged_index + kFragmentWindowSize);
   for (size_t index = state.first_unacknowledged_index; index < end; ++index) {
     Transmission& fragment = state.fragments[index];
-    if (fragment.due_time <= now) {
-      const ByteSpan rest = ByteSpan(state.value).subspan(index * kStateFragmentSize);
-      const std::optional<ByteVector> delta = encode_delta(state);
-      const ByteSpan bytes = delta ? *delta : rest.first(std::min(rest.size(), kStateFragmentSize));
-      if (fragment.send_count++ == 0) fragment.copy_count = state.is_urgent ? choose_copy_count(now, bytes.size()) : 1;
-      writer.add_chunk(StateChunk{.id = {topic, state.version, static_cast<uint16_t>(index)},
-                                  .fragment_count = static_cast<uint16_t>(state.fragments.size()),
-                                  .is_urgent = state.is_urgent,
-                                  .base_distance = static_cast<uint8_t>(delta ? state.version - state.base_version : 0),
-                                  .bytes = bytes});
-      fragment.due_time = now + get_resend_delay(state.is_urgent, fragment);
-    }
+    if (fragment.due_time <= now) write_fragment(now, topic, state, index, writer);
     next_time = std::min(next_time, fragment.due_time);
   }
   return next_time;
+}
+
+void ControlSender::write_fragment(TimePoint now, Topic topic, State& state, size_t index, ControlWriter& writer) {
+  Transmission& fragment = state.fragments[index];
+  if (!state.is_urgent && !path_.can_send_deferrable_packet(now)) {
+    fragment.due_time = now + DeferrableBudget::kRetryInterval;
+    return;
+  }
+  const ByteSpan rest = ByteSpan(state.value).subspan(index * kStateFragmentSize);
+  const std::optional<ByteVector> delta = encode_delta(state);
+  const ByteSpan bytes = delta ? *delta : rest.first(std::min(rest.size(), kStateFragmentSize));
+  if (!state.is_urgent) path_.record_deferrable_packet(now, bytes.size());
+  if (fragment.send_count++ == 0) fragment.copy_count = state.is_urgent ? choose_copy_count(now, bytes.size()) : 1;
+  writer.add_chunk(StateChunk{.id = {topic, state.version, static_cast<uint16_t>(index)},
+                              .fragment_count = static_cast<uint16_t>(state.fragments.size()),
+                              .is_urgent = state.is_urgent,
+                              .base_distance = static_cast<uint8_t>(delta ? state.version - state.base_version : 0),
+                              .bytes = bytes});
+  fragment.due_time = now + get_resend_delay(state.is_urgent, fragment);
 }
 
 std::optional<ByteVector> ControlSender::encode_delta(const State& state) {

@@ -54,6 +54,7 @@ class ControlSender {
   };
 
   TimePoint write_fragments(TimePoint now, Topic topic, State& state, ControlWriter& writer);
+  void write_fragment(TimePoint now, Topic topic, State& state, size_t index, ControlWriter& writer);
   std::optional<ByteVector> encode_delta(const State& state);
   TimePoint write_events(TimePoint now, ControlWriter& writer);
   uint32_t choose_copy_count(TimePoint now, size_t chunk_size);

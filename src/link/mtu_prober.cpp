@@ -56,6 +56,8 @@ TimePoint MtuProber::send_due_probe(TimePoint now) {
   if (now < probe_time_) return probe_time_;
   const size_t candidate_index = probe_index_ / kProbesPerCandidate;
   if (candidate_index < candidates_.size() && candidates_[candidate_index] > mtu_) {
+    if (!path_.can_send_deferrable_packet(now)) return probe_time_ = now + DeferrableBudget::kRetryInterval;
+    path_.record_deferrable_packet(now, candidates_[candidate_index]);
     path_.send_padding(now, candidates_[candidate_index], true);
     ++probe_index_;
     return probe_time_ = now + path_.get_round_trip_time() + kAckMargin;

@@ -58,6 +58,12 @@ void PeerPath::send_padding(TimePoint now, size_t mtu, bool is_mtu_probe) {
   send_packet(now, TrafficKind::kProbe, header, ByteSpan(kFiller).first(mtu - packet_overhead_ - header.size()));
 }
 
+void PeerPath::record_deferrable_packet(TimePoint now, size_t plaintext_size) {
+  if (is_local_) return;
+  context_.deferrable_budget.spend_bytes(now, plaintext_size + packet_overhead_,
+                                         context_.capacity.get_uplink_capacity());
+}
+
 void PeerPath::record_received_packet(TimePoint now, uint64_t packet_number, size_t plaintext_size, PacketKind kind) {
   const size_t wire_size = plaintext_size + packet_overhead_;
   context_.capacity.record_received_packet(now, id_, packet_number, wire_size, kind);

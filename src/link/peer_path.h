@@ -7,6 +7,7 @@
 #include "capacity/capacity_controller.h"
 #include "link/byte_budget.h"
 #include "link/control_format.h"
+#include "link/deferrable_budget.h"
 #include "link/delta_codec.h"
 #include "link/frame_store.h"
 #include "session/session_table.h"
@@ -28,6 +29,7 @@ struct LinkContext {
   // For the second copies of urgent values on paths that show little loss.
   ByteBudget copy_budget{0};
   TimePoint copy_budget_time = kDistantPast;
+  DeferrableBudget deferrable_budget;
   DeltaCodec delta_codec;
 };
 
@@ -39,6 +41,11 @@ class PeerPath {
 
   void send_packet(TimePoint now, TrafficKind kind, ByteSpan header, ByteSpan body = {});
   void send_padding(TimePoint now, size_t mtu, bool is_mtu_probe);
+  // Whether a packet that nothing waits for may leave now.
+  [[nodiscard]] bool can_send_deferrable_packet(TimePoint now) const {
+    return is_local_ || context_.deferrable_budget.is_available(now);
+  }
+  void record_deferrable_packet(TimePoint now, size_t plaintext_size);
   void record_received_packet(TimePoint now, uint64_t packet_number, size_t plaintext_size, PacketKind kind);
   // Copies the capacity controller's estimate and the session's address, which are read per packet.
   void refresh_estimate();

@@ -15,6 +15,9 @@ constexpr BitRate kMinRate = BitRate::from_bps(1000);
 constexpr Duration kYieldMargin = 30ms;
 constexpr Duration kLeadPerPriorityDoubling = 20ms;
 constexpr float kMinPriority = 0.1F;
+// A subtree is deep if its target lies this long before its deadline. Beyond this share of that span, a frame is stale.
+constexpr Duration kMinDeepSpan = 100ms;
+constexpr double kStaleSpanShare = 0.1;
 
 BitRate get_path_rate(const Transfer& transfer) {
   const PeerPath& path = transfer.sender->get_path();
@@ -88,6 +91,25 @@ double get_value(const Transfer& transfer) {
          static_cast<double>(transfer.pending_bytes + 1);
 }
 
+// A frame that is too late for most of a deep subtree gives way to the next one, if that does not depend on it.
+// Otherwise a backlog on a full uplink would make every frame arrive just in time for the first site alone.
+void defer_superseded_transfers(TimePoint now, std::span<const TransferPointer> transfers) {
+  for (const TransferPointer& transfer : transfers) {
+    const SendOptions& options = transfer->options;
+    const Duration span = options.arrival_deadline - options.arrival_target;
+    const Duration lateness = now + transfer->sender->get_path().get_transit_time() - options.arrival_target;
+    const bool is_stale = span >= kMinDeepSpan && lateness >= span * kStaleSpanShare;
+    if (!is_stale || transfer->is_sent || transfer->service_class >= ServiceClass::kDeferred) continue;
+    const FrameInfo& info = transfer->frame->get_info();
+    const auto is_successor = [&](const TransferPointer& other) {
+      const FrameInfo& other_info = other->frame->get_info();
+      return other->sender == transfer->sender && other_info.stream == info.stream && other_info.is_keyframe &&
+             other_info.capture_time > info.capture_time;
+    };
+    if (std::ranges::any_of(transfers, is_successor)) transfer->service_class = ServiceClass::kDeferred;
+  }
+}
+
 // The least valuable of `candidates`, or of those among them that use `sender`.
 Transfer* find_victim(TimePoint now, std::span<const TransferPointer> candidates, const FrameSender* sender) {
   Transfer* victim = nullptr;
@@ -133,6 +155,7 @@ Duration get_send_duration(BitRate rate, size_t byte_count) {
 
 void plan_send_order(TimePoint now, SchedulingPolicy policy, std::optional<BitRate> uplink_rate,
                      std::vector<TransferPointer>& transfers) {
+  if (policy != SchedulingPolicy::kStrictPriority) defer_superseded_transfers(now, transfers);
   for (const TransferPointer& transfer : transfers) transfer->send_key = get_send_key(policy, *transfer);
   std::ranges::sort(transfers, is_earlier);
   if (policy == SchedulingPolicy::kStrictPriority) return;

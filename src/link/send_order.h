@@ -1,5 +1,6 @@
 // The order in which queued transfers leave: by urgency, corrected by priority as far as that makes none late.
 //
+// 0. Defer each frame that is too late for most of its subtree, if an independent successor is queued.
 // 1. Sort by the time at which each must have left, which puts every transfer on time whenever any order can.
 // 2. If that order fails, then as in the Moore-Hodgson algorithm the first transfer that would be late displaces the
 //    least valuable one up to it, which moves to the next ServiceClass.

@@ -38,6 +38,27 @@ TEST_F(ControlChannelTest, DeliversOnlyTheNewestValueAndOnlyOnce) {
   EXPECT_EQ(receiver.messages[0].bytes, ByteVector{2});
 }
 
+TEST_F(ControlChannelTest, SpreadsValuesThatAreNotUrgentAndLetsAnUrgentOnePass) {
+  TestNode& slow_sender = add_gateway(10);
+  connect_nodes(slow_sender, receiver, {.mbps = 100, .delay_ms = 20});
+  run_for(5s);
+  const PeerId peer = slow_sender.get_peer(receiver);
+  const auto get_control_bytes = [&] {
+    return slow_sender.transport.get_statistics().get_sent_bytes(TrafficKind::kControl);
+  };
+  const uint64_t initial_bytes = get_control_bytes();
+  slow_sender.transport.set_state(slow_sender.get_local_time(), peer, Topic::kSpaceLayout, make_value(50'000, 0),
+                                  false);
+  run_for(1ms);
+  slow_sender.transport.set_state(slow_sender.get_local_time(), peer, Topic::kForestPeering, ByteVector{1}, true);
+  run_for(40ms);
+  EXPECT_LT(get_control_bytes() - initial_bytes, 25'000);
+  ASSERT_EQ(receiver.messages.size(), 1);
+  EXPECT_EQ(receiver.messages[0].topic, Topic::kForestPeering);
+  run_for(1s);
+  EXPECT_EQ(receiver.messages.size(), 2);
+}
+
 TEST_F(ControlChannelTest, DeliversValuesOfEverySizeOverALossyReorderingLink) {
   connect_pair({.mbps = 100, .delay_ms = 20, .loss_percent = 5, .reorder_percent = 5, .duplicate_percent = 5});
   for (const uint32_t size : {0U, 1U, 1100U, 1101U, 2200U, 70'000U, uint32_t{kMaxStateSize}}) {

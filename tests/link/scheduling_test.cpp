@@ -74,6 +74,21 @@ TEST_F(SchedulingTest, ASenderThatRunsOnlyEvery6MillisecondsStillFillsItsUplink)
   for (uint16_t index = 0; index < 6; ++index) EXPECT_EQ(child.get_frame_count(make_stream(index)), kPeriodCount);
 }
 
+TEST_F(SchedulingTest, ABacklogOnAFullUplinkDoesNotDelayTheNextFramesOfDeepSubtrees) {
+  TestNode& source = add_source();
+  TestNode& child = add_child(source, 20);
+  subscribe_streams(source, {.child = &child, .priority = 50, .target_delay = 10ms}, 6);
+  publish_frames(source, 30, 6);
+  for (uint16_t index = 0; index < 2 * 6; ++index) source.publish_frame(make_stream(index % 6), kFrameSize);
+  publish_frames(source, 5, 6);
+  reset_frame_delays();
+  publish_frames(source, 10, 6);
+  for (uint16_t index = 0; index < 6; ++index) {
+    const auto is_fresh = [](Duration delay) { return delay < 20ms + kFramePeriod + 15ms; };
+    EXPECT_GE(std::ranges::count_if(child.frame_delays[make_stream(index)], is_fresh), 8) << index;
+  }
+}
+
 TEST_F(SchedulingTest, OverloadDropsOnlyTheLowestPrioritiesAndCountsEachDrop) {
   TestNode& source = add_source();
   TestNode& child = add_child(source, 40);
