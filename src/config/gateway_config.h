@@ -49,6 +49,8 @@ struct GatewayConfig {
 
   // Not in the file: the host sets what its socket was granted. The default is Linux's.
   size_t receive_buffer_size = 212'992;
+  // Not in the file: in a space with more other sites than this, the gateway links to about this many.
+  size_t planned_link_count = 256;
 };
 
 struct HttpConfig {

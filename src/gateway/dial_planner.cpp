@@ -22,10 +22,10 @@ constexpr Duration kResponseTimeout = 3s;
 
 }  // namespace
 
-bool is_pair_planned(SiteId first_site, SiteId second_site, size_t other_site_count) {
+bool is_pair_planned(SiteId first_site, SiteId second_site, size_t planned_count, size_t other_site_count) {
   const auto [low, high] = std::minmax(first_site, second_site);
   Random pair_hash((uint64_t{static_cast<uint32_t>(low)} << 32) | static_cast<uint32_t>(high));
-  return pair_hash.draw_uniform() * static_cast<double>(other_site_count) < kMaxPlannedSiteCount;
+  return pair_hash.draw_uniform() * static_cast<double>(other_site_count) < static_cast<double>(planned_count);
 }
 
 DialPlanner::DialPlanner(GatewayContext& context, const SiteDirectory& directory, NeighborTable& neighbors,
@@ -92,12 +92,13 @@ std::set<SiteId> DialPlanner::get_needed_sites(TimePoint now) const {
 
 // Visits the sites in a cycle from a random start: one at a time, or many while this site has few links.
 void DialPlanner::explore_sites(TimePoint now, const AddressBook& address_book) {
-  if (address_book.size() <= kMaxPlannedSiteCount || !context_.is_serving()) return;
+  const size_t planned_count = context_.config.planned_link_count;
+  if (address_book.size() <= planned_count || !context_.is_serving()) return;
   serving_start_time_ = std::min(serving_start_time_, now);
   if (now < serving_start_time_ + kPlanInterval) return;
   const bool has_few_links = neighbors_.has_few_links();
   if (!has_few_links && !exploration_timer_.poll_expiry(now)) return;
-  for (size_t count = has_few_links ? kMaxPlannedSiteCount : 1; count > 0; --count) {
+  for (size_t count = has_few_links ? planned_count : 1; count > 0; --count) {
     const auto next = address_book.upper_bound(explored_site_);
     explored_site_ = (next == address_book.end() ? address_book.begin() : next)->first;
     trial_end_times_[explored_site_] = now + kTrialDuration;
@@ -113,7 +114,9 @@ void DialPlanner::update_sessions(TimePoint now) {
   std::set<SiteId> sites;
   std::set<SocketAddress> addresses;
   for (const auto& [site, site_addresses] : address_book) {
-    if (!needed_sites.contains(site) && !is_pair_planned(context_.site, site, address_book.size())) continue;
+    const bool is_planned =
+        is_pair_planned(context_.site, site, context_.config.planned_link_count, address_book.size());
+    if (!is_planned && !needed_sites.contains(site)) continue;
     sites.insert(site);
     addresses.insert(site_addresses->begin(), site_addresses->end());
   }

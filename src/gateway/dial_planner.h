@@ -1,6 +1,6 @@
 // Chooses the sites to which this gateway keeps sessions.
 //
-// In a space of up to kMaxPlannedSiteCount other sites it dials all. In a larger one it dials
+// In a space of up to planned_link_count other sites it dials all. In a larger one it dials
 // - a random subset of about that size, chosen by a hash of the pair, so that both sides choose alike;
 // - up to kMaxDemandedSiteCount sites on demand, and sites whose link is in use;
 // - the kNearestSiteCount nearest sites that it has met, and one further site at a time in order to meet more;
@@ -18,10 +18,8 @@
 
 namespace viewcast {
 
-inline constexpr size_t kMaxPlannedSiteCount = 72;
-
-// Symmetric in its first two arguments. `other_site_count` excludes the own site.
-bool is_pair_planned(SiteId first_site, SiteId second_site, size_t other_site_count);
+// Symmetric in its first two arguments. It holds for about `planned_count` of a site's `other_site_count` pairs.
+bool is_pair_planned(SiteId first_site, SiteId second_site, size_t planned_count, size_t other_site_count);
 
 class DialPlanner {
  public:

@@ -136,7 +136,9 @@ bool NeighborTable::check_path_health(TimePoint now, SiteId site, Neighbor& neig
   if (link.peer == peer && now > link.fast_start_time + kFastTimeout && now < link.fast_end_time)
     timeout = kFastTimeout;
   const PathHealth& peer_health = session.peer_health;
-  const bool is_below_link_limit = link.peer != PeerId::kNone || link_count_ < kMaxLinkCount || is_site_dialed(site);
+  const bool is_below_link_limit = link.peer != PeerId::kNone ||
+                                   link_count_ < context_.config.planned_link_count + kMaxExtraLinkCount ||
+                                   is_site_dialed(site);
   const PathHealth health{.is_receiving = now <= last_receive_time + timeout,
                           .is_full = !is_below_link_limit && !peer_health.needs_link,
                           .needs_link = peer_health.is_full && has_few_links()};

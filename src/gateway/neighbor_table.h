@@ -27,8 +27,9 @@ class NeighborListener {
 
 class NeighborTable {
  public:
-  // Beyond it a site gets a link only if this gateway dials it, so that a popular source's control traffic is bounded.
-  static constexpr size_t kMaxLinkCount = 88;
+  // With this many links beyond planned_link_count, a site gets a link only if this gateway dials it, so that a popular
+  // source's control traffic is bounded.
+  static constexpr size_t kMaxExtraLinkCount = 16;
   // With fewer links a site looks for more, and nobody refuses it.
   static constexpr size_t kMinLinkCount = 12;
 

@@ -204,11 +204,18 @@ TEST_F(MembershipTest, SiteWithAnotherFrameRateDoesNotMoveTheTicks) {
 class LargeSpaceTest : public MembershipTest {
  protected:
   static constexpr size_t kSiteCount = 144;
+  static constexpr size_t kPlannedLinkCount = 72;
+
+  GatewayConfig make_bounded_config(size_t index) {
+    GatewayConfig config = make_config(index);
+    config.planned_link_count = kPlannedLinkCount;
+    return config;
+  }
 
   // Every file lists every site, but only the first running_count sites run.
   void start_sites(size_t running_count) {
     for (size_t index = 0; index < running_count; ++index) {
-      GatewayConfig config = make_config(index);
+      GatewayConfig config = make_bounded_config(index);
       for (size_t peer_index = 0; peer_index < kSiteCount; ++peer_index) {
         if (peer_index != index) config.peers.push_back({make_site_name(peer_index), {make_address(peer_index, 0)}});
       }
@@ -237,18 +244,21 @@ TEST_F(LargeSpaceTest, FullGatewayAcceptsOnlySitesThatHaveFewOtherLinks) {
   network.is_reachable = [](const SocketAddress& source, const SocketAddress& destination) {
     return (source.ip.back() < kHubCount) != (destination.ip.back() < kHubCount);
   };
-  for (size_t index = 1; index < kHubCount; ++index) start_site(index, index);
+  const auto start_hub = [&](size_t index) {
+    nodes[index] = &network.start_gateway(index, make_bounded_config(index));
+  };
+  for (size_t index = 1; index < kHubCount; ++index) start_hub(index);
   for (size_t index = kHubCount; index < kHubCount + kLeafCount; ++index) {
-    GatewayConfig config = make_config(index);
+    GatewayConfig config = make_bounded_config(index);
     for (size_t hub = 0; hub < kHubCount; ++hub) config.peers.push_back({.addresses = {make_address(hub, 0)}});
     network.start_gateway(index, config);
   }
   network.run_for(800ms);
   EXPECT_EQ(get_site_names(1, true).size(), kLeafCount);
 
-  start_site(0, 0);
+  start_hub(0);
   network.run_for(2s);
-  EXPECT_GE(get_site_names(0, true).size(), NeighborTable::kMaxLinkCount);
+  EXPECT_GE(get_site_names(0, true).size(), kPlannedLinkCount + NeighborTable::kMaxExtraLinkCount);
   EXPECT_LT(get_site_names(0, true).size(), kLeafCount);
 }
 
@@ -263,15 +273,17 @@ TEST_F(MembershipTest, StatusNamesAnAddressThatRefusesTheCredential) {
 
 TEST(DialPlannerTest, PlannedPairsAreSymmetricAndBoundedInALargeSpace) {
   constexpr size_t kOtherSiteCount = 1000;
+  constexpr size_t kPlannedCount = 72;
   const SiteId own_site = make_site_id("own");
   size_t planned_count = 0;
   for (size_t index = 0; index < kOtherSiteCount; ++index) {
     const SiteId site = make_site_id(make_site_name(index));
-    EXPECT_TRUE(is_pair_planned(own_site, site, kMaxPlannedSiteCount));
-    EXPECT_EQ(is_pair_planned(own_site, site, kOtherSiteCount), is_pair_planned(site, own_site, kOtherSiteCount));
-    planned_count += is_pair_planned(own_site, site, kOtherSiteCount) ? 1 : 0;
+    EXPECT_TRUE(is_pair_planned(own_site, site, kPlannedCount, kPlannedCount));
+    EXPECT_EQ(is_pair_planned(own_site, site, kPlannedCount, kOtherSiteCount),
+              is_pair_planned(site, own_site, kPlannedCount, kOtherSiteCount));
+    planned_count += is_pair_planned(own_site, site, kPlannedCount, kOtherSiteCount) ? 1 : 0;
   }
-  EXPECT_NEAR(planned_count, kMaxPlannedSiteCount, 30);
+  EXPECT_NEAR(planned_count, kPlannedCount, 30);
 }
 
 }  // namespace
