@@ -22,6 +22,7 @@ Verdict get_upstream_verdict(const SiteState& site, const TreeNode& node) {
     case StreamState::kFlowing:
       return Verdict::kGranted;
     case StreamState::kJoining:
+    case StreamState::kRejoining:
       break;
   }
   return !site.is_source(node) && node.is_upstream_granted() ? Verdict::kGranted : Verdict::kPending;
@@ -48,7 +49,7 @@ void Admission::admit_requests(TimePoint now) {
   admitted_rate_ = {};
   for (auto& [id, neighbor] : site_.neighbors) neighbor.admitted_rate = {};
   for (auto& [stream, node] : site_.nodes) collect_copies(node);
-  std::ranges::stable_sort(copies_, std::greater(), [](const Copy& copy) { return copy.request->effective_bid; });
+  std::ranges::stable_sort(copies_, std::greater(), &Copy::effective_bid);
   for (const Copy& copy : copies_) admit_copy(copy);
 
   std::ranges::stable_sort(admitted_by_bid_, {}, [](const Copy& copy) { return copy.price.bid; });
@@ -59,7 +60,9 @@ void Admission::admit_requests(TimePoint now) {
 
 void Admission::price_refusals(TimePoint now) {
   for (const Copy& copy : copies_) {
-    if (copy.request->verdict == Verdict::kNoUpstream) copy.request->price = copy.node->upstream_price;
+    if (copy.request->verdict == Verdict::kNoUpstream) {  // Only what exceeds the waiting bid counts upstream.
+      copy.request->price = copy.node->upstream_price + (kWaitingBidFactor * site_.waiting_bid.value);
+    }
     if (copy.request->verdict != Verdict::kNoCapacity) continue;
     const BitRate link_spare = copy.neighbor->path.capacity * kAdmitUtilization - copy.neighbor->admitted_rate;
     if (copy.node->state == StreamState::kFlowing) {
@@ -107,7 +110,7 @@ void Admission::collect_copies(TreeNode& node) {
     first_copy.price.bid = first_copy.price.value;
   }
   for (Copy& copy : copies) {
-    copy.request->effective_bid = copy.price.bid * (copy.is_incumbent ? kIncumbentFactor : 1);
+    copy.effective_bid = copy.price.bid * (copy.is_incumbent ? kIncumbentFactor : 1);
     copy.price = {copy.price.bid * kIncumbentFactor, copy.price.value * kIncumbentFactor};
   }
 }
@@ -172,7 +175,7 @@ OfferMessage Admission::make_offer(SiteId neighbor_id) const {
   while (offer.prices.size() > 1 && offer.prices.back() == offer.prices.end()[-2]) offer.prices.pop_back();
 
   for (const Copy& copy : admitted_by_value_) {
-    if (copy.price.value > kMaxSpeculativeValue * kIncumbentFactor) break;
+    if (copy.price.value > kMaxSpeculativePrice) break;
     uplink_spare += copy.wire_rate;
     if (copy.child == neighbor_id) link_spare += copy.wire_rate;
   }

@@ -28,6 +28,7 @@ class Admission {
     BitRate wire_rate;
     Price price;  // What a new bid must exceed to displace it.
     bool is_incumbent = false;
+    float effective_bid = 0;  // With an incumbent's advantage.
   };
 
   void collect_copies(TreeNode& node);

@@ -16,10 +16,11 @@ struct PackedEntry {
   uint32_t level = 0;
   uint16_t path_delay = 0;
   uint16_t arrival_delay = 0;
+  Strength strength = Strength::kStrong;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.source_index, self.camera_index, self.parent_index, self.level, self.path_delay,
-                    self.arrival_delay);
+                    self.arrival_delay, self.strength);
   }
 };
 
@@ -47,7 +48,8 @@ ByteVector encode_advert(const AdvertMessage& advert) {
   for (const AdvertEntry& entry : advert.entries) {
     packed.entries.push_back({add_site(packed.sites, entry.stream.site), entry.stream.camera_index,
                               add_site(packed.sites, entry.parent), entry.holding.level,
-                              pack_delay(entry.holding.path_delay), pack_delay(entry.holding.arrival_delay)});
+                              pack_delay(entry.holding.path_delay), pack_delay(entry.holding.arrival_delay),
+                              entry.strength});
   }
   return encode_message(packed);
 }
@@ -60,7 +62,8 @@ std::optional<AdvertMessage> decode_advert(ByteSpan bytes) {
     if (std::max(entry.source_index, entry.parent_index) >= packed->sites.size()) return std::nullopt;
     advert.entries.push_back({{packed->sites[entry.source_index], entry.camera_index},
                               {entry.level, entry.path_delay * kDelayUnit, entry.arrival_delay * kDelayUnit},
-                              packed->sites[entry.parent_index]});
+                              packed->sites[entry.parent_index],
+                              entry.strength});
   }
   return advert;
 }

@@ -19,16 +19,30 @@ float get_scarcity_cost(const Neighbor& neighbor, int added_count) {
          (kLinkScarcityShare * get_cost(neighbor.offer->spare_link_count));
 }
 
-float get_delay_cost(const TreeNode& node, Duration arrival_delay) {
+float get_delay_cost(const SiteState& site, const TreeNode& node, Duration arrival_delay) {
   const float subtree_value = std::max(node.value - node.weight, 0.F);
-  return (kDelayCostPerSecond * static_cast<float>(to_seconds(arrival_delay))) +
+  return (kDelayCostPerSecond * std::sqrt(site.get_scope_ratio()) * static_cast<float>(to_seconds(arrival_delay))) +
          (arrival_delay > node.target_delay ? kLateCost * subtree_value : 0);
 }
 
-Price get_next_price(const SiteState& site, const Neighbor& neighbor) {
-  if (!neighbor.has_prices()) return {site.market_price + kUnknownPrice, kInfinitePrice};
+// Without an offer, the last known price counts until it has decayed to the market's.
+float get_uplink_price(const SiteState& site, TimePoint now, const Neighbor* neighbor) {
+  const float unknown_price = site.market_price + kUnknownPrice;
+  if (neighbor == nullptr) return unknown_price;
+  if (neighbor->has_prices()) return neighbor->offer->uplink_price;
+  const double age = to_seconds(now - neighbor->quote_time) / to_seconds(kQuoteHalfLife);
+  return std::max(unknown_price, neighbor->quoted_price * static_cast<float>(std::exp2(-age)));
+}
+
+Price get_next_price(const SiteState& site, TimePoint now, const Neighbor& neighbor) {
+  if (!neighbor.has_prices()) return {get_uplink_price(site, now, &neighbor), kInfinitePrice};
   const std::vector<Price>& prices = neighbor.offer->prices;
   return prices[std::min<size_t>(neighbor.unpriced_request_count, prices.size() - 1)];
+}
+
+Duration get_rejoin_delay(const SiteState& site, const Holder& holder) {
+  if (holder.strength == Strength::kStrong || site.market_price <= kMaxSpeculativePrice) return {};
+  return holder.strength == Strength::kSpeculative ? kSpeculativeHolderDelay : kWeakHolderDelay;
 }
 
 // The most central of the sites with the largest uplink.
@@ -54,7 +68,9 @@ class CandidateSearch {
 
   std::vector<Candidate> find_candidates() {
     for (const Holder& holder : holders_) {
-      if (!is_in_subtree(holder)) add_candidate(holder.site, holder.holding);
+      if (is_in_subtree(holder)) continue;
+      Candidate* candidate = add_candidate(holder.site, holder.holding);
+      if (candidate != nullptr) candidate->round_trip_time += get_rejoin_delay(site_, holder);
     }
     const SiteId source = node_.stream.site;
     if (find_holder(source) == nullptr) add_candidate(source, {});
@@ -92,10 +108,7 @@ class CandidateSearch {
   void add_transit_candidates() {
     const SiteId source = node_.stream.site;
     const Holder* source_holder = find_holder(source);
-    const Neighbor* source_neighbor = site_.find_neighbor(source);
-    const float source_price = source_neighbor != nullptr && source_neighbor->has_prices()
-                                   ? source_neighbor->offer->uplink_price
-                                   : site_.market_price + kUnknownPrice;
+    const float source_price = get_uplink_price(site_, now_, site_.find_neighbor(source));
     const bool has_holder_candidate = !candidates_.empty();
     // A site that joins for others moves toward the source, so that such requests cannot go round in a circle.
     const auto own_route = site_.routes.find(source);
@@ -106,8 +119,7 @@ class CandidateSearch {
       const auto route = neighbor.routes.find(source);
       if (route == neighbor.routes.end() || id == source || find_holder(id) != nullptr || is_child(id)) continue;
       if (is_relay && route->second.delay >= own_route->second.route.delay) continue;
-      const bool has_spare = neighbor.has_prices() &&
-                             neighbor.offer->prices.front().bid <= kMaxSpeculativeValue * kIncumbentFactor &&
+      const bool has_spare = neighbor.has_prices() && neighbor.offer->prices.front().bid <= kMaxSpeculativePrice &&
                              neighbor.offer->spare_uplink_count >= kMinRelaySpareCount;
       const float route_price = route->second.price.value_or(source_price);
       if (route_price >= node_.value && !has_spare && has_holder_candidate) continue;
@@ -116,7 +128,7 @@ class CandidateSearch {
       if (Candidate* candidate = add_candidate(id, {kLevelStep * route->second.hop_count, delay, delay})) {
         candidate->is_transit = true;
         candidate->relay_spare_count = has_spare ? neighbor.offer->spare_uplink_count : 0;
-        candidate->price = {std::max(candidate->price.bid, get_next_price(site_, neighbor).bid + route_price),
+        candidate->price = {std::max(candidate->price.bid, get_next_price(site_, now_, neighbor).bid + route_price),
                             kInfinitePrice};
         candidate->overhead_cost += kTransitCost;
         candidate->round_trip_time += 2 * route->second.delay;
@@ -129,7 +141,7 @@ class CandidateSearch {
     if (neighbor == nullptr || is_silent(*neighbor, now_) || only_parent_.value_or(id) != id) return nullptr;
     const Duration arrival_delay = get_ready_delay(holding) + get_hop_delay(*neighbor) + kQueueAllowance;
     if (arrival_delay > node_.deadline_delay) return nullptr;
-    Price price = get_next_price(site_, *neighbor);
+    Price price = get_next_price(site_, now_, *neighbor);
     for (const Rejection& rejection : node_.rejections) {
       if (rejection.parent != id) continue;
       if (rejection.price >= kInfinitePrice) return nullptr;
@@ -141,7 +153,7 @@ class CandidateSearch {
                   .arrival_delay = arrival_delay,
                   .round_trip_time = 2 * neighbor->path.one_way_delay,
                   .price = price,
-                  .overhead_cost = get_scarcity_cost(*neighbor, 1) + get_delay_cost(node_, arrival_delay)});
+                  .overhead_cost = get_scarcity_cost(*neighbor, 1) + get_delay_cost(site_, node_, arrival_delay)});
   }
 
   const SiteState& site_;
@@ -162,7 +174,7 @@ float get_staying_cost(const SiteState& site, const TreeNode& node, const Subscr
   const Neighbor& parent = site.neighbors.at(subscription.parent);
   const Duration arrival_delay = get_ready_delay(subscription.answer.holding) + get_hop_delay(parent) + kQueueAllowance;
   return (kLossCost * node.value * static_cast<float>(node.meter.get_loss_ratio())) + get_scarcity_cost(parent, 0) +
-         get_delay_cost(node, arrival_delay);
+         get_delay_cost(site, node, arrival_delay);
 }
 
 Duration get_hop_delay(const Neighbor& neighbor) {

@@ -38,6 +38,7 @@ void apply_local_demand(SiteState& site, TimePoint now, std::span<const StreamDe
   for (auto& [stream, node] : site.nodes) {
     node.weight = node.predicted_weight = 0;
     if (!is_first_demand) node.flap_count /= 2;
+    node.search.standing_move_count /= 2;
   }
   for (const StreamDemand& entry : demand) {
     TreeNode& node = site.nodes.at(entry.stream);
@@ -64,7 +65,13 @@ void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
       speculative_value = std::max(speculative_value, child.request.value);
       continue;
     }
-    value += get_added_value(site, site.neighbors.at(child.child), child.request);
+    const float added_value = get_added_value(site, site.neighbors.at(child.child), child.request);
+    // A child in conflict may be this site's own ancestor, whose value and target already include this site's.
+    if (child.verdict == Verdict::kLevelConflict) {
+      value += std::min(added_value, 1.F);
+      continue;
+    }
+    value += added_value;
     const Duration hop_delay = path.one_way_delay + site.get_transfer_delay(path) + kQueueAllowance;
     node.target_delay = std::min(node.target_delay, child.request.target_delay - hop_delay);
   }
@@ -76,7 +83,7 @@ void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
     node.deadline_delay = viewer_deadline;
   }
   node.value = value > 0 ? value : speculative_value;
-  node.target_delay = std::chrono::floor<std::chrono::milliseconds>(node.target_delay / 4) * 4;
+  node.target_delay = std::chrono::floor<std::chrono::milliseconds>(std::max(node.target_delay, Duration()) / 4) * 4;
   node.deadline_delay = std::chrono::floor<std::chrono::milliseconds>(node.deadline_delay);
 }
 

@@ -24,7 +24,8 @@ constexpr Duration kPathTimeout = 2s;  // For a neighbour that is known only fro
 constexpr Duration kSessionRequestInterval = 250ms;
 constexpr size_t kMaxSessionRequestCount = 8;
 
-BitRate round_to_two_digits(BitRate rate) {
+// To two significant digits, the second of them even, so that sites with equal contracts compare equal.
+BitRate round_to_nominal_rate(BitRate rate) {
   const double unit = std::pow(10, std::floor(std::log10(rate.to_bps())) - 1);
   return BitRate::from_bps(std::round(rate.to_bps() / unit / 2) * unit * 2);
 }
@@ -198,7 +199,7 @@ void Forest::set_site_capacity(TimePoint /*now*/, BitRate uplink_capacity, BitRa
   site.uplink_capacity = uplink_capacity;
   site.downlink_capacity = downlink_capacity;
   if (site.nominal_uplink == BitRate() && uplink_capacity > BitRate()) {
-    site.nominal_uplink = round_to_two_digits(uplink_capacity);
+    site.nominal_uplink = round_to_nominal_rate(uplink_capacity);
   }
 }
 

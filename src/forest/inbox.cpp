@@ -7,6 +7,7 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kMaxDelay = 1h;
+constexpr float kMaxQuotedPrice = 100;  // Bounds the time until the site is asked again.
 
 bool is_valid_delay(Duration delay) {
   return std::chrono::abs(delay) <= kMaxDelay;
@@ -25,7 +26,7 @@ bool is_valid(const Referral& referral) {
 }
 
 bool is_valid(const AdvertEntry& entry) {
-  return is_valid(entry.holding);
+  return is_valid(entry.holding) && entry.strength <= Strength::kStrong;
 }
 
 bool is_valid(const Route& route) {
@@ -94,7 +95,7 @@ void apply_advert(SiteState& site, SiteId sender, const AdvertMessage& advert) {
     std::vector<Holder>& holders = site.holders[entry.stream];
     auto holder = std::ranges::find(holders, sender, &Holder::site);
     if (holder == holders.end()) holder = holders.emplace(holder);
-    *holder = {sender, entry.holding, entry.parent};
+    *holder = {sender, entry.holding, entry.parent, entry.strength};
     advertised_streams.push_back(entry.stream);
   }
   std::ranges::sort(advertised_streams);
@@ -121,6 +122,10 @@ bool apply_message(SiteState& site, TimePoint now, SiteId sender, Topic topic, B
     if (!offer || !are_valid(offer->prices) || !is_valid_price(offer->uplink_price) ||
         !is_valid_delay(offer->transfer_delay) || !is_valid_delay(offer->mean_neighbor_delay)) {
       return false;
+    }
+    if (neighbor->second.has_prices()) {
+      neighbor->second.quoted_price = std::min(neighbor->second.offer->uplink_price, kMaxQuotedPrice);
+      neighbor->second.quote_time = now;
     }
     neighbor->second.offer = std::move(offer);
   } else if (topic == Topic::kForestAdvert) {

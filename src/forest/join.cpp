@@ -66,11 +66,21 @@ float get_standing_cost(const SiteState& site, const Candidate& candidate) {
 void place_standing_request(SiteState& site, TimePoint now, TreeNode& node, const std::vector<Candidate>& candidates) {
   const auto get_cost = [&](const Candidate& candidate) { return get_standing_cost(site, candidate); };
   const Candidate& cheapest = *std::ranges::min_element(candidates, {}, get_cost);
+  // Otherwise every site that lacks a popular stream would stand at its source, whose answers would fill its uplink.
+  if (cheapest.price.bid > node.value * kMaxStandingPriceFactor && !site.neighbors.at(cheapest.site).is_preferred) {
+    return unsubscribe(node);
+  }
   if (node.subscription) {
     const auto standing = std::ranges::find(candidates, node.subscription->parent, &Candidate::site);
-    if (standing != candidates.end() && (get_cost(*standing) < get_cost(cheapest) * kIncumbentFactor ||
-                                         now - node.subscription->request_time < kMinStandingTime)) {
-      return;
+    if (standing != candidates.end()) {
+      // A waiting bid raises its parent's prices, so a request would move for ever unless each move made the next
+      // dearer.
+      const float min_gain_factor = kIncumbentFactor * std::pow(kStandingMoveFactor, node.search.standing_move_count);
+      if (get_cost(*standing) < get_cost(cheapest) * min_gain_factor ||
+          now - node.subscription->request_time < kMinStandingTime) {
+        return;
+      }
+      ++node.search.standing_move_count;
     }
   }
   Subscription subscription = make_subscription(site, now, node, cheapest);

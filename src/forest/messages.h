@@ -72,13 +72,15 @@ struct Answer {
   uint32_t request_id = 0;
   Verdict verdict = Verdict::kUnanswered;
   Holding holding;
-  BitRate rate;     // The stream's, without overhead.
-  float price = 0;  // With kNoCapacity or kNoUpstream: the bid to exceed.
+  BitRate rate;               // The stream's, without overhead.
+  float price = 0;            // With kNoCapacity or kNoUpstream: the bid to exceed.
+  bool is_rejoining = false;  // The sender's stream is interrupted for lack of bandwidth.
   std::vector<Referral> referrals;
 
   bool operator==(const Answer&) const = default;
   static auto tie_fields(auto& self) {
-    return std::tie(self.request_id, self.verdict, self.holding, self.rate, self.price, self.referrals);
+    return std::tie(self.request_id, self.verdict, self.holding, self.rate, self.price, self.is_rejoining,
+                    self.referrals);
   }
 };
 
@@ -118,10 +120,14 @@ struct OfferMessage {
   }
 };
 
+// How likely a holder is to keep its copy under load.
+enum class Strength : uint8_t { kSpeculative, kWeak, kStrong };
+
 struct AdvertEntry {
   StreamId stream;
   Holding holding;
   SiteId parent = SiteId::kNone;
+  Strength strength = Strength::kStrong;
 };
 
 // The streams that the sender holds, sorted by stream. advert_format.h encodes it.

@@ -54,8 +54,17 @@ std::vector<Referral> make_referrals(const SiteState& site, const TreeNode& node
   return referrals;
 }
 
+Strength get_strength(const SiteState& site, const TreeNode& node) {
+  if (site.is_source(node) || node.value > kMaxWeakValue) return Strength::kStrong;
+  return node.is_speculative() ? Strength::kSpeculative : Strength::kWeak;
+}
+
 Answer make_answer(const SiteState& site, const TreeNode& node, const ChildRequest& child) {
-  Answer answer{.request_id = child.request.id, .verdict = child.verdict, .holding = node.holding, .rate = node.rate};
+  Answer answer{.request_id = child.request.id,
+                .verdict = child.verdict,
+                .holding = node.holding,
+                .rate = node.rate,
+                .is_rejoining = node.state == StreamState::kRejoining};
   if (child.verdict == Verdict::kNoCapacity || child.verdict == Verdict::kNoUpstream) answer.price = child.price;
   if (child.verdict == Verdict::kNoCapacity) answer.referrals = make_referrals(site, node, child.child);
   return answer;
@@ -101,10 +110,11 @@ void Outbox::collect_peerings() {
 void Outbox::send_peering(TimePoint now, SiteId neighbor, Channel& channel) {
   const PeeringMessage& peering = channel.peering;
   const PeeringMessage& sent = channel.sent_peering;
-  const bool is_urgent = channel.peering_time == kDistantPast || has_urgent_change(peering.requests, sent.requests) ||
-                         has_urgent_change(peering.answers, sent.answers);
-  if (!is_urgent && (now - channel.peering_time < get_peering_interval(site_) ||
-                     (peering.requests == sent.requests && peering.answers == sent.answers))) {
+  const bool is_urgent =
+      has_urgent_change(peering.requests, sent.requests) || has_urgent_change(peering.answers, sent.answers);
+  if (!is_urgent && channel.peering_time != kDistantPast &&
+      (now - channel.peering_time < get_peering_interval(site_) ||
+       (peering.requests == sent.requests && peering.answers == sent.answers))) {
     return;
   }
   channel.peering_time = now;
@@ -136,7 +146,8 @@ size_t Outbox::send_adverts(TimePoint now) {
     if (site_.is_source(node) ? node.state != StreamState::kFlowing
                               : is_refusal(node.state) || !node.is_upstream_granted())
       continue;
-    entries.push_back({stream, node.holding, node.subscription ? node.subscription->parent : SiteId::kNone});
+    entries.push_back({stream, node.holding, node.subscription ? node.subscription->parent : SiteId::kNone,
+                       get_strength(site_, node)});
   }
   size_t sent_size = 0;
   for (const auto& [id, neighbor] : site_.neighbors) {

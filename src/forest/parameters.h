@@ -31,6 +31,7 @@ inline constexpr float kWaitingBidFactor = 1.3F;
 inline constexpr Duration kWaitingBidTimeConstant = 1s;
 // Speculative values lie below the value of the lowest real rank.
 inline constexpr float kMaxSpeculativeValue = 0.01F;
+inline constexpr float kMaxSpeculativePrice = kMaxSpeculativeValue * kIncumbentFactor;
 inline constexpr float kLingerValue = 0.0005F;
 inline constexpr Duration kLingerTime = 1500ms;
 
@@ -45,14 +46,20 @@ inline constexpr float kJoinCostPerSecond = 1;       // For the round trip of a 
 inline constexpr float kLateCost = 0.8F;             // For missing the subtree's target, per unit of its value.
 inline constexpr float kLossCost = 3;                // For the share of frames lost, per unit of value.
 inline constexpr float kTransitCost = 0.15F;         // For a parent that must first join.
-inline constexpr float kUnknownPrice = 0.05F;        // Above the market price, for a parent without an offer.
+inline constexpr float kUnknownPrice = 0.15F;        // Above the market price, for a parent without an offer.
 inline constexpr float kRepackGain = 0.025F;         // The least gain for which a flowing stream moves.
+
+// Under load, a holder may lose its copy before a request reaches it. This is the expected delay of its own new join.
+inline constexpr Duration kSpeculativeHolderDelay = 200ms;
+inline constexpr Duration kWeakHolderDelay = 80ms;
+inline constexpr float kMaxWeakValue = 0.45F;
 
 // Flap damping: each recent change of parent beyond kFreeFlapCount multiplies the costs of moving, and the bid of a
 // granted copy.
 inline constexpr float kFreeFlapCount = 2;
 inline constexpr float kFlapMoveFactor = 2;
 inline constexpr float kFlapBidFactor = 1.15F;
+inline constexpr float kStandingMoveFactor = 2;
 
 // A site whose demand is replaced more often than this offers no copy for displacement: the interruption would cost
 // more than the freed capacity earns before the demand changes again.
@@ -69,6 +76,9 @@ inline constexpr double kResidualQueueShare = 0.8;
 inline constexpr uint32_t kLevelStep = 64;
 inline constexpr size_t kPriceCount = 4;
 inline constexpr size_t kMaxReferralCount = 4;
+// A request does not stand at a site beyond the preferred ones whose price is this many times its value.
+inline constexpr float kMaxStandingPriceFactor = 8;
+inline constexpr Duration kQuoteHalfLife = 3s;  // Of the last price of a site that no longer sends offers.
 inline constexpr size_t kPreferredNeighborCount = 16;
 inline constexpr size_t kMaxAdvertReceiverCount = 28;
 inline constexpr double kAdvertUplinkShare = 0.007;

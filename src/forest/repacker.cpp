@@ -65,7 +65,7 @@ void Repacker::review_parent(TimePoint now, TreeNode& node, Subscription& subscr
   const std::vector<Candidate> candidates = find_candidates(site_, now, node);
   const float flap_factor =
       node.get_flap_factor(kFlapMoveFactor) * (node.meter.get_sizes().has_inter_frames() ? kInterFrameMoveFactor : 1);
-  const float move_cost = (kMoveCost + (kMoveCostPerValue * node.value)) * flap_factor;
+  const float move_cost = (kMoveCost + (kMoveCostPerValue * site_.get_scope_ratio() * node.value)) * flap_factor;
   const bool is_displaceable = get_turnover_per_second(site_, now) < kMaxTurnoverPerSecond;
   const Candidate* best = nullptr;
   float best_cost = get_staying_cost(site_, node, subscription) - (kRepackGain * flap_factor);

@@ -45,7 +45,6 @@ struct ChildRequest {
   bool has_waited = false;
   // It uses capacity. A pending request does so only if it was granted before, so a join that fails displaces nothing.
   bool is_carried = false;
-  float effective_bid = 0;
   float price = 0;  // While refused: the bid to exceed.
 
   [[nodiscard]] bool is_admitted() const { return verdict == Verdict::kGranted || verdict == Verdict::kPending; }
@@ -63,6 +62,7 @@ struct JoinSearch {
   float value = 0;                // and the node's value at that time.
   uint32_t attempt_count = 0;     // Requests since the stream last flowed steadily or rose in value.
   float attempt_value = 0;
+  float standing_move_count = 0;  // Halved when the site's demand changes.
   TimePoint retry_time = kDistantPast;
 };
 
@@ -134,6 +134,8 @@ struct Neighbor {
   uint32_t unpriced_request_count = 0;  // Sent to the neighbour, and not reflected in its offer.
   BitRate admitted_rate;                // On the wire.
   WaitingBid waiting_bid;
+  float quoted_price = 0;  // Of the last offer that had prices.
+  TimePoint quote_time = kDistantPast;
   bool is_preferred = false;
   bool receives_adverts = false;
   TimePoint use_start_time = kNever;  // Since when a request that is not refused has existed in either direction.
@@ -145,6 +147,7 @@ struct Holder {
   SiteId site = SiteId::kNone;
   Holding holding;
   SiteId parent = SiteId::kNone;
+  Strength strength = Strength::kStrong;
 };
 
 struct RouteEntry {
@@ -190,6 +193,12 @@ struct SiteState {
     double total = 0;
     for (const auto& [id, neighbor] : neighbors) total += neighbor.path.wire_overhead;
     return neighbors.empty() ? 1 : total / static_cast<double>(neighbors.size());
+  }
+
+  // The number of neighbours for each one whose holdings are known. The higher it is, the deeper trees get, and the
+  // likelier a move is to fail.
+  [[nodiscard]] float get_scope_ratio() const {
+    return std::max(1.F, static_cast<float>(neighbors.size()) / forest_parameters::kPreferredNeighborCount);
   }
 
   ForestConfig config;

@@ -13,6 +13,14 @@ bool uses_downlink(const TreeNode& node) {
   return node.subscription && !node.subscription->is_refused();
 }
 
+// Whether bandwidth, here or upstream, is why the stream does not flow. The refusal of a prefetch does not count.
+bool lacks_bandwidth(const TreeNode& node) {
+  if (node.is_speculative()) return false;
+  if (node.reported_state == StreamState::kNoBandwidth || node.state == StreamState::kRejoining) return true;
+  return node.subscription && (node.subscription->answer.is_rejoining ||
+                               get_refusal_state(node.subscription->answer.verdict) == StreamState::kNoBandwidth);
+}
+
 }  // namespace
 
 void Subscriber::update_subscriptions(TimePoint now) {
@@ -63,6 +71,7 @@ std::vector<TreeNode*> Subscriber::release_unneeded_nodes() {
 }
 
 void Subscriber::update_node(TimePoint now, TreeNode& node) {
+  const bool lacked_bandwidth = lacks_bandwidth(node);
   settle_subscriptions(site_, now, node);
   if (site_.traits.topology == Topology::kPlanned) {
     follow_plan(site_, now, node);
@@ -78,6 +87,7 @@ void Subscriber::update_node(TimePoint now, TreeNode& node) {
   } else if (node.state == StreamState::kFlowing || node.subscription->answer.verdict == Verdict::kPending) {
     node.state = StreamState::kJoining;
   }
+  if (node.state == StreamState::kJoining && lacked_bandwidth) node.state = StreamState::kRejoining;
   refresh_subscriptions(site_, node);
 }
 

@@ -151,7 +151,8 @@ class StatusConverter {
 }  // namespace
 
 std::string_view get_stream_state_name(StreamState state) {
-  constexpr std::array<std::string_view, 5> kNames = {"joining", "flowing", "bandwidth", "unreachable", "offline"};
+  constexpr std::array<std::string_view, 6> kNames = {"joining",   "rejoining",   "flowing",
+                                                      "bandwidth", "unreachable", "offline"};
   return static_cast<size_t>(state) < kNames.size() ? kNames[static_cast<size_t>(state)] : "unknown";
 }
 

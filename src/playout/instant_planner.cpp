@@ -44,7 +44,8 @@ void select_frames(std::span<Slot> slots, const Slot& anchor) {
 RefusalReason find_refusal_reason(const Slot& slot, TimePoint now, Completion completion) {
   if (slot.has_frame) return slot.sync_failure;
   const RefusalReason reason = slot.track->diagnose_absence(now);
-  return reason == RefusalReason::kNone && completion == Completion::kRequired ? RefusalReason::kUnreachable : reason;
+  return reason == RefusalReason::kNone && completion == Completion::kRequired ? slot.track->get_gateway_reason()
+                                                                               : reason;
 }
 
 // The number of leading slots that the instant covers: up to the last frame that no missing stream holds back, or all

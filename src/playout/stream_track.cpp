@@ -113,7 +113,7 @@ RefusalReason StreamTrack::diagnose_absence(TimePoint now) const {
     if (sync_failure_ != RefusalReason::kNone) return sync_failure_;
     if (queue_.is_chain_broken()) return RefusalReason::kKeyframe;
   }
-  return is_ranked() && !is_joining(now) ? RefusalReason::kUnreachable : RefusalReason::kNone;
+  return is_ranked() && !is_joining(now) ? get_gateway_reason() : RefusalReason::kNone;
 }
 
 FrameDropCause StreamTrack::diagnose_drop() const {
@@ -125,19 +125,24 @@ FrameDropCause StreamTrack::diagnose_drop() const {
 PendingRefusal StreamTrack::get_pending_refusal(TimePoint now) const {
   const bool has_frame = queue_.get_head() != nullptr;
   const RefusalReason diagnosis = diagnose_absence(now);
-  const RefusalReason reason = diagnosis == RefusalReason::kNone ? RefusalReason::kUnreachable : diagnosis;
+  const RefusalReason reason = diagnosis == RefusalReason::kNone ? get_gateway_reason() : diagnosis;
+  const bool is_gateway_reason_known = is_refusal(gateway_state_) || gateway_state_ == StreamState::kRejoining;
   if (is_refused()) {
     if (reason == get_refusal_reason() || has_frame) return {};
-    if (is_refusal(gateway_state_)) return {.time = now, .reason = reason};
+    if (is_gateway_reason_known) return {.time = now, .reason = reason};
     return {.time = std::max({status_time_, gateway_grant_time_, rank_time_}) + kReasonHoldTime, .reason = reason};
   }
-  if (is_refusal(gateway_state_) && !has_frame) return {.time = delivery_time_ + kAbsenceHoldTime, .reason = reason};
+  if (is_gateway_reason_known && !has_frame && (is_refusal(gateway_state_) || delivery_time_ >= rank_time_)) {
+    return {.time = delivery_time_ + kAbsenceHoldTime, .reason = reason};
+  }
   const TimePoint wait_start_time = std::max(rank_time_, delivery_time_);
   return {.time = wait_start_time + (has_frame ? kStarvationTimeout : kJoinTimeout), .reason = reason};
 }
 
 RefusalReason StreamTrack::get_gateway_reason() const {
-  if (gateway_state_ == StreamState::kNoBandwidth) return RefusalReason::kBandwidth;
+  if (gateway_state_ == StreamState::kNoBandwidth || gateway_state_ == StreamState::kRejoining) {
+    return RefusalReason::kBandwidth;
+  }
   return gateway_state_ == StreamState::kOffline ? RefusalReason::kOffline : RefusalReason::kUnreachable;
 }
 

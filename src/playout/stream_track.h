@@ -74,9 +74,10 @@ class StreamTrack {
   // The next status that no instant causes. Only for a ranked stream.
   [[nodiscard]] PendingRefusal get_pending_refusal(TimePoint now) const;
 
- private:
+  // The reason for a missing frame that the gateway's state implies.
   [[nodiscard]] RefusalReason get_gateway_reason() const;
 
+ private:
   StreamId stream_;
   FrameQueue queue_;
   double weight_ = 0;

@@ -11,6 +11,7 @@ std::optional<LossCause> classify_node(const TreeNodeStatus* node, size_t site_i
                                        const RefusalClassifier& classifier) {
   switch (node != nullptr ? node->state : StreamState::kJoining) {
     case StreamState::kJoining:
+    case StreamState::kRejoining:
       return LossCause::kJoining;
     case StreamState::kNoBandwidth:
       return classifier.classify_refusal(*node, site_index);

@@ -10,7 +10,7 @@
 namespace viewcast::simulator {
 
 inline const char* get_stream_state_name(StreamState state) {
-  constexpr std::array kNames{"joining", "flowing", "no_bandwidth", "unreachable", "offline"};
+  constexpr std::array kNames{"joining", "rejoining", "flowing", "no_bandwidth", "unreachable", "offline"};
   return kNames.at(static_cast<size_t>(state));
 }
 

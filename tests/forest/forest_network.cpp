@@ -35,6 +35,7 @@ struct ForestNetwork::Site final : ForestListener {
     const auto entry = network.links_.find({id, neighbor});
     if (entry == network.links_.end()) return;
     Link& link = entry->second;
+    if (topic == Topic::kForestPeering) ++link.peering_count;
     const Duration jitter = from_seconds(network.random_.draw_uniform(0, to_seconds(network.message_jitter_)));
     link.last_message_time = std::max(link.last_message_time, now + link.delay + jitter);
     network.events_.emplace(link.last_message_time, [&owner = network, sender = id, neighbor, topic,
@@ -203,6 +204,10 @@ size_t ForestNetwork::count_copies(const std::string& name) const {
   size_t copy_count = 0;
   for (const TreeNodeStatus& node : get_site(name).forest->get_tree_nodes()) copy_count += node.children.size();
   return copy_count;
+}
+
+size_t ForestNetwork::count_peering_messages(const std::string& sender, const std::string& receiver) const {
+  return links_.at({make_site_id(sender), make_site_id(receiver)}).peering_count;
 }
 
 size_t ForestNetwork::count_nodes(const std::string& name) const {

@@ -37,6 +37,7 @@ class ForestNetwork {
   [[nodiscard]] size_t count_copies(const std::string& name) const;
   [[nodiscard]] size_t count_nodes(const std::string& name) const;
   [[nodiscard]] size_t count_frames(const std::string& name, const std::string& stream) const;
+  [[nodiscard]] size_t count_peering_messages(const std::string& sender, const std::string& receiver) const;
   [[nodiscard]] size_t get_edge_change_count() const { return edge_change_count_; }
   // Whether, after any step so far, requests that both ends regarded as granted formed a cycle.
   [[nodiscard]] bool has_seen_loop() const { return has_seen_loop_; }
@@ -47,6 +48,7 @@ class ForestNetwork {
     Duration delay{};
     double stream_count = 0;
     TimePoint last_message_time;
+    size_t peering_count = 0;
   };
 
   [[nodiscard]] Site& get_site(const std::string& name) const;

@@ -55,6 +55,53 @@ TEST(Forest, DisplacesACopyThatHasAnotherParent) {
   EXPECT_EQ(network.get_state("a", "source/1"), kFlowing);
 }
 
+TEST(Forest, ADisplacedCopyAndItsSubtreeAreRejoining) {
+  ForestNetwork network;
+  network.add_site("source", 2, 2);
+  network.add_site("a", 1);
+  network.add_site("b", 1);
+  network.add_site("leaf", 0);
+  for (const char* name : {"a", "b"}) network.set_link("source", name, 30ms);
+  network.set_link("a", "b", 60ms);
+  network.set_link("b", "leaf", 10ms);
+  network.run_for(1s);
+  network.set_demand("a", {{"source/0", 4}});
+  network.set_demand("leaf", {{"source/0", 1}});
+  network.run_for(2s);
+  ASSERT_EQ(network.get_parent("b", "source/0"), "source");
+  network.set_demand("a", {{"source/0", 4}, {"source/1", 2}});
+  network.run_for(110ms);
+  for (const char* name : {"b", "leaf"}) EXPECT_EQ(network.get_state(name, "source/0"), kRejoining) << name;
+  network.run_for(500ms);
+  EXPECT_EQ(network.get_state("leaf", "source/0"), kFlowing);
+}
+
+TEST(Forest, NoRequestStandsAtADistantSourceWhosePriceIsManyTimesItsValue) {
+  ForestNetwork network;
+  network.add_site("source", 1, 2);
+  network.add_site("bidder", 0);
+  network.add_site("distant", 0);
+  network.set_link("source", "bidder", 20ms);
+  network.set_link("source", "distant", 100ms);
+  for (int index = 0; index < 16; ++index) {
+    network.add_site(fmt::format("near{}", index), 0);
+    network.set_link("distant", fmt::format("near{}", index), 20ms);
+  }
+  network.set_demand("bidder", {{"source/0", 100}});
+  network.run_for(1s);
+  network.set_demand("distant", {{"source/1", 1}});
+  network.run_for(1s);
+  EXPECT_EQ(network.get_state("distant", "source/1"), kNoBandwidth);
+  const size_t message_count = network.count_peering_messages("source", "distant");
+  network.set_demand("bidder", {{"source/0", 50}});
+  network.run_for(1s);
+  EXPECT_EQ(network.count_peering_messages("source", "distant"), message_count);
+
+  network.set_demand("bidder", {});
+  network.run_for(25s);
+  EXPECT_EQ(network.get_state("distant", "source/1"), kFlowing);
+}
+
 TEST(Forest, CrossesSitesThatDoNotWatchTheStream) {
   ForestNetwork network;
   network.add_site("source", 5, 1);

@@ -179,6 +179,27 @@ TEST_F(PlayoutTest, ReportsTheGatewaysReasonAndGrantsAgain) {
   EXPECT_THAT(get_refusals(), ElementsAre("A bandwidth"));
 }
 
+TEST_F(PlayoutTest, BlamesBandwidthForADisplacedStreamThatIsRejoining) {
+  request_view(0ms, "AB");
+  send_frames("B", {.end_tick = 60});
+  send_frames("A", {.end_tick = 20});
+  schedule_state(get_tick_time(21), get_stream('A'), StreamState::kRejoining);
+  send_frames("A", {.first_tick = 45, .end_tick = 60});
+  run_until(get_tick_time(63));
+  EXPECT_THAT(get_refusals(), ElementsAre("A bandwidth"));
+  EXPECT_THAT(get_instants(45, 60), Each("AB"));
+}
+
+TEST_F(PlayoutTest, WaitsForANewStreamThatIsRejoining) {
+  request_view(0ms, "AB");
+  schedule_state(TimePoint(10ms), get_stream('A'), StreamState::kRejoining);
+  send_frames("B", {.end_tick = 10});
+  send_frames("A", {.end_tick = 10, .latency = 250ms});
+  run_until(get_tick_time(13));
+  EXPECT_THAT(get_refusals(), IsEmpty());
+  EXPECT_THAT(get_instants(1, 10), Each("AB"));
+}
+
 TEST_F(PlayoutTest, DoesNotRunAheadOfAFarStreamThatJoins) {
   request_view(0ms, "xy");
   send_frames("xy", {.end_tick = 40, .latency = 5ms});

@@ -126,7 +126,7 @@ function createCauseTable(status: SpaceStatus, getCounts: (gateway: Gateway) => 
 export function countRefusals(gateway: Gateway): Record<string, number> {
   const counts: Record<string, number> = {};
   for (const { state } of gateway.viewers.flatMap((viewer) => viewer.ranking)) {
-    if (state !== "flowing" && state !== "joining") counts[state] = (counts[state] ?? 0) + 1;
+    if (!["flowing", "joining", "rejoining"].includes(state)) counts[state] = (counts[state] ?? 0) + 1;
   }
   return counts;
 }
