@@ -53,6 +53,8 @@ third run, after unrelated changes, in which no seed failed.
   link with a 300 ms deadline (seed 31709). No product can deliver that. A stream is now excused if its publish delay, its
   fastest path and 10 ms of clock error exceed the deadline, and a view only if all its streams are excused. Counting every
   camera change as a fault would have been looser.
+- The checker held a restarted pose viewer to its predecessor's view, although the new process faced no camera and so sent
+  none (seed 44191).
 - Seed 20733 cuts a downlink to a thirtieth 84 ms after a gateway's pause. The check is right: the viewer must get frames or
   be told `bandwidth` within 1 s. That seed and 6713 pass today, without a fix aimed at them.
 
@@ -67,6 +69,12 @@ third run, after unrelated changes, in which no seed failed.
 | 1 | An uplink estimate that stayed at 3.9 of 26.9 Mbps after cross traffic | [capacity-estimation.md](capacity-estimation.md#the-model-with-cross-traffic-was-a-trap) |
 | 4 | Frames lost at random in the window; with inter-frame coding one loss costs several | None; the run without faults is as likely to have them |
 | 6 | Uplinks of about 2 Mbps that hold their last copy with little to spare | Not fixed, and not traced one by one. A granted copy may stay where a new one is not admitted, so history decides. |
+
+Afterwards 19 of the same 4,000 were more than 2% below, and one of them failed: seed 235 lost three frames of a lone
+inter-coded stream in the window, and passes a few commits later. Of seeds 42,000 to 44,499, four fail `liveness.quality`
+(42357, 42789, 43048, 44120). All four end with a stream refused for bandwidth, after heavy loss, duplication or reordering
+on a link; three have an uplink of under 2 Mbps, and in 44120 a link estimate stays at 0.86 Mbps after the link has
+returned to 26.9. They are not fixed.
 
 ## Does it have teeth?
 

@@ -109,7 +109,11 @@ ViewerClock::ViewerClock(const Scenario& scenario, size_t viewer_index,
       const auto first_request = std::ranges::find_if(events, [&](const history::ViewerEvent& event) {
         return event.time >= pause.end && std::holds_alternative<history::ViewSent>(event.detail);
       });
-      if (first_request != events.end()) pause.end = first_request->time;
+      if (first_request != events.end()) {
+        pause.end = first_request->time;
+      } else {
+        viewless_time_ = std::min(viewless_time_, pause.end);
+      }
     }
     pauses_.push_back(pause);
   }
@@ -122,6 +126,7 @@ ViewerClock::ViewerClock(const Scenario& scenario, size_t viewer_index,
 }
 
 Duration ViewerClock::get_running_time(Duration start, Duration end) const {
+  if (end >= viewless_time_) return Duration::zero();
   for (const Interval& pause : pauses_) {
     if (pause.start <= end) start = std::max(start, pause.end);
   }

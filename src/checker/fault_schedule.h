@@ -38,6 +38,8 @@ class ViewerClock {
  private:
   std::vector<Duration> restart_times_;
   std::vector<Interval> pauses_;
+  // The restart of a process that never sends a view, as one that faces no camera. Its ticks are still scored.
+  Duration viewless_time_ = Duration::max();
   std::vector<Interval> stalls_;  // In time order.
 };
 
