@@ -57,7 +57,8 @@ Fixed larger backlogs would give up the unqueued packets that the clock and the 
 ## What failed
 
 - **Huge pages for the heap:** no change, with 4 to 6 MB of each gateway in them.
-- **`SCHED_BATCH` for clients:** 3 to 7% less on a machine with room, but 0.30 in the one run on 6 cores. `SCHED_IDLE`
+- **`SCHED_BATCH` for clients:** 3 to 7% less on a machine with room, and 0.30 in the one run on 6 cores, where the
+  default also fell to 0.19 a minute later: inconclusive, not taken. `SCHED_IDLE`
   made viewers wait 25 ms per wakeup.
 - **Pinning each site to a core:** no gain beyond the noise.
 - **No tail ping after any camera frame** until a loss is seen: ten full-rate cameras overflow a small socket buffer, and
@@ -69,6 +70,11 @@ Fixed larger backlogs would give up the unqueued packets that the clock and the 
   churn ate the rest.
 
 ## What remains
+
+At `rate_scale` 0.1 the festival takes 23 to 26 cores; the goal was 20. Two 15 s runs on a quiet host scored 0.73, with the
+interval fixed at 7 ms; the 25 s runs in docs/testbed.md had busier hosts and the adaptive interval. One missed recovery was
+traced: the viewer's only granted streams came from the crashed site and were then refused as unreachable, the rest stood
+refused for bandwidth, and its next frame came 1.06 s after the crash.
 
 An active gateway's profile is flat: kernel 27%, forest 15%, and no function of ours above 3%. Both ends of each of the
 8,064 sessions between sites start a TLS handshake, which saturates the machine for the first seconds. A viewer wakes 4
