@@ -52,9 +52,11 @@ third run, after unrelated changes, in which no seed failed.
 - The checker demanded recovery from a gateway fault while the only ranked camera published 298 ms after capture, on a 7 ms
   link with a 300 ms deadline (seed 31709). No product can deliver that. A stream is now excused if its publish delay, its
   fastest path and 10 ms of clock error exceed the deadline, and a view only if all its streams are excused. Counting every
-  camera change as a fault would have been looser.
+  camera change as a fault would have been looser. At first a delay at any time after the fault counted, also one that ended
+  at once or began after the limit; now it must affect the last frames that could prove recovery.
 - The checker held a restarted pose viewer to its predecessor's view, although the new process faced no camera and so sent
-  none (seed 44191).
+  none (seed 44191). The first correction also passed a restarted viewer that had a ranking and never sent it;
+  `load.viewer` now reports that.
 - Seed 20733 cuts a downlink to a thirtieth 84 ms after a gateway's pause. The check is right: the viewer must get frames or
   be told `bandwidth` within 1 s. That seed and 6713 pass today, without a fix aimed at them.
 
@@ -81,3 +83,6 @@ returned to 26.9. They are not fixed.
 Nine planted bugs, 300 schedules each, were all found; the rarest in 9 schedules. As a second opinion on the checker, 409
 schedules that use only the basic event types were also run through an independently written checker, which reported no
 violation either.
+
+The script counted the printed seeds. Once the search also printed those below the recovery target, a bug that was not found
+could have counted as found. It now reads the summary's count.

@@ -34,11 +34,13 @@ class ViewerClock {
 
   // How often the viewer's process has been replaced by `time`.
   [[nodiscard]] size_t count_restarts(Duration time) const;
+  // The restart after which the viewer sends no view, as when it faces no camera; otherwise Duration::max(). From then
+  // on it has no running time, but its ticks are scored.
+  [[nodiscard]] Duration get_viewless_time() const { return viewless_time_; }
 
  private:
   std::vector<Duration> restart_times_;
   std::vector<Interval> pauses_;
-  // The restart of a process that never sends a view, as one that faces no camera. Its ticks are still scored.
   Duration viewless_time_ = Duration::max();
   std::vector<Interval> stalls_;  // In time order.
 };

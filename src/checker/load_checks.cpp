@@ -12,6 +12,7 @@ constexpr double kMaxFrameRateRatio = 1.02;
 constexpr double kMinFrameCountForShares = 60;
 constexpr double kCameraRestartAllowanceS = 0.5;
 constexpr Duration kMaxRequestDelay = 100ms;
+constexpr Duration kMaxRequestDelayAfterRestart = 1s;
 
 class ViewerLoadCheck final : public ViewerObserver {
  public:
@@ -28,6 +29,10 @@ class ViewerLoadCheck final : public ViewerObserver {
     const auto needs_view = [&](const RankingChange& change) { return !change.ranking.empty() && is_due(change.time); };
     if (!state_.viewer.poses.empty() && requests_.empty() && std::ranges::any_of(state_.scored_rankings, needs_view)) {
       state_.report_violation("load.viewer", "the viewer sent no view");
+    }
+    if (is_view_missing_after_restart()) {
+      state_.report_violation("load.viewer", "the viewer sent no view after its restart at {:.3f} s",
+                              to_seconds(state_.clock.get_viewless_time()));
     }
     for (const scenario::RankingEntry& entry : state_.viewer.rankings) {
       if (is_due(from_seconds(entry.time_s)) && !was_requested(entry)) {
@@ -53,6 +58,17 @@ class ViewerLoadCheck final : public ViewerObserver {
 
   [[nodiscard]] bool is_due(Duration time) const {
     return time + kMaxRequestDelay < state_.now && !state_.clock.is_paused_during({time, time + kMaxRequestDelay});
+  }
+
+  [[nodiscard]] bool is_view_missing_after_restart() const {
+    if (state_.clock.get_viewless_time() >= state_.now) return false;
+    const Duration start_time = state_.clock.get_viewless_time() + 1us;
+    return std::ranges::any_of(state_.scored_rankings, [&](const RankingChange& change) {
+      const Duration time = std::max(change.time, start_time);
+      const Duration limit = time + kMaxRequestDelayAfterRestart;
+      return !find_ranking_at(state_.scored_rankings, time).empty() && limit < state_.now &&
+             !state_.clock.is_paused_during({time, limit});
+    });
   }
 
   [[nodiscard]] bool was_requested(const scenario::RankingEntry& entry) const {

@@ -111,12 +111,15 @@ class RecoveryCheck final : public ViewerObserver {
            });
   }
 
-  // Whether even the fastest path cannot deliver the camera's frames by the deadline.
+  // Whether even the fastest path cannot deliver the last frames that could prove recovery by their deadline.
   [[nodiscard]] bool is_published_late(StreamIndex stream, Duration fault_time) const {
     const StreamRecord& record = state_.run.get_stream(stream);
     if (!record.site_index) return false;
     const scenario::Scenario& scenario = state_.run.get_scenario();
-    const double publish_delay_ms = get_max_publish_delay_ms(scenario, record.name, {fault_time, state_.now});
+    const Duration limit = fault_time + kRecoveryLimit;
+    const Duration capture_time =
+        limit - from_milliseconds(scenario.deadline_ms) - from_seconds(1 / scenario.stream.fps);
+    const double publish_delay_ms = get_max_publish_delay_ms(scenario, record.name, {capture_time, limit});
     const double path_delay_ms =
         path_delays_.compute_delays_ms(state_.viewer.site_index, fault_time)[*record.site_index];
     return publish_delay_ms > 0 && publish_delay_ms + path_delay_ms + kClockErrorMs > scenario.deadline_ms;

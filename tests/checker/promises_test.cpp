@@ -90,7 +90,23 @@ TEST_F(PromisesTest, RestartButNotPauseClearsTheDroppedFrames) {
   scenario_.events.push_back({5, 0.01, scenario::ViewerFault{}});
   EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.absences"));
   scenario_.events[0].action = scenario::ViewerFault{.signal = scenario::Signal::kKill};
+  add_event(5020ms, history::ViewSent{2, ranking_});
+  add_event(5021ms, history::ViewAcked{2});
+  for (history::ViewerEvent& event : events_) {
+    if (auto* instant = std::get_if<history::Instant>(&event.detail); instant && event.time > 5021ms)
+      instant->view_id = 2;
+  }
   EXPECT_THAT(get_violation_kinds(), IsEmpty());
+}
+
+TEST_F(PromisesTest, FindsRestartedViewerThatSendsNoViewUnlessItRanksNothing) {
+  remove_instants(50, kTickCount);
+  scenario_.events.push_back({5, 1, scenario::ViewerFault{.signal = scenario::Signal::kKill}});
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("load.viewer"));
+  scenario_.viewers[0].rankings.push_back({5.5, {}});
+  EXPECT_THAT(get_violation_kinds(), IsEmpty());
+  scenario_.viewers[0].rankings.push_back({10, {"b/0"}});
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("load.viewer"));
 }
 
 TEST_F(PromisesTest, FindsThirdDroppedFrameInARow) {
@@ -184,6 +200,11 @@ class RecoveryTest : public RecordedRun {
       grant_stream(6050ms, stream);
     }
   }
+
+  void delay_camera(double time_s, const std::string& stream, double delay_ms) {
+    scenario_.events.push_back(
+        {time_s, std::nullopt, scenario::SetCamera{.stream = stream, .publish_delay_ms = delay_ms}});
+  }
 };
 
 TEST_F(RecoveryTest, FindsViewThatDoesNotResumeWithinASecond) {
@@ -196,12 +217,18 @@ TEST_F(RecoveryTest, IsNotRequiredWhenRefusedForBandwidth) {
   EXPECT_THAT(get_violation_kinds(), IsEmpty());
 }
 
+TEST_F(RecoveryTest, IsRequiredIfTheCamerasPublishLateOnlyAtItsStartOrAfterItsLimit) {
+  crash_gateway("unreachable");
+  for (const std::string& stream : ranking_) delay_camera(5.1, stream, 400);
+  for (const std::string& stream : ranking_) delay_camera(5.2, stream, 0);
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("view_change.recovery"));
+  scenario_.events.resize(1);
+  for (const std::string& stream : ranking_) delay_camera(6.02, stream, 400);
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("view_change.recovery"));
+}
+
 TEST_F(RecoveryTest, IsNotRequiredOnlyIfEveryCameraPublishesTooLateForItsPath) {
   crash_gateway("unreachable");
-  const auto delay_camera = [&](double time_s, const std::string& stream, double delay_ms) {
-    scenario_.events.push_back(
-        {time_s, std::nullopt, scenario::SetCamera{.stream = stream, .publish_delay_ms = delay_ms}});
-  };
   delay_camera(5.1, "b/0", 270);
   delay_camera(5.1, "b/1", 270);
   delay_camera(5.1, "b/2", 250);
