@@ -135,6 +135,13 @@ TEST(CapacityControllerTest, AStandbyStartsFromTheSeeds) {
   EXPECT_DOUBLE_EQ(controller.get_downlink_capacity().to_mbps(), 300);
 }
 
+TEST(CapacityControllerTest, AStandbyReservesItsPredecessorsControlRate) {
+  CapacityController controller(kConfig);
+  controller.seed_site_capacity(kNow, BitRate::from_mbps(190), BitRate::from_mbps(400));
+  EXPECT_DOUBLE_EQ(controller.get_uplink_pacing_rate().to_mbps(), 200);
+  EXPECT_NEAR(controller.get_uplink_capacity().to_mbps(), 190, 0.01);
+}
+
 TEST(CapacityControllerTest, ARemovedPathIsNeverPolled) {
   CapacityController controller(kConfig);
   const PathId removed_path = controller.add_path(kNow, PeerId{1}, PathKind::kRemote);

@@ -81,12 +81,21 @@ TEST_F(SchedulingTest, ABacklogOnAFullUplinkDoesNotDelayTheNextFramesOfDeepSubtr
   publish_frames(source, 30, 6);
   for (uint16_t index = 0; index < 2 * 6; ++index) source.publish_frame(make_stream(index % 6), kFrameSize);
   publish_frames(source, 5, 6);
-  reset_frame_delays();
+  child.frame_delays.clear();  // reset_frame_delays would let the backlog drain.
   publish_frames(source, 10, 6);
   for (uint16_t index = 0; index < 6; ++index) {
     const auto is_fresh = [](Duration delay) { return delay < 20ms + kFramePeriod + 15ms; };
     EXPECT_GE(std::ranges::count_if(child.frame_delays[make_stream(index)], is_fresh), 8) << index;
   }
+}
+
+TEST_F(SchedulingTest, ASeededPathReportsItsPredecessorsWireOverhead) {
+  TestNode& source = add_source();
+  TestNode& child = add_child(source, 20);
+  PathSeed seed = source.get_path_status(child).seed;
+  seed.wire_overhead += 0.5F;
+  source.transport.seed_path(source.get_local_time(), source.get_peer(child), seed);
+  EXPECT_NEAR(source.get_path_status(child).wire_overhead, seed.wire_overhead, 0.05);
 }
 
 TEST_F(SchedulingTest, OverloadDropsOnlyTheLowestPrioritiesAndCountsEachDrop) {
