@@ -26,7 +26,7 @@ class IdleListener final : public ForestListener {
 };
 
 void advance_forest(Forest& forest, TimePoint now, uint32_t frame_number) {
-  forest.set_site_capacity(now, BitRate::from_mbps(40), BitRate::from_mbps(60));
+  forest.set_site_capacity(BitRate::from_mbps(40), BitRate::from_mbps(60));
   for (const SiteId neighbor : kNeighbors) {
     forest.set_neighbor_path(now, neighbor,
                              {.one_way_delay = 20ms, .capacity = BitRate::from_mbps(35), .last_receive_time = now});
@@ -52,14 +52,14 @@ void run_input(ByteSpan input) {
     const SiteId neighbor = kNeighbors.at(input[0] % kNeighbors.size());
     const ByteSpan message = input.subspan(3, std::min<size_t>(input[2], input.size() - 3));
     if (input[1] == UINT8_MAX) {
-      forest.remove_neighbor(now, neighbor);
+      forest.remove_neighbor(neighbor);
     } else {
       forest.receive_message(now, neighbor, kTopics.at(input[1] % kTopics.size()), message);
     }
     now += 2ms + (input[0] * 1ms);
     input = input.subspan(3 + message.size());
   }
-  static_cast<void>(forest.save_snapshot(now));
+  static_cast<void>(forest.save_snapshot());
 }
 
 }  // namespace

@@ -193,7 +193,7 @@ void Forest::set_camera_connected(TimePoint now, StreamId stream, bool is_connec
   implementation_->request_update();
 }
 
-void Forest::set_site_capacity(TimePoint /*now*/, BitRate uplink_capacity, BitRate downlink_capacity) {
+void Forest::set_site_capacity(BitRate uplink_capacity, BitRate downlink_capacity) {
   SiteState& site = implementation_->site;
   if (uplink_capacity < site.uplink_capacity * 0.95) implementation_->request_update();
   site.uplink_capacity = uplink_capacity;
@@ -221,7 +221,7 @@ void Forest::reset_neighbor_session(TimePoint now, SiteId neighbor) {
   }
 }
 
-void Forest::remove_neighbor(TimePoint /*now*/, SiteId neighbor) {
+void Forest::remove_neighbor(SiteId neighbor) {
   apply_neighbor_removal(implementation_->site, neighbor);
   implementation_->forget_neighbor(neighbor);
 }
@@ -290,7 +290,7 @@ std::vector<TreeNodeStatus> Forest::get_tree_nodes() const {
   return statuses;
 }
 
-ByteVector Forest::save_snapshot(TimePoint /*now*/) const {
+ByteVector Forest::save_snapshot() const {
   return encode_snapshot(implementation_->site);
 }
 

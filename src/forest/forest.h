@@ -21,12 +21,12 @@ class Forest {
   // Whether a camera of this site has a session. Its rate and publishing state come from record_frame.
   void set_camera_connected(TimePoint now, StreamId stream, bool is_connected);
   // Call these two about every 20 ms for paths that carry frames, and at least every 500 ms for the others.
-  void set_site_capacity(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity);
+  void set_site_capacity(BitRate uplink_capacity, BitRate downlink_capacity);
   void set_neighbor_path(TimePoint now, SiteId neighbor, const NeighborPath& path);
   // The session to the neighbour's active gateway is new: all state is sent again. Grants and requests stay.
   void reset_neighbor_session(TimePoint now, SiteId neighbor);
   // The neighbour has no connected active gateway.
-  void remove_neighbor(TimePoint now, SiteId neighbor);
+  void remove_neighbor(SiteId neighbor);
   // Returns false if the message is malformed.
   bool receive_message(TimePoint now, SiteId neighbor, Topic topic, ByteSpan message);
   // A frame is complete. `sender` is this site for a frame from one of its cameras.
@@ -49,7 +49,7 @@ class Forest {
   [[nodiscard]] std::vector<TreeNodeStatus> get_tree_nodes() const;
 
   // The state that a standby needs in order to take over.
-  [[nodiscard]] ByteVector save_snapshot(TimePoint now) const;
+  [[nodiscard]] ByteVector save_snapshot() const;
   // Call it on a new Forest. Neighbours in the snapshot that get no set_neighbor_path soon are removed. Returns false
   // if the snapshot is malformed.
   bool load_snapshot(TimePoint now, ByteSpan snapshot);

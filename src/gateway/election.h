@@ -65,7 +65,6 @@ class Election {
 
   [[nodiscard]] const SiblingState& get_state() const { return state_; }
   [[nodiscard]] const std::map<PeerId, Sibling>& get_siblings() const { return siblings_; }
-  [[nodiscard]] bool is_any_sibling_unheard() const;
   [[nodiscard]] bool is_active_sibling_isolated() const;
   // When another gateway was last known to be active, or kDistantPast.
   [[nodiscard]] TimePoint get_predecessor_time() const { return predecessor_time_; }
@@ -73,6 +72,7 @@ class Election {
  private:
   void observe_silence(TimePoint now);
   void restart_after_stall();
+  [[nodiscard]] bool is_any_sibling_unheard() const;
   [[nodiscard]] bool is_outranked() const;
   [[nodiscard]] bool is_takeover_due() const;
 

@@ -160,7 +160,7 @@ void Failover::send_forest_replica(TimePoint now, bool is_final) {
   is_forest_changed_ = false;
   forest_send_time_ = now;
   ByteVector bytes = encode_message(
-      ForestReplica{.term = context_.role.term, .is_final = is_final, .snapshot = context_.forest->save_snapshot(now)});
+      ForestReplica{.term = context_.role.term, .is_final = is_final, .snapshot = context_.forest->save_snapshot()});
   // Without a replica the successor starts empty, and its neighbours' state rebuilds the trees.
   if (bytes.size() > kMaxStateSize)
     bytes = encode_message(ForestReplica{.term = context_.role.term, .is_final = is_final});

@@ -95,7 +95,7 @@ void NeighborTable::reset_links(TimePoint now) {
 
 void NeighborTable::advance(TimePoint now) {
   if (!context_.is_serving() || !poll_timer_.poll_expiry(now)) return;
-  context_.forest->set_site_capacity(now, context_.transport.get_uplink_capacity(),
+  context_.forest->set_site_capacity(context_.transport.get_uplink_capacity(),
                                      context_.transport.get_downlink_capacity());
   for (auto& [site, neighbor] : neighbors_) {
     if (neighbor.link.peer != PeerId::kNone) update_link_activity(now, site, neighbor);
@@ -156,7 +156,7 @@ void NeighborTable::update_link(TimePoint now, SiteId site, Neighbor& neighbor) 
         now < current->second.claim_time + kFastTimeout) {
       return;
     }
-    if (neighbor.link.peer != PeerId::kNone) context_.forest->remove_neighbor(now, site);
+    if (neighbor.link.peer != PeerId::kNone) context_.forest->remove_neighbor(site);
     close_link(neighbor, false);
   } else if (peer != neighbor.link.peer || neighbor.sessions.at(peer).role.term != neighbor.link.term) {
     open_link(now, site, neighbor, peer);

@@ -21,8 +21,8 @@ namespace viewcast::simulator {
 class SiteSimulator;
 class WorkerPool;
 
-// A starved CPU. Each turn of a process is preempted with `probability`, for a uniform time of up to max_duration. Its
-// datagrams leave after that time, and it reads those that have arrived no earlier.
+// A starved CPU. Each turn of a process is preempted with `probability`, for a uniform time of up to max_duration_ms.
+// Its datagrams leave after that time, and it reads those that have arrived no earlier.
 struct StallOptions {
   double probability = 0;
   double max_duration_ms = 40;

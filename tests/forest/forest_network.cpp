@@ -108,7 +108,7 @@ void ForestNetwork::remove_site(const std::string& name) {
   const SiteId id = make_site_id(name);
   sites_.erase(id);
   std::erase_if(links_, [&](const auto& entry) { return entry.first.first == id || entry.first.second == id; });
-  for (const auto& [other_id, other] : sites_) other->forest->remove_neighbor(now_, id);
+  for (const auto& [other_id, other] : sites_) other->forest->remove_neighbor(id);
 }
 
 void ForestNetwork::stop_cameras(const std::string& name) {
@@ -117,7 +117,7 @@ void ForestNetwork::stop_cameras(const std::string& name) {
 
 void ForestNetwork::fail_over(const std::string& name) {
   Site& site = get_site(name);
-  const ByteVector snapshot = site.forest->save_snapshot(now_);
+  const ByteVector snapshot = site.forest->save_snapshot();
   site.start_forest();
   EXPECT_TRUE(site.forest->load_snapshot(now_, snapshot));
   site.forest->set_local_demand(now_, site.demand);
@@ -153,7 +153,7 @@ void ForestNetwork::run_step() {
     ++frame_number_;
   }
   for (const auto& [id, site] : sites_) {
-    site->forest->set_site_capacity(now_, get_capacity(site->uplink_count), get_capacity(site->downlink_count));
+    site->forest->set_site_capacity(get_capacity(site->uplink_count), get_capacity(site->downlink_count));
     site->forest->advance(now_);
   }
   check_loops();
