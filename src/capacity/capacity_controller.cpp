@@ -324,11 +324,8 @@ BitRate CapacityController::get_downlink_capacity() const {
 
 void CapacityController::seed_path(TimePoint now, PathId path_id, const PathSeed& seed) {
   Path& path = implementation_->get_path(path_id);
-  // A seed well below the prior is probed as if the link had just lost that capacity.
-  if (seed.capacity < path.link.get_capacity() * kMinConfirmedSeedRatio && path.kind == PathKind::kRemote) {
-    path.peak_capacity = path.link.get_capacity();
-    path.decrease_time = now;
-    path.capacity_before_decrease = seed.capacity;
+  if (seed.capacity < path.link.get_capacity() * kMinConfirmedSeedRatio) {
+    record_decrease_from_prior(now, path, seed.capacity);
   }
   path.link.set_capacity(seed.capacity);
   path.loss.continue_estimate(seed.loss_ratio, seed.mean_loss_burst_length);

@@ -22,6 +22,7 @@ constexpr double kMinEvidenceAgainstOperatorUs = 600;
 constexpr double kMaxLossAboveOperator = 0.025;
 constexpr double kRecoveredShare = 0.9;
 constexpr double kMaxTentativeIncreaseRatio = 1.1;
+constexpr double kMinLinkRaisingRatio = 1.5;
 constexpr Duration kUplinkSettlingTime = 1s;
 
 // One window of all kRemote paths.
@@ -171,12 +172,29 @@ class SiteFit {
     uplink_->evidence_time = std::max(uplink_->evidence_time, start_time_);
     if (result.capacity > old_capacity) {
       uplink_->is_probe_requested = !result.is_upper_bound && !is_recovered;
+      if (old_capacity < recovered_capacity) raise_limited_links(old_capacity);
       return true;
     }
     for (Path* path : uplink_->paths) undo_link_decrease(*path, start_time_);
     const Duration standing_delay = std::ranges::min(std::views::transform(fits_, &LinkFit::get_standing_delay));
     uplink_->bottleneck.get_queue().raise_backlog(now_, standing_delay);
     return true;
+  }
+
+  // A link that was measured through a far slower uplink may have been assigned that uplink's capacity. Its estimate
+  // rises with the uplink's, unless delays have confirmed it and it has lost no capacity.
+  void raise_limited_links(BitRate old_uplink_capacity) {
+    const double ratio = uplink_->bottleneck.get_capacity() / old_uplink_capacity;
+    if (ratio < kMinLinkRaisingRatio) return;
+    for (Path* path : uplink_->paths) {
+      const BitRate capacity = path->link.get_capacity();
+      if (!path->is_measured || capacity > old_uplink_capacity) continue;
+      const bool is_confirmed = path->confirmed_time != kDistantPast;
+      const BitRate known_capacity = now_ - path->decrease_time < kRecoveryTime ? path->peak_capacity : capacity;
+      path->link.set_capacity(std::clamp(is_confirmed ? known_capacity : kMaxCapacity, capacity, capacity * ratio));
+      path->is_probe_requested = true;
+      path->inconclusive_probe_count = 0;
+    }
   }
 
   TimePoint now_;

@@ -12,6 +12,8 @@ constexpr double kLossWindowPackets = 3000;
 constexpr double kPriorPackets = 30;  // Without loss.
 constexpr double kSeedPackets = 500;
 constexpr double kBurstWindow = 50;
+// Steady random loss leaves a gap of this many mean intervals after one burst in 3,000.
+constexpr double kMinMissingBursts = 8;
 constexpr double kMaxLossRatio = 0.9;
 constexpr Duration kExclusionTime = 2s;
 
@@ -46,6 +48,21 @@ void LossEstimator::record_packets(TimePoint now, double packet_count, double lo
   const double decay = 1 / (1 + window_share);
   packet_count_ = (packet_count_ * decay) + packet_count;
   lost_count_ = (lost_count_ * decay) + lost_count;
+  detect_end_of_loss(packet_count, lost_count);
+}
+
+// A slow path would otherwise pay for parity up to 30 s after its loss has ended.
+void LossEstimator::detect_end_of_loss(double packet_count, double lost_count) {
+  if (lost_count > 0) {
+    loss_free_count_ = 0;
+    burst_probability_ = get_loss_ratio() / get_mean_burst_length();
+    return;
+  }
+  loss_free_count_ += packet_count;
+  if (loss_free_count_ * burst_probability_ < kMinMissingBursts || packet_count_ >= kLossWindowPackets) return;
+  packet_count_ = std::min(packet_count_, loss_free_count_);
+  lost_count_ = 0;
+  burst_probability_ = 0;
 }
 
 void LossEstimator::record_bursts(double burst_count, double lost_count) {

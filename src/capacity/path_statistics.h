@@ -24,7 +24,8 @@ class WindowedMinimum {
   Duration minimum_{};
 };
 
-// Averages over the last 3 s or 3,000 packets, whichever is longer, and over at most 30 s.
+// Averages over the last 3 s or 3,000 packets, whichever is longer, and over at most 30 s. A window of fewer
+// packets restarts after a run without loss that the estimate cannot explain.
 class LossEstimator {
  public:
   void record_packets(TimePoint now, double packet_count, double lost_count);
@@ -41,6 +42,8 @@ class LossEstimator {
   [[nodiscard]] bool is_excess_loss(double packet_count, double lost_count) const;
 
  private:
+  void detect_end_of_loss(double packet_count, double lost_count);
+
   TimePoint update_time_ = kDistantPast;
   TimePoint exclusion_end_time_ = kDistantPast;
   double excluded_count_ = 0;
@@ -48,6 +51,8 @@ class LossEstimator {
   double lost_count_ = 0;
   double burst_count_ = 0;
   double burst_packet_count_ = 0;
+  double loss_free_count_ = 0;    // Packets since the last loss.
+  double burst_probability_ = 0;  // Per packet, as estimated at the last loss.
 };
 
 }  // namespace viewcast

@@ -1,6 +1,7 @@
 #include "capacity/prober.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "capacity/pacing.h"
 
@@ -94,8 +95,10 @@ Path* select_uplink_probe_path(const Uplink& uplink) {
 std::optional<ProbeRequest> Prober::poll_probe(TimePoint now, Uplink& uplink, std::span<Path* const> local_paths) {
   if (now < next_poll_time_) return std::nullopt;
   if (path_ != nullptr && now >= end_time_) {
-    path_ = nullptr;
+    const TimePoint probe_time = std::exchange(path_, nullptr)->probe_time;
     next_poll_time_ = now + from_seconds(to_seconds(start_budget_ - budget_) * kPauseShare);
+    // Probes of a reduced uplink ignore the budget. Their debt would block link probes long after its recovery.
+    if (uplink_probe_time_ == probe_time) budget_ = std::max(budget_, std::min<Duration>(start_budget_, 0us));
     if (next_poll_time_ > now) return std::nullopt;
   }
   if (path_ == nullptr) start_next_probe(now, uplink, local_paths);

@@ -8,6 +8,7 @@ namespace {
 constexpr double kConfiguredTolerance = 0.035;
 constexpr double kBurstRateRatio = 2.5;
 constexpr double kPriorShareOfUplink = 0.4;
+constexpr double kMinPlausibleShareOfPrior = 0.15;
 constexpr double kMinDrainedShare = 0.8;
 constexpr size_t kMinPathsForPrior = 3;
 constexpr Duration kDecreaseEpisode = 600ms;
@@ -20,12 +21,22 @@ void set_uplink_capacity(TimePoint now, Uplink& uplink, BitRate capacity) {
   uplink.burst_queue.set_rate(uplink.bottleneck.get_capacity() * kBurstRateRatio);
 }
 
+void record_decrease_from_prior(TimePoint now, Path& path, BitRate capacity) {
+  if (path.kind != PathKind::kRemote) return;
+  path.peak_capacity = path.link.get_capacity();
+  path.decrease_time = now;
+  path.capacity_before_decrease = capacity;
+}
+
 void set_link_capacity(TimePoint now, Path& path, BitRate capacity) {
   if (path.is_measured && capacity < path.link.get_capacity()) {
     if (now - path.decrease_time > kDecreaseEpisode) path.capacity_before_decrease = path.link.get_capacity();
     if (now - path.decrease_time > kRecoveryTime) path.peak_capacity = BitRate{};
     path.peak_capacity = std::max(path.peak_capacity, path.link.get_capacity());
     path.decrease_time = now;
+  }
+  if (!path.is_measured && capacity < path.link.get_capacity() * kMinPlausibleShareOfPrior) {
+    record_decrease_from_prior(now, path, capacity);
   }
   path.is_measured = true;
   path.link.change_capacity(now, capacity);

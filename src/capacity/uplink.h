@@ -36,6 +36,8 @@ inline bool is_uplink_reduced(const Uplink& uplink) {
 void set_uplink_capacity(TimePoint now, Uplink& uplink, BitRate capacity);
 // Remembers the old value of a decrease, so that undo_link_decrease can restore it.
 void set_link_capacity(TimePoint now, Path& path, BitRate capacity);
+// Has a kRemote link probed as if it had just fallen from its prior to `capacity`.
+void record_decrease_from_prior(TimePoint now, Path& path, BitRate capacity);
 // Another bottleneck has turned out to be the cause of what was attributed to the link at or after `time`.
 void undo_link_decrease(Path& path, TimePoint time);
 // Until end_time, changes of the link's capacity affect only pacing.
