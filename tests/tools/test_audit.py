@@ -32,6 +32,7 @@ def make_run() -> Run:
         make_record(
             "frame",
             tick * PERIOD_US,
+            tick_time_us=tick * PERIOD_US,
             stream=stream,
             digest=f"{stream}@{tick}",
             is_keyframe=stream != "nyc/3" or tick % 30 == 0,
@@ -83,6 +84,16 @@ def add_operation(run: Run, event: str, **fields: object) -> None:
     run.operations.append(make_record(event, 0, site="nyc", **fields))
 
 
+def add_cut(run: Run, kind: str, has_takeover: bool) -> None:
+    add_operation(run, "cut", kind=kind, end_time_us=plan.LONG_FAULT_US, has_takeover=has_takeover)
+
+
+def add_camera_outage(run: Run) -> None:
+    """The cameras of nyc are killed at time 0, but their records have no gap."""
+    add_operation(run, "fault", kind="camera_outage", has_storm=True)
+    insert_record(run, "status", 2_500_000, stream="nyc/0", state="offline")
+
+
 PLANTED_FAULTS: list[tuple[str, Callable[[Run], object]]] = [
     ("integrity.digest", lambda run: replace_digest(run, 20, "corrupt")),
     ("integrity.digest", lambda run: replace_digest(run, 20, "nyc/1@20")),
@@ -110,6 +121,12 @@ PLANTED_FAULTS: list[tuple[str, Callable[[Run], object]]] = [
     ("liveness.refusal", lambda run: insert_record(run, "status", SECOND_US, stream="tyo/0", state="unreachable")),
     ("reason.untrue", lambda run: insert_record(run, "status", 3 * SECOND_US, stream="tyo/0", state="offline")),
     ("reason.untrue", lambda run: insert_record(run, "status", 3 * SECOND_US, stream="tyo/0", state="keyframe")),
+    ("reason.untrue", lambda run: insert_record(run, "status", SECOND_US, stream="tyo/0", state="unsynchronized")),
+    ("reason.untrue", add_camera_outage),
+    ("reason.offline", add_camera_outage),
+    ("isolation.roles", lambda run: add_cut(run, "cut_site", has_takeover=True)),
+    ("isolation.takeover", lambda run: add_cut(run, "cut_gateway", has_takeover=False)),
+    ("isolation.delivery", lambda run: add_cut(run, "cut_gateway", has_takeover=True)),
     ("revocation.camera", lambda run: get_instant(run, 200)["frames"].append(["lon/4", "lon/4@200"])),
     ("revocation.viewer", lambda run: run.viewers.update({plan.REVOKED_VIEWER: run.viewers[VIEWER]})),
     ("load.camera", lambda run: run.frames.__delitem__(slice(-20, None))),

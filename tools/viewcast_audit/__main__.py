@@ -23,7 +23,7 @@ def _parse_options() -> argparse.Namespace:
     parser.add_argument("--executable", type=Path, default=Path("build/viewcast"))
     parser.add_argument("--output-directory", type=Path, required=True)
     parser.add_argument("--seed", type=int, default=1)
-    parser.add_argument("--duration-s", type=int, default=109, help="the default applies each kind of fault once")
+    parser.add_argument("--duration-s", type=int, default=151, help="the default applies each kind of fault once")
     parser.add_argument("--uplink-scale", type=float, default=1, help="from 3, no uplink is overloaded")
     parser.add_argument("--base-port", type=int, default=17400)
     machines = parser.add_argument_group("separate machines")

@@ -37,7 +37,14 @@ def run_camera(space: Space, stream: str) -> None:
             time_us = get_time_us()
             is_keyframe = publisher.take_keyframe_request() or frames_since_keyframe >= interval
             frames_since_keyframe = 1 if is_keyframe else frames_since_keyframe + 1
-            recorder.append_record("frame", time_us=time_us, stream=stream, digest=digest, is_keyframe=is_keyframe)
+            recorder.append_record(
+                "frame",
+                time_us=time_us,
+                tick_time_us=tick_time_us,
+                stream=stream,
+                digest=digest,
+                is_keyframe=is_keyframe,
+            )
             publisher.publish_frame(
                 payload, capture_time_us=time_us, tick_time_us=tick_time_us, is_keyframe=is_keyframe
             )

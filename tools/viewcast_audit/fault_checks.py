@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from . import plan
 from .plan import SECOND_US
+from .reason_checks import check_camera_outage, check_reasons
 from .records import Record, Run
 from .viewer_checks import Capture, Timeline, Violation, check_view_timers, index_captures, replay_viewer
 
@@ -14,6 +15,8 @@ _SINGLE_GATEWAY_FAULTS = ("crash", "crash_standby", "pause", "stop", "upgrade")
 _STOP_DURATION_US = 2 * SECOND_US
 _REMOTE_SPREAD_US = 11_000
 _REVOCATION_DELAY_US = 3 * SECOND_US
+_ISOLATION_TAKEOVER_US = 1_300_000
+_ISOLATION_RECOVERY_US = _ISOLATION_TAKEOVER_US + SECOND_US
 # On a full uplink, docs/failover.md allows a graceful stop to displace a low rank. These top ranks must lose nothing.
 _LOSSLESS_RANK_COUNT = 2
 
@@ -42,7 +45,7 @@ def _check_recovery(timeline: Timeline, fault: Record) -> Iterator[Violation]:
         and instant.time_us <= limit_us
         for instant in timeline.instants
     )
-    ranking = [view["ranking"] for view in timeline.get_records("view_sent") if view["time_us"] < limit_us][-1]
+    ranking = timeline.get_ranking(limit_us)
     refused = {
         refusal.stream
         for refusal in timeline.refusals
@@ -64,7 +67,7 @@ def _find_missed_frames(timeline: Timeline, captures: list[Capture], fault: Reco
     start_us = fault["time_us"]
     duration_us = (5 if fault["kind"] == "upgrade" else 2) * SECOND_US
     delivered = {capture for instant in timeline.instants for capture in instant.captures}
-    ranking = [view["ranking"] for view in timeline.get_records("view_sent") if view["time_us"] < start_us][-1]
+    ranking = timeline.get_ranking(start_us)
     window_us = start_us - plan.DEADLINE_MS * 1000
     nearby = [
         capture
@@ -94,20 +97,24 @@ def _check_liveness(timeline: Timeline, slot_end_us: int) -> Iterator[Violation]
         yield Violation("liveness.blank", timeline.name, start_us, "no instant for 1 s")
 
 
-def _check_reasons(timeline: Timeline, faults: list[Record]) -> Iterator[Violation]:
-    """A camera is offline only if it was restarted within 5 s, or is revoked."""
-    for refusal in timeline.refusals:
-        if refusal.reason == "offline" and refusal.start_time_us > 2 * SECOND_US:
-            is_true = refusal.stream == plan.REVOKED_STREAM or any(
-                fault["kind"] == "restart_camera"
-                and fault["site"] == plan.get_site(refusal.stream)
-                and 0 <= refusal.start_time_us - fault["time_us"] <= 5 * SECOND_US
-                for fault in faults
-            )
-        else:
-            is_true = refusal.reason != "keyframe" or refusal.stream.endswith(f"/{plan.INTER_CODED_CAMERA_INDEX}")
-        if not is_true:
-            yield Violation("reason.untrue", timeline.name, refusal.start_time_us, f"{refusal.stream} {refusal.reason}")
+def _check_cut(cut: Record, timelines: list[Timeline]) -> Iterator[Violation]:
+    """A cut of a whole site keeps the roles. After a cut of the active gateway, the standby brings frames."""
+    site, start_us, end_us = cut["site"], cut["time_us"], cut["end_time_us"]
+    if cut["kind"] == "cut_site":
+        if cut["has_takeover"]:
+            yield Violation("isolation.roles", site, start_us, "a takeover, although both gateways were cut off")
+        return
+    if end_us - start_us >= _ISOLATION_TAKEOVER_US and not cut["has_takeover"]:
+        yield Violation("isolation.takeover", site, start_us, f"no takeover in {end_us - start_us} us")
+    has_remote_frame = any(
+        plan.get_site(timeline.name) == site != plan.get_site(capture.stream)
+        for timeline in timelines
+        for instant in timeline.instants
+        for capture in instant.captures
+        if start_us < capture.time_us and instant.time_us < start_us + _ISOLATION_RECOVERY_US
+    )
+    if end_us - start_us >= _ISOLATION_RECOVERY_US and not has_remote_frame:
+        yield Violation("isolation.delivery", site, start_us, f"no remote frame within {_ISOLATION_RECOVERY_US} us")
 
 
 def _check_revocation(timeline: Timeline, revocation_time_us: int) -> Iterator[Violation]:
@@ -169,6 +176,8 @@ def _check_fault(
         result.violations += _check_liveness(timeline, end_us)
         if fault["kind"] in _SINGLE_GATEWAY_FAULTS:
             result.violations += _check_recovery(timeline, fault)
+        if fault["kind"] == "camera_outage":
+            result.violations += check_camera_outage(timeline, fault)
         for rank, capture in () if fault["has_storm"] else _find_missed_frames(timeline, captures, fault):
             missed_count += 1
             if fault["kind"] in ("stop", "upgrade") and (rank <= _LOSSLESS_RANK_COUNT or not run_plan.is_overloaded()):
@@ -189,11 +198,14 @@ def check_run(run: Run, run_plan: plan.Plan) -> Result:
     timelines = [replay_viewer(name, records, captures, run.clock_error_us) for name, records in run.viewers.items()]
     faults = _get_operations(run, "fault")
     for timeline in timelines:
-        result.violations += [*timeline.violations, *check_view_timers(timeline), *_check_reasons(timeline, faults)]
+        result.violations += [*timeline.violations, *check_view_timers(timeline)]
+        result.violations += check_reasons(timeline, run.frames, faults)
         for fault in faults:
             if fault["kind"] == "revoke":
                 result.violations += _check_revocation(timeline, fault["time_us"])
     members = [timeline for timeline in timelines if timeline.name != plan.REVOKED_VIEWER]
+    for cut in _get_operations(run, "cut"):
+        result.violations += _check_cut(cut, members)
     result.summary.append(" time_s  fault                  site  gap_ms  missed  quality  later")
     for fault in faults:
         _check_fault(fault, members, list(captures.values()), run_plan, result)

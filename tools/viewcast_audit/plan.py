@@ -1,10 +1,10 @@
 """What an audit run does, drawn from a seed alone, so that every machine of a run derives the same plan.
 
 Four studios publish five 15 Mbps streams each. Time is divided into slots; each slot starts with one fault, which heals
-within 2 s (an upgrade within 4 s), and ends with a window in which the space must have recovered. Times are
-microseconds from the run's start.
+within 4 s, and ends with a window in which the space must have recovered. Times are microseconds from the run's start.
 """
 
+import itertools
 import random
 from dataclasses import dataclass
 
@@ -30,7 +30,7 @@ FIRST_SLOT_US = 4 * SECOND_US
 SLOT_US = 7 * SECOND_US
 
 # The kind of each fault, and whether a storm of view changes coincides with it.
-_FAULT_KINDS = (
+_SHORT_FAULT_KINDS = (
     ("crash", False),
     ("crash", True),
     ("crash_standby", True),
@@ -46,6 +46,16 @@ _FAULT_KINDS = (
     ("restart_camera", False),
     ("none", True),
 )
+# These last for LONG_FAULT_US, which exceeds the timeouts for a silent camera and an isolated gateway.
+_LONG_FAULT_KINDS = (
+    ("cut_gateway_inbound", False),
+    ("cut_gateway_outbound", False),
+    ("camera_outage", False),
+    ("site_outage", False),
+    ("one_way_queue", True),
+    ("starvation", True),
+)
+LONG_FAULT_US = 3 * SECOND_US
 
 
 @dataclass(frozen=True)
@@ -90,12 +100,16 @@ def _draw_faults(generator: random.Random, duration_us: int) -> list[Fault]:
     """The revocation comes first, so that every later restart can bring back a list from before it."""
     faults = [Fault("revoke", SITES[0], FIRST_SLOT_US, 0, False)]
     kinds: list[tuple[str, bool]] = []
+    groups = itertools.cycle((_SHORT_FAULT_KINDS, _LONG_FAULT_KINDS))
     for slot_us in range(FIRST_SLOT_US + SLOT_US, duration_us - SLOT_US + 1, SLOT_US):
-        kinds = kinds or generator.sample(_FAULT_KINDS, len(_FAULT_KINDS))
+        if not kinds:
+            group = next(groups)
+            kinds = generator.sample(group, len(group))
         kind, has_storm = kinds.pop()
         site = REVOKED_SITE if kind == "crash_site_old_state" else generator.choice(SITES)
         time_us = slot_us + generator.randrange(100_000)
-        faults.append(Fault(kind, site, time_us, generator.randrange(80_000, 1_000_000), has_storm))
+        fault_duration_us = LONG_FAULT_US if group is _LONG_FAULT_KINDS else generator.randrange(80_000, 1_000_000)
+        faults.append(Fault(kind, site, time_us, fault_duration_us, has_storm))
     return faults
 
 

@@ -1,4 +1,4 @@
-"""One site's connection to the others: a drop-tail uplink, a delay per link, and a switch that cuts a gateway off.
+"""One site's connection to the others: a drop-tail uplink, a delay per link, and faults that another process sets.
 
 Each pair of a local and a remote gateway has one socket. A datagram from the local gateway passes the uplink and the
 delay, and goes to the opposite socket of the remote site's proxy. One from that proxy goes to the gateway at once.
@@ -31,11 +31,20 @@ class _Route:
     delay_us: int
 
 
+class ProxyFaults(ctypes.Structure):
+    """Lives in shared memory. The arrays have one flag per gateway index."""
+
+    _fields_ = (
+        ("is_inbound_cut", ctypes.c_bool * len(GATEWAY_INDEXES)),
+        ("is_outbound_cut", ctypes.c_bool * len(GATEWAY_INDEXES)),
+        ("outbound_delay_us", ctypes.c_int),
+    )
+
+
 class Proxy:
-    def __init__(self, space: Space, site: str, uplink_mbps: float, is_cut: "ctypes.Array[ctypes.c_bool]") -> None:
-        """`is_cut` is shared memory with one flag per gateway index."""
+    def __init__(self, space: Space, site: str, uplink_mbps: float, faults: ProxyFaults) -> None:
         self._uplink_mbps = uplink_mbps
-        self._is_cut = is_cut
+        self._faults = faults
         self._recorder = Recorder(space.directory, site, "proxy")
         self._uplink_free_time_us = 0.0
         # Holds at most the uplink's rate times the queue and the longest delay. Release times are distinct per link.
@@ -77,10 +86,13 @@ class Proxy:
         for _ in range(_RECEIVE_BATCH_SIZE):
             datagram, sender = port.recvfrom(_MTU)
             size = len(datagram) + _HEADER_SIZE
-            if self._is_cut[route.gateway_index] or size > _MTU:
+            is_inbound = sender == route.remote_address
+            is_cut = self._faults.is_inbound_cut if is_inbound else self._faults.is_outbound_cut
+            if is_cut[route.gateway_index] or size > _MTU:
                 continue
-            if sender == route.remote_address:
+            if is_inbound:
                 port.sendto(datagram, route.gateway_address)
             elif self._uplink_free_time_us - (time_us := get_time_us()) < _QUEUE_US:
                 self._uplink_free_time_us = max(self._uplink_free_time_us, time_us) + size * 8 / self._uplink_mbps
-                heapq.heappush(self._in_flight, (self._uplink_free_time_us + route.delay_us, descriptor, datagram))
+                release_time_us = self._uplink_free_time_us + route.delay_us + self._faults.outbound_delay_us
+                heapq.heappush(self._in_flight, (release_time_us, descriptor, datagram))

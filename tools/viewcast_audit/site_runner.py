@@ -1,9 +1,10 @@
 """Runs one site's processes, and applies the faults that the plan aims at that site."""
 
 import contextlib
-import ctypes
 import http.client
 import multiprocessing
+import os
+import random
 import shutil
 import signal
 import subprocess
@@ -11,12 +12,15 @@ import sys
 from collections.abc import Callable
 
 from . import clients, clock_sampler, plan
-from .proxy import Proxy
+from .proxy import Proxy, ProxyFaults
 from .records import Recorder, get_time_us, sleep_until
 from .space import Space
 
 _STOP_TIMEOUT_S = 10
 _UPGRADE_INTERVAL_US = 2 * plan.SECOND_US  # As in docs/deployment.md.
+_ONE_WAY_QUEUE_US = 40_000
+_MAX_SUSPENSION_US = 40_000
+_RECONNECTION_US = 1_500_000
 
 
 class SiteRunner(contextlib.ExitStack):
@@ -28,7 +32,7 @@ class SiteRunner(contextlib.ExitStack):
         self._plan = run_plan
         self._site = site
         self._recorder = Recorder(space.directory, site, "operations")
-        self._is_cut = multiprocessing.RawArray(ctypes.c_bool, len(plan.GATEWAY_INDEXES))
+        self._proxy_faults = multiprocessing.RawValue(ProxyFaults)
         self._gateways: dict[int, subprocess.Popen[bytes]] = {}
         self._cameras: dict[str, multiprocessing.Process] = {}
 
@@ -40,7 +44,9 @@ class SiteRunner(contextlib.ExitStack):
         elif has_own_clock:
             recorder = Recorder(space.directory, site, "clock")
             self._start_function(clock_sampler.sample_offsets, space.get_clock_address(), recorder)
-        proxy = self._start_function(Proxy(space, site, self._plan.get_uplink_mbps(site), self._is_cut).forward_forever)
+        proxy = self._start_function(
+            Proxy(space, site, self._plan.get_uplink_mbps(site), self._proxy_faults).forward_forever
+        )
         for index in plan.GATEWAY_INDEXES:
             self._start_gateway(index)
         for index in range(plan.CAMERA_COUNT):
@@ -52,7 +58,7 @@ class SiteRunner(contextlib.ExitStack):
         ]
         for fault in self._plan.faults:
             if fault.site == site:
-                self._apply_fault(fault, start_time_us + fault.time_us)
+                self._apply_fault(fault, start_time_us + fault.time_us, proxy)
         for viewer in viewers:
             viewer.join()
         for index in plan.GATEWAY_INDEXES:
@@ -101,7 +107,7 @@ class SiteRunner(contextlib.ExitStack):
         self._recorder.append_record("roles", time_us=get_time_us(), roles=roles)
         return roles.index("active") if "active" in roles else 0
 
-    def _apply_fault(self, fault: plan.Fault, time_us: int) -> None:
+    def _apply_fault(self, fault: plan.Fault, time_us: int, proxy: multiprocessing.Process) -> None:
         sleep_until(time_us - 100_000)
         active_index = self._find_active_index()
         sleep_until(time_us)
@@ -114,7 +120,7 @@ class SiteRunner(contextlib.ExitStack):
                 self._crash_gateways([active_index], end_time_us, has_old_state=fault.has_storm)
             case "crash_standby":
                 self._crash_gateways([1 - active_index], end_time_us, has_old_state=False)
-            case "crash_site_old_state" | "crash_site_empty_state":
+            case "crash_site_old_state" | "crash_site_empty_state" | "site_outage":
                 self._crash_gateways([*plan.GATEWAY_INDEXES], end_time_us, fault.kind == "crash_site_old_state")
             case "pause":
                 self._gateways[active_index].send_signal(signal.SIGSTOP)
@@ -127,12 +133,46 @@ class SiteRunner(contextlib.ExitStack):
                 sleep_until(get_time_us() + _UPGRADE_INTERVAL_US)
                 self._restart_gracefully(1 - active_index)
             case "cut_site" | "cut_gateway":
-                self._is_cut[:] = [fault.kind == "cut_site" or index == active_index for index in plan.GATEWAY_INDEXES]
-                sleep_until(end_time_us + plan.SECOND_US)
-                self._is_cut[:] = [False] * len(plan.GATEWAY_INDEXES)
-            case "restart_camera":
+                self._cut_paths(fault.kind, active_index, end_time_us + plan.SECOND_US)
+            case "cut_gateway_inbound" | "cut_gateway_outbound":
+                self._cut_paths(fault.kind, active_index, end_time_us)
+            case "restart_camera" | "camera_outage":
                 self._restart_cameras(end_time_us)
+            case "one_way_queue":
+                self._proxy_faults.outbound_delay_us = _ONE_WAY_QUEUE_US
+                sleep_until(end_time_us)
+                self._proxy_faults.outbound_delay_us = 0
+            case "starvation":
+                self._starve_processes(proxy, random.Random(fault.time_us), end_time_us)
         self._recorder.append_record("healed", time_us=get_time_us(), kind=fault.kind)
+
+    def _cut_paths(self, kind: str, active_index: int, end_time_us: int) -> None:
+        """Records whether the roles have changed: at the end of a gateway's cut, or once a site has reconnected."""
+        time_us = get_time_us()
+        faults = self._proxy_faults
+        for index in plan.GATEWAY_INDEXES if kind == "cut_site" else (active_index,):
+            faults.is_inbound_cut[index] = kind != "cut_gateway_outbound"
+            faults.is_outbound_cut[index] = kind != "cut_gateway_inbound"
+        sleep_until(end_time_us)
+        has_takeover = self._find_active_index() != active_index
+        faults.is_inbound_cut[:] = faults.is_outbound_cut[:] = [False] * len(plan.GATEWAY_INDEXES)
+        if kind == "cut_site":
+            sleep_until(end_time_us + _RECONNECTION_US)
+            has_takeover |= self._find_active_index() != active_index
+        self._recorder.append_record(
+            "cut", time_us=time_us, end_time_us=end_time_us, kind=kind, has_takeover=has_takeover
+        )
+
+    def _starve_processes(self, proxy: multiprocessing.Process, generator: random.Random, end_time_us: int) -> None:
+        """Suspends a random half of the site's gateways, cameras and proxy at a time, as a starved scheduler does."""
+        process_ids = [proxy.pid, *(camera.pid for camera in self._cameras.values())]
+        process_ids += [gateway.pid for gateway in self._gateways.values()]
+        while get_time_us() < end_time_us:
+            suspended_ids = [process_id for process_id in process_ids if process_id and generator.random() < 0.5]
+            for number, max_duration_us in ((signal.SIGSTOP, _MAX_SUSPENSION_US), (signal.SIGCONT, 5000)):
+                for process_id in suspended_ids:
+                    os.kill(process_id, number)
+                sleep_until(get_time_us() + generator.randrange(max_duration_us))
 
     def _restart_gracefully(self, index: int) -> None:
         time_us = get_time_us()

@@ -63,6 +63,13 @@ class Timeline:
     def get_records(self, event: str) -> list[Record]:
         return [record for record in self.records if record["event"] == event]
 
+    def get_ranking(self, time_us: int) -> list[str]:
+        """Returns the latest ranking that was sent before `time_us`."""
+        rankings: list[list[str]] = [
+            view["ranking"] for view in self.get_records("view_sent") if view["time_us"] < time_us
+        ]
+        return rankings[-1]
+
     def get_end_time_us(self) -> int:
         return self.records[-1]["time_us"]
 
