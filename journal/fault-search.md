@@ -73,10 +73,32 @@ third run, after unrelated changes, in which no seed failed.
 | 6 | Uplinks of about 2 Mbps that hold their last copy with little to spare | Not fixed, and not traced one by one. A granted copy may stay where a new one is not admitted, so history decides. |
 
 Afterwards 19 of the same 4,000 were more than 2% below, and one of them failed: seed 235 lost three frames of a lone
-inter-coded stream in the window, and passes a few commits later. Of seeds 42,000 to 44,499, four fail `liveness.quality`
-(42357, 42789, 43048, 44120). All four end with a stream refused for bandwidth, after heavy loss, duplication or reordering
-on a link; three have an uplink of under 2 Mbps, and in 44120 a link estimate stays at 0.86 Mbps after the link has
-returned to 26.9. They are not fixed.
+inter-coded stream in the window, and passes a few commits later.
+
+## Streams that stayed refused
+
+Five more seeds ended with a stream refused for bandwidth. We had suspected recent changes to idle probing and pacing, but
+traces of the estimates showed older defects.
+
+| seed | cause | action |
+| --- | --- | --- |
+| 44120 | A link's first measurement fell into a fault: 1.15 Mbps at 37% loss. That was no decrease, and the link carried no stream, so its next probe came 15 s later. | A first measurement below 15% of the prior is probed like a decrease. |
+| 1053 | On a slow path the loss estimate averages over 30 s, so 0.2 s of corruption inflated each copy's predicted cost for the rest of the run. | The estimate restarts after 8 mean intervals without loss. |
+| 4275 | Links that were measured through an uplink of 0.6 Mbps kept that figure. Probes of the uplink had also overdrawn the budget for link probes. | Probes of the uplink leave no debt, and those links rise with the uplink. Probing them instead was too slow: 0.61 became 0.71, of 1.00. |
+| 43048 | No wrong estimate. A third copy needs 99.8% of the uplink; a granted copy may use 100% and a new one 98.5%. The run without faults admits it at the start. | Not fixed |
+| 42357 | The uplink holds two copies. A granted inter-coded copy bids 1.73 times its value, and keeps out one of about 1.5 times its value. | Not fixed |
+
+The three fixes moved `view_quality` by +0.0004 on average in 14 runs (seven scenarios, two seeds, a tenth of the rate),
+between -0.004 and +0.011.
+
+The last two seeds are the price of the auction's hysteresis. These remedies, each after 3 s of refusal, were rejected:
+
+| remedy | gain | cost |
+| --- | --- | --- |
+| The copy may use 100% | 43048 passes; +0.002 in the 14 runs | 16 status flips a minute on a link near a stream boundary, where the limit is 4 |
+| The same, once per request | 43048 passes; +0.001 | 8 flips a minute |
+| Its bid gets the incumbent's 15% | None | Not measured |
+| The first, and its bid gets the inter-frame factor | 42357 rises from 0.67 to 0.87, but its reference to 1.00 | The factor takes 0.003 from `interframe` (four seeds) |
 
 ## Does it have teeth?
 
