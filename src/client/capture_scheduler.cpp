@@ -31,10 +31,14 @@ TimePoint CaptureScheduler::take_tick(TimePoint now) {
   return tick_time_;
 }
 
+Duration CaptureScheduler::get_grid_offset(TimePoint capture_time) const {
+  if (!has_shared_grid_) return {};
+  return from_seconds(std::remainder(to_seconds(capture_time - *grid_time_), 1 / frames_per_second_));
+}
+
 GridState CaptureScheduler::get_grid_state(std::optional<TimePoint> tick_time, TimePoint capture_time) const {
   if (!has_shared_grid_) return GridState::kUnaligned;
-  const double grid_offset_s = std::remainder(to_seconds(capture_time - *grid_time_), 1 / frames_per_second_);
-  if (std::abs(grid_offset_s) <= to_seconds(kMaxGridOffset)) return GridState::kOnGrid;
+  if (std::chrono::abs(get_grid_offset(capture_time)) <= kMaxGridOffset) return GridState::kOnGrid;
   const bool follows_ticks = tick_time && std::chrono::abs(capture_time - *tick_time) <= kMaxGridOffset &&
                              std::chrono::abs(capture_offset_) <= kMaxGridOffset;
   return follows_ticks ? GridState::kUnaligned : GridState::kMissed;

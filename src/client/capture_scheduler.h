@@ -25,6 +25,8 @@ class CaptureScheduler {
   TimePoint take_tick(TimePoint now);
   void record_capture(TimePoint tick_time, TimePoint capture_time);
 
+  // `capture_time` less the nearest point of the shared grid; 0 without one.
+  [[nodiscard]] Duration get_grid_offset(TimePoint capture_time) const;
   // `tick_time` is the tick that the capture was meant for, if any.
   [[nodiscard]] GridState get_grid_state(std::optional<TimePoint> tick_time, TimePoint capture_time) const;
   [[nodiscard]] double get_frames_per_second() const { return frames_per_second_; }

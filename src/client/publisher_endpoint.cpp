@@ -76,6 +76,7 @@ void PublisherEndpoint::publish_frame(const viewcast_outgoing_frame& frame) {
   const auto tick_time =
       frame.tick_time_us == 0 ? std::nullopt : std::optional(TimePoint(Duration(frame.tick_time_us)));
   envelope_.grid_state = scheduler_.get_grid_state(tick_time, envelope_.capture_time);
+  envelope_.grid_offset = scheduler_.get_grid_offset(envelope_.capture_time);
   const ByteVector header = encode_frame_envelope(envelope_);
   const FrameInfo info{.stream = stream_,
                        .frame_number = first_frame_number_ + static_cast<uint32_t>(envelope_.sequence),

@@ -29,6 +29,7 @@ struct PlayoutFrame {
   CaptureStamp site_stamp;        // On the clock of the publisher's gateway.
   CaptureStamp gateway_stamp;     // On the clock of the viewer's gateway.
   GridState grid_state = GridState::kUnaligned;
+  Duration grid_offset{};  // As in FrameEnvelope.
   bool is_keyframe = true;
   ByteSpan payload;
   std::shared_ptr<const void> owner;  // Keeps `payload` valid.

@@ -7,6 +7,8 @@ namespace {
 
 // A camera that restarts, or whose offset changes, is back on the grid after this many frames.
 constexpr int kMaxTransientFailureCount = 2;
+// The most by which the grid offsets of two frames on the grid can differ.
+constexpr Duration kMaxPhaseDifference = 8ms;
 
 // The true difference of two capture times lies within `error` of `distance`.
 struct Separation {
@@ -16,6 +18,11 @@ struct Separation {
 
 bool is_same_clock(const CaptureStamp& first, const CaptureStamp& second) {
   return first.clock_id != 0 && first.clock_id == second.clock_id;
+}
+
+bool are_in_phase(const PlayoutFrame& first, const PlayoutFrame& second) {
+  return first.grid_state != GridState::kUnaligned && second.grid_state != GridState::kUnaligned &&
+         std::chrono::abs(first.grid_offset - second.grid_offset) <= kMaxPhaseDifference;
 }
 
 Separation measure_separation(const PlayoutFrame& first, const PlayoutFrame& second) {
@@ -30,8 +37,7 @@ Separation measure_separation(const PlayoutFrame& first, const PlayoutFrame& sec
                                      ? compare_times(first.gateway_stamp, second.gateway_stamp)
                                      : compare_times(first, second);
   const Duration margin = first.clock_margin + second.clock_margin;
-  if (first.grid_state != GridState::kOnGrid || second.grid_state != GridState::kOnGrid)
-    return {distance, error + margin};
+  if (!are_in_phase(first, second)) return {distance, error + margin};
   return {distance, from_seconds(std::hypot(to_seconds(error), to_seconds(margin)))};
 }
 

@@ -3,9 +3,9 @@
 // Two frames are compared on the first clock that both have passed, so the errors of the later hops do not count: that
 // of their cameras' gateway, that of the viewer's gateway, or the viewer's own.
 //
-// The frames' clock errors and asymmetry margins add up, except for two frames on the grid. Those can be out of sync
-// only if their sites' grids are a whole window apart, so both worst cases are not assumed on top of that: the two
-// sums add in quadrature. See journal/clock-error-bound.md.
+// The frames' clock errors and asymmetry margins add up, except for two frames whose offsets from the grid are within
+// 8 ms of each other. Those can be out of sync only if their sites' grids are 25 ms apart, so both worst cases are not
+// assumed on top of that: the two sums add in quadrature. See journal/clock-error-bound.md.
 #pragma once
 
 #include "playout/stream_track.h"

@@ -256,6 +256,7 @@ void ViewerCore::receive_frame(TimePoint now, const FrameInfo& info, ByteSpan by
                                                      .site_stamp = parsed->envelope.site_stamp,
                                                      .gateway_stamp = info.sender_stamp,
                                                      .grid_state = parsed->envelope.grid_state,
+                                                     .grid_offset = parsed->envelope.grid_offset,
                                                      .is_keyframe = info.is_keyframe,
                                                      .payload = parsed->payload,
                                                      .owner = std::move(owner)});

@@ -37,6 +37,7 @@ TEST_F(CaptureSchedulerTest, ReachesANewGridInOneStep) {
   EXPECT_EQ(scheduler_.get_grid_state(previous, previous), GridState::kUnaligned);
   EXPECT_EQ(scheduler_.get_grid_state(std::nullopt, previous), GridState::kMissed);
   EXPECT_EQ(scheduler_.get_grid_state(next, next + 10ms), GridState::kMissed);
+  EXPECT_LE(std::chrono::abs(scheduler_.get_grid_offset(next + kPeriod - 6ms) + 6ms), 1us);
   EXPECT_GE(next - previous, kPeriod / 2);
   EXPECT_LE(next - previous, kPeriod * 3 / 2);
 }

@@ -53,6 +53,7 @@ class PlayoutTest : public testing::Test, public PlayoutDriver {
              .site_stamp = {flow.clock_id, capture_time + 1h},
              .gateway_stamp = {1, capture_time + flow.clock_error + 2h, flow.error_bound - flow.last_hop_error_bound},
              .grid_state = flow.phase == 0ms ? GridState::kOnGrid : GridState::kMissed,
+             .grid_offset = flow.phase,
              .is_keyframe = tick % flow.keyframe_interval == 0});
       }
     }
@@ -279,11 +280,19 @@ TEST_F(PlayoutTest, DoesNotJoinNeighbouringTicksThatAClockErrorMakesLookSimultan
   EXPECT_THAT(get_refusals(), ElementsAre("B unreachable"));
 }
 
-TEST_F(PlayoutTest, AddsAllWorstCasesOnlyForAFrameOffTheGrid) {
+TEST_F(PlayoutTest, AddsAllWorstCasesOnlyForAFrameOutOfPhase) {
   request_view(0ms, "ABC");
   send_frames("A", {.end_tick = 10, .error_bound = 4ms});
   send_frames("B", {.end_tick = 10, .clock_error = 5ms, .error_bound = 4ms});
-  send_frames("C", {.end_tick = 10, .phase = 5ms, .error_bound = 4ms});
+  send_frames("C", {.end_tick = 10, .phase = 8001us, .error_bound = 4ms});
+  run_until(get_tick_time(12));
+  EXPECT_THAT(get_instants(1, 10), Each("AB"));
+}
+
+TEST_F(PlayoutTest, DeliversAFrameWhoseCameraWokeUpTo8MsLate) {
+  request_view(0ms, "AB");
+  send_frames("A", {.end_tick = 10, .error_bound = 4ms});
+  send_frames("B", {.end_tick = 10, .phase = 8ms, .error_bound = 4ms});
   run_until(get_tick_time(12));
   EXPECT_THAT(get_instants(1, 10), Each("AB"));
 }
