@@ -77,18 +77,19 @@ inter-coded stream in the window, and passes a few commits later.
 
 ## Streams that stayed refused
 
-Five more seeds ended with a stream refused for bandwidth. We had suspected recent changes to idle probing and pacing, but
+Six more seeds ended with a stream refused for bandwidth. We had suspected recent changes to idle probing and pacing, but
 traces of the estimates showed older defects.
 
 | seed | cause | action |
 | --- | --- | --- |
 | 44120 | A link's first measurement fell into a fault: 1.15 Mbps at 37% loss. That was no decrease, and the link carried no stream, so its next probe came 15 s later. | A first measurement below 15% of the prior is probed like a decrease. |
+| 3767 | The same, but a loss trial had lowered the estimate before that measurement. | The prior is stored, and the measurement is compared with it. |
 | 1053 | On a slow path the loss estimate averages over 30 s, so 0.2 s of corruption inflated each copy's predicted cost for the rest of the run. | The estimate restarts after 8 mean intervals without loss. |
 | 4275 | Links that were measured through an uplink of 0.6 Mbps kept that figure. Probes of the uplink had also overdrawn the budget for link probes. | Probes of the uplink leave no debt, and those links rise with the uplink. Probing them instead was too slow: 0.61 became 0.71, of 1.00. |
 | 43048 | No wrong estimate. A third copy needs 99.8% of the uplink; a granted copy may use 100% and a new one 98.5%. The run without faults admits it at the start. | Not fixed |
 | 42357 | The uplink holds two copies. A granted inter-coded copy bids 1.73 times its value, and keeps out one of about 1.5 times its value. | Not fixed |
 
-The three fixes moved `view_quality` by +0.0004 on average in 14 runs (seven scenarios, two seeds, a tenth of the rate),
+The fixes for 44120, 1053 and 4275 moved `view_quality` by +0.0004 on average in 14 runs (seven scenarios, two seeds, a tenth of the rate),
 between -0.004 and +0.011.
 
 The last two seeds are the price of the auction's hysteresis. These remedies, each after 3 s of refusal, were rejected:

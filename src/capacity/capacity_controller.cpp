@@ -101,7 +101,8 @@ PathId CapacityController::add_path(TimePoint now, PeerId peer, PathKind kind) {
   path.peer = peer;
   path.kind = kind;
   path.start_time = now;
-  path.link.set_capacity(kind == PathKind::kRemote ? get_prior_capacity(self.uplink_) : kLocalPriorCapacity);
+  path.prior_capacity = kind == PathKind::kRemote ? get_prior_capacity(self.uplink_) : kLocalPriorCapacity;
+  path.link.set_capacity(path.prior_capacity);
   path.burst_queue.set_rate(kInitialBurstLimit);
   self.get_paths(kind).push_back(&path);
   const PathId id{static_cast<uint32_t>(slot - self.paths_.begin())};

@@ -220,7 +220,9 @@ void CapacityFitter::fit_remote_paths(TimePoint now, Uplink& uplink) {
   SiteFit(now, uplink, kLongWindow).run();
   const BitRate prior_capacity = get_prior_capacity(uplink);
   for (Path* path : uplink.paths) {
-    if (!path->is_measured && now - path->bulk_send_time > kLogRetention) path->link.set_capacity(prior_capacity);
+    if (path->is_measured || now - path->bulk_send_time <= kLogRetention) continue;
+    path->prior_capacity = prior_capacity;
+    path->link.set_capacity(prior_capacity);
   }
 }
 

@@ -61,6 +61,7 @@ struct Path {
   double noise_us = 0;                      // The mean error that the best capacity usually leaves.
   TimePoint confirmed_time = kDistantPast;  // When delays last showed that the capacity is no higher.
   TimePoint decrease_time = kDistantPast;
+  BitRate prior_capacity;  // A loss trial may lower the link's capacity before the first measurement.
   BitRate capacity_before_decrease;
   BitRate peak_capacity;                 // Before the decreases of the last minute.
   std::optional<BitRate> held_capacity;  // Reported in place of a decrease that may still be undone.

@@ -23,7 +23,7 @@ void set_uplink_capacity(TimePoint now, Uplink& uplink, BitRate capacity) {
 
 void record_decrease_from_prior(TimePoint now, Path& path, BitRate capacity) {
   if (path.kind != PathKind::kRemote) return;
-  path.peak_capacity = path.link.get_capacity();
+  path.peak_capacity = std::max(path.prior_capacity, path.link.get_capacity());
   path.decrease_time = now;
   path.capacity_before_decrease = capacity;
 }
@@ -35,7 +35,7 @@ void set_link_capacity(TimePoint now, Path& path, BitRate capacity) {
     path.peak_capacity = std::max(path.peak_capacity, path.link.get_capacity());
     path.decrease_time = now;
   }
-  if (!path.is_measured && capacity < path.link.get_capacity() * kMinPlausibleShareOfPrior) {
+  if (!path.is_measured && capacity < path.prior_capacity * kMinPlausibleShareOfPrior) {
     record_decrease_from_prior(now, path, capacity);
   }
   path.is_measured = true;
