@@ -25,15 +25,15 @@ class DelayWindow {
     const auto sorted_us = std::span(copy).first(std::min(total_count_, copy.size()));
     std::ranges::sort(sorted_us);
     const double least_us = std::min(base_us, sorted_us.front());
-    const size_t index = std::min(kWitnessCount, sorted_us.size() - 1);
-    const double scarcity = static_cast<double>(kWitnessCount) / static_cast<double>(index);
-    const double spread_us = (sorted_us[index] - least_us) * scarcity * scarcity;
+    const size_t index = std::min(kRepetitionCount, sorted_us.size() - 1);
+    const double shortfall_ratio = static_cast<double>(kRepetitionCount) / static_cast<double>(index);
+    const double spread_us = (sorted_us[index] - least_us) * shortfall_ratio * shortfall_ratio;
     return (spread_us * (1 + (spread_us / kSpreadScaleUs))) +
            std::max(0.0, sorted_us[sorted_us.size() / 2] - least_us - kMaxPacedBacklogUs);
   }
 
  private:
-  static constexpr size_t kWitnessCount = 3;  // Delays that must repeat the least one.
+  static constexpr size_t kRepetitionCount = 3;  // Delays that must repeat the least one.
   // Stalls scatter delays so widely that they seldom agree this closely by chance. A larger spread counts
   // quadratically.
   static constexpr double kSpreadScaleUs = 2000;

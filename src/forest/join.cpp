@@ -74,7 +74,7 @@ void place_standing_request(SiteState& site, TimePoint now, TreeNode& node, cons
     const auto standing = std::ranges::find(candidates, node.subscription->parent, &Candidate::site);
     if (standing != candidates.end()) {
       // A waiting bid raises its parent's prices, so a request would move for ever unless each move made the next
-      // dearer.
+      // costlier.
       const float min_gain_factor = kIncumbentFactor * std::pow(kStandingMoveFactor, node.search.standing_move_count);
       if (get_cost(*standing) < get_cost(cheapest) * min_gain_factor ||
           now - node.subscription->request_time < kMinStandingTime) {

@@ -13,7 +13,7 @@ inline constexpr double kKeepUtilization = 1.0;
 inline constexpr float kIncumbentFactor = 1.15F;
 
 // An interrupted inter-frame stream also loses the frames up to a key frame, so its granted copy bids more
-// and is dearer to move.
+// and is costlier to move.
 inline constexpr float kInterFrameBidFactor = 1.5F;
 inline constexpr float kInterFrameMoveFactor = 4;
 

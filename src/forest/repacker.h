@@ -2,7 +2,7 @@
 //
 // A node that has another parent to go to bids only what that move would cost, so a newcomer with no other choice
 // displaces it. It moves by itself, make before break, when another parent is clearly better. Each grant makes the
-// next move or displacement dearer until the site's demand changes, which ends any cycle.
+// next move or displacement costlier until the site's demand changes, which ends any cycle.
 #pragma once
 
 #include "forest/site_state.h"

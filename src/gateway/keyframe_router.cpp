@@ -17,7 +17,7 @@ constexpr Duration kViewerRequestLifetime = 150ms;
 constexpr double kCachedKeyframeDeadlineShare = 0.6;
 // For how much longer a site is expected to wait, if the camera is not asked now.
 constexpr Duration kExpectedWaitTime = 400ms;
-// Key frames are requested in bursts, when capacity is dearer than its price shows.
+// Key frames are requested in bursts, when capacity costs more than its price shows.
 constexpr double kBurstCostFactor = 4;
 // However low the weight. The camera may make no key frames of its own.
 constexpr Duration kMaxWaitTime = 600ms;
