@@ -37,6 +37,8 @@ On 16 sites and 8 cores, unless stated.
 
 Failover never depended on the clients' heartbeats: the successor announces a higher term. They only decide how soon a
 client leaves a silent gateway for another that claims to be active at the same time, now 450 ms instead of 125.
+That delay rose from 125 to 450 ms at first. It is 125 ms again: an active gateway whose sibling is unheard or active too
+returns to 50 ms, so only a site with a fault pays for the wakeups.
 
 ### The pacer's cliff
 

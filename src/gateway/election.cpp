@@ -86,6 +86,11 @@ bool Election::is_any_sibling_unheard() const {
          static_cast<ptrdiff_t>(gateway_count_);
 }
 
+bool Election::is_role_contested() const {
+  return state_.role.is_active &&
+         (is_any_sibling_unheard() || std::ranges::any_of(std::views::values(siblings_), &Sibling::is_serving));
+}
+
 bool Election::is_active_sibling_isolated() const {
   auto active_siblings = std::views::values(siblings_) | std::views::filter(&Sibling::is_serving);
   return !state_.role.is_active && !active_siblings.empty() &&

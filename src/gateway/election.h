@@ -65,6 +65,8 @@ class Election {
 
   [[nodiscard]] const SiblingState& get_state() const { return state_; }
   [[nodiscard]] const std::map<PeerId, Sibling>& get_siblings() const { return siblings_; }
+  // Whether this gateway is active, and a sibling is too or may be.
+  [[nodiscard]] bool is_role_contested() const;
   [[nodiscard]] bool is_active_sibling_isolated() const;
   // When another gateway was last known to be active, or kDistantPast.
   [[nodiscard]] TimePoint get_predecessor_time() const { return predecessor_time_; }

@@ -102,6 +102,7 @@ GatewayRole Failover::advance_election(TimePoint now) {
     update_handshake_limit();
     for (const PeerId peer : siblings_) announce_state(now, peer);
   }
+  update_client_heartbeats();
   if (stop_request_time_ && drain_end_time_ == kNever) advance_stop(now);
   return announced_state_.role;
 }
@@ -111,6 +112,15 @@ void Failover::update_handshake_limit() {
       .rate = std::max(context_.config.uplink_capacity * kStandbyHandshakeShare, kMinStandbyHandshakeRate),
       .exempt_addresses = context_.config.site_gateways};
   context_.transport.set_handshake_limit(announced_state_.role.is_active ? std::nullopt : std::optional(limit));
+}
+
+void Failover::update_client_heartbeats() {
+  const Duration interval =
+      election_.is_role_contested() ? kContestedHeartbeatInterval : get_heartbeat_interval(announced_state_.role);
+  if (std::exchange(client_heartbeat_interval_, interval) == interval) return;
+  for (const auto& [peer, entry] : context_.peers) {
+    if (entry.is_client()) context_.transport.set_heartbeat_interval(peer, interval);
+  }
 }
 
 void Failover::announce_state(TimePoint now, PeerId peer) {

@@ -41,6 +41,7 @@ class Failover {
   // True once, when the site's last gateway starts to drain.
   bool take_site_departure() { return std::exchange(is_site_leaving_, false); }
   [[nodiscard]] TimePoint get_predecessor_time() const { return election_.get_predecessor_time(); }
+  [[nodiscard]] Duration get_client_heartbeat_interval() const { return client_heartbeat_interval_; }
   [[nodiscard]] bool is_sibling_active(PeerId peer) const;
   // The sites to which the active sibling has working paths.
   [[nodiscard]] const std::vector<ReplicatedPath>& get_replicated_paths() const { return path_replica_.paths; }
@@ -50,6 +51,7 @@ class Failover {
   void announce_state(TimePoint now, PeerId peer);
   void send_forest_replica(TimePoint now, bool is_final);
   void update_handshake_limit();
+  void update_client_heartbeats();
   void advance_stop(TimePoint now);
   [[nodiscard]] bool is_caught_up(TimePoint now) const;
 
@@ -60,6 +62,7 @@ class Failover {
   SiblingState announced_state_;
   std::set<PeerId> siblings_;
   TimePoint poll_time_ = kDistantPast;
+  Duration client_heartbeat_interval_ = get_heartbeat_interval({});
 
   bool is_forest_changed_ = false;
   TimePoint forest_send_time_ = kDistantPast;

@@ -80,7 +80,6 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   }
 
   void send_role(TimePoint now, PeerId peer, const Peer& entry) {
-    if (entry.is_client()) transport_.set_heartbeat_interval(peer, get_heartbeat_interval(context_.role));
     if (entry.kind == PeerKind::kRemoteGateway || (entry.is_client() && context_.is_open_to_clients)) {
       context_.send_state(now, peer, Topic::kGatewayRole, context_.role);
     }
@@ -153,6 +152,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     send_revocation_list(now, peer);
     send_role(now, peer, *entry);
     if (entry->kind != PeerKind::kRemoteGateway) parts_.grid.add_recipient(now, peer);
+    if (entry->is_client()) transport_.set_heartbeat_interval(peer, parts_.failover.get_client_heartbeat_interval());
     switch (entry->kind) {
       case PeerKind::kSibling:
         parts_.membership.add_partner(now, peer);

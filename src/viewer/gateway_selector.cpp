@@ -41,7 +41,8 @@ const GatewayState* GatewaySelector::get_active_gateway() const {
 
 void GatewaySelector::select_active_gateway(TimePoint now) {
   const auto get_precedence = [now](const GatewayState& gateway) {
-    return std::tuple(gateway.role.is_active, gateway.is_responsive(now), gateway.role.term, -gateway.index);
+    const bool is_recent = now - gateway.last_receive_time < kContestedHeartbeatInterval * 5 / 2;
+    return std::tuple(gateway.role.is_active, gateway.is_responsive(now), is_recent, gateway.role.term, -gateway.index);
   };
   const auto best = std::ranges::max_element(gateways_, {}, get_precedence);
   active_peer_ = best != gateways_.end() && best->role.is_active ? best->peer : PeerId::kNone;

@@ -1,8 +1,8 @@
 // A client's knowledge of its site's gateways, and its choice of the one to follow.
 //
-// Among the gateways that claim to be active, one that is responsive comes first, then the highest term, then the
-// lowest index. A silent gateway is therefore followed until another takes over, so a stall of the client or of a
-// site's only gateway changes nothing.
+// Among the gateways that claim to be active, one that is responsive comes first, then one that keeps to
+// kContestedHeartbeatInterval, then the highest term, then the lowest index. A silent gateway is therefore followed
+// until another takes over, so a stall of the client or of a site's only gateway changes nothing.
 #pragma once
 
 #include <optional>

@@ -35,6 +35,9 @@ struct GatewayRole {
 constexpr Duration get_heartbeat_interval(const GatewayRole& role) {
   return role.is_active ? 200ms : 500ms;
 }
+// Replaces that interval while a sibling may be active too. Neither takes over from the other then, so only silence
+// tells a client that one has failed.
+inline constexpr Duration kContestedHeartbeatInterval = 50ms;
 
 // Cameras capture at tick_time + n / frames_per_second, for every integer n.
 struct SpaceTiming {

@@ -43,6 +43,34 @@ TEST_F(ClientServiceTest, ViewerGetsEveryFrameOfItsRankedStream) {
   EXPECT_EQ(status.streams.at(0).state, StreamState::kFlowing);
 }
 
+TEST(ClientHeartbeatTest, IsFastOnlyWhileASiblingMayBeActiveToo) {
+  GatewayNetwork network;
+  const GatewayNode& first = network.start_gateway(0, make_config(0, 0, 2));
+  const GatewayNode& second = network.start_gateway(0, make_config(0, 1, 2));
+  const ScriptedPeer& first_viewer = network.connect_peer(first, kViewer);
+  const ScriptedPeer& second_viewer = network.connect_peer(second, kViewer);
+  const auto measure_max_silence = [&](const ScriptedPeer& viewer) {
+    network.run_for(3s);
+    Duration silence{};
+    for (int step = 0; step < 1000; ++step) {
+      network.run_for(1ms);
+      silence = std::max(silence, viewer.get_time() - viewer.transport.get_last_receive_time(viewer.gateway));
+    }
+    return silence;
+  };
+  EXPECT_GT(measure_max_silence(first_viewer), 2 * kContestedHeartbeatInterval);
+  EXPECT_LE(measure_max_silence(first_viewer), get_heartbeat_interval({.is_active = true}) + 5ms);
+  for (const bool is_first_heard : {false, true}) {
+    network.is_reachable = [&, is_first_heard](const SocketAddress& source, const SocketAddress& destination) {
+      if (source == first.address && destination == second.address) return is_first_heard;
+      return source != second.address || destination != first.address;
+    };
+    EXPECT_LE(measure_max_silence(first_viewer), kContestedHeartbeatInterval + 5ms);
+    EXPECT_LE(measure_max_silence(second_viewer), kContestedHeartbeatInterval + 5ms);
+    ASSERT_TRUE(first.gateway.is_active() && second.gateway.is_active());
+  }
+}
+
 TEST_F(ClientServiceTest, CameraIsNotOfflineWhileItMayStillBeConnectingAfterTheGatewaysStart) {
   viewer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 2, .ranking = {make_stream(0, 1)}});
   network.run_for(2500ms);

@@ -134,9 +134,9 @@ TEST_F(ViewerCoreTest, FollowsTheHighestTermUnlessThatGatewayIsSilent) {
   run_for(1ms);
   EXPECT_EQ(core_.get_active_gateway(), kSecond);
   silence_times_[kSecond] = now_;
-  run_for(2 * get_heartbeat_interval({.is_active = true}));
+  run_for(2 * kContestedHeartbeatInterval);
   EXPECT_EQ(core_.get_active_gateway(), kSecond);
-  run_for(60ms);
+  run_for(100ms);
   EXPECT_EQ(core_.get_active_gateway(), kFirst);
 }
 
