@@ -90,7 +90,7 @@ traces of the estimates showed older defects.
 | 42357 | The uplink holds two copies. A granted inter-coded copy bids 1.73 times its value, and keeps out one of about 1.5 times its value. | Not fixed |
 
 The fixes for 44120, 1053 and 4275 moved `view_quality` by +0.0004 on average in 14 runs (seven scenarios, two seeds, a tenth of the rate),
-between -0.004 and +0.011.
+between -0.004 and +0.011. With all four fixes, none of seeds 1 to 10,000 fails, and 26 end more than 2% below.
 
 The last two seeds are the price of the auction's hysteresis. These remedies, each after 3 s of refusal, were rejected:
 
