@@ -13,7 +13,7 @@ from .viewer_checks import Capture, Timeline, Violation, check_view_timers, inde
 
 _SINGLE_GATEWAY_FAULTS = ("crash", "crash_standby", "pause", "stop", "upgrade")
 _STOP_DURATION_US = 2 * SECOND_US
-_REMOTE_SPREAD_US = 11_000
+_REMOTE_SPREAD_US = 11_000  # Playout never delivers frames of two remote sites that are much further apart.
 _REVOCATION_DELAY_US = 3 * SECOND_US
 _ISOLATION_TAKEOVER_US = 1_300_000
 _ISOLATION_RECOVERY_US = _ISOLATION_TAKEOVER_US + SECOND_US
@@ -55,15 +55,17 @@ def _check_recovery(timeline: Timeline, fault: Record) -> Iterator[Violation]:
         yield Violation("view.recovery", timeline.name, start_us, f"no complete instant 1 s after {fault['kind']}")
 
 
-def _is_tick_spread(missed: Capture, captures: list[Capture]) -> bool:
-    """Whether the audit's own cameras, descheduled, captured that tick further apart than docs/playout.md delivers."""
+def _measure_tick_spread_us(missed: Capture, captures: list[Capture]) -> int:
+    """How far apart the audit's own cameras, which can be descheduled, captured the tick of `missed`."""
     half_period_us = SECOND_US // plan.FRAMES_PER_SECOND // 2
     times_us = [capture.time_us for capture in captures if abs(capture.time_us - missed.time_us) < half_period_us]
-    return max(times_us) - min(times_us) > _REMOTE_SPREAD_US
+    return max(times_us) - min(times_us)
 
 
-def _find_missed_frames(timeline: Timeline, captures: list[Capture], fault: Record) -> Iterator[tuple[int, Capture]]:
-    """Yields (rank, capture) for the time around a fault, of streams that missed nothing in the 1.5 s before it."""
+def _find_missed_frames(
+    timeline: Timeline, captures: list[Capture], fault: Record
+) -> Iterator[tuple[int, Capture, int]]:
+    """Yields (rank, capture, tick spread) around a fault, of streams that missed nothing in the 1.5 s before it."""
     start_us = fault["time_us"]
     duration_us = (5 if fault["kind"] == "upgrade" else 2) * SECOND_US
     delivered = {capture for instant in timeline.instants for capture in instant.captures}
@@ -80,10 +82,11 @@ def _find_missed_frames(timeline: Timeline, captures: list[Capture], fault: Reco
             continue
         explained_indexes: set[int] = set()
         for capture in missed:
-            if _is_tick_spread(capture, nearby) or (not capture.is_keyframe and capture.index - 1 in explained_indexes):
+            spread_us = _measure_tick_spread_us(capture, nearby)
+            if spread_us > _REMOTE_SPREAD_US or (not capture.is_keyframe and capture.index - 1 in explained_indexes):
                 explained_indexes.add(capture.index)
             else:
-                yield rank, capture
+                yield rank, capture, spread_us
 
 
 def _check_liveness(timeline: Timeline, slot_end_us: int) -> Iterator[Violation]:
@@ -178,10 +181,12 @@ def _check_fault(
             result.violations += _check_recovery(timeline, fault)
         if fault["kind"] == "camera_outage":
             result.violations += check_camera_outage(timeline, fault)
-        for rank, capture in () if fault["has_storm"] else _find_missed_frames(timeline, captures, fault):
+        for rank, capture, spread_us in () if fault["has_storm"] else _find_missed_frames(timeline, captures, fault):
             missed_count += 1
             if fault["kind"] in ("stop", "upgrade") and (rank <= _LOSSLESS_RANK_COUNT or not run_plan.is_overloaded()):
-                detail = f"{capture.stream} at rank {rank}, after the stop at {fault['site']}"
+                detail = (
+                    f"{capture.stream} at rank {rank}, after the stop at {fault['site']}; tick spread {spread_us} us"
+                )
                 result.violations.append(Violation("stop.frame_loss", timeline.name, capture.time_us, detail))
     gap_ms = max(_measure_gap_ms(timeline, start_us - 100_000, start_us + 3 * SECOND_US) for timeline in timelines)
     result.summary.append(
