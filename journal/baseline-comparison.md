@@ -1,5 +1,35 @@
 # The baseline against the end of the round
 
+Tag `baseline` (5567354) and 8ffc921, alternately, three times each, on real processes at full rate. The scenarios came from
+the specification's generator with seed 903, which nothing was tuned to. Each run had 8 cores of a 32-core AMD EPYC virtual
+machine, whose other cores were busy. No run had a violation, and the emulator never fell behind.
+
+| Scenario | Baseline `view_quality` | Final | Baseline `blank_ms` max | Final |
+| --- | --- | --- | --- | --- |
+| `rehearsal` | 0.686, 0.867, 0.867 | 0.894, 0.890, 0.892 | 623, 584, 509 | 346, 406, 338 |
+| `hot_studio` | 1.000, 1.000, 1.000 | 1.000, 1.000, 0.999 | 202, 194, 227 | 210, 199, 212 |
+| `gateway_crash` | 0.864, 0.863, 0.864 | 0.883, 0.880, 0.884 | 530, 577, 554 | 414, 596, 706 |
+
+The baseline's 0.686 was not investigated.
+
+The specification's scenarios at 8ffc921, seeds 901 and 902, on real processes, one run each on an 8-core machine. Neither
+checker found a violation. The emulator fell behind in the marked runs.
+
+| Scenario | `view_quality` | Of the bound |
+| --- | --- | --- |
+| `ample` | 0.998*, 0.998 | the same; no refusal |
+| `hot_studio` | 0.994, 1.000 | 0.998, 1.000 |
+| `rehearsal` | 0.854, 0.918 | 0.949, 0.962 |
+| `spin_storm` | 0.886, 0.897 | 0.953, 0.964 |
+| `straggler` | 0.900*, 0.861 | 0.963, 0.941 |
+| `gateway_crash` | 0.884*, 0.905 | 0.954, 0.969 |
+| `bad_links` | 0.862, 0.835* | 0.942, 0.935 |
+| `interframe` | 0.795, 0.837 | 0.855, 0.900 |
+
+The limit on turnover was tuned on `dance_clips` with seeds 1 to 3, so docs/performance.md now uses 901 to 903.
+
+## An earlier comparison
+
 Tag `baseline` (5567354) and 8293056, alternately, three times each, on real processes at full rate. The scenarios came from
 the specification's generator with seed 777, which nothing was tuned to. The three ran side by side, on 10 cores each of an
 otherwise idle 32-core AMD EPYC virtual machine. No run had a violation, and the emulator never fell behind.
@@ -13,7 +43,7 @@ otherwise idle 32-core AMD EPYC virtual machine. No run had a violation, and the
 The gain here is small because the baseline already had the auction. Most of the later work went into other bottlenecks
 (forest-bottlenecks.md), faults and scale.
 
-## The specification's scenarios
+### The specification's scenarios at 1e4882e
 
 Real processes at 1e4882e, one run each on an 8-core machine, for generator seeds 1, 101, 102 and 103. The trees were tuned on
 seeds 11 to 18, and other parts partly on seed 1; 101 to 103 were only ever measured. No violation from either checker.

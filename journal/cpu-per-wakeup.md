@@ -81,3 +81,16 @@ refused for bandwidth, and its next frame came 1.06 s after the crash.
 An active gateway's profile is flat: kernel 27%, forest 15%, and no function of ours above 3%. Both ends of each of the
 8,064 sessions between sites start a TLS handshake, which saturates the machine for the first seconds. A viewer wakes 4
 times per instant; the gateway could hold small frames until the last of a tick arrives, which was not built.
+
+## The recovery after the crash
+
+At 094f22c the festival missed the 1 s recovery in 3 of 4 runs at `rate_scale` 0.1, and in 1 of 3 at 0.05. The cause was not CPU
+time but the successor's backlog (large-spaces.md). Alternately on one machine, 094f22c and e94aaee:
+
+| `rate_scale` | Before: `view_quality` (violations) | After |
+| --- | --- | --- |
+| 0.1 | 0.073 (125), 0.700 (1), 0.711 (0) | 0.606, 0.715, 0.730 (0) |
+| 0.05 | 0.579 (1), 0.712 (0), 0.707 (0) | 0.711, 0.727, 0.727 (0) |
+
+In the first pair the host took 290 and 90 CPU-seconds away from the virtual machine, and under 7 in the others. The runs
+without raised priorities were not repeated.

@@ -80,3 +80,28 @@ The state `rejoining` now travels down the subtree. Viewers wait for such a stre
 One of the 80 random networks of the test for trees at rest failed after these changes. A standing request raised its parent's
 prices and so moved for ever. Each such move now doubles the gain that the next one needs. Of 1,000 networks, 4 still change an
 edge more than 6 s after the last demand, as many as before.
+
+## Result
+
+The whole `festival_256` in the simulator. Seeds 21 to 23 ran just before the damping of standing requests, the others at 8ffc921.
+No seed here was used for tuning, and no run had a violation. The old code scored 0.616 on seed 1, with one.
+
+| Seed | `view_quality` | Of the bound | `switch_ms` p99 | Control, Mbps of both gateways: median, busiest site |
+| --- | --- | --- | --- | --- |
+| 1 | 0.668 | 0.91 | 814 | 1.7, 2.9 |
+| 901 | 0.693 | 0.92 | 923 | 1.7, 2.7 |
+| 21, 22, 23 | 0.658, 0.667, 0.651 | | 1,047, 781, 1,176 | 1.7, 2.9 to 3.2 |
+
+In seeds 21 to 23, one of 18,000 view changes would have missed the recovery, had a crash come right after it. So a violation at
+this size is now rare, not impossible.
+
+At 8 sites nothing was lost (six seeds, simulator, b44a175 against 8ffc921): `spin_storm` 0.881 and 0.881, with 3.0% and 2.3% of
+views refused; `gateway_crash` 0.884 and 0.886, with 6.3% and 4.6%.
+
+## What bounds the switch time
+
+At 64 sites `switch_ms` p99 is 410 to 1,090 ms by seed. Of about 1,480 switches, 25 to 62 joins of a top rank take over 450 ms
+(seeds 11 to 13). About a third of a sample of them ask a distant source, are refused, and ask the distant holder that it names: two
+round trips of 250 to 330 ms. The source could pass the request on and save one. That was not built, since the other two thirds
+would still exceed 1%: they wait for a source whose uplink holds fewer copies than it has requested cameras, or for trees that the
+crash shook.

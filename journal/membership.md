@@ -22,7 +22,7 @@ choose alike. `festival_256` in the simulator:
 | Also at most 88 links unless dialed, and 1 request in 5 acted on (7 s run) | | median 2.2, most 4.9 | 0.609 | 40 |
 | The same, with handshakes charged to the pacer (whole run) | | median 2.0, most 4.6 | 0.602 | 0 |
 
-The tree protocol and the probing changed between these rows too, so they do not isolate this part's gain.
+The subset has since grown to 256 sites (large-spaces.md). The tree protocol and the probing changed between these rows too, so they do not isolate this part's gain.
 
 Our wrong guess was that bounding what a site dials bounds its sessions. Every site with an ungranted request dials the
 same few sources. Their control traffic and probes then took 18 of 40 Mbps, the uplink's queue stayed full, and new sessions

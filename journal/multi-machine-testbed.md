@@ -62,3 +62,18 @@ In the first 30-minute run, quality held at 0.855 for 900 s and then fell to 0.5
 Counter wrap, a leak of tree edges and clock drift were all wrong guesses. Only viewers restarted after 900 s were affected,
 and they received only cameras restarted after 900 s. At 895 s the executable had been replaced by a build with a longer
 frame envelope, and the launcher restarted clients from that path. Restarts now execute the launcher's own image.
+
+## Scaling with sessions to 72 sites
+
+Real processes at `rate_scale` 0.1 with 4 cores for each site, before large-spaces.md and clock-error-bound.md. The sizes up
+to 64 were repeated at 9a1e585 for docs/performance.md; 128 and 256 were repeated only in the simulator. The run of the 8
+studios on 24 machines was not repeated either.
+
+| sites | `view_quality` | of bound | `switch_ms` p50, p99 | control kbit/s, median and busiest site | cores, median and busiest | MB, largest | violations |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 8 | 0.672 | 0.95 | 234, 8,172 | 346, 492 | 0.17, 0.20 | 23 | 0 |
+| 16 | 0.794 | 0.97 | 109, 639 | 629, 1,222 | 0.19, 0.27 | 26 | 0 |
+| 32 | 0.736 | 0.96 | 121, 536 | 755, 1,456 | 0.20, 0.28 | 27 | 0 |
+| 64 | 0.689 | 0.95 | 136, 633 | 988, 1,863 | 0.24, 0.34 | 29 | 0 |
+| 128 | 0.610 | 0.87 | 177, 3,114 | 1,393, 2,913 | 0.27, 0.54 | 31 | 0 |
+| 256 | 0.506 | 0.74 | 238, 7,501 | 2,065, 5,873 | 0.32, 0.52 | 33 | 19 |
