@@ -53,6 +53,7 @@ plus the asymmetry margin. For the sync window, two plain sums left too little o
 (The second row is of other seeds.) This is a deliberate departure from the worst case. Two frames on the grid are out
 of sync only if their sites' grids are 33 ms apart or the ticks differ, and the rule fails only if both paths also have
 their full asymmetry, in opposite directions. Without asymmetry it is sound, and frames off the grid get the plain sum.
+The condition later became a difference of at most 8 ms between the offsets from the grid ([promise-audit.md](promise-audit.md)).
 The viewer's own hop is left out by comparing on its gateway's clock; otherwise a slow wireless hop would count twice.
 
 The random-input test found one bug at once: with errors that vary, a later tick can expire before an earlier one, and the

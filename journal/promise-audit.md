@@ -3,10 +3,11 @@
 The testbed, its checker and the fault search were written beside the product, and share its assumptions. The audit
 (`tools/viewcast_audit`, [docs/testing.md](../docs/testing.md#black-box-audit)) was written from the brief, the manual and the
 public SDK alone. It has its own clients, clocks, SHA-256 digests, proxy and checker. `tests/tools/test_audit.py` plants
-31 faults in a record, at least one for each check, and each is reported.
+37 faults in a record, at least one for each check, and each is reported.
 
 The load is 4 sites with two gateways, 20 cameras at 15 Mbps (4 of them inter-coded), 12 viewers with 6 ranks, delays of
-12 to 125 ms, and uplinks of 80 to 150 Mbps against a mesh demand of 225. A run has 15 faults in 109 s.
+12 to 125 ms, and uplinks of 80 to 150 Mbps against a mesh demand of 225. A run has 21 faults in 151 s; the first runs had
+the first 15 kinds, in 109 s.
 
 ## Promises
 
@@ -20,14 +21,18 @@ The load is 4 sites with two gateways, 20 cameras at 15 Mbps (4 of them inter-co
 | Views are acknowledged before their instants, and never regress | c-api.md | `view.unacknowledged`, `.regression`, `.id_order` | Held |
 | An acknowledged view resumes within 1 s of a gateway's crash or pause, without a retry | README 3 | `view.recovery` | Held |
 | An instant's captures lie within 33 ms, and instants rise | README 4 | `sync.*` | Held |
-| A refusal's reason is true | viewcast.h | `reason.untrue`, for `offline` and `keyframe` | **Failed**, fixed (2) |
+| Promises 1 and 4 hold under a 40 ms one-way queue, and while a site's processes are suspended for up to 40 ms at a time | playout.md | `integrity.*`, `sync.*` | Held |
+| A refusal's reason is true | viewcast.h, playout.md | `reason.untrue`, for `offline`, `keyframe` and `unsynchronized` | **Failed**, fixed (2) |
+| A dead camera is reported `offline` after 1.8 s | playout.md | `reason.offline`, 1 s later | Held |
+| An isolated active gateway is replaced within 1.3 s, whichever direction fails | failover.md | `isolation.takeover` at the end of the cut; `.delivery` within 2.3 s | Held |
+| A cut of a whole site keeps the roles | failover.md | `isolation.roles` | Held |
 | A refused stream returns unaided after a partition or a restart of cameras or of a whole site | c-api.md, failover.md | `liveness.*` | Held |
 | A revoked camera or viewer gets nothing; the list spreads from one gateway | security.md, deployment.md | `revocation.*` | **Failed** after a restart, fixed (1) |
 | A restarted gateway returns as a standby, with an old or empty state | failover.md | `process.roles`, `process.exit` | Held |
-| SIGTERM exits within 2 s | failover.md | `stop.exit` | Held: 0.72 s |
-| A graceful stop, and an upgrade of both gateways, lose no frame | failover.md, deployment.md | `stop.frame_loss` | Held with spare capacity; on full uplinks only for the high ranks (3) |
+| SIGTERM exits within 2 s | failover.md | `stop.exit` | Held: 0.78 s at most |
+| A graceful stop, and an upgrade of both gateways, lose no frame | failover.md, deployment.md | `stop.frame_loss` | **Fails** in some runs, by a few frames; three causes fixed (3, 5, 6), two open (5, 7) |
 | Ticks continue while no gateway answers | c-api.md | `load.camera` | Held |
-| A silent crash blanks no viewer for over 500 ms | the target | `gap_ms` in the summary, between instants | Held: 360 ms at most |
+| A silent crash blanks no viewer for over 500 ms | the target | `gap_ms` in the summary, between instants | Held: 360 ms at most. A pause in a storm once blanked one for 627 ms |
 
 These are promised too, and the audit does not exercise them:
 
@@ -50,15 +55,39 @@ These are promised too, and the audit does not exercise them:
    Internet access is down must still see its own cameras. Letting clients bring the list was rejected, because they race
    with the revoked one.
 2. **A restarted site reported its own cameras `offline`** while they were publishing, because viewers reconnected a few
-   milliseconds before them (9 cases in seeds 1 and 2). The same wait removed this. By the code, a camera that reconnects later than
-   the nearest site answers can still be reported `offline`; after a long outage cameras retry only every 250 to 500 ms.
-   The audit's outages are too short to show it.
+   milliseconds before them (9 cases in seeds 1 and 2). The same wait removed this. `offline` now also needs evidence
+   ([clock-error-bound.md](clock-error-bound.md)), and outages of a whole site for 3 s produce no false one.
 3. **On a full uplink a graceful stop can cost a stream, not "a few frames".** An upgrade of the 80 Mbps site (seed 3)
    refused streams of ranks 4 and 5 for `bandwidth` for 3.6 to 7.4 s: 171 frames. With spare capacity the same
    upgrade lost none. Fixed; [failover.md](failover.md) has the cause.
 4. **An active gateway that loses only its paths to other sites is not replaced,** although its standby still has them.
    No promise breaks, since viewers are told `unreachable`, but the site is cut off for as long as the fault lasts. Fixed
    ([isolated-gateway.md](isolated-gateway.md)).
+5. **A camera that woke 4 to 8 ms late lost its frame,** with or without a stop (seed 13). The frames had arrived: other
+   viewers got them, and the instant left on time. More than 4 ms off the grid, a frame got the plain sum of all clock errors
+   and margins, which leaves about 6 ms of the sync window between two remote sites. The envelope now carries the offset
+   from the grid, and the quadrature rule covers any two frames whose offsets differ by at most 8 ms, which two frames on
+   the grid could already. Seed 13 then passed, but its cameras were also more punctual, so the evidence is the unit test.
+   Two simulated `rehearsal` runs with stalls moved by +0.2 and -0.6 points; we did not run more.
+
+   Frames 8 to 11 ms apart are still left out. A wider rule would leave promise 4 no slack at the full asymmetry, and the
+   check still reports them: it excuses only 11 ms, and prints the spread.
+6. **A draining gateway probed the uplink that its successor was filling.** On four machines, frames that left the stopped
+   site 0.5 s after the stop were up to 150 ms late, with no stall on record; ten windows of that run without a stop missed nothing. A
+   gateway postpones probes while frames fill its uplink, and judges that over 500 ms. Once drained, it sent them, and the
+   successor yielded. Earlier simulations stopped gateways from 8 s on, and we suppose that few probes were due. With stops after
+   26 s, on the audit's four sites (16 seeds):
+
+   | | stops with a miss | frames of ranks 1 and 2 | of ranks 3 to 6 |
+   | --- | --- | --- | --- |
+   | before | 8 of 64, nearly all 0.2 to 0.6 s after the stop | 13 | 68 |
+   | no probes while draining | 0 of 64 | 0 | 0 |
+
+   The five unexplained losses of seed 11, 0.8 s after a stop, fit this cause or the previous one.
+7. **Open: single frames just after a takeover.** In seeds 16 and 24, within 0.5 s of an upgrade's second stop, frames that
+   had reached the site were left out of instants with a spread of only 1 to 7 ms. We infer that the clock error bounds of
+   a gateway that is 2 s old are wide; the records do not show them. In seed 15, three streams missed the tick 40 ms after a
+   stop, and one of rank 4 was displaced. 56 simulated stops with the same views did not reproduce that.
 
 ## A wrong check
 
@@ -106,4 +135,29 @@ After the fixes of finding 3, on six cores of a machine with a load average of u
 | The same | 11 | 5 `stop.frame_loss` |
 
 The last five are one frame of an inter-coded stream and the four that depend on it, at one viewer, 0.8 s after the stop.
-That viewer lost frames of the same stream 1.4 s later too, so the stop may not be the cause; we could not tell.
+
+## With the clock error bound and the longer faults
+
+Other work ran on the machine's remaining cores. Every run is listed. All violations are `stop.frame_loss`; no frame was
+older than 299.5 ms at delivery, and no instant spread over more than 31.9 ms.
+
+| Build | Cores | Seed | Faults | Frames checked | Violations |
+| --- | --- | --- | --- | --- | --- |
+| 9a1e585 | 6 | 11 | 15 | 89,227 | 0 |
+| 9a1e585 | 6 | 13 | 21 | 117,061 | 10 (finding 5) |
+| With the fix of 5 | 6 | 13 | 21 | 117,007 | 0 |
+| The same | 6 | 14, uplinks 3 times | 21 | 135,911 | 12: cameras 8 to 11 ms apart, and dependent frames |
+| The same | 6 | 15 | 21 | 114,533 | 1 (7) |
+| The same | 6 | 16 | 21 | 114,479 | 2 (7) |
+| 8ffc921 | 8 | 3 | 15 | 80,726 | 0 |
+| 8ffc921 | 8 | 11 | 15 | 88,910 | 0 |
+| 8ffc921 | 8 | 21 | 21 | 115,464 | 0 |
+| 8ffc921 | 8 | 22, uplinks 3 times | 21 | 138,821 | 4: a key frame 9.6 ms from another camera's, and its dependents |
+| 8ffc921 | 8 | 23 | 21 | 107,422 | 0 |
+| 8ffc921 | 8 | 24 | 21 | 112,320 | 1 (7) |
+| 8ffc921 | four machines, clock tolerance 2.3 ms | 905 | 21 | 114,407 | 2 (6) |
+| With the fix of 6 | 8 | 905 | 21 | 114,338 | 0 |
+| The same | 8 | 25 | 15 | 85,040 | 0 |
+| The same | 8 | 26 | 15 | 87,723 | 0 |
+
+The four-machine run was not repeated after the fix of 6. In the last three runs, ranks 3 to 6 still missed up to 7 frames in an upgrade.
