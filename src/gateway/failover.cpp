@@ -149,6 +149,8 @@ void Failover::advance_stop(TimePoint now) {
   is_site_leaving_ = !has_candidate;
   send_forest_replica(now, true);
   context_.is_draining = true;
+  // The uplink will look idle from here, while the successor fills it.
+  neighbors_.stop_probing();
   drain_end_time_ = now + std::min(context_.config.deadline + kDrainMargin, kMaxDrainTime);
 }
 

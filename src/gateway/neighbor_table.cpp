@@ -93,6 +93,10 @@ void NeighborTable::reset_links(TimePoint now) {
   poll_timer_.expire_now();
 }
 
+void NeighborTable::stop_probing() {
+  for (const SiteId site : get_linked_sites()) context_.transport.set_probing(get_link_peer(site), false);
+}
+
 void NeighborTable::advance(TimePoint now) {
   if (!context_.is_serving() || !poll_timer_.poll_expiry(now)) return;
   context_.forest->set_site_capacity(context_.transport.get_uplink_capacity(),

@@ -40,6 +40,7 @@ class NeighborTable {
   void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   // Call it when the Forest was created or destroyed.
   void reset_links(TimePoint now);
+  void stop_probing();
   void advance(TimePoint now);
 
   void send_forest_state(TimePoint now, SiteId site, Topic topic, ByteSpan value, bool is_urgent);

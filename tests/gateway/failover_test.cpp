@@ -1,4 +1,5 @@
 // Gateway faults in the simulator, with production clients and the checker.
+#include "gateway/gateway_network.h"
 #include "gateway/simulated_run.h"
 
 namespace viewcast::gateway_test {
@@ -178,6 +179,28 @@ TEST(FailoverTest, FullUplinkKeepsItsLossRepairWhenEitherEndHandsOver) {
   scenario.stream.size_jitter = 0;
   EXPECT_EQ(count_frames_missed_in_stops(scenario, 0), 0);
   EXPECT_EQ(count_frames_missed_in_stops(scenario, 1), 0);
+}
+
+// The stop comes with the first probe of a new link, so further probes are due.
+TEST(FailoverTest, DrainingGatewaySendsNoProbes) {
+  GatewayNetwork network;
+  GatewayNode& node = network.start_gateway(0, make_config(0, 0, 2));
+  const GatewayNode& successor = network.start_gateway(0, make_config(0, 1, 2));
+  GatewayConfig config = make_config(1);
+  config.peers = {{.addresses = {make_address(0, 0), make_address(0, 1)}}};
+  network.start_gateway(1, config);
+  const auto count_probe_bytes = [&node] {
+    return node.gateway.get_transport_statistics().uplink_bytes[static_cast<size_t>(TrafficKind::kProbe)];
+  };
+  for (int step = 0; step < 500 && count_probe_bytes() == 0; ++step) network.run_for(10ms);
+  node.gateway.request_stop(node.get_time());
+  network.run_for(50ms);
+  const uint64_t probe_byte_count = count_probe_bytes();
+  ASSERT_GT(probe_byte_count, 0);
+  ASSERT_TRUE(successor.gateway.is_active());
+  network.run_for(600ms);
+  EXPECT_FALSE(node.gateway.is_stopped());
+  EXPECT_EQ(count_probe_bytes(), probe_byte_count);
 }
 
 TEST(FailoverTest, HandshakesOfARestartedStandbyDoNotOverflowAFullUplink) {
