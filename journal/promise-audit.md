@@ -157,6 +157,7 @@ older than 299.5 ms at delivery, and no instant spread over more than 31.9 ms.
 | 8ffc921 | 8 | 24 | 21 | 112,320 | 1 (7) |
 | 8ffc921 | four machines, clock tolerance 2.3 ms | 905 | 21 | 114,407 | 2 (6) |
 | With the fix of 6 | 8 | 905 | 21 | 114,338 | 0 |
+| With the fix of 6 | four machines, clock tolerance 3.5 ms | 905 | 21 | 114,065 | 0 |
 | The same | 8 | 25 | 15 | 85,040 | 0 |
 | The same | 8 | 26 | 15 | 87,723 | 0 |
 
