@@ -117,11 +117,11 @@ bool KeyframeRouter::charge_budget(TimePoint now, StreamId stream) {
   const StreamHistory* history = monitor_.find_history(stream);
   const size_t copy_count = context_.forest->get_children(stream).size();
   if (history == nullptr || context_.forest->get_keyframe_cost(stream) == 0) return true;
-  if (budget_time_ > now + kMaxBudgetLead) return false;
+  if (budget_.get_backlog(now) > kMaxBudgetLead) return false;
   const double extra_size = std::max(history->keyframe_size - history->mean_frame_size, 0.F);
   const BitRate rate = context_.transport.get_uplink_capacity() * kBudgetUplinkShare;
   const Duration charge = get_send_duration(rate, static_cast<size_t>(extra_size) * copy_count);
-  budget_time_ = std::max(budget_time_, now) + std::min(charge, kMaxCharge);
+  budget_.add_cost(now, std::min(charge, kMaxCharge));
   return true;
 }
 

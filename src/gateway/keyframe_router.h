@@ -14,6 +14,7 @@
 
 #include <map>
 
+#include "base/leaky_bucket.h"
 #include "gateway/camera_service.h"
 #include "gateway/neighbor_table.h"
 #include "gateway/stream_monitor.h"
@@ -61,7 +62,7 @@ class KeyframeRouter {
   const StreamMonitor& monitor_;
   CameraService& cameras_;
   std::map<StreamId, PendingStream> pending_streams_;
-  TimePoint budget_time_ = kDistantPast;  // Up to which the budget has been spent.
+  LeakyBucket budget_;
 };
 
 }  // namespace viewcast

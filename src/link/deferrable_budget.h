@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/leaky_bucket.h"
 #include "base/units.h"
 
 namespace viewcast {
@@ -15,10 +16,10 @@ class DeferrableBudget {
   // How long a refused packet waits before it tries again.
   static constexpr Duration kRetryInterval = 30ms;
 
-  [[nodiscard]] bool is_available(TimePoint now) const { return spent_time_ <= now + kBurstWindow; }
+  [[nodiscard]] bool is_available(TimePoint now) const { return bucket_.get_backlog(now) <= kBurstWindow; }
   void spend_bytes(TimePoint now, size_t wire_size, BitRate uplink_capacity) {
     const BitRate rate = std::max(uplink_capacity * kUplinkShare, kMinRate);
-    spent_time_ = std::max(spent_time_, now) + rate.get_transfer_time(static_cast<double>(wire_size));
+    bucket_.add_cost(now, rate.get_transfer_time(static_cast<double>(wire_size)));
   }
 
  private:
@@ -26,7 +27,7 @@ class DeferrableBudget {
   static constexpr BitRate kMinRate = BitRate::from_bps(500e3);
   static constexpr Duration kBurstWindow = 100ms;
 
-  TimePoint spent_time_ = kDistantPast;  // Until when the budget is spent.
+  LeakyBucket bucket_;
 };
 
 }  // namespace viewcast

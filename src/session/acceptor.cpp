@@ -11,11 +11,11 @@ constexpr Duration kHandshakeCost = from_seconds(1 / Acceptor::kMaxHandshakesPer
 }  // namespace
 
 bool Acceptor::admit_handshake(TimePoint now) {
-  if (rate_limit_time_ - now >= kHandshakeCost * static_cast<int64_t>(kMaxPendingCount)) {
+  if (rate_limit_.get_backlog(now) >= kHandshakeCost * static_cast<int64_t>(kMaxPendingCount)) {
     ++context_.counters.overload_count;
     return false;
   }
-  rate_limit_time_ = std::max(rate_limit_time_, now) + kHandshakeCost;
+  rate_limit_.add_cost(now, kHandshakeCost);
   if (pending_handshakes_.size() >= kMaxPendingCount) {
     ++context_.counters.overload_count;
     pending_handshakes_.erase(*timers_.take_due_key(kNever));

@@ -4,6 +4,7 @@
 // handshake initiated by the lower instance id wins.
 #pragma once
 
+#include "base/leaky_bucket.h"
 #include "session/dialer.h"
 
 namespace viewcast {
@@ -48,7 +49,7 @@ class Acceptor {
   const Dialer& dialer_;
   std::map<HandshakeId, PendingHandshake> pending_handshakes_;
   TimerQueue<HandshakeId> timers_;
-  TimePoint rate_limit_time_ = kDistantPast;  // When the handshakes admitted so far are paid for.
+  LeakyBucket rate_limit_;
 };
 
 }  // namespace viewcast

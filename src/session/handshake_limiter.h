@@ -1,10 +1,11 @@
-// Enforces a HandshakeLimit, as a token bucket.
+// Enforces a HandshakeLimit.
 //
-// Only a Hello and its Response wait for tokens. A Finish borrows them, so a handshake that has begun completes.
+// Only a Hello and its Response wait for the limit. A Finish may exceed it, so a handshake that has begun completes.
 #pragma once
 
 #include <algorithm>
 
+#include "base/leaky_bucket.h"
 #include "session/session_table.h"
 
 namespace viewcast {
@@ -14,11 +15,11 @@ class HandshakeLimiter {
   void set_limit(std::optional<HandshakeLimit> limit) { limit_ = std::move(limit); }
 
   [[nodiscard]] bool is_start_allowed(TimePoint now, const SocketAddress& address) const {
-    return !limit_ || is_exempt(address) || refill_time_ < now + kBurstTime;
+    return !limit_ || is_exempt(address) || bucket_.get_backlog(now) < kBurstTime;
   }
   void record_flight(TimePoint now, const SocketAddress& address, size_t wire_size) {
     if (!limit_ || is_exempt(address)) return;
-    refill_time_ = std::max(refill_time_, now) + limit_->rate.get_transfer_time(static_cast<double>(wire_size));
+    bucket_.add_cost(now, limit_->rate.get_transfer_time(static_cast<double>(wire_size)));
   }
 
  private:
@@ -30,7 +31,7 @@ class HandshakeLimiter {
   }
 
   std::optional<HandshakeLimit> limit_;
-  TimePoint refill_time_ = kDistantPast;  // When the bucket is full again.
+  LeakyBucket bucket_;
 };
 
 }  // namespace viewcast
