@@ -24,10 +24,25 @@ struct CameraState {
   }
 };
 
+// What the encoder of one layer should produce. Rates and sizes count frame bytes, and 0 means that no limit is known.
+struct LayerAdvice {
+  bool is_requested = true;        // A viewer or another site requests the layer, or is predicted to.
+  BitRate target_rate;             // The mean rate, including key frames, that the layer's tree can carry.
+  uint32_t max_frame_size = 0;     // The largest frame, other than a key frame, that reaches the viewers in time.
+  uint32_t max_keyframe_size = 0;  // The largest key frame that does.
+
+  bool operator==(const LayerAdvice&) const = default;
+  static auto tie_fields(auto& self) {
+    return std::tie(self.is_requested, self.target_rate, self.max_frame_size, self.max_keyframe_size);
+  }
+};
+
 struct CameraGrant {
   bool is_replaced = false;  // A newer publisher has the same credential.
+  // From layer 0. Only the active gateway gives advice. A layer without an entry has the default LayerAdvice.
+  std::vector<LayerAdvice> layer_advice;
 
-  static auto tie_fields(auto& self) { return std::tie(self.is_replaced); }
+  static auto tie_fields(auto& self) { return std::tie(self.is_replaced, self.layer_advice); }
 };
 
 }  // namespace viewcast
