@@ -40,7 +40,14 @@ struct GatewayFile {
   std::optional<HttpConfig> http;
   TimeSourceConfig time;  // A file without a [time] table has chronyd's default address.
   uint8_t dscp = 0;
+  std::filesystem::path state_directory;  // May be empty; see get_state_path.
 };
+
+// Where the gateway that runs `file`, loaded from `file_path`, stores its state of the kind `extension`. The directory
+// is the first that is set of gateway.state_directory, systemd's STATE_DIRECTORY, that of gateway.revocations and that
+// of `file_path`. The name holds the site and the index, so gateways may share a directory.
+std::filesystem::path get_state_path(const GatewayFile& file, const std::filesystem::path& file_path,
+                                     std::string_view extension);
 
 // Turns "HOST:PORT" into an address, or throws InputError.
 using AddressResolver = std::function<SocketAddress(std::string_view text)>;

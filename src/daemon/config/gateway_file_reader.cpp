@@ -1,6 +1,7 @@
 // Reads and validates a gateway's TOML file.
 #include <fmt/format.h>
 
+#include <cstdlib>
 #include <set>
 
 #include "core/base/error.h"
@@ -12,7 +13,7 @@ namespace viewcast {
 namespace {
 
 void read_gateway(const TomlField& table, const FileContext& context, GatewayFile& file) {
-  table.check_table({"index", "listen", "credential", "revocations"});
+  table.check_table({"index", "listen", "credential", "revocations", "state_directory"});
   if (const auto field = table.find_field("index")) {
     const int64_t index = field->read_integer(0, kMaxGatewaysPerSite - 1);
     if (index > 0 && index >= std::ssize(file.addresses.site_gateways)) {
@@ -24,6 +25,7 @@ void read_gateway(const TomlField& table, const FileContext& context, GatewayFil
   file.listen_address = context.read_local_address(table.get_field("listen"));
   file.credential_file = context.read_path(table.get_field("credential"));
   file.revocation_file = context.read_path(table.find_field("revocations"));
+  file.state_directory = context.read_path(table.find_field("state_directory"));
 }
 
 void read_peers(const TomlField& document, GatewayFile& file) {
@@ -66,6 +68,18 @@ GatewayFile parse_gateway_file(std::string_view text, const std::filesystem::pat
   return file;
 }
 
+std::filesystem::path get_state_path(const GatewayFile& file, const std::filesystem::path& file_path,
+                                     std::string_view extension) {
+  std::filesystem::path directory = file.state_directory;
+  if (const char* variable = secure_getenv("STATE_DIRECTORY"); variable != nullptr && directory.empty()) {
+    const std::string_view directories = variable;
+    directory = directories.substr(0, directories.find(':'));
+  }
+  if (directory.empty()) directory = (file.revocation_file.empty() ? file_path : file.revocation_file).parent_path();
+  return directory /
+         fmt::format("{}-gateway-{}.{}", file.gateway.layout.site_name, file.gateway.gateway_index, extension);
+}
+
 void check_reload(const GatewayFile& running_file, const GatewayFile& new_file) {
   std::vector<std::string> keys;
   const auto compare_values = [&](const char* key, const auto& running_value, const auto& new_value) {
@@ -76,6 +90,7 @@ void check_reload(const GatewayFile& running_file, const GatewayFile& new_file) 
   compare_values("gateway.listen", running_file.listen_address, new_file.listen_address);
   compare_values("gateway.credential", running_file.credential_file, new_file.credential_file);
   compare_values("gateway.revocations", running_file.revocation_file, new_file.revocation_file);
+  compare_values("gateway.state_directory", running_file.state_directory, new_file.state_directory);
   compare_values("site.name", running.layout.site_name, new_file.gateway.layout.site_name);
   compare_values("the length of site.gateways", running_file.addresses.site_gateways.size(),
                  new_file.addresses.site_gateways.size());

@@ -116,6 +116,7 @@ std::string format_gateway_file(const GatewayFile& file) {
   append_field(text, "listen", file.listen_address);
   append_field(text, "credential", file.credential_file);
   append_field(text, "revocations", file.revocation_file);
+  append_field(text, "state_directory", file.state_directory);
   append_site(text, file);
   append_time(text, file.time);
   for (const AddressTexts::Peer& peer : file.addresses.peers) {
