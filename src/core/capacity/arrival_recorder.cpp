@@ -19,7 +19,6 @@ constexpr Duration kOverflowReportDelay = 10ms;
 
 void ArrivalRecorder::record_packet(TimePoint now, uint64_t packet_number, PacketKind kind,
                                     bool is_downlink_contended) {
-  if (kind == PacketKind::kFrame) frame_arrival_time_ = now;
   const auto advance = has_received_ ? static_cast<int64_t>(packet_number - highest_packet_number_) : 1;
   if (advance <= 0) {
     if (lost_count_ > 0) --lost_count_;

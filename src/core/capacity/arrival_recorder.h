@@ -18,7 +18,6 @@ class ArrivalRecorder {
   }
   // When the reports of frame and probe packets should leave, or kNever.
   [[nodiscard]] TimePoint get_report_time() const { return report_time_; }
-  [[nodiscard]] bool is_receiving_frames(TimePoint now) const { return now - frame_arrival_time_ < kIdleTimeout; }
   // Moves the pending reports into `feedback`.
   void take_reports(Feedback& feedback);
 
@@ -32,7 +31,6 @@ class ArrivalRecorder {
   uint64_t highest_packet_number_ = 0;
   TimePoint selection_time_ = kDistantPast;
   TimePoint bulk_arrival_time_ = kDistantPast;
-  TimePoint frame_arrival_time_ = kDistantPast;
   TimePoint report_time_ = kNever;
   uint32_t bulk_count_ = 0;  // Frame and probe packets since the last block.
   uint32_t lost_count_ = 0;

@@ -19,8 +19,6 @@ namespace {
 constexpr Duration kSenderFeedbackInterval = 200ms;
 constexpr BitRate kLocalPriorCapacity = BitRate::from_mbps(4000);
 constexpr BitRate kInitialBurstLimit = BitRate::from_mbps(200);
-// The local senders together may fill the socket buffer in this time.
-constexpr Duration kReceiveBufferTime = 1700us;
 // However many senders share a receiver, each may send a frame in a quarter of its period.
 constexpr double kMinBurstToMeanRatio = 4;
 // A policed downlink gives a new sender no share yet. It may send its queued frames in this time.
@@ -35,8 +33,7 @@ class CapacityController::Implementation {
       : uplink_{{CapacityArbiter(config.uplink_capacity, config.uplink_limit.value_or(kMaxCapacity))}},
         downlink_(config.downlink_capacity),
         prober_(config.seed),
-        receive_buffer_rate_(
-            BitRate::from_transfer(static_cast<double>(config.receive_buffer_size), kReceiveBufferTime)) {}
+        receive_buffer_(config.receive_buffer_size) {}
 
  private:
   friend class CapacityController;
@@ -45,15 +42,6 @@ class CapacityController::Implementation {
   std::vector<Path*>& get_paths(PathKind kind) { return kind == PathKind::kRemote ? uplink_.paths : local_paths_; }
   CapacityArbiter& get_arbiter(std::optional<PathId> id) { return id ? get_path(*id).link.arbiter : uplink_.arbiter; }
   UplinkLog* find_uplink_log(const Path& path) { return path.kind == PathKind::kRemote ? &uplink_.log : nullptr; }
-
-  [[nodiscard]] BitRate get_burst_limit(TimePoint now) {
-    if (now - sender_count_time_ > kIdleTimeout / 5) {
-      sender_count_time_ = now;
-      local_sender_count_ = std::ranges::count_if(
-          local_paths_, [&](const Path* path) { return path->arrivals.is_receiving_frames(now); });
-    }
-    return receive_buffer_rate_ / static_cast<double>(std::max<int64_t>(1, local_sender_count_));
-  }
 
   static void apply_burst_limit(TimePoint now, Path& path, std::optional<BitRate> burst_limit) {
     path.pacer.set_peak_rate(burst_limit);
@@ -100,13 +88,11 @@ class CapacityController::Implementation {
   std::vector<Path*> local_paths_;
   FeedbackScheduler scheduler_;
   SiteRoundTrips site_round_trips_;
-  BitRate receive_buffer_rate_;
+  ReceiveBufferAllocator receive_buffer_;
   uint64_t handshake_byte_count_ = 0;
   Duration paced_backlog_ = kPacedBacklog;
   Duration turn_interval_{};
   TimePoint turn_interval_expiry_time_ = kDistantPast;
-  int64_t local_sender_count_ = 0;
-  TimePoint sender_count_time_ = kDistantPast;
 };
 
 CapacityController::CapacityController(const CapacityConfig& config)
@@ -207,7 +193,9 @@ void CapacityController::record_received_packet(TimePoint now, PathId path_id, u
     self.received_control_.record_packet(now, wire_size, self.downlink_.get_capacity());
   }
   path.arrivals.record_packet(now, packet_number, kind, is_contended);
-  self.scheduler_.request_block(path_id, path.arrivals.get_report_time());
+  const bool needs_credit = !is_remote && kind == PacketKind::kFrame &&
+                            self.receive_buffer_.record_frame_packet(now, path.buffer_use, wire_size);
+  self.scheduler_.request_block(path_id, needs_credit ? now : path.arrivals.get_report_time());
   self.scheduler_.expedite_block(now, path_id);
 }
 
@@ -233,7 +221,8 @@ size_t CapacityController::write_feedback(TimePoint now, PathId path_id, Mutable
   Feedback feedback{.send_time = now,
                     .is_reply_requested = self.scheduler_.take_reply_request(path_id) || !path.clock.is_ready()};
   if (path.kind == PathKind::kLocal) {
-    feedback.burst_limit = self.get_burst_limit(now);
+    feedback.burst_limit = self.receive_buffer_.get_peak_rate(now);
+    feedback.credit_size = self.receive_buffer_.grant_credit(now, path.buffer_use);
   } else {
     feedback.is_downlink_full = self.downlink_.is_full(now);
     feedback.burst_limit = self.downlink_.get_peak_rate(now, path.downlink_flow);
@@ -272,6 +261,8 @@ bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan b
       apply_feedback(now, *feedback, path, find_contested_arbiter(self.uplink_, path) != nullptr);
   path.clock.update_readiness(now, self.site_round_trips_);
   if (!excess_delay) return true;
+  if (feedback->credit_size > 0)
+    path.pacer.set_credit(now, feedback->credit_size, path.log.get_unreported_byte_count());
   self.run_detectors(now, path, *feedback, *excess_delay);
   if (path.probes.is_enabled() && self.prober_.get_next_poll_time() == kNever) self.prober_.request_poll(now);
   return true;

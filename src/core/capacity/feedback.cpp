@@ -42,6 +42,7 @@ ByteVector encode_newest_reports(const Feedback& feedback, size_t report_count) 
     later = report;
     later_age = age;
   }
+  if (feedback.credit_size > 0) writer.write(feedback.credit_size);
   return writer.take_bytes();
 }
 
@@ -90,6 +91,7 @@ std::optional<Feedback> decode_feedback(ByteSpan block) {
     report.is_downlink_contended = (bits & 1) != 0;
     feedback.reports[index] = report;
   }
+  if (report_count > 0 && reader.get_remaining_size() > 0) feedback.credit_size = read_value<uint32_t>(reader);
   if (!reader.is_valid()) return std::nullopt;
   return feedback;
 }

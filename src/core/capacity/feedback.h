@@ -33,6 +33,7 @@ struct Feedback {
   uint32_t loss_burst_count = 0;        // The low bits of the number of runs of missing packets.
   std::optional<BitRate> burst_limit;   // The peak rate that the block's sender can receive on this path.
   std::vector<ArrivalReport> reports;   // Oldest first, at most kMaxArrivalReports.
+  size_t credit_size = 0;  // The bytes after the newest reported packet to which burst_limit does not apply.
 };
 
 // Leaves out the oldest reports if they do not fit kMaxFeedbackSize bytes.

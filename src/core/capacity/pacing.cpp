@@ -70,10 +70,22 @@ size_t UplinkPacer::get_free_bytes(TimePoint now, const Bottleneck& uplink, Dura
                   peak_queue_.get_free_bytes(now, rate * kUplinkPeakRateRatio, get_peak_backlog()));
 }
 
+void PathPacer::set_credit(TimePoint now, size_t credit_size, size_t sent_byte_count) {
+  credit_size_ = credit_size - std::min(credit_size, sent_byte_count);
+  credit_time_ = now;
+}
+
+size_t PathPacer::get_credit(TimePoint now) const {
+  return now - credit_time_ < kBurstGap ? credit_size_ : 0;
+}
+
 Duration PathPacer::charge_packet(TimePoint now, Bottleneck& link, size_t wire_size) {
   const BottleneckModel& model = link.arbiter.get_model();
   link.queue.add_bytes(now, model, wire_size);
-  if (peak_rate_) peak_queue_.add_bytes(now, {.rate = get_peak_rate()}, wire_size);
+  if (peak_rate_ && (get_credit(now) == 0 || peak_queue_.get_backlog(now) < kPeakBacklog)) {
+    peak_queue_.add_bytes(now, {.rate = get_peak_rate()}, wire_size);
+  }
+  credit_size_ -= std::min(credit_size_, wire_size);
   if (uplink_ == nullptr) return link.queue.get_backlog(now);
   uplink_->pacer.charge_packet(now, *uplink_, wire_size);
   const TimePoint link_entry_time = now + uplink_->queue.get_backlog(now);
@@ -84,22 +96,26 @@ Duration PathPacer::charge_packet(TimePoint now, Bottleneck& link, size_t wire_s
 
 TimePoint PathPacer::get_send_time(TimePoint now, const Bottleneck& link, BacklogExtension extension) const {
   const TimePoint time = std::max({now, link.queue.get_send_time(get_backlog_limit(link)) - extension.link,
-                                   peak_queue_.get_send_time(kPeakBacklog)});
+                                   get_credit(now) > 0 ? now : peak_queue_.get_send_time(kPeakBacklog)});
   return uplink_ != nullptr ? uplink_->pacer.get_send_time(time, *uplink_, extension.uplink) : time;
 }
 
 size_t PathPacer::get_allowance(TimePoint now, const Bottleneck& link, BacklogExtension extension) const {
   if (get_send_time(now, link, extension) > now) return 0;
   size_t free_bytes = link.queue.get_free_bytes(now, link.arbiter.get_rate(), get_backlog_limit(link) + extension.link);
-  if (peak_rate_) free_bytes = std::min(free_bytes, peak_queue_.get_free_bytes(now, get_peak_rate(), kPeakBacklog));
+  if (peak_rate_) {
+    const size_t peak_bytes = peak_queue_.get_free_bytes(now, get_peak_rate(), kPeakBacklog);
+    free_bytes = std::min(free_bytes, std::max(peak_bytes, get_credit(now)));
+  }
   if (uplink_ != nullptr)
     free_bytes = std::min(free_bytes, uplink_->pacer.get_free_bytes(now, *uplink_, extension.uplink));
   return std::max(kTypicalPacketSize, free_bytes);
 }
 
 BitRate PathPacer::get_rate(const Bottleneck& link) const {
-  // Between sites the peak rate follows the traffic.
-  return std::min(link.arbiter.get_rate(), uplink_ == nullptr ? get_peak_rate() : kMaxCapacity);
+  // Between sites the peak rate follows the traffic, and so does credit.
+  const bool is_peak_rate_fixed = uplink_ == nullptr && credit_time_ == kDistantPast;
+  return std::min(link.arbiter.get_rate(), is_peak_rate_fixed ? get_peak_rate() : kMaxCapacity);
 }
 
 Duration PathPacer::get_min_backlog_limit(const Bottleneck& link) const {

@@ -41,6 +41,8 @@ class PathPacer {
   void set_peak_rate(std::optional<BitRate> rate) { peak_rate_ = rate; }
   // The rate that the path's own traffic needs, whatever its receiver says.
   void set_min_peak_rate(BitRate rate) { min_peak_rate_ = std::max(rate, kMinCapacity); }
+  // The receiver has room for credit_size bytes beyond the peak rate, of which sent_byte_count have left.
+  void set_credit(TimePoint now, size_t credit_size, size_t sent_byte_count);
   // Returns the time that the packet spends in the virtual queues.
   Duration charge_packet(TimePoint now, Bottleneck& link, size_t wire_size);
 
@@ -53,12 +55,15 @@ class PathPacer {
 
  private:
   [[nodiscard]] BitRate get_peak_rate() const { return std::max(peak_rate_.value_or(kMaxCapacity), min_peak_rate_); }
+  [[nodiscard]] size_t get_credit(TimePoint now) const;
 
   Uplink* uplink_;
   BitRate min_peak_rate_ = kMinCapacity;
   std::optional<BitRate> peak_rate_;
   VirtualQueue peak_queue_;
-  TimePoint exit_time_ = kDistantPast;  // When the last packet leaves the link, after both virtual queues.
+  size_t credit_size_ = 0;
+  TimePoint credit_time_ = kDistantPast;  // Credit lasts for kBurstGap, so that none is left for the next burst.
+  TimePoint exit_time_ = kDistantPast;    // When the last packet leaves the link, after both virtual queues.
 };
 
 }  // namespace viewcast

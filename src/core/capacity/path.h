@@ -13,6 +13,7 @@
 #include "core/capacity/pacing.h"
 #include "core/capacity/path_clock.h"
 #include "core/capacity/probe_history.h"
+#include "core/capacity/receive_buffer_allocator.h"
 #include "core/capacity/uplink_drainer.h"
 
 namespace viewcast {
@@ -32,6 +33,7 @@ struct Path {
   PathClock clock;
   ArrivalRecorder arrivals;
   DownlinkFlow downlink_flow;
+  ReceiveBufferAllocator::Sender buffer_use;
   SendLog log;
   DelayEstimator delays;
   LossEstimator loss;

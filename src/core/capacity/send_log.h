@@ -81,6 +81,8 @@ class SendLog {
   [[nodiscard]] uint64_t find_sample_index(TimePoint time) const;
   // Over kIdleTimeout.
   [[nodiscard]] BitRate get_mean_rate(TimePoint now) const;
+  // The bytes that were sent after the newest sample, which must exist.
+  [[nodiscard]] size_t get_unreported_byte_count() const { return sent_byte_count_ - samples_.back().sent_byte_count; }
   // The total of record_lost_packets.
   [[nodiscard]] uint64_t get_lost_byte_count() const { return lost_byte_count_; }
   [[nodiscard]] TimePoint get_frame_send_time() const { return frame_send_time_; }
