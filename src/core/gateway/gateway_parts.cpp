@@ -80,6 +80,10 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
                        .downlink_condition = context.transport.get_downlink_condition(),
                        .address_problems = context.config.address_problems};
   add_absent_sites(status, context.config, parts.membership.get_directory());
+  const AirState& air_state = parts.air_switch.get_state();
+  status.is_off_air = air_state.is_off_air(std::nullopt);
+  for (CameraStatus& camera : status.cameras) camera.is_off_air = air_state.is_off_air(camera.camera_index);
+  status.remote_silence = parts.status_exchange.get_remote_silence(now);
   if (!context.is_serving()) return status;
   status.tree_nodes = context.forest->get_tree_nodes();
   for (CameraStatus& camera : status.cameras) {

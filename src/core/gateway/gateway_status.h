@@ -1,4 +1,5 @@
-// What a gateway tells its operator. Counters count from the start of the process.
+// What a gateway tells its operator. Counters count from the start of the process. The fields marked "metered" are
+// filled in by the SiteMeter of the gateway's process.
 #pragma once
 
 #include <optional>
@@ -63,16 +64,19 @@ struct ViewerStatus {
   SocketAddress address;
   uint64_t view_id = 0;
   std::vector<StreamStatus> streams;  // The ranking, best first.
-  float quality = 0;                  // As the viewer reports it.
+  float quality = 0;                  // As the viewer reports it; the SiteMeter averages it.
   Duration latency{};
   BitRate capacity;            // Of the last hop.
   uint64_t refusal_count = 0;  // Changes of a ranked stream to a refused state.
   bool is_paused = false;
   std::vector<StreamStatus> unsynchronized_streams;  // They reach the viewer, which refuses them.
+  std::vector<uint8_t> layer_limits;                 // As in ViewRequest.
+  float lost_share = 0;  // Metered: the share of the granted quality that the viewer did not deliver.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.viewer_name, self.address, self.view_id, self.streams, self.quality, self.latency,
-                    self.capacity, self.refusal_count, self.is_paused, self.unsynchronized_streams);
+                    self.capacity, self.refusal_count, self.is_paused, self.unsynchronized_streams, self.layer_limits,
+                    self.lost_share);
   }
 };
 
@@ -89,11 +93,13 @@ struct CameraStatus {
   std::vector<TrackDescriptor> layers;
   bool is_slow = false;       // publish_delay takes half the deadline, or makes frames late at a linked site.
   float sensor_period_s = 0;  // 0 for a camera that captures on the ticks.
+  bool is_off_air = false;
+  Duration outage_duration{};  // Metered: the total time without frames since the first one.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.camera_index, self.is_connected, self.is_publishing, self.rate, self.grid_offset,
                     self.publish_delay, self.is_off_grid, self.frame_count, self.keyframe_request_count, self.layers,
-                    self.is_slow, self.sensor_period_s);
+                    self.is_slow, self.sensor_period_s, self.is_off_air, self.outage_duration);
   }
 };
 
@@ -113,6 +119,15 @@ struct DialFailure {
   std::string reason;
 
   static auto tie_fields(auto& self) { return std::tie(self.address, self.reason); }
+};
+
+// Whether the machine keeps up, over the last seconds.
+struct HostLoad {
+  float cpu_share = 0;             // Of one core, taken by the protocol thread.
+  Duration timer_delay{};          // The median.
+  uint64_t socket_drop_count = 0;  // Datagrams that found the receive buffer full.
+
+  static auto tie_fields(auto& self) { return std::tie(self.cpu_share, self.timer_delay, self.socket_drop_count); }
 };
 
 struct GatewayStatus {
@@ -146,6 +161,12 @@ struct GatewayStatus {
   std::vector<std::string> departed_site_names;  // Their last gateway stopped gracefully.
   std::vector<std::string> unknown_site_names;   // Configured as peers, and never heard of.
   Duration report_age{};                         // 0 unless the status came from another gateway.
+  bool is_off_air = false;                       // The whole site, with its audio and data tracks.
+  Duration remote_silence{};                     // Since the last packet from any other site.
+  bool is_isolated = false;                      // Metered: the site hears none of the other sites.
+  Duration isolation_duration{};                 // Metered: the total time of is_isolated.
+  std::vector<std::string> lost_viewer_names;    // Metered: their sessions timed out, and they have not returned.
+  HostLoad host_load;                            // Metered.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.site_name, self.gateway_index, self.is_active, self.is_stopping, self.term,
@@ -153,7 +174,8 @@ struct GatewayStatus {
                     self.downlink_capacity, self.clock_error, self.siblings, self.sites, self.tree_nodes, self.viewers,
                     self.cameras, self.drops, self.dial_failures, self.version_mismatches, self.time,
                     self.uplink_condition, self.downlink_condition, self.address_problems, self.departed_site_names,
-                    self.unknown_site_names, self.report_age);
+                    self.unknown_site_names, self.report_age, self.is_off_air, self.remote_silence, self.is_isolated,
+                    self.isolation_duration, self.lost_viewer_names, self.host_load);
   }
 };
 

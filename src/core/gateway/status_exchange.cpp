@@ -140,8 +140,22 @@ bool StatusExchange::is_answer_due(TimePoint now, const Requester& requester) co
          std::ranges::none_of(requester.request.relayed_sites, is_awaited);
 }
 
-void StatusExchange::send_status(TimePoint now, const GatewayStatus& status) {
-  const ByteVector own_status = encode_message(status);
+Duration StatusExchange::get_remote_silence(TimePoint now) const {
+  std::optional<TimePoint> receive_time;
+  for (const auto& [peer, entry] : context_.peers) {
+    if (entry.kind != PeerKind::kRemoteGateway) continue;
+    receive_time = std::max(receive_time.value_or(kDistantPast), context_.transport.get_last_receive_time(peer));
+  }
+  return now - std::min(now, receive_time.value_or(now));
+}
+
+GatewayStatus StatusExchange::extend_status(GatewayStatus status) const {
+  if (extension_) extension_(status);
+  return status;
+}
+
+void StatusExchange::send_status(TimePoint now, GatewayStatus status) {
+  const ByteVector own_status = encode_message(extend_status(std::move(status)));
   for (auto& [peer, requester] : requesters_) {
     if (!is_answer_due(now, requester)) continue;
     context_.send_state(now, peer, Topic::kStatusReport, make_report(peer, requester, own_status), false);

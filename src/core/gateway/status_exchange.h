@@ -4,6 +4,7 @@
 // asks the route's first hop to relay that site's report. A standby asks the active gateway for all that it has.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <vector>
@@ -53,6 +54,12 @@ class StatusExchange {
   void request_statuses(TimePoint now, Duration interval = 1s);
   // On a standby, this includes the status of the own site's active gateway.
   [[nodiscard]] std::vector<GatewayStatus> get_remote_statuses() const;
+  // The time since the last packet from any other site; 0 without a session to one.
+  [[nodiscard]] Duration get_remote_silence(TimePoint now) const;
+
+  // `extension` adds what the gateway's process measures to the own status.
+  void set_status_extension(std::function<void(GatewayStatus&)> extension) { extension_ = std::move(extension); }
+  [[nodiscard]] GatewayStatus extend_status(GatewayStatus status) const;
 
   // The history is opaque here. A gateway that has restarted gets a sibling's with its first answer.
   void set_history(ByteVector history) { history_ = std::move(history); }
@@ -62,7 +69,7 @@ class StatusExchange {
   void remove_peer(PeerId peer) { requesters_.erase(peer); }
   // Forgets old reports. Returns whether send_status is due.
   bool advance(TimePoint now);
-  void send_status(TimePoint now, const GatewayStatus& status);
+  void send_status(TimePoint now, GatewayStatus status);
 
  private:
   struct Site {
@@ -95,6 +102,7 @@ class StatusExchange {
   TimePoint latest_time_;
   TimePoint sibling_request_time_ = kDistantPast;
   Duration sibling_interval_{};
+  std::function<void(GatewayStatus&)> extension_;
   ByteVector history_;
   std::optional<SiblingHistory> sibling_history_;
   bool needs_history_ = true;

@@ -260,6 +260,7 @@ std::vector<ViewerStatus> ViewerService::get_statuses() const {
     status.unsynchronized_streams = viewer.report.unsynchronized_streams;
     if (!viewer.request) continue;
     status.view_id = viewer.request->view_id;
+    status.layer_limits = viewer.request->layer_limits;
     status.streams.resize(std::min(status.streams.size(), viewer.request->ranking.size()));
   }
   return statuses;

@@ -15,6 +15,7 @@
 #include "daemon/gateway_host/status_log.h"
 #include "daemon/gateway_host/time_source_reader.h"
 #include "daemon/gateway_web/gateway_web_service.h"
+#include "daemon/monitoring/status_recorder.h"
 #include "platform/files/write_file.h"
 #include "platform/log/log.h"
 #include "platform/runtime/address_text.h"
@@ -25,7 +26,7 @@
 namespace viewcast {
 namespace {
 
-constexpr Duration kMaintenanceInterval = 500ms;
+constexpr Duration kMaintenanceInterval = SiteMeter::kSampleInterval;
 // A gateway that starts without the address of its sibling may claim the site although the sibling is active.
 constexpr Duration kFirstLookupTimeout = 2s;
 
@@ -86,7 +87,9 @@ class HostedGateway final : public Endpoint {
   void run_maintenance(TimePoint now) {
     if (!is_stop_requested_ && follower_.poll_changes(now)) gateway_.update_config(now, follower_.get_config());
     for (const std::string& line : follower_.take_log_lines()) write_log(now, line);
-    for (const std::string& line : status_log_.describe_changes(gateway_.get_status(now))) write_log(now, line);
+    const GatewayStatus status = gateway_.get_status(now);
+    status_recorder_.record_status(now, status);
+    for (const std::string& line : status_log_.describe_changes(status)) write_log(now, line);
     const AirState& air_state = gateway_.get_air_switch().get_state();
     if (std::exchange(logged_air_state_, air_state) != air_state) write_log(now, format_air_state(air_state));
     try {
@@ -101,6 +104,7 @@ class HostedGateway final : public Endpoint {
   Gateway gateway_;
   RevocationFile revocation_file_;
   StatusLog status_log_;
+  StatusRecorder status_recorder_{gateway_, host_};
   AirState logged_air_state_;
   TimePoint start_time_;
   IntervalTimer maintenance_timer_{kMaintenanceInterval};

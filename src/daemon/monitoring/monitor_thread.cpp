@@ -18,7 +18,7 @@ constexpr Duration kIdleIntervalPerSite = 500ms;
 StatusReading poll_exchange(TimePoint now, const StatusPoll& poll, GatewayStatus own_status, StatusExchange& exchange) {
   if (!poll.own_history.empty()) exchange.set_history(poll.own_history);
   exchange.request_statuses(now, poll.request_interval);
-  return {.status = merge_reports(now, std::move(own_status), exchange.get_remote_statuses()),
+  return {.status = merge_reports(now, exchange.extend_status(std::move(own_status)), exchange.get_remote_statuses()),
           .sibling_history = poll.takes_sibling_history ? exchange.take_sibling_history() : std::nullopt};
 }
 

@@ -20,6 +20,13 @@ constexpr const char* get_severity_name(Severity severity) {
   return severity == Severity::kWarning ? "warning" : "critical";
 }
 
+struct ProblemCost {
+  uint32_t viewer_count = 0;
+  float lost_share_sum = 0;  // Over those viewers, of the share of its view that each loses.
+
+  static auto tie_fields(auto& self) { return std::tie(self.viewer_count, self.lost_share_sum); }
+};
+
 struct Problem {
   using Key = std::tuple<std::string, std::string, std::string>;
 

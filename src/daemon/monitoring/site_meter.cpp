@@ -1,0 +1,124 @@
+#include "daemon/monitoring/site_meter.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "daemon/monitoring/view_shares.h"
+
+namespace viewcast {
+namespace {
+
+// Just above the heartbeat interval of an idle session, which is at most 1.2 s.
+constexpr Duration kIsolationTimeout = 1300ms;
+constexpr Duration kLostViewerLifetime = 1h;
+constexpr size_t kMaxLostViewerCount = 64;
+
+template <typename Sample>
+void add_to_window(std::deque<Sample>& samples, const Sample& sample) {
+  samples.push_back(sample);
+  while (samples.front().time <= sample.time - SiteMeter::kWindow) samples.pop_front();
+}
+
+bool has_link_in_use(const SiteStatus& site) {
+  return site.link && site.link->is_in_use;
+}
+
+}  // namespace
+
+void SiteMeter::record_status(TimePoint now, const GatewayStatus& status, const HostSample& host) {
+  const Duration elapsed = host_samples_.empty() ? Duration() : now - host_samples_.back().time;
+  add_to_window(host_samples_, {now, host});
+  record_cameras(now, elapsed, status);
+  if (!status.is_active) {
+    viewers_.clear();
+    return;
+  }
+  record_viewers(now, status.viewers);
+  if (std::ranges::any_of(status.sites, has_link_in_use)) link_use_uptime_ = status.uptime;
+  if (is_isolated(status)) isolation_duration_ += elapsed;
+}
+
+void SiteMeter::record_viewers(TimePoint now, const std::vector<ViewerStatus>& viewers) {
+  std::map<ViewerKey, Viewer> previous_viewers = std::exchange(viewers_, {});
+  for (const ViewerStatus& status : viewers) {
+    const ViewerKey key(status.viewer_name, status.address);
+    viewers_.insert(previous_viewers.extract(key));
+    Viewer& viewer = viewers_[key];
+    viewer.is_paused = status.is_paused;
+    if (is_viewing(status)) {
+      add_to_window(viewer.samples, {now, std::clamp(status.quality, 0.0F, 1.0F), get_granted_quality(status)});
+    } else {
+      viewer.samples.clear();
+    }
+  }
+  // A viewer that exits closes its session while it still responds. The session of one that has died times out.
+  for (const auto& [key, viewer] : previous_viewers) {
+    if (viewer.is_paused && viewer_loss_times_.size() < kMaxLostViewerCount) viewer_loss_times_[key.first] = now;
+  }
+  std::erase_if(viewer_loss_times_, [&](const auto& loss) {
+    return now > loss.second + kLostViewerLifetime ||
+           std::ranges::count(viewers, loss.first, &ViewerStatus::viewer_name) > 0;
+  });
+}
+
+void SiteMeter::record_cameras(TimePoint now, Duration elapsed, const GatewayStatus& status) {
+  for (const CameraStatus& entry : status.cameras) {
+    Camera& camera = cameras_[entry.camera_index];
+    if (std::exchange(camera.frame_count, entry.frame_count) != entry.frame_count) camera.frame_time = now;
+    if (!status.is_active) camera.frame_time = kNever;
+    const Duration period = entry.layers.empty() ? Duration() : entry.layers.front().period;
+    if (now - (2 * period) > camera.frame_time) camera.outage_duration += elapsed;
+  }
+}
+
+// A link in use carries several packets a second, so its silence is no lost heartbeat. Idle links must time out.
+bool SiteMeter::is_isolated(const GatewayStatus& status) const {
+  if (!status.is_active || status.sites.empty()) return false;
+  const bool was_link_in_use = link_use_uptime_ >= status.uptime - status.remote_silence - kSampleInterval;
+  return (was_link_in_use && status.remote_silence > kIsolationTimeout) ||
+         std::ranges::none_of(status.sites, [](const SiteStatus& site) { return site.link.has_value(); });
+}
+
+HostLoad SiteMeter::get_host_load() const {
+  if (host_samples_.size() < 2) return {};
+  const auto& [first_time, first] = host_samples_.front();
+  const auto& [last_time, last] = host_samples_.back();
+  std::vector<Duration> delays;
+  delays.reserve(host_samples_.size());
+  for (const TimedHostSample& sample : host_samples_) delays.push_back(sample.host.timer_delay);
+  std::ranges::sort(delays);
+  return {.cpu_share = static_cast<float>(to_seconds(last.cpu_time - first.cpu_time) /
+                                          to_seconds(std::max(last_time - first_time, kSampleInterval))),
+          .timer_delay = delays[(delays.size() - 1) / 2],
+          .socket_drop_count = last.socket_drop_count - first.socket_drop_count};
+}
+
+void SiteMeter::add_measurements(GatewayStatus& status) const {
+  status.host_load = get_host_load();
+  status.is_isolated = is_isolated(status);
+  status.isolation_duration = isolation_duration_;
+  for (const std::string& name : std::views::keys(viewer_loss_times_)) status.lost_viewer_names.push_back(name);
+  for (CameraStatus& camera : status.cameras) {
+    const auto entry = cameras_.find(camera.camera_index);
+    if (entry != cameras_.end()) camera.outage_duration = entry->second.outage_duration;
+  }
+  for (ViewerStatus& viewer : status.viewers) {
+    const auto entry = viewers_.find({viewer.viewer_name, viewer.address});
+    if (entry == viewers_.end() || entry->second.samples.empty()) continue;
+    const std::deque<QualitySample>& samples = entry->second.samples;
+    float reported_sum = 0;
+    float granted_sum = 0;
+    for (const QualitySample& sample : samples) {
+      reported_sum += sample.reported_quality;
+      granted_sum += sample.granted_quality;
+    }
+    const auto sample_count = static_cast<float>(samples.size());
+    viewer.quality = reported_sum / sample_count;
+    // Relative to the peak, the frames lost just before a refusal stay a small share while the refusal lasts.
+    const float peak = std::ranges::max(samples, {}, &QualitySample::granted_quality).granted_quality;
+    if (granted_sum > reported_sum) viewer.lost_share = (granted_sum - reported_sum) / (peak * sample_count);
+  }
+}
+
+}  // namespace viewcast
