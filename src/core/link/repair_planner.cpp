@@ -29,12 +29,20 @@ constexpr double kDefaultFrameSize = 100'000;
 constexpr double kMaxSeededOverhead = 10;
 // Admission refuses nothing below this utilization.
 constexpr double kScarceUtilization = 0.75;
-// Parity costs CPU time and delay even on an idle path.
-constexpr double kMinBytePrice = 1.0 / 64;
+// Below it, parity is added until the hop is expected to lose this share of a track's value. The CPU time per frame
+// byte is proportional to a segment's parity count, so only up to kMaxSpareParityCount symbols.
+constexpr double kResidualLossShare = 0.0005;
+constexpr uint32_t kMaxSpareParityCount = 6;
 
-// What a byte costs, relative to one that displaces a frame's. It reaches kMinBytePrice at half of kScarceUtilization.
-double get_byte_price(double utilization) {
-  return std::clamp(std::pow(utilization / kScarceUtilization, -std::log2(kMinBytePrice)), kMinBytePrice, 1.0);
+// `loss_cost` is in multiples of the segment's size.
+uint32_t choose_spare_parity_count(const LossModel& model, uint32_t source_count, double loss_cost) {
+  uint32_t count = 0;
+  while (count < std::min(kMaxSpareParityCount, source_count + 1) &&
+         get_failure_probability(model, source_count + count, count) * loss_cost >
+             kResidualLossShare * kFrameLossCost) {
+    ++count;
+  }
+  return count;
 }
 
 }  // namespace
@@ -82,12 +90,10 @@ RepairPlanner::Plan RepairPlanner::plan_repair(TimePoint now, const Transfer& tr
   Plan plan;
   if (context.config.repair_policy != RepairPolicy::kNackOnly) {
     plan.parity_count = choose_parity_count(model, layout.get_source_count(), loss_cost * discount);
-    // Encoding costs CPU time, so spare capacity goes only to loss that has been measured.
-    const LossModel measured_model{path_.get_estimate().loss_ratio, model.mean_burst_length};
-    if (!path_.is_local() && measured_model.loss_ratio > 0) {
-      const double price = get_byte_price(context.capacity.get_utilization(now, path_.get_id()));
-      const uint32_t count =
-          choose_parity_count(measured_model, layout.get_source_count(), loss_cost * discount / price);
+    // Encoding costs CPU time, so spare capacity goes only to measured loss that no retransmission can repair.
+    if (!path_.is_local() && path_.get_estimate().loss_ratio > 0 && discount >= 1 &&
+        context.capacity.get_utilization(now, path_.get_id()) < kScarceUtilization) {
+      const uint32_t count = choose_spare_parity_count(model, layout.get_source_count(), loss_cost);
       plan.spare_parity_count = count - std::min(count, plan.parity_count);
       plan.parity_count += plan.spare_parity_count;
     }

@@ -20,15 +20,15 @@ class LossRepairTest : public TestNetwork {
   static constexpr uint16_t kTrackCount = 4;
 
   RepairResult measure_repair(const LinkSettings& settings, size_t period_count = 500, float priority = 1) {
-    TestNode& source = add_gateway(uplink_mbps);
+    TestNode& source = add_gateway(200);
     TestNode& sink = add_gateway();
     connect_nodes(source, sink, settings);
     run_for(3s);
     subscribe_tracks(source, {&sink, priority}, kTrackCount);
-    publish_frames(source, 45, kTrackCount);
+    publish_frames(source, 45, kTrackCount, frame_size);
     reset_frame_delays();
     const TransportStatistics before = source.transport.get_statistics();
-    publish_frames(source, period_count, kTrackCount);
+    publish_frames(source, period_count, kTrackCount, frame_size);
     RepairResult result{.reported_overhead = source.get_path_status(sink).wire_overhead};
     run_for(400ms);
 
@@ -59,7 +59,7 @@ class LossRepairTest : public TestNetwork {
     return {.mbps = 200, .delay_ms = delay_ms, .jitter_ms = 1, .loss_percent = 1, .loss_burst_packets = 2};
   }
 
-  double uplink_mbps = 80;  // The tracks make its capacity scarce.
+  uint32_t frame_size = kFrameSize;
 };
 
 TEST_F(LossRepairTest, ParityRepairsALongLossyLink) {
@@ -69,11 +69,13 @@ TEST_F(LossRepairTest, ParityRepairsALongLossyLink) {
   EXPECT_NEAR(result.reported_overhead, result.wire_overhead, 0.02);
 }
 
+// A full path would give a frame of 3 packets no parity, and lose 1.5% of such frames.
 TEST_F(LossRepairTest, SpareCapacityBuysParityThatAdmissionDoesNotCount) {
-  uplink_mbps = 200;
-  const RepairResult result = measure_repair(make_lossy_link(180), 1000);
+  frame_size = 4000;
+  const RepairResult result = measure_repair({.mbps = 200, .delay_ms = 180, .jitter_ms = 1, .loss_percent = 0.5}, 1000);
   EXPECT_GE(result.on_time_ratio, 0.9995);
   EXPECT_GT(result.wire_overhead, 1.2);
+  EXPECT_LE(result.repair_ratio, 0.5);
   EXPECT_LT(result.reported_overhead, 1.16);
 }
 
