@@ -29,14 +29,17 @@ Timeline::Values Timeline::describe_site(const Simulation& simulation, size_t si
   const Gateway* gateway = simulation.find_active_gateway(site_index);
   if (gateway == nullptr) return values;
   const GatewayStatus status = simulation.get_gateway_status(site_index, *gateway);
-  const auto add_estimate = [&](const std::string& subject, BitRate estimate) {
-    values[subject] = format_estimate(status.site_name + subject, estimate);
+  const auto add_estimate = [&](const std::string& subject, BitRate estimate, const LineCondition& condition) {
+    values[subject] = format_estimate(status.site_name + subject, estimate) +
+                      (condition.is_policed ? ", policed" : "") +
+                      (condition.competing_delay > 0us ? ", queue of other traffic" : "");
   };
-  add_estimate("uplink", status.uplink_capacity);
-  add_estimate("downlink", status.downlink_capacity);
+  add_estimate("uplink", status.uplink_capacity, status.uplink_condition);
+  add_estimate("downlink", status.downlink_capacity, status.downlink_condition);
   for (const SiteStatus& site : status.sites) {
-    if (site.link)
-      add_estimate(fmt::format("link to {} gateway {}", site.site_name, site.link->gateway_index), site.link->capacity);
+    if (!site.link) continue;
+    add_estimate(fmt::format("link to {} gateway {}", site.site_name, site.link->gateway_index), site.link->capacity,
+                 site.link->condition);
   }
   if (simulation.get_scenario().sites[site_index].rig && !status.cameras.empty()) {
     const Duration offset = status.cameras.front().grid_offset;
