@@ -40,6 +40,12 @@ void Election::accept_handover(PeerId peer, uint64_t term) {
   is_handover_offered_ = true;
 }
 
+void Election::record_lost_rival(uint64_t term) {
+  // A rival wins with an equal term too, if its index is lower.
+  if (!state_.role.is_active || term < state_.role.term) return;
+  state_.highest_term = std::max({state_.highest_term, std::min(term, kMaxReportedTerm), state_.role.term + 1});
+}
+
 TimePoint Election::advance(TimePoint now) {
   observe_silence(now);
   Duration interval = kPollInterval;
@@ -50,8 +56,8 @@ TimePoint Election::advance(TimePoint now) {
     start_wait_ = kStartTimeout;
     is_handover_offered_ = false;
   }
-  if (state_.role.is_active) {
-    if (is_outranked()) state_.role = {.is_active = false, .term = state_.role.term};
+  if (state_.role.is_active && is_outranked()) {
+    state_.role = {.is_active = false, .term = state_.role.term};
   } else if (is_takeover_due()) {
     state_.role = {.is_active = true, .term = ++state_.highest_term, .is_handover = is_handover_offered_};
     is_handover_offered_ = false;
@@ -111,6 +117,7 @@ bool Election::is_outranked() const {
 
 bool Election::is_takeover_due() const {
   if (state_.is_stopping) return false;
+  if (state_.role.is_active) return state_.role.term < state_.highest_term;
   if (is_replacement_due_) return true;
   for (const Sibling& sibling : std::views::values(siblings_)) {
     const bool is_better = sibling.state.is_caught_up != state_.is_caught_up ? sibling.state.is_caught_up

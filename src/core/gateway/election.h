@@ -5,6 +5,9 @@
 // outranks it. A standby also replaces an active gateway that reaches fewer peers. There is no quorum: two
 // actives waste bandwidth and break no promise, while none blanks every viewer.
 //
+// An active gateway may learn that it was replaced only after its successor has failed too. It then renews its claim
+// with a higher term, so that every peer returns to it as in any other takeover.
+//
 // A sibling's silence is counted only while this process runs. A poll that comes late adds at most kMaxObservedStep,
 // so a process that was descheduled reads its socket several times before it judges.
 #pragma once
@@ -51,6 +54,8 @@ class Election {
   void accept_handover(PeerId peer, uint64_t term);
   void remove_sibling(PeerId peer) { siblings_.erase(peer); }
 
+  // Another site has followed a sibling with `term` in this gateway's stead, and has lost that sibling.
+  void record_lost_rival(uint64_t term);
   void set_caught_up(bool is_caught_up) { state_.is_caught_up = is_caught_up; }
   // The results of the ReachabilityMonitor.
   void set_reachability(const std::optional<Reachability>& reachability, bool is_replacement_due) {

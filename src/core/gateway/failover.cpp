@@ -105,8 +105,10 @@ GatewayRole Failover::advance_election(TimePoint now) {
     reachability_monitor_.advance(now, election_.get_active_reachability());
     election_.set_reachability(reachability_monitor_.get_reachability(), reachability_monitor_.is_replacement_due());
   }
+  election_.record_lost_rival(neighbors_.get_lost_rival_term());
   poll_time_ = election_.advance(now);
   if (election_.get_state() != announced_state_) {
+    if (context_.is_serving() && election_.get_state().role.term > context_.role.term) keep_own_state(now);
     announced_state_ = election_.get_state();
     update_handshake_limit();
     for (const PeerId peer : siblings_) announce_state(now, peer);
@@ -209,6 +211,14 @@ void Failover::report_uplink_usage(TimePoint now) {
                                  .control_byte_count = total.control_byte_count - previous.control_byte_count,
                                  .is_draining = context_.is_draining});
   for (const PeerId peer : siblings_) context_.transport.send_event(now, peer, Topic::kUplinkUsage, usage);
+}
+
+// A gateway that renews its claim continues its own Forest, unless its failed successor has replicated a later one.
+void Failover::keep_own_state(TimePoint now) {
+  if (forest_replica_.term > context_.role.term && now <= replica_receive_time_ + kMaxReplicaAge) return;
+  forest_replica_ = {.term = context_.role.term, .snapshot = context_.forest->save_snapshot()};
+  path_replica_ = {};
+  replica_receive_time_ = now;
 }
 
 void Failover::restore_state(TimePoint now) {

@@ -54,6 +54,7 @@ class Failover {
  private:
   void announce_state(TimePoint now, PeerId peer);
   void send_forest_replica(TimePoint now, bool is_final);
+  void keep_own_state(TimePoint now);
   void update_client_heartbeats();
   void advance_stop(TimePoint now);
   [[nodiscard]] bool is_caught_up(TimePoint now) const;

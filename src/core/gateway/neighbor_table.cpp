@@ -17,6 +17,8 @@ constexpr Duration kIdlePollInterval = 400ms;
 constexpr Duration kFastHeartbeatInterval = 80ms;
 constexpr Duration kFastHeartbeatLinger = 500ms;
 constexpr Duration kFastTimeout = 500ms;
+// A standby replaces a gateway that has lost the other sites within this time, and continues its grants.
+constexpr Duration kReplacementTimeout = 1s;
 constexpr Duration kIdleHeartbeatInterval = 1s;
 // For sessions to or from a standby. Two intervals stay below the session layer's redial timeout.
 constexpr Duration kStandbyHeartbeatInterval = 1200ms;
@@ -26,6 +28,8 @@ constexpr Duration kFailedHeartbeatInterval = 100ms;
 
 // Terms restart with a site's last gateway, so a claim yields to any claim that arrived this long after it fell silent.
 constexpr Duration kSupersedeMargin = 150ms;
+// A link in use moves to a rival after two missed heartbeats.
+constexpr Duration kRivalTimeout = kFastHeartbeatInterval * 5 / 2;
 
 }  // namespace
 
@@ -58,8 +62,11 @@ void NeighborTable::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
   if (topic == Topic::kGatewayRole) {
     session.role = context_.parse_message<GatewayRole>(bytes).value_or(session.role);
     session.claim_time = now;
+    session.rival_term = 0;
+    if (neighbor.link.peer != peer) context_.transport.set_heartbeat_interval(peer, kStandbyHeartbeatInterval);
   } else if (const auto health = context_.parse_message<PathHealth>(bytes)) {
     session.peer_health = *health;
+    lost_rival_term_ = std::max(lost_rival_term_, health->lost_rival_term);
   }
   update_link(now, site, neighbor);
 }
@@ -132,6 +139,43 @@ PeerId NeighborTable::select_active_gateway(const Neighbor& neighbor) const {
   return best_peer;
 }
 
+void NeighborTable::watch_rivals(TimePoint now, Neighbor& neighbor) {
+  const PeerId followed_peer = select_active_gateway(neighbor);
+  if (followed_peer == PeerId::kNone) return;
+  const Session& followed = neighbor.sessions.at(followed_peer);
+  const Link& link = neighbor.link;
+  const bool is_fast =
+      link.peer == followed_peer && now > link.fast_start_time + kRivalTimeout && now < link.fast_end_time;
+  const bool is_ping_due = now >= neighbor.next_ping_time;
+  for (auto& [peer, rival] : neighbor.sessions) {
+    if (peer == followed_peer || !rival.role.is_active) continue;
+    rival.rival_term = std::max({rival.rival_term, rival.role.term, followed.role.term});
+    const TimePoint receive_time = context_.transport.get_last_receive_time(peer);
+    if (receive_time < followed.claim_time || now > receive_time + kIdleTimeout) continue;
+    const TimePoint silence_start_time = context_.transport.get_last_receive_time(followed_peer);
+    if (receive_time > silence_start_time + (is_fast ? kRivalTimeout : kIdleTimeout)) rival.claim_time = now;
+    // The pings also keep the rival's own link up, so that it is ready to serve.
+    if (is_ping_due && link.fast_start_time != kNever) ping_gateway(now, neighbor, peer);
+  }
+}
+
+// Returns whether another gateway of the site is heard while the link's peer is silent, and pings them to find out.
+bool NeighborTable::check_other_gateways(TimePoint now, Neighbor& neighbor) {
+  const TimePoint overdue_time = context_.transport.get_last_receive_time(neighbor.link.peer) + kSupersedeMargin;
+  if (now < overdue_time) return false;
+  const bool is_ping_due = now >= neighbor.next_ping_time;
+  for (const PeerId peer : std::views::keys(neighbor.sessions)) {
+    if (context_.transport.get_last_receive_time(peer) > overdue_time) return true;
+    if (is_ping_due && peer != neighbor.link.peer) ping_gateway(now, neighbor, peer);
+  }
+  return false;
+}
+
+void NeighborTable::ping_gateway(TimePoint now, Neighbor& neighbor, PeerId peer) {
+  context_.transport.request_acknowledgement(now, peer);
+  neighbor.next_ping_time = now + kFastHeartbeatInterval;
+}
+
 // Returns whether both sides hear each other and have room for a link, and tells the peer of any change on this side.
 bool NeighborTable::check_path_health(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer) {
   Session& session = neighbor.sessions.at(peer);
@@ -139,20 +183,22 @@ bool NeighborTable::check_path_health(TimePoint now, SiteId site, Neighbor& neig
   const Link& link = neighbor.link;
   Duration timeout = session.own_health.is_receiving ? kIdleTimeout : kFastTimeout;
   if (link.peer == peer && now > link.fast_start_time + kFastTimeout && now < link.fast_end_time)
-    timeout = kFastTimeout;
+    timeout = check_other_gateways(now, neighbor) ? kReplacementTimeout : kFastTimeout;
   const PathHealth& peer_health = session.peer_health;
   const bool is_below_link_limit = link.peer != PeerId::kNone ||
                                    link_count_ < context_.config.planned_link_count + kMaxExtraLinkCount ||
                                    is_site_dialed(site);
   const PathHealth health{.is_receiving = now <= last_receive_time + timeout,
                           .is_full = !is_below_link_limit && !peer_health.needs_link,
-                          .needs_link = peer_health.is_full && has_few_links()};
+                          .needs_link = peer_health.is_full && has_few_links(),
+ .lost_rival_term = session.rival_term};
   if (std::exchange(session.own_health, health) != health) context_.send_state(now, peer, Topic::kPathHealth, health);
   return health.is_receiving && !health.is_full && peer_health.is_receiving && !peer_health.is_full;
 }
 
 void NeighborTable::update_link(TimePoint now, SiteId site, Neighbor& neighbor) {
   if (!context_.forest) return;
+  watch_rivals(now, neighbor);
   const PeerId peer = select_active_gateway(neighbor);
   if (peer == PeerId::kNone || !check_path_health(now, site, neighbor, peer)) {
     // The successor's claim may trail the news that its predecessor stepped down. Until then the link stays.

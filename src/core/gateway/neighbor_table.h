@@ -6,6 +6,10 @@
 //
 // Urgent requests and answers are mirrored to the other site's standbys. A successor takes those that its predecessor
 // may have missed, which saves a join that coincides with a crash a round trip.
+//
+// Gateways that cannot reach each other are both active, and neither notices the other's crash. The one that the link
+// does not follow is a rival. When the followed gateway falls silent, the link moves to a rival that is still heard, and
+// tells it to renew its claim for all other sites.
 #pragma once
 
 #include <map>
@@ -55,6 +59,8 @@ class NeighborTable {
   [[nodiscard]] bool has_few_links() const { return link_count_ < kMinLinkCount; }
   // PeerId::kNone if no connected gateway of the site claims to be active.
   [[nodiscard]] PeerId find_active_gateway(SiteId site) const;
+  // The highest PathHealth::lost_rival_term that another site has reported.
+  [[nodiscard]] uint64_t get_lost_rival_term() const { return lost_rival_term_; }
   [[nodiscard]] std::optional<LinkStatus> get_link_status(SiteId site) const;
   // The sites whose link is up.
   [[nodiscard]] std::vector<SiteId> get_linked_sites() const;
@@ -67,7 +73,8 @@ class NeighborTable {
   struct Session {
     uint16_t gateway_index = 0;
     GatewayRole role;
-    TimePoint claim_time;  // When `role` arrived.
+    TimePoint claim_time;     // When `role` arrived, or outlasted the gateway that was followed in its stead.
+    uint64_t rival_term = 0;  // Unless 0, another claim was followed during this one. It is the higher of their terms.
     PathHealth peer_health;
     PathHealth own_health;
     std::map<Topic, ForestEnvelope> forest_messages;
@@ -85,12 +92,16 @@ class NeighborTable {
     std::map<PeerId, Session> sessions;
     Link link;
     TimePoint next_poll_time = kDistantPast;
+    TimePoint next_ping_time = kDistantPast;  // Of the gateways beside the link's peer.
     std::optional<PathSeed> seed;
   };
 
   void receive_envelope(TimePoint now, PeerId peer, Topic topic, ForestEnvelope envelope);
   void deliver_envelope(TimePoint now, SiteId site, Topic topic, const ForestEnvelope& envelope);
   [[nodiscard]] PeerId select_active_gateway(const Neighbor& neighbor) const;
+  void watch_rivals(TimePoint now, Neighbor& neighbor);
+  bool check_other_gateways(TimePoint now, Neighbor& neighbor);
+  void ping_gateway(TimePoint now, Neighbor& neighbor, PeerId peer);
   void disconnect_site(TimePoint now, SiteId site);
   bool check_path_health(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer);
   void update_link(TimePoint now, SiteId site, Neighbor& neighbor);
@@ -104,6 +115,7 @@ class NeighborTable {
   std::map<SiteId, Neighbor> neighbors_;
   std::set<SiteId> dialed_sites_;
   size_t link_count_ = 0;
+  uint64_t lost_rival_term_ = 0;
   std::optional<uint64_t> predecessor_term_;
   IntervalTimer poll_timer_;
 };

@@ -15,6 +15,7 @@ constexpr Duration kClientPingInterval = 40ms;
 // A link in use is acknowledged at least every 200 ms.
 constexpr Duration kSiteTimeout = 240ms;
 constexpr Duration kSitePingInterval = 80ms;
+constexpr Duration kNearestSearchInterval = 1s;
 constexpr Duration kStandbySiteTimeout = kSitePingInterval * 5 / 2;
 static_assert(kStandbySiteTimeout < kConfirmationTime, "a last reply before a fault of the site must confirm nothing");
 // A standby's heartbeat to another site is acknowledged by that site's next one. Each takes up to 1.2 s and a delay.
@@ -42,7 +43,7 @@ void ReachabilityMonitor::Evidence::record_acknowledgement(TimePoint now, TimePo
 }
 
 ReachabilityMonitor::ReachabilityMonitor(GatewayContext& context)
-    : context_(context), poll_timer_(kPollInterval), site_timer_(kSitePingInterval) {}
+    : context_(context), poll_timer_(kPollInterval), site_timer_(kSitePingInterval), nearest_search_timer_(kNearestSearchInterval), nearest_ping_timer_(kSitePingInterval) {}
 
 void ReachabilityMonitor::add_peer(TimePoint now, PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
@@ -58,6 +59,7 @@ void ReachabilityMonitor::remove_peer(PeerId peer) {
 void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachability>& active_reachability) {
   is_replacement_due_ = false;
   if (!poll_timer_.poll_expiry(now)) return;
+  ping_nearest_gateway(now);
   compare_reachability(now, active_reachability);
   if (!context_.is_serving()) return reachability_.reset();
   // A new active gateway's first packets to other sites are still on their way.
@@ -72,9 +74,9 @@ void ReachabilityMonitor::compare_reachability(TimePoint now, const std::optiona
       active_reachability && is_better_reachability(estimate_upper_bound(now), *active_reachability);
   if (may_be_better && !is_comparing_) {
     // Heartbeats go on acknowledging packets that were sent before a fault.
-    site_evidence_ = {.send_time = now - 1us};
+    comparison_start_time_ = now;
     site_timer_.expire_now();
-    for (Client& client : std::views::values(clients_)) client.evidence = site_evidence_;
+    for (Client& client : std::views::values(clients_)) client.evidence = {.send_time = now - 1us};
   }
   is_comparing_ = may_be_better;
   if (!may_be_better) {
@@ -127,6 +129,24 @@ bool ReachabilityMonitor::check_client(TimePoint now, PeerId peer, Client& clien
   return now < expiry_time;
 }
 
+void ReachabilityMonitor::ping_nearest_gateway(TimePoint now) {
+  if (nearest_search_timer_.poll_expiry(now)) nearest_gateway_ = find_distant_nearest_gateway(now);
+  if (nearest_gateway_ == PeerId::kNone) return;
+  site_evidence_.record_acknowledgement(now, context_.transport.get_acknowledged_send_time(nearest_gateway_));
+  if (nearest_ping_timer_.poll_expiry(now)) context_.transport.request_acknowledgement(now, nearest_gateway_);
+}
+
+// Returns kNone if the nearest gateway answers within one ping interval, because a ping on demand is then as quick.
+PeerId ReachabilityMonitor::find_distant_nearest_gateway(TimePoint now) const {
+  std::pair nearest(Duration::max(), PeerId::kNone);
+  for (const PeerId peer : remote_gateways_) {
+    if (now > context_.transport.get_acknowledged_send_time(peer) + kIdleSiteTimeout) continue;
+    nearest = std::min(nearest, {context_.transport.get_path_status(peer).round_trip_time, peer});
+    if (nearest.first <= kSitePingInterval) return PeerId::kNone;
+  }
+  return nearest.second;
+}
+
 bool ReachabilityMonitor::check_other_sites(TimePoint now) {
   const Duration timeout = is_comparing_ ? kStandbySiteTimeout : kSiteTimeout;
   const auto is_reached = [&] { return now < site_evidence_.acknowledgement_time + timeout; };
@@ -134,7 +154,8 @@ bool ReachabilityMonitor::check_other_sites(TimePoint now) {
   if (!is_ping_due && is_reached()) return true;
   Transport& transport = context_.transport;
   for (const PeerId peer : remote_gateways_) {
-    site_evidence_.record_acknowledgement(now, transport.get_acknowledged_send_time(peer));
+    const TimePoint send_time = transport.get_acknowledged_send_time(peer);
+    if (send_time >= comparison_start_time_) site_evidence_.record_acknowledgement(now, send_time);
   }
   if (is_ping_due && (is_comparing_ || !is_reached())) {
     for (const PeerId peer : remote_gateways_) transport.request_acknowledgement(now, peer);

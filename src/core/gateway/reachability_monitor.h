@@ -3,7 +3,8 @@
 // Only an acknowledged packet is evidence, so a path that fails in one direction is noticed too. The active gateway
 // pings the peers that have fallen silent, and announces what it reaches. A standby whose sessions suggest that it
 // reaches more starts a comparison: it pings too, and counts only replies to those pings. It takes over once it has
-// been better without interruption for the confirmation time.
+// been better without interruption for the confirmation time. Where even the nearest other site is far away, both
+// gateways ping it all the time, so that a comparison does not wait for a round trip.
 //
 // A peer that is gone answers neither gateway, and one that returns answers both within the confirmation time. And
 // reachability is totally ordered, so two gateways with different faults do not replace each other in turn.
@@ -53,10 +54,16 @@ class ReachabilityMonitor {
   Reachability measure_clients(TimePoint now);
   bool check_client(TimePoint now, PeerId peer, Client& client);
   bool check_other_sites(TimePoint now);
+  void ping_nearest_gateway(TimePoint now);
+  [[nodiscard]] PeerId find_distant_nearest_gateway(TimePoint now) const;
 
   GatewayContext& context_;
   IntervalTimer poll_timer_;
   IntervalTimer site_timer_;
+  IntervalTimer nearest_search_timer_;
+  IntervalTimer nearest_ping_timer_;
+  PeerId nearest_gateway_ = PeerId::kNone;  // Pinged all the time.
+  TimePoint comparison_start_time_ = kDistantPast;
   std::map<PeerId, Client> clients_;
   std::vector<PeerId> remote_gateways_;
   Evidence site_evidence_;  // Over all of remote_gateways_.

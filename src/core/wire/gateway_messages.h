@@ -34,9 +34,11 @@ struct PathHealth {
   bool is_receiving = true;
   bool is_full = false;     // The sender has as many links as it takes.
   bool needs_link = false;  // The answer to is_full of a site with few links, which is then accepted anyway.
+  // Unless 0, the sender has followed a sibling of the receiver with at most this term, and has lost it.
+  uint64_t lost_rival_term = 0;
 
   bool operator==(const PathHealth&) const = default;
-  static auto tie_fields(auto& self) { return std::tie(self.is_receiving, self.is_full, self.needs_link); }
+  static auto tie_fields(auto& self) { return std::tie(self.is_receiving, self.is_full, self.needs_link, self.lost_rival_term); }
 };
 
 // What a site announces about itself. Only that site raises the version.

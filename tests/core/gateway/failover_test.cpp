@@ -90,6 +90,41 @@ TEST_P(SiteFailoverTest, TwoActiveGatewaysKeepThePromisesAndOneStepsDown) {
   EXPECT_EQ(run.count_missed_frames(2s, 7s), 0);
 }
 
+TEST_P(SiteFailoverTest, ResumedGatewayReplacesASuccessorThatCrashedDuringThePause) {
+  for (const auto& [pause_s, recovery_time] : {std::pair(0.35, 100ms), std::pair(1.0, 500ms)}) {
+    scenario.events.clear();
+    add_fault(3, pause_s, 0, Signal::kStop);
+    add_fault(3.3, std::nullopt, 1, Signal::kKill);
+    SimulatedRun run(scenario);
+    run.finish_run();
+    // After the longer pause the neighbours have closed their links, and the trees are built again.
+    EXPECT_EQ(run.count_missed_frames(from_seconds(3 + pause_s) + recovery_time, 7s), 0) << "pause_s " << pause_s;
+  }
+}
+
+TEST_P(SiteFailoverTest, GatewayReplacesAFailedSuccessorThatItCannotHear) {
+  for (const Signal signal : {Signal::kKill, Signal::kTerminate}) {
+    for (const double partition_s : {2.3, 6.0}) {
+      scenario.events = {{2, partition_s, scenario::PartitionGateways{GetParam()}}};
+      add_fault(4, std::nullopt, 1, signal);
+      SimulatedRun run(scenario);
+      EXPECT_LE(run.finish_run().blank_ms.max, 500) << "partition_s " << partition_s;
+      EXPECT_EQ(run.count_missed_frames(5s, 7s), 0) << "partition_s " << partition_s;
+    }
+  }
+}
+
+TEST(FailoverTest, GatewayThatLosesItsOnlyDistantNeighborIsReplacedWithinOneSecond) {
+  Scenario scenario = scenario::make_mesh_scenario(2, 170);
+  scenario::add_viewer(scenario, 0, {"b/0"});
+  scenario::add_viewer(scenario, 1, {"a/0"});
+  scenario.events.push_back({4, 3, scenario::CutGateway{0, 0, scenario::CutGateway::Peers::kOtherSites}});
+  SimulatedRun run(scenario);
+  run.simulation.run_until(4s);
+  EXPECT_EQ(run.get_status(0, 1).takeover_count, 0);
+  EXPECT_LE(run.finish_run().blank_ms.max, 1000);
+}
+
 TEST_P(SiteFailoverTest, ThreeGatewaysSurviveTwoCrashes) {
   scenario.sites[GetParam()].gateway_count = 3;
   add_fault(3, std::nullopt, 0, Signal::kKill);
