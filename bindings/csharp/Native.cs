@@ -52,6 +52,16 @@ internal static unsafe partial class Native
         public long publish_delay_us;
         public byte has_grid;
         public byte is_replaced;
+        public nuint requested_layer_count;
+        public byte is_off_air;
+    }
+
+    internal struct viewcast_layer_advice
+    {
+        public byte is_requested;
+        public ulong target_bits_per_second;
+        public nuint max_frame_size;
+        public nuint max_keyframe_size;
     }
 
     internal struct viewcast_viewer_options
@@ -165,6 +175,7 @@ internal static unsafe partial class Native
         public nuint frame;
         public nuint @event;
         public nuint viewer_status;
+        public nuint layer_advice;
     }
 
     [DllImport(ClientLibrary)]
@@ -187,6 +198,9 @@ internal static unsafe partial class Native
     [DllImport(ClientLibrary)]
     internal static extern byte viewcast_publisher_take_layer_keyframe_request(
         NativeHandle publisher, nuint layer_index);
+    [DllImport(ClientLibrary)]
+    internal static extern Result viewcast_publisher_get_layer_advice(
+        NativeHandle publisher, nuint layer_index, viewcast_layer_advice* advice);
     [DllImport(ClientLibrary)]
     internal static extern Result viewcast_publisher_publish_frame(
         NativeHandle publisher, viewcast_outgoing_frame* frame);
@@ -247,5 +261,6 @@ internal static unsafe partial class Native
         frame = (nuint)sizeof(viewcast_frame),
         @event = (nuint)sizeof(viewcast_event),
         viewer_status = (nuint)sizeof(viewcast_viewer_status),
+        layer_advice = (nuint)sizeof(viewcast_layer_advice),
     };
 }

@@ -58,6 +58,13 @@ public sealed unsafe class Publisher : IDisposable
     public bool TakeKeyframeRequest(int layerIndex) =>
         viewcast_publisher_take_layer_keyframe_request(_handle, (nuint)layerIndex) != 0;
 
+    public LayerAdvice GetLayerAdvice(int layerIndex)
+    {
+        viewcast_layer_advice advice;
+        CheckResult(viewcast_publisher_get_layer_advice(_handle, (nuint)layerIndex, &advice));
+        return new LayerAdvice(advice);
+    }
+
     public bool SelectExposure(long captureTimeUs)
     {
         byte isSelected;

@@ -15,6 +15,21 @@ public readonly struct PublisherStatus
     public long PublishDelayUs => _status.publish_delay_us;
     public bool HasGrid => _status.has_grid != 0;
     public bool IsReplaced => _status.is_replaced != 0;
+    public int RequestedLayerCount => (int)_status.requested_layer_count;
+    public bool IsOffAir => _status.is_off_air != 0;
+}
+
+/// <summary>See viewcast_layer_advice.</summary>
+public readonly struct LayerAdvice
+{
+    private readonly viewcast_layer_advice _advice;
+
+    internal LayerAdvice(viewcast_layer_advice advice) => _advice = advice;
+
+    public bool IsRequested => _advice.is_requested != 0;
+    public long TargetBitsPerSecond => (long)_advice.target_bits_per_second;
+    public long MaxFrameSize => (long)_advice.max_frame_size;
+    public long MaxKeyframeSize => (long)_advice.max_keyframe_size;
 }
 
 /// <summary>See viewcast_viewer_status.</summary>

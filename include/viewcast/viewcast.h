@@ -105,7 +105,20 @@ typedef struct viewcast_publisher_status {
   int64_t publish_delay_us;        /* The median time from capture to publication, over the last frames. */
   bool has_grid;                   /* Whether ticks and selection follow the capture grid of the space. */
   bool is_replaced;                /* See VIEWCAST_ERROR_REPLACED. */
+  size_t requested_layer_count;    /* Up to the highest layer whose advice has is_requested; 0 if nobody watches. */
+  bool is_off_air; /* For a tally light: the connected gateway confirms that the stream does not leave the site. */
 } viewcast_publisher_status;
+
+/* What the encoder of one layer should produce. Each figure is of that layer alone, and is 0 if no limit is known.
+ * Without a gateway, a layer is requested and has no limits. A publisher may ignore all of it. */
+typedef struct viewcast_layer_advice {
+  /* If it is false, frames may omit the layer and its encoder can rest. Every frame still needs layer 0. */
+  bool is_requested;
+  /* The mean rate, with key frames, that the paths to the viewers can carry. It may exceed what the encoder needs. */
+  uint64_t target_bits_per_second;
+  size_t max_frame_size;    /* The largest dependent frame that reaches the viewers in time, in bytes. */
+  size_t max_keyframe_size; /* The largest key frame that does. */
+} viewcast_layer_advice;
 
 /* Returns without waiting for a gateway. The library connects, reconnects and fails over by itself. */
 static inline viewcast_result viewcast_publisher_create(const viewcast_publisher_options* options,
@@ -131,6 +144,10 @@ VIEWCAST_API viewcast_result viewcast_publisher_select_exposure(viewcast_publish
 VIEWCAST_API bool viewcast_publisher_take_keyframe_request(viewcast_publisher* publisher);
 /* The same for one layer. False for a layer that the publisher does not have. */
 VIEWCAST_API bool viewcast_publisher_take_layer_keyframe_request(viewcast_publisher* publisher, size_t layer_index);
+
+/* Call it before encoding each frame. layer_index is less than the publisher's layer_count. */
+VIEWCAST_API viewcast_result viewcast_publisher_get_layer_advice(viewcast_publisher* publisher, size_t layer_index,
+                                                                 viewcast_layer_advice* advice);
 
 /* Succeeds also while no gateway answers: the frame is sent if one answers before the frame's deadline.
  *
@@ -358,6 +375,7 @@ typedef struct viewcast_struct_sizes {
   size_t frame;
   size_t event;
   size_t viewer_status;
+  size_t layer_advice;
 } viewcast_struct_sizes;
 
 /* These fail with VIEWCAST_ERROR_CONFIGURATION if a struct is larger than this library's. */
@@ -380,7 +398,8 @@ static inline viewcast_struct_sizes viewcast_get_struct_sizes(void) {
                                        sizeof(viewcast_site_layout),
                                        sizeof(viewcast_frame),
                                        sizeof(viewcast_event),
-                                       sizeof(viewcast_viewer_status)};
+                                       sizeof(viewcast_viewer_status),
+                                       sizeof(viewcast_layer_advice)};
   return sizes;
 }
 

@@ -71,6 +71,11 @@ class Publisher {
   bool take_keyframe_request(size_t layer_index) {
     return viewcast_publisher_take_layer_keyframe_request(get_handle(), layer_index);
   }
+  [[nodiscard]] viewcast_layer_advice get_layer_advice(size_t layer_index) const {
+    viewcast_layer_advice advice{};
+    detail::check_result(viewcast_publisher_get_layer_advice(get_handle(), layer_index, &advice));
+    return advice;
+  }
   bool select_exposure(int64_t capture_time_us) {
     bool is_selected = false;
     detail::check_result(viewcast_publisher_select_exposure(get_handle(), capture_time_us, &is_selected));

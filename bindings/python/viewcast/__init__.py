@@ -20,7 +20,7 @@ from ._events import (
 )
 from ._layout import CameraLayout, Pose, SiteLayout
 from ._native import ConfigurationError, Error, InvalidArgumentError, ReplacedError
-from ._publisher import Publisher, PublisherStatus
+from ._publisher import LayerAdvice, Publisher, PublisherStatus
 from ._viewer import Viewer, ViewerStatus
 
 __all__ = [
@@ -33,6 +33,7 @@ __all__ = [
     "Instant",
     "InvalidArgumentError",
     "Layer",
+    "LayerAdvice",
     "Pose",
     "Publisher",
     "PublisherStatus",

@@ -19,6 +19,18 @@ class PublisherStatus:
     publish_delay_us: int
     has_grid: bool
     is_replaced: bool
+    requested_layer_count: int
+    is_off_air: bool
+
+
+@dataclass(frozen=True)
+class LayerAdvice:
+    """What the encoder of one layer should produce. Sizes are in bytes, and 0 means that no limit is known."""
+
+    is_requested: bool
+    target_bits_per_second: int
+    max_frame_size: int
+    max_keyframe_size: int
 
 
 def _borrow_payload(payload: bytes | bytearray | memoryview, owners: list[object]) -> tuple[int | None, int]:
@@ -81,6 +93,15 @@ class Publisher(Client):
             return _native.publisher_take_keyframe_request(self._get_handle())
         index = _native.check_integer("layer_index", layer_index, 1 << 32)
         return _native.publisher_take_layer_keyframe_request(self._get_handle(), index)
+
+    def get_layer_advice(self, layer_index: int) -> LayerAdvice:
+        """Call it before encoding each frame."""
+        advice = _structs.LayerAdvice()
+        index = _native.check_integer("layer_index", layer_index, 1 << 32)
+        _native.check_result(_native.publisher_get_layer_advice(self._get_handle(), index, ctypes.byref(advice)))
+        return LayerAdvice(
+            advice.is_requested, advice.target_bits_per_second, advice.max_frame_size, advice.max_keyframe_size
+        )
 
     def publish_frame(
         self,

@@ -59,6 +59,17 @@ class PublisherStatus(Structure):
         ("publish_delay_us", c_int64),
         ("has_grid", c_bool),
         ("is_replaced", c_bool),
+        ("requested_layer_count", c_size_t),
+        ("is_off_air", c_bool),
+    )
+
+
+class LayerAdvice(Structure):
+    _fields_ = (
+        ("is_requested", c_bool),
+        ("target_bits_per_second", c_uint64),
+        ("max_frame_size", c_size_t),
+        ("max_keyframe_size", c_size_t),
     )
 
 
@@ -177,6 +188,7 @@ _GROWABLE_STRUCTS: dict[str, type[Structure]] = {
     "frame": Frame,
     "event": Event,
     "viewer_status": ViewerStatus,
+    "layer_advice": LayerAdvice,
 }
 
 

@@ -41,8 +41,9 @@ struct CameraGrant {
   bool is_replaced = false;  // A newer publisher has the same credential.
   // From layer 0. Only the active gateway gives advice. A layer without an entry has the default LayerAdvice.
   std::vector<LayerAdvice> layer_advice;
+  bool is_off_air = false;  // The site keeps the camera's stream to itself.
 
-  static auto tie_fields(auto& self) { return std::tie(self.is_replaced, self.layer_advice); }
+  static auto tie_fields(auto& self) { return std::tie(self.is_replaced, self.layer_advice, self.is_off_air); }
 };
 
 }  // namespace viewcast

@@ -67,6 +67,7 @@ class CallerAbi {
   size_t get_size(const viewcast_frame* /*type*/) const { return sizes_.frame; }
   size_t get_size(const viewcast_event* /*type*/) const { return sizes_.event; }
   size_t get_size(const viewcast_viewer_status* /*type*/) const { return sizes_.viewer_status; }
+  size_t get_size(const viewcast_layer_advice* /*type*/) const { return sizes_.layer_advice; }
 
   viewcast_struct_sizes sizes_{};
 };

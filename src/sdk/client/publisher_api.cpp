@@ -109,6 +109,14 @@ bool viewcast_publisher_take_layer_keyframe_request(viewcast_publisher* publishe
   return publisher->endpoint.take_keyframe_request(layer_index);
 }
 
+viewcast_result viewcast_publisher_get_layer_advice(viewcast_publisher* publisher, size_t layer_index,
+                                                    viewcast_layer_advice* advice) {
+  return guard_call([&] {
+    const auto lock = require_argument(publisher, "publisher").endpoint.lock_state();
+    publisher->abi.write_struct(advice, "advice", publisher->endpoint.get_layer_advice(layer_index));
+  });
+}
+
 viewcast_result viewcast_publisher_publish_frame(viewcast_publisher* publisher, const viewcast_outgoing_frame* frame) {
   return submit_capture(publisher, [&](PublisherEndpoint& endpoint) {
     const viewcast_outgoing_frame copy = publisher->abi.read_struct(frame, "frame");

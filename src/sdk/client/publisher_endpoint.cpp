@@ -1,7 +1,10 @@
 #include "sdk/client/publisher_endpoint.h"
 
+#include <fmt/core.h>
+
 #include <algorithm>
 
+#include "core/base/error.h"
 #include "core/base/random.h"
 #include "core/link/frame.h"
 #include "core/wire/codec.h"
@@ -98,17 +101,46 @@ void PublisherEndpoint::create_frames(TimePoint now, std::span<const viewcast_la
   layers_.record_sent_frame(frame_number, layers);
 }
 
-viewcast_publisher_status PublisherEndpoint::get_status() const {
+bool PublisherEndpoint::is_connected() const {
   const GatewayState* active = selector_.get_active_gateway();
+  return active != nullptr && get_time() - active->last_receive_time < kConnectionTimeout;
+}
+
+const CameraGrant& PublisherEndpoint::get_grant() const {
+  static const CameraGrant kDefaultGrant;
+  const auto entry = is_connected() ? grants_.find(selector_.get_active_gateway()->peer) : grants_.end();
+  return entry == grants_.end() ? kDefaultGrant : entry->second;
+}
+
+viewcast_layer_advice PublisherEndpoint::get_layer_advice(size_t layer_index) const {
+  if (layer_index >= state_.layer_utilities.size()) {
+    throw InputError(
+        fmt::format("layer_index = {}, and the publisher has {} layers", layer_index, state_.layer_utilities.size()));
+  }
+  const std::vector<LayerAdvice>& layers = get_grant().layer_advice;
+  const LayerAdvice advice = layer_index < layers.size() ? layers[layer_index] : LayerAdvice{};
+  const double rate_bps = advice.target_rate.to_bps();
+  return {.is_requested = advice.is_requested,
+          .target_bits_per_second = rate_bps > 0 && rate_bps < 0x1p63 ? static_cast<uint64_t>(rate_bps) : 0,
+          .max_frame_size = advice.max_frame_size,
+          .max_keyframe_size = advice.max_keyframe_size};
+}
+
+viewcast_publisher_status PublisherEndpoint::get_status() const {
   const TimePoint now = get_time();
-  return {.is_connected = active != nullptr && now - active->last_receive_time < kConnectionTimeout,
+  size_t requested_layer_count = state_.layer_utilities.size();
+  while (requested_layer_count > 0 && !get_layer_advice(requested_layer_count - 1).is_requested)
+    --requested_layer_count;
+  return {.is_connected = is_connected(),
           .frames_per_second = aligner_.get_frames_per_second(),
           .published_frame_count = published_frame_count_,
           .skipped_exposure_count = skipped_exposure_count_,
           .sensor_frames_per_second = aligner_.is_rig() ? 1 / aligner_.get_exposures().get_period_s() : 0,
           .publish_delay_us = publish_delay_.count(),
           .has_grid = aligner_.has_shared_grid() || clock_.find_grid(now),
-          .is_replaced = is_replaced_};
+          .is_replaced = is_replaced_,
+          .requested_layer_count = requested_layer_count,
+          .is_off_air = get_grant().is_off_air};
 }
 
 void PublisherEndpoint::on_gateway_connected(TimePoint now, PeerId gateway, uint16_t gateway_index) {
@@ -119,7 +151,7 @@ void PublisherEndpoint::on_gateway_connected(TimePoint now, PeerId gateway, uint
 void PublisherEndpoint::on_gateway_disconnected(TimePoint /*now*/, PeerId gateway) {
   selector_.remove_gateway(gateway);
   clock_.remove_gateway(gateway);
-  replacing_gateways_.erase(gateway);
+  grants_.erase(gateway);
   if (gateway == destination_) destination_ = PeerId::kNone;
 }
 
@@ -131,8 +163,7 @@ void PublisherEndpoint::on_gateway_message(TimePoint /*now*/, PeerId gateway, To
   } else if (topic == Topic::kTimeReference) {
     clock_.receive_reference(gateway, message);
   } else if (topic == Topic::kCameraGrant) {
-    replacing_gateways_.erase(gateway);
-    if (decode_message<CameraGrant>(message).value_or(CameraGrant{}).is_replaced) replacing_gateways_.insert(gateway);
+    grants_[gateway] = decode_message<CameraGrant>(message).value_or(CameraGrant{});
   }
 }
 
@@ -140,7 +171,7 @@ TimePoint PublisherEndpoint::advance_client(TimePoint now) {
   if (is_replaced_) return kNever;
   selector_.select_gateway(now, [this](PeerId peer) { return get_transport().get_last_receive_time(peer); });
   const GatewayState* active = selector_.get_active_gateway();
-  if (active != nullptr && replacing_gateways_.contains(active->peer)) {
+  if (active != nullptr && grants_[active->peer].is_replaced) {
     is_replaced_ = true;
     leave_gateways(now);
     return kNever;

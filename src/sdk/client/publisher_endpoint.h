@@ -2,7 +2,7 @@
 // is still within its deadline.
 #pragma once
 
-#include <set>
+#include <map>
 #include <span>
 
 #include "core/viewer/gateway_selector.h"
@@ -27,6 +27,8 @@ class PublisherEndpoint final : public ClientEndpoint {
   void publish_frame(int64_t capture_time_us, int64_t tick_time_us, std::span<const viewcast_layer> layers);
   [[nodiscard]] bool is_replaced() const { return is_replaced_; }
   [[nodiscard]] viewcast_publisher_status get_status() const;
+  // Throws InputError for a layer that the publisher does not have.
+  [[nodiscard]] viewcast_layer_advice get_layer_advice(size_t layer_index) const;
 
  private:
   void on_gateway_connected(TimePoint now, PeerId gateway, uint16_t gateway_index) override;
@@ -37,6 +39,9 @@ class PublisherEndpoint final : public ClientEndpoint {
   void on_frame_started(TimePoint /*now*/, PeerId /*peer*/, const FramePointer& /*frame*/) override {}
   void on_frame_completed(TimePoint /*now*/, PeerId /*peer*/, const FramePointer& /*frame*/) override {}
 
+  [[nodiscard]] bool is_connected() const;
+  // The grant of the active gateway, or the default grant while none is connected.
+  [[nodiscard]] const CameraGrant& get_grant() const;
   void measure_publication(TimePoint now, Duration capture_interval);
   void create_frames(TimePoint now, std::span<const viewcast_layer> layers);
   // Returns the time of the next update.
@@ -65,7 +70,7 @@ class PublisherEndpoint final : public ClientEndpoint {
   std::array<Duration, 3> recent_publish_delays_{};
   Duration publish_delay_{};
   TimePoint publishing_end_time_ = kDistantPast;
-  std::set<PeerId> replacing_gateways_;  // Those that know a newer publisher. Only the active one decides.
+  std::map<PeerId, CameraGrant> grants_;
   bool is_replaced_ = false;
   PeerId destination_ = PeerId::kNone;
   TimePoint sent_capture_time_ = kDistantPast;  // Later frames have not been sent to destination_.
