@@ -1,14 +1,13 @@
 #include "tools/audio/audio_mixer.h"
 
 #include <algorithm>
-#include <utility>
+
+#include "tools/audio/sample_stretch.h"
 
 namespace viewcast::audio {
 namespace {
 
 constexpr uint64_t kMaxConcealedCount = 5;
-// A track's delay falls by this share of the elapsed time, which single samples can follow.
-constexpr double kDelayDecayRatio = 300e-6;
 // A smaller difference from the due time is noise in the capture times.
 constexpr int64_t kMinSlewSampleCount = to_sample_count(1ms);
 
@@ -18,29 +17,38 @@ void AudioMixer::add_message(Duration now, const viewcast_track_message& message
   auto entry = tracks_.find(message.track);
   const bool is_continued = entry != tracks_.end() && entry->second.epoch == message.epoch &&
                             message.sequence - entry->second.sequence - 1 <= kMaxConcealedCount;
-  if (!is_continued) {
-    Track track{.decoder = AudioDecoder(channel_count_), .epoch = message.epoch, .sequence = message.sequence - 1};
-    entry = tracks_.insert_or_assign(message.track, std::move(track)).first;
+  if (entry == tracks_.end()) {
+    entry = tracks_.emplace(message.track, Track{AudioDecoder(channel_count_), PlayoutDelay(fixed_delay_)}).first;
   }
   Track& track = entry->second;
+  if (!is_continued) {
+    track.decoder = AudioDecoder(channel_count_);
+    track.epoch = message.epoch;
+    track.sequence = message.sequence - 1;
+  }
   while (++track.sequence != message.sequence) append_samples(track, track.decoder.conceal_packet());
 
   const Duration capture_time = std::min(Duration(message.capture_time_us), now);
-  const Duration decay = from_seconds(to_seconds(now - std::exchange(track.arrival_time, now)) * kDelayDecayRatio);
-  track.delay = fixed_delay_.value_or(std::max(track.delay - decay, now - capture_time + kJitterMargin));
-  const int64_t lead_count = to_sample_count(capture_time + track.delay) - track.next_index;
-
-  const std::vector<int16_t> decoded =
+  track.delay.record_message(now, now - capture_time);
+  const int64_t lead_count = to_sample_count(capture_time + track.delay.get_delay()) - track.next_index;
+  const std::vector<int16_t> samples =
       track.decoder.decode_packet({static_cast<const uint8_t*>(message.payload), message.payload_size});
-  std::span<const int16_t> samples = decoded;
-  if (!is_continued || std::abs(lead_count) >= to_sample_count(kJitterMargin)) {
-    track.next_index += lead_count;
-  } else if (!samples.empty() && lead_count > kMinSlewSampleCount) {
-    append_samples(track, samples.first(channel_count_));
-  } else if (!samples.empty() && lead_count < -kMinSlewSampleCount) {
-    samples = samples.subspan(channel_count_);
+  if (is_continued && !track.is_skipping && std::abs(lead_count) < to_sample_count(PlayoutDelay::kJitterMargin)) {
+    const auto added_count = static_cast<int>(std::clamp<int64_t>(lead_count / kMinSlewSampleCount, -1, 1));
+    return append_samples(track, stretch_samples(samples, channel_count_, added_count));
   }
-  append_samples(track, samples);
+  track.next_index += std::max<int64_t>(lead_count, 0);
+  const int64_t skipped_count = std::clamp<int64_t>(-lead_count * channel_count_, 0, std::ssize(samples));
+  track.is_skipping = skipped_count == std::ssize(samples);
+  append_samples(track, std::span(samples).subspan(skipped_count));
+}
+
+std::map<std::string, Duration> AudioMixer::list_late_tracks() const {
+  std::map<std::string, Duration> delays;
+  for (const auto& [name, track] : tracks_) {
+    if (track.delay.exceeds_fixed_delay()) delays[name] = track.delay.get_delay();
+  }
+  return delays;
 }
 
 void AudioMixer::append_samples(Track& track, std::span<const int16_t> samples) {

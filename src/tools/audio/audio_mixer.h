@@ -1,8 +1,7 @@
-// Decodes Opus tracks, and adds them on one timeline. A message is due at its capture time plus a delay: a fixed one,
-// or its track's highest recent latency plus a margin.
+// Decodes Opus tracks, and adds them on one timeline. A message is due at its capture time plus its PlayoutDelay.
 //
-// Consecutive messages are joined without a gap. The drift of the source's clock is followed by repeating or dropping
-// one sample per message, and only a large difference from the due time by a jump.
+// Consecutive messages are joined without a gap. The drift of the source's clock is followed by stretching a message by
+// one sample. A track that is PlayoutDelay::kJitterMargin early pauses, and one that is as late skips samples.
 #pragma once
 
 #include <deque>
@@ -11,6 +10,7 @@
 #include <string>
 
 #include "tools/audio/opus_codec.h"
+#include "tools/audio/playout_delay.h"
 #include "viewcast/tracks.h"
 
 namespace viewcast::audio {
@@ -18,23 +18,23 @@ namespace viewcast::audio {
 // Times are on the client library's clock.
 class AudioMixer {
  public:
-  static constexpr Duration kJitterMargin = 20ms;
-
   AudioMixer(Duration start_time, int channel_count, std::optional<Duration> fixed_delay)
       : channel_count_(channel_count), fixed_delay_(fixed_delay), first_index_(to_sample_count(start_time)) {}
 
   void add_message(Duration now, const viewcast_track_message& message);
   // The samples that are due from the previous call until `end_time`, with silence where no track has any.
   std::vector<int16_t> take_samples(Duration end_time);
+  // The delay of each track that arrives too late for the fixed delay, by name.
+  [[nodiscard]] std::map<std::string, Duration> list_late_tracks() const;
 
  private:
   struct Track {
     AudioDecoder decoder;
+    PlayoutDelay delay;
     uint64_t epoch = 0;
     uint64_t sequence = 0;
     int64_t next_index = 0;
-    Duration delay{};
-    Duration arrival_time{};
+    bool is_skipping = false;  // The last message was skipped whole.
   };
 
   void append_samples(Track& track, std::span<const int16_t> samples);

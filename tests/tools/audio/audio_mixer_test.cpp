@@ -75,6 +75,47 @@ TEST(AudioMixerTest, PlaysWithoutGapsThroughLossAndClockDrift) {
   }
 }
 
+// Adds message_count messages that each arrive `latency` after capture, or with the one before. Returns how long after
+// its capture the last sample is played.
+Duration measure_delay(AudioMixer& mixer, const std::vector<std::pair<int, Duration>>& message_counts_and_latencies) {
+  ToneTrack track;
+  Duration now{};
+  for (const auto& [message_count, latency] : message_counts_and_latencies) {
+    for (int index = 0; index < message_count; ++index) {
+      now = std::max(now, (track.sequence * kPeriod) + latency);
+      track.add_message(mixer, now);
+    }
+  }
+  std::vector<int16_t> samples = mixer.take_samples(now + 1s);
+  EXPECT_LT(std::ranges::max(samples), 1.2 * kAmplitude) << "the track overlaps itself";
+  while (samples.back() == 0) samples.pop_back();
+  return std::chrono::round<Duration>(SampleDuration(samples.size())) - (track.sequence * kPeriod) +
+         track.encoder.get_lookahead();
+}
+
+TEST(AudioMixerTest, TheDelayReturnsWithinSecondsOfALatencySpike) {
+  AudioMixer steady_mixer(0s, 1, std::nullopt);
+  AudioMixer mixer(0s, 1, std::nullopt);
+  EXPECT_LT(
+      abs(measure_delay(mixer, {{20, 30ms}, {20, 235ms}, {250, 30ms}}) - measure_delay(steady_mixer, {{20, 30ms}})),
+      1ms);
+}
+
+TEST(AudioMixerTest, ATrackThatMissesTheFixedDelayPlaysLaterAndIsListed) {
+  AudioMixer mixer(0s, 1, 80ms);
+  const Duration delay = measure_delay(mixer, {{20, 105ms}});
+  EXPECT_NEAR(to_milliseconds(delay), 131.5, 1);
+  EXPECT_LT(abs(mixer.list_late_tracks().at("a/voice") - delay), 1ms);
+}
+
+TEST(AudioMixerTest, AFixedDelayOutlastsAShortSpikeAndReturnsAfterALongOne) {
+  for (const auto& [spike_count, later_count] : {std::pair(3, 10), std::pair(50, 230)}) {
+    AudioMixer mixer(0s, 1, 80ms);
+    EXPECT_NEAR(to_milliseconds(measure_delay(mixer, {{100, 30ms}, {spike_count, 130ms}, {later_count, 30ms}})), 80, 1);
+    EXPECT_THAT(mixer.list_late_tracks(), testing::IsEmpty());
+  }
+}
+
 TEST(AudioMixerTest, MalformedPacketsAreSilent) {
   AudioMixer mixer(0s, 2, std::nullopt);
   const std::array<uint8_t, 2> packet{0xFF, 0xFF};

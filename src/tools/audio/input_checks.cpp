@@ -1,0 +1,114 @@
+#include "tools/audio/input_checks.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "core/base/error.h"
+#include "tools/audio/opus_codec.h"
+
+namespace viewcast::audio {
+namespace {
+
+// Random bytes have a residual of 18,900. Music is predictable, and stays far below half of that even when it clips.
+constexpr double kMaxResidual = 7000;
+// A compressed file has short stretches of padding between its noise.
+constexpr int64_t kMuteHoldCount = to_sample_count(100ms);
+// A pop at the start of a microphone is muted for less than half of this.
+constexpr int64_t kMinRefusedCount = 4 * kMuteHoldCount;
+constexpr Duration kRateWindow = 2s;
+constexpr size_t kRateWindowCount = 3;
+// Half of the difference between 44.1 and 48 kHz.
+constexpr double kMaxRateError = 0.04;
+
+[[noreturn]] void reject_input(std::string_view observation) {
+  throw InputError(
+      fmt::format("expected raw samples, but the input {}; convert it with ffmpeg -i FILE -f s16le -ar 48000 -ac 2 -",
+                  observation));
+}
+
+bool has_container_signature(std::span<const int16_t> samples) {
+  constexpr std::array kSignatures = {"RIFF",
+                                      "RIFX",
+                                      "RF64",
+                                      "BW64",
+                                      "riff",
+                                      "FORM",
+                                      "caff",
+                                      ".snd",
+                                      "OggS",
+                                      "fLaC",
+                                      "ID3",
+                                      "FLV\x01",
+                                      "\x1A\x45\xDF\xA3"};
+  const std::string_view text(reinterpret_cast<const char*>(samples.data()), samples.size_bytes());
+  return text.find("ftyp") == 4 ||
+         std::ranges::any_of(kSignatures, [&](const char* signature) { return text.starts_with(signature); });
+}
+
+// The RMS error of the best linear prediction of a channel's samples from the two before. It is 0 for a tone of any
+// frequency, and the signal's own RMS for white noise.
+double measure_residual(std::span<const int16_t> samples, size_t channel, size_t channel_count) {
+  std::array<std::array<double, 3>, 3> products{};  // The sums over the samples at each pair of lags.
+  double count = 0;
+  for (size_t index = channel + (2 * channel_count); index < samples.size(); index += channel_count, ++count) {
+    for (size_t row = 0; row < 3; ++row) {
+      for (size_t column = 0; column < 3; ++column) {
+        products[row][column] += samples[index - (row * channel_count)] * samples[index - (column * channel_count)];
+      }
+    }
+  }
+  // Gaussian elimination of lags 2 and 1 leaves the squared error at lag 0. The added 1 keeps silence from dividing by
+  // 0.
+  for (const size_t lag : {2, 1}) {
+    for (size_t row = 0; row < lag; ++row) {
+      for (size_t column = 0; column < lag; ++column) {
+        products[row][column] -= products[row][lag] * products[lag][column] / (products[lag][lag] + 1);
+      }
+    }
+  }
+  return std::sqrt(std::max(products[0][0], 0.0) / std::max(count, 1.0));
+}
+
+}  // namespace
+
+bool NoiseGuard::mute_noise(std::span<int16_t> packet) {
+  if (sample_count_ == 0 && has_container_signature(packet)) reject_input("begins with the header of a container");
+  const int64_t start_index = sample_count_;
+  sample_count_ += std::ssize(packet) / channel_count_;
+  for (int channel = 0; channel < channel_count_; ++channel) {
+    if (measure_residual(packet, channel, channel_count_) > kMaxResidual)
+      mute_end_index_ = sample_count_ + kMuteHoldCount;
+  }
+  if (start_index >= mute_end_index_) return false;
+  std::ranges::fill(packet, 0);
+  muted_sample_count_ += sample_count_ - start_index;
+  if (sample_count_ >= kMinRefusedCount) finish_input();
+  return true;
+}
+
+void NoiseGuard::finish_input() const {
+  if (2 * muted_sample_count_ > sample_count_)
+    reject_input("reads as full-scale noise, as encoded audio and other sample formats do");
+}
+
+void SampleRateMonitor::record_arrival(Duration now, int64_t sample_count) {
+  if (window_start_time_) {
+    if (now < *window_start_time_ + kRateWindow) return;
+    rates_.push_back(static_cast<double>(sample_count - window_start_count_) / to_seconds(now - *window_start_time_));
+  }
+  window_start_time_ = now;
+  window_start_count_ = sample_count;
+  if (rates_.size() < kRateWindowCount) return;
+  const auto [min_rate, max_rate] = std::ranges::minmax(rates_);
+  rates_.pop_front();
+  const bool is_steady = max_rate < min_rate * (1 + (kMaxRateError / 4));
+  if (is_steady && std::abs((max_rate / kSamplesPerSecond) - 1) > kMaxRateError) {
+    throw InputError(
+        fmt::format("the input has {:.1f} kHz, expected 48; check the source's rate and --channels", max_rate / 1000));
+  }
+}
+
+}  // namespace viewcast::audio

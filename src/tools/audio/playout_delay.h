@@ -1,0 +1,39 @@
+// Chooses how long after its capture one track is played, from the latencies of its messages in the last kWindow.
+//
+// Without a fixed delay, the delay is the highest of those latencies plus kJitterMargin. It therefore rises at once,
+// and falls kWindow after the last slow message. A fixed delay applies unless over a tenth of the messages miss it. The
+// track is then played as without one, until no message of the window misses it.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "core/base/units.h"
+
+namespace viewcast::audio {
+
+class PlayoutDelay {
+ public:
+  static constexpr Duration kWindow = 4s;
+  static constexpr Duration kJitterMargin = 20ms;
+
+  explicit PlayoutDelay(std::optional<Duration> fixed_delay) : fixed_delay_(fixed_delay) {}
+
+  // `latency` runs from the message's capture to `now`.
+  void record_message(Duration now, Duration latency);
+  [[nodiscard]] Duration get_delay() const { return delay_; }
+  [[nodiscard]] bool exceeds_fixed_delay() const { return exceeds_fixed_delay_; }
+
+ private:
+  struct Arrival {
+    Duration time;
+    Duration latency;
+  };
+
+  std::optional<Duration> fixed_delay_;
+  std::deque<Arrival> arrivals_;  // The limit on a track's message rate bounds their number.
+  Duration delay_{};
+  bool exceeds_fixed_delay_ = false;
+};
+
+}  // namespace viewcast::audio

@@ -1,0 +1,55 @@
+#include "tools/audio/input_checks.h"
+
+#include <gmock/gmock.h>
+
+#include <cmath>
+#include <functional>
+
+#include "core/base/error.h"
+#include "core/base/random.h"
+
+namespace viewcast::audio {
+namespace {
+
+// Returns the number of muted packets in one second of mono input.
+int count_muted_packets(const std::function<double(int sample_index)>& get_sample) {
+  NoiseGuard guard(1);
+  int muted_count = 0;
+  for (int index = 0; index < 48'000;) {
+    std::vector<int16_t> packet(960);
+    for (int16_t& sample : packet) sample = static_cast<int16_t>(std::clamp(get_sample(index++), -32768.0, 32767.0));
+    muted_count += guard.mute_noise(packet) ? 1 : 0;
+  }
+  guard.finish_input();
+  return muted_count;
+}
+
+TEST(NoiseGuardTest, PassesSilenceFullScaleTonesClippingAndLoudNoise) {
+  Random random(1);
+  EXPECT_EQ(count_muted_packets([](int) { return 0; }), 0);
+  EXPECT_EQ(count_muted_packets([](int index) { return 32767 * std::sin(2 * index); }), 0);
+  EXPECT_EQ(count_muted_packets([](int index) { return 2e5 * std::sin(0.1 * index); }), 0);
+  EXPECT_EQ(count_muted_packets([&](int) { return random.draw_uniform(-1e4, 1e4); }), 0);
+}
+
+TEST(NoiseGuardTest, RefusesRandomBytesAndOnlyMutesAPop) {
+  Random random(1);
+  EXPECT_THROW(count_muted_packets([&](int) { return random.draw_uniform(-32768, 32767); }), InputError);
+  EXPECT_EQ(count_muted_packets([&](int index) { return index < 960 ? random.draw_uniform(-32768, 32767) : 0; }), 6);
+}
+
+void feed_monitor(int samples_per_block, int gap_block_count) {
+  SampleRateMonitor monitor;
+  for (int64_t index = 0; index < 2000; ++index) {
+    monitor.record_arrival(10ms * (index + (index < 500 ? 0 : gap_block_count)), index * samples_per_block);
+  }
+}
+
+TEST(SampleRateMonitorTest, RefusesAWrongRateOrChannelCountButNotAGap) {
+  EXPECT_NO_THROW(feed_monitor(480, 100));
+  EXPECT_THAT([] { feed_monitor(441, 0); }, testing::ThrowsMessage<InputError>(testing::HasSubstr("44.1 kHz")));
+  EXPECT_THROW(feed_monitor(240, 0), InputError);
+}
+
+}  // namespace
+}  // namespace viewcast::audio
