@@ -8,6 +8,7 @@ import time
 
 from support import EXECUTABLE, SiteTestCase, hash_pictures, run_program
 
+import viewcast
 from viewcast_tools.local_site import TIMEOUT_S, LocalSite, wait_until
 
 HEADER = struct.Struct("<IBBH")
@@ -89,6 +90,35 @@ class CommandTest(SiteTestCase):
         )
         self.assertEqual(viewer.process.wait(TIMEOUT_S), 0)
         self.assertEqual(len(hash_pictures(path)), 20)
+
+    def start_live_camera(self, frames_per_second, extra_options):
+        source = f"-nostdin -v error -re -f lavfi -i testsrc2=size=160x120:rate={frames_per_second}"
+        options = f"{source} {ENCODER_OPTIONS} {extra_options} -f flv -"
+        encoder = self.site.start_process(["ffmpeg", *options.split()], stdout=subprocess.PIPE)
+        arguments = ["--input", "-", "--live", "--format", "flv"]
+        return self.site.start_client("camera", "camera-0", *arguments, stdin=encoder.process.stdout)
+
+    def test_a_live_pipe_at_twice_the_rate_of_the_space_keeps_its_speed_and_every_frame(self):
+        camera = self.start_live_camera(60, "")
+        viewer = self.enterContext(viewcast.Viewer([self.site.address], self.site.get_credential("viewer-lobby")))
+        viewer.set_ranking(["studio/0"])
+        frames = []
+
+        def has_exact_second():
+            for event in iter(viewer.poll_event, None):
+                frames.extend(getattr(event, "frames", []))
+            duration_us = (
+                frames[-1].source_capture_time_us - frames[-61].source_capture_time_us if len(frames) > 60 else 0
+            )
+            return abs(duration_us - 1_000_000) < 8000
+
+        wait_until(has_exact_second, camera.read_log)
+
+    def test_intra_refresh_and_b_frames_are_named_with_their_remedies(self):
+        for options, remedy in [("-g 30 -intra-refresh 1", "intra-refresh=0"), ("-bf 2", "-bf 0")]:
+            camera = self.start_live_camera(30, options)
+            camera.wait_for_log(remedy)
+            self.assertNotIn("ffmpeg: -g", camera.read_log())
 
     def test_files_and_framed_input_arrive_unchanged(self):
         payloads = [b"first", bytes(range(256)) * 1000]

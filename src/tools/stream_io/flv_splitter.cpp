@@ -51,6 +51,7 @@ class FlvSplitter final : public FrameSplitter {
   explicit FlvSplitter(FrameHandler on_frame)
       : h264_(create_h264_splitter([this, handler = std::move(on_frame)](EncodedFrame frame) {
           frame.timestamp = timestamp_;
+          frame.is_reordered = is_reordered_;
           handler(std::move(frame));
         })) {}
 
@@ -113,7 +114,7 @@ class FlvSplitter final : public FrameSplitter {
       throw InputError(fmt::format("FLV video tag header = {:#04x} is not H.264 (ffmpeg: -c:v libx264)", first_byte));
     }
     const uint32_t packet_type = take_big_endian(body, 1);
-    take_bytes(body, 3);  // The composition time.
+    is_reordered_ = take_big_endian(body, 3) != 0;  // The composition time.
     if (packet_type == kConfigurationPacket) read_configuration(body);
     if (packet_type != kPicturePacket) return;
     while (!body.empty()) append_sized_nal_unit(body, length_size_);
@@ -146,6 +147,7 @@ class FlvSplitter final : public FrameSplitter {
   size_t length_size_ = 4;
   size_t matched_size_ = 0;  // Of kFileHeader, by the last bytes.
   bool has_file_header_ = false;
+  bool is_reordered_ = false;
 };
 
 }  // namespace

@@ -24,6 +24,8 @@ struct EncodedFrame {
   std::optional<Duration> timestamp;      // On the encoder's timeline.
   std::optional<TimePoint> capture_time;  // On CLOCK_MONOTONIC.
   std::vector<EncodedLayer> upper_layers;
+  bool is_recovery_point = false;  // Intra refresh or an open GOP starts here.
+  bool is_reordered = false;       // The encoder uses B-frames.
 
   // Of all layers.
   [[nodiscard]] size_t get_size() const;

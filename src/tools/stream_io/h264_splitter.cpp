@@ -1,8 +1,9 @@
 // Splits an H.264 Annex B byte stream into access units.
 //
-// A NAL unit ends at the next start code. After a slice, a new access unit begins with a delimiter, an SEI message, a
-// parameter set, or a slice whose first_mb_in_slice is 0; arbitrary slice order is not supported. The first two bytes
-// of a NAL unit decide that, so a frame is complete as soon as they arrive.
+// A NAL unit ends at the next start code. After a slice, a new access unit begins with a delimiter, an SEI message, or
+// a slice whose first_mb_in_slice is 0; arbitrary slice order is not supported. The first two bytes of a NAL unit
+// decide that, so a frame is complete as soon as they arrive. Parameter sets and prefix NAL units may also stand
+// between the slices of one picture (H.264 section 7.4.1.2.3), so they belong to the access unit of what follows them.
 //
 // A viewer may start at any key frame, so each IDR picture gets all parameter sets. Other pictures before the first
 // such key frame cannot be decoded, and are dropped, as are the bytes before the first start code.
@@ -29,7 +30,7 @@ enum NalType : uint8_t {
   kSps = 7,
   kPps = 8,
   kDelimiter = 9,
-  kPrefix = 14,
+  kSpsExtension = 13,
   kLastLeadingType = 18,
   kFirstUnspecifiedType = 24
 };
@@ -38,6 +39,7 @@ constexpr std::array<uint8_t, 4> kStartCode = {0, 0, 0, 1};
 constexpr size_t kShortStartCodeSize = 3;
 constexpr size_t kNalPrefixSize = 2;
 constexpr size_t kMaxParameterSetSize = 16'384;
+constexpr size_t kMaxLeadingUnitCount = 512;  // More than all 32 SPS and 256 PPS.
 constexpr std::string_view kContainerAdvice = "convert a container with: ffmpeg -i FILE -c:v copy -f h264 -";
 
 uint8_t get_nal_type(ByteSpan nal) {
@@ -48,7 +50,17 @@ bool is_access_unit_start(ByteSpan nal) {
   const uint8_t type = get_nal_type(nal);
   // The Exp-Golomb code of 0 is a single 1 bit.
   if (type == kSlice || type == kPartitionA || type == kIdrSlice) return nal.size() > 1 && (nal[1] & 0x80) != 0;
-  return (type >= kSei && type <= kDelimiter) || (type >= kPrefix && type <= kLastLeadingType);
+  return type == kSei || type == kDelimiter;
+}
+
+bool is_leading_type(uint8_t type) {
+  return type == kSps || type == kPps || (type >= kSpsExtension && type <= kLastLeadingType);
+}
+
+// Only the first message of the SEI NAL unit is checked.
+bool is_recovery_point(ByteSpan nal) {
+  constexpr uint8_t kRecoveryPointType = 6;
+  return get_nal_type(nal) == kSei && nal.size() > 1 && nal[1] == kRecoveryPointType;
 }
 
 // The id is an Exp-Golomb code of at most 17 bits. No emulation prevention byte can precede its end, because
@@ -139,7 +151,18 @@ class H264Splitter final : public FrameSplitter {
       throw InputError(
           fmt::format("NAL unit header = {:#04x} is not H.264; check the codec, or {}", nal[0], kContainerAdvice));
     }
+    if (has_slice_ && is_leading_type(type) && leading_units_.size() < kMaxLeadingUnitCount &&
+        nal.size() <= kMaxParameterSetSize) {
+      leading_units_.emplace_back(nal.begin(), nal.end());
+      return;
+    }
     if (is_access_unit_start(nal)) finish_access_unit();
+    for (const ByteVector& unit : std::exchange(leading_units_, {})) store_nal_unit(unit);
+    store_nal_unit(nal);
+  }
+
+  void store_nal_unit(ByteSpan nal) {
+    const uint8_t type = get_nal_type(nal);
     if (type == kSps || type == kPps) {
       (type == kSps ? sequence_sets_ : picture_sets_)[parse_parameter_set_id(nal)].assign(nal.begin(), nal.end());
     }
@@ -150,6 +173,7 @@ class H264Splitter final : public FrameSplitter {
       append_nal_unit(type == kSps || type == kPps ? inline_sets_ : access_unit_.payload, nal);
     }
     has_slice_ |= type <= kIdrSlice;
+    access_unit_.is_recovery_point |= is_recovery_point(nal);
     access_unit_.is_keyframe |= type == kIdrSlice;
     check_frame_size(access_unit_.payload.size() + inline_sets_.size());
   }
@@ -178,6 +202,7 @@ class H264Splitter final : public FrameSplitter {
   ByteVector delimiter_;
   ByteVector inline_sets_;
   EncodedFrame access_unit_;
+  std::vector<ByteVector> leading_units_;  // After a slice, until the next NAL unit shows their access unit.
   std::map<uint32_t, ByteVector> sequence_sets_;
   std::map<uint32_t, ByteVector> picture_sets_;
   bool has_start_code_ = false;

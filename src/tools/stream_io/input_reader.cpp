@@ -27,9 +27,13 @@ void validate_path(const std::string& path, const InputOptions& options) {
 
 }  // namespace
 
-InputReader::InputReader(const InputOptions& options)
+InputReader::InputReader(const InputOptions& options, WarningHandler on_warning)
     : may_block_writer_(!options.is_live && !options.is_free_running),
-      backlog_(options.is_live && !options.is_free_running) {
+      is_free_running_(options.is_free_running),
+      on_warning_(std::move(on_warning)),
+      backlog_(options.is_live && !options.is_free_running),
+      pairer_(!may_block_writer_),
+      estimator_(from_milliseconds(options.capture_delay_ms)) {
   if (!options.preview_paths.empty()) add_source(options.preview_paths, options);
   add_source(options.paths, options);
 }
@@ -37,21 +41,22 @@ InputReader::InputReader(const InputOptions& options)
 void InputReader::add_source(const std::vector<std::string>& paths, const InputOptions& options) {
   for (const std::string& path : paths) validate_path(path, options);
   const auto on_frame = [this, layer = sources_.size()](EncodedFrame frame, uint64_t segment_index) {
-    if (sources_.size() == 1) return backlog_.add_frame(std::move(frame));
-    if (auto pair = pairer_.add_frame(layer, std::move(frame), segment_index)) {
-      if (pairer_.follows_drop()) backlog_.skip_to_keyframe();
-      backlog_.add_frame(*std::move(pair));
-    }
-    if (pairer_.is_full(layer) && !may_block_writer_) {
-      throw InputError(fmt::format("{} has stopped, or has a lower frame rate", layer == 0 ? "--input" : "--preview"));
-    }
+    const TimePoint now(read_api_clock());
+    if (sources_.size() == 1) return queue_frame(now, std::move(frame));
+    pairer_.add_frame(now, layer, std::move(frame), segment_index);
   };
   sources_.emplace_back(paths, options.format, options.is_looping, on_frame);
 }
 
-void InputReader::read_for(Duration timeout) {
+void InputReader::queue_frame(TimePoint now, EncodedFrame frame) {
+  if (!is_free_running_ || !frame.capture_time)
+    frame.capture_time = estimator_.estimate_capture_time(now, frame.timestamp);
+  backlog_.add_frame(std::move(frame));
+}
+
+void InputReader::read_for(Duration timeout, bool returns_on_frame) {
   const TimePoint end_time = read_process_clock() + timeout;
-  while (!is_input_ended() && !backlog_.is_full()) {
+  while (!is_input_ended() && !backlog_.is_full() && (!returns_on_frame || backlog_.is_empty())) {
     const Duration remaining_time = std::max(end_time - read_process_clock(), 0us);
     poll_sources(remaining_time);
     if (remaining_time == 0us) return;
@@ -68,6 +73,18 @@ void InputReader::poll_sources(Duration timeout) {
   for (size_t layer = 0; layer < sources_.size(); ++layer) {
     if (requests[layer].revents != 0) sources_[layer].read_chunk();
   }
+  queue_joined_frames();
+}
+
+void InputReader::queue_joined_frames() {
+  const TimePoint now(read_api_clock());
+  while (auto frame = pairer_.take_frame(now)) {
+    if (!pairer_.get_warning().empty()) on_warning_(pairer_.get_warning());
+    queue_frame(now, *std::move(frame));
+  }
+  if (may_block_writer_ || (!pairer_.is_full(0) && !pairer_.is_full(1))) return;
+  throw InputError(
+      fmt::format("{} has a lower frame rate, or other timestamps", pairer_.is_full(0) ? "--input" : "--preview"));
 }
 
 bool InputReader::is_input_ended() const {

@@ -1,8 +1,10 @@
-// Reads a camera's input, and its preview if it has one, into a FrameBacklog.
+// Reads a camera's input, and its preview if it has one, into a FrameBacklog. Each frame there has a capture time,
+// which is estimated from its arrival unless a free-running input states it.
 #pragma once
 
 #include <deque>
 
+#include "tools/stream_io/capture_time_estimator.h"
 #include "tools/stream_io/input_source.h"
 #include "tools/stream_io/preview_pairer.h"
 
@@ -24,21 +26,29 @@ struct InputOptions {
 // Throws InputError, naming the file.
 class InputReader {
  public:
-  explicit InputReader(const InputOptions& options);
+  using WarningHandler = std::function<void(const std::string& message)>;
 
-  // Returns after `timeout`, or earlier if the backlog is full or the input has ended.
-  void read_for(Duration timeout);
+  InputReader(const InputOptions& options, WarningHandler on_warning);
+
+  // Returns after `timeout`, or earlier if the backlog is full or the input has ended. With returns_on_frame, it also
+  // returns when the backlog has a frame.
+  void read_for(Duration timeout, bool returns_on_frame);
   [[nodiscard]] bool is_finished() const { return is_input_ended() && backlog_.is_empty(); }
   [[nodiscard]] FrameBacklog& get_backlog() { return backlog_; }
 
  private:
   void add_source(const std::vector<std::string>& paths, const InputOptions& options);
+  void queue_frame(TimePoint now, EncodedFrame frame);
+  void queue_joined_frames();
   void poll_sources(Duration timeout);
   [[nodiscard]] bool is_input_ended() const;
 
   bool may_block_writer_;
+  bool is_free_running_;
+  WarningHandler on_warning_;
   FrameBacklog backlog_;
   PreviewPairer pairer_;
+  CaptureTimeEstimator estimator_;
   std::deque<InputSource> sources_;  // By layer.
 };
 

@@ -1,9 +1,9 @@
 #include <thread>
 
 #include "platform/log/log.h"
-#include "tools/stream_io/capture_time_estimator.h"
 #include "tools/stream_io/connection_log.h"
 #include "tools/stream_io/frame_layers.h"
+#include "tools/stream_io/input_monitor.h"
 #include "tools/stream_io/stream_commands.h"
 
 namespace viewcast {
@@ -11,42 +11,9 @@ namespace {
 
 // The last frames may need retransmissions.
 constexpr Duration kLingerTime = 500ms;
-// A view change that waits longer than this for a key frame is reported to the viewer as a timeout.
-constexpr double kMaxKeyframeIntervalSeconds = 0.5;
-constexpr Duration kStallTimeout = 5s;
-
-// Warns once about each property of the input that degrades what viewers get.
-class InputMonitor {
- public:
-  void record_frame(bool is_keyframe, uint64_t dropped_frame_count, double frames_per_second) {
-    dependent_frame_count_ = is_keyframe ? 0 : dependent_frame_count_ + 1;
-    if (dependent_frame_count_ > kMaxKeyframeIntervalSeconds * frames_per_second &&
-        !std::exchange(has_reported_interval_, true)) {
-      write_log_line("warning: key frames are over {} s apart, and a viewer starts only at one (ffmpeg: -g)",
-                     kMaxKeyframeIntervalSeconds);
-    }
-    if (dropped_frame_count > initial_drop_count_.value_or(dropped_frame_count) &&
-        !std::exchange(has_reported_drops_, true)) {
-      write_log_line("warning: skipped frames because the input was ahead of the space's {} frames a second",
-                     frames_per_second);
-    }
-    if (!initial_drop_count_) initial_drop_count_ = dropped_frame_count;
-    stall_time_ = read_process_clock() + kStallTimeout;
-  }
-
-  void check_stall() {
-    if (read_process_clock() < stall_time_) return;
-    stall_time_ = kNever;
-    write_log_line("warning: the input has had no decodable frame for {} s", to_seconds(kStallTimeout));
-  }
-
- private:
-  TimePoint stall_time_ = read_process_clock() + kStallTimeout;
-  int64_t dependent_frame_count_ = 0;
-  std::optional<uint64_t> initial_drop_count_;
-  bool has_reported_interval_ = false;
-  bool has_reported_drops_ = false;
-};
+// A live frame waits up to one period for its tick, and jitter may make it miss that tick. An older frame does not get
+// a tick's time, which would hide its age from viewers.
+constexpr double kMaxWaitPeriods = 1.25;
 
 Publisher create_publisher(const ConnectionOptions& connection, const InputOptions& options) {
   const size_t min_layer_count = options.preview_paths.empty() ? 1 : 2;
@@ -61,18 +28,27 @@ Publisher create_publisher(const ConnectionOptions& connection, const InputOptio
 class InputPublisher {
  public:
   InputPublisher(const ConnectionOptions& connection, const InputOptions& options)
-      : reader_(options),
+      : reader_(options, [this](const std::string& message) { monitor_.log_warning(message); }),
         publisher_(create_publisher(connection, options)),
         connection_log_(connection),
-        estimator_(from_milliseconds(options.capture_delay_ms)),
+        is_live_(options.is_live),
         is_free_running_(options.is_free_running) {}
 
   void publish_frames() {
     while (!reader_.is_finished()) {
       connection_log_.record_state(publisher_);
-      if (!monitor_ && publisher_.get_status().is_connected) monitor_.emplace();
-      is_free_running_ ? publish_on_arrival() : publish_on_tick();
-      if (monitor_) monitor_->check_stall();
+      const viewcast_publisher_status status = publisher_.get_status();
+      has_connected_ |= status.is_connected;
+      if (status.is_connected && std::exchange(is_off_air_, status.is_off_air) != status.is_off_air) {
+        write_log_line("the camera is {} the air", is_off_air_ ? "off" : "on");
+      }
+      // Ticks cannot carry a live input that is faster, because an inter-coded frame cannot be left out.
+      if (is_free_running_ || (is_live_ && monitor_.is_faster_than(status.frames_per_second))) {
+        publish_on_arrival();
+      } else {
+        publish_on_tick(status.frames_per_second);
+      }
+      if (has_connected_) monitor_.check_stall();
     }
     std::this_thread::sleep_for(kLingerTime);
     const viewcast_publisher_status status = publisher_.get_status();
@@ -81,28 +57,31 @@ class InputPublisher {
   }
 
  private:
-  void publish_on_tick() {
+  void publish_on_tick(double frames_per_second) {
     const int64_t tick_time_us = publisher_.take_tick_us();
-    reader_.read_for(Duration(tick_time_us - publisher_.get_time_us()));
+    reader_.read_for(Duration(tick_time_us - publisher_.get_time_us()), /*returns_on_frame=*/false);
     publisher_.wait_until(tick_time_us);
-    if (!monitor_) return;
-    if (const auto frame = reader_.get_backlog().take_frame()) publish_frame(*frame, tick_time_us, tick_time_us);
-  }
-
-  void publish_on_arrival() {
-    reader_.read_for(kStatusInterval);
-    if (!monitor_) reader_.get_backlog().drop_frames();
+    if (!has_connected_) return;
+    const TimePoint min_capture_time(Duration(tick_time_us) - from_seconds(kMaxWaitPeriods / frames_per_second));
     while (const auto frame = reader_.get_backlog().take_frame()) {
-      const TimePoint now{Duration(publisher_.get_time_us())};
-      const TimePoint capture_time =
-          frame->capture_time.value_or(estimator_.estimate_capture_time(now, frame->timestamp));
-      publish_frame(*frame, capture_time.time_since_epoch().count(), 0);
+      if (!is_live_ || frame->capture_time >= min_capture_time) return publish_frame(*frame, tick_time_us);
+      publish_frame(*frame, 0);
     }
   }
 
-  void publish_frame(const EncodedFrame& frame, int64_t capture_time_us, int64_t tick_time_us) {
+  void publish_on_arrival() {
+    reader_.read_for(kStatusInterval, /*returns_on_frame=*/true);
+    if (!has_connected_) reader_.get_backlog().drop_frames();
+    while (const auto frame = reader_.get_backlog().take_frame()) publish_frame(*frame, 0);
+  }
+
+  // With a tick_time_us of 0, the frame has its own capture time.
+  void publish_frame(const EncodedFrame& frame, int64_t tick_time_us) {
+    const int64_t time_us =
+        tick_time_us != 0 ? tick_time_us : frame.capture_time.value_or(TimePoint()).time_since_epoch().count();
+    capture_time_us_ = is_free_running_ ? time_us : std::max(time_us, capture_time_us_ + 1);
     try {
-      publish_layers(publisher_, frame, capture_time_us, tick_time_us);
+      publish_layers(publisher_, frame, capture_time_us_, tick_time_us);
     } catch (const Error& error) {
       connection_log_.record_state(publisher_);
       if (error.get_result() != VIEWCAST_ERROR_INVALID_ARGUMENT) throw;
@@ -110,16 +89,19 @@ class InputPublisher {
                                    frame.upper_layers.empty() ? "" : " (--layer-utilities declares the layers)"));
     }
     const viewcast_publisher_status status = publisher_.get_status();
-    monitor_->record_frame(frame.is_keyframe, reader_.get_backlog().get_dropped_frame_count(),
-                           std::max(status.frames_per_second, status.sensor_frames_per_second));
+    monitor_.record_frame(frame, reader_.get_backlog().get_dropped_frame_count(),
+                          std::max(status.frames_per_second, status.sensor_frames_per_second));
   }
 
+  InputMonitor monitor_;
   InputReader reader_;
   Publisher publisher_;
   ConnectionLog connection_log_;
-  CaptureTimeEstimator estimator_;
+  bool is_live_;
   bool is_free_running_;
-  std::optional<InputMonitor> monitor_;  // From the first connection on. Nothing is published before it.
+  bool has_connected_ = false;  // Nothing is published before the first connection.
+  bool is_off_air_ = false;
+  int64_t capture_time_us_ = 0;  // Of the last published frame.
 };
 
 }  // namespace

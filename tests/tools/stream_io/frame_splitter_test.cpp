@@ -61,6 +61,19 @@ TEST(H264SplitterTest, GroupsSlicesIntoAccessUnitsForAnyChunkSizeAndStartCode) {
   }
 }
 
+TEST(H264SplitterTest, PrefixUnitsAndParameterSetsBetweenSlicesDoNotEndThePicture) {
+  const ByteVector prefix = {0x6E, 0x80, 0x80, 0x07};
+  const ByteVector second_slice = {0x41, 0x10, 0x33};
+  const ByteVector first =
+      join_nal_units({kSps, kPps, prefix, kIdrSlice, prefix, kSecondIdrSlice, prefix, kSecondIdrSlice});
+  const ByteVector second = join_nal_units({prefix, kSlice, kSecondPps, prefix, second_slice});
+  for (const size_t chunk_size : {1, 1000}) {
+    EXPECT_THAT(split_stream(join_nal_units({first, second}, {}), chunk_size),
+                ElementsAre(EncodedFrame{first, true},
+                            EncodedFrame{join_nal_units({kSecondPps, prefix, kSlice, prefix, second_slice})}));
+  }
+}
+
 TEST(H264SplitterTest, RepeatsTheLatestParameterSetsAfterTheDelimiterOfEachKeyframe) {
   const auto frames = split_stream(
       join_nal_units({kSps, kPps, kIdrSlice, kSecondPps, kSlice, kDelimiter, kIdrSlice, kChangedSps, kIdrSlice}));

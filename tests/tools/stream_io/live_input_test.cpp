@@ -8,27 +8,82 @@
 namespace viewcast {
 namespace {
 
+using testing::FieldsAre;
+using testing::HasSubstr;
+
+std::optional<EncodedFrame> pass_frame(PreviewPairer& pairer, size_t layer, EncodedFrame frame,
+                                       uint64_t segment_index) {
+  pairer.add_frame({}, layer, std::move(frame), segment_index);
+  return pairer.take_frame({});
+}
+
 TEST(PreviewPairerTest, PairsFramesInOrderWhicheverInputIsAhead) {
-  PreviewPairer pairer;
-  EXPECT_FALSE(pairer.add_frame(1, {{'A'}, true}, 0));
-  EXPECT_EQ(pairer.add_frame(0, {{'a'}, true}, 0),
+  PreviewPairer pairer(true);
+  EXPECT_FALSE(pass_frame(pairer, 1, {{'A'}, true}, 0));
+  EXPECT_EQ(pass_frame(pairer, 0, {{'a'}, true}, 0),
             (EncodedFrame{.payload = {'a'}, .is_keyframe = true, .upper_layers = {{{'A'}, true}}}));
-  EXPECT_FALSE(pairer.add_frame(0, {{'b'}, true}, 0));
-  EXPECT_EQ(pairer.add_frame(1, {{'B'}, false}, 0),
+  EXPECT_FALSE(pass_frame(pairer, 0, {{'b'}, true}, 0));
+  EXPECT_EQ(pass_frame(pairer, 1, {{'B'}, false}, 0),
             (EncodedFrame{.payload = {'b'}, .is_keyframe = true, .upper_layers = {{{'B'}, false}}}));
 }
 
 TEST(PreviewPairerTest, RealignsAfterAnEncoderWasKilledBetweenItsTwoWrites) {
-  PreviewPairer pairer;
-  EXPECT_FALSE(pairer.add_frame(0, {{'z'}, true, 900ms}, 0));
-  EXPECT_FALSE(pairer.add_frame(1, {{'A'}, true, 0ms}, 1));
-  EXPECT_EQ(pairer.add_frame(0, {{'a'}, true, 0ms}, 1).value().payload, ByteVector{'a'});
+  PreviewPairer pairer(true);
+  EXPECT_FALSE(pass_frame(pairer, 0, {{'z'}, true, 900ms}, 0));
+  EXPECT_EQ(pass_frame(pairer, 1, {{'A'}, true, 0ms}, 1), (EncodedFrame{{'z'}, true, 900ms}));
+  EXPECT_FALSE(pairer.take_frame({}));
+  EXPECT_EQ(pass_frame(pairer, 0, {{'a'}, true, 0ms}, 1), (EncodedFrame{{'a'}, true, 0ms, {}, {{{'A'}, true}}}));
 }
 
 TEST(PreviewPairerTest, InputsThatNeverAlignAreAnError) {
-  PreviewPairer pairer;
-  pairer.add_frame(0, {}, 1);
-  EXPECT_THROW(for (int index = 0; index < 1000; ++index) pairer.add_frame(1, {}, 0), InputError);
+  PreviewPairer pairer(true);
+  pass_frame(pairer, 0, {}, 1);
+  EXPECT_THROW(for (int index = 0; index < 1000; ++index) pass_frame(pairer, 1, {}, 0), InputError);
+}
+
+struct Pairing {
+  std::string frames;
+  std::string first_warning;
+};
+
+// Each input has a character for every 67 ms: a space for no frame, and a capital for a key frame. The result has the
+// frames that leave in each period, and then a space. An empty layer is "_", or "^" if it is a key frame.
+Pairing pair_inputs(const std::array<std::string_view, 2>& inputs) {
+  PreviewPairer pairer(true);
+  Pairing pairing;
+  const auto append_layer = [&](const auto& layer) {
+    const char placeholder = layer.is_keyframe ? '^' : '_';
+    pairing.frames += layer.payload.empty() ? placeholder : static_cast<char>(layer.payload[0]);
+  };
+  for (int index = 0; index < std::ssize(inputs[0]); ++index) {
+    const TimePoint now(index * 67ms);
+    for (const int layer : {1, 0}) {
+      const auto letter = static_cast<uint8_t>(inputs.at(layer)[index]);
+      if (letter == ' ') continue;
+      pairer.add_frame(now, layer, {{letter}, letter < 'a', (index * 67ms) + (layer * 1ms)}, 0);
+      while (const auto frame = pairer.take_frame(now)) {
+        append_layer(*frame);
+        std::ranges::for_each(frame->upper_layers, append_layer);
+        if (pairing.first_warning.empty()) pairing.first_warning = pairer.get_warning();
+      }
+    }
+    pairing.frames += ' ';
+  }
+  return pairing;
+}
+
+TEST(PreviewPairerTest, ALowerFrameRateOfOneInputCostsNoFrameOfEither) {
+  EXPECT_THAT(pair_inputs({"P  p  p  p", "Mmmmmmmmmm"}),
+              FieldsAre("PM   _m_mpm   _m_mpm _m _m pm ", HasSubstr("--preview has a lower frame rate")));
+  EXPECT_THAT(pair_inputs({"Ppppppp", "M m m m"}),
+              FieldsAre("PM  p_pm  p_pm p_ pm ", HasSubstr("--input has a lower frame rate")));
+}
+
+TEST(PreviewPairerTest, AStalledInputLeavesTheOtherAndReturnsWithItsKeyframe) {
+  EXPECT_THAT(pair_inputs({"Pp     ppP", "MmmmmMmmmm"}),
+              FieldsAre("PM pm    _m_m_m^M _m _m _m Pm ", HasSubstr("--preview has stalled")));
+  EXPECT_THAT(pair_inputs({"Ppppppppp", "Mm     mM"}),
+              FieldsAre("PM pm    pppp p p pM ", HasSubstr("--input has stalled")));
 }
 
 TEST(CaptureTimeEstimatorTest, TimestampsRemoveTheEncodersJitterAcrossDriftAndARestart) {
