@@ -18,6 +18,17 @@ static void print_event(const viewcast_event* event) {
   fflush(stdout);
 }
 
+static void request_first_camera(viewcast_viewer* viewer) {
+  const viewcast_site_layout* sites = NULL;
+  size_t site_count = 0;
+  char name[128];
+  const char* stream = name;
+  if (viewcast_viewer_get_layout(viewer, &sites, &site_count) != VIEWCAST_OK || site_count == 0) return;
+  snprintf(name, sizeof name, "%s/0", sites[0].site_name);
+  fprintf(stderr, "no camera with a pose ([[cameras]]) is in view, so requesting %s\n", stream);
+  viewcast_viewer_set_ranking(viewer, &stream, 1);
+}
+
 int main(int argc, char** argv) {
   if (argc < 3) {
     fprintf(stderr, "usage: %s CREDENTIAL GATEWAY...\n", argv[0]);
@@ -33,13 +44,17 @@ int main(int argc, char** argv) {
       .pose = {.orientation = {0, 0, 0, 1}, .position = {0, 1.6F, 3}}, .fov_radians = 1.6F, .max_stream_count = 4};
   if (result == VIEWCAST_OK) result = viewcast_viewer_set_pose(viewer, &viewpoint);
 
-  while (result >= 0) {
+  for (bool has_view = false; result >= 0;) {
     if (viewcast_viewer_wait(viewer, 2000000) == VIEWCAST_NO_EVENT) {
       const char* error = viewcast_viewer_get_connection_error(viewer);
       if (error != NULL) fprintf(stderr, "%s\n", error);
+      if (!has_view) request_first_camera(viewer);
     }
     viewcast_event event;
-    while ((result = viewcast_viewer_poll(viewer, &event)) == VIEWCAST_OK) print_event(&event);
+    while ((result = viewcast_viewer_poll(viewer, &event)) == VIEWCAST_OK) {
+      if (event.type == VIEWCAST_EVENT_VIEW_SENT) has_view = event.ranking_length > 0;
+      print_event(&event);
+    }
   }
   fprintf(stderr, "%s\n", viewcast_get_last_error());
   viewcast_viewer_destroy(viewer);

@@ -12,11 +12,17 @@ int main(int argc, char** argv) try {
   const viewcast_pose pose{{0, 0, 0, 1}, {0, 1.6F, 3}};
   viewer.set_pose({pose, /*fov_radians=*/1.6F, /*max_stream_count=*/4});
 
-  while (true) {
+  for (bool has_view = false;;) {
     if (!viewer.wait_for(std::chrono::seconds(2))) {
       if (const char* error = viewer.get_connection_error()) std::cerr << error << '\n';
+      if (const auto sites = viewer.get_layout(); !has_view && !sites.empty()) {
+        const std::string stream = std::string(sites[0].site_name) + "/0";
+        std::cerr << "no camera with a pose ([[cameras]]) is in view, so requesting " << stream << '\n';
+        viewer.set_ranking({stream});
+      }
     }
     while (const auto event = viewer.poll_event()) {
+      if (event->type == VIEWCAST_EVENT_VIEW_SENT) has_view = event->ranking_length > 0;
       if (event->type == VIEWCAST_EVENT_STREAM_STATUS && !event->is_granted) {
         std::cerr << event->stream << " is refused: "
                   << (event->detail != nullptr ? event->detail->message : viewcast_get_reason_name(event->reason))

@@ -11,6 +11,7 @@ with viewcast.Viewer(sys.argv[2:], sys.argv[1], accepts_partial_frames=True) as 
     # An OpenXR pose at eye height, 3 m from the origin and looking at it along -Z. A headset sets each new pose.
     viewer.set_pose(viewcast.Pose(position=(0, 1.6, 3), orientation=(0, 0, 0, 1)), fov_radians=1.6, max_stream_count=4)
 
+    has_view = False
     while True:
         match viewer.wait_for_event(timeout_s=2):
             case viewcast.Instant(frames=frames):
@@ -21,3 +22,9 @@ with viewcast.Viewer(sys.argv[2:], sys.argv[1], accepts_partial_frames=True) as 
                 print(f"{stream} is refused: {detail.message if detail else reason.name.lower()}", file=sys.stderr)
             case None if error := viewer.get_connection_error():
                 print(error, file=sys.stderr)
+            case viewcast.ViewSent(ranking=ranking):
+                has_view = bool(ranking)
+            case None if not has_view and (sites := viewer.get_layout()):
+                stream = f"{sites[0].site_name}/0"
+                print(f"no camera with a pose ([[cameras]]) is in view, so requesting {stream}", file=sys.stderr)
+                viewer.set_ranking([stream])

@@ -40,22 +40,42 @@ viewcast_rgbd_camera describe_camera(const viewcast_pose& pose, const rs2_intrin
   return camera;
 }
 
-viewcast_rgbd_image describe_image(const rs2::depth_frame& depth, const rs2::video_frame& color) {
-  viewcast_rgbd_image image{};
-  image.width = depth.get_width();
-  image.height = depth.get_height();
-  image.depths = depth.get_data();
-  image.depth_stride = depth.get_stride_in_bytes();
-  image.depth_unit_meters = depth.get_units();
-  image.colors = static_cast<const uint8_t*>(color.get_data());
-  image.color_stride = color.get_stride_in_bytes();
-  image.color_format = VIEWCAST_RGBD_COLOR_RGB;
-  return image;
-}
+// Gives each depth pixel the colour at its projection into the colour image. The colour camera's field of view is the
+// narrower one, and a pixel outside it becomes background, where rs2::align would make it a black point.
+class ColorRegistration {
+ public:
+  // The image is valid until the next call.
+  viewcast_rgbd_image register_frames(const rs2::depth_frame& depth, const rs2::video_frame& color) {
+    projector_.map_to(color);
+    const rs2::points points = projector_.calculate(depth);
+    const rs2::texture_coordinate* coordinates = points.get_texture_coordinates();
+    const auto* depths = static_cast<const uint16_t*>(depth.get_data());
+    const auto* colors = static_cast<const uint8_t*>(color.get_data());
+    for (size_t index = 0; index < depths_.size(); ++index) {
+      const float x = (coordinates[index].u * kWidth) + 0.5F;
+      const float y = (coordinates[index].v * kHeight) + 0.5F;
+      const bool has_color = x >= 0 && x < kWidth && y >= 0 && y < kHeight;
+      depths_[index] = has_color ? depths[index] : 0;
+      if (!has_color) continue;
+      std::copy_n(&colors[3 * ((static_cast<size_t>(y) * kWidth) + static_cast<size_t>(x))], 3, &colors_[3 * index]);
+    }
+    return {kWidth, kHeight, depths_.data(), colors_.data(), VIEWCAST_RGBD_COLOR_RGB, depth.get_units(), 0, 0};
+  }
 
-// The middle of the exposure, on the library's clock. librealsense states the start of the readout on the wall clock.
-// There is none before it has related the camera's clock to that one, or just after the wall clock has stepped.
+ private:
+  rs2::pointcloud projector_;
+  std::vector<uint16_t> depths_ = std::vector<uint16_t>(size_t{kWidth} * kHeight);
+  std::vector<uint8_t> colors_ = std::vector<uint8_t>(3 * depths_.size());
+};
+
+// The middle of the exposure, on the library's clock. In its global time domain, librealsense states the start of the
+// readout on the wall clock. There is none before it has related the camera's clock to that one, or just after the wall
+// clock has stepped.
 std::optional<int64_t> get_exposure_time_us(const rs2::frame& frame, viewcast::Publisher& publisher) {
+  if (frame.get_frame_timestamp_domain() == RS2_TIMESTAMP_DOMAIN_SYSTEM_TIME) {
+    throw std::runtime_error("the camera's timestamps are arrival times; install librealsense with frame metadata");
+  }
+  if (frame.get_frame_timestamp_domain() != RS2_TIMESTAMP_DOMAIN_GLOBAL_TIME) return std::nullopt;
   const int64_t now_us = publisher.get_time_us();
   const std::chrono::duration<double, std::milli> wall_time = std::chrono::system_clock::now().time_since_epoch();
   const double age_ms = wall_time.count() - frame.get_timestamp();
@@ -74,6 +94,26 @@ rs2::device find_device(const std::vector<rs2::device>& devices, const std::stri
     if (serial == "any" || serial == device.get_info(RS2_CAMERA_INFO_SERIAL_NUMBER)) return device;
   }
   throw std::runtime_error("no RealSense camera is connected with SERIAL = " + serial);
+}
+
+// Removes a leading sync flag, and returns its value of RS2_OPTION_INTER_CAM_SYNC_MODE.
+std::optional<float> take_sync_mode(std::vector<std::string>& arguments) {
+  const std::map<std::string, float> modes{{"--sync-master", 1}, {"--sync-slave", 2}};
+  const auto entry = arguments.empty() ? modes.end() : modes.find(arguments.front());
+  if (entry == modes.end()) return std::nullopt;
+  arguments.erase(arguments.begin());
+  return entry->second;
+}
+
+// Returns whether any sensor has the option.
+bool set_sensor_option(const std::vector<rs2::sensor>& sensors, rs2_option option, float value) {
+  bool is_supported = false;
+  for (const rs2::sensor& sensor : sensors) {
+    if (!sensor.supports(option)) continue;
+    sensor.set_option(option, value);
+    is_supported = true;
+  }
+  return is_supported;
 }
 
 // Starts depth and colour, which may be on one sensor or two, and returns the intrinsics of depth.
@@ -105,29 +145,36 @@ rs2_intrinsics start_streams(const std::vector<rs2::sensor>& sensors, const rs2:
   options.layer_count = kLayerUtilities.size();
   options.max_depth_meters = kMaxDepthMeters;
   viewcast::rgbd::Encoder encoder(options);
-  rs2::align align_to_depth(RS2_STREAM_DEPTH);
+  ColorRegistration registration;
   for (int64_t previous_time_us = 0;;) {
     const rs2::frameset frames = syncer.wait_for_frames();
     if (!frames.get_depth_frame() || !frames.get_color_frame()) continue;
     const std::optional<int64_t> time_us = get_exposure_time_us(frames.get_depth_frame(), publisher);
-    if (!time_us) std::cerr << "skipping a frame whose timestamp is not within the last second of the wall clock\n";
+    if (!time_us) std::cerr << "skipping a frame whose timestamp is not a global time within the last second\n";
     if (!time_us || *time_us <= previous_time_us) continue;
     previous_time_us = *time_us;
     if (!publisher.select_exposure(*time_us)) continue;
-    const rs2::frameset aligned = align_to_depth.process(frames);
-    const viewcast_rgbd_image image = describe_image(aligned.get_depth_frame(), aligned.get_color_frame());
+    const viewcast_rgbd_image image = registration.register_frames(frames.get_depth_frame(), frames.get_color_frame());
     viewcast::rgbd::publish_layers(publisher, encoder.encode_image(camera, image), *time_us);
   }
 }
 
 }  // namespace
 
-int run_depth_rig(const std::vector<rs2::device>& devices, const std::vector<std::string>& arguments) try {
+int run_depth_rig(const std::vector<rs2::device>& devices, std::vector<std::string> arguments) try {
+  const std::optional<float> sync_mode = take_sync_mode(arguments);
   if (arguments.size() < 4) {
-    throw std::invalid_argument("usage: realsense_rig CREDENTIAL SERIAL|any X,Y,Z,QX,QY,QZ,QW GATEWAY...");
+    throw std::invalid_argument(
+        "usage: realsense_rig [--sync-master|--sync-slave] CREDENTIAL SERIAL|any X,Y,Z,QX,QY,QZ,QW GATEWAY...");
   }
   const viewcast_pose pose = parse_pose(arguments[2]);
   const std::vector<rs2::sensor> sensors = find_device(devices, arguments[1]).query_sensors();
+  set_sensor_option(sensors, RS2_OPTION_GLOBAL_TIME_ENABLED, 1);
+  if (sync_mode && !set_sensor_option(sensors, RS2_OPTION_INTER_CAM_SYNC_MODE, *sync_mode)) {
+    throw std::runtime_error("the camera has no sync connector");
+  }
+  if (!sync_mode && devices.size() > 1)
+    std::cerr << "without --sync-master or --sync-slave, each camera exposes at its own phase\n";
   const rs2::syncer syncer;
 
   viewcast_publisher_options options{};

@@ -9,7 +9,7 @@ from support import DEADLINE_MS, EXECUTABLE, run_program
 
 import viewcast
 from viewcast import rgbd
-from viewcast_tools.local_site import LocalSite, wait_until
+from viewcast_tools.local_site import LocalSite, LoggedProcess, wait_until
 
 PROGRAM = EXECUTABLE.parent / "realsense/software_rig"
 POSE = "0,1.5,2.5,0,0,0,1"
@@ -20,8 +20,11 @@ class RealSenseTest(unittest.TestCase):
     def setUp(self) -> None:
         self.site = self.enterContext(LocalSite(EXECUTABLE, frames_per_second=15, deadline_ms=DEADLINE_MS))
 
-    def test_publishes_registered_points_at_their_exposure_times(self) -> None:
-        rig = self.site.start_process([PROGRAM, self.site.get_credential("camera-0"), "1234", POSE, self.site.address])
+    def start_rig(self, settings: list[str], flags: list[str]) -> LoggedProcess:
+        arguments = [*flags, self.site.get_credential("camera-0"), "1234", POSE, self.site.address]
+        return self.site.start_process(["env", *settings, PROGRAM, *arguments])
+
+    def receive_frames(self, rig: LoggedProcess) -> list[viewcast.Frame]:
         viewer = self.enterContext(viewcast.Viewer([self.site.address], self.site.get_credential("viewer-lobby")))
         viewer.set_ranking(["studio/0"])
         frames = []
@@ -31,6 +34,20 @@ class RealSenseTest(unittest.TestCase):
             return len(frames) >= 30
 
         wait_until(collect_frames, rig.read_log)
+        return frames
+
+    def test_a_cabled_camera_publishes_no_point_outside_its_narrower_colour_image(self) -> None:
+        frames = self.receive_frames(self.start_rig(["COLOR_FOCAL_LENGTH=640", "SYNC_MODE=2"], ["--sync-slave"]))
+        cloud = rgbd.Decoder().decode_frame(frames[-1])
+        self.assertEqual(cloud.point_count, 200 * 300)
+        self.assertGreater(min(map(max, struct.iter_unpack("3B", bytes(cloud.colors)))), 100)
+
+    def test_timestamps_of_another_domain_are_not_published(self) -> None:
+        self.start_rig(["TIMESTAMP_DOMAIN=0"], []).wait_for_log("not a global time")
+        self.start_rig(["TIMESTAMP_DOMAIN=1"], []).wait_for_log("timestamps are arrival times")
+
+    def test_publishes_registered_points_at_their_exposure_times(self) -> None:
+        frames = self.receive_frames(self.start_rig([], []))
         times_us = [frame.source_capture_time_us for frame in frames]
         errors_us = [min(time_us % SENSOR_PERIOD_US, -time_us % SENSOR_PERIOD_US) for time_us in times_us]
         self.assertLess(statistics.median(errors_us), 500)

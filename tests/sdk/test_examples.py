@@ -26,3 +26,14 @@ class RigExampleTest(SiteTestCase):
 
     def test_python(self) -> None:
         self.check_language("py")
+
+
+class SpaceWithoutPosesTest(RigExampleTest):
+    def setUp(self) -> None:
+        super().setUp()
+        self.site.gateway.stop_process()
+        path = self.site.directory / "gateway.toml"
+        path.write_text(path.read_text().split("[[cameras]]")[0])
+        self.site.address = self.site.start_process([EXECUTABLE, "gateway", path]).wait_for_log(r"listens on (\S+)\n")[
+            1
+        ]
