@@ -92,7 +92,7 @@ void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
     node.demand.deadline_delay = std::max(node.demand.deadline_delay, consumer.deadline_delay);
   }
   for (const ChildRequest& child : node.child_requests) {
-    if (child.full_resource == RefusalCause::kNone) add_child(site, node, child);
+    if (child.full_resource.cause == RefusalCause::kNone) add_child(site, node, child);
   }
   node.surplus = std::min(node.surplus, kMaxValue);
   summarize_consumers(node, get_min_delay(site, node.track.site, node.descriptor).value_or(Duration()));

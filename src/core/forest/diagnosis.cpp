@@ -2,73 +2,147 @@
 
 #include <algorithm>
 
+#include "core/forest/objective.h"
 #include "core/forest/routes.h"
 
 namespace viewcast {
 namespace {
 
-// Blames the camera or the path, whichever takes longer.
-TrackStatus describe_lateness(const SiteState& site, const TreeNode& node, Duration min_delay) {
-  const Duration publish_delay = node.descriptor.publish_delay;
-  if (2 * publish_delay > min_delay) {
-    return {StreamState::kUnreachable,
-            {.cause = RefusalCause::kSlowCamera, .site = node.track.site, .delay = publish_delay}};
-  }
-  return {StreamState::kUnreachable,
-          {RefusalCause::kPathTooLong, node.track.site, site.config.site, min_delay - publish_delay}};
+RefusalDetail describe_silence(const SiteState& site, TimePoint now, const TreeNode& node) {
+  const TimePoint start_time = std::max(node.subscription.get_meter().get_arrival_time(), node.request_start_time);
+  return RefusalDetail::make_no_frames(node.track.site, site.config.site, now - std::min(start_time, now));
 }
 
-TrackStatus describe_full_parent(const SiteState& site, const TreeNode& node, const Candidate& parent) {
-  const ParentRequest* request = node.subscription.get_request();
-  if (request != nullptr && request->answer.status && request->is_refused_as(StreamState::kNoBandwidth))
-    return *request->answer.status;
-  const std::optional<Quote>& quote = site.neighbors.at(parent.site).quote;
-  if (quote && quote->is_link_fuller)
-    return {StreamState::kNoBandwidth, {RefusalCause::kLinkFull, parent.site, site.config.site}};
-  return {StreamState::kNoBandwidth, {RefusalCause::kUplinkFull, parent.site}};
+// The link from `parent` to this site, or else its uplink, with the capacity that `quote` states.
+RefusalDetail describe_resource(const SiteState& site, SiteId parent, const Quote& quote, bool is_link) {
+  return is_link ? RefusalDetail::make_link_full(parent, site.config.site, quote.link_capacity)
+                 : RefusalDetail::make_uplink_full(parent, quote.uplink_capacity);
+}
+
+RefusalDetail describe_bottleneck(const SiteState& site, SiteId parent, const Quote& quote) {
+  return describe_resource(site, parent, quote, quote.link_capacity < quote.uplink_capacity);
+}
+
+const Quote* find_quote(const SiteState& site, SiteId parent) {
+  const Neighbor* neighbor = site.find_neighbor(parent);
+  return neighbor != nullptr && neighbor->quote ? &*neighbor->quote : nullptr;
+}
+
+// The resource on which, by the quote of `parent`, the track would have to displace another.
+std::optional<RefusalDetail> find_full_resource(const SiteState& site, const TreeNode& node, SiteId parent) {
+  const Quote* quote = find_quote(site, parent);
+  if (quote == nullptr) return std::nullopt;
+  const BitRate rate = site.neighbors.at(parent).unquoted_rate + node.descriptor.rate;
+  if (rate > quote->get_capacity()) return describe_bottleneck(site, parent, *quote);
+  if (quote->prices.get_price(rate / quote->get_capacity()) <= 0) return std::nullopt;
+  return describe_resource(site, parent, *quote, quote->is_link_fuller);
+}
+
+// The refusal if frames that `parent` has at parent_position would be late only for their transfer time on its hop.
+std::optional<TrackStatus> find_slow_transfer(const SiteState& site, const TreeNode& node, SiteId parent,
+                                              const TreePosition& parent_position) {
+  const Quote* quote = find_quote(site, parent);
+  if (quote == nullptr) return std::nullopt;
+  const Neighbor& neighbor = site.neighbors.at(parent);
+  const Duration limit = node.demand.deadline_delay;
+  const TreePosition position = predict_position(site, node.descriptor, neighbor, parent_position);
+  const Duration fixed_delay = parent_position.path_delay + parent_position.burst_delay + neighbor.path.inbound_delay;
+  if (is_timely(node, position) || fixed_delay > limit) return std::nullopt;
+  return TrackStatus{StreamState::kNoBandwidth,
+                     RefusalDetail::make_slow_transfer(describe_bottleneck(site, parent, *quote),
+                                                       position.arrival_delay + position.burst_delay, limit)};
+}
+
+// The same for the last hop of the fastest route, and for the direct link.
+std::optional<TrackStatus> find_slow_route(const SiteState& site, const TreeNode& node, SiteId last_hop) {
+  for (const SiteId parent : {last_hop, node.track.site}) {
+    const Neighbor* neighbor = site.find_neighbor(parent);
+    if (neighbor == nullptr || is_silent(*neighbor, kNever)) continue;
+    const auto route = neighbor->routes.find(node.track.site);
+    const Duration delay =
+        node.descriptor.publish_delay + (route == neighbor->routes.end() ? Duration() : route->second.delay);
+    if (auto refusal = find_slow_transfer(site, node, parent, {.path_delay = delay, .arrival_delay = delay}))
+      return refusal;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
 
 std::optional<TrackStatus> find_path_fault(const SiteState& site, const TreeNode& node) {
   const std::optional min_delay = get_min_delay(site, node.track.site, node.descriptor);
-  if (!min_delay) return TrackStatus{StreamState::kUnreachable, {RefusalCause::kSiteDown, node.track.site}};
-  if (*min_delay > node.demand.deadline_delay) return describe_lateness(site, node, *min_delay);
-  return std::nullopt;
+  if (!min_delay) return TrackStatus{StreamState::kUnreachable, RefusalDetail::make_site_down(node.track.site)};
+  if (*min_delay <= node.demand.deadline_delay) return std::nullopt;
+  const Duration publish_delay = node.descriptor.publish_delay;
+  return TrackStatus{StreamState::kUnreachable,
+                     RefusalDetail::make_excess_delay(node.track.site, site.config.site, publish_delay,
+                                                      *min_delay - publish_delay, node.demand.deadline_delay)};
 }
 
 std::optional<TrackStatus> find_camera_fault(const TreeNode& node) {
   const ParentRequest* request = node.subscription.get_request();
-  // A relay's word may be stale, and counts only while the source does not describe the track.
+  // A relay's answer may be stale, and counts only while the source does not describe the track.
   if (request == nullptr || (request->parent != node.track.site && node.descriptor.rate > BitRate()))
     return std::nullopt;
   const bool is_too_slow = request->parent == node.track.site && request->is_refused_as(StreamState::kUnreachable);
   return is_too_slow || request->is_refused_as(StreamState::kOffline) ? request->answer.status : std::nullopt;
 }
 
-TrackStatus diagnose_refusal(const SiteState& site, const TreeNode& node, const Candidate* cheapest) {
+std::optional<TrackStatus> explain_failed_request(const SiteState& site, const TreeNode& node,
+                                                  const ParentRequest& request) {
+  const std::optional<TrackStatus>& status = request.answer.status;
+  if (request.answer.verdict == Verdict::kRefused && status) {
+    // These three causes describe the parent's own situation, and prove nothing about this site's other paths.
+    const RefusalCause cause = status->detail.cause;
+    const bool is_evidence =
+        cause != RefusalCause::kSiteDown && cause != RefusalCause::kPathTooLong && cause != RefusalCause::kNoFrames;
+    return is_evidence ? status : std::nullopt;
+  }
+  if (is_silent(site.neighbors.at(request.parent), kNever)) return std::nullopt;
+  if (const Quote* quote = find_quote(site, request.parent); quote != nullptr && quote->loss_percent > 0) {
+    return TrackStatus{StreamState::kUnreachable,
+                       RefusalDetail::make_path_lossy(request.parent, site.config.site, quote->loss_percent)};
+  }
+  return find_slow_transfer(site, node, request.parent, request.answer.position);
+}
+
+TrackStatus explain_price(const SiteState& site, TimePoint now, const TreeNode& node, const Candidate& parent) {
+  const auto backoff = std::ranges::find(node.search.backoffs, parent.site, &ParentBackoff::parent);
+  if (backoff != node.search.backoffs.end() && backoff->refusal && backoff->refusal->state == StreamState::kNoBandwidth)
+    return *backoff->refusal;
+  std::optional detail = find_full_resource(site, node, parent.site);
+  // The price of a transit includes that of the source's uplink.
+  const Quote* source_quote = find_quote(site, node.track.site);
+  if (!detail && parent.is_transit && source_quote != nullptr && !source_quote->is_link_fuller)
+    detail = find_full_resource(site, node, node.track.site);
+  return {StreamState::kNoBandwidth, detail.value_or(describe_silence(site, now, node))};
+}
+
+TrackStatus diagnose_refusal(const SiteState& site, TimePoint now, const TreeNode& node, const Candidate* cheapest) {
   if (const std::optional fault = find_path_fault(site, node)) return *fault;
-  const Neighbor* source = site.find_neighbor(node.track.site);
-  if (source != nullptr && source->quote && !source->quote->is_link_fuller &&
-      CoarseNumber(node.get_rate_mbps()) > source->quote->capacity_mbps) {
-    return {StreamState::kNoBandwidth, {RefusalCause::kUplinkFull, node.track.site}};
+  const Quote* source_quote = find_quote(site, node.track.site);
+  if (source_quote != nullptr && !source_quote->is_link_fuller &&
+      CoarseNumber(node.get_rate_mbps()) > source_quote->capacity_mbps) {
+    return {StreamState::kNoBandwidth, describe_bottleneck(site, node.track.site, *source_quote)};
   }
+  const TrackStatus silence{StreamState::kUnreachable, describe_silence(site, now, node)};
   const SiteId last_hop = find_last_hop(site, node.track.site);
-  const bool is_outbid = cheapest != nullptr && cheapest->min_bid > 0;
-  for (const ParentBackoff& backoff : node.search.backoffs) {
-    if (backoff.min_bid >= kInfiniteCost && (cheapest == nullptr || backoff.parent == last_hop) &&
-        (!is_outbid || cheapest->is_transit)) {
-      // Frames that are dropped as late look lost.
-      if (2 * node.descriptor.publish_delay >= site.config.deadline) return describe_lateness(site, node, {});
-      return {StreamState::kUnreachable, {RefusalCause::kPathLossy, backoff.parent, site.config.site}};
+  if (cheapest == nullptr) {
+    for (const ParentBackoff& backoff : node.search.backoffs) {
+      if (backoff.min_bid >= kInfiniteCost && backoff.refusal) return *backoff.refusal;
     }
+    return find_slow_route(site, node, last_hop).value_or(silence);
   }
-  if (cheapest != nullptr) return describe_full_parent(site, node, *cheapest);
-  // The fastest path has no time left for a frame's transfer, or its last hop has just fallen silent.
-  if (last_hop == SiteId::kNone || is_silent(site.neighbors.at(last_hop), kNever)) {
-    return {StreamState::kUnreachable, {RefusalCause::kPathLossy, node.track.site, site.config.site}};
+  // A failure on the fastest route is the cause, unless a site that holds the track would serve a higher bid.
+  const auto failure = std::ranges::find(node.search.backoffs, last_hop, &ParentBackoff::parent);
+  if (failure != node.search.backoffs.end() && failure->min_bid >= kInfiniteCost &&
+      (cheapest->min_bid <= 0 || cheapest->is_transit))
+    return failure->refusal.value_or(silence);
+  const ParentRequest* request = node.subscription.get_request();
+  if (request != nullptr && request->is_refused_as(StreamState::kNoBandwidth)) {
+    if (const std::optional refusal = explain_failed_request(site, node, *request)) return *refusal;
   }
-  return describe_lateness(site, node, get_min_delay(site, node.track.site, node.descriptor).value_or(Duration()));
+  return explain_price(site, now, node, *cheapest);
 }
 
 }  // namespace viewcast

@@ -1,4 +1,4 @@
-// The true reason why a node gets no parent.
+// Why a node gets no frames. Every refusal here is a parent's own, or is built from a measurement or a parent's quote.
 #pragma once
 
 #include "core/forest/candidates.h"
@@ -11,7 +11,14 @@ std::optional<TrackStatus> find_path_fault(const SiteState& site, const TreeNode
 // The parent's refusal, if the camera is its cause. The whole tree then waits for the camera.
 std::optional<TrackStatus> find_camera_fault(const TreeNode& node);
 
+// The evidence, if there is any, of why `request` was refused or has failed.
+std::optional<TrackStatus> explain_failed_request(const SiteState& site, const TreeNode& node,
+                                                  const ParentRequest& request);
+
+// The refusal for bandwidth that the node expects from `parent`, whose price it cannot pay.
+TrackStatus explain_price(const SiteState& site, TimePoint now, const TreeNode& node, const Candidate& parent);
+
 // `cheapest` is the candidate with the lowest min_bid, or null if there is none.
-TrackStatus diagnose_refusal(const SiteState& site, const TreeNode& node, const Candidate* cheapest);
+TrackStatus diagnose_refusal(const SiteState& site, TimePoint now, const TreeNode& node, const Candidate* cheapest);
 
 }  // namespace viewcast

@@ -285,6 +285,10 @@ RefusalDetail Forest::get_refusal_detail(TrackId track) const {
   return node != nullptr ? node->reported_status.detail : RefusalDetail();
 }
 
+Duration Forest::get_route_delay(SiteId source) const {
+  return get_min_delay(implementation_->site_, source, {}).value_or(Duration());
+}
+
 std::span<const TrackDescriptor> Forest::get_layers(StreamId stream) const {
   return implementation_->site_.catalog.get_layers(stream);
 }

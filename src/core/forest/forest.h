@@ -42,6 +42,8 @@ class Forest {
   [[nodiscard]] std::span<const ChildEdge> get_children(TrackId track) const;
   [[nodiscard]] StreamState get_track_state(TrackId track) const;
   [[nodiscard]] RefusalDetail get_refusal_detail(TrackId track) const;
+  // Of the fastest path from `source`; 0 without one.
+  [[nodiscard]] Duration get_route_delay(SiteId source) const;
   // The source's descriptors, from layer 0; also while the stream is refused. Empty until the source has described it.
   // Both results are valid until the next call of a function that is not const.
   [[nodiscard]] std::span<const TrackDescriptor> get_layers(StreamId stream) const;

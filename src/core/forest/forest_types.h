@@ -70,6 +70,7 @@ struct NeighborPath {
   double wire_overhead = 1;  // Bytes on the wire per frame byte.
   TimePoint last_receive_time;
   Duration inbound_delay = one_way_delay;
+  double loss_ratio = 0;  // Of the packets toward the neighbour.
 
   [[nodiscard]] Duration get_round_trip_time() const { return one_way_delay + inbound_delay; }
 };

@@ -84,9 +84,8 @@ void place_standing_request(SiteState& site, TimePoint now, TreeNode& node, std:
   site.neighbors.at(best.site).unquoted_rate -= node.descriptor.rate;
   new_request.answer.verdict = Verdict::kRefused;
   new_request.answer.cost = CoarseNumber(best.min_bid);
-  new_request.answer.status = {StreamState::kNoBandwidth, refusal.state == StreamState::kNoBandwidth
-                                                              ? refusal.detail
-                                                              : RefusalDetail{RefusalCause::kUplinkFull, best.site}};
+  new_request.answer.status =
+      refusal.state == StreamState::kNoBandwidth ? refusal : explain_price(site, now, node, best);
   node.subscription.join(std::move(new_request));
 }
 
@@ -98,11 +97,10 @@ void wait_for_capacity(SiteState& site, TimePoint now, TreeNode& node, std::span
   }
   const Candidate* cheapest =
       candidates.empty() ? nullptr : &*std::ranges::min_element(candidates, {}, &Candidate::min_bid);
-  const TrackStatus refusal = diagnose_refusal(site, node, cheapest);
+  const TrackStatus refusal = diagnose_refusal(site, now, node, cheapest);
   node.subscription.report_refusal(now, refusal);
-  if (cheapest == nullptr) return;
-  node.search.min_bid = cheapest->min_bid;
-  place_standing_request(site, now, node, candidates, refusal);
+  node.search.min_bid = cheapest != nullptr ? cheapest->min_bid : kInfiniteCost;
+  if (cheapest != nullptr) place_standing_request(site, now, node, candidates, refusal);
 }
 
 }  // namespace

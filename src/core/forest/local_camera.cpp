@@ -51,15 +51,17 @@ TrackStatus LocalCamera::get_status(TimePoint now, uint8_t layer, const ForestCo
   const auto has_frames = [&](uint8_t index) { return now - frame_times_.at(index) < get_timeout(index, config); };
   if (has_frames(layer)) return {.state = StreamState::kFlowing};
   if (report_.is_connected && report_.late_publish_delay > Duration()) {
-    return {StreamState::kUnreachable,
-            {.cause = RefusalCause::kSlowCamera, .site = config.site, .delay = report_.late_publish_delay}};
+    return {StreamState::kUnreachable, RefusalDetail::make_slow_camera(config.site, report_.late_publish_delay,
+                                                                       config.deadline - config.frame_period)};
   }
   const bool is_starting =
       now - alive_time_ < get_timeout(layer, config) || (!report_.is_connected && now < config.first_offline_time);
   const bool are_frames_missing = report_.is_publishing && !has_frames(0);
   if (is_starting || (are_frames_missing && frame_times_[0] == kDistantPast)) return {.state = StreamState::kJoining};
-  if (are_frames_missing) return {StreamState::kUnreachable, {RefusalCause::kPathLossy, config.site, config.site}};
-  return {StreamState::kOffline, {.cause = RefusalCause::kCameraOffline, .site = config.site}};
+  if (are_frames_missing) {
+    return {StreamState::kUnreachable, RefusalDetail::make_no_frames(config.site, config.site, now - frame_times_[0])};
+  }
+  return {StreamState::kOffline, RefusalDetail::make_camera_offline(config.site)};
 }
 
 Duration LocalCamera::get_timeout(uint8_t layer, const ForestConfig& config) const {

@@ -121,6 +121,10 @@ struct Quote {
   CoarseNumber spare_uplink_mbps;
   bool is_link_fuller = false;  // It has less spare capacity than the uplink.
   Duration repair_delay{};
+  // The evidence with which the receiver explains a refusal. The capacities are on the wire.
+  BitRate uplink_capacity;
+  BitRate link_capacity;
+  uint8_t loss_percent = 0;  // Of the packets on the link, rounded down.
 
   [[nodiscard]] BitRate get_capacity() const {
     return std::max(BitRate::from_mbps(capacity_mbps.get_value()), kMinTrackRate);
@@ -128,7 +132,8 @@ struct Quote {
   bool operator==(const Quote&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.capacity_mbps, self.prices, self.firm_prices, self.uplink_price, self.spare_uplink_mbps,
-                    self.is_link_fuller, self.repair_delay);
+                    self.is_link_fuller, self.repair_delay, self.uplink_capacity, self.link_capacity,
+                    self.loss_percent);
   }
 };
 

@@ -74,9 +74,8 @@ Answer make_answer(const SiteState& site, const TreeNode& node, const ChildReque
                 .is_sole_consumer = node.is_pure_relay() && node.child_requests.size() == 1};
   const TrackStatus& status = site.get_status(node);
   if (is_refusal(status.state) || status.state == StreamState::kRejoining) answer.status = status;
-  if (child.full_resource != RefusalCause::kNone && status.state <= StreamState::kNoBandwidth) {
-    const SiteId peer_site = child.full_resource == RefusalCause::kLinkFull ? child.child : SiteId::kNone;
-    answer.status = {StreamState::kNoBandwidth, {child.full_resource, site.config.site, peer_site}};
+  if (child.full_resource.cause != RefusalCause::kNone && status.state <= StreamState::kNoBandwidth) {
+    answer.status = {StreamState::kNoBandwidth, child.full_resource};
     answer.referrals = make_referrals(site, node, child.child);
   }
   return answer;

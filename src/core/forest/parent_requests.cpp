@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/forest/diagnosis.h"
 #include "core/forest/objective.h"
 #include "core/forest/routes.h"
 
@@ -112,7 +113,9 @@ bool is_stalled(TimePoint now, const TreeNode& node, TimePoint start_time) {
 void back_off_from_parent(const SiteState& site, TimePoint now, TreeNode& node, const ParentRequest& request) {
   const bool is_upstream_cause = request.answer.status && request.answer.status->detail.site != request.parent;
   const bool is_brief = request.is_refused() && site.neighbors.at(request.parent).is_preferred && !is_upstream_cause;
-  ParentBackoff backoff{.parent = request.parent, .expiry_time = now + (is_brief ? kRefusalBackoff : kFailureBackoff)};
+  ParentBackoff backoff{.parent = request.parent,
+                        .expiry_time = now + (is_brief ? kRefusalBackoff : kFailureBackoff),
+                        .refusal = explain_failed_request(site, node, request)};
   if (request.is_refused_as(StreamState::kNoBandwidth))
     backoff.min_bid = std::min(request.answer.cost.get_value(), kInfiniteCost / 2);
   std::erase_if(node.search.backoffs, [&](const ParentBackoff& other) { return other.parent == request.parent; });

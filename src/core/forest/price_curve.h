@@ -27,6 +27,11 @@ class CoarseNumber {
   uint16_t code_ = 0;
 };
 
+// The middle of the CoarseNumber step that holds `rate`.
+inline BitRate round_rate(BitRate rate) {
+  return BitRate::from_mbps(CoarseNumber(rate.to_mbps()).get_value() * (1 + CoarseNumber::kMaxRoundingFactor) / 2);
+}
+
 // Capacity that a bid of more than `density` per Mbit/s obtains.
 struct Supply {
   float density = 0;

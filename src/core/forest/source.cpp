@@ -8,7 +8,7 @@ void describe_cameras(SiteState& site, TimePoint now) {
   SiteCatalog catalog{.site = site.config.site};
   for (const auto& [index, camera] : site.cameras) {
     const TrackStatus status = camera.get_status(now, 0, site.config);
-    if (is_refusal(status.state) && status.detail.cause != RefusalCause::kPathLossy) continue;
+    if (is_refusal(status.state) && status.detail.cause != RefusalCause::kNoFrames) continue;
 
     catalog.streams.push_back({index, camera.describe_layers()});
   }
@@ -23,7 +23,7 @@ void update_source(const SiteState& site, TimePoint now, TreeNode& node) {
   const auto is_flowing = [&](const auto& entry) {
     return entry.second.get_status(now, 0, site.config).state == StreamState::kFlowing;
   };
-  if (status.detail.cause == RefusalCause::kPathLossy && std::ranges::none_of(site.cameras, is_flowing)) status = {};
+  if (status.detail.cause == RefusalCause::kNoFrames && std::ranges::none_of(site.cameras, is_flowing)) status = {};
   // Children keep their grants while the camera reconnects, as after a takeover.
   if (status.state != StreamState::kJoining || node.camera_status.state != StreamState::kFlowing)
     node.camera_status = status;

@@ -23,7 +23,8 @@ double get_mean_wire_overhead(const SiteState& site) {
 bool is_grant_unlikely(const SiteState& site, const TreeNode& node) {
   const TrackStatus& status = node.subscription.get_status();
   if (node.subscription.get_state() == SubscriptionState::kRefused) return true;
-  if (node.subscription.is_granted() || status.detail == RefusalDetail{RefusalCause::kDownlinkFull, site.config.site})
+  if (node.subscription.is_granted() ||
+      (status.detail.cause == RefusalCause::kDownlinkFull && status.detail.site == site.config.site))
     return false;
   return is_refusal(status.state) || node.search.attempt_count > 1;
 }
@@ -36,7 +37,8 @@ void release_node(const SiteState& site, TimePoint now, TreeNode& node) {
 }
 
 void refuse_at_downlink(const SiteState& site, TimePoint now, TreeNode& node, const Claim& claim) {
-  const TrackStatus full_downlink{StreamState::kNoBandwidth, {RefusalCause::kDownlinkFull, site.config.site}};
+  const TrackStatus full_downlink{StreamState::kNoBandwidth, RefusalDetail::make_downlink_full(
+                                                                 site.config.site, round_rate(site.downlink_capacity))};
   node.subscription.release();
   node.subscription.report_refusal(now, find_path_fault(site, node).value_or(full_downlink));
   node.search.min_bid =
@@ -68,6 +70,7 @@ void update_subscriptions(SiteState& site, TimePoint now) {
   std::vector<Claim> claims;
   for (auto& [track, node] : site.nodes) {
     if (site.is_source(node)) continue;
+    node.request_start_time = node.surplus > 0 ? std::min(node.request_start_time, now) : kNever;
     if (node.surplus <= 0) {
       release_node(site, now, node);
       continue;

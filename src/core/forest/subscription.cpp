@@ -16,7 +16,8 @@ bool lacks_bandwidth(const TrackStatus& status) {
 
 // Whether `status` holds whichever parent is asked.
 bool is_conclusive(const TrackStatus& status) {
-  return status.state != StreamState::kNoBandwidth && status.detail.cause != RefusalCause::kPathLossy;
+  return status.state != StreamState::kNoBandwidth && status.detail.cause != RefusalCause::kPathLossy &&
+         status.detail.cause != RefusalCause::kNoFrames;
 }
 
 }  // namespace
@@ -117,9 +118,11 @@ void Subscription::report_refusal(TimePoint now, const TrackStatus& refusal) {
   VIEWCAST_ASSERT(is_refusal(refusal.state) && state_ != SubscriptionState::kFlowing);
   const bool is_same = refusal.state == status_.state && refusal.detail.cause == status_.detail.cause &&
                        refusal.detail.site == status_.detail.site;
-  const bool is_held = is_refusal(status_.state) && !is_conclusive(refusal) && now - refusal_time_ < kReasonHoldTime;
+  const bool adds_evidence = refusal.state == status_.state && status_.detail.cause == RefusalCause::kNoFrames;
+  const bool is_held =
+      is_refusal(status_.state) && !is_conclusive(refusal) && !adds_evidence && now - refusal_time_ < kReasonHoldTime;
   if (!is_same && is_held) return;
-  status_ = refusal;
+  if (!is_same || !status_.detail.is_equivalent(refusal.detail)) status_ = refusal;
   refusal_time_ = now;
 }
 

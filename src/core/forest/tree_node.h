@@ -22,7 +22,7 @@ struct ChildRequest {
   SiteId child = SiteId::kNone;
   Request request;
   Verdict verdict = Verdict::kUnanswered;
-  RefusalCause full_resource = RefusalCause::kNone;  // The own uplink or link, if that is why it is refused.
+  RefusalDetail full_resource;  // The own uplink or link, if that is why it is refused.
   // A request that stood refused gets no cached frames: on a full uplink they would delay every other copy.
   bool has_waited = false;
   // It uses capacity. A pending request does so only if it was granted before, so a join that fails displaces nothing.
@@ -40,6 +40,7 @@ struct ParentBackoff {
   SiteId parent = SiteId::kNone;
   float min_bid = kInfiniteCost;
   TimePoint expiry_time;
+  std::optional<TrackStatus> refusal;  // Absent if nothing shows why the parent failed.
 };
 
 // What the search for a parent keeps between attempts.
@@ -76,7 +77,8 @@ struct TreeNode {
   std::vector<Consumer> consumers;  // Those and the children's.
   SubtreeDemand demand;
   float surplus = 0;  // What the objective loses if this site does not get the track; 0 if it is not needed.
-  TimePoint demand_time = kDistantPast;  // When a viewer of this site last ranked the track.
+  TimePoint demand_time = kDistantPast;   // When a viewer of this site last ranked the track.
+  TimePoint request_start_time = kNever;  // Since when `surplus` has been positive.
 
   Subscription subscription;  // Idle at the source,
   TrackStatus camera_status;  // where this holds instead.

@@ -27,6 +27,14 @@ float get_marginal_density(std::span<const Supply> supplies, BitRate rate) {
   return kInfiniteCost;
 }
 
+// `budget` is the site's uplink, its link to `child`, or null.
+RefusalDetail describe_full_budget(const SiteState& site, const Budget* budget, SiteId child) {
+  if (budget == nullptr) return {};
+  const BitRate capacity = round_rate(budget->capacity);
+  return budget == &site.uplink.get_budget() ? RefusalDetail::make_uplink_full(site.config.site, capacity)
+                                             : RefusalDetail::make_link_full(site.config.site, child, capacity);
+}
+
 }  // namespace
 
 void UplinkAuction::admit_requests(TimePoint now) {
@@ -115,10 +123,8 @@ void UplinkAuction::raise_first_copy(TimePoint now, TreeNode& node, std::span<Cl
 
 void UplinkAuction::apply_result(TimePoint now, const Claim& claim) {
   const auto& [node, request, neighbor] = copies_[claim.index];
-  request->has_waited = request->has_waited || request->full_resource != RefusalCause::kNone;
-  request->full_resource =
-      claim.full_budget == &site_.uplink.get_budget() ? RefusalCause::kUplinkFull : RefusalCause::kLinkFull;
-  if (claim.full_budget == nullptr) request->full_resource = RefusalCause::kNone;
+  request->has_waited = request->has_waited || request->full_resource.cause != RefusalCause::kNone;
+  request->full_resource = describe_full_budget(site_, claim.full_budget, request->child);
   request->verdict = claim.full_budget == nullptr ? get_upstream_verdict(site_, *node) : Verdict::kRefused;
   if (!request->is_carried) request->grant_time = now;
   request->is_carried = claim.full_budget == nullptr && !claim.is_tentative;
@@ -183,7 +189,10 @@ Quote UplinkAuction::make_quote(SiteId neighbor_id) const {
           .uplink_price = CoarseNumber(site_.uplink.get_price()),
           .spare_uplink_mbps = CoarseNumber((unused_rate / path.wire_overhead).to_mbps()),
           .is_link_fuller = link_bids.front().rate + noise_rate < spare_rate,
-          .repair_delay = std::chrono::round<std::chrono::milliseconds>(path.repair_delay)};
+          .repair_delay = std::chrono::round<std::chrono::milliseconds>(path.repair_delay),
+          .uplink_capacity = round_rate(site_.uplink_capacity),
+          .link_capacity = round_rate(path.capacity),
+          .loss_percent = static_cast<uint8_t>(100 * path.loss_ratio)};
 }
 
 }  // namespace viewcast

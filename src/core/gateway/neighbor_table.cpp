@@ -281,7 +281,8 @@ void NeighborTable::report_path(TimePoint now, SiteId site, Neighbor& neighbor) 
        .capacity = path.capacity,
        .wire_overhead = path.wire_overhead,
        .last_receive_time = std::max(path.last_receive_time, std::min(now, link.grace_end_time)),
-       .inbound_delay = path.inbound_delay});
+       .inbound_delay = path.inbound_delay,
+       .loss_ratio = path.loss_ratio});
 }
 
 void NeighborTable::send_forest_state(TimePoint now, SiteId site, Topic topic, ByteSpan value, bool is_urgent) {

@@ -1,6 +1,7 @@
 #include "core/gateway/stream_status.h"
 
 #include "core/base/error.h"
+#include "core/forest/price_curve.h"
 
 namespace viewcast {
 namespace {
@@ -8,26 +9,22 @@ namespace {
 // A coarse figure changes rarely, so that the status is rarely sent.
 using ReportedDelay = std::chrono::duration<int64_t, std::centi>;
 
-// Names the camera or the path, whichever takes longer.
-RefusalDetail explain_late_arrival(StreamId stream, const SiteLayer& layer, SiteId viewer_site) {
+// The camera or the path is the cause only if the two leave no time. Otherwise transfers or queues take it.
+RefusalDetail explain_late_arrival(SiteId source, const SiteLayer& layer, SiteId viewer_site, Duration deadline) {
   const Duration publish_delay = layer.descriptor == nullptr ? Duration() : layer.descriptor->publish_delay;
-  const Duration path_delay = layer.arrival_delay - publish_delay;
-  if (stream.site == viewer_site || publish_delay > path_delay) {
-    return {.cause = RefusalCause::kSlowCamera, .site = stream.site, .delay = publish_delay};
-  }
-  return {.cause = RefusalCause::kPathTooLong,
-          .site = stream.site,
-          .peer_site = viewer_site,
-          .delay = std::chrono::ceil<ReportedDelay>(path_delay)};
+  if (publish_delay + layer.route_delay > deadline)
+    return RefusalDetail::make_excess_delay(source, viewer_site, publish_delay, layer.route_delay, deadline);
+  return RefusalDetail::make_late_frames(source, viewer_site, std::chrono::ceil<ReportedDelay>(layer.arrival_delay),
+                                         deadline);
 }
 
 TrackStatus restrict_to_viewer(TrackId track, const SiteLayer& layer, const ViewerConstraints& viewer) {
   if (is_refusal(layer.status.state)) return layer.status;
-  if (viewer.deadline && layer.arrival_delay > *viewer.deadline) {
-    return {.state = StreamState::kUnreachable, .detail = explain_late_arrival(track.get_stream(), layer, viewer.site)};
-  }
+  if (viewer.deadline && layer.arrival_delay > *viewer.deadline)
+    return {StreamState::kUnreachable, explain_late_arrival(track.site, layer, viewer.site, *viewer.deadline)};
   if (track.layer < viewer.last_hop_limit) return layer.status;
-  return {.state = StreamState::kNoBandwidth, .detail = {.cause = RefusalCause::kLastHopFull, .site = viewer.site}};
+  return {StreamState::kNoBandwidth,
+          RefusalDetail::make_last_hop_full(viewer.site, round_rate(viewer.last_hop_capacity))};
 }
 
 // A refusal outweighs a join, and one that capacity cannot end outweighs kNoBandwidth.
@@ -44,8 +41,9 @@ StreamStatus make_stream_status(StreamId stream, std::span<const SiteLayer> laye
     const TrackId track = make_track_id(stream, static_cast<uint8_t>(index));
     const SiteLayer& layer = layers[track.layer];
     const TrackStatus status = restrict_to_viewer(track, layer, viewer);
-    if (layer.descriptor != nullptr) result.layers.push_back({.state = status.state, .descriptor = *layer.descriptor});
     const bool is_required = track.layer == 0 || !viewer.accepts_partial_frames;
+    if (layer.descriptor != nullptr)
+      result.layers.push_back({status.state, *layer.descriptor, is_required ? RefusalDetail() : status.detail});
     if (!is_required || !is_worse_state(status.state, result.state)) continue;
     result.state = status.state;
     result.detail = status.detail;

@@ -14,6 +14,7 @@ struct SiteLayer {
   TrackStatus status;
   const TrackDescriptor* descriptor = nullptr;  // Null until the source has described the stream.
   Duration arrival_delay{};                     // From capture, of the fastest recent frame; 0 without one.
+  Duration route_delay{};                       // Of the fastest path from the source.
 };
 
 struct ViewerConstraints {
@@ -21,6 +22,7 @@ struct ViewerConstraints {
   bool accepts_partial_frames = false;
   uint8_t last_hop_limit = kMaxLayerCount;  // The first layer that does not fit.
   std::optional<Duration> deadline;         // Only if it is shorter than the space's.
+  BitRate last_hop_capacity;
 };
 
 // `layers` holds at least layer 0.

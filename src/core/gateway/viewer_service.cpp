@@ -159,10 +159,11 @@ void ViewerService::update_viewers(TimePoint now) {
 
 void ViewerService::update_viewer(TimePoint now, PeerId peer, Viewer& viewer, const ViewRequest& request) {
   VIEWCAST_ASSERT(viewer.last_hop_limits.size() == viewer.streams.size());
+  const BitRate capacity = context_.transport.get_path_status(peer).capacity;
   ViewStatus view{.view_id = request.view_id};
   for (size_t index = 0; context_.forest && index < viewer.streams.size(); ++index) {
     const StreamStatus& status = view.streams.emplace_back(
-        get_stream_status(now, viewer.streams[index], request, viewer.last_hop_limits[index]));
+        get_stream_status(now, viewer.streams[index], request, viewer.last_hop_limits[index], capacity));
     const auto previous = std::ranges::find(viewer.statuses, status.stream, &StreamStatus::stream);
     const bool was_refused = previous != viewer.statuses.end() && is_refusal(previous->state);
     if (is_refusal(status.state) && !was_refused && index < request.ranking.size()) ++viewer.refusal_count;
@@ -192,9 +193,9 @@ void ViewerService::update_subscriptions(TimePoint now, PeerId peer, const Viewe
 }
 
 StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, const ViewRequest& request,
-                                              uint8_t last_hop_limit) const {
+                                              uint8_t last_hop_limit, BitRate last_hop_capacity) const {
   if (is_off_air(stream)) {
-    return {.stream = stream, .state = StreamState::kOffline, .detail = {RefusalCause::kOffAir, stream.site}};
+    return {.stream = stream, .state = StreamState::kOffline, .detail = RefusalDetail::make_off_air(stream.site)};
   }
   const Forest& forest = *context_.forest;
   const auto descriptors = forest.get_layers(stream);
@@ -203,13 +204,16 @@ StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, co
     const TrackId track = make_track_id(stream, static_cast<uint8_t>(index));
     SiteLayer& layer = layers[track.layer];
     layer.status = {.state = forest.get_track_state(track), .detail = forest.get_refusal_detail(track)};
+    const TrackHistory* history = monitor_.find_history(track);
+    layer.route_delay = forest.get_route_delay(stream.site);
     // A site that is heard is not down, though its path fails in one direction or a queue defers its new session.
     if (layer.status.detail.cause == RefusalCause::kSiteDown &&
         now < context_.transport.find_last_receive_time(stream.site) + kSiteSilenceTimeout) {
-      layer.status.detail = {.cause = RefusalCause::kPathLossy, .site = stream.site, .peer_site = context_.site};
+      layer.status.detail = RefusalDetail::make_no_frames(
+          stream.site, context_.site,
+          history == nullptr ? 0s : std::chrono::floor<std::chrono::seconds>(now - history->newest.capture_time));
     }
     if (!descriptors.empty()) layer.descriptor = &descriptors[track.layer];
-    const TrackHistory* history = monitor_.find_history(track);
     const Duration period = layer.descriptor == nullptr ? context_.frame_period : layer.descriptor->period;
     if (history != nullptr && now < history->newest.capture_time + context_.config.deadline + (2 * period)) {
       layer.arrival_delay = std::ranges::min(history->arrival_delays);
@@ -219,7 +223,8 @@ StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, co
                             {.site = context_.site,
                              .accepts_partial_frames = request.accepts_partial_frames,
                              .last_hop_limit = last_hop_limit,
-                             .deadline = get_shorter_deadline(request)});
+                             .deadline = get_shorter_deadline(request),
+                             .last_hop_capacity = last_hop_capacity});
 }
 
 bool ViewerService::is_off_air(StreamId stream) const {
@@ -236,7 +241,10 @@ std::optional<Duration> ViewerService::get_shorter_deadline(const ViewRequest& r
 std::vector<std::string> ViewerService::get_site_names(const std::vector<StreamStatus>& statuses) const {
   std::set<std::string> names;
   for (const StreamStatus& status : statuses) {
-    for (const SiteId site : {status.detail.site, status.detail.peer_site}) {
+    std::vector sites{status.detail.site, status.detail.peer_site};
+    for (const LayerStatus& layer : status.layers)
+      sites.insert(sites.end(), {layer.detail.site, layer.detail.peer_site});
+    for (const SiteId site : sites) {
       const auto entry = directory_.get_entries().find(site);
       if (entry != directory_.get_entries().end()) names.insert(entry->second.record.layout.site_name);
     }

@@ -54,7 +54,7 @@ class ViewerService {
   void update_viewer(TimePoint now, PeerId peer, Viewer& viewer, const ViewRequest& request);
   void update_subscriptions(TimePoint now, PeerId peer, const Viewer& viewer, const ViewRequest& request);
   [[nodiscard]] StreamStatus get_stream_status(TimePoint now, StreamId stream, const ViewRequest& request,
-                                               uint8_t last_hop_limit) const;
+                                               uint8_t last_hop_limit, BitRate last_hop_capacity) const;
   [[nodiscard]] bool is_off_air(StreamId stream) const;
   [[nodiscard]] std::optional<Duration> get_shorter_deadline(const ViewRequest& request) const;
   [[nodiscard]] std::vector<std::string> get_site_names(const std::vector<StreamStatus>& statuses) const;

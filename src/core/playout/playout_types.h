@@ -53,6 +53,7 @@ struct PlayoutFrame {
   uint32_t frame_number = 0;          // As in FrameInfo.
   uint8_t published_layer_count = 1;
   std::vector<FrameLayer> upper_layers;  // The delivered layers from layer 1 on.
+  RefusalDetail missing_layer;           // Why the next published layer is not delivered; kNone if all are.
 
   // The last moment at which the frame is certain to meet `deadline`.
   [[nodiscard]] TimePoint get_expiry_time(Duration deadline) const { return timing.earliest_time + deadline; }

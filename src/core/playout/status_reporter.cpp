@@ -12,17 +12,12 @@ constexpr Duration kReasonHoldTime = 1s;
 // Healthy clocks take up to this much from the deadline.
 constexpr Duration kMaxUsualClockError = 15ms;
 
-// The measured delay varies from frame to frame, and is no reason for a new status.
-bool is_same_cause(const RefusalDetail& first, const RefusalDetail& second) {
-  return first.cause == second.cause && first.site == second.site && first.peer_site == second.peer_site;
-}
-
 }  // namespace
 
 void StatusReporter::set_gateway_detail(TimePoint now, const RefusalDetail& detail) {
   const Refusal previous = diagnose_path(now);
   if (is_refusal(get_gateway_state()) && previous.reason == get_refusal().reason &&
-      is_same_cause(previous.detail, get_refusal().detail)) {
+      previous.detail.has_same_cause(get_refusal().detail)) {
     confirmation_time_ = now;
   }
   gateway_detail_ = detail;
@@ -46,7 +41,7 @@ void StatusReporter::record_absence(TimePoint now) {
 
 void StatusReporter::set_sync_failure(TimePoint now, const Refusal& failure) {
   constexpr int kMaxCount = 1000;
-  if (is_refused() && failure.reason == get_refusal().reason && is_same_cause(failure.detail, get_refusal().detail)) {
+  if (is_refused() && failure.reason == get_refusal().reason && failure.detail.has_same_cause(get_refusal().detail)) {
     confirmation_time_ = now;
   }
   sync_failure_ = failure;
@@ -88,26 +83,26 @@ Refusal StatusReporter::diagnose_path(TimePoint now) const {
     return {.reason = RefusalReason::kBandwidth, .detail = gateway_detail_};
   }
   if (state == StreamState::kOffline) {
-    if (gateway_detail_.cause == RefusalCause::kOffAir) return {RefusalReason::kOffline, gateway_detail_};
-    return {.reason = RefusalReason::kOffline,
-            .detail = {.cause = RefusalCause::kCameraOffline, .site = buffer_.get_stream().site}};
+    if (gateway_detail_.cause != RefusalCause::kNone) return {RefusalReason::kOffline, gateway_detail_};
+    return {.reason = RefusalReason::kOffline, .detail = RefusalDetail::make_camera_offline(buffer_.get_stream().site)};
   }
   const bool has_gateway_detail = gateway_detail_.cause != RefusalCause::kNone &&
+                                  gateway_detail_.cause != RefusalCause::kNoFrames &&
                                   (is_refusal(state) || gateway_detail_.cause == RefusalCause::kSiteDown);
   return {.reason = RefusalReason::kUnreachable, .detail = has_gateway_detail ? gateway_detail_ : diagnose_delay(now)};
 }
 
-// Of the camera and the path, the one that takes more of the deadline is named.
 RefusalDetail StatusReporter::diagnose_delay(TimePoint now) const {
   const SiteId site = buffer_.get_stream().site;
   if (now < clock_failure_time_ + kReasonHoldTime + buffer_.get_timeout_extension()) {
-    return {.cause = RefusalCause::kClockError, .site = site, .delay = clock_error_};
+    return RefusalDetail::make_clock_error(site, clock_error_);
   }
   const Duration publish_delay = buffer_.get_base_track().get_descriptor().publish_delay;
   if (buffer_.is_excluded() || publish_delay >= settings_.deadline / 2) {
-    return {.cause = RefusalCause::kSlowCamera, .site = site, .delay = publish_delay};
+    return RefusalDetail::make_slow_camera(site, publish_delay, {});
   }
-  return {.cause = RefusalCause::kPathLossy, .site = site, .peer_site = settings_.options.local_site};
+  return RefusalDetail::make_no_frames(site, settings_.options.local_site,
+                                       now - std::max(buffer_.get_delivery_time(), buffer_.get_rank_time()));
 }
 
 FrameDropCause StatusReporter::diagnose_drop() const {
@@ -127,7 +122,7 @@ PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
   if (is_refused()) {
     const bool is_same_reason = refusal.reason == get_refusal().reason;
     const bool has_new_cause =
-        refusal.detail.cause != RefusalCause::kNone && !is_same_cause(refusal.detail, get_refusal().detail);
+        refusal.detail.cause != RefusalCause::kNone && !refusal.detail.has_same_cause(get_refusal().detail);
     if (has_frame || (is_same_reason && !has_new_cause)) return {};
     if (is_gateway_reason_known)
       return {.time = is_same_reason ? status_time_ + kReasonHoldTime : now, .refusal = refusal};

@@ -125,14 +125,10 @@ Refusal Synchronizer::check_window(const PlayoutStream& candidate, const Playout
   const bool is_camera_at_fault = is_persistent ? has_either_missed_grid : has_missed_grid && distance > error;
   if (is_camera_at_fault && window == kSyncWindow) {
     return {.reason = RefusalReason::kUnsynchronized,
-            .detail = {.cause = RefusalCause::kPhaseGap,
-                       .site = frame.stream.site,
-                       .peer_site = selected_frame.stream.site,
-                       .delay = distance}};
+            .detail = RefusalDetail::make_phase_gap(frame.stream.site, selected_frame.stream.site, distance)};
   }
   const SiteId site = (frame.stream.site == settings_.options.local_site ? selected_frame : frame).stream.site;
-  return {.reason = RefusalReason::kUnreachable,
-          .detail = {.cause = RefusalCause::kClockError, .site = site, .delay = error}};
+  return {.reason = RefusalReason::kUnreachable, .detail = RefusalDetail::make_clock_error(site, error)};
 }
 
 // A stream of the last instant is in order by its sequence. Any other must be later by more than the clock errors,

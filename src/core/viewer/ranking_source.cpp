@@ -168,13 +168,16 @@ std::string RankingSource::get_site_name(SiteId site) const {
   return entry == site_names_.end() ? "" : entry->second.name;
 }
 
+uint8_t RankingSource::get_layer_limit(StreamId stream) const {
+  const auto entry = layer_limits_.find(stream);
+  return std::min(entry == layer_limits_.end() ? kMaxLayerCount : entry->second,
+                  viewpoint_ ? layer_limiter_.get_layer_limit(stream.site) : kMaxLayerCount);
+}
+
 std::vector<uint8_t> RankingSource::get_layer_limits() const {
   std::vector<uint8_t> limits;
-  for (const StreamId stream : ranking_) {
-    const auto entry = layer_limits_.find(stream);
-    limits.push_back(std::min(entry == layer_limits_.end() ? kMaxLayerCount : entry->second,
-                              viewpoint_ ? layer_limiter_.get_layer_limit(stream.site) : kMaxLayerCount));
-  }
+  limits.reserve(ranking_.size());
+  for (const StreamId stream : ranking_) limits.push_back(get_layer_limit(stream));
   return limits;
 }
 

@@ -45,6 +45,7 @@ class RankingSource {
   [[nodiscard]] std::string get_site_name(SiteId site) const;
   // For each stream of the ranking, the lower of the application's limit and the display's.
   [[nodiscard]] std::vector<uint8_t> get_layer_limits() const;
+  [[nodiscard]] uint8_t get_layer_limit(StreamId stream) const;
 
  private:
   struct SiteName {

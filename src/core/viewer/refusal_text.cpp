@@ -1,41 +1,82 @@
 #include "core/viewer/refusal_text.h"
 
+#include <algorithm>
+#include <cmath>
+
 namespace viewcast {
+namespace {
+
+std::string format_delay(Duration delay) {
+  return std::to_string(delay / 1ms) + " ms";
+}
+
+// Has one decimal below 10 Mbps.
+std::string format_rate(BitRate rate) {
+  const int64_t tenth_count = std::llround(std::clamp(rate.to_mbps(), 0.1, 1e9) * 10);
+  if (tenth_count >= 100) return std::to_string((tenth_count + 5) / 10) + " Mbps";
+  return std::to_string(tenth_count / 10) + "." + std::to_string(tenth_count % 10) + " Mbps";
+}
+
+std::string format_limit(const RefusalDetail& detail) {
+  return detail.delay_limit > Duration() ? "; the limit is " + format_delay(detail.delay_limit) : "";
+}
+
+std::string format_full_resource(std::string resource_name, const RefusalDetail& detail) {
+  if (detail.capacity > BitRate()) resource_name += " (about " + format_rate(detail.capacity) + ")";
+  if (detail.delay <= Duration()) return resource_name + " is full";
+  return resource_name + " would complete the largest frames " + format_delay(detail.delay) + " after capture" +
+         format_limit(detail);
+}
+
+}  // namespace
 
 std::string format_refusal_text(const RefusalDetail& detail, std::string site_name, std::string peer_site_name) {
   if (site_name.empty()) site_name = "a site";
   if (peer_site_name.empty()) peer_site_name = "another site";
   const std::string path = "from " + site_name + " to " + peer_site_name;
-  const std::string delay = std::to_string(detail.delay / 1ms) + " ms";
+  const std::string camera = "the camera at " + site_name;
+  const std::string delay = format_delay(detail.delay);
   switch (detail.cause) {
     case RefusalCause::kNone:
       break;
     case RefusalCause::kUplinkFull:
-      return "the uplink of " + site_name + " is full";
+      return format_full_resource("the uplink of " + site_name, detail);
     case RefusalCause::kLinkFull:
-      return "the link " + path + " is full";
+      return format_full_resource("the link " + path, detail);
     case RefusalCause::kDownlinkFull:
-      return "the downlink of " + site_name + " is full";
+      return format_full_resource("the downlink of " + site_name, detail);
     case RefusalCause::kLastHopFull:
-      return "the connection from the gateway of " + site_name + " to this viewer is full";
+      return format_full_resource("the connection from the gateway of " + site_name + " to this viewer", detail);
     case RefusalCause::kSiteDown:
       return "no gateway of " + site_name + " can be reached";
     case RefusalCause::kPathTooLong:
-      return "the fastest path " + path + " takes " + delay;
+      return "the fastest path " + path + " takes " + delay + format_limit(detail);
     case RefusalCause::kSlowCamera:
-      return "the camera at " + site_name + " publishes " + delay + " after capture";
+      return camera + " publishes " + delay + " after capture" + format_limit(detail);
     case RefusalCause::kPathLossy:
-      return "the path " + path + " loses or delays frames";
+      return "the link " + path + " loses " +
+             (detail.loss_percent > 0 ? std::to_string(detail.loss_percent) + "% of its packets" : "or delays frames");
+    case RefusalCause::kLateFrames:
+      return "frames of " + camera + " arrive " + delay + " after capture" + format_limit(detail);
+    case RefusalCause::kNoFrames:
+      return detail.delay > Duration() ? "no frames from " + camera + " for " + delay
+                                       : "the requested frames from " + camera + " have not arrived";
     case RefusalCause::kClockError:
       return "the capture times of " + site_name + " are uncertain by " + delay;
     case RefusalCause::kCameraOffline:
-      return "the camera at " + site_name + " is not publishing";
+      return camera + " is not publishing";
     case RefusalCause::kOffAir:
       return site_name + " has taken the camera off the air";
+    case RefusalCause::kNotPermitted:
+      return "the credential of this viewer excludes " + site_name + ", or has expired";
     case RefusalCause::kPhaseGap:
-      return "the camera at " + site_name + " captures " + delay + " away from one at " + peer_site_name +
+      return camera + " captures " + delay + " away from one at " + peer_site_name +
              (detail.site == detail.peer_site ? "; wire both to one sync master"
                                               : "; run the sensors at 30 fps or more, or set sync_scope to site");
+    case RefusalCause::kKeyframeWait:
+      return "the layer waits for a key frame from " + camera;
+    case RefusalCause::kLayerLimit:
+      return "this viewer does not request the layer: the dancer is far away, or the application has set a limit";
   }
   return "";
 }

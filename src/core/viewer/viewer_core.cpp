@@ -6,6 +6,7 @@
 
 #include "core/playout/playout.h"
 #include "core/viewer/gateway_selector.h"
+#include "core/viewer/missing_layer.h"
 #include "core/viewer/ranking_source.h"
 #include "core/viewer/refusal_text.h"
 #include "core/wire/codec.h"
@@ -59,6 +60,7 @@ class ViewerCore::Implementation {
   void broadcast_state(Topic topic, ByteSpan value);
   void request_keyframes(PeerId gateway);
   void send_report(PeerId gateway);
+  void explain_missing_layers(std::span<PlayoutFrame> frames) const;
 
   GatewayChannel& channel_;
   GatewaySelector selector_;
@@ -154,7 +156,7 @@ void ViewerCore::Implementation::follow_active_gateway() {
 }
 
 void ViewerCore::Implementation::apply_stream_states(const ViewStatus* status) {
-  const RefusalDetail no_gateway{.cause = RefusalCause::kSiteDown, .site = get_options().local_site};
+  const RefusalDetail no_gateway = RefusalDetail::make_site_down(get_options().local_site);
   for (const StreamId stream : playout_.list_live_streams()) {
     if (status == nullptr) {
       playout_.set_gateway_status(now_, {.stream = stream, .detail = no_gateway});
@@ -228,6 +230,15 @@ void ViewerCore::Implementation::send_report(PeerId gateway) {
   channel_.send_state(now_, gateway, Topic::kViewerReport, encode_message(report));
   report_time_ = now_;
   reported_statistics_ = statistics;
+}
+
+void ViewerCore::Implementation::explain_missing_layers(std::span<PlayoutFrame> frames) const {
+  const auto entry = statuses_.find(followed_gateway_);
+  const auto statuses = entry == statuses_.end() ? std::span<const StreamStatus>() : entry->second.streams;
+  for (PlayoutFrame& frame : frames) {
+    frame.missing_layer =
+        explain_missing_layer(frame, source_.get_layer_limit(frame.stream), statuses, get_options().local_site);
+  }
 }
 
 ViewerCore::ViewerCore(const ViewerConfig& config, std::unique_ptr<Ranker> ranker, GatewayChannel& channel)
@@ -324,6 +335,7 @@ std::optional<ViewerEvent> ViewerCore::poll_event(TimePoint now) {
   auto event = self.playout_.poll_event(self.clamp_time(now));
   // The view in effect determines the retained streams.
   self.is_request_stale_ |= self.playout_.get_views().get_views().front().id != oldest_view_id;
+  if (event) self.explain_missing_layers(event->frames);
   return event;
 }
 

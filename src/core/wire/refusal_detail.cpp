@@ -1,6 +1,107 @@
 #include "core/wire/refusal_detail.h"
 
+#include <algorithm>
+#include <cmath>
+
 namespace viewcast {
+
+RefusalDetail::RefusalDetail(RefusalCause new_cause, SiteId new_site, SiteId new_peer_site, Duration new_delay,
+                             Duration new_delay_limit, BitRate new_capacity)
+    : cause(new_cause),
+      site(new_site),
+      peer_site(new_peer_site),
+      delay(new_delay),
+      delay_limit(std::max(new_delay_limit, Duration())),
+      capacity(new_capacity) {}
+
+RefusalDetail RefusalDetail::make_uplink_full(SiteId site, BitRate capacity) {
+  return {RefusalCause::kUplinkFull, site, SiteId::kNone, {}, {}, capacity};
+}
+
+RefusalDetail RefusalDetail::make_link_full(SiteId sender, SiteId receiver, BitRate capacity) {
+  return {RefusalCause::kLinkFull, sender, receiver, {}, {}, capacity};
+}
+
+RefusalDetail RefusalDetail::make_downlink_full(SiteId site, BitRate capacity) {
+  return {RefusalCause::kDownlinkFull, site, SiteId::kNone, {}, {}, capacity};
+}
+
+RefusalDetail RefusalDetail::make_last_hop_full(SiteId viewer_site, BitRate capacity) {
+  return {RefusalCause::kLastHopFull, viewer_site, SiteId::kNone, {}, {}, capacity};
+}
+
+RefusalDetail RefusalDetail::make_slow_transfer(RefusalDetail bottleneck, Duration delay, Duration delay_limit) {
+  bottleneck.delay = delay;
+  bottleneck.delay_limit = delay_limit;
+  return bottleneck;
+}
+
+RefusalDetail RefusalDetail::make_site_down(SiteId site) {
+  return {RefusalCause::kSiteDown, site};
+}
+
+RefusalDetail RefusalDetail::make_path_too_long(SiteId source, SiteId receiver, Duration delay, Duration delay_limit) {
+  return {RefusalCause::kPathTooLong, source, receiver, delay, delay_limit};
+}
+
+RefusalDetail RefusalDetail::make_slow_camera(SiteId source, Duration delay, Duration delay_limit) {
+  return {RefusalCause::kSlowCamera, source, SiteId::kNone, delay, delay_limit};
+}
+
+RefusalDetail RefusalDetail::make_excess_delay(SiteId source, SiteId receiver, Duration publish_delay,
+                                               Duration path_delay, Duration deadline) {
+  return publish_delay > path_delay ? make_slow_camera(source, publish_delay, deadline - path_delay)
+                                    : make_path_too_long(source, receiver, path_delay, deadline - publish_delay);
+}
+
+RefusalDetail RefusalDetail::make_path_lossy(SiteId sender, SiteId receiver, uint8_t loss_percent) {
+  RefusalDetail detail(RefusalCause::kPathLossy, sender, receiver);
+  detail.loss_percent = loss_percent;
+  return detail;
+}
+
+RefusalDetail RefusalDetail::make_late_frames(SiteId source, SiteId receiver, Duration delay, Duration delay_limit) {
+  return {RefusalCause::kLateFrames, source, receiver, delay, delay_limit};
+}
+
+RefusalDetail RefusalDetail::make_no_frames(SiteId source, SiteId receiver, Duration duration) {
+  return {RefusalCause::kNoFrames, source, receiver, duration};
+}
+
+RefusalDetail RefusalDetail::make_camera_offline(SiteId source) {
+  return {RefusalCause::kCameraOffline, source};
+}
+
+RefusalDetail RefusalDetail::make_off_air(SiteId source) {
+  return {RefusalCause::kOffAir, source};
+}
+
+RefusalDetail RefusalDetail::make_not_permitted(SiteId source) {
+  return {RefusalCause::kNotPermitted, source};
+}
+
+RefusalDetail RefusalDetail::make_clock_error(SiteId source, Duration error) {
+  return {RefusalCause::kClockError, source, SiteId::kNone, error};
+}
+
+RefusalDetail RefusalDetail::make_phase_gap(SiteId source, SiteId other_source, Duration gap) {
+  return {RefusalCause::kPhaseGap, source, other_source, gap};
+}
+
+RefusalDetail RefusalDetail::make_keyframe_wait(SiteId source) {
+  return {RefusalCause::kKeyframeWait, source};
+}
+
+RefusalDetail RefusalDetail::make_layer_limit() {
+  return {RefusalCause::kLayerLimit, SiteId::kNone};
+}
+
+bool RefusalDetail::is_equivalent(const RefusalDetail& other) const {
+  const auto is_close = [](double first, double second) { return std::abs(first - second) <= std::abs(first) / 8; };
+  return has_same_cause(other) && is_close(to_seconds(delay), to_seconds(other.delay)) &&
+         is_close(to_seconds(delay_limit), to_seconds(other.delay_limit)) &&
+         is_close(capacity.to_bps(), other.capacity.to_bps()) && is_close(loss_percent, other.loss_percent);
+}
 
 const char* get_cause_name(RefusalCause cause) {
   switch (cause) {
@@ -30,6 +131,16 @@ const char* get_cause_name(RefusalCause cause) {
       return "phase_gap";
     case RefusalCause::kOffAir:
       return "off_air";
+    case RefusalCause::kNoFrames:
+      return "no_frames";
+    case RefusalCause::kLateFrames:
+      return "late_frames";
+    case RefusalCause::kKeyframeWait:
+      return "keyframe_wait";
+    case RefusalCause::kLayerLimit:
+      return "layer_limit";
+    case RefusalCause::kNotPermitted:
+      return "not_permitted";
   }
   return "unknown";
 }

@@ -1,4 +1,8 @@
-// The cause behind a refusal's reason, and where it is.
+// The cause of a refusal, with the measurements that prove it.
+//
+// Each cause has one factory function, whose parameters are its evidence. Only the part that holds that evidence calls
+// it. Relays, the viewer's gateway and the viewer pass the result on unchanged. A part without evidence calls
+// make_no_frames, which states an observation and blames nothing.
 #pragma once
 
 #include <tuple>
@@ -8,35 +12,97 @@
 
 namespace viewcast {
 
+// The values equal those of viewcast_cause.
 enum class RefusalCause : uint8_t {
   kNone,
-  // With the reason `bandwidth`.
-  kUplinkFull,    // Of `site`.
-  kLinkFull,      // From `site` to `peer_site`.
-  kDownlinkFull,  // Of `site`.
-  kLastHopFull,   // From the gateway of `site` to the viewer.
-  // With `unreachable`.
-  kSiteDown,     // No gateway of `site` can be reached.
-  kPathTooLong,  // The fastest path from `site` to `peer_site` takes `delay`.
-  kSlowCamera,   // The camera at `site` publishes `delay` after capture.
-  kPathLossy,    // The path from `site` to `peer_site` loses or delays frames.
-  kClockError,   // The capture times of `site` are uncertain by `delay`.
-  // With `offline`.
-  kCameraOffline,  // At `site`.
-  // With `unsynchronized`.
-  kPhaseGap,  // The camera at `site` captures `delay` away from a delivered one at `peer_site`.
-  // With `offline`.
-  kOffAir,  // `site` keeps the stream to itself.
+  kUplinkFull,
+  kLinkFull,
+  kDownlinkFull,
+  kLastHopFull,
+  kSiteDown,
+  kPathTooLong,
+  kSlowCamera,
+  kPathLossy,
+  kClockError,
+  kCameraOffline,
+  kPhaseGap,
+  kOffAir,
+  kNoFrames,
+  kLateFrames,
+  kKeyframeWait,
+  kLayerLimit,
+  kNotPermitted,
 };
+inline constexpr RefusalCause kLastRefusalCause = RefusalCause::kNotPermitted;
 
+// A field that its cause does not use is 0 or kNone. So is a figure that a process of version 0.2.0 did not send.
 struct RefusalDetail {
   RefusalCause cause = RefusalCause::kNone;
   SiteId site = SiteId::kNone;
   SiteId peer_site = SiteId::kNone;
+  uint8_t loss_percent = 0;
   Duration delay{};
+  Duration delay_limit{};  // What `delay` exceeds.
+  BitRate capacity;        // On the wire, as estimated.
+
+  RefusalDetail() = default;
+
+  // Streams of a higher value leave too little of `capacity`.
+  static RefusalDetail make_uplink_full(SiteId site, BitRate capacity);
+  static RefusalDetail make_link_full(SiteId sender, SiteId receiver, BitRate capacity);
+  static RefusalDetail make_downlink_full(SiteId site, BitRate capacity);
+  static RefusalDetail make_last_hop_full(SiteId viewer_site, BitRate capacity);
+  // The same for a burst: at the capacity of `bottleneck`, which is one of the four above, the track's largest frame
+  // would be complete `delay` after its capture.
+  static RefusalDetail make_slow_transfer(RefusalDetail bottleneck, Duration delay, Duration delay_limit);
+
+  // No gateway of `site` is heard, and no neighbour has a route from it.
+  static RefusalDetail make_site_down(SiteId site);
+  // The fastest path takes `delay` at any capacity.
+  static RefusalDetail make_path_too_long(SiteId source, SiteId receiver, Duration delay, Duration delay_limit);
+  // The camera publishes `delay` after capture.
+  static RefusalDetail make_slow_camera(SiteId source, Duration delay, Duration delay_limit);
+  // publish_delay and path_delay together exceed `deadline`. Returns whichever of the two causes above is the larger.
+  static RefusalDetail make_excess_delay(SiteId source, SiteId receiver, Duration publish_delay, Duration path_delay,
+                                         Duration deadline);
+  // Frames are missing, and the sender measures that the link loses loss_percent of its packets.
+  static RefusalDetail make_path_lossy(SiteId sender, SiteId receiver, uint8_t loss_percent);
+  // Frames are complete at `receiver` `delay` after capture, and nothing shows where they lose the time.
+  static RefusalDetail make_late_frames(SiteId source, SiteId receiver, Duration delay, Duration delay_limit);
+  // `receiver` has had no usable frame for `duration`, counted from the last one or else from the request.
+  static RefusalDetail make_no_frames(SiteId source, SiteId receiver, Duration duration);
+
+  static RefusalDetail make_camera_offline(SiteId source);
+  static RefusalDetail make_off_air(SiteId source);
+  // The viewer's credential excludes `source`, or has expired.
+  static RefusalDetail make_not_permitted(SiteId source);
+  // The capture times of `source` are uncertain by `error`, so that the deadline or the window cannot be proved.
+  static RefusalDetail make_clock_error(SiteId source, Duration error);
+  // The camera captures `gap` away from a delivered one at other_source.
+  static RefusalDetail make_phase_gap(SiteId source, SiteId other_source, Duration gap);
+
+  // Only for a missing upper layer: it is granted and inter-coded, and its next key frame has not arrived.
+  static RefusalDetail make_keyframe_wait(SiteId source);
+  // Only for a missing upper layer: the viewer does not request it, for the dancer's distance or the application's
+  // limit.
+  static RefusalDetail make_layer_limit();
+
+  // Whether `other` blames the same thing, whatever its figures.
+  [[nodiscard]] bool has_same_cause(const RefusalDetail& other) const {
+    return cause == other.cause && site == other.site && peer_site == other.peer_site;
+  }
+  // Whether its figures are also within an eighth of these, so that it is not worth a message.
+  [[nodiscard]] bool is_equivalent(const RefusalDetail& other) const;
 
   bool operator==(const RefusalDetail&) const = default;
-  static auto tie_fields(auto& self) { return std::tie(self.cause, self.site, self.peer_site, self.delay); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.cause, self.site, self.peer_site, self.delay, self.delay_limit, self.capacity,
+                    self.loss_percent);
+  }
+
+ private:
+  RefusalDetail(RefusalCause new_cause, SiteId new_site, SiteId new_peer_site = SiteId::kNone, Duration new_delay = {},
+                Duration new_delay_limit = {}, BitRate new_capacity = {});
 };
 
 // "uplink_full", "site_down" and so on; "unknown" for a value of a later version.

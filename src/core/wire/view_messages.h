@@ -48,8 +48,9 @@ struct ViewRequest {
 struct LayerStatus {
   StreamState state = StreamState::kJoining;
   TrackDescriptor descriptor;
+  RefusalDetail detail;  // Of an upper layer, for a viewer that accepts partial frames.
 
-  static auto tie_fields(auto& self) { return std::tie(self.state, self.descriptor); }
+  static auto tie_fields(auto& self) { return std::tie(self.state, self.descriptor, self.detail); }
 };
 
 struct StreamStatus {

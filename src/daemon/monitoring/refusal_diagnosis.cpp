@@ -61,7 +61,7 @@ RefusalDetail find_layer_refusal(const GatewayStatus& gateway, const StreamStatu
   const auto node = std::ranges::find(gateway.tree_nodes, track, &TreeNodeStatus::track);
   if (node != gateway.tree_nodes.end() && is_refusal(node->state)) return node->detail;
   if (layer->state != StreamState::kNoBandwidth) return {};
-  return {.cause = RefusalCause::kLastHopFull, .site = make_site_id(gateway.site_name)};
+  return layer->detail;
 }
 
 class RefusalDiagnosis {

@@ -75,7 +75,7 @@ const viewcast_frame* EventStorage::store_frames(const ViewerEndpoint& endpoint)
 const viewcast_refusal_detail* EventStorage::store_detail(const ViewerCore& core) {
   const RefusalDetail& detail = event_.detail;
   // A cause of a later version has no value in viewcast_cause.
-  if (detail.cause == RefusalCause::kNone || detail.cause > RefusalCause::kOffAir) return nullptr;
+  if (detail.cause == RefusalCause::kNone || detail.cause > kLastRefusalCause) return nullptr;
   detail_strings_ = {core.get_site_name(detail.site), core.get_site_name(detail.peer_site),
                      core.format_refusal_detail(detail)};
   const auto& [site, peer_site, message] = detail_strings_;

@@ -46,7 +46,7 @@ TEST_F(SubscriptionTest, ADisplacedTrackIsRejoiningWithItsCauseUntilFramesArrive
   EXPECT_EQ(subscription_.get_state(), SubscriptionState::kRequested);
   start_flow();
   EXPECT_EQ(subscription_.get_state(), SubscriptionState::kFlowing);
-  const RefusalDetail cause{RefusalCause::kUplinkFull, kParent};
+  const RefusalDetail cause = RefusalDetail::make_uplink_full(kParent, BitRate::from_mbps(80));
   receive_answer({.request_id = 1, .verdict = Verdict::kRefused, .status = {{StreamState::kNoBandwidth, cause}}});
   EXPECT_EQ(subscription_.get_state(), SubscriptionState::kRefused);
   EXPECT_EQ(subscription_.get_status(), (TrackStatus{StreamState::kRejoining, cause}));

@@ -101,7 +101,7 @@ TEST_F(AirSwitchTest, LocalViewingGoesOnAndRemoteViewersAreToldWhy) {
   EXPECT_THAT(publish_frames(), ElementsAre(0, 0));
   EXPECT_EQ(local_viewer.frame_counts[make_stream(0, 0)], kFrameCount);
   EXPECT_EQ(get_remote_status(0).state, StreamState::kOffline);
-  EXPECT_EQ(get_remote_status(0).detail, (RefusalDetail{RefusalCause::kOffAir, make_stream(0, 0).site}));
+  EXPECT_EQ(get_remote_status(0).detail, RefusalDetail::make_off_air(make_stream(0, 0).site));
 }
 
 TEST_F(AirSwitchTest, TheNewerOfASiteCommandAndACameraCommandHolds) {

@@ -19,7 +19,7 @@ class StreamStatusTest : public testing::Test {
 };
 
 TEST_F(StreamStatusTest, RefusedUpperLayerRefusesTheStreamOnlyForAViewerThatNeedsEveryLayer) {
-  layers[1].status = {StreamState::kNoBandwidth, {RefusalCause::kUplinkFull, kSource}};
+  layers[1].status = {StreamState::kNoBandwidth, RefusalDetail::make_uplink_full(kSource, BitRate::from_mbps(80))};
   layers[2].status = {StreamState::kJoining};
   EXPECT_EQ(get_status().state, StreamState::kNoBandwidth);
   EXPECT_EQ(get_status().detail, layers[1].status.detail);
@@ -27,12 +27,13 @@ TEST_F(StreamStatusTest, RefusedUpperLayerRefusesTheStreamOnlyForAViewerThatNeed
   EXPECT_EQ(get_status().state, StreamState::kFlowing);
   EXPECT_EQ(get_status().detail, RefusalDetail{});
   EXPECT_EQ(get_status().layers.at(1).state, StreamState::kNoBandwidth);
+  EXPECT_EQ(get_status().layers.at(1).detail, layers[1].status.detail);
 }
 
 TEST_F(StreamStatusTest, FullLastHopIsNamedUnlessTheSiteIsRefusedToo) {
   viewer.last_hop_limit = 0;
-  EXPECT_EQ(get_status().detail, (RefusalDetail{RefusalCause::kLastHopFull, kViewerSite}));
-  layers[0].status = {StreamState::kUnreachable, {RefusalCause::kSiteDown, kSource}};
+  EXPECT_EQ(get_status().detail, RefusalDetail::make_last_hop_full(kViewerSite, {}));
+  layers[0].status = {StreamState::kUnreachable, RefusalDetail::make_site_down(kSource)};
   EXPECT_EQ(get_status().state, StreamState::kUnreachable);
   EXPECT_EQ(get_status().detail.cause, RefusalCause::kSiteDown);
 }
@@ -42,9 +43,12 @@ TEST_F(StreamStatusTest, ViewersOwnDeadlineNamesThePathOrTheCamera) {
   EXPECT_EQ(get_status().state, StreamState::kFlowing);
   viewer.deadline = 120ms;
   EXPECT_EQ(get_status().state, StreamState::kUnreachable);
-  EXPECT_EQ(get_status().detail, (RefusalDetail{RefusalCause::kPathTooLong, kSource, kViewerSite, 130ms}));
+  EXPECT_EQ(get_status().detail, RefusalDetail::make_late_frames(kSource, kViewerSite, 150ms, 120ms));
+  layers[0].route_delay = 130ms;
+  EXPECT_EQ(get_status().detail, RefusalDetail::make_path_too_long(kSource, kViewerSite, 130ms, 100ms));
+  layers[0].route_delay = 40ms;
   descriptor.publish_delay = 110ms;
-  EXPECT_EQ(get_status().detail, (RefusalDetail{.cause = RefusalCause::kSlowCamera, .site = kSource, .delay = 110ms}));
+  EXPECT_EQ(get_status().detail, RefusalDetail::make_slow_camera(kSource, 110ms, 80ms));
 }
 
 }  // namespace

@@ -22,8 +22,7 @@ TEST_F(SlowCameraTest, RefusesItAtALowRank) {
   run_until(get_tick_time(40));
   EXPECT_EQ(get_last_latency('A'), 88ms);
   EXPECT_THAT(get_refusals(), ElementsAre("F unreachable"));
-  EXPECT_EQ(get_last_detail('F'),
-            (RefusalDetail{.cause = RefusalCause::kSlowCamera, .site = kRemoteSite, .delay = 170ms}));
+  EXPECT_EQ(get_last_detail('F'), RefusalDetail::make_slow_camera(kRemoteSite, 170ms, {}));
 }
 
 TEST_F(SlowCameraTest, WaitsForItAtAHighRank) {
@@ -61,7 +60,7 @@ TEST_F(OwnDeadlineTest, DropsLaterFramesAndNamesEachCause) {
     EXPECT_LE(timed.time - timed.event.frames.front().capture_time, 120ms);
   EXPECT_THAT(get_refusals(), testing::UnorderedElementsAre("F unreachable", "P unreachable", "Q unreachable"));
   EXPECT_EQ(get_last_detail('F').cause, RefusalCause::kSlowCamera);
-  EXPECT_EQ(get_last_detail('P').cause, RefusalCause::kPathLossy);
+  EXPECT_EQ(get_last_detail('P').cause, RefusalCause::kNoFrames);
   EXPECT_EQ(get_last_detail('Q').cause, RefusalCause::kClockError);
 }
 

@@ -55,7 +55,7 @@ TEST_F(RigsTest, RefusesAFreeRunningTopStreamThatWeighsLessThanTheCamerasOnTheGr
   run_until(get_tick_time(43));
   EXPECT_THAT(get_instants(3, 40), Each("ABC"));
   EXPECT_THAT(get_refusals(), ElementsAre("P unsynchronized"));
-  EXPECT_EQ(get_last_detail('P'), (RefusalDetail{RefusalCause::kPhaseGap, get_stream('P').site, kRemoteSite, 33ms}));
+  EXPECT_EQ(get_last_detail('P'), RefusalDetail::make_phase_gap(get_stream('P').site, kRemoteSite, 33ms));
 }
 
 TEST_F(RigsTest, KeepsTheReasonOfAnUnsynchronizedStreamThatLosesAFrame) {

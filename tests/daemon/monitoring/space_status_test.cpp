@@ -91,7 +91,7 @@ TEST(SpaceStatus, ShowsUpperLayersApartFromTheStreamsTree) {
 
 TEST(SpaceStatus, NamesTheCauseOfARefusalAndASlowCamera) {
   SpaceStatus status = make_status();
-  status.gateway.viewers[0].streams[0].detail = {RefusalCause::kUplinkFull, make_site_id("lon")};
+  status.gateway.viewers[0].streams[0].detail = RefusalDetail::make_uplink_full(make_site_id("lon"), {});
   status.gateway.cameras = {{.camera_index = 4, .is_connected = true, .publish_delay = 350ms, .is_slow = true}};
   const std::string json = format_status_json(status);
   EXPECT_THAT(json, HasSubstr(R"("detail":{"cause":"uplink_full","site":"lon","peer_site":null,)"));
