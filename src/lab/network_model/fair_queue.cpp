@@ -28,7 +28,9 @@ std::optional<Time> FairQueue::enqueue_packet(Time now, uint32_t flow_id, size_t
     served_bytes += other.backlog_bytes > kMaxSparseBacklog ? own_bytes : std::min(other.backlog_bytes, own_bytes);
   }
   const Time delay = compute_transfer_time(served_bytes, nanoseconds_per_byte);
-  if (run_codel(now, flow, delay) || (flow.backlog_bytes > 0 && delay > queue_limit)) return std::nullopt;
+  // CoDel measures until the packet is dequeued, which precedes its own transmission.
+  const Time sojourn_time = compute_transfer_time(served_bytes * flow.backlog_bytes / own_bytes, nanoseconds_per_byte);
+  if (run_codel(now, flow, sojourn_time) || (flow.backlog_bytes > 0 && delay > queue_limit)) return std::nullopt;
   flow.backlog_bytes = own_bytes;
   return flow.departure_time = std::max(flow.departure_time, now + delay);
 }
@@ -49,8 +51,8 @@ void FairQueue::drain_flows(double byte_count) {
 }
 
 // Returns whether the packet is dropped.
-bool FairQueue::run_codel(Time now, Flow& flow, Time delay) {
-  if (delay < kCodelTarget || flow.backlog_bytes < kCrossPacketSize) {
+bool FairQueue::run_codel(Time now, Flow& flow, Time sojourn_time) {
+  if (sojourn_time < kCodelTarget || flow.backlog_bytes < kCrossPacketSize) {
     flow.drop_time = Time::max();
     flow.is_dropping = false;
     return false;

@@ -30,7 +30,7 @@ class FairQueue {
   };
 
   void drain_flows(double byte_count);
-  static bool run_codel(Time now, Flow& flow, Time delay);
+  static bool run_codel(Time now, Flow& flow, Time sojourn_time);
 
   std::map<uint32_t, Flow> flows_;
   std::optional<Time> update_time_;

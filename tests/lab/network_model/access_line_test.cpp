@@ -75,7 +75,7 @@ TEST(AccessLineTest, FqCodelHoldsAnUnresponsiveFlowNearItsShare) {
   Fifo fifo(kRate, 50ms, kFqCodel);
   fifo.add_tcp_flow(0s, 30ms);
   const double passed_mbps = send_evenly(fifo, 8, 20s).passed_mbps;
-  EXPECT_GE(passed_mbps, 5);
+  EXPECT_NEAR(passed_mbps, 5.25, 0.25);
   EXPECT_GE(get_tcp_mbps(fifo, 20s), 0.85 * 5);  // The mean of a window between 0.7 and 1 of its share.
   EXPECT_NEAR(passed_mbps + get_tcp_mbps(fifo, 20s), 10, 0.25);
 }
