@@ -188,7 +188,7 @@ void CapacityArbiter::record_delivery_rate(TimePoint now, BitRate rate, TimePoin
 }
 
 void CapacityArbiter::record_drops(TimePoint now, BitRate rate, Duration drop_backlog) {
-  model_before_drops_ = model_;
+  if (!state_before_drop_trial_) state_before_drop_trial_ = {model_, drop_lease_};
   defer_admission_change(now, now + kTrialTime);
   // A few milliseconds of drops give the rate only roughly.
   if (is_within_step(rate, configured_rate_) && model_.rate != configured_rate_) rate = configured_rate_;
@@ -196,15 +196,17 @@ void CapacityArbiter::record_drops(TimePoint now, BitRate rate, Duration drop_ba
   apply_measurement(now, rate);
   model_.drop_backlog = std::min(drop_backlog, kMaxDropBacklog);
   model_.burst_time = 0us;
+  drop_lease_.record_detection(now, model_.rate.get_byte_count(*model_.drop_backlog));
   drop_time_ = confirmed_time_ = now;
   discard_evidence(now);
 }
 
 void CapacityArbiter::record_drop_trial_result(TimePoint now, bool is_confirmed) {
   defer_admission_change(now, now);
-  if (is_confirmed || drop_time_ == kDistantPast) return;
-  model_before_drops_.paced_backlog = model_.paced_backlog;
-  model_ = model_before_drops_;
+  auto earlier_state = std::exchange(state_before_drop_trial_, std::nullopt);
+  if (is_confirmed || !earlier_state) return;
+  earlier_state->first.paced_backlog = model_.paced_backlog;
+  std::tie(model_, drop_lease_) = *earlier_state;
   set_rate(model_.rate);
   discard_evidence(now);
 }
@@ -214,19 +216,22 @@ void CapacityArbiter::record_lossless_backlog(TimePoint now, Duration backlog) {
     // No probe empties such a bucket, so only more traffic can test the rate.
     const bool is_rate_known = has_increase_failed(now) || model_.rate == configured_rate_;
     if (now - drop_time_ < (is_rate_known ? kFailureBackoff : kTrialTime)) return;
-  } else if (!model_.drop_backlog || backlog < *model_.drop_backlog * 3 / 2) {
-    return;
-  } else if (backlog < kMaxDropBacklog) {
+  } else if (model_.drop_backlog && drop_lease_.is_active(now)) {
+    if (backlog < *model_.drop_backlog * 3 / 2) return;
     is_probe_requested_ = true;
     model_.drop_backlog = backlog;
-    return;
+    if (backlog < kMaxDropBacklog) return;
   }
   model_.drop_backlog.reset();
   discard_evidence(now);
 }
 
 void CapacityArbiter::record_misattribution(TimePoint start_time) {
-  if (drop_time_ >= start_time) model_.drop_backlog.reset();
+  if (drop_time_ >= start_time) {
+    model_.drop_backlog.reset();
+    state_before_drop_trial_.reset();
+    drop_lease_ = {};
+  }
   if (decrease_time_ < start_time) return;
   set_rate(std::max(model_.rate, rate_before_decrease_));
   decrease_time_ = kDistantPast;
@@ -236,6 +241,8 @@ void CapacityArbiter::record_policed_downlink(TimePoint now) {
   if (!std::exchange(model_.drop_backlog, std::nullopt)) return;
   set_rate(get_peak_rate(now));
   committed_rate_.reset();
+  state_before_drop_trial_.reset();
+  drop_lease_ = {};
 }
 
 // A link that was measured through a far slower uplink may have been assigned that uplink's rate. Its estimate rises
@@ -314,11 +321,18 @@ bool CapacityArbiter::needs_probe() const {
   return is_probe_requested_ && inconclusive_probe_count_ < kMaxInconclusiveProbes;
 }
 
+// Losses that pass exactly the operator's figure are no coincidence.
+bool CapacityArbiter::is_policer_confirmed() const {
+  const bool is_contract = model_.drop_backlog == kMaxDropBacklog && model_.rate == configured_rate_ &&
+                           decrease_time_ == drop_time_ && !state_before_drop_trial_;
+  return model_.drop_backlog && (drop_lease_.is_confirmed() || is_contract);
+}
+
 LineCondition CapacityArbiter::get_condition() const {
   return {
       .competing_delay = has_responsive_traffic() ? competing_delay_ : 0us,
       .burst_size = static_cast<uint32_t>(model_.rate.get_byte_count(model_.drop_backlog.value_or(model_.burst_time))),
-      .is_policed = model_.drop_backlog.has_value()};
+      .is_policed = is_policer_confirmed()};
 }
 
 BitRate CapacityArbiter::get_peak_rate(TimePoint now) const {

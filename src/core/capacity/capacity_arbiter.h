@@ -8,6 +8,7 @@
 
 #include "core/capacity/backlog_meter.h"
 #include "core/capacity/capacity_search.h"
+#include "core/capacity/drop_lease.h"
 #include "core/wire/line_condition.h"
 
 namespace viewcast {
@@ -83,6 +84,10 @@ class CapacityArbiter {
   // Whether the rate has just fallen, and not for the first time.
   [[nodiscard]] bool is_declining(TimePoint now) const;
   [[nodiscard]] bool needs_probe() const;
+  // Whether the drop_backlog will expire unless a probe reproduces it.
+  [[nodiscard]] bool is_drop_test_due(TimePoint now) const {
+    return model_.drop_backlog.value_or(kMaxDropBacklog) < kMaxDropBacklog && now >= drop_lease_.get_test_time();
+  }
   // The rate before the decreases of the last minute.
   [[nodiscard]] BitRate get_peak_rate(TimePoint now) const;
   [[nodiscard]] LineCondition get_condition() const;
@@ -97,6 +102,7 @@ class CapacityArbiter {
   void apply_measurement(TimePoint now, BitRate rate);
   void record_decrease(TimePoint now, BitRate rate);
   [[nodiscard]] BitRate limit_change(TimePoint now, BitRate rate) const;
+  [[nodiscard]] bool is_policer_confirmed() const;
   void claim_rate(TimePoint now, BitRate rate);
   bool apply_burst_fit(TimePoint now, const SearchResult& fit);
 
@@ -126,7 +132,8 @@ class CapacityArbiter {
   int decrease_count_ = 0;  // Of consecutive decreases with separate causes.
 
   TimePoint burst_test_end_time_ = kNever;  // kNever until a test starts. In the past once burst_time is known.
-  BottleneckModel model_before_drops_;
+  DropLease drop_lease_;
+  std::optional<std::pair<BottleneckModel, DropLease>> state_before_drop_trial_;
   TimePoint drop_time_ = kDistantPast;
 
   TimePoint competing_queue_time_ = kDistantPast;  // When the queue of responsive traffic was last seen.

@@ -8,7 +8,6 @@ namespace {
 // A smaller difference of two delays is jitter.
 constexpr Duration kDelayTolerance = 1ms;
 constexpr int kSmoothingDivisor = 8;
-constexpr Duration kMaxUnqueuedBacklog = 4ms;
 
 void update_delay(Duration& reported_delay, Duration delay) {
   delay = std::clamp(delay, 0us, kLogRetention);
@@ -18,13 +17,12 @@ void update_delay(Duration& reported_delay, Duration delay) {
 }  // namespace
 
 void DelayEstimator::record_sample(const DelaySample& sample, const SentTrain& train, bool is_queue_standing) {
-  short_minimum_.add_value(sample.send_time, sample.transit_time);
-  long_minimum_.add_value(sample.send_time, sample.transit_time, is_queue_standing);
-  if (train.backlog <= kMaxUnqueuedBacklog && sample.packet_number == train.first_packet_number && sample.is_exact()) {
+  transit_times_.add_value(sample.send_time, sample.transit_time, is_queue_standing);
+  if (train.backlog <= kFloorTolerance && sample.packet_number == train.first_packet_number && sample.is_exact()) {
     unqueued_minimum_.add_value(sample.send_time, sample.transit_time - train.backlog);
     unqueued_send_time_ = sample.send_time;
   }
-  const Duration queue_delay = std::min<Duration>(sample.transit_time - short_minimum_.get_minimum(), 1s);
+  const Duration queue_delay = std::min<Duration>(sample.transit_time - transit_times_.get_floor(), 1s);
   queue_delay_ += (queue_delay - queue_delay_) / (2 * kSmoothingDivisor);
 }
 
@@ -34,14 +32,13 @@ void DelayEstimator::record_round_trip(TimePoint now, Duration outbound_transit_
   round_trip_time_ += (round_trip_time - round_trip_time_) / (round_trip_time_ == 0us ? 1 : kSmoothingDivisor);
   inbound_minimum_.add_value(now, inbound_transit_time);
   // On a busy path with jitter, the short minimum exceeds the base without any change of route.
-  const bool has_delay_risen = short_minimum_.get_minimum() > get_base_transit_time() + kMaxUnqueuedBacklog;
-  update_delay(one_way_delay_,
-               (has_delay_risen ? short_minimum_.get_minimum() : get_base_transit_time()) - clock_offset);
+  const bool has_delay_risen = transit_times_.get_floor() > get_base_transit_time() + kFloorTolerance;
+  update_delay(one_way_delay_, (has_delay_risen ? transit_times_.get_floor() : get_base_transit_time()) - clock_offset);
   update_delay(inbound_delay_, inbound_minimum_.get_minimum() + clock_offset);
 }
 
 TransitBound DelayEstimator::get_transit_bound() const {
-  const Duration transit_time = std::min(unqueued_minimum_.get_minimum(), long_minimum_.get_minimum());
+  const Duration transit_time = std::min(unqueued_minimum_.get_minimum(), get_base_transit_time());
   return {.transit_time = transit_time - kDelayTolerance, .end_time = unqueued_send_time_};
 }
 

@@ -2,8 +2,8 @@
 // offset.
 #pragma once
 
+#include "core/capacity/base_transit_time.h"
 #include "core/capacity/delay_model.h"
-#include "core/capacity/path_statistics.h"
 
 namespace viewcast {
 
@@ -13,10 +13,10 @@ class DelayEstimator {
   void record_round_trip(TimePoint now, Duration outbound_transit_time, Duration inbound_transit_time,
                          Duration clock_offset);
   // The route has become longer.
-  void reset_base_transit_time(Duration transit_time) { long_minimum_.reset_minimum(transit_time); }
+  void reset_base_transit_time(Duration transit_time) { transit_times_.reset_base(transit_time); }
 
-  // The least of the last few seconds, which outlasts a standing queue.
-  [[nodiscard]] Duration get_base_transit_time() const { return long_minimum_.get_minimum(); }
+  [[nodiscard]] const BaseTransitTime& get_transit_times() const { return transit_times_; }
+  [[nodiscard]] Duration get_base_transit_time() const { return transit_times_.get_base(); }
   [[nodiscard]] TransitBound get_transit_bound() const;
   [[nodiscard]] Duration get_one_way_delay() const { return one_way_delay_; }
   [[nodiscard]] Duration get_inbound_delay() const { return inbound_delay_; }
@@ -24,9 +24,8 @@ class DelayEstimator {
   [[nodiscard]] Duration get_round_trip_time() const { return round_trip_time_; }
 
  private:
-  WindowedMinimum short_minimum_{WindowedMinimum::kShortBucket};  // Follows a route change.
   WindowedMinimum inbound_minimum_{WindowedMinimum::kShortBucket};
-  BaseTransitTime long_minimum_;
+  BaseTransitTime transit_times_{WindowedMinimum::kShortBucket};
   // Of packets that met almost no virtual backlog, less that backlog.
   WindowedMinimum unqueued_minimum_{WindowedMinimum::kLongBucket};
   TimePoint unqueued_send_time_ = kDistantPast;  // Of the newest of them.

@@ -40,7 +40,7 @@ bool DownlinkEstimator::record_packet(TimePoint now, DownlinkFlow& flow, size_t 
                              policed_rate)) {
     decrease_time_ = now;
   }
-  if (capacity_ > policed_rate && policer_.get_burst_size(now)) set_capacity(policed_rate);
+  if (capacity_ > policed_rate && policer_.is_active(now)) set_capacity(policed_rate);
   if (now - bin_start_time_ >= kBinLength) close_bin(now);
   // A busy downlink has no gaps. A paused process and an outage have.
   if (standing_start_time_ != kNever &&
@@ -72,8 +72,9 @@ bool DownlinkEstimator::record_packet(TimePoint now, DownlinkFlow& flow, size_t 
 
 void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, DownlinkFlow& flow, Duration transit_time) {
   flow.transit_minimum.add_value(now, transit_time);
-  flow.base_transit_time.add_value(now, transit_time, get_condition(now).competing_delay > 0us);
-  record_queue_delay(now, peer, transit_time - flow.base_transit_time.get_minimum());
+  flow.base_transit_time.add_value(now, transit_time, is_every_path_late(now));
+  record_queue_delay(now, peer, transit_time - flow.base_transit_time.get_base(),
+                     flow.base_transit_time.has_varying_queue());
   if (transit_time - flow.transit_minimum.get_minimum() < kStandingDelay) {
     standing_start_time_ = kNever;
     return;
@@ -87,7 +88,7 @@ void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, Downlink
   const BitRate rate =
       BitRate::from_transfer(static_cast<double>(byte_count_ - standing_start_byte_count_), now - standing_start_time_);
   // Arrivals from a queue of their own are even. Faster bursts show that other traffic fills the gaps between them.
-  const bool is_shared = get_condition(now).competing_delay > 0us && epoch_peak_rates_.at(1) > rate * kMinIncreaseRatio;
+  const bool is_shared = is_every_path_late(now) && epoch_peak_rates_.at(1) > rate * kMinIncreaseRatio;
   if (!is_shared && rate < capacity_ * (1 - kConfiguredTolerance)) {
     set_capacity(rate);
     decrease_time_ = now;
@@ -96,8 +97,9 @@ void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, Downlink
   restart_standing_queue(now);
 }
 
-void DownlinkEstimator::record_queue_delay(TimePoint now, PeerId peer, Duration delay) {
+void DownlinkEstimator::record_queue_delay(TimePoint now, PeerId peer, Duration delay, bool is_varying) {
   late_delay_ = delay;
+  has_late_delay_varied_ = delay >= kStandingDelay && (has_late_delay_varied_ || is_varying);
   late_peer_ = late_start_time_ == kNever || peer == late_peer_ ? peer : PeerId::kNone;
   late_start_time_ = delay >= kStandingDelay ? std::min(late_start_time_, now) : kNever;
 }
@@ -116,8 +118,7 @@ void DownlinkEstimator::set_capacity(BitRate capacity) {
 }
 
 bool DownlinkEstimator::is_full(TimePoint now) const {
-  return policer_.get_burst_size(now) ||
-         (mean_rate_ > capacity_ * kFullUtilization && capacity_ >= configured_capacity_);
+  return policer_.is_active(now) || (mean_rate_ > capacity_ * kFullUtilization && capacity_ >= configured_capacity_);
 }
 
 std::optional<BitRate> DownlinkEstimator::get_peak_rate(TimePoint now, const DownlinkFlow& flow) const {
@@ -125,9 +126,13 @@ std::optional<BitRate> DownlinkEstimator::get_peak_rate(TimePoint now, const Dow
 }
 
 // The senders drain a queue of their own within a second.
+bool DownlinkEstimator::is_every_path_late(TimePoint now) const {
+  return now - late_start_time_ > 1s && late_peer_ == PeerId::kNone;
+}
+
 LineCondition DownlinkEstimator::get_condition(TimePoint now) const {
-  const std::optional<double> burst_size = policer_.get_burst_size(now);
-  return {.competing_delay = now - late_start_time_ > 1s && late_peer_ == PeerId::kNone ? late_delay_ : 0us,
+  const std::optional<double> burst_size = policer_.get_confirmed_burst_size(now);
+  return {.competing_delay = is_every_path_late(now) && has_late_delay_varied_ ? late_delay_ : 0us,
           .burst_size = static_cast<uint32_t>(burst_size.value_or(0)),
           .is_policed = burst_size.has_value()};
 }

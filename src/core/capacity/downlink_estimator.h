@@ -7,9 +7,9 @@
 
 #include <array>
 
+#include "core/capacity/base_transit_time.h"
 #include "core/capacity/capacity_types.h"
 #include "core/capacity/downlink_policer.h"
-#include "core/capacity/path_statistics.h"
 #include "core/capacity/virtual_queue.h"
 #include "core/wire/line_condition.h"
 
@@ -20,7 +20,8 @@ struct DownlinkFlow {
   uint64_t busy_period_index = 0;
   uint64_t busy_byte_count = 0;
   WindowedMinimum transit_minimum{WindowedMinimum::kLongBucket};
-  BaseTransitTime base_transit_time;
+  // Few packets carry a timestamp, so the floor needs a longer window than at the sender.
+  BaseTransitTime base_transit_time{kIdleTimeout};
   DownlinkPolicer::Flow policed_flow;
 };
 
@@ -47,7 +48,8 @@ class DownlinkEstimator {
   void close_bin(TimePoint now);
   void close_epoch(TimePoint now);
   void recover_capacity();
-  void record_queue_delay(TimePoint now, PeerId peer, Duration delay);
+  void record_queue_delay(TimePoint now, PeerId peer, Duration delay, bool is_varying);
+  [[nodiscard]] bool is_every_path_late(TimePoint now) const;
   void restart_standing_queue(TimePoint now);
 
   BitRate configured_capacity_;
@@ -86,7 +88,8 @@ class DownlinkEstimator {
   // The run of late packets, which unlike the one above no gap in arrivals ends.
   TimePoint late_start_time_ = kNever;
   Duration late_delay_{};
-  PeerId late_peer_ = PeerId::kNone;  // kNone once a second peer has been late.
+  bool has_late_delay_varied_ = false;  // Otherwise all routes may have become longer.
+  PeerId late_peer_ = PeerId::kNone;    // kNone once a second peer has been late.
 };
 
 }  // namespace viewcast

@@ -9,8 +9,6 @@ namespace viewcast {
 namespace {
 
 constexpr int kLossesPerTest = 48;
-// Only new loss shows that the policer is still there.
-constexpr Duration kPolicerTimeout = 5min;
 // A FIFO at its full rate has a backlog of a few packets too, from the jitter of their timestamps.
 constexpr double kMinBurstSize = 8 * kTypicalPacketSize;
 
@@ -49,18 +47,17 @@ bool DownlinkPolicer::record_loss(TimePoint now, Flow& flow, double backlog_byte
   ++test_index_;
   loss_count_ = max_flow_loss_count_ = 0;
   if (!threshold || !is_shared || threshold->backlog_bytes < kMinBurstSize) return false;
-  const bool is_new = !get_burst_size(now);
-  detection_time_ = now;
-  burst_size_ = threshold->backlog_bytes;
+  const bool is_new = !is_active(now);
+  lease_.record_detection(now, threshold->backlog_bytes);
   return is_new;
 }
 
-std::optional<double> DownlinkPolicer::get_burst_size(TimePoint now) const {
-  return now - detection_time_ < kPolicerTimeout ? std::optional(burst_size_) : std::nullopt;
+std::optional<double> DownlinkPolicer::get_confirmed_burst_size(TimePoint now) const {
+  return is_active(now) && lease_.is_confirmed() ? std::optional(lease_.get_threshold_bytes()) : std::nullopt;
 }
 
 std::optional<BitRate> DownlinkPolicer::get_peak_rate(TimePoint now, const Flow& flow, BitRate rate) const {
-  if (!get_burst_size(now)) return std::nullopt;
+  if (!is_active(now)) return std::nullopt;
   const uint64_t age = interval_index_ - flow.interval_index_;
   const double byte_count = age <= 1 ? flow.byte_counts_.at(1 - age) : 0;
   // The shares of a nearly idle downlink predict nothing.

@@ -5,6 +5,7 @@
 // peak rate in proportion to its traffic, and the peak rates sum to the downlink's.
 #pragma once
 
+#include "core/capacity/drop_lease.h"
 #include "core/capacity/loss_histogram.h"
 #include "core/capacity/virtual_queue.h"
 
@@ -25,8 +26,9 @@ class DownlinkPolicer {
   // follows_loss says that the flow's previous packet is missing. Returns whether a policer has just been found.
   bool record_packet(TimePoint now, Flow& flow, size_t wire_size, bool follows_loss, BitRate rate);
 
-  // Nothing unless the downlink is policed.
-  [[nodiscard]] std::optional<double> get_burst_size(TimePoint now) const;
+  // Whether the senders are paced as for a policer, which may be only suspected.
+  [[nodiscard]] bool is_active(TimePoint now) const { return lease_.is_active(now); }
+  [[nodiscard]] std::optional<double> get_confirmed_burst_size(TimePoint now) const;
   [[nodiscard]] std::optional<BitRate> get_peak_rate(TimePoint now, const Flow& flow, BitRate rate) const;
 
  private:
@@ -38,8 +40,7 @@ class DownlinkPolicer {
   uint64_t test_index_ = 0;
   int loss_count_ = 0;
   int max_flow_loss_count_ = 0;
-  TimePoint detection_time_ = kDistantPast;
-  double burst_size_ = 0;
+  DropLease lease_;
 
   uint64_t interval_index_ = 0;
   TimePoint interval_start_time_ = kDistantPast;

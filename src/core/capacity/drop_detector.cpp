@@ -72,8 +72,9 @@ std::optional<LossHistogram::Threshold> find_threshold(std::span<const UplinkTra
   replay_trains(trains, rate, [&](const UplinkTrain& train, double backlog_bytes) {
     const bool is_lost = train.lost_byte_count == train.byte_count;
     if (std::exchange(is_in_outage, is_lost) && is_lost) return;
-    const uint64_t end_offset =
-        train.lost_byte_count > 0 ? train.first_loss_offset + kTypicalPacketSize : train.byte_count;
+    // A small packet counts as a typical one, so that its bucket does not depend on whether it was lost.
+    const uint64_t end_offset = train.lost_byte_count > 0 ? train.first_loss_offset + kTypicalPacketSize
+                                                          : std::max<uint64_t>(train.byte_count, kTypicalPacketSize);
     // The bound matters only for the bytes that a sibling reports.
     const uint64_t step = std::max<uint64_t>(kTypicalPacketSize, end_offset / 64);
     for (uint64_t offset = end_offset; offset > 0; offset -= std::min(offset, step)) {

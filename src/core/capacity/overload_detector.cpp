@@ -14,7 +14,6 @@ constexpr Duration kMinStandingTime = 300ms;
 constexpr Duration kMaxIntervalLength = 600ms;
 constexpr Duration kTestPause = 30ms;  // As a backlog: 20 ms more than pacing allows.
 constexpr Duration kTestResultTime = 100ms;
-constexpr Duration kMinTestResponse = 4ms;
 constexpr Duration kRefillTestTime = 4 * kTestResultTime;
 constexpr Duration kMaxQueueAge = 3s;
 constexpr Duration kDrainMargin = 8ms;
@@ -109,6 +108,17 @@ Diagnosis diagnose_queue(const Uplink& uplink, const Path& queued_path, const Sa
                    kAttributionMargin, kMaxAttributionTime);
   }
   return link;
+}
+
+// Whether most of the paths to other sites than that of queued_path have a standing queue too.
+bool is_queue_in_uplink(const Uplink& uplink, const Path& queued_path) {
+  int balance = 0;
+  for (const Path* path : uplink.paths) {
+    if (path == &queued_path || path->log.get_samples().empty() || path->clock.has_same_site(queued_path.clock))
+      continue;
+    balance += get_queue_delay(*path, path->log.get_samples().back()) >= kFloorTolerance ? 1 : -1;
+  }
+  return queued_path.kind == PathKind::kRemote && balance > 0;
 }
 
 // Otherwise the route may have become longer and lossy at once.
@@ -220,11 +230,17 @@ void OverloadDetector::finish_drain_test(TimePoint now, Path& path, Uplink& upli
   // Only the last period counts, since the queue may have been growing.
   const uint64_t recent_index =
       std::min(path.log.find_sample_index(test.pause_time - kTestResultTime), pause_index - 1);
-  const Duration response = SampleInterval(path, recent_index, pause_index - 1).get_min_queue_delay() -
-                            SampleInterval(path, pause_index, samples.get_end_index() - 1).get_min_queue_delay();
-  if (response >= kMinTestResponse) {
+  // The pause also drains the paced backlog, which proves nothing.
+  const Duration response = SampleInterval(path, recent_index, pause_index - 1).get_min_unpaced_transit_time() -
+                            SampleInterval(path, pause_index, samples.get_end_index() - 1).get_min_transit_time();
+  const BaseTransitTime& transit_times = path.delays.get_transit_times();
+  CapacityArbiter& arbiter = (is_queue_in_uplink(uplink, path) ? uplink : path.link).arbiter;
+  const bool is_overloaded = has_large_deficit(before) || now - arbiter.get_decrease_time() < kLongWindow;
+  if (response >= kFloorTolerance || (transit_times.has_varying_queue() && is_overloaded)) {
     start_refill_test(now, path, uplink, before);
-  } else if (!test.is_uplink || ++failed_drain_test_count_ % 2 == 0) {
+  } else if (transit_times.has_varying_queue()) {
+    arbiter.record_responsive_traffic(now);
+  } else if (transit_times.is_floor_steady() && (!test.is_uplink || ++failed_drain_test_count_ % 2 == 0)) {
     path.delays.reset_base_transit_time(
         SampleInterval(path, first_index, samples.get_end_index() - 1).get_min_transit_time());
     path.link.arbiter.discard_evidence(test.pause_time);
@@ -259,7 +275,9 @@ void OverloadDetector::finish_refill_test(TimePoint now, Path& path, Uplink& upl
   const auto early = find_interval(path, test.drain_time + kTestResultTime, test.drain_time + (2 * kTestResultTime));
   const auto late = find_interval(path, end_time - kTestResultTime, end_time);
   CapacityArbiter& arbiter = (test.is_uplink ? uplink : path.link).arbiter;
-  if (early && late && late->get_min_queue_delay() >= test.min_queue_delay &&
+  // A delay that even this pause has left constant is a longer route.
+  const bool is_route = path.delays.get_transit_times().has_stepped_before(test.drain_time);
+  if (!is_route && early && late && late->get_min_queue_delay() >= test.min_queue_delay &&
       late->get_min_queue_delay() - early->get_min_queue_delay() <
           std::min(early->get_min_queue_delay(), kCongestedDelay)) {
     arbiter.record_responsive_traffic(now);

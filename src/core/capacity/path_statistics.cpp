@@ -9,15 +9,16 @@
 namespace viewcast {
 namespace {
 
-constexpr double kMaxClockDrift = 200e-6;
 constexpr Duration kMinLossWindow = 3s;
 constexpr Duration kMaxLossWindow = 30s;
 constexpr double kLossWindowPackets = 3000;
 constexpr double kPriorPackets = 30;  // Without loss.
 constexpr double kSeedPackets = 500;
 constexpr double kBurstWindow = 50;
-// Steady random loss leaves a gap of this many mean intervals after one burst in 3,000.
-constexpr double kMinMissingBursts = 8;
+// The estimate restarts when a loss ratio this many times lower explains the recent packets better, by this logarithm
+// of the likelihood ratio.
+constexpr double kLossDecreaseFactor = 8;
+constexpr double kLossDecreaseSignificance = 7;
 constexpr double kMaxLossRatio = 0.9;
 constexpr Duration kExclusionTime = 2s;
 
@@ -39,17 +40,6 @@ void WindowedMinimum::reset_minimum(Duration value) {
   minimum_ = value;
 }
 
-void BaseTransitTime::add_value(TimePoint time, Duration transit_time, bool is_queue_standing) {
-  if (is_queue_standing && minimum_before_queue_) {
-    const auto [start_time, minimum] = *minimum_before_queue_;
-    minimum_.add_value(time,
-                       std::min(transit_time, minimum + from_seconds(to_seconds(time - start_time) * kMaxClockDrift)));
-    return;
-  }
-  minimum_.add_value(time, transit_time);
-  minimum_before_queue_ = {time, minimum_.get_minimum()};
-}
-
 void LossEstimator::record_packets(TimePoint now, double packet_count, double lost_count) {
   if (now < exclusion_end_time_) {
     const double excluded_count = std::clamp(lost_count, 0.0, excluded_count_);
@@ -66,18 +56,20 @@ void LossEstimator::record_packets(TimePoint now, double packet_count, double lo
   detect_end_of_loss(packet_count, lost_count);
 }
 
-// A slow path would otherwise pay for parity up to 30 s after its loss has ended.
+// A cumulative-sum test. A slow path would otherwise pay for parity up to 30 s after its loss has ended.
 void LossEstimator::detect_end_of_loss(double packet_count, double lost_count) {
-  if (lost_count > 0) {
-    loss_free_count_ = 0;
-    burst_probability_ = get_loss_ratio() / get_mean_burst_length();
-    return;
+  if (decrease_.packet_count == 0) decrease_.earlier_loss_ratio = get_loss_ratio();
+  decrease_.packet_count += packet_count;
+  decrease_.lost_count += lost_count;
+  const double missing_count = decrease_.packet_count * decrease_.earlier_loss_ratio * (1 - (1 / kLossDecreaseFactor));
+  const double significance =
+      (missing_count - (decrease_.lost_count * std::log(kLossDecreaseFactor))) / get_mean_burst_length();
+  if (significance >= kLossDecreaseSignificance) {
+    const double kept_share = std::min(1.0, packet_count_ / std::max(1.0, decrease_.packet_count));
+    packet_count_ = decrease_.packet_count * kept_share;
+    lost_count_ = std::max(0.0, decrease_.lost_count) * kept_share;
   }
-  loss_free_count_ += packet_count;
-  if (loss_free_count_ * burst_probability_ < kMinMissingBursts || packet_count_ >= kLossWindowPackets) return;
-  packet_count_ = std::min(packet_count_, loss_free_count_);
-  lost_count_ = 0;
-  burst_probability_ = 0;
+  if (significance <= 0 || significance >= kLossDecreaseSignificance) decrease_ = {};
 }
 
 void LossEstimator::record_bursts(double burst_count, double lost_count) {

@@ -2,8 +2,6 @@
 #pragma once
 
 #include <array>
-#include <optional>
-#include <utility>
 
 #include "core/base/units.h"
 
@@ -29,21 +27,8 @@ class WindowedMinimum {
   Duration minimum_{};
 };
 
-// The least transit time of the last few seconds. While a queue is known to stand, it rises no faster than two clocks
-// can drift apart.
-class BaseTransitTime {
- public:
-  void add_value(TimePoint time, Duration transit_time, bool is_queue_standing);
-  void reset_minimum(Duration transit_time) { minimum_.reset_minimum(transit_time); }
-  [[nodiscard]] Duration get_minimum() const { return minimum_.get_minimum(); }
-
- private:
-  WindowedMinimum minimum_{WindowedMinimum::kLongBucket};
-  std::optional<std::pair<TimePoint, Duration>> minimum_before_queue_;
-};
-
-// Averages over the last 3 s or 3,000 packets, whichever is longer, and over at most 30 s. A window of fewer
-// packets restarts after a run without loss that the estimate cannot explain.
+// Averages over the last 3 s or 3,000 packets, whichever is longer, and over at most 30 s. The window restarts after
+// a run with far less loss than the estimate explains.
 class LossEstimator {
  public:
   void record_packets(TimePoint now, double packet_count, double lost_count);
@@ -62,6 +47,13 @@ class LossEstimator {
   [[nodiscard]] bool is_excess_loss(double packet_count, double lost_count) const;
 
  private:
+  // The packets since the loss ratio may have fallen from earlier_loss_ratio.
+  struct LossDecrease {
+    double earlier_loss_ratio = 0;
+    double packet_count = 0;
+    double lost_count = 0;
+  };
+
   void detect_end_of_loss(double packet_count, double lost_count);
 
   TimePoint update_time_ = kDistantPast;
@@ -72,8 +64,7 @@ class LossEstimator {
   double lost_count_ = 0;
   double burst_count_ = 0;
   double burst_packet_count_ = 0;
-  double loss_free_count_ = 0;    // Packets since the last loss.
-  double burst_probability_ = 0;  // Per packet, as estimated at the last loss.
+  LossDecrease decrease_;
 };
 
 }  // namespace viewcast

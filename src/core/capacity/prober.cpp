@@ -50,6 +50,11 @@ TimePoint get_result_time(const Path& path) {
   return path.probes.get_probe_time() + path.delays.get_round_trip_time() + 250ms;
 }
 
+// A test that has not reproduced the drop_backlog is repeated at growing intervals until the lease expires.
+Duration get_drop_test_interval(TimePoint now, const CapacityArbiter& arbiter) {
+  return std::clamp((now - arbiter.get_confirmed_time()) / 2, kLimitingProbeInterval, kOvershootInterval);
+}
+
 // While frames fill the uplink, only links that may limit them are worth padding.
 TimePoint get_link_probe_time(TimePoint now, const Uplink& uplink, const Path& path, bool is_uplink_busy) {
   const bool is_local = path.kind == PathKind::kLocal;
@@ -71,14 +76,15 @@ TimePoint get_link_probe_time(TimePoint now, const Uplink& uplink, const Path& p
   if (is_limiting || is_local) interval = kLimitingProbeInterval;
   if (is_recovering) interval = kRecoveryProbeInterval;
   if (link.get_model().drop_backlog) interval = std::max(interval, kOvershootInterval);
+  if (link.is_drop_test_due(now)) interval = get_drop_test_interval(now, link);
   const TimePoint last_test_time = std::max({path.probes.get_probe_time(), link.get_confirmed_time(), path.start_time});
   return std::max(last_test_time + interval, get_result_time(path));
 }
 
-Duration get_uplink_probe_interval(const CapacityArbiter& uplink) {
-  if (uplink.get_model().drop_backlog)
-    return uplink.is_below_configured_rate() ? kOvershootInterval : kBusyRefreshInterval;
-  return uplink.is_below_configured_rate() ? kRecoveryProbeInterval : Duration::max();
+Duration get_uplink_probe_interval(TimePoint now, const CapacityArbiter& uplink) {
+  if (uplink.is_drop_test_due(now)) return get_drop_test_interval(now, uplink);
+  if (!uplink.is_below_configured_rate()) return Duration::max();
+  return uplink.get_model().drop_backlog ? kOvershootInterval : kRecoveryProbeInterval;
 }
 
 // The widest link shows the uplink best.
@@ -150,7 +156,7 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
   const bool is_uplink_due =
       (uplink.arbiter.needs_probe() && (is_uplink_busy || !is_ample(uplink, uplink.arbiter.get_rate()))) ||
       now - std::max(uplink_probe_time_, uplink.arbiter.get_confirmed_time()) >
-          get_uplink_probe_interval(uplink.arbiter);
+          get_uplink_probe_interval(now, uplink.arbiter);
   if (Path* widest = is_uplink_due && !is_contested ? select_uplink_probe_path(uplink) : nullptr;
       widest != nullptr && now >= get_result_time(*widest) && now >= uplink.arbiter.get_evidence_time()) {
     path_ = widest;

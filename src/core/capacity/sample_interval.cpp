@@ -61,6 +61,12 @@ Duration SampleInterval::get_min_transit_time() const {
   return std::ranges::min(get_samples(), {}, &DelaySample::transit_time).transit_time;
 }
 
+Duration SampleInterval::get_min_unpaced_transit_time() const {
+  return std::ranges::min(get_samples() | std::views::transform([this](const DelaySample& sample) {
+                            return sample.transit_time - path_->log.get_trains()[sample.train_index].backlog;
+                          }));
+}
+
 Duration SampleInterval::get_min_queue_delay() const {
   return get_queue_delay(*path_, std::ranges::min(get_samples(), {}, &DelaySample::transit_time));
 }

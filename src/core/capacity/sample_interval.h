@@ -21,8 +21,10 @@ class SampleInterval {
   // The bytes that the bottleneck passed, including those that random loss took.
   [[nodiscard]] double get_passed_byte_count() const;
 
-  // These six visit every sample of the interval.
+  // These visit every sample of the interval.
   [[nodiscard]] Duration get_min_transit_time() const;
+  // Less the backlog that the virtual queues predicted.
+  [[nodiscard]] Duration get_min_unpaced_transit_time() const;
   [[nodiscard]] Duration get_min_queue_delay() const;
   [[nodiscard]] Duration get_max_queue_delay() const;
   // Of the exact samples.

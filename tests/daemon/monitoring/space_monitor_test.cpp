@@ -19,7 +19,7 @@ using testing::HasSubstr;
 using testing::IsEmpty;
 
 constexpr const char* kScenario = R"({
-  "name": "monitor", "duration_s": 90, "queue_ms": 150,
+  "name": "monitor", "duration_s": 90, "queue_ms": 150, "stream": {"mbps": 1},
   "sites": [{"name": "a", "camera_count": 1, "uplink_mbps": 20, "downlink_mbps": 20},
             {"name": "b", "camera_count": 3, "uplink_mbps": 20, "downlink_mbps": 20},
             {"name": "c", "camera_count": 1, "uplink_mbps": 20, "downlink_mbps": 20}],
@@ -38,9 +38,8 @@ std::vector<std::string> describe_faults(const std::vector<Problem>& problems) {
   return lines;
 }
 
-scenario::Scenario make_scenario(const std::string& events, double stream_mbps = 1) {
+scenario::Scenario make_scenario(const std::string& events) {
   auto document = nlohmann::json::parse(kScenario);
-  document["stream"]["mbps"] = stream_mbps;
   document["events"] = nlohmann::json::parse("[" + events + "]");
   for (auto& event : document["events"]) event.emplace("time_s", 3);
   std::vector<std::string> warnings;
@@ -105,9 +104,8 @@ TEST(SpaceMonitor, NamesARigThatTheViewerRefusesForItsPhase) {
               Contains(ContainsRegex("^rig_out_of_phase .: camera . captures .*1 stream refused")));
 }
 
-// A gateway recognizes TCP by its response to the gateway's own load, so the streams take 9 of the uplink's 20 Mbps.
 TEST(SpaceMonitor, NamesTheQueueOfATcpTransfer) {
-  MonitoredRun run(make_scenario(R"({"type": "tcp_transfer", "site": "b", "round_trip_ms": 20, "duration_s": 60})", 3));
+  MonitoredRun run(R"({"type": "tcp_transfer", "site": "b", "round_trip_ms": 20, "duration_s": 60})");
   EXPECT_THAT(run.list_faults_at(25s), Contains(ContainsRegex("^line_queue b: .*TCP")));
 }
 
