@@ -67,6 +67,11 @@ internal static unsafe partial class Native
     [DllImport(RgbdLibrary)]
     internal static extern void viewcast_rgbd_encoder_destroy(IntPtr encoder);
     [DllImport(RgbdLibrary)]
+    internal static extern Result viewcast_rgbd_encoder_set_target_sizes(
+        NativeHandle encoder, nuint* target_sizes, nuint layer_count);
+    [DllImport(RgbdLibrary)]
+    internal static extern float viewcast_rgbd_encoder_get_depth_error_meters(NativeHandle encoder);
+    [DllImport(RgbdLibrary)]
     internal static extern Result viewcast_rgbd_encode_image(
         NativeHandle encoder, viewcast_rgbd_camera* camera, viewcast_rgbd_image* image, viewcast_rgbd_layers* layers);
     [DllImport(RgbdLibrary)]

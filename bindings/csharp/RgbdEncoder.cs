@@ -61,6 +61,28 @@ public sealed unsafe class RgbdEncoder : IDisposable
         _handle = new NativeHandle(pointer, viewcast_rgbd_encoder_destroy);
     }
 
+    public float DepthErrorMeters => viewcast_rgbd_encoder_get_depth_error_meters(_handle);
+
+    public void SetTargetSizes(ReadOnlySpan<nuint> targetSizes)
+    {
+        fixed (nuint* sizes = targetSizes)
+            CheckRgbdResult(viewcast_rgbd_encoder_set_target_sizes(_handle, sizes, (nuint)targetSizes.Length));
+    }
+
+    public void FollowAdvice(Publisher publisher)
+    {
+        PublisherStatus status = publisher.GetStatus();
+        Span<nuint> sizes = stackalloc nuint[Math.Max(1, status.RequestedLayerCount)];
+        for (int index = 0; index < sizes.Length; ++index)
+        {
+            LayerAdvice advice = publisher.GetLayerAdvice(index);
+            var meanSize = (long)(advice.TargetBitsPerSecond / 8.0 / status.FramesPerSecond);
+            bool isCapped = advice.MaxKeyframeSize != 0 && (meanSize == 0 || meanSize > advice.MaxKeyframeSize);
+            sizes[index] = (nuint)(isCapped ? advice.MaxKeyframeSize : meanSize);
+        }
+        SetTargetSizes(sizes);
+    }
+
     public RgbdLayers EncodeImage(RgbdCamera camera, RgbdImage image)
     {
         int colorSize = image.ColorFormat is RgbdColorFormat.Rgb or RgbdColorFormat.Bgr ? 3 : 4;

@@ -155,6 +155,7 @@ rs2_intrinsics start_streams(const std::vector<rs2::sensor>& sensors, const rs2:
     previous_time_us = *time_us;
     if (!publisher.select_exposure(*time_us)) continue;
     const viewcast_rgbd_image image = registration.register_frames(frames.get_depth_frame(), frames.get_color_frame());
+    encoder.follow_advice(publisher);
     viewcast::rgbd::publish_layers(publisher, encoder.encode_image(camera, image), *time_us);
   }
 }

@@ -67,6 +67,33 @@ VIEWCAST_API viewcast_result viewcast_rgbd_encoder_create(const viewcast_rgbd_en
                                                           viewcast_rgbd_encoder** encoder);
 VIEWCAST_API void viewcast_rgbd_encoder_destroy(viewcast_rgbd_encoder* encoder);
 
+/* Later frames have only their first layer_count layers. Layer k is coded more coarsely than the options state if it
+ * would exceed target_sizes[k] bytes, by up to 64 times the depth step. A size of 0 sets no limit. */
+VIEWCAST_API viewcast_result viewcast_rgbd_encoder_set_target_sizes(viewcast_rgbd_encoder* encoder,
+                                                                    const size_t* target_sizes, size_t layer_count);
+
+/* The largest error of any depth in the last encoded frame. */
+VIEWCAST_API float viewcast_rgbd_encoder_get_depth_error_meters(const viewcast_rgbd_encoder* encoder);
+
+/* Sets the layers and their target sizes from the publisher's advice. Call it before encoding each frame. It needs
+ * libviewcast. */
+static inline viewcast_result viewcast_rgbd_encoder_follow_advice(viewcast_rgbd_encoder* encoder,
+                                                                  viewcast_publisher* publisher) {
+  size_t sizes[VIEWCAST_MAX_LAYER_COUNT] = {0};
+  viewcast_publisher_status status;
+  viewcast_layer_advice advice;
+  viewcast_result result = viewcast_publisher_get_status(publisher, &status);
+  size_t count = 0;
+  for (; result == VIEWCAST_OK && (count == 0 || count < status.requested_layer_count); ++count) {
+    result = viewcast_publisher_get_layer_advice(publisher, count, &advice);
+    sizes[count] = (size_t)((double)advice.target_bits_per_second / 8 / status.frames_per_second);
+    if (advice.max_keyframe_size != 0 && (sizes[count] == 0 || sizes[count] > advice.max_keyframe_size)) {
+      sizes[count] = advice.max_keyframe_size;
+    }
+  }
+  return result == VIEWCAST_OK ? viewcast_rgbd_encoder_set_target_sizes(encoder, sizes, count) : result;
+}
+
 /* Every layer is a key frame. The payloads are valid until the encoder's next call. */
 VIEWCAST_API viewcast_result viewcast_rgbd_encode_image(viewcast_rgbd_encoder* encoder,
                                                         const viewcast_rgbd_camera* camera,

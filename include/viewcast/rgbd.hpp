@@ -20,6 +20,16 @@ class Encoder {
     handle_.reset(handle);
   }
 
+  void set_target_sizes(const std::vector<size_t>& target_sizes) {
+    throw_on_error(viewcast_rgbd_encoder_set_target_sizes(handle_.get(), target_sizes.data(), target_sizes.size()));
+  }
+  void follow_advice(const Publisher& publisher) {
+    throw_on_error(viewcast_rgbd_encoder_follow_advice(handle_.get(), publisher.get_handle()));
+  }
+  [[nodiscard]] float get_depth_error_meters() const {
+    return viewcast_rgbd_encoder_get_depth_error_meters(handle_.get());
+  }
+
   // The payloads are valid until the next call.
   viewcast_rgbd_layers encode_image(const viewcast_rgbd_camera& camera, const viewcast_rgbd_image& image) {
     viewcast_rgbd_layers layers{};

@@ -35,6 +35,18 @@ static class PointCloudTests
         AssertEqual(1414, cone.ResolutionPixels);
     }
 
+    public static void EncodesOnlyTheLayersWithATargetSize(Site site)
+    {
+        using var encoder = new RgbdEncoder();
+        encoder.SetTargetSizes([0, 1]);
+        AssertEqual(2, encoder.EncodeImage(Camera, MakeImage()).LayerCount);
+        AssertEqual(0.065f, encoder.DepthErrorMeters);
+        using var publisher = new Publisher(site.Camera);
+        encoder.FollowAdvice(publisher);
+        AssertEqual(1, encoder.EncodeImage(Camera, MakeImage()).LayerCount);
+        AssertThrows<ViewcastException>(() => publisher.GetLayerAdvice(1));
+    }
+
     public static void DecodesAPrefixAndRefusesInvalidBuffers(Site site)
     {
         using var encoder = new RgbdEncoder(layerCount: 4);

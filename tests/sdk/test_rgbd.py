@@ -23,6 +23,12 @@ class CodecTest(unittest.TestCase):
         self.assertEqual([round(value, 4) for value in clouds[0].positions[:3]], [-0.08, 1.08, 3])
         self.assertEqual([round(value / 255) for value in clouds[0].colors[:3]], [1, 0, 0])
 
+    def test_target_sizes_select_the_layers_and_raise_the_depth_error(self):
+        encoder = rgbd.Encoder()
+        encoder.set_target_sizes([0, 1])
+        self.assertEqual(rgbd.Decoder().decode_layers(encoder.encode_image(CAMERA, DEPTHS, COLORS)).point_count, 32)
+        self.assertAlmostEqual(encoder.get_depth_error_meters(), 0.065)
+
     def test_an_image_without_foreground_has_no_points(self):
         layers = rgbd.Encoder(max_depth_meters=1).encode_image(CAMERA, DEPTHS, COLORS)
         self.assertEqual(len(rgbd.Decoder().decode_layers(layers).positions), 0)

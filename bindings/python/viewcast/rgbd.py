@@ -24,6 +24,7 @@ try:
 except OSError as error:
     raise ImportError(f"{error}; it is installed next to libviewcast") from error
 _library.viewcast_rgbd_get_last_error.restype = c_char_p
+_library.viewcast_rgbd_encoder_get_depth_error_meters.restype = c_float
 
 _MAX_LAYER_COUNT = 4
 _MAX_DANCER_COUNT = 64
@@ -148,6 +149,26 @@ class Encoder:
         self._lock = threading.Lock()
         _check_result(_library.viewcast_rgbd_encoder_create(byref(options), byref(self._handle)))
         weakref.finalize(self, _library.viewcast_rgbd_encoder_destroy, self._handle).atexit = False
+
+    def set_target_sizes(self, target_sizes: Sequence[int]) -> None:
+        """Later frames have one layer for each entry, of about that many bytes at most. 0 sets no limit."""
+        sizes = (c_size_t * len(target_sizes))(*(check_integer("target_sizes", size, 1 << 63) for size in target_sizes))
+        with self._lock:
+            _check_result(_library.viewcast_rgbd_encoder_set_target_sizes(self._handle, sizes, c_size_t(len(sizes))))
+
+    def follow_advice(self, publisher: Publisher) -> None:
+        """Sets the layers and their target sizes from the publisher's advice. Call it before encoding each frame."""
+        status = publisher.get_status()
+        sizes = []
+        for advice in map(publisher.get_layer_advice, range(max(1, status.requested_layer_count))):
+            mean_size = int(advice.target_bits_per_second / 8 / status.frames_per_second)
+            sizes.append(min(filter(None, (mean_size, advice.max_keyframe_size)), default=0))
+        self.set_target_sizes(sizes)
+
+    def get_depth_error_meters(self) -> float:
+        """The largest error of any depth in the last encoded frame."""
+        with self._lock:
+            return _library.viewcast_rgbd_encoder_get_depth_error_meters(self._handle)
 
     def encode_image(self, camera: Camera, depths: Any, colors: Any) -> list[bytes]:
         """Returns the layers, each a key frame. `depths` is uint16, and `colors` is registered to it."""

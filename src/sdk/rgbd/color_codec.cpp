@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 #include <csetjmp>
 #include <cstdio>
 #include <cstring>
@@ -77,6 +78,21 @@ std::vector<jpeg_scan_info> make_scan_script(size_t layer_count) {
     scans.push_back({1, {0}, first_coefficient, kLastCoefficients.at(--layer_count)});
   }
   return scans;
+}
+
+void scale_quantizers(jpeg_compress_struct& info, std::span<const double> layer_scales) {
+  const auto scale_step = [](UINT16& step, double scale) {
+    step = static_cast<UINT16>(std::min(255L, std::lround(step * scale)));
+  };
+  for (int index = 0; index < DCTSIZE2; ++index) {
+    // Each layer ends with a whole diagonal of the zigzag order.
+    const int diagonal = (index / DCTSIZE) + (index % DCTSIZE);
+    const int first_coefficient = std::min(diagonal * (diagonal + 1) / 2, DCTSIZE2 - 1);
+    size_t layer = 0;
+    while (first_coefficient > kLastCoefficients.at(layer_scales.size() - 1 - layer)) ++layer;
+    scale_step(info.quant_tbl_ptrs[0]->quantval[index], layer_scales[layer]);
+    scale_step(info.quant_tbl_ptrs[1]->quantval[index], layer_scales[0]);
+  }
 }
 
 // Cuts after each luma scan, which omits the end-of-image marker. Entropy-coded data has a zero after each 0xFF.
@@ -169,7 +185,8 @@ void read_scans(jpeg_decompress_struct& info) {
 }  // namespace
 
 std::vector<ByteVector> encode_colors(const PayloadHeader& header, const ColorView& colors,
-                                      std::span<const uint16_t> depths, int quality) {
+                                      std::span<const uint16_t> depths, int quality,
+                                      std::span<const double> quantizer_scales) {
   constexpr std::array kColorSpaces = {JCS_EXT_RGBX, JCS_EXT_BGRX, JCS_EXT_RGBX, JCS_EXT_BGRX};
   const std::vector<jpeg_scan_info> scans = make_scan_script(header.layer_count);
   BlockRow block_row(colors, depths, header.width);
@@ -183,6 +200,7 @@ std::vector<ByteVector> encode_colors(const PayloadHeader& header, const ColorVi
     info.in_color_space = kColorSpaces.at(static_cast<size_t>(colors.format));
     jpeg_set_defaults(&info);
     jpeg_set_quality(&info, quality, TRUE);
+    scale_quantizers(info, quantizer_scales);
     info.scan_info = scans.data();
     info.num_scans = static_cast<int>(scans.size());
     jpeg_start_compress(&info, TRUE);

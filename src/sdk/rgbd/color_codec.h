@@ -29,9 +29,11 @@ struct RgbImage {
   ByteVector pixels;
 };
 
-// Returns the colour section of each layer. The colour of a pixel whose depth is 0 has no effect.
+// Returns the colour section of each layer. The colour of a pixel whose depth is 0 has no effect. The quantizer of
+// `quality` is multiplied by the entry of quantizer_scales for the layer that holds each coefficient.
 std::vector<ByteVector> encode_colors(const PayloadHeader& header, const ColorView& colors,
-                                      std::span<const uint16_t> depths, int quality);
+                                      std::span<const uint16_t> depths, int quality,
+                                      std::span<const double> quantizer_scales);
 
 // Throws InputError.
 void decode_colors(const Payload& payload, RgbImage& image);

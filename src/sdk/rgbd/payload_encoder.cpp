@@ -8,7 +8,6 @@
 
 #include "core/base/error.h"
 #include "core/base/identifiers.h"
-#include "sdk/rgbd/color_codec.h"
 
 namespace viewcast::rgbd {
 namespace {
@@ -51,8 +50,7 @@ std::vector<ByteVector> PayloadEncoder::encode_image(const viewcast_rgbd_camera&
   check_image_size(image.width, image.height);
   if (image.depths == nullptr || image.colors == nullptr) throw InputError("depths or colors is NULL");
   ColorView colors = get_colors(image);
-  Payload payload;
-  PayloadHeader& header = payload.header;
+  PayloadHeader header;
   header.layer_count = options_.layer_count;
   header.calibration = {std::to_array(camera.pose.position), std::to_array(camera.pose.orientation),
                         std::to_array(camera.focal_length_pixels), std::to_array(camera.principal_point_pixels),
@@ -67,13 +65,50 @@ std::vector<ByteVector> PayloadEncoder::encode_image(const viewcast_rgbd_camera&
   header.calibration.principal_point_pixels[1] += 0.5F - static_cast<float>(crop.top);
   colors.pixels += (crop.top * colors.stride) + (crop.left * get_pixel_size(colors.format));
 
-  const std::vector<ByteVector> color_sections = encode_colors(header, colors, depths_, options_.color_quality);
-  std::vector<ByteVector> depth_sections(header.layer_count);
-  for (size_t layer = 0; layer < header.layer_count; ++layer) {
-    depth_sections[layer] = depth_encoder_.encode_layer(header, layer, depths_);
+  std::vector<ByteVector> layers = encode_layers(header, colors);
+  if (record_sizes(layers)) {
+    layers = encode_layers(header, colors);
+    record_sizes(layers);
+  }
+  return layers;
+}
+
+void PayloadEncoder::set_target_sizes(std::span<const size_t> target_sizes) {
+  if (target_sizes.empty() || target_sizes.size() > options_.layer_count) {
+    throw InputError(fmt::format("layer_count = {}, expected 1 to {}", target_sizes.size(), options_.layer_count));
+  }
+  encoded_layer_count_ = target_sizes.size();
+  for (size_t layer = 0; layer < target_sizes.size(); ++layer)
+    controllers_.at(layer).set_target_size(target_sizes[layer]);
+}
+
+std::vector<ByteVector> PayloadEncoder::encode_layers(const PayloadHeader& header, const ColorView& colors) {
+  std::vector<double> color_scales(header.layer_count);
+  for (size_t layer = 0; layer < header.layer_count; ++layer)
+    color_scales[layer] = std::sqrt(controllers_.at(layer).get_coarseness());
+  const std::vector<ByteVector> color_sections =
+      encode_colors(header, colors, depths_, options_.color_quality, color_scales);
+  std::vector<ByteVector> depth_sections(encoded_layer_count_);
+  Payload payload{.header = header};
+  rounded_depths_ = depths_;
+  double max_error_units = 0.5;
+  for (size_t layer = 0; layer < encoded_layer_count_; ++layer) {
+    if (const double coarseness = controllers_.at(layer).get_coarseness(); coarseness > 1) {
+      max_error_units =
+          std::max(max_error_units, 0.5 + DepthEncoder::round_residuals(header, layer, coarseness, rounded_depths_));
+    }
+    depth_sections[layer] = depth_encoder_.encode_layer(header, layer, rounded_depths_);
     payload.layers.push_back({.depth = depth_sections[layer], .color = color_sections[layer]});
   }
+  depth_error_meters_ = static_cast<float>(max_error_units * header.depth_unit_micrometers * 1e-6);
   return serialize_payload(payload);
+}
+
+bool PayloadEncoder::record_sizes(std::span<const ByteVector> layers) {
+  bool has_miss = false;
+  for (size_t layer = 0; layer < layers.size(); ++layer)
+    has_miss |= controllers_.at(layer).record_size(layers[layer].size());
+  return has_miss;
 }
 
 uint16_t PayloadEncoder::quantize_depths(const viewcast_rgbd_image& image) {

@@ -55,6 +55,18 @@ void viewcast_rgbd_encoder_destroy(viewcast_rgbd_encoder* encoder) {
   delete encoder;
 }
 
+viewcast_result viewcast_rgbd_encoder_set_target_sizes(viewcast_rgbd_encoder* encoder, const size_t* target_sizes,
+                                                       size_t layer_count) {
+  return catch_errors([&] {
+    require_pointers("encoder or target_sizes", encoder, target_sizes);
+    encoder->encoder.set_target_sizes({target_sizes, layer_count});
+  });
+}
+
+float viewcast_rgbd_encoder_get_depth_error_meters(const viewcast_rgbd_encoder* encoder) {
+  return encoder->encoder.get_depth_error_meters();
+}
+
 viewcast_result viewcast_rgbd_encode_image(viewcast_rgbd_encoder* encoder, const viewcast_rgbd_camera* camera,
                                            const viewcast_rgbd_image* image, viewcast_rgbd_layers* layers) {
   return catch_errors([&] {

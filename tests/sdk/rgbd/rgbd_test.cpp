@@ -62,6 +62,40 @@ void expect_error(const std::function<void()>& call, const char* message) {
   EXPECT_THAT(call, ThrowsMessage<std::invalid_argument>(HasSubstr(message)));
 }
 
+TEST(RgbdTest, EachLayerMeetsItsTargetSizeByTheThirdFrameWithinTheStatedDepthError) {
+  Image image{320, 240};
+  Random random(1);
+  const auto encode_new_image = [&](Encoder& encoder) {
+    for (uint16_t& depth : image.depths) depth = static_cast<uint16_t>(random.draw_uniform(2000, 2060));
+    for (uint8_t& color : image.colors) color = static_cast<uint8_t>(random.draw_uniform(100, 140));
+    return encoder.encode_image(kCamera, image.get_view());
+  };
+  Encoder encoder;
+  const viewcast_rgbd_layers finest = encode_new_image(encoder);
+  EXPECT_FLOAT_EQ(encoder.get_depth_error_meters(), 0.001F);
+  for (const std::vector<double>& shares : {std::vector{0.9, 0.6, 0.3}, {0.4, 0.8, 0.7}, {0.7}, {1, 1, 1}}) {
+    std::vector<size_t> sizes(shares.size());
+    for (size_t layer = 0; layer < sizes.size(); ++layer)
+      sizes[layer] = static_cast<size_t>(shares[layer] * static_cast<double>(finest.payload_sizes[layer]));
+    encoder.set_target_sizes(sizes);
+    viewcast_rgbd_layers layers{};
+    for (int count = 0; count < 3; ++count) layers = encode_new_image(encoder);
+    ASSERT_EQ(layers.layer_count, sizes.size());
+    for (size_t layer = 0; layer < sizes.size(); ++layer) {
+      EXPECT_NEAR(static_cast<double>(layers.payload_sizes[layer]) / static_cast<double>(sizes[layer]), 1, 0.1)
+          << shares[layer];
+    }
+    const std::vector<uint16_t> depths = get_depths(Decoder().decode_layers(layers), image);
+    int max_error_mm = 0;
+    for (size_t index = 0; index < depths.size(); ++index) {
+      if (sizes.size() == 3 || depths[index] != 0)
+        max_error_mm = std::max(max_error_mm, std::abs(depths[index] - image.depths[index]));
+    }
+    EXPECT_LE(max_error_mm, std::lround(1000 * encoder.get_depth_error_meters()));
+  }
+  expect_error([&] { encoder.set_target_sizes({1, 1, 1, 1}); }, "layer_count = 4");
+}
+
 TEST(RgbdTest, EveryPrefixHoldsExactlyTheDepthsOnItsLattice) {
   Decoder decoder;
   for (const Image& image :
