@@ -30,7 +30,10 @@ void run_input(ByteSpan bytes) {
   GatewayReferences references;
   references.receive_reference(PeerId{1}, bytes);
   if (const auto stamp = references.make_stamp(PeerId{1}, {.clock_id = 1, .capture_time = kNow})) {
-    VIEWCAST_ASSERT(stamp->reference_error >= 0us && stamp->reference_error <= kMaxVerifyingReferenceError);
+    VIEWCAST_ASSERT(is_valid_clock_error(stamp->reference_error));
+  }
+  if (const PeerClockBound* bound = references.find_peer_clock(PeerId{1}, 1)) {
+    VIEWCAST_ASSERT(bound->translate_stamp({.clock_id = 1, .capture_time = kNow}).get_error() >= bound->error);
   }
   if (const auto report = decode_message<ClockReport>(bytes); report && report->is_valid()) receive_report(*report);
 }

@@ -47,16 +47,22 @@ class TimeTest : public SystemTest {
     add_event(time_s, 1, scenario::GatewayFault{.gateway_index = gateway_index, .signal = signal});
   }
 
-  // Every viewer gets 97% of every stream's frames from `start_s` on.
-  void run_with_all_streams(double start_s, double duration_s) {
+  // Every viewer gets 97% of the frames of its first rank_count streams from `start_s` on.
+  void run_with_top_streams(size_t rank_count, double start_s, double duration_s) {
     run_scenario(duration_s);
-    for (const scenario::Viewer& viewer : scenario_.viewers) {
-      for (const std::string& stream : streams_) {
-        EXPECT_LE(count_missed_frames(viewer.name, stream, start_s, duration_s - 1),
+    for (size_t index = 0; index < scenario_.viewers.size(); ++index) {
+      const std::string& viewer_name = scenario_.viewers[index].name;
+      for (size_t rank = 1; rank <= rank_count; ++rank) {
+        const std::string& stream = streams_[(index + rank) % streams_.size()];
+        EXPECT_LE(count_missed_frames(viewer_name, stream, start_s, duration_s - 1),
                   0.03 * 15 * (duration_s - 1 - start_s))
-            << viewer.name << " " << stream;
+            << viewer_name << " " << stream;
       }
     }
+  }
+
+  void run_with_all_streams(double start_s, double duration_s) {
+    run_with_top_streams(streams_.size(), start_s, duration_s);
   }
 
   [[nodiscard]] history::TimingClaim get_last_timing(const std::string& viewer_name) const {
@@ -118,8 +124,10 @@ TEST_F(ReferenceTimeTest, StepsOfTheWallClockHaveNoEffect) {
 TEST_F(ReferenceTimeTest, ReferenceThatLiesFromTheStartIsNotUsed) {
   add_event(0, {}, scenario::SetClock{.site_index = 0, .offset_ms = 70});
   set_delays(0, 100, 100, 2);  // Only the link to d is short enough to prove it.
-  run_with_all_streams(2, 16);
-  EXPECT_FALSE(get_last_timing("v0").is_deadline_verified);
+  run_with_top_streams(1, 2, 16);
+  EXPECT_TRUE(get_last_timing("v0").is_deadline_verified);
+  EXPECT_LE(count_missed_frames("v0", "d/0", 2, 15), 5);
+  EXPECT_EQ(get_stream_status("v0", "a/0", 16), "unsynchronized");
 }
 
 TEST_F(ReferenceTimeTest, SiteWithoutAReferenceStillTakesPart) {
@@ -128,13 +136,25 @@ TEST_F(ReferenceTimeTest, SiteWithoutAReferenceStillTakesPart) {
   run_with_all_streams(2, 10);
 }
 
-TEST_F(TimeTest, CoarseReferencesDoNotEmptyTheViewOfFreeRunningRigs) {
+TEST_F(TimeTest, CoarseReferencesRefuseOnlyTheRigsThatMayNotFit) {
   set_references(10);
   add_evenly_phased_rigs();
-  run_with_all_streams(5, 12);
+  run_with_top_streams(1, 5, 12);
   EXPECT_TRUE(get_last_timing("v0").is_deadline_verified);
-  EXPECT_FALSE(get_last_timing("v0").is_window_verified);
-  EXPECT_GT(get_last_timing("v0").max_spread, 33ms);
+  EXPECT_TRUE(get_last_timing("v0").is_window_verified);
+  // Two neighbouring rigs are 8.3 ms apart, and fit with 20 ms of error. Three do not.
+  for (const scenario::Viewer& viewer : scenario_.viewers) {
+    const auto get_status = [&](const std::string& stream) { return get_stream_status(viewer.name, stream, 12); };
+    EXPECT_GE(std::ranges::count(streams_, "granted", get_status), 2);
+    EXPECT_GE(std::ranges::count(streams_, "unsynchronized", get_status), 1);
+  }
+}
+
+TEST_F(TimeTest, PacketsProveTheTopSiteWhereReferencesProveNothing) {
+  set_references(2000);
+  set_delays(0, 150, 50);
+  run_with_top_streams(1, 2, 10);
+  EXPECT_TRUE(get_last_timing("v3").is_deadline_verified);
 }
 
 TEST_F(TimeTest, CoarseReferencesKeepThePromisesForTriggeredCameras) {

@@ -14,13 +14,13 @@ constexpr Duration kInheritanceTolerance = 5ms;
 constexpr Duration kPathRetentionTime = 10min;
 
 // The direct path has a vote too. It is the median of all votes unless it lies outside the result.
-std::optional<OffsetInterval> find_majority_interval(std::vector<OffsetInterval>& votes) {
+std::optional<TimeInterval> find_majority_interval(std::vector<TimeInterval>& votes) {
   if (votes.size() < 2) return std::nullopt;
   const auto pivot = votes.begin() + (std::ssize(votes) / 2) - 1;
-  std::ranges::nth_element(votes, pivot, std::less{}, &OffsetInterval::minimum);
+  std::ranges::nth_element(votes, pivot, std::less{}, &TimeInterval::minimum);
   const Duration minimum = pivot->minimum;
-  std::ranges::nth_element(votes, pivot, std::greater{}, &OffsetInterval::maximum);
-  return OffsetInterval{minimum, pivot->maximum};
+  std::ranges::nth_element(votes, pivot, std::greater{}, &TimeInterval::maximum);
+  return TimeInterval{minimum, pivot->maximum};
 }
 
 bool is_remote_with_report(const ClockSession& session) {
@@ -31,10 +31,12 @@ bool lacks_precise_reference(const ClockSession& session) {
   return is_remote_with_report(session) && !session.get_report().reference.is_precise();
 }
 
-std::optional<OffsetInterval> find_verified_interval(const ClockSession& session, const TimeReference& own_reference) {
-  if (!own_reference.is_verifying() || !session.get_report().reference.is_verifying()) return std::nullopt;
-  const auto references = session.compare_references(own_reference);
-  return references && references->overlaps(session.get_estimate().causal_interval) ? references : std::nullopt;
+bool lacks_time_source(const ClockSession& session) {
+  return is_remote_with_report(session) && !session.has_time_source();
+}
+
+Duration get_trusted_error(const TimeReference& reference) {
+  return reference.is_trusted() ? reference.error : kMaxClockError;
 }
 
 }  // namespace
@@ -69,6 +71,7 @@ void ClockMesh::read_clock(TimePoint now, PeerId peer, ClockSession& session) {
 void ClockMesh::read_clocks(TimePoint now) {
   for (auto& [peer, session] : sessions_) read_clock(now, peer, session);
   are_peers_precise_ = std::ranges::none_of(std::views::values(sessions_), lacks_precise_reference);
+  have_peers_time_sources_ = std::ranges::none_of(std::views::values(sessions_), lacks_time_source);
   select_voters();
   std::erase_if(known_paths_, [now](const auto& entry) { return now > entry.second.time + kPathRetentionTime; });
 }
@@ -111,7 +114,7 @@ void ClockMesh::correct_clock(PeerId peer, ClockSession& session, const TimeRefe
 OffsetEvidence ClockMesh::collect_evidence(const ClockSession& session) const {
   const PacketEstimate& estimate = session.get_estimate();
   OffsetEvidence evidence;
-  std::vector<OffsetInterval> votes;
+  std::vector<TimeInterval> votes;
   Duration least_error = Duration::max();
   for (const ClockWitness& witness : session.get_report().witnesses) {
     const auto entry = peers_by_clock_id_.find(witness.clock_id);
@@ -121,7 +124,7 @@ OffsetEvidence ClockMesh::collect_evidence(const ClockSession& session) const {
     const ClockWitness peer_side = session.update_witness(witness);
     const Duration offset = own_side.offset - peer_side.offset;
     const Duration error = own_side.error + peer_side.error;
-    const auto interval = OffsetInterval::from_middle(offset, error);
+    const auto interval = TimeInterval::from_middle(offset, error);
     if (!interval.overlaps(estimate.causal_interval)) continue;
     if (!third.is_sibling() && third.get_site() != session.get_site()) {
       votes.push_back(interval);
@@ -132,10 +135,10 @@ OffsetEvidence ClockMesh::collect_evidence(const ClockSession& session) const {
     const bool is_older = parallel_side.is_established && !estimate.is_established;
     if (!is_older || error >= least_error) continue;
     least_error = error;
-    evidence.inherited = OffsetInterval::from_middle(offset, local_side.error + kInheritanceTolerance);
+    evidence.inherited = TimeInterval::from_middle(offset, local_side.error + kInheritanceTolerance);
   }
   if (const auto offset = session.recall_offset(); offset && !evidence.inherited) {
-    evidence.inherited = OffsetInterval::from_middle(*offset, kInheritanceTolerance);
+    evidence.inherited = TimeInterval::from_middle(*offset, kInheritanceTolerance);
   }
   evidence.voted = find_majority_interval(votes);
   return evidence;
@@ -185,30 +188,70 @@ ClockReport ClockMesh::make_report(TimePoint now, PeerId peer) const {
   return report;
 }
 
-TimeStatus ClockMesh::get_status(const TimeReference& own_reference) const {
-  TimeStatus status{.reference_state = own_reference.state, .reference_error = own_reference.error};
-  std::map<SiteId, bool> is_unverified_by_site;
+TimeStatus ClockMesh::get_status(const TimeReference& own_reference, bool has_time_source) const {
+  TimeStatus status{.reference_state = own_reference.state,
+                    .reference_error = own_reference.error,
+                    .has_time_source = has_time_source};
+  std::set<SiteId> sites;
+  std::set<SiteId> unverified_sites;
+  std::map<SiteId, Duration> errors;  // The largest among the gateways of each site that has a time source.
+  if (has_time_source) errors[site_] = get_trusted_error(own_reference);
   for (const ClockSession& session : std::views::values(sessions_)) {
     if (!is_remote_with_report(session)) continue;
-    is_unverified_by_site[session.get_site()] |= !find_verified_interval(session, own_reference);
+    const SiteId site = *sites.insert(session.get_site()).first;
+    if (!has_time_source || !session.has_time_source()) unverified_sites.insert(site);
+    if (session.has_time_source())
+      errors[site] = std::max(errors[site], get_trusted_error(session.get_report().reference));
     status.max_asymmetry =
         std::max(status.max_asymmetry, std::chrono::abs(session.get_corrected_delays().get_asymmetry()));
   }
-  for (const bool is_unverified : std::views::values(is_unverified_by_site)) {
-    ++(is_unverified ? status.unverified_site_count : status.verified_site_count);
+  status.unverified_site_count = static_cast<uint32_t>(unverified_sites.size());
+  status.verified_site_count = static_cast<uint32_t>(sites.size() - unverified_sites.size());
+  Duration max_error{};
+  Duration max_trusted_error{};
+  for (const auto& [site, error] : errors) {
+    if (error >= max_error) std::tie(status.coarsest_site, max_error) = std::pair(site, error);
+    if (error == kMaxClockError) continue;
+    status.window_error = std::max(status.window_error, max_trusted_error + error);
+    max_trusted_error = std::max(max_trusted_error, error);
   }
+  if (!has_time_source || !unverified_sites.empty()) return status;
+  status.deadline_proof = max_error <= kMaxVerifyingReferenceError ? TimingProof::kPrecise : TimingProof::kCoarse;
+  status.window_proof = max_error <= kMaxPreciseReferenceError ? TimingProof::kPrecise : TimingProof::kCoarse;
   return status;
 }
 
-Duration ClockMesh::compute_deadline_margin(const TimeReference& own_reference) const {
-  std::optional<Duration> margin;
+std::vector<PeerClockBound> ClockMesh::list_peer_clocks(const TimeReference& own_reference) const {
+  std::vector<PeerClockBound> bounds;
+  for (const ClockSession& session : std::views::values(sessions_)) {
+    if (!is_remote_with_report(session) || !session.has_time_source()) continue;
+    const auto references = session.compare_trusted_references(own_reference);
+    if (!references || !session.get_estimate().causal_interval.contains(*references))
+      bounds.push_back(session.make_bound());
+  }
+  return bounds;
+}
+
+std::map<SiteId, Duration> ClockMesh::compute_deadline_margins(const TimeReference& own_reference,
+                                                               bool has_time_source) const {
+  std::map<SiteId, Duration> margins;
   for (const ClockSession& session : std::views::values(sessions_)) {
     if (!is_remote_with_report(session)) continue;
-    const auto references = find_verified_interval(session, own_reference);
-    margin = std::max(margin.value_or(0us),
-                      references ? references->maximum - session.get_corrected_offset() : kAsymmetryMargin);
+    Duration& margin = margins[session.get_site()];
+    margin = std::max(margin, has_time_source && session.has_time_source()
+                                  ? session.prove_offset(own_reference).maximum - session.get_corrected_offset()
+                                  : kAsymmetryMargin);
   }
-  return margin.value_or(kAsymmetryMargin);
+  return margins;
+}
+
+// A site without a time source compares the sessions' translations, so the grid follows those while there is one.
+Duration ClockMesh::get_grid_correction(PeerId peer, const TimeReference& own_reference) const {
+  const ClockSession& session = sessions_.at(peer);
+  const auto references = session.compare_trusted_references(own_reference);
+  const bool follows_references = have_peers_time_sources_ && !session.is_sibling() && own_reference.is_verifying() &&
+                                  session.get_report().reference.is_verifying();
+  return references && follows_references ? session.get_corrected_offset() - references->get_middle() : 0us;
 }
 
 }  // namespace viewcast

@@ -35,9 +35,14 @@ class ClockMesh {
   [[nodiscard]] ReferenceAssessment assess_reference(const TimeReference& own_reference) const;
   // Fills in the time, the witnesses and the previous delays.
   [[nodiscard]] ClockReport make_report(TimePoint now, PeerId peer) const;
-  [[nodiscard]] TimeStatus get_status(const TimeReference& own_reference) const;
-  // The most by which a viewer takes a remote capture to be earlier than FrameInfo's time and error say.
-  [[nodiscard]] Duration compute_deadline_margin(const TimeReference& own_reference) const;
+  [[nodiscard]] TimeStatus get_status(const TimeReference& own_reference, bool has_time_source) const;
+  // Of the gateways with a time source whose packets prove more than the references.
+  [[nodiscard]] std::vector<PeerClockBound> list_peer_clocks(const TimeReference& own_reference) const;
+  // For each site, the most by which a viewer takes a capture to be earlier than FrameInfo's time and error say.
+  [[nodiscard]] std::map<SiteId, Duration> compute_deadline_margins(const TimeReference& own_reference,
+                                                                    bool has_time_source) const;
+  // What to add to a time that the peer's session has translated, to get the one that viewers compare.
+  [[nodiscard]] Duration get_grid_correction(PeerId peer, const TimeReference& own_reference) const;
 
  private:
   struct KnownPath {
@@ -57,6 +62,7 @@ class ClockMesh {
   std::map<SiteId, PeerId> voters_;
   std::map<SiteId, KnownPath> known_paths_;  // They outlast their sessions.
   bool are_peers_precise_ = true;
+  bool have_peers_time_sources_ = true;
 };
 
 }  // namespace viewcast

@@ -47,10 +47,8 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
   if (has_inherited_ && estimate_.is_established) path_history_.reset();
   Duration offset = estimate_.offset + inherited_bias_;
 
-  std::optional<OffsetInterval> references = compare_references(evidence.own_reference);
-  if (references || evidence.inherited) reference_bias_ = 0us;
-  const bool are_trusted = evidence.own_reference.is_trusted() && report_.reference.is_trusted();
-  if (references && !(are_trusted && references->overlaps(estimate_.causal_interval))) references.reset();
+  if (compare_references(evidence.own_reference) || evidence.inherited) reference_bias_ = 0us;
+  const std::optional<TimeInterval> references = compare_trusted_references(evidence.own_reference);
   offset += reference_bias_;
   if (references) reference_bias_ = references->confine_estimate(offset) - offset;
 
@@ -95,18 +93,37 @@ std::optional<Duration> ClockSession::recall_offset() const {
   return std::nullopt;
 }
 
-std::optional<OffsetInterval> ClockSession::compare_references(const TimeReference& own_reference) const {
+std::optional<TimeInterval> ClockSession::compare_references(const TimeReference& own_reference) const {
   const TimeReference& peer_reference = report_.reference;
   if (own_reference.state == ReferenceState::kNone || peer_reference.state == ReferenceState::kNone)
     return std::nullopt;
-  return OffsetInterval::from_middle(
+  return TimeInterval::from_middle(
       own_reference.get_offset(estimate_.time) - peer_reference.get_offset(get_peer_time()),
       own_reference.error + peer_reference.error);
 }
 
-bool ClockSession::is_plausible(const OffsetInterval& references) const {
+std::optional<TimeInterval> ClockSession::compare_trusted_references(const TimeReference& own_reference) const {
+  if (!own_reference.is_trusted() || !report_.reference.is_trusted()) return std::nullopt;
+  const std::optional<TimeInterval> references = compare_references(own_reference);
+  return references && references->overlaps(estimate_.causal_interval) ? references : std::nullopt;
+}
+
+TimeInterval ClockSession::prove_offset(const TimeReference& own_reference) const {
+  const TimeInterval& packets = estimate_.causal_interval;
+  return packets.intersect(compare_trusted_references(own_reference).value_or(packets));
+}
+
+PeerClockBound ClockSession::make_bound() const {
+  return {.clock_id = report_.clock_id,
+          .peer_time = get_peer_time(),
+          .offset = -estimate_.causal_interval.get_middle(),
+          .skew = static_cast<float>(-estimate_.skew),
+          .error = std::min(estimate_.causal_interval.get_error(), kMaxClockError)};
+}
+
+bool ClockSession::is_plausible(const TimeInterval& references) const {
   const auto is_near = [&](Duration bias) {
-    return references.overlaps(OffsetInterval::from_middle(estimate_.offset + bias, kAsymmetryMargin));
+    return references.overlaps(TimeInterval::from_middle(estimate_.offset + bias, kAsymmetryMargin));
   };
   return is_near(inherited_bias_) || is_near(estimate_.delays.get_asymmetry() / 2);
 }

@@ -15,8 +15,8 @@ namespace viewcast {
 
 // Each interval contains the peer's time less the local time.
 struct OffsetEvidence {
-  std::optional<OffsetInterval> inherited;
-  std::optional<OffsetInterval> voted;
+  std::optional<TimeInterval> inherited;
+  std::optional<TimeInterval> voted;
   TimeReference own_reference;
   // Every site has a precise reference. The offset is then the references' difference, which is the same on any route.
   bool is_space_precise = false;
@@ -35,6 +35,9 @@ class ClockSession {
   [[nodiscard]] SiteId get_site() const { return site_; }
   [[nodiscard]] bool is_sibling() const { return is_sibling_; }
   [[nodiscard]] bool has_report() const { return report_.clock_id != 0; }
+  [[nodiscard]] bool has_time_source() const {
+    return report_.source_state == TimeSourceState::kPresent || report_.reference.is_verifying();
+  }
   [[nodiscard]] const ClockReport& get_report() const { return report_; }
   [[nodiscard]] const PacketEstimate& get_estimate() const { return estimate_; }
   [[nodiscard]] const std::optional<PathHistory>& get_path_history() const { return path_history_; }
@@ -49,9 +52,15 @@ class ClockSession {
   // The offset under which the path has the asymmetry that earlier sessions knew, at the same round trip.
   [[nodiscard]] std::optional<Duration> recall_offset() const;
   // What the two references say, whether they are trusted or not.
-  [[nodiscard]] std::optional<OffsetInterval> compare_references(const TimeReference& own_reference) const;
+  [[nodiscard]] std::optional<TimeInterval> compare_references(const TimeReference& own_reference) const;
+  // The same, if both are trusted and the packets do not contradict them.
+  [[nodiscard]] std::optional<TimeInterval> compare_trusted_references(const TimeReference& own_reference) const;
+  // What the references and the packets together prove.
+  [[nodiscard]] TimeInterval prove_offset(const TimeReference& own_reference) const;
+  // What the packets alone prove.
+  [[nodiscard]] PeerClockBound make_bound() const;
   // Whether `references` needs no more asymmetry than is known, or than the promises allow without references.
-  [[nodiscard]] bool is_plausible(const OffsetInterval& references) const;
+  [[nodiscard]] bool is_plausible(const TimeInterval& references) const;
 
  private:
   [[nodiscard]] TimePoint get_peer_time() const { return estimate_.time + estimate_.offset; }

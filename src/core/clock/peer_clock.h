@@ -22,7 +22,7 @@
 #include "core/base/units.h"
 #include "core/clock/clock_report.h"
 #include "core/clock/delay_window.h"
-#include "core/clock/offset_interval.h"
+#include "core/wire/time_interval.h"
 
 namespace viewcast {
 
@@ -33,9 +33,9 @@ struct PacketEstimate {
   double skew = 0;
   Duration absolute_error{};
   Duration excess_error{};
-  OffsetInterval causal_interval;  // The offsets under which no packet arrived before it was sent.
-  PathDelays delays;               // The least of the last few packets, under `offset`.
-  bool is_established = false;     // From now on, no change of the path moves the offset.
+  TimeInterval causal_interval;  // The offsets under which no packet arrived before it was sent.
+  PathDelays delays;             // The least of the last few packets, under `offset`.
+  bool is_established = false;   // From now on, no change of the path moves the offset.
   Duration least_round_trip{};
 };
 
@@ -50,7 +50,7 @@ struct ClockCorrection {
 class PeerClock {
  public:
   static constexpr double kMaxSkew = 1000e-6;
-  static constexpr double kMaxSkewError = 250e-6;
+  static constexpr double kMaxSkewError = PeerClockBound::kMaxSkewError;
 
   // A packet that left here at local_send_time arrived at peer_receive_time.
   void record_outbound_packet(TimePoint local_send_time, TimePoint peer_receive_time);

@@ -5,20 +5,9 @@
 namespace viewcast {
 namespace {
 
-const char* describe_reference(const TimeStatus& status) {
-  switch (status.reference_state) {
-    case ReferenceState::kTracking:
-      if (status.reference_error > kMaxVerifyingReferenceError) return "; the time reference is too coarse";
-      return status.is_verified() ? "" : "; another site has no usable time reference";
-    case ReferenceState::kHoldover:
-      return "; the time reference gives no readings, so its last one is extrapolated";
-    case ReferenceState::kStepped:
-      return "; the wall clock stepped by more than its error bound, so its earlier time is extrapolated";
-    case ReferenceState::kContradicted:
-      return "; packet times contradict the time reference, so it is not trusted: check this machine's clock";
-    default:
-      return "; no time reference: run chronyd, or set time.wall_clock_error_ms";
-  }
+std::string describe_proof(TimingProof proof, const char* refused_streams) {
+  if (proof == TimingProof::kCoarse) return std::string("verified, but clock errors may refuse ") + refused_streams;
+  return proof == TimingProof::kPrecise ? "verified" : "unverified";
 }
 
 }  // namespace
@@ -29,8 +18,38 @@ const char* get_reference_state_name(ReferenceState state) {
   return kNames.at(index < kNames.size() ? index : 0);
 }
 
+const char* get_timing_proof_name(TimingProof proof) {
+  if (proof == TimingProof::kCoarse) return "coarse";
+  return proof == TimingProof::kPrecise ? "precise" : "unverified";
+}
+
+std::string describe_time_reference(const TimeStatus& status) {
+  switch (status.reference_state) {
+    case ReferenceState::kTracking:
+      return status.reference_error > kMaxVerifyingReferenceError ? "the time reference is too coarse"
+                                                                  : "the time reference is in use";
+    case ReferenceState::kHoldover:
+      return "the time reference gives no readings, so its last one is extrapolated";
+    case ReferenceState::kStepped:
+      return "the wall clock stepped by more than its error bound, so its earlier time is extrapolated";
+    case ReferenceState::kContradicted:
+      return "packet times contradict the time reference, so it is not trusted: check this machine's clock";
+    default:
+      return status.has_time_source
+                 ? "no time reference, though this site has a time source: check chronyd, or set time.source to none"
+                 : "no time reference: run chronyd, or set time.wall_clock_error_ms";
+  }
+}
+
 std::string describe_time_status(const TimeStatus& status) {
-  return std::string(status.is_verified() ? "verified" : "unverified") + describe_reference(status);
+  std::string text = "deadline " + describe_proof(status.deadline_proof, "distant sites") + "; window " +
+                     describe_proof(status.window_proof, "all but one site");
+  if (status.reference_state != ReferenceState::kTracking || status.reference_error > kMaxVerifyingReferenceError) {
+    text += "; " + describe_time_reference(status);
+  } else if (status.unverified_site_count > 0) {
+    text += "; another site has no time source";
+  }
+  return text;
 }
 
 }  // namespace viewcast

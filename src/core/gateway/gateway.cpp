@@ -261,6 +261,10 @@ void Gateway::update_config(TimePoint now, const GatewayConfig& config) {
   self.parts_.dial_planner.mark_addresses_changed();
 }
 
+void Gateway::set_time_source_state(TimeSourceState state) {
+  implementation_->parts_.time.set_source_state(state);
+}
+
 void Gateway::record_reference_reading(const ReferenceReading& reading) {
   implementation_->parts_.time.record_reading(reading);
 }

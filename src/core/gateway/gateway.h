@@ -35,6 +35,8 @@ class Gateway final : public Endpoint {
   void update_config(TimePoint now, const GatewayConfig& config);
   // May precede the first advance.
   void record_reference_reading(const ReferenceReading& reading);
+  // A reading implies TimeSourceState::kPresent.
+  void set_time_source_state(TimeSourceState state);
 
   // Hands the site over to a standby, finishes the frames in flight and closes all sessions. The host keeps calling
   // advance until is_stopped, which takes at most 2 s.

@@ -8,6 +8,7 @@
 #include "core/base/units.h"
 #include "core/forest/forest_types.h"
 #include "core/wire/client_messages.h"
+#include "core/wire/grid_messages.h"
 
 namespace viewcast {
 
@@ -42,6 +43,7 @@ struct GatewayConfig {
 
   Duration deadline = 300ms;
   float frames_per_second = 15;
+  SyncScope sync_scope = SyncScope::kSpace;  // Of the viewers that set none.
   Policy policy = Policy::kViewcast;
 
   std::vector<PeerSiteConfig> peers;

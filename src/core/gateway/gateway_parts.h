@@ -25,7 +25,8 @@ struct GatewayParts {
         air_switch(context),
         neighbors(context, listener),
         failover(context, neighbors),
-        grid(context, failover, static_cast<uint32_t>(random.draw_bits())),
+        time(context, random.draw_bits()),
+        grid(context, failover, time),
         membership(context, air_switch.get_state(), random.draw_bits()),
         dial_planner(context, membership.get_directory(), neighbors, failover, random.draw_bits()),
         cameras(context),
@@ -34,13 +35,13 @@ struct GatewayParts {
         viewers(context, membership.get_directory(), monitor, viewer_forwarder),
         children(context, neighbors, air_switch),
         status_exchange(context, neighbors),
-        data_tracks(context, neighbors),
-        time(context, random.draw_bits()) {}
+        data_tracks(context, neighbors) {}
 
   RevocationService revocations;
   AirSwitch air_switch;
   NeighborTable neighbors;
   Failover failover;
+  TimeService time;
   GridService grid;
   Membership membership;
   DialPlanner dial_planner;
@@ -52,7 +53,6 @@ struct GatewayParts {
   ChildForwarder children;
   StatusExchange status_exchange;
   DataTrackService data_tracks;
-  TimeService time;
 };
 
 // Leaves uptime and takeover_count 0.

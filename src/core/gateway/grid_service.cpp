@@ -11,12 +11,12 @@ constexpr Duration kConfirmationTimeout = 1800ms;
 
 }  // namespace
 
-GridService::GridService(GatewayContext& context, const Failover& failover, uint32_t grid_id)
+GridService::GridService(GatewayContext& context, const Failover& failover, const TimeService& time)
     : context_(context),
       failover_(failover),
-      clock_id_(grid_id),
-      grid_(TimePoint{}, context.config.frames_per_second, grid_id),
-      window_(context.site, grid_id),
+      time_(time),
+      grid_(TimePoint{}, context.config.frames_per_second, time.get_clock_id()),
+      window_(context.site, time.get_clock_id()),
       is_confirmed_(context.config.peers.empty() && context.config.public_addresses.empty()) {}
 
 void GridService::start_grid(TimePoint now) {
@@ -48,7 +48,7 @@ void GridService::receive_phase(TimePoint now, PeerId peer, ByteSpan bytes) {
   const uint32_t previous_grid_id = grid_.get_phase(now).grid_id;
   is_grid_changed_ |= grid_.merge_phase(now, local_phase);
   if (phase->grid_id == grid_.get_phase(now).grid_id) {
-    if (phase->grid_id != previous_grid_id) window_ = RigWindow(context_.site, clock_id_);
+    if (phase->grid_id != previous_grid_id) window_ = RigWindow(context_.site, time_.get_clock_id());
     window_.merge_phase(now, get_points(now), local_phase);
   }
   // A sibling that started at the same time knows no more than this gateway.
@@ -83,9 +83,10 @@ TickSchedule GridService::get_points(TimePoint now) const {
 // The peer's ticks advance with its own clock, so its current tick is found before the translation.
 GridPhase GridService::translate_phase(TimePoint now, PeerId peer, GridPhase phase) const {
   const Transport& transport = context_.transport;
-  const Duration clock_offset = transport.to_local_time(peer, phase.tick_time) - phase.tick_time;
+  const Duration correction = time_.get_grid_correction(peer);
+  const Duration clock_offset = transport.to_local_time(peer, phase.tick_time) + correction - phase.tick_time;
   const TimePoint tick_time = find_nearest_tick(phase.tick_time, context_.config.frames_per_second, now - clock_offset);
-  phase.tick_time = transport.to_local_time(peer, tick_time);
+  phase.tick_time = transport.to_local_time(peer, tick_time) + correction;
   phase.creation_time += clock_offset;
   phase.window.move.time += clock_offset;
   for (SiteRigs& record : phase.site_rigs) record.reference_time += clock_offset;
@@ -125,8 +126,9 @@ void GridService::send_phase(TimePoint now, PeerId peer, bool is_urgent) {
     const SpaceTiming timing{.deadline = context_.config.deadline,
                              .frames_per_second = context_.config.frames_per_second,
                              .tick_time = ticks.tick_time,
-                             .clock_id = clock_id_,
-                             .move = ticks.move};
+                             .clock_id = time_.get_clock_id(),
+                             .move = ticks.move,
+                             .sync_scope = context_.config.sync_scope};
     context_.send_state(now, peer, Topic::kSpaceTiming, timing, is_urgent);
   }
 }

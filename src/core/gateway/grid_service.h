@@ -13,13 +13,14 @@
 #include "core/gateway/camera_service.h"
 #include "core/gateway/failover.h"
 #include "core/gateway/gateway_context.h"
+#include "core/gateway/time_service.h"
 #include "core/wire/grid_messages.h"
 
 namespace viewcast {
 
 class GridService {
  public:
-  GridService(GatewayContext& context, const Failover& failover, uint32_t grid_id);
+  GridService(GatewayContext& context, const Failover& failover, const TimeService& time);
 
   // Creates the gateway's own grid. Precedes every other call that takes a time.
   void start_grid(TimePoint now);
@@ -51,7 +52,7 @@ class GridService {
 
   GatewayContext& context_;
   const Failover& failover_;
-  uint32_t clock_id_;
+  const TimeService& time_;
   CaptureGrid grid_;
   RigWindow window_;
   std::set<PeerId> recipients_;

@@ -7,6 +7,8 @@ namespace {
 
 // An unknown skew of 250 ppm moves a witness by 1 ms in this time.
 constexpr Duration kMaxReportInterval = 4s;
+// A viewer widens a PeerClockBound by 0.25 ms in this time.
+constexpr Duration kPeerClockInterval = 1s;
 constexpr double kMaxReportUplinkShare = 0.002;
 constexpr double kReportWireSize = 250;  // With its acknowledgment.
 
@@ -32,17 +34,19 @@ TimeService::TimeService(GatewayContext& context, uint64_t random_bits)
       clock_id_(std::max(1U, static_cast<uint32_t>(random_bits))),
       mesh_(context.site, [&context](PeerId peer) { return context.transport.find_peer_clock(peer); }) {}
 
+void TimeService::set_source_state(TimeSourceState state) {
+  if (std::exchange(source_state_, state) != state) update_timer_.expire_now();
+}
+
 void TimeService::record_reading(const ReferenceReading& reading) {
+  set_source_state(TimeSourceState::kPresent);
   tracker_.record_reading(reading);
-  if (reference_.state == ReferenceState::kNone) update_timer_.expire_now();
+  if (clock_.reference.state == ReferenceState::kNone) update_timer_.expire_now();
 }
 
 void TimeService::add_peer(TimePoint now, PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
-  if (entry.is_client()) {
-    if (reference_.is_trusted()) context_.send_state(now, peer, Topic::kTimeReference, reference_);
-    return;
-  }
+  if (entry.is_client()) return send_clock(now, peer);
   mesh_.add_peer(now, peer, entry.site);
   recipients_[peer].start_time = now;
   send_report(now, peer, true);
@@ -55,21 +59,33 @@ void TimeService::remove_peer(PeerId peer) {
 
 void TimeService::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   std::optional<ClockReport> report = context_.parse_message<ClockReport>(bytes);
-  if (report && report->is_valid() && recipients_.contains(peer)) {
-    mesh_.receive_report(now, peer, std::move(*report), reference_);
-  }
+  if (!report || !report->is_valid() || !recipients_.contains(peer)) return;
+  const SiteId site = context_.peers.at(peer).site;
+  const bool is_present = report->source_state == TimeSourceState::kPresent;
+  if (report->source_state == TimeSourceState::kOff) sites_with_time_source_.erase(site);
+  if (is_present && sites_with_time_source_.size() < kMaxSiteCount) sites_with_time_source_.insert(site);
+  const bool is_remembered = report->has_receiver_time_source || (is_present && site == context_.site);
+  if (is_remembered && source_state_ == TimeSourceState::kUnknown) set_source_state(TimeSourceState::kPresent);
+  mesh_.receive_report(now, peer, std::move(*report), clock_.reference);
 }
 
 void TimeService::advance(TimePoint now) {
   if (!update_timer_.poll_expiry(now)) return;
   mesh_.read_clocks(now);
-  update_reference(now);
-  mesh_.correct_clocks(reference_);
-  deadline_margin_ = mesh_.compute_deadline_margin(reference_);
+  const bool has_new_reference = update_reference(now);
+  mesh_.correct_clocks(clock_.reference);
+  const bool has_new_peer_clocks = update_peer_clocks(now);
+  for (const auto& [peer, entry] : context_.peers) {
+    if ((has_new_reference && entry.is_client()) || (has_new_peer_clocks && entry.kind == PeerKind::kViewer)) {
+      send_clock(now, peer);
+    }
+  }
+  update_deadline_margins();
   const TimeReference current = tracker_.get_reference(now);
   for (const auto& [peer, recipient] : recipients_) {
     // No promise rests on another gateway's copy of the reference, so it may lag a little.
-    const bool is_urgent = recipient.reference.state != current.state || recipient.conflict_count != conflict_count_;
+    const bool is_urgent = recipient.reference.state != current.state || recipient.conflict_count != conflict_count_ ||
+                           recipient.source_state != source_state_;
     if (is_urgent || is_outdated(recipient.reference, current, 8 * get_error_slack(current)) ||
         now >= recipient.report_time + get_report_interval(now - recipient.start_time)) {
       send_report(now, peer, is_urgent);
@@ -77,16 +93,44 @@ void TimeService::advance(TimePoint now) {
   }
 }
 
-void TimeService::update_reference(TimePoint now) {
+bool TimeService::update_reference(TimePoint now) {
   tracker_.update_trust(now, [&](const TimeReference& reference) { return mesh_.assess_reference(reference).verdict; });
   const TimeReference current = tracker_.get_reference(now);
   conflict_count_ = mesh_.assess_reference(current).conflict_count;
-  if (!is_outdated(reference_, current, 0us)) return;
-  reference_ = current;
-  if (current.state != ReferenceState::kNone) reference_.error += get_error_slack(current);
-  for (const auto& [peer, entry] : context_.peers) {
-    if (entry.is_client()) context_.send_state(now, peer, Topic::kTimeReference, reference_);
+  if (!is_outdated(clock_.reference, current, 0us) && clock_.source_state == source_state_) return false;
+  clock_.source_state = source_state_;
+  clock_.reference = current;
+  if (current.state != ReferenceState::kNone) clock_.reference.error += get_error_slack(current);
+  return true;
+}
+
+bool TimeService::update_peer_clocks(TimePoint now) {
+  if (!has_time_source()) return false;
+  std::vector<PeerClockBound> bounds = mesh_.list_peer_clocks(clock_.reference);
+  if (std::ranges::equal(sites_with_time_source_, clock_.sites_with_time_source) &&
+      std::ranges::equal(bounds, clock_.peer_clocks, {}, &PeerClockBound::clock_id, &PeerClockBound::clock_id) &&
+      (bounds.empty() || now < peer_clocks_time_ + kPeerClockInterval)) {
+    return false;
   }
+  clock_.sites_with_time_source.assign(sites_with_time_source_.begin(), sites_with_time_source_.end());
+  clock_.peer_clocks = std::move(bounds);
+  peer_clocks_time_ = now;
+  return true;
+}
+
+void TimeService::update_deadline_margins() {
+  deadline_margins_ = mesh_.compute_deadline_margins(clock_.reference, has_time_source());
+  std::vector<Duration> margins;
+  margins.reserve(deadline_margins_.size());
+  for (const auto& [site, margin] : deadline_margins_) margins.push_back(margin);
+  std::ranges::sort(margins);
+  deadline_margin_ = margins.empty() ? kAsymmetryMargin : margins[margins.size() / 2];
+}
+
+void TimeService::send_clock(TimePoint now, PeerId client) {
+  const bool is_viewer = context_.peers.at(client).kind == PeerKind::kViewer;
+  const GatewayClock without_lists{.reference = clock_.reference, .source_state = clock_.source_state};
+  context_.send_state(now, client, Topic::kTimeReference, is_viewer ? clock_ : without_lists);
 }
 
 void TimeService::send_report(TimePoint now, PeerId peer, bool is_urgent) {
@@ -94,8 +138,10 @@ void TimeService::send_report(TimePoint now, PeerId peer, bool is_urgent) {
   Recipient& recipient = recipients_.at(peer);
   recipient.report_time = now;
   report.clock_id = clock_id_;
-  report.reference = recipient.reference = reference_;
+  report.reference = recipient.reference = clock_.reference;
   report.conflict_count = recipient.conflict_count = conflict_count_;
+  report.source_state = recipient.source_state = source_state_;
+  report.has_receiver_time_source = sites_with_time_source_.contains(context_.peers.at(peer).site);
   context_.send_state(now, peer, Topic::kTimeReference, report, is_urgent);
 }
 

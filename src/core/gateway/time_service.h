@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/clock/clock_mesh.h"
 #include "core/clock/reference_tracker.h"
@@ -14,6 +15,7 @@ class TimeService {
  public:
   TimeService(GatewayContext& context, uint64_t random_bits);
 
+  void set_source_state(TimeSourceState state);
   void record_reading(const ReferenceReading& reading);
   // For every kind of peer, once it is in the context's table.
   void add_peer(TimePoint now, PeerId peer);
@@ -22,9 +24,17 @@ class TimeService {
   void receive_report(TimePoint now, PeerId peer, ByteSpan bytes);
   void advance(TimePoint now);
 
-  [[nodiscard]] TimeStatus get_status() const { return mesh_.get_status(reference_); }
-  // The most by which a viewer takes a remote capture to be earlier than FrameInfo's time and error say.
+  // Random for each start of the gateway.
+  [[nodiscard]] uint32_t get_clock_id() const { return clock_id_; }
+  [[nodiscard]] TimeStatus get_status() const { return mesh_.get_status(clock_.reference, has_time_source()); }
+  // The most by which a viewer takes a capture to be earlier than FrameInfo's time and error say: for each site that
+  // has a session, and their median for any other.
+  [[nodiscard]] const std::map<SiteId, Duration>& get_deadline_margins() const { return deadline_margins_; }
   [[nodiscard]] Duration get_deadline_margin() const { return deadline_margin_; }
+  // `peer` is a gateway.
+  [[nodiscard]] Duration get_grid_correction(PeerId peer) const {
+    return mesh_.get_grid_correction(peer, clock_.reference);
+  }
 
  private:
   // What another gateway was last told.
@@ -33,9 +43,15 @@ class TimeService {
     TimePoint report_time;
     TimeReference reference;
     uint32_t conflict_count = 0;
+    TimeSourceState source_state = TimeSourceState::kUnknown;
   };
 
-  void update_reference(TimePoint now);
+  [[nodiscard]] bool has_time_source() const { return source_state_ == TimeSourceState::kPresent; }
+  // Each returns whether it has changed clock_.
+  bool update_reference(TimePoint now);
+  bool update_peer_clocks(TimePoint now);
+  void update_deadline_margins();
+  void send_clock(TimePoint now, PeerId client);
   void send_report(TimePoint now, PeerId peer, bool is_urgent);
   [[nodiscard]] Duration get_report_interval(Duration session_age) const;
 
@@ -43,7 +59,11 @@ class TimeService {
   uint32_t clock_id_;
   ReferenceTracker tracker_;
   ClockMesh mesh_;
-  TimeReference reference_;  // As the clients have it.
+  TimeSourceState source_state_ = TimeSourceState::kUnknown;
+  std::set<SiteId> sites_with_time_source_;  // They stay here after their sessions end, until they report kOff.
+  GatewayClock clock_;                       // As the viewers have it.
+  TimePoint peer_clocks_time_ = kDistantPast;
+  std::map<SiteId, Duration> deadline_margins_;
   uint32_t conflict_count_ = 0;
   Duration deadline_margin_ = kAsymmetryMargin;
   std::map<PeerId, Recipient> recipients_;

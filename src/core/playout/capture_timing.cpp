@@ -16,57 +16,86 @@ Duration get_margin(const CaptureTiming& timing) {
   return timing.is_local ? 2 * kLocalHopMargin : kAsymmetryMargin;
 }
 
-Duration get_total_error(const ReferenceStamp& stamp) {
-  return stamp.reference_error + stamp.hop_error + kLocalHopMargin;
+TimeInterval get_interval(const CaptureStamp& stamp, Duration margin) {
+  return TimeInterval::from_middle(stamp.capture_time.time_since_epoch(), stamp.clock_error + margin);
 }
 
-// Replaces the interval that the hops gave by the one between the publisher's reference and `reference`.
-void apply_references(TimePoint now, const ReferenceStamp& stamp, const TimeReference& reference,
-                      CaptureTiming& timing) {
+TimeInterval get_viewer_interval(const CaptureTiming& timing) {
+  return {timing.earliest_time.time_since_epoch(), timing.latest_time.time_since_epoch()};
+}
+
+// Every hop inside a site has a true bound, so the result is verified for a local frame.
+CaptureTiming estimate_timing(SiteId viewer_site, const FrameInfo& info, const FrameEnvelope& envelope) {
+  CaptureTiming timing{.capture_time = info.capture_time,
+                       .site = info.track.site,
+                       .is_local = info.track.site == viewer_site,
+                       .site_stamp = envelope.site_stamp,
+                       .gateway_stamp = info.sender_stamp,
+                       .viewer_stamp = {.capture_time = info.capture_time, .clock_error = info.clock_error}};
+  if (envelope.grid_state != GridState::kUnaligned) timing.grid_offset = envelope.grid_offset;
+  if (const auto& stamp = envelope.reference_stamp) {
+    timing.reference_interval =
+        TimeInterval::from_middle(stamp->capture_time, stamp->reference_error + stamp->hop_error + kLocalHopMargin);
+  }
+  timing.earliest_time = info.capture_time - info.clock_error - get_margin(timing);
+  timing.latest_time = info.capture_time + info.clock_error + get_margin(timing);
+  timing.gateway_interval = get_interval(info.sender_stamp, get_margin(timing));
+  timing.is_deadline_verified = timing.is_local;
+  return timing;
+}
+
+bool are_verifying(const std::optional<ReferenceStamp>& stamp, const TimeReference* reference) {
+  return stamp && stamp->reference_error <= kMaxVerifyingReferenceError && reference != nullptr &&
+         reference->is_verifying();
+}
+
+// Replaces the estimate of a remote frame by what is proved. `reference` and `peer_clock` are those of the viewer's
+// gateway, and may be null.
+void prove_timing(TimePoint now, const std::optional<ReferenceStamp>& stamp, const TimeReference* reference,
+                  const PeerClockBound* peer_clock, CaptureTiming& timing) {
   const CaptureStamp& gateway = timing.gateway_stamp;
-  const Duration last_hop_offset = timing.viewer_stamp.capture_time - gateway.capture_time;
-  const Duration last_hop_error = std::max(0us, timing.viewer_stamp.clock_error - gateway.clock_error);
-  const TimePoint middle(stamp.capture_time - reference.get_offset(gateway.capture_time) + last_hop_offset);
-  const Duration error = get_total_error(stamp) + reference.error + last_hop_error + kLocalHopMargin;
-  if (middle - error > now) {
-    timing.reference_stamp.reset();  // No frame arrives before its capture, so one of the references is wrong.
-    return;
+  const auto last_hop =
+      TimeInterval::from_middle(timing.viewer_stamp.capture_time - gateway.capture_time,
+                                std::max(0us, timing.viewer_stamp.clock_error - gateway.clock_error) + kLocalHopMargin);
+  // No frame arrives before its capture.
+  TimeInterval proved = TimeInterval{(now - kMaxClockError).time_since_epoch(), now.time_since_epoch()} - last_hop;
+  if (peer_clock != nullptr) proved = proved.intersect(peer_clock->translate_stamp(timing.site_stamp));
+  if (timing.reference_interval && reference != nullptr) {
+    const TimeInterval by_references =
+        *timing.reference_interval -
+        TimeInterval::from_middle(reference->get_offset(gateway.capture_time), reference->error);
+    if (by_references.overlaps(proved)) {
+      proved = proved.intersect(by_references);
+      if (are_verifying(stamp, reference)) timing.capture_time = TimePoint((by_references + last_hop).get_middle());
+    } else {
+      timing.reference_interval.reset();  // One of the two references is wrong.
+    }
   }
   timing.is_deadline_verified = true;
-  timing.earliest_time = middle - error;
-  timing.latest_time = middle + error;
-  const bool is_precise = std::max(stamp.reference_error, reference.error) <= kMaxPreciseReferenceError;
-  timing.capture_time = is_precise ? middle : std::clamp(timing.capture_time, timing.earliest_time, timing.latest_time);
+  timing.gateway_interval = proved;
+  timing.earliest_time = TimePoint((proved + last_hop).minimum);
+  timing.latest_time = TimePoint((proved + last_hop).maximum);
+  timing.capture_time = std::clamp(timing.capture_time, timing.earliest_time, timing.latest_time);
 }
 
 bool is_same_clock(const CaptureStamp& first, const CaptureStamp& second) {
   return first.clock_id != 0 && first.clock_id == second.clock_id;
 }
 
-// The second capture time less the first lies within `error` of `value`.
-struct Difference {
-  Duration value{};
-  Duration error{};
-
-  [[nodiscard]] CaptureSpread to_spread(Duration margin, bool is_verified) const {
-    const Duration bound = std::chrono::abs(value) + error + margin;
-    return {.estimate = value, .bound = bound, .worst_case = bound, .is_verified = is_verified};
+// Contains the second capture time less the first. Empty if the two have no verified interval on a common clock.
+std::optional<TimeInterval> prove_difference(const CaptureTiming& first, const CaptureTiming& second) {
+  if (first.site == second.site && is_same_clock(first.site_stamp, second.site_stamp)) {
+    return get_interval(second.site_stamp, kLocalHopMargin) - get_interval(first.site_stamp, kLocalHopMargin);
   }
-};
-
-Difference subtract_stamps(const CaptureStamp& first, const CaptureStamp& second) {
-  return {second.capture_time - first.capture_time, first.clock_error + second.clock_error};
-}
-
-CaptureSpread compare_references(const ReferenceStamp& first, const ReferenceStamp& second, Difference hops) {
-  const Difference references{second.capture_time - first.capture_time,
-                              get_total_error(first) + get_total_error(second)};
-  CaptureSpread spread = references.to_spread(0us, true);
-  if (std::max(first.reference_error, second.reference_error) <= kMaxPreciseReferenceError) return spread;
-  hops.value = std::clamp(hops.value, references.value - references.error, references.value + references.error);
-  spread.estimate = hops.value;
-  spread.bound = std::min(spread.worst_case, hops.to_spread(2 * kLocalHopMargin, false).bound);
-  return spread;
+  std::optional<TimeInterval> difference;
+  if (first.is_deadline_verified && second.is_deadline_verified) {
+    difference = is_same_clock(first.gateway_stamp, second.gateway_stamp)
+                     ? second.gateway_interval - first.gateway_interval
+                     : get_viewer_interval(second) - get_viewer_interval(first);
+  }
+  if (!first.reference_interval || !second.reference_interval || (first.is_local && second.is_local)) return difference;
+  const TimeInterval by_references = *second.reference_interval - *first.reference_interval;
+  return by_references.intersect(difference.value_or(by_references));
 }
 
 bool are_in_phase(const CaptureTiming& first, const CaptureTiming& second) {
@@ -74,53 +103,54 @@ bool are_in_phase(const CaptureTiming& first, const CaptureTiming& second) {
          std::chrono::abs(*first.grid_offset - *second.grid_offset) <= kMaxPhaseDifference;
 }
 
+CaptureSpread estimate_spread(const CaptureTiming& first, const CaptureTiming& second) {
+  const auto stamp = is_same_clock(first.gateway_stamp, second.gateway_stamp) ? &CaptureTiming::gateway_stamp
+                                                                              : &CaptureTiming::viewer_stamp;
+  const TimeInterval hops = get_interval(second.*stamp, 0us) - get_interval(first.*stamp, 0us);
+  const Duration distance = std::chrono::abs(hops.get_middle());
+  const Duration margin = get_margin(first) + get_margin(second);
+  const Duration worst_case = distance + hops.get_error() + margin;
+  // Frames in phase are out of sync only if their sites' grids are 25 ms apart, so the worst cases of the errors and of
+  // the asymmetry are not assumed on top of each other. See journal/clock-error-bound.md.
+  const Duration in_phase_bound = distance + from_seconds(std::hypot(to_seconds(hops.get_error()), to_seconds(margin)));
+  return {.estimate = hops.get_middle(),
+          .bound = are_in_phase(first, second) ? in_phase_bound : worst_case,
+          .worst_case = worst_case};
+}
+
 }  // namespace
 
 CaptureTiming make_capture_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info,
                                   const FrameEnvelope& envelope, const GatewayReferences& references) {
-  CaptureTiming timing{.capture_time = info.capture_time,
-                       .site = info.track.site,
-                       .is_local = info.track.site == viewer_site,
-                       .site_stamp = envelope.site_stamp,
-                       .gateway_stamp = info.sender_stamp,
-                       .viewer_stamp = {.capture_time = info.capture_time, .clock_error = info.clock_error},
-                       .reference_stamp = envelope.reference_stamp};
-  if (envelope.grid_state != GridState::kUnaligned) timing.grid_offset = envelope.grid_offset;
-  timing.earliest_time = info.capture_time - info.clock_error - get_margin(timing);
-  timing.latest_time = info.capture_time + info.clock_error + get_margin(timing);
-  timing.is_deadline_verified = timing.is_local;
-  const TimeReference* reference = references.find_reference(PeerId{info.sender_stamp.clock_id});
-  if (!timing.is_local && envelope.reference_stamp && reference != nullptr) {
-    apply_references(now, *envelope.reference_stamp, *reference, timing);
+  CaptureTiming timing = estimate_timing(viewer_site, info, envelope);
+  const PeerId gateway{info.sender_stamp.clock_id};
+  const TimeReference* reference = references.find_reference(gateway);
+  const bool requires_proof =
+      !timing.is_local && (reference != nullptr || references.has_time_source()) &&
+      (envelope.reference_stamp || envelope.has_time_source || references.has_time_source(timing.site));
+  if (requires_proof) {
+    prove_timing(now, envelope.reference_stamp, reference,
+                 references.find_peer_clock(gateway, envelope.site_stamp.clock_id), timing);
   }
   return timing;
 }
 
-CaptureSpread measure_spread(const CaptureTiming& first, const CaptureTiming& second) {
-  if (first.site == second.site && is_same_clock(first.site_stamp, second.site_stamp)) {
-    return subtract_stamps(first.site_stamp, second.site_stamp).to_spread(2 * kLocalHopMargin, true);
+CaptureTiming make_message_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info,
+                                  const std::optional<ReferenceStamp>& stamp, const GatewayReferences& references) {
+  const TimeReference* reference = references.find_reference(PeerId{info.sender_stamp.clock_id});
+  if (info.track.site != viewer_site && are_verifying(stamp, reference)) {
+    CaptureTiming timing = estimate_timing(viewer_site, info, {.reference_stamp = stamp});
+    prove_timing(now, stamp, reference, nullptr, timing);
+    if (timing.reference_interval) return timing;
   }
-  const Difference hops = is_same_clock(first.gateway_stamp, second.gateway_stamp)
-                              ? subtract_stamps(first.gateway_stamp, second.gateway_stamp)
-                              : subtract_stamps(first.viewer_stamp, second.viewer_stamp);
-  const bool are_local = first.is_local && second.is_local;
-  if (!are_local && first.reference_stamp && second.reference_stamp) {
-    return compare_references(*first.reference_stamp, *second.reference_stamp, hops);
-  }
-  const Duration margin = get_margin(first) + get_margin(second);
-  CaptureSpread spread = hops.to_spread(margin, are_local);
-  // Frames in phase are out of sync only if their sites' grids are 25 ms apart, so the worst cases of the errors and of
-  // the asymmetry are not assumed on top of each other. See journal/clock-error-bound.md.
-  if (!are_local && are_in_phase(first, second)) {
-    spread.bound = std::chrono::abs(hops.value) + from_seconds(std::hypot(to_seconds(hops.error), to_seconds(margin)));
-  }
-  return spread;
+  return estimate_timing(viewer_site, info, {});
 }
 
-void InstantTiming::add_pair(const CaptureTiming& first, const CaptureTiming& second, Duration window) {
-  const CaptureSpread spread = measure_spread(first, second);
-  is_window_verified &= spread.verifies_window(window);
-  worst_case_spread = std::max(worst_case_spread, spread.worst_case);
+CaptureSpread measure_spread(const CaptureTiming& first, const CaptureTiming& second) {
+  const std::optional<TimeInterval> difference = prove_difference(first, second);
+  if (!difference) return estimate_spread(first, second);
+  const Duration bound = std::chrono::abs(difference->get_middle()) + difference->get_error();
+  return {.estimate = difference->get_middle(), .bound = bound, .worst_case = bound, .is_verified = true};
 }
 
 }  // namespace viewcast

@@ -1,10 +1,11 @@
 // When a frame was captured, and how far apart two frames were captured. docs/time.md explains the model.
 //
-// A bound is verified if it holds on any routes: inside the viewer's site, or between two sites with time references.
-// Other bounds assume at most 20 ms of end-to-end asymmetry.
+// A capture time is an interval. It is *verified* if it holds on any routes: the intersection of what the time
+// references prove and what the packets prove. Only where a site has no time source is it the estimate that the hops
+// have translated, widened by the 20 ms of end-to-end asymmetry that the promises then allow.
 //
-// Two frames are compared on the first clock that both have passed, so the errors of the later hops cancel: that of
-// their cameras' gateway, reference time, that of the viewer's gateway, or the viewer's own.
+// Two frames are compared on every clock on which both have a verified interval, so that the errors of the later steps
+// cancel: that of their cameras' gateway, reference time, that of the viewer's gateway, and the viewer's own.
 #pragma once
 
 #include <optional>
@@ -20,47 +21,40 @@ struct CaptureTiming {
   TimePoint capture_time;
   TimePoint earliest_time;
   TimePoint latest_time;
-  bool is_deadline_verified = false;  // Whether earliest_time is.
+  bool is_deadline_verified = false;  // Whether that interval and gateway_interval are.
 
   // For the functions below.
   SiteId site = SiteId::kNone;
   bool is_local = false;
   CaptureStamp site_stamp;     // On the clock of the publisher's gateway.
-  CaptureStamp gateway_stamp;  // On the clock of the viewer's gateway.
-  CaptureStamp viewer_stamp;   // On the viewer's clock, translated hop by hop.
-  std::optional<ReferenceStamp> reference_stamp;
+  CaptureStamp gateway_stamp;  // On the clock of the viewer's gateway, translated hop by hop.
+  CaptureStamp viewer_stamp;   // The same on the viewer's clock.
+  TimeInterval gateway_interval;
+  std::optional<TimeInterval> reference_interval;
   std::optional<Duration> grid_offset;
 };
 
 // For a frame that is complete at `now`. The clock errors in `info` must be valid, and info.sender_stamp.clock_id must
-// be the PeerId under which `references` knows the sending gateway.
+// be the PeerId under which `references` knows the sending gateway. If both sites have a time source and nothing proves
+// the capture time, its interval is kMaxClockError wide, so the frame meets no deadline.
 CaptureTiming make_capture_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info,
                                   const FrameEnvelope& envelope, const GatewayReferences& references);
+// The same for a message of an audio or data track. It has no site stamp, so packets cannot prove its time, and the
+// estimate stands unless both references are within kMaxVerifyingReferenceError.
+CaptureTiming make_message_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info,
+                                  const std::optional<ReferenceStamp>& stamp, const GatewayReferences& references);
 
 struct CaptureSpread {
   Duration estimate{};  // The second capture time less the first.
-  // What a window must hold. With precise references it equals worst_case.
-  Duration bound{};
+  Duration bound{};     // What a window must hold. It equals worst_case if is_verified.
   Duration worst_case{};
-  bool is_verified = false;  // Whether worst_case is.
+  bool is_verified = false;
 
   [[nodiscard]] bool fits_window(Duration window) const { return bound <= window; }
-  [[nodiscard]] bool verifies_window(Duration window) const { return is_verified && worst_case <= window; }
-  // Whether the second frame was captured after the first, with the certainty of `bound`.
-  [[nodiscard]] bool is_ascending() const { return estimate > bound / 2; }
+  // Whether the second frame was captured after the first, even in the worst case.
+  [[nodiscard]] bool is_ascending() const { return estimate > worst_case / 2; }
 };
 
 CaptureSpread measure_spread(const CaptureTiming& first, const CaptureTiming& second);
-
-// What an instant tells the application about its timing.
-struct InstantTiming {
-  bool is_deadline_verified = true;
-  bool is_window_verified = true;
-  Duration worst_case_spread{};
-
-  void add_frame(const CaptureTiming& frame) { is_deadline_verified &= frame.is_deadline_verified; }
-  // Call it for each pair of the instant's frames, with the window that applies to the pair.
-  void add_pair(const CaptureTiming& first, const CaptureTiming& second, Duration window);
-};
 
 }  // namespace viewcast

@@ -22,19 +22,13 @@ void FrameQueue::insert_frame(TimePoint now, PlayoutFrame frame) {
   frames_.insert(next, QueuedFrame{std::move(frame), now});
 }
 
-PlayoutFrame FrameQueue::deliver_head() {
-  PlayoutFrame frame = std::move(static_cast<PlayoutFrame&>(frames_.front()));
+void FrameQueue::record_delivery() {
+  delivered_ = {.epoch = frames_.front().epoch, .sequence = frames_.front().sequence};
   frames_.pop_front();
-  delivered_ = {.epoch = frame.epoch, .sequence = frame.sequence};
-  return frame;
 }
 
 bool FrameQueue::is_successor(const PlayoutFrame& frame) const {
-  return is_later_in_epoch(frame) && frame.sequence == delivered_->sequence + 1;
-}
-
-bool FrameQueue::is_later_in_epoch(const PlayoutFrame& frame) const {
-  return delivered_ && frame.epoch == delivered_->epoch && frame.sequence > delivered_->sequence;
+  return delivered_ && frame.epoch == delivered_->epoch && frame.sequence == delivered_->sequence + 1;
 }
 
 }  // namespace viewcast

@@ -24,13 +24,12 @@ class FrameQueue {
 
   // The oldest frame, or null.
   [[nodiscard]] const QueuedFrame* get_head() const { return frames_.empty() ? nullptr : &frames_.front(); }
-  PlayoutFrame deliver_head();
+  // Removes the oldest frame, which has been delivered.
+  void record_delivery();
   void drop_head() { frames_.pop_front(); }
 
   // Whether `frame` directly follows the last delivered frame.
   [[nodiscard]] bool is_successor(const PlayoutFrame& frame) const;
-  // Whether `frame` is of the same epoch as the last delivered frame, and later.
-  [[nodiscard]] bool is_later_in_epoch(const PlayoutFrame& frame) const;
 
  private:
   struct FramePosition {

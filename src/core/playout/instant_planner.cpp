@@ -17,17 +17,17 @@ struct Slot {
   [[nodiscard]] TimePoint get_capture_time() const { return stream->buffer.get_head()->capture_time; }
 };
 
-std::vector<Slot> collect_slots(const View& view, const Tick& tick, const Synchronizer& synchronizer,
-                                PlayoutStreamMap& streams) {
+std::vector<Slot> collect_slots(const View& view, const Tick& tick, const DeliveryGate& gate,
+                                const Synchronizer& synchronizer, PlayoutStreamMap& streams) {
   std::vector<Slot> slots;
   slots.reserve(view.ranking.size());
   for (const StreamId stream_id : view.ranking) {
     PlayoutStream& stream = streams.find(stream_id)->second;
     const TimePoint window_end = synchronizer.get_window_end(tick.end, stream.buffer);
-    slots.push_back(
-        {.stream = &stream,
-         .has_frame = stream.buffer.has_frame_before(window_end) && stream.buffer.is_head_decodable(),
-         .is_between_captures = stream.reporter.is_granted() && stream.buffer.is_between_captures(window_end)});
+    slots.push_back({.stream = &stream,
+                     .has_frame = stream.buffer.has_frame_before(window_end) && stream.buffer.is_head_decodable(),
+                     .is_between_captures = stream.buffer.is_between_captures(window_end) &&
+                                            gate.is_between_captures(stream_id, tick.start)});
   }
   return slots;
 }
@@ -57,6 +57,13 @@ void select_frames(std::span<Slot> slots, const Slot& anchor, const Synchronizer
   }
 }
 
+// A camera that is off the others' phase may lose to them. A site that is merely not provably in sync with the others
+// is not at fault, so the top-ranked one stays.
+bool excludes_top_frame_for_clock_error(std::span<const Slot> slots) {
+  const Refusal& failure = std::ranges::find(slots, true, &Slot::has_frame)->sync_failure;
+  return failure.reason == RefusalReason::kUnsynchronized && failure.detail.cause == RefusalCause::kClockError;
+}
+
 Refusal find_refusal(const Slot& slot, TimePoint now, Completion completion) {
   if (slot.has_frame) return slot.sync_failure;
   const Refusal refusal = slot.stream->reporter.diagnose_absence(now);
@@ -74,7 +81,7 @@ size_t count_covered_slots(std::span<const Slot> slots, TimePoint now, Completio
     if (slot.is_selected) covered_count = index + 1;
     if (slot.is_selected || slot.is_between_captures || slot.stream->reporter.is_refused()) continue;
     if (find_refusal(slot, now, completion).reason != RefusalReason::kNone) continue;
-    if (!slot.stream->reporter.can_be_absent(now)) return covered_count;
+    if (!slot.stream->reporter.get_record().can_be_absent(now)) return covered_count;
     can_complete = false;
   }
   return can_complete ? slots.size() : covered_count;
@@ -91,7 +98,7 @@ void plan_missing_stream(const Slot& slot, bool is_covered, TimePoint now, Compl
     return;
   }
   const bool prefers_refusal = completion != Completion::kOptional && refusal.status.reason != RefusalReason::kNone;
-  if (is_covered && (prefers_refusal || !reporter.can_be_absent(now))) {
+  if (is_covered && (prefers_refusal || !reporter.get_record().can_be_absent(now))) {
     plan.status_changes.push_back(refusal);
     return;
   }
@@ -110,7 +117,7 @@ InstantPlan build_plan(std::span<const Slot> slots, TimePoint now, Completion co
     }
     plan.delivered.push_back(slot.stream);
     plan.weight += slot.stream->buffer.get_weight();
-    if (!slot.stream->reporter.is_granted()) plan.status_changes.push_back({.stream = slot.stream});
+    if (!slot.stream->reporter.get_record().is_granted()) plan.status_changes.push_back({.stream = slot.stream});
   }
   return plan;
 }
@@ -129,16 +136,17 @@ bool is_better_plan(const InstantPlan& plan, const InstantPlan& best, const Plan
   return plan.view_id > best.view_id ? plan.is_complete : plan.delivered.size() > best.delivered.size();
 }
 
-InstantPlan find_best_plan(const PlanRequest& request, Completion max_completion, const ViewHistory& views,
+InstantPlan find_best_plan(const PlanRequest& request, Completion max_completion, const DeliveryGate& gate,
                            const Synchronizer& synchronizer, PlayoutStreamMap& streams) {
   InstantPlan best;
-  for (const View& view : views.get_views()) {
-    if (view.id > views.get_acknowledged_id()) break;
+  for (const View& view : gate.get_views().get_views()) {
+    if (view.id > gate.get_views().get_acknowledged_id()) break;
     const Completion completion = view.id >= request.min_complete_view_id ? max_completion : Completion::kOptional;
-    std::vector<Slot> slots = collect_slots(view, request.tick, synchronizer, streams);
+    std::vector<Slot> slots = collect_slots(view, request.tick, gate, synchronizer, streams);
     for (const Slot& anchor : slots) {
       if (!anchor.has_frame) continue;
       select_frames(slots, anchor, synchronizer);
+      if (excludes_top_frame_for_clock_error(slots)) continue;
       InstantPlan plan = build_plan(slots, request.now, completion);
       if (!plan.is_complete && completion != Completion::kOptional) {
         plan = build_plan(slots, request.now, Completion::kOptional);
@@ -155,12 +163,12 @@ InstantPlan find_best_plan(const PlanRequest& request, Completion max_completion
 
 }  // namespace
 
-InstantPlan plan_instant(const PlanRequest& request, const ViewHistory& views, const Synchronizer& synchronizer,
+InstantPlan plan_instant(const PlanRequest& request, const DeliveryGate& gate, const Synchronizer& synchronizer,
                          PlayoutStreamMap& streams) {
   InstantPlan plan =
-      find_best_plan(request, std::min(request.completion, Completion::kPreferred), views, synchronizer, streams);
+      find_best_plan(request, std::min(request.completion, Completion::kPreferred), gate, synchronizer, streams);
   if (meets_request(plan, request)) return plan;
-  return find_best_plan(request, Completion::kRequired, views, synchronizer, streams);
+  return find_best_plan(request, Completion::kRequired, gate, synchronizer, streams);
 }
 
 }  // namespace viewcast

@@ -8,7 +8,6 @@
 #pragma once
 
 #include "core/playout/synchronizer.h"
-#include "core/playout/view_history.h"
 
 namespace viewcast {
 
@@ -44,7 +43,7 @@ struct InstantPlan {
 };
 
 // `streams` has an entry for every stream of every view.
-InstantPlan plan_instant(const PlanRequest& request, const ViewHistory& views, const Synchronizer& synchronizer,
+InstantPlan plan_instant(const PlanRequest& request, const DeliveryGate& gate, const Synchronizer& synchronizer,
                          PlayoutStreamMap& streams);
 
 }  // namespace viewcast

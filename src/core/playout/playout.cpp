@@ -12,19 +12,22 @@ namespace {
 // A frame from further in the future than any clock error is malformed, and must not move the playout position.
 constexpr Duration kMaxCaptureLead = 50ms;
 
-bool contains_stream(std::span<const StreamId> ranking, StreamId stream) {
-  return std::ranges::find(ranking, stream) != ranking.end();
-}
-
 }  // namespace
 
 Playout::Playout(const PlayoutOptions& options) : settings_{.options = options} {
   set_timing(settings_.deadline, settings_.space_period);
 }
 
-void Playout::set_timing(Duration deadline, Duration period) {
+void Playout::start_playout(TimePoint now) {
+  gate_.start_playout(now);
+  skip_ticks(now + kAsymmetryMargin, FrameDropCause::kExpired);
+}
+
+void Playout::set_timing(Duration deadline, Duration period, SyncScope sync_scope) {
+  sync_scope = settings_.options.sync_scope.value_or(sync_scope);
   if (settings_.options.deadline > 0us) deadline = std::min(deadline, settings_.options.deadline);
-  if (deadline == settings_.deadline && period == settings_.space_period) return;
+  if (deadline == settings_.deadline && period == settings_.space_period && sync_scope == settings_.sync_scope) return;
+  settings_.sync_scope = sync_scope;
   settings_.deadline = deadline;
   settings_.space_period = period;
   update_tick_period();
@@ -37,13 +40,13 @@ void Playout::add_view(TimePoint now, std::vector<StreamId> ranking) {
     if (!contains_stream(ranking, stream->buffer.get_stream())) stream->buffer.set_weight(now, 0);
   }
   for (size_t index = 0; index < ranking.size(); ++index) {
-    PlayoutStream& stream = streams_.try_emplace(ranking[index], ranking[index], settings_).first->second;
+    PlayoutStream& stream = streams_.try_emplace(ranking[index], ranking[index], gate_, settings_).first->second;
     stream.buffer.set_weight(now, 1 / static_cast<double>(index + 1));
   }
   // A viewer that is not being served has nothing to recover.
   if (now - release_timer_.get_instant_time() > kRecoveryTimeout || live_streams_.empty()) recovered_time_ = now;
   pending_plan_.reset();
-  views_.add_view(now, std::move(ranking));
+  gate_.add_view(now, std::move(ranking));
   update_live_streams(now);
   update_tick_period();
   update_exclusions(now);
@@ -61,7 +64,7 @@ void Playout::set_layer_limits(TimePoint now, std::span<const uint8_t> layer_lim
 
 void Playout::acknowledge_view(uint64_t view_id) {
   if (view_id <= views_.get_acknowledged_id()) return;
-  views_.acknowledge_view(view_id);
+  gate_.acknowledge_view(view_id);
   is_poll_time_stale_ = true;
 }
 
@@ -150,8 +153,6 @@ void Playout::update_live_streams(TimePoint now) {
   const bool is_full = streams_.size() > kMaxStreamCount;
   for (auto entry = streams_.begin(); entry != streams_.end();) {
     PlayoutStream& stream = entry->second;
-    if (!stream.buffer.is_ranked() && !contains_stream(views_.get_effective_ranking(), entry->first))
-      stream.reporter.clear_status();
     const bool is_live = std::ranges::binary_search(live_ids, entry->first);
     if (is_live) {
       live_streams_.push_back(&stream);
@@ -179,8 +180,11 @@ void Playout::update_tick_period() {
 
 // A viewer with its own deadline has stated which latency it accepts, and one with SyncScope::kSite wants every stream.
 void Playout::update_exclusions(TimePoint now) {
-  const PlayoutOptions& options = settings_.options;
-  if (options.deadline == 0us && options.sync_scope == SyncScope::kSpace) exclude_slow_cameras(now, live_streams_);
+  if (settings_.options.deadline == 0us && settings_.sync_scope != SyncScope::kSite) {
+    exclude_slow_cameras(now, live_streams_);
+  } else {
+    for (PlayoutStream* stream : live_streams_) stream->buffer.set_excluded(false);
+  }
 }
 
 }  // namespace viewcast

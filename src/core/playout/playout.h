@@ -1,4 +1,4 @@
-// Turns frames into instants and statuses, and keeps the four promises whatever its inputs do (docs/playout.md).
+// Turns frames into instants and statuses, which reach the application through the DeliveryGate (docs/playout.md).
 //
 // Nothing is decided ahead: each poll_event call takes the oldest tick from the Synchronizer, asks the ReleaseTimer
 // whether it is due, and checks deadlines with the time of that call. The status changes that the tick's plan needs are
@@ -19,10 +19,11 @@ class Playout {
   Playout(const Playout&) = delete;
   Playout& operator=(const Playout&) = delete;
 
-  // Drops the frames captured before `now`, which a previous process of the same viewer may have delivered.
-  void start_playout(TimePoint now) { synchronizer_.start_playout(now); }
+  // Drops the frames captured before `now`, queued or not. A previous process of the same viewer may have delivered
+  // them, or the clock has stood still.
+  void start_playout(TimePoint now);
   // Those of the space.
-  void set_timing(Duration deadline, Duration period);
+  void set_timing(Duration deadline, Duration period, SyncScope sync_scope = SyncScope::kSpace);
   // `ranking` holds distinct streams.
   void add_view(TimePoint now, std::vector<StreamId> ranking);
   // One limit from 1 to kMaxLayerCount for each stream of the latest view.
@@ -43,7 +44,7 @@ class Playout {
 
   [[nodiscard]] std::vector<StreamStatus> list_unsynchronized_streams() const;
   [[nodiscard]] std::vector<KeyframeRequest> list_keyframe_requests(TimePoint now) const;
-  [[nodiscard]] const ViewHistory& get_views() const { return views_; }
+  [[nodiscard]] const ViewHistory& get_views() const { return gate_.get_views(); }
   [[nodiscard]] const PlayoutSettings& get_settings() const { return settings_; }
   // The streams of every view from the one in effect to the latest.
   [[nodiscard]] std::vector<StreamId> list_live_streams() const;
@@ -54,7 +55,9 @@ class Playout {
   [[nodiscard]] bool can_answer_view(TimePoint now, const InstantPlan& plan) const;
   std::optional<InstantPlan> plan_due_tick(TimePoint now);
   std::optional<ViewerEvent> poll_tick(TimePoint now);
-  ViewerEvent deliver_instant(TimePoint now, const InstantPlan& plan);
+  std::optional<ViewerEvent> deliver_instant(TimePoint now, InstantPlan plan);
+  // Removes the streams that the gate withholds from `plan`.
+  std::optional<ViewerEvent> propose_instant(TimePoint now, InstantPlan& plan);
   void record_instant(TimePoint now, const InstantPlan& plan, std::span<const PlayoutFrame> frames);
   // Drops the frames of the ticks before `end`, and any that arrive later. Without a cause, each gets its own.
   void skip_ticks(TimePoint end, std::optional<FrameDropCause> cause = std::nullopt);
@@ -69,7 +72,8 @@ class Playout {
   void update_exclusions(TimePoint now);
 
   PlayoutSettings settings_;
-  ViewHistory views_;
+  DeliveryGate gate_{settings_};
+  const ViewHistory& views_ = gate_.get_views();
   PlayoutStreamMap streams_;
   std::vector<PlayoutStream*> live_streams_;
   Synchronizer synchronizer_{settings_};

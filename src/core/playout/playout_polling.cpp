@@ -2,16 +2,16 @@
 #include <algorithm>
 #include <utility>
 
-#include "core/base/error.h"
 #include "core/playout/playout.h"
 
 namespace viewcast {
 
 std::optional<ViewerEvent> Playout::poll_event(TimePoint now) {
   if (!is_draining_ && next_poll_time_ <= now) release_timer_.record_wakeup_delay(now - next_poll_time_);
-  std::optional<ViewerEvent> event = views_.take_event();
+  std::optional<ViewerEvent> event = gate_.take_view_event();
   if (!event) event = poll_tick(now);
   if (!event) event = poll_refusal(now);
+  if (!event) event = gate_.poll_timeout(now);
   is_draining_ = event.has_value();
   next_poll_time_ = event ? now : std::max(compute_next_poll_time(now), now + 1us);
   is_poll_time_stale_ = false;
@@ -30,8 +30,7 @@ TimePoint Playout::get_next_poll_time(TimePoint now) {
 
 TimePoint Playout::compute_next_poll_time(TimePoint now) const {
   if (views_.has_event() || get_whole_view_refusal().reason != RefusalReason::kNone) return now;
-  TimePoint time = kNever;
-  if (const ViewTimer* unanswered = views_.find_unanswered_view()) time = unanswered->send_time + kViewTimeout;
+  TimePoint time = gate_.get_next_timeout();
   for (const PlayoutStream* stream : live_streams_) {
     time = std::min(time, stream->reporter.get_pending_refusal(now).time);
   }
@@ -44,17 +43,13 @@ TimePoint Playout::compute_next_poll_time(TimePoint now) const {
 }
 
 std::optional<ViewerEvent> Playout::poll_refusal(TimePoint now) {
-  const ViewTimer* unanswered = views_.find_unanswered_view();
-  if (unanswered != nullptr && now >= unanswered->send_time + kViewTimeout) {
-    return views_.refuse_view(unanswered->view_id, {.reason = RefusalReason::kTimeout});
-  }
   for (PlayoutStream* stream : live_streams_) {
     const PendingRefusal pending = stream->reporter.get_pending_refusal(now);
-    if (pending.time <= now) return stream->reporter.report_status(now, pending.refusal);
+    if (pending.time <= now) return gate_.report_status(now, stream->buffer.get_stream(), pending.refusal);
   }
   const Refusal refusal = get_whole_view_refusal();
   if (refusal.reason == RefusalReason::kNone) return std::nullopt;
-  return views_.refuse_view(views_.get_latest_view().id, refusal);
+  return gate_.refuse_latest_view(refusal);
 }
 
 Refusal Playout::get_whole_view_refusal() const {
@@ -97,12 +92,15 @@ bool Playout::can_answer_view(TimePoint now, const InstantPlan& plan) const {
 }
 
 std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now) {
+  const auto is_in_capture_order = [this](const PlayoutStream* stream) {
+    return gate_.is_in_capture_order(*stream->buffer.get_head());
+  };
   while (const auto tick = synchronizer_.find_oldest_tick(live_streams_)) {
     const bool is_awaiting = now < release_timer_.get_completion_time(*tick, live_streams_);
     const bool is_early = is_awaiting && now < release_timer_.get_release_limit(now, *tick, live_streams_);
     const ViewTimer* unanswered = views_.find_unanswered_view();
     if (is_early && (unanswered == nullptr || now < unanswered->send_time + kViewTimeout)) break;
-    InstantPlan plan = plan_instant(make_plan_request(now, *tick), views_, synchronizer_, streams_);
+    InstantPlan plan = plan_instant(make_plan_request(now, *tick), gate_, synchronizer_, streams_);
     if (is_early && !can_answer_view(now, plan)) break;
     if (plan.delivered.empty() && is_awaiting) {
       empty_plan_time_ = now;
@@ -110,7 +108,7 @@ std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now) {
     }
     if (plan.delivered.empty()) {
       skip_ticks(tick->end);
-    } else if (!synchronizer_.is_in_capture_order(plan.delivered)) {
+    } else if (!std::ranges::all_of(plan.delivered, is_in_capture_order)) {
       skip_ticks(tick->end, FrameDropCause::kUnsynchronized);
     } else {
       return plan;
@@ -122,25 +120,41 @@ std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now) {
 
 std::optional<ViewerEvent> Playout::poll_tick(TimePoint now) {
   drop_expired_frames(now);
-  const auto can_be_absent = [now](const PlayoutStream* stream) { return stream->reporter.can_be_absent(now); };
+  const auto can_be_absent = [now](const PlayoutStream* stream) {
+    return stream->reporter.get_record().can_be_absent(now);
+  };
   if (!pending_plan_ || !std::ranges::all_of(pending_plan_->absent, can_be_absent)) pending_plan_ = plan_due_tick(now);
   if (!pending_plan_) return std::nullopt;
   std::vector<StatusChange>& changes = pending_plan_->status_changes;
   if (changes.empty()) return deliver_instant(now, *std::exchange(pending_plan_, std::nullopt));
   const StatusChange change = changes.front();
   changes.erase(changes.begin());
-  return change.stream->reporter.report_status(now, change.status);
+  return gate_.report_status(now, change.stream->buffer.get_stream(), change.status);
 }
 
-ViewerEvent Playout::deliver_instant(TimePoint now, const InstantPlan& plan) {
-  VIEWCAST_ASSERT(plan.view_id >= views_.get_views().front().id && plan.view_id <= views_.get_acknowledged_id());
+std::optional<ViewerEvent> Playout::propose_instant(TimePoint now, InstantPlan& plan) {
+  std::vector<PlayoutFrame> frames;
+  frames.reserve(plan.delivered.size());
+  for (const PlayoutStream* stream : plan.delivered) frames.push_back(stream->buffer.assemble_head());
+  std::optional<ViewerEvent> event = gate_.admit_instant(now, plan.view_id, std::move(frames));
+  const size_t withheld_count = std::erase_if(plan.delivered, [&event](const PlayoutStream* stream) {
+    return !event || std::ranges::count(event->frames, stream->buffer.get_stream(), &PlayoutFrame::stream) == 0;
+  });
+  statistics_.withheld_frame_count += withheld_count;
+  plan.is_complete &= withheld_count == 0;
+  return event;
+}
+
+std::optional<ViewerEvent> Playout::deliver_instant(TimePoint now, InstantPlan plan) {
+  std::optional<ViewerEvent> event = propose_instant(now, plan);
+  if (!event) {
+    skip_ticks(plan.tick.end);
+    return std::nullopt;
+  }
   std::vector<PlayoutStream*> unsynchronized;
   for (PlayoutStream* stream : live_streams_) {
     const TimePoint window_end = synchronizer_.get_window_end(plan.tick.end, stream->buffer);
-    if (stream->buffer.is_between_captures(window_end)) {
-      stream->reporter.record_absence(now);  // The camera may turn out to have only missed an exposure.
-      continue;
-    }
+    if (stream->buffer.is_between_captures(window_end)) continue;
     const auto failure = std::ranges::find(plan.unsynchronized, stream, &StatusChange::stream);
     if (failure != plan.unsynchronized.end()) {
       unsynchronized.push_back(stream);
@@ -150,22 +164,11 @@ ViewerEvent Playout::deliver_instant(TimePoint now, const InstantPlan& plan) {
     }
     if (std::ranges::count(plan.delivered, stream) == 0) stream->buffer.record_gap(window_end);
   }
-  for (PlayoutStream* stream : plan.absent) {
-    VIEWCAST_ASSERT(stream->reporter.can_be_absent(now));
-    stream->reporter.record_absence(now);
-  }
   synchronizer_.record_instant(now, plan.tick, plan.delivered, unsynchronized);
-
-  ViewerEvent event{.type = ViewerEvent::Type::kInstant, .view_id = plan.view_id};
-  for (PlayoutStream* stream : plan.delivered) {
-    stream->reporter.record_delivery();
-    event.frames.push_back(stream->buffer.deliver_head(now));
+  for (size_t index = 0; index < plan.delivered.size(); ++index) {
+    plan.delivered[index]->buffer.record_delivery(now, event->frames[index]);
   }
-  const InstantTiming timing = synchronizer_.measure_instant(event.frames);
-  event.is_deadline_verified = timing.is_deadline_verified;
-  event.is_window_verified = timing.is_window_verified;
-  event.worst_case_spread = timing.worst_case_spread;
-  record_instant(now, plan, event.frames);
+  record_instant(now, plan, event->frames);
   for (auto& [stream_id, stream] : streams_) drop_frames_before(stream, synchronizer_.get_position(stream.buffer));
   update_live_streams(now);
   update_exclusions(now);
@@ -179,7 +182,6 @@ void Playout::record_instant(TimePoint now, const InstantPlan& plan, std::span<c
     capture_time = std::min(capture_time, frame.capture_time);
     earliest_capture_time = std::min(earliest_capture_time, frame.timing.earliest_time);
   }
-  views_.record_instant(plan.view_id, plan.is_complete && !plan.lacks_slow_camera);
   release_timer_.record_instant(now);
   if (plan.is_complete) {
     // The instant proves recovery from a crash before its capture and before the next view.

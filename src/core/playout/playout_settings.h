@@ -1,14 +1,18 @@
 #pragma once
 
 #include "core/playout/playout_types.h"
+#include "core/playout/promise_limits.h"
 
 namespace viewcast {
+
+// Periods within this factor of each other count as equal, as those of 14.985 and 15 frames per second do.
+inline constexpr double kPeriodTolerance = 1.05;
 
 struct PlayoutOptions {
   SiteId local_site = SiteId::kNone;
   Duration min_wakeup_margin{};
-  SyncScope sync_scope = SyncScope::kSpace;
-  Duration deadline{};  // The viewer's own; 0 for the space's.
+  std::optional<SyncScope> sync_scope;  // Empty for the space's.
+  Duration deadline{};                  // The viewer's own; 0 for the space's.
   bool accepts_partial_frames = false;
 };
 
@@ -18,9 +22,23 @@ struct PlayoutSettings {
   Duration deadline = 300ms;
   Duration space_period = 66667us;
   Duration tick_period = space_period;  // Between two instants.
-};
+  SyncScope sync_scope = SyncScope::kSpace;
 
-// Periods within this factor of each other count as equal, as those of 14.985 and 15 frames per second do.
-inline constexpr double kPeriodTolerance = 1.05;
+  // The most by which the capture times of two streams may differ in an instant.
+  [[nodiscard]] Duration get_window(StreamId first, StreamId second) const {
+    const bool is_relaxed = sync_scope == SyncScope::kSite && first.site != second.site;
+    return kSyncWindow + (is_relaxed ? space_period - 1us : 0us);  // The period is rounded.
+  }
+  // A stream's `timeout`, extended as far as a slow space or a camera with the long `period` needs for its next frame.
+  [[nodiscard]] Duration extend_timeout(Duration timeout, Duration period) const {
+    timeout += get_timeout_extension(tick_period);
+    return get_timeout_extension(period) == 0us ? timeout : std::max(timeout, period + deadline - kSchedulingMargin);
+  }
+  // The jitter of one camera can shorten the ticks a little, which must not excuse the absences of all others.
+  [[nodiscard]] bool is_slower_than_ticks(Duration period) const {
+    constexpr double kMinRateRatio = 1.5;
+    return period > std::min(space_period * kPeriodTolerance, tick_period * kMinRateRatio);
+  }
+};
 
 }  // namespace viewcast

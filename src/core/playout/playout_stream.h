@@ -8,8 +8,8 @@ namespace viewcast {
 
 // Playout's state for one stream.
 struct PlayoutStream {
-  PlayoutStream(StreamId stream, const PlayoutSettings& settings)
-      : buffer(stream, settings), reporter(buffer, settings) {}
+  PlayoutStream(StreamId stream, const DeliveryGate& gate, const PlayoutSettings& settings)
+      : buffer(stream, settings), reporter(buffer, gate, settings) {}
   PlayoutStream(const PlayoutStream&) = delete;
   PlayoutStream& operator=(const PlayoutStream&) = delete;
 

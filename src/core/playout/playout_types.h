@@ -11,6 +11,7 @@
 #include "core/base/units.h"
 #include "core/playout/capture_timing.h"
 #include "core/wire/frame_envelope.h"
+#include "core/wire/grid_messages.h"
 #include "core/wire/refusal_detail.h"
 
 namespace viewcast {
@@ -24,12 +25,6 @@ const char* get_reason_name(RefusalReason reason);
 struct Refusal {
   RefusalReason reason = RefusalReason::kNone;
   RefusalDetail detail;
-};
-
-// Which frames of an instant are within 33 ms of each other.
-enum class SyncScope : uint8_t {
-  kSpace,  // All of them.
-  kSite,   // Those of each source site. The whole instant is within one period plus 33 ms.
 };
 
 struct FrameLayer {
@@ -54,6 +49,7 @@ struct PlayoutFrame {
   uint8_t published_layer_count = 1;
   std::vector<FrameLayer> upper_layers;  // The delivered layers from layer 1 on.
   RefusalDetail missing_layer;           // Why the next published layer is not delivered; kNone if all are.
+  Duration period{};                     // Until the camera's next capture.
 
   // The last moment at which the frame is certain to meet `deadline`.
   [[nodiscard]] TimePoint get_expiry_time(Duration deadline) const { return timing.earliest_time + deadline; }
@@ -98,6 +94,8 @@ struct PlayoutStatistics {
   uint64_t delivered_frame_count = 0;
   double delivered_quality_sum = 0;  // Over instants: the share of the latest ranking's weight that each held.
   Duration latency_sum{};            // Over instants.
+  // Frames that playout chose, and the DeliveryGate withheld. Each one is a bug that cost quality.
+  uint64_t withheld_frame_count = 0;
   std::array<uint64_t, static_cast<size_t>(FrameDropCause::kMalformed) + 1> drop_counts{};
 
   void count_drop(FrameDropCause cause) { ++drop_counts[static_cast<size_t>(cause)]; }

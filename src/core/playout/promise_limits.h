@@ -7,9 +7,10 @@ namespace viewcast {
 
 inline constexpr Duration kSyncWindow = 33ms;
 
-// A view takes effect or is refused within 500 ms. The margin covers two scheduling delays of 20 ms in a row: one in
-// the application's previous turn, and one in the wake-up.
-inline constexpr Duration kViewTimeout = 458ms;
+// Two scheduling delays of 20 ms in a row: one in the application's previous turn, and one in the wake-up.
+inline constexpr Duration kSchedulingMargin = 42ms;
+// A view takes effect or is refused within 500 ms.
+inline constexpr Duration kViewTimeout = 500ms - kSchedulingMargin;
 // From this age of an unanswered view, missing streams are refused if that makes its instant complete.
 inline constexpr Duration kViewCompletionAge = 350ms;
 

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "core/base/error.h"
-
 namespace viewcast {
 namespace {
 
@@ -11,6 +9,10 @@ namespace {
 constexpr Duration kReasonHoldTime = 1s;
 // Healthy clocks take up to this much from the deadline.
 constexpr Duration kMaxUsualClockError = 15ms;
+
+bool is_bottleneck(RefusalCause cause) {
+  return cause >= RefusalCause::kUplinkFull && cause <= RefusalCause::kLastHopFull;
+}
 
 }  // namespace
 
@@ -24,19 +26,8 @@ void StatusReporter::set_gateway_detail(TimePoint now, const RefusalDetail& deta
 }
 
 void StatusReporter::record_late_frame(TimePoint now, const CaptureTiming& timing) {
-  clock_failure_time_ = now - timing.capture_time + kMaxUsualClockError <= settings_.deadline ? now : kDistantPast;
-  clock_error_ = timing.capture_time - timing.earliest_time;
-}
-
-void StatusReporter::record_delivery() {
-  VIEWCAST_ASSERT(is_granted());
-  consecutive_absence_count_ = 0;
-}
-
-void StatusReporter::record_absence(TimePoint now) {
-  std::shift_left(absence_times_.begin(), absence_times_.end(), 1);
-  absence_times_.back() = now;
-  ++consecutive_absence_count_;
+  last_late_frame_ = {
+      .arrival_time = now, .age = now - timing.capture_time, .clock_error = timing.capture_time - timing.earliest_time};
 }
 
 void StatusReporter::set_sync_failure(TimePoint now, const Refusal& failure) {
@@ -48,24 +39,10 @@ void StatusReporter::set_sync_failure(TimePoint now, const Refusal& failure) {
   sync_failure_count_ = failure.reason == RefusalReason::kNone ? 0 : std::min(sync_failure_count_ + 1, kMaxCount);
 }
 
-ViewerEvent StatusReporter::report_status(TimePoint now, const Refusal& status) {
-  status_ = status;
-  status_time_ = now;
-  return {.type = ViewerEvent::Type::kStreamStatus,
-          .stream = buffer_.get_stream(),
-          .reason = status.reason,
-          .detail = status.detail};
-}
-
 bool StatusReporter::is_reason_superseded(RefusalReason reason) const {
   if (reason == get_refusal().reason || is_refusal(get_gateway_state())) return false;
   return reason == RefusalReason::kUnsynchronized ||
          (reason == RefusalReason::kKeyframe && get_refusal().reason == RefusalReason::kOffline);
-}
-
-bool StatusReporter::can_be_absent(TimePoint now) const {
-  if (now - absence_times_.front() <= kAbsenceWindow) return false;
-  return now - buffer_.get_delivery_time() <= kAbsenceHoldTime && consecutive_absence_count_ < kMaxConsecutiveAbsences;
 }
 
 Refusal StatusReporter::diagnose_absence(TimePoint now) const {
@@ -86,20 +63,27 @@ Refusal StatusReporter::diagnose_path(TimePoint now) const {
     if (gateway_detail_.cause != RefusalCause::kNone) return {RefusalReason::kOffline, gateway_detail_};
     return {.reason = RefusalReason::kOffline, .detail = RefusalDetail::make_camera_offline(buffer_.get_stream().site)};
   }
-  const bool has_gateway_detail = gateway_detail_.cause != RefusalCause::kNone &&
-                                  gateway_detail_.cause != RefusalCause::kNoFrames &&
-                                  (is_refusal(state) || gateway_detail_.cause == RefusalCause::kSiteDown);
-  return {.reason = RefusalReason::kUnreachable, .detail = has_gateway_detail ? gateway_detail_ : diagnose_delay(now)};
+  // The gateway may know why frames are missing without refusing the stream.
+  const RefusalCause cause = gateway_detail_.cause;
+  const bool has_evidence = cause != RefusalCause::kNone && cause != RefusalCause::kNoFrames;
+  return {.reason = is_bottleneck(cause) ? RefusalReason::kBandwidth : RefusalReason::kUnreachable,
+          .detail = has_evidence ? gateway_detail_ : diagnose_delay(now)};
 }
 
 RefusalDetail StatusReporter::diagnose_delay(TimePoint now) const {
   const SiteId site = buffer_.get_stream().site;
-  if (now < clock_failure_time_ + kReasonHoldTime + buffer_.get_timeout_extension()) {
-    return RefusalDetail::make_clock_error(site, clock_error_);
-  }
   const Duration publish_delay = buffer_.get_base_track().get_descriptor().publish_delay;
-  if (buffer_.is_excluded() || publish_delay >= settings_.deadline / 2) {
-    return RefusalDetail::make_slow_camera(site, publish_delay, {});
+  if (buffer_.is_excluded()) return RefusalDetail::make_slow_camera(site, publish_delay, {});
+  if (publish_delay > settings_.deadline)
+    return RefusalDetail::make_slow_camera(site, publish_delay, settings_.deadline);
+  if (const auto& [arrival_time, age, clock_error] = last_late_frame_;
+      now < arrival_time + kReasonHoldTime + buffer_.get_timeout_extension()) {
+    if (age + kMaxUsualClockError <= settings_.deadline) return RefusalDetail::make_clock_error(site, clock_error);
+    const Duration max_age = settings_.deadline - clock_error;
+    const Duration path_delay = age - publish_delay;
+    return publish_delay > path_delay
+               ? RefusalDetail::make_slow_camera(site, publish_delay, std::max(0us, max_age - path_delay))
+               : RefusalDetail::make_late_frames(site, settings_.options.local_site, age, std::max(0us, max_age));
   }
   return RefusalDetail::make_no_frames(site, settings_.options.local_site,
                                        now - std::max(buffer_.get_delivery_time(), buffer_.get_rank_time()));
@@ -125,12 +109,13 @@ PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
         refusal.detail.cause != RefusalCause::kNone && !refusal.detail.has_same_cause(get_refusal().detail);
     if (has_frame || (is_same_reason && !has_new_cause)) return {};
     if (is_gateway_reason_known)
-      return {.time = is_same_reason ? status_time_ + kReasonHoldTime : now, .refusal = refusal};
+      return {.time = is_same_reason ? get_record().status_time + kReasonHoldTime : now, .refusal = refusal};
     // Frames have arrived since, and shown another cause.
-    if (clock_failure_time_ > confirmation_time_ && refusal.detail.cause == RefusalCause::kClockError) {
-      return {.time = status_time_ + kReasonHoldTime, .refusal = refusal};
+    if (last_late_frame_.arrival_time > confirmation_time_ && refusal.detail.cause == RefusalCause::kClockError) {
+      return {.time = get_record().status_time + kReasonHoldTime, .refusal = refusal};
     }
-    return {.time = std::max(status_time_, confirmation_time_) + buffer_.get_timeout_extension() + kReasonHoldTime,
+    return {.time = std::max(get_record().status_time, confirmation_time_) + buffer_.get_timeout_extension() +
+                    kReasonHoldTime,
             .refusal = refusal};
   }
   const TimePoint delivery_time = buffer_.get_delivery_time();
@@ -138,10 +123,11 @@ PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
     return {.time = delivery_time + kAbsenceHoldTime, .refusal = refusal};
   }
   // A joining stream holds back the lower ranks, so its own period does not extend the join.
-  const TimePoint wait_start_time = delivery_time >= buffer_.get_rank_time()
-                                        ? delivery_time + buffer_.get_timeout_extension()
-                                        : buffer_.get_rank_time() + get_timeout_extension(settings_.tick_period);
-  return {.time = wait_start_time + (has_frame ? kStarvationTimeout : kJoinTimeout), .refusal = refusal};
+  const bool has_joined = delivery_time >= buffer_.get_rank_time();
+  return {.time = std::max(delivery_time, buffer_.get_rank_time()) +
+                  settings_.extend_timeout(has_frame ? kStarvationTimeout : kJoinTimeout,
+                                           has_joined ? buffer_.get_period() : 0us),
+          .refusal = refusal};
 }
 
 }  // namespace viewcast

@@ -51,12 +51,6 @@ Duration StreamBuffer::get_period() const {
   return std::clamp(std::min(period, max_period), kMinPeriod, kMaxPeriod);
 }
 
-// The jitter of one camera can shorten the ticks a little, which must not excuse the absences of all others.
-bool StreamBuffer::is_slower_than_ticks() const {
-  constexpr double kMinRateRatio = 1.5;
-  return get_period() > std::min(settings_.space_period * kPeriodTolerance, settings_.tick_period * kMinRateRatio);
-}
-
 Duration StreamBuffer::get_timeout_extension() const {
   return viewcast::get_timeout_extension(std::max(get_period(), settings_.tick_period));
 }
@@ -149,22 +143,26 @@ bool StreamBuffer::is_head_decodable() const {
   return true;
 }
 
-PlayoutFrame StreamBuffer::deliver_head(TimePoint now) {
-  PlayoutFrame frame = queue_.deliver_head();
-  VIEWCAST_ASSERT(now <= frame.get_expiry_time(settings_.deadline));
+PlayoutFrame StreamBuffer::assemble_head() const {
+  PlayoutFrame frame = static_cast<const PlayoutFrame&>(*get_head());
+  frame.period = get_period();
   for (size_t layer = frame.get_layer_count(); layer < count_used_layers(frame.published_layer_count); ++layer) {
     const TrackFrame* part = tracks_[layer].find_frame(frame.frame_number);
     if (part == nullptr || !part->is_complete) break;
     if (!tracks_[layer].is_decodable(frame.frame_number, part->content.is_keyframe)) break;
     frame.upper_layers.push_back(part->content);
   }
+  return frame;
+}
+
+void StreamBuffer::record_delivery(TimePoint now, const PlayoutFrame& frame) {
+  queue_.record_delivery();
   std::ranges::for_each(tracks_, &TrackBuffer::break_chain);
   for (size_t layer = 0; layer < frame.get_layer_count(); ++layer) {
     tracks_[layer].record_delivery(frame.frame_number, frame.is_layer_keyframe(layer));
   }
   delivery_time_ = now;
   delivered_capture_time_ = consumed_capture_time_ = frame.capture_time;
-  return frame;
 }
 
 void StreamBuffer::drop_head() {

@@ -45,7 +45,7 @@ class StreamBuffer {
   // Its gateway state is that of the stream.
   [[nodiscard]] const TrackBuffer& get_base_track() const { return tracks_.front(); }
   [[nodiscard]] Duration get_period() const;
-  [[nodiscard]] bool is_slower_than_ticks() const;
+  [[nodiscard]] bool is_slower_than_ticks() const { return settings_.is_slower_than_ticks(get_period()); }
   // What a long period adds to the stream's timeouts.
   [[nodiscard]] Duration get_timeout_extension() const;
   // Of a frame with layer_count layers; 1 if those are all that the viewer uses.
@@ -57,12 +57,14 @@ class StreamBuffer {
   void record_frame_start(const FrameInfo& info, TimePoint position);
   // `frame` holds only the layer `layer`. Returns the cause if a capture is dropped.
   std::optional<FrameDropCause> receive_layer(TimePoint now, uint8_t layer, PlayoutFrame frame, TimePoint position);
-  [[nodiscard]] const FrameQueue& get_queue() const { return queue_; }
   [[nodiscard]] const QueuedFrame* get_head() const { return queue_.get_head(); }
   [[nodiscard]] bool has_frame_before(TimePoint end) const;
   // Only with a queued frame, like get_layer_wait and get_predecessor_wait_limit.
   [[nodiscard]] bool is_head_decodable() const;
-  PlayoutFrame deliver_head(TimePoint now);
+  // The oldest queued frame with its optional layers.
+  [[nodiscard]] PlayoutFrame assemble_head() const;
+  // The application has got `frame`: the result of assemble_head, or its first layers.
+  void record_delivery(TimePoint now, const PlayoutFrame& frame);
   void drop_head();
   // Drops the layers captured before `end` that are not part of a queued frame.
   void drop_layers_before(TimePoint end);

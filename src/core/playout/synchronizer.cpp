@@ -28,10 +28,13 @@ struct CaptureRange {
   [[nodiscard]] TimePoint get_center() const { return first + ((last - first) / 2); }
 };
 
-// Frames of different ticks also look in phase, so without references only the worst case proves their order.
-bool is_captured_later(const CaptureTiming& frame, const CaptureTiming& previous_frame) {
-  const CaptureSpread spread = measure_spread(previous_frame, frame);
-  return spread.is_verified ? spread.is_ascending() : spread.estimate > spread.worst_case / 2;
+// Of two sites that are equally coarse, a remote one is named.
+SiteId find_coarser_site(const CaptureTiming& first, const CaptureTiming& second) {
+  const auto get_coarseness = [](const CaptureTiming& timing) {
+    return std::pair(timing.reference_interval ? timing.reference_interval->get_error() : Duration::max(),
+                     !timing.is_local);
+  };
+  return std::ranges::max(first, second, {}, get_coarseness).site;
 }
 
 // In [0, period).
@@ -41,13 +44,8 @@ Duration wrap_phase(Duration phase, Duration period) {
 
 }  // namespace
 
-void Synchronizer::start_playout(TimePoint now) {
-  skip_ticks(now + kAsymmetryMargin);
-  start_time_ = now;
-}
-
 StreamId Synchronizer::get_group(StreamId stream) const {
-  return settings_.options.sync_scope == SyncScope::kSite ? StreamId{.site = stream.site} : stream;
+  return settings_.sync_scope == SyncScope::kSite ? StreamId{.site = stream.site} : stream;
 }
 
 const Synchronizer::GroupPhase* Synchronizer::find_phase(const StreamBuffer& buffer) const {
@@ -71,7 +69,7 @@ TimePoint Synchronizer::get_position(const StreamBuffer& buffer) const {
   const TimePoint position = center - (frame_period / 2) - (frame_period / kGroupOverlapDivisor);
   if (phase != nullptr) return position;
   // A new site's first frame may lie between the last tick and the next, whose centre has moved.
-  const bool is_per_site = settings_.options.sync_scope == SyncScope::kSite;
+  const bool is_per_site = settings_.sync_scope == SyncScope::kSite;
   return std::max(position, is_per_site ? std::min(position_, last_tick_end_) : position_);
 }
 
@@ -98,79 +96,51 @@ std::optional<Tick> Synchronizer::find_oldest_tick(PlayoutStreams streams) const
   return tick;
 }
 
-Duration Synchronizer::get_window(const PlayoutFrame& first, const PlayoutFrame& second) const {
-  const bool is_relaxed = settings_.options.sync_scope == SyncScope::kSite && first.stream.site != second.stream.site;
-  return kSyncWindow + (is_relaxed ? settings_.space_period - 1us : 0us);  // The period is rounded.
-}
-
-// A camera is blamed only if one of the two is off the grid, and not for the first frames of the other one's fault.
-// Otherwise clocks or grids disagree.
+// The bound on two frames' distance is the gap that is certain plus twice the error, and the cause names the larger
+// part. A camera is blamed only if one of the two is off the grid, and not for the first frames of the other one's
+// fault.
 Refusal Synchronizer::check_window(const PlayoutStream& candidate, const PlayoutStream& selected) const {
   const PlayoutFrame& frame = *candidate.buffer.get_head();
   const PlayoutFrame& selected_frame = *selected.buffer.get_head();
   const CaptureSpread spread = measure_spread(frame.timing, selected_frame.timing);
   const Duration distance = std::chrono::abs(spread.estimate);
   const Duration error = spread.bound - distance;
-  const Duration window = get_window(frame, selected_frame);
+  const Duration window = settings_.get_window(frame.stream, selected_frame.stream);
   const auto is_refused_for_phase = [](const PlayoutStream& stream) {
     return stream.reporter.get_refusal().reason == RefusalReason::kUnsynchronized;
   };
   const bool has_missed_grid = frame.grid_state == GridState::kMissed;
   const bool has_either_missed_grid = has_missed_grid || selected_frame.grid_state == GridState::kMissed;
-  const bool has_hysteresis =
-      has_either_missed_grid && (is_refused_for_phase(candidate) || is_refused_for_phase(selected));
+  const bool is_error_larger = 2 * error > distance - error;
+  const bool is_reference_at_fault =
+      is_error_larger && spread.is_verified && frame.stream.site != selected_frame.stream.site;
+  const bool has_hysteresis = (has_either_missed_grid || is_reference_at_fault) &&
+                              (is_refused_for_phase(candidate) || is_refused_for_phase(selected));
   if (spread.fits_window(window - (has_hysteresis ? kWindowHysteresis : 0us))) return {};
 
   const bool is_persistent = candidate.reporter.get_sync_failure_count() >= kMaxTransientFailureCount;
   const bool is_camera_at_fault = is_persistent ? has_either_missed_grid : has_missed_grid && distance > error;
-  if (is_camera_at_fault && window == kSyncWindow) {
-    return {.reason = RefusalReason::kUnsynchronized,
-            .detail = RefusalDetail::make_phase_gap(frame.stream.site, selected_frame.stream.site, distance)};
-  }
-  const SiteId site = (frame.stream.site == settings_.options.local_site ? selected_frame : frame).stream.site;
-  return {.reason = RefusalReason::kUnreachable, .detail = RefusalDetail::make_clock_error(site, error)};
-}
-
-// A stream of the last instant is in order by its sequence. Any other must be later by more than the clock errors,
-// which at high frame rates means that a tick is skipped when a stream enters.
-bool Synchronizer::is_in_capture_order(PlayoutStreams streams) const {
-  return std::ranges::all_of(streams, [this](const PlayoutStream* stream) {
-    const PlayoutFrame& frame = *stream->buffer.get_head();
-    const auto is_earlier = [&](const auto& previous) {
-      return (previous.first == frame.stream && stream->buffer.get_queue().is_later_in_epoch(frame)) ||
-             is_captured_later(frame.timing, previous.second);
-    };
-    return instant_frames_.empty() ? frame.timing.earliest_time > start_time_
-                                   : std::ranges::any_of(instant_frames_, is_earlier);
-  });
-}
-
-InstantTiming Synchronizer::measure_instant(std::span<const PlayoutFrame> frames) const {
-  InstantTiming timing;
-  for (size_t index = 0; index < frames.size(); ++index) {
-    timing.add_frame(frames[index].timing);
-    for (const PlayoutFrame& other : frames.first(index)) {
-      timing.add_pair(other.timing, frames[index].timing, get_window(other, frames[index]));
-    }
-  }
-  return timing;
+  const bool is_unsynchronized = window == kSyncWindow && (is_camera_at_fault || is_reference_at_fault);
+  return {
+      .reason = is_unsynchronized ? RefusalReason::kUnsynchronized : RefusalReason::kUnreachable,
+      .detail = is_unsynchronized && !is_reference_at_fault
+                    ? RefusalDetail::make_phase_gap(frame.stream.site, selected_frame.stream.site, distance)
+                    : RefusalDetail::make_clock_error(find_coarser_site(frame.timing, selected_frame.timing), error)};
 }
 
 void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStreams delivered,
                                   PlayoutStreams unsynchronized) {
-  VIEWCAST_ASSERT(!delivered.empty() && is_in_capture_order(delivered));
+  VIEWCAST_ASSERT(!delivered.empty());
   CaptureRange range;
   std::map<StreamId, CaptureRange> group_ranges;
   instant_time_ = now;
-  instant_frames_.clear();
   for (const PlayoutStream* stream : delivered) {
     const PlayoutFrame& frame = *stream->buffer.get_head();
     range.add_time(frame.capture_time);
     group_ranges[get_group(frame.stream)].add_time(frame.capture_time);
-    instant_frames_.emplace_back(frame.stream, frame.timing);
   }
   const Duration period = settings_.tick_period;
-  const bool is_per_site = settings_.options.sync_scope == SyncScope::kSite;
+  const bool is_per_site = settings_.sync_scope == SyncScope::kSite;
   const auto shift = is_per_site ? std::nullopt : find_better_phase(range.get_center(), delivered, unsynchronized);
   position_ = std::max(position_, range.get_center() + shift.value_or(0us) + (period / 2));
   last_tick_end_ = tick.end;

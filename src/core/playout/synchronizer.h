@@ -1,4 +1,4 @@
-// Groups frames into ticks, and keeps instants in capture order.
+// Groups frames into ticks.
 //
 // Ticks are found from the frames themselves and not from the capture grid, so they follow rigs that drift, a window
 // that moves, and cameras that are off the grid together. A tick lasts one period, so it has one frame of every stream.
@@ -25,8 +25,6 @@ class Synchronizer {
  public:
   explicit Synchronizer(const PlayoutSettings& settings) : settings_(settings) {}
 
-  // No instant holds a frame that may have been captured before `now`.
-  void start_playout(TimePoint now);
   [[nodiscard]] std::optional<Tick> find_oldest_tick(PlayoutStreams streams) const;
   [[nodiscard]] TimePoint get_window_end(TimePoint tick_end, const StreamBuffer& buffer) const;
   [[nodiscard]] bool has_frame(const Tick& tick, const StreamBuffer& buffer) const {
@@ -37,9 +35,6 @@ class Synchronizer {
 
   // Why the oldest frame of `candidate` cannot share an instant with that of `selected`; kNone if it can.
   [[nodiscard]] Refusal check_window(const PlayoutStream& candidate, const PlayoutStream& selected) const;
-  // Whether the oldest frames of `streams` are certain to be later than the last instant.
-  [[nodiscard]] bool is_in_capture_order(PlayoutStreams streams) const;
-  [[nodiscard]] InstantTiming measure_instant(std::span<const PlayoutFrame> frames) const;
 
   // Call it before the oldest frames of `delivered` leave their queues. Those of `unsynchronized` did not fit.
   void record_instant(TimePoint now, const Tick& tick, PlayoutStreams delivered, PlayoutStreams unsynchronized);
@@ -54,7 +49,6 @@ class Synchronizer {
 
   [[nodiscard]] StreamId get_group(StreamId stream) const;
   [[nodiscard]] const GroupPhase* find_phase(const StreamBuffer& buffer) const;
-  [[nodiscard]] Duration get_window(const PlayoutFrame& first, const PlayoutFrame& second) const;
   // The centre of a set of the streams' phases that fits the window and outweighs `delivered`, from that of
   // `delivered`.
   [[nodiscard]] std::optional<Duration> find_better_phase(TimePoint center, PlayoutStreams delivered,
@@ -66,8 +60,6 @@ class Synchronizer {
   TimePoint last_tick_end_ = kDistantPast;
   std::map<StreamId, GroupPhase> phases_;
   TimePoint instant_time_ = kDistantPast;
-  TimePoint start_time_ = kDistantPast;
-  std::vector<std::pair<StreamId, CaptureTiming>> instant_frames_;  // Of the last instant.
 };
 
 }  // namespace viewcast

@@ -4,6 +4,7 @@
 // later one. Instants never return to an older view, so delivering one discards the views before it.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 
@@ -16,6 +17,10 @@ struct View {
   std::vector<StreamId> ranking;
   TimePoint send_time;
 };
+
+inline bool contains_stream(std::span<const StreamId> ranking, StreamId stream) {
+  return std::ranges::find(ranking, stream) != ranking.end();
+}
 
 struct ViewTimer {
   uint64_t view_id = 0;

@@ -1,5 +1,7 @@
 #include "core/viewer/refusal_text.h"
 
+#include "core/base/frame_info.h"
+
 #include <algorithm>
 #include <cmath>
 
@@ -62,7 +64,9 @@ std::string format_refusal_text(const RefusalDetail& detail, std::string site_na
       return detail.delay > Duration() ? "no frames from " + camera + " for " + delay
                                        : "the requested frames from " + camera + " have not arrived";
     case RefusalCause::kClockError:
-      return "the capture times of " + site_name + " are uncertain by " + delay;
+      return "the capture times of " + site_name +
+             (detail.delay > kMaxClockError / 2 ? " are unknown" : " are uncertain by " + delay) +
+             "; it needs a better time reference";
     case RefusalCause::kCameraOffline:
       return camera + " is not publishing";
     case RefusalCause::kOffAir:

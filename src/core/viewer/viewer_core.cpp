@@ -143,7 +143,8 @@ void ViewerCore::Implementation::follow_active_gateway() {
     apply_stream_states(active == nullptr ? nullptr : &statuses_[peer]);
   }
   if (active == nullptr) return;
-  if (active->timing) playout_.set_timing(active->timing->deadline, get_frame_period(*active->timing));
+  if (const auto& timing = active->timing)
+    playout_.set_timing(timing->deadline, get_frame_period(*timing), timing->sync_scope);
   if (const auto dancers = unapplied_dancers_.extract(peer)) {
     source_.set_live_dancers(now_, dancers.mapped());
     update_view();
@@ -281,6 +282,10 @@ void ViewerCore::receive_frame(TimePoint now, const FrameInfo& info, ByteSpan by
     return;
   }
   self.playout_.receive_frame(self.clamp_time(now), info, *parsed, std::move(owner), self.references_);
+}
+
+void ViewerCore::discard_frames(TimePoint now) {
+  implementation_->playout_.start_playout(implementation_->clamp_time(now));
 }
 
 TimePoint ViewerCore::advance(TimePoint now) {

@@ -34,7 +34,7 @@ struct ViewerConfig {
   SiteId site = SiteId::kNone;
   // An instant that waits for a straggler is released this much, plus the measured delay of polls, before its deadline.
   Duration wakeup_margin = 1ms;
-  SyncScope sync_scope = SyncScope::kSpace;
+  std::optional<SyncScope> sync_scope;  // Empty selects the space's default.
   // From capture to delivery. 0, or a value above the space's deadline, selects the space's.
   Duration deadline{};
   // Whether a frame may hold only its first layers. Otherwise it holds all of them, or its stream is refused.
@@ -54,6 +54,8 @@ class ViewerCore {
   // `bytes` is the whole frame, envelope included, and stays valid while `owner` lives. info.capture_time is on the
   // clock of `now`. Duplicates are ignored.
   void receive_frame(TimePoint now, const FrameInfo& info, ByteSpan bytes, std::shared_ptr<const void> owner);
+  // For a host whose clock has stood still, as in a suspension: no frame captured before `now` is delivered.
+  void discard_frames(TimePoint now);
   // Returns the time of the next call.
   TimePoint advance(TimePoint now);
 

@@ -16,6 +16,12 @@ struct TickMove {
   static auto tie_fields(auto& self) { return std::tie(self.time, self.shift); }
 };
 
+// Which frames of an instant are within 33 ms of each other.
+enum class SyncScope : uint8_t {
+  kSpace,  // All of them.
+  kSite,   // Those of each source site. The whole instant is within one period plus 33 ms.
+};
+
 // The ticks are tick_time + n / frames_per_second, for every integer n, with `move` applied.
 struct SpaceTiming {
   Duration deadline{};
@@ -23,9 +29,10 @@ struct SpaceTiming {
   TimePoint tick_time;
   uint32_t clock_id = 0;  // Random for each start of the gateway.
   TickMove move;
+  SyncScope sync_scope = SyncScope::kSpace;  // Of the viewers that set none.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.deadline, self.frames_per_second, self.tick_time, self.clock_id, self.move);
+    return std::tie(self.deadline, self.frames_per_second, self.tick_time, self.clock_id, self.move, self.sync_scope);
   }
 };
 

@@ -1,5 +1,6 @@
 #include "core/wire/time_reference.h"
 
+#include <algorithm>
 #include <cmath>
 
 #include "core/wire/codec.h"
@@ -11,18 +12,42 @@ bool TimeReference::is_valid() const {
          is_valid_clock_value(time.time_since_epoch());
 }
 
+bool PeerClockBound::is_valid() const {
+  return clock_id != 0 && TimeReference{.time = peer_time, .offset = offset, .skew = skew, .error = error}.is_valid();
+}
+
+TimeInterval PeerClockBound::translate_stamp(const CaptureStamp& stamp) const {
+  const double age_s = to_seconds(stamp.capture_time - peer_time);
+  return TimeInterval::from_middle(
+      stamp.capture_time.time_since_epoch() + offset + from_seconds(age_s * static_cast<double>(skew)),
+      stamp.clock_error + error + from_seconds(std::abs(age_s) * kMaxSkewError));
+}
+
 void GatewayReferences::receive_reference(PeerId gateway, ByteSpan message) {
-  const auto reference = decode_message<TimeReference>(message);
-  if (reference && reference->is_valid() && reference->is_verifying()) {
-    references_[gateway] = *reference;
-  } else {
-    remove_gateway(gateway);
+  auto clock = decode_message<GatewayClock>(message);
+  if (!clock || !clock->reference.is_valid() || !std::ranges::all_of(clock->peer_clocks, &PeerClockBound::is_valid)) {
+    return remove_gateway(gateway);
   }
+  if (clock->source_state == TimeSourceState::kOff) has_time_source_ = false;
+  clocks_[gateway] = std::move(*clock);
+  for (const auto& [peer, other] : clocks_) has_time_source_ |= other.source_state == TimeSourceState::kPresent;
+}
+
+bool GatewayReferences::has_time_source(SiteId site) const {
+  return std::ranges::any_of(
+      clocks_, [site](const auto& entry) { return std::ranges::count(entry.second.sites_with_time_source, site) > 0; });
 }
 
 const TimeReference* GatewayReferences::find_reference(PeerId gateway) const {
-  const auto entry = references_.find(gateway);
-  return entry == references_.end() ? nullptr : &entry->second;
+  const auto entry = clocks_.find(gateway);
+  return entry != clocks_.end() && entry->second.reference.is_trusted() ? &entry->second.reference : nullptr;
+}
+
+const PeerClockBound* GatewayReferences::find_peer_clock(PeerId gateway, uint32_t clock_id) const {
+  const auto entry = clocks_.find(gateway);
+  if (entry == clocks_.end()) return nullptr;
+  const auto bound = std::ranges::find(entry->second.peer_clocks, clock_id, &PeerClockBound::clock_id);
+  return bound == entry->second.peer_clocks.end() ? nullptr : &*bound;
 }
 
 std::optional<ReferenceStamp> GatewayReferences::make_stamp(PeerId gateway, const CaptureStamp& site_stamp) const {

@@ -5,18 +5,19 @@
 #include <map>
 #include <optional>
 #include <tuple>
+#include <vector>
 
 #include "core/base/bytes.h"
 #include "core/base/frame_info.h"
+#include "core/wire/time_interval.h"
 
 namespace viewcast {
 
-// Up to this error, the references alone decide the 33 ms window. Two such errors fit the largest phase gap of nearly
-// every set of eight 30 fps rigs.
+// Two errors of this size fit the largest phase gap of nearly every set of eight 30 fps rigs.
 inline constexpr Duration kMaxPreciseReferenceError = 3ms;
-// A coarser reference only limits the offsets between gateways: verifying a deadline costs up to four times the error.
+// A coarser reference still bounds a time, but its middle is no better an estimate than that of the packets.
 inline constexpr Duration kMaxVerifyingReferenceError = 25ms;
-// Without references, the promises allow 20 ms of end-to-end asymmetry, which shifts a capture time by half of that.
+// Without a time source, the promises allow 20 ms of end-to-end asymmetry, which shifts a capture time by half of that.
 // The rest covers rounding, and drift since the capture.
 inline constexpr Duration kAsymmetryMargin = 10'500us;
 
@@ -26,6 +27,13 @@ enum class ReferenceState : uint8_t {
   kHoldover,      // The source gives no readings. The last one is extrapolated.
   kStepped,       // The source has jumped by more than its error. The last reading before the jump is extrapolated.
   kContradicted,  // Under this reference, packets would arrive before they were sent.
+};
+
+// Between two sites that are kPresent, a viewer delivers only the frames whose timing is proved.
+enum class TimeSourceState : uint8_t {
+  kUnknown,  // As far as the gateway knows, its site has never had a time source.
+  kPresent,  // The site has one or has had one, whether or not it gives readings now.
+  kOff,      // The gateway's configuration turns it off.
 };
 
 // Maps one gateway's clock to reference time.
@@ -67,20 +75,58 @@ struct ReferenceStamp {
   static auto tie_fields(auto& self) { return std::tie(self.capture_time, self.reference_error, self.hop_error); }
 };
 
-// A client's copy of its gateways' references.
+// What packets prove about the clock of another site's gateway: no packet arrives before it was sent.
+struct PeerClockBound {
+  // The most by which `skew` is wrong.
+  static constexpr double kMaxSkewError = 250e-6;
+
+  uint32_t clock_id = 0;  // As in SpaceTiming.
+  TimePoint peer_time;
+  Duration offset{};  // The stating gateway's time less the peer's, at peer_time.
+  float skew = 0;     // The offset's change per unit of the peer's time.
+  Duration error{};
+
+  [[nodiscard]] bool is_valid() const;
+  // `stamp` is on the peer's clock, and the result on the stating gateway's.
+  [[nodiscard]] TimeInterval translate_stamp(const CaptureStamp& stamp) const;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.clock_id, self.peer_time, self.offset, self.skew, self.error);
+  }
+};
+
+// What a gateway tells a client on Topic::kTimeReference. Only viewers get the two lists.
+struct GatewayClock {
+  TimeReference reference;
+  TimeSourceState source_state = TimeSourceState::kUnknown;
+  std::vector<SiteId> sites_with_time_source;
+  std::vector<PeerClockBound> peer_clocks;  // Those that prove more than the two references do.
+
+  static auto tie_fields(auto& self) {
+    auto& [state, time, offset, skew, error] = self.reference;
+    return std::tie(state, time, offset, skew, error, self.source_state, self.sites_with_time_source, self.peer_clocks);
+  }
+};
+
+// A client's copy of its gateways' GatewayClock messages.
 class GatewayReferences {
  public:
   // Takes a value of Topic::kTimeReference. A malformed one counts as no reference.
   void receive_reference(PeerId gateway, ByteSpan message);
-  void remove_gateway(PeerId gateway) { references_.erase(gateway); }
+  void remove_gateway(PeerId gateway) { clocks_.erase(gateway); }
 
-  // Null unless the gateway's reference is_verifying.
+  // Whether the client's site has a time source. The value outlasts the gateway that stated it.
+  [[nodiscard]] bool has_time_source() const { return has_time_source_; }
+  [[nodiscard]] bool has_time_source(SiteId site) const;
+  // Null unless the gateway's reference is_trusted.
   [[nodiscard]] const TimeReference* find_reference(PeerId gateway) const;
+  [[nodiscard]] const PeerClockBound* find_peer_clock(PeerId gateway, uint32_t clock_id) const;
   // `site_stamp` is on the clock of `gateway`.
   [[nodiscard]] std::optional<ReferenceStamp> make_stamp(PeerId gateway, const CaptureStamp& site_stamp) const;
 
  private:
-  std::map<PeerId, TimeReference> references_;
+  std::map<PeerId, GatewayClock> clocks_;
+  bool has_time_source_ = false;
 };
 
 }  // namespace viewcast

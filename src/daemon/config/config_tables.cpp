@@ -137,12 +137,17 @@ void read_site(const TomlField& table, std::vector<std::string_view> further_key
 }
 
 void read_space(const TomlField& table, GatewayConfig& config) {
-  table.check_table({"frames_per_second", "deadline_ms", "policy"});
+  table.check_table({"frames_per_second", "deadline_ms", "sync_scope", "policy"});
   if (const auto field = table.find_field("frames_per_second")) {
     config.frames_per_second = static_cast<float>(field->read_number(0.1, kMaxFramesPerSecond));
   }
   if (const auto field = table.find_field("deadline_ms")) {
     config.deadline = from_milliseconds(field->read_number(20, 10'000));
+  }
+  if (const auto field = table.find_field("sync_scope")) {
+    const std::string scope = field->read_string();
+    if (scope != "space" && scope != "site") field->reject_value("expected space or site");
+    config.sync_scope = scope == "site" ? SyncScope::kSite : SyncScope::kSpace;
   }
   if (const auto field = table.find_field("policy")) {
     const std::optional<Policy> policy = parse_policy(field->read_string());

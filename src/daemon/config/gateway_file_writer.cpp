@@ -63,6 +63,7 @@ void append_site(std::string& text, const GatewayFile& file) {
   text += "\n[space]\n";
   append_field(text, "frames_per_second", config.frames_per_second);
   append_field(text, "deadline_ms", to_milliseconds(config.deadline));
+  if (config.sync_scope == SyncScope::kSite) append_field(text, "sync_scope", std::string("site"));
   append_field(text, "policy", std::string(get_policy_name(config.policy)));
 }
 

@@ -195,7 +195,8 @@ void run_gateway(const GatewayHostOptions& options) {
     }
     hosted.write_log(read_process_clock(), "serves " + web_service->get_url());
   }
-  const TimeSourceReader time_source_reader(file.time, hosted.get_gateway(), host);
+  const TimeSourceReader time_source_reader(file.time, get_state_path(file, options.configuration_file, "time"),
+                                            hosted.get_gateway(), host);
   host.run_endpoint(hosted);
   hosted.write_log(read_process_clock(), "stopped");
   if (!options.statistics_file.empty()) write_statistics(options.statistics_file, hosted.get_gateway(), host);

@@ -37,6 +37,7 @@ std::vector<std::string> StatusLog::describe_changes(const GatewayStatus& status
     if (std::exchange(states_[subject], state) != state) lines.push_back(fmt::format("{}: {}", subject, state));
   };
   record_state("role", describe_role(status));
+  if (status.time.has_time_source) record_state("time source", describe_time_reference(status.time));
   if (status.time.verified_site_count + status.time.unverified_site_count > 0) {
     record_state("timing", describe_time_status(status.time));
   }

@@ -95,11 +95,11 @@ class SiteDiagnosis {
   void check_timing() {
     TimeStatus time = gateway_.time;
     time.unverified_site_count = 0;
-    if (time.is_verified()) return;
+    if (TimeReference{.state = time.reference_state, .error = time.reference_error}.is_verifying()) return;
     const bool is_wrong = time.reference_state == ReferenceState::kContradicted;
     add_problem(
         is_wrong ? "clock_wrong" : "timing_unverified", is_wrong ? Severity::kWarning : Severity::kNotice, "",
-        "timing is " + describe_time_status(time),
+        describe_time_status(time),
         "Check `chronyc tracking` on the site's gateways. `viewcast doctor` says what reference the space needs.");
   }
 

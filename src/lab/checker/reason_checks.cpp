@@ -57,7 +57,9 @@ class ReasonCheck final : public ViewerObserver {
     const scenario::Scenario& scenario = state_.run.get_scenario();
     if (status.reason == "offline") return has_offline_cause(scenario, status.stream, state_.now);
     if (status.reason == "unsynchronized") {
-      return (state_.viewer.sync_scope == scenario::SyncScope::kSpace && scenario.has_rig()) ||
+      const auto may_miss_window = [](const scenario::Site& site) { return site.rig || site.wall_clock_error_ms > 5; };
+      return (state_.viewer.sync_scope == scenario::SyncScope::kSpace &&
+              std::ranges::any_of(scenario.sites, may_miss_window)) ||
              has_unsynchronized_cause(scenario, status.stream, state_.now);
     }
     if (status.reason == "keyframe") {
@@ -71,7 +73,8 @@ class ReasonCheck final : public ViewerObserver {
   static bool is_detail_consistent(const history::StreamStatus& status) {
     const history::RefusalDetail& detail = status.detail;
     const auto* entry = std::ranges::find(kReasonByCause, detail.cause, [](const auto& pair) { return pair.first; });
-    if (entry != kReasonByCause.end() && entry->second != status.reason) return false;
+    const bool is_unproved_window = detail.cause == "clock_error" && status.reason == "unsynchronized";
+    if (!is_unproved_window && entry != kReasonByCause.end() && entry->second != status.reason) return false;
     const bool is_at_camera = detail.cause == "camera_offline" || detail.cause == "slow_camera";
     return !is_at_camera || detail.site.empty() || status.stream.starts_with(detail.site + '/');
   }

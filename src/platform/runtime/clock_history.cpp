@@ -15,6 +15,11 @@ Duration interpolate_offset(const std::deque<ClockSample>& samples, Duration pos
   if (next == samples.end()) return samples.back().get_offset();
   if (next == samples.begin()) return next->get_offset();
   const ClockSample& previous = *std::prev(next);
+  // No slew halves a clock's rate, so the machine was suspended. The earlier offset never makes a time look more
+  // recent.
+  if (next->time - previous.time > (2 * (next->value - previous.value)) + 1ms) {
+    return position == get_position(*next) ? next->get_offset() : previous.get_offset();
+  }
   const double ratio =
       to_seconds(position - get_position(previous)) / to_seconds(get_position(*next) - get_position(previous));
   return previous.get_offset() + from_seconds(ratio * to_seconds(next->get_offset() - previous.get_offset()));

@@ -1,5 +1,6 @@
 #include "platform/runtime/process_clock.h"
 
+#include <atomic>
 #include <cmath>
 #include <ctime>
 #include <mutex>
@@ -45,6 +46,21 @@ Duration read_clock(clockid_t clock) {
   return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
 }
 
+// For how long the machine has been suspended, which kUnadjustedClock does not count.
+Duration read_suspended_time() {
+#ifdef _WIN32
+  return {};  // QueryPerformanceCounter counts it.
+#else
+  constexpr Duration kMinSuspension = 1ms;
+  static std::atomic<Duration> suspended_time;
+  // In this order, a preemption between the two readings can only make their difference too small.
+  const Duration boot_time = read_clock(CLOCK_BOOTTIME);
+  const Duration difference = boot_time - read_clock(CLOCK_MONOTONIC);
+  if (difference > suspended_time.load() + kMinSuspension) suspended_time = difference;
+  return suspended_time;
+#endif
+}
+
 ClockSample sample_clock(clockid_t clock) {
   ClockSample best{.error = Duration::max()};
   for (int attempt = 0; attempt < kMaxSampleAttempts && best.error > kMaxSampleError; ++attempt) {
@@ -75,7 +91,10 @@ auto convert_with_history(auto convert_time, auto time) {
 
 TimePoint read_process_clock() {
   const auto& simulated = get_state().simulated;
-  if (!simulated) return TimePoint(read_clock(kUnadjustedClock));
+  if (!simulated) {
+    const TimePoint running_time(read_clock(kUnadjustedClock));
+    return running_time + read_suspended_time();
+  }
   const Duration host_time = read_host_monotonic_clock();
   return TimePoint(host_time + scale_duration(host_time, simulated->skew_ppm / 1e6) + simulated->offset);
 }

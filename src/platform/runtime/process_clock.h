@@ -1,7 +1,8 @@
 // The process's clocks. All functions but set_simulated_clocks are thread-safe.
 //
-// The LocalClock is CLOCK_MONOTONIC_RAW, which no time daemon adjusts. Timers and the C API use CLOCK_MONOTONIC, which
-// a daemon may slew by a twelfth of its rate, so their times are converted.
+// The LocalClock is CLOCK_MONOTONIC_RAW, which no time daemon adjusts, plus the time for which the machine has been
+// suspended. Timers and the C API use CLOCK_MONOTONIC, which a daemon may slew by a twelfth of its rate, so their times
+// are converted.
 #pragma once
 
 #include <chrono>

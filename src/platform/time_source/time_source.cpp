@@ -35,7 +35,8 @@ TimeSourceResult read_chrony(const SocketAddress& address) {
   const ClockSample after = sample_wall_clock();
   if (!tracking || !tracking->is_synchronized) {
     return {.problem = fmt::format("chronyd at {} {}", format_socket_address(address),
-                                   tracking ? "is not synchronized to a source" : "does not answer")};
+                                   tracking ? "is not synchronized to a source" : "does not answer"),
+            .is_present = tracking.has_value()};
   }
   // The correction is of some time between the samples, so it is uncertain by what the wall clock has moved meanwhile.
   const Duration movement = std::chrono::abs(after.get_offset() - before.get_offset());
@@ -48,7 +49,7 @@ TimeSourceResult read_chrony(const SocketAddress& address) {
 
 TimeSourceResult read_time_source(const TimeSourceConfig& config) {
   if (config.chrony_address) return read_chrony(*config.chrony_address);
-  if (!config.wall_clock_error) return {.problem = "time.source is \"none\""};
+  if (!config.wall_clock_error) return {.problem = "time.source is \"none\"", .is_present = false};
   const ClockSample sample = sample_wall_clock();
   return {.reading = ReferenceReading{.local_time = sample.time,
                                       .reference_time = sample.value,

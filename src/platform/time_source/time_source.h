@@ -19,7 +19,8 @@ struct TimeSourceConfig {
 
 struct TimeSourceResult {
   std::optional<ReferenceReading> reading;
-  std::string problem;  // Why there is no reading.
+  std::string problem;     // Why there is no reading.
+  bool is_present = true;  // False if the source is turned off or does not answer.
 };
 
 // Waits for chronyd for at most kReferenceReadingInterval.

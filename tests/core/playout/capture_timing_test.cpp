@@ -18,17 +18,26 @@ struct Capture {
   Duration hop_bias{};  // What asymmetry adds to the time that the hops translate.
   std::optional<Duration> source_error = 2ms;
   std::optional<Duration> viewer_error = 2ms;
+  bool has_time_source = false;          // Of both sites, though their references may be missing.
+  std::optional<Duration> packet_error;  // Of the offset that packets prove, whose middle has hop_bias.
 };
 
 CaptureTiming make_timing(const Capture& capture) {
   GatewayReferences references;
+  GatewayClock clock{.source_state = capture.has_time_source ? TimeSourceState::kPresent : TimeSourceState::kUnknown};
   if (capture.viewer_error) {
-    const TimeReference reference{.state = ReferenceState::kTracking,
-                                  .offset = kReferenceOrigin - kGatewayOrigin.time_since_epoch(),
-                                  .error = *capture.viewer_error};
-    references.receive_reference(PeerId{7}, encode_message(reference));
+    clock.reference = {.state = ReferenceState::kTracking,
+                       .offset = kReferenceOrigin - kGatewayOrigin.time_since_epoch(),
+                       .error = *capture.viewer_error};
   }
-  FrameEnvelope envelope;
+  if (capture.packet_error) {
+    clock.peer_clocks = {{.clock_id = capture.site,
+                          .offset = kGatewayOrigin.time_since_epoch() + capture.hop_bias,
+                          .error = *capture.packet_error}};
+  }
+  references.receive_reference(PeerId{7}, encode_message(clock));
+  FrameEnvelope envelope{.site_stamp = {capture.site, TimePoint(capture.time)},
+                         .has_time_source = capture.has_time_source};
   if (capture.source_error) envelope.reference_stamp = {kReferenceOrigin + capture.time, *capture.source_error, 0us};
   const Duration hop_time = capture.time + capture.hop_bias;
   const FrameInfo info{.track = {.site = SiteId{capture.site}},
@@ -47,16 +56,42 @@ TEST(CaptureTimingTest, ReferencesBoundTheCaptureEndToEnd) {
 
 TEST(CaptureTimingTest, RemoteDeadlineNeedsBothReferencesAndALocalOneNone) {
   EXPECT_FALSE(make_timing({.source_error = std::nullopt}).is_deadline_verified);
-  EXPECT_FALSE(make_timing({.viewer_error = 100ms}).is_deadline_verified);
+  EXPECT_FALSE(make_timing({.viewer_error = std::nullopt}).is_deadline_verified);
+  EXPECT_LT(make_timing({.viewer_error = 100ms}).earliest_time, kOrigin - 102ms);
   EXPECT_EQ(make_timing({.viewer_error = std::nullopt}).earliest_time, kOrigin - 12ms);
   EXPECT_TRUE(
       make_timing({.site = 1, .source_error = std::nullopt, .viewer_error = std::nullopt}).is_deadline_verified);
 }
 
-TEST(CaptureTimingTest, StampFromTheFutureIsIgnored) {
+TEST(CaptureTimingTest, StampFromTheFutureProvesNothing) {
   const CaptureTiming timing = make_timing({.time = 1s, .hop_bias = -1s});
-  EXPECT_FALSE(timing.is_deadline_verified);
+  EXPECT_LT(timing.earliest_time, kOrigin - 59s);
   EXPECT_EQ(timing.capture_time, kOrigin);
+}
+
+TEST(CaptureTimingTest, SiteThatHasLostItsReferenceGetsOnlyWhatPacketsProve) {
+  Capture capture{
+      .hop_bias = 40ms, .source_error = std::nullopt, .viewer_error = std::nullopt, .has_time_source = true};
+  EXPECT_LT(make_timing(capture).earliest_time, kOrigin - 59s);
+  capture.packet_error = 100ms;
+  EXPECT_TRUE(make_timing(capture).is_deadline_verified);
+  EXPECT_NEAR(to_milliseconds(kOrigin - make_timing(capture).earliest_time), 60.5, 0.15);
+}
+
+TEST(CaptureTimingTest, IntervalIsTheIntersectionOfReferencesAndPackets) {
+  const CaptureTiming timing = make_timing({.hop_bias = 15ms, .source_error = 20ms, .packet_error = 20ms});
+  EXPECT_NEAR(to_milliseconds(kOrigin - timing.earliest_time), 5.5, 0.15);
+  EXPECT_NEAR(to_milliseconds(timing.latest_time - kOrigin), 22.5, 0.15);
+}
+
+TEST(CaptureTimingTest, ClientRemembersTheTimeSourceUntilItIsTurnedOff) {
+  GatewayReferences references;
+  references.receive_reference(PeerId{1}, encode_message(GatewayClock{.source_state = TimeSourceState::kPresent}));
+  references.remove_gateway(PeerId{1});
+  references.receive_reference(PeerId{2}, encode_message(GatewayClock{}));
+  EXPECT_TRUE(references.has_time_source());
+  references.receive_reference(PeerId{2}, encode_message(GatewayClock{.source_state = TimeSourceState::kOff}));
+  EXPECT_FALSE(references.has_time_source());
 }
 
 TEST(CaptureTimingTest, PreciseReferencesAloneDecideTheWindow) {
@@ -64,22 +99,19 @@ TEST(CaptureTimingTest, PreciseReferencesAloneDecideTheWindow) {
   const auto measure = [&](Duration time, Duration hop_bias) {
     return measure_spread(first, make_timing({.site = 3, .time = time, .hop_bias = hop_bias, .viewer_error = 20ms}));
   };
-  EXPECT_TRUE(measure(28800us, 50ms).verifies_window(33ms));
+  EXPECT_TRUE(measure(28800us, 50ms).fits_window(33ms));
+  EXPECT_TRUE(measure(28800us, 50ms).is_verified);
   EXPECT_FALSE(measure(29100us, -29ms).fits_window(33ms));
   EXPECT_TRUE(measure(5ms, -50ms).is_ascending());
   EXPECT_FALSE(measure(3ms, 50ms).is_ascending());
 }
 
-TEST(CaptureTimingTest, CoarseReferencesClampThePacketEstimateAndLeaveTheWindowUnverified) {
+TEST(CaptureTimingTest, CoarseReferencesAdmitOnlyWhatTheyProve) {
   const CaptureTiming first = make_timing({.source_error = 10ms});
   const CaptureTiming second = make_timing({.site = 3, .time = 25ms, .source_error = 10ms});
-  EXPECT_TRUE(measure_spread(first, second).fits_window(33ms));
-  InstantTiming instant;
-  instant.add_frame(first);
-  instant.add_pair(first, second, 33ms);
-  EXPECT_TRUE(instant.is_deadline_verified);
-  EXPECT_FALSE(instant.is_window_verified);
-  EXPECT_NEAR(to_milliseconds(instant.worst_case_spread), 45, 0.15);
+  EXPECT_FALSE(measure_spread(first, second).fits_window(33ms));
+  EXPECT_TRUE(measure_spread(first, make_timing({.site = 3, .time = 12ms, .source_error = 10ms})).fits_window(33ms));
+  EXPECT_NEAR(to_milliseconds(measure_spread(first, second).worst_case), 45, 0.15);
   const CaptureTiming biased = make_timing({.site = 3, .time = 60ms, .hop_bias = -60ms, .source_error = 10ms});
   EXPECT_FALSE(measure_spread(first, biased).fits_window(33ms));
 }
@@ -88,7 +120,7 @@ TEST(CaptureTimingTest, WithoutReferencesBothAsymmetryMarginsCount) {
   const CaptureTiming first = make_timing({.source_error = std::nullopt});
   const CaptureSpread spread = measure_spread(first, make_timing({.site = 3, .time = 10ms}));
   EXPECT_EQ(spread.bound, 33ms);
-  EXPECT_FALSE(spread.verifies_window(33ms));
+  EXPECT_FALSE(spread.is_verified);
 }
 
 }  // namespace

@@ -60,7 +60,7 @@ TEST_F(OwnDeadlineTest, DropsLaterFramesAndNamesEachCause) {
     EXPECT_LE(timed.time - timed.event.frames.front().capture_time, 120ms);
   EXPECT_THAT(get_refusals(), testing::UnorderedElementsAre("F unreachable", "P unreachable", "Q unreachable"));
   EXPECT_EQ(get_last_detail('F').cause, RefusalCause::kSlowCamera);
-  EXPECT_EQ(get_last_detail('P').cause, RefusalCause::kNoFrames);
+  EXPECT_EQ(get_last_detail('P').cause, RefusalCause::kLateFrames);
   EXPECT_EQ(get_last_detail('Q').cause, RefusalCause::kClockError);
 }
 

@@ -2,21 +2,13 @@
 // and clock errors that need not be consistent with each other, and the independent checker judges the result.
 #include <gmock/gmock.h>
 
-#include "core/base/random.h"
-#include "core/playout/playout_driver.h"
-#include "lab/checker/checker.h"
-#include "lab/scenario/scenario.h"
+#include "core/playout/random_run.h"
 
 namespace viewcast {
 namespace {
 
-constexpr std::array kSiteNames{"local", "remote", "third"};
 constexpr int kCameraCount = 3;
 constexpr Duration kRunDuration = 12s;
-
-std::string get_name(StreamId stream) {
-  return *std::ranges::find(kSiteNames, stream.site, make_site_id) + ("/" + std::to_string(stream.camera_index));
-}
 
 // What a track's frames meet on their way.
 struct PathConditions {
@@ -26,10 +18,10 @@ struct PathConditions {
   double loss_ratio = 0;
 };
 
-class RandomRun {
+class RandomRun : private RandomChoices {
  public:
   explicit RandomRun(uint64_t seed)
-      : random_(seed),
+      : RandomChoices(seed),
         scenario_(draw_scenario()),
         driver_(from_milliseconds(scenario_.deadline_ms), from_seconds(1 / scenario_.stream.fps), get_options()) {
     for (const scenario::Site& site : scenario_.sites) {
@@ -45,21 +37,15 @@ class RandomRun {
 
   checker::Report check_run() {
     driver_.run_until(TimePoint(kRunDuration));
-    for (const TimedEvent& timed : driver_.get_events()) record_event(timed);
+    for (const TimedEvent& timed : driver_.get_events())
+      history_.viewers["viewer"].push_back(make_history_event(timed));
     return checker::check_run(scenario_, history_);
   }
   [[nodiscard]] size_t get_wakeup_count() const { return driver_.get_wakeup_count(); }
+  uint64_t get_withheld_frame_count() { return driver_.get_playout().get_statistics().withheld_frame_count; }
   [[nodiscard]] size_t get_event_count() const { return driver_.get_events().size(); }
 
  private:
-  template <typename T>
-  T draw_choice(std::initializer_list<T> choices) {
-    return *(choices.begin() + random_.draw_index(choices.size()));
-  }
-  Duration draw_duration(Duration minimum, Duration maximum) {
-    return from_seconds(random_.draw_uniform(to_seconds(minimum), to_seconds(maximum)));
-  }
-
   scenario::Scenario draw_scenario() {
     scenario::Scenario scenario{.duration_s = to_seconds(kRunDuration), .warmup_s = 0};
     scenario.deadline_ms = draw_choice({100, 300, 300, 800});
@@ -185,30 +171,6 @@ class RandomRun {
     }
   }
 
-  void record_event(const TimedEvent& timed) {
-    const ViewerEvent& event = timed.event;
-    auto& detail = history_.viewers["viewer"].emplace_back(history::ViewerEvent{timed.time.time_since_epoch()}).detail;
-    const bool is_granted = event.reason == RefusalReason::kNone;
-    const std::string reason = is_granted ? "" : get_reason_name(event.reason);
-    history::ViewSent sent{.view_id = event.view_id};
-    std::ranges::transform(event.ranking, std::back_inserter(sent.ranking), get_name);
-    history::Instant instant{.view_id = event.view_id};
-    for (const PlayoutFrame& frame : event.frames) {
-      instant.frames.push_back({.stream = get_name(frame.stream), .digest = PlayoutDriver::read_digest(frame.payload)});
-      for (const FrameLayer& layer : frame.upper_layers) {
-        instant.frames.back().upper_digests.push_back(PlayoutDriver::read_digest(layer.payload));
-      }
-    }
-    instant.timing = {event.is_deadline_verified, event.is_window_verified, event.worst_case_spread};
-    using Type = ViewerEvent::Type;
-    if (event.type == Type::kViewSent) detail = sent;
-    if (event.type == Type::kViewAcked) detail = history::ViewAcked{event.view_id};
-    if (event.type == Type::kViewRefused) detail = history::ViewRefused{event.view_id, reason};
-    if (event.type == Type::kStreamStatus) detail = history::StreamStatus{get_name(event.stream), is_granted, reason};
-    if (event.type == Type::kInstant) detail = instant;
-  }
-
-  Random random_;
   scenario::Scenario scenario_;
   PlayoutDriver driver_;
   std::vector<StreamId> streams_;
@@ -227,6 +189,7 @@ TEST(RandomInputTest, KeepsEveryPromiseWithoutBusyPolling) {
              << " us: " << violation.detail;
     }
     ASSERT_LT(run.get_wakeup_count(), 10'000) << "seed " << seed;
+    EXPECT_EQ(run.get_withheld_frame_count(), 0) << "seed " << seed;
     event_count += run.get_event_count();
   }
   EXPECT_GT(event_count, kSeedCount * 100);

@@ -67,11 +67,23 @@ TEST_F(RevocationFileTest, ForeignListIsReportedOnce) {
 
 TEST(StatusLogTest, TimingIsLoggedWithItsRemedy) {
   StatusLog log;
-  GatewayStatus status{.time = {.reference_state = ReferenceState::kTracking, .verified_site_count = 1}};
-  EXPECT_THAT(log.describe_changes(status), testing::Contains("timing: verified"));
+  GatewayStatus status{.time = {.reference_state = ReferenceState::kTracking,
+                                .verified_site_count = 1,
+                                .deadline_proof = TimingProof::kPrecise,
+                                .window_proof = TimingProof::kCoarse}};
+  EXPECT_THAT(
+      log.describe_changes(status),
+      testing::Contains("timing: deadline verified; window verified, but clock errors may refuse all but one site"));
   status.time = {.unverified_site_count = 1};
   EXPECT_THAT(log.describe_changes(status),
               testing::ElementsAre(testing::HasSubstr("unverified; no time reference: run chronyd")));
+}
+
+TEST(StatusLogTest, ReferenceThatAppearsIsLoggedWithoutAnotherSite) {
+  StatusLog log;
+  log.describe_changes({});
+  EXPECT_THAT(log.describe_changes({.time = {.reference_state = ReferenceState::kTracking, .has_time_source = true}}),
+              ElementsAre("time source: the time reference is in use"));
 }
 
 TEST(StatusLogTest, OnlyChangesAreLogged) {

@@ -11,12 +11,18 @@
 namespace viewcast {
 namespace {
 
-TEST(ProcessClockTest, ReadsTheRawOscillator) {
+Duration read_system_clock(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+}
+
+TEST(ProcessClockTest, ReadsTheRawOscillatorPlusTheSuspendedTime) {
+  const Duration running_time = read_system_clock(CLOCK_MONOTONIC);
+  const Duration max_suspended_time = read_system_clock(CLOCK_BOOTTIME) - running_time + 2us;
   const TimePoint before = read_process_clock();
-  timespec raw{};
-  clock_gettime(CLOCK_MONOTONIC_RAW, &raw);
-  const TimePoint raw_time(std::chrono::seconds(raw.tv_sec) + Duration(raw.tv_nsec / 1000));
-  EXPECT_LE(before, raw_time);
+  const TimePoint raw_time(read_system_clock(CLOCK_MONOTONIC_RAW));
+  EXPECT_LE(before, raw_time + max_suspended_time);
   EXPECT_LE(raw_time, read_process_clock());
 }
 
@@ -54,6 +60,14 @@ TEST(ClockHistoryTest, ConvertsPastTimesThroughChronysFastestSlew) {
     ASSERT_LT(std::chrono::abs(history.from_slewed_time(slewed_time) - capture_time), 100us) << now.count();
     ASSERT_LT(std::chrono::abs(history.to_slewed_time(capture_time) - slewed_time), 100us) << now.count();
   }
+}
+
+TEST(ClockHistoryTest, CaptureBeforeASuspensionKeepsItsAge) {
+  ClockHistory history;
+  history.add_sample({.time = TimePoint(1s), .value = 1s});
+  history.add_sample({.time = TimePoint(6100ms), .value = 1100ms});
+  EXPECT_EQ(history.from_slewed_time(1099ms), TimePoint(1099ms));
+  EXPECT_EQ(history.from_slewed_time(1100ms), TimePoint(6100ms));
 }
 
 TEST(ClockHistoryTest, ReadingNoiseDoesNotChangeAConversion) {

@@ -192,7 +192,8 @@ TEST_F(ChronyTest, SourceThatLiesIsContradictedByPackets) {
   mesh.receive_report(wall.time, PeerId{1}, {.clock_id = 1, .reference = truth}, get_reference());
   tracker_.update_trust(wall.time, [&](const TimeReference& own) { return mesh.assess_reference(own).verdict; });
   EXPECT_EQ(clock.get_offset(wall.time), 0us);
-  EXPECT_THAT(describe_time_status(mesh.get_status(get_reference())), HasSubstr("unverified; packet times contradict"));
+  EXPECT_THAT(describe_time_status(mesh.get_status(get_reference(), true)),
+              HasSubstr("may refuse all but one site; packet times contradict"));
 }
 
 TEST(ChronyProtocolTest, OnlyASuccessfulReplyToTheRequestIsAccepted) {

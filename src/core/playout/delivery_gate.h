@@ -1,0 +1,95 @@
+// The viewer's only exit. Every event that the application gets is made here, from the gate's own record of what the
+// application has seen: views, statuses, absences, and the last frame and capture interval of each stream.
+//
+// The rest of playout proposes statuses and instants. The gate passes the part of an instant that keeps the promises,
+// and refuses a view or stream itself when its time is up. A wrong proposal therefore costs quality, and no promise.
+#pragma once
+
+#include <map>
+
+#include "core/playout/playout_settings.h"
+#include "core/playout/promise_limits.h"
+#include "core/playout/view_history.h"
+
+namespace viewcast {
+
+// What the application has seen of one stream.
+struct DeliveryRecord {
+  struct Frame {
+    uint64_t epoch = 0;
+    uint64_t sequence = 0;
+    size_t layer_count = 0;
+    CaptureTiming timing;
+    Duration period{};
+  };
+
+  std::optional<Refusal> status;
+  TimePoint status_time = kDistantPast;
+  std::optional<Frame> last_frame;
+  TimePoint delivery_time = kDistantPast;
+  // Since when the stream has been in the latest view, and neither delivered nor refused.
+  TimePoint wait_start_time = kDistantPast;
+  std::array<TimePoint, kMaxAbsencesInWindow> absence_times{kDistantPast, kDistantPast, kDistantPast};  // Oldest first.
+  int consecutive_absence_count = 0;
+
+  [[nodiscard]] Refusal get_refusal() const { return status.value_or(Refusal{}); }
+  [[nodiscard]] bool is_granted() const { return status && status->reason == RefusalReason::kNone; }
+  [[nodiscard]] bool is_refused() const { return status && !is_granted(); }
+  // Whether promise 2 lets an instant at `now` hold a lower rank without this stream, though it is not refused.
+  [[nodiscard]] bool can_be_absent(TimePoint now) const;
+};
+
+class DeliveryGate {
+ public:
+  explicit DeliveryGate(const PlayoutSettings& settings) : settings_(settings) {}
+
+  // No instant holds a frame that may have been captured before `now`.
+  void start_playout(TimePoint now) {
+    start_time_ = now;
+    last_instant_.clear();
+  }
+  // `ranking` holds distinct streams.
+  void add_view(TimePoint now, std::vector<StreamId> ranking);
+  void acknowledge_view(uint64_t view_id) { views_.acknowledge_view(view_id); }
+
+  // The caller hands each returned event to the application at `now`.
+  std::optional<ViewerEvent> take_view_event() { return views_.take_event(); }
+  ViewerEvent report_status(TimePoint now, StreamId stream, const Refusal& status);
+  ViewerEvent refuse_latest_view(const Refusal& refusal) {
+    return views_.refuse_view(views_.get_latest_view().id, refusal);
+  }
+  // Returns the instant of those `frames` that may be delivered, each cut to its decodable layers; nothing if none may.
+  std::optional<ViewerEvent> admit_instant(TimePoint now, uint64_t view_id, std::vector<PlayoutFrame> frames);
+  // Refuses a view that is unanswered, or a stream that is neither delivered nor refused, once its timeout has passed.
+  std::optional<ViewerEvent> poll_timeout(TimePoint now);
+  [[nodiscard]] TimePoint get_next_timeout() const;
+
+  // With these, playout proposes only what the gate passes.
+  [[nodiscard]] const ViewHistory& get_views() const { return views_; }
+  [[nodiscard]] const DeliveryRecord& get_record(StreamId stream) const;
+  // Whether `frame` is certain to be later than its stream's last frame and the last instant's earliest capture.
+  [[nodiscard]] bool is_in_capture_order(const PlayoutFrame& frame) const;
+  // Whether the stream's camera is slower than the instants, and its next capture is due after capture_time.
+  [[nodiscard]] bool is_between_captures(StreamId stream, TimePoint capture_time) const;
+
+ private:
+  // Promise 1. Removes the layers that cannot be decoded, and returns whether the rest may be delivered.
+  [[nodiscard]] bool admit_frame(TimePoint now, PlayoutFrame& frame) const;
+  // Promises 1 and 4. The result is in the order of `ranking`.
+  [[nodiscard]] std::vector<PlayoutFrame> select_frames(TimePoint now, std::span<const StreamId> ranking,
+                                                        std::vector<PlayoutFrame> frames) const;
+  // Promise 2. Removes the frames below the first stream that may not be absent.
+  void apply_rank_order(TimePoint now, std::span<const StreamId> ranking, std::vector<PlayoutFrame>& frames) const;
+  void record_instant(TimePoint now, const View& view, std::span<const PlayoutFrame> frames);
+  void expire_records(TimePoint now);
+  [[nodiscard]] TimePoint get_view_timeout() const;
+  [[nodiscard]] TimePoint get_stream_timeout(StreamId stream) const;
+
+  const PlayoutSettings& settings_;
+  ViewHistory views_;
+  std::map<StreamId, DeliveryRecord> records_;
+  TimePoint start_time_ = kDistantPast;
+  std::vector<std::pair<StreamId, CaptureTiming>> last_instant_;
+};
+
+}  // namespace viewcast
