@@ -3,6 +3,8 @@
 // A queue that fits its bottleneck empties in every frame period. One that does not has been given more than really
 // leaves, whatever the estimates say, and delays every frame until some are dropped. While that lasts, the capacity
 // that admission sees is reduced by the rate that would drain the standing backlog. See journal/send-order.md.
+//
+// A radio that has paused will pause again. The rate that clears the backlog of such a pause stays reserved.
 #pragma once
 
 #include <algorithm>
@@ -20,9 +22,15 @@ class BacklogMeter {
     sample_time_ = now;
   }
 
+  void record_pause(TimePoint now, Duration duration) {
+    pause_duration_ = now - pause_time_ < kPauseMemory ? (pause_duration_ + duration) / 2 : duration;
+    pause_time_ = now;
+  }
+
   [[nodiscard]] BitRate reduce_capacity(TimePoint now, BitRate capacity) const {
-    if (now - sample_time_ > kMaxSampleInterval) return capacity;
-    const Duration excess = std::clamp<Duration>(minimum_.get_minimum() - kToleratedBacklog, 0us, kMaxExcess);
+    const Duration backlog = std::max(now - sample_time_ <= kMaxSampleInterval ? minimum_.get_minimum() : 0us,
+                                      now - pause_time_ < kPauseMemory ? pause_duration_ : 0us);
+    const Duration excess = std::clamp<Duration>(backlog - kToleratedBacklog, 0us, kMaxExcess);
     return capacity * (1 - (to_seconds(excess) / to_seconds(kDrainTime)));
   }
 
@@ -31,9 +39,12 @@ class BacklogMeter {
   static constexpr Duration kToleratedBacklog = 15ms;
   static constexpr Duration kMaxExcess = 300ms;
   static constexpr Duration kDrainTime = 2s;
+  static constexpr Duration kPauseMemory = 30s;
 
   WindowedMinimum minimum_{WindowedMinimum::kShortBucket};
   TimePoint sample_time_ = kDistantPast;
+  TimePoint pause_time_ = kDistantPast;
+  Duration pause_duration_{};
 };
 
 }  // namespace viewcast

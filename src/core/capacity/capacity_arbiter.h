@@ -58,6 +58,8 @@ class CapacityArbiter {
   void record_excess_delay(TimePoint now, Duration excess_delay);
   // The time that the frames waiting in this process need at the model's rate.
   void record_send_backlog(TimePoint now, Duration backlog) { backlog_meter_.record_backlog(now, backlog); }
+  // Nothing has passed for `duration`.
+  void record_pause(TimePoint now, Duration duration) { backlog_meter_.record_pause(now, duration); }
   void record_probe();
   // Packets sent before `time` met another bottleneck than the present one, or an overflowing queue.
   void discard_evidence(TimePoint time) { evidence_time_ = std::max(evidence_time_, time); }

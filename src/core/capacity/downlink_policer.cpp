@@ -19,6 +19,9 @@ bool DownlinkPolicer::record_packet(TimePoint now, Flow& flow, size_t wire_size,
   queue_.add_bytes(now, {.rate = rate}, wire_size);
   const double backlog_bytes = rate.get_byte_count(queue_.get_backlog(now));
   const double previous_backlog_bytes = std::exchange(flow.backlog_bytes_, backlog_bytes);
+  // A policer that needs longer for a test's losses costs little, and random loss would complete a test that one
+  // overflow has begun.
+  if (now - test_start_time_ > kIdleTimeout) start_test(now);
   histogram_.add_packet(previous_backlog_bytes);
   return follows_loss && record_loss(now, flow, previous_backlog_bytes);
 }
@@ -36,16 +39,21 @@ void DownlinkPolicer::count_bytes(TimePoint now, Flow& flow, double byte_count) 
   flow.byte_counts_[0] += byte_count;
 }
 
+void DownlinkPolicer::start_test(TimePoint now) {
+  histogram_ = {};
+  test_start_time_ = now;
+  loss_count_ = max_flow_loss_count_ = 0;
+}
+
 bool DownlinkPolicer::record_loss(TimePoint now, Flow& flow, double backlog_bytes) {
   histogram_.add_loss(backlog_bytes);
-  if (std::exchange(flow.test_index_, test_index_) != test_index_) flow.loss_count_ = 0;
+  if (std::exchange(flow.test_start_time_, test_start_time_) != test_start_time_) flow.loss_count_ = 0;
   max_flow_loss_count_ = std::max(max_flow_loss_count_, ++flow.loss_count_);
   if (++loss_count_ < kLossesPerTest) return false;
-  const auto threshold = std::exchange(histogram_, {}).find_threshold();
+  const auto threshold = histogram_.find_threshold();
   // The loss of a single flow may be that of its sender's uplink, and that sender finds the policer in either case.
-  const bool is_shared = max_flow_loss_count_ < kLossesPerTest * 7 / 8;
-  ++test_index_;
-  loss_count_ = max_flow_loss_count_ = 0;
+  const bool is_shared = max_flow_loss_count_ < kLossesPerTest * 3 / 4;
+  start_test(now);
   if (!threshold || !is_shared || threshold->backlog_bytes < kMinBurstSize) return false;
   const bool is_new = !is_active(now);
   lease_.record_detection(now, threshold->backlog_bytes);

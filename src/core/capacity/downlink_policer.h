@@ -17,7 +17,7 @@ class DownlinkPolicer {
   class Flow {
     friend class DownlinkPolicer;
     double backlog_bytes_ = 0;  // That its last packet met.
-    uint64_t test_index_ = 0;
+    TimePoint test_start_time_;
     int loss_count_ = 0;  // In that test.
     uint64_t interval_index_ = 0;
     std::array<double, 2> byte_counts_{};  // Of that interval and the one before.
@@ -33,11 +33,12 @@ class DownlinkPolicer {
 
  private:
   void count_bytes(TimePoint now, Flow& flow, double byte_count);
+  void start_test(TimePoint now);
   bool record_loss(TimePoint now, Flow& flow, double backlog_bytes);
 
   VirtualQueue queue_;
   LossHistogram histogram_;
-  uint64_t test_index_ = 0;
+  TimePoint test_start_time_ = kDistantPast;
   int loss_count_ = 0;
   int max_flow_loss_count_ = 0;
   DropLease lease_;

@@ -109,12 +109,19 @@ bool is_lasting_overload(std::span<const UplinkTrain> trains, BitRate rate) {
          is_within_step(BitRate::from_transfer(totals.byte_count - totals.lost_byte_count, duration), rate);
 }
 
-std::optional<DropFit> fit_drops(std::span<const UplinkTrain> trains, BitRate current_rate) {
+std::optional<DropFit> fit_drops(std::span<const UplinkTrain> trains, BitRate current_rate, BitRate expected_rate) {
   const Totals totals = sum_trains(trains, true);
   if (totals.lost_byte_count < kMinByteCount) return std::nullopt;
   std::optional<BitRate> measured_rate = measure_rate(trains, current_rate);
-  const std::optional<LossHistogram::Threshold> threshold =
-      find_threshold(trains, measured_rate.value_or(current_rate));
+  std::optional<LossHistogram::Threshold> threshold = find_threshold(trains, measured_rate.value_or(current_rate));
+  // A small bucket overflows whenever the sender wakes late, so less may have passed than the rate allows.
+  if (measured_rate.value_or(current_rate) < expected_rate) {
+    const auto alternative = find_threshold(trains, expected_rate);
+    if (alternative && (!threshold || alternative->significance > threshold->significance)) {
+      threshold = alternative;
+      measured_rate = current_rate = expected_rate;
+    }
+  }
   if (!threshold) return std::nullopt;
   if (is_each_train_too_long(trains, threshold->backlog_bytes)) measured_rate.reset();
   const BitRate rate = measured_rate.value_or(current_rate);
@@ -153,7 +160,8 @@ bool DropDetector::start_examination(TimePoint now, uint64_t lost_byte_count, co
 
 std::optional<DropFit> DropDetector::examine_trains(TimePoint now, std::span<const UplinkTrain> trains,
                                                     CapacityArbiter& arbiter) {
-  const std::optional<DropFit> fit = fit_drops(trains, arbiter.get_rate());
+  const std::optional<DropFit> fit =
+      fit_drops(trains, arbiter.get_rate(), std::max(arbiter.get_configured_rate(), arbiter.get_peak_rate(now)));
   if (fit) return fit;
   if (loss_ratio_before_trial_) {
     evaluate_trial(now, trains, arbiter);

@@ -69,7 +69,8 @@ void LinkFit::apply_result(TimePoint now) const {
   link.arbiter.record_delay_fit(now, result_, start_time_ - SampleWindow::kWarmupTime);
   if (link.arbiter.get_rate() >= old_rate) return;
   link.queue.raise_backlog(now, get_standing_delay());
-  if (is_congested_) link.arbiter.discard_evidence(now);
+  // Packets that left at twice the new rate may have overflowed the queue, even if no report shows that yet.
+  if (is_congested_ || link.arbiter.get_rate() < old_rate / 2) link.arbiter.discard_evidence(now);
 }
 
 // An increase of the uplink must explain what faster links cannot. A link that the traffic has not filled may be as

@@ -189,6 +189,7 @@ void drain_last_hop(TimePoint now, Bottleneck& link, Duration excess_delay) {
       now - link.arbiter.get_evidence_time() < 2 * kRefillTestTime) {
     return;
   }
+  link.arbiter.record_pause(now, excess_delay);
   link.queue.raise_backlog(now, excess_delay + kPacedBacklog);
   link.arbiter.discard_evidence(now + link.queue.get_backlog(now));
 }

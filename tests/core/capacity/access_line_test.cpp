@@ -80,6 +80,18 @@ TEST(AccessLineTest, OnlyASmallBurstAllowanceNeedsFrequentTurns) {
   }
 }
 
+TEST(AccessLineTest, LateWakeupsDoNotLowerThePolicedRate) {
+  scenario::Scenario scenario = make_sites();
+  scenario.sites[0].uplink_queue = {.queue_ms = 0, .burst_kb = 16};
+  TestNetwork network(scenario);
+  request_streams(network);
+  for (int step = 0; step < 700; ++step) {
+    network.run_until((0.01 * step) - 2);
+    network.pause_site(0, 3ms);
+  }
+  EXPECT_NEAR(network.get_uplink_mbps(0), 120, 2);
+}
+
 TEST(AccessLineTest, SendersShareAPolicedDownlink) {
   scenario::Scenario scenario = make_sites(200);
   scenario.sites[0].downlink_queue = {.queue_ms = 0, .burst_kb = 64};
@@ -140,6 +152,18 @@ TEST(AccessLineTest, WiFiAggregationAndPausesLeaveTheEstimateAlone) {
   network.get_flow(0, 1).demand = 6;
   network.run_until(3);
   network.run_until(15, [&] { ASSERT_EQ(network.get_flow(0, 1).admitted_count, 4) << network.get_time_s(); });
+}
+
+TEST(AccessLineTest, AdmissionLeavesRoomToRecoverFromWiFiPauses) {
+  const QueueSettings wifi{.queue_ms = 250, .aggregation_ms = 30, .pause_ms = 150};
+  TestNetwork network(make_mesh(2, 10'000, {.mbps = 70, .delay_ms = 1, .queue = wifi}),
+                      {.path_kind = PathKind::kLocal});
+  network.get_flow(0, 1).demand = 6;
+  network.run_until(10);
+  const BitRate capacity =
+      network.get_controller(0).get_admissible_capacity(network.get_local_time(0), network.get_path(0, 1));
+  // The pauses take 3.75% of the time.
+  EXPECT_NEAR(capacity.to_mbps() / 70, 0.93, 0.03);
 }
 
 TEST(AccessLineTest, LowLatencyHalvesTheQueueOfAFullUplink) {

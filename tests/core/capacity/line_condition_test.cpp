@@ -1,6 +1,7 @@
 // What site 0 and its three peers report about their lines when loss or delay changes.
 #include <gtest/gtest.h>
 
+#include "core/capacity/downlink_policer.h"
 #include "core/capacity/drop_lease.h"
 #include "core/capacity/test_network.h"
 
@@ -72,6 +73,17 @@ TEST_P(LineConditionTest, ALongerRouteIsNoQueue) {
 }
 
 INSTANTIATE_TEST_SUITE_P(StreamCounts, LineConditionTest, ::testing::Values(1, 3));
+
+TEST(DownlinkPolicerTest, OneOverflowOfALinkAndRandomLossOnOthersAreNoPolicer) {
+  constexpr BitRate kRate = BitRate::from_mbps(400);
+  DownlinkPolicer policer;
+  std::array<DownlinkPolicer::Flow, 3> flows;
+  TimePoint now;
+  for (int index = 0; index < 76; ++index) policer.record_packet(now, flows[0], kTypicalPacketSize, index > 40, kRate);
+  for (size_t index = 0; index < 5000; ++index) {
+    ASSERT_FALSE(policer.record_packet(now += 1ms, flows.at(index % 3), kTypicalPacketSize, index % 200 == 199, kRate));
+  }
+}
 
 TEST(DropLeaseTest, OneEpisodeExpiresUnreportedAndAReproducedThresholdLasts) {
   DropLease lease;
