@@ -21,7 +21,7 @@ configure_file(packaging/viewcast.pc.in ${generated_directory}/viewcast.pc @ONLY
 install(FILES ${generated_directory}/viewcast.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
 install(DIRECTORY bindings/python/viewcast DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
-install(FILES packaging/viewcast-gateway.service DESTINATION lib/systemd/system)
+install(FILES packaging/viewcast-gateway.service packaging/viewcast-chrony-burst.service DESTINATION lib/systemd/system)
 install(FILES packaging/60-viewcast.conf DESTINATION lib/sysctl.d)
 install(DIRECTORY docs/ examples TYPE DOC PATTERN __pycache__ EXCLUDE)
 install(PROGRAMS packaging/viewcast-install-bundle TYPE SBIN)

@@ -121,6 +121,14 @@ TEST_F(ReferenceTimeTest, StepsOfTheWallClockHaveNoEffect) {
   run_with_all_streams(5, 14);
 }
 
+TEST_F(ReferenceTimeTest, StepRightAfterTheReturnFromAnotherHasNoEffect) {
+  add_evenly_phased_rigs();
+  add_event(3, {}, scenario::SetClock{.site_index = 0, .offset_ms = -200});
+  add_event(4, {}, scenario::SetClock{.site_index = 0, .offset_ms = 200});
+  add_event(4.4, {}, scenario::SetClock{.site_index = 0, .offset_ms = 12});
+  run_with_all_streams(3, 8);
+}
+
 TEST_F(ReferenceTimeTest, ReferenceThatLiesFromTheStartIsNotUsed) {
   add_event(0, {}, scenario::SetClock{.site_index = 0, .offset_ms = 70});
   set_delays(0, 100, 100, 2);  // Only the link to d is short enough to prove it.

@@ -1,7 +1,7 @@
 // Records what the package delivers in Chromium while a gateway is killed, and gives that history to `viewcast check`.
 import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { xxhash3 } from "hash-wasm";
 import type * as Package from "viewcast";
 import {
@@ -115,15 +115,20 @@ async function checkHistory(directory: string, events: (RecordedEvent & { time_u
   return report.violation_examples.filter(({ kind }) => !SCHEDULING_DEPENDENT_KINDS.includes(kind));
 }
 
-void test("a browser keeps the four promises across a gateway kill", async (context) => {
+async function startRun(context: TestContext, fields: Parameters<typeof makeScenario>[0]) {
   const browser = await launchBrowser();
   context.after(() => browser.close());
   const page = await openPage(browser);
-  const kill = { time_s: KILL_TIME_S, type: "kill_gateway", site: "home", gateway: "busiest" };
-  const run = new TestbedRun(makeScenario({ duration_s: DURATION_S, events: [kill], viewers: [] }));
+  const run = new TestbedRun(makeScenario(fields));
   context.after(() => run.close());
   const url = await run.waitForUrl();
   await page.goto(`${url}/healthz`);
+  return { page, run, url };
+}
+
+void test("a browser keeps the four promises across a gateway kill", async (context) => {
+  const kill = { time_s: KILL_TIME_S, type: "kill_gateway", site: "home", gateway: "busiest" };
+  const { page, run, url } = await startRun(context, { duration_s: DURATION_S, events: [kill], viewers: [] });
   const recorded = await page.evaluate(recordHistory, { packageUrl: `${url}/viewcast.js`, rankings: RANKINGS });
   const offsetUs = (await measureClockOffsetUs(page)) - (await run.waitForEnd());
   const events = recorded
@@ -146,4 +151,32 @@ void test("a browser keeps the four promises across a gateway kill", async (cont
   // The check can fail: a frame that is delivered under another stream's name is a violation.
   Object.assign(instants[0]?.frames?.[0] ?? {}, { stream: "home/1" });
   assert.ok((await checkHistory(run.directory, events)).some(({ kind }) => kind === "integrity.digest"));
+});
+
+// Runs in the page. It blocks for suspensionMs, which performance.now() then omits, while frames wait in the socket.
+// Returns by how many frames the first instant afterwards follows the last one before.
+async function suspendViewer({ packageUrl, suspensionMs }: { packageUrl: string; suspensionMs: number }) {
+  const { Viewer } = (await import(packageUrl)) as typeof Package;
+  let onSequence: ((sequence: number) => void) | undefined;
+  const waitForSequence = () => new Promise<number>((resolve) => (onSequence = resolve));
+  const viewer = await Viewer.connect({
+    urls: [location.origin],
+    onEvent: (event) => {
+      if (event.type === "instant") onSequence?.(Number(event.frames[0]?.sequence));
+    },
+  });
+  viewer.setRanking(["home/0"]);
+  const lastSequence = await waitForSequence();
+  const readClock = performance.now.bind(performance);
+  const endTimeMs = readClock() + suspensionMs;
+  while (readClock() < endTimeMs);
+  performance.now = () => readClock() - suspensionMs;
+  return (await waitForSequence()) - lastSequence;
+}
+
+void test("a browser delivers no frame that waited through a suspension", async (context) => {
+  const { page, url } = await startRun(context, { viewers: [] });
+  const frameCount = await page.evaluate(suspendViewer, { packageUrl: `${url}/viewcast.js`, suspensionMs: 2000 });
+  // At 15 frames a second, the first 25 frames after the last instant are past the deadline of 300 ms.
+  assert.ok(frameCount > 25, `frameCount is ${frameCount}`);
 });

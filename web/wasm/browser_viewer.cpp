@@ -23,6 +23,11 @@ void BrowserViewer::close_socket(TimePoint now, PeerId socket) {
   sessions_.erase(socket);
 }
 
+void BrowserViewer::discard_frames(TimePoint now) {
+  if (core_) core_->discard_frames(now);
+  if (subscriber_) subscriber_->discard_messages();
+}
+
 std::optional<std::string> BrowserViewer::receive_message(TimePoint now, PeerId socket,
                                                           std::shared_ptr<const ByteVector> bytes) {
   const auto entry = sessions_.find(socket);

@@ -25,6 +25,8 @@ class BrowserViewer final : GatewayChannel {
 
   void open_socket(PeerId socket);
   void close_socket(TimePoint now, PeerId socket);
+  // After a suspension: drops the frames and the messages of tracks that have arrived.
+  void discard_frames(TimePoint now);
   // Returns an error message if the socket must be closed.
   std::optional<std::string> receive_message(TimePoint now, PeerId socket, std::shared_ptr<const ByteVector> bytes);
   // Returns the time of the next call, or of the next poll_event if that is earlier.

@@ -95,14 +95,15 @@ uint8_t* VIEWCAST_EXPORT(allocateInput)(size_t size) {
   return input.data();
 }
 
-// Input: the ranker's name.
-const char* VIEWCAST_EXPORT(createViewer)(SyncScope sync_scope, double deadline_ms, bool accepts_partial_frames) {
+// Input: the ranker's name. A negative sync_scope selects the space's.
+const char* VIEWCAST_EXPORT(createViewer)(int sync_scope, double deadline_ms, bool accepts_partial_frames) {
   const std::string name(input.begin(), input.end());
   std::unique_ptr<Ranker> ranker = create_ranker(name);
   if (!ranker) return store_error("ranker \"" + name + "\" is unknown");
-  const ViewerConfig config{.sync_scope = sync_scope,
-                            .deadline = from_milliseconds(deadline_ms),
-                            .accepts_partial_frames = accepts_partial_frames};
+  const ViewerConfig config{
+      .sync_scope = sync_scope < 0 ? std::nullopt : std::optional(static_cast<SyncScope>(sync_scope)),
+      .deadline = from_milliseconds(deadline_ms),
+      .accepts_partial_frames = accepts_partial_frames};
   viewer = std::make_unique<BrowserViewer>(config, std::move(ranker), sockets);
   return nullptr;
 }
@@ -113,6 +114,10 @@ void VIEWCAST_EXPORT(openSocket)(PeerId socket) {
 
 void VIEWCAST_EXPORT(closeSocket)(double now_ms, PeerId socket) {
   viewer->close_socket(to_time_point(now_ms), socket);
+}
+
+void VIEWCAST_EXPORT(discardFrames)(double now_ms) {
+  viewer->discard_frames(to_time_point(now_ms));
 }
 
 // Input: the message.

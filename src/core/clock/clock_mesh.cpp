@@ -248,10 +248,13 @@ std::map<SiteId, Duration> ClockMesh::compute_deadline_margins(const TimeReferen
 // A site without a time source compares the sessions' translations, so the grid follows those while there is one.
 Duration ClockMesh::get_grid_correction(PeerId peer, const TimeReference& own_reference) const {
   const ClockSession& session = sessions_.at(peer);
+  if (!have_peers_time_sources_ || !is_remote_with_report(session)) return 0us;
+  // Only the references' middles agree around every loop of sites.
   const auto references = session.compare_trusted_references(own_reference);
-  const bool follows_references = have_peers_time_sources_ && !session.is_sibling() && own_reference.is_verifying() &&
-                                  session.get_report().reference.is_verifying();
-  return references && follows_references ? session.get_corrected_offset() - references->get_middle() : 0us;
+  const bool are_verifying =
+      references && own_reference.is_verifying() && session.get_report().reference.is_verifying();
+  return session.get_corrected_offset() -
+         (are_verifying ? *references : session.prove_offset(own_reference)).get_middle();
 }
 
 }  // namespace viewcast

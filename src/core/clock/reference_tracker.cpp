@@ -55,18 +55,25 @@ void ReferenceTracker::record_reading(const ReferenceReading& reading) {
   if (!is_valid_clock_error(2 * reading.error) || (model_ && reading.local_time <= model_->reading.local_time)) return;
   if (model_ && !model_->is_consistent_with(reading)) {
     const bool can_hold_over = readings_.size() >= kMinHoldoverReadingCount && reading.local_time >= distrust_end_time_;
-    if (can_hold_over && !model_before_step_) model_before_step_ = model_;
+    if (can_hold_over && !model_before_step_) {
+      model_before_step_ = model_;
+      readings_before_step_ = readings_;
+    }
     readings_.clear();
   }
   readings_.push_back(reading);
-  if (readings_.size() > kMaxReadingCount) readings_.pop_front();
-  model_ = fit_model();
   // Only the source's own return counts, not a holdover error that has grown to cover the step.
   if (model_before_step_) {
     const Model without_growth{.reading = model_before_step_->reading, .skew = model_before_step_->skew};
     const bool has_stepped = readings_.size() == 1;
-    if ((has_stepped ? *model_before_step_ : without_growth).is_consistent_with(reading)) model_before_step_.reset();
+    if ((has_stepped ? *model_before_step_ : without_growth).is_consistent_with(reading)) {
+      model_before_step_.reset();
+      // The earlier readings hold over the next step, however soon it comes.
+      if (has_stepped) readings_.insert(readings_.begin(), readings_before_step_.begin(), readings_before_step_.end());
+    }
   }
+  if (readings_.size() > kMaxReadingCount) readings_.pop_front();
+  model_ = fit_model();
 }
 
 void ReferenceTracker::update_trust(TimePoint now,

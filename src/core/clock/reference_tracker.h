@@ -45,6 +45,7 @@ class ReferenceTracker {
   std::deque<ReferenceReading> readings_;  // The latest since the last step.
   std::optional<Model> model_;
   std::optional<Model> model_before_step_;
+  std::deque<ReferenceReading> readings_before_step_;
   TimePoint distrust_end_time_ = kDistantPast;
 };
 

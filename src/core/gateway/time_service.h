@@ -33,7 +33,7 @@ class TimeService {
   [[nodiscard]] Duration get_deadline_margin() const { return deadline_margin_; }
   // `peer` is a gateway.
   [[nodiscard]] Duration get_grid_correction(PeerId peer) const {
-    return mesh_.get_grid_correction(peer, clock_.reference);
+    return has_time_source() ? mesh_.get_grid_correction(peer, clock_.reference) : 0us;
   }
 
  private:

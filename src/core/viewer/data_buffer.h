@@ -29,6 +29,7 @@ class DataBuffer {
   // When take_message is next due, or kNever.
   [[nodiscard]] TimePoint get_release_time(Duration deadline) const;
   std::optional<DataMessage> take_message(TimePoint now, Duration deadline);
+  void discard_messages() { entries_.clear(); }
 
  private:
   struct Entry {

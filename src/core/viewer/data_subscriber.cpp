@@ -41,6 +41,10 @@ void DataSubscriber::remove_gateway(PeerId gateway) {
   references_.remove_gateway(gateway);
 }
 
+void DataSubscriber::discard_messages() {
+  for (auto& [id, track] : tracks_) track.buffer.discard_messages();
+}
+
 void DataSubscriber::receive_state(PeerId gateway, Topic topic, ByteSpan value) {
   if (!catalogs_.contains(gateway)) return;
   if (topic == Topic::kTimeReference) references_.receive_reference(gateway, value);

@@ -24,6 +24,7 @@ class DataSubscriber {
 
   void add_gateway(PeerId gateway);
   void remove_gateway(PeerId gateway);
+  void discard_messages();
   // Takes Topic::kDataCatalog and Topic::kTimeReference, and ignores other topics.
   void receive_state(PeerId gateway, Topic topic, ByteSpan value);
   // `packet` is valid and as the gateway sent it. `local_stamp` has its capture time and error on the clock of `now`.

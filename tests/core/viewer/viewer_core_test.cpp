@@ -89,6 +89,24 @@ class ViewerCoreTest : public testing::Test, public GatewayChannel {
   ViewerCore core_{{.deadline = 250ms, .accepts_partial_frames = true}, create_ranker("contribution"), *this};
 };
 
+TEST_F(ViewerCoreTest, TakesTheSyncScopeOfTheSpace) {
+  set_ranking({"nyc/0", "lon/0"});
+  acknowledge_everywhere(1);
+  uint32_t sequence = 0;
+  const auto count_delivered_frames = [&](SyncScope scope) {
+    receive_message(kFirst, Topic::kSpaceTiming,
+                    SpaceTiming{.deadline = 300ms, .frames_per_second = 15, .sync_scope = scope});
+    run_for(60ms);
+    const uint64_t previous_count = core_.get_statistics().delivered_frame_count;
+    receive_frame("nyc/0", ++sequence, true, 45ms);
+    receive_frame("lon/0", sequence, true, 20ms);
+    run_for(7ms);
+    return core_.get_statistics().delivered_frame_count - previous_count;
+  };
+  EXPECT_EQ(count_delivered_frames(SyncScope::kSite), 2);
+  EXPECT_EQ(count_delivered_frames(SyncScope::kSpace), 1);
+}
+
 TEST_F(ViewerCoreTest, AcknowledgesAViewOnceBothGatewaysHaveIt) {
   set_ranking({"nyc/1"});
   EXPECT_THAT(run_for(5ms), ElementsAre("sent 1"));

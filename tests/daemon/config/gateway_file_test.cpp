@@ -125,6 +125,7 @@ TEST(GatewayFileTest, ErrorNamesFileFieldAndValue) {
       {"[2.5, 1.5, 6.0]", "[2.5, 1.5]", "cameras[0].position = [ 2.5, 1.5 ]: expected an array of 3 elements"},
       {"-0.0697, 0.7037", "0, 90", "expected a unit quaternion"},
       {"[[cameras]]", "[cameras]", "cameras = a table: expected an array"},
+      {"deadline_ms = 300", "sync_scope = \"room\"", "space.sync_scope = \"room\""},
       {"deadline_ms = 300", "policy = \"fastest\"", "space.policy = \"fastest\""},
       {"version = 1", "\xFF\xFEv", "UTF-16"},
       {"version = 1", "a = " + std::string(100'000, '['), "nested"},

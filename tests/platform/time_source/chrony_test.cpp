@@ -21,7 +21,8 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr const char* kChronydPath = "/usr/sbin/chronyd";
+const char* const kChronydPath =
+    std::getenv("VIEWCAST_CHRONYD") != nullptr ? std::getenv("VIEWCAST_CHRONYD") : "/usr/sbin/chronyd";
 const UdpHostConfig kLoopback{.listen_address = SocketAddress::from_ipv4(0x7F000001, 0)};
 
 // A stratum 1 NTP server whose time is the wall clock plus `offset`.
@@ -62,7 +63,7 @@ class ChronyTest : public testing::Test {
  protected:
   ~ChronyTest() override { stop_chronyd(); }
 
-  // Installing chrony replaces a machine's time daemon, so only CI requires it.
+  // Installing chrony replaces a machine's time daemon, so only CI requires it. `./run test` unpacks a copy.
   void SetUp() override {
     if (std::filesystem::exists(kChronydPath)) return;
     ASSERT_STRNE(std::getenv("CI"), "true") << kChronydPath << " is missing";

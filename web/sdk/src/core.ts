@@ -26,6 +26,7 @@ interface CoreExports {
   createViewer(syncScope: number, deadlineMs: number, acceptsPartialFrames: number): Pointer;
   openSocket(socketId: number): void;
   closeSocket(nowMs: number, socketId: number): void;
+  discardFrames(nowMs: number): void;
   receiveMessage(nowMs: number, socketId: number): Pointer;
   advance(nowMs: number): number;
   setRanking(nowMs: number): Pointer;
@@ -88,8 +89,9 @@ export class Core {
   #trackMessages: TrackMessage[] = [];
 
   static async load(options: ViewerOptions, host: CoreHost): Promise<Core> {
-    const { ranker = "", syncScope = "space", deadlineMs = 0, acceptsPartialFrames = false } = options;
-    if (!SYNC_SCOPES.includes(syncScope))
+    const { ranker = "", syncScope, deadlineMs = 0, acceptsPartialFrames = false } = options;
+    const scopeIndex = SYNC_SCOPES.indexOf(syncScope ?? "");
+    if (syncScope !== undefined && scopeIndex < 0)
       throw new RangeError(`syncScope is "${syncScope}", expected "space" or "site"`);
     checkRange("deadlineMs", deadlineMs);
     const core = new Core();
@@ -105,9 +107,7 @@ export class Core {
     core.exports = instance.exports as unknown as CoreExports;
     core.exports._initialize();
     core.#writeInput(new TextEncoder().encode(ranker));
-    core.#throwIfError(
-      core.exports.createViewer(SYNC_SCOPES.indexOf(syncScope), deadlineMs, acceptsPartialFrames ? 1 : 0),
-    );
+    core.#throwIfError(core.exports.createViewer(scopeIndex, deadlineMs, acceptsPartialFrames ? 1 : 0));
     return core;
   }
 

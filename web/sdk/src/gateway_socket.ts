@@ -39,6 +39,11 @@ export class GatewaySocket {
     if (this.#webSocket?.readyState === WebSocket.OPEN) this.#webSocket.send(message);
   }
 
+  /** Drops the connection with the messages that wait in it, and opens a new one. */
+  reconnect(cause: string): void {
+    this.#retryConnection(cause);
+  }
+
   close(): void {
     clearTimeout(this.#timer);
     this.gatewayIndex = undefined;

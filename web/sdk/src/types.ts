@@ -99,7 +99,7 @@ export interface ViewerOptions {
   ranker?: string;
   /**
    * Which frames of an instant lie within 33 ms: all of them ("space", the default), or those of each source site
-   * ("site"), so that free-running rigs of any phase appear together.
+   * ("site"), so that free-running rigs of any phase appear together. The default is the space's.
    */
   syncScope?: "space" | "site";
   /** From capture to delivery. The space's deadline is the default and the upper limit. */

@@ -1,6 +1,7 @@
 // Drives the viewer core with WebSockets and timers. Ranking, playout and the choice of gateway are the core's.
 import { Core, type Hello } from "./core.js";
 import { GatewaySocket, type SocketListener } from "./gateway_socket.js";
+import { SuspensionDetector } from "./suspension_detector.js";
 import type { SiteLayout, TrackInfo, ViewerOptions, ViewerStatus, Viewpoint } from "./types.js";
 
 const DEFAULT_CONNECT_TIMEOUT_MS = 10_000;
@@ -22,6 +23,7 @@ export class Viewer {
   #core!: Core;
   readonly #options: ViewerOptions;
   readonly #sockets: GatewaySocket[] = [];
+  readonly #suspensionDetector = new SuspensionDetector();
   #siteName: string | undefined;
   #resolveConnection: (() => void) | undefined;
   #timer: ReturnType<typeof setTimeout> | undefined;
@@ -110,6 +112,7 @@ export class Viewer {
   readonly #socketListener: SocketListener = {
     onOpen: (socket) => this.#core.exports.openSocket(socket.id),
     onMessage: (socket, message) => {
+      if (this.#recoverFromSuspension()) return undefined;
       const error = this.#core.receiveMessage(socket.id, message);
       if (error === undefined) this.#deliverEvents();
       return error;
@@ -160,9 +163,18 @@ export class Viewer {
     });
   }
 
+  // Frames from before a suspension look recent on a clock that stood still, both in the core and in the sockets.
+  #recoverFromSuspension(): boolean {
+    if (!this.#suspensionDetector.pollSuspension()) return false;
+    this.#core.exports.discardFrames(performance.now());
+    for (const socket of this.#sockets) if (!this.#isClosed) socket.reconnect("the device was suspended");
+    return true;
+  }
+
   // The clock is read anew for each event, so a slow listener cannot make the next instant late.
   #deliverEvents(): void {
     while (!this.#isClosed && this.#siteName !== undefined) {
+      if (this.#recoverFromSuspension()) continue;
       this.#core.exports.advance(performance.now());
       const message = this.#hasSubscriptions ? this.#core.pollTrackMessage() : undefined;
       if (message !== undefined) {

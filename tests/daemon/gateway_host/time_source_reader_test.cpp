@@ -1,0 +1,55 @@
+#include "daemon/gateway_host/time_source_reader.h"
+
+#include <gtest/gtest.h>
+
+#include <atomic>
+
+#include "core/gateway/gateway_network.h"
+#include "support/temporary_directory.h"
+
+namespace viewcast::gateway_test {
+namespace {
+
+const UdpHostConfig kLoopback{.listen_address = SocketAddress::from_ipv4(0x7F000001, 0)};
+
+// Plays a chronyd that has not synchronized yet.
+class TimeSourceReaderTest : public testing::Test, public Endpoint {
+ protected:
+  ~TimeSourceReaderTest() override { chronyd_host_.request_stop(); }
+
+  void receive_datagram(TimePoint /*now*/, const SocketAddress& source, MutableByteSpan request) override {
+    if (!is_answering_) return;
+    std::array<uint8_t, 104> reply{6, 2, 0, 0, 0, 33, 0, 5};
+    std::ranges::copy(request.subspan(8, 4), reply.begin() + 16);  // The sequence.
+    reply.at(55) = 3;                                              // The leap status.
+    std::ranges::copy(reply, chronyd_host_.allocate_datagram(source, reply.size()).begin());
+  }
+  TimePoint advance(TimePoint /*now*/) override { return kNever; }
+
+  bool has_time_source_at_start(const TimeSourceConfig& config) {
+    GatewayNode node(make_address(0, 0), make_config(0), 1);
+    UdpHost host(kLoopback);
+    const TimeSourceReader reader(config, directory_.get_path() / "state" / "gateway.time", node.gateway, host);
+    return node.get_status().time.has_time_source;
+  }
+
+  TemporaryDirectory directory_;
+  std::atomic<bool> is_answering_ = false;
+  UdpHost chronyd_host_{kLoopback};
+  std::jthread thread_{[this] { chronyd_host_.run_endpoint(*this); }};
+};
+
+TEST_F(TimeSourceReaderTest, DiskRemembersThatChronydAnsweredUntilTheSourceIsTurnedOff) {
+  const TimeSourceConfig chrony{.chrony_address = chronyd_host_.get_local_address()};
+  EXPECT_FALSE(has_time_source_at_start(chrony));
+  is_answering_ = true;
+  // On a loaded machine, an answer may miss the reader's timeout.
+  for (int attempt_count = 0; !has_time_source_at_start(chrony); ++attempt_count) ASSERT_LT(attempt_count, 100);
+  is_answering_ = false;
+  EXPECT_TRUE(has_time_source_at_start(chrony));
+  EXPECT_FALSE(has_time_source_at_start({}));
+  EXPECT_FALSE(has_time_source_at_start(chrony));
+}
+
+}  // namespace
+}  // namespace viewcast::gateway_test
