@@ -134,7 +134,9 @@ TEST_F(ReferenceTimeTest, ReferenceThatLiesFromTheStartIsNotUsed) {
   set_delays(0, 100, 100, 2);  // Only the link to d is short enough to prove it.
   run_with_top_streams(1, 2, 16);
   EXPECT_TRUE(get_last_timing("v0").is_deadline_verified);
-  EXPECT_LE(count_missed_frames("v0", "d/0", 2, 15), 5);
+  for (const char* viewer_name : {"v0", "v1", "v2"}) {
+    for (const char* stream : {"b/0", "c/0", "d/0"}) EXPECT_LE(count_missed_frames(viewer_name, stream, 2, 15), 5);
+  }
   EXPECT_EQ(get_stream_status("v0", "a/0", 16), "unsynchronized");
 }
 

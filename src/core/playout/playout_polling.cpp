@@ -205,7 +205,15 @@ void Playout::drop_expired_frames(TimePoint now) {
   while (const auto tick = synchronizer_.find_oldest_tick(live_streams_)) {
     if (now <= tick->expiry_time) return;
     const bool was_deliverable = empty_plan_time_ < tick->first_arrival_time;
-    skip_ticks(tick->end, was_deliverable ? std::optional(FrameDropCause::kExpired) : std::nullopt);
+    const auto cause = was_deliverable ? std::optional(FrameDropCause::kExpired) : std::nullopt;
+    // The rest of a tick that a paused application has partly missed is not worth a refusal.
+    if (now - next_poll_time_ > WakeupEstimator::kMaxDelay) skip_ticks(tick->end, cause);
+    for (PlayoutStream* stream : live_streams_) {
+      const QueuedFrame* head = stream->buffer.get_head();
+      if (head != nullptr && now > head->get_expiry_time(settings_.deadline))
+        drop_frames_before(*stream, head->capture_time + 1us, cause);
+    }
+    pending_plan_.reset();
     is_poll_time_stale_ = true;
   }
   // No tick will free the frames of streams that are not live, or layers that completed no frame.

@@ -72,7 +72,7 @@ TimePoint ReleaseTimer::get_release_limit(TimePoint now, const Tick& tick, Playo
   Duration margin = awaited_less_held_weight > 0 ? wakeup_.get_median_margin() : wakeup_.get_margin();
   if (has_chain_at_stake) margin = wakeup_.get_margin() + kInterCodedMargin;
   const TimePoint stall_limit = get_turn_time(tick) + (is_join_pending ? kMaxJoinStall : kMaxStragglerStall);
-  return std::min({stall_limit, get_blank_limit(tick, streams), tick.expiry_time}) - margin;
+  return std::min({stall_limit, get_blank_limit(tick, streams), tick.useful_expiry_time}) - margin;
 }
 
 // The time for which the latest view has shown nothing counts as a stall too. A key frame is worth the wait all the

@@ -89,10 +89,14 @@ std::optional<Tick> Synchronizer::find_oldest_tick(PlayoutStreams streams) const
     if (!has_frame(tick, stream->buffer)) continue;
     const QueuedFrame& head = *stream->buffer.get_head();
     tick.start = std::min(tick.start, head.capture_time);
-    tick.expiry_time = std::min(tick.expiry_time, head.get_expiry_time(settings_.deadline));
+    const TimePoint expiry_time = head.get_expiry_time(settings_.deadline);
+    tick.expiry_time = std::min(tick.expiry_time, expiry_time);
+    if (stream->reporter.get_sync_failure_count() == 0)
+      tick.useful_expiry_time = std::min(tick.useful_expiry_time, expiry_time);
     tick.first_arrival_time = std::min(tick.first_arrival_time, head.arrival_time);
   }
   VIEWCAST_ASSERT(tick.start != kNever);
+  if (tick.useful_expiry_time == kNever) tick.useful_expiry_time = tick.expiry_time;
   return tick;
 }
 

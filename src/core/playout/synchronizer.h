@@ -18,6 +18,8 @@ struct Tick {
   TimePoint end;                   // Of the window of a stream without a group.
   TimePoint start = kNever;        // The earliest capture time.
   TimePoint expiry_time = kNever;  // The last moment at which all of the frames may be handed over.
+  // The same without the streams that did not fit the last instant, unless the tick has no others.
+  TimePoint useful_expiry_time = kNever;
   TimePoint first_arrival_time = kNever;
 };
 
