@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: build_client.sh windows|aarch64|csharp|unity|realsense [test]
+# Usage: build_client.sh windows|aarch64|csharp|unity|realsense|gstreamer [test]
 # Builds one kind of client into build/NAME, and tests it. ./run calls this after it has built the native parts.
 set -euo pipefail
 cd "$(dirname "${BASH_SOURCE[0]}")/.."
@@ -46,11 +46,20 @@ build_realsense_example() {
   cmake --build build/realsense
 }
 
+build_gstreamer_plugin() {
+  scripts/install_packages.sh bindings/gstreamer/debian-packages.txt
+  cmake -S bindings/gstreamer -B build/gstreamer -G Ninja -DCMAKE_BUILD_TYPE=Release -DCMAKE_INSTALL_PREFIX=/usr \
+    -Dviewcast_DIR="$PWD/build/export" -DCMAKE_LIBRARY_OUTPUT_DIRECTORY="$PWD/build/gstreamer/plugins"
+  cmake --build build/gstreamer --parallel "${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}" --target package
+  export GST_PLUGIN_PATH=$PWD/build/gstreamer/plugins
+}
+
 case $1 in
   windows | aarch64) build_foreign_target "$1" ;;
   csharp) build_dotnet_project bench/sdk/csharp ;;
   unity) build_unity_package ;;
   realsense) build_realsense_example ;;
+  gstreamer) build_gstreamer_plugin ;;
 esac
 [[ ${2:-} == test ]] || exit 0
 [[ $1 != csharp ]] || build_dotnet_project tests/csharp

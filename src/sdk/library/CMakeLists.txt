@@ -21,6 +21,10 @@ function(add_api_library target module output_name export_name)
   else()
     # A name lookup may outlive its handle, so dlclose must not unmap the code.
     target_link_options(${target} PRIVATE "LINKER:-z,nodelete")
+    # A host that has loaded libunwind, as GStreamer does, crashes in an exception of the shared C++ runtime.
+    if(NOT VIEWCAST_SANITIZERS)
+      target_link_options(${target} PRIVATE -static-libgcc -static-libstdc++)
+    endif()
   endif()
 endfunction()
 

@@ -1,0 +1,151 @@
+// viewcastsrc: a live source of the best layer, of the best-ranked stream, that one decoder can continue with.
+#include <gst/base/gstpushsrc.h>
+
+#include <atomic>
+#include <utility>
+
+#include "element_support.h"
+#include "tools/stream_io/stream_selector.h"
+
+namespace viewcast::gstreamer {
+namespace {
+
+// Bounds how long a flush or a new ranking waits for the streaming thread.
+constexpr std::chrono::milliseconds kPollInterval{10};
+
+// The state between the element's start and stop. Throws Error for an invalid property.
+class ViewerSession {
+ public:
+  explicit ViewerSession(GstElement* element)
+      : element_(element),
+        properties_(element),
+        // One stream at a time needs no synchronization between sites.
+        viewer_(properties_.get_connection(),
+                viewcast_viewer_options{.sync_scope = VIEWCAST_SYNC_SCOPE_SITE, .accepts_partial_frames = true}) {
+    apply_view();
+  }
+
+  // Returns null if no frame was selected within kPollInterval.
+  GstBuffer* receive_buffer() {
+    apply_view();
+    reporter_.record_state(element_, viewer_.get_connection_error());
+    viewer_.wait_for(kPollInterval);
+    while (const auto event = viewer_.poll_event()) {
+      if (event->type == VIEWCAST_EVENT_STREAM_STATUS && !event->is_granted &&
+          event->reason != VIEWCAST_REASON_KEYFRAME) {
+        const char* cause = event->detail != nullptr ? event->detail->message : viewcast_get_reason_name(event->reason);
+        post_message(element_, GST_MESSAGE_WARNING, std::string(event->stream) + " is refused: " + cause);
+      }
+      for (const viewcast_frame& frame : std::span(event->frames, event->frame_count)) {
+        const auto layer = selector_.select_layer({&frame, 1});
+        if (layer) return layer->payload_size == 0 ? nullptr : create_buffer(*layer, frame.capture_time_us);
+      }
+    }
+    return nullptr;
+  }
+
+ private:
+  void apply_view() {
+    const std::pair view(properties_.get_text("streams"), properties_.get_integer("max-layers"));
+    if (view == view_) return;
+    view_ = view;
+    const std::vector<std::string> streams = split_list(view.first);
+    if (streams.empty()) post_message(element_, GST_MESSAGE_WARNING, "the property streams is empty");
+    for (const std::string& stream : streams) viewer_.set_layer_limit(stream, view.second);
+    viewer_.set_ranking(streams);
+  }
+
+  [[nodiscard]] GstBuffer* create_buffer(const viewcast_layer& layer, int64_t capture_time_us) const {
+    GstBuffer* buffer = gst_buffer_new_memdup(layer.payload, layer.payload_size);
+    if (!layer.is_keyframe) GST_BUFFER_FLAG_SET(buffer, GST_BUFFER_FLAG_DELTA_UNIT);
+    gst_buffer_add_reference_timestamp_meta(buffer, timestamp_caps_.get(), capture_time_us * GST_USECOND,
+                                            GST_CLOCK_TIME_NONE);
+    return buffer;
+  }
+
+  GstElement* element_;
+  Properties properties_;
+  Viewer viewer_;
+  StreamSelector selector_;
+  ConnectionReporter reporter_;
+  std::optional<std::pair<std::string, int>> view_;  // The applied values of "streams" and "max-layers".
+  Owned<GstCaps> timestamp_caps_{gst_caps_new_empty_simple("timestamp/x-viewcast-capture")};
+};
+
+struct ViewcastSrc {
+  GstPushSrc parent;
+  ViewerSession* session;
+  std::atomic<bool> is_flushing;
+};
+
+ViewcastSrc& get_source(gpointer element) {
+  return *static_cast<ViewcastSrc*>(element);
+}
+
+gboolean start_source(GstBaseSrc* source) try {
+  get_source(source).session = new ViewerSession(GST_ELEMENT(source));
+  return TRUE;
+} catch (const std::exception& error) {
+  post_message(GST_ELEMENT(source), GST_MESSAGE_ERROR, error.what());
+  return FALSE;
+}
+
+gboolean stop_source(GstBaseSrc* source) {
+  delete std::exchange(get_source(source).session, nullptr);
+  return TRUE;
+}
+
+template <bool kIsFlushing>
+gboolean set_flushing(GstBaseSrc* source) {
+  get_source(source).is_flushing = kIsFlushing;
+  return TRUE;
+}
+
+GstFlowReturn create_buffer(GstPushSrc* source, GstBuffer** buffer) try {
+  while (!get_source(source).is_flushing) {
+    *buffer = get_source(source).session->receive_buffer();
+    if (*buffer != nullptr) return GST_FLOW_OK;
+  }
+  return GST_FLOW_FLUSHING;
+} catch (const std::exception& error) {
+  post_message(GST_ELEMENT(source), GST_MESSAGE_ERROR, error.what());
+  return GST_FLOW_ERROR;
+}
+
+void initialize_class(gpointer type_class, gpointer /*data*/) {
+  constexpr auto kMutable = static_cast<GParamFlags>(G_PARAM_READWRITE | GST_PARAM_MUTABLE_PLAYING);
+  Properties::install_properties(
+      G_OBJECT_CLASS(type_class),
+      {g_param_spec_string("streams", "Streams", "SITE/INDEX of each stream, best first, separated by commas", "",
+                           kMutable),
+       g_param_spec_int("max-layers", "Maximum layers", "How many layers to request; 0 requests all", 0,
+                        VIEWCAST_MAX_LAYER_COUNT, 0, kMutable)});
+  GstElementClass* element_class = GST_ELEMENT_CLASS(type_class);
+  gst_element_class_set_static_metadata(element_class, "viewcast source", "Source/Network/Video",
+                                        "Receives a camera's encoded video from a viewcast space",
+                                        "viewcast maintainers");
+  const Owned<GstCaps> caps(gst_caps_from_string(kSupportedCaps));
+  gst_element_class_add_pad_template(element_class,
+                                     gst_pad_template_new("src", GST_PAD_SRC, GST_PAD_ALWAYS, caps.get()));
+  GstBaseSrcClass* source_class = GST_BASE_SRC_CLASS(type_class);
+  source_class->start = start_source;
+  source_class->stop = stop_source;
+  source_class->unlock = set_flushing<true>;
+  source_class->unlock_stop = set_flushing<false>;
+  GST_PUSH_SRC_CLASS(type_class)->create = create_buffer;
+}
+
+void initialize_source(GTypeInstance* source, gpointer /*type_class*/) {
+  gst_base_src_set_live(GST_BASE_SRC(source), TRUE);
+  gst_base_src_set_format(GST_BASE_SRC(source), GST_FORMAT_TIME);
+  gst_base_src_set_do_timestamp(GST_BASE_SRC(source), TRUE);
+}
+
+}  // namespace
+
+GType register_source_type() {
+  return g_type_register_static_simple(GST_TYPE_PUSH_SRC, "ViewcastSrc", sizeof(GstPushSrcClass), initialize_class,
+                                       sizeof(ViewcastSrc), initialize_source, {});
+}
+
+}  // namespace viewcast::gstreamer

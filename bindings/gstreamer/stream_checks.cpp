@@ -1,0 +1,36 @@
+#include "stream_checks.h"
+
+#include <bitset>
+
+namespace viewcast::gstreamer {
+
+void check_caps(const GstCaps* caps) {
+  const Owned<GstCaps> supported_caps(gst_caps_from_string(kSupportedCaps));
+  if (caps != nullptr && gst_caps_can_intersect(caps, supported_caps.get()) != FALSE) return;
+  throw std::runtime_error(std::string("add an encoder or a parser: the caps are ") +
+                           Owned<gchar>(gst_caps_to_string(caps)).get() + "; expected " + kSupportedCaps);
+}
+
+void check_keyframe(const GstCaps* caps, std::span<const uint8_t> payload) {
+  constexpr size_t kH264IdrSlice = 5;
+  constexpr size_t kH264Sps = 7;
+  constexpr size_t kH265Sps = 33;
+  const std::string_view media_type = gst_structure_get_name(gst_caps_get_structure(caps, 0));
+  const bool is_h264 = media_type == "video/x-h264";
+  if (!is_h264 && media_type != "video/x-h265") return;
+  std::bitset<64> nal_types;
+  const std::string_view bytes(reinterpret_cast<const char*>(payload.data()), payload.size());
+  for (size_t index = bytes.find('\1', 2); index < bytes.size() && index + 1 < bytes.size();
+       index = bytes.find('\1', index + 1)) {
+    if (bytes[index - 2] == 0 && bytes[index - 1] == 0)
+      nal_types.set(is_h264 ? payload[index + 1] & 0x1F : (payload[index + 1] >> 1) & 0x3F);
+  }
+  if (is_h264 && !nal_types[kH264IdrSlice]) {
+    throw std::runtime_error("a key frame is no IDR picture; turn off the encoder's intra refresh and open GOPs");
+  }
+  if (!nal_types[is_h264 ? kH264Sps : kH265Sps]) {
+    throw std::runtime_error("a key frame lacks its parameter sets; add the codec's parser with config-interval=-1");
+  }
+}
+
+}  // namespace viewcast::gstreamer
