@@ -4,8 +4,9 @@ namespace Viewcast;
 /// <summary>See viewcast_sync_scope.</summary>
 public enum SyncScope
 {
-    Space = 0,
+    Default = 0,
     Site = 1,
+    Space = 2,
 }
 
 /// <summary>See viewcast_event_type.</summary>
@@ -46,6 +47,11 @@ public enum RefusalCause
     CameraOffline = 10,
     PhaseGap = 11,
     OffAir = 12,
+    NoFrames = 13,
+    LateFrames = 14,
+    KeyframeWait = 15,
+    LayerLimit = 16,
+    NotPermitted = 17,
 }
 
 /// <summary>See viewcast_track_state.</summary>

@@ -112,6 +112,9 @@ internal static unsafe partial class Native
         public byte* peer_site;
         public long delay_us;
         public byte* message;
+        public long delay_limit_us;
+        public ulong capacity_bits_per_second;
+        public uint loss_percent;
     }
 
     internal struct viewcast_frame
@@ -127,6 +130,7 @@ internal static unsafe partial class Native
         public viewcast_layer* upper_layers;
         public nuint upper_layer_count;
         public nuint published_layer_count;
+        public viewcast_refusal_detail* missing_layer;
     }
 
     internal struct viewcast_event

@@ -43,6 +43,13 @@ public readonly unsafe ref struct Frame
     public int LayerCount => 1 + (int)_frame.upper_layer_count;
     public int PublishedLayerCount => (int)_frame.published_layer_count;
 
+    /// <summary>Why the next published layer is missing. Unlike MissingLayer, it does not allocate.</summary>
+    public RefusalCause MissingLayerCause =>
+        _lease.CheckPointer(_frame.missing_layer) == null ? RefusalCause.None : _frame.missing_layer->cause;
+
+    public RefusalDetail? MissingLayer =>
+        MissingLayerCause == RefusalCause.None ? null : new RefusalDetail(_frame.missing_layer);
+
     /// <summary>The library's memory, which must not be read after the viewer's next poll.</summary>
     public ReadOnlySpan<byte> GetPayload(int layerIndex = 0)
     {
@@ -67,6 +74,9 @@ public sealed class RefusalDetail
         PeerSite = InternText(detail->peer_site)!;
         DelayUs = detail->delay_us;
         Message = DecodeText(detail->message)!;
+        DelayLimitUs = detail->delay_limit_us;
+        CapacityBitsPerSecond = (long)detail->capacity_bits_per_second;
+        LossPercent = (int)detail->loss_percent;
     }
 
     public RefusalCause Cause { get; }
@@ -74,4 +84,7 @@ public sealed class RefusalDetail
     public string PeerSite { get; }
     public long DelayUs { get; }
     public string Message { get; }
+    public long DelayLimitUs { get; }
+    public long CapacityBitsPerSecond { get; }
+    public int LossPercent { get; }
 }

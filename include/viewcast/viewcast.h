@@ -168,8 +168,9 @@ typedef struct viewcast_viewer viewcast_viewer;
 
 /* Which frames of an instant were captured within 33 ms of each other. */
 typedef enum viewcast_sync_scope {
-  VIEWCAST_SYNC_SCOPE_SPACE = 0, /* All. A stream that does not fit is refused as unsynchronized. */
-  VIEWCAST_SYNC_SCOPE_SITE = 1   /* Those of each site. The whole instant is within one period plus 33 ms. */
+  VIEWCAST_SYNC_SCOPE_DEFAULT = 0, /* As the space is configured, by default VIEWCAST_SYNC_SCOPE_SPACE. */
+  VIEWCAST_SYNC_SCOPE_SITE = 1,    /* Those of each site. The whole instant is within one period plus 33 ms. */
+  VIEWCAST_SYNC_SCOPE_SPACE = 2    /* All. A stream that does not fit is refused as unsynchronized. */
 } viewcast_sync_scope;
 
 typedef struct viewcast_viewer_options {
@@ -242,11 +243,16 @@ typedef enum viewcast_cause {
   VIEWCAST_CAUSE_SITE_DOWN = 5,       /* No gateway of site can be reached. */
   VIEWCAST_CAUSE_PATH_TOO_LONG = 6,   /* The fastest path from site to peer_site takes delay_us. */
   VIEWCAST_CAUSE_SLOW_CAMERA = 7,     /* The camera at site publishes delay_us after capture. */
-  VIEWCAST_CAUSE_PATH_LOSSY = 8,      /* The path from site to peer_site loses or delays frames. */
+  VIEWCAST_CAUSE_PATH_LOSSY = 8,      /* The path from site to peer_site loses loss_percent of its packets. */
   VIEWCAST_CAUSE_CLOCK_ERROR = 9,     /* The capture times of site are uncertain by delay_us. */
   VIEWCAST_CAUSE_CAMERA_OFFLINE = 10, /* At site. */
   VIEWCAST_CAUSE_PHASE_GAP = 11,      /* The camera at site captures delay_us from a delivered one at peer_site. */
-  VIEWCAST_CAUSE_OFF_AIR = 12         /* site keeps the stream to itself. */
+  VIEWCAST_CAUSE_OFF_AIR = 12,        /* site keeps the stream to itself. */
+  VIEWCAST_CAUSE_NO_FRAMES = 13,      /* peer_site has had no usable frame from site for delay_us. No cause is known. */
+  VIEWCAST_CAUSE_LATE_FRAMES = 14,    /* Frames from site are complete at peer_site delay_us after capture. */
+  VIEWCAST_CAUSE_KEYFRAME_WAIT = 15,  /* An upper layer is granted, and waits for a key frame from site. */
+  VIEWCAST_CAUSE_LAYER_LIMIT = 16,    /* An upper layer is not requested, for the dancer's distance or a layer limit. */
+  VIEWCAST_CAUSE_NOT_PERMITTED = 17   /* The viewer's credential excludes site, or has expired. */
 } viewcast_cause;
 
 /* The cause behind a reason, and where it is. No string is NULL; a site that is unused or unknown is empty. */
@@ -256,6 +262,11 @@ typedef struct viewcast_refusal_detail {
   const char* peer_site;
   int64_t delay_us;
   const char* message; /* For people, such as "the uplink of nyc is full". */
+  /* The evidence, which is 0 where it is unused or unknown. If a cause that ends in _FULL has a delay_us, the largest
+   * frame would be complete that long after capture. */
+  int64_t delay_limit_us;            /* What delay_us exceeds. */
+  uint64_t capacity_bits_per_second; /* Of what is full. */
+  uint32_t loss_percent;
 } viewcast_refusal_detail;
 
 /* payload, payload_size and is_keyframe describe layer 0. */
@@ -270,7 +281,8 @@ typedef struct viewcast_frame {
   bool is_keyframe;
   const viewcast_layer* upper_layers; /* The delivered layers from layer 1 on, without a gap. */
   size_t upper_layer_count;
-  size_t published_layer_count; /* Of this capture, including layer 0. */
+  size_t published_layer_count;                 /* Of this capture, including layer 0. */
+  const viewcast_refusal_detail* missing_layer; /* Why the next published layer is missing; NULL if none is. */
 } viewcast_frame;
 
 /* Pointers are valid until the next viewcast_viewer_poll or viewcast_viewer_destroy on the same viewer. */

@@ -54,6 +54,7 @@ static class ClientTests
                 publisher.PublishLayers(new OutgoingLayer[] { new(new byte[1]), new(new byte[2]) }, exposureUs);
             if (!viewer.TryPoll(out ViewerEvent instant) || instant.FrameCount == 0) return false;
             AssertTrue(instant.GetFrame(0) is { LayerCount: 1, PublishedLayerCount: 2 });
+            AssertEqual(RefusalCause.LayerLimit, instant.GetFrame(0).MissingLayer!.Cause);
             return publisher.GetStatus().SkippedExposureCount > 0;
         });
     }

@@ -127,6 +127,8 @@ class ClientTest(SiteTestCase):
             [frame] = instant.frames
             self.assertEqual((frame.payload, frame.published_layer_count), (b"quarter", 3))
             self.assertEqual(frame.upper_layers, expected_layers[:upper_layer_count])
+            expected_cause = None if upper_layer_count else viewcast.Cause.LAYER_LIMIT
+            self.assertEqual(frame.missing_layer and frame.missing_layer.cause, expected_cause)
             self.assertTrue(instant.is_deadline_verified and instant.is_window_verified)
 
     def test_a_newer_publisher_replaces_the_older_one(self):

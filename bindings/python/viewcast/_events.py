@@ -33,6 +33,11 @@ class Cause(enum.Enum):
     CAMERA_OFFLINE = 10
     PHASE_GAP = 11
     OFF_AIR = 12
+    NO_FRAMES = 13
+    LATE_FRAMES = 14
+    KEYFRAME_WAIT = 15
+    LAYER_LIMIT = 16
+    NOT_PERMITTED = 17
 
     @classmethod
     def _missing_(cls, value: object) -> "Cause":
@@ -49,6 +54,9 @@ class RefusalDetail:
     peer_site: str
     delay_us: int
     message: str
+    delay_limit_us: int = 0
+    capacity_bits_per_second: int = 0
+    loss_percent: int = 0
 
 
 @dataclass(slots=True)
@@ -72,6 +80,8 @@ class Frame:
     is_keyframe: bool
     upper_layers: list[Layer] = field(default_factory=list)
     published_layer_count: int = 1
+    missing_layer: RefusalDetail | None = None
+    """Why the next published layer is missing."""
 
 
 @dataclass(slots=True)
@@ -126,12 +136,19 @@ def _copy_layer(layer: _structs.Layer) -> Layer:
     return Layer(ctypes.string_at(layer.payload, layer.payload_size), layer.is_keyframe)
 
 
-def _copy_detail(event: _structs.Event) -> RefusalDetail | None:
-    if not event.detail:
+def _copy_detail(pointer: "ctypes._Pointer[_structs.RefusalDetail]") -> RefusalDetail | None:
+    if not pointer:
         return None
-    detail = event.detail.contents
+    detail = pointer.contents
     return RefusalDetail(
-        Cause(detail.cause), detail.site.decode(), detail.peer_site.decode(), detail.delay_us, detail.message.decode()
+        Cause(detail.cause),
+        detail.site.decode(),
+        detail.peer_site.decode(),
+        detail.delay_us,
+        detail.message.decode(),
+        detail.delay_limit_us,
+        detail.capacity_bits_per_second,
+        detail.loss_percent,
     )
 
 
@@ -146,6 +163,7 @@ def _copy_frame(frame: _structs.Frame) -> Frame:
         frame.is_keyframe,
         [_copy_layer(layer) for layer in frame.upper_layers[: frame.upper_layer_count]],
         frame.published_layer_count,
+        _copy_detail(frame.missing_layer),
     )
 
 
@@ -161,7 +179,9 @@ def copy_event(event: _structs.Event) -> Event:
         case 2:
             return ViewAcked(event.view_id)
         case 3:
-            return ViewRefused(event.view_id, Reason(event.reason), _copy_detail(event))
+            return ViewRefused(event.view_id, Reason(event.reason), _copy_detail(event.detail))
         case 4:
-            return StreamStatus(event.stream.decode(), event.is_granted, Reason(event.reason), _copy_detail(event))
+            return StreamStatus(
+                event.stream.decode(), event.is_granted, Reason(event.reason), _copy_detail(event.detail)
+            )
     raise _native.Error(f"event type = {event.type} is unknown; libviewcast is newer than these bindings")

@@ -116,6 +116,19 @@ class SiteLayout(Structure):
     )
 
 
+class RefusalDetail(Structure):
+    _fields_ = (
+        ("cause", c_int),
+        ("site", c_char_p),
+        ("peer_site", c_char_p),
+        ("delay_us", c_int64),
+        ("message", c_char_p),
+        ("delay_limit_us", c_int64),
+        ("capacity_bits_per_second", c_uint64),
+        ("loss_percent", c_uint32),
+    )
+
+
 class Frame(Structure):
     _fields_ = (
         ("stream", c_char_p),
@@ -129,16 +142,7 @@ class Frame(Structure):
         ("upper_layers", POINTER(Layer)),
         ("upper_layer_count", c_size_t),
         ("published_layer_count", c_size_t),
-    )
-
-
-class RefusalDetail(Structure):
-    _fields_ = (
-        ("cause", c_int),
-        ("site", c_char_p),
-        ("peer_site", c_char_p),
-        ("delay_us", c_int64),
-        ("message", c_char_p),
+        ("missing_layer", POINTER(RefusalDetail)),
     )
 
 

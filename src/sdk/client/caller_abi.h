@@ -8,6 +8,7 @@
 #include <memory>
 #include <vector>
 
+#include "core/base/units.h"
 #include "sdk/client/api_errors.h"
 #include "viewcast/viewcast.h"
 
@@ -15,6 +16,11 @@ namespace viewcast {
 
 // Throws InputError for a count past max_count, or a null array that is not empty.
 void check_array(const char* name, const void* values, size_t count, size_t max_count);
+
+// 0 for a rate that a peer has sent and that the C API cannot state.
+constexpr uint64_t to_api_rate(BitRate rate) {
+  return rate.to_bps() > 0 && rate.to_bps() < 0x1p63 ? static_cast<uint64_t>(rate.to_bps()) : 0;
+}
 
 class CallerAbi {
  public:

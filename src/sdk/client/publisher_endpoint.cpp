@@ -10,6 +10,7 @@
 #include "core/wire/codec.h"
 #include "core/wire/grid_messages.h"
 #include "core/wire/keyframe_request.h"
+#include "sdk/client/caller_abi.h"
 #include "sdk/client/publisher_validation.h"
 
 namespace viewcast {
@@ -119,9 +120,8 @@ viewcast_layer_advice PublisherEndpoint::get_layer_advice(size_t layer_index) co
   }
   const std::vector<LayerAdvice>& layers = get_grant().layer_advice;
   const LayerAdvice advice = layer_index < layers.size() ? layers[layer_index] : LayerAdvice{};
-  const double rate_bps = advice.target_rate.to_bps();
   return {.is_requested = advice.is_requested,
-          .target_bits_per_second = rate_bps > 0 && rate_bps < 0x1p63 ? static_cast<uint64_t>(rate_bps) : 0,
+          .target_bits_per_second = to_api_rate(advice.target_rate),
           .max_frame_size = advice.max_frame_size,
           .max_keyframe_size = advice.max_keyframe_size};
 }

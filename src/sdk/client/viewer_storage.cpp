@@ -7,7 +7,7 @@ namespace {
 
 static_assert(VIEWCAST_EVENT_INSTANT == static_cast<int>(ViewerEvent::Type::kInstant));
 static_assert(VIEWCAST_REASON_TIMEOUT == static_cast<int>(RefusalReason::kTimeout));
-static_assert(VIEWCAST_CAUSE_OFF_AIR == static_cast<int>(RefusalCause::kOffAir));
+static_assert(VIEWCAST_CAUSE_NOT_PERMITTED == static_cast<int>(kLastRefusalCause));
 
 viewcast_camera_layout convert_camera(const CameraLayout& camera) {
   viewcast_camera_layout layout{.camera_index = camera.camera_index,
@@ -33,7 +33,7 @@ viewcast_event EventStorage::store_event(ViewerEvent event, ViewerEndpoint& endp
           .reason = static_cast<viewcast_reason>(event_.reason),
           .frames = store_frames(endpoint),
           .frame_count = event_.frames.size(),
-          .detail = store_detail(endpoint.get_core()),
+          .detail = detail_.store_detail(event_.detail, endpoint.get_core()),
           .worst_case_spread_us = event_.worst_case_spread.count(),
           .is_deadline_verified = event_.is_deadline_verified,
           .is_window_verified = event_.is_window_verified};
@@ -48,7 +48,7 @@ void EventStorage::store_names(const ViewerCore& core) {
   for (const std::string& name : names_) name_pointers_.push_back(name.c_str());
 }
 
-const viewcast_frame* EventStorage::store_frames(const ViewerEndpoint& endpoint) {
+const viewcast_frame* EventStorage::store_frames(ViewerEndpoint& endpoint) {
   frames_.clear();
   for (const PlayoutFrame& frame : event_.frames) {
     std::vector<viewcast_layer>& layers = upper_layers_.at(frames_.size());
@@ -57,33 +57,37 @@ const viewcast_frame* EventStorage::store_frames(const ViewerEndpoint& endpoint)
       layers.push_back(
           {.payload = layer.payload.data(), .payload_size = layer.payload.size(), .is_keyframe = layer.is_keyframe});
     }
-    frames_.push_back({.stream = name_pointers_[frames_.size()],
-                       .payload = frame.payload.data(),
-                       .payload_size = frame.payload.size(),
-                       .epoch = frame.epoch,
-                       .sequence = frame.sequence,
-                       .capture_time_us = endpoint.to_api_time_us(frame.capture_time),
-                       .source_capture_time_us = frame.source_capture_time.time_since_epoch().count(),
-                       .is_keyframe = frame.is_keyframe,
-                       .upper_layers = abi_.pack_array(layers),
-                       .upper_layer_count = layers.size(),
-                       .published_layer_count = frame.published_layer_count});
+    frames_.push_back(
+        {.stream = name_pointers_[frames_.size()],
+         .payload = frame.payload.data(),
+         .payload_size = frame.payload.size(),
+         .epoch = frame.epoch,
+         .sequence = frame.sequence,
+         .capture_time_us = endpoint.to_api_time_us(frame.capture_time),
+         .source_capture_time_us = frame.source_capture_time.time_since_epoch().count(),
+         .is_keyframe = frame.is_keyframe,
+         .upper_layers = abi_.pack_array(layers),
+         .upper_layer_count = layers.size(),
+         .published_layer_count = frame.published_layer_count,
+         .missing_layer = missing_layers_.at(frames_.size()).store_detail(frame.missing_layer, endpoint.get_core())});
   }
   return abi_.pack_array(frames_);
 }
 
-const viewcast_refusal_detail* EventStorage::store_detail(const ViewerCore& core) {
-  const RefusalDetail& detail = event_.detail;
+const viewcast_refusal_detail* DetailStorage::store_detail(const RefusalDetail& detail, const ViewerCore& core) {
   // A cause of a later version has no value in viewcast_cause.
   if (detail.cause == RefusalCause::kNone || detail.cause > kLastRefusalCause) return nullptr;
-  detail_strings_ = {core.get_site_name(detail.site), core.get_site_name(detail.peer_site),
-                     core.format_refusal_detail(detail)};
-  const auto& [site, peer_site, message] = detail_strings_;
+  strings_ = {core.get_site_name(detail.site), core.get_site_name(detail.peer_site),
+              core.format_refusal_detail(detail)};
+  const auto& [site, peer_site, message] = strings_;
   detail_ = {.cause = static_cast<viewcast_cause>(detail.cause),
              .site = site.c_str(),
              .peer_site = peer_site.c_str(),
              .delay_us = detail.delay.count(),
-             .message = message.c_str()};
+             .message = message.c_str(),
+             .delay_limit_us = detail.delay_limit.count(),
+             .capacity_bits_per_second = to_api_rate(detail.capacity),
+             .loss_percent = detail.loss_percent};
   return &detail_;
 }
 

@@ -11,6 +11,16 @@
 
 namespace viewcast {
 
+class DetailStorage {
+ public:
+  // Null if `detail` has no cause.
+  const viewcast_refusal_detail* store_detail(const RefusalDetail& detail, const ViewerCore& core);
+
+ private:
+  std::array<std::string, 3> strings_;
+  viewcast_refusal_detail detail_{};
+};
+
 class EventStorage {
  public:
   explicit EventStorage(const CallerAbi& abi) : abi_(abi) {}
@@ -20,8 +30,7 @@ class EventStorage {
 
  private:
   void store_names(const ViewerCore& core);
-  const viewcast_frame* store_frames(const ViewerEndpoint& endpoint);
-  const viewcast_refusal_detail* store_detail(const ViewerCore& core);
+  const viewcast_frame* store_frames(ViewerEndpoint& endpoint);
 
   CallerAbi abi_;
   ViewerEvent event_;
@@ -29,8 +38,8 @@ class EventStorage {
   std::vector<const char*> name_pointers_;
   std::vector<viewcast_frame> frames_;
   std::array<std::vector<viewcast_layer>, kMaxRankingLength> upper_layers_;  // By index in frames_.
-  std::array<std::string, 3> detail_strings_;
-  viewcast_refusal_detail detail_{};
+  std::array<DetailStorage, kMaxRankingLength> missing_layers_;              // Likewise.
+  DetailStorage detail_;
 };
 
 class LayoutStorage {

@@ -30,7 +30,7 @@ inline void add_playout_options(CLI::App& command, viewcast_viewer_options& opti
   add_choice_option(command, "--sync-scope", options.sync_scope,
                     {{"space", VIEWCAST_SYNC_SCOPE_SPACE}, {"site", VIEWCAST_SYNC_SCOPE_SITE}},
                     "Whether all frames of an instant are within 33 ms, or those of each site")
-      ->default_str(options.sync_scope == VIEWCAST_SYNC_SCOPE_SITE ? "site" : "space");
+      ->default_str(options.sync_scope == VIEWCAST_SYNC_SCOPE_SITE ? "site" : "as the space is configured");
   command
       .add_option_function<int>(
           "--deadline-ms", [&options](int value) { options.deadline_us = from_milliseconds(value).count(); },
