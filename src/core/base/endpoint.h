@@ -17,6 +17,9 @@ class DatagramSink {
   // or returns to the host. Consecutive datagrams of one size to one destination form a train, which a host sends in
   // one operation.
   virtual MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size) = 0;
+
+  // How long after the `now` of the previous advance its last datagram left.
+  [[nodiscard]] virtual Duration get_send_delay() const { return {}; }
 };
 
 // One protocol participant on one UDP socket. `now` never decreases from one call to the next.

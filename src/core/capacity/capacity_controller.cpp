@@ -87,6 +87,7 @@ class CapacityController::Implementation {
   std::vector<std::unique_ptr<Path>> paths_;  // By PathId; null if the PathId is free.
   std::vector<Path*> local_paths_;
   FeedbackScheduler scheduler_;
+  SendDelayLog send_delays_;
   SiteRoundTrips site_round_trips_;
   ReceiveBufferAllocator receive_buffer_;
   uint64_t handshake_byte_count_ = 0;
@@ -199,6 +200,10 @@ void CapacityController::record_received_packet(TimePoint now, PathId path_id, u
   self.scheduler_.expedite_block(now, path_id);
 }
 
+void CapacityController::start_turn(TimePoint now, Duration previous_send_delay) {
+  implementation_->send_delays_.start_turn(now, previous_send_delay);
+}
+
 void CapacityController::record_handshake_total(TimePoint now, uint64_t byte_count) {
   Implementation& self = *implementation_;
   charge_uplink(now, {.byte_count = byte_count - std::exchange(self.handshake_byte_count_, byte_count)});
@@ -258,7 +263,7 @@ bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan b
     self.downlink_.record_transit_time(now, path.peer, path.downlink_flow, now - feedback->send_time);
   }
   const std::optional<Duration> excess_delay =
-      apply_feedback(now, *feedback, path, find_contested_arbiter(self.uplink_, path) != nullptr);
+      apply_feedback(now, *feedback, path, self.send_delays_, find_contested_arbiter(self.uplink_, path) != nullptr);
   path.clock.update_readiness(now, self.site_round_trips_);
   if (!excess_delay) return true;
   if (feedback->credit_size > 0)

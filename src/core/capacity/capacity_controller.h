@@ -45,6 +45,8 @@ class CapacityController {
   // The frame bytes that wait for `path`, or without a path for the uplink. An empty queue need not be recorded.
   void record_send_backlog(TimePoint now, std::optional<PathId> path, size_t byte_count);
 
+  // Call it at the start of every advance. previous_send_delay is that of DatagramSink::get_send_delay.
+  void start_turn(TimePoint now, Duration previous_send_delay);
   // byte_count is the total so far. Handshakes belong to no path, and are charged to the uplink.
   void record_handshake_total(TimePoint now, uint64_t byte_count);
   // Bytes that passed the uplink on none of these paths.

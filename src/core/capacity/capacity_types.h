@@ -12,6 +12,8 @@ inline constexpr size_t kMaxFeedbackSize = 160;
 inline constexpr size_t kTypicalPacketSize = 1500;
 // A path that has carried no frame or padding for this long is idle. Utilizations are means over this time.
 inline constexpr Duration kIdleTimeout = 500ms;
+// A smaller difference of two delays is jitter.
+inline constexpr Duration kJitterTolerance = 1ms;
 
 enum class PathId : uint32_t {};
 

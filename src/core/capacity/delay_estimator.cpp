@@ -5,13 +5,11 @@
 namespace viewcast {
 namespace {
 
-// A smaller difference of two delays is jitter.
-constexpr Duration kDelayTolerance = 1ms;
 constexpr int kSmoothingDivisor = 8;
 
 void update_delay(Duration& reported_delay, Duration delay) {
   delay = std::clamp(delay, 0us, kLogRetention);
-  if (std::chrono::abs(delay - reported_delay) > std::min(kDelayTolerance, delay / 4)) reported_delay = delay;
+  if (std::chrono::abs(delay - reported_delay) > std::min(kJitterTolerance, delay / 4)) reported_delay = delay;
 }
 
 }  // namespace
@@ -39,7 +37,7 @@ void DelayEstimator::record_round_trip(TimePoint now, Duration outbound_transit_
 
 TransitBound DelayEstimator::get_transit_bound() const {
   const Duration transit_time = std::min(unqueued_minimum_.get_minimum(), get_base_transit_time());
-  return {.transit_time = transit_time - kDelayTolerance, .end_time = unqueued_send_time_};
+  return {.transit_time = transit_time - kJitterTolerance, .end_time = unqueued_send_time_};
 }
 
 }  // namespace viewcast

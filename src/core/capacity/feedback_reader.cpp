@@ -43,7 +43,8 @@ void update_loss(TimePoint now, const Feedback& feedback, const LossTotals& tota
 
 }  // namespace
 
-std::optional<Duration> apply_feedback(TimePoint now, const Feedback& feedback, Path& path, bool is_queue_standing) {
+std::optional<Duration> apply_feedback(TimePoint now, const Feedback& feedback, Path& path,
+                                       const SendDelayLog& send_delays, bool is_queue_standing) {
   const auto& samples = path.log.get_samples();
   PeerClock& clock = path.clock.get_peer_clock();
   std::optional<Duration> excess_delay;
@@ -51,12 +52,13 @@ std::optional<Duration> apply_feedback(TimePoint now, const Feedback& feedback, 
   for (const ArrivalReport& report : feedback.reports) {
     DelaySample* sample = path.log.add_sample(report);
     if (sample == nullptr) continue;
+    sample->send_delay = send_delays.get_send_delay(sample->send_time);
     const SentTrain& train = path.log.get_trains()[sample->train_index];
     clock.record_outbound_packet(sample->send_time, report.arrival_time);
     path.delays.record_sample(*sample, train, is_queue_standing);
     const auto offset = static_cast<double>((sample->packet_number - train.first_packet_number) * train.packet_size);
-    const Duration predicted_time =
-        path.delays.get_base_transit_time() + train.backlog + path.link.arbiter.get_rate().get_transfer_time(offset);
+    const Duration predicted_time = path.delays.get_base_transit_time() + sample->send_delay + train.backlog +
+                                    path.link.arbiter.get_rate().get_transfer_time(offset);
     excess_delay = std::min(excess_delay.value_or(Duration::max()), sample->transit_time - predicted_time);
     if (samples.size() > 1) add_losses(path, samples[samples.get_end_index() - 2], *sample, totals);
   }

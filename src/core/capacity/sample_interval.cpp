@@ -8,6 +8,11 @@ namespace {
 
 constexpr Duration kEvenArrivalTolerance = 3ms;
 
+// A lower bound on the transit time from when the packet left this process.
+Duration get_network_time(const DelaySample& sample) {
+  return sample.transit_time - sample.send_delay;
+}
+
 }  // namespace
 
 Duration get_serialization_time(const Path& path) {
@@ -16,7 +21,7 @@ Duration get_serialization_time(const Path& path) {
 }
 
 Duration get_queue_delay(const Path& path, const DelaySample& sample) {
-  return sample.transit_time - path.delays.get_base_transit_time() - get_serialization_time(path);
+  return get_network_time(sample) - path.delays.get_base_transit_time() - get_serialization_time(path);
 }
 
 std::optional<SampleInterval> find_interval(const Path& path, TimePoint start_time, TimePoint end_time) {
@@ -63,16 +68,16 @@ Duration SampleInterval::get_min_transit_time() const {
 
 Duration SampleInterval::get_min_unpaced_transit_time() const {
   return std::ranges::min(get_samples() | std::views::transform([this](const DelaySample& sample) {
-                            return sample.transit_time - path_->log.get_trains()[sample.train_index].backlog;
+                            return get_network_time(sample) - path_->log.get_trains()[sample.train_index].backlog;
                           }));
 }
 
 Duration SampleInterval::get_min_queue_delay() const {
-  return get_queue_delay(*path_, std::ranges::min(get_samples(), {}, &DelaySample::transit_time));
+  return get_queue_delay(*path_, std::ranges::min(get_samples(), {}, get_network_time));
 }
 
 Duration SampleInterval::get_max_queue_delay() const {
-  return get_queue_delay(*path_, std::ranges::max(get_samples(), {}, &DelaySample::transit_time));
+  return get_queue_delay(*path_, std::ranges::max(get_samples(), {}, get_network_time));
 }
 
 Duration SampleInterval::get_mean_queue_delay() const {

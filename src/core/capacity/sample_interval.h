@@ -48,7 +48,7 @@ class SampleInterval {
 std::optional<SampleInterval> find_interval(const Path& path, TimePoint start_time, TimePoint end_time);
 // About what a full-size packet takes longer than a small one.
 Duration get_serialization_time(const Path& path);
-// Relative to the least delay of the last few seconds. It can be slightly negative.
+// Relative to the least delay of the last few seconds. It can be negative.
 Duration get_queue_delay(const Path& path, const DelaySample& sample);
 
 }  // namespace viewcast

@@ -7,15 +7,10 @@ namespace {
 
 constexpr Duration kMaxTrainDuration = 200us;
 
-template <typename T>
-void discard_expired(RingBuffer<T>& log, TimePoint now) {
-  while (!log.empty() && (now - log.front().send_time > kLogRetention || log.size() >= kMaxLogLength)) log.pop_front();
-}
-
 }  // namespace
 
 void append_uplink_train(UplinkLog& log, const UplinkTrain& train) {
-  discard_expired(log, train.send_time);
+  discard_expired_entries(log, train.send_time);
   log.push_back(train);
 }
 
@@ -116,7 +111,7 @@ BitRate SendLog::get_mean_rate(TimePoint now) const {
 }
 
 void SendLog::discard_old_entries(TimePoint now) {
-  discard_expired(trains_, now);
+  discard_expired_entries(trains_, now);
 
   while (!samples_.empty() && samples_.front().train_index < trains_.get_begin_index()) samples_.pop_front();
 }

@@ -10,6 +10,11 @@ namespace viewcast {
 inline constexpr Duration kLogRetention = 3s;
 inline constexpr size_t kMaxLogLength = 1 << 17;
 
+template <typename Entry>
+void discard_expired_entries(RingBuffer<Entry>& log, TimePoint now) {
+  while (!log.empty() && (now - log.front().send_time > kLogRetention || log.size() >= kMaxLogLength)) log.pop_front();
+}
+
 // What the uplink saw of a train.
 struct UplinkTrain {
   TimePoint send_time;
@@ -53,6 +58,7 @@ void append_uplink_train(UplinkLog& log, const UplinkTrain& train);
 struct DelaySample {
   TimePoint send_time;
   Duration transit_time{};  // The one-way delay plus the clock offset.
+  Duration send_delay{};    // The part of transit_time that may have passed before the packet left this process.
   uint64_t packet_number = 0;
   uint64_t train_index = 0;
   uint64_t sent_byte_count = 0;  // On the path, up to and including this packet.
@@ -62,7 +68,7 @@ struct DelaySample {
   bool is_aggregated = false;  // It waited for later packets and arrived with them, as over Wi-Fi.
 
   // Otherwise the packet may have been later than the uplink and the link explain.
-  [[nodiscard]] bool is_exact() const { return !is_downlink_contended && !is_aggregated; }
+  [[nodiscard]] bool is_exact() const { return !is_downlink_contended && !is_aggregated && send_delay == 0us; }
 };
 
 class SendLog {

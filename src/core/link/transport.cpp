@@ -17,6 +17,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
         site(security.get_identity().get_site_id()),
         is_viewer(security.get_identity().role == Role::kViewer),
         listener(transport_listener),
+        datagram_sink(sink),
         sessions({.seed = config.seed, .first_packet_number = config.first_packet_number}, security, sink, *this),
         capacity({.uplink_capacity = config.uplink_capacity,
                   .downlink_capacity = config.downlink_capacity,
@@ -75,6 +76,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
 
   TimePoint advance(TimePoint now) {
     latest_time = now;
+    capacity.start_turn(now, datagram_sink.get_send_delay());
     TimePoint next_time = sessions.advance(now);
     capacity.record_handshake_total(now, sessions.get_counters().handshake_byte_count);
     closed_links.clear();
@@ -94,6 +96,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
   SiteId site;
   bool is_viewer;
   TransportListener& listener;
+  const DatagramSink& datagram_sink;
   TransportStatistics statistics;
   SessionTable sessions;
   CapacityController capacity;

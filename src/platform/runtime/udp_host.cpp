@@ -102,6 +102,7 @@ class UdpHost::Implementation {
   UdpHostCounters counters;
   ReplyAddressTable reply_addresses;
   SendBatch send_batch{socket, reply_addresses, counters};
+  Duration send_delay{};
   std::atomic<bool> is_stop_requested = false;
 
  private:
@@ -127,6 +128,7 @@ class UdpHost::Implementation {
   void advance_endpoint(Endpoint& endpoint) {
     next_time_ = endpoint.advance(update_time());
     send_batch.send_datagrams();
+    send_delay = read_process_clock() - endpoint_time_;
   }
 
   void receive_datagrams(Endpoint& endpoint) {
@@ -179,6 +181,10 @@ UdpHost::~UdpHost() = default;
 
 MutableByteSpan UdpHost::allocate_datagram(const SocketAddress& destination, size_t size) {
   return implementation_->send_batch.allocate_datagram(destination, size);
+}
+
+Duration UdpHost::get_send_delay() const {
+  return implementation_->send_delay;
 }
 
 void UdpHost::run_endpoint(Endpoint& endpoint) {

@@ -53,6 +53,7 @@ class UdpHost final : public DatagramSink {
   ~UdpHost() override;
 
   MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size) override;
+  [[nodiscard]] Duration get_send_delay() const override;
 
   // After request_stop, runs the waiting tasks, calls advance, sends its datagrams and returns. May be called again.
   void run_endpoint(Endpoint& endpoint);

@@ -153,6 +153,31 @@ TEST(CapacityControllerTest, ARemovedPathIsNeverPolled) {
   EXPECT_EQ(controller.poll_due_feedback(kNow), std::nullopt);
 }
 
+TEST(CapacityControllerTest, TheDelayOfALongTurnIsNoQueueInTheLastHop) {
+  for (const bool is_own_delay : {false, true}) {
+    CapacityController gateway(kConfig);
+    CapacityController viewer({});
+    const PathId viewer_path = gateway.add_path(kNow, PeerId{1}, PathKind::kLocal);
+    const PathId gateway_path = viewer.add_path(kNow, PeerId{1}, PathKind::kLocal);
+    uint64_t packet_number = 0;
+    BitRate min_rate = BitRate::from_mbps(10'000);
+    for (TimePoint now = kNow; now < kNow + 2s; now += 66ms) {
+      const Duration delay = now < kNow + 1s ? 100us : 40ms;
+      gateway.start_turn(now, 0us);
+      for (int index = 0; index < 10; ++index, ++packet_number) {
+        gateway.record_sent_packet(now, viewer_path, packet_number, kTypicalPacketSize, PacketKind::kFrame);
+        viewer.record_received_packet(now + delay, gateway_path, packet_number, kTypicalPacketSize, PacketKind::kFrame);
+      }
+      gateway.start_turn(now + delay, is_own_delay ? delay : 0us);
+      ByteVector block(kMaxFeedbackSize);
+      block.resize(viewer.write_feedback(now + delay, gateway_path, block));
+      ASSERT_TRUE(gateway.read_feedback(now + delay + 100us, viewer_path, block));
+      min_rate = std::min(min_rate, gateway.get_pacing_rate(viewer_path));
+    }
+    EXPECT_EQ(min_rate > BitRate::from_mbps(1000), is_own_delay);
+  }
+}
+
 TEST(CapacityControllerTest, TenCamerasTogetherFitTheDefaultSocketBuffer) {
   CapacityController gateway(kConfig);
   std::vector<PathId> paths;
