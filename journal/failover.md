@@ -151,3 +151,16 @@ Later builds also showed 12 late frames and 16 wrong synchronization claims ther
 uplink, and a standby's to 20%, removed them in two runs, and raised `view_quality` from 0.223 to 0.250. We infer that sessions had
 opened behind the handshakes' standing queue. Two to four viewers still miss the recovery. Those that we traced had just changed to a
 view of an overloaded site, or had clock errors of 20 to 50 ms from queues that unpaced control traffic scatters.
+
+## Repeated faults of a hot source, in 0.2.0
+
+The scenarios of `bench/gateway/make_scenarios.py`, in the simulator: `hot_studio` with constant views and 8 faults in 30 s.
+
+| scenario | `view_quality` | longest `blank_ms` |
+| --- | --- | --- |
+| `steady` | 0.940 | 162 |
+| `stops` | 0.941 | 173 |
+| `crashes` | 0.898 | 266 |
+
+In `crowd`, on the testbed with 10 AMD EPYC cores, one gateway served 100 viewers with six 15 Mbps streams each, on 0.64 cores
+and 48 MB, at a `view_quality` of 0.999.
