@@ -1,3 +1,5 @@
+#include <set>
+
 #include "system/system_test.h"
 
 namespace viewcast {
@@ -64,6 +66,59 @@ TEST_F(KeyframesTest, RequestsOfTopRanksStayWithinTheBudgetOfAFullUplink) {
   // A key frame takes about 100 ms of the uplink, of which the budget is 15%.
   EXPECT_THAT(count_keyframes("a/0", 8) + count_keyframes("a/1", 8), testing::AllOf(testing::Ge(8), testing::Le(14)));
   EXPECT_EQ(count_missed_frames("v0", "a/0", 8, 15.5), 0);
+}
+
+// Key frames of four streams take 0.7 periods each, and the 180 ms link leaves time for two of them.
+class KeyframeSchedulingTest : public SystemTest {
+ protected:
+  KeyframeSchedulingTest() {
+    scenario_ = scenario::make_mesh_scenario(2, 180);
+    scenario_.stream.mbps = 3.3;
+    scenario_.stream.layers = {{.mbps = 0.3, .utility = 0.25},
+                               {.mbps = 3, .utility = 1, .keyframe_interval = 30, .keyframe_size_ratio = 8}};
+    scenario_.sites[0].uplink_mbps = 25;
+    scenario_.sites[0].camera_count = 5;
+    add_viewer(scenario_, 1, {"a/0", "a/1", "a/2", "a/3"});
+  }
+
+  // The capture times of the upper layer's key frames from start_s on, sorted.
+  [[nodiscard]] std::vector<Duration> list_keyframe_times(const std::set<std::string>& streams, double start_s) const {
+    std::vector<Duration> times;
+    for (const history::CapturedFrame& frame : simulation_->collect_history().frames) {
+      if (streams.contains(frame.stream) && frame.get_layer(1).is_keyframe && to_seconds(frame.capture_time) >= start_s)
+        times.push_back(frame.capture_time);
+    }
+    std::ranges::sort(times);
+    return times;
+  }
+};
+
+TEST_F(KeyframeSchedulingTest, SimultaneousRequestsTakeTurnsWithEachOtherAndWithPeriodicKeyFrames) {
+  add_viewer(scenario_, 0, {"b/0"}).rankings.push_back({8, {"a/0", "a/1", "a/2", "a/3"}});
+  run_scenario(14);
+  const std::vector<Duration> times = list_keyframe_times({"a/0", "a/1", "a/2", "a/3"}, 8);
+  ASSERT_GE(times.size(), 12);
+  for (size_t index = 1; index < times.size(); ++index) EXPECT_GT(times[index] - times[index - 1], 60ms) << index;
+  EXPECT_GT(get_quality(10, 13), 0.99);
+}
+
+TEST_F(KeyframeSchedulingTest, AKeyFrameThatStaysInTheSiteDoesNotWaitForTheUplink) {
+  add_viewer(scenario_, 0, {"b/0"}).rankings.push_back({8, {"a/0", "a/1", "a/2", "a/3", "a/4"}});
+  run_scenario(9);
+  EXPECT_LT(list_keyframe_times({"a/4"}, 7.7).at(0), 8100ms);
+}
+
+TEST_F(KeyframeSchedulingTest, AViewerThatKeepsLosingItsChainCostsAPopularStreamFewKeyFrames) {
+  scenario_.stream.layers[1].keyframe_interval = 3000;
+  scenario_.sites[0].uplink_mbps = 100;
+  for (int index = 0; index < 30; ++index) add_viewer(scenario_, 1, {"a/4"});
+  auto& rankings = scenario_.viewers[0].rankings;
+  for (int index = 0; index < 6; ++index) {
+    rankings.push_back({4.0 + index, {"a/0", "a/1", "a/2", "a/3", "a/4"}});
+    rankings.push_back({4.4 + index, {"a/0", "a/1", "a/2", "a/3"}});
+  }
+  run_scenario(10);
+  EXPECT_LE(list_keyframe_times({"a/4"}, 4).size(), 1);
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 // Decides at the source whether a key frame is worth its bytes. Values are in frames times 1 / rank times utility.
 //
-// Asking now gains the waiting viewers' weight for each frame until the camera's own next key frame. It costs the price
-// of the extra bytes on every edge of the tree. Viewers of an optional layer wait if that gain is below the cost.
+// Asking now gains the waiting viewers' weight for each frame until the camera's own next key frame. The
+// KeyframeScheduler gives its cost. Viewers of an optional layer wait if that gain is below the cost.
 // Otherwise the request is delayed until their loss outweighs the cost, so that one key frame serves several sites. A
 // viewer without a lower layer has a blank, so its wait is bounded. See journal/key-frames.md.
 #pragma once
@@ -12,7 +12,7 @@
 
 namespace viewcast {
 
-// Of a viewer with a blank, however low its weight, and of any request for a free slot.
+// For how long the price of a key frame may keep a viewer without any layer waiting, however low its weight.
 inline constexpr Duration kMaxKeyframeWaitTime = 600ms;
 
 // All that wait for one track's key frame.
@@ -22,6 +22,8 @@ class KeyframeDemand {
 
   void add_waiter(float weight, bool is_optional, Duration wait_time);
 
+  // Whether all that wait show lower layers meanwhile.
+  [[nodiscard]] bool is_optional() const { return is_optional_; }
   // So far, and in the near future if the camera is not asked.
   [[nodiscard]] double get_expected_loss() const { return expected_loss_; }
   // `periodic_wait_time` is the time until the camera's own next key frame, if that is known.

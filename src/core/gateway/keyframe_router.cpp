@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/link/send_order.h"
-
 namespace viewcast {
 namespace {
 
@@ -14,12 +12,9 @@ constexpr float kMaxWeight = 1e6;  // Keeps sums finite.
 constexpr Duration kViewerRequestLifetime = 150ms;
 // The share of the deadline for which a parent's cache can still get a key frame to a new child in time.
 constexpr double kCachedKeyframeDeadlineShare = 0.6;
-// Key frames of required layers may take this share of a full uplink, and draw it this far ahead.
-constexpr double kBudgetUplinkShare = 0.15;
-constexpr Duration kMaxBudgetLead = 400ms;
-constexpr Duration kMaxCharge = 1s;  // So that an uplink estimate near 0 does not block requests for long.
-// About this share of a full uplink is not needed by the other frames of the same ticks.
-constexpr double kKeyframeUplinkShare = 0.25;
+// A peer that needs a track's key frames more often than this probably loses them, so each further one halves its
+// weight.
+constexpr Duration kAnswerMemory = 2s;
 
 }  // namespace
 
@@ -53,10 +48,13 @@ void KeyframeRouter::add_waiter(TimePoint now, PeerId peer, const KeyframeReques
   const TrackId track = request.track;
   if (is_keyframe_in_flight(now, request)) return;
   if (pending_tracks_.size() >= kMaxPendingTrackCount && !pending_tracks_.contains(track)) return;
-  Waiter& waiter = pending_tracks_[track].waiters.try_emplace(peer, Waiter{.start_time = now}).first->second;
+  const auto [entry, is_new] =
+      pending_tracks_[track].waiters.try_emplace(peer, Waiter{.start_time = now, .expiry_time = now});
+  if (is_new && track.site == context_.site) schedule_timer_.expire_now();
+  Waiter& waiter = entry->second;
   waiter.request = request;
   waiter.request.weight = std::clamp(request.weight, 0.F, kMaxWeight);
-  waiter.expiry_time = now + lifetime;
+  waiter.expiry_time = std::max(waiter.expiry_time, now + lifetime);
 }
 
 // A site that does not get the track yet may find a recent key frame in its parent's cache. If not, it asks again.
@@ -72,29 +70,50 @@ bool KeyframeRouter::is_keyframe_in_flight(TimePoint now, const KeyframeRequest&
          context_.forest->get_keyframe_cost(request.track) > 0;
 }
 
-void KeyframeRouter::record_frame(const FrameInfo& info) {
-  if (info.is_keyframe) pending_tracks_.erase(info.track);
-  if (info.track.site != context_.site || !context_.forest) return;
-  if (info.is_keyframe) schedule_.set_last_slot(info.track, make_slot(info.track, 0us));
-  const std::optional<Duration> wait_time = get_periodic_wait_time(info.track);
-  schedule_.set_next_slot(
-      info.track, wait_time ? make_slot(info.track, *wait_time + get_period(info.track)) : KeyframeSchedule::Slot{});
+void KeyframeRouter::add_waiting_site(TimePoint now, TrackId track, SiteId site, float weight) {
+  const PeerId peer = neighbors_.get_link_peer(site);
+  if (peer == PeerId::kNone) return;
+  KeyframeRequest request{.track = track, .weight = weight, .is_optional = track.layer > 0};
+  if (const TrackHistory* history = monitor_.find_history(track))
+    request.newest_frame_number = history->newest.frame_number;
+  // Only the site itself knows whether its viewers can do without the layer.
+  const auto pending = pending_tracks_.find(track);
+  if (pending != pending_tracks_.end() && pending->second.waiters.contains(peer)) {
+    request.is_optional = pending->second.waiters.at(peer).request.is_optional;
+  }
+  add_waiter(now, peer, request, 2 * context_.frame_period);
 }
 
-KeyframeSchedule::Slot KeyframeRouter::make_slot(TrackId track, Duration delay) const {
-  const TrackHistory* history = monitor_.find_history(track);
-  const TrackDescriptor* descriptor = context_.forest->find_descriptor(track);
-  if (history == nullptr || descriptor == nullptr || !descriptor->is_inter_coded) return {};
-  const auto copy_count = std::ranges::count(context_.forest->get_children(track), false, &ChildEdge::is_speculative);
-  const double extra_size = std::max(descriptor->burst_size - descriptor->rate.get_byte_count(descriptor->period), 0.0);
-  return {.start = history->newest.capture_time + delay,
-          .length = get_send_duration(context_.transport.get_uplink_capacity() * kKeyframeUplinkShare,
-                                      static_cast<size_t>(extra_size) * copy_count)};
+void KeyframeRouter::add_waiting_children(TimePoint now, TrackId track) {
+  for (const ChildEdge& edge : context_.forest->get_children(track)) {
+    if (!edge.is_speculative && context_.transport.is_awaiting_keyframe(neighbors_.get_link_peer(edge.child), track)) {
+      add_waiting_site(now, track, edge.child, edge.priority);
+    }
+  }
+}
+
+void KeyframeRouter::record_frame(const FrameInfo& info) {
+  const auto pending = info.is_keyframe ? pending_tracks_.extract(info.track) : decltype(pending_tracks_)::node_type();
+  if (info.track.site != context_.site) return;
+  scheduler_.record_frame(info);
+  if (!info.is_keyframe) own_inter_coded_tracks_.insert(info.track);
+  if (pending.empty()) return;
+  for (const PeerId peer : std::views::keys(pending.mapped().waiters)) {
+    answered_requests_[{info.track, peer}].add_cost(info.capture_time, kAnswerMemory);
+  }
 }
 
 void KeyframeRouter::advance(TimePoint now) {
-  if (!context_.forest) pending_tracks_.clear();
-  std::vector<std::pair<double, TrackId>> due_tracks;
+  if (!context_.forest) {
+    pending_tracks_.clear();
+    return;
+  }
+  const bool is_schedule_due = schedule_timer_.poll_expiry(now);
+  if (is_schedule_due) {
+    for (const TrackId track : own_inter_coded_tracks_) add_waiting_children(now, track);
+    std::erase_if(answered_requests_, [now](const auto& entry) { return entry.second.get_backlog(now) <= 0us; });
+  }
+  std::map<TrackId, KeyframeDemand> demands;
   for (auto& [track, pending] : pending_tracks_) {
     for (auto entry = pending.waiters.begin(); entry != pending.waiters.end();) {
       entry = refresh_waiter(now, entry->first, entry->second) ? std::next(entry) : pending.waiters.erase(entry);
@@ -102,18 +121,11 @@ void KeyframeRouter::advance(TimePoint now) {
     if (pending.waiters.empty() || now < pending.repeat_time) continue;
     if (track.site != context_.site) {
       request_from_upstream(now, track, pending);
-      continue;
-    }
-    const KeyframeDemand demand = sum_demand(now, track, pending);
-    if (demand.is_request_due(context_.forest->get_keyframe_cost(track), get_periodic_wait_time(track))) {
-      due_tracks.emplace_back(demand.get_expected_loss(), track);
+    } else if (is_schedule_due) {
+      demands.emplace(track, sum_demand(now, track, pending));
     }
   }
-  std::ranges::sort(due_tracks, std::greater());
-  for (const TrackId track : std::views::values(due_tracks)) {
-    PendingTrack& pending = pending_tracks_.at(track);
-    if (pending.is_scheduled || reserve_slot(now, track, pending)) request_from_camera(now, track, pending);
-  }
+  if (is_schedule_due) scheduler_.request_keyframes(now, demands);
   std::erase_if(pending_tracks_,
                 [now](const auto& entry) { return entry.second.waiters.empty() && now >= entry.second.repeat_time; });
 }
@@ -140,60 +152,16 @@ bool KeyframeRouter::refresh_waiter(TimePoint now, PeerId peer, Waiter& waiter) 
 }
 
 KeyframeDemand KeyframeRouter::sum_demand(TimePoint now, TrackId track, const PendingTrack& pending) const {
-  KeyframeDemand demand(get_period(track));
-  for (const Waiter& waiter : std::views::values(pending.waiters)) {
-    demand.add_waiter(waiter.request.weight, waiter.request.is_optional, now - waiter.start_time);
+  const TrackDescriptor* descriptor = context_.forest->find_descriptor(track);
+  KeyframeDemand demand(descriptor == nullptr ? context_.frame_period : descriptor->period);
+  for (const auto& [peer, waiter] : pending.waiters) {
+    const auto answers = answered_requests_.find({track, peer});
+    const auto failure_count =
+        answers == answered_requests_.end() ? 0 : answers->second.get_backlog(now) / kAnswerMemory;
+    demand.add_waiter(std::ldexp(waiter.request.weight, -static_cast<int>(failure_count)), waiter.request.is_optional,
+                      now - waiter.start_time);
   }
   return demand;
-}
-
-std::optional<Duration> KeyframeRouter::get_periodic_wait_time(TrackId track) const {
-  const TrackHistory* history = monitor_.find_history(track);
-  const auto frame_count = history == nullptr ? std::nullopt : history->count_frames_before_keyframe();
-  return frame_count ? std::optional(*frame_count * get_period(track)) : std::nullopt;
-}
-
-Duration KeyframeRouter::get_period(TrackId track) const {
-  const TrackDescriptor* descriptor = context_.forest->find_descriptor(track);
-  return descriptor == nullptr ? context_.frame_period : descriptor->period;
-}
-
-bool KeyframeRouter::reserve_slot(TimePoint now, TrackId track, const PendingTrack& pending) {
-  const auto waiters = std::views::values(pending.waiters);
-  const auto is_overdue = [now](const Waiter& waiter) { return now - waiter.start_time >= kMaxKeyframeWaitTime; };
-  const KeyframeSchedule::Slot slot = make_slot(track, get_period(track));
-  const auto is_optional = [](const Waiter& waiter) { return waiter.request.is_optional; };
-  const bool is_allowed = std::ranges::all_of(waiters, is_optional)
-                              ? schedule_.is_free(track, slot) || std::ranges::any_of(waiters, is_overdue)
-                              : charge_budget(now, track);
-  if (!is_allowed) return false;
-  schedule_.set_next_slot(track, slot);
-  return true;
-}
-
-// Returns false if the budget is spent. A tree with spare capacity needs none.
-bool KeyframeRouter::charge_budget(TimePoint now, TrackId track) {
-  const TrackDescriptor* descriptor = context_.forest->find_descriptor(track);
-  const size_t copy_count = context_.forest->get_children(track).size();
-  if (descriptor == nullptr || context_.forest->get_keyframe_cost(track) == 0) return true;
-  if (budget_.get_backlog(now) > kMaxBudgetLead) return false;
-  const double extra_size = std::max(descriptor->burst_size - descriptor->rate.get_byte_count(descriptor->period), 0.0);
-  const BitRate rate = context_.transport.get_uplink_capacity() * kBudgetUplinkShare;
-  const Duration charge = get_send_duration(rate, static_cast<size_t>(extra_size) * copy_count);
-  budget_.add_cost(now, std::min(charge, kMaxCharge));
-  return true;
-}
-
-void KeyframeRouter::request_from_camera(TimePoint now, TrackId track, PendingTrack& pending) {
-  pending.is_scheduled = true;
-  const auto is_optional = [](const Waiter& waiter) { return waiter.request.is_optional; };
-  KeyframeRequest request{.track = track,
-                          .is_optional = std::ranges::all_of(std::views::values(pending.waiters), is_optional)};
-  if (const TrackHistory* history = monitor_.find_history(track)) {
-    request.newest_frame_number = history->newest.frame_number;
-  }
-  cameras_.send_keyframe_request(now, request);
-  pending.repeat_time = now + (2 * get_period(track));
 }
 
 void KeyframeRouter::request_from_upstream(TimePoint now, TrackId track, PendingTrack& pending) {

@@ -17,11 +17,7 @@ void TrackMonitor::record_started_frame(const FrameInfo& info) {
   TrackHistory& history = histories_[info.track];
   const FramePosition position{.capture_time = info.capture_time, .frame_number = info.frame_number};
   if (info.capture_time > history.newest.capture_time) history.newest = position;
-  if (!info.is_keyframe || info.capture_time <= history.newest_keyframe.capture_time) return;
-  const FramePosition previous = std::exchange(history.newest_keyframe, position);
-  const uint32_t interval = position.frame_number - previous.frame_number;
-  const bool is_same_epoch = previous.capture_time != kDistantPast && interval < kMaxFramesInFlight;
-  history.keyframe_interval = is_same_epoch ? std::max(history.keyframe_interval, interval) : 0;
+  if (info.is_keyframe && info.capture_time > history.newest_keyframe.capture_time) history.newest_keyframe = position;
 }
 
 bool TrackMonitor::record_completed_frame(TimePoint now, const FrameInfo& info) {

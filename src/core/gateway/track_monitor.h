@@ -20,16 +20,9 @@ struct TrackHistory {
   // Of the frames that have started to arrive.
   FramePosition newest;
   FramePosition newest_keyframe;
-  uint32_t keyframe_interval = 0;  // The most frames from one key frame to the next: requests only shorten it.
   // Of the complete frames.
   DecodeChain chain;
   std::array<Duration, 4> arrival_delays{};  // From capture, of the last frames.
-
-  // The frames that precede the camera's own next key frame, unless that is unknown or overdue.
-  [[nodiscard]] std::optional<uint32_t> count_frames_before_keyframe() const {
-    const uint32_t frame_count = newest.frame_number - newest_keyframe.frame_number;
-    return frame_count < keyframe_interval ? std::optional(keyframe_interval - frame_count - 1) : std::nullopt;
-  }
 };
 
 class TrackMonitor {

@@ -34,6 +34,7 @@ void FrameSender::add_frame(TimePoint now, const FramePointer& frame, const Send
   transfer->pending_bytes = get_pending_bytes(*transfer);
   if (!path_.is_local() && transfer->is_inter_coded()) {
     decode_state_.record_queued_frame(now, frame->get_info());
+    transfer->keyframe_number = decode_state_.get_keyframe_number(frame->get_info().track);
   } else {
     decode_state_.remove_track(frame->get_info().track);
   }

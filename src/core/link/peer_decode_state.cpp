@@ -18,6 +18,7 @@ void PeerDecodeState::record_queued_frame(TimePoint now, const FrameInfo& info) 
   const bool is_reordered = next_frame_number - 1 - info.frame_number < kMaxFramesInFlight;
   if (!is_reordered) track.next_frame_number = info.frame_number + 1;
   track.chain.add_frame(info.frame_number, info.is_keyframe);
+  if (info.is_keyframe) track.keyframe_number = info.frame_number;
   if (is_decodable(info)) track.expiry_time = now + kBrokenChainTimeout;
 }
 
@@ -30,6 +31,18 @@ void PeerDecodeState::record_dropped_frame(const FrameInfo& info) {
 bool PeerDecodeState::is_decodable(const FrameInfo& info) const {
   const auto entry = info.is_keyframe ? tracks_.end() : tracks_.find(info.track);
   return entry == tracks_.end() || entry->second.chain.is_decodable(info.frame_number, info.is_keyframe);
+}
+
+uint32_t PeerDecodeState::get_keyframe_number(TrackId track) const {
+  const auto entry = tracks_.find(track);
+  return entry == tracks_.end() ? 0 : entry->second.keyframe_number;
+}
+
+bool PeerDecodeState::awaits_keyframe(TrackId track) const {
+  const auto entry = tracks_.find(track);
+  if (entry == tracks_.end()) return false;
+  const std::optional<uint32_t>& next_frame_number = entry->second.next_frame_number;
+  return !next_frame_number || !entry->second.chain.is_decodable(*next_frame_number, false);
 }
 
 }  // namespace viewcast

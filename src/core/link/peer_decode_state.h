@@ -24,11 +24,16 @@ class PeerDecodeState {
   void remove_track(TrackId track) { tracks_.erase(track); }
 
   [[nodiscard]] bool is_decodable(const FrameInfo& info) const;
+  // Whether the peer can decode no further frame of `track` before a key frame.
+  [[nodiscard]] bool awaits_keyframe(TrackId track) const;
+  // Of the key frame that was last queued; 0 if there is none.
+  [[nodiscard]] uint32_t get_keyframe_number(TrackId track) const;
 
  private:
   struct Track {
     DecodeChain chain;
     std::optional<uint32_t> next_frame_number;
+    uint32_t keyframe_number = 0;
     TimePoint expiry_time = kDistantPast;
   };
 

@@ -35,7 +35,7 @@ class PeerLink {
   void seed_path(TimePoint now, const PathSeed& seed);
   void send_frame(TimePoint now, const FramePointer& frame, const SendOptions& options);
   void cancel_track(TrackId track);
-  void await_keyframe(TimePoint now, TrackId track) { frame_sender_.get_decode_state().await_keyframe(now, track); }
+  [[nodiscard]] PeerDecodeState& get_decode_state() { return frame_sender_.get_decode_state(); }
 
   // Whether the listener has been told of the peer.
   [[nodiscard]] SiteId get_site() const { return site_; }

@@ -14,9 +14,13 @@ constexpr BitRate kMinRate = BitRate::from_bps(1000);
 // A transfer yields to higher priorities only until this long before it must start: room for frames still to come.
 constexpr Duration kYieldMargin = 30ms;
 constexpr Duration kLeadPerPriorityDoubling = 20ms;
-// Layer 0 leaves first. While it has this much slack, it yields to a frame that must start now, as on a slow link.
-constexpr Duration kMinBaseLayerSlack = 3 * kYieldMargin;
+// Covers jitter and the peer's downlink queue, which the plan cannot see. A transfer with less slack goes without.
+constexpr Duration kArrivalMargin = 8ms;
 constexpr Duration kBaseLayerLead = 300ms;
+// The frames that a peer loses with one inter-coded frame: until it has noticed, asked, and got a key frame.
+constexpr double kChainFrameCount = 8;
+// The share of a relay's priority that is taken to depend on its arrival target.
+constexpr double kSubtreeValueShare = 0.6;
 constexpr float kMinPriority = 0.1F;
 // A subtree is deep if its target lies this long before its deadline. Beyond this share of that span, a frame is stale.
 constexpr Duration kMinDeepSpan = 100ms;
@@ -31,16 +35,36 @@ bool is_stalled(TimePoint now, const Transfer& transfer) {
   return transfer.is_starved() && now - transfer.frame->get_last_write_time() > kStallTimeout;
 }
 
-SendKey get_send_key(TimePoint now, SchedulingPolicy policy, const Transfer& transfer) {
+// Repairs and layer 0 are small, and whole frames depend on them, so they precede other transfers. Until shortly before
+// its target, layer 0 competes by time instead if that can save a chain, or a frame that never had as much slack. A
+// backlog of other frames is no reason: delaying layer 0 would only make that backlog permanent.
+void choose_preceding_transfers(TimePoint now, std::span<const TransferPointer> transfers) {
+  const auto get_due_time = [](const Transfer& transfer) {
+    return transfer.options.arrival_target - transfer.sender->get_path().get_estimate().one_way_delay;
+  };
+  const auto get_due_delay = [&](const Transfer& transfer) {
+    return get_due_time(transfer) - transfer.frame->get_info().capture_time;
+  };
+  Duration min_due_delay = Duration::max();
+  for (const TransferPointer& transfer : transfers) {
+    if (transfer->is_base_layer() || transfer->service_class >= ServiceClass::kDeferred) continue;
+    min_due_delay = std::min(min_due_delay, transfer->is_inter_coded() ? Duration::min() : get_due_delay(*transfer));
+  }
+  for (const TransferPointer& transfer : transfers) {
+    const bool can_yield = get_due_time(*transfer) - now >= kYieldMargin && get_due_delay(*transfer) > min_due_delay;
+    transfer->precedes_others = transfer->is_sent || (transfer->is_base_layer() && !can_yield);
+  }
+}
+
+SendKey get_send_key(SchedulingPolicy policy, const Transfer& transfer) {
   const SendOptions& options = transfer.options;
   const Duration delay = transfer.sender->get_path().get_estimate().one_way_delay;
   if (policy == SchedulingPolicy::kStrictPriority || transfer.service_class >= ServiceClass::kDeferred) {
     return {transfer.service_class, transfer.frame->get_info().track.layer, -options.priority,
             options.arrival_deadline - delay};
   }
-  const bool is_urgent_base = transfer.is_base_layer() && options.arrival_target - delay - now < kMinBaseLayerSlack;
-  const bool is_on_target = transfer.service_class == ServiceClass::kOnTarget;
-  return {.layer_order = static_cast<uint8_t>(is_urgent_base ? 0 : 1),
+  const bool is_on_target = transfer.service_class < ServiceClass::kOnDeadline;
+  return {.layer_order = static_cast<uint8_t>(transfer.precedes_others ? 0 : 1),
           .time = (is_on_target ? options.arrival_target : options.arrival_deadline) - delay};
 }
 
@@ -91,7 +115,7 @@ TimePoint apply_priorities(TimePoint now, TimePoint start_time, std::optional<Bi
       const double level = std::log2(std::max(kMinPriority, transfer->options.priority));
       const Duration lead = from_seconds(level * to_seconds(kLeadPerPriorityDoubling));
       heap.push_back({{transfer->send_key.time - lead - transfer->options.preferred_lead -
-                           (transfer->is_base_layer() ? kBaseLayerLead : 0ms),
+                           (transfer->is_base_layer() || transfer->is_sent ? kBaseLayerLead : 0ms),
                        transfer->sequence},
                       std::move(transfer)});
       std::ranges::push_heap(heap, {}, &Candidate::preference);
@@ -102,13 +126,6 @@ TimePoint apply_priorities(TimePoint now, TimePoint start_time, std::optional<Bi
     end_time -= get_duration(*transfers[position]);
   }
   return last_end_time;
-}
-
-// A lower layer is worth more. Within a layer, the value is the priority per byte still to send: a nearly finished
-// frame is cheap to keep, and one key frame frees as much as several others.
-std::pair<int, double> get_value(const Transfer& transfer) {
-  const FrameInfo& info = transfer.frame->get_info();
-  return {-info.track.layer, transfer.options.priority / static_cast<double>(transfer.pending_bytes + 1)};
 }
 
 // A frame that is too late for most of a deep subtree gives way to the next one, if that does not depend on it.
@@ -130,19 +147,16 @@ void defer_superseded_transfers(TimePoint now, std::span<const TransferPointer> 
   }
 }
 
-// The least valuable of `candidates`, or of those among them that use `sender`.
-Transfer* find_victim(TimePoint now, std::span<const TransferPointer> candidates, const FrameSender* sender) {
-  Transfer* victim = nullptr;
-  for (const TransferPointer& candidate : candidates) {
-    if ((sender != nullptr && candidate->sender != sender) || is_stalled(now, *candidate)) continue;
-    if (victim == nullptr || get_value(*candidate) < get_value(*victim)) victim = candidate.get();
-  }
-  return victim;
-}
+// The first transfer of a sorted queue that would be late.
+struct Conflict {
+  size_t index = 0;
+  Duration excess{};             // By how much it would be late.
+  bool misses_deadline = false;  // Otherwise it misses only its target.
+  bool is_path_limited = false;  // Otherwise the uplink is the bottleneck.
+};
 
-// The transfer that must give way if the sorted `transfers` cannot all be on time, or null.
-Transfer* find_transfer_to_demote(TimePoint now, std::optional<BitRate> uplink_rate,
-                                  std::span<const TransferPointer> transfers) {
+std::optional<Conflict> find_conflict(TimePoint now, std::optional<BitRate> uplink_rate,
+                                      std::span<const TransferPointer> transfers) {
   for (const TransferPointer& transfer : transfers) transfer->sender->planned_busy_time = {};
   Duration uplink_busy_time{};
   for (size_t index = 0; index < transfers.size(); ++index) {
@@ -156,15 +170,100 @@ Transfer* find_transfer_to_demote(TimePoint now, std::optional<BitRate> uplink_r
     const PeerPath& path = transfer.sender->get_path();
     const SendOptions& options = transfer.options;
     const TimePoint arrival_time = now + std::max(uplink_busy_time, path_busy_time) + path.get_transit_time();
-    if (arrival_time <= options.arrival_target) continue;
+    if (arrival_time + kArrivalMargin <= options.arrival_target) continue;
     // Nothing gives way for the sake of a time that the transfer would miss even if it were first.
     const Duration queue_delay = path.get_transit_time() - path.get_estimate().one_way_delay;
     const TimePoint best_time = get_earliest_arrival_time(now, uplink_rate, transfer) + queue_delay;
     const bool has_target = transfer.service_class == ServiceClass::kOnTarget && best_time <= options.arrival_target;
-    if (!has_target && (arrival_time <= options.arrival_deadline || best_time > options.arrival_deadline)) continue;
-    return find_victim(now, transfers.first(index + 1), path_busy_time > uplink_busy_time ? transfer.sender : nullptr);
+    TimePoint due_time = has_target ? options.arrival_target : options.arrival_deadline;
+    if (best_time + (2 * kArrivalMargin) < due_time) due_time -= kArrivalMargin;
+    if (arrival_time <= due_time || best_time > due_time) continue;
+    return Conflict{index, arrival_time - due_time, !has_target, path_busy_time > uplink_busy_time};
   }
-  return nullptr;
+  return std::nullopt;
+}
+
+// The value, in frames times priority, that `transfer` is expected to deliver in `service_class`.
+double get_expected_value(const Transfer& transfer, ServiceClass service_class) {
+  const SendOptions& options = transfer.options;
+  const double frame_count = transfer.is_inter_coded() ? kChainFrameCount : 1;
+  const double subtree_share = options.arrival_target < options.arrival_deadline ? kSubtreeValueShare : 0;
+  switch (service_class) {
+    case ServiceClass::kOnTarget:
+      return frame_count * options.priority;
+    case ServiceClass::kPastTarget:
+      return frame_count * options.priority * (1 - (subtree_share / 2));
+    case ServiceClass::kOnDeadline:
+      return frame_count * options.priority * (1 - subtree_share);
+    default:
+      return 0;
+  }
+}
+
+struct Demotion {
+  Transfer* transfer = nullptr;
+  ServiceClass service_class = ServiceClass::kDeferred;
+};
+
+// The demotion that loses the least value per microsecond of conflict.excess that it removes. Time that is freed beyond
+// the excess is worth nothing, so a large key frame is not dropped where a small frame of less value suffices.
+Demotion choose_demotion(TimePoint now, std::optional<BitRate> uplink_rate, std::span<const TransferPointer> transfers,
+                         const Conflict& conflict) {
+  const Transfer& late = *transfers[conflict.index];
+  Demotion best;
+  std::pair<int, double> best_cost;
+  for (const TransferPointer& transfer : transfers.first(conflict.index + 1)) {
+    if ((conflict.is_path_limited && transfer->sender != late.sender) || is_stalled(now, *transfer)) continue;
+    const SendOptions& options = transfer->options;
+    Demotion demotion{transfer.get()};
+    Duration freed_time = get_send_duration(
+        conflict.is_path_limited || !uplink_rate ? get_path_rate(*transfer) : *uplink_rate, transfer->pending_bytes);
+    if (transfer.get() == &late) {
+      freed_time = std::max(freed_time, conflict.excess);
+      if (!conflict.misses_deadline && options.arrival_target < options.arrival_deadline) {
+        demotion.service_class = ServiceClass::kPastTarget;
+        freed_time = conflict.excess;
+      }
+    } else if (transfer->service_class < ServiceClass::kOnDeadline &&
+               options.arrival_deadline - transfer->sender->get_path().get_estimate().one_way_delay >
+                   late.send_key.time) {
+      demotion.service_class = ServiceClass::kOnDeadline;
+    }
+    const double loss =
+        get_expected_value(*transfer, transfer->service_class) - get_expected_value(*transfer, demotion.service_class);
+    const std::pair cost(-transfer->frame->get_info().track.layer,
+                         loss / to_seconds(std::min(freed_time, conflict.excess + kArrivalMargin) + 1us));
+    if (best.transfer == nullptr || cost < best_cost) std::tie(best, best_cost) = std::pair(demotion, cost);
+  }
+  return best;
+}
+
+// Whether the peer needs the frame of `reference` in order to decode that of `transfer`.
+bool depends_on(const Transfer& transfer, const Transfer& reference) {
+  return transfer.sender == reference.sender && transfer.keyframe_number == reference.keyframe_number &&
+         transfer.frame->get_info().track == reference.frame->get_info().track &&
+         transfer.frame->get_info().capture_time > reference.frame->get_info().capture_time;
+}
+
+// Demotes transfers until the sorted `transfers` have no conflict. A deferred frame defers those that depend on it.
+void resolve_conflicts(TimePoint now, SchedulingPolicy policy, std::optional<BitRate> uplink_rate,
+                       std::span<TransferPointer> transfers) {
+  std::vector<Transfer*> victims;
+  while (const std::optional<Conflict> conflict = find_conflict(now, uplink_rate, transfers)) {
+    const Demotion demotion = choose_demotion(now, uplink_rate, transfers, *conflict);
+    victims = {demotion.transfer};
+    if (demotion.service_class == ServiceClass::kDeferred && demotion.transfer->is_inter_coded()) {
+      for (const TransferPointer& transfer : transfers) {
+        if (transfer->service_class < ServiceClass::kDeferred && depends_on(*transfer, *demotion.transfer))
+          victims.push_back(transfer.get());
+      }
+    }
+    for (Transfer* victim : victims) {
+      victim->service_class = demotion.service_class;
+      victim->send_key = get_send_key(policy, *victim);
+      move_to_later_position(transfers, victim);
+    }
+  }
 }
 
 }  // namespace
@@ -175,17 +274,18 @@ Duration get_send_duration(BitRate rate, size_t byte_count) {
 
 void plan_send_order(TimePoint now, SchedulingPolicy policy, std::optional<BitRate> uplink_rate,
                      std::vector<TransferPointer>& transfers) {
+  // A chain is worth planning again: a conflict may vanish, as when a frame that it gave way to is lost upstream.
+  for (const TransferPointer& transfer : transfers) {
+    if (transfer->is_inter_coded() && transfer->service_class != ServiceClass::kSpeculative) {
+      transfer->service_class = ServiceClass::kOnTarget;
+    }
+  }
   if (policy != SchedulingPolicy::kStrictPriority) defer_superseded_transfers(now, transfers);
-  for (const TransferPointer& transfer : transfers) transfer->send_key = get_send_key(now, policy, *transfer);
+  choose_preceding_transfers(now, transfers);
+  for (const TransferPointer& transfer : transfers) transfer->send_key = get_send_key(policy, *transfer);
   std::ranges::sort(transfers, is_earlier);
   if (policy == SchedulingPolicy::kStrictPriority) return;
-  while (Transfer* victim = find_transfer_to_demote(now, uplink_rate, transfers)) {
-    const bool has_later_deadline = victim->service_class == ServiceClass::kOnTarget &&
-                                    victim->options.arrival_target < victim->options.arrival_deadline;
-    victim->service_class = has_later_deadline ? ServiceClass::kOnDeadline : ServiceClass::kDeferred;
-    victim->send_key = get_send_key(now, policy, *victim);
-    move_to_later_position(transfers, victim);
-  }
+  resolve_conflicts(now, policy, uplink_rate, transfers);
   const auto is_planned = [](const TransferPointer& transfer) {
     return transfer->service_class < ServiceClass::kDeferred;
   };

@@ -71,6 +71,20 @@ TimePoint SendQueue::send_transfer(TimePoint now, const TransferPointer& transfe
   return std::max(now + 1us, context_.capacity.get_next_send_time(now, path));
 }
 
+std::vector<SendJob> SendQueue::list_jobs(TimePoint now) const {
+  std::vector<SendJob> jobs;
+  for (const TransferPointer& transfer : transfers_) {
+    if (transfer->service_class >= ServiceClass::kDeferred) continue;
+    const PeerPath& path = transfer->sender->get_path();
+    const TimePoint arrival_time = transfer->service_class == ServiceClass::kOnTarget
+                                       ? transfer->options.arrival_target
+                                       : transfer->options.arrival_deadline;
+    jobs.push_back(
+        {path.get_peer(), now, arrival_time - path.get_transit_time(), static_cast<double>(transfer->pending_bytes)});
+  }
+  return jobs;
+}
+
 std::optional<BitRate> SendQueue::get_uplink_rate() const {
   return is_uplink_ ? std::optional(context_.capacity.get_uplink_pacing_rate()) : std::nullopt;
 }

@@ -8,6 +8,7 @@
 #include <functional>
 
 #include "core/link/peer_path.h"
+#include "core/link/send_forecast.h"
 #include "core/link/transfer.h"
 
 namespace viewcast {
@@ -22,6 +23,7 @@ class SendQueue {
   void cancel_transfers(const std::function<bool(const Transfer&)>& is_cancelled);
   // Returns when to call it again. It must also be called when a queued frame has grown.
   TimePoint send_transfers(TimePoint now);
+  [[nodiscard]] std::vector<SendJob> list_jobs(TimePoint now) const;
 
  private:
   [[nodiscard]] std::optional<BitRate> get_uplink_rate() const;

@@ -10,6 +10,7 @@ class FrameSender;
 // How a transfer competes for capacity, in order of service.
 enum class ServiceClass : uint8_t {
   kOnTarget,     // Is to arrive by its arrival_target.
+  kPastTarget,   // Will miss its target, and keeps its position for the sake of the rest of the subtree.
   kOnDeadline,   // Gave up its target for transfers of higher priority.
   kDeferred,     // Gave up its deadline too, and leaves only if capacity turns out to be free.
   kSpeculative,  // See SendOptions::is_speculative.
@@ -31,7 +32,9 @@ struct Transfer {
   SendOptions options;
   ServiceClass service_class = ServiceClass::kOnTarget;
   SendKey send_key;
-  uint64_t sequence = 0;  // The order of entry into the queue, which breaks ties.
+  uint64_t sequence = 0;         // The order of entry into the queue, which breaks ties.
+  uint32_t keyframe_number = 0;  // Of the key frame that begins the frame's chain; 0 if that is unknown.
+  bool precedes_others = false;
   bool is_queued = false;
   bool is_sent = false;  // Every source symbol has left once.
   // The frame's received size when the transfer last ran out of bytes to forward.

@@ -6,6 +6,7 @@
 
 #include "core/base/error.h"
 #include "core/link/peer_link.h"
+#include "core/link/rate_meter.h"
 
 namespace viewcast {
 
@@ -104,6 +105,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
   LinkContext context{config, sessions, capacity, store, statistics, {}};
   SendQueue uplink_queue{context, PathKind::kRemote};
   ControlWriter writer;
+  RateMeter relay_meter;
   std::unordered_map<PeerId, std::unique_ptr<PeerLink>> links;
   std::vector<std::unique_ptr<PeerLink>> closed_links;
   TimePoint latest_time = kDistantPast;  // Of the latest receive_datagram or advance.
@@ -174,7 +176,13 @@ std::vector<FramePointer> Transport::get_cached_frames(TrackId track) const {
 }
 
 void Transport::send_frame(TimePoint now, PeerId peer, const FramePointer& frame, const SendOptions& options) {
-  if (auto* link = implementation_->find_link(peer)) link->send_frame(now, frame, options);
+  auto* link = implementation_->find_link(peer);
+  if (link == nullptr) return;
+  link->send_frame(now, frame, options);
+  if (!link->get_path().is_local() && !options.is_speculative &&
+      frame->get_info().track.site != implementation_->site) {
+    implementation_->relay_meter.add_bytes(now, frame->get_info().size);
+  }
 }
 
 void Transport::cancel_track(PeerId peer, TrackId track) {
@@ -182,7 +190,20 @@ void Transport::cancel_track(PeerId peer, TrackId track) {
 }
 
 void Transport::await_keyframe(TimePoint now, PeerId peer, TrackId track) {
-  if (auto* link = implementation_->find_link(peer)) link->await_keyframe(now, track);
+  if (auto* link = implementation_->find_link(peer)) link->get_decode_state().await_keyframe(now, track);
+}
+
+bool Transport::is_awaiting_keyframe(PeerId peer, TrackId track) const {
+  auto* link = implementation_->find_link(peer);
+  return link != nullptr && link->get_decode_state().awaits_keyframe(track);
+}
+
+std::vector<SendJob> Transport::list_uplink_jobs(TimePoint now) const {
+  return implementation_->uplink_queue.list_jobs(now);
+}
+
+BitRate Transport::get_relayed_rate(TimePoint now) const {
+  return implementation_->relay_meter.get_rate(now);
 }
 
 void Transport::set_configured_rates(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity,

@@ -13,6 +13,7 @@
 #include "core/base/frame_info.h"
 #include "core/base/identifiers.h"
 #include "core/link/frame.h"
+#include "core/link/send_forecast.h"
 #include "core/link/transport_options.h"
 #include "core/link/transport_statistics.h"
 #include "core/session/session_table.h"
@@ -102,6 +103,12 @@ class Transport final : public Endpoint {
   void cancel_track(PeerId peer, TrackId track);
   // `peer` has no frame of `track` to decode from, so until a key frame it gets others only with spare capacity.
   void await_keyframe(TimePoint now, PeerId peer, TrackId track);
+  // Whether that holds, or a frame of the track's chain was dropped here, and no key frame has been queued since.
+  [[nodiscard]] bool is_awaiting_keyframe(PeerId peer, TrackId track) const;
+  // What remains of the frames for other sites that are expected to leave.
+  [[nodiscard]] std::vector<SendJob> list_uplink_jobs(TimePoint now) const;
+  // Of the frames of other sites that were recently queued for the uplink.
+  [[nodiscard]] BitRate get_relayed_rate(TimePoint now) const;
   void set_deadline(Duration deadline);
   // Halves the queue that pacing keeps in the uplink and the links, and with it the late wakeup that the queue covers.
   void set_low_latency(bool is_enabled);

@@ -172,13 +172,12 @@ TEST_F(SchedulingTest, SpeculativeFramesGetOnlyWhatIsLeft) {
   EXPECT_GE(speculative_count, kPeriodCount);
 }
 
-TEST_F(SchedulingTest, Layer0WithLittleSlackLeavesFirstAndSurvivesAnOverloadOfUpperLayers) {
+TEST_F(SchedulingTest, Layer0LeavesFirstAndSurvivesAnOverloadOfUpperLayers) {
   TestNode& source = add_source();
   TestNode& child = add_child(source, 40);
   constexpr uint16_t kStreamCount = 8;
   const auto make_upper_track = [](uint16_t index) { return make_track_id(make_track(index).get_stream(), 1); };
-  subscribe_tracks(source, {.child = &child, .priority = 0.1F, .target_delay = 120ms, .descriptor = {.layer_count = 2}},
-                   kStreamCount);
+  subscribe_tracks(source, {.child = &child, .priority = 0.1F, .descriptor = {.layer_count = 2}}, kStreamCount);
   for (uint16_t index = 0; index < kStreamCount; ++index) {
     source.subscriptions.insert(
         {make_upper_track(index), {.child = &child, .priority = 10, .descriptor = {.layer_count = 2}}});
@@ -192,6 +191,21 @@ TEST_F(SchedulingTest, Layer0WithLittleSlackLeavesFirstAndSurvivesAnOverloadOfUp
     EXPECT_EQ(child.get_frame_count(make_track(index)), kPeriodCount);
     EXPECT_LT(child.get_max_delay(make_track(index)), 40ms + 10ms + 11ms);  // Delay, transfer and paced backlog.
   }
+}
+
+// The tick takes 134 ms, and has 125 ms. The key frame has the least priority per byte.
+TEST_F(SchedulingTest, ASmallOverloadBreaksTheLeastValuableChainsAndSparesTheKeyFrame) {
+  TestNode& source = add_source();
+  TestNode& child = add_child(source, 160);
+  constexpr uint16_t kTrackCount = 6;
+  for (uint16_t index = 0; index < kTrackCount; ++index) {
+    source.subscriptions.insert(
+        {make_track(index), {.child = &child, .priority = 1 / (index + 1.0F), .descriptor = {.is_inter_coded = true}}});
+    source.publish_frame(make_track(index), index == 0 ? 8 * kFrameSize : kFrameSize, index == 0);
+  }
+  run_for(400ms);
+  for (uint16_t index = 0; index < 4; ++index) EXPECT_EQ(child.get_frame_count(make_track(index)), 1) << index;
+  EXPECT_EQ(child.get_frame_count(make_track(kTrackCount - 1)), 0);
 }
 
 TEST_F(SchedulingTest, ASlowLinkDoesNotIdleTheUplink) {

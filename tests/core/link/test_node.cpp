@@ -43,8 +43,8 @@ Duration TestNode::get_max_delay(TrackId track) const {
   return std::ranges::max(frame_delays.at(track));
 }
 
-FramePointer TestNode::publish_frame(TrackId track, uint32_t size) {
-  const FrameInfo info{track, next_frame_number++, get_local_time(), size};
+FramePointer TestNode::publish_frame(TrackId track, uint32_t size, bool is_keyframe) {
+  const FrameInfo info{track, next_frame_number++, get_local_time(), size, is_keyframe};
   FramePointer frame = transport.create_frame(info, {}, get_expected_bytes(info));
   forward_frame(frame);
   wake_time = true_time;

@@ -41,7 +41,7 @@ class TestNode final : public TransportListener, public DatagramSink {
   [[nodiscard]] PathStatus get_path_status(const TestNode& other) const;
   [[nodiscard]] size_t get_frame_count(TrackId track) const;
   [[nodiscard]] Duration get_max_delay(TrackId track) const;
-  FramePointer publish_frame(TrackId track, uint32_t size);
+  FramePointer publish_frame(TrackId track, uint32_t size, bool is_keyframe = true);
 
   size_t index;
   SocketAddress address;

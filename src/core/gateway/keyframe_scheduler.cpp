@@ -1,0 +1,168 @@
+#include "core/gateway/keyframe_scheduler.h"
+
+#include <algorithm>
+#include <ranges>
+
+#include "core/link/send_order.h"
+
+namespace viewcast {
+namespace {
+
+// A key frame that follows a request by more frames than this is a periodic one, from a camera that ignores requests.
+constexpr uint32_t kMaxAnswerFrameCount = 8;
+// About twice the frames that can be queued within a deadline.
+constexpr uint32_t kForecastFrameCount = 10;
+// A track without a frame for this long is left out of the forecast.
+constexpr Duration kTrackTimeout = 1s;
+// The share of its slack that a frame may spend in the source's queue. Relays and retransmissions need the rest.
+constexpr double kSourceSlackShare = 0.3;
+// The queue that pacing keeps in the network.
+constexpr Duration kPacedQueueDelay = 8ms;
+// Losing a frame costs about 8 frames of its chain, and a frame that exceeds that share is lost one time in four.
+constexpr double kLateFrameCost = 2;
+// The share of one frame's value that a viewer who already shows the track is expected to lose with a key frame.
+constexpr double kKeyframeLossShare = 0.1;
+
+}  // namespace
+
+std::optional<uint32_t> KeyframeScheduler::Track::count_frames_before_keyframe() const {
+  if (!keyframe_number) return std::nullopt;
+  const uint32_t frame_count = newest.frame_number - *keyframe_number;
+  return frame_count < keyframe_interval ? std::optional(keyframe_interval - frame_count - 1) : std::nullopt;
+}
+
+void KeyframeScheduler::record_frame(const FrameInfo& info) {
+  Track& track = tracks_[info.track];
+  if (info.capture_time <= track.newest.capture_time) return;
+  if (info.frame_number - track.newest.frame_number >= kMaxFramesInFlight) track = {};
+  track.newest = info;
+  if (!info.is_keyframe) {
+    track.delta_frame_size = info.size;
+    return;
+  }
+  const bool is_requested =
+      track.request_frame_number && info.frame_number - *track.request_frame_number <= kMaxAnswerFrameCount;
+  if (!is_requested && track.keyframe_number) track.keyframe_interval = info.frame_number - *track.keyframe_number;
+  track.keyframe_number = info.frame_number;
+  track.request_frame_number.reset();
+  track.repeat_time = kDistantPast;
+}
+
+void KeyframeScheduler::request_keyframes(TimePoint now, const std::map<TrackId, KeyframeDemand>& demands) {
+  std::vector<std::pair<TrackId, KeyframeDemand>> candidates;
+  for (const auto& [id, track] : tracks_) {
+    const uint32_t frame_count = track.count_frames_before_keyframe().value_or(0);
+    if (const auto demand = demands.find(id); demand != demands.end()) {
+      candidates.emplace_back(*demand);
+    } else if (frame_count > 0 && frame_count < kForecastFrameCount && !track.request_frame_number &&
+               !context_.forest->get_children(id).empty()) {
+      candidates.emplace_back(id, KeyframeDemand(context_.frame_period));
+    }
+  }
+  std::ranges::stable_sort(candidates, std::greater(),
+                           [](const auto& entry) { return entry.second.get_expected_loss(); });
+  std::optional<Load> load;
+  double overload_cost = 0;  // With the requests so far.
+  for (const auto& [id, demand] : candidates) {
+    const Track& track = tracks_.at(id);
+    if (track.request_frame_number) {
+      if (now >= track.repeat_time) request_from_camera(now, id, demand.is_optional());
+      continue;
+    }
+    const std::optional<uint32_t> frame_count = track.count_frames_before_keyframe();
+    const auto wait_time =
+        frame_count ? std::optional(*frame_count * context_.get_descriptor(id).period) : std::nullopt;
+    // The request replaces the periodic key frame, so it adds only the part of an interval that it cuts off.
+    const double tree_cost =
+        get_tree_cost(id) * (frame_count ? static_cast<double>(*frame_count) / track.keyframe_interval : 1);
+    if (!frame_count && !demand.is_request_due(tree_cost, wait_time)) continue;
+    if (!load) overload_cost = forecast_overload_cost(now, load.emplace(measure_load(now)), std::nullopt);
+    const double new_overload_cost = forecast_overload_cost(now, *load, id);
+    const double added_cost = new_overload_cost - overload_cost;
+    if (added_cost > demand.get_expected_loss() || !demand.is_request_due(tree_cost + added_cost, wait_time)) continue;
+    overload_cost = new_overload_cost;
+    request_from_camera(now, id, demand.is_optional());
+  }
+}
+
+double KeyframeScheduler::get_tree_cost(TrackId track) const {
+  double value = 0;
+  for (const ChildEdge& edge : context_.forest->get_children(track)) value += edge.priority;
+  return context_.forest->get_keyframe_cost(track) + (kKeyframeLossShare * value);
+}
+
+// Appends the next frames of one copy. A child that waits for a key frame gets nothing before it. The frames that it
+// gets because of a request are no cost of that request, since admission has reserved their rate.
+void KeyframeScheduler::append_jobs(TimePoint now, const Copy& copy, bool is_requested,
+                                    std::vector<SendJob>& jobs) const {
+  const Track& track = tracks_.at(copy.track);
+  const TrackDescriptor descriptor = context_.get_descriptor(copy.track);
+  const uint32_t due_index = track.request_frame_number ? 0 : track.count_frames_before_keyframe().value_or(UINT32_MAX);
+  const uint32_t keyframe_index = is_requested ? 0 : due_index;
+  const bool is_waiting = context_.transport.is_awaiting_keyframe(copy.peer, copy.track);
+  for (uint32_t index = 0; index < kForecastFrameCount; ++index) {
+    if (is_waiting && index < due_index && index != keyframe_index) continue;
+    const bool is_keyframe = index == keyframe_index || !descriptor.is_inter_coded;
+    const double byte_count = (is_keyframe ? descriptor.burst_size : track.delta_frame_size) * copy.wire_overhead;
+    const TimePoint release_time =
+        std::max(now, track.newest.capture_time + descriptor.publish_delay + ((index + 1) * descriptor.period));
+    const Duration duration = get_send_duration(copy.capacity, static_cast<size_t>(byte_count));
+    const Duration slack = std::max(copy.departure_delay - descriptor.publish_delay - duration, 0us);
+    jobs.push_back({copy.peer, release_time,
+                    release_time + duration + std::chrono::round<Duration>(slack * kSourceSlackShare), byte_count});
+  }
+}
+
+KeyframeScheduler::Load KeyframeScheduler::measure_load(TimePoint now) const {
+  const Transport& transport = context_.transport;
+  Load load{.jobs = transport.list_uplink_jobs(now)};
+  // Relayed frames arrive at any phase of the tick.
+  const Duration step = context_.frame_period / 2;
+  const double relayed_byte_count = transport.get_relayed_rate(now).get_byte_count(step);
+  for (uint32_t index = 0; index < 2 * kForecastFrameCount; ++index) {
+    load.jobs.push_back({PeerId::kNone, now + (index * step), now + ((index + 2) * step), relayed_byte_count});
+  }
+  double value = 0;
+  double byte_count = 1;
+  for (const auto& [id, track] : tracks_) {
+    if (now > track.newest.capture_time + kTrackTimeout) continue;
+    for (const ChildEdge& edge : context_.forest->get_children(id)) {
+      const PeerId peer = neighbors_.get_link_peer(edge.child);
+      if (edge.is_speculative || peer == PeerId::kNone) continue;
+      const PathStatus path = transport.get_path_status(peer);
+      load.link_capacities[peer] = path.capacity;
+      load.copies.push_back({id, peer, edge.target_delay - path.one_way_delay - kPacedQueueDelay,
+                             std::min(path.capacity, transport.get_uplink_capacity()), path.wire_overhead});
+      if (track.delta_frame_size == 0) continue;
+      value += edge.priority;
+      byte_count += track.delta_frame_size;
+    }
+  }
+  load.value_per_byte = value / byte_count;
+  return load;
+}
+
+double KeyframeScheduler::forecast_overload_cost(TimePoint now, const Load& load,
+                                                 std::optional<TrackId> requested_track) const {
+  std::vector<SendJob> jobs = load.jobs;
+  for (const Copy& copy : load.copies) append_jobs(now, copy, copy.track == requested_track, jobs);
+  double link_byte_count = 0;
+  for (const auto& link : load.link_capacities) {
+    std::vector<SendJob> link_jobs;
+    std::ranges::copy_if(jobs, std::back_inserter(link_jobs),
+                         [&](const SendJob& job) { return job.peer == link.first; });
+    link_byte_count += count_late_bytes(std::move(link_jobs), link.second);
+  }
+  const double uplink_byte_count = count_late_bytes(std::move(jobs), context_.transport.get_uplink_capacity());
+  return kLateFrameCost * load.value_per_byte * std::max(link_byte_count, uplink_byte_count);
+}
+
+void KeyframeScheduler::request_from_camera(TimePoint now, TrackId id, bool is_optional) {
+  Track& track = tracks_.at(id);
+  track.request_frame_number = track.request_frame_number.value_or(track.newest.frame_number);
+  track.repeat_time = now + (2 * std::max(context_.get_descriptor(id).period, context_.frame_period));
+  cameras_.send_keyframe_request(
+      now, {.track = id, .newest_frame_number = track.newest.frame_number, .is_optional = is_optional});
+}
+
+}  // namespace viewcast

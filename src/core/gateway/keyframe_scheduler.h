@@ -1,0 +1,73 @@
+// Decides when the site's cameras make key frames. No other part of a gateway delays a request.
+//
+// A key frame has three costs, in frames times 1 / rank times utility:
+// - the price of its extra bytes on the known edges of its tree;
+// - a share of the value of all viewers that already show the track, since it is blurred or may arrive late;
+// - the chains that break if the source's uplink or a link cannot send everything in time. The scheduler forecasts
+//   this from the real send queue and the next frames of every camera, with their periodic key frames.
+//
+// The camera is asked once the KeyframeDemand outweighs their sum. A requested key frame restarts the camera's
+// interval. If that avoids a collision of periodic key frames, the third cost is negative, and the camera is asked
+// although nobody waits. See journal/key-frame-scheduler.md.
+#pragma once
+
+#include <map>
+
+#include "core/gateway/camera_service.h"
+#include "core/gateway/keyframe_policy.h"
+#include "core/gateway/neighbor_table.h"
+
+namespace viewcast {
+
+class KeyframeScheduler {
+ public:
+  KeyframeScheduler(GatewayContext& context, const NeighborTable& neighbors, CameraService& cameras)
+      : context_(context), neighbors_(neighbors), cameras_(cameras) {}
+
+  // Call it for each frame of the site's cameras as soon as it starts to arrive.
+  void record_frame(const FrameInfo& info);
+  // Call it at least once per frame period, and when a demand begins.
+  void request_keyframes(TimePoint now, const std::map<TrackId, KeyframeDemand>& demands);
+
+ private:
+  struct Track {
+    FrameInfo newest{.capture_time = kDistantPast};
+    uint32_t delta_frame_size = 0;
+    std::optional<uint32_t> keyframe_number;
+    uint32_t keyframe_interval = 0;  // Before the last key frame that was not requested; 0 if there was none.
+    std::optional<uint32_t> request_frame_number;  // The newest frame when the camera was asked, until it answers.
+    TimePoint repeat_time = kDistantPast;
+
+    // The frames that precede the camera's own next key frame, unless that is unknown or overdue.
+    [[nodiscard]] std::optional<uint32_t> count_frames_before_keyframe() const;
+  };
+  // One edge of an own track.
+  struct Copy {
+    TrackId track;
+    PeerId peer = PeerId::kNone;
+    Duration departure_delay{};  // From capture until the last byte must have left.
+    BitRate capacity;            // Of the uplink or the link, whichever is less.
+    double wire_overhead = 1;
+  };
+  // What the forecast needs that does not depend on the requests.
+  struct Load {
+    std::vector<SendJob> jobs;  // The queued and the relayed frames.
+    std::vector<Copy> copies;
+    std::map<PeerId, BitRate> link_capacities;
+    double value_per_byte = 0;  // The mean over the inter-coded copies.
+  };
+
+  [[nodiscard]] Load measure_load(TimePoint now) const;
+  void append_jobs(TimePoint now, const Copy& copy, bool is_requested, std::vector<SendJob>& jobs) const;
+  [[nodiscard]] double get_tree_cost(TrackId track) const;
+  [[nodiscard]] double forecast_overload_cost(TimePoint now, const Load& load,
+                                              std::optional<TrackId> requested_track) const;
+  void request_from_camera(TimePoint now, TrackId track, bool is_optional);
+
+  GatewayContext& context_;
+  const NeighborTable& neighbors_;
+  CameraService& cameras_;
+  std::map<TrackId, Track> tracks_;
+};
+
+}  // namespace viewcast
