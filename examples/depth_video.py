@@ -33,7 +33,7 @@ MAX_SAMPLE = 1023
 PREVIEW_DIVISOR = 4
 RGB_TO_YUV = np.array([[0.299, -0.169, 0.5], [0.587, -0.331, -0.419], [0.114, 0.5, -0.081]], np.float32)
 # No lookahead, no B-frames, and key frames only on request. viewcastsink lowers the rate and the buffer as advised.
-X264 = "x264enc tune=zerolatency speed-preset=veryfast option-string=scenecut=0:psy=0:aq-mode=0 key-int-max=1000000"
+X264 = "x264enc tune=zerolatency speed-preset=superfast option-string=scenecut=0:psy=0:aq-mode=0 key-int-max=1000000"
 MAIN_OPTIONS = "bitrate=15000 vbv-buf-capacity=133"
 PREVIEW_OPTIONS = "bitrate=1500 vbv-buf-capacity=133"
 

@@ -1,6 +1,6 @@
 """Prints a table of latency and throughput through each SDK. The SDKs take turns, each with a fresh gateway.
 
-The modes csharp, windows and aarch64 need the ./run command of that name first.
+The modes csharp, gstreamer, windows and aarch64 need the ./run command of that name first.
 """
 
 import argparse
@@ -24,16 +24,21 @@ MAX_BYTES_PER_SECOND = 400_000_000
 
 def measure_latencies_us(build: Path, mode: str, size: int, load: tuple[int, int], duration_s: int) -> list[int]:
     program: list[str | Path] = [build / "sdk_bench"]
+    numbers = [size, load[1], duration_s]
     if mode.startswith("python"):
         program = [sys.executable, SOURCE_DIRECTORY / "bench/sdk/sdk_bench.py"]
+    elif mode == "gstreamer":
+        program = [sys.executable, SOURCE_DIRECTORY / "bench/sdk/gstreamer_bench.py"]
+        numbers.append(load[0])
     elif mode == "csharp":
         program = [SOURCE_DIRECTORY / "scripts/dotnet.sh", build / "csharp/bin/SdkBench/release/SdkBench.dll"]
     elif mode in ("windows", "aarch64"):
         program, mode = [SOURCE_DIRECTORY / "scripts/cross/emulate.sh", build / mode / "sdk_bench"], "c"
     environment = os.environ | {"LD_LIBRARY_PATH": str(build), "PYTHONPATH": str(SOURCE_DIRECTORY / "bindings/python")}
+    environment.setdefault("GST_PLUGIN_PATH", str(build / "gstreamer/plugins"))
     with LocalSite(build / "viewcast", frames_per_second=load[0]) as site:
         program += [mode, site.address, site.get_credential("camera-0"), site.get_credential("viewer-lobby")]
-        output = subprocess.check_output([*program, str(size), str(load[1]), str(duration_s)], env=environment)
+        output = subprocess.check_output([*program, *map(str, numbers)], env=environment)
     return [int(line) for line in output.split()]
 
 

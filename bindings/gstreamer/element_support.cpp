@@ -68,7 +68,7 @@ ConnectionOptions Properties::get_connection() const {
   return {split_list(get_text("gateways")), get_text("credential")};
 }
 
-void ConnectionReporter::record_state(GstElement* element, const char* error) {
+void WarningReporter::record_state(GstElement* element, const char* error) {
   const int64_t now_us = g_get_monotonic_time();
   if (const std::string text = error != nullptr ? error : ""; text != error_) {
     error_ = text;

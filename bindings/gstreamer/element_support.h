@@ -49,10 +49,10 @@ class Properties {
   gpointer element_;
 };
 
-// Posts a warning when a client has had the same connection error for a second.
-class ConnectionReporter {
+// Posts a warning once it has lasted a second.
+class WarningReporter {
  public:
-  // `error` is null while the client is connected.
+  // `error` is null while nothing is wrong.
   void record_state(GstElement* element, const char* error);
 
  private:

@@ -181,22 +181,20 @@ void PublisherSession::post_layer_message(size_t layer_index, GstMessageType typ
 }
 
 void PublisherSession::monitor_session() {
-  ConnectionReporter reporter;
+  WarningReporter connection_reporter;
+  WarningReporter delay_reporter;
   bool is_off_air = false;
-  bool is_late = false;
   const auto wait_for_stop = [this] {
     Lock lock(mutex_);
     return state_changed_.wait_for(lock, kMonitorInterval, [this] { return is_stopped_; });
   };
   while (!wait_for_stop()) {
-    reporter.record_state(element_, publisher_.get_connection_error());
+    connection_reporter.record_state(element_, publisher_.get_connection_error());
     for (size_t index = 0; index < layers_.size(); ++index) check_layer(index);
     const viewcast_publisher_status status = publisher_.get_status();
-    if (!std::exchange(is_late, status.publish_delay_us > capture_delay_us_ + FrameAssembler::kMaxWaitUs) && is_late) {
-      post_message(element_, GST_MESSAGE_WARNING,
-                   "frames are published " + std::to_string(status.publish_delay_us / 1000) +
-                       " ms after capture; turn off the encoders' lookahead");
-    }
+    const bool is_late = status.publish_delay_us > capture_delay_us_ + FrameAssembler::kMaxWaitUs;
+    delay_reporter.record_state(
+        element_, is_late ? "the pipeline delays frames by over 150 ms; turn off the encoders' lookahead" : nullptr);
     if (std::exchange(is_off_air, status.is_off_air) == status.is_off_air) continue;
     GstStructure* tally =
         gst_structure_new("viewcast-tally", "off-air", G_TYPE_BOOLEAN, static_cast<gboolean>(is_off_air), nullptr);

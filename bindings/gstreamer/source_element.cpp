@@ -67,7 +67,7 @@ class ViewerSession {
   Properties properties_;
   Viewer viewer_;
   StreamSelector selector_;
-  ConnectionReporter reporter_;
+  WarningReporter reporter_;
   std::optional<std::pair<std::string, int>> view_;  // The applied values of "streams" and "max-layers".
   Owned<GstCaps> timestamp_caps_{gst_caps_new_empty_simple("timestamp/x-viewcast-capture")};
 };
