@@ -8,9 +8,13 @@ namespace {
 // How much later than its turn an instant may be released. A stream that starts to trail by 150 ms is still awaited,
 // and at 15 frames per second the gap stays within the absence allowance. Each further tick may add as much again.
 constexpr Duration kMaxStragglerStall = 170ms;
+// The same while a stream joins, or an inter-coded chain depends on a frame that is arriving.
 constexpr Duration kMaxJoinStall = 330ms;
-// A late wake-up costs an inter-coded track every frame up to a key frame, and that key frame loads its whole tree.
-constexpr Duration kInterCodedMargin = 4ms;
+// A layer of which no packet has arrived needs at least this long. Waiting for it any further only risks a late
+// wake-up, which costs an inter-coded track every frame up to a key frame.
+constexpr Duration kMinTransferTime = 4ms;
+// A layer that is still arriving at a tick's first expiry is complete within this further time in half of the cases.
+constexpr Duration kMedianRemainingTime = 5ms;
 
 }  // namespace
 
@@ -55,14 +59,14 @@ TimePoint ReleaseTimer::get_layer_wait_limit(const StreamBuffer& buffer, bool is
 
 TimePoint ReleaseTimer::get_release_limit(TimePoint now, const Tick& tick, PlayoutStreams streams) const {
   bool is_join_pending = false;
-  bool has_chain_at_stake = false;
+  bool has_intact_chain = false;
   double awaited_less_held_weight = 0;
   for (const PlayoutStream* stream : streams) {
     const StreamBuffer& buffer = stream->buffer;
     const TimePoint window_end = synchronizer_.get_window_end(tick.end, buffer);
     if (buffer.has_frame_before(window_end)) {
       awaited_less_held_weight -= buffer.get_weight();
-      has_chain_at_stake = has_chain_at_stake || buffer.has_chain_at_stake();
+      has_intact_chain = has_intact_chain || buffer.has_intact_chain();
     } else if (!stream->reporter.is_refused() || buffer.get_wait_limit(window_end) > now) {
       awaited_less_held_weight += buffer.get_weight();
       is_join_pending = is_join_pending || (buffer.is_joining(now) && !stream->reporter.is_refused());
@@ -70,9 +74,40 @@ TimePoint ReleaseTimer::get_release_limit(TimePoint now, const Tick& tick, Playo
   }
   // A late wake-up loses what is held, and an early release what is awaited.
   Duration margin = awaited_less_held_weight > 0 ? wakeup_.get_median_margin() : wakeup_.get_margin();
-  if (has_chain_at_stake) margin = wakeup_.get_margin() + kInterCodedMargin;
-  const TimePoint stall_limit = get_turn_time(tick) + (is_join_pending ? kMaxJoinStall : kMaxStragglerStall);
-  return std::min({stall_limit, get_blank_limit(tick, streams), tick.useful_expiry_time}) - margin;
+  const std::optional<TimePoint> best_expiry_time = find_best_expiry_time(tick, streams);
+  if (has_intact_chain) margin = wakeup_.get_margin() + (best_expiry_time ? 0ms : kMinTransferTime);
+  const bool may_stall_longer = is_join_pending || (has_intact_chain && best_expiry_time);
+  const TimePoint stall_limit = get_turn_time(tick) + (may_stall_longer ? kMaxJoinStall : kMaxStragglerStall);
+  return std::min({stall_limit, get_blank_limit(tick, streams), best_expiry_time.value_or(tick.useful_expiry_time)}) -
+         margin;
+}
+
+// Rigs capture at different times, so the frames of a tick expire one after the other. Waiting past one of them loses
+// it.
+std::optional<TimePoint> ReleaseTimer::find_best_expiry_time(const Tick& tick, PlayoutStreams streams) const {
+  std::vector<TickValue> values;
+  for (const PlayoutStream* stream : streams) {
+    const StreamBuffer& buffer = stream->buffer;
+    const TickValue value = buffer.get_tick_value(synchronizer_.get_window_end(tick.end, buffer));
+    if (value.expiry_time == kNever || stream->reporter.get_sync_failure_count() > 0) continue;
+    values.push_back(
+        {value.expiry_time, value.complete_value * buffer.get_weight(), value.arriving_value * buffer.get_weight()});
+  }
+  if (std::ranges::none_of(values, [](const TickValue& value) { return value.arriving_value > 0; }))
+    return std::nullopt;
+  TimePoint best_time = tick.useful_expiry_time;
+  double best_gain = 0;
+  for (const TickValue& candidate : values) {
+    double gain = 0;
+    for (const TickValue& value : values) {
+      const Duration extra_time =
+          std::max(0us, std::min(candidate.expiry_time, value.expiry_time) - tick.useful_expiry_time);
+      gain += value.arriving_value * to_seconds(extra_time) / to_seconds(extra_time + kMedianRemainingTime);
+      if (value.expiry_time < candidate.expiry_time) gain -= value.complete_value;
+    }
+    if (gain > best_gain) std::tie(best_time, best_gain) = std::pair(candidate.expiry_time, gain);
+  }
+  return best_time;
 }
 
 // The time for which the latest view has shown nothing counts as a stall too. A key frame is worth the wait all the

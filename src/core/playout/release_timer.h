@@ -23,8 +23,10 @@ class ReleaseTimer {
   [[nodiscard]] TimePoint get_release_limit(TimePoint now, const Tick& tick, PlayoutStreams streams) const;
 
  private:
-  // When the tick would be released if nothing trailed.
+  // The expiry time up to which waiting for the layers that have begun to arrive gains the most; nothing if none has.
+  [[nodiscard]] std::optional<TimePoint> find_best_expiry_time(const Tick& tick, PlayoutStreams streams) const;
   [[nodiscard]] TimePoint get_blank_limit(const Tick& tick, PlayoutStreams streams) const;
+  // When the tick would be released if nothing trailed.
   [[nodiscard]] TimePoint get_turn_time(const Tick& tick) const;
   [[nodiscard]] TimePoint get_layer_wait_limit(const StreamBuffer& buffer, bool is_switch) const;
 

@@ -95,6 +95,7 @@ std::optional<FrameDropCause> StreamBuffer::receive_layer(TimePoint now, uint8_t
   if (layer < required_count && queue_.is_duplicate(frame)) return std::nullopt;
   published_layer_count_ = frame.published_layer_count;
   reference_correction_ = frame.capture_time - frame.timing.viewer_stamp.capture_time;
+  clock_error_ = frame.capture_time - frame.timing.earliest_time;
   const bool is_late = now > frame.get_expiry_time(settings_.deadline);
   const bool is_skipped = is_late || is_excluded_ || frame.capture_time < position;
   if (!is_late) tracks_[layer].record_arrival(now, frame.capture_time);
@@ -214,9 +215,9 @@ bool StreamBuffer::awaits_keyframe() const {
   return std::ranges::any_of(get_required_tracks(), &TrackBuffer::awaits_keyframe);
 }
 
-bool StreamBuffer::has_chain_at_stake() const {
+bool StreamBuffer::has_intact_chain() const {
   return std::ranges::any_of(get_used_tracks(), [](const TrackBuffer& track) {
-    return track.has_chain_at_stake() || (track.awaits_keyframe() && track.has_keyframe());
+    return track.has_intact_chain() || (track.awaits_keyframe() && track.has_keyframe());
   });
 }
 
@@ -264,12 +265,33 @@ LayerWait StreamBuffer::get_layer_wait() const {
     }
     // A frame of which no packet precedes a later frame has usually been dropped by its sender.
     const bool is_overtaken = track.get_newest_capture_time() > head.capture_time - (get_period() / 2);
-    if (is_overtaken && !track.has_chain_at_stake()) return {};
+    if (is_overtaken && !track.has_intact_chain()) return {};
     // Senders withhold undecodable frames, so a key frame can follow any silence.
     if (track.awaits_keyframe()) return {.limit = grant_limit, .is_speculative = true};
     return {.limit = is_track_flowing(head.arrival_time, track) ? get_expectation_limit(track) : kDistantPast};
   }
   return {};
+}
+
+TickValue StreamBuffer::get_tick_value(TimePoint window_end) const {
+  const TrackFrame* base = get_base_track().find_oldest_frame();
+  if (base == nullptr || base->capture_time >= window_end) return {};
+  // A broken chain resumes once a request has reached the camera and its key frame has arrived.
+  const double chain_frame_count = 1 + (2 * to_seconds(settings_.deadline) / to_seconds(get_period()));
+  const bool is_queued = has_frame_before(window_end);
+  TickValue value{.expiry_time = is_queued ? get_head()->get_expiry_time(settings_.deadline)
+                                           : base->capture_time - clock_error_ + settings_.deadline};
+  const uint32_t frame_number = is_queued ? get_head()->frame_number : base->frame_number;
+  bool is_complete = is_queued;
+  for (size_t layer = 0; const TrackBuffer& track : get_used_tracks()) {
+    const TrackFrame* part = track.find_frame(frame_number);
+    if (part == nullptr || !track.is_decodable(frame_number, part->content.is_keyframe)) break;
+    is_complete &= part->is_complete;
+    (is_complete ? value.complete_value : value.arriving_value) +=
+        (get_utility(layer + 1) - get_utility(layer)) * (track.has_dependent_frames() ? chain_frame_count : 1);
+    ++layer;
+  }
+  return value;
 }
 
 void StreamBuffer::append_keyframe_requests(TimePoint now, std::vector<KeyframeRequest>& requests) const {

@@ -22,6 +22,14 @@ struct LayerWait {
   bool is_speculative = false;  // The layer needs a key frame, and no packet says that this frame is one.
 };
 
+// What a stream can gain or lose in one tick. A value is a share of the stream's weight, summed over the frames that
+// depend on the layers concerned.
+struct TickValue {
+  TimePoint expiry_time = kNever;
+  double complete_value = 0;  // Of the layers that can be delivered now.
+  double arriving_value = 0;  // Of the further ones that have begun to arrive.
+};
+
 class StreamBuffer {
  public:
   StreamBuffer(StreamId stream, const PlayoutSettings& settings) : stream_(stream), settings_(settings) {}
@@ -79,7 +87,7 @@ class StreamBuffer {
   [[nodiscard]] bool is_between_captures(TimePoint window_end) const;
   // Whether a required layer does.
   [[nodiscard]] bool awaits_keyframe() const;
-  [[nodiscard]] bool has_chain_at_stake() const;
+  [[nodiscard]] bool has_intact_chain() const;
   // That of the slowest layer that flows; 0 if none does.
   [[nodiscard]] Duration get_latency(TimePoint now) const;
 
@@ -88,6 +96,7 @@ class StreamBuffer {
   // Until when loss repair may still supply the frame that the oldest queued one depends on.
   [[nodiscard]] TimePoint get_predecessor_wait_limit() const;
   [[nodiscard]] LayerWait get_layer_wait() const;
+  [[nodiscard]] TickValue get_tick_value(TimePoint window_end) const;
   // One for each layer that has no key frame to start from, neither stored nor arriving.
   void append_keyframe_requests(TimePoint now, std::vector<KeyframeRequest>& requests) const;
 
@@ -116,6 +125,7 @@ class StreamBuffer {
   size_t published_layer_count_ = 1;
   // What time references added to the last complete frame's capture time. A first packet has no reference stamp.
   Duration reference_correction_{};
+  Duration clock_error_{};  // By how much that frame's capture may have been earlier.
   FrameQueue queue_;
   TimePoint delivery_time_ = kDistantPast;
   TimePoint delivered_capture_time_ = kDistantPast;

@@ -45,6 +45,10 @@ const TrackFrame* TrackBuffer::find_frame(uint32_t frame_number) const {
   return frame == frames_.end() ? nullptr : &*frame;
 }
 
+const TrackFrame* TrackBuffer::find_oldest_frame() const {
+  return frames_.empty() ? nullptr : &*std::ranges::min_element(frames_, {}, &TrackFrame::capture_time);
+}
+
 bool TrackBuffer::has_frame_before(TimePoint end) const {
   return std::ranges::any_of(frames_, [end](const TrackFrame& frame) { return frame.capture_time < end; });
 }

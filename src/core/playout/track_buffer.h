@@ -46,6 +46,7 @@ class TrackBuffer {
   [[nodiscard]] Duration get_shortest_interval() const { return std::ranges::min(intervals_); }
 
   [[nodiscard]] const TrackFrame* find_frame(uint32_t frame_number) const;
+  [[nodiscard]] const TrackFrame* find_oldest_frame() const;
   [[nodiscard]] bool has_frame_before(TimePoint end) const;
   [[nodiscard]] bool is_decodable(uint32_t frame_number, bool is_keyframe) const {
     return chain_.is_decodable(frame_number, is_keyframe);
@@ -57,15 +58,14 @@ class TrackBuffer {
   void drop_frames_before(TimePoint end);
 
   // Whether skipping the next frame would cost every frame up to a key frame.
-  [[nodiscard]] bool has_chain_at_stake() const { return is_chain_intact_ && has_dependent_frames(); }
+  [[nodiscard]] bool has_intact_chain() const { return is_chain_intact_ && has_dependent_frames(); }
   // Whether only a key frame can be delivered next, and not every frame is one.
   [[nodiscard]] bool awaits_keyframe() const { return !is_chain_intact_ && has_dependent_frames(); }
   [[nodiscard]] bool has_keyframe() const;
-
- private:
   // A dependent frame can arrive before the descriptor that announces it.
   [[nodiscard]] bool has_dependent_frames() const { return descriptor_.is_inter_coded || !newest_.content.is_keyframe; }
 
+ private:
   TrackDescriptor descriptor_;
   StreamState gateway_state_ = StreamState::kJoining;
   TimePoint request_time_ = kDistantPast;

@@ -60,6 +60,45 @@ TEST_F(LayersTest, AnswersAViewWithLayer0AndThenFallsBackToTheSlowerLayer) {
   EXPECT_EQ(get_layer_counts('A', 8), "11222222");
 }
 
+// B captures 20 ms before A. The upper layers are inter-coded, and frame 4 of A's takes `latency`.
+class LateLayerTest : public LayersTest {
+ protected:
+  void run_with_late_layer(std::string_view ranking, Duration latency) {
+    request_view(0ms, ranking);
+    Flow flow{.end_tick = 8, .latency = 40ms, .clock_id = 1, .has_reference = true};
+    for (const auto& [letter, phase] : {std::pair("B", 0ms), std::pair("A", 20ms)}) {
+      flow.phase = phase;
+      flow.keyframe_interval = 1;
+      send_layer(letter, 0, flow);
+      for (int tick = 0; tick < flow.end_tick; ++tick) {
+        Flow frame = flow;
+        std::tie(frame.first_tick, frame.end_tick, frame.keyframe_interval) = std::tuple(tick, tick + 1, 100);
+        if (tick == 4 && phase > 0ms) std::tie(frame.latency, frame.transfer_time) = std::pair(latency, latency - 40ms);
+        send_layer(letter, 1, frame);
+      }
+    }
+    run_until(get_tick_time(12));
+  }
+};
+
+TEST_F(LateLayerTest, LayerThatArrivesJustBeforeTheWakeupMarginCostsNothing) {
+  run_with_late_layer("BA", 273ms);
+  EXPECT_EQ(get_layer_counts('A', 8), "22222222");
+  EXPECT_EQ(get_layer_counts('B', 8), "22222222");
+}
+
+TEST_F(LateLayerTest, LowerRankFromAnEarlierRigTakesNoTimeFromTheTopRank) {
+  run_with_late_layer("AB", 293ms);
+  EXPECT_EQ(get_layer_counts('A', 8), "22222222");
+  EXPECT_EQ(get_layer_counts('B', 8), "22220111");
+}
+
+TEST_F(LateLayerTest, TopRankFromAnEarlierRigDoesNotExpireForALowerRank) {
+  run_with_late_layer("BA", 293ms);
+  EXPECT_EQ(get_layer_counts('A', 8), "22221111");
+  EXPECT_EQ(get_layer_counts('B', 8), "22222222");
+}
+
 TEST_F(LayersTest, DoesNotWaitForARefusedLayer) {
   request_view(0ms, "A");
   schedule_status(TimePoint(1ms), {.stream = get_stream('A'), .layers = {{}, {.state = StreamState::kNoBandwidth}}});
