@@ -19,6 +19,8 @@ constexpr Duration kMoveHoldTime = 300ms;
 constexpr Duration kHorizon = RigWindow::kMoveLeadTime + kMoveHoldTime + 250ms;
 // The long-run difference from the nominal rate that moves may cause. NTSC rates need 1,000 ppm.
 constexpr double kMaxTickDrift = 1500e-6;
+// Each proposal goes to every link, so only the sites of this many records propose.
+constexpr ptrdiff_t kMaxProposerCount = 8;
 // The cameras of one rig are staggered, so that their illuminators do not interfere.
 constexpr Duration kSameRigTolerance = 1ms;
 
@@ -73,6 +75,8 @@ void RigWindow::store_record(SiteRigs record) {
 }
 
 void RigWindow::plan_move(TimePoint now, const TickSchedule& points) {
+  const auto own_record = records_.find(site_);
+  if (own_record == records_.end() || std::distance(records_.begin(), own_record) >= kMaxProposerCount) return;
   if (window_.move.shift != 0us && now < window_.move.time + kMoveHoldTime) return;
   const Duration offset =
       from_seconds(std::remainder(to_seconds(window_.offset + window_.move.shift), 1 / points.frames_per_second));

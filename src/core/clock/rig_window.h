@@ -1,9 +1,10 @@
 // One gateway's replica of the space's rigs and of the window that follows them. It has no master.
 //
-// Each site's record of its rigs is flooded, and expires unless the site renews it. Any gateway that finds a better
-// window proposes the next version, to take effect kMoveLeadTime later. Concurrent proposals are ordered by their
-// proposers, so all gateways hold the same one after two floods, and make the move on the same tick. A gateway that
-// hears of it too late selects other exposures meanwhile, which viewers detect from the capture times.
+// Each site's record of its rigs is flooded, and expires unless the site renews it. Each of the first few sites with
+// rigs that finds a better window proposes the next version, to take effect kMoveLeadTime later. Concurrent proposals
+// are ordered by their proposers, so all gateways hold the same one after two floods, and make the move on the same
+// tick. A gateway that hears of it too late selects other exposures meanwhile, which viewers detect from the capture
+// times.
 //
 // Times are relative to points of the grid, which all gateways share. A translated time only has to identify its point,
 // so clock errors do not accumulate over hops.
@@ -35,13 +36,15 @@ class RigWindow {
   // Call it after the grid has been steered. It also expires records.
   void follow_points(TimePoint now, const TickSchedule& points);
 
+  [[nodiscard]] size_t get_site_count() const { return records_.size(); }
   void write_phase(GridPhase& phase) const;
   [[nodiscard]] TickSchedule get_ticks(const TickSchedule& points) const;
 
   enum class Change : uint8_t {
     kNone,
     kRenewal,
-    kUrgent,  // A new window or a new rig.
+    kUrgent,    // Another gateway's new window, or a new rig.
+    kProposal,  // This gateway's new window.
   };
   // What has changed since the last call.
   Change take_change();

@@ -8,6 +8,9 @@ constexpr Duration kPhaseTolerance = 300us;
 constexpr Duration kMaxPublishInterval = 10s;
 // A session to the nearest site opens within this time, at a round trip of 360 ms.
 constexpr Duration kConfirmationTimeout = 1800ms;
+// One publication sends about this many records of rigs in all, and reaches at least this many links.
+constexpr size_t kGossipRecordCount = 64;
+constexpr size_t kMinGossipLinkCount = 3;
 
 }  // namespace
 
@@ -17,6 +20,7 @@ GridService::GridService(GatewayContext& context, const Failover& failover, cons
       time_(time),
       grid_(TimePoint{}, context.config.frames_per_second, time.get_clock_id()),
       window_(context.site, time.get_clock_id()),
+      gossip_offset_(time.get_clock_id()),
       is_confirmed_(context.config.peers.empty() && context.config.public_addresses.empty()) {}
 
 void GridService::start_grid(TimePoint now) {
@@ -27,7 +31,8 @@ void GridService::start_grid(TimePoint now) {
 
 void GridService::add_recipient(TimePoint now, PeerId peer) {
   recipients_.insert(peer);
-  send_phase(now, peer, true);
+  send_phase(now, peer, true,
+             context_.peers.at(peer).kind != PeerKind::kRemoteGateway || count_links() <= get_gossip_link_count());
 }
 
 void GridService::remove_recipient(PeerId peer) {
@@ -66,7 +71,11 @@ void GridService::advance(TimePoint now) {
   }
   const RigWindow::Change change = window_.take_change();
   has_renewed_rigs_ |= change == RigWindow::Change::kRenewal;
-  if (std::exchange(is_grid_changed_, false) || change == RigWindow::Change::kUrgent) publish_phase(now, true);
+  if (std::exchange(is_grid_changed_, false) || change == RigWindow::Change::kProposal) {
+    publish_phase(now, Audience::kAllLinks, true);
+  } else if (change == RigWindow::Change::kUrgent) {
+    publish_phase(now, Audience::kGossipLinks, true);
+  }
   if (steer_timer_.poll_expiry(now)) steer_grid(now);
 }
 
@@ -104,22 +113,42 @@ void GridService::steer_grid(TimePoint now) {
   }
   phase_error_ = grid_.steer_phase(now, phases);
   window_.follow_points(now, get_points(now));
-  if (has_renewed_rigs_ || std::chrono::abs(grid_.get_tick_offset(published_tick_time_)) > kPhaseTolerance ||
+  if (std::chrono::abs(grid_.get_tick_offset(published_tick_time_)) > kPhaseTolerance ||
       now > published_tick_time_ + kMaxPublishInterval) {
-    publish_phase(now, false);
+    publish_phase(now, Audience::kAllLinks, false);
+  } else if (has_renewed_rigs_) {
+    publish_phase(now, Audience::kGossipLinks, false);
   }
 }
 
-void GridService::publish_phase(TimePoint now, bool is_urgent) {
-  has_renewed_rigs_ = false;
-  published_tick_time_ = grid_.get_phase(now).tick_time;
-  for (const PeerId peer : recipients_) send_phase(now, peer, is_urgent);
+size_t GridService::count_links() const {
+  return static_cast<size_t>(std::ranges::count(recipients_, PeerKind::kRemoteGateway,
+                                                [this](PeerId peer) { return context_.peers.at(peer).kind; }));
 }
 
-void GridService::send_phase(TimePoint now, PeerId peer, bool is_urgent) {
+size_t GridService::get_gossip_link_count() const {
+  return std::max(kMinGossipLinkCount, kGossipRecordCount / std::max<size_t>(1, window_.get_site_count()));
+}
+
+void GridService::publish_phase(TimePoint now, Audience audience, bool is_urgent) {
+  has_renewed_rigs_ = false;
+  const size_t link_count = count_links();
+  const size_t gossip_link_count = get_gossip_link_count();
+  if (link_count <= gossip_link_count) audience = Audience::kAllLinks;
+  if (audience == Audience::kAllLinks) published_tick_time_ = grid_.get_phase(now).tick_time;
+  size_t link_index = gossip_offset_ += gossip_link_count;
+  for (const PeerId peer : recipients_) {
+    const bool has_rigs =
+        context_.peers.at(peer).kind != PeerKind::kRemoteGateway || link_index++ % link_count < gossip_link_count;
+    if (has_rigs || audience == Audience::kAllLinks) send_phase(now, peer, is_urgent, has_rigs);
+  }
+}
+
+void GridService::send_phase(TimePoint now, PeerId peer, bool is_urgent, bool has_rigs) {
   if (!context_.peers.at(peer).is_client()) {
     GridPhase phase = grid_.get_phase(now);
     window_.write_phase(phase);
+    if (!has_rigs) phase.site_rigs.clear();
     context_.send_state(now, peer, Topic::kGridPhase, phase, is_urgent);
   } else if (is_confirmed_) {
     const TickSchedule ticks = window_.get_ticks(get_points(now));

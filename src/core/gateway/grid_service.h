@@ -4,6 +4,9 @@
 // A phase is sent when it has moved by more than kPhaseTolerance on the sender's clock, so two clocks 100 ppm apart
 // cost one message in about 3 s. Clients get no timing until the gateway has met the space's grid or given up waiting
 // for it: cameras keep their previous ticks meanwhile, and a site's restart causes no jump.
+//
+// The table of all sites' rigs spreads by gossip: each publication takes it to the next few links in rotation. In a
+// space of up to eight sites with rigs, those are all links.
 #pragma once
 
 #include <map>
@@ -47,8 +50,11 @@ class GridService {
   [[nodiscard]] TickSchedule get_points(TimePoint now) const;
   [[nodiscard]] GridPhase translate_phase(TimePoint now, PeerId peer, GridPhase phase) const;
   void steer_grid(TimePoint now);
-  void publish_phase(TimePoint now, bool is_urgent);
-  void send_phase(TimePoint now, PeerId peer, bool is_urgent);
+  [[nodiscard]] size_t count_links() const;
+  [[nodiscard]] size_t get_gossip_link_count() const;
+  enum class Audience : uint8_t { kGossipLinks, kAllLinks };  // Siblings and clients belong to both.
+  void publish_phase(TimePoint now, Audience audience, bool is_urgent);
+  void send_phase(TimePoint now, PeerId peer, bool is_urgent, bool has_rigs = true);
 
   GatewayContext& context_;
   const Failover& failover_;
@@ -57,6 +63,7 @@ class GridService {
   RigWindow window_;
   std::set<PeerId> recipients_;
   std::map<PeerId, GridPhase> peer_phases_;  // On each peer's clock, without rigs.
+  size_t gossip_offset_;
   TimePoint published_tick_time_;
   Duration phase_error_{};
   TimePoint confirmation_deadline_ = kNever;
