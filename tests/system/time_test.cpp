@@ -213,8 +213,7 @@ TEST_P(RouteChangeTest, OnlyGatewayOfASiteInheritsTheOffsetFromItsPeers) {
   set_delays(0, 80, 80);
   set_delays(6, 180, 80);
   restart_gateway(9, 0, scenario::Signal::kKill);
-  // Without references, the peers allow for 5 s that the longer round trip is a queue.
-  run_with_all_streams(GetParam() ? 14 : 17, 27);
+  run_with_all_streams(12, 27);
 }
 
 TEST_P(RouteChangeTest, OnlyGatewayThatRestartsBehindAOneWayDelayRecoversWhenItEnds) {

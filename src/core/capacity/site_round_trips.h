@@ -1,7 +1,8 @@
 // The least round trip to each site that a session has recently measured.
 //
 // A new session cannot tell a standing queue in one direction from clock offset. An older session to the same site,
-// such as that to its other gateway, knows the round trip without the queue.
+// such as that to its other gateway, knows the round trip without the queue. A longer one that the older session
+// had last needs no wait either: the new session inherits its asymmetry (ClockSession::recall_offset).
 #pragma once
 
 #include <map>
@@ -18,6 +19,7 @@ class SiteRoundTrips {
     if (round_trip_time <= entry.round_trip_time + kTolerance || now - entry.time > kReplacementAge) {
       entry = {.round_trip_time = round_trip_time, .time = now};
     }
+    entry.latest_round_trip_time = round_trip_time;
   }
 
   void remove_site(SiteId site) { entries_.erase(site); }
@@ -25,7 +27,8 @@ class SiteRoundTrips {
   [[nodiscard]] bool is_inflated(TimePoint now, SiteId site, Duration round_trip_time) {
     std::erase_if(entries_, [&](const auto& entry) { return now - entry.second.time > kLifetime; });
     const auto entry = entries_.find(site);
-    return entry != entries_.end() && round_trip_time > entry->second.round_trip_time + kMaxInflation;
+    return entry != entries_.end() && round_trip_time > entry->second.round_trip_time + kMaxInflation &&
+           std::chrono::abs(round_trip_time - entry->second.latest_round_trip_time) > 2 * kTolerance;
   }
 
  private:
@@ -39,6 +42,7 @@ class SiteRoundTrips {
   struct Entry {
     Duration round_trip_time{};
     TimePoint time = kDistantPast;
+    Duration latest_round_trip_time{};
   };
 
   std::map<SiteId, Entry> entries_;

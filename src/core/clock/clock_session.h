@@ -34,6 +34,7 @@ class ClockSession {
 
   [[nodiscard]] SiteId get_site() const { return site_; }
   [[nodiscard]] bool is_sibling() const { return is_sibling_; }
+  [[nodiscard]] bool has_inherited() const { return has_inherited_; }
   [[nodiscard]] bool has_report() const { return report_.clock_id != 0; }
   [[nodiscard]] bool has_time_source() const {
     return report_.source_state == TimeSourceState::kPresent || report_.reference.is_verifying();

@@ -25,6 +25,7 @@ constexpr double kCausalityToleranceUs = 5000;
 // With few exchanges per epoch, a queue that comes or goes looks like a step of half its delay.
 constexpr int kDenseEpochExchanges = 4;
 constexpr int kMinDenseEpochs = 6;
+constexpr int kMinSteadyEpochs = 3;
 constexpr double kMinDenseStepUs = 2500;
 constexpr double kMinSparseStepUs = 7000;
 // Per epoch. Bases above the least round trip may include a standing queue.
@@ -55,6 +56,16 @@ void PeerClock::Delays::take_minimum(const Delays& other) {
 void PeerClock::Delays::take_maximum(const Delays& other) {
   outbound_us = std::max(outbound_us, other.outbound_us);
   inbound_us = std::max(inbound_us, other.inbound_us);
+}
+
+void PeerClock::QueueEvidence::record_epoch(bool is_at_base, bool is_dense) {
+  if (steady_epoch_count == kMinSteadyEpochs) return;
+  steady_epoch_count = is_at_base ? steady_epoch_count + 1 : 0;
+  if (!is_at_base && is_dense) varying_epoch_count = std::min(varying_epoch_count + 1, kEpochsPerPeriod);
+}
+
+bool PeerClock::QueueEvidence::has_queue_stood_since_start() const {
+  return steady_epoch_count < kMinSteadyEpochs && varying_epoch_count == kEpochsPerPeriod;
 }
 
 void PeerClock::record_outbound_packet(TimePoint local_send_time, TimePoint peer_receive_time) {
@@ -156,8 +167,11 @@ bool PeerClock::is_established(TimePoint now) const {
 }
 
 // A queue that stood in one direction since the session opened is likelier than an asymmetric route change so soon.
+// Later, it takes evidence of the queue.
 bool PeerClock::is_acquisition_refuted(TimePoint now) const {
-  return now - start_time_ < kReacquisitionTime && std::abs(epoch_.get_asymmetry_us()) > kMinDenseStepUs &&
+  const QueueEvidence& queue = epoch_.get_asymmetry_us() < 0 ? outbound_queue_ : inbound_queue_;
+  return (now - start_time_ < kReacquisitionTime || queue.has_queue_stood_since_start()) &&
+         std::abs(epoch_.get_asymmetry_us()) > kMinDenseStepUs &&
          epoch_.get_round_trip_us() < least_round_trip_us_ - kMinDenseStepUs;
 }
 
@@ -196,6 +210,7 @@ void PeerClock::restart_acquisition() {
   base_ = {};
   recent_ = epoch_;
   outbound_window_ = inbound_window_ = {};
+  outbound_queue_ = inbound_queue_ = {};
 }
 
 // For drift, which does not change what earlier packets have shown of the path.
@@ -242,6 +257,11 @@ void PeerClock::acquire_offset(TimePoint now) {
 void PeerClock::track_offset(TimePoint now) {
   dense_epoch_count_ =
       epoch_exchange_count_ >= kDenseEpochExchanges ? std::min(dense_epoch_count_ + 1, kMinDenseEpochs) : 0;
+  const auto is_at_base = [this](double excess_us) {
+    return is_path_fastest() && std::abs(excess_us) < kMinDenseStepUs;
+  };
+  outbound_queue_.record_epoch(is_at_base(epoch_.outbound_us - base_.outbound_us), dense_epoch_count_ > 0);
+  inbound_queue_.record_epoch(is_at_base(epoch_.inbound_us - base_.inbound_us), dense_epoch_count_ > 0);
   lower_base_delays(now);
   drift_step_us_ = compute_drift_step_us();
   least_round_trip_us_ = std::min(least_round_trip_us_, base_.get_round_trip_us());

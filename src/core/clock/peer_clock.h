@@ -7,7 +7,8 @@
 // A round trip below the sum of the bases, or one that stays above it, is a route change. It moves the bases and not
 // the offset. What small changes leave of a difference between the bases is taken for error and removed slowly, so
 // errors cannot accumulate; a large step in one direction is remembered as path asymmetry. The asymmetry at the start
-// cannot be observed and is taken as 0. A negative delay, as after a suspended machine, restarts the estimate.
+// cannot be observed and is taken as 0, again when a queue that has stood since then drains. A negative delay, as after
+// a suspended machine, restarts the estimate.
 //
 // Every packet also limits the offset's error: by its whole delay outright, and by its excess over the base if the base
 // is the true delay. The limits age by the drift that the skew may miss. Until several packets have repeated both
@@ -101,6 +102,15 @@ class PeerClock {
     double shift_us = 0;
   };
 
+  // A route's delay rests at its base for seconds on end, and a queue's rises and falls.
+  struct QueueEvidence {
+    int steady_epoch_count = 0;  // Consecutive ones, until they prove the base.
+    int varying_epoch_count = 0;
+
+    void record_epoch(bool is_at_base, bool is_dense);
+    [[nodiscard]] bool has_queue_stood_since_start() const;
+  };
+
   [[nodiscard]] double predict_offset_us(TimePoint time) const;
   [[nodiscard]] bool is_acquiring(TimePoint now) const;
   [[nodiscard]] bool is_established(TimePoint now) const;
@@ -140,6 +150,8 @@ class PeerClock {
   double least_round_trip_us_ = 0;
   double epoch_round_trip_us_ = 0;
   double path_asymmetry_us_ = 0;
+  QueueEvidence outbound_queue_;
+  QueueEvidence inbound_queue_;
 
   Delays exchange_;  // The least since the last inbound packet.
   Delays recent_;    // The least so far, each aged by the unknown drift until recent_time_.

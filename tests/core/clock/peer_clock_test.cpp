@@ -219,6 +219,25 @@ TEST_F(PeerClockTest, AbsoluteErrorBoundCoversAConstantDelayInOneDirection) {
   EXPECT_LT(bound_ms, 16);
 }
 
+// The queue rises and falls as a TCP transfer's does. A constant one has the same packet times as the next test's
+// routes.
+TEST_F(PeerClockTest, CorrectsAOneWayQueueThatStoodForTheFirstMinute) {
+  for (double* delay_ms : {&outbound_ms_, &inbound_ms_}) {
+    for (const double period_s : {3.0, 7.0, 15.0}) {
+      clock_ = {};
+      for (int step = 0; step < 600; ++step) {
+        *delay_ms = 80 + (20 * std::fmod(step / (10 * period_s), 1));
+        run_exchanges(0.099);
+      }
+      *delay_ms = 40;
+      run_exchanges(1.1);
+      EXPECT_LE(get_error_ms(), get_excess_bound_ms()) << period_s;
+      run_exchanges(1.1);
+      EXPECT_LT(run_exchanges(20), 1.5) << period_s;
+    }
+  }
+}
+
 TEST_F(PeerClockTest, OneDirectionThatGetsShorterNeverMovesTheOffset) {
   for (const double step_ms : {25.0, 60.0, 100.0}) {
     for (const double duration_s : {5.0, 3600.0}) {
