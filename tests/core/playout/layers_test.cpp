@@ -67,6 +67,7 @@ class LateLayerTest : public LayersTest {
     request_view(0ms, ranking);
     Flow flow{.end_tick = 8, .latency = 40ms, .clock_id = 1, .has_reference = true};
     for (const auto& [letter, phase] : {std::pair("B", 0ms), std::pair("A", 20ms)}) {
+      describe_stream(1ms, *letter, {{.utility = 0.25F}, {.utility = 0.75F, .is_inter_coded = true}});
       flow.phase = phase;
       flow.keyframe_interval = 1;
       send_layer(letter, 0, flow);
