@@ -10,7 +10,7 @@ namespace {
 constexpr Duration kMaxStragglerStall = 170ms;
 // The same while a stream joins, or an inter-coded chain depends on a frame that is arriving.
 constexpr Duration kMaxJoinStall = 330ms;
-// A layer of which no packet has arrived needs at least this long. Waiting for it any further only risks a late
+// A key frame of which no packet has arrived needs at least this long. Waiting for it any further only risks a late
 // wake-up, which costs an inter-coded track every frame up to a key frame.
 constexpr Duration kMinTransferTime = 4ms;
 // A layer that is still arriving at a tick's first expiry is complete within this further time in half of the cases.

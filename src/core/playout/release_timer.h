@@ -23,7 +23,7 @@ class ReleaseTimer {
   [[nodiscard]] TimePoint get_release_limit(TimePoint now, const Tick& tick, PlayoutStreams streams) const;
 
  private:
-  // The expiry time up to which waiting for the layers that have begun to arrive gains the most; nothing if none has.
+  // The expiry time up to which waiting for arriving layers gains the most; nothing if there are none.
   [[nodiscard]] std::optional<TimePoint> find_best_expiry_time(const Tick& tick, PlayoutStreams streams) const;
   [[nodiscard]] TimePoint get_blank_limit(const Tick& tick, PlayoutStreams streams) const;
   // When the tick would be released if nothing trailed.

@@ -268,7 +268,7 @@ LayerWait StreamBuffer::get_layer_wait() const {
     if (is_overtaken && !track.has_intact_chain()) return {};
     // Senders withhold undecodable frames, so a key frame can follow any silence.
     if (track.awaits_keyframe()) return {.limit = grant_limit, .is_speculative = true};
-    return {.limit = is_track_flowing(head.arrival_time, track) ? get_expectation_limit(track) : kDistantPast};
+    return {.limit = get_expectation_limit(track), .is_speculative = !is_track_flowing(head.arrival_time, track)};
   }
   return {};
 }
@@ -285,8 +285,10 @@ TickValue StreamBuffer::get_tick_value(TimePoint window_end) const {
   bool is_complete = is_queued;
   for (size_t layer = 0; const TrackBuffer& track : get_used_tracks()) {
     const TrackFrame* part = track.find_frame(frame_number);
-    if (part == nullptr || !track.is_decodable(frame_number, part->content.is_keyframe)) break;
-    is_complete &= part->is_complete;
+    const bool is_usable = part == nullptr ? track.has_intact_chain() && !is_refusal(track.get_gateway_state())
+                                           : track.is_decodable(frame_number, part->content.is_keyframe);
+    if (!is_usable) break;
+    is_complete &= part != nullptr && part->is_complete;
     (is_complete ? value.complete_value : value.arriving_value) +=
         (get_utility(layer + 1) - get_utility(layer)) * (track.has_dependent_frames() ? chain_frame_count : 1);
     ++layer;

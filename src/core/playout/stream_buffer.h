@@ -19,7 +19,7 @@ namespace viewcast {
 // What the oldest queued frame can gain by waiting for its next optional layer.
 struct LayerWait {
   TimePoint limit = kDistantPast;
-  bool is_speculative = false;  // The layer needs a key frame, and no packet says that this frame is one.
+  bool is_speculative = false;  // The layer does not flow, and no packet says that it starts with this frame.
 };
 
 // What a stream can gain or lose in one tick. A value is a share of the stream's weight, summed over the frames that
@@ -27,7 +27,7 @@ struct LayerWait {
 struct TickValue {
   TimePoint expiry_time = kNever;
   double complete_value = 0;  // Of the layers that can be delivered now.
-  double arriving_value = 0;  // Of the further ones that have begun to arrive.
+  double arriving_value = 0;  // Of the further ones that have begun to arrive, or continue a granted chain.
 };
 
 class StreamBuffer {

@@ -57,7 +57,7 @@ TEST_F(LayersTest, AnswersAViewWithLayer0AndThenFallsBackToTheSlowerLayer) {
   send_layer("A", 1, {.end_tick = 8, .latency = 150ms});
   run_until(get_tick_time(12));
   EXPECT_EQ(select_deliveries('A').front().time, TimePoint(50ms));
-  EXPECT_EQ(get_layer_counts('A', 8), "11222222");
+  EXPECT_EQ(get_layer_counts('A', 8), "12222222");
 }
 
 // B captures 20 ms before A. The upper layers are inter-coded, and frame 4 of A's takes `latency`.
