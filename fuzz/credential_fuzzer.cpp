@@ -3,7 +3,9 @@
 #include "core/session/session_packets.h"
 #include "platform/runtime/address_text.h"
 #include "platform/security/authority.h"
+#include "platform/security/guest_token.h"
 #include "platform/security/tls_security_provider.h"
+#include "tools/space/expiry_text.h"
 #include "tools/space/space_directory.h"
 
 using namespace viewcast;
@@ -22,8 +24,8 @@ void run_parser(const Parse& parse) {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  static const auto security =
-      create_tls_security_provider(Authority::create_space("space").issue_credential({Role::kGateway, "nyc"}));
+  static const Credential credential = Authority::create_space("space").issue_credential({Role::kGateway, "nyc"});
+  static const auto security = create_tls_security_provider(credential);
   const ByteSpan bytes(data, size);
   const std::string text(bytes.begin(), bytes.end());
 
@@ -36,5 +38,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   run_parser([&] { Credential::parse_pem(text, "input"); });
   run_parser([&] { CredentialLedger::parse_json(text, "input"); });
   run_parser([&] { parse_member_names(Role::kCamera, {&text, 1}); });
+  run_parser([&] { parse_expiry_time(text, {}); });
+  VIEWCAST_ASSERT(!parse_guest_token(text, credential));
   return 0;
 }

@@ -43,6 +43,14 @@ done
 echo 'unknown_key = 1' >> bundles/gateways/lon-gateway-0/gateway.toml
 if install_bundles || ssh lon-gateway-0 'grep unknown_key /etc/viewcast/gateway.toml'; then exit 1; fi
 """
+# The commands of docs/security.md revoke nyc/3 at one gateway. Another site's gateway must then hold the list.
+REVOCATION_CHECK = """
+timeout 90 bash -c "until ssh lon-gateway-0 'cmp -s - /var/lib/viewcast/revocations.crl' < space/revocations.crl; do
+  sleep 0.1; done"
+tar -c -C bundles/clients/nyc camera-3 | ssh nyc-gateway-0 'tar -x'
+ssh nyc-gateway-0 'cd camera-3 && viewcast camera $(cat options) --input -' < pattern.h264 2> revoked.log &
+timeout 90 bash -c 'until grep -q revoked revoked.log; do sleep 0.1; done'
+"""
 
 
 @dataclass
@@ -52,8 +60,10 @@ class Installation:
     bundle_installer: Path
 
 
-def read_code_blocks(path, language):
+def read_code_blocks(path, language, heading=None):
     text = (SOURCE_DIRECTORY / path).read_text()
+    if heading:
+        text = text.split(f"\n## {heading}\n")[1].split("\n## ")[0]
     return "".join(re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL))
 
 
@@ -62,7 +72,8 @@ def make_current_script(addresses):
     hosts = iter(f"{site}-gateway-{index}" for site in SITES for index in (0, 1, 0, 1))
     space = re.sub(r"[\d.]+(?=:7400)", lambda _: addresses[next(hosts)], read_code_blocks("docs/deployment.md", "toml"))
     space = TEST_TABLES + space[space.index("[[sites]]") :]
-    return f"cat > space.toml <<'END'\n{space}END\n" + read_code_blocks("docs/deployment.md", "sh") + RELOAD_CHECK
+    guide = read_code_blocks("docs/deployment.md", "sh") + read_code_blocks("docs/security.md", "sh", "Revoke")
+    return f"cat > space.toml <<'END'\n{space}END\n" + guide + REVOCATION_CHECK + RELOAD_CHECK
 
 
 def make_released_script(addresses):

@@ -1,5 +1,9 @@
 """`viewcast air` on a real gateway, whose camera and data track have a viewer at another site."""
 
+import http.client
+import os
+import signal
+import socket
 import subprocess
 
 from support import DEADLINE_MS, EXECUTABLE, SiteTestCase, run_program
@@ -8,23 +12,40 @@ import viewcast
 from viewcast import tracks
 from viewcast_tools.local_site import wait_until
 
+OFF_AIR = (0, "the site is off the air\n")
+ON_AIR = (0, "the site is on the air\n")
+
 
 class AirTest(SiteTestCase):
-    def start_gateway(self, starts_off_air):
+    def setUp(self):
+        super().setUp()
         self.site.run_command("credential", "issue", "space", "site", "wings", "--cameras", "1")
         self.site.run_command("credential", "issue", "space", "track", "wings/voice")
+
+    def start_gateway(self, gateway_keys=""):
         (self.site.directory / "wings.toml").write_text(
             '[gateway]\nlisten = "127.0.0.1:0"\ncredential = "space/credentials/wings/gateway-0.pem"\n'
-            f'[site]\nname = "wings"\nuplink_mbps = 100\ndownlink_mbps = 100\nstarts_off_air = {starts_off_air}\n'
+            f'{gateway_keys}[site]\nname = "wings"\nuplink_mbps = 100\ndownlink_mbps = 100\n'
             f'[space]\nframes_per_second = 30\ndeadline_ms = {DEADLINE_MS}\n[time]\nsource = "none"\n'
             f'[http]\nlisten = "127.0.0.1:0"\n[[peers]]\nname = "studio"\naddresses = ["{self.site.address}"]\n'
         )
-        gateway = self.site.start_process([EXECUTABLE, "gateway", "wings.toml"])
+        gateway = self.gateway = self.site.start_process([EXECUTABLE, "gateway", "wings.toml"])
         self.url = gateway.wait_for_log(r"serves (\S+)\n")[1]
         return gateway.wait_for_log(r"listens on (\S+)\n")[1]
 
+    def run_air(self, command, *options):
+        arguments = [EXECUTABLE, "air", command, self.url, *options]
+        result = subprocess.run(arguments, capture_output=True, text=True, check=False)
+        return result.returncode, result.stdout + result.stderr
+
+    def send_request(self, method, path, headers=None):
+        connection = http.client.HTTPConnection(self.url.removeprefix("http://"))
+        self.addCleanup(connection.close)
+        connection.request(method, path, headers=headers or {})
+        return connection
+
     def test_nothing_leaves_between_off_and_on_and_the_viewer_is_told_why(self):
-        addresses = [self.start_gateway("true")]
+        addresses = [self.start_gateway()]
         credentials = self.site.directory / "space/credentials/wings"
         camera = self.enterContext(viewcast.Publisher(addresses, credentials / "camera-0.pem"))
         voice = self.enterContext(tracks.TrackClient(addresses, credentials / "track-voice.pem"))
@@ -56,10 +77,38 @@ class AirTest(SiteTestCase):
         output = run_program(EXECUTABLE, "air", "show", self.url).stdout
         self.assertEqual(output, "the site is on the air; camera 0 is off the air\n")
 
-    def test_a_command_fails_for_an_unknown_camera_or_if_a_restart_would_undo_it(self):
-        self.start_gateway("false")
-        for options, expected in [(["--camera", "7"], "no camera 7"), ([], "site.starts_off_air")]:
-            arguments = [EXECUTABLE, "air", "off", self.url, *options]
-            result = subprocess.run(arguments, capture_output=True, text=True, check=False)
-            self.assertNotEqual(result.returncode, 0)
-            self.assertIn(expected, result.stderr)
+    def test_the_state_survives_a_kill_and_a_damaged_file_starts_off_the_air(self):
+        self.start_gateway()
+        for command, is_damaged, expected in [("off", False, OFF_AIR), ("on", False, ON_AIR), ("on", True, OFF_AIR)]:
+            self.assertEqual(self.run_air(command)[0], 0)
+            self.gateway.stop_process()
+            if is_damaged:
+                path = self.site.directory / "wings-gateway-0.air"
+                path.write_bytes(path.read_bytes()[:-1])
+            self.start_gateway()
+            self.assertEqual(self.run_air("show"), expected)
+
+    def test_a_command_fails_if_it_cannot_be_stored(self):
+        self.start_gateway('state_directory = "wings.toml/state"\n')
+        exit_code, output = self.run_air("off")
+        self.assertEqual(exit_code, 1)
+        self.assertIn("NOT stored", output)
+        self.assertEqual(self.run_air("show"), OFF_AIR)
+
+    def test_an_invalid_or_stale_on_changes_nothing(self):
+        self.start_gateway()
+        old_tag = self.send_request("GET", "/api/air").getresponse().headers["ETag"]
+        self.assertEqual(self.run_air("off"), OFF_AIR)
+        for camera, expected in [("7", "no camera 7"), ("", "--camera"), ("0,1", "--camera"), ("65536", "CAMERA")]:
+            exit_code, output = self.run_air("on", "--camera", camera)
+            self.assertNotEqual(exit_code, 0)
+            self.assertIn(expected, output)
+        self.assertEqual(self.send_request("PUT", "/api/air/on?camera=0").getresponse().status, 400)
+        self.assertEqual(self.send_request("PUT", "/api/air/on", {"If-Match": old_tag}).getresponse().status, 412)
+        self.gateway.process.send_signal(signal.SIGSTOP)
+        os.waitpid(self.gateway.process.pid, os.WUNTRACED)
+        abandoned = self.send_request("PUT", "/api/air/on")
+        abandoned.sock.shutdown(socket.SHUT_WR)
+        self.gateway.process.send_signal(signal.SIGCONT)
+        self.assertEqual(abandoned.getresponse().status, 408)
+        self.assertEqual(self.run_air("show"), OFF_AIR)

@@ -4,6 +4,7 @@
 // The authority refuses to issue credentials for a name whose hash collides with that of an earlier site.
 #pragma once
 
+#include <chrono>
 #include <compare>
 #include <cstdint>
 #include <functional>
@@ -11,6 +12,7 @@
 #include <string>
 #include <string_view>
 #include <tuple>
+#include <vector>
 
 namespace viewcast {
 
@@ -60,15 +62,29 @@ constexpr bool is_named_role(Role role) {
   return role == Role::kViewer || role == Role::kTrack;
 }
 
+// What a viewer's credential restricts it to.
+struct ViewerLimits {
+  std::vector<std::string> site_names;  // Whose streams and tracks it may receive. Empty for every site.
+  std::optional<std::chrono::sys_seconds> expiry_time;
+
+  [[nodiscard]] bool is_expired(std::chrono::sys_seconds wall_time) const {
+    return expiry_time && wall_time >= *expiry_time;
+  }
+  bool operator==(const ViewerLimits&) const = default;
+};
+
 // What a credential proves.
 struct Identity {
   Role role = Role::kGateway;
   std::string site_name;
   uint16_t index = 0;       // Gateway index within the site, or camera index. 0 for a named role.
   std::string viewer_name;  // Of the viewer, or of the data track that a kTrack may publish.
+  ViewerLimits limits;      // Comparisons ignore it: a member stays the same when its credential is replaced.
 
   [[nodiscard]] SiteId get_site_id() const { return make_site_id(site_name); }
-  auto operator<=>(const Identity&) const = default;
+  [[nodiscard]] auto tie_member() const { return std::tie(role, site_name, index, viewer_name); }
+  auto operator<=>(const Identity& other) const { return tie_member() <=> other.tie_member(); }
+  bool operator==(const Identity& other) const { return tie_member() == other.tie_member(); }
 };
 
 // One authenticated connection. A process never reuses a value, and a peer that restarts gets a new one.

@@ -1,76 +1,229 @@
 #include "core/gateway/air_switch.h"
 
 #include <algorithm>
-#include <numeric>
 #include <ranges>
 
+#include "core/gateway/neighbor_table.h"
+
 namespace viewcast {
+namespace {
 
-AirSwitch::AirSwitch(GatewayContext& context) : context_(context) {
-  if (context.config.starts_off_air) merge_commands(kDistantPast, {{.is_off_air = true}});
+// Any `on` in the volatile state has a higher version.
+constexpr AirCommand kInitialOffCommand{.version = 0, .is_off_air = true};
+
+bool includes_state(AirState state, const AirState& other) {
+  const AirState original_state = state;
+  for (const AirCommand& command : other.commands) state.merge_command(command);
+  return state == original_state;
 }
 
-void AirSwitch::add_sibling(TimePoint now, PeerId peer) {
-  sibling_reports_.try_emplace(peer);
-  send_report(now, peer);
+}  // namespace
+
+AirSwitch::AirSwitch(GatewayContext& context, const NeighborTable& neighbors, uint64_t issuer_id)
+    : context_(context), neighbors_(neighbors), issuer_id_(issuer_id), ledgers_{{context.site, {}}} {
+  if (context.config.starts_off_air) volatile_state_.merge_command(kInitialOffCommand);
+  update_state(kDistantPast);
 }
 
-void AirSwitch::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
-  std::optional<AirReport> report = context_.parse_message<AirReport>(bytes);
-  if (!report) return;
-  const auto is_valid = [](const AirCommand& command) { return command.version <= INT64_MAX; };
-  if (!std::ranges::all_of(report->state.commands, is_valid)) {
-    ++context_.rejections.malformed_message_count;
-    return;
+void AirSwitch::add_gateway(TimePoint now, PeerId peer) {
+  const uint64_t capabilities = context_.transport.get_session_table().get_protocol(peer).capabilities;
+  gateways_[peer] = {.has_ledgers = (capabilities & kAirLedgerCapability) != 0};
+  send_reports(now, peer);
+}
+
+void AirSwitch::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes) {
+  GatewayReport& gateway = gateways_.at(peer);
+  if (topic == Topic::kAirLedgers) {
+    const auto message = context_.parse_message<AirLedgers>(bytes);
+    if (!message) return;
+    const Peer& sender = context_.peers.at(peer);
+    merge_ledgers(*message, sender.kind == PeerKind::kSibling ? std::nullopt : std::optional(sender.site));
+    const AirLedger& ledger = gateway.ledger.emplace(find_own_ledger(*message));
+    if (message->is_stored) gateway.stored_ledger = ledger;
+  } else if (auto report = context_.parse_message<AirReport>(bytes)) {
+    const std::vector<AirCommand>& commands = report->state.commands;
+    if (commands.size() + volatile_state_.commands.size() > AirLedger::kMaxCommandCount ||
+        std::ranges::any_of(commands, [](const AirCommand& command) { return command.version > INT64_MAX; })) {
+      ++context_.rejections.malformed_message_count;
+      return;
+    }
+    if (!includes_state(volatile_state_, report->state)) changed_sites_.insert(context_.site);
+    for (const AirCommand& command : commands) volatile_state_.merge_command(command);
+    gateway.volatile_report = std::move(*report);
   }
-  merge_commands(now, report->state.commands);
-  sibling_reports_.at(peer) = std::move(*report);
+  update_state(now);
 }
 
-AirCommand AirSwitch::apply_command(TimePoint now, AirCommand command) {
-  if (!state_.commands.empty()) command.version = std::max(command.version, state_.commands.back().version + 1);
-  merge_commands(now, {command});
-  return command;
-}
-
-void AirSwitch::merge_commands(TimePoint now, const std::vector<AirCommand>& commands) {
-  const AirState previous_state = state_;
-  for (const AirCommand& command : commands) {
-    on_air_times_.try_emplace(command.camera_index, get_on_air_time(std::nullopt));
-    state_.merge_command(command);
+void AirSwitch::merge_ledgers(const AirLedgers& message, std::optional<SiteId> sender_site) {
+  for (const auto& [site, other] : message.sites) {
+    const bool is_concerned = !sender_site || site == *sender_site || site == context_.site;
+    if (!is_concerned || (ledgers_.size() >= kMaxSiteCount && !ledgers_.contains(site))) continue;
+    AirLedger& ledger = ledgers_[site];
+    if (ledger.includes_ledger(other)) continue;
+    if (ledger.merge_ledger(other)) {
+      changed_sites_.insert(site);
+      has_unsaved_change_ = true;
+    } else {
+      ++context_.rejections.malformed_message_count;
+    }
   }
-  if (state_ == previous_state) return;
-  for (auto& [camera_index, time] : on_air_times_)
-    time = state_.is_off_air(camera_index) ? kNever : std::min(time, now);
-  is_changed_ = true;
-  for (const PeerId peer : std::views::keys(sibling_reports_)) send_report(now, peer);
 }
 
-void AirSwitch::send_report(TimePoint now, PeerId peer) {
-  context_.send_state(now, peer, Topic::kAirReport, AirReport{state_, context_.config.starts_off_air});
+AirReceipt AirSwitch::apply_command(TimePoint now, bool is_off_air, std::optional<uint16_t> camera_index) {
+  AirLedger& ledger = ledgers_.at(context_.site);
+  if (is_off_air) {
+    off_version_ += 2;
+    ledger.add_off_command(issuer_id_, {.version = off_version_, .is_off_air = true, .camera_index = camera_index});
+  } else {
+    ledger.add_on_command(camera_index);
+  }
+  const bool has_sibling_without_ledgers = std::ranges::any_of(gateways_, [this](const auto& entry) {
+    return !entry.second.has_ledgers && context_.peers.at(entry.first).kind == PeerKind::kSibling;
+  });
+  if (!is_off_air || has_sibling_without_ledgers) {
+    const uint64_t version = volatile_state_.commands.empty() ? 1 : volatile_state_.commands.back().version + 1;
+    volatile_state_.merge_command({.version = version, .is_off_air = is_off_air, .camera_index = camera_index});
+  }
+  changed_sites_.insert(context_.site);
+  has_unsaved_change_ = true;
+  update_state(now);
+  return {.ledger = ledger, .volatile_state = volatile_state_};
 }
 
-std::vector<uint16_t> AirSwitch::list_unconfirmed_gateways(const AirCommand& command) const {
-  std::vector<uint16_t> indexes(std::max<size_t>(context_.config.site_gateways.size(), 1));
-  std::iota(indexes.begin(), indexes.end(), 0);
-  const auto check_report = [&](uint16_t index, const AirReport& report) {
-    // A gateway that starts on the air would forget the command.
-    const bool is_durable = report.starts_off_air || !command.is_off_air;
-    if (is_durable && !report.state.commands.empty() && report.state.commands.back() == command)
-      std::erase(indexes, index);
-  };
-  check_report(context_.config.gateway_index, {state_, context_.config.starts_off_air});
-  for (const auto& [peer, report] : sibling_reports_) check_report(context_.peers.at(peer).identity.index, report);
-  return indexes;
+void AirSwitch::update_state(TimePoint now) {
+  const AirLedger& ledger = ledgers_.at(context_.site);
+  if (ledger.has_off_since(applied_ledger_, /*must_be_ended=*/false)) last_off_time_ = now;
+  // A gateway that learns of an `off` together with its `on` may still hold frames from between the two.
+  const bool has_missed_off = ledger.has_off_since(applied_ledger_, /*must_be_ended=*/true);
+  applied_ledger_ = ledger;
+  const AirState previous_state = std::exchange(state_, ledger.combine_states(volatile_state_));
+  is_changed_ = is_changed_ || state_ != previous_state;
+  for (const AirCommand& command : state_.commands) {
+    on_air_times_.try_emplace(command.camera_index, on_air_times_.at(std::nullopt));
+  }
+  for (auto& [camera_index, time] : on_air_times_) {
+    if (state_.is_off_air(camera_index)) {
+      if (std::exchange(time, kNever) != kNever) last_off_time_ = now;
+    } else if (time == kNever || has_missed_off) {
+      time = now;
+    }
+  }
+
+  const std::set<SiteId> changed_sites = std::exchange(changed_sites_, {});
+  if (changed_sites.empty()) return;
+  for (const PeerId peer : std::views::keys(gateways_)) {
+    const SiteId site = context_.peers.at(peer).site;
+    if (site == context_.site || changed_sites.contains(site) || changed_sites.contains(context_.site)) {
+      send_reports(now, peer);
+    }
+  }
 }
 
-TimePoint AirSwitch::get_on_air_time(std::optional<uint16_t> camera_index) const {
-  return on_air_times_.at(on_air_times_.contains(camera_index) ? camera_index : std::nullopt);
+void AirSwitch::send_reports(TimePoint now, PeerId peer) {
+  const SiteId peer_site = context_.peers.at(peer).site;
+  AirLedgers message;
+  if (peer_site == context_.site) {
+    context_.send_state(now, peer, Topic::kAirReport, AirReport{volatile_state_, context_.config.starts_off_air});
+    message = collect_ledgers_in_force();
+    message.is_stored = stored_ledger_ == ledgers_.at(context_.site);
+  } else {
+    for (const SiteId site : {context_.site, peer_site}) {
+      const auto entry = ledgers_.find(site);
+      if (entry != ledgers_.end() && !entry->second.issuers.empty()) message.sites.push_back({site, entry->second});
+    }
+  }
+  if (gateways_.at(peer).has_ledgers) context_.send_state(now, peer, Topic::kAirLedgers, message);
 }
 
-bool AirSwitch::may_leave_site(const FrameInfo& info) const {
-  return info.track.site != context_.site ||
-         info.capture_time - info.clock_error >= get_on_air_time(info.track.camera_index);
+// The own site's whole ledger, and of the other sites what is in force, as far as it fits one message.
+AirLedgers AirSwitch::collect_ledgers_in_force() const {
+  constexpr size_t kMaxEncodedCommandSize = 64;  // With its issuer and site.
+  size_t free_command_count = (kMaxStateSize / kMaxEncodedCommandSize) - (2 * AirLedger::kMaxCommandCount);
+  AirLedgers message{.sites = {{context_.site, ledgers_.at(context_.site)}}};
+  for (const auto& [site, ledger] : ledgers_) {
+    AirLedger selection = ledger.select_issuers_in_force();
+    size_t command_count = 0;
+    for (const AirIssuer& issuer : selection.issuers) command_count += issuer.state.commands.size();
+    if (site == context_.site || command_count == 0 || command_count > free_command_count) continue;
+    free_command_count -= command_count;
+    message.sites.push_back({site, std::move(selection)});
+  }
+  return message;
+}
+
+AirLedger AirSwitch::find_own_ledger(const AirLedgers& message) const {
+  const auto entry = std::ranges::find(message.sites, context_.site, &SiteAirLedger::site);
+  AirLedger ledger;
+  if (entry != message.sites.end()) ledger.merge_ledger(entry->ledger);  // This sorts and validates it.
+  return ledger;
+}
+
+std::optional<ByteVector> AirSwitch::take_unsaved_bytes() {
+  if (!std::exchange(has_unsaved_change_, false)) return std::nullopt;
+  return encode_message(collect_ledgers_in_force());
+}
+
+void AirSwitch::mark_stored(TimePoint now, ByteSpan bytes) {
+  stored_ledger_ = find_own_ledger(decode_message<AirLedgers>(bytes).value_or(AirLedgers{}));
+  for (const PeerId peer : std::views::keys(gateways_)) {
+    if (context_.peers.at(peer).kind == PeerKind::kSibling) send_reports(now, peer);
+  }
+}
+
+bool AirSwitch::restore_bytes(TimePoint now, ByteSpan bytes) {
+  const auto message = decode_message<AirLedgers>(bytes);
+  const bool is_valid = message && !message->sites.empty();
+  if (is_valid) {
+    merge_ledgers(*message, std::nullopt);
+    stored_ledger_ = ledgers_.at(context_.site);
+    has_unsaved_change_ = false;
+  } else {
+    volatile_state_.merge_command(kInitialOffCommand);
+  }
+  update_state(now);
+  return is_valid;
+}
+
+AirConfirmation AirSwitch::get_confirmation(const AirReceipt& receipt) const {
+  AirConfirmation result{.is_stored = stored_ledger_.includes_ledger(receipt.ledger)};
+  for (size_t index = 0; index < context_.config.site_gateways.size(); ++index) {
+    if (index != context_.config.gateway_index) result.unconfirmed_gateways.push_back(static_cast<uint16_t>(index));
+  }
+  std::map<std::string, bool> site_confirmations;
+  for (const auto& [peer, report] : gateways_) {
+    const Peer& gateway = context_.peers.at(peer);
+    if (gateway.kind == PeerKind::kSibling) {
+      const bool is_durable = report.has_ledgers ? report.stored_ledger.includes_ledger(receipt.ledger)
+                                                 : report.volatile_report.starts_off_air;
+      if (is_durable && includes_state(report.volatile_report.state, receipt.volatile_state)) {
+        std::erase(result.unconfirmed_gateways, gateway.identity.index);
+      }
+    } else {
+      site_confirmations[gateway.identity.site_name] |= peer == neighbors_.find_active_gateway(gateway.site) &&
+                                                        report.ledger && report.ledger->includes_ledger(receipt.ledger);
+    }
+  }
+  for (const auto& [site_name, is_confirmed] : site_confirmations) {
+    if (!is_confirmed) result.unconfirmed_sites.push_back(site_name);
+  }
+  result.confirmed_site_count = site_confirmations.size() - result.unconfirmed_sites.size();
+  return result;
+}
+
+bool AirSwitch::may_leave_site(PeerId peer, std::optional<uint16_t> camera_index,
+                               TimePoint earliest_capture_time) const {
+  const auto gateway = gateways_.find(peer);
+  if (gateway != gateways_.end() && gateway->second.has_ledgers && !gateway->second.ledger) return false;
+  return earliest_capture_time >= on_air_times_.at(on_air_times_.contains(camera_index) ? camera_index : std::nullopt);
+}
+
+bool AirSwitch::may_enter_site(PeerId peer, SiteId source, std::optional<uint16_t> camera_index) const {
+  const auto ledger = ledgers_.find(source);
+  if (source == context_.site || ledger == ledgers_.end()) return true;
+  // Only a session with the source keeps its ledger current.
+  if (context_.peers.at(peer).site != source || !gateways_.at(peer).has_ledgers) return true;
+  return std::ranges::none_of(ledger->second.issuers,
+                              [&](const AirIssuer& issuer) { return issuer.state.is_off_air(camera_index); });
 }
 
 }  // namespace viewcast

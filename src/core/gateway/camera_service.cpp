@@ -4,6 +4,7 @@
 #include <functional>
 #include <ranges>
 
+#include "core/gateway/access_control.h"
 #include "core/wire/time_reference.h"
 
 namespace viewcast {
@@ -84,7 +85,9 @@ void CameraService::report_camera(TimePoint now, uint16_t camera_index) {
   for (const Session& session : camera.sessions) {
     // A handle that does not publish neither replaces another nor is replaced.
     const bool is_replaced = session.second.is_publishing && has_newer_publisher(camera, session);
-    context_.send_state(now, session.first, Topic::kCameraGrant, CameraGrant{.is_replaced = is_replaced});
+    context_.send_state(
+        now, session.first, Topic::kCameraGrant,
+        CameraGrant{.is_replaced = is_replaced, .is_off_air = context_.access->is_off_air(camera_index)});
   }
   if (!context_.is_serving()) return;
   CameraReport report;

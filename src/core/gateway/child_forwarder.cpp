@@ -1,5 +1,7 @@
 #include "core/gateway/child_forwarder.h"
 
+#include "core/gateway/access_control.h"
+
 namespace viewcast {
 
 void ChildForwarder::forward_frame(TimePoint now, const FramePointer& frame) {
@@ -39,7 +41,7 @@ void ChildForwarder::cancel_frames(PeerId peer) {
 
 void ChildForwarder::send_frame(TimePoint now, const FramePointer& frame, const ChildEdge& edge) {
   const PeerId peer = neighbors_.get_link_peer(edge.child);
-  if (peer == PeerId::kNone || !air_switch_.may_leave_site(frame->get_info())) return;
+  if (peer == PeerId::kNone || !context_.access->may_send(peer, frame->get_info())) return;
   const TimePoint capture_time = frame->get_info().capture_time;
   context_.transport.send_frame(now, peer, frame,
                                 {.priority = edge.priority,

@@ -1,7 +1,6 @@
 // Sends frames along the Forest's edges to other sites. A frame is passed on from its first packet.
 #pragma once
 
-#include "core/gateway/air_switch.h"
 #include "core/gateway/gateway_context.h"
 #include "core/gateway/neighbor_table.h"
 
@@ -9,8 +8,7 @@ namespace viewcast {
 
 class ChildForwarder {
  public:
-  ChildForwarder(GatewayContext& context, const NeighborTable& neighbors, const AirSwitch& air_switch)
-      : context_(context), neighbors_(neighbors), air_switch_(air_switch) {}
+  ChildForwarder(GatewayContext& context, const NeighborTable& neighbors) : context_(context), neighbors_(neighbors) {}
 
   // Frames captured before `time` were forwarded by this gateway's predecessor. Cameras and parents resend them for
   // the sake of this site's viewers.
@@ -30,7 +28,6 @@ class ChildForwarder {
 
   GatewayContext& context_;
   const NeighborTable& neighbors_;
-  const AirSwitch& air_switch_;
   TimePoint forwarding_start_time_ = kDistantPast;
 };
 

@@ -1,5 +1,7 @@
 #include "core/gateway/dancer_service.h"
 
+#include "core/gateway/access_control.h"
+
 namespace viewcast {
 
 void DancerService::receive_layout_request(PeerId peer, ByteSpan bytes) {
@@ -24,10 +26,14 @@ void DancerService::advance(TimePoint now) {
   if (!has_received_positions_ || !update_timer_.poll_expiry(now)) return;
   std::erase_if(sites_, [now](const auto& entry) { return now > entry.second.capture_time + kPositionTimeout; });
   if (!context_.is_open_to_clients) return;
-  SpaceDancers dancers;
-  for (const auto& [site, entry] : sites_) dancers.sites.push_back({.site = site, .positions = entry.positions});
-  const ByteVector bytes = encode_message(dancers);
-  for (const PeerId viewer : viewers_) context_.transport.set_state(now, viewer, Topic::kDancerPositions, bytes, false);
+  for (const PeerId viewer : viewers_) {
+    SpaceDancers dancers;
+    for (const auto& [site, entry] : sites_) {
+      if (!context_.access->may_send(viewer, site, std::nullopt, entry.capture_time)) continue;
+      dancers.sites.push_back({.site = site, .positions = entry.positions});
+    }
+    context_.send_state(now, viewer, Topic::kDancerPositions, dancers, false);
+  }
 }
 
 }  // namespace viewcast

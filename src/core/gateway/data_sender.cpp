@@ -1,5 +1,6 @@
 #include "core/gateway/data_sender.h"
 
+#include "core/gateway/access_control.h"
 #include "core/gateway/data_publishers.h"
 #include "core/gateway/election.h"
 
@@ -53,14 +54,15 @@ TimePoint DataSender::advance(TimePoint now) {
 }
 
 void DataSender::schedule_copies(TimePoint now, const std::shared_ptr<const Packet>& packet) {
-  if (packet->track.site == context_.site && packet->earliest_capture_time < on_air_time_) return;
   for (const auto& [child, edge] : allocator_.get_edges(packet->track)) {
     for (int index = 0; index < edge.copy_count; ++index) {
+      const PeerId peer = links_[child].peers.at(index % 2);
+      if (!context_.access->may_send(peer, packet->track.site, std::nullopt, packet->earliest_capture_time)) continue;
       if (!charge_data_bytes(bucket_, now, packet->wire_size, get_reserved_data_rate(context_.config),
                              2 * kMaxDataBurst)) {
         return;
       }
-      copies_.emplace(now + (index * kCopySpacing), Copy{.packet = packet, .peer = links_[child].peers.at(index % 2)});
+      copies_.emplace(now + (index * kCopySpacing), Copy{.packet = packet, .peer = peer});
     }
   }
 }

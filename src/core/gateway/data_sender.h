@@ -20,9 +20,6 @@ class DataSender {
 
   // `sessions` are those to all gateways of the site.
   void set_link(TimePoint now, SiteId site, PeerId active_peer, std::span<const PeerId> sessions);
-  // Packets of this site's tracks leave it only if they were captured at or after `time`.
-  void set_on_air_time(TimePoint time) { on_air_time_ = time; }
-  [[nodiscard]] bool is_on_air(TimePoint now) const { return now >= on_air_time_; }
 
   // `bytes` encodes `packet`. A gateway that is not serving keeps it briefly, and sends it if it takes over.
   void send_packet(TimePoint now, const DataPacket& packet, ByteVector bytes);
@@ -50,7 +47,6 @@ class DataSender {
 
   GatewayContext& context_;
   const DataAllocator& allocator_;
-  TimePoint on_air_time_ = kDistantPast;
   std::map<SiteId, Link> links_;
   std::deque<std::shared_ptr<const Packet>> packets_;  // Whose copies are not scheduled yet.
   std::multimap<TimePoint, Copy> copies_;              // Bounded by bucket_.

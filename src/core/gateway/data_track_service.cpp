@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/gateway/access_control.h"
+
 namespace viewcast {
 namespace {
 
@@ -64,15 +66,12 @@ void DataTrackService::remove_peer(PeerId peer) {
   subscribers_.erase(peer);
 }
 
-void DataTrackService::set_on_air_time(TimePoint time) {
-  sender_.set_on_air_time(time);
-}
-
 void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket packet) {
   if (!authorize_packet(now, peer, packet)) {
     ++context_.rejections.unauthorized_message_count;
     return;
   }
+  if (!context_.access->may_accept(peer, packet.track.site, std::nullopt)) return;
   Transport& transport = context_.transport;
   const CaptureStamp stamp = translate_capture(packet, transport, peer);
   packet.capture_time = stamp.capture_time;
@@ -82,7 +81,9 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
 
   ByteVector bytes = encode_message(packet);
   for (const auto& [subscriber, tracks] : subscribers_) {
-    if (context_.is_open_to_clients && tracks.contains(packet.track) && is_client_alive(now, context_, subscriber)) {
+    if (context_.is_open_to_clients && tracks.contains(packet.track) && is_client_alive(now, context_, subscriber) &&
+        context_.access->may_send(subscriber, packet.track.site, std::nullopt,
+                                  packet.capture_time - packet.clock_error)) {
       transport.send_event(now, subscriber, Topic::kDataPacket, bytes);
     }
   }
@@ -150,16 +151,20 @@ void DataTrackService::update_tracks(TimePoint now) {
   for (const auto& [site, peers] : sessions) {
     const PeerId link_peer = neighbors_.get_link_peer(site);
     if (link_peer != PeerId::kNone) sender_.set_link(now, site, link_peer, peers);
-    const DataCatalog catalog = link_peer != PeerId::kNone ? make_catalog(now, site) : DataCatalog{};
+    const DataCatalog catalog = link_peer != PeerId::kNone ? make_catalog(site) : DataCatalog{};
     send_remote_state(now, peers, Topic::kDataRoutes, encode_message(catalog), catalog.routes.empty());
     const DataSubscriptions& message = subscriptions[site];
     send_remote_state(now, peers, Topic::kDataSubscriptions, encode_message(message),
                       message.tracks.empty() && message.backup_tracks.empty());
   }
   if (!context_.is_serving() || !context_.is_open_to_clients) return;
-  const ByteVector catalog = encode_message(make_catalog(now, context_.site));
+  const DataCatalog whole_catalog = make_catalog(context_.site);
   for (const PeerId peer : std::views::keys(subscribers_)) {
-    context_.transport.set_state(now, peer, Topic::kDataCatalog, catalog);
+    DataCatalog catalog = whole_catalog;
+    std::erase_if(catalog.routes, [&](const DataRoute& route) {
+      return !context_.access->is_permitted(peer, make_site_id(route.descriptor.site_name));
+    });
+    context_.send_state(now, peer, Topic::kDataCatalog, catalog);
   }
 }
 
@@ -191,7 +196,10 @@ std::vector<DataNeighbor> DataTrackService::list_neighbors(TimePoint now, const 
 std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoint now) const {
   std::set<DataTrackId> requested_tracks;
   for (const auto& [peer, tracks] : subscribers_) {
-    if (is_client_alive(now, context_, peer)) requested_tracks.insert(tracks.begin(), tracks.end());
+    if (!is_client_alive(now, context_, peer)) continue;
+    for (const DataTrackId& track : tracks) {
+      if (context_.access->is_permitted(peer, track.site)) requested_tracks.insert(track);
+    }
   }
   std::map<SiteId, DataSubscriptions> subscriptions;
   for (const auto& [track, selection] : router_.get_selections()) {
@@ -210,13 +218,13 @@ std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoi
   return subscriptions;
 }
 
-DataCatalog DataTrackService::make_catalog(TimePoint now, SiteId site) const {
+DataCatalog DataTrackService::make_catalog(SiteId site) const {
   DataCatalog catalog;
   for (const auto& [track, selection] : router_.get_selections()) {
     if (std::ranges::count(selection.route.path, site) > 0) continue;
     DataRoute& route = catalog.routes.emplace_back(selection.route);
     if (site == context_.site) continue;
-    if (track.site == context_.site && !sender_.is_on_air(now)) route.state = DataTrackState::kOffAir;
+    if (track.site == context_.site && context_.access->is_off_air(std::nullopt)) route.state = DataTrackState::kOffAir;
     if (!allocator_.can_admit(track, route.descriptor.get_wire_rate(), site)) {
       route.state = std::max(route.state, DataTrackState::kBandwidth);
     }

@@ -26,10 +26,7 @@ class DataTrackService {
   // Returns the time of the next call.
   TimePoint advance(TimePoint now);
 
-  // Messages of this site's tracks leave it only if they were captured at or after `time`; kNever takes the site off
-  // the air. Local subscribers still get them, remote ones see DataTrackState::kOffAir, and relaying goes on. It
-  // applies to this gateway only, from this call on.
-  void set_on_air_time(TimePoint time);
+  [[nodiscard]] const std::map<PeerId, std::set<DataTrackId>>& get_subscribers() const { return subscribers_; }
 
  private:
   // What a gateway of another site has sent, and was sent.
@@ -55,7 +52,7 @@ class DataTrackService {
   [[nodiscard]] std::vector<DataNeighbor> list_neighbors(TimePoint now, const SiteSessions& sessions) const;
   [[nodiscard]] std::map<SiteId, DataSubscriptions> make_subscriptions(TimePoint now) const;
   // For a neighbour, or with this site for its viewers.
-  [[nodiscard]] DataCatalog make_catalog(TimePoint now, SiteId site) const;
+  [[nodiscard]] DataCatalog make_catalog(SiteId site) const;
   void send_remote_state(TimePoint now, std::span<const PeerId> peers, Topic topic, ByteSpan value, bool is_empty);
 
   GatewayContext& context_;

@@ -30,10 +30,8 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
                  .site = make_site_id(config_.layout.site_name),
                  .frame_period = from_seconds(1.0 / config_.frames_per_second),
                  .transport = transport_},
-        parts_(context_, security, *this, random_),
-        lifecycle_(context_, parts_, *this, random_) {
-    follow_air_switch();
-  }
+        parts_(context_, security, *this, random_, /*process_id=*/seed),
+        lifecycle_(context_, parts_, *this, random_) {}
 
  private:
   friend class Gateway;
@@ -43,6 +41,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     if (lifecycle_.is_stopped()) return kNever;
     parts_.time.advance(now);
     if (context_.is_serving()) context_.forest->set_clock_margin(parts_.time.get_deadline_margin());
+    follow_access(now);
     parts_.neighbors.advance(now);
     parts_.cameras.advance(now);
     parts_.viewers.update_demand(now);
@@ -70,10 +69,12 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     return status;
   }
 
-  void follow_air_switch() {
-    if (!parts_.air_switch.take_change()) return;
-    parts_.data_tracks.set_on_air_time(parts_.air_switch.get_on_air_time(std::nullopt));
+  void follow_access(TimePoint now) {
+    const bool has_air_changed = parts_.air_switch.take_change();
+    if (parts_.access.poll_changes(now) || has_air_changed) parts_.viewers.mark_viewers_changed();
+    if (!has_air_changed) return;
     parts_.membership.update_own_record();
+    parts_.cameras.report_cameras(now);
   }
 
   void on_peer_connected(TimePoint now, PeerId peer, const Identity& identity) override {
@@ -85,19 +86,20 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     }
     context_.peers[peer] = *entry;
     parts_.revocations.send_list(now, peer);
+    if (!entry->is_client()) parts_.air_switch.add_gateway(now, peer);
     parts_.time.add_peer(now, peer);
     lifecycle_.send_role(now, peer);
     if (entry->kind != PeerKind::kRemoteGateway) parts_.grid.add_recipient(now, peer);
     parts_.failover.add_peer(now, peer);
     switch (entry->kind) {
       case PeerKind::kSibling:
-        parts_.air_switch.add_sibling(now, peer);
         return parts_.membership.add_partner(now, peer);
       case PeerKind::kRemoteGateway:
         return parts_.neighbors.add_session(now, peer);
       case PeerKind::kCamera:
         return parts_.cameras.add_camera(now, peer);
       case PeerKind::kViewer:
+        parts_.access.add_viewer(now, peer);
         return parts_.viewers.add_viewer(peer);
       case PeerKind::kTrack:
         return;
@@ -113,6 +115,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     if (kind == PeerKind::kCamera) parts_.cameras.remove_camera(now, peer);
     if (kind == PeerKind::kViewer) parts_.viewers.remove_viewer(now, peer);
     parts_.air_switch.remove_peer(peer);
+    parts_.access.remove_peer(peer);
     parts_.time.remove_peer(peer);
     parts_.grid.remove_peer(peer);
     parts_.membership.remove_peer(peer);
@@ -137,8 +140,10 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
       case Topic::kUplinkUsage:
         return parts_.failover.receive_message(now, peer, topic, message);
       case Topic::kAirReport:
-        parts_.air_switch.receive_report(now, peer, message);
-        return follow_air_switch();
+      case Topic::kAirLedgers:
+        return parts_.air_switch.receive_message(now, peer, topic, message);
+      case Topic::kViewerOrigin:
+        return parts_.access.receive_origin(now, peer, message);
       case Topic::kSiteRecord:
       case Topic::kDirectoryDigest:
       case Topic::kDirectoryRequest:
@@ -164,6 +169,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
 
   bool accept_frame(TimePoint now, PeerId peer, const FrameInfo& info) override {
     return context_.authorize_frame(now, peer, info) &&
+           parts_.access.may_accept(peer, info.track.site, info.track.camera_index) &&
            (context_.peers.at(peer).kind != PeerKind::kCamera || parts_.cameras.accept_frame(peer, info));
   }
 
@@ -301,14 +307,12 @@ StatusExchange& Gateway::get_status_exchange() {
   return implementation_->parts_.status_exchange;
 }
 
-AirCommand Gateway::apply_air_command(TimePoint now, const AirCommand& command) {
-  const AirCommand applied_command = implementation_->parts_.air_switch.apply_command(now, command);
-  implementation_->follow_air_switch();
-  return applied_command;
+AirSwitch& Gateway::get_air_switch() {
+  return implementation_->parts_.air_switch;
 }
 
-const AirSwitch& Gateway::get_air_switch() const {
-  return implementation_->parts_.air_switch;
+void Gateway::set_wall_time(std::chrono::sys_seconds time) {
+  implementation_->parts_.access.set_wall_time(time);
 }
 
 bool Gateway::update_revocation_list(TimePoint now, ByteSpan signed_list) {

@@ -16,7 +16,6 @@ namespace viewcast {
 class AirSwitch;
 class SecurityProvider;
 class StatusExchange;
-struct AirCommand;
 struct ReferenceReading;
 
 class Gateway final : public Endpoint {
@@ -52,9 +51,10 @@ class Gateway final : public Endpoint {
   void set_frame_observer(std::function<void(TimePoint now, const FrameInfo& info)> observer);
   [[nodiscard]] StatusExchange& get_status_exchange();
 
-  // See AirSwitch::apply_command.
-  AirCommand apply_air_command(TimePoint now, const AirCommand& command);
-  [[nodiscard]] const AirSwitch& get_air_switch() const;
+  // Call advance after changing it.
+  [[nodiscard]] AirSwitch& get_air_switch();
+  // For the expiry of viewers' credentials. Call it at least once a second.
+  void set_wall_time(std::chrono::sys_seconds time);
 
   // Adopts a newer list that the space's authority signed, and passes it to all peers. Returns false for any other.
   bool update_revocation_list(TimePoint now, ByteSpan signed_list);

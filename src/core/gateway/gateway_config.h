@@ -4,6 +4,7 @@
 #include <string>
 #include <vector>
 
+#include "core/base/ip_network.h"
 #include "core/base/socket_address.h"
 #include "core/base/units.h"
 #include "core/forest/forest_types.h"
@@ -38,8 +39,10 @@ struct GatewayConfig {
   BitRate downlink_capacity;
   std::optional<BitRate> uplink_limit;
 
-  // Lets the site go off the air: a gateway then sends nothing of its own until a command or a sibling allows it.
+  // A gateway that starts sends nothing of its own until a command or a running sibling allows it.
   bool starts_off_air = false;
+  // The addresses of the viewers inside the studio. If it is empty, AccessControl derives that.
+  std::vector<IpNetwork> local_networks;
 
   Duration deadline = 300ms;
   float frames_per_second = 15;

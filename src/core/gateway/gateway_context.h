@@ -13,6 +13,8 @@
 
 namespace viewcast {
 
+class AccessControl;
+
 // Input that the gateway refused.
 struct RejectionCounts {
   uint64_t unauthorized_peer_count = 0;
@@ -41,6 +43,8 @@ struct GatewayContext {
   bool is_open_to_clients = false;
 
   RejectionCounts rejections;
+  const AccessControl* access = nullptr;  // Set by GatewayParts.
+  double outside_viewer_share = 0;        // Of the uplink, which the Forest may not use. Written by the ViewerService.
 
   // Whether this gateway runs the site's Forest and answers for the site.
   [[nodiscard]] bool is_serving() const { return forest != nullptr && !is_draining; }

@@ -70,7 +70,7 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
                        .clock_error = parts.grid.get_phase_error(),
                        .siblings = parts.failover.get_sibling_statuses(),
                        .sites = collect_sites(context, parts),
-                       .viewers = parts.viewers.get_statuses(),
+                       .viewers = parts.viewers.get_statuses(parts.data_tracks.get_subscribers()),
                        .cameras = parts.cameras.get_statuses(now),
                        .drops = collect_drops(context),
                        .dial_failures = parts.dial_planner.get_failures(now),

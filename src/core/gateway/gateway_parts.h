@@ -1,7 +1,7 @@
 // The parts of a running gateway, in the order of their dependencies.
 #pragma once
 
-#include "core/gateway/air_switch.h"
+#include "core/gateway/access_control.h"
 #include "core/gateway/camera_service.h"
 #include "core/gateway/child_forwarder.h"
 #include "core/gateway/data_track_service.h"
@@ -20,10 +20,12 @@
 namespace viewcast {
 
 struct GatewayParts {
-  GatewayParts(GatewayContext& context, SecurityProvider& security, NeighborListener& listener, Random& random)
+  GatewayParts(GatewayContext& context, SecurityProvider& security, NeighborListener& listener, Random& random,
+               uint64_t process_id)
       : revocations(context, security),
-        air_switch(context),
         neighbors(context, listener),
+        air_switch(context, neighbors, process_id),
+        access(context, air_switch),
         failover(context, neighbors),
         time(context, random.draw_bits()),
         grid(context, failover, time),
@@ -33,13 +35,16 @@ struct GatewayParts {
         viewer_forwarder(context),
         keyframes(context, neighbors, monitor, viewer_forwarder, cameras),
         viewers(context, membership.get_directory(), monitor, viewer_forwarder),
-        children(context, neighbors, air_switch),
+        children(context, neighbors),
         status_exchange(context, neighbors),
-        data_tracks(context, neighbors) {}
+        data_tracks(context, neighbors) {
+    context.access = &access;
+  }
 
   RevocationService revocations;
-  AirSwitch air_switch;
   NeighborTable neighbors;
+  AirSwitch air_switch;
+  AccessControl access;
   Failover failover;
   TimeService time;
   GridService grid;

@@ -13,6 +13,7 @@
 #include "core/forest/forest_types.h"
 #include "core/session/protocol_version.h"
 #include "core/wire/client_messages.h"
+#include "core/wire/data_messages.h"
 #include "core/wire/line_condition.h"
 #include "core/wire/view_messages.h"
 
@@ -71,12 +72,14 @@ struct ViewerStatus {
   bool is_paused = false;
   std::vector<StreamStatus> unsynchronized_streams;  // They reach the viewer, which refuses them.
   std::vector<uint8_t> layer_limits;                 // As in ViewRequest.
-  float lost_share = 0;  // Metered: the share of the granted quality that the viewer did not deliver.
+  float lost_share = 0;                  // Metered: the share of the granted quality that the viewer did not deliver.
+  bool is_outside = false;               // It connects from outside the studio.
+  std::vector<DataTrackId> data_tracks;  // Its subscriptions.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.viewer_name, self.address, self.view_id, self.streams, self.quality, self.latency,
                     self.capacity, self.refusal_count, self.is_paused, self.unsynchronized_streams, self.layer_limits,
-                    self.lost_share);
+                    self.lost_share, self.is_outside, self.data_tracks);
   }
 };
 

@@ -23,7 +23,7 @@ std::vector<StreamValuation> value_streams(std::span<const LastHopStream> stream
 }  // namespace
 
 std::vector<uint8_t> admit_last_hop(std::span<const LastHopStream> streams, bool accepts_partial_frames,
-                                    BitRate capacity) {
+                                    BitRate capacity, OutsideViewerBudget* outside_budget) {
   const std::vector<StreamValuation> valuations = value_streams(streams, accepts_partial_frames);
   Budget budget = make_budget(capacity);
   // A stream's base is one claim, and each further layer another.
@@ -37,6 +37,10 @@ std::vector<uint8_t> admit_last_hop(std::span<const LastHopStream> streams, bool
                           .budgets = {&budget},
                           .was_admitted = layer < streams[index].previous_limit,
                           .group = index});
+        if (outside_budget != nullptr) {
+          const bool has_upper_layer = layer > 0 || stream.base_layer_count > 1;
+          claims.back().budgets[1] = has_upper_layer ? &outside_budget->upper_layers : &outside_budget->base_layers;
+        }
       }
       claims.back().rate += stream.layers[layer].rate;
     }

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "core/base/identifiers.h"
+#include "core/gateway/outside_viewer_budget.h"
 #include "core/wire/track_descriptor.h"
 
 namespace viewcast {
@@ -20,8 +21,8 @@ struct LastHopStream {
 
 // Returns, for each of `streams`, the first layer that does not fit `capacity`, or kMaxLayerCount if there is none.
 // Without accepts_partial_frames that is 0 or kMaxLayerCount. `streams` is in rank order, and `capacity` counts frame
-// bytes.
+// bytes. For a viewer outside the studio, the layers must also fit outside_budget, and are added to it.
 std::vector<uint8_t> admit_last_hop(std::span<const LastHopStream> streams, bool accepts_partial_frames,
-                                    BitRate capacity);
+                                    BitRate capacity, OutsideViewerBudget* outside_budget = nullptr);
 
 }  // namespace viewcast

@@ -2,18 +2,20 @@
 
 #include <ranges>
 
+#include "core/gateway/access_control.h"
+
 namespace viewcast {
 namespace {
 
 constexpr Duration kPublishInterval = 200ms;
 constexpr Duration kPullTimeout = 1s;
 
-// Leaves out the sites that do not fit one message.
-ByteVector encode_space_layout(const SiteDirectory& directory) {
+// Leaves out the sites that do not fit one message, and those for which is_included(site) is false.
+ByteVector encode_space_layout(const SiteDirectory& directory, const auto& is_included) {
   SpaceLayout layout;
   size_t encoded_size = 0;
-  for (const SiteDirectory::Entry& entry : std::views::values(directory.get_entries())) {
-    if (entry.record.has_left || encoded_size + entry.bytes.size() > kMaxStateSize) continue;
+  for (const auto& [site, entry] : directory.get_entries()) {
+    if (entry.record.has_left || !is_included(site) || encoded_size + entry.bytes.size() > kMaxStateSize) continue;
     encoded_size += entry.bytes.size();
     layout.sites.push_back(entry.record.layout);
   }
@@ -141,10 +143,13 @@ void Membership::send_directory_state(TimePoint now, PeerId peer) {
 
 void Membership::send_layouts(TimePoint now) {
   is_layout_due_ = false;
-  const ByteVector layout = encode_space_layout(directory_);
+  const ByteVector layout = encode_space_layout(directory_, [](SiteId /*site*/) { return true; });
   for (auto& [peer, has_current_layout] : layout_viewers_) {
     if (std::exchange(has_current_layout, true)) continue;
-    context_.transport.set_state(now, peer, Topic::kSpaceLayout, layout, false);
+    const bool is_limited = !context_.peers.at(peer).identity.limits.site_names.empty();
+    const auto is_permitted = std::bind_front(&AccessControl::is_permitted, context_.access, peer);
+    context_.transport.set_state(now, peer, Topic::kSpaceLayout,
+                                 is_limited ? encode_space_layout(directory_, is_permitted) : layout, false);
   }
 }
 

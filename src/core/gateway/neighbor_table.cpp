@@ -107,7 +107,7 @@ void NeighborTable::stop_probing() {
 
 void NeighborTable::advance(TimePoint now) {
   if (!context_.is_serving() || !poll_timer_.poll_expiry(now)) return;
-  context_.forest->set_site_capacity(context_.transport.get_uplink_capacity(),
+  context_.forest->set_site_capacity(context_.transport.get_uplink_capacity() * (1 - context_.outside_viewer_share),
                                      context_.transport.get_downlink_capacity());
   for (auto& [site, neighbor] : neighbors_) {
     if (neighbor.link.peer != PeerId::kNone) update_link_activity(now, site, neighbor);
@@ -191,7 +191,7 @@ bool NeighborTable::check_path_health(TimePoint now, SiteId site, Neighbor& neig
   const PathHealth health{.is_receiving = now <= last_receive_time + timeout,
                           .is_full = !is_below_link_limit && !peer_health.needs_link,
                           .needs_link = peer_health.is_full && has_few_links(),
- .lost_rival_term = session.rival_term};
+                          .lost_rival_term = session.rival_term};
   if (std::exchange(session.own_health, health) != health) context_.send_state(now, peer, Topic::kPathHealth, health);
   return health.is_receiving && !health.is_full && peer_health.is_receiving && !peer_health.is_full;
 }

@@ -28,6 +28,7 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kViewerReport:
     case Topic::kLayoutRequest:
     case Topic::kDataRequest:
+    case Topic::kViewerOrigin:
       return kind == PeerKind::kViewer;
     case Topic::kDataPublication:
       return kind == PeerKind::kTrack;
@@ -56,6 +57,7 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kDataRoutes:
     case Topic::kDataSubscriptions:
       return kind == PeerKind::kRemoteGateway;
+    case Topic::kAirLedgers:
     case Topic::kRevocationList:
     case Topic::kTimeReference:
     case Topic::kGridPhase:

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "core/base/error.h"
+#include "core/gateway/access_control.h"
 
 namespace viewcast {
 
@@ -50,6 +51,7 @@ void ViewerForwarder::send_frame(TimePoint now, PeerId viewer, const FramePointe
                                  const ViewerSubscription& subscription) {
   VIEWCAST_ASSERT(context_.is_open_to_clients);
   const FrameInfo& info = frame->get_info();
+  if (!context_.access->may_send(viewer, info)) return;
   const TimePoint deadline = info.capture_time + subscription.deadline;
   context_.transport.send_frame(now, viewer, frame,
                                 {.priority = subscription.weight,

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/base/error.h"
+#include "core/gateway/access_control.h"
 #include "core/gateway/last_hop_admission.h"
 #include "core/gateway/site_demand.h"
 #include "core/gateway/stream_status.h"
@@ -59,7 +60,11 @@ void ViewerService::receive_request(TimePoint now, PeerId peer, ViewRequest requ
     const auto index = static_cast<size_t>(std::ranges::find(previous_streams, stream) - previous_streams.begin());
     viewer.last_hop_limits.push_back(index < previous_limits.size() ? previous_limits[index] : kMaxLayerCount);
   }
-  if (context_.is_serving()) admit_streams(peer, viewer, request);
+  if (context_.access->is_outside(peer)) {
+    poll_timer_.expire_now();  // The viewers outside the studio are admitted together.
+  } else if (context_.is_serving()) {
+    admit_streams(peer, viewer, request);
+  }
   viewer.request = std::move(request);
   viewer.request_time = now;
   viewer.is_paused = false;
@@ -79,30 +84,47 @@ void ViewerService::reset_service(TimePoint now) {
 
 void ViewerService::mark_viewers_changed() {
   for (const PeerId peer : std::views::keys(viewers_)) changed_viewers_.insert(peer);
+  is_demand_changed_ = true;
 }
 
 void ViewerService::update_demand(TimePoint now) {
   if (!context_.is_serving()) return;
   if (std::exchange(directory_hash_, directory_.get_digest().hash) != directory_.get_digest().hash) {
     mark_viewers_changed();
-    is_demand_changed_ = true;
   }
-  if (poll_timer_.poll_expiry(now)) {
-    for (auto& [peer, viewer] : viewers_) {
-      if (viewer.request) poll_viewer(now, peer, viewer, *viewer.request);
-    }
-  }
+  if (poll_timer_.poll_expiry(now)) poll_viewers(now);
   if (!std::exchange(is_demand_changed_, false)) return;
   std::vector<ViewDemand> views;
-  for (const Viewer& viewer : std::views::values(viewers_)) {
-    if (viewer.request && !viewer.is_paused) views.push_back(make_view_demand(*viewer.request, viewer.last_hop_limits));
-  }
-  for (ViewDemand& view : views) {
+  for (const auto& [peer, viewer] : viewers_) {
+    if (!viewer.request || viewer.is_paused) continue;
+    ViewDemand& view = views.emplace_back(make_view_demand(*viewer.request, viewer.last_hop_limits));
     for (auto* demands : {&view.streams, &view.predicted}) {
-      std::erase_if(*demands, [this](const StreamDemand& demand) { return is_off_air(demand.stream); });
+      std::erase_if(*demands,
+                    [&](const StreamDemand& demand) { return find_access_refusal(peer, demand.stream).has_value(); });
     }
   }
   context_.forest->set_views(now, std::move(views));
+}
+
+void ViewerService::poll_viewers(TimePoint now) {
+  double wire_overhead = 0;
+  for (const auto& [peer, viewer] : viewers_) {
+    if (!viewer.request || !context_.access->is_outside(peer)) continue;
+    wire_overhead = std::max(wire_overhead, context_.transport.get_path_status(peer).wire_overhead);
+  }
+  const BitRate previous_base_rate = outside_budget_ ? outside_budget_->base_layers.admitted_rate : BitRate();
+  outside_budget_.reset();
+  if (wire_overhead > 0) {
+    const auto other_site_count = std::ranges::count_if(directory_.get_entries(), [this](const auto& entry) {
+      return entry.first != context_.site && !entry.second.record.has_left;
+    });
+    outside_budget_.emplace(context_.transport.get_uplink_capacity() / wire_overhead, context_.forest->get_tree_nodes(),
+                            other_site_count, previous_base_rate);
+  }
+  for (auto& [peer, viewer] : viewers_) {
+    if (viewer.request) poll_viewer(now, peer, viewer, *viewer.request);
+  }
+  context_.outside_viewer_share = outside_budget_ ? outside_budget_->get_reserved_share() : 0;
 }
 
 void ViewerService::poll_viewer(TimePoint now, PeerId peer, Viewer& viewer, ViewRequest& request) {
@@ -128,15 +150,18 @@ void ViewerService::admit_streams(PeerId peer, Viewer& viewer, const ViewRequest
     const auto layers = context_.forest->get_layers(viewer.streams[index]);
     TrackId track = make_track_id(viewer.streams[index], 0);
     while (track.layer < layers.size() && !is_refusal(context_.forest->get_track_state(track))) ++track.layer;
-    streams.push_back({.layers = layers,
-                       .weight = index < request.ranking.size() ? get_rank_weight(index) : 0,
-                       .layer_limit = get_layer_limit(request, index),
-                       .available_layer_count = is_off_air(viewer.streams[index]) ? uint8_t{0} : track.layer,
-                       .previous_limit = viewer.last_hop_limits[index]});
+    streams.push_back(
+        {.layers = layers,
+         .weight = index < request.ranking.size() ? get_rank_weight(index) : 0,
+         .layer_limit = get_layer_limit(request, index),
+         .available_layer_count = find_access_refusal(peer, viewer.streams[index]) ? uint8_t{0} : track.layer,
+         .previous_limit = viewer.last_hop_limits[index]});
   }
   const PathStatus path = context_.transport.get_path_status(peer);
+  const bool uses_uplink = outside_budget_ && !viewer.is_paused && context_.access->is_outside(peer);
   std::vector<uint8_t> limits =
-      admit_last_hop(streams, request.accepts_partial_frames, path.capacity / path.wire_overhead);
+      admit_last_hop(streams, request.accepts_partial_frames, path.capacity / path.wire_overhead,
+                     uses_uplink ? &*outside_budget_ : nullptr);
   if (limits == viewer.last_hop_limits) return;
   viewer.last_hop_limits = std::move(limits);
   changed_viewers_.insert(peer);
@@ -162,8 +187,11 @@ void ViewerService::update_viewer(TimePoint now, PeerId peer, Viewer& viewer, co
   const BitRate capacity = context_.transport.get_path_status(peer).capacity;
   ViewStatus view{.view_id = request.view_id};
   for (size_t index = 0; context_.forest && index < viewer.streams.size(); ++index) {
+    const StreamId stream = viewer.streams[index];
+    const std::optional<RefusalDetail> access_refusal = find_access_refusal(peer, stream);
     const StreamStatus& status = view.streams.emplace_back(
-        get_stream_status(now, viewer.streams[index], request, viewer.last_hop_limits[index], capacity));
+        access_refusal ? StreamStatus{.stream = stream, .state = StreamState::kOffline, .detail = *access_refusal}
+                       : get_stream_status(now, stream, request, viewer.last_hop_limits[index], capacity));
     const auto previous = std::ranges::find(viewer.statuses, status.stream, &StreamStatus::stream);
     const bool was_refused = previous != viewer.statuses.end() && is_refusal(previous->state);
     if (is_refusal(status.state) && !was_refused && index < request.ranking.size()) ++viewer.refusal_count;
@@ -180,6 +208,7 @@ void ViewerService::update_subscriptions(TimePoint now, PeerId peer, const Viewe
     const StreamStatus& status = viewer.statuses[index];
     // Promise 2: a stream that is not sent stands refused.
     VIEWCAST_ASSERT(viewer.last_hop_limits[index] > 0 || is_refusal(status.state));
+    if (!context_.access->is_permitted(peer, status.stream.site)) continue;
     // The site may have the lower layers for other viewers.
     if (!request.accepts_partial_frames && status.layers.size() > 1 && is_refusal(status.state)) continue;
     subscriptions.push_back({.stream = status.stream,
@@ -194,9 +223,6 @@ void ViewerService::update_subscriptions(TimePoint now, PeerId peer, const Viewe
 
 StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, const ViewRequest& request,
                                               uint8_t last_hop_limit, BitRate last_hop_capacity) const {
-  if (is_off_air(stream)) {
-    return {.stream = stream, .state = StreamState::kOffline, .detail = RefusalDetail::make_off_air(stream.site)};
-  }
   const Forest& forest = *context_.forest;
   const auto descriptors = forest.get_layers(stream);
   std::vector<SiteLayer> layers(std::max<size_t>(descriptors.size(), 1));
@@ -227,10 +253,15 @@ StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, co
                              .last_hop_capacity = last_hop_capacity});
 }
 
-bool ViewerService::is_off_air(StreamId stream) const {
+std::optional<RefusalDetail> ViewerService::find_access_refusal(PeerId peer, StreamId stream) const {
+  const AccessControl& access = *context_.access;
+  if (!access.is_permitted(peer, stream.site)) return RefusalDetail::make_not_permitted(stream.site);
   const auto entry = directory_.get_entries().find(stream.site);
-  return stream.site != context_.site && entry != directory_.get_entries().end() &&
-         entry->second.record.air_state.is_off_air(stream.camera_index);
+  if (entry == directory_.get_entries().end() || !entry->second.record.air_state.is_off_air(stream.camera_index) ||
+      (stream.site == context_.site && !access.is_outside(peer))) {
+    return std::nullopt;
+  }
+  return RefusalDetail::make_off_air(stream.site);
 }
 
 std::optional<Duration> ViewerService::get_shorter_deadline(const ViewRequest& request) const {
@@ -252,7 +283,8 @@ std::vector<std::string> ViewerService::get_site_names(const std::vector<StreamS
   return {names.begin(), names.end()};
 }
 
-std::vector<ViewerStatus> ViewerService::get_statuses() const {
+std::vector<ViewerStatus> ViewerService::get_statuses(
+    const std::map<PeerId, std::set<DataTrackId>>& data_tracks) const {
   std::vector<ViewerStatus> statuses;
   for (const auto& [peer, viewer] : viewers_) {
     const PathStatus path = context_.transport.get_path_status(peer);
@@ -266,6 +298,11 @@ std::vector<ViewerStatus> ViewerService::get_statuses() const {
                                            .refusal_count = viewer.refusal_count,
                                            .is_paused = viewer.is_paused});
     status.unsynchronized_streams = viewer.report.unsynchronized_streams;
+    status.is_outside = context_.access->is_outside(peer);
+    if (const auto tracks = data_tracks.find(peer); tracks != data_tracks.end()) {
+      std::ranges::copy_if(tracks->second, std::back_inserter(status.data_tracks),
+                           [&](const DataTrackId& track) { return context_.access->is_permitted(peer, track.site); });
+    }
     if (!viewer.request) continue;
     status.view_id = viewer.request->view_id;
     status.layer_limits = viewer.request->layer_limits;

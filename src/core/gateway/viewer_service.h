@@ -10,6 +10,7 @@
 
 #include "core/gateway/gateway_context.h"
 #include "core/gateway/gateway_status.h"
+#include "core/gateway/outside_viewer_budget.h"
 #include "core/gateway/site_directory.h"
 #include "core/gateway/track_monitor.h"
 #include "core/gateway/viewer_forwarder.h"
@@ -34,7 +35,8 @@ class ViewerService {
   void update_demand(TimePoint now);
   void update_viewers(TimePoint now);
 
-  [[nodiscard]] std::vector<ViewerStatus> get_statuses() const;
+  [[nodiscard]] std::vector<ViewerStatus> get_statuses(
+      const std::map<PeerId, std::set<DataTrackId>>& data_tracks) const;
 
  private:
   struct Viewer {
@@ -49,13 +51,15 @@ class ViewerService {
   };
 
   void receive_request(TimePoint now, PeerId peer, ViewRequest request);
+  void poll_viewers(TimePoint now);
   void poll_viewer(TimePoint now, PeerId peer, Viewer& viewer, ViewRequest& request);
   void admit_streams(PeerId peer, Viewer& viewer, const ViewRequest& request);
   void update_viewer(TimePoint now, PeerId peer, Viewer& viewer, const ViewRequest& request);
   void update_subscriptions(TimePoint now, PeerId peer, const Viewer& viewer, const ViewRequest& request);
   [[nodiscard]] StreamStatus get_stream_status(TimePoint now, StreamId stream, const ViewRequest& request,
                                                uint8_t last_hop_limit, BitRate last_hop_capacity) const;
-  [[nodiscard]] bool is_off_air(StreamId stream) const;
+  // Empty unless the stream is off the air for this viewer, or its credential excludes the stream.
+  [[nodiscard]] std::optional<RefusalDetail> find_access_refusal(PeerId peer, StreamId stream) const;
   [[nodiscard]] std::optional<Duration> get_shorter_deadline(const ViewRequest& request) const;
   [[nodiscard]] std::vector<std::string> get_site_names(const std::vector<StreamStatus>& statuses) const;
 
@@ -66,6 +70,7 @@ class ViewerService {
   std::map<PeerId, Viewer> viewers_;
   std::set<PeerId> changed_viewers_;
   std::set<StreamId> changed_streams_;
+  std::optional<OutsideViewerBudget> outside_budget_;  // Of the newest poll, if a viewer was outside.
   uint64_t directory_hash_ = 0;
   bool is_demand_changed_ = false;
   IntervalTimer poll_timer_;

@@ -64,6 +64,7 @@ class PeerPath {
   [[nodiscard]] PathId get_id() const { return id_; }
   [[nodiscard]] Role get_role() const { return role_; }
   [[nodiscard]] bool is_open() const { return is_open_; }
+  void set_uplink_charging(bool is_enabled) { is_charged_to_uplink_ = is_enabled; }
   [[nodiscard]] bool is_local() const { return is_local_; }
   [[nodiscard]] const PathEstimate& get_estimate() const { return estimate_; }
   // From sending a packet to its arrival.
@@ -84,6 +85,7 @@ class PeerPath {
   PeerId peer_;
   PathId id_;
   bool is_local_;
+  bool is_charged_to_uplink_ = false;
   Role role_;
   bool is_open_ = true;
   PathEstimate estimate_;

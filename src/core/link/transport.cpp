@@ -285,6 +285,10 @@ void Transport::charge_uplink(TimePoint now, const UplinkUsage& usage) {
   implementation_->capacity.charge_uplink(now, usage);
 }
 
+void Transport::set_uplink_charging(PeerId peer, bool is_enabled) {
+  if (auto* link = implementation_->find_link(peer)) link->get_path().set_uplink_charging(is_enabled);
+}
+
 void Transport::set_handshake_limit(std::optional<HandshakeLimit> limit) {
   implementation_->sessions.set_handshake_limit(std::move(limit));
 }

@@ -134,6 +134,8 @@ class Transport final : public Endpoint {
   [[nodiscard]] LineCondition get_downlink_condition() const;
   // Bytes that another gateway of the site has just sent through the uplink. The pacer leaves room for them.
   void charge_uplink(TimePoint now, const UplinkUsage& usage);
+  // Makes the pacer leave room for what is sent to `peer`, which belongs to the own site but is reached by its uplink.
+  void set_uplink_charging(PeerId peer, bool is_enabled);
   void set_handshake_limit(std::optional<HandshakeLimit> limit);
   void seed_path(TimePoint now, PeerId peer, const PathSeed& seed);
   void seed_site(TimePoint now, const SiteSeed& seed);

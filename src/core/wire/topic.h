@@ -57,6 +57,8 @@ enum class Topic : uint8_t {
   kDataRoutes = 61,         // state, to another site's gateways: DataCatalog
   kDataSubscriptions = 62,  // state, to another site's gateways: DataSubscriptions
   kDancerPositions = 63,    // state, gateway to viewer: SpaceDancers
+  kAirLedgers = 64,         // state, between any two gateways: AirLedgers
+  kViewerOrigin = 65,       // state, web bridge to gateway and back: ViewerOrigin
 };
 
 }  // namespace viewcast

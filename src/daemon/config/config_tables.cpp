@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <charconv>
 #include <cmath>
 #include <numbers>
 
@@ -36,6 +37,21 @@ std::string normalize_dialed_address(std::string text) {
   }
   std::ranges::transform(text, text.begin(), [](unsigned char letter) { return std::tolower(letter); });
   return address ? format_socket_address(*address) : text;
+}
+
+IpNetwork parse_ip_network(std::string_view text) {
+  const std::string_view ip_text = text.substr(0, text.find('/'));
+  const std::string_view length_text = text.substr(std::min(ip_text.size() + 1, text.size()));
+  const bool is_ipv6 = ip_text.find(':') != std::string_view::npos;
+  const auto address = parse_socket_address(is_ipv6 ? fmt::format("[{}]:1", ip_text) : fmt::format("{}:1", ip_text));
+  uint8_t length = 0;
+  const auto [end, error] = std::from_chars(length_text.begin(), length_text.end(), length);
+  const unsigned prefix_length = length + (is_ipv6 ? 0 : IpNetwork::kIpv4PrefixOffset);
+  if (!address || address->is_ipv4() == is_ipv6 || error != std::errc() || end != length_text.end() ||
+      prefix_length > IpNetwork::kMaxPrefixLength) {
+    throw InputError("expected a network such as 192.168.1.0/24 or 2001:db8::/48");
+  }
+  return {.ip = address->ip, .prefix_length = prefix_length};
 }
 
 template <size_t kCount>
@@ -117,7 +133,7 @@ void check_version(const TomlField& document) {
 void read_site(const TomlField& table, std::vector<std::string_view> further_keys, GatewayFile& file) {
   further_keys.insert(further_keys.begin(),
                       {"name", "gateways", "public_addresses", "uplink_mbps", "downlink_mbps", "uplink_limit_mbps",
-                       "stage", "dancer_positions", "dscp", "starts_off_air"});
+                       "stage", "dancer_positions", "dscp", "starts_off_air", "local_networks"});
   table.check_table(further_keys);
   GatewayConfig& config = file.gateway;
   config.layout.site_name = read_name(table.get_field("name"));
@@ -127,6 +143,9 @@ void read_site(const TomlField& table, std::vector<std::string_view> further_key
   }
   if (const auto field = table.find_field("dscp")) file.dscp = static_cast<uint8_t>(field->read_integer(0, 63));
   if (const auto field = table.find_field("starts_off_air")) config.starts_off_air = field->read_boolean();
+  for (const TomlField& network : read_optional_array(table, "local_networks", kMaxListLength)) {
+    config.local_networks.push_back(parse_field(network, parse_ip_network));
+  }
   config.uplink_capacity = read_rate(table.get_field("uplink_mbps"));
   config.downlink_capacity = read_rate(table.get_field("downlink_mbps"));
   if (const auto field = table.find_field("uplink_limit_mbps")) config.uplink_limit = read_rate(*field);

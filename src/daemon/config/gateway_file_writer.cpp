@@ -31,6 +31,15 @@ std::string format_value(const SocketAddress& address) {
   return format_value(format_socket_address(address));
 }
 
+std::string format_value(const IpNetwork& network) {
+  const SocketAddress address{.ip = network.ip};
+  std::string ip_text = format_socket_address(address);
+  ip_text.erase(ip_text.rfind(':'));
+  std::erase_if(ip_text, [](char letter) { return letter == '[' || letter == ']'; });
+  const unsigned length = network.prefix_length - (address.is_ipv4() ? IpNetwork::kIpv4PrefixOffset : 0);
+  return format_value(fmt::format("{}/{}", ip_text, length));
+}
+
 template <std::ranges::contiguous_range Range>
 std::string format_value(const Range& values) {
   std::vector<std::string> elements;
@@ -57,6 +66,7 @@ void append_site(std::string& text, const GatewayFile& file) {
   append_field(text, "downlink_mbps", config.downlink_capacity.to_mbps());
   if (config.uplink_limit) append_field(text, "uplink_limit_mbps", config.uplink_limit->to_mbps());
   if (config.starts_off_air) text += "starts_off_air = true\n";
+  append_field(text, "local_networks", config.local_networks);
   if (file.dscp != 0) append_field(text, "dscp", int{file.dscp});
   append_field(text, "stage", config.layout.stage);
   append_field(text, "dancer_positions", config.layout.dancer_positions);

@@ -4,17 +4,15 @@
 
 #include <algorithm>
 #include <regex>
-#include <thread>
 
-#include "core/gateway/air_switch.h"
 #include "daemon/gateway_host/gateway_call.h"
+#include "platform/runtime/process_clock.h"
 
 namespace viewcast {
 namespace {
 
-// Siblings are on one LAN, and the listener serves nobody else meanwhile.
-constexpr Duration kConfirmationTimeout = 1s;
-constexpr Duration kPollInterval = 5ms;
+// Covers a disk's flush, and the longest round trip between sites with a few retransmissions.
+constexpr Duration kConfirmationTimeout = 2s;
 
 auto call_gateway(UdpHost& host, auto function) {
   auto result = call_on_gateway_thread(host, std::move(function));
@@ -22,48 +20,99 @@ auto call_gateway(UdpHost& host, auto function) {
   return std::move(*result);
 }
 
-HttpResponse describe_state(Gateway& gateway, UdpHost& host) {
-  return make_text_response(200, call_gateway(host, [&gateway](TimePoint /*now*/) {
-                              return format_air_state(gateway.get_air_switch().get_state());
-                            }));
-}
-
-HttpResponse run_command(AirCommand command, Gateway& gateway, UdpHost& host) {
-  command.version = std::chrono::system_clock::now().time_since_epoch() / 1us;
-  command = call_gateway(host, [&gateway, command](TimePoint now) { return gateway.apply_air_command(now, command); });
-  std::vector<uint16_t> indexes;
-  for (Duration elapsed{}; elapsed < kConfirmationTimeout; elapsed += kPollInterval) {
-    indexes = call_gateway(host, [&gateway, command](TimePoint /*now*/) {
-      return gateway.get_air_switch().list_unconfirmed_gateways(command);
-    });
-    if (indexes.empty()) return describe_state(gateway, host);
-    std::this_thread::sleep_for(kPollInterval);
+std::string describe_missing_confirmations(const AirConfirmation& confirmation, const std::string& write_error) {
+  std::vector<std::string> clauses;
+  if (!confirmation.is_stored) {
+    clauses.push_back(fmt::format("NOT stored on its disk ({})", write_error.empty() ? "still writing" : write_error));
   }
-  return make_text_response(
-      503, fmt::format("applied here, but NOT confirmed by gateway {}: it is stopped, unreachable, or lacks "
-                       "site.starts_off_air = true",
-                       fmt::join(indexes, ", ")));
+  if (!confirmation.is_confirmed_by_peers()) {
+    clauses.push_back(
+        fmt::format("NOT confirmed by gateway {} (stopped, unreachable or unable to store it), and {}",
+                    fmt::join(confirmation.unconfirmed_gateways, ", "),
+                    confirmation.unconfirmed_sites.empty()
+                        ? "no other site is connected"
+                        : fmt::format("not by site {}", fmt::join(confirmation.unconfirmed_sites, ", "))));
+  }
+  return fmt::format("applied at this gateway, but {}", fmt::join(clauses, "; "));
 }
 
 }  // namespace
 
-HttpResponse handle_air_request(const HttpRequest& request, Gateway& gateway, UdpHost& host) {
-  if (!request.is_put && request.path == "/api/air") return describe_state(gateway, host);
+AirEndpoint::AirEndpoint(Gateway& gateway, const AirFile& file, UdpHost& host)
+    : gateway_(gateway), file_(file), host_(host), instance_id_(generate_seed()) {}
+
+HttpResponse AirEndpoint::handle_request(const HttpRequest& request) {
+  if (!request.is_put && request.path == "/api/air") {
+    return call_gateway(host_, [this](TimePoint /*now*/) { return describe_state(); });
+  }
   static const std::regex kCommandPattern("/api/air/(on|off)(?:/([0-9]{1,5}))?");
   std::smatch match;
-  if (!request.is_put || !std::regex_match(request.path, match, kCommandPattern)) {
-    return make_text_response(400, "expected GET /api/air, PUT /api/air/on[/CAMERA] or PUT /api/air/off[/CAMERA]");
+  if (!request.is_put || request.has_query || !std::regex_match(request.path, match, kCommandPattern) ||
+      (match[2].matched && std::stoi(match[2]) > UINT16_MAX)) {
+    return make_text_response(
+        400, "expected GET /api/air, PUT /api/air/on[/CAMERA] or PUT /api/air/off[/CAMERA], without a query");
   }
-  AirCommand command{.is_off_air = match[1] == "off"};
-  if (match[2].matched) {
-    const int camera_index = std::stoi(match[2]);
-    const auto cameras = call_gateway(host, [&gateway](TimePoint now) { return gateway.get_status(now).cameras; });
-    if (std::ranges::count(cameras, camera_index, &CameraStatus::camera_index) == 0) {
-      return make_text_response(404, fmt::format("this site has no camera {}", camera_index));
-    }
-    command.camera_index = static_cast<uint16_t>(camera_index);
+  Command command{.is_off_air = match[1] == "off",
+                  .arrival_time = read_process_clock() - request.queue_delay,
+                  .if_match = request.if_match};
+  if (match[2].matched) command.camera_index = static_cast<uint16_t>(std::stoi(match[2]));
+  if (!command.is_off_air && request.is_abandoned) {
+    return make_text_response(408, "not applied: the client closed its side of the connection before the response");
   }
-  return run_command(command, gateway, host);
+  return call_gateway(host_, [this, command](TimePoint now) { return start_command(now, command); });
+}
+
+HttpResponse AirEndpoint::start_command(TimePoint now, const Command& command) {
+  if (std::optional<HttpResponse> rejection = check_command(now, command)) return std::move(*rejection);
+  const AirReceipt receipt = gateway_.get_air_switch().apply_command(now, command.is_off_air, command.camera_index);
+  const auto poll_result = [this, command, receipt, timeout_time = now + kConfirmationTimeout](TimePoint time) {
+    return poll_command(command, receipt, time >= timeout_time);
+  };
+  return {.poll_deferred_response = [this, poll_result] { return call_gateway(host_, poll_result); }};
+}
+
+std::optional<HttpResponse> AirEndpoint::check_command(TimePoint now, const Command& command) {
+  const AirSwitch& air_switch = gateway_.get_air_switch();
+  if (command.camera_index &&
+      std::ranges::count(gateway_.get_status(now).cameras, *command.camera_index, &CameraStatus::camera_index) == 0 &&
+      std::ranges::count(air_switch.get_state().commands, command.camera_index, &AirCommand::camera_index) == 0) {
+    return make_text_response(404, fmt::format("this site has no camera {}", *command.camera_index));
+  }
+  if (command.is_off_air) return std::nullopt;
+  if (const Duration age = read_process_clock() - command.arrival_time; age >= kGatewayCallTimeout) {
+    return make_text_response(408, fmt::format("not applied: the request waited {} ms for the gateway", age / 1ms));
+  }
+  if (!command.if_match.empty() && command.if_match != "*" && command.if_match != describe_state().entity_tag) {
+    return make_text_response(412, "not applied: an `air off` or a restart came after the state was read");
+  }
+  if (air_switch.get_last_off_time() > command.arrival_time) {
+    return make_text_response(409, "not applied: an `air off` came after this request");
+  }
+  return std::nullopt;
+}
+
+std::optional<HttpResponse> AirEndpoint::poll_command(const Command& command, const AirReceipt& receipt,
+                                                      bool has_timed_out) {
+  const AirSwitch& air_switch = gateway_.get_air_switch();
+  const AirState& state = air_switch.get_state();
+  const bool is_any_source_off_air = command.camera_index
+                                         ? state.is_off_air(command.camera_index)
+                                         : std::ranges::any_of(state.commands, &AirCommand::is_off_air);
+  if (!command.is_off_air && is_any_source_off_air) {
+    return make_text_response(409, "an `air off` that this gateway had not seen holds: " + format_air_state(state));
+  }
+  const AirConfirmation confirmation = air_switch.get_confirmation(receipt);
+  if (confirmation.is_complete()) return describe_state();
+  if (!has_timed_out) return std::nullopt;
+  return make_text_response(503, describe_missing_confirmations(confirmation, file_.get_write_error()));
+}
+
+HttpResponse AirEndpoint::describe_state() {
+  const AirSwitch& air_switch = gateway_.get_air_switch();
+  HttpResponse response = make_text_response(200, format_air_state(air_switch.get_state()));
+  response.entity_tag =
+      fmt::format(R"("{:x}.{:x}")", instance_id_, air_switch.get_last_off_time().time_since_epoch().count());
+  return response;
 }
 
 }  // namespace viewcast

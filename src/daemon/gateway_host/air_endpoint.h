@@ -1,13 +1,42 @@
 // The HTTP paths under /api/air, which docs/privacy.md describes.
+//
+// An `on` can wait in a socket, a proxy or a paused process while its sender gives up and sends an `off` elsewhere. It
+// is therefore applied only if its sender still waits, and this gateway has learned of no `off` since the request
+// arrived or since the GET that its If-Match header names.
 #pragma once
 
 #include "core/gateway/gateway.h"
+#include "daemon/gateway_host/air_file.h"
 #include "platform/http/http_types.h"
 #include "platform/runtime/udp_host.h"
 
 namespace viewcast {
 
-// Call it on another thread than the gateway's. It blocks until the command is confirmed, or for about a second.
-HttpResponse handle_air_request(const HttpRequest& request, Gateway& gateway, UdpHost& host);
+class AirEndpoint {
+ public:
+  AirEndpoint(Gateway& gateway, const AirFile& file, UdpHost& host);
+
+  // Call it on another thread than the gateway's. The response to a command is deferred until that is confirmed.
+  HttpResponse handle_request(const HttpRequest& request);
+
+ private:
+  struct Command {
+    bool is_off_air = false;
+    std::optional<uint16_t> camera_index;
+    TimePoint arrival_time;
+    std::string if_match;
+  };
+
+  // These run on the gateway's thread.
+  HttpResponse start_command(TimePoint now, const Command& command);
+  std::optional<HttpResponse> check_command(TimePoint now, const Command& command);
+  std::optional<HttpResponse> poll_command(const Command& command, const AirReceipt& receipt, bool has_timed_out);
+  HttpResponse describe_state();
+
+  Gateway& gateway_;
+  const AirFile& file_;
+  UdpHost& host_;
+  uint64_t instance_id_;  // Keeps the entity tags of two processes apart.
+};
 
 }  // namespace viewcast

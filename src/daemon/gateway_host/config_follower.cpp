@@ -30,11 +30,15 @@ bool ConfigFollower::wait_for_changes(TimePoint now, Duration timeout) {
 bool ConfigFollower::poll_reload() {
   try {
     if (!loading_file_.valid() && std::exchange(is_reload_requested_, false)) {
-      loading_file_ = std::async(std::launch::async, load_gateway_file, path_);
+      loading_file_ = std::async(std::launch::async, [path = path_, running_file = file_, load_files = load_files_] {
+        const GatewayFile file = load_gateway_file(path);
+        check_reload(running_file, file);
+        return std::pair(file, load_files(file));
+      });
     }
     if (!loading_file_.valid() || loading_file_.wait_for(0s) != std::future_status::ready) return false;
-    GatewayFile file = loading_file_.get();
-    check_reload(file_, file);
+    auto [file, apply_files] = loading_file_.get();
+    apply_files();
     file.gateway.receive_buffer_size = file_.gateway.receive_buffer_size;
     file_ = std::move(file);
   } catch (const std::runtime_error& error) {

@@ -11,10 +11,15 @@ namespace viewcast {
 
 class ConfigFollower {
  public:
+  // Reads the files that a reloaded file names, on another thread, and returns the function that applies them. An
+  // InputError refuses the whole reload.
+  using FileLoader = std::function<std::function<void()>(const GatewayFile& file)>;
+
   // `file` was loaded from `path`, and the gateway's socket is bound to `local_address`.
   ConfigFollower(std::filesystem::path path, GatewayFile file, const SocketAddress& local_address,
                  NameResolver resolver = resolve_socket_addresses);
 
+  void set_file_loader(FileLoader loader) { load_files_ = std::move(loader); }
   void request_reload() { is_reload_requested_ = true; }
   // Never blocks. Returns whether get_config has changed.
   bool poll_changes(TimePoint now);
@@ -35,7 +40,8 @@ class ConfigFollower {
   AddressTracker tracker_;
   GatewayConfig config_;
   bool is_reload_requested_ = false;
-  std::future<GatewayFile> loading_file_;
+  FileLoader load_files_ = [](const GatewayFile& /*file*/) { return [] {}; };
+  std::future<std::pair<GatewayFile, std::function<void()>>> loading_file_;
   std::vector<std::string> log_lines_;
 };
 

@@ -30,8 +30,8 @@ constexpr Duration kMaintenanceInterval = SiteMeter::kSampleInterval;
 // A gateway that starts without the address of its sibling may claim the site although the sibling is active.
 constexpr Duration kFirstLookupTimeout = 2s;
 
-std::unique_ptr<SecurityProvider> load_security(const GatewayFile& file, const std::filesystem::path& path) {
-  const Credential credential = Credential::load_file(file.credential_file);
+Credential load_credential(const GatewayFile& file, const std::filesystem::path& path) {
+  Credential credential = Credential::load_file(file.credential_file);
   const Identity expected{
       .role = Role::kGateway, .site_name = file.gateway.layout.site_name, .index = file.gateway.gateway_index};
   const Identity& actual = credential.get_identity();
@@ -42,20 +42,43 @@ std::unique_ptr<SecurityProvider> load_security(const GatewayFile& file, const s
                     "describe {}",
                     path.string(), file.credential_file.string(), format_identity(actual), format_identity(expected)));
   }
-  return create_tls_security_provider(credential);
+  return credential;
+}
+
+// Puts `path` in front of the message of an InputError.
+auto call_with_file_name(const std::filesystem::path& path, const auto& function) {
+  try {
+    return function();
+  } catch (const InputError& error) {
+    throw InputError(fmt::format("{}: {}", path.string(), error.what()));
+  }
+}
+
+// Only the returned function uses web_service, on the gateway's thread.
+std::function<void()> reload_named_files(const GatewayFile& file, const std::filesystem::path& path,
+                                         CredentialSerial running_serial,
+                                         std::optional<GatewayWebService>& web_service) {
+  if (load_credential(file, path).get_serial() != running_serial) {
+    throw InputError(fmt::format("the new credential in {} needs a restart", file.credential_file.string()));
+  }
+  return [&web_service, settings = file.http ? load_web_settings(*file.http) : WebSettings{}] {
+    if (web_service) web_service->replace_settings(settings);
+  };
 }
 
 // Adds the process's periodic work to the gateway's own.
 class HostedGateway final : public Endpoint {
  public:
-  HostedGateway(const GatewayFile& file, ConfigFollower& follower, SecurityProvider& security, UdpHost& host)
+  HostedGateway(const GatewayFile& file, const std::filesystem::path& path, ConfigFollower& follower,
+                SecurityProvider& security, UdpHost& host)
       : host_(host),
         follower_(follower),
+        security_(security),
         gateway_(follower.get_config(), security, host, generate_seed()),
-        revocation_file_(file.revocation_file, security, gateway_),
-        start_time_(read_process_clock()) {
-    revocation_file_.synchronize_list(start_time_);
-  }
+        revocation_file_(file, path, security,
+                         [this](ByteSpan list) { return gateway_.update_revocation_list(maintenance_time_, list); }),
+        air_file_(read_process_clock(), get_state_path(file, path, "air"), gateway_.get_air_switch()),
+        start_time_(read_process_clock()) {}
 
   void receive_datagram(TimePoint now, const SocketAddress& source, MutableByteSpan datagram) override {
     gateway_.receive_datagram(now, source, datagram);
@@ -63,7 +86,8 @@ class HostedGateway final : public Endpoint {
 
   TimePoint advance(TimePoint now) override {
     if (maintenance_timer_.poll_expiry(now)) run_maintenance(now);
-    const TimePoint next_time = gateway_.advance(now);
+    const TimePoint air_file_time = air_file_.advance(now);
+    const TimePoint next_time = std::min(gateway_.advance(now), air_file_time);
     if (gateway_.is_stopped()) host_.request_stop();
     return std::min(next_time, maintenance_timer_.get_next_time());
   }
@@ -82,30 +106,43 @@ class HostedGateway final : public Endpoint {
   }
 
   Gateway& get_gateway() { return gateway_; }
+  AirEndpoint& get_air_endpoint() { return air_endpoint_; }
 
  private:
   void run_maintenance(TimePoint now) {
     if (!is_stop_requested_ && follower_.poll_changes(now)) gateway_.update_config(now, follower_.get_config());
     for (const std::string& line : follower_.take_log_lines()) write_log(now, line);
+    for (const std::string& line : air_file_.take_log_lines()) write_log(now, line);
+    gateway_.set_wall_time(read_wall_time());
     const GatewayStatus status = gateway_.get_status(now);
     status_recorder_.record_status(now, status);
     for (const std::string& line : status_log_.describe_changes(status)) write_log(now, line);
     const AirState& air_state = gateway_.get_air_switch().get_state();
     if (std::exchange(logged_air_state_, air_state) != air_state) write_log(now, format_air_state(air_state));
     try {
-      revocation_file_.synchronize_list(now);
+      maintenance_time_ = now;
+      revocation_file_.synchronize_list();
     } catch (const InputError& error) {
       write_log(now, error.what());
+    }
+    if (const uint64_t version = security_.get_revocation_version();
+        std::exchange(logged_revocation_version_, version) != version) {
+      write_log(now, fmt::format("revocation list {} is in force", version));
     }
   }
 
   UdpHost& host_;
   ConfigFollower& follower_;
+  const SecurityProvider& security_;
+  TimePoint maintenance_time_ = read_process_clock();
   Gateway gateway_;
   RevocationFile revocation_file_;
+  AirFile air_file_;
+  AirEndpoint air_endpoint_{gateway_, air_file_, host_};
   StatusLog status_log_;
   StatusRecorder status_recorder_{gateway_, host_};
   AirState logged_air_state_;
+  uint64_t logged_revocation_version_ = 0;
   TimePoint start_time_;
   IntervalTimer maintenance_timer_{kMaintenanceInterval};
   bool is_stop_requested_ = false;
@@ -151,22 +188,18 @@ void block_signals(std::initializer_list<int> signal_numbers) {
 
 void check_gateway(const std::filesystem::path& configuration_file, const std::filesystem::path& running_file) {
   const GatewayFile file = load_gateway_file(configuration_file);
-  load_security(file, configuration_file);
-  if (const std::optional<HttpConfig>& http = file.http) {
-    for (const auto& path :
-         {http->tls_certificate_file, http->tls_key_file, http->token_file, http->viewer_credential_file}) {
-      if (path.empty() || std::filesystem::exists(path)) continue;
-      throw InputError(
-          fmt::format("{}: [http] names {}, which does not exist", configuration_file.string(), path.string()));
-    }
-  }
+  const auto security = create_tls_security_provider(load_credential(file, configuration_file));
+  const RevocationFile revocation_file(file, configuration_file, *security,
+                                       [&](ByteSpan list) { return security->update_revocation_list(list); });
+  if (file.http) call_with_file_name(configuration_file, [&] { return load_web_settings(*file.http); });
   if (!running_file.empty()) check_reload(load_gateway_file(running_file), file);
 }
 
 void run_gateway(const GatewayHostOptions& options) {
   block_signals({SIGHUP});
   GatewayFile file = load_gateway_file(options.configuration_file);
-  const std::unique_ptr<SecurityProvider> security = load_security(file, options.configuration_file);
+  const Credential credential = load_credential(file, options.configuration_file);
+  const std::unique_ptr<SecurityProvider> security = create_tls_security_provider(credential);
   UdpHost host({.listen_address = file.listen_address,
                 .busy_turn_interval = kRelayTurnInterval,
                 .dscp = file.dscp,
@@ -175,7 +208,7 @@ void run_gateway(const GatewayHostOptions& options) {
   block_signals({SIGTERM, SIGINT});
   ConfigFollower follower(options.configuration_file, file, host.get_local_address());
   follower.wait_for_changes(read_process_clock(), kFirstLookupTimeout);
-  HostedGateway hosted(file, follower, *security, host);
+  HostedGateway hosted(file, options.configuration_file, follower, *security, host);
   host.set_signal_handler(SIGHUP, [&follower](TimePoint /*now*/) { follower.request_reload(); });
   for (const int signal_number : {SIGTERM, SIGINT}) {
     host.set_signal_handler(signal_number, [&hosted](TimePoint now) { hosted.handle_stop_signal(now); });
@@ -185,16 +218,17 @@ void run_gateway(const GatewayHostOptions& options) {
   for (const std::string& feature : host.get_missing_features()) hosted.write_log(read_process_clock(), feature);
   std::optional<GatewayWebService> web_service;
   if (file.http) {
-    try {
+    call_with_file_name(options.configuration_file, [&] {
       web_service.emplace(
-          *file.http, host.get_local_address(), file.gateway.deadline,
+          load_web_settings(*file.http), credential, host.get_local_address(), file.gateway.deadline,
           [&](StatusPoll poll) { return read_status(std::move(poll), hosted.get_gateway(), host); },
-          [&](const HttpRequest& request) { return handle_air_request(request, hosted.get_gateway(), host); });
-    } catch (const InputError& error) {
-      throw InputError(fmt::format("{}: {}", options.configuration_file.string(), error.what()));
-    }
+          [&](const HttpRequest& request) { return hosted.get_air_endpoint().handle_request(request); });
+    });
     hosted.write_log(read_process_clock(), "serves " + web_service->get_url());
   }
+  follower.set_file_loader([&options, &web_service, serial = credential.get_serial()](const GatewayFile& new_file) {
+    return reload_named_files(new_file, options.configuration_file, serial, web_service);
+  });
   const TimeSourceReader time_source_reader(file.time, get_state_path(file, options.configuration_file, "time"),
                                             hosted.get_gateway(), host);
   host.run_endpoint(hosted);

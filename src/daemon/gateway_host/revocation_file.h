@@ -1,29 +1,40 @@
-// Keeps a gateway's revocation list and its file equal: a newer list in either place reaches the other.
+// Keeps a gateway's revocation list in step with two files. The gateway reads both, and adopts a newer list from
+// either. It writes only the stored file, which so also keeps a list that came from a peer.
 #pragma once
 
 #include <filesystem>
+#include <functional>
 
-#include "core/gateway/gateway.h"
 #include "core/session/security_provider.h"
+#include "daemon/config/gateway_file.h"
 
 namespace viewcast {
 
 class RevocationFile {
  public:
-  // An empty `path` disables the file.
-  RevocationFile(std::filesystem::path path, const SecurityProvider& security, Gateway& gateway)
-      : path_(std::move(path)), security_(security), gateway_(gateway) {}
+  // Returns false unless the list is newer, and signed by the space's authority.
+  using ListUpdater = std::function<bool(ByteSpan signed_list)>;
 
-  // Throws InputError, once per change, if the file cannot be read or written or the authority did not sign it.
-  void synchronize_list(TimePoint now);
+  // The stored file is gateway.revocations, or else in the state directory. The other is revocations.crl beside
+  // file_path, where a bundle has it. Throws InputError if gateway.revocations exists and neither file holds a list.
+  RevocationFile(const GatewayFile& file, const std::filesystem::path& file_path, const SecurityProvider& security,
+                 ListUpdater update_list);
+
+  // Throws InputError, once per change, if a file cannot be read or written, or holds an older or foreign list.
+  void synchronize_list();
 
  private:
-  void load_list(TimePoint now);
+  struct FollowedFile {
+    std::filesystem::path path;
+    std::array<int64_t, 4> loaded_stamp{};  // The inode, the size and the time of the last change.
+  };
 
-  std::filesystem::path path_;
+  void load_changed_list(FollowedFile& file);
+
+  FollowedFile stored_file_;
+  FollowedFile adjacent_file_;
   const SecurityProvider& security_;
-  Gateway& gateway_;
-  std::filesystem::file_time_type loaded_write_time_ = std::filesystem::file_time_type::min();
+  ListUpdater update_list_;
   uint64_t stored_version_ = 0;
 };
 

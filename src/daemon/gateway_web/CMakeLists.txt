@@ -1,2 +1,2 @@
 viewcast_add_module(gateway_web
-  DEPENDS viewcast_base viewcast_config viewcast_http viewcast_monitoring viewcast_web_bridge)
+  DEPENDS viewcast_base viewcast_config viewcast_http viewcast_monitoring viewcast_security viewcast_web_bridge)

@@ -3,11 +3,10 @@
 #include <fmt/core.h>
 
 #include "core/base/error.h"
+#include "platform/security/guest_token.h"
 
 namespace viewcast {
 namespace {
-
-constexpr std::string_view kViewerSocketPath = "/api/viewer";
 
 constexpr long kMaxDocumentSocketCount = 32;
 
@@ -31,58 +30,57 @@ class DocumentSocket final : public WebSocketHandler {
   std::shared_ptr<int> counter_;
 };
 
-Origin require_origin(std::string_view key, const std::string& url) {
-  const std::optional<Origin> origin = parse_origin(url);
-  if (!origin) throw InputError(fmt::format("{}: \"{}\" is not http://HOST:PORT or https://HOST:PORT", key, url));
-  return *origin;
-}
-
-std::vector<std::string> normalize_site_urls(const HttpConfig& config) {
-  std::vector<std::string> urls;
-  urls.reserve(config.site_urls.size());
-  for (const std::string& url : config.site_urls) urls.push_back(require_origin("http.site_urls", url).format_url());
-  return urls;
-}
-
-HttpServerConfig make_server_config(const HttpConfig& config) {
-  AccessConfig access{.token = config.token_file.empty() ? "" : load_token_file(config.token_file)};
-  for (const std::string& host : config.allowed_hosts) {
-    const std::optional<Origin> origin = parse_authority(host, false);
-    if (!origin) throw InputError(fmt::format("http.allowed_hosts: \"{}\" is not a host name or IP address", host));
-    access.host_names.insert(origin->host_name);
-  }
-  for (const std::string& url : config.site_urls) {
-    access.host_names.insert(access.origins.emplace_back(require_origin("http.site_urls", url)).host_name);
-  }
-  for (const std::string& url : config.allowed_origins)
-    access.origins.push_back(require_origin("http.allowed_origins", url));
-  return {config.listen_address, config.tls_certificate_file, config.tls_key_file, std::move(access)};
-}
-
-std::unique_ptr<WebBridge> create_bridge(const HttpConfig& config, SocketAddress gateway_address, Duration deadline) {
-  if (config.viewer_credential_file.empty()) return nullptr;
-  Credential credential = Credential::load_file(config.viewer_credential_file);
-  if (credential.get_identity().role != Role::kViewer) {
-    throw InputError(fmt::format("http.viewer_credential: \"{}\" belongs to {}, not to a viewer",
-                                 config.viewer_credential_file.string(), format_identity(credential.get_identity())));
-  }
-  if (gateway_address.ip == SocketAddress{}.ip || gateway_address.ip == SocketAddress::from_ipv4(0, 0).ip) {
-    gateway_address = SocketAddress::from_ipv4(0x7F000001, gateway_address.port);
-  }
-  return std::make_unique<WebBridge>(
-      WebBridgeConfig{std::move(credential), gateway_address, normalize_site_urls(config), deadline});
+SocketAddress get_dialable_address(const SocketAddress& bound_address) {
+  const bool is_wildcard =
+      bound_address.ip == SocketAddress{}.ip || bound_address.ip == SocketAddress::from_ipv4(0, 0).ip;
+  return is_wildcard ? SocketAddress::from_ipv4(0x7F000001, bound_address.port) : bound_address;
 }
 
 }  // namespace
 
-GatewayWebService::GatewayWebService(const HttpConfig& config, const SocketAddress& gateway_address, Duration deadline,
-                                     StatusReader read_status, RequestHandler handle_air_request)
+GatewayWebService::GatewayWebService(WebSettings settings, Credential gateway_credential,
+                                     const SocketAddress& gateway_address, Duration deadline, StatusReader read_status,
+                                     RequestHandler handle_air_request)
     : handle_air_request_(std::move(handle_air_request)),
       monitor_(std::move(read_status)),
-      site_urls_(normalize_site_urls(config)),
+      site_urls_(std::move(settings.site_urls)),
       assets_(load_static_assets(find_asset_directory())),
-      bridge_(create_bridge(config, gateway_address, deadline)),
-      server_(make_server_config(config), *this) {}
+      gateway_credential_(std::move(gateway_credential)),
+      viewer_credential_(std::move(settings.viewer_credential)),
+      bridge_({get_dialable_address(gateway_address), site_urls_, deadline}),
+      server_(std::move(settings.server_config), *this) {}
+
+void GatewayWebService::replace_settings(const WebSettings& settings) {
+  server_.replace_config(settings.server_config, [this, credential = settings.viewer_credential] {
+    const std::optional<Credential> previous = std::exchange(viewer_credential_, credential);
+    return previous && (!credential || credential->get_serial() != previous->get_serial());
+  });
+}
+
+std::variant<Credential, HttpResponse> GatewayWebService::admit_browser(const HttpRequest& request) const {
+  const bool is_guest = is_guest_token(request.token);
+  const std::optional<Credential> credential =
+      is_guest ? parse_guest_token(request.token, gateway_credential_) : viewer_credential_;
+  if (!credential) {
+    return is_guest ? make_text_response(401, "the guest's link is incomplete, or belongs to another space")
+                    : make_text_response(404, "this gateway has no http.viewer_credential");
+  }
+  const Identity& identity = credential->get_identity();
+  if (identity.get_site_id() != gateway_credential_.get_identity().get_site_id()) {
+    return make_text_response(401, fmt::format("{} belongs to another site", format_identity(identity)));
+  }
+  if (const auto& expiry_time = identity.limits.expiry_time;
+      expiry_time && identity.limits.is_expired(read_wall_time())) {
+    return make_text_response(
+        401, fmt::format("the access of {} expired at {}", format_identity(identity), format_utc_time(*expiry_time)));
+  }
+  // Guests cannot exclude the studio's own browsers.
+  const size_t max_count = is_guest ? WebBridge::kMaxSessionCount * 3 / 4 : WebBridge::kMaxSessionCount;
+  if (bridge_.get_counters().session_count >= max_count) {
+    return make_text_response(503, fmt::format("{} browser sessions are open, which is the limit", max_count));
+  }
+  return *credential;
+}
 
 HttpResponse GatewayWebService::handle_request(const HttpRequest& request) {
   const std::string& path = request.path;
@@ -93,11 +91,8 @@ HttpResponse GatewayWebService::handle_request(const HttpRequest& request) {
     return handle_status_request(path);
   }
   if (path == kViewerSocketPath) {
-    if (!bridge_) return make_text_response(404, "this gateway has no http.viewer_credential");
-    if (bridge_->get_counters().session_count >= WebBridge::kMaxSessionCount) {
-      return make_text_response(
-          503, fmt::format("{} browser sessions are open, which is the limit", WebBridge::kMaxSessionCount));
-    }
+    const auto admission = admit_browser(request);
+    if (const auto* rejection = std::get_if<HttpResponse>(&admission)) return *rejection;
     return make_text_response(400, "this path expects a WebSocket");
   }
   return make_text_response(404, assets_.empty() ? "no web pages in " + find_asset_directory().string() : "not found");
@@ -113,10 +108,8 @@ HttpResponse GatewayWebService::handle_status_request(const std::string& path) {
     return make_text_response(200, status->gateway.is_active ? "active" : "standby");
   }
   status->site_urls = site_urls_;
-  if (bridge_) {
-    status->browser_session_count = bridge_->get_counters().session_count;
-    status->gateway.drops.push_back({"browser_backlog", bridge_->get_counters().dropped_frame_count});
-  }
+  status->browser_session_count = bridge_.get_counters().session_count;
+  status->gateway.drops.push_back({"browser_backlog", bridge_.get_counters().dropped_frame_count});
   if (path == "/metrics")
     return {.content_type = "text/plain; version=0.0.4; charset=utf-8", .body = format_metrics(*status)};
   return {.content_type = "application/json", .body = format_status_json(*status)};
@@ -128,7 +121,10 @@ std::unique_ptr<WebSocketHandler> GatewayWebService::open_websocket(const HttpRe
     const HttpResponse response = handle_status_request(request.path);
     if (response.status_code == 200) return std::make_unique<DocumentSocket>(response.body, document_socket_counter_);
   }
-  return bridge_ && request.path == kViewerSocketPath ? bridge_->open_session(std::move(notify)) : nullptr;
+  if (request.path != kViewerSocketPath) return nullptr;
+  const auto admission = admit_browser(request);
+  const auto* credential = std::get_if<Credential>(&admission);
+  return credential != nullptr ? bridge_.open_session(*credential, request.client_address, std::move(notify)) : nullptr;
 }
 
 }  // namespace viewcast

@@ -2,7 +2,9 @@
 // paths.
 #pragma once
 
-#include "daemon/config/gateway_file.h"
+#include <variant>
+
+#include "daemon/gateway_web/web_settings.h"
 #include "daemon/monitoring/monitor_thread.h"
 #include "daemon/web_bridge/web_bridge.h"
 #include "platform/http/http_server.h"
@@ -14,9 +16,12 @@ class GatewayWebService final : HttpApplication {
  public:
   using RequestHandler = std::function<HttpResponse(const HttpRequest& request)>;
 
-  // `gateway_address` is the gateway's bound UDP address. Throws InputError, naming the key of `config` and its value.
-  GatewayWebService(const HttpConfig& config, const SocketAddress& gateway_address, Duration deadline,
-                    StatusReader read_status, RequestHandler handle_air_request);
+  // `gateway_address` is the gateway's bound UDP address. Throws InputError if the listener cannot be bound.
+  GatewayWebService(WebSettings settings, Credential gateway_credential, const SocketAddress& gateway_address,
+                    Duration deadline, StatusReader read_status, RequestHandler handle_air_request);
+
+  // Thread-safe. Adopts the token, the certificate and the viewer credential, and ends the sessions of replaced ones.
+  void replace_settings(const WebSettings& settings);
 
   [[nodiscard]] std::string get_url() const { return server_.get_origin().format_url(); }
 
@@ -25,14 +30,18 @@ class GatewayWebService final : HttpApplication {
   HttpResponse handle_request(const HttpRequest& request) override;
   std::unique_ptr<WebSocketHandler> open_websocket(const HttpRequest& request, WebSocketNotifier notify) override;
   HttpResponse handle_status_request(const std::string& path);
+  // The credential with which the browser views, or the response that refuses it.
+  [[nodiscard]] std::variant<Credential, HttpResponse> admit_browser(const HttpRequest& request) const;
 
   RequestHandler handle_air_request_;
   MonitorThread monitor_;
   std::shared_ptr<int> document_socket_counter_ = std::make_shared<int>();  // Each open DocumentSocket shares it.
   std::vector<std::string> site_urls_;
   StaticAssets assets_;
-  std::unique_ptr<WebBridge> bridge_;  // Null without a viewer credential.
-  HttpServer server_;                  // Last, because its thread uses the other members.
+  Credential gateway_credential_;
+  std::optional<Credential> viewer_credential_;
+  WebBridge bridge_;
+  HttpServer server_;  // Last, because its thread uses the other members.
 };
 
 }  // namespace viewcast

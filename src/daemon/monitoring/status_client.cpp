@@ -10,19 +10,18 @@
 
 namespace viewcast {
 
-std::string fetch_listener_response(const StatusQuery& query, const std::string& path, bool is_put) {
+HttpResponse send_listener_request(const StatusQuery& query, HttpRequest request) {
   const std::optional<Origin> server =
       parse_origin(query.url.find("://") == std::string::npos ? "http://" + query.url : query.url);
   if (!server) throw InputError(fmt::format("URL \"{}\" is not http://HOST:PORT or https://HOST:PORT", query.url));
-  const HttpRequest request{
-      .path = path, .token = query.token_file.empty() ? "" : load_token_file(query.token_file), .is_put = is_put};
+  if (!query.token_file.empty()) request.token = load_token_file(query.token_file);
   HttpResponse response = fetch_http_response(*server, request, query.authority_file);
   if (response.status_code != 200) {
-    throw std::runtime_error(fmt::format("{} {}{} returned status {}: {:?}", is_put ? "PUT" : "GET",
-                                         server->format_url(), path, response.status_code,
-                                         response.body.substr(0, std::min<size_t>(200, response.body.find('\n')))));
+    throw std::runtime_error(fmt::format("{} {}{} returned status {}: {:?}", request.is_put ? "PUT" : "GET",
+                                         server->format_url(), request.path, response.status_code,
+                                         response.body.substr(0, std::min<size_t>(2000, response.body.find('\n')))));
   }
-  return std::move(response.body);
+  return response;
 }
 
 std::string fetch_status_json(const StatusQuery& query) {

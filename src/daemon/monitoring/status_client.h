@@ -3,6 +3,8 @@
 #include <filesystem>
 #include <string>
 
+#include "platform/http/http_types.h"
+
 namespace viewcast {
 
 struct StatusQuery {
@@ -12,8 +14,11 @@ struct StatusQuery {
   bool is_site_only = false;             // Asks no other site.
 };
 
-// Returns the body. Throws unless the response has status 200.
-std::string fetch_listener_response(const StatusQuery& query, const std::string& path, bool is_put = false);
+// Adds the token to `request`. Both throw unless the response has status 200.
+HttpResponse send_listener_request(const StatusQuery& query, HttpRequest request);
+inline std::string fetch_listener_response(const StatusQuery& query, const std::string& path) {
+  return send_listener_request(query, {.path = path}).body;
+}
 
 // Returns the gateway's status as JSON. Unless is_site_only, it takes about 1 s, in which the other sites answer.
 std::string fetch_status_json(const StatusQuery& query);

@@ -39,6 +39,9 @@ void BrowserOutbox::push_data_packet(const CaptureStamp& stamp, ByteSpan bytes) 
 
 void BrowserOutbox::receive_acknowledgment(TimePoint now, const BridgeAcknowledgment& acknowledgment) {
   clock_.add_sample(now, acknowledgment.send_time);
+  if (sent_size_ > 0 && acknowledgment.received_size == sent_size_) {
+    min_round_trip_time_ = std::min(min_round_trip_time_, now - last_send_time_);
+  }
   acknowledged_size_ = std::clamp(acknowledgment.received_size, acknowledged_size_, sent_size_);
   while (!frames_in_flight_.empty() && frames_in_flight_.front().first <= acknowledged_size_)
     frames_in_flight_.pop_front();
@@ -55,7 +58,9 @@ std::optional<ByteVector> BrowserOutbox::take_message(TimePoint now) {
                                           ? take_data_message(now)
                                           : std::move(control_messages_.extract(control_messages_.begin()).mapped());
   if (!message) message = take_frame_message(now);
-  if (message) sent_size_ += message->size();
+  if (!message) return std::nullopt;
+  sent_size_ += message->size();
+  last_send_time_ = now;
   return message;
 }
 

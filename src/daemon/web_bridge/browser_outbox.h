@@ -37,6 +37,8 @@ class BrowserOutbox {
   std::optional<ByteVector> take_message(TimePoint now);
 
   [[nodiscard]] bool is_clock_void() const { return clock_.is_void(); }
+  // From the newest message to its acknowledgment; Duration::max() until there is a sample.
+  [[nodiscard]] Duration get_min_round_trip_time() const { return min_round_trip_time_; }
   // Since the last call.
   uint64_t take_dropped_frame_count() { return std::exchange(dropped_frame_count_, 0); }
 
@@ -61,6 +63,8 @@ class BrowserOutbox {
   // sent_size_ after each unacknowledged frame, and its send time. Bounded by kBridgeWindowSize.
   std::deque<std::pair<uint64_t, TimePoint>> frames_in_flight_;
   uint64_t sent_size_ = 0;
+  TimePoint last_send_time_ = kDistantPast;
+  Duration min_round_trip_time_ = Duration::max();
   uint64_t acknowledged_size_ = 0;
   uint64_t dropped_frame_count_ = 0;
 };

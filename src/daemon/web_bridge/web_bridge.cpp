@@ -10,6 +10,7 @@
 #include "core/wire/data_messages.h"
 #include "core/wire/grid_messages.h"
 #include "core/wire/view_messages.h"
+#include "core/wire/viewer_origin.h"
 #include "daemon/web_bridge/browser_outbox.h"
 #include "platform/log/log.h"
 #include "platform/runtime/process_clock.h"
@@ -25,11 +26,13 @@ constexpr Duration kConnectTimeout = 5s;
 // WebSocketHandler's functions run on the server's thread, all others on the session's own. They share the outbox.
 class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener {
  public:
-  BridgeSession(const WebBridgeConfig& config, WebBridgeCounters& counters, WebSocketNotifier notify)
+  BridgeSession(const WebBridgeConfig& config, WebBridgeCounters& counters, const Credential& credential,
+                const SocketAddress& browser_address, WebSocketNotifier notify)
       : config_(config),
         counters_(counters),
         notify_(std::move(notify)),
-        security_(create_tls_security_provider(config.viewer_credential)),
+        origin_{.address = browser_address},
+        security_(create_tls_security_provider(credential)),
         host_({.listen_address = {.ip = config.gateway_address.ip}}),
         transport_({.deadline = config.deadline,
                     .seed = generate_seed(),
@@ -57,6 +60,7 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
   }
 
   std::optional<ByteVector> take_message() override {
+    if (!is_greeted_) return std::nullopt;
     const std::scoped_lock lock(mutex_);
     std::optional<ByteVector> message = outbox_.take_message(read_process_clock());
     counters_.dropped_frame_count += outbox_.take_dropped_frame_count();
@@ -73,13 +77,18 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
       if (!acknowledgment) return false;
       const std::scoped_lock lock(mutex_);
       outbox_.receive_acknowledgment(read_process_clock(), *acknowledgment);
+      if (outbox_.get_min_round_trip_time() < origin_.min_round_trip_time) {
+        origin_.min_round_trip_time = outbox_.get_min_round_trip_time();
+        host_.post_task([this](TimePoint now) { send_origin(now); });
+      }
       return !outbox_.is_clock_void();
     }
     if (message.type == BridgeMessageType::kHello) log_version_mismatch(message.header);
     const bool is_state = message.type == BridgeMessageType::kState;
     if (!is_state && message.type != BridgeMessageType::kEvent) return true;  // Of a later protocol version.
     const auto header = decode_message<BridgeTopic>(message.header);
-    if (!header || (!is_state && message.body.size() > kMaxEventSize) || pending_task_count_ >= kMaxPendingTaskCount) {
+    if (!header || header->topic == Topic::kViewerOrigin || (!is_state && message.body.size() > kMaxEventSize) ||
+        pending_task_count_ >= kMaxPendingTaskCount) {
       return false;
     }
     if (header->topic == Topic::kViewRequest) {
@@ -92,9 +101,14 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
     return host_.post_task([this, is_state, topic = header->topic,
                             body = ByteVector(message.body.begin(), message.body.end())](TimePoint now) {
       --pending_task_count_;
-      if (gateway_ == PeerId::kNone) return;
+      if (gateway_ == PeerId::kNone || pending_hello_) return;
       is_state ? transport_.set_state(now, gateway_, topic, body) : transport_.send_event(now, gateway_, topic, body);
     });
+  }
+
+  void send_origin(TimePoint now) {
+    const std::scoped_lock lock(mutex_);
+    transport_.set_state(now, gateway_, Topic::kViewerOrigin, encode_message(origin_));
   }
 
   // The browser closes the connection once it has the bridge's hello, and then retries every few seconds.
@@ -124,7 +138,8 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
   // A heartbeat follows only real traffic from the gateway, so the browser also notices a hung gateway thread.
   TimePoint advance(TimePoint now) override {
     const TimePoint next_time = transport_.advance(now);
-    if (gateway_ == PeerId::kNone) {
+    if (security_->get_identity().limits.is_expired(read_wall_time())) close_session();
+    if (!is_greeted_) {
       if (now > connect_timeout_time_) close_session();
     } else if (transport_.get_last_receive_time(gateway_) > heartbeat_time_ + kMinBrowserHeartbeatInterval) {
       heartbeat_time_ = now;
@@ -133,13 +148,20 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
     return next_time;
   }
 
-  void on_peer_connected(TimePoint /*now*/, PeerId peer, const Identity& identity) override {
+  void on_peer_connected(TimePoint now, PeerId peer, const Identity& identity) override {
     if (identity.role != Role::kGateway || gateway_ != PeerId::kNone) return close_session();
     gateway_ = peer;
     transport_.set_heartbeat_interval(peer, kClientHeartbeatInterval);
+    pending_hello_ = {.site_name = identity.site_name, .gateway_index = identity.index, .site_urls = config_.site_urls};
+    send_origin(now);
+  }
+
+  void greet_browser() {
+    const std::optional<BridgeHello> hello = std::exchange(pending_hello_, std::nullopt);
+    if (!hello) return;
     update_outbox([&](BrowserOutbox& outbox) {
-      outbox.push_hello(
-          {.site_name = identity.site_name, .gateway_index = identity.index, .site_urls = config_.site_urls});
+      outbox.push_hello(*hello);
+      is_greeted_ = true;
     });
   }
 
@@ -156,6 +178,7 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
   }
 
   void on_message(TimePoint /*now*/, PeerId peer, Topic topic, ByteSpan message) override {
+    if (topic == Topic::kViewerOrigin) return greet_browser();
     if (topic == Topic::kDataPacket) return forward_data_packet(peer, message);
     if (const auto timing = topic == Topic::kSpaceTiming ? decode_message<SpaceTiming>(message) : std::nullopt) {
       deadline_ = timing->deadline;
@@ -181,15 +204,18 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
   WebBridgeCounters& counters_;
   WebSocketNotifier notify_;
   std::atomic<bool> is_closed_ = false;
+  std::atomic<bool> is_greeted_ = false;  // The hello must be the first message.
   std::atomic<size_t> pending_task_count_ = 0;
   std::mutex mutex_;
   BrowserOutbox outbox_;
+  ViewerOrigin origin_;
 
   std::unique_ptr<SecurityProvider> security_;
   UdpHost host_;
   Transport transport_;
   Duration deadline_ = config_.deadline;  // Follows the gateway's.
   PeerId gateway_ = PeerId::kNone;
+  std::optional<BridgeHello> pending_hello_;
   TimePoint connect_timeout_time_ = read_process_clock() + kConnectTimeout;
   TimePoint heartbeat_time_ = kDistantPast;
   std::thread thread_;
@@ -197,9 +223,11 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
 
 }  // namespace
 
-std::unique_ptr<WebSocketHandler> WebBridge::open_session(WebSocketNotifier notify) {
+std::unique_ptr<WebSocketHandler> WebBridge::open_session(const Credential& credential,
+                                                          const SocketAddress& browser_address,
+                                                          WebSocketNotifier notify) {
   if (counters_.session_count >= kMaxSessionCount) return nullptr;
-  return std::make_unique<BridgeSession>(config_, counters_, std::move(notify));
+  return std::make_unique<BridgeSession>(config_, counters_, credential, browser_address, std::move(notify));
 }
 
 }  // namespace viewcast

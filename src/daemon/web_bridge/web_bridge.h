@@ -2,7 +2,8 @@
 //
 // The bridge has no viewer logic: it passes control messages and complete frames, and the browser runs ViewerCore.
 // Each session has its own Transport, UDP socket and thread, so a browser costs the gateway's thread what a native
-// viewer costs.
+// viewer costs. The bridge tells the gateway where the browser is, and greets the browser only once the gateway has
+// confirmed that, so that no request is served as if it came from this machine.
 #pragma once
 
 #include <atomic>
@@ -15,7 +16,6 @@
 namespace viewcast {
 
 struct WebBridgeConfig {
-  Credential viewer_credential;
   SocketAddress gateway_address;
   std::vector<std::string> site_urls;  // Told to each browser, which then connects to all of them.
   Duration deadline{};
@@ -34,8 +34,9 @@ class WebBridge {
 
   explicit WebBridge(WebBridgeConfig config) : config_(std::move(config)) {}
 
-  // Returns null if kMaxSessionCount sessions are open.
-  std::unique_ptr<WebSocketHandler> open_session(WebSocketNotifier notify);
+  // The browser at browser_address views with `credential`. Returns null if kMaxSessionCount sessions are open.
+  std::unique_ptr<WebSocketHandler> open_session(const Credential& credential, const SocketAddress& browser_address,
+                                                 WebSocketNotifier notify);
   [[nodiscard]] const WebBridgeCounters& get_counters() const { return counters_; }
 
  private:

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "core/base/error.h"
+#include "platform/security/guest_token.h"
 #include "platform/security/private_file.h"
 
 namespace viewcast {
@@ -38,17 +39,16 @@ std::optional<HttpResponse> AccessPolicy::check_request(TimePoint now, const std
       return make_text_response(403, fmt::format("Origin \"{}\" is not in http.allowed_origins", request.origin));
     }
   }
+  if (!is_public_path && !config_.guest_path.empty() && is_guest_token(request.token)) {
+    if (request.path == config_.guest_path) return std::nullopt;
+    return make_text_response(403, "a guest's link opens only the viewer");
+  }
   const std::string& token = config_.token;
   if (!token.empty() && !is_public_path &&
       (request.token.size() != token.size() || CRYPTO_memcmp(request.token.data(), token.data(), token.size()) != 0)) {
     return make_text_response(401, "the bearer token is missing or differs from http.token_file");
   }
   return std::nullopt;
-}
-
-bool is_loopback_address(const SocketAddress& address) {
-  constexpr std::array<uint8_t, 16> kIpv6Loopback{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
-  return address.is_ipv4() ? address.ip[12] == 127 : address.ip == kIpv6Loopback;
 }
 
 std::string load_token_file(const std::filesystem::path& path) {

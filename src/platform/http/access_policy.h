@@ -9,7 +9,7 @@
 #include <set>
 #include <vector>
 
-#include "core/base/socket_address.h"
+#include "core/base/ip_network.h"
 #include "core/base/units.h"
 #include "platform/http/http_types.h"
 #include "platform/http/url.h"
@@ -33,6 +33,8 @@ struct AccessConfig {
   std::set<std::string> host_names;  // Besides localhost and the loopback addresses.
   std::vector<Origin> origins;       // Besides the request's own.
   std::string token;                 // Empty for no authentication.
+  // The only path that takes a guest's token. The application must verify that token.
+  std::string guest_path;
 };
 
 class AccessPolicy {
@@ -50,8 +52,6 @@ class AccessPolicy {
   AccessConfig config_;
   std::map<std::string, TokenBucket> client_buckets_;
 };
-
-bool is_loopback_address(const SocketAddress& address);
 
 // The file holds one token of 16 to 256 letters, digits, '-', '_' or '.'. Throws InputError.
 std::string load_token_file(const std::filesystem::path& path);

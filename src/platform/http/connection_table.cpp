@@ -13,6 +13,12 @@ std::shared_ptr<ConnectionSlot> ConnectionTable::acquire_slot(std::string client
   return slot;
 }
 
+void ConnectionTable::close_websockets() {
+  for (const auto& entry : slots_) {
+    if (const auto slot = entry.lock(); slot && slot->close_websocket) slot->close_websocket();
+  }
+}
+
 bool ConnectionTable::evict_connection() {
   std::map<std::string, size_t> connection_counts;
   for (const auto& entry : slots_) {

@@ -14,6 +14,7 @@ namespace viewcast {
 struct ConnectionSlot {
   std::string client_address;
   std::function<void()> close_connection;  // Empty if the connection must not be replaced.
+  std::function<void()> close_websocket;   // Empty unless it is a WebSocket.
 };
 
 class ConnectionTable {
@@ -22,6 +23,7 @@ class ConnectionTable {
 
   // The slot is in use until it is destroyed or replaced. Returns null if the table is full and none can be replaced.
   std::shared_ptr<ConnectionSlot> acquire_slot(std::string client_address);
+  void close_websockets();
 
  private:
   bool evict_connection();

@@ -34,6 +34,7 @@ HttpResponse exchange_messages(asio::io_context& context, Stream& stream, const 
   message.set(http::field::host, request.host.empty() ? server.format_authority() : request.host);
   if (!request.origin.empty()) message.set(http::field::origin, request.origin);
   if (!request.token.empty()) message.set(http::field::authorization, "Bearer " + request.token);
+  if (!request.if_match.empty()) message.set(http::field::if_match, request.if_match);
   complete_operation(context, http::async_write(stream, message, asio::use_future));
 
   beast::flat_buffer buffer;
@@ -42,7 +43,8 @@ HttpResponse exchange_messages(asio::io_context& context, Stream& stream, const 
   complete_operation(context, http::async_read(stream, buffer, parser, asio::use_future));
   return {.status_code = parser.get().result_int(),
           .content_type = std::string(parser.get()[http::field::content_type]),
-          .body = std::move(parser.get().body())};
+          .body = std::move(parser.get().body()),
+          .entity_tag = std::string(parser.get()[http::field::etag])};
 }
 
 std::string_view get_remedy(const boost::system::error_code& error) {
@@ -77,8 +79,8 @@ HttpResponse fetch_http_response(const Origin& server, const HttpRequest& reques
   complete_operation(context, tls_stream.async_handshake(asio::ssl::stream_base::client, asio::use_future));
   return exchange_messages(context, tls_stream, server, request);
 } catch (const boost::system::system_error& error) {
-  throw std::runtime_error(
-      fmt::format("GET {}{} failed: {}{}", server.format_url(), request.path, error.what(), get_remedy(error.code())));
+  throw std::runtime_error(fmt::format("{} {}{} failed: {}{}", request.is_put ? "PUT" : "GET", server.format_url(),
+                                       request.path, error.what(), get_remedy(error.code())));
 }
 
 }  // namespace viewcast

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 #include <netinet/tcp.h>
+#include <poll.h>
 
 #include <boost/asio/ip/tcp.hpp>
 #include <boost/asio/steady_timer.hpp>
@@ -25,6 +26,7 @@ using TlsStream = beast::ssl_stream<beast::tcp_stream>;
 
 // Keeps the kernel's queue short, so that a slow client's backlog stays where priorities and deadlines are known.
 constexpr int kMaxUnsentSocketBytes = 64 << 10;
+constexpr Duration kDeferredPollInterval = 2ms;
 constexpr const char* kContentSecurityPolicy =
     "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src 'self' ws: wss:; img-src 'self' data:; "
     "frame-ancestors 'none'";
@@ -33,7 +35,10 @@ HttpRequest convert_request(const http::request<http::empty_body>& message) {
   const std::string target(message.target());
   HttpRequest request{.path = target.substr(0, target.find('?')),
                       .host = std::string(message[http::field::host]),
-                      .origin = std::string(message[http::field::origin])};
+                      .origin = std::string(message[http::field::origin]),
+                      .is_put = message.method() == http::verb::put,
+                      .if_match = std::string(message[http::field::if_match]),
+                      .has_query = target.find('?') != std::string::npos};
   if (const auto authorization = message[http::field::authorization];
       beast::iequals(authorization.substr(0, 7), "Bearer ")) {
     request.token = std::string(authorization.substr(7));
@@ -42,6 +47,21 @@ HttpRequest convert_request(const http::request<http::empty_body>& message) {
     if (protocol.starts_with("bearer.")) request.token = protocol.substr(7);
   }
   return request;
+}
+
+void add_socket_state(HttpRequest& request, tcp::socket& socket) {
+  constexpr Duration kMaxKernelTick = 10ms;  // The resolution of tcpi_last_data_recv.
+  tcp_info info{};
+  socklen_t size = sizeof(info);
+  getsockopt(socket.native_handle(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  request.queue_delay = std::max<Duration>((info.tcpi_last_data_recv * 1ms) - kMaxKernelTick, 0ms);
+  pollfd descriptor{.fd = socket.native_handle(), .events = POLLRDHUP};
+  request.is_abandoned = poll(&descriptor, 1, 0) > 0;
+  beast::error_code error;
+  const tcp::endpoint endpoint = socket.remote_endpoint(error);
+  const asio::ip::address ip = endpoint.address();
+  request.client_address = ip.is_v4() ? SocketAddress::from_ipv4(ip.to_v4().to_uint(), endpoint.port())
+                                      : SocketAddress{.ip = ip.to_v6().to_bytes(), .port = endpoint.port()};
 }
 
 struct ServerState {
@@ -93,7 +113,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
       return write_response(make_text_response(400, "malformed request: more than one Host or Origin header"));
     }
     HttpRequest request = convert_request(message);
-    request.is_put = message.method() == http::verb::put;
+    add_socket_state(request, beast::get_lowest_layer(stream_).socket());
     const bool is_public_path = server_.application.is_public_path(request.path);
     if (auto rejection =
             server_.policy.check_request(read_steady_clock(), slot_->client_address, request, is_public_path)) {
@@ -122,12 +142,29 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
     });
     if (!handler) return false;
     slot_->close_connection = nullptr;
-    std::make_shared<WebSocketConnection<Stream>>(std::move(stream_), std::move(handler), slot_)
-        ->accept_upgrade(parser_->get(), *signal);
+    const auto connection =
+        std::make_shared<WebSocketConnection<Stream>>(std::move(stream_), std::move(handler), slot_);
+    slot_->close_websocket = [weak_connection = std::weak_ptr(connection)] {
+      if (const auto open_connection = weak_connection.lock()) open_connection->abort_connection();
+    };
+    connection->accept_upgrade(parser_->get(), *signal);
     return true;
   }
 
+  void defer_response(std::function<std::optional<HttpResponse>()> poll_response) {
+    const auto timer = std::make_shared<asio::steady_timer>(stream_.get_executor(), kDeferredPollInterval);
+    timer->async_wait([this, self = this->shared_from_this(), timer,
+                       poll_response = std::move(poll_response)](beast::error_code /*error*/) {
+      try {
+        write_response(poll_response().value_or(HttpResponse{.poll_deferred_response = poll_response}));
+      } catch (const std::exception& error) {
+        write_response(make_text_response(500, error.what()));
+      }
+    });
+  }
+
   void write_response(HttpResponse response) {
+    if (response.poll_deferred_response) return defer_response(std::move(response.poll_deferred_response));
     response_ = {};
     response_.result(response.status_code);
     response_.keep_alive(parser_->is_done() && parser_->keep_alive());
@@ -135,6 +172,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
     response_.set(http::field::cache_control, "no-cache");
     response_.set("X-Content-Type-Options", "nosniff");
     response_.set("Content-Security-Policy", kContentSecurityPolicy);
+    if (!response.entity_tag.empty()) response_.set(http::field::etag, response.entity_tag);
     if (response.status_code == 401) response_.set(http::field::www_authenticate, "Bearer");
     if (response.status_code == 405) response_.set(http::field::allow, "GET, HEAD, PUT");
     response_.content_length(response.body.size());
@@ -191,22 +229,38 @@ std::optional<asio::ssl::context> load_tls_context(const HttpServerConfig& confi
 
 }  // namespace
 
+struct LoadedHttpConfig {
+  HttpServerConfig settings;
+  std::optional<asio::ssl::context> tls_context;
+};
+
 class HttpServer::Implementation {
  public:
-  Implementation(const HttpServerConfig& config, HttpApplication& application)
-      : state_{AccessPolicy(config.access), application}, tls_context_(load_tls_context(config)) {
-    const tcp::endpoint endpoint = convert_address(config.listen_address);
+  Implementation(std::shared_ptr<LoadedHttpConfig> config, HttpApplication& application)
+      : state_{AccessPolicy(config->settings.access), application}, config_(std::move(config)) {
+    const tcp::endpoint endpoint = convert_address(config_->settings.listen_address);
     try {
       acceptor_ = tcp::acceptor(context_, endpoint);
     } catch (const boost::system::system_error& error) {
       throw InputError(fmt::format("http.listen \"{}\" cannot be bound: {}",
                                    make_origin(endpoint, false).format_authority(), error.code().message()));
     }
-    origin_ = make_origin(acceptor_.local_endpoint(), tls_context_.has_value());
+    origin_ = make_origin(acceptor_.local_endpoint(), config_->tls_context.has_value());
     accept_connection();
     thread_ = std::jthread([this] { context_.run(); });
   }
   ~Implementation() { context_.stop(); }
+
+  // An open connection holds its own reference to OpenSSL's previous context.
+  void replace_config(std::shared_ptr<LoadedHttpConfig> config, std::function<bool()> update_application) {
+    asio::post(context_, [this, config = std::move(config), update_application = std::move(update_application)] {
+      if (update_application() || config->settings.access.token != config_->settings.access.token) {
+        state_.connections.close_websockets();
+      }
+      state_.policy = AccessPolicy(config->settings.access);
+      config_ = config;
+    });
+  }
 
   [[nodiscard]] const Origin& get_origin() const { return origin_; }
 
@@ -228,8 +282,8 @@ class HttpServer::Implementation {
     const int is_enabled = 1;
     setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NODELAY, &is_enabled, sizeof(int));
     setsockopt(socket.native_handle(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &kMaxUnsentSocketBytes, sizeof(int));
-    if (tls_context_) {
-      std::make_shared<HttpConnection<TlsStream>>(TlsStream(std::move(socket), *tls_context_), slot, state_)
+    if (auto& tls_context = config_->tls_context) {
+      std::make_shared<HttpConnection<TlsStream>>(TlsStream(std::move(socket), *tls_context), slot, state_)
           ->start_reading();
     } else {
       std::make_shared<HttpConnection<beast::tcp_stream>>(beast::tcp_stream(std::move(socket)), slot, state_)
@@ -239,7 +293,7 @@ class HttpServer::Implementation {
 
   // Destroying context_ destroys the connections, so what they use is declared before it.
   ServerState state_;
-  std::optional<asio::ssl::context> tls_context_;
+  std::shared_ptr<LoadedHttpConfig> config_;
   asio::io_context context_;
   tcp::acceptor acceptor_{context_};
   asio::steady_timer retry_timer_{context_};
@@ -248,7 +302,7 @@ class HttpServer::Implementation {
   std::jthread thread_;
 };
 
-HttpServer::HttpServer(HttpServerConfig config, HttpApplication& application) {
+std::shared_ptr<LoadedHttpConfig> load_http_config(HttpServerConfig config) {
   config.access.is_secure = !config.tls_certificate_file.empty();
   const Origin origin = make_origin(convert_address(config.listen_address), config.access.is_secure);
   if (!is_loopback_address(config.listen_address) && (!config.access.is_secure || config.access.token.empty())) {
@@ -258,10 +312,17 @@ HttpServer::HttpServer(HttpServerConfig config, HttpApplication& application) {
                     origin.format_authority()));
   }
   config.access.host_names.insert(origin.host_name);
-  implementation_ = std::make_unique<Implementation>(config, application);
+  return std::make_shared<LoadedHttpConfig>(LoadedHttpConfig{config, load_tls_context(config)});
 }
 
+HttpServer::HttpServer(std::shared_ptr<LoadedHttpConfig> config, HttpApplication& application)
+    : implementation_(std::make_unique<Implementation>(std::move(config), application)) {}
+
 HttpServer::~HttpServer() = default;
+
+void HttpServer::replace_config(std::shared_ptr<LoadedHttpConfig> config, std::function<bool()> update_application) {
+  implementation_->replace_config(std::move(config), std::move(update_application));
+}
 
 Origin HttpServer::get_origin() const {
   return implementation_->get_origin();

@@ -19,13 +19,24 @@ struct HttpServerConfig {
   AccessConfig access;  // is_secure is derived from tls_certificate_file.
 };
 
+// A configuration that is checked, and whose files are read.
+struct LoadedHttpConfig;
+// Throws InputError if a TLS file is unusable, or if the address is not a loopback address and TLS or the token is
+// missing.
+std::shared_ptr<LoadedHttpConfig> load_http_config(HttpServerConfig config);
+
 class HttpServer {
  public:
-  // Throws InputError if the address cannot be bound, if a TLS file is unusable, or if the address is not a loopback
-  // address and TLS or the token is missing.
-  HttpServer(HttpServerConfig config, HttpApplication& application);
+  // Throws InputError if the address cannot be bound.
+  HttpServer(std::shared_ptr<LoadedHttpConfig> config, HttpApplication& application);
+  HttpServer(HttpServerConfig config, HttpApplication& application)
+      : HttpServer(load_http_config(std::move(config)), application) {}
   // Closes every connection and destroys its WebSocketHandler.
   ~HttpServer();
+
+  // Thread-safe. The address and the use of TLS must be unchanged. update_application runs on the server's thread in
+  // the same step. Every WebSocket is closed if it returns true or the token has changed.
+  void replace_config(std::shared_ptr<LoadedHttpConfig> config, std::function<bool()> update_application);
 
   [[nodiscard]] Origin get_origin() const;
 

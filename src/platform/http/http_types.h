@@ -7,6 +7,8 @@
 #include <string>
 
 #include "core/base/bytes.h"
+#include "core/base/socket_address.h"
+#include "core/base/units.h"
 
 namespace viewcast {
 
@@ -19,12 +21,23 @@ struct HttpRequest {
   // on a WebSocket.
   std::string token;
   bool is_put = false;
+  std::string if_match;
+
+  // Only the server sets these.
+  bool has_query = false;
+  SocketAddress client_address;
+  Duration queue_delay{};     // A lower bound on the time that the request has waited in the socket.
+  bool is_abandoned = false;  // The client has closed at least its side of the connection.
 };
 
 struct HttpResponse {
   unsigned status_code = 200;
   std::string content_type = "text/plain; charset=utf-8";
   std::string body;
+  std::string entity_tag;
+  // If it is set, the server calls it every few milliseconds, and sends the first response that it returns. Other
+  // connections are served meanwhile.
+  std::function<std::optional<HttpResponse>()> poll_deferred_response;
 };
 
 inline HttpResponse make_text_response(unsigned status_code, const std::string& line) {

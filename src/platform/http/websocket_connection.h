@@ -64,6 +64,11 @@ class WebSocketConnection : public std::enable_shared_from_this<WebSocketConnect
     });
   }
 
+  void abort_connection() {
+    handler_.reset();
+    boost::beast::get_lowest_layer(socket_).close();
+  }
+
  private:
   using CloseCode = boost::beast::websocket::close_code;
 
@@ -101,11 +106,6 @@ class WebSocketConnection : public std::enable_shared_from_this<WebSocketConnect
     handler_.reset();
     socket_.async_close(
         code, [self = this->shared_from_this()](boost::beast::error_code /*error*/) { self->abort_connection(); });
-  }
-
-  void abort_connection() {
-    handler_.reset();
-    boost::beast::get_lowest_layer(socket_).close();
   }
 
   boost::beast::websocket::stream<Stream, false> socket_;

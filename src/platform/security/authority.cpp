@@ -1,6 +1,6 @@
 #include "platform/security/authority.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "core/base/error.h"
 #include "platform/security/certificate.h"
@@ -14,6 +14,17 @@ void check_name(std::string_view field_name, std::string_view name) {
   throw InputError(
       fmt::format(R"({} "{}": expected 1 to {} letters, digits, '-', '_' or '.', the first a letter or digit)",
                   field_name, name, kMaxNameLength));
+}
+
+void check_limits(const Identity& identity) {
+  if (identity.role != Role::kViewer && identity.limits != ViewerLimits{}) {
+    throw InputError(fmt::format("{}: only a viewer can be limited to sites or expire", format_identity(identity)));
+  }
+  for (const std::string& site_name : identity.limits.site_names) check_name("site name", site_name);
+  const size_t length = fmt::formatted_size("{}", fmt::join(identity.limits.site_names, ","));
+  if (length > kMaxSiteListLength) {
+    throw InputError(fmt::format("the list of sites has {} characters; the limit is {}", length, kMaxSiteListLength));
+  }
 }
 
 }  // namespace
@@ -44,6 +55,7 @@ Credential Authority::issue_credential(const Identity& identity) const {
   check_name("site name", identity.site_name);
   if (identity.role == Role::kViewer) check_name("viewer name", identity.viewer_name);
   if (identity.role == Role::kTrack) check_name("track name", identity.viewer_name);
+  check_limits(identity);
   const OpenSslPointer<EVP_PKEY> private_key = generate_signing_key();
   const OpenSslPointer<X509> certificate =
       create_member_certificate(identity, *private_key, *key_material_->certificate, *key_material_->private_key);

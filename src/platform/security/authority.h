@@ -9,6 +9,8 @@ namespace viewcast {
 
 // Keeps a revocation list under kMaxRevocationListSize.
 inline constexpr size_t kMaxRevocationCount = 20'000;
+// Of a viewer's site names with commas between them. It keeps the handshake's flight under kMaxFlightSize.
+inline constexpr size_t kMaxSiteListLength = 400;
 
 class Authority {
  public:
@@ -18,7 +20,7 @@ class Authority {
   // The private key and the certificate.
   [[nodiscard]] std::string format_pem() const;
 
-  // Throws InputError if a name in `identity` is not valid.
+  // Throws InputError if a name in `identity` is not valid, or its limits are too long or not a viewer's.
   [[nodiscard]] Credential issue_credential(const Identity& identity) const;
   // An X.509 CRL in DER form, for SecurityProvider::update_revocation_list. `version` is at least 1.
   [[nodiscard]] ByteVector sign_revocation_list(uint64_t version, std::span<const CredentialSerial> serials) const;

@@ -1,13 +1,22 @@
 #include "platform/security/certificate.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 #include <openssl/rand.h>
 #include <openssl/x509v3.h>
+
+#include <ranges>
 
 #include "core/base/error.h"
 
 namespace viewcast {
 namespace {
+
+constexpr const char* kNoExpiry = "99991231235959Z";  // RFC 5280, section 4.1.2.5.
+
+// An identifier under the arc of UUIDs (ITU-T X.667), which needs no registration.
+OpenSslPointer<ASN1_OBJECT> make_limits_extension_id() {
+  return adopt_object(OBJ_txt2obj("2.25.203681920247472555630385576613435150108", 1));
+}
 
 OpenSslPointer<ASN1_TIME> make_time(const char* text) {
   auto time = adopt_object(ASN1_TIME_new());
@@ -44,9 +53,43 @@ OpenSslPointer<X509> create_unsigned_certificate(EVP_PKEY& key) {
   check_openssl(X509_set_version(certificate.get(), X509_VERSION_3) == 1 &&
                 ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), serial) == 1 &&
                 X509_set1_notBefore(certificate.get(), make_validity_start().get()) == 1 &&
-                X509_set1_notAfter(certificate.get(), make_time("99991231235959Z").get()) == 1 &&
+                X509_set1_notAfter(certificate.get(), make_time(kNoExpiry).get()) == 1 &&
                 X509_set_pubkey(certificate.get(), &key) == 1);
   return certificate;
+}
+
+// The extension's value is a UTF8String of site names, separated by commas.
+void add_limits(X509& certificate, const ViewerLimits& limits) {
+  const std::string names = fmt::format("{}", fmt::join(limits.site_names, ","));
+  const auto text = adopt_object(ASN1_UTF8STRING_new());
+  check_openssl(ASN1_STRING_set(text.get(), names.data(), static_cast<int>(names.size())) == 1);
+  const auto value = adopt_object(ASN1_item_pack(text.get(), ASN1_ITEM_rptr(ASN1_UTF8STRING), nullptr));
+  const auto extension =
+      adopt_object(X509_EXTENSION_create_by_OBJ(nullptr, make_limits_extension_id().get(), /*crit=*/1, value.get()));
+  check_openssl(X509_add_ext(&certificate, extension.get(), -1) == 1);
+  if (!limits.expiry_time) return;
+  check_openssl(ASN1_TIME_set(X509_getm_notAfter(&certificate), limits.expiry_time->time_since_epoch().count()) !=
+                nullptr);
+}
+
+std::optional<ViewerLimits> read_limits(const X509& certificate) {
+  ViewerLimits limits;
+  const int index = X509_get_ext_by_OBJ(&certificate, make_limits_extension_id().get(), -1);
+  if (index < 0) return limits;
+  const OpenSslPointer<ASN1_STRING> text(static_cast<ASN1_STRING*>(
+      ASN1_item_unpack(X509_EXTENSION_get_data(X509_get_ext(&certificate, index)), ASN1_ITEM_rptr(ASN1_UTF8STRING))));
+  if (!text) return std::nullopt;
+  const ByteSpan names(ASN1_STRING_get0_data(text.get()), ASN1_STRING_length(text.get()));
+  for (const auto name : std::views::split(names, uint8_t{','})) {
+    if (!is_valid_name(limits.site_names.emplace_back(name.begin(), name.end()))) return std::nullopt;
+  }
+  const ASN1_TIME* expiry = X509_get0_notAfter(&certificate);
+  if (ASN1_TIME_compare(expiry, make_time(kNoExpiry).get()) == 0) return limits;
+  int day_count = 0;
+  int second_count = 0;
+  if (ASN1_TIME_diff(&day_count, &second_count, make_time("19700101000000Z").get(), expiry) != 1) return std::nullopt;
+  limits.expiry_time = std::chrono::sys_days(std::chrono::days(day_count)) + std::chrono::seconds(second_count);
+  return limits;
 }
 
 void sign_certificate(X509& certificate, const X509& issuer, EVP_PKEY& issuer_key) {
@@ -94,6 +137,7 @@ OpenSslPointer<X509> create_member_certificate(const Identity& identity, EVP_PKE
   if (X509_get_ext_by_NID(&authority_certificate, NID_subject_key_identifier, -1) >= 0) {
     add_extension(*certificate, authority_certificate, NID_authority_key_identifier, "keyid:always");
   }
+  if (identity.limits != ViewerLimits{}) add_limits(*certificate, identity.limits);
   sign_certificate(*certificate, authority_certificate, authority_key);
   return certificate;
 }
@@ -104,8 +148,15 @@ std::optional<PeerCredential> read_member_certificate(const X509& certificate) {
   if (!role || ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(&certificate)) != 1) return std::nullopt;
   std::optional<Identity> identity = parse_identity(*role, read_subject_field(certificate, NID_organizationName) + "/" +
                                                                read_subject_field(certificate, NID_commonName));
-  if (!identity) return std::nullopt;
+  std::optional<ViewerLimits> limits = read_limits(certificate);
+  if (!identity || !limits) return std::nullopt;
+  identity->limits = std::move(*limits);
   return PeerCredential{std::move(*identity), CredentialSerial{serial}};
+}
+
+bool has_only_known_critical_extensions(const X509& certificate) {
+  const int index = X509_get_ext_by_OBJ(&certificate, make_limits_extension_id().get(), -1);
+  return X509_get_ext_by_critical(&certificate, 1, -1) == index && X509_get_ext_by_critical(&certificate, 1, index) < 0;
 }
 
 PemBundle parse_pem_bundle(std::string_view pem_text, size_t certificate_count, std::string_view source_name) {

@@ -1,7 +1,8 @@
 // The X.509 profile of a space, and its PEM form.
 //
-// A member's subject is O = site name, OU = role, CN = index or viewer name. Certificates do not expire, so no
-// process needs a correct wall clock; a credential ends by revocation.
+// A member's subject is O = site name, OU = role, CN = index or viewer name. A viewer with limits has a critical
+// extension that lists its sites, and its expiry in notAfter. A gateway that cannot enforce them therefore refuses it.
+// No other certificate expires, so no other process needs a correct wall clock.
 #pragma once
 
 #include <vector>
@@ -28,6 +29,9 @@ OpenSslPointer<ASN1_TIME> make_validity_start();
 
 // Does not check the signature. Returns nullopt if the subject or the serial does not follow the profile.
 std::optional<PeerCredential> read_member_certificate(const X509& certificate);
+
+// Whether the viewer's limits are the only critical extension of `certificate`.
+bool has_only_known_critical_extensions(const X509& certificate);
 
 struct PemBundle {
   OpenSslPointer<EVP_PKEY> private_key;

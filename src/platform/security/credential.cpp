@@ -1,6 +1,6 @@
 #include "platform/security/credential.h"
 
-#include <fmt/core.h>
+#include <fmt/chrono.h>
 
 #include "core/base/error.h"
 #include "platform/security/certificate.h"
@@ -72,6 +72,10 @@ std::string format_member_name(const Identity& identity) {
 
 std::string format_identity(const Identity& identity) {
   return fmt::format("{} {}", format_role(identity.role), format_member_name(identity));
+}
+
+std::string format_utc_time(std::chrono::sys_seconds time) {
+  return fmt::format("{:%Y-%m-%dT%H:%M:%SZ}", fmt::gmtime(static_cast<std::time_t>(time.time_since_epoch().count())));
 }
 
 }  // namespace viewcast

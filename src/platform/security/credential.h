@@ -42,5 +42,11 @@ std::optional<Identity> parse_identity(Role role, std::string_view member_name);
 std::string format_member_name(const Identity& identity);
 // "gateway nyc/0", "camera nyc/3" or "viewer nyc/headset-1".
 std::string format_identity(const Identity& identity);
+// The time against which credentials expire.
+inline std::chrono::sys_seconds read_wall_time() {
+  return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());
+}
+// "2027-03-01T18:30:00Z".
+std::string format_utc_time(std::chrono::sys_seconds time);
 
 }  // namespace viewcast

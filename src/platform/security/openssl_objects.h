@@ -13,6 +13,7 @@ namespace viewcast {
 
 struct OpenSslDeleter {
   void operator()(ASN1_INTEGER* object) const { ASN1_STRING_free(object); }  // Also ASN1_TIME.
+  void operator()(ASN1_OBJECT* object) const { ASN1_OBJECT_free(object); }
   void operator()(BIO* object) const { BIO_free(object); }
   void operator()(EVP_CIPHER_CTX* object) const { EVP_CIPHER_CTX_free(object); }
   void operator()(EVP_PKEY* object) const { EVP_PKEY_free(object); }

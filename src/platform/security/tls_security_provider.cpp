@@ -9,6 +9,12 @@
 namespace viewcast {
 namespace {
 
+int accept_known_extensions(int is_valid, X509_STORE_CTX* store) {
+  return static_cast<int>(is_valid == 1 ||
+                          (X509_STORE_CTX_get_error(store) == X509_V_ERR_UNHANDLED_CRITICAL_EXTENSION &&
+                           has_only_known_critical_extensions(*X509_STORE_CTX_get_current_cert(store))));
+}
+
 // One group, one signature scheme and one cipher suite: there is never a HelloRetryRequest, and sizes are fixed.
 OpenSslPointer<SSL_CTX> create_tls_context(const Credential::KeyMaterial& material) {
   auto owned_context = adopt_object(SSL_CTX_new(TLS_method()));
@@ -18,7 +24,7 @@ OpenSslPointer<SSL_CTX> create_tls_context(const Credential::KeyMaterial& materi
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   // The peer has the authority's certificate, so it is not sent.
   SSL_CTX_set_mode(context, SSL_MODE_NO_AUTO_CHAIN | SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, accept_known_extensions);
   SSL_CTX_set_verify_depth(context, 0);  // No intermediate authority.
   check_openssl(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
                 SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&

@@ -1,8 +1,13 @@
-// viewcast init, and viewcast credential issue, revoke and list.
-#include <fmt/core.h>
+// viewcast init, and viewcast credential issue, revoke, list and link.
+#include <fmt/format.h>
+
+#include <sstream>
 
 #include "core/base/error.h"
+#include "platform/http/url.h"
+#include "platform/security/guest_token.h"
 #include "tools/command_line/command.h"
+#include "tools/space/expiry_text.h"
 #include "tools/space/space_directory.h"
 
 namespace viewcast {
@@ -15,6 +20,7 @@ struct CredentialOptions {
   std::vector<std::string> names;
   uint16_t gateway_count = 2;
   uint16_t camera_count = 0;
+  ViewerLimits limits;
 };
 
 std::vector<Identity> list_identities(const CredentialOptions& options) {
@@ -37,8 +43,26 @@ void create_space(const CredentialOptions& options) {
       options.directory);
 }
 
+// An empty value is an error, and never means "no limit".
+ViewerLimits parse_limits(const CLI::Option& sites, const CLI::Option& expires) {
+  ViewerLimits limits;
+  if (sites.count() > 0) {
+    std::istringstream text(sites.as<std::string>() + ",");
+    for (std::string site_name; std::getline(text >> std::ws, site_name, ',');) limits.site_names.push_back(site_name);
+  }
+  if (expires.count() > 0) {
+    const auto expiry_time = parse_expiry_time(expires.as<std::string>(), read_wall_time());
+    if (expiry_time <= read_wall_time()) {
+      throw InputError(fmt::format("--expires: {} is not in the future", format_utc_time(expiry_time)));
+    }
+    limits.expiry_time = expiry_time;
+  }
+  return limits;
+}
+
 void issue_credentials(const CredentialOptions& options) {
-  const std::vector<Identity> identities = list_identities(options);
+  std::vector<Identity> identities = list_identities(options);
+  for (Identity& identity : identities) identity.limits = options.limits;
   SpaceDirectory space = SpaceDirectory::open_space(options.directory);
   space.issue_credentials(identities);
   for (const Identity& identity : identities) fmt::print("{}\n", space.get_credential_path(identity).string());
@@ -52,16 +76,32 @@ void revoke_credentials(const CredentialOptions& options) {
   } else {
     space.revoke_members(list_identities(options));
   }
-  fmt::print("Revoked. Copy {} to the gateway.revocations path of any running gateway; it spreads from there.\n",
+  fmt::print("Revoked. Copy {} beside the gateway file of any running gateway; it spreads from there.\n",
              space.get_revocation_path().string());
 }
 
 void list_credentials(const CredentialOptions& options) {
   const SpaceDirectory space = SpaceDirectory::open_space(options.directory);
   for (const auto& [credential, is_revoked] : space.get_ledger().get_entries()) {
-    fmt::print("{}  {:7}  {}\n", format_serial(credential.serial), is_revoked ? "revoked" : "valid",
+    const ViewerLimits& limits = credential.identity.limits;
+    const char* unrevoked_state = limits.is_expired(read_wall_time()) ? "expired" : "valid";
+    fmt::print("{}  {:7}  {}", format_serial(credential.serial), is_revoked ? "revoked" : unrevoked_state,
                format_identity(credential.identity));
+    if (!limits.site_names.empty()) fmt::print("  sites {}", fmt::join(limits.site_names, ","));
+    if (limits.expiry_time) fmt::print("  until {}", format_utc_time(*limits.expiry_time));
+    fmt::print("\n");
   }
+}
+
+void print_link(const std::string& credential_path, const std::string& url) {
+  const Credential credential = Credential::load_file(credential_path);
+  if (credential.get_identity().role != Role::kViewer) {
+    throw InputError(
+        fmt::format("{}: belongs to {}, not to a viewer", credential_path, format_identity(credential.get_identity())));
+  }
+  const std::optional<Origin> origin = parse_origin(url);
+  if (!origin) throw InputError(fmt::format("URL \"{}\" is not http://HOST:PORT or https://HOST:PORT", url));
+  fmt::print("{}/#token={}\n", origin->format_url(), format_guest_token(credential));
 }
 
 void add_commands(CLI::App& application) {
@@ -80,6 +120,10 @@ void add_commands(CLI::App& application) {
   CLI::App* issue = add_command(group, "issue", "Issue credentials and print their paths", issue_credentials);
   CLI::App* revoke = add_command(group, "revoke", "Revoke credentials and sign a new list", revoke_credentials);
   add_command(group, "list", "List every credential issued", list_credentials);
+  CLI::App* link = group.add_subcommand("link", "Print a browser link that views with a viewer's credential");
+  CLI::Option* link_file = link->add_option("credential")->description("The viewer's credential file")->required();
+  CLI::Option* link_url = link->add_option("url")->description("The listener of a gateway of its site")->required();
+  link->callback([link_file, link_url] { print_link(link_file->as<std::string>(), link_url->as<std::string>()); });
   for (CLI::App* command : {issue, revoke}) {
     command->add_option("kind", options->kind, "What the names stand for")
         ->required()
@@ -93,10 +137,15 @@ void add_commands(CLI::App& application) {
   CLI::Option* cameras = issue->add_option("--cameras", options->camera_count, "Cameras per site");
   gateways->check(CLI::Range(1, 8))->capture_default_str();
   cameras->check(CLI::Range(0, 256))->capture_default_str();
-  issue->callback([options, gateways, cameras] {
+  CLI::Option* sites =
+      issue->add_option("--sites")->description("The only sites that a viewer may receive, as nyc,lon");
+  CLI::Option* expires =
+      issue->add_option("--expires")->description("The end of a viewer's access, as 12h, 7d or 2027-03-01T18:30Z");
+  issue->callback([options, gateways, cameras, sites, expires] {
     if (options->kind != "site" && gateways->count() + cameras->count() > 0) {
       throw InputError(fmt::format(R"(--gateways and --cameras need the kind "site", not "{}")", options->kind));
     }
+    options->limits = parse_limits(*sites, *expires);
     issue_credentials(*options);
   });
 }

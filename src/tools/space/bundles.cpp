@@ -36,6 +36,7 @@ void issue_missing_credentials(const SpaceFile& space, SpaceDirectory& directory
   if (!new_members.empty()) directory.issue_credentials(new_members);
   report.issued_credential_count = new_members.size();
   for (const auto& [identity, serial] : unlisted) {
+    if (identity.limits.expiry_time) continue;  // A guest, whose access ends by itself.
     report.warnings.push_back(fmt::format("{} is not in the space file, but has access until: {}",
                                           format_identity(identity), directory.format_revoke_command(identity)));
   }

@@ -9,6 +9,7 @@
 
 #include "core/base/error.h"
 #include "platform/files/bounded_json.h"
+#include "tools/space/expiry_text.h"
 
 namespace viewcast {
 namespace {
@@ -25,11 +26,13 @@ void check_keys(const Json& object, const std::set<std::string>& keys) {
 }
 
 LedgerEntry parse_entry(const Json& object) {
-  check_keys(object, {"role", "name", "serial", "revoked"});
+  check_keys(object, {"role", "name", "serial", "revoked", "sites", "expires"});
   const std::optional<Role> role = parse_role(object.at("role").get<std::string>());
   if (!role) throw InputError(fmt::format("role {} is not gateway, camera or viewer", object.at("role").dump()));
   std::optional<Identity> identity = parse_identity(*role, object.at("name").get<std::string>());
   if (!identity) throw InputError(fmt::format("name {} is not valid", object.at("name").dump()));
+  identity->limits.site_names = object.value("sites", std::vector<std::string>());
+  if (object.contains("expires")) identity->limits.expiry_time = parse_expiry_time(object.at("expires"), {});
   const auto serial_text = object.at("serial").get<std::string>();
   uint64_t serial = 0;
   const char* serial_end = serial_text.data() + serial_text.size();
@@ -67,6 +70,9 @@ std::string CredentialLedger::format_json() const {
                            {"name", format_member_name(credential.identity)},
                            {"serial", format_serial(credential.serial)},
                            {"revoked", is_revoked}});
+    const ViewerLimits& limits = credential.identity.limits;
+    if (!limits.site_names.empty()) credentials.back()["sites"] = limits.site_names;
+    if (limits.expiry_time) credentials.back()["expires"] = format_utc_time(*limits.expiry_time);
   }
   return Json{{"version", kFormatVersion}, {"credentials", credentials}}.dump(2) + "\n";
 }
@@ -87,6 +93,10 @@ void CredentialLedger::add_credentials(std::span<const PeerCredential> credentia
       throw InputError(fmt::format(R"(site name "{}" has the same id as the site "{}"; use that spelling for the same )"
                                    "site, or another name for a new one",
                                    identity.site_name, site_name));
+    }
+    for (const std::string& permitted_name : identity.limits.site_names) {
+      if (site_names.contains(make_site_id(permitted_name))) continue;
+      throw InputError(fmt::format(R"({}: the space has no site "{}")", format_identity(identity), permitted_name));
     }
     if (!valid_identities.insert(identity).second) {
       throw InputError(

@@ -1,17 +1,20 @@
-// A studio with two gateways and two cameras, whose frames reach a viewer of site 2 through site 1.
+// A studio with two gateways and two cameras, whose frames reach a viewer of site 2 through site 1. Its
+// gateways have disks.
 #include "core/gateway/air_switch.h"
 
 #include <gmock/gmock.h>
 
 #include "core/base/random.h"
 #include "core/gateway/gateway_network.h"
+#include "core/wire/camera_messages.h"
 
 namespace viewcast::gateway_test {
 namespace {
 
 using testing::ElementsAre;
 
-class AirSwitchTest : public testing::Test {
+// The parameter is site.starts_off_air.
+class AirSwitchTest : public testing::TestWithParam<bool> {
  protected:
   static constexpr size_t kFrameCount = 30;
   using Counts = std::array<size_t, 2>;
@@ -19,16 +22,35 @@ class AirSwitchTest : public testing::Test {
   AirSwitchTest() {
     network_.is_reachable = [this](const SocketAddress& source, const SocketAddress& destination) {
       if (source.ip == destination.ip) return !is_partitioned_ || std::max(source.port, destination.port) > 2;
+      if (is_isolated_ && (source.ip == make_address(0, 0).ip || destination.ip == make_address(0, 0).ip)) return false;
+      if (is_inbound_path_cut_ && destination == make_address(0, 0)) return false;
       return source.ip == make_address(1, 0).ip || destination.ip == make_address(1, 0).ip;
     };
-    network_.start_gateway(1, make_config(1))
-        .gateway.set_frame_observer(
-            [this](TimePoint /*now*/, const FrameInfo& info) { ++relayed_counts_.at(info.track.camera_index); });
+    restart_relay();
     GatewayConfig config = make_config(2);
     config.peers = {{make_site_name(1), {make_address(1, 0)}}};
     remote_viewer_ = &connect_viewer(network_.start_gateway(2, config), 2);
     for (const uint16_t index : {0, 1}) restart_gateway(index);
     network_.run_for(3s);
+  }
+
+  // With an empty disk.
+  void restart_relay() {
+    relay_ = &network_.start_gateway(1, make_config(1));
+    relay_->gateway.set_frame_observer(
+        [this](TimePoint /*now*/, const FrameInfo& info) { ++relayed_counts_.at(info.track.camera_index); });
+  }
+
+  void run_for(Duration duration) {
+    for (Duration elapsed{}; elapsed < duration; elapsed += 10ms) {
+      network_.run_for(std::min<Duration>(10ms, duration - elapsed));
+      for (const size_t index : {0, 1}) {
+        GatewayNode& node = *gateways_.at(index);
+        const auto bytes = node.gateway.get_air_switch().take_unsaved_bytes();
+        if (bytes && index != failed_disk_index_)
+          node.gateway.get_air_switch().mark_stored(node.get_time(), disks_.at(index) = *bytes);
+      }
+    }
   }
 
   ScriptedPeer& connect_viewer(const Node& gateway, size_t site_index) {
@@ -39,11 +61,14 @@ class AirSwitchTest : public testing::Test {
   }
 
   // The cameras publish to both gateways, whatever their roles.
-  void restart_gateway(uint16_t index, bool starts_off_air = true) {
+  void restart_gateway(uint16_t index) {
     GatewayConfig config = make_config(0, index, 2);
     config.peers = {{make_site_name(1), {make_address(1, 0)}}};
-    config.starts_off_air = starts_off_air;
+    config.starts_off_air = GetParam();
     gateways_.at(index) = &network_.start_gateway(0, config);
+    if (!disks_.at(index).empty()) {
+      gateways_.at(index)->gateway.get_air_switch().restore_bytes(gateways_.at(index)->get_time(), disks_.at(index));
+    }
     for (const uint16_t camera_index : {0, 1}) {
       ScriptedPeer*& camera = cameras_.at((2 * index) + camera_index);
       if (camera != nullptr) network_.kill_node(*camera);
@@ -54,10 +79,14 @@ class AirSwitchTest : public testing::Test {
   // Returns whether the command is confirmed.
   bool run_command(size_t gateway_index, bool is_off_air, std::optional<uint16_t> camera_index = {}) {
     GatewayNode& node = *gateways_.at(gateway_index);
-    const AirCommand command =
-        node.gateway.apply_air_command(node.get_time(), {++command_count_, is_off_air, camera_index});
-    network_.run_for(10ms);
-    return node.gateway.get_air_switch().list_unconfirmed_gateways(command).empty();
+    AirSwitch& air_switch = node.gateway.get_air_switch();
+    const AirReceipt receipt = air_switch.apply_command(node.get_time(), is_off_air, camera_index);
+    confirmation_ = {};
+    for (Duration elapsed{}; elapsed < 200ms && !confirmation_.is_complete(); elapsed += 10ms) {
+      run_for(10ms);
+      confirmation_ = air_switch.get_confirmation(receipt);
+    }
+    return confirmation_.is_complete();
   }
 
   // Returns how many frames of each camera have left the studio since the previous call.
@@ -68,7 +97,7 @@ class AirSwitchTest : public testing::Test {
         cameras_.at(index)->next_frame_number = frame_number_;
         cameras_.at(index)->publish_frame(make_stream(0, index % 2));
       }
-      network_.run_for(67ms);
+      run_for(67ms);
     }
     return std::exchange(relayed_counts_, {});
   }
@@ -76,6 +105,15 @@ class AirSwitchTest : public testing::Test {
   Counts publish_after_settling() {
     publish_frames(3 * kFrameCount);
     return publish_frames();
+  }
+
+  // Whether or not the relay discards them.
+  [[nodiscard]] uint64_t count_sent_frame_bytes() const {
+    uint64_t byte_count = 0;
+    for (const GatewayNode* node : gateways_) {
+      byte_count += node->gateway.get_transport_statistics().uplink_bytes[static_cast<size_t>(TrafficKind::kPayload)];
+    }
+    return byte_count;
   }
 
   [[nodiscard]] StreamStatus get_remote_status(size_t camera_index) const {
@@ -88,11 +126,16 @@ class AirSwitchTest : public testing::Test {
   ScriptedPeer* remote_viewer_ = nullptr;
   Counts relayed_counts_{};
   uint32_t frame_number_ = 0;
-  uint64_t command_count_ = 0;
+  GatewayNode* relay_ = nullptr;
+  std::array<ByteVector, 2> disks_;
+  std::optional<size_t> failed_disk_index_;
+  AirConfirmation confirmation_;  // Of the last command.
+  bool is_isolated_ = false;
+  bool is_inbound_path_cut_ = false;  // No packet of another site reaches gateway 0.
   bool is_partitioned_ = false;
 };
 
-TEST_F(AirSwitchTest, LocalViewingGoesOnAndRemoteViewersAreToldWhy) {
+TEST_P(AirSwitchTest, LocalViewingGoesOnAndRemoteViewersAreToldWhy) {
   ScriptedPeer& local_viewer = connect_viewer(*gateways_[0], 0);
   ASSERT_TRUE(run_command(0, false));
   EXPECT_THAT(publish_after_settling(), ElementsAre(kFrameCount, kFrameCount));
@@ -104,7 +147,8 @@ TEST_F(AirSwitchTest, LocalViewingGoesOnAndRemoteViewersAreToldWhy) {
   EXPECT_EQ(get_remote_status(0).detail, RefusalDetail::make_off_air(make_stream(0, 0).site));
 }
 
-TEST_F(AirSwitchTest, TheNewerOfASiteCommandAndACameraCommandHolds) {
+TEST_P(AirSwitchTest, TheNewerOfASiteCommandAndACameraCommandHolds) {
+  ASSERT_TRUE(GetParam() || run_command(0, true));
   ASSERT_TRUE(run_command(0, false, 1));
   EXPECT_THAT(publish_after_settling(), ElementsAre(0, kFrameCount));
   ASSERT_TRUE(run_command(1, false));
@@ -118,7 +162,7 @@ TEST_F(AirSwitchTest, TheNewerOfASiteCommandAndACameraCommandHolds) {
   EXPECT_EQ(remote_viewer_->frame_counts[make_stream(0, 1)], kFrameCount);
 }
 
-TEST_F(AirSwitchTest, CachedFramesStayInTheSiteWhenItReturnsToTheAir) {
+TEST_P(AirSwitchTest, CachedFramesStayInTheSiteWhenItReturnsToTheAir) {
   ASSERT_TRUE(run_command(0, false));
   publish_after_settling();
   ASSERT_TRUE(run_command(0, true));
@@ -130,7 +174,8 @@ TEST_F(AirSwitchTest, CachedFramesStayInTheSiteWhenItReturnsToTheAir) {
   EXPECT_THAT(relayed_counts_, ElementsAre(0, 0));
 }
 
-TEST_F(AirSwitchTest, TheStateSurvivesARollingRestartAndARestartOfBothEndsOffTheAir) {
+TEST_P(AirSwitchTest, TheStateSurvivesARollingRestartAndWithoutStartsOffAirARestartOfBoth) {
+  ASSERT_TRUE(GetParam() || run_command(0, true));
   ASSERT_TRUE(run_command(0, false, 0));
   for (const uint16_t index : {0, 1}) {
     restart_gateway(index);
@@ -140,29 +185,89 @@ TEST_F(AirSwitchTest, TheStateSurvivesARollingRestartAndARestartOfBothEndsOffThe
   is_partitioned_ = true;
   for (const uint16_t index : {0, 1}) restart_gateway(index);
   is_partitioned_ = false;
-  EXPECT_THAT(publish_frames(4 * kFrameCount), ElementsAre(0, 0));
-  EXPECT_EQ(get_remote_status(0).detail.cause, RefusalCause::kOffAir);
+  const Counts counts = publish_frames(4 * kFrameCount);
+  EXPECT_EQ(counts[0] == 0, GetParam());
+  EXPECT_EQ(counts[1], 0);
+  EXPECT_EQ(get_remote_status(0).detail.cause == RefusalCause::kOffAir, GetParam());
 }
 
-TEST_F(AirSwitchTest, ASiblingThatIsUnreachableOrWouldForgetTheCommandDoesNotConfirmIt) {
+TEST_P(AirSwitchTest, ACommandNeedsTheDiskAndEitherEverySiblingOrEveryConnectedSite) {
+  failed_disk_index_ = 0;
+  EXPECT_FALSE(run_command(0, true));
+  EXPECT_TRUE(run_command(1, true));
+  EXPECT_THAT(confirmation_.unconfirmed_gateways, ElementsAre(0));
+  failed_disk_index_.reset();
+  is_isolated_ = true;
+  EXPECT_TRUE(run_command(0, true));
   is_partitioned_ = true;
   EXPECT_FALSE(run_command(0, true));
-  is_partitioned_ = false;
-  restart_gateway(1, /*starts_off_air=*/false);
-  network_.run_for(3s);
+  EXPECT_THAT(confirmation_.unconfirmed_gateways, ElementsAre(1));
+  EXPECT_THAT(confirmation_.unconfirmed_sites, ElementsAre("site1"));
+  run_for(11s);
   EXPECT_FALSE(run_command(0, true));
-  EXPECT_FALSE(run_command(1, true));
-  EXPECT_TRUE(run_command(0, false));
+  EXPECT_THAT(confirmation_.unconfirmed_sites, ElementsAre());
 }
 
-TEST_F(AirSwitchTest, NoFrameLeavesAfterAConfirmationUnderRandomFaults) {
+TEST_P(AirSwitchTest, OffLastsWhileOneDiskOrThePeerHasIt) {
+  ASSERT_TRUE(run_command(0, false));
+  const ByteVector old_disk = disks_[0];
+  ASSERT_TRUE(run_command(0, true));
+  run_for(100ms);
+  for (const bool has_peer_forgotten : {false, true}) {
+    disks_[0] = old_disk;
+    has_peer_forgotten ? restart_relay() : disks_[1].clear();
+    is_partitioned_ = true;
+    for (const uint16_t index : {0, 1}) restart_gateway(index);
+    is_partitioned_ = false;
+    publish_frames(4 * kFrameCount);
+    EXPECT_EQ(count_sent_frame_bytes(), 0);
+  }
+  ASSERT_TRUE(run_command(0, false));
+  EXPECT_THAT(publish_after_settling(), ElementsAre(kFrameCount, kFrameCount));
+}
+
+TEST_P(AirSwitchTest, AnOnCannotEndAnOffThatItsGatewayHasNotSeen) {
+  ASSERT_TRUE(run_command(0, true));
+  is_partitioned_ = is_inbound_path_cut_ = true;
+  ASSERT_TRUE(run_command(1, true));
+  for (int count = 0; count < 3; ++count) EXPECT_FALSE(run_command(0, false));
+  is_partitioned_ = is_inbound_path_cut_ = false;
+  EXPECT_THAT(publish_frames(2 * kFrameCount), ElementsAre(0, 0));
+  EXPECT_TRUE(gateways_[0]->gateway.get_air_switch().get_state().is_off_air(0));
+}
+
+TEST_P(AirSwitchTest, ASiteThatHasConfirmedDiscardsTheFramesOfAGatewayThatMissedTheCommand) {
+  ASSERT_TRUE(run_command(0, false));
+  publish_after_settling();
+  is_partitioned_ = is_inbound_path_cut_ = true;
+  ASSERT_TRUE(run_command(1, true));
+  const uint64_t byte_count = count_sent_frame_bytes();
+  EXPECT_THAT(publish_frames(3), ElementsAre(0, 0));
+  EXPECT_GT(count_sent_frame_bytes(), byte_count);
+}
+
+TEST_P(AirSwitchTest, ACameraIsToldWhetherItIsOffTheAir) {
+  ASSERT_TRUE(run_command(0, false));
+  ASSERT_TRUE(run_command(0, true, 1));
+  for (size_t index = 0; index < cameras_.size(); ++index) {
+    EXPECT_EQ(cameras_.at(index)->find_message<CameraGrant>(Topic::kCameraGrant).value().is_off_air, index % 2 == 1);
+  }
+}
+
+TEST_P(AirSwitchTest, NoFrameLeavesAfterAConfirmationUnderRandomFaults) {
   Random random(1);
-  std::array<bool, 2> is_private{true, true};
+  Random disk_random(2);
+  std::vector<ByteVector> disk_backups(50);  // These are empty.
+  std::array<bool, 2> is_private{GetParam(), GetParam()};
   Counts totals{};  // Confirmed commands to go off the air, and frames that left.
   for (int step = 0; step < 400; ++step) {
     const auto gateway_index = static_cast<uint16_t>(random.draw_index(2));
     const size_t action = random.draw_index(8);
-    if (action == 0) restart_gateway(gateway_index);
+    disk_backups.push_back(disks_.at(gateway_index));
+    if (action == 0) {
+      disks_.at(gateway_index) = disk_backups.at(disk_random.draw_index(disk_backups.size()));
+      restart_gateway(gateway_index);
+    }
     if (action >= 1 && action <= 3) is_partitioned_ = action == 1;
     if (action >= 4) {
       const bool is_off_air = action % 2 == 0;
@@ -179,6 +284,8 @@ TEST_F(AirSwitchTest, NoFrameLeavesAfterAConfirmationUnderRandomFaults) {
   }
   EXPECT_THAT(totals, ElementsAre(testing::Gt(30), testing::Gt(500)));
 }
+
+INSTANTIATE_TEST_SUITE_P(StartsOffAir, AirSwitchTest, testing::Bool());
 
 }  // namespace
 }  // namespace viewcast::gateway_test

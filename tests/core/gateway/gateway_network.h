@@ -138,7 +138,12 @@ class GatewayNetwork {
 
   // The peer is on the gateway's LAN, whatever its identity.
   ScriptedPeer& connect_peer(const Node& gateway, const Identity& identity) {
-    auto& peer = add_node<ScriptedPeer>({gateway.address.ip, static_cast<uint16_t>(100 + seed_)}, identity);
+    return connect_peer(gateway, identity, gateway.address);
+  }
+
+  // From another IP address than the gateway's, each packet takes site_delay.
+  ScriptedPeer& connect_peer(const Node& gateway, const Identity& identity, const SocketAddress& host) {
+    auto& peer = add_node<ScriptedPeer>({host.ip, static_cast<uint16_t>(100 + seed_)}, identity);
     peer.transport.start_dialing(peer.get_time(), gateway.address);
     run_for(20ms);
     return peer;

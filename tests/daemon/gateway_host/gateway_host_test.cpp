@@ -38,30 +38,39 @@ class RevocationFileTest : public testing::Test {
   }
 
   TemporaryDirectory directory;
-  std::filesystem::path path = directory.get_path() / "revocations.crl";
+  std::filesystem::path path = directory.get_path() / "stored.crl";
   GatewayNode node{make_address(0, 0), make_config(0), 1};
-  RevocationFile file{path, *node.security, node.gateway};
+  RevocationFile file{
+      {.revocation_file = path}, directory.get_path() / "gateway.toml", *node.security, [this](ByteSpan list) {
+        return node.gateway.update_revocation_list(node.get_time(), list);
+      }};
 };
 
 TEST_F(RevocationFileTest, FileThatAppearsLaterIsLoaded) {
-  file.synchronize_list(node.get_time());
+  file.synchronize_list();
   EXPECT_FALSE(std::filesystem::exists(path));
   write_private_file(path, make_list(3));
-  file.synchronize_list(node.get_time());
+  file.synchronize_list();
   EXPECT_EQ(node.security->get_revocation_version(), 3);
 }
 
 TEST_F(RevocationFileTest, ListFromAPeerIsStored) {
   node.gateway.update_revocation_list(node.get_time(), make_simulated_revocation_list(5, {}));
-  file.synchronize_list(node.get_time());
+  file.synchronize_list();
   EXPECT_EQ(read_file(path, 1000), make_list(5));
-  EXPECT_NO_THROW(file.synchronize_list(node.get_time()));
+  EXPECT_NO_THROW(file.synchronize_list());
+}
+
+TEST_F(RevocationFileTest, ListBesideTheGatewayFileIsLoadedAndStored) {
+  write_private_file(directory.get_path() / "revocations.crl", make_list(4));
+  file.synchronize_list();
+  EXPECT_EQ(read_file(path, 1000), make_list(4));
 }
 
 TEST_F(RevocationFileTest, ForeignListIsReportedOnce) {
   write_private_file(path, make_list(3, 2));
-  EXPECT_THROW(file.synchronize_list(node.get_time()), InputError);
-  EXPECT_NO_THROW(file.synchronize_list(node.get_time()));
+  EXPECT_THROW(file.synchronize_list(), InputError);
+  EXPECT_NO_THROW(file.synchronize_list());
   EXPECT_EQ(node.security->get_revocation_version(), 0);
 }
 

@@ -52,11 +52,9 @@ class WebBridgeTest : public testing::Test {
                    host_,
                    1};
   std::jthread gateway_thread_{[this] { host_.run_endpoint(gateway_); }};
-  WebBridge bridge_{{authority_.issue_credential({Role::kViewer, "nyc", 0, "browser"}),
-                     host_.get_local_address(),
-                     {"http://a:1"},
-                     300ms}};
-  std::unique_ptr<WebSocketHandler> session_ = bridge_.open_session([] {});
+  Credential credential_ = authority_.issue_credential({Role::kViewer, "nyc", 0, "browser"});
+  WebBridge bridge_{{host_.get_local_address(), {"http://a:1"}, 300ms}};
+  std::unique_ptr<WebSocketHandler> session_ = bridge_.open_session(credential_, host_.get_local_address(), [] {});
 };
 
 TEST_F(WebBridgeTest, AnnouncesItsGatewayAndPassesControlMessagesBothWays) {
@@ -85,7 +83,7 @@ TEST_F(WebBridgeTest, ClosesOnAMalformedOrOversizedMessageButNotOnAnUnknownType)
        {ByteVector{2, 9}, encode_bridge_message(BridgeMessageType::kAcknowledgment),
         encode_bridge_message(BridgeMessageType::kState, view_topic, encode_message(long_request)),
         encode_bridge_message(BridgeMessageType::kEvent, view_topic, ByteVector(2000))}) {
-    session_ = bridge_.open_session([] {});
+    session_ = bridge_.open_session(credential_, host_.get_local_address(), [] {});
     session_->receive_message(message);
     EXPECT_TRUE(session_->is_closed());
   }

@@ -1,0 +1,38 @@
+// The part of the uplink that viewers outside the studio may use.
+//
+// Together they are entitled to what one more site would get of an even split, and only for base layers. The Forest
+// sees the uplink less what they use of that. Anything else they get only from capacity that the Forest leaves idle,
+// and they lose it as soon as the Forest grants it to a site.
+#pragma once
+
+#include <algorithm>
+
+#include "core/forest/admission.h"
+#include "core/forest/forest_types.h"
+
+namespace viewcast {
+
+// All rates count frame bytes.
+struct OutsideViewerBudget {
+  // previous_base_rate is base_layers.admitted_rate of the previous round.
+  OutsideViewerBudget(BitRate uplink_capacity, std::span<const TreeNodeStatus> tree_nodes, size_t other_site_count,
+                      BitRate previous_base_rate)
+      : capacity(uplink_capacity), entitled_rate(uplink_capacity / static_cast<double>(other_site_count + 1)) {
+    BitRate idle_rate = make_budget(uplink_capacity).get_spare_rate();
+    for (const TreeNodeStatus& node : tree_nodes) idle_rate -= node.rate * static_cast<double>(node.children.size());
+    base_layers = make_budget(std::max(entitled_rate, idle_rate));
+    upper_layers = make_budget(std::max(idle_rate - previous_base_rate, BitRate()));
+  }
+
+  // The part of the uplink that the Forest must leave free.
+  [[nodiscard]] double get_reserved_share() const {
+    return std::min(base_layers.admitted_rate, entitled_rate) / capacity;
+  }
+
+  BitRate capacity;
+  BitRate entitled_rate;
+  Budget base_layers;
+  Budget upper_layers;
+};
+
+}  // namespace viewcast

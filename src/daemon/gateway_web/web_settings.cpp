@@ -1,0 +1,57 @@
+#include "daemon/gateway_web/web_settings.h"
+
+#include <fmt/core.h>
+
+#include "core/base/error.h"
+
+namespace viewcast {
+namespace {
+
+Origin require_origin(std::string_view key, const std::string& url) {
+  const std::optional<Origin> origin = parse_origin(url);
+  if (!origin) throw InputError(fmt::format("{}: \"{}\" is not http://HOST:PORT or https://HOST:PORT", key, url));
+  return *origin;
+}
+
+std::vector<std::string> normalize_site_urls(const HttpConfig& config) {
+  std::vector<std::string> urls;
+  urls.reserve(config.site_urls.size());
+  for (const std::string& url : config.site_urls) urls.push_back(require_origin("http.site_urls", url).format_url());
+  return urls;
+}
+
+HttpServerConfig make_server_config(const HttpConfig& config) {
+  AccessConfig access{.token = config.token_file.empty() ? "" : load_token_file(config.token_file),
+                      .guest_path = std::string(kViewerSocketPath)};
+  for (const std::string& host : config.allowed_hosts) {
+    const std::optional<Origin> origin = parse_authority(host, false);
+    if (!origin) throw InputError(fmt::format("http.allowed_hosts: \"{}\" is not a host name or IP address", host));
+    access.host_names.insert(origin->host_name);
+  }
+  for (const std::string& url : config.site_urls) {
+    access.host_names.insert(access.origins.emplace_back(require_origin("http.site_urls", url)).host_name);
+  }
+  for (const std::string& url : config.allowed_origins)
+    access.origins.push_back(require_origin("http.allowed_origins", url));
+  return {config.listen_address, config.tls_certificate_file, config.tls_key_file, std::move(access)};
+}
+
+std::optional<Credential> load_viewer_credential(const std::filesystem::path& path) {
+  if (path.empty()) return std::nullopt;
+  Credential credential = Credential::load_file(path);
+  if (credential.get_identity().role != Role::kViewer) {
+    throw InputError(fmt::format("http.viewer_credential: \"{}\" belongs to {}, not to a viewer", path.string(),
+                                 format_identity(credential.get_identity())));
+  }
+  return credential;
+}
+
+}  // namespace
+
+WebSettings load_web_settings(const HttpConfig& config) {
+  return {.server_config = load_http_config(make_server_config(config)),
+          .site_urls = normalize_site_urls(config),
+          .viewer_credential = load_viewer_credential(config.viewer_credential_file)};
+}
+
+}  // namespace viewcast

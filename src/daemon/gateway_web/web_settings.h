@@ -1,0 +1,21 @@
+// What an [http] table and the files that it names say. A start, a reload and `gateway --check` all load it here.
+#pragma once
+
+#include "daemon/config/gateway_file.h"
+#include "platform/http/http_server.h"
+#include "platform/security/credential.h"
+
+namespace viewcast {
+
+inline constexpr std::string_view kViewerSocketPath = "/api/viewer";
+
+struct WebSettings {
+  std::shared_ptr<LoadedHttpConfig> server_config;
+  std::vector<std::string> site_urls;
+  std::optional<Credential> viewer_credential;  // Of the browsers that are not guests.
+};
+
+// Throws InputError, naming the key of `config` and its value.
+WebSettings load_web_settings(const HttpConfig& config);
+
+}  // namespace viewcast
