@@ -51,7 +51,7 @@ struct Scores {
   double window_verified_share = 0;
   std::map<std::string, double> quality_by_site;
   std::map<std::string, double> quality_by_viewer;
-  // view_quality of each second of the run, warm-up included.
+  // view_quality of each whole second of the run, warm-up included.
   // An instant counts in the second of its deadline, so that a delay within the deadline moves nothing.
   std::vector<double> quality_by_second;
 };

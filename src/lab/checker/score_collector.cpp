@@ -47,7 +47,8 @@ Scores summarize_samples(const scenario::Scenario& scenario, ScoreSamples sample
   scores.worst_viewer_quality = find_minimum(scores.quality_by_viewer);
   while (!samples.quality_by_second.empty() && samples.quality_by_second.back().denominator == 0)
     samples.quality_by_second.pop_back();
-  for (const Ratio& ratio : samples.quality_by_second) scores.quality_by_second.push_back(ratio.get_value());
+  for (const Ratio& ratio : samples.quality_by_second)
+    scores.quality_by_second.push_back(std::min(1.0, ratio.get_value()));
   for (const Ratio& ratio : samples.delivery_by_rank)
     scores.delivery_by_rank.push_back(std::min(1.0, ratio.get_value()));
   scores.switch_ms = summarize_distribution(samples.switch_ms);

@@ -57,7 +57,9 @@ class QualityScorer final : public ViewerObserver {
   void count_tick(Duration time) {
     const Ranking& ranking = find_ranking_at(state_.scored_rankings, time);
     if (ranking.empty() || state_.clock.is_paused_during({time + 1us, time + 1us})) return;
-    get_ratio(samples_.quality_by_second, time / 1s).denominator += 1;
+    // A last partial second would get the instants of more ticks than it has.
+    if (time / 1s < from_seconds(state_.run.get_scenario().duration_s) / 1s)
+      get_ratio(samples_.quality_by_second, time / 1s).denominator += 1;
     if (!state_.run.is_scored(time)) return;
     quality_.denominator += 1;
     for (size_t position = 0; position < ranking.size(); ++position) {

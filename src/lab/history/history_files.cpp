@@ -14,6 +14,8 @@
 namespace viewcast::history {
 namespace {
 
+constexpr const char* kUnfinishedFileName = "unfinished";
+
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
@@ -301,6 +303,11 @@ void prepare_run_directory(const fs::path& run_directory) {
   }
 }
 
+void set_run_unfinished(const fs::path& run_directory, bool is_unfinished) {
+  if (is_unfinished) return write_text_file(run_directory / kUnfinishedFileName, "");
+  fs::remove(run_directory / kUnfinishedFileName);
+}
+
 void write_run_history(const fs::path& run_directory, const RunHistory& history) {
   prepare_run_directory(run_directory);
   std::map<std::string, std::string> text_by_stream;
@@ -311,9 +318,13 @@ void write_run_history(const fs::path& run_directory, const RunHistory& history)
     for (const ViewerEvent& event : events) text += format_line(event);
     write_text_file(get_viewer_path(run_directory, name), text);
   }
+  set_run_unfinished(run_directory, false);
 }
 
 RunHistory read_run_history(const fs::path& run_directory) {
+  if (fs::exists(run_directory / kUnfinishedFileName)) {
+    throw InputError(run_directory.string() + ": the run was interrupted or is still running, so it has no result");
+  }
   RunHistory history;
   for (const fs::path& path : list_history_files(run_directory / "cameras")) {
     read_records(path, parse_camera_line, history.frames);

@@ -23,6 +23,9 @@ std::filesystem::path get_viewer_path(const std::filesystem::path& run_directory
 // Creates cameras/ and viewers/ in `run_directory`, and removes the histories that an earlier run left in them.
 void prepare_run_directory(const std::filesystem::path& run_directory);
 
+// While a run is marked unfinished, read_run_history refuses its directory. write_run_history clears the mark.
+void set_run_unfinished(const std::filesystem::path& run_directory, bool is_unfinished);
+
 // Replaces the histories in `run_directory`. Does not write scenario.json.
 void write_run_history(const std::filesystem::path& run_directory, const RunHistory& history);
 

@@ -2,6 +2,7 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <thread>
 
 #include "daemon/monitoring/status_client.h"
 #include "lab/planner/plan.h"
@@ -26,16 +27,21 @@ struct PlanArguments {
 };
 
 scenario::Scenario record_scenario(const StatusQuery& query, double duration_s) {
-  planner::SpaceRecording recording;
-  add_status(recording, 0, fetch_status_json(query));
+  const auto fetch_status = [&query](const std::string& url) {
+    StatusQuery gateway_query = query;
+    gateway_query.url = url;
+    try {
+      return fetch_status_json(gateway_query);
+    } catch (const std::runtime_error&) {
+      std::this_thread::sleep_for(1s);
+      throw;
+    }
+  };
+  const auto get_time_s = [] { return std::chrono::steady_clock::now().time_since_epoch() / 1.0s; };
   fmt::print(stderr, "Recording links and views for {:g} s\n", duration_s);
-  const auto start_time = std::chrono::steady_clock::now();
-  while (recording.duration_s < duration_s) {
-    const std::string status_json = fetch_status_json(query);
-    add_status(recording, std::chrono::duration<double>(std::chrono::steady_clock::now() - start_time).count(),
-               status_json);
-  }
   std::vector<std::string> warnings;
+  const planner::SpaceRecording recording =
+      planner::record_space({fetch_status, get_time_s}, query.url, duration_s, warnings);
   scenario::Scenario scenario = convert_to_scenario(recording, warnings);
   for (const std::string& warning : warnings) fmt::print(stderr, "viewcast: {}\n", warning);
   return scenario;

@@ -42,14 +42,17 @@ std::set<std::string> add_site(const std::string& name, const SiteSamples& sampl
   scenario::Site site{.name = name,
                       .uplink_mbps = compute_median(samples.uplinks_mbps),
                       .downlink_mbps = compute_median(samples.downlinks_mbps)};
+  // Without its time reference, a site could not tell the two directions' delays apart.
+  if (!samples.reference_errors_ms.empty()) site.wall_clock_error_ms = compute_median(samples.reference_errors_ms);
   std::set<std::string> streams;
   for (const auto& [index, rates_mbps] : samples.camera_rates_mbps) {
     site.camera_count = index + 1;
     const std::string stream = format_stream_name(site, index);
     streams.insert(stream);
     scenario.events.push_back(
-        {.action =
-             scenario::SetCamera{.stream = stream, .rate_factor = compute_median(rates_mbps) / scenario.stream.mbps}});
+        {.action = scenario::SetCamera{.stream = stream,
+                                       .publish_delay_ms = compute_median(samples.publish_delays_ms.at(index)),
+                                       .rate_factor = compute_median(rates_mbps) / scenario.stream.mbps}});
   }
   scenario.sites.push_back(std::move(site));
   return streams;
@@ -69,8 +72,9 @@ void add_link_direction(std::array<size_t, 2> site_indexes, const LinkSamples& s
     scenario.links.push_back({site_indexes, settings});
     return;
   }
-  const scenario::LinkChange change{
-      {{&scenario::LinkSettings::mbps, settings.mbps}, {&scenario::LinkSettings::loss_percent, settings.loss_percent}}};
+  const scenario::LinkChange change{{{&scenario::LinkSettings::mbps, settings.mbps},
+                                     {&scenario::LinkSettings::delay_ms, settings.delay_ms},
+                                     {&scenario::LinkSettings::loss_percent, settings.loss_percent}}};
   scenario.events.push_back({.action = scenario::SetLink{site_indexes, change, true}});
 }
 

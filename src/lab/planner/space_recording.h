@@ -4,6 +4,7 @@
 // sampled rankings. docs/planning.md lists what a recording cannot know.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <string>
 #include <vector>
@@ -27,6 +28,8 @@ struct SiteSamples {
   std::vector<double> uplinks_mbps;
   std::vector<double> downlinks_mbps;
   std::map<int, std::vector<double>> camera_rates_mbps;  // By camera index, while it published.
+  std::map<int, std::vector<double>> publish_delays_ms;  // The same.
+  std::vector<double> reference_errors_ms;               // While the time reference was tracking.
   std::map<std::string, LinkSamples> links;              // By the name of the receiving site.
   std::map<std::string, ViewerSamples> viewers;          // By name and address.
 };
@@ -38,10 +41,22 @@ struct SpaceRecording {
   // Of the camera with the most layers. Their rates matter only as proportions.
   std::vector<scenario::LayerSettings> layers;
   std::map<std::string, SiteSamples> sites;
+  std::vector<std::string> site_urls;  // The listeners of the site that answers.
 };
 
 // Adds a document of /api/space, taken `time_s` after the first. Throws InputError.
 void add_status(SpaceRecording& recording, double time_s, std::string_view status_json);
+
+struct StatusSource {
+  // Takes about a second, also when it throws std::runtime_error.
+  std::function<std::string(const std::string& url)> fetch_status_json;
+  std::function<double()> get_time_s;
+};
+
+// Records for duration_s. After a failed request it goes on with the site's next listener, and adds to `warnings`. Only
+// a failure of the first request is thrown.
+SpaceRecording record_space(const StatusSource& source, const std::string& url, double duration_s,
+                            std::vector<std::string>& warnings);
 
 // Adds to `warnings` what it leaves out. Throws InputError if no camera published or no viewer requested a stream.
 scenario::Scenario convert_to_scenario(const SpaceRecording& recording, std::vector<std::string>& warnings);

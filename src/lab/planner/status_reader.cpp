@@ -1,4 +1,6 @@
-// Reads the fields of a status document that a plan needs.
+// Polls status documents, and reads the fields that a plan needs.
+#include <fmt/core.h>
+
 #include <algorithm>
 #include <cmath>
 
@@ -44,7 +46,10 @@ void read_cameras(const JsonField& gateway, SiteSamples& site, SpaceRecording& r
   for (const JsonField& camera : get_list(gateway, "cameras")) {
     const double mbps = get_measurement(camera, "rate_mbps");
     if (camera.find_boolean("is_publishing") != true || mbps == 0) continue;
-    site.camera_rates_mbps[camera.get_member("index").get_integer(kCameraIndexRange)].push_back(mbps);
+    const int index = camera.get_member("index").get_integer(kCameraIndexRange);
+    site.camera_rates_mbps[index].push_back(mbps);
+    const double delay_ms = camera.get_member("publish_delay_ms").get_number({-1e12, 1e12});
+    site.publish_delays_ms[index].push_back(std::max(delay_ms, 0.0));
     std::vector<scenario::LayerSettings> layers = read_layers(camera, recording.fps);
     if (layers.size() >= recording.layers.size()) recording.layers = std::move(layers);
   }
@@ -88,17 +93,50 @@ void add_status(SpaceRecording& recording, double time_s, std::string_view statu
   JsonField::Document document{.file_name = "the gateway's status"};
   const nlohmann::json json = parse_json(status_json, document.file_name);
   recording.duration_s = time_s;
-  for (const JsonField& gateway : get_list(JsonField(json, "", document), "gateways")) {
+  const JsonField status(json, "", document);
+  recording.site_urls.clear();
+  for (const JsonField& url : get_list(status, "site_urls")) recording.site_urls.push_back(url.get_string());
+  for (const JsonField& gateway : get_list(status, "gateways")) {
     if (gateway.find_boolean("is_active") != true) continue;
     recording.deadline_ms = get_measurement(gateway, "deadline_ms");
     recording.fps = gateway.get_member("frames_per_second").get_number(scenario::kFrameRateRange);
     SiteSamples& site = recording.sites[gateway.get_member("site").get_string()];
     site.uplinks_mbps.push_back(get_measurement(gateway, "uplink_mbps"));
     site.downlinks_mbps.push_back(get_measurement(gateway, "downlink_mbps"));
+    if (const JsonField time = gateway.get_member("time");
+        time.get_member("reference_state").get_string() == "tracking") {
+      site.reference_errors_ms.push_back(get_measurement(time, "reference_error_ms"));
+    }
     read_cameras(gateway, site, recording);
     read_links(gateway, site);
     read_viewers(gateway, time_s, site);
   }
+}
+
+SpaceRecording record_space(const StatusSource& source, const std::string& url, double duration_s,
+                            std::vector<std::string>& warnings) {
+  SpaceRecording recording;
+  add_status(recording, 0, source.fetch_status_json(url));
+  std::vector<std::string> urls = recording.site_urls;
+  std::erase(urls, url);
+  urls.insert(urls.begin(), url);
+  size_t failure_count = 0;
+  std::string first_error;
+  for (const double start_time_s = source.get_time_s(); source.get_time_s() - start_time_s < duration_s;) {
+    std::string status_json;
+    try {
+      status_json = source.fetch_status_json(urls[failure_count % urls.size()]);
+    } catch (const std::runtime_error& error) {
+      if (failure_count++ == 0) first_error = error.what();
+      continue;
+    }
+    add_status(recording, source.get_time_s() - start_time_s, status_json);
+  }
+  if (failure_count > 0) {
+    warnings.push_back(fmt::format("the recording spans {:.0f} s, and lacks {} samples; the first failure: {}",
+                                   recording.duration_s, failure_count, first_error));
+  }
+  return recording;
 }
 
 }  // namespace viewcast::planner

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "core/base/error.h"
 #include "core/base/identifiers.h"
@@ -24,25 +25,45 @@ std::vector<size_t> find_sites(const scenario::Scenario& scenario, std::string_v
   return site_indexes;
 }
 
+// The sum of both directions' delays, after the events at time 0.
+double get_initial_round_trip_ms(const scenario::Scenario& scenario, const scenario::Link& link) {
+  std::array directions{link.settings, link.settings};
+  for (const scenario::Event& event : scenario.events) {
+    const auto* change = std::get_if<scenario::SetLink>(&event.action);
+    if (event.time_s > 0 || change == nullptr || !std::ranges::is_permutation(change->site_indexes, link.site_indexes))
+      continue;
+    for (const size_t index : {0, 1}) {
+      if (!change->is_one_way || change->site_indexes[0] == link.site_indexes.at(index))
+        change->change.apply_to(directions.at(index));
+    }
+  }
+  return directions[0].delay_ms + directions[1].delay_ms;
+}
+
 // Of the sites with the most links, the one with the least total delay.
 size_t find_central_site(const scenario::Scenario& scenario) {
   std::vector<std::pair<int, double>> costs(scenario.sites.size());
   for (const scenario::Link& link : scenario.links) {
+    const double round_trip_ms = get_initial_round_trip_ms(scenario, link);
     for (const size_t site_index : link.site_indexes) {
       --costs[site_index].first;
-      costs[site_index].second += link.settings.delay_ms;
+      costs[site_index].second += round_trip_ms;
     }
   }
   return std::ranges::min_element(costs) - costs.begin();
 }
 
 Upgrade upgrade_site(scenario::Scenario scenario, size_t site_index, double added_mbps) {
-  const scenario::Site site = scenario.sites[site_index];
+  scenario::Site site = scenario.sites[site_index];  // Before the upgrade, after the events at time 0.
   scenario.sites[site_index].uplink_mbps += added_mbps;
   scenario.sites[site_index].downlink_mbps += added_mbps;
   for (scenario::Event& event : scenario.events) {
     auto* change = std::get_if<scenario::SetSite>(&event.action);
     if (change == nullptr || change->site_index != site_index) continue;
+    if (event.time_s == 0) {
+      site.uplink_mbps = change->uplink_mbps.value_or(site.uplink_mbps);
+      site.downlink_mbps = change->downlink_mbps.value_or(site.downlink_mbps);
+    }
     if (change->uplink_mbps) *change->uplink_mbps += added_mbps;
     if (change->downlink_mbps) *change->downlink_mbps += added_mbps;
   }
@@ -52,8 +73,8 @@ Upgrade upgrade_site(scenario::Scenario scenario, size_t site_index, double adde
           std::move(scenario)};
 }
 
-// The relay reaches other sites over routes like those of the site near it. No event changes its links, but a partition
-// cuts it off together with that site.
+// The relay reaches other sites over routes like those of the site near it. Every event that changes or cuts those
+// routes therefore does the same to the relay's.
 Upgrade add_relay(scenario::Scenario scenario, size_t site_index, double mbps) {
   const scenario::Site site = scenario.sites[site_index];
   const size_t relay_index = scenario.sites.size();
@@ -70,8 +91,13 @@ Upgrade add_relay(scenario::Scenario scenario, size_t site_index, double mbps) {
     scenario.links.push_back(link);
   }
   scenario.links.push_back({{site_index, relay_index}, {.mbps = mbps, .delay_ms = kRelayDelayMs}});
-  for (scenario::Event& event : scenario.events) {
-    auto* partition = std::get_if<scenario::Partition>(&event.action);
+  for (scenario::Event event : std::exchange(scenario.events, {})) {
+    auto* change = std::get_if<scenario::SetLink>(&event.action);
+    if (change != nullptr && std::ranges::count(change->site_indexes, site_index) > 0) {
+      scenario.events.push_back(event);
+      std::ranges::replace(change->site_indexes, site_index, relay_index);
+    }
+    auto* partition = std::get_if<scenario::Partition>(&scenario.events.emplace_back(std::move(event)).action);
     if (partition == nullptr) continue;
     for (std::vector<size_t>& side : partition->sides) {
       if (std::ranges::count(side, site_index) > 0) side.push_back(relay_index);

@@ -12,26 +12,117 @@ constexpr double kRecoveryTolerance = 0.02;
 // An event late in a second shows only in the next one.
 constexpr size_t kMinWindowSecondCount = 2;
 
-// The window starts at `start_second`, and ends at the first recovered second in [min_end_second, max_end_second).
-EventCost measure_cost(const scenario::Scenario& scenario, std::span<const double> qualities, size_t start_second,
-                       size_t min_end_second, size_t max_end_second) {
-  // Second 0 is no reference, since the streams are still joining.
-  const auto reference = qualities.first(start_second).last(std::min(start_second - 1, kReferenceSecondCount));
-  const double recovered_quality = std::ranges::min(reference) - kRecoveryTolerance;
+// A fault may show only once a timeout has passed.
+constexpr double kMaxFaultDelayS = 3;
+
+struct Incident {
+  size_t start_second = 0;                     // The first that may show its effect.
+  size_t fall_end_second = 0;                  // Equal to start_second if the quality does not drop.
+  std::vector<const scenario::Event*> events;  // Faults first.
+  double end_time_s = 0;                       // Of the last of them that has a duration.
+
+  [[nodiscard]] bool has_drop() const { return fall_end_second > start_second; }
+};
+
+bool is_fault(const scenario::Event& event) {
+  using std::holds_alternative;
+  const scenario::Action& action = event.action;
+  return !holds_alternative<scenario::SetLink>(action) && !holds_alternative<scenario::SetSite>(action) &&
+         !holds_alternative<scenario::SetLastHop>(action) && !holds_alternative<scenario::SetCamera>(action) &&
+         !holds_alternative<scenario::SetClock>(action);
+}
+
+// The seconds just before `second` that are on one level. Second 0 is none, since the streams are still joining.
+std::span<const double> get_reference(std::span<const double> qualities, size_t second) {
+  size_t count = 1;
+  while (count < std::min(second - 1, kReferenceSecondCount) &&
+         std::abs(qualities[second - 1 - count] - qualities[second - 1]) <= 2 * kRecoveryTolerance)
+    ++count;
+  return qualities.first(second).last(count);
+}
+
+double get_recovered_quality(std::span<const double> qualities, size_t second) {
+  return std::ranges::min(get_reference(qualities, second)) - kRecoveryTolerance;
+}
+
+std::vector<Incident> find_drops(std::span<const double> qualities) {
+  std::vector<Incident> drops;
+  for (size_t second = 2; second < qualities.size(); ++second) {
+    if (qualities[second] >= get_recovered_quality(qualities, second)) continue;
+    if (drops.empty() || drops.back().fall_end_second != second) drops.push_back({.start_second = second});
+    drops.back().fall_end_second = second + 1;
+  }
+  return drops;
+}
+
+void add_event(Incident& incident, const scenario::Event& event) {
+  const auto is_setting = [](const scenario::Event* other) { return !is_fault(*other); };
+  incident.events.insert(is_fault(event) ? std::ranges::find_if(incident.events, is_setting) : incident.events.end(),
+                         &event);
+  if (event.duration_s) incident.end_time_s = std::max(incident.end_time_s, event.time_s + *event.duration_s);
+}
+
+// Gives each event to the first drop that it could have caused. The other faults of one second share an incident.
+std::vector<Incident> find_incidents(const scenario::Scenario& scenario, std::span<const double> qualities) {
+  std::vector<Incident> incidents = find_drops(qualities);
+  for (const scenario::Event& event : scenario.events) {
+    if (event.time_s >= scenario.duration_s) break;
+    // An instant counts in the second of its deadline, and a small part of a second may not make a drop.
+    const double max_delay_s = (scenario.deadline_ms / 1000) + (is_fault(event) ? kMaxFaultDelayS : 1);
+    const auto second = static_cast<size_t>(event.time_s);
+    auto incident = std::ranges::find_if(incidents, [&](const Incident& other) {
+      if (!other.has_drop()) return is_fault(event) && other.start_second == second;
+      return second < other.fall_end_second && event.time_s + max_delay_s > static_cast<double>(other.start_second);
+    });
+    if (incident == incidents.end() && is_fault(event)) incident = incidents.insert(incident, Incident{second, second});
+    if (incident != incidents.end()) add_event(*incident, event);
+  }
+  std::erase_if(incidents, [](const Incident& incident) { return incident.events.empty(); });
+  std::ranges::stable_sort(incidents, {}, &Incident::start_second);
+  return incidents;
+}
+
+// When the earlier of two overlapping faults ends first, the quality cannot tell which of them has recovered.
+void merge_overlapping_drops(std::vector<Incident>& incidents) {
+  for (auto later = incidents.begin(); later != incidents.end();) {
+    const auto earlier = std::find_if(incidents.begin(), later, [&](const Incident& other) {
+      return other.has_drop() && later->has_drop() && other.end_time_s > static_cast<double>(later->start_second) &&
+             other.end_time_s < later->end_time_s;
+    });
+    if (earlier == later) {
+      ++later;
+      continue;
+    }
+    for (const scenario::Event* event : later->events) add_event(*earlier, *event);
+    later = incidents.erase(later);
+  }
+}
+
+// Also adds a drop's shortfall back to `qualities`, so that an earlier incident is not charged for it.
+EventCost take_cost(const scenario::Scenario& scenario, const Incident& incident, std::span<double> qualities) {
+  const auto reference = get_reference(qualities, incident.start_second);
+  const double recovered_quality = get_recovered_quality(qualities, incident.start_second);
+  const size_t event_second = std::min(incident.start_second, static_cast<size_t>(incident.events.front()->time_s));
+  const size_t min_end_second =
+      std::max(event_second, static_cast<size_t>(incident.end_time_s)) + kMinWindowSecondCount;
   EventCost cost{
       .reference_quality = std::reduce(reference.begin(), reference.end()) / static_cast<double>(reference.size()),
-      .lowest_quality = qualities[start_second]};
-  for (size_t second = start_second; second < max_end_second; ++second) {
-    if (qualities[second] < recovered_quality) {
-      cost.recovery_time_s.reset();
-    } else {
-      cost.recovery_time_s = cost.recovery_time_s.value_or(second - start_second);
+      .lowest_quality = qualities[incident.start_second]};
+  for (size_t second = incident.start_second; second < qualities.size(); ++second) {
+    if (qualities[second] >= recovered_quality) {
+      cost.recovery_time_s = cost.recovery_time_s.value_or(second - event_second);
       if (second >= min_end_second) break;
+    } else {
+      cost.recovery_time_s.reset();
     }
     cost.lowest_quality = std::min(cost.lowest_quality, qualities[second]);
-    if (static_cast<double>(second) >= scenario.warmup_s)
-      cost.lost_quality += (cost.reference_quality - qualities[second]) / (scenario.duration_s - scenario.warmup_s);
+    // A rise beyond the noise is another incident's recovery, and no gain of this one.
+    const double shortfall = cost.reference_quality - qualities[second];
+    if (static_cast<double>(second) >= scenario.warmup_s && shortfall > -kRecoveryTolerance)
+      cost.lost_quality += shortfall / (scenario.duration_s - scenario.warmup_s);
+    if (!cost.recovery_time_s) qualities[second] = cost.reference_quality;
   }
+  cost.lost_quality = std::max(cost.lost_quality, 0.0);
   return cost;
 }
 
@@ -39,24 +130,17 @@ EventCost measure_cost(const scenario::Scenario& scenario, std::span<const doubl
 
 std::vector<EventGroup> compute_event_costs(const scenario::Scenario& scenario,
                                             std::span<const double> quality_by_second) {
-  std::vector<EventGroup> groups;
-  std::vector<double> end_times_s;
-  for (const scenario::Event& event : scenario.events) {
-    if (event.time_s >= scenario.duration_s) break;
-    if (groups.empty() || static_cast<size_t>(groups.back().time_s) != static_cast<size_t>(event.time_s)) {
-      groups.push_back({.time_s = event.time_s});
-      end_times_s.push_back(0);
-    }
-    groups.back().descriptions.push_back(describe_event(scenario, event));
-    end_times_s.back() = std::max(end_times_s.back(), event.time_s + event.duration_s.value_or(0));
-  }
-  size_t max_end_second = quality_by_second.size();
-  for (size_t index = groups.size(); index-- > 0;) {
-    const auto start_second = static_cast<size_t>(groups[index].time_s);
-    if (start_second < 2 || start_second >= max_end_second) continue;
-    groups[index].cost = measure_cost(scenario, quality_by_second, start_second,
-                                      static_cast<size_t>(end_times_s[index]) + kMinWindowSecondCount, max_end_second);
-    max_end_second = start_second;
+  std::vector<Incident> incidents = find_incidents(scenario, quality_by_second);
+  merge_overlapping_drops(incidents);
+  std::vector<double> qualities(quality_by_second.begin(), quality_by_second.end());
+  std::vector<EventGroup> groups(incidents.size());
+  for (size_t index = incidents.size(); index-- > 0;) {
+    const Incident& incident = incidents[index];
+    EventGroup& group = groups[index];
+    group = {.time_s = incident.events.front()->time_s, .has_fault = is_fault(*incident.events.front())};
+    for (const scenario::Event* event : incident.events) group.descriptions.push_back(describe_event(scenario, *event));
+    if (incident.start_second >= 2 && incident.start_second < qualities.size())
+      group.cost = take_cost(scenario, incident, qualities);
   }
   return groups;
 }

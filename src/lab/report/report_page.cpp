@@ -3,7 +3,6 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <cmath>
 #include <unordered_map>
 
 #include "lab/report/report_summary.h"
@@ -37,7 +36,7 @@ struct SecondSummary {
 std::vector<SecondSummary> summarize_seconds(const scenario::Scenario& scenario, const history::RunHistory& history) {
   std::unordered_map<uint64_t, Duration> capture_times;
   for (const history::CapturedFrame& frame : history.frames) capture_times[frame.digest] = frame.capture_time;
-  std::vector<SecondSummary> seconds(static_cast<size_t>(std::ceil(scenario.duration_s)));
+  std::vector<SecondSummary> seconds(static_cast<size_t>(scenario.duration_s));  // Only whole ones.
   for (const auto& [name, events] : history.viewers) {
     for (const history::ViewerEvent& event : events) {
       if (event.time < 0s || event.time / 1s >= std::ssize(seconds)) continue;
@@ -141,11 +140,13 @@ std::string format_plots(const scenario::Scenario& scenario, const history::RunH
 
 std::string format_report_page(const scenario::Scenario& scenario, const history::RunHistory& history,
                                const checker::Report& report, const std::vector<std::string>& warnings) {
-  const std::vector<EventGroup> event_groups = compute_event_costs(scenario, report.scores.quality_by_second);
+  const EventSelection events =
+      select_event_groups(scenario, compute_event_costs(scenario, report.scores.quality_by_second));
   std::string sections = format_section("Scores", format_score_table(report.scores), "wide");
   if (!report.violation_counts.empty()) sections += format_section("Violations", format_violation_list(report), "wide");
-  sections += format_plots(scenario, history, report.scores, event_groups);
-  if (!event_groups.empty()) sections += format_section("Events", format_event_table(event_groups), "wide");
+  sections += format_plots(scenario, history, report.scores, events.groups);
+  if (!events.groups.empty() || events.omitted_event_count > 0)
+    sections += format_section("Events", format_event_table(events), "wide");
   return fmt::format(
       "<!doctype html>\n<html lang=\"en\"><meta charset=\"utf-8\"><meta name=\"viewport\" "
       "content=\"width=device-width\">\n"

@@ -2,7 +2,10 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <cmath>
+#include <ranges>
+#include <utility>
 
 #include "lab/report/svg_plot.h"
 
@@ -20,12 +23,11 @@ std::string describe_promise(const std::string& promise) {
 
 std::string format_cost_cells(const std::optional<EventCost>& cost) {
   if (!cost) return R"(<td colspan="4">no quality before it to compare with</td>)";
-  const double points = std::round(cost->lost_quality * 1000) / 10;
   std::string recovery = "not reached";
   if (cost->recovery_time_s)
     recovery = cost->recovery_time_s == 0 ? "no drop" : fmt::format("{} s", *cost->recovery_time_s);
-  return fmt::format("<td><b>{}{:.1f}</b></td><td>{:.2f}</td><td>{:.2f}</td><td>{}</td>", points < 0 ? "gain of " : "",
-                     std::abs(points), cost->reference_quality, cost->lowest_quality, recovery);
+  return fmt::format("<td><b>{:.1f}</b></td><td>{:.2f}</td><td>{:.2f}</td><td>{}</td>", 100 * cost->lost_quality,
+                     cost->reference_quality, cost->lowest_quality, recovery);
 }
 
 }  // namespace
@@ -96,18 +98,46 @@ std::string format_violation_list(const checker::Report& report) {
   return html;
 }
 
-std::string format_event_table(const std::vector<EventGroup>& groups) {
+EventSelection select_event_groups(const scenario::Scenario& scenario, std::vector<EventGroup> groups) {
+  constexpr size_t kMaxRowCountPerKind = 8;
+  const auto get_lost_quality = [](const EventGroup& group) { return group.cost ? group.cost->lost_quality : 0; };
+  std::ranges::stable_sort(groups, std::greater{}, get_lost_quality);
+  EventSelection selection;
+  selection.omitted_event_count = std::ranges::count_if(
+      scenario.events, [&](const scenario::Event& event) { return event.time_s < scenario.duration_s; });
+  for (EventGroup& group : groups) {
+    if (std::cmp_less(std::ranges::count(selection.groups, group.has_fault, &EventGroup::has_fault),
+                      kMaxRowCountPerKind)) {
+      selection.omitted_event_count -= group.descriptions.size();
+      selection.groups.push_back(std::move(group));
+    } else {
+      selection.omitted_lost_quality += get_lost_quality(group);
+    }
+  }
+  return selection;
+}
+
+std::string format_event_table(const EventSelection& selection) {
+  constexpr size_t kMaxDescriptionCount = 3;
   std::string html =
-      "<p>The cost is in points of the run's view quality: the shortfall from the 3 s before, until recovery or the "
-      "next "
-      "row. It includes whatever else happened then, such as view changes. The plots show each row's number.</p>"
+      "<p>The costliest first. A cost is in points of the run's view quality: the shortfall from the seconds before, "
+      "until "
+      "recovery. A row has the events that could have caused it, and its cost includes whatever else happened then, "
+      "such "
+      "as view changes. The plots show each row's number.</p>"
       "<table><tr><th>#</th><th>Event</th><th>Cost</th><th>Quality before</th><th>Lowest</th><th>Recovery</th></tr>\n";
-  for (size_t number = 1; const EventGroup& group : groups) {
+  for (size_t number = 1; const EventGroup& group : selection.groups) {
     html += fmt::format(R"(<tr><th>{}</th><td class="name">)", number++);
-    for (const std::string& description : group.descriptions) html += "<div>" + escape_html(description) + "</div>";
+    for (const std::string& description : std::views::take(group.descriptions, kMaxDescriptionCount))
+      html += "<div>" + escape_html(description) + "</div>";
+    if (group.descriptions.size() > kMaxDescriptionCount)
+      html += fmt::format("<div>and {} more</div>", group.descriptions.size() - kMaxDescriptionCount);
     html += "</td>" + format_cost_cells(group.cost) + "</tr>\n";
   }
-  return html + "</table>";
+  html = selection.groups.empty() ? "" : html + "</table>";
+  if (selection.omitted_event_count == 0) return html;
+  return html + fmt::format("<p>Events that only scenario.json lists: {}. Together they cost {:.1f} points.</p>",
+                            selection.omitted_event_count, 100 * selection.omitted_lost_quality);
 }
 
 }  // namespace viewcast::report

@@ -234,6 +234,7 @@ std::string format_scenario(const Scenario& scenario) {
 
 void prepare_run_directory(const Scenario& scenario, const std::filesystem::path& output_directory) {
   history::prepare_run_directory(output_directory);
+  history::set_run_unfinished(output_directory, true);
   for (const char* name :
        {"report.html", "report.json", "testbed.json", "gateways.json", "loss_breakdown.json", "timeline.txt"})
     std::filesystem::remove(output_directory / name);

@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/error.h"
+#include "lab/history/history_files.h"
 #include "lab/scenario/scenario_file.h"
 #include "lab/testbed/run_report.h"
 #include "platform/files/read_file.h"
@@ -94,6 +95,7 @@ std::string merge_runs(const MergeOptions& options) {
                     {"machines", machines},
                     {"gateways", gateways}};
   write_text_file(options.output_directory / "testbed.json", report.dump(1) + '\n');
+  history::set_run_unfinished(options.output_directory, false);
   return summary + fmt::format("Merged {} machines. Clock tolerance between any two clients: {:.2f} ms\n",
                                options.machine_directories.size(), tolerance_ms);
 }

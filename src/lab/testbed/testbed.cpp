@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "lab/history/history_files.h"
 #include "lab/scenario/scenario_file.h"
 #include "lab/testbed/supervisor.h"
 #include "platform/files/read_file.h"
@@ -134,6 +135,7 @@ RunReport run_testbed(const scenario::Scenario& scenario, const TestbedOptions& 
   report.has_small_socket_buffers = has_small_socket_buffers();
   if (report.was_interrupted) shorten_scenario_file(scenario, report.duration_s, directory / "scenario.json");
   write_text_file(directory / "testbed.json", format_run_report_json(scenario, report));
+  history::set_run_unfinished(directory, false);
   return report;
 }
 

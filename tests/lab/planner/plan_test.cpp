@@ -117,6 +117,45 @@ TEST(Upgrades, RaiseTheCapacityThatAnEventSets) {
   EXPECT_EQ(std::get<scenario::SetSite>(upgrades[1].scenario.events[0].action).uplink_mbps, 2);
 }
 
+TEST(Upgrades, ARelayHasTheSameGainWhetherALinkOrAnEventSetsItsRoutes) {
+  scenario::Scenario by_event = make_thin_uplink_scenario();
+  scenario::Scenario by_link = by_event;
+  by_link.links[0].settings.mbps = 0.5;
+  by_event.events.push_back({0, {}, scenario::SetLink{{1, 0}, {{{&scenario::LinkSettings::mbps, 0.5}}}}});
+  const auto get_gain = [](const scenario::Scenario& scenario) {
+    return make_plan(scenario, {list_upgrades(scenario, {.relay_mbps = 20}).back()}, {.seed_count = 2})
+        .options[0]
+        .gain.mean;
+  };
+  EXPECT_NEAR(get_gain(by_event), get_gain(by_link), 0.01);
+}
+
+TEST(SpaceRecording, KeepsBothDirectionsDelaysAndContinuesAtTheSiblingAfterAFailure) {
+  scenario::Scenario original = make_thin_uplink_scenario();
+  original.duration_s = 12;
+  for (scenario::Site& site : original.sites) site.wall_clock_error_ms = 1;
+  original.events.push_back({0, {}, scenario::SetLink{{1, 0}, {{{&scenario::LinkSettings::delay_ms, 90}}}, true}});
+  simulator::Simulation simulation(original);
+  Duration time = 4s;
+  const auto fetch_status = [&](const std::string& url) {
+    simulation.run_until(time += 1s);
+    if (url == "first" && time > 6s) throw std::runtime_error("connection refused");
+    SpaceStatus status{.gateway = simulation.get_gateway_status(0, *simulation.find_active_gateway(0))};
+    status.remote_gateways = {simulation.get_gateway_status(1, *simulation.find_active_gateway(1))};
+    status.site_urls = {"first", "second"};
+    return format_status_json(status);
+  };
+  std::vector<std::string> warnings;
+  const scenario::Scenario recorded = convert_to_scenario(
+      record_space({fetch_status, [&] { return to_seconds(time); }}, "first", 5, warnings), warnings);
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("spans 5 s, and lacks 1 samples")));
+  scenario::LinkSettings reverse_direction = recorded.links.at(0).settings;
+  std::get<scenario::SetLink>(recorded.events.back().action).change.apply_to(reverse_direction);
+  EXPECT_NEAR(recorded.links.at(0).settings.delay_ms, 30, 5);
+  EXPECT_NEAR(reverse_direction.delay_ms, 90, 5);
+  EXPECT_TRUE(recorded.sites.at(1).wall_clock_error_ms);
+}
+
 TEST(SpaceRecording, ReproducesTheLinesViewsAndBestUpgradeOfTheSpace) {
   scenario::Scenario original = make_thin_uplink_scenario();
   original.stream.layers = {{0.25, 0.5}, {0.75, 1}};

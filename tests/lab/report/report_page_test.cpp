@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "lab/report/event_costs.h"
+#include "lab/report/report_summary.h"
 #include "lab/report/svg_plot.h"
 #include "lab/scenario/scenario.h"
 
@@ -59,8 +60,38 @@ TEST(EventCosts, ChargesEachGroupTheShortfallUntilItsRecovery) {
   EXPECT_THAT(groups[2].cost, testing::Optional(testing::Field(&EventCost::recovery_time_s, std::nullopt)));
 }
 
+TEST(EventCosts, ACrashAmongHarmlessEventsKeepsItsCostAndComesFirst) {
+  scenario::Scenario scenario{.duration_s = 16, .warmup_s = 6, .sites = {{.name = "nyc"}}};
+  for (int index = 1; index < 400; ++index) {
+    const double time_s = index * 0.04;
+    if (index == 172) scenario.events.push_back({time_s, 6, scenario::GatewayFault{.gateway_index = 0}});
+    if (index == 250) scenario.events.push_back({time_s, 0.9, scenario::CameraFault{.stream = "nyc/3"}});
+    if (index == 300) scenario.events.push_back({time_s, {}, scenario::RebindNat{}});
+    scenario.events.push_back({time_s, {}, scenario::SetSite{.uplink_mbps = 200}});
+  }
+  const std::vector<double> qualities{1, 1, 1, 1, 1, 1, 1, 0.6, 0.5, 0.5, 0.3, 0.5, 0.5, 1, 1, 1};
+  const EventSelection selection = select_event_groups(scenario, compute_event_costs(scenario, qualities));
+  std::vector<double> costs;
+  for (const EventGroup& group : selection.groups) costs.push_back(group.cost.value_or(EventCost{}).lost_quality);
+  EXPECT_THAT(costs, testing::Pointwise(testing::DoubleNear(1e-9), {0.29, 0.02, 0.0}));
+  EXPECT_THAT(selection.groups.at(0).descriptions.at(0), HasSubstr("Gateway 0 of nyc is killed"));
+  EXPECT_LT(format_event_table(selection).size(), 2000);
+}
+
+TEST(EventCosts, FaultsThatOverlapInPartShareTheirCost) {
+  const scenario::Scenario scenario{
+      .duration_s = 12,
+      .warmup_s = 2,
+      .events = {{3, 4, scenario::CameraFault{.stream = "a/0"}}, {5, 4, scenario::CameraFault{.stream = "a/1"}}}};
+  const auto groups =
+      compute_event_costs(scenario, std::vector<double>{1, 1, 1, 0.8, 0.8, 0.6, 0.6, 0.8, 0.8, 1, 1, 1});
+  ASSERT_EQ(groups.size(), 1);
+  EXPECT_NEAR(groups[0].cost.value_or(EventCost{}).lost_quality, 0.16, 1e-9);
+}
+
 TEST(ReportPage, NamesEventsAndStatesTheVerdictWithWarnings) {
   checker::Report report{.scores = {.view_quality = 0.875, .latency_ms = {.count = 1}}};
+  report.scores.quality_by_second = {1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 0.5, 0.5};
   const std::string page = format_report_page(make_scenario_with_events(), {}, report, {"The run was interrupted."});
   EXPECT_THAT(page, HasSubstr("10 s: The line of nyc changes: uplink_mbps = 20"));
   EXPECT_THAT(page, HasSubstr("All four promises held, and viewers got 87%"));
