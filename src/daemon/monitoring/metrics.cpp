@@ -48,6 +48,10 @@ void add_gateway_metrics(MetricSet& metrics, const GatewayStatus& gateway) {
   metrics.add_sample("gateway_active", "1 on the site's active gateway.", gateway.is_active);
   metrics.add_sample("gateway_takeovers_total", "Times that this gateway became active.", gateway.takeover_count);
   metrics.add_sample("gateway_uptime_seconds", "Time since the process started.", to_seconds(gateway.uptime));
+  metrics.add_sample("gateway_cpu_ratio", "The protocol thread's share of one core.", gateway.host_load.cpu_share);
+  metrics.add_sample("gateway_timer_delay_seconds", "How late the protocol thread runs.",
+                     to_seconds(gateway.host_load.timer_delay));
+  metrics.add_sample("site_off_air", "1 while the site is off the air.", gateway.is_off_air);
   metrics.add_sample("siblings_alive", "Other gateways of the site that respond.",
                      std::ranges::count(gateway.siblings, true, &SiblingStatus::is_alive));
   metrics.add_sample("uplink_capacity_bytes_per_second", "Measured uplink capacity.",
@@ -63,8 +67,12 @@ void add_gateway_metrics(MetricSet& metrics, const GatewayStatus& gateway) {
                      to_seconds(gateway.clock_error));
   metrics.add_sample("version_mismatches", "Peers with no protocol version in common.",
                      gateway.version_mismatches.size());
-  metrics.add_sample("timing_verified", "1 if time references verify the deadline of every site's frames.",
+  metrics.add_sample("timing_verified", "1 if both the deadline and the window are verified.",
                      gateway.time.is_verified());
+  metrics.add_sample("deadline_verified", "1 if time references verify the deadline of every site's frames.",
+                     gateway.time.is_deadline_verified());
+  metrics.add_sample("window_verified", "1 if time references verify the sync window between all sites.",
+                     gateway.time.is_window_verified());
   metrics.add_sample("time_reference_error_seconds", "The error bound of the site's time reference.",
                      to_seconds(gateway.time.reference_error),
                      {{"state", get_reference_state_name(gateway.time.reference_state)}});
@@ -106,13 +114,15 @@ void add_problem_metrics(MetricSet& metrics, const SpaceStatus& status) {
                        {{"severity", get_severity_name(severity)}});
   }
   for (const Problem& problem : status.problems) {
+    const Labels labels = {{"kind", problem.kind},
+                           {"severity", get_severity_name(problem.severity)},
+                           {"problem_site", problem.site_name},
+                           {"subject", problem.subject},
+                           {"remedy", problem.remedy}};
     metrics.add_sample("problem_duration_seconds", "Time since the problem began.",
-                       to_seconds(status.time - problem.start_time),
-                       {{"kind", problem.kind},
-                        {"severity", get_severity_name(problem.severity)},
-                        {"problem_site", problem.site_name},
-                        {"subject", problem.subject},
-                        {"remedy", problem.remedy}});
+                       to_seconds(status.time - problem.start_time), labels);
+    metrics.add_sample("problem_lost_views", "The sum over viewers of the share of the view that each loses.",
+                       problem.cost.lost_share_sum, labels);
   }
 }
 
@@ -140,6 +150,8 @@ void add_link_metrics(MetricSet& metrics, const SiteStatus& site) {
 void add_camera_metrics(MetricSet& metrics, const CameraStatus& camera) {
   const Labels labels = {{"camera", std::to_string(camera.camera_index)}};
   metrics.add_sample("camera_publishing", "1 while frames arrive.", camera.is_publishing, labels);
+  metrics.add_sample("camera_off_air", "1 while the camera is off the air.", camera.is_off_air, labels);
+  metrics.add_sample("camera_outage_seconds_total", "Time without frames.", to_seconds(camera.outage_duration), labels);
   metrics.add_sample("camera_off_grid", "1 if the camera misses the capture grid.", camera.is_off_grid, labels);
   metrics.add_sample("camera_grid_offset_seconds", "Capture time less the nearest tick.",
                      to_seconds(camera.grid_offset), labels);

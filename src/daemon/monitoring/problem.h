@@ -1,6 +1,7 @@
 // What is wrong, where, since when, and what the operator can do.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <tuple>
@@ -20,9 +21,21 @@ constexpr const char* get_severity_name(Severity severity) {
   return severity == Severity::kWarning ? "warning" : "critical";
 }
 
+// What one observation of a problem proves.
+enum class Evidence : uint8_t {
+  kSymptom,  // A healthy space also shows it for a moment, as when a view changes.
+  kOutage,   // Something stopped responding, which is rare in a healthy space.
+  kSetting,  // An operator chose it.
+};
+
 struct ProblemCost {
   uint32_t viewer_count = 0;
   float lost_share_sum = 0;  // Over those viewers, of the share of its view that each loses.
+
+  void add_viewer(float lost_share) {
+    ++viewer_count;
+    lost_share_sum += std::min(lost_share, 1.0F);
+  }
 
   static auto tie_fields(auto& self) { return std::tie(self.viewer_count, self.lost_share_sum); }
 };
@@ -38,13 +51,17 @@ struct Problem {
   std::string remedy;  // Has no figure that changes, because it is also the label of a metric.
   TimePoint start_time;
   std::optional<TimePoint> end_time;
+  ProblemCost cost;
+  Evidence evidence = Evidence::kSymptom;
+  bool is_recurring = false;
+  bool is_logged = true;  // False for what is part of normal operation, and would flood the events.
 
   // Identifies the problem while its figures change.
   [[nodiscard]] Key get_key() const { return {kind, site_name, subject}; }
 
   static auto tie_fields(auto& self) {
     return std::tie(self.kind, self.severity, self.site_name, self.subject, self.description, self.remedy,
-                    self.start_time, self.end_time);
+                    self.start_time, self.end_time, self.cost, self.evidence, self.is_recurring);
   }
 };
 

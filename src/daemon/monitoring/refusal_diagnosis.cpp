@@ -1,8 +1,11 @@
-// Groups the refusals of all viewers by their cause, such as one full uplink.
+// Groups the refusals of all viewers by their cause, such as one full uplink. Every refused stream belongs to some
+// problem, unless its site or a credential withholds it.
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
+#include <ranges>
 #include <set>
 
 #include "core/viewer/refusal_text.h"
@@ -12,56 +15,29 @@
 namespace viewcast {
 namespace {
 
-std::string format_count(size_t count, const char* noun) {
-  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
-}
+// A stream that one viewer lacks, or its upper layers.
+struct ViewerRefusal {
+  const GatewayStatus* gateway = nullptr;
+  const ViewerStatus* viewer = nullptr;
+  TrackId track;  // The lowest refused layer.
+  TrackDescriptor descriptor;
+  RefusalDetail detail;
+  float lost_share = 0;
+};
 
 std::string format_usage(BitRate rate, BitRate capacity) {
   return fmt::format(", with {:.1f} of {:.1f} Mbps in use", rate.to_mbps(), capacity.to_mbps());
 }
 
-struct CauseText {
-  const char* kind;
-  const char* remedy;
-};
-
-// Returns nothing for a cause that the camera's own site reports.
-std::optional<CauseText> find_cause_text(RefusalCause cause) {
-  switch (cause) {
-    case RefusalCause::kUplinkFull:
-      return {{"uplink_full", "Stop other uploads there, lower the cameras' rates, or buy a faster uplink."}};
-    case RefusalCause::kDownlinkFull:
-      return {{"downlink_full", "Stop other downloads there, view fewer streams, or buy a faster downlink."}};
-    case RefusalCause::kLinkFull:
-      return {{"link_full", "Lower the cameras' rates, or add a relay that both sites reach."}};
-    case RefusalCause::kLastHopFull:
-      return {{"last_hop_full", "Connect the viewer by cable or faster Wi-Fi, or let it rank fewer streams."}};
-    case RefusalCause::kSiteDown:
-      return {{"no_path", "Run `viewcast doctor` at both sites, and check their firewalls."}};
-    case RefusalCause::kPathTooLong:
-      return {{"path_too_long", "Raise deadline_ms, or shorten the cameras' publish delay."}};
-    case RefusalCause::kPathLossy:
-      return {{"path_lossy", "Look for other traffic on both sites' lines, and tell the providers."}};
-    case RefusalCause::kClockError:
-      return {{"clock_error", "Give the site a more precise time reference. `viewcast doctor` says which."}};
-    case RefusalCause::kPhaseGap:
-      return {{"rig_out_of_phase",
-               "Wire each studio's cameras to one sync master and run them at 30 fps or more, or view with sync_scope "
-               "= site."}};
-    default:
-      return std::nullopt;
-  }
+// A line that has room for the track's rate, and is too slow for its largest frames.
+bool is_slow_transfer(const RefusalDetail& detail) {
+  return detail.capacity > BitRate() && detail.delay > detail.delay_limit;
 }
 
-// Why the stream's lowest refused layer is refused. If the site has that layer, the viewer's last hop lacks the room.
-RefusalDetail find_layer_refusal(const GatewayStatus& gateway, const StreamStatus& stream) {
-  const auto layer = std::ranges::find_if(stream.layers, is_refusal, &LayerStatus::state);
-  if (layer == stream.layers.end()) return {};
-  const TrackId track = make_track_id(stream.stream, static_cast<uint8_t>(layer - stream.layers.begin()));
-  const auto node = std::ranges::find(gateway.tree_nodes, track, &TreeNodeStatus::track);
-  if (node != gateway.tree_nodes.end() && is_refusal(node->state)) return node->detail;
-  if (layer->state != StreamState::kNoBandwidth) return {};
-  return layer->detail;
+// A lower bound: each byte less saves at least its time on the slowest line.
+double get_fitting_size(const ViewerRefusal& refusal) {
+  const RefusalDetail& detail = refusal.detail;
+  return refusal.descriptor.burst_size - (to_seconds(detail.delay - detail.delay_limit) * detail.capacity.to_bps() / 8);
 }
 
 class RefusalDiagnosis {
@@ -69,89 +45,151 @@ class RefusalDiagnosis {
   RefusalDiagnosis(const std::vector<const GatewayStatus*>& gateways, const SiteNames& names)
       : gateways_(gateways), names_(names) {}
 
-  void add_viewer(const GatewayStatus& gateway, const ViewerStatus& viewer) {
-    for (const StreamStatus& stream : list_refusals(viewer)) {
-      add_refusal({&gateway, &viewer, stream.stream, stream.detail}, Severity::kWarning);
+  void add_stream(const GatewayStatus& gateway, const ViewerStatus& viewer, size_t index) {
+    const auto layers = get_requested_layers(viewer, index);
+    const auto layer = std::ranges::find_if(layers, is_refusal, &LayerStatus::state);
+    ViewerRefusal refusal{.gateway = &gateway,
+                          .viewer = &viewer,
+                          .track = make_track_id(viewer.streams[index].stream, 0),
+                          .lost_share = get_stream_share(viewer, index)};
+    if (layer != layers.end()) {
+      refusal.track.layer = static_cast<uint8_t>(layer - layers.begin());
+      refusal.descriptor = layer->descriptor;
     }
-    for (const StreamStatus& stream : viewer.streams) {
-      if (is_refusal(stream.state)) continue;
-      add_refusal({&gateway, &viewer, stream.stream, find_layer_refusal(gateway, stream)}, Severity::kNotice);
+    if (const StreamStatus* stream = find_refusal(viewer, index)) {
+      refusal.detail = stream->detail;
+      add_refusal(refusal, Severity::kWarning);
+    } else if (layer != layers.end()) {
+      refusal.detail = layer->detail;
+      refusal.lost_share *= sum_utilities({layer, layers.end()});
+      add_refusal(refusal, Severity::kNotice);
     }
   }
 
   [[nodiscard]] std::vector<Problem> list_problems() const {
     std::vector<Problem> problems;
-    for (const auto& [key, group] : groups_) {
-      problems.emplace_back(group.problem).description =
-          fmt::format("{}; {} {} for {}", describe_cause(group.example), format_count(group.streams.size(), "stream"),
-                      group.problem.severity == Severity::kNotice ? "at a lower resolution" : "refused",
-                      format_count(group.viewers.size(), "viewer"));
+    for (const Group& group : std::views::values(groups_)) {
+      Problem& problem = problems.emplace_back(group.problem);
+      problem.is_logged = problem.severity != Severity::kNotice;
+      problem.description =
+          fmt::format("{}; {} {}", describe_cause(group.example), format_count(group.streams.size(), "stream"),
+                      problem.severity == Severity::kNotice ? "at a lower resolution" : "refused");
+      for (const float lost_share : std::views::values(group.lost_shares)) problem.cost.add_viewer(lost_share);
     }
     return problems;
   }
 
  private:
-  struct ViewerRefusal {
-    const GatewayStatus* gateway = nullptr;
-    const ViewerStatus* viewer = nullptr;
-    StreamId stream;
-    RefusalDetail detail;
-  };
   // The refusals of one cause that have the highest severity.
   struct Group {
     Problem problem;
     ViewerRefusal example;
     std::set<StreamId> streams;
-    std::set<const ViewerStatus*> viewers;
+    std::map<const ViewerStatus*, float> lost_shares;
   };
 
   void add_refusal(const ViewerRefusal& refusal, Severity severity) {
-    const std::optional<CauseText> text = find_cause_text(refusal.detail.cause);
-    if (!text) return;
-    const Problem problem{text->kind,           severity, names_.get_name(refusal.detail.site),
-                          get_subject(refusal), "",       text->remedy};
+    if (refusal.detail.cause == RefusalCause::kOffAir) return;
+    const Problem problem = identify_problem(refusal, severity);
     Group& group = groups_[problem.get_key()];
     if (group.streams.empty() || severity > group.problem.severity) group = {.problem = problem, .example = refusal};
     if (severity < group.problem.severity) return;
-    group.streams.insert(refusal.stream);
-    group.viewers.insert(refusal.viewer);
+    if (is_slow_transfer(refusal.detail) && get_fitting_size(refusal) < get_fitting_size(group.example))
+      group.example = refusal;
+    group.streams.insert(refusal.track.get_stream());
+    group.lost_shares[refusal.viewer] += refusal.lost_share;
   }
 
-  [[nodiscard]] std::string get_subject(const ViewerRefusal& refusal) const {
-    switch (refusal.detail.cause) {
+  [[nodiscard]] Problem identify_problem(const ViewerRefusal& refusal, Severity severity) const {
+    const RefusalDetail& detail = refusal.detail;
+    const std::string source_name = names_.get_name(refusal.track.site);
+    if (is_slow_transfer(detail)) {
+      return {"keyframe_too_large",
+              severity,
+              source_name,
+              "key frames",
+              "",
+              "Cap the size of the encoders' key frames, as the library advises, or raise deadline_ms."};
+    }
+    const auto make_problem = [&](const char* kind, std::string subject, const char* remedy) {
+      return Problem{kind, severity, names_.get_name(detail.site), std::move(subject), "", remedy};
+    };
+    const std::string link = "link to " + names_.get_name(detail.peer_site);
+    const std::string camera = fmt::format("camera {}", refusal.track.camera_index);
+    switch (detail.cause) {
       case RefusalCause::kUplinkFull:
-        return "uplink";
+        return make_problem("uplink_full", "uplink",
+                            "Stop other uploads there, lower the cameras' rates, or buy a faster uplink.");
       case RefusalCause::kDownlinkFull:
-        return "downlink";
+        return make_problem("downlink_full", "downlink",
+                            "Stop other downloads there, view fewer streams, or buy a faster downlink.");
+      case RefusalCause::kLinkFull:
+        return make_problem("link_full", link, "Lower the cameras' rates, or add a relay that both sites reach.");
       case RefusalCause::kLastHopFull:
-        return "viewer " + refusal.viewer->viewer_name;
-      case RefusalCause::kPhaseGap:
-        return fmt::format("camera {}", refusal.stream.camera_index);
-      case RefusalCause::kClockError:
-        return "";
+        return make_problem("last_hop_full", "viewer " + refusal.viewer->viewer_name,
+                            "Connect the viewer by cable or faster Wi-Fi, or let it rank fewer streams.");
       case RefusalCause::kSiteDown:
-        return "link to " + refusal.gateway->site_name;
+        return make_problem("no_path", "link to " + refusal.gateway->site_name,
+                            "Run `viewcast doctor` at both sites, and check their firewalls.");
+      case RefusalCause::kPathTooLong:
+        return make_problem("path_too_long", link, "Raise deadline_ms, or shorten the cameras' publish delay.");
+      case RefusalCause::kPathLossy:
+        return make_problem("path_lossy", link, kLossyPathRemedy);
+      case RefusalCause::kSlowCamera:
+        return make_problem("camera_slow", camera, kSlowCameraRemedy);
+      case RefusalCause::kClockError:
+        return make_problem("clock_error", "",
+                            "Give the site a more precise time reference, or view with sync_scope = site. `viewcast "
+                            "doctor` says more.");
+      case RefusalCause::kPhaseGap:
+        return make_problem(
+            "rig_out_of_phase", camera,
+            "Wire each studio's cameras to one sync master and run them at 30 fps or more, or view with sync_scope "
+            "= site.");
       default:
-        return "link to " + names_.get_name(refusal.detail.peer_site);
+        return {
+            "stream_missing",
+            severity,
+            refusal.gateway->site_name,
+            "streams of " + source_name,
+            "",
+            "Unless another problem explains it, check the stream's name, and run `viewcast doctor` at both sites."};
     }
   }
 
   [[nodiscard]] std::string describe_cause(const ViewerRefusal& refusal) const {
-    const RefusalDetail& detail = refusal.detail;
+    RefusalDetail detail = refusal.detail;
+    const std::string site_name = names_.get_name(detail.site);
     const std::string peer_name = names_.get_name(detail.peer_site);
+    if (is_slow_transfer(detail))
+      return describe_large_frames(refusal) + ": " + format_refusal_text(detail, site_name, peer_name);
     switch (detail.cause) {
       case RefusalCause::kLastHopFull:
         return fmt::format(
-            "the last hop to {} is full{}", get_subject(refusal),
+            "the last hop to viewer {} is full{}", refusal.viewer->viewer_name,
             format_usage(SiteUsage(*refusal.gateway).get_last_hop_rate(*refusal.viewer), refusal.viewer->capacity));
       case RefusalCause::kPhaseGap:
-        return fmt::format("{} captures {} ms away from one at {}", get_subject(refusal), detail.delay / 1ms,
-                           peer_name);
+        return fmt::format("camera {} captures {} ms away from one at {}", refusal.track.camera_index,
+                           detail.delay / 1ms, peer_name);
       case RefusalCause::kSiteDown:
         return refusal.gateway->site_name + " cannot reach it";
+      case RefusalCause::kNone:
+      case RefusalCause::kCameraOffline:
+        return fmt::format("viewer {} requests {}/{}, which does not arrive", refusal.viewer->viewer_name,
+                           names_.get_name(refusal.track.site), refusal.track.camera_index);
       default:
-        return format_refusal_text(detail, names_.get_name(detail.site), peer_name) + describe_line_usage(detail);
+        const std::string usage = describe_line_usage(detail);
+        if (!usage.empty()) detail.capacity = {};  // The line's own site has the newer figure.
+        return format_refusal_text(detail, site_name, peer_name) + usage;
     }
+  }
+
+  static std::string describe_large_frames(const ViewerRefusal& refusal) {
+    const double fitting_size_kb = std::floor(get_fitting_size(refusal) / 1000);
+    return fmt::format("layer {} of camera {} has key frames of {} kB, too large for the path to {}{}",
+                       refusal.track.layer, refusal.track.camera_index, refusal.descriptor.burst_size / 1000,
+                       refusal.gateway->site_name,
+                       fitting_size_kb > 0 ? fmt::format(", where {:.0f} kB would fit", fitting_size_kb) : "");
   }
 
   // Empty unless the cause is a full line of a site that has reported.
@@ -178,11 +216,14 @@ class RefusalDiagnosis {
 
 }  // namespace
 
-std::vector<Problem> diagnose_refusals(const std::vector<const GatewayStatus*>& gateways, const SiteNames& names) {
+std::vector<Problem> diagnose_refusals(const std::vector<const GatewayStatus*>& gateways, const SiteNames& names,
+                                       const StreamFilter& is_explained) {
   RefusalDiagnosis diagnosis(gateways, names);
   for (const GatewayStatus* gateway : gateways) {
     for (const ViewerStatus& viewer : gateway->viewers) {
-      if (!viewer.is_paused) diagnosis.add_viewer(*gateway, viewer);
+      for (size_t index = 0; !viewer.is_paused && index < viewer.streams.size(); ++index) {
+        if (!is_explained(*gateway, viewer.streams[index].stream)) diagnosis.add_stream(*gateway, viewer, index);
+      }
     }
   }
   return diagnosis.list_problems();

@@ -4,8 +4,8 @@
 #include <cctype>
 #include <cmath>
 
-#include "core/gateway/site_demand.h"
 #include "daemon/monitoring/diagnosis.h"
+#include "daemon/monitoring/site_meter.h"
 #include "daemon/monitoring/site_usage.h"
 #include "platform/runtime/address_text.h"
 
@@ -13,31 +13,35 @@ namespace viewcast {
 namespace {
 
 constexpr float kMaxLossRatio = 0.01F;
+// Above it, repair takes so much time and capacity that frames are lost.
+constexpr float kMaxHarmlessLossRatio = 0.05F;
 constexpr Duration kMaxQueueDelay = 15ms;
-// Of the quality that the gateway sends to a viewer.
-constexpr double kMinDeliveredShare = 0.7;
-// A viewer may have limited a layered stream to layer 0, whose utility is assumed to be at least this.
-constexpr double kMinBaseUtility = 0.1;
+// Above the second that a takeover may cost within SiteMeter::kWindow.
+constexpr float kMaxLostShare = 0.3F;
+constexpr float kMaxCpuShare = 0.9F;
+// A busy gateway's loop turns every 2 ms.
+constexpr Duration kMaxTimerDelay = 10ms;
 
-// A lower bound.
-double get_sent_quality(const ViewerStatus& viewer) {
-  double total_weight = 0;
-  double sent_weight = 0;
-  for (size_t index = 0; index < viewer.streams.size(); ++index) {
-    const StreamStatus& stream = viewer.streams[index];
-    total_weight += get_rank_weight(index);
-    if (stream.state != StreamState::kFlowing) continue;
-    if (std::ranges::count(viewer.unsynchronized_streams, stream.stream, &StreamStatus::stream) > 0) continue;
-    sent_weight += get_rank_weight(index) * (stream.layers.size() > 1 ? kMinBaseUtility : 1);
-  }
-  return total_weight > 0 ? sent_weight / total_weight : 0;
+bool is_overloaded(const HostLoad& load) {
+  return load.cpu_share > kMaxCpuShare || load.timer_delay > kMaxTimerDelay;
+}
+
+bool has_dead_sibling(const GatewayStatus* gateway) {
+  return std::ranges::count(gateway->siblings, false, &SiblingStatus::is_alive) > 0;
+}
+
+bool is_linked(const SiteStatus& site) {
+  return site.link.has_value();
 }
 
 class SiteDiagnosis {
  public:
-  explicit SiteDiagnosis(const GatewayStatus& gateway) : gateway_(gateway), usage_(gateway) {}
+  SiteDiagnosis(const GatewayStatus& gateway, const std::vector<const GatewayStatus*>& gateways)
+      : gateway_(gateway), gateways_(gateways), site_(make_site_id(gateway.site_name)), usage_(gateway) {}
 
   std::vector<Problem> list_problems() && {
+    check_air_state();
+    check_host();
     check_siblings();
     check_addresses();
     check_timing();
@@ -46,14 +50,50 @@ class SiteDiagnosis {
     for (const SiteStatus& site : gateway_.sites) check_link(site);
     for (const CameraStatus& camera : gateway_.cameras) check_camera(camera);
     for (const ViewerStatus& viewer : gateway_.viewers) check_viewer(viewer);
+    for (const std::string& name : gateway_.lost_viewer_names) add_silent_viewer(name);
     return std::move(problems_);
   }
 
  private:
-  void add_problem(const char* kind, Severity severity, std::string subject, std::string description,
-                   std::string remedy) {
-    problems_.push_back(
-        {kind, severity, gateway_.site_name, std::move(subject), std::move(description), std::move(remedy)});
+  Problem& add_problem(const char* kind, Severity severity, std::string subject, std::string description,
+                       std::string remedy) {
+    return problems_.emplace_back(
+        Problem{kind, severity, gateway_.site_name, std::move(subject), std::move(description), std::move(remedy)});
+  }
+
+  // Without camera_index, for the whole site.
+  void add_off_air(std::optional<uint16_t> camera_index) {
+    const std::string subject = camera_index ? fmt::format("camera {}", *camera_index) : "";
+    Problem& problem =
+        add_problem("off_air", Severity::kNotice, subject, (camera_index ? subject : "the site") + " is off the air",
+                    "This is no fault. The site returns with its dashboard's button, or `viewcast air on`.");
+    problem.evidence = Evidence::kSetting;
+    problem.cost = measure_cost(gateways_, [&](const GatewayStatus& viewer_gateway, StreamId stream) {
+      return &viewer_gateway != &gateway_ && stream == StreamId{site_, camera_index.value_or(stream.camera_index)};
+    });
+  }
+
+  void check_air_state() {
+    if (gateway_.is_off_air && std::ranges::all_of(gateway_.cameras, &CameraStatus::is_off_air))
+      return add_off_air(std::nullopt);
+    for (const CameraStatus& camera : gateway_.cameras) {
+      if (camera.is_off_air) add_off_air(camera.camera_index);
+    }
+  }
+
+  void check_host() {
+    const HostLoad& load = gateway_.host_load;
+    if (!is_overloaded(load)) return;
+    Problem& problem = add_problem(
+        "gateway_overloaded", Severity::kWarning, "",
+        fmt::format(
+            "the active gateway lacks CPU time: it takes {:.0f}% of a core, runs {} ms late, and has dropped {} "
+            "datagrams in {} s",
+            100 * load.cpu_share, load.timer_delay / 1ms, load.socket_drop_count, SiteMeter::kWindow / 1s),
+        "Stop other programs on that machine, give it a faster core, or lower the cameras' rates.");
+    for (const ViewerStatus& viewer : gateway_.viewers) {
+      if (viewer.lost_share > kMaxLostShare) problem.cost.add_viewer(viewer.lost_share);
+    }
   }
 
   void check_siblings() {
@@ -61,8 +101,15 @@ class SiteDiagnosis {
       if (sibling.is_alive) continue;
       const std::string subject = fmt::format("gateway {}", sibling.gateway_index);
       add_problem("gateway_down", Severity::kWarning, subject, subject + " does not respond, so it cannot take over",
-                  "Check that machine and its cable, then `systemctl status viewcast-gateway` on it.");
+                  "Check that machine and its cable, then `systemctl status viewcast-gateway` on it.")
+          .evidence = Evidence::kOutage;
     }
+  }
+
+  // An address is silent if its gateway is down, which is a problem of its own, or if its site needs a relay.
+  [[nodiscard]] bool is_silence_explained() const {
+    return !std::ranges::all_of(gateway_.sites, is_linked) || !gateway_.departed_site_names.empty() ||
+           std::ranges::any_of(gateways_, has_dead_sibling);
   }
 
   void check_addresses() {
@@ -75,11 +122,12 @@ class SiteDiagnosis {
     for (const DialFailure& failure : gateway_.dial_failures) {
       if (std::ranges::count(gateway_.version_mismatches, failure.address, &VersionMismatch::address) > 0) continue;
       const std::string address = format_socket_address(failure.address);
-      // Silence usually follows from a gateway that is down, which is a problem of its own site.
       const bool is_silent = failure.reason == DialFailure::kNoAnswerReason;
+      if (is_silent && is_silence_explained()) continue;
       add_problem("dial_failure", is_silent ? Severity::kNotice : Severity::kWarning, address,
                   fmt::format("no session with {}: {}", address, failure.reason),
-                  "Run `viewcast doctor` on both machines.");
+                  "Run `viewcast doctor` on both machines.")
+          .is_logged = !is_silent;
     }
     for (const std::string& sentence : gateway_.address_problems) {
       const size_t separator = sentence.rfind("; ");
@@ -100,12 +148,12 @@ class SiteDiagnosis {
     add_problem(
         is_wrong ? "clock_wrong" : "timing_unverified", is_wrong ? Severity::kWarning : Severity::kNotice, "",
         describe_time_status(time),
-        "Check `chronyc tracking` on the site's gateways. `viewcast doctor` says what reference the space needs.");
+        "Check `chronyc tracking` on the site's gateways. `viewcast doctor` says what reference the space needs.")
+        .is_logged = time.has_time_source;
   }
 
   // With one link, the measurements cannot tell the own line from the line at its other end.
   [[nodiscard]] std::string describe_alternative(const char* remote_line_name) const {
-    const auto is_linked = [](const SiteStatus& site) { return site.link.has_value(); };
     if (std::ranges::count_if(gateway_.sites, is_linked) != 1) return "";
     return fmt::format(" or the {} of {}", remote_line_name,
                        std::ranges::find_if(gateway_.sites, is_linked)->site_name);
@@ -119,11 +167,18 @@ class SiteDiagnosis {
                 line_name, std::move(problem->description), std::move(problem->remedy));
   }
 
-  // The queue and the losses of a link that carries no track come from the gateway's own probes.
+  // The queue and the light loss of a link that carries no track come from the gateway's own probes. Heavy loss counts
+  // there too, because it is why the trees have left the link.
   void check_link(const SiteStatus& site) {
-    if (!site.link || usage_.get_link_rate(site.site) == BitRate()) return;
+    if (!site.link) return;
     const LinkStatus& link = *site.link;
     const std::string subject = "link to " + site.site_name;
+    if (link.loss_ratio > kMaxHarmlessLossRatio) {
+      add_problem("path_lossy", Severity::kWarning, subject,
+                  fmt::format("the {} loses {:.0f}% of its packets", subject, 100 * link.loss_ratio), kLossyPathRemedy);
+      return;
+    }
+    if (usage_.get_link_rate(site.site) == BitRate()) return;
     check_line(subject, link.condition);
     if (link.condition.competing_delay > 0us || gateway_.uplink_condition.competing_delay > 0us) return;
     if (link.loss_ratio < kMaxLossRatio && link.queue_delay < kMaxQueueDelay) return;
@@ -139,11 +194,17 @@ class SiteDiagnosis {
       add_problem("camera_slow", Severity::kWarning, subject,
                   fmt::format("{} publishes {} ms after capture, of a deadline of {} ms", subject,
                               camera.publish_delay / 1ms, gateway_.deadline / 1ms),
-                  "Shorten its capture or encoding, or raise the space's deadline_ms.");
+                  kSlowCameraRemedy);
     } else if (!camera.is_publishing) {
       add_problem("camera_offline", Severity::kWarning, subject,
                   subject + (camera.is_connected ? " is connected, but publishes nothing" : " is not connected"),
-                  "Check the camera and its cable, and restart its capture program.");
+                  kOfflineCameraRemedy)
+          .evidence = Evidence::kOutage;
+    }
+    if (!camera.is_publishing) {
+      problems_.back().cost = measure_cost(gateways_, [&](const GatewayStatus& /*viewer_gateway*/, StreamId stream) {
+        return stream == StreamId{site_, camera.camera_index};
+      });
     }
     if (!camera.is_off_grid) return;
     const bool is_slow_sensor = camera.sensor_period_s > 0 && std::round(1 / camera.sensor_period_s) < 30;
@@ -154,29 +215,36 @@ class SiteDiagnosis {
                                : "Capture on the library's ticks, or publish the exposures that it selects.");
   }
 
+  void add_silent_viewer(const std::string& name) {
+    add_problem("viewer_silent", Severity::kNotice, "viewer " + name, "viewer " + name + " has stopped responding",
+                "Check its application and its network connection.")
+        .evidence = Evidence::kOutage;
+  }
+
   void check_viewer(const ViewerStatus& viewer) {
+    if (viewer.is_paused) return add_silent_viewer(viewer.viewer_name);
+    if (viewer.lost_share <= kMaxLostShare || is_overloaded(gateway_.host_load)) return;
     const std::string subject = "viewer " + viewer.viewer_name;
-    if (viewer.is_paused) {
-      add_problem("viewer_silent", Severity::kNotice, subject, subject + " has stopped responding",
-                  "Check its application and its network connection.");
-    } else if (viewer.quality < kMinDeliveredShare * get_sent_quality(viewer)) {
-      add_problem(
-          "viewer_losing_frames", Severity::kWarning, subject,
-          fmt::format("{} loses frames of granted streams: its quality is {:.2f}, and it is sent {:.1f} of {:.1f} Mbps",
-                      subject, viewer.quality, usage_.get_last_hop_rate(viewer).to_mbps(), viewer.capacity.to_mbps()),
-          "Unless another problem explains it, check the viewer's Wi-Fi or cable and its CPU load.");
-    }
+    add_problem(
+        "viewer_losing_frames", Severity::kWarning, subject,
+        fmt::format("{} loses frames of granted streams: its quality is {:.2f}, and it is sent {:.1f} of {:.1f} Mbps",
+                    subject, viewer.quality, usage_.get_last_hop_rate(viewer).to_mbps(), viewer.capacity.to_mbps()),
+        "Unless another problem explains it, check the viewer's Wi-Fi or cable, and the CPU load of viewer and "
+        "gateways.")
+        .cost.add_viewer(viewer.lost_share);
   }
 
   const GatewayStatus& gateway_;
+  const std::vector<const GatewayStatus*>& gateways_;
+  SiteId site_;
   SiteUsage usage_;
   std::vector<Problem> problems_;
 };
 
 }  // namespace
 
-std::vector<Problem> diagnose_site(const GatewayStatus& gateway) {
-  return SiteDiagnosis(gateway).list_problems();
+std::vector<Problem> diagnose_site(const GatewayStatus& gateway, const std::vector<const GatewayStatus*>& gateways) {
+  return SiteDiagnosis(gateway, gateways).list_problems();
 }
 
 }  // namespace viewcast

@@ -47,6 +47,7 @@ void SiteMeter::record_viewers(TimePoint now, const std::vector<ViewerStatus>& v
     Viewer& viewer = viewers_[key];
     viewer.is_paused = status.is_paused;
     if (is_viewing(status)) {
+      if (viewer.samples.empty()) viewer.start_time = now;
       add_to_window(viewer.samples, {now, std::clamp(status.quality, 0.0F, 1.0F), get_granted_quality(status)});
     } else {
       viewer.samples.clear();
@@ -115,6 +116,8 @@ void SiteMeter::add_measurements(GatewayStatus& status) const {
     }
     const auto sample_count = static_cast<float>(samples.size());
     viewer.quality = reported_sum / sample_count;
+    // A viewer's first join would dominate a shorter window.
+    if (samples.back().time < entry->second.start_time + kWindow) continue;
     // Relative to the peak, the frames lost just before a refusal stay a small share while the refusal lasts.
     const float peak = std::ranges::max(samples, {}, &QualitySample::granted_quality).granted_quality;
     if (granted_sum > reported_sum) viewer.lost_share = (granted_sum - reported_sum) / (peak * sample_count);

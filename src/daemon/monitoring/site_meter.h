@@ -36,6 +36,7 @@ class SiteMeter {
   };
   struct Viewer {
     std::deque<QualitySample> samples;
+    TimePoint start_time;  // Of its first sample.
     bool is_paused = false;
   };
   struct Camera {

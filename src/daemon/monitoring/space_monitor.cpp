@@ -6,6 +6,7 @@
 
 #include "daemon/monitoring/diagnosis.h"
 #include "daemon/monitoring/site_usage.h"
+#include "daemon/monitoring/view_shares.h"
 
 namespace viewcast {
 namespace {
@@ -16,16 +17,26 @@ constexpr Duration kStoppedSiteTimeout = 1h;
 SiteSample sample_site(const GatewayStatus& gateway) {
   SiteSample sample{.uplink_rate = SiteUsage(gateway).get_uplink_rate(), .uplink_capacity = gateway.uplink_capacity};
   for (const CameraStatus& camera : gateway.cameras) sample.publishing_camera_count += camera.is_publishing ? 1 : 0;
-  float quality_sum = 0;
-  float viewer_count = 0;
+  sample.quality = get_site_quality(gateway);
   for (const ViewerStatus& viewer : gateway.viewers) {
-    if (viewer.is_paused || viewer.streams.empty()) continue;
-    quality_sum += std::clamp(viewer.quality, 0.0F, 1.0F);
-    ++viewer_count;
-    sample.refused_stream_count += static_cast<uint32_t>(list_refusals(viewer).size());
+    for (const StreamStatus& refusal : list_refusals(viewer)) {
+      if (!viewer.is_paused && refusal.detail.cause != RefusalCause::kOffAir) ++sample.refused_stream_count;
+    }
   }
-  if (viewer_count > 0) sample.quality = quality_sum / viewer_count;
   return sample;
+}
+
+SiteSample combine_samples(const std::vector<SiteSample>& samples) {
+  SiteSample result{.uplink_capacity = samples.back().uplink_capacity, .publishing_camera_count = UINT32_MAX};
+  const auto quality_count = static_cast<float>(
+      std::ranges::count_if(samples, [](const SiteSample& sample) { return sample.quality.has_value(); }));
+  for (const SiteSample& sample : samples) {
+    if (sample.quality) result.quality = result.quality.value_or(0) + (*sample.quality / quality_count);
+    result.uplink_rate += sample.uplink_rate / static_cast<double>(samples.size());
+    result.refused_stream_count = std::max(result.refused_stream_count, sample.refused_stream_count);
+    result.publishing_camera_count = std::min(result.publishing_camera_count, sample.publishing_camera_count);
+  }
+  return result;
 }
 
 void keep_newest_samples(SiteSeries& series, size_t count) {
@@ -35,16 +46,53 @@ void keep_newest_samples(SiteSeries& series, size_t count) {
 
 }  // namespace
 
-void SpaceMonitor::record_status(const SpaceStatus& status) {
+void SpaceMonitor::record_status(SpaceStatus status) {
   if (history_.start_time == kNever) history_.start_time = history_.sample_time = status.time;
   Duration max_report_age{};
   for (const GatewayStatus* gateway : status.list_gateways())
     max_report_age = std::max(max_report_age, gateway->report_age);
-  std::vector<Problem> problems = diagnose_space(status);
+  const std::set<StreamId> stopped_streams =
+      mark_outages(status, status.time - max_report_age - ProblemTracker::kConfirmationDelay);
+  auto [problems, link_events] = link_monitor_.record_status(status);
+  for (Problem& event : link_events) tracker_.add_event(std::move(event));
+  std::ranges::move(diagnose_space(status, stopped_streams), std::back_inserter(problems));
+  remove_isolation_symptoms(status.time, problems);
   if (status.active_index) remove_closed_sites(status.time, problems);
   tracker_.record_problems(status.time, std::move(problems), max_report_age);
   record_takeovers(status);
   record_samples(status);
+}
+
+std::set<StreamId> SpaceMonitor::mark_outages(SpaceStatus& status, TimePoint start_time) {
+  std::set<StreamId> streams;
+  const auto mark_report = [&](GatewayStatus& report, uint16_t active_index) {
+    OutageReader& reader = outage_readers_[report.site_name];
+    reader.mark_outages(status.time, report, active_index);
+    for (const uint16_t index : reader.list_stopped_cameras(start_time))
+      streams.insert({make_site_id(report.site_name), index});
+  };
+  if (status.active_index) mark_report(status.gateway, *status.active_index);
+  for (GatewayStatus& report : status.remote_gateways) mark_report(report, report.gateway_index);
+  return streams;
+}
+
+// The links of a site that is cut off fail and return one by one, and meanwhile they, or the sites at their other ends,
+// appear to be at fault.
+void SpaceMonitor::remove_isolation_symptoms(TimePoint now, std::vector<Problem>& problems) {
+  for (const Problem& outage : tracker_.list_problems()) {
+    if (outage.kind != "site_down") continue;
+    std::erase_if(problems, [&](const Problem& problem) {
+      return problem.kind == "no_path" && problem.site_name == outage.site_name;
+    });
+  }
+  if (std::ranges::count(problems, "site_isolated", &Problem::kind) > 0) isolation_time_ = now;
+  if (now > isolation_time_ + ProblemTracker::kConfirmationDelay) return;
+  const auto is_symptom = [](const Problem& problem) {
+    constexpr std::array kKinds{"site_down", "no_report", "no_path", "link_down", "stream_missing"};
+    return std::ranges::count(kKinds, problem.kind) > 0;
+  };
+  std::erase_if(problems, is_symptom);
+  tracker_.discard_observations(is_symptom);
 }
 
 void SpaceMonitor::remove_closed_sites(TimePoint now, std::vector<Problem>& problems) {
@@ -75,6 +123,9 @@ void SpaceMonitor::record_takeovers(const SpaceStatus& status) {
 }
 
 void SpaceMonitor::record_samples(const SpaceStatus& status) {
+  for (const GatewayStatus* gateway : status.list_gateways()) {
+    if (status.get_active_index(*gateway)) interval_samples_[gateway->site_name].push_back(sample_site(*gateway));
+  }
   const int64_t interval_count = (status.time - history_.sample_time) / SpaceHistory::kSampleInterval;
   if (interval_count <= 0) return;
   history_.sample_time += interval_count * SpaceHistory::kSampleInterval;
@@ -86,8 +137,9 @@ void SpaceMonitor::record_samples(const SpaceStatus& status) {
     if (!status.get_active_index(*gateway)) continue;
     auto series = std::ranges::find(history_.series, gateway->site_name, &SiteSeries::site_name);
     if (series == history_.series.end()) series = history_.series.insert(series, {gateway->site_name, {std::nullopt}});
-    series->samples.back() = sample_site(*gateway);
+    series->samples.back() = combine_samples(interval_samples_.at(gateway->site_name));
   }
+  interval_samples_.clear();
 }
 
 SpaceHistory SpaceMonitor::get_history() const {

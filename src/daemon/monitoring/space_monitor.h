@@ -2,15 +2,19 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
 #include "core/gateway/status_exchange.h"
+#include "daemon/monitoring/link_monitor.h"
+#include "daemon/monitoring/outage_reader.h"
 #include "daemon/monitoring/problem_tracker.h"
 #include "daemon/monitoring/space_status.h"
 
 namespace viewcast {
 
+// Covers one interval of the history: the quality and the rate are means, and the counts are the worst values.
 struct SiteSample {
   std::optional<float> quality;  // The mean of the viewers that rank a stream.
   BitRate uplink_rate;
@@ -47,7 +51,7 @@ struct SpaceHistory {
 class SpaceMonitor {
  public:
   // Call it about once a second.
-  void record_status(const SpaceStatus& status);
+  void record_status(SpaceStatus status);
 
   [[nodiscard]] std::vector<Problem> list_problems() const { return tracker_.list_problems(); }
   [[nodiscard]] SpaceHistory get_history() const;
@@ -58,6 +62,9 @@ class SpaceMonitor {
   void load_history(TimePoint now, const SiblingHistory& sibling_history);
 
  private:
+  // Returns the streams whose cameras have stopped at some time since start_time.
+  std::set<StreamId> mark_outages(SpaceStatus& status, TimePoint start_time);
+  void remove_isolation_symptoms(TimePoint now, std::vector<Problem>& problems);
   void record_takeovers(const SpaceStatus& status);
   void record_samples(const SpaceStatus& status);
   void remove_closed_sites(TimePoint now, std::vector<Problem>& problems);
@@ -66,6 +73,10 @@ class SpaceMonitor {
   SpaceHistory history_;  // Its events are in tracker_.
   std::map<std::string, uint16_t> active_indexes_;
   std::map<std::string, TimePoint> stop_times_;
+  std::map<std::string, std::vector<SiteSample>> interval_samples_;  // Since history_.sample_time.
+  std::map<std::string, OutageReader> outage_readers_;
+  LinkMonitor link_monitor_;
+  TimePoint isolation_time_ = kDistantPast;  // When the own site was last cut off.
 };
 
 std::string format_history_json(const SpaceHistory& history, TimePoint now, Duration unix_offset);

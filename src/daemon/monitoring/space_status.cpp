@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "daemon/monitoring/view_shares.h"
+
 namespace viewcast {
 namespace {
 
@@ -18,6 +20,10 @@ void adopt_site_figures(GatewayStatus& standby, GatewayStatus active) {
   standby.tree_nodes = std::move(active.tree_nodes);
   standby.viewers = std::move(active.viewers);
   standby.cameras = std::move(active.cameras);
+  standby.is_isolated = active.is_isolated;
+  standby.isolation_duration = active.isolation_duration;
+  standby.lost_viewer_names = std::move(active.lost_viewer_names);
+  standby.host_load = active.host_load;
   standby.report_age = active.report_age;
 }
 
@@ -27,6 +33,12 @@ std::vector<const GatewayStatus*> SpaceStatus::list_gateways() const {
   std::vector<const GatewayStatus*> gateways{&gateway};
   for (const GatewayStatus& remote : remote_gateways) gateways.push_back(&remote);
   return gateways;
+}
+
+const GatewayStatus* SpaceStatus::find_gateway(const std::string& site_name) const {
+  if (site_name == gateway.site_name) return &gateway;
+  const auto entry = std::ranges::lower_bound(remote_gateways, site_name, {}, &GatewayStatus::site_name);
+  return entry != remote_gateways.end() && entry->site_name == site_name ? &*entry : nullptr;
 }
 
 SpaceStatus merge_reports(TimePoint now, GatewayStatus own_status, std::vector<GatewayStatus> reports) {
@@ -49,17 +61,42 @@ SpaceStatus merge_reports(TimePoint now, GatewayStatus own_status, std::vector<G
   return status;
 }
 
+const StreamStatus* find_refusal(const ViewerStatus& viewer, size_t index) {
+  const StreamStatus& stream = viewer.streams[index];
+  if (is_refusal(stream.state)) return &stream;
+  const auto own_refusal = std::ranges::find(viewer.unsynchronized_streams, stream.stream, &StreamStatus::stream);
+  return own_refusal == viewer.unsynchronized_streams.end() ? nullptr : &*own_refusal;
+}
+
 std::vector<StreamStatus> list_refusals(const ViewerStatus& viewer) {
   std::vector<StreamStatus> refusals;
-  for (const StreamStatus& stream : viewer.streams) {
-    const auto own_refusal = std::ranges::find(viewer.unsynchronized_streams, stream.stream, &StreamStatus::stream);
-    if (is_refusal(stream.state)) {
-      refusals.push_back(stream);
-    } else if (own_refusal != viewer.unsynchronized_streams.end()) {
-      refusals.push_back(*own_refusal);
-    }
+  for (size_t index = 0; index < viewer.streams.size(); ++index) {
+    const StreamStatus* refusal = find_refusal(viewer, index);
+    if (refusal != nullptr) refusals.push_back(*refusal);
   }
   return refusals;
+}
+
+std::optional<float> get_site_quality(const GatewayStatus& gateway) {
+  float quality_sum = 0;
+  float viewer_count = 0;
+  for (const ViewerStatus& viewer : gateway.viewers) {
+    if (!is_viewing(viewer)) continue;
+    quality_sum += std::clamp(viewer.quality, 0.0F, 1.0F);
+    ++viewer_count;
+  }
+  return viewer_count > 0 ? std::optional(quality_sum / viewer_count) : std::nullopt;
+}
+
+std::string format_count(size_t count, const char* noun) {
+  return fmt::format("{} {}{}", count, noun, count == 1 ? "" : "s");
+}
+
+std::string format_cost(const ProblemCost& cost) {
+  if (cost.viewer_count == 0) return "";
+  const float percent = std::max(1.0F, 100 * cost.lost_share_sum / static_cast<float>(cost.viewer_count));
+  if (cost.viewer_count == 1) return fmt::format("1 viewer loses {:.0f}% of its view", percent);
+  return fmt::format("{} viewers lose {:.0f}% of their view", cost.viewer_count, percent);
 }
 
 SiteNames::SiteNames(const SpaceStatus& status) {

@@ -16,7 +16,7 @@ inline constexpr int kStatusVersion = 1;
 
 struct SpaceStatus {
   GatewayStatus gateway;                       // The gateway that was asked.
-  std::vector<GatewayStatus> remote_gateways;  // The active gateways of other sites that have answered it.
+  std::vector<GatewayStatus> remote_gateways;  // The active gateways of other sites that have answered, by name.
   // The own site's gateway whose cameras, viewers, links and trees are in `gateway`. Empty if none is active.
   std::optional<uint16_t> active_index;
   TimePoint time;
@@ -27,6 +27,7 @@ struct SpaceStatus {
 
   // `gateway`, then the others.
   [[nodiscard]] std::vector<const GatewayStatus*> list_gateways() const;
+  [[nodiscard]] const GatewayStatus* find_gateway(const std::string& site_name) const;
   [[nodiscard]] std::optional<uint16_t> get_active_index(const GatewayStatus& entry) const {
     return &entry == &gateway ? active_index : entry.gateway_index;
   }
@@ -35,8 +36,16 @@ struct SpaceStatus {
 // A standby measures nothing, so it takes the site's figures from the active gateway's entry in `reports`.
 SpaceStatus merge_reports(TimePoint now, GatewayStatus own_status, std::vector<GatewayStatus> reports);
 
-// The ranked streams that the gateway or the viewer itself refuses.
+// The refusal of viewer.streams[index] by the gateway or by the viewer itself, or null.
+const StreamStatus* find_refusal(const ViewerStatus& viewer, size_t index);
 std::vector<StreamStatus> list_refusals(const ViewerStatus& viewer);
+// The mean over the viewers that rank a stream.
+std::optional<float> get_site_quality(const GatewayStatus& gateway);
+
+// "1 stream" or "2 streams".
+std::string format_count(size_t count, const char* noun);
+// Such as "31 viewers lose 67% of their view". Empty if no viewer loses anything.
+std::string format_cost(const ProblemCost& cost);
 
 class SiteNames {
  public:

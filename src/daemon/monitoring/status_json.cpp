@@ -13,6 +13,8 @@
 #include "daemon/monitoring/site_usage.h"
 #include "daemon/monitoring/space_monitor.h"
 #include "daemon/monitoring/space_status.h"
+#include "daemon/monitoring/view_shares.h"
+#include "daemon/monitoring/watchers.h"
 #include "platform/runtime/address_text.h"
 
 namespace viewcast {
@@ -43,6 +45,10 @@ Json convert_problems(const std::vector<Problem>& problems, TimePoint now, Durat
                 {"subject", problem.subject},
                 {"description", problem.description},
                 {"remedy", problem.remedy},
+                {"cost", format_cost(problem.cost)},
+                {"viewer_count", problem.cost.viewer_count},
+                {"lost_views", round_to_thousandths(problem.cost.lost_share_sum)},
+                {"is_recurring", problem.is_recurring},
                 {"since_unix_s", convert_time_point(problem.start_time, unix_offset)},
                 {"duration_s", (problem.end_time.value_or(now) - problem.start_time) / 1s},
                 {"has_ended", problem.end_time.has_value()}};
@@ -65,6 +71,14 @@ Json convert_series(const SiteSeries& series) {
            })},
           {"refused_stream_count", convert_column(std::mem_fn(&SiteSample::refused_stream_count))},
           {"publishing_camera_count", convert_column(std::mem_fn(&SiteSample::publishing_camera_count))}};
+}
+
+Json convert_watcher(const Watcher& watcher) {
+  return {{"site", watcher.site_name},
+          {"viewer", watcher.viewer_name},
+          {"is_outside", watcher.is_outside},
+          {"camera_indexes", watcher.camera_indexes},
+          {"tracks", watcher.track_names}};
 }
 
 class StatusConverter {
@@ -115,14 +129,16 @@ class StatusConverter {
     }
   }
 
-  void add_detail(Json& entry, const RefusalDetail& detail) const {
+  void add_detail(Json& entry, const RefusalDetail& detail, const char* key = "detail") const {
     if (detail.cause == RefusalCause::kNone) return;
-    entry["detail"] = {
-        {"cause", get_cause_name(detail.cause)},
-        {"site", convert_site_name(detail.site)},
-        {"peer_site", convert_site_name(detail.peer_site)},
-        {"delay_ms", to_milliseconds(detail.delay)},
-        {"text", format_refusal_text(detail, get_site_name(detail.site), get_site_name(detail.peer_site))}};
+    entry[key] = {{"cause", get_cause_name(detail.cause)},
+                  {"site", convert_site_name(detail.site)},
+                  {"peer_site", convert_site_name(detail.peer_site)},
+                  {"delay_ms", to_milliseconds(detail.delay)},
+                  {"delay_limit_ms", to_milliseconds(detail.delay_limit)},
+                  {"capacity_mbps", round_to_thousandths(detail.capacity.to_mbps())},
+                  {"loss_percent", detail.loss_percent},
+                  {"text", format_refusal_text(detail, get_site_name(detail.site), get_site_name(detail.peer_site))}};
   }
 
   [[nodiscard]] Json convert_site_name(SiteId site) const {
@@ -134,6 +150,7 @@ class StatusConverter {
   [[nodiscard]] Json convert_gateway(const GatewayStatus& gateway) const {
     const SiteUsage usage(gateway);
     const std::optional<uint16_t> active_index = status_.get_active_index(gateway);
+    const std::optional<float> quality = get_site_quality(gateway);
     Json drops = Json::object();
     for (const DropCount& drop : gateway.drops) drops[drop.cause] = drop.count;
     return {{"site", gateway.site_name},
@@ -142,6 +159,10 @@ class StatusConverter {
             {"is_stopping", gateway.is_stopping},
             {"active_index", active_index ? Json(*active_index) : Json()},
             {"report_age_s", round_to_thousandths(to_seconds(gateway.report_age))},
+            {"is_off_air", gateway.is_off_air},
+            {"quality", quality ? Json(round_to_thousandths(*quality)) : Json()},
+            {"cpu_percent", std::round(100 * gateway.host_load.cpu_share)},
+            {"timer_delay_ms", to_milliseconds(gateway.host_load.timer_delay)},
             {"takeover_count", gateway.takeover_count},
             {"uptime_s", round_to_thousandths(to_seconds(gateway.uptime))},
             {"deadline_ms", to_milliseconds(gateway.deadline)},
@@ -156,7 +177,7 @@ class StatusConverter {
             {"sites", convert_elements(gateway.sites, [&](const auto& site) { return convert_site(site, usage); })},
             {"viewers",
              convert_elements(gateway.viewers, [&](const auto& viewer) { return convert_viewer(viewer, usage); })},
-            {"cameras", convert_elements(gateway.cameras, convert_camera)},
+            {"cameras", convert_elements(gateway.cameras, std::bind_front(convert_camera, std::cref(gateway)))},
             {"drops", std::move(drops)},
             {"version_mismatches", convert_elements(gateway.version_mismatches, convert_version_mismatch)}};
   }
@@ -167,6 +188,11 @@ class StatusConverter {
 
   static Json convert_time(const TimeStatus& time) {
     return {{"is_verified", time.is_verified()},
+            {"is_deadline_verified", time.is_deadline_verified()},
+            {"is_window_verified", time.is_window_verified()},
+            {"deadline_proof", get_timing_proof_name(time.deadline_proof)},
+            {"window_proof", get_timing_proof_name(time.window_proof)},
+            {"window_error_ms", to_milliseconds(time.window_error)},
             {"reference_state", get_reference_state_name(time.reference_state)},
             {"reference_error_ms", to_milliseconds(time.reference_error)},
             {"verified_site_count", time.verified_site_count},
@@ -194,19 +220,32 @@ class StatusConverter {
     return {{"site", site.site_name}, {"camera_count", site.camera_count}, {"link", std::move(link)}};
   }
 
+  [[nodiscard]] Json convert_ranked_stream(const ViewerStatus& viewer, size_t index) const {
+    const StreamStatus& status = viewer.streams[index];
+    const StreamStatus* refusal = find_refusal(viewer, index);
+    Json entry = {
+        {"stream", fmt::format("{}/{}", get_site_name(status.stream.site), status.stream.camera_index)},
+        {"state", get_track_state_name(status.state)},
+        {"layer_states",
+         convert_elements(status.layers, [](const LayerStatus& layer) { return get_track_state_name(layer.state); })},
+        {"is_refused", refusal != nullptr}};
+    const auto layers = get_requested_layers(viewer, index);
+    const auto missing_layer =
+        std::ranges::find_if(layers, [](const LayerStatus& layer) { return layer.state != StreamState::kFlowing; });
+    if (refusal != nullptr) {
+      add_detail(entry, refusal->detail);
+    } else if (missing_layer != layers.end()) {
+      add_detail(entry, missing_layer->detail, "missing_layer");
+    } else if (layers.size() < status.layers.size()) {
+      add_detail(entry, RefusalDetail::make_layer_limit(), "missing_layer");
+    }
+    return entry;
+  }
+
   [[nodiscard]] Json convert_viewer(const ViewerStatus& viewer, const SiteUsage& usage) const {
-    const std::vector<StreamStatus> refusals = list_refusals(viewer);
-    const auto convert_stream = [&](const StreamStatus& status) {
-      Json entry = {{"stream", fmt::format("{}/{}", get_site_name(status.stream.site), status.stream.camera_index)},
-                    {"state", get_track_state_name(status.state)},
-                    {"layer_states", convert_elements(status.layers, [](const LayerStatus& layer) {
-                       return get_track_state_name(layer.state);
-                     })}};
-      const auto refusal = std::ranges::find(refusals, status.stream, &StreamStatus::stream);
-      entry["is_refused"] = refusal != refusals.end();
-      if (refusal != refusals.end()) add_detail(entry, refusal->detail);
-      return entry;
-    };
+    Json ranking = Json::array();
+    for (size_t index = 0; index < viewer.streams.size(); ++index)
+      ranking.push_back(convert_ranked_stream(viewer, index));
     return {{"name", viewer.viewer_name},
             {"address", format_socket_address(viewer.address)},
             {"quality", round_to_thousandths(viewer.quality)},
@@ -215,14 +254,16 @@ class StatusConverter {
             {"use_mbps", round_to_thousandths(usage.get_last_hop_rate(viewer).to_mbps())},
             {"refusal_count", viewer.refusal_count},
             {"is_paused", viewer.is_paused},
-            {"ranking", convert_elements(viewer.streams, convert_stream)}};
+            {"ranking", std::move(ranking)}};
   }
 
-  static Json convert_camera(const CameraStatus& camera) {
+  static Json convert_camera(const GatewayStatus& gateway, const CameraStatus& camera) {
     return {
         {"index", camera.camera_index},
         {"is_connected", camera.is_connected},
         {"is_publishing", camera.is_publishing},
+        {"is_off_air", camera.is_off_air},
+        {"is_sent", is_camera_sent_out(gateway, camera)},
         {"rate_mbps", round_to_thousandths(camera.rate.to_mbps())},
         {"grid_offset_ms", to_milliseconds(camera.grid_offset)},
         {"publish_delay_ms", to_milliseconds(camera.publish_delay)},
@@ -266,6 +307,8 @@ std::string format_status_json(const SpaceStatus& status) {
                           {"problems", convert_problems(status.problems, status.time, status.unix_offset)},
                           {"site_urls", status.site_urls},
                           {"browser_session_count", status.browser_session_count},
+                          {"watchers", convert_elements(list_watchers(status), convert_watcher)},
+                          {"unreported_sites", list_unreported_sites(status)},
                           {"gateways", converter.convert_gateways()},
                           {"trees", converter.convert_trees()}});
 }

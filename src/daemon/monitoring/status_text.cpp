@@ -99,20 +99,43 @@ std::string format_duration(double duration_s) {
   return duration_s < 7200 ? fmt::format("{:.0f} min", duration_s / 60) : fmt::format("{:.0f} h", duration_s / 3600);
 }
 
+std::string describe_problem(const Json& problem) {
+  std::string text = get_text(problem.at("description"));
+  if (get_added_field(problem, "is_recurring") == true) text += " (repeatedly)";
+  const std::string cost = get_text(problem.value("cost", ""));
+  return cost.empty() ? text : text + "; " + cost;
+}
+
 std::string format_problems(const Json& problems) {
   if (problems.is_null()) return "This gateway's version does not report problems.\n";
   std::string text = problems.empty() ? "No problems\n" : "Problems\n";
   for (const Json& problem : problems) {
     text += fmt::format("  {:8}  {}, for {}: {}\n{:12}{}\n", get_text(problem.at("severity")),
                         get_text(problem.at("site")), format_duration(problem.at("duration_s").get<double>()),
-                        get_text(problem.at("description")), "", get_text(problem.at("remedy")));
+                        describe_problem(problem), "", get_text(problem.at("remedy")));
   }
   return text;
 }
 
 // Empty for a field that an earlier version lacks.
-std::string format_added_number(const Json& object, const char* name) {
-  return object.contains(name) ? format_number(object.at(name)) : "";
+std::string format_added_number(const Json& object, const char* name, int precision = 1) {
+  return get_added_field(object, name).is_null() ? "" : format_number(object.at(name), precision);
+}
+
+std::string format_watchers(const Json& status) {
+  std::vector<Row> rows = {{"site", "viewer", "cameras", "tracks"}};
+  for (const Json& watcher : get_added_field(status, "watchers")) {
+    std::string cameras;
+    std::string tracks;
+    for (const Json& index : watcher.at("camera_indexes")) cameras += format_number(index, 0) + " ";
+    for (const Json& name : watcher.at("tracks")) tracks += get_text(name) + " ";
+    rows.push_back({get_text(watcher.at("site")),
+                    get_text(watcher.at("viewer")) + (watcher.at("is_outside") == true ? " (outside)" : ""), cameras,
+                    tracks});
+  }
+  for (const Json& site : get_added_field(status, "unreported_sites"))
+    rows.push_back({get_text(site), "(no report)", "", ""});
+  return format_table("Watching " + get_text(status.at("gateways").at(0).at("site")), rows);
 }
 
 // Collects one row of each table from each gateway in turn.
@@ -148,7 +171,8 @@ class GatewayTables {
          count_flags(gateway.at("siblings"), "is_alive"), format_number(gateway.at("uplink_mbps")),
          format_number(gateway.at("downlink_mbps")), format_number(gateway.at("clock_error_ms")),
          count_flags(gateway.at("cameras"), "is_publishing"), std::to_string(gateway.at("viewers").size()),
-         format_added_number(gateway, "uplink_use_mbps"), format_added_number(gateway, "report_age_s")});
+         format_added_number(gateway, "uplink_use_mbps"), format_added_number(gateway, "report_age_s"),
+         format_added_number(gateway, "quality", 2)});
   }
 
   void add_link(const std::string& site, const Json& other) {
@@ -194,7 +218,7 @@ class GatewayTables {
   std::vector<Row> refusals_ = {{"site", "viewer", "stream", "reason", "cause"}};
   std::vector<Row> layers_ = {{"stream", "layer", "Mbps", "period ms", "burst bytes", "added utility", "inter-coded"}};
   std::vector<Row> sites_ = {{"site", "gateway", "siblings up", "uplink Mbps", "downlink Mbps", "clock error ms",
-                              "cameras", "viewers", "uplink use Mbps", "report age s"}};
+                              "cameras", "viewers", "uplink use Mbps", "report age s", "quality"}};
   std::vector<Row> timing_ = {{"site", "timing"}};
   std::vector<Row> links_ = {{"from", "to", "Mbps", "delay ms", "queue ms", "loss %", "clock error ms", "in use"}};
   std::vector<Row> viewers_ = {{"site", "viewer", "quality", "latency ms", "refusals", "ranking"}};
@@ -212,8 +236,8 @@ std::string format_status_text(std::string_view status_json) try {
   }
   GatewayTables tables;
   for (const Json& gateway : status.at("gateways")) tables.add_gateway(gateway);
-  std::string text =
-      format_problems(get_added_field(status, "problems")) + tables.format_tables() + format_trees(status.at("trees"));
+  std::string text = format_problems(get_added_field(status, "problems")) + format_watchers(status) +
+                     tables.format_tables() + format_trees(status.at("trees"));
   const Json& gateway = status.at("gateways").at(0);
   if (const Json& index = get_added_field(gateway, "active_index"); !index.is_null() && index != gateway.at("index")) {
     text += fmt::format("\nThis gateway is a standby, and shows the figures of gateway {}.\n", format_number(index, 0));

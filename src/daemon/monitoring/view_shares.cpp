@@ -47,8 +47,7 @@ ProblemCost measure_cost(const std::vector<const GatewayStatus*>& gateways, cons
       for (size_t index = 0; !viewer.is_paused && index < viewer.streams.size(); ++index) {
         if (is_lost(*gateway, viewer.streams[index].stream)) lost_share += get_stream_share(viewer, index);
       }
-      cost.viewer_count += lost_share > 0 ? 1 : 0;
-      cost.lost_share_sum += lost_share;
+      if (lost_share > 0) cost.add_viewer(lost_share);
     }
   }
   return cost;

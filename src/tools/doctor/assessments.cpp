@@ -14,8 +14,8 @@ constexpr size_t kMinimumMtu = 1280;
 constexpr double kMaxClockReadTimeNs = 500;
 constexpr Duration kMaxWakeupDelay = 10ms;
 constexpr Duration kMaxSiteRoundTripTime = 10ms;
-// Two references may differ by twice the error, and the worst case adds that again: a quarter of the window remains.
-constexpr Duration kMaxTriggeredReferenceError = 8ms;
+// Two errors of this size fill the 33 ms window.
+constexpr Duration kMaxTriggeredReferenceError = 16ms;
 
 bool is_expected_gateway(const Identity& identity, std::string_view site_name, std::optional<uint16_t> index) {
   return identity.role == Role::kGateway && (site_name.empty() || identity.get_site_id() == make_site_id(site_name)) &&
@@ -126,25 +126,23 @@ Finding assess_clock(double read_time_ns, Duration wakeup_delay) {
 Finding assess_time_reference(const TimeSourceResult& result) {
   Finding finding{Severity::kWarning, "time reference"};
   const std::string needs = fmt::format(
-      "every site needs at most {} ms to verify the deadline, {} ms for the 33 ms window with triggered cameras, and "
-      "about 2 ms with free-running rigs",
-      kMaxVerifyingReferenceError / 1ms, kMaxTriggeredReferenceError / 1ms);
+      "studios appear together if each is within {} ms with triggered cameras, or {} ms with free-running rigs",
+      kMaxTriggeredReferenceError / 1ms, kMaxPreciseReferenceError / 1ms);
   if (!result.reading) {
     finding.observation = result.problem + "; timing is unverified, and holds only up to 20 ms of route asymmetry";
     finding.remedy = "run chronyd, or set time.wall_clock_error_ms if PTP or GPS sets the clock: " + needs;
     return finding;
   }
   const Duration error = result.reading->error;
-  const char* verified = "nothing";
-  if (error <= kMaxVerifyingReferenceError) verified = "the deadline, but not the 33 ms window";
-  if (error <= kMaxTriggeredReferenceError) verified = "the deadline, and the 33 ms window for triggered cameras only";
+  finding.observation =
+      fmt::format("within {:.2f} ms of UTC, which verifies the deadline and the 33 ms window", to_milliseconds(error));
   if (error <= kMaxPreciseReferenceError) {
-    verified = "the deadline and the 33 ms window";
     finding.severity = Severity::kOk;
-  } else {
-    finding.remedy = "use a nearer NTP server, a GPS receiver or PTP: " + needs;
+    return finding;
   }
-  finding.observation = fmt::format("within {:.2f} ms of UTC, which verifies {}", to_milliseconds(error), verified);
+  finding.observation += error <= kMaxTriggeredReferenceError ? ", but may refuse free-running rigs of other studios"
+                                                              : ", but shows one studio at a time";
+  finding.remedy = "set sync_scope = site, or use a nearer NTP server, a GPS receiver or PTP: " + needs;
   return finding;
 }
 

@@ -26,7 +26,8 @@ std::vector<Finding> assess_status_json(std::string_view status_json, const std:
   for (const auto& problem : status.at("problems")) {
     // The doctor resolves the addresses itself.
     if (problem.at("site") != site_name || problem.at("kind") == "address") continue;
-    findings.push_back({Severity::kWarning, kSubject, problem.at("description"), problem.at("remedy")});
+    findings.push_back({problem.at("kind") == "off_air" ? Severity::kOk : Severity::kWarning, kSubject,
+                        problem.at("description"), problem.at("remedy")});
   }
   if (findings.empty()) findings.push_back({Severity::kOk, kSubject, "it reports no further problem at this site"});
   return findings;

@@ -3,11 +3,8 @@
 
 #include <gmock/gmock.h>
 
-#include <nlohmann/json.hpp>
-
 #include "daemon/monitoring/diagnosis.h"
-#include "lab/scenario/scenario_file.h"
-#include "lab/simulator/simulation.h"
+#include "daemon/monitoring/monitored_run.h"
 
 namespace viewcast {
 namespace {
@@ -17,57 +14,6 @@ using testing::ContainsRegex;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-constexpr const char* kScenario = R"({
-  "name": "monitor", "duration_s": 90, "queue_ms": 150, "stream": {"mbps": 1},
-  "sites": [{"name": "a", "camera_count": 1, "uplink_mbps": 20, "downlink_mbps": 20},
-            {"name": "b", "camera_count": 3, "uplink_mbps": 20, "downlink_mbps": 20},
-            {"name": "c", "camera_count": 1, "uplink_mbps": 20, "downlink_mbps": 20}],
-  "links": [{"sites": ["a", "b"], "mbps": 20, "delay_ms": 20}, {"sites": ["a", "c"], "mbps": 20, "delay_ms": 20},
-            {"sites": ["b", "c"], "mbps": 20, "delay_ms": 20}],
-  "viewers": [{"name": "wall", "site": "c", "last_hop": {"mbps": 20, "delay_ms": 1},
-               "rankings": [{"time_s": 0, "streams": ["b/0", "b/1", "b/2"]}]}]})";
-
-// "KIND SITE: DESCRIPTION" for each warning or critical problem.
-std::vector<std::string> describe_faults(const std::vector<Problem>& problems) {
-  std::vector<std::string> lines;
-  for (const Problem& problem : problems) {
-    if (problem.severity > Severity::kNotice)
-      lines.push_back(problem.kind + " " + problem.site_name + ": " + problem.description);
-  }
-  return lines;
-}
-
-scenario::Scenario make_scenario(const std::string& events) {
-  auto document = nlohmann::json::parse(kScenario);
-  document["events"] = nlohmann::json::parse("[" + events + "]");
-  for (auto& event : document["events"]) event.emplace("time_s", 3);
-  std::vector<std::string> warnings;
-  return scenario::parse_scenario(document.dump(), "monitor.json", warnings);
-}
-
-struct MonitoredRun {
-  explicit MonitoredRun(const scenario::Scenario& scenario) : simulation(scenario) {}
-  explicit MonitoredRun(const std::string& events) : MonitoredRun(make_scenario(events)) {}
-
-  std::vector<std::string> list_faults_at(Duration end_time) {
-    while (time < end_time) {
-      simulation.run_until(time += 1s);
-      std::vector<GatewayStatus> reports;
-      for (size_t index = 0; index < 3; ++index) {
-        const Gateway* gateway = simulation.find_active_gateway(index);
-        if (gateway != nullptr) reports.push_back(simulation.get_gateway_status(index, *gateway));
-      }
-      if (reports.empty() || reports.front().site_name != "a") continue;
-      monitor.record_status(merge_reports(TimePoint(time), reports.front(), reports));
-    }
-    return describe_faults(monitor.list_problems());
-  }
-
-  simulator::Simulation simulation;
-  SpaceMonitor monitor;
-  Duration time{};
-};
 
 TEST(SpaceMonitor, HealthySpaceHasNoFault) {
   MonitoredRun run("");
@@ -81,7 +27,7 @@ TEST(SpaceMonitor, NamesEachFaultOnceAtItsCause) {
        "^site_stopped b:"},
       {R"({"type": "kill_gateway", "site": "b", "gateway": 0})", "^gateway_down b: gateway 0 "},
       {R"({"type": "set_site", "site": "b", "uplink_mbps": 1.8})",
-       "^uplink_full b: .* [01]\\.[0-9] of [12]\\.[0-9] Mbps in use; . streams refused for 1 viewer"},
+       "^uplink_full b: .* [01]\\.[0-9] of [12]\\.[0-9] Mbps in use; . streams refused; 1 viewer loses"},
       {R"({"type": "set_last_hop", "viewer": "wall", "mbps": 1.8})",
        "^last_hop_full c: .*viewer wall.* of [12]\\.[0-9] Mbps"},
       {R"({"type": "set_camera", "stream": "b/1", "publish_delay_ms": 220})",
@@ -107,6 +53,23 @@ TEST(SpaceMonitor, NamesARigThatTheViewerRefusesForItsPhase) {
 TEST(SpaceMonitor, NamesTheQueueOfATcpTransfer) {
   MonitoredRun run(R"({"type": "tcp_transfer", "site": "b", "round_trip_ms": 20, "duration_s": 60})");
   EXPECT_THAT(run.list_faults_at(25s), Contains(ContainsRegex("^line_queue b: .*TCP")));
+}
+
+TEST(SpaceMonitor, NamesAKeyFrameThatIsTooLargeWithASizeThatFits) {
+  const auto list_faults = [](double keyframe_size_kb) {
+    scenario::Scenario scenario = make_scenario("");
+    scenario.viewers[0].rankings[0].streams = {"b/0"};
+    for (scenario::Link& link : scenario.links) link.settings.delay_ms = 180;
+    scenario.stream = {.mbps = 4, .size_jitter = 0, .keyframe_interval = 30};
+    scenario.stream.keyframe_size_ratio = 29 * keyframe_size_kb / (1000 - keyframe_size_kb);  // 30 frames are 1,000 kB.
+    return MonitoredRun(scenario).list_faults_at(15s);
+  };
+  const std::vector<std::string> faults = list_faults(400);
+  ASSERT_THAT(faults, ElementsAre(ContainsRegex(
+                          "^keyframe_too_large b: layer 0 of camera 0 has key frames of (39.|40.) kB.* to c, where")));
+  const double fitting_size_kb = std::stod(faults[0].substr(faults[0].find("where ") + 6));
+  EXPECT_THAT(list_faults(1.25 * fitting_size_kb), testing::Not(IsEmpty()));
+  EXPECT_THAT(list_faults(fitting_size_kb), IsEmpty());
 }
 
 TEST(SpaceMonitor, LogsAnOutageLeavesAGapAndPassesBothToARestartedSibling) {

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "daemon/monitoring/diagnosis.h"
+#include "daemon/monitoring/monitored_run.h"
 
 namespace viewcast {
 namespace {
@@ -111,6 +112,15 @@ TEST(SpaceStatus, ShowsUnverifiedTimingAndIncompatibleVersions) {
   EXPECT_THAT(format_metrics(status), HasSubstr("\nviewcast_timing_verified 0\n"));
 }
 
+TEST(SpaceStatus, ShowsTheDeadlineAndTheWindowApart) {
+  SpaceStatus status = make_status();
+  status.gateway.time.deadline_proof = TimingProof::kCoarse;
+  EXPECT_THAT(format_status_json(status),
+              HasSubstr(R"("is_deadline_verified":true,"is_window_verified":false,"deadline_proof":"coarse")"));
+  EXPECT_THAT(format_metrics(status), HasSubstr("\nviewcast_deadline_verified 1\n"));
+  EXPECT_THAT(format_metrics(status), HasSubstr("\nviewcast_window_verified 0\n"));
+}
+
 TEST(StatusText, NamesTheRemedyForARigThatDoesNotFit) {
   SpaceStatus status = make_status();
   status.gateway.cameras[0].sensor_period_s = 1.0F / 15;
@@ -156,6 +166,52 @@ TEST(SpaceStatus, StandbyShowsTheFiguresOfTheActiveGatewayOrNone) {
   const std::string lone_text = format_metrics(add_problems(merge_reports({}, standby, {})));
   EXPECT_THAT(lone_text, Not(ContainsRegex("viewcast_(camera|viewer)_")));
   EXPECT_THAT(lone_text, HasSubstr("no_active_gateway"));
+}
+
+// The wall at lon ranks nyc/3 and hears nyc/music. ber does not report.
+SpaceStatus make_watched_status(bool is_off_air) {
+  SpaceStatus status = make_status();
+  const SiteId nyc = make_site_id("nyc");
+  status.gateway.viewers.clear();
+  status.gateway.is_off_air = is_off_air;
+  status.gateway.cameras = {{.camera_index = 3, .is_publishing = true, .is_off_air = is_off_air}};
+  const StreamStatus stream = is_off_air
+                                  ? StreamStatus{{nyc, 3}, StreamState::kOffline, RefusalDetail::make_off_air(nyc)}
+                                  : StreamStatus{{nyc, 3}, StreamState::kFlowing};
+  status.remote_gateways[0].viewers = {{.viewer_name = "wall", .streams = {stream}, .data_tracks = {{nyc, "music"}}}};
+  return status;
+}
+
+TEST(SpaceStatus, ListsWhoIsWatchingAndTheSitesThatHaveNotReported) {
+  const std::string json = format_status_json(make_watched_status(false));
+  EXPECT_THAT(format_status_text(json), ContainsRegex("Watching nyc\n.*\n +lon +wall +3 +music\n +ber +.no report"));
+  EXPECT_THAT(json, HasSubstr(R"("is_off_air":false,"is_sent":true)"));
+  EXPECT_THAT(format_status_json(make_watched_status(true)), HasSubstr(R"("watchers":[])"));
+}
+
+TEST(SpaceStatus, OffTheAirIsAtOnceANoticeAnEventAMetricAndAField) {
+  SpaceStatus status = make_watched_status(true);
+  status.gateway.sites.pop_back();
+  EXPECT_THAT(format_status_json(status), HasSubstr(R"("is_off_air":true,"is_sent":false)"));
+  EXPECT_THAT(format_metrics(status), HasSubstr("\nviewcast_site_off_air 1\n"));
+  EXPECT_THAT(format_metrics(status), HasSubstr("viewcast_camera_off_air{camera=\"3\"} 1"));
+  SpaceMonitor monitor;
+  monitor.record_status(status);
+  const auto expected = testing::ElementsAre("off_air nyc: the site is off the air; 1 viewer loses 100% of its view");
+  EXPECT_THAT(describe_faults(monitor.get_history().events, Severity::kNotice), expected);
+  for (; status.time <= TimePoint(10s); status.time += 1s) monitor.record_status(status);
+  EXPECT_EQ(monitor.get_history()
+                .series.at(1)
+                .samples.at(0)
+                .value_or(SiteSample{.refused_stream_count = 1})
+                .refused_stream_count,
+            0);
+
+  SpaceStatus later_status = make_watched_status(false);
+  later_status.time = status.time;
+  monitor.record_status(later_status);
+  EXPECT_EQ(std::ranges::count(monitor.list_problems(), "off_air", &Problem::kind), 0);
+  EXPECT_THAT(describe_faults(monitor.get_history().events, Severity::kNotice), expected);
 }
 
 TEST(SpaceStatus, KeepsANameWithSpecialCharactersAsText) {

@@ -98,9 +98,10 @@ class DoctorTest : public testing::Test {
 TEST_F(DoctorTest, SaysWhatTheTimeReferenceVerifies) {
   EXPECT_THAT(run_doctor(), has_finding(Severity::kWarning, "time reference", "timing is unverified"));
   for (const auto& [error, severity, expected] : {std::tuple(2ms, Severity::kOk, "the deadline and the 33 ms window"),
-                                                  std::tuple(6ms, Severity::kWarning, "triggered cameras only"),
-                                                  std::tuple(15ms, Severity::kWarning, "but not the 33 ms window"),
-                                                  std::tuple(90ms, Severity::kWarning, "verifies nothing")}) {
+                                                  std::tuple(6ms, Severity::kWarning, "may refuse free-running rigs"),
+                                                  std::tuple(15ms, Severity::kWarning, "may refuse free-running rigs"),
+                                                  std::tuple(17ms, Severity::kWarning, "one studio at a time"),
+                                                  std::tuple(90ms, Severity::kWarning, "one studio at a time")}) {
     file_.time.wall_clock_error = error;
     EXPECT_THAT(run_doctor(), has_finding(severity, "time reference", expected));
   }

@@ -1,0 +1,75 @@
+#include "daemon/monitoring/link_monitor.h"
+
+#include <fmt/core.h>
+
+#include "daemon/monitoring/problem_tracker.h"
+
+namespace viewcast {
+namespace {
+
+// The delay of a route is constant within this tolerance. That of a queue is not.
+constexpr Duration kDelayTolerance = 4ms;
+constexpr Duration kMinRouteChange = 10ms;
+// A link that has been down for this long counts as removed.
+constexpr Duration kFailedLinkTimeout = 1h;
+
+bool has_competing_traffic(const GatewayStatus& sender, const LinkStatus& link, const GatewayStatus* receiver) {
+  return link.condition.competing_delay > 0us || sender.uplink_condition.competing_delay > 0us ||
+         (receiver != nullptr && receiver->downlink_condition.competing_delay > 0us);
+}
+
+bool has_link_to(const GatewayStatus& gateway, const std::string& site_name) {
+  return std::ranges::any_of(gateway.sites,
+                             [&](const SiteStatus& site) { return site.link && site.site_name == site_name; });
+}
+
+}  // namespace
+
+LinkFindings LinkMonitor::record_status(const SpaceStatus& status) {
+  LinkFindings findings;
+  for (const GatewayStatus* gateway : status.list_gateways()) {
+    const std::string& name = gateway->site_name;
+    const TimePoint report_time = status.time - gateway->report_age;
+    for (const SiteStatus& site : gateway->sites) {
+      Link& link = links_[{make_site_id(name), site.site}];
+      const GatewayStatus* peer = status.find_gateway(site.site_name);
+      if (site.link && site.link->is_in_use) link.use_time = report_time;
+      if (!site.link || has_competing_traffic(*gateway, *site.link, peer)) {
+        link.candidate_time = kNever;
+      } else if (auto event = find_route_change(report_time, name, site.site_name, site.link->one_way_delay, link)) {
+        findings.events.push_back(std::move(*event));
+      }
+      // Both ends have reported the failure, so neither is down. The first by name has the problem.
+      if (site.link || report_time > link.use_time + kFailedLinkTimeout || name > site.site_name) continue;
+      if (peer == nullptr || has_link_to(*peer, name)) continue;
+      findings.problems.push_back({"link_down", Severity::kNotice, name, "link to " + site.site_name,
+                                   "the direct link to " + site.site_name + " has failed, so streams need a relay",
+                                   "Run `viewcast doctor` at both sites, and tell the providers."});
+    }
+  }
+  return findings;
+}
+
+std::optional<Problem> LinkMonitor::find_route_change(TimePoint report_time, const std::string& site_name,
+                                                      const std::string& peer_name, Duration delay, Link& link) {
+  if (link.candidate_time == kNever || std::chrono::abs(delay - link.candidate_delay) > kDelayTolerance) {
+    link.candidate_delay = delay;
+    link.candidate_time = report_time;
+  }
+  if (report_time < link.candidate_time + ProblemTracker::kConfirmationDelay) return std::nullopt;
+  const Duration previous_delay = link.route_delay.value_or(delay);
+  const bool is_changed = std::chrono::abs(delay - previous_delay) >= kMinRouteChange;
+  link.route_delay = is_changed ? delay : previous_delay;
+  if (!is_changed) return std::nullopt;
+  return Problem{.kind = "route_changed",
+                 .severity = Severity::kNotice,
+                 .site_name = site_name,
+                 .subject = "link to " + peer_name,
+                 .description = fmt::format("the route to {} became {}: its delay went from {:.0f} to {:.0f} ms",
+                                            peer_name, delay > previous_delay ? "longer" : "shorter",
+                                            to_milliseconds(previous_delay), to_milliseconds(delay)),
+                 .start_time = link.candidate_time,
+                 .end_time = link.candidate_time};
+}
+
+}  // namespace viewcast

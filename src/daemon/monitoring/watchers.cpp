@@ -1,0 +1,58 @@
+#include "daemon/monitoring/watchers.h"
+
+#include <algorithm>
+
+namespace viewcast {
+namespace {
+
+std::vector<uint16_t> list_watched_cameras(const ViewerStatus& viewer, SiteId source) {
+  std::vector<uint16_t> indexes;
+  for (const StreamStatus& entry : viewer.streams) {
+    if (entry.stream.site == source && !is_refusal(entry.state)) indexes.push_back(entry.stream.camera_index);
+  }
+  std::ranges::sort(indexes);
+  return indexes;
+}
+
+}  // namespace
+
+std::vector<Watcher> list_watchers(const SpaceStatus& status) {
+  const SiteId source = make_site_id(status.gateway.site_name);
+  std::vector<Watcher> watchers;
+  for (const GatewayStatus* gateway : status.list_gateways()) {
+    for (const ViewerStatus& viewer : gateway->viewers) {
+      Watcher watcher{gateway->site_name, viewer.viewer_name, viewer.is_outside, list_watched_cameras(viewer, source)};
+      const bool is_in_studio = gateway == &status.gateway && !viewer.is_outside;
+      for (const DataTrackId& track : viewer.data_tracks) {
+        if (track.site == source && (is_in_studio || !status.gateway.is_off_air))
+          watcher.track_names.push_back(track.name);
+      }
+      if (!watcher.camera_indexes.empty() || !watcher.track_names.empty()) watchers.push_back(std::move(watcher));
+    }
+  }
+  return watchers;
+}
+
+std::vector<std::string> list_unreported_sites(const SpaceStatus& status) {
+  std::vector<std::string> names;
+  for (const SiteStatus& site : status.gateway.sites) {
+    if (status.find_gateway(site.site_name) == nullptr) names.push_back(site.site_name);
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+bool is_camera_sent_out(const GatewayStatus& gateway, const CameraStatus& camera) {
+  const StreamId stream{make_site_id(gateway.site_name), camera.camera_index};
+  const auto has_child = [&](const TreeNodeStatus& node) {
+    return node.track.get_stream() == stream && !node.children.empty();
+  };
+  const auto is_outside_watcher = [&](const ViewerStatus& viewer) {
+    return viewer.is_outside && std::ranges::count(list_watched_cameras(viewer, stream.site), stream.camera_index) > 0;
+  };
+  return !camera.is_off_air && camera.is_publishing &&
+         (std::ranges::any_of(gateway.tree_nodes, has_child) ||
+          std::ranges::any_of(gateway.viewers, is_outside_watcher));
+}
+
+}  // namespace viewcast

@@ -1,0 +1,23 @@
+// Who sees or hears the own site.
+#pragma once
+
+#include "daemon/monitoring/space_status.h"
+
+namespace viewcast {
+
+struct Watcher {
+  std::string site_name;
+  std::string viewer_name;
+  bool is_outside = false;
+  std::vector<uint16_t> camera_indexes;
+  std::vector<std::string> track_names;
+};
+
+// The viewers of every site that has reported, the own one included.
+std::vector<Watcher> list_watchers(const SpaceStatus& status);
+// The sites whose viewers list_watchers cannot know.
+std::vector<std::string> list_unreported_sites(const SpaceStatus& status);
+// Whether the camera's frames go to another site or to a viewer outside the studio. It needs no other site's report.
+bool is_camera_sent_out(const GatewayStatus& gateway, const CameraStatus& camera);
+
+}  // namespace viewcast
