@@ -32,22 +32,16 @@ export function createStatistic(label: string, value: string, className = ""): H
   );
 }
 
-/** Shows `message` in the page's banner, or hides the banner. */
-export function setNotice(message: string | undefined): void {
-  getElement("notice").hidden = message === undefined;
-  getElement("notice").textContent = message ?? "";
+/** Assigns only a different text, because a screen reader announces every assignment. */
+export function setText(element: HTMLElement, text: string): void {
+  if (element.textContent !== text) element.textContent = text;
+}
+
+export function showNotice(message: string): void {
+  getElement("notice").hidden = false;
+  setText(getElement("notice"), message);
 }
 
 export function getErrorMessage(error: unknown): string {
   return error instanceof Error ? error.message : String(error);
-}
-
-/** Takes "#token=TOKEN" out of the address bar, and keeps it for the pages of this tab. */
-export function loadToken(): string | undefined {
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token !== null) {
-    sessionStorage.setItem("token", token);
-    history.replaceState(null, "", location.pathname + location.search);
-  }
-  return sessionStorage.getItem("token") ?? undefined;
 }

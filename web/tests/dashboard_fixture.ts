@@ -12,6 +12,8 @@ export function makeProblem(fields: Partial<Problem>): Problem {
     subject: "",
     description: "none of its gateways can be reached",
     remedy: "Check the site's power.",
+    cost: "",
+    is_recurring: false,
     since_unix_s: START_UNIX_S,
     duration_s: 30,
     has_ended: false,
@@ -33,7 +35,9 @@ function makeGateway(site: string, pollCount: number): Gateway {
     downlink_mbps: 200,
     downlink_use_mbps: 60,
     clock_error_ms: 0.4,
-    time: { is_verified: true },
+    quality: 0.5,
+    is_off_air: false,
+    time: { deadline_proof: "precise", window_proof: "unverified" },
     siblings: [{ is_alive: true }],
     sites: SITE_NAMES.filter((name) => name !== site).map((name) => ({ site: name, link })),
     viewers: [
@@ -48,7 +52,7 @@ function makeGateway(site: string, pollCount: number): Gateway {
         ranking,
       },
     ],
-    cameras: [{ is_publishing: true }],
+    cameras: [{ index: 0, is_publishing: true, is_off_air: false, is_sent: true }],
     drops: {},
   };
 }
@@ -60,6 +64,10 @@ export function makeStatus(pollCount: number): SpaceStatus {
     time_unix_s: START_UNIX_S + pollCount,
     problems: [makeProblem({ duration_s: pollCount })],
     site_urls: [],
+    watchers: [
+      { site: "rehearsal-studio-1", viewer: "critic", is_outside: true, camera_indexes: [0], tracks: ["music"] },
+    ],
+    unreported_sites: SITE_NAMES.slice(-1),
     gateways: names.map((site) => makeGateway(site, pollCount)) as SpaceStatus["gateways"],
     trees: names.map((source) => ({
       stream: `${source}/0`,

@@ -16,7 +16,7 @@ function waitForText(selector: string, text: RegExp): Promise<void> {
 }
 
 void describe("the dashboard of 32 sites", () => {
-  let gateway: { pollCount: number; problems: Problem[]; isDown?: boolean; token?: string };
+  let gateway: { pollCount: number; problems: Problem[]; isDown?: boolean; isSpaceWhole?: boolean; token?: string };
 
   async function waitForRedraw(): Promise<void> {
     const expectedCount = gateway.pollCount + 2;
@@ -48,9 +48,12 @@ void describe("the dashboard of 32 sites", () => {
       if (gateway.isDown) return route.abort();
       if (gateway.token && request.headers().authorization !== `Bearer ${gateway.token}`)
         return route.fulfill({ status: 401 });
+      if (request.method() === "PUT") return route.fulfill({ status: 503, body: `gateway 1 lacks ${path}` });
       if (path === "/api/history") return route.fulfill({ json: makeHistory() });
       const status = makeStatus(++gateway.pollCount);
-      return route.fulfill({ json: { ...status, problems: [...status.problems, ...gateway.problems] } });
+      return route.fulfill({
+        json: { ...status, problems: [...(gateway.isSpaceWhole ? [] : status.problems), ...gateway.problems] },
+      });
     });
     await page.goto("http://gateway.invalid/dashboard.html");
     await waitForText("#verdict", /^Disconnected: rehearsal-studio-31$/);
@@ -61,13 +64,13 @@ void describe("the dashboard of 32 sites", () => {
     await page.setViewportSize({ width: 360, height: 640 });
     assert.ok(await isInViewport("#problems .critical p"));
     const layout = await page.evaluate(() => ({
-      width: document.documentElement.scrollWidth,
+      overflowWidth: document.documentElement.scrollWidth - document.documentElement.clientWidth,
       minFontSize: Math.min(
         ...[...document.querySelectorAll("main *")].map((element) => parseFloat(getComputedStyle(element).fontSize)),
       ),
       tooltipCount: document.querySelectorAll("body [title], body title").length,
     }));
-    assert.deepEqual(layout, { width: 360, minFontSize: 12, tooltipCount: 0 });
+    assert.deepEqual(layout, { overflowWidth: 0, minFontSize: 12, tooltipCount: 0 });
     await page.locator("#sites").evaluate((element) => {
       element.scrollIntoView();
       element.scrollTo(500, 500);
@@ -128,6 +131,46 @@ void describe("the dashboard of 32 sites", () => {
       await waitForText("#verdict", expected);
     }
     assert.doesNotMatch(page.url(), /token/);
+  });
+
+  void test("the verdict tells being cut off, a recurring outage and being off the air apart", async () => {
+    gateway.isSpaceWhole = true;
+    const offAir = makeProblem({ kind: "off_air", severity: "notice", site: "nyc" });
+    const camera = makeProblem({
+      kind: "camera_offline",
+      severity: "warning",
+      site: "zrh",
+      cost: "31 viewers lose 67%",
+    });
+    for (const [problems, selector, expected] of [
+      [[makeProblem({ kind: "site_isolated", site: "nyc" })], "#verdict.critical", /^nyc is cut off$/],
+      [[makeProblem({ site: "syd", is_recurring: true })], "#verdict.critical", /^Repeatedly disconnected: syd$/],
+      [[offAir], "#verdict.notice", /^Off the air: nyc$/],
+      [[camera, offAir], "#verdict.warning", /^1 warning at zrh. Off the air: nyc$/],
+    ] as const) {
+      gateway.problems = [...problems];
+      await waitForText(selector, expected);
+    }
+    await waitForText("#problems li", /^zrh .*; 31 viewers lose 67%/);
+  });
+
+  void test("a site's row has its quality, and the deadline and the window apart", async () => {
+    const headings = await page.locator("#sites thead th").allTextContents();
+    const cells = await page
+      .locator("#sites tr", { hasText: "rehearsal-studio-0" })
+      .locator("th, td")
+      .allTextContents();
+    assert.deepEqual(
+      ["Quality", "Deadline", "Sync window"].map((heading) => cells[headings.indexOf(heading)]),
+      ["0.50", "verified", "unverified"],
+    );
+  });
+
+  void test("an unconfirmed air command says so, and the watchers name the sites without a report", async () => {
+    await page.getByText("Single cameras").click();
+    await page.getByRole("button", { name: "Take camera 0 off the air" }).click();
+    await waitForText("#air-result.bad", /NOT confirmed: gateway 1 lacks \/api\/air\/off\/0$/);
+    await waitForText("#watchers", /No report from rehearsal-studio-31.*critic from outside.*camera 0; music/);
   });
 
   void test("markup in a name stays text", async () => {

@@ -1,4 +1,5 @@
-// Starts `viewcast testbed --web` and headless Chromium. VIEWCAST_EXECUTABLE names the program under test.
+// Starts `viewcast testbed --web` and a headless browser. VIEWCAST_EXECUTABLE names the program under test, and
+// VIEWCAST_BROWSER=firefox replaces Chromium. Firefox has WebGL only with an X server, so run it under `xvfb-run`.
 import { execFile, execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
@@ -6,10 +7,11 @@ import { tmpdir } from "node:os";
 import { dirname } from "node:path";
 import { createInterface } from "node:readline";
 import { setTimeout as sleep } from "node:timers/promises";
-import { chromium, type Browser, type Page } from "playwright-core";
+import { chromium, firefox, type Browser, type Page } from "playwright-core";
 
 export const EXECUTABLE = process.env.VIEWCAST_EXECUTABLE ?? "build/viewcast";
 export const SOURCE_DIRECTORY = process.env.VIEWCAST_SOURCE_DIRECTORY ?? process.cwd();
+export const IS_FIREFOX = process.env.VIEWCAST_BROWSER === "firefox";
 const WAIT_TIMEOUT_MS = 60_000;
 
 export interface Scenario {
@@ -123,11 +125,15 @@ export function readPackageUrl(): string {
   return `data:text/javascript;base64,${readFileSync(`${dirname(EXECUTABLE)}/web/package/viewcast.js`, "base64")}`;
 }
 
-export function launchBrowser(): Promise<Browser> {
-  return chromium.launch({
-    executablePath: execFileSync("sh", ["-c", "command -v chromium"], { encoding: "utf8" }).trim(),
-    args: ["--enable-unsafe-swiftshader"],
-  });
+function findProgram(name: string): string {
+  return execFileSync("sh", ["-c", `command -v ${name}`], { encoding: "utf8" }).trim();
+}
+
+export function launchBrowser(environment: NodeJS.ProcessEnv = {}): Promise<Browser> {
+  const env = { ...process.env, ...environment };
+  return IS_FIREFOX
+    ? firefox.launch({ channel: "moz-firefox", executablePath: findProgram("firefox-esr"), env })
+    : chromium.launch({ executablePath: findProgram("chromium"), args: ["--enable-unsafe-swiftshader"], env });
 }
 
 /** `errors` collects uncaught exceptions and console errors, such as violations of the content security policy. */

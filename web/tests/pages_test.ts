@@ -29,7 +29,7 @@ void describe("a running space", () => {
   before(async () => {
     browser = await launchBrowser();
     const events = [{ time_s: 0.5, type: "kill_camera", stream: "home/3" }];
-    run = new TestbedRun(makeScenario({ events, deadline_ms: 2000 }));
+    run = new TestbedRun(makeScenario({ events }));
     url = await run.waitForUrl();
   });
 
@@ -137,7 +137,7 @@ void describe("a running space", () => {
         const viewer = await Viewer.connect({
           urls: [location.origin],
           syncScope: "site",
-          deadlineMs: 1800,
+          deadlineMs: 280,
           acceptsPartialFrames: true,
           onEvent: (event) => {
             if ("reason" in event && event.reason === "offline")
@@ -153,7 +153,7 @@ void describe("a running space", () => {
           await new Promise((resolve) => setTimeout(resolve, 50));
         return [seen.cause, seen.spreadMs > 0, viewer.getStatus().deadlineMs];
       }, `${url}/viewcast.js`);
-      assert.deepEqual(result, ["camera_offline at home", true, 1800]);
+      assert.deepEqual(result, ["camera_offline at home", true, 280]);
     }));
 
   void test("closed pages leave no session behind", () =>

@@ -1,10 +1,10 @@
 // A tone from `viewcast audio send` reaches the page's audio output, through one real gateway.
 import assert from "node:assert/strict";
 import { execFileSync, spawn } from "node:child_process";
-import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { existsSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { resolve } from "node:path";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { EXECUTABLE, launchBrowser, openPage, waitUntil } from "./harness.js";
 
 const TONE_HZ = 750;
@@ -33,7 +33,20 @@ function observeSound(): () => number {
   };
 }
 
-void test("the page plays an Opus track while it is selected", async (context) => {
+/** Firefox runs an AudioContext only with an output device. Returns the environment that selects a dummy one. */
+async function startAudioServer(context: TestContext, directory: string): Promise<NodeJS.ProcessEnv> {
+  const socket = `${directory}/audio`;
+  const modules = ["module-null-sink", `module-native-protocol-unix auth-anonymous=1 socket=${socket}`];
+  const server = spawn("pulseaudio", ["-n", "--exit-idle-time=-1", ...modules.map((name) => `--load=${name}`)], {
+    env: { PATH: process.env.PATH, HOME: directory, XDG_RUNTIME_DIR: directory },
+    stdio: "ignore",
+  });
+  context.after(() => server.kill("SIGKILL"));
+  await waitUntil("the audio server listens", () => Promise.resolve(existsSync(socket)));
+  return { PULSE_SERVER: `unix:${socket}` };
+}
+
+void test("the page plays an Opus track while it is selected, and says when it is silent", async (context) => {
   const cwd = mkdtempSync(`${tmpdir()}/viewcast-web-`);
   context.after(() => rmSync(cwd, { recursive: true }));
   let log = "";
@@ -41,6 +54,7 @@ void test("the page plays an Opus track while it is selected", async (context) =
     const child = spawn(resolve(EXECUTABLE), command.split(" "), { cwd });
     child.stderr.on("data", (text: Buffer) => (log += text.toString()));
     context.after(() => child.kill("SIGKILL"));
+    return child;
   };
   const members = ["site home", "viewer home/page", "track home/music"];
   for (const command of ["init space", ...members.map((member) => `credential issue space ${member}`)]) {
@@ -49,14 +63,17 @@ void test("the page plays an Opus track while it is selected", async (context) =
   writeFileSync(`${cwd}/gateway.toml`, GATEWAY_FILE);
   const getSample = (_: number, index: number) => 8000 * Math.sin((2 * Math.PI * TONE_HZ * index) / 48_000);
   writeFileSync(`${cwd}/tone`, new Int16Array(120 * 48_000).map(getSample));
+  writeFileSync(`${cwd}/silence`, new Int16Array(120 * 48_000));
   startCommand("gateway gateway.toml");
   const findUrl = () => /http:\/\/[\d.:]+/.exec(log)?.[0];
   const findAddress = () => /listens on ([\d.:]+)/.exec(log)?.[1];
   await waitUntil("the gateway listens", () => Promise.resolve(Boolean(findUrl() && findAddress())));
   const credential = "space/credentials/home/track-music.pem";
-  startCommand(`audio send --gateway ${findAddress()} --credential ${credential} --input tone --channels 1`);
+  const startSender = (input: string) =>
+    startCommand(`audio send --gateway ${findAddress()} --credential ${credential} --input ${input} --channels 1`);
+  const sender = startSender("tone");
 
-  const browser = await launchBrowser();
+  const browser = await launchBrowser(await startAudioServer(context, cwd));
   context.after(() => browser.close());
   const errors: string[] = [];
   const page = await openPage(browser, errors);
@@ -67,7 +84,13 @@ void test("the page plays an Opus track while it is selected", async (context) =
   assert.equal(await page.getByLabel("home/music").isChecked(), false, "a track of the own site starts muted");
   await page.getByLabel("home/music").check();
   await waitUntil("the tone plays", async () => (await getFrequencyHz()) === TONE_HZ);
+  await page.getByText("playing", { exact: true }).waitFor();
   await page.getByLabel("home/music").uncheck();
   await waitUntil("the page is silent", async () => (await getFrequencyHz()) === 0);
+  await page.getByLabel("home/music").check();
+  sender.kill("SIGTERM");
+  await page.getByText("not sending").waitFor();
+  startSender("silence");
+  await page.getByText("silent", { exact: true }).waitFor();
   assert.deepEqual(errors, []);
 });

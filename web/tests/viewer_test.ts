@@ -4,7 +4,15 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, describe, test } from "node:test";
 import type { Browser, Page } from "playwright-core";
-import { launchBrowser, makeScenario, openPage, SOURCE_DIRECTORY, TestbedRun, waitUntil } from "./harness.js";
+import {
+  IS_FIREFOX,
+  launchBrowser,
+  makeScenario,
+  openPage,
+  SOURCE_DIRECTORY,
+  TestbedRun,
+  waitUntil,
+} from "./harness.js";
 
 declare const IWER: typeof import("iwer");
 declare const headset: import("iwer").XRDevice;
@@ -29,7 +37,8 @@ void describe("the viewer page", () => {
   ): Promise<void> {
     const page = await openPage(browser);
     const exceptions: Error[] = [];
-    page.on("pageerror", (error) => exceptions.push(error));
+    // Firefox reports a failed connection as if it were an exception.
+    page.on("pageerror", (error) => /connection to (the server at )?ws:/.test(String(error)) || exceptions.push(error));
     await page.setViewportSize({ width: 480, height: 320 });
     await preparePage?.(page);
     await page.goto(`${url}/${query}`);
@@ -76,6 +85,21 @@ void describe("the viewer page", () => {
       assert.deepEqual(getPose(page), pose);
     }));
 
+  void test("the first screen says how to move, until the viewpoint has moved", () =>
+    visitPage("", async (page) => {
+      await page.getByText("Drag to orbit, scroll").waitFor();
+      await page.keyboard.press("w");
+      await page.getByText("Drag to orbit, scroll").waitFor({ state: "hidden" });
+    }));
+
+  void test("a distant dancer's missing layers are no fault", () =>
+    visitPage("?view=0,2,12,0,1,-4&panels=details", (page) =>
+      page
+        .locator("#ranking li:has(.granted)", { hasText: /of 3 layersenough at this distance/ })
+        .first()
+        .waitFor(),
+    ));
+
   void test("a bad viewpoint in the address is named", () =>
     visitPage("?view=1,2", (page) => page.getByText('view is "1,2", expected 6 numbers').waitFor()));
 
@@ -117,9 +141,10 @@ void describe("the viewer page", () => {
       "?view=0,1.6,0,0,1,-4",
       async (page) => {
         await waitForDancer(page, "away");
-        // A new canvas would wait for the page's thread, so decoding must go on without one.
+        // A new canvas would wait for the page's thread, so decoding must go on without one. Playwright
+        // cannot run a script in a worker of Firefox.
         const decoder = page.workers().find((worker) => worker.url().endsWith("decode_worker.js"));
-        assert.ok(await decoder?.evaluate("delete globalThis.OffscreenCanvas"));
+        if (!IS_FIREFOX) assert.ok(await decoder?.evaluate("delete globalThis.OffscreenCanvas"));
         await page.getByRole("button", { name: "Enter VR" }).click();
         await waitUntil("the session has started", () => page.evaluate(() => headset.activeSession !== undefined));
         await page.evaluate(() => {

@@ -23,7 +23,7 @@ void VIEWCAST_IMPORT(addFrame)(const char* stream_name, uint64_t epoch, uint64_t
 void VIEWCAST_IMPORT(finishInstant)(double view_id, bool is_deadline_verified, bool is_window_verified,
                                     double worst_case_spread_ms);
 void VIEWCAST_IMPORT(setDetail)(const char* cause, const char* site_name, const char* peer_site_name, double delay_ms,
-                                const char* text);
+                                double delay_limit_ms, double capacity_mbps, uint32_t loss_percent, const char* text);
 void VIEWCAST_IMPORT(finishEvent)(uint32_t type, double view_id, const char* reason);
 void VIEWCAST_IMPORT(addSite)(const char* site_name, const float* stage);
 void VIEWCAST_IMPORT(addCamera)(uint32_t index, const float* position, const float* orientation,
@@ -74,11 +74,21 @@ std::vector<std::string> split_input() {
   return names;
 }
 
+// The detail belongs to the next addFrame or finishEvent.
+void report_detail(const ViewerCore& core, const RefusalDetail& detail) {
+  if (detail.cause == RefusalCause::kNone) return;
+  setDetail(get_cause_name(detail.cause), core.get_site_name(detail.site).c_str(),
+            core.get_site_name(detail.peer_site).c_str(), to_milliseconds(detail.delay),
+            to_milliseconds(detail.delay_limit), detail.capacity.to_mbps(), detail.loss_percent,
+            core.format_refusal_detail(detail).c_str());
+}
+
 void report_instant(const ViewerCore& core, const ViewerEvent& event) {
   for (const PlayoutFrame& frame : event.frames) {
     addLayer(frame.is_keyframe, frame.payload.data(), frame.payload.size());
     for (const FrameLayer& layer : frame.upper_layers)
       addLayer(layer.is_keyframe, layer.payload.data(), layer.payload.size());
+    report_detail(core, frame.missing_layer);
     addFrame(core.get_stream_name(frame.stream).c_str(), frame.epoch, frame.sequence,
              to_milliseconds(frame.capture_time.time_since_epoch()), frame.published_layer_count);
   }
@@ -159,11 +169,7 @@ void VIEWCAST_EXPORT(pollEvent)(double now_ms) {
   if (event->type == ViewerEvent::Type::kInstant) return report_instant(core, *event);
   if (event->type == ViewerEvent::Type::kStreamStatus) addStream(core.get_stream_name(event->stream).c_str());
   for (const StreamId stream : event->ranking) addStream(core.get_stream_name(stream).c_str());
-  if (const RefusalDetail& detail = event->detail; detail.cause != RefusalCause::kNone) {
-    setDetail(get_cause_name(detail.cause), core.get_site_name(detail.site).c_str(),
-              core.get_site_name(detail.peer_site).c_str(), to_milliseconds(detail.delay),
-              core.format_refusal_detail(detail).c_str());
-  }
+  report_detail(core, event->detail);
   finishEvent(static_cast<uint32_t>(event->type), static_cast<double>(event->view_id), get_reason_name(event->reason));
 }
 

@@ -1,5 +1,7 @@
 // The operator's dashboard. It polls only while it is visible, because each poll makes the other sites send a report.
-import { createElement, getElement, getErrorMessage, loadToken } from "../dom.js";
+import { createElement, getElement, getErrorMessage, setText } from "../dom.js";
+import { loadToken } from "../token.js";
+import { createAirControls, createWatcherList } from "./air_panel.js";
 import { createGraphs } from "./graphs.js";
 import { patchElement } from "./patch.js";
 import { createEventList, createProblemGroups, getVerdict } from "./problems.js";
@@ -23,13 +25,14 @@ let failure: string | undefined;
 let staleTimer: ReturnType<typeof setTimeout> | undefined;
 let selectedStream: string | undefined;
 let isPointerDown = false;
+let airCommandCount = 0;
 
 function renderVerdict(): void {
   const age = spaceStatus ? `. The figures are from ${formatTime(spaceStatus.time_unix_s)}` : "";
   const { text, className } = failure
     ? { text: failure + age, className: "critical" }
     : getVerdict(spaceStatus?.problems ?? []);
-  if (getElement("verdict").textContent !== text) getElement("verdict").textContent = text;
+  setText(getElement("verdict"), text);
   getElement("verdict").className = className;
   getElement("content").classList.toggle("stale", failure !== undefined);
   document.title = `${text} · viewcast dashboard`;
@@ -65,6 +68,8 @@ function renderPage(): void {
   const site = siteFilter.value;
   const gateways = filterBySite(spaceStatus.gateways, site);
   patchElement("problems", ...createProblemGroups(filterBySite(problems, site)));
+  patchElement("air", ...createAirControls(own));
+  patchElement("watchers", ...createWatcherList(spaceStatus));
   patchElement("sites", createSiteTable(site ? [site] : names, gateways, problems));
   patchElement("viewers", createViewerTable(gateways, problems));
   patchElement("links", createLinkTable(gateways, problems, site !== ""));
@@ -103,6 +108,21 @@ async function pollGateway(pollIndex: number): Promise<void> {
   setTimeout(() => void pollGateway(pollIndex + 1), POLL_INTERVAL_MS);
 }
 
+async function runAirCommand(path: string, label: string): Promise<void> {
+  const commandIndex = ++airCommandCount;
+  const showResult = (className: string, text: string) => {
+    if (commandIndex === airCommandCount) Object.assign(getElement("air-result"), { className, textContent: text });
+  };
+  showResult("warning", `"${label}" is not confirmed yet`);
+  await source.sendCommand(path).then(
+    () => showResult("muted", `"${label}" was confirmed at ${formatTime(Date.now() / 1000)}`),
+    (error: unknown) => showResult("bad", `"${label}" is NOT confirmed: ${getErrorMessage(error)}`),
+  );
+}
+
+getElement("air").onclick = ({ target }) => {
+  if (target instanceof HTMLButtonElement) void runAirCommand(target.dataset.key ?? "", target.textContent);
+};
 siteFilter.onchange = renderPage;
 searchInput.oninput = () => {
   selectedStream = undefined;

@@ -5,30 +5,62 @@ import { formatDuration, formatTime } from "./time_text.js";
 
 const MAX_UNFOLDED_COUNT = 3;
 
+interface Verdict {
+  text: string;
+  className: string;
+}
+
 function describeSites(problems: Problem[]): string {
   const names = [...new Set(problems.map(({ site }) => site))];
   return names.length > MAX_UNFOLDED_COUNT ? `${names.length} sites` : names.join(", ");
 }
 
-export function getVerdict(problems: Problem[]): { text: string; className: string } {
+function describeFaults(problems: Problem[]): Verdict | undefined {
   const critical = problems.filter(({ severity }) => severity === "critical");
   const warnings = problems.filter(({ severity }) => severity === "warning");
-  if (critical.length > 0) return { text: `Disconnected: ${describeSites(critical)}`, className: "critical" };
-  if (warnings.length === 0) return { text: "No faults", className: "good" };
+  const isolation = critical.find(({ kind }) => kind === "site_isolated");
+  if (isolation)
+    return {
+      text: `${isolation.site} is ${isolation.is_recurring ? "repeatedly " : ""}cut off`,
+      className: "critical",
+    };
+  if (critical.length > 0) {
+    const state = critical.every(({ is_recurring }) => is_recurring) ? "Repeatedly disconnected" : "Disconnected";
+    return { text: `${state}: ${describeSites(critical)}`, className: "critical" };
+  }
+  if (warnings.length === 0) return undefined;
   return {
     text: `${warnings.length} warning${warnings.length > 1 ? "s" : ""} at ${describeSites(warnings)}`,
     className: "warning",
   };
 }
 
+export function getVerdict(problems: Problem[]): Verdict {
+  const faults = describeFaults(problems);
+  const offAir = problems.filter(({ kind }) => kind === "off_air");
+  if (offAir.length === 0) return faults ?? { text: "No faults", className: "good" };
+  const sources =
+    offAir.length > MAX_UNFOLDED_COUNT
+      ? `cameras at ${describeSites(offAir)}`
+      : offAir.map(({ site, subject }) => `${site} ${subject}`.trim()).join(", ");
+  return {
+    text: `${faults ? `${faults.text}. ` : ""}Off the air: ${sources}`,
+    className: faults?.className ?? "notice",
+  };
+}
+
+function describeProblem({ description, is_recurring, cost }: Problem): string {
+  return description + (is_recurring ? " (repeatedly)" : "") + (cost && `; ${cost}`);
+}
+
 function createProblemItem(problem: Problem): HTMLElement {
-  const { kind, site, subject, description, since_unix_s, duration_s } = problem;
+  const { kind, site, subject, since_unix_s, duration_s } = problem;
   return createElement(
     "li",
     { "data-key": `${kind} ${site} ${subject}` },
     createElement("b", {}, site),
     " ",
-    createElement("span", {}, description),
+    createElement("span", {}, describeProblem(problem)),
     " ",
     createElement("small", {}, `since ${formatTime(since_unix_s)}, ${formatDuration(duration_s)}`),
   );
@@ -70,13 +102,13 @@ function createEventItem(event: Problem): HTMLElement {
     " ",
     createElement("b", {}, event.site),
     " ",
-    createElement("span", {}, event.description),
+    createElement("span", {}, describeProblem(event)),
     " ",
     createElement("small", {}, event.has_ended ? duration : "ongoing"),
   );
 }
 
 export function createEventList(events: Problem[]): HTMLElement {
-  const items = events.filter((event) => event.has_ended || event.severity !== "notice").map(createEventItem);
+  const items = events.map(createEventItem);
   return items.length > 0 ? createElement("ul", {}, ...items) : createElement("small", {}, "None");
 }

@@ -7,6 +7,9 @@ export interface Problem {
   subject: string;
   description: string;
   remedy: string;
+  /** Empty if no viewer is known to lose anything. */
+  cost: string;
+  is_recurring: boolean;
   since_unix_s: number;
   duration_s: number;
   has_ended: boolean;
@@ -20,12 +23,18 @@ export interface Link {
   loss_percent: number;
 }
 
+export interface Detail {
+  cause: string;
+  text: string;
+}
+
 export interface RankedStream {
   stream: string;
   state: string;
   is_refused: boolean;
   layer_states: string[];
-  detail?: { text: string };
+  detail?: Detail;
+  missing_layer?: Detail;
 }
 
 export interface ViewerStatus {
@@ -39,6 +48,8 @@ export interface ViewerStatus {
   ranking: RankedStream[];
 }
 
+export type TimingProof = "unverified" | "coarse" | "precise";
+
 export interface Gateway {
   site: string;
   index: number;
@@ -50,11 +61,13 @@ export interface Gateway {
   downlink_mbps: number;
   downlink_use_mbps: number;
   clock_error_ms: number;
-  time: { is_verified: boolean };
+  quality: number | null;
+  is_off_air: boolean;
+  time: { deadline_proof: TimingProof; window_proof: TimingProof };
   siblings: { is_alive: boolean }[];
   sites: { site: string; link: Link | null }[];
   viewers: ViewerStatus[];
-  cameras: { is_publishing: boolean }[];
+  cameras: { index: number; is_publishing: boolean; is_off_air: boolean; is_sent: boolean }[];
   drops: Record<string, number>;
 }
 
@@ -63,7 +76,7 @@ export interface TreeNode {
   parent: string | null;
   state: string;
   arrival_delay_ms: number | null;
-  detail?: { text: string };
+  detail?: Detail;
 }
 
 export interface Tree {
@@ -73,14 +86,24 @@ export interface Tree {
   upper_layers?: { layer: number; nodes: TreeNode[] }[];
 }
 
+export interface Watcher {
+  site: string;
+  viewer: string;
+  is_outside: boolean;
+  camera_indexes: number[];
+  tracks: string[];
+}
+
 export interface SpaceStatus {
   time_unix_s: number;
-  /** The most severe comes first. */
+  /** The most severe comes first, then the costliest. */
   problems: Problem[];
   site_urls: string[];
   /** The gateway that was asked comes first. */
   gateways: [Gateway, ...Gateway[]];
   trees: Tree[];
+  watchers: Watcher[];
+  unreported_sites: string[];
 }
 
 export type SeriesColumn =
@@ -116,10 +139,17 @@ export function getStateClass(state: string): string {
   return ["joining", "rejoining", "unknown"].includes(state) ? "muted" : "bad";
 }
 
+export function getRankedStreamClass({ state, is_refused, detail, missing_layer }: RankedStream): string {
+  if (is_refused) return detail?.cause === "off_air" ? "off-air" : "bad";
+  return missing_layer && missing_layer.cause !== "layer_limit" ? "coarse" : getStateClass(state);
+}
+
 /** Empty while every layer flows. */
-export function describeRankedStream({ state, is_refused, layer_states, detail }: RankedStream): string {
-  if (is_refused) return `refused: ${detail?.text ?? state}`;
+export function describeRankedStream({ state, is_refused, layer_states, detail, missing_layer }: RankedStream): string {
+  if (is_refused) return detail?.cause === "off_air" ? "off the air" : `refused: ${detail?.text ?? state}`;
   if (state !== "flowing") return state;
   const flowingCount = layer_states.findIndex((layerState) => layerState !== "flowing");
-  return flowingCount > 0 ? `${flowingCount} of ${layer_states.length} layers` : "";
+  if (flowingCount <= 0) return "";
+  const cause = missing_layer?.cause === "layer_limit" ? "all that the viewer requests" : missing_layer?.text;
+  return `${flowingCount} of ${layer_states.length} layers${cause ? `: ${cause}` : ""}`;
 }

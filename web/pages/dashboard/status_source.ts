@@ -1,6 +1,8 @@
 // Reads documents from the gateway that served the page, or from its siblings while it does not answer.
+import { makeAuthorizationHeaders } from "../token.js";
 
 const REQUEST_TIMEOUT_MS = 3000;
+const COMMAND_TIMEOUT_MS = 10_000;
 
 export class TokenError extends Error {}
 
@@ -25,14 +27,28 @@ export class StatusSource {
     throw firstError;
   }
 
+  /** Rejects unless the command is confirmed. The same-origin policy admits only the gateway that served the page. */
+  async sendCommand(path: string): Promise<void> {
+    const response = await fetch(path, {
+      method: "PUT",
+      headers: makeAuthorizationHeaders(this.token),
+      signal: AbortSignal.timeout(COMMAND_TIMEOUT_MS),
+    }).catch(() => {
+      const siblingUrl = [this.#workingUrl, ...this.siteUrls].find((url) => url !== location.origin);
+      throw new Error(`${location.origin} does not answer${siblingUrl ? `. Use ${siblingUrl}/dashboard` : ""}`);
+    });
+    if (!response.ok) throw new Error((await response.text()).trim());
+  }
+
   async #fetchText(path: string): Promise<string> {
     const rejection = new TokenError(this.token ? "The gateway rejected the token" : "The gateway needs a token");
     if (!/^[\w.-]*$/.test(this.token ?? "")) throw rejection;
     const response = await fetch(path, {
-      headers: this.token ? { Authorization: `Bearer ${this.token}` } : {},
+      headers: makeAuthorizationHeaders(this.token),
       signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS),
     });
     if (response.status === 401) throw rejection;
+    if (response.status === 403) throw new TokenError(`No access: ${(await response.text()).trim()}`);
     if (!response.ok) throw new Error((await response.text()).trim());
     return response.text();
   }

@@ -1,6 +1,13 @@
 // The list of streams, and one stream's tree from its camera down to the viewers.
 import { createElement } from "../dom.js";
-import { describeRankedStream, getStateClass, type SpaceStatus, type Tree, type TreeNode } from "./status.js";
+import {
+  describeRankedStream,
+  getRankedStreamClass,
+  getStateClass,
+  type SpaceStatus,
+  type Tree,
+  type TreeNode,
+} from "./status.js";
 
 /** The streams whose name contains `query`, or that a viewer with such a name ranks. */
 export function searchTrees(status: SpaceStatus, query: string): Tree[] {
@@ -24,7 +31,7 @@ function createViewerItems(status: SpaceStatus, stream: string, site: string): H
     if (!entry) return [];
     const state = createElement(
       "span",
-      { class: entry.is_refused ? "bad" : getStateClass(entry.state) },
+      { class: getRankedStreamClass(entry) },
       describeRankedStream(entry) || "flowing",
     );
     return createElement("li", { "data-key": `viewer ${name}` }, `viewer ${name}, rank ${index + 1}: `, state);

@@ -4,7 +4,7 @@ import {
   compareNames,
   describeRankedStream,
   filterBySite,
-  getStateClass,
+  getRankedStreamClass,
   type Gateway,
   type Problem,
   type RankedStream,
@@ -12,6 +12,7 @@ import {
 
 // Three polls, or a report that took three relays.
 const MAX_FRESH_AGE_S = 3;
+const PROOF_TEXTS = { unverified: "unverified", coarse: "verified, coarse", precise: "verified" };
 
 interface Row {
   key: string;
@@ -49,22 +50,25 @@ function createUsageCell(useMbps: number, capacityMbps: number, severity: string
 }
 
 function createFaultCell(problems: Problem[], hasReport: boolean): HTMLElement {
-  const faults = problems.filter(({ severity }) => severity !== "notice");
+  const faults = problems.filter(({ kind, severity }) => severity !== "notice" || kind === "off_air");
   if (!faults[0]) return hasReport ? createSpan("good", "OK") : createSpan("muted", "no report");
-  const name = faults[0].kind.replaceAll("_", " ");
+  const { kind, subject } = faults[0];
+  const name = kind === "off_air" ? `${subject} off the air`.trim() : kind.replaceAll("_", " ");
   return createSpan(faults[0].severity, faults.length > 1 ? `${name}, and ${faults.length - 1} more` : name);
 }
 
 function createSiteCells(gateway: Gateway, problems: Problem[]): Child[] {
   const { site, siblings, cameras } = gateway;
   return [
+    gateway.quality?.toFixed(2) ?? "",
     `${1 + siblings.filter(({ is_alive }) => is_alive).length} of ${1 + siblings.length}`,
     `gateway ${gateway.active_index}`,
     `${cameras.filter(({ is_publishing }) => is_publishing).length} of ${cameras.length}`,
     String(gateway.viewers.length),
     createUsageCell(gateway.uplink_use_mbps, gateway.uplink_mbps, findSeverity(problems, site, "uplink")),
     createUsageCell(gateway.downlink_use_mbps, gateway.downlink_mbps, findSeverity(problems, site, "downlink")),
-    gateway.time.is_verified ? "verified" : "unverified",
+    PROOF_TEXTS[gateway.time.deadline_proof],
+    PROOF_TEXTS[gateway.time.window_proof],
     `${gateway.clock_error_ms.toFixed(1)} ms`,
     gateway.report_age_s > MAX_FRESH_AGE_S ? `${gateway.report_age_s.toFixed(0)} s old` : "current",
   ];
@@ -85,13 +89,15 @@ export function createSiteTable(names: string[], gateways: Gateway[], problems: 
     [
       "Site",
       "State",
+      "Quality",
       "Gateways up",
       "Active",
       "Cameras publishing",
       "Viewers",
       "Uplink Mbps",
       "Downlink Mbps",
-      "Timing",
+      "Deadline",
+      "Sync window",
       "Clock error",
       "Report",
     ],
@@ -100,8 +106,7 @@ export function createSiteTable(names: string[], gateways: Gateway[], problems: 
 }
 
 function createStreamChip(entry: RankedStream): HTMLElement {
-  const className = entry.is_refused ? "bad" : getStateClass(entry.state);
-  return createSpan(`chip ${className}`, `${entry.stream} ${describeRankedStream(entry)}`.trim());
+  return createSpan(`chip ${getRankedStreamClass(entry)}`, `${entry.stream} ${describeRankedStream(entry)}`.trim());
 }
 
 export function createViewerTable(gateways: Gateway[], problems: Problem[]): HTMLElement {

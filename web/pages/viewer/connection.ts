@@ -1,12 +1,13 @@
 // The page's side of its two workers. It replaces them after a failure, and remembers the site's gateways, so that a
 // page loaded from the cache reaches a sibling of the gateway that is down.
 import type { ViewerOptions, ViewerStatus } from "viewcast";
-import { loadToken } from "../dom.js";
+import { loadToken, makeAuthorizationHeaders } from "../token.js";
 import { getParameter } from "./address.js";
 import type { DecodedInstant, DecoderRequest } from "./decode_worker.js";
 import type { WorkerReport, WorkerRequest } from "./viewer_worker.js";
 
 const RESTART_DELAY_MS = 2000;
+const TOKEN_CHECK_INTERVAL_MS = 2000;
 const GATEWAYS_KEY = "viewer-gateways";
 
 export interface ConnectionListener {
@@ -14,6 +15,8 @@ export interface ConnectionListener {
   onInstant(instant: DecodedInstant): void;
   /** The next viewer numbers its views anew. */
   onFailure(): void;
+  /** Called regularly. `rejection` says why the gateway does not accept the token. */
+  onTokenCheck(rejection: string | undefined): void;
 }
 
 /** By gateway index. */
@@ -39,13 +42,24 @@ function getViewerOptions(): Omit<ViewerOptions, "onEvent"> {
   };
 }
 
+// A failed WebSocket does not give the status of its handshake.
+async function fetchTokenRejection(): Promise<string | undefined> {
+  const response = await fetch("api/viewer", {
+    headers: makeAuthorizationHeaders(loadToken()),
+    signal: AbortSignal.timeout(TOKEN_CHECK_INTERVAL_MS),
+  });
+  return response.status === 401 ? `No access: ${(await response.text()).trim()}` : undefined;
+}
+
 export class Connection {
+  #isConnected = false;
   #viewerWorker!: Worker;
   #decodeWorker!: Worker;
   #restartTimer: ReturnType<typeof setTimeout> | undefined;
 
   constructor(private readonly listener: ConnectionListener) {
     this.#startWorkers();
+    setInterval(() => void this.#checkToken(), TOKEN_CHECK_INTERVAL_MS);
     // Adding "#token=" to the address does not reload the page.
     addEventListener("hashchange", () => this.#restartWorkers(0));
   }
@@ -54,11 +68,19 @@ export class Connection {
     this.#viewerWorker.postMessage(request, transfer);
   }
 
+  async #checkToken(): Promise<void> {
+    this.listener.onTokenCheck(this.#isConnected ? undefined : await fetchTokenRejection().catch(() => undefined));
+  }
+
   #startWorkers(): void {
+    this.#isConnected = false;
     this.#viewerWorker = new Worker("viewer_worker.js", { type: "module" });
     this.#decodeWorker = new Worker("decode_worker.js", { type: "module" });
     this.#viewerWorker.onmessage = ({ data }: MessageEvent<WorkerReport>) => {
-      if ("status" in data) saveGatewayUrls(data.status);
+      if ("status" in data) {
+        saveGatewayUrls(data.status);
+        this.#isConnected = data.status.gateways.length > 0;
+      }
       this.listener.onReport(data);
     };
     this.#decodeWorker.onmessage = ({ data }: MessageEvent<DecodedInstant>) => {

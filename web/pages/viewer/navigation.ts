@@ -43,7 +43,8 @@ export class Navigation {
       ...ORBIT_LIMITS,
     });
     if (!acceptsInput) return;
-    this.#controls.addEventListener("start", () => (this.#destination = undefined));
+    getElement("help").hidden = false;
+    this.#controls.addEventListener("start", () => this.#steerTo(undefined));
     addEventListener("keydown", (event) => this.#handleKey(event));
     setInterval(() => this.#saveAddress(), ADDRESS_INTERVAL_MS);
   }
@@ -61,6 +62,7 @@ export class Navigation {
   }
 
   setLayout(sites: SiteLayout[]): void {
+    const wasRing = this.#isRing;
     this.#sites = sites;
     const stages = sites.map((site) => new THREE.Vector3(...site.stage));
     new THREE.Box3().setFromPoints(stages).getCenter(this.#center);
@@ -68,7 +70,7 @@ export class Navigation {
     this.#isRing = sites.length >= MIN_RING_STAGE_COUNT;
     // The tour of a ring starts toward the first stage.
     const toFirstStage = stages[0]?.clone().sub(this.#center);
-    if (toFirstStage && this.#isRing) this.#tourAngle = Math.atan2(toFirstStage.z, toFirstStage.x);
+    if (toFirstStage && this.#isRing && !wasRing) this.#tourAngle = Math.atan2(toFirstStage.z, toFirstStage.x);
     getElement("sites").replaceChildren(
       this.#createButton("Tour", "tour"),
       ...sites.map((site) => this.#createButton(site.name, { siteName: site.name })),
@@ -122,7 +124,12 @@ export class Navigation {
     if (!pose) return;
     event.preventDefault();
     this.#clampToFloor(pose.position);
+    this.#steerTo(pose);
+  }
+
+  #steerTo(pose: Pose | undefined): void {
     this.#destination = pose;
+    getElement("help").hidden = true;
   }
 
   #saveAddress(): void {
@@ -151,9 +158,10 @@ export class Navigation {
     );
   }
 
+  // It looks outward from the origin. It depends on no other site, so a wall keeps its view when sites join.
   #getCloseUpPose(site: SiteLayout): Pose {
     const stage = new THREE.Vector3(...site.stage);
-    const direction = stage.clone().sub(this.#center).setY(0);
+    const direction = stage.clone().setY(0);
     return this.#getPoseFacing(
       stage,
       direction.length() < 0.1 ? new THREE.Vector3(0, 0, -1) : direction.normalize(),

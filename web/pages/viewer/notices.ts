@@ -1,42 +1,69 @@
-// Tells a dancer why a studio in her picture is missing. A refusal that leaves the studio visible is only a detail.
-import type { RefusalReason, SiteLayout } from "viewcast";
-import { setNotice } from "../dom.js";
-import type { StreamState } from "./view_state.js";
-
-// A failover or a key frame takes less.
-const NOTICE_DELAY_MS = 1000;
+// Tells a dancer why a studio in her picture is missing or coarse. A refusal that leaves the studio visible is only a
+// detail.
+import type { RefusalCause, RefusalReason, SiteLayout } from "viewcast";
+import { getElement, setText } from "../dom.js";
+import type { ViewState } from "./view_state.js";
 
 const REASON_TEXTS: Record<RefusalReason, string> = {
   bandwidth: "cannot be shown: the network is full",
-  unreachable: "cannot be shown: the connection is too slow",
+  unreachable: "cannot be shown: its frames do not arrive",
   offline: "has its cameras off",
   unsynchronized: "cannot be shown in time with the others",
   keyframe: "is loading",
   timeout: "is loading",
+};
+const CAUSE_TEXTS: Partial<Record<RefusalCause, string>> = {
+  site_down: "is disconnected",
+  off_air: "is off the air",
+  camera_offline: REASON_TEXTS.offline,
 };
 
 /** `layout` is the current one, which lacks a site that has left. */
 export function describeMissingSite(
   name: string,
   layout: SiteLayout[],
-  states: Map<string, StreamState>,
+  view: ViewState,
+  maxStreamCount: number,
 ): string | undefined {
   const site = layout.find((candidate) => candidate.name === name);
   if (!site) return `${name} is disconnected.`;
+  const states = view.getStreamStates();
   const rankedStates = site.cameras.flatMap(({ stream }) => states.get(stream) ?? []);
+  if (rankedStates.length === 0 && states.size >= maxStreamCount)
+    return `${name} is left out: other studios take all of this view's streams. Raise "Streams" under Details.`;
   if (rankedStates.some(({ state }) => state === "granted")) return undefined;
   const refusals = rankedStates.filter((status) => status.state === "refused");
-  if (refusals.some(({ detail }) => detail?.cause === "site_down")) return `${name} is disconnected.`;
-  const refusal = refusals.find(({ reason }) => reason !== "offline") ?? refusals[0];
-  return refusal && `${name} ${REASON_TEXTS[refusal.reason]}.`;
+  const refusal =
+    refusals.find(({ detail }) => detail?.cause === "site_down" || detail?.cause === "off_air") ??
+    refusals.find(({ reason }) => reason !== "offline") ??
+    refusals[0];
+  if (!refusal) return undefined;
+  const { reason, detail } = refusal;
+  if (!detail?.text || detail.cause === "no_frames") return `${name} ${REASON_TEXTS[reason]}.`;
+  return `${name} ${CAUSE_TEXTS[detail.cause] ?? `cannot be shown: ${detail.text}`}.`;
 }
 
-let problemStartMs: number | undefined = -Infinity;
+/** A site is coarse if each of its streams lacks a layer that the viewer requests. */
+export function describeCoarseSite({ name, cameras }: SiteLayout, view: ViewState): string | undefined {
+  const frames = [...view.layers].filter(([stream]) => cameras.some((camera) => camera.stream === stream));
+  const text = frames[0]?.[1].missingLayer?.text;
+  return text && frames.every(([stream]) => view.isCoarse(stream)) ? `${name} is coarse: ${text}.` : undefined;
+}
 
-/** Call it regularly. It shows `text` once there has been some text for NOTICE_DELAY_MS. */
-export function updateNotice(text: string): void {
-  problemStartMs = text ? (problemStartMs ?? performance.now()) : undefined;
-  const shownText = performance.now() - (problemStartMs ?? Infinity) >= NOTICE_DELAY_MS ? text : "";
-  // A screen reader announces every assignment.
-  if (shownText !== document.getElementById("notice")?.textContent) setNotice(shownText || undefined);
+/** An element that stays hidden until there has been some text for `delayMs`. */
+export class DelayedText {
+  #startMs: number | undefined;
+
+  constructor(
+    private readonly elementId: string,
+    private readonly delayMs: number,
+  ) {}
+
+  /** Call it regularly. */
+  updateText(text: string): void {
+    const element = getElement(this.elementId);
+    this.#startMs = text ? (this.#startMs ?? performance.now()) : undefined;
+    element.hidden = !text || (element.hidden && performance.now() - (this.#startMs ?? 0) < this.delayMs);
+    setText(element, element.hidden ? "" : text);
+  }
 }

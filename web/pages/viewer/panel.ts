@@ -4,38 +4,46 @@ import { createElement, createStatistic, getElement } from "../dom.js";
 import type { StreamState, ViewState } from "./view_state.js";
 
 const REASON_DESCRIPTIONS: Record<RefusalReason, string> = {
-  bandwidth: "The paths that meet the deadline have no capacity at this rank",
-  unreachable: "No path meets the deadline, or the current path has failed",
-  offline: "The camera is not publishing",
-  unsynchronized: "The camera captures outside the 33 ms window",
-  keyframe: "The stream waits for a key frame",
-  timeout: "The change did not take effect in time",
+  bandwidth: "the paths that meet the deadline have no capacity at this rank",
+  unreachable: "no path meets the deadline, or the current path has failed",
+  offline: "the camera is not publishing",
+  unsynchronized: "the camera captures outside the 33 ms window",
+  keyframe: "the stream waits for a key frame",
+  timeout: "the change did not take effect in time",
 };
 
+function describeStream(view: ViewState, stream: string, status: StreamState): { text: string; detail?: string } {
+  if (status.state === "refused") {
+    if (status.detail?.cause === "off_air") return { text: "off the air" };
+    return { text: `refused: ${status.reason}`, detail: status.detail?.text ?? REASON_DESCRIPTIONS[status.reason] };
+  }
+  const { deliveredCount = 0, publishedCount = 0, missingLayer } = view.layers.get(stream) ?? {};
+  if (deliveredCount >= publishedCount) return { text: status.state };
+  return {
+    text: `${deliveredCount} of ${publishedCount} layers`,
+    detail: missingLayer?.cause === "layer_limit" ? "enough at this distance" : missingLayer?.text,
+  };
+}
+
 function createRankingRow(view: ViewState, [stream, status]: [string, StreamState], index: number): HTMLElement {
-  const isRefused = status.state === "refused";
-  const { delivered = 0, published = 0 } = view.layerCounts.get(stream) ?? {};
-  const grantedText = delivered < published ? `${delivered} of ${published} layers` : status.state;
+  const { text, detail } = describeStream(view, stream, status);
   return createElement(
     "li",
-    { title: isRefused ? REASON_DESCRIPTIONS[status.reason] : "" },
+    {},
     createElement("small", {}, String(index + 1)),
     createElement("b", {}, stream),
-    createElement("span", { class: status.state }, isRefused ? `refused: ${status.reason}` : grantedText),
-    ...(isRefused && status.detail ? [createElement("small", { class: "detail" }, status.detail.text)] : []),
+    createElement("span", { class: view.getAppearance(stream) }, text),
+    ...(detail ? [createElement("small", { class: "detail" }, detail)] : []),
   );
 }
 
-function createTimingStatistic({
-  isDeadlineVerified,
-  isWindowVerified,
-  worstCaseSpreadMs,
-}: InstantTiming): HTMLElement {
-  const isVerified = isDeadlineVerified && isWindowVerified;
-  const text = isVerified ? "verified" : isDeadlineVerified ? "deadline verified" : "unverified";
-  const statistic = createStatistic("timing", text, isVerified ? "good" : "");
-  statistic.title = `True capture times differ by at most ${worstCaseSpreadMs.toFixed(0)} ms`;
-  return statistic;
+function createTimingStatistics(timing: InstantTiming): HTMLElement[] {
+  const createProof = (label: string, isVerified: boolean) =>
+    createStatistic(label, isVerified ? "verified" : "unverified", isVerified ? "good" : "");
+  return [
+    createProof("deadline", timing.isDeadlineVerified),
+    createProof(`sync window, ${timing.worstCaseSpreadMs.toFixed(0)} ms`, timing.isWindowVerified),
+  ];
 }
 
 export function renderPanel(view: ViewState, status: ViewerStatus, pointCount: number): void {
@@ -52,7 +60,7 @@ export function renderPanel(view: ViewState, status: ViewerStatus, pointCount: n
       `of ${status.deadlineMs} ms deadline`,
       latencyMs === undefined ? "none" : `${latencyMs.toFixed(0)} ms`,
     ),
-    ...(view.timing ? [createTimingStatistic(view.timing)] : []),
+    ...(view.timing ? createTimingStatistics(view.timing) : []),
     createStatistic("Mbps", mbps.toFixed(1)),
     createStatistic("points", pointCount.toLocaleString("en")),
     createStatistic(

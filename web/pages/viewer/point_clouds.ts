@@ -29,7 +29,8 @@ const FRAGMENT_SHADER = `
 
 export class PointCloudLayer extends THREE.Group {
   pointCount = 0;
-  shownStreams = new Set<string>();
+  /** By stream. */
+  shownClouds = new Map<string, PointCloud>();
   readonly #materials = [false, true].map(
     (isReflection) =>
       new THREE.ShaderMaterial({
@@ -47,7 +48,7 @@ export class PointCloudLayer extends THREE.Group {
 
   /** `clouds` is by stream. */
   showClouds(clouds: Map<string, PointCloud>): void {
-    this.shownStreams = new Set(clouds.keys());
+    this.shownClouds = clouds;
     for (const geometry of this.#geometries.splice(0)) geometry.dispose();
     this.clear();
     this.pointCount = 0;

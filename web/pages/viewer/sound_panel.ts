@@ -1,15 +1,38 @@
-// The Sound button, and a checkbox for each Opus track. Those of the viewer's own site start muted, since a
-// loudspeaker would feed them back into their microphone.
+// The Sound button, and a checkbox with a level meter for each Opus track. Those of the viewer's own site start muted,
+// since a loudspeaker would feed them back into their microphone. The address holds each departure from that.
 import type { TrackInfo, TrackMessage } from "viewcast";
-import { createElement, getElement } from "../dom.js";
+import { createElement, getElement, setText } from "../dom.js";
 import { getParameter, setParameters } from "./address.js";
-import { SAMPLES_PER_SECOND, TrackPlayer } from "./track_player.js";
+import { SAMPLES_PER_SECOND } from "./playout_schedule.js";
+import { TrackPlayer } from "./track_player.js";
+
+const SILENCE_DBFS = -60;
+const METER_WINDOW_MS = 250;
+const STATE_TEXTS: Record<string, string> = {
+  bandwidth: "the network is full",
+  unreachable: "unreachable",
+  off_air: "off the air",
+};
 
 interface TrackRow {
-  element: HTMLElement;
   checkbox: HTMLInputElement;
+  meter: HTMLMeterElement;
   state: HTMLElement;
   player?: TrackPlayer;
+}
+
+function listParameter(name: string): string[] {
+  return getParameter(name)?.split(",") ?? [];
+}
+
+function describeTrack(row: TrackRow, info: TrackInfo | undefined, isRunning: boolean): string {
+  if (!info) return "not sending";
+  if (info.state !== "available") return STATE_TEXTS[info.state] ?? info.state;
+  if (!row.checkbox.checked) return "muted";
+  if (!isRunning) return "not playing";
+  const level = row.player?.getPeakLevel();
+  if (level === undefined) return "no signal";
+  return level < SILENCE_DBFS ? "silent" : "playing";
 }
 
 export class SoundPanel {
@@ -19,54 +42,75 @@ export class SoundPanel {
 
   constructor(setSubscriptions: (tracks: string[]) => void) {
     this.#setSubscriptions = setSubscriptions;
-    getElement("sound").onclick = () => this.#toggleSound();
-    if (getParameter("sound") === "on") this.#toggleSound();
+    const button = getElement("sound");
+    button.onclick = () => this.#setSound(button.ariaPressed !== "true");
+    this.#setSound(getParameter("sound") === "on");
     // Unless the browser allows autoplay, audio starts only after a click.
     addEventListener("click", () => void this.#context?.resume());
   }
 
+  /** Whether sound is requested for a track, and the browser does not play it. */
+  isBlocked(): boolean {
+    return this.#context !== undefined && !this.#isRunning() && this.#rows.size > 0;
+  }
+
   updateTracks(allTracks: TrackInfo[], siteName: string): void {
-    const tracks = allTracks.filter(({ format }) => format === "opus");
-    for (const [name, row] of this.#rows) {
-      if (tracks.some(({ track }) => track === name)) continue;
-      row.element.remove();
-      row.player?.close();
-      this.#rows.delete(name);
+    const tracks = new Map(allTracks.filter(({ format }) => format === "opus").map((info) => [info.track, info]));
+    for (const track of tracks.keys()) {
+      if (!this.#rows.has(track)) this.#addRow(track, track.toLowerCase().startsWith(`${siteName}/`.toLowerCase()));
     }
-    const ownPrefix = `${siteName}/`.toLowerCase();
-    for (const { track, state } of tracks) {
-      const row = this.#rows.get(track) ?? this.#addRow(track, !track.toLowerCase().startsWith(ownPrefix));
-      row.state.textContent = state === "available" ? "" : state.replace("_", " ");
+    for (const [track, row] of this.#rows) {
+      setText(row.state, describeTrack(row, tracks.get(track), this.#isRunning()));
+      row.meter.value = Math.max(row.player?.getPeakLevel(METER_WINDOW_MS) ?? SILENCE_DBFS, SILENCE_DBFS);
     }
-    getElement("sound").hidden = tracks.length === 0;
-    const audibleRows = [...this.#rows].filter(([, row]) => row.checkbox.checked && this.#context !== undefined);
-    this.#setSubscriptions(audibleRows.map(([track]) => track));
+    getElement("sound").hidden = this.#rows.size === 0;
+    this.#setSubscriptions([...tracks.keys()].filter((track) => this.#findAudibleRow(track)));
   }
 
   playMessage(message: TrackMessage): void {
-    const row = this.#rows.get(message.track);
+    const row = this.#findAudibleRow(message.track);
     if (row && this.#context) (row.player ??= new TrackPlayer(this.#context)).playMessage(message);
   }
 
-  #addRow(track: string, isChecked: boolean): TrackRow {
-    const checkbox = createElement("input", { type: "checkbox" }) as HTMLInputElement;
-    checkbox.checked = isChecked;
-    const state = createElement("small");
-    const row = { element: createElement("label", {}, checkbox, track, state), checkbox, state };
-    getElement("tracks").append(row.element);
-    this.#rows.set(track, row);
-    return row;
+  #isRunning(): boolean {
+    return this.#context?.state === "running";
   }
 
-  #toggleSound(): void {
-    for (const row of this.#rows.values()) {
-      row.player?.close();
-      row.player = undefined;
+  #findAudibleRow(track: string): TrackRow | undefined {
+    const row = this.#rows.get(track);
+    return this.#isRunning() && row?.checkbox.checked ? row : undefined;
+  }
+
+  #addRow(track: string, isOwn: boolean): void {
+    const parameter = isOwn ? "unmute" : "mute";
+    const checkbox = createElement("input", { type: "checkbox" }) as HTMLInputElement;
+    checkbox.checked = listParameter(parameter).includes(track) === isOwn;
+    checkbox.onchange = () => {
+      const tracks = listParameter(parameter).filter((other) => other !== track);
+      if (checkbox.checked === isOwn) tracks.push(track);
+      setParameters({ [parameter]: tracks.join() || undefined });
+    };
+    const meter = createElement("meter", { min: SILENCE_DBFS, max: 0, "aria-hidden": "true" }) as HTMLMeterElement;
+    const state = createElement("small");
+    getElement("tracks").append(createElement("label", {}, checkbox, track, meter, state));
+    this.#rows.set(track, { checkbox, meter, state });
+  }
+
+  #setSound(isOn: boolean): void {
+    const showState = () => (getElement("sound").ariaPressed = String(this.#isRunning()));
+    if (isOn) {
+      this.#context ??= new AudioContext({ sampleRate: SAMPLES_PER_SECOND });
+      this.#context.onstatechange = showState;
+    } else {
+      for (const row of this.#rows.values()) {
+        row.player?.close();
+        row.player = undefined;
+      }
+      void this.#context?.close();
+      this.#context = undefined;
     }
-    void this.#context?.close();
-    this.#context = this.#context ? undefined : new AudioContext({ sampleRate: SAMPLES_PER_SECOND });
-    getElement("sound").ariaPressed = String(this.#context !== undefined);
-    getElement("tracks").hidden = !this.#context;
-    setParameters({ sound: this.#context && "on" });
+    showState();
+    getElement("tracks").hidden = !isOn;
+    setParameters({ sound: isOn ? "on" : undefined });
   }
 }

@@ -1,12 +1,19 @@
 // The scenery: a floor grid, and for each site a lit stage, its name, and its cameras in the colour of their state.
 import * as THREE from "three";
 import type { CameraLayout, SiteLayout } from "viewcast";
-import type { StreamState } from "./view_state.js";
+import type { ViewState } from "./view_state.js";
 
 const FLOOR_RADIUS = 24;
 const STAGE_RADIUS = 2.3;
 const FRUSTUM_DEPTH = 0.06;
-const STATE_COLORS = { unranked: 0x2c3854, joining: 0xffc45c, granted: 0x4fdca4, refused: 0xff7085 };
+const STATE_COLORS = {
+  unranked: 0x2c3854,
+  joining: 0xffc45c,
+  granted: 0x4fdca4,
+  coarse: 0xffc45c,
+  "off-air": 0x6cb8ff,
+  refused: 0xff7085,
+};
 
 function paintTexture(
   width: number,
@@ -114,8 +121,8 @@ export class StageLayer extends THREE.Group {
     }
   }
 
-  showStates(states: Map<string, StreamState>): void {
+  showStates(view: ViewState): void {
     for (const [stream, frustum] of this.#frustums)
-      frustum.material.color.set(STATE_COLORS[states.get(stream)?.state ?? "unranked"]);
+      frustum.material.color.set(STATE_COLORS[view.getAppearance(stream)]);
   }
 }

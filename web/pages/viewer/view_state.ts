@@ -9,7 +9,8 @@ const WINDOW_MS = 2000;
 export class ViewState {
   /** Of the last instant. */
   timing: InstantTiming | undefined;
-  layerCounts = new Map<string, { delivered: number; published: number }>();
+  /** Of the last instant, by stream in rank order. */
+  layers = new Map<string, { deliveredCount: number; publishedCount: number; missingLayer?: RefusalDetail }>();
   readonly #rankings = new Map<number, string[]>(); // By view, from the one in effect to the latest.
   readonly #states = new Map<string, StreamState>();
   #effectiveRanking: string[] = [];
@@ -20,6 +21,7 @@ export class ViewState {
     const timeMs = performance.now();
     if (event.type === "stream_status") {
       this.#states.set(event.stream, event);
+      if (event.state === "refused") this.layers.delete(event.stream);
     } else if (event.type === "view_sent") {
       this.#latestRanking = event.ranking;
       this.#rankings.set(event.viewId, event.ranking);
@@ -29,10 +31,14 @@ export class ViewState {
       for (const viewId of this.#rankings.keys()) if (viewId < event.viewId) this.#rankings.delete(viewId);
       this.#expireStates();
       this.timing = event.timing;
-      this.layerCounts = new Map(
+      this.layers = new Map(
         event.frames.map((frame) => [
           frame.stream,
-          { delivered: frame.layers.length, published: frame.publishedLayerCount },
+          {
+            deliveredCount: frame.layers.length,
+            publishedCount: frame.publishedLayerCount,
+            missingLayer: frame.missingLayer,
+          },
         ]),
       );
       this.#instants.push({
@@ -47,6 +53,29 @@ export class ViewState {
   /** In rank order. */
   getStreamStates(): Map<string, StreamState> {
     return new Map(this.#latestRanking.map((stream) => [stream, this.#states.get(stream) ?? { state: "joining" }]));
+  }
+
+  getRefusalReason(stream: string): RefusalReason | undefined {
+    const status = this.#states.get(stream);
+    return status?.state === "refused" ? status.reason : undefined;
+  }
+
+  /** Whether the last frame of `stream` lacked a layer that the viewer requests. */
+  isCoarse(stream: string): boolean {
+    const cause = this.layers.get(stream)?.missingLayer?.cause;
+    return cause !== undefined && cause !== "layer_limit";
+  }
+
+  /** The CSS class and the colour of `stream`. */
+  getAppearance(stream: string): "unranked" | "joining" | "granted" | "coarse" | "off-air" | "refused" {
+    const status = this.#states.get(stream);
+    if (!this.#latestRanking.includes(stream)) return "unranked";
+    if (status?.state === "refused") return status.detail?.cause === "off_air" ? "off-air" : "refused";
+    return this.isCoarse(stream) ? "coarse" : (status?.state ?? "joining");
+  }
+
+  getInstantAgeMs(): number {
+    return performance.now() - (this.#instants.at(-1)?.timeMs ?? -Infinity);
   }
 
   getRates(): { instantsPerSecond: number; mbps: number; latencyMs: number | undefined } {

@@ -1,11 +1,12 @@
 // The viewer page: gives the rendering camera's pose to the viewer, and draws the instants that it returns.
 import * as THREE from "three";
-import type { SiteLayout, ViewerStatus, Viewpoint } from "viewcast";
-import { getElement, getErrorMessage, setNotice } from "../dom.js";
+import type { PointCloud, SiteLayout, ViewerStatus, Viewpoint } from "viewcast";
+import { getElement, getErrorMessage, showNotice } from "../dom.js";
+import { isGuestToken, loadToken } from "../token.js";
 import { formatAddress, getParameter, setParameters } from "./address.js";
 import { Connection } from "./connection.js";
 import { Navigation } from "./navigation.js";
-import { describeMissingSite, updateNotice } from "./notices.js";
+import { DelayedText, describeCoarseSite, describeMissingSite } from "./notices.js";
 import { renderPanel } from "./panel.js";
 import { PointCloudLayer } from "./point_clouds.js";
 import { RankingCone } from "./ranking_cone.js";
@@ -20,6 +21,9 @@ const BACKGROUND_COLOR = 0x090c15;
 // Across the picture's shorter side.
 const FOV_RADIANS = 0.8;
 const VIEWPOINT_INTERVAL_MS = 1000 / 30;
+const MAX_FAILOVER_MS = 1000;
+// Includes the wait for a periodic key frame.
+const MAX_LAYER_JOIN_MS = 3000;
 
 const canvas = getElement("scene") as HTMLCanvasElement;
 const camera = new THREE.PerspectiveCamera(undefined, 1, 0.1, 200);
@@ -30,6 +34,9 @@ const streamCountInput = getElement("stream-count") as HTMLInputElement;
 const stages = new StageLayer();
 const clouds = new PointCloudLayer();
 const cone = new RankingCone();
+const notice = new DelayedText("notice", MAX_FAILOVER_MS);
+const coarseNotice = new DelayedText("coarse-notice", MAX_LAYER_JOIN_MS);
+let tokenRejection: string | undefined;
 let view = new ViewState();
 let decodeErrors = new Map<string, unknown>();
 // A site that has left keeps its stage, so that the viewpoint does not move.
@@ -45,7 +52,8 @@ function getViewpoint(): Viewpoint {
 }
 
 function describeProblems(layout: SiteLayout[], status: ViewerStatus, navigation: Navigation): string {
-  if (!status.gateways.some(({ isActive }) => isActive)) return "This screen is not connected. Reconnecting.";
+  if (!status.gateways.some(({ isActive }) => isActive))
+    return tokenRejection ?? "This screen is not connected. Reconnecting.";
   if (layout.length === 0) return "Connecting";
   if (shownSites.length === 0) return "No studio has cameras yet.";
   const names = [
@@ -53,14 +61,14 @@ function describeProblems(layout: SiteLayout[], status: ViewerStatus, navigation
     listSitesInView(camera, shownSites).map(({ name }) => name),
   ].flat();
   return [
-    ...names.flatMap((name) => describeMissingSite(name, layout, view.getStreamStates()) ?? []),
+    ...names.flatMap((name) => describeMissingSite(name, layout, view, streamCountInput.valueAsNumber) ?? []),
     ...[...decodeErrors]
       .slice(0, 1)
       .map(([stream, error]) => `Camera ${stream} cannot be shown: ${getErrorMessage(error)}`),
   ].join(" ");
 }
 
-function refreshPage(layout: SiteLayout[], status: ViewerStatus, navigation: Navigation): void {
+function refreshPage(layout: SiteLayout[], status: ViewerStatus, sound: SoundPanel, navigation: Navigation): void {
   const sitesByName = new Map([...shownSites, ...layout].map((site) => [site.name, { ...site, dancerPositions: [] }]));
   const sites = [...sitesByName.values()].filter((site) => site.cameras.length > 0);
   if (JSON.stringify(sites) !== JSON.stringify(shownSites)) {
@@ -68,10 +76,25 @@ function refreshPage(layout: SiteLayout[], status: ViewerStatus, navigation: Nav
     stages.setLayout(sites);
     navigation.setLayout(sites);
   }
-  stages.showStates(view.getStreamStates());
+  stages.showStates(view);
+  showCurrentClouds();
   if (view.getRates().instantsPerSecond === 0) clouds.showClouds(new Map());
   if (!getElement("details").hidden) renderPanel(view, status, clouds.pointCount);
-  updateNotice(describeProblems(layout, status, navigation));
+  const soundText = sound.isBlocked() ? " No sound plays. Click or tap to start it." : "";
+  notice.updateText((describeProblems(layout, status, navigation) + soundText).trim());
+  const coarseTexts = listSitesInView(camera, shownSites).flatMap((site) => describeCoarseSite(site, view) ?? []);
+  if (!isWallDisplay) coarseNotice.updateText(coarseTexts.join(" "));
+}
+
+// No instant replaces the picture once its last stream is refused, and a decode may end after the refusal. A stream
+// whose source has stopped it leaves the picture at once. Any other is held for as long as a failover may take.
+function showCurrentClouds(cloudsByStream = clouds.shownClouds): void {
+  const entries = [...cloudsByStream].filter(([stream]) => {
+    const reason = view.getRefusalReason(stream);
+    return reason === undefined || (reason !== "offline" && view.getInstantAgeMs() < MAX_FAILOVER_MS);
+  });
+  if (cloudsByStream !== clouds.shownClouds || entries.length < cloudsByStream.size)
+    clouds.showClouds(new Map(entries));
 }
 
 async function offerVirtualReality(renderer: THREE.WebGLRenderer, navigation: Navigation): Promise<void> {
@@ -121,7 +144,7 @@ function startRendering(navigation: Navigation): THREE.WebGLRenderer {
     }
     previousTimeMs = timeMs;
     renderer.render(scene, camera);
-    const description = describeScene(camera, shownSites, clouds.shownStreams);
+    const description = describeScene(camera, shownSites, new Set(clouds.shownClouds.keys()));
     if (canvas.ariaLabel !== description) canvas.ariaLabel = description;
   });
   void offerVirtualReality(renderer, navigation);
@@ -130,28 +153,33 @@ function startRendering(navigation: Navigation): THREE.WebGLRenderer {
 
 function handleReport(report: WorkerReport, sound: SoundPanel, navigation: Navigation): void {
   if ("error" in report) {
-    setNotice(getErrorMessage(report.error));
+    showNotice(tokenRejection ?? getErrorMessage(report.error));
   } else if ("status" in report) {
-    refreshPage(report.sites, report.status, navigation);
+    refreshPage(report.sites, report.status, sound, navigation);
     sound.updateTracks(report.tracks, report.status.siteName);
   } else if ("trackMessage" in report) {
     sound.playMessage(report.trackMessage);
   } else {
     view.applyEvent(report.event, report.pollTimeMs, report.payloadSize);
+    if (report.event.type === "stream_status") showCurrentClouds();
   }
 }
 
 function startViewer(navigation: Navigation, renderer: THREE.WebGLRenderer): void {
   const connection: Connection = new Connection({
     onReport: (report) => handleReport(report, sound, navigation),
+    onTokenCheck: (rejection) => {
+      tokenRejection = rejection;
+      if (rejection) showNotice(rejection);
+    },
     onInstant: (instant) => {
-      clouds.showClouds(instant.clouds);
+      showCurrentClouds(instant.clouds);
       decodeErrors = instant.errors;
     },
     onFailure: () => {
       view = new ViewState();
       clouds.showClouds(new Map());
-      setNotice("Connecting");
+      showNotice("Connecting");
     },
   });
   const sound = new SoundPanel((subscriptions) => connection.sendRequest({ subscriptions }));
@@ -170,6 +198,7 @@ function setUpPanels(navigation: Navigation): void {
   };
   showDetails(getParameter("panels") === "details");
   getElement("show-details").onclick = () => showDetails(getElement("details").hidden);
+  getElement("dashboard-link").hidden = isGuestToken(loadToken());
   streamCountInput.onchange = () => setParameters({ streams: streamCountInput.value });
   getElement("wall").onclick = () => {
     navigation.holdPose();
@@ -194,5 +223,5 @@ try {
   startViewer(navigation, startRendering(navigation));
   if ("serviceWorker" in navigator) navigator.serviceWorker.register("service_worker.js").catch(console.warn);
 } catch (error) {
-  setNotice(getErrorMessage(error));
+  showNotice(getErrorMessage(error));
 }

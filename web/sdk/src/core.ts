@@ -143,7 +143,7 @@ export class Core {
   }
 
   pollEvent(nowMs: number): ViewerEvent | undefined {
-    this.#event = this.#detail = undefined;
+    this.#event = undefined;
     this.exports.pollEvent(nowMs);
     return this.#event;
   }
@@ -234,6 +234,7 @@ export class Core {
           captureTimeMs,
           layers: this.#layers.splice(0),
           publishedLayerCount,
+          missingLayer: this.#takeDetail(),
         }),
       finishInstant: (
         viewId: number,
@@ -248,12 +249,24 @@ export class Core {
         };
         this.#event = { type: "instant", viewId, frames: this.#frames.splice(0), timing };
       },
-      setDetail: (cause: Pointer, site: Pointer, peerSite: Pointer, delayMs: number, text: Pointer) => {
+      setDetail: (
+        cause: Pointer,
+        site: Pointer,
+        peerSite: Pointer,
+        delayMs: number,
+        delayLimitMs: number,
+        capacityMbps: number,
+        lossPercent: number,
+        text: Pointer,
+      ) => {
         this.#detail = {
           cause: this.#readString(cause) as RefusalCause,
           site: this.#readString(site),
           peerSite: this.#readString(peerSite),
           delayMs,
+          delayLimitMs,
+          capacityMbps,
+          lossPercent,
           text: this.#readString(text),
         };
       },
@@ -299,12 +312,19 @@ export class Core {
   #createEvent(type: number, viewId: number, reason: RefusalReason | "none"): ViewerEvent {
     const streams = this.#strings.splice(0);
     const stream = streams[0] ?? "";
+    const detail = this.#takeDetail();
     if (type === 1) return { type: "view_sent", viewId, ranking: streams };
     if (type === 2) return { type: "view_acked", viewId };
     if (reason === "none") return { type: "stream_status", stream, state: "granted" };
     return type === 3
-      ? { type: "view_refused", viewId, reason, detail: this.#detail }
-      : { type: "stream_status", stream, state: "refused", reason, detail: this.#detail };
+      ? { type: "view_refused", viewId, reason, detail }
+      : { type: "stream_status", stream, state: "refused", reason, detail };
+  }
+
+  #takeDetail(): RefusalDetail | undefined {
+    const detail = this.#detail;
+    this.#detail = undefined;
+    return detail;
   }
 
   #writeInput(bytes: Uint8Array): void {

@@ -4,6 +4,8 @@
 const SILENCE_TIMEOUT_MS = 3000;
 // After repeated failures, Chromium delays a new WebSocket by up to 5 s.
 const FIRST_MESSAGE_TIMEOUT_MS = 8000;
+// Firefox opens one WebSocket to a host at a time. The attempt that waits behind a frozen gateway's must outlast it.
+const TIMEOUT_STAGGER_MS = 1000;
 const MIN_RETRY_DELAY_MS = 200;
 const MAX_RETRY_DELAY_MS = 2000;
 
@@ -31,6 +33,7 @@ export class GatewaySocket {
     readonly url: string,
     private readonly token: string | undefined,
     private readonly listener: SocketListener,
+    private readonly socketIndex: number,
   ) {
     this.#openConnection();
   }
@@ -67,7 +70,7 @@ export class GatewaySocket {
       if (error === undefined) this.#retryDelayMs = MIN_RETRY_DELAY_MS;
       else this.#retryConnection(error);
     };
-    this.#checkSilenceLater(FIRST_MESSAGE_TIMEOUT_MS);
+    this.#checkSilenceLater(FIRST_MESSAGE_TIMEOUT_MS + this.socketIndex * TIMEOUT_STAGGER_MS);
   }
 
   #checkSilenceLater(timeoutMs = SILENCE_TIMEOUT_MS): void {

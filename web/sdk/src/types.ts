@@ -17,15 +17,25 @@ export type RefusalCause =
   | "clock_error"
   | "camera_offline"
   | "phase_gap"
+  | "off_air"
+  | "no_frames"
+  | "late_frames"
+  | "keyframe_wait"
+  | "layer_limit"
+  | "not_permitted"
   | "unknown";
 
 /** What is behind a refusal's reason, and where. */
 export interface RefusalDetail {
   cause: RefusalCause;
-  /** The sites and the delay that the cause involves; empty or 0 otherwise. */
+  /** The sites and the figures that the cause involves; empty or 0 otherwise. */
   site: string;
   peerSite: string;
   delayMs: number;
+  /** What `delayMs` exceeds. */
+  delayLimitMs: number;
+  capacityMbps: number;
+  lossPercent: number;
   /** Such as "the uplink of nyc is full". */
   text: string;
 }
@@ -57,6 +67,8 @@ export interface Frame extends Layer {
   /** From layer 0 on. Fewer than `publishedLayerCount` only with `acceptsPartialFrames`. */
   layers: Layer[];
   publishedLayerCount: number;
+  /** Why the next layer is absent. The cause is "layer_limit" if the viewer does not request it. */
+  missingLayer?: RefusalDetail;
 }
 
 /** An audio or data track. */

@@ -127,7 +127,7 @@ export class Viewer {
     const { origin, protocol } = new URL(url);
     if (protocol !== "http:" && protocol !== "https:") throw new RangeError(`URL "${url}" is neither http nor https`);
     if (this.#sockets.length >= MAX_GATEWAY_COUNT || this.#sockets.some((socket) => socket.url === origin)) return;
-    this.#sockets.push(new GatewaySocket(origin, this.#options.token, this.#socketListener));
+    this.#sockets.push(new GatewaySocket(origin, this.#options.token, this.#socketListener, this.#sockets.length));
   }
 
   #findSocket(socketId: number): GatewaySocket | undefined {

@@ -1,0 +1,60 @@
+// The buttons that take the own site or one camera off the air, and the list of who watches the site.
+import { createElement } from "../dom.js";
+import type { Gateway, Watcher, SpaceStatus } from "./status.js";
+
+// Each command has its own button. A toggle could turn from "off" into "on" under the pointer, as on a double click.
+function createAirButtons(label: string, pathSuffix = ""): HTMLElement[] {
+  return [
+    createElement("button", { "data-key": `api/air/off${pathSuffix}` }, `Take ${label} off the air`),
+    createElement("button", { "data-key": `api/air/on${pathSuffix}` }, `Put ${label} on the air`),
+  ];
+}
+
+function createCameraItem({ index, is_off_air, is_sent }: Gateway["cameras"][number]): HTMLElement {
+  const state = is_off_air ? "off the air" : is_sent ? "on the air, and sent out" : "on the air";
+  return createElement(
+    "li",
+    { "data-key": index },
+    ...createAirButtons(`camera ${index}`, `/${index}`),
+    createElement("small", { class: is_off_air ? "notice" : "" }, state),
+  );
+}
+
+export function createAirControls({ site, is_off_air, cameras }: Gateway): HTMLElement[] {
+  const offAirCount = cameras.filter((camera) => camera.is_off_air).length;
+  const isAllOff = is_off_air && offAirCount === cameras.length;
+  const isAnyOff = is_off_air || offAirCount > 0;
+  const partialState = `has ${offAirCount} of ${cameras.length} cameras${is_off_air ? " and its sound" : ""} off the air`;
+  const state = isAllOff ? "is off the air" : isAnyOff ? partialState : "is on the air";
+  return [
+    ...createAirButtons(site),
+    createElement("p", { class: isAnyOff ? "notice" : "" }, createElement("b", {}, `${site} ${state}`)),
+    createElement(
+      "details",
+      {},
+      createElement("summary", {}, "Single cameras"),
+      createElement("ul", {}, ...cameras.map(createCameraItem)),
+    ),
+  ];
+}
+
+function createWatcherItem({ site, viewer, is_outside, camera_indexes, tracks }: Watcher): HTMLElement {
+  const cameras = `camera${camera_indexes.length > 1 ? "s" : ""} ${camera_indexes.join(", ")}`;
+  return createElement(
+    "li",
+    { "data-key": `${site} ${viewer}` },
+    createElement("b", {}, viewer),
+    ` ${is_outside ? "from outside, through" : "at"} ${site}: `,
+    [...(camera_indexes.length > 0 ? [cameras] : []), ...tracks].join("; "),
+  );
+}
+
+export function createWatcherList({ watchers, unreported_sites }: SpaceStatus): HTMLElement[] {
+  const caveat = `No report from ${unreported_sites.join(", ")}, whose viewers are not listed`;
+  return [
+    ...(unreported_sites.length > 0 ? [createElement("p", { class: "warning" }, caveat)] : []),
+    watchers.length > 0
+      ? createElement("ul", {}, ...watchers.map(createWatcherItem))
+      : createElement("small", {}, "No viewer is known to watch"),
+  ];
+}
