@@ -145,6 +145,7 @@ void describe("the dashboard of 32 sites", () => {
     for (const [problems, selector, expected] of [
       [[makeProblem({ kind: "site_isolated", site: "nyc" })], "#verdict.critical", /^nyc is cut off$/],
       [[makeProblem({ site: "syd", is_recurring: true })], "#verdict.critical", /^Repeatedly disconnected: syd$/],
+      [[{ ...camera, severity: "notice" }], "#verdict.notice", /some streams are coarse$/],
       [[offAir], "#verdict.notice", /^Off the air: nyc$/],
       [[camera, offAir], "#verdict.warning", /^1 warning at zrh. Off the air: nyc$/],
     ] as const) {

@@ -38,7 +38,12 @@ function describeFaults(problems: Problem[]): Verdict | undefined {
 export function getVerdict(problems: Problem[]): Verdict {
   const faults = describeFaults(problems);
   const offAir = problems.filter(({ kind }) => kind === "off_air");
-  if (offAir.length === 0) return faults ?? { text: "No faults", className: "good" };
+  if (offAir.length === 0) {
+    if (faults) return faults;
+    return problems.some(({ cost }) => cost)
+      ? { text: "No faults, but some streams are coarse", className: "notice" }
+      : { text: "No faults", className: "good" };
+  }
   const sources =
     offAir.length > MAX_UNFOLDED_COUNT
       ? `cameras at ${describeSites(offAir)}`

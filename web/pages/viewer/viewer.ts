@@ -1,6 +1,6 @@
 // The viewer page: gives the rendering camera's pose to the viewer, and draws the instants that it returns.
 import * as THREE from "three";
-import type { PointCloud, SiteLayout, ViewerStatus, Viewpoint } from "viewcast";
+import type { SiteLayout, ViewerStatus, Viewpoint } from "viewcast";
 import { getElement, getErrorMessage, showNotice } from "../dom.js";
 import { isGuestToken, loadToken } from "../token.js";
 import { formatAddress, getParameter, setParameters } from "./address.js";
