@@ -67,3 +67,14 @@ relabelling one frame, to show that the check can fail.
 
 Wrong guess: `phase_ms` would put a camera off the grid for the dashboard test. The publisher compensates for a constant
 phase, so that case now uses a fixed status document.
+
+## Added latency in 0.2.0
+
+`web_bench`, 4 streams at 15 fps on loopback, against a native viewer. Two runs on an AMD EPYC, with every process on 10 and on 6 cores:
+
+| offered, Mbps | delivered, Mbps | added latency p50, ms | p99, ms |
+| --- | --- | --- | --- |
+| 60 | 60, 60 | 1.7, 2.0 | 2.5, 3.9 |
+| 400 | 400, 400 | 9.4, 9.5 | 29, 21 |
+| 1,000 | 1,000, 1,000 | 25, 26 | 44, 50 |
+| 2,000 | 1,950, 2,000 | 117, 42 | 275, 144 |

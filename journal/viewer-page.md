@@ -17,3 +17,17 @@ would start an old page against an upgraded bridge. Chromium delays a WebSocket 
 
 **Bundlers.** Vite moves a dependency's module away from the `.wasm` file beside it. Embedding the 368 kB core makes the module
 521 kB and needs no setting. The example also avoids top-level `await`, which Vite 6's default build target lacks.
+
+## After 0.2.0
+
+- A close-up looked outward from the centre of all stages, so it turned when a site joined. Storing the pose in the address would have
+  left a hand-written `stage=` link wrong. The direction now comes from the origin, and depends on no other site.
+- Removing every refused stream from the picture at once emptied the stage in one Firefox run of the walk test, on a loaded machine. Only
+  `offline` streams leave at once now; the others are held for the second that a failover may take.
+- The page's audio buffer shed one sample per message, so 200 ms from a stall would have stayed for 100 s. It now skips what a whole
+  second did not need, and is back at its margin within 3 s.
+
+**Firefox.** Playwright drives Debian's Firefox through WebDriver BiDi. Headless Firefox has no WebGL without an X server, and its
+`AudioContext` stays suspended without an output device, so the tests use Xvfb and a PulseAudio null sink. They found one fault: a page
+that loaded beside a frozen gateway did not reach its sibling at the same IP address in 60 s. That fits Firefox opening one WebSocket per
+host at a time, with both attempts timing out together. Timeouts that differ by a second fixed it.

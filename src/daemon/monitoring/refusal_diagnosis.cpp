@@ -186,9 +186,9 @@ class RefusalDiagnosis {
 
   static std::string describe_large_frames(const ViewerRefusal& refusal) {
     const double fitting_size_kb = std::floor(get_fitting_size(refusal) / 1000);
-    return fmt::format("layer {} of camera {} has key frames of {} kB, too large for the path to {}{}",
-                       refusal.track.layer, refusal.track.camera_index, refusal.descriptor.burst_size / 1000,
-                       refusal.gateway->site_name,
+    return fmt::format("layer {} of camera {} has {} of {} kB, too large for the path to {}{}", refusal.track.layer,
+                       refusal.track.camera_index, refusal.descriptor.is_inter_coded ? "key frames" : "frames",
+                       refusal.descriptor.burst_size / 1000, refusal.gateway->site_name,
                        fitting_size_kb > 0 ? fmt::format(", where {:.0f} kB would fit", fitting_size_kb) : "");
   }
 

@@ -22,6 +22,7 @@ constexpr float kMaxCpuShare = 0.9F;
 // A busy gateway's loop turns every 2 ms.
 constexpr Duration kMaxTimerDelay = 10ms;
 
+// Such a gateway measures its own delay as a queue in its links, and as a loss at its viewers.
 bool is_overloaded(const HostLoad& load) {
   return load.cpu_share > kMaxCpuShare || load.timer_delay > kMaxTimerDelay;
 }
@@ -92,7 +93,7 @@ class SiteDiagnosis {
             100 * load.cpu_share, load.timer_delay / 1ms, load.socket_drop_count, SiteMeter::kWindow / 1s),
         "Stop other programs on that machine, give it a faster core, or lower the cameras' rates.");
     for (const ViewerStatus& viewer : gateway_.viewers) {
-      if (viewer.lost_share > kMaxLostShare) problem.cost.add_viewer(viewer.lost_share);
+      if (is_viewing(viewer) && viewer.quality < 1 - kMaxLostShare) problem.cost.add_viewer(1 - viewer.quality);
     }
   }
 
@@ -181,6 +182,7 @@ class SiteDiagnosis {
     if (usage_.get_link_rate(site.site) == BitRate()) return;
     check_line(subject, link.condition);
     if (link.condition.competing_delay > 0us || gateway_.uplink_condition.competing_delay > 0us) return;
+    if (is_overloaded(gateway_.host_load)) return;
     if (link.loss_ratio < kMaxLossRatio && link.queue_delay < kMaxQueueDelay) return;
     add_problem("link_degraded", Severity::kNotice, subject,
                 fmt::format("the {} loses {:.1f}% of its packets and queues them for {} ms", subject,
