@@ -54,11 +54,14 @@ def create_pair(delay_ms: int, uplink_mbps: int, turn_interval_s: int) -> Layout
 
 
 def create_studios() -> Layout:
-    """The sites and initial links of studio_day, with 4 of its 10 cameras and its 5 viewers at each site."""
+    """The sites and initial links of studio_day, each with 3 cameras, 3 of its 5 viewers and 3/5 of its uplink."""
     scenario = json.loads((SOURCE_DIRECTORY / "scenarios/studio_day.json").read_text())
-    sites = [{key: site[key] for key in ("name", "uplink_mbps", "downlink_mbps")} for site in scenario["sites"]]
+    sites = [
+        {"name": site["name"], "uplink_mbps": site["uplink_mbps"] * 3 / 5, "downlink_mbps": site["downlink_mbps"]}
+        for site in scenario["sites"]
+    ]
     names = [site["name"] for site in sites]
-    return Layout(sites, scenario["links"], dict.fromkeys(names, 4), 5 * names, 6, 5)
+    return Layout(sites, scenario["links"], dict.fromkeys(names, 3), 3 * names, 6, 5)
 
 
 LAYOUTS = {"studios": create_studios(), "near": create_pair(85, 60, 4), "far": create_pair(180, 100, 1000)}
@@ -157,6 +160,14 @@ def measure_run(
     return compute_scores(records, errors, layer_count)
 
 
+def freeze_background(images: list[tuple[Array, Array]]) -> None:
+    """Only the middle fifth of the columns still moves, so key frames are several times the size of other frames."""
+    for image in images:
+        for plane, first_plane in zip(image, images[0], strict=True):
+            margin = plane.shape[1] * 2 // 5
+            plane[:, :margin], plane[:, -margin:] = first_plane[:, :margin], first_plane[:, -margin:]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("image_directory", type=Path, help="NAME.depth.png and NAME.color.jpg, 640 by 480 at 30 fps")
@@ -165,10 +176,13 @@ def main() -> None:
     parser.add_argument("--encoders", nargs="+", choices=ENCODERS, default=ENCODERS)
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
     parser.add_argument("--duration-s", type=int, default=32)
+    parser.add_argument("--still-background", action="store_true", help="as from a camera on a tripod")
     options = parser.parse_args()
     sequence = itertools.islice(depth_video.read_images(options.image_directory), 0, 2 * IMAGE_COUNT, 2)
     # Some data sets mark a missing depth with 65,535.
     images = [((depths * (depths < 4400))[::2, ::2].copy(), colors[::2, ::2].copy()) for depths, colors in sequence]
+    if options.still_background:
+        freeze_background(images)
     for values in itertools.product(options.seeds, options.layouts, options.policies, options.encoders):
         run = dict(zip(("seed", "layout", "policy", "encoder"), values, strict=True))
         with tempfile.TemporaryDirectory(prefix="viewcast-pictures-") as directory:
