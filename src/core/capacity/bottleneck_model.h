@@ -38,6 +38,8 @@ struct BottleneckModel {
   Duration burst_time{};
   std::optional<Duration> drop_backlog;  // Absent if a long delay precedes any drop.
   Competition competition = Competition::kNone;
+  // Present if the uplink has a queue per flow: the mean number of other flows that are backlogged.
+  std::optional<double> competing_flow_count;
   Duration paced_backlog = kPacedBacklog;
 
   // A shorter backlog is less evidence when it is missing.

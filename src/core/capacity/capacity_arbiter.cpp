@@ -24,8 +24,6 @@ constexpr Duration kPeakRateLifetime = 60s;
 constexpr double kMinRevertedRatio = 0.75;
 constexpr double kMinPlausibleShareOfPrior = 0.15;
 constexpr int kMaxInconclusiveProbes = 4;
-// A known burst allowance changes only if that leaves at most this share of the error that a new rate would.
-constexpr double kMaxBurstErrorRatio = 0.6;
 
 }  // namespace
 
@@ -168,7 +166,8 @@ bool CapacityArbiter::apply_burst_fit(TimePoint now, const SearchResult& fit) {
   }
   // A bucket that had no time to refill was measured too small. That is likelier than a wrong figure in a contract.
   const bool may_burst_grow = is_burst_unknown || has_increase_failed(now) || model_.rate == configured_rate_;
-  const double max_error_ratio = may_burst_grow && is_increase ? kRateStepRatio : kMaxBurstErrorRatio;
+  double max_error_ratio = may_burst_grow && is_increase ? kRateStepRatio : kMaxAlternativeErrorRatio;
+  if (is_increase && model_.rate == configured_rate_) max_error_ratio = 1 / kMaxAlternativeErrorRatio;
   const bool is_explained =
       fit.verdict == Verdict::kChanged ? fit.burst_error_ratio <= max_error_ratio : model_.burst_time > 0us;
   if (!fit.burst_time || !is_explained || (!may_burst_grow && fit.burst_time == kMaxBurstTime)) return false;
@@ -179,6 +178,8 @@ bool CapacityArbiter::apply_burst_fit(TimePoint now, const SearchResult& fit) {
 }
 
 void CapacityArbiter::record_delivery_rate(TimePoint now, BitRate rate, TimePoint drain_time) {
+  const bool is_fair_share = pacing_limit_ < model_.rate && rate > pacing_limit_ * kMinRevertedRatio;
+  if (is_fair_share) return discard_evidence(drain_time);
   apply_measurement(now, std::min(rate, model_.rate));
   is_rate_rough_ = !committed_rate_ && !is_within_step(model_.rate, rate_before_increase_);
   // Responsive traffic grows gradually, and the decreases that follow a sudden overload only refine its rate.
@@ -263,10 +264,19 @@ void CapacityArbiter::record_other_traffic(TimePoint now, bool is_present) {
   if (is_declining(now)) record_responsive_traffic(now);
 }
 
+void CapacityArbiter::record_queue_discipline(TimePoint now, std::optional<double> competing_flow_count) {
+  model_.competing_flow_count = competing_flow_count;
+  model_.competition = Competition::kNone;
+  set_rate(get_line_rate(now));
+  change_time_ = now;
+}
+
 void CapacityArbiter::record_responsive_traffic(TimePoint now) {
-  if (now - persistent_loss_time_ < kFailureBackoff) return;
+  // A queue per flow holds only this process's own packets.
+  if (now - persistent_loss_time_ < kFailureBackoff || admission_limit_ < kMaxCapacity) return;
   peak_rate_ = get_peak_rate(now);
   model_.competition = Competition::kResponsive;
+  model_.competing_flow_count.reset();
   competing_queue_time_ = now;
   competing_delay_ = 0us;
   claim_rate(now, get_committed_rate() * kRateStepRatio);

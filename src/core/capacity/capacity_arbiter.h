@@ -16,6 +16,9 @@ namespace viewcast {
 // Two rates within this ratio may be two measurements of the same line. It is also the step of a cautious increase.
 inline constexpr double kRateStepRatio = 1.1;
 
+// Another kind of explanation replaces the current one only if it leaves at most this share of the error.
+inline constexpr double kMaxAlternativeErrorRatio = 0.6;
+
 constexpr bool is_within_step(BitRate first, BitRate second) {
   return first < second * kRateStepRatio && second < first * kRateStepRatio;
 }
@@ -28,6 +31,11 @@ class CapacityArbiter {
   CapacityArbiter(BitRate configured_rate, BitRate rate_limit);
 
   void set_paced_backlog(Duration backlog) { model_.paced_backlog = backlog; }
+  // The limits that competing flows in the uplink put on pacing and on admission.
+  void set_fair_rates(BitRate pacing_limit, BitRate admission_limit) {
+    pacing_limit_ = pacing_limit;
+    admission_limit_ = admission_limit;
+  }
   // A changed configured_rate discards all earlier evidence.
   void record_configuration(TimePoint now, BitRate configured_rate, BitRate rate_limit);
   void record_prior(BitRate rate);
@@ -50,6 +58,8 @@ class CapacityArbiter {
   void record_uplink_increase(TimePoint now, BitRate old_uplink_rate, double ratio);
   // Whether a shared line fits the delays better than a slower one.
   void record_other_traffic(TimePoint now, bool is_present);
+  // The delays fit a FIFO, or a queue per flow, at get_line_rate.
+  void record_queue_discipline(TimePoint now, std::optional<double> competing_flow_count);
   // A queue has returned after a pause, although less was sent than had passed.
   void record_responsive_traffic(TimePoint now);
   // Loss has persisted under kResponsive, so the other traffic does not yield.
@@ -67,12 +77,18 @@ class CapacityArbiter {
   void defer_admission_change(TimePoint now, TimePoint end_time);
 
   [[nodiscard]] const BottleneckModel& get_model() const { return model_; }
+  [[nodiscard]] BottleneckModel get_pacing_model() const {
+    BottleneckModel model = model_;
+    model.rate = get_pacing_rate();
+    return model;
+  }
   [[nodiscard]] BitRate get_rate() const { return model_.rate; }
+  [[nodiscard]] BitRate get_pacing_rate() const { return std::min(model_.rate, pacing_limit_); }
   // The rate without the evidence that may still be withdrawn.
   [[nodiscard]] BitRate get_committed_rate() const { return committed_rate_.value_or(model_.rate); }
   // The part of `rate` that admission may fill while frames are backlogged in this process.
   [[nodiscard]] BitRate get_admissible_rate(TimePoint now, BitRate rate) const {
-    return backlog_meter_.reduce_capacity(now, rate);
+    return backlog_meter_.reduce_capacity(now, std::min(rate, admission_limit_));
   }
   // 0 for a link.
   [[nodiscard]] BitRate get_configured_rate() const { return configured_rate_; }
@@ -92,6 +108,10 @@ class CapacityArbiter {
   }
   // The rate before the decreases of the last minute.
   [[nodiscard]] BitRate get_peak_rate(TimePoint now) const;
+  // The uplink's rate if other traffic explains its recent decreases.
+  [[nodiscard]] BitRate get_line_rate(TimePoint now) const {
+    return std::max(model_.rate, std::min(get_peak_rate(now), configured_rate_));
+  }
   [[nodiscard]] LineCondition get_condition() const;
   [[nodiscard]] TimePoint get_evidence_time() const { return evidence_time_; }
   [[nodiscard]] TimePoint get_change_time() const { return change_time_; }
@@ -110,6 +130,8 @@ class CapacityArbiter {
 
   BitRate configured_rate_;
   BitRate rate_limit_ = kMaxCapacity;
+  BitRate pacing_limit_ = kMaxCapacity;
+  BitRate admission_limit_ = kMaxCapacity;
   BottleneckModel model_;
   bool is_measured_ = false;
   BacklogMeter backlog_meter_;

@@ -153,7 +153,8 @@ void CapacityController::record_sent_packet(TimePoint now, PathId path_id, uint6
   const bool is_remote = path.kind == PathKind::kRemote;
   const bool is_queued_in_uplink = is_remote && !self.uplink_.arbiter.get_model().drop_backlog;
   const bool is_mtu_probe = kind == PacketKind::kProbe && !self.prober_.is_probing(path);
-  const SentPacket packet{.number = packet_number,
+  const SentPacket packet{.peer = path.peer,
+                          .number = packet_number,
                           .wire_size = wire_size,
                           .kind = is_mtu_probe ? PacketKind::kControl : kind,
                           .backlog = path.pacer.charge_packet(now, path.link, wire_size),
@@ -180,7 +181,7 @@ void CapacityController::record_send_backlog(TimePoint now, std::optional<PathId
         BitRate::from_transfer(static_cast<double>(byte_count), kMaxPeakLimitedDelay));
   }
   CapacityArbiter& arbiter = implementation_->get_arbiter(path_id);
-  arbiter.record_send_backlog(now, arbiter.get_rate().get_transfer_time(static_cast<double>(byte_count)));
+  arbiter.record_send_backlog(now, arbiter.get_pacing_rate().get_transfer_time(static_cast<double>(byte_count)));
 }
 
 void CapacityController::record_received_packet(TimePoint now, PathId path_id, uint64_t packet_number, size_t wire_size,
@@ -260,7 +261,8 @@ bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan b
   Implementation::apply_burst_limit(now, path, feedback->burst_limit);
   path.probes.set_peer_downlink_full(feedback->is_downlink_full);
   if (path.kind == PathKind::kRemote) {
-    self.downlink_.record_transit_time(now, path.peer, path.downlink_flow, now - feedback->send_time);
+    self.downlink_.record_transit_time(now, path.peer, path.clock.get_peer_site(), path.downlink_flow,
+                                       now - feedback->send_time);
   }
   const std::optional<Duration> excess_delay =
       apply_feedback(now, *feedback, path, self.send_delays_, find_contested_arbiter(self.uplink_, path) != nullptr);

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "core/capacity/drop_attribution.h"
-#include "core/capacity/link_fit.h"
+#include "core/capacity/queue_discipline.h"
 
 namespace viewcast {
 namespace {
@@ -25,6 +25,7 @@ constexpr double kMinLinkRaisingRatio = 1.5;
 constexpr Duration kUplinkSettlingTime = 1s;
 constexpr double kPriorShareOfUplink = 0.4;
 constexpr size_t kMinPathsForPrior = 3;
+constexpr std::array<std::optional<double>, 8> kCompetingFlowCounts{std::nullopt, 0, 0.25, 0.5, 1, 2, 3, 4};
 
 // One window of all kRemote paths.
 class SiteFit {
@@ -45,21 +46,35 @@ class SiteFit {
   void run() {
     if (fits_.empty() || arbiter_->has_responsive_traffic()) return;
     if (arbiter_->is_delay_informative()) select_uplink_model();
-    if (search_links() && arbiter_->is_delay_informative() && fit_uplink()) return;
+    const bool is_error_unusual = search_links();
+    const bool has_competing_flows = arbiter_->get_model().competing_flow_count > 0;
+    if (arbiter_->is_delay_informative() && (is_error_unusual || has_competing_flows)) {
+      if (select_queue_discipline() || (!has_competing_flows && fit_uplink())) return;
+    }
     // The links would take up the error that remains in a new estimate of the uplink.
     if (now_ - arbiter_->get_change_time() < kUplinkSettlingTime) return;
     for (const LinkFit& fit : fits_) fit.apply_result(now_);
   }
 
  private:
+  struct ErrorTotals {
+    double error_us = 0;           // Under the current models.
+    double link_reduction_us = 0;  // What other link rates would remove.
+    double min_reduction_us = 0;   // That another discipline must remove.
+  };
+
+  [[nodiscard]] TimePoint get_replay_start_time() const {
+    return std::max(start_time_ - SampleWindow::kWarmupTime, arbiter_->get_evidence_time());
+  }
+
   void replay_uplink(const BottleneckModel& model) {
-    schedule_.replay_log(uplink_->log, std::max(start_time_ - SampleWindow::kWarmupTime, arbiter_->get_evidence_time()),
-                         model, arbiter_->get_configured_rate());
+    schedule_.replay_log(uplink_->log, get_replay_start_time(), model, arbiter_->get_configured_rate());
   }
 
   // Other traffic and a slower line leave the same share, but the same backlog delays less on the faster line. Taking
   // that for spare capacity makes an increase fail. Only that, or a lasting decline, has the other model tried.
   void select_uplink_model() {
+    if (arbiter_->get_model().competing_flow_count) return;
     if (!arbiter_->is_below_configured_rate()) return arbiter_->record_other_traffic(now_, false);
     if (!arbiter_->has_increase_failed(now_) && !arbiter_->is_declining(now_)) return;
     const auto measure_error_us = [&](Competition competition, Duration burst_time) {
@@ -79,6 +94,42 @@ class SiteFit {
     arbiter_->record_other_traffic(
         now_, is_shared && shared_error_us < measure_error_us(Competition::kNone, arbiter_->get_model().burst_time));
   }
+
+  // Returns whether the model changed.
+  bool select_queue_discipline() {
+    const BottleneckModel& model = arbiter_->get_model();
+    if (window_length_ == kLongWindow && !is_window_settled()) return false;
+    ErrorTotals totals;
+    for (const LinkFit& fit : fits_) {
+      totals.error_us += fit.measure_error(schedule_).first;
+      totals.link_reduction_us += fit.get_result().error_reduction_us;
+      totals.min_reduction_us += kMinEvidenceAgainstOperatorUs * static_cast<double>(fit.get_degrees_of_freedom());
+    }
+    const bool is_explained = totals.error_us - totals.link_reduction_us < totals.min_reduction_us;
+    if (!model.competing_flow_count && (fits_.size() < 2 || is_explained)) return false;
+    const DisciplineFit fit = fit_queue_discipline(now_, *uplink_, fits_, get_replay_start_time());
+    if (!is_discipline_the_cause(fit, totals)) return false;
+    arbiter_->record_queue_discipline(now_, fit.competing_flow_count);
+    for (Path* path : uplink_->paths) path->link.arbiter.record_misattribution(now_ - kLongWindow);
+    return true;
+  }
+
+  bool is_discipline_the_cause(const DisciplineFit& fit, const ErrorTotals& totals) {
+    const std::optional<double> current_count = arbiter_->get_model().competing_flow_count;
+    const std::optional<double> count = fit.competing_flow_count;
+    if (count == current_count || (count < current_count && !is_window_settled())) return false;
+    // Competing flows stay in the model only while they explain something.
+    if (window_length_ == kLongWindow && current_count > 0 && count <= 0) return true;
+    const double reduction_us = totals.error_us - fit.error_us;
+    if (reduction_us < totals.min_reduction_us) return false;
+    // Transfers start and end often, but a router's discipline rarely changes.
+    if (count && current_count) return reduction_us * kRateStepRatio > totals.link_reduction_us;
+    const double rate_reduction_us =
+        std::max(totals.link_reduction_us, search_uplink(SearchDirection::kDown).error_reduction_us);
+    return fit.error_us < (totals.error_us - rate_reduction_us) * kMaxAlternativeErrorRatio;
+  }
+
+  [[nodiscard]] bool is_window_settled() const { return start_time_ > arbiter_->get_change_time(); }
 
   // Returns whether the uplink is worth a search.
   bool search_links() {
@@ -215,6 +266,7 @@ void CapacityFitter::fit_remote_paths(TimePoint now, Uplink& uplink) {
   short_fit_time_ = now;
   detect_remote_drops(now, uplink);
   SiteFit(now, uplink, kShortWindow).run();
+  assign_fair_rates(now, uplink);
   // Only the long window holds two probes.
   const bool is_probing = std::ranges::any_of(uplink.paths, [&](const Path* path) {
     return path->probes.get_probe_time() > path->log.get_frame_send_time() &&

@@ -20,25 +20,30 @@ double get_burst_us(const BottleneckModel& model) {
 
 void UplinkSchedule::replay_log(const UplinkLog& log, TimePoint start_time, const BottleneckModel& model,
                                 BitRate configured_rate) {
-  const BitRate line_rate = model.competition == Competition::kUnresponsive ? configured_rate : model.rate;
-  microseconds_per_byte_ = viewcast::get_microseconds_per_byte(std::max(model.rate, line_rate));
-  const double drain_us_per_byte = viewcast::get_microseconds_per_byte(model.rate);
-  const double share = microseconds_per_byte_ / drain_us_per_byte;
   first_index_ = log.find_partition_index([&](const UplinkTrain& train) { return train.send_time < start_time; });
-  start_times_us_.resize(log.get_end_index() - first_index_);
+  services_.resize(log.get_end_index() - first_index_);
+  if (model.competing_flow_count) {
+    replay_fair_queue(log, model.rate, *model.competing_flow_count, services_);
+    for (TrainService& service : services_) service.start_time_us -= get_burst_us(model);
+    return;
+  }
+  const BitRate line_rate = model.competition == Competition::kUnresponsive ? configured_rate : model.rate;
+  const double line_us_per_byte = get_microseconds_per_byte(std::max(model.rate, line_rate));
+  const double drain_us_per_byte = get_microseconds_per_byte(model.rate);
+  const double share = line_us_per_byte / drain_us_per_byte;
   double idle_time_us = to_microseconds(kDistantPast);
-  for (size_t offset = 0; offset < start_times_us_.size(); ++offset) {
+  for (size_t offset = 0; offset < services_.size(); ++offset) {
     const UplinkTrain& train = log[first_index_ + offset];
     const double send_time_us = to_microseconds(train.send_time);
     const double backlog_us = std::max(0.0, idle_time_us - send_time_us);
-    start_times_us_[offset] = send_time_us + (share * backlog_us) - get_burst_us(model);
+    services_[offset] = {send_time_us + (share * backlog_us) - get_burst_us(model), line_us_per_byte};
     idle_time_us = send_time_us + backlog_us + (static_cast<double>(train.byte_count) * drain_us_per_byte);
   }
 }
 
-double UplinkSchedule::get_start_time_us(const SentTrain& train) const {
+TrainService UplinkSchedule::get_service(const SentTrain& train) const {
   const uint64_t offset = train.uplink_index - first_index_;
-  return offset < start_times_us_.size() ? start_times_us_[offset] : to_microseconds(train.send_time);
+  return offset < services_.size() ? services_[offset] : TrainService{to_microseconds(train.send_time)};
 }
 
 SampleWindow::SampleWindow(const SendLog& log, TimePoint start_time, TimePoint evidence_time, const TransitBound& bound)
@@ -78,11 +83,11 @@ void SampleWindow::compute_residuals(const UplinkSchedule& uplink, const Bottlen
   uint64_t sample_index = first_sample_index_;
   for (uint64_t train_index = first_train_index_; sample_index < samples.get_end_index(); ++train_index) {
     const SentTrain& train = trains[train_index];
-    const double uplink_packet_us = train.packet_size * uplink.get_microseconds_per_byte();
+    const TrainService service = uplink.get_service(train);
+    const double uplink_packet_us = train.packet_size * service.microseconds_per_byte;
     const double link_packet_us = train.packet_size * link_us_per_byte;
-    const double start_time_us = uplink.get_start_time_us(train);
     const auto get_entry_time_us = [&](double packet_count) {
-      return std::max(to_microseconds(train.send_time), start_time_us + (packet_count * uplink_packet_us));
+      return std::max(to_microseconds(train.send_time), service.start_time_us + (packet_count * uplink_packet_us));
     };
     double link_start_time_us = std::max(idle_time_us, get_entry_time_us(1));
     // Without the link's token bucket.

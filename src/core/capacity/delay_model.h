@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "core/capacity/bottleneck_model.h"
-#include "core/capacity/send_log.h"
+#include "core/capacity/fair_queue_model.h"
 
 namespace viewcast {
 
@@ -21,13 +21,11 @@ class UplinkSchedule {
   // Under Competition::kUnresponsive, the line has configured_rate.
   void replay_log(const UplinkLog& log, TimePoint start_time, const BottleneckModel& model, BitRate configured_rate);
   // A train that was not replayed starts at its send time.
-  [[nodiscard]] double get_start_time_us(const SentTrain& train) const;
-  [[nodiscard]] double get_microseconds_per_byte() const { return microseconds_per_byte_; }
+  [[nodiscard]] TrainService get_service(const SentTrain& train) const;
 
  private:
   uint64_t first_index_ = 0;
-  std::vector<double> start_times_us_;
-  double microseconds_per_byte_ = 0;
+  std::vector<TrainService> services_;
 };
 
 // A lower bound on the propagation delay plus the clock offset, for packets sent until end_time.

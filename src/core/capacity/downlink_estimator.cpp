@@ -70,7 +70,8 @@ bool DownlinkEstimator::record_packet(TimePoint now, DownlinkFlow& flow, size_t 
          other_byte_count > capacity_.get_byte_count(kMinContention);
 }
 
-void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, DownlinkFlow& flow, Duration transit_time) {
+void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, SiteId site, DownlinkFlow& flow,
+                                            Duration transit_time) {
   flow.transit_minimum.add_value(now, transit_time);
   flow.base_transit_time.add_value(now, transit_time, is_every_path_late(now));
   record_queue_delay(now, peer, transit_time - flow.base_transit_time.get_base(),
@@ -81,9 +82,9 @@ void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, Downlink
   }
   if (standing_start_time_ == kNever) {
     restart_standing_queue(now);
-    first_late_peer_ = peer;
+    first_late_site_ = site;
   }
-  if (peer != first_late_peer_) ++other_late_count_;
+  if (site != first_late_site_) ++other_late_count_;
   if (now - standing_start_time_ < kStandingTime || other_late_count_ < 2) return;
   const BitRate rate =
       BitRate::from_transfer(static_cast<double>(byte_count_ - standing_start_byte_count_), now - standing_start_time_);

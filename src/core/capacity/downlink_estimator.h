@@ -32,7 +32,7 @@ class DownlinkEstimator {
   // Returns whether the packet may have queued in the downlink behind packets of other paths.
   bool record_packet(TimePoint now, DownlinkFlow& flow, size_t wire_size, bool follows_loss);
   // transit_time is the one-way delay plus the clock offset of a packet that arrives now.
-  void record_transit_time(TimePoint now, PeerId peer, DownlinkFlow& flow, Duration transit_time);
+  void record_transit_time(TimePoint now, PeerId peer, SiteId site, DownlinkFlow& flow, Duration transit_time);
   void set_capacity(BitRate capacity);
   void set_configured_capacity(BitRate capacity);
 
@@ -81,7 +81,7 @@ class DownlinkEstimator {
   // Since when every timestamped packet has been late.
   TimePoint standing_start_time_ = kNever;
   uint64_t standing_start_byte_count_ = 0;
-  PeerId first_late_peer_ = PeerId::kNone;
+  SiteId first_late_site_ = SiteId::kNone;  // Both gateways of one site may be late in the link that they share.
   int other_late_count_ = 0;
 
   DownlinkPolicer policer_;

@@ -47,6 +47,15 @@ std::pair<double, double> LinkFit::measure_error(const UplinkSchedule& schedule)
   return {sum_errors(errors_us), path_->fits.get_noise_us() * static_cast<double>(get_degrees_of_freedom())};
 }
 
+double LinkFit::measure_least_error(TimePoint now, const UplinkSchedule& schedule) const {
+  const double error_us = measure_error(schedule).first;
+  const BitRate peak_rate = path_->link.arbiter.get_peak_rate(now);
+  if (peak_rate == path_->link.arbiter.get_rate()) return error_us;
+  std::vector<double> errors_us;
+  window_.append_errors(schedule, {.rate = peak_rate}, errors_us);
+  return std::min(error_us, sum_errors(errors_us));
+}
+
 void LinkFit::search_capacity(TimePoint now, const UplinkSchedule& schedule) {
   const CapacityArbiter& arbiter = path_->link.arbiter;
   if (!arbiter.is_delay_informative()) return;

@@ -14,6 +14,8 @@ class LinkFit {
 
   // Returns the error under the current estimates, and what it has usually been, both in microseconds.
   std::pair<double, double> measure_error(const UplinkSchedule& schedule) const;
+  // The error under the link's current rate or under its rate before recent decreases, whichever is less.
+  [[nodiscard]] double measure_least_error(TimePoint now, const UplinkSchedule& schedule) const;
   void search_capacity(TimePoint now, const UplinkSchedule& schedule);
   // Does nothing unless search_capacity was called.
   void apply_result(TimePoint now) const;

@@ -114,8 +114,7 @@ Diagnosis diagnose_queue(const Uplink& uplink, const Path& queued_path, const Sa
 bool is_queue_in_uplink(const Uplink& uplink, const Path& queued_path) {
   int balance = 0;
   for (const Path* path : uplink.paths) {
-    if (path == &queued_path || path->log.get_samples().empty() || path->clock.has_same_site(queued_path.clock))
-      continue;
+    if (path->log.get_samples().empty() || path->clock.get_peer_site() == queued_path.clock.get_peer_site()) continue;
     balance += get_queue_delay(*path, path->log.get_samples().back()) >= kFloorTolerance ? 1 : -1;
   }
   return queued_path.kind == PathKind::kRemote && balance > 0;

@@ -80,7 +80,7 @@ size_t PathPacer::get_credit(TimePoint now) const {
 }
 
 Duration PathPacer::charge_packet(TimePoint now, Bottleneck& link, size_t wire_size) {
-  const BottleneckModel& model = link.arbiter.get_model();
+  const BottleneckModel model = link.arbiter.get_pacing_model();
   link.queue.add_bytes(now, model, wire_size);
   if (peak_rate_ && (get_credit(now) == 0 || peak_queue_.get_backlog(now) < kPeakBacklog)) {
     peak_queue_.add_bytes(now, {.rate = get_peak_rate()}, wire_size);
@@ -102,7 +102,8 @@ TimePoint PathPacer::get_send_time(TimePoint now, const Bottleneck& link, Backlo
 
 size_t PathPacer::get_allowance(TimePoint now, const Bottleneck& link, BacklogExtension extension) const {
   if (get_send_time(now, link, extension) > now) return 0;
-  size_t free_bytes = link.queue.get_free_bytes(now, link.arbiter.get_rate(), get_backlog_limit(link) + extension.link);
+  size_t free_bytes =
+      link.queue.get_free_bytes(now, link.arbiter.get_pacing_rate(), get_backlog_limit(link) + extension.link);
   if (peak_rate_) {
     const size_t peak_bytes = peak_queue_.get_free_bytes(now, get_peak_rate(), kPeakBacklog);
     free_bytes = std::min(free_bytes, std::max(peak_bytes, get_credit(now)));
@@ -115,7 +116,7 @@ size_t PathPacer::get_allowance(TimePoint now, const Bottleneck& link, BacklogEx
 BitRate PathPacer::get_rate(const Bottleneck& link) const {
   // Between sites the peak rate follows the traffic, and so does credit.
   const bool is_peak_rate_fixed = uplink_ == nullptr && credit_time_ == kDistantPast;
-  return std::min(link.arbiter.get_rate(), is_peak_rate_fixed ? get_peak_rate() : kMaxCapacity);
+  return std::min(link.arbiter.get_pacing_rate(), is_peak_rate_fixed ? get_peak_rate() : kMaxCapacity);
 }
 
 Duration PathPacer::get_min_backlog_limit(const Bottleneck& link) const {

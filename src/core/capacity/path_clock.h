@@ -16,9 +16,7 @@ class PathClock {
   void update_readiness(TimePoint now, SiteRoundTrips& site_round_trips);
 
   [[nodiscard]] PeerClock& get_peer_clock() { return clock_; }
-  [[nodiscard]] bool has_same_site(const PathClock& other) const {
-    return site_ != SiteId::kNone && site_ == other.site_;
-  }
+  [[nodiscard]] SiteId get_peer_site() const { return site_; }
   [[nodiscard]] bool is_ready() const { return is_ready_; }
   [[nodiscard]] Duration get_error_bound(TimePoint now) const;
 

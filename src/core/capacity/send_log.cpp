@@ -23,7 +23,7 @@ void SendLog::record_packet(TimePoint now, const SentPacket& packet, UplinkLog* 
                              (uplink_log == nullptr || trains_.back().uplink_index + 1 == uplink_log->get_end_index());
   if (!is_same_train) {
     discard_old_entries(now);
-    SentTrain train{{.send_time = now, .is_overshoot = packet.is_overshoot}};
+    SentTrain train{{.send_time = now, .peer = packet.peer, .is_overshoot = packet.is_overshoot}};
     train.backlog = packet.backlog;
     train.uplink_backlog = packet.uplink_backlog;
     train.first_packet_number = packet.number;

@@ -21,7 +21,8 @@ struct UplinkTrain {
   uint64_t byte_count = 0;
   uint32_t lost_byte_count = 0;
   uint32_t first_loss_offset = 0;  // In bytes.
-  bool is_overshoot = false;       // Padding that was to exceed the drop_backlog.
+  PeerId peer = PeerId::kNone;
+  bool is_overshoot = false;  // Padding that was to exceed the drop_backlog.
 
   void add_loss(uint32_t offset, uint32_t size) {
     if (lost_byte_count == 0) first_loss_offset = offset;
@@ -41,6 +42,7 @@ struct SentTrain : UplinkTrain {
 };
 
 struct SentPacket {
+  PeerId peer = PeerId::kNone;
   uint64_t number = 0;
   size_t wire_size = 0;
   PacketKind kind = PacketKind::kControl;

@@ -113,6 +113,25 @@ TEST(AccessLineTest, ATcpUploadGetsWhatTheStreamsLeave) {
             BitRate::from_mbps(20).get_byte_count(20s));
 }
 
+TEST(AccessLineTest, UnderFqCodelAdmissionLeavesATcpUploadItsFairShareWhileItLasts) {
+  scenario::Scenario scenario = make_sites();
+  scenario.sites[0].uplink_queue = {.discipline = QueueSettings::Discipline::kFqCodel, .queue_ms = 1000};
+  scenario.events.push_back({.time_s = 3, .duration_s = 8, .action = scenario::TcpTransfer{}});
+  TestNetwork network(scenario);
+  request_streams(network);
+  network.get_flow(0, 1).demand = 1;
+  const auto get_admissible_mbps = [&] {
+    return network.get_controller(0).get_admissible_capacity(network.get_local_time(0), std::nullopt).to_mbps();
+  };
+  network.run_until(3);
+  EXPECT_NEAR(get_admissible_mbps(), 120, 2);
+  network.run_until(5);
+  // Three of the four flows are the gateway's.
+  network.run_until(11, [&] { ASSERT_NEAR(get_admissible_mbps(), 90, 2) << network.get_time_s(); });
+  network.run_until(12);
+  EXPECT_NEAR(get_admissible_mbps(), 120, 2);
+}
+
 TEST(AccessLineTest, AQueueThatTcpFillsIsReportedAndTheRateReturnsWithinASecond) {
   for (const bool is_download : {false, true}) {
     scenario::Scenario scenario = make_sites();

@@ -57,6 +57,7 @@ TestNetwork::TestNetwork(const scenario::Scenario& scenario, const NetworkOption
       CapacityController& controller = get_controller(source_index);
       const PathId path = controller.add_path(get_local_time(source_index),
                                               PeerId{static_cast<uint32_t>(destination_index)}, options.path_kind);
+      controller.set_peer_site(path, make_site_id(scenario.sites[destination_index].name));
       controller.set_probing(path, options.is_probing_enabled);
       sites_[source_index].peers[destination_index] = {.path = path, .packet_number = options.first_packet_number};
     }
