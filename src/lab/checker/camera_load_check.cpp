@@ -9,6 +9,7 @@ namespace {
 
 constexpr double kLoadTolerance = 0.05;
 constexpr double kMaxFrameRateRatio = 1.02;
+constexpr double kMaxScoredRateRatio = 1.002;
 constexpr double kMinFrameCountForShares = 60;
 constexpr Duration kCameraRestartAllowance = 500ms;
 constexpr Duration kMaxExposureError = 1ms;
@@ -67,11 +68,29 @@ class CameraLoadCheck {
 
   void check_frame_count() const {
     const double due_count = count_due_frames({0us, end_time_ - stream_.camera.get_settings(end_time_).publish_delay});
-    const double expected_count = due_count - count_frames_during<scenario::CameraFault>();
+    double expected_count = due_count - count_frames_during<scenario::CameraFault>();
+    // When a long pipeline empties at once, the library selects only some of its exposures.
+    for (const scenario::CameraSettings& settings : stream_.camera.get_entries()) {
+      if (settings.publish_delay >= kLongPipelineDelay)
+        expected_count -= to_seconds(settings.publish_delay) * settings.fps;
+    }
     const double max_count = count_due_frames({0us, end_time_}) + count_frames_during<scenario::DuplicateCamera>();
     const auto count = static_cast<double>(frames_.size());
     if (count < (expected_count * (1 - kLoadTolerance)) - 2 || count > (max_count * kMaxFrameRateRatio) + 2) {
       report_violation(fmt::format("{} frames were captured, expected {:.0f}", count, expected_count));
+    }
+    // Further frames after the warm-up would raise the scores. Each change of the camera may move its ticks once.
+    const Duration warmup_time = from_seconds(scenario_.warmup_s);
+    const auto scored_count = static_cast<double>(
+        frames_.end() - std::ranges::lower_bound(frames_, warmup_time, {}, &history::CapturedFrame::capture_time));
+    const double max_scored_count =
+        count_due_frames({warmup_time, end_time_}) + count_frames_during<scenario::DuplicateCamera>();
+    const auto change_count = std::ranges::count_if(stream_.camera.get_entries(), [&](const auto& entry) {
+      return entry.fps != scenario_.stream.fps || entry.ignores_grid;
+    });
+    if (scored_count > (max_scored_count * kMaxScoredRateRatio) + 3 + static_cast<double>(change_count)) {
+      report_violation(
+          fmt::format("{} frames were captured after warmup_s, expected {:.0f}", scored_count, max_scored_count));
     }
   }
 

@@ -13,10 +13,12 @@ Report check_run(const scenario::Scenario& scenario, const history::RunHistory& 
   RunIndex run(scenario, history);
   check_camera_load(run, report);
 
-  const std::vector<Duration> fault_times = find_single_gateway_faults(scenario);
+  const std::vector<Duration> fault_times = options.recovery_times.value_or(find_single_gateway_faults(scenario));
   PathDelays path_delays(scenario, PathDelays::Outages::kIgnored);
   PathDelays working_path_delays(scenario, PathDelays::Outages::kApplied);
   const std::vector<history::ViewerEvent> no_events;
+  std::optional<CauseOracle> oracle;
+  if (options.is_network_exact) oracle.emplace(run, history, working_path_delays);
   ScoreSamples samples;
   for (size_t viewer_index = 0; viewer_index < scenario.viewers.size(); ++viewer_index) {
     const scenario::Viewer& viewer = scenario.viewers[viewer_index];
@@ -28,7 +30,7 @@ Report check_run(const scenario::Scenario& scenario, const history::RunHistory& 
                                make_rank_order_check(state),
                                make_starvation_check(state),
                                make_reason_check(state),
-                               make_standing_status_check(state, working_path_delays),
+                               make_standing_status_check(state, working_path_delays, oracle ? &*oracle : nullptr),
                                make_view_change_check(state),
                                make_recovery_check(state, fault_times, path_delays),
                                make_viewer_load_check(state),

@@ -5,6 +5,8 @@
 #pragma once
 
 #include <map>
+#include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -58,8 +60,9 @@ struct Scores {
 
 struct Report {
   std::string scenario_name;
-  std::map<std::string, size_t> violation_counts;  // By kind. Empty if every promise held.
-  std::vector<Violation> violations;               // The first kMaxViolationsPerKind of each kind.
+  std::map<std::string, size_t> violation_counts;                // By kind. Empty if every promise held.
+  std::vector<Violation> violations;                             // The first kMaxViolationsPerKind of each kind.
+  std::set<std::pair<std::string, Duration>> missed_recoveries;  // By viewer name and the time of the gateway fault.
   Scores scores;
 };
 
@@ -69,9 +72,13 @@ struct CheckOptions {
   // The largest error between the true times of two clients, for a run on several machines. It widens the deadline
   // and the synchronization window.
   Duration clock_tolerance{};
-  // Checks the deadline and the window only of instants that claim them as verified. This is for a scenario whose delay
-  // asymmetry exceeds what the promises allow with its time references.
-  bool excuses_unverified_timing = false;
+  // The same for the instants that involve a site without a time reference, in a scenario whose routes are more
+  // asymmetric than the promises allow there. An instant that claims verified timing gets no such tolerance.
+  Duration asymmetry_tolerance{};
+  // Nothing but the scenario delayed or dropped a packet, so each refusal's cause can be refuted from it.
+  bool is_network_exact = false;
+  // The times from which recovery is required, in place of those of the scenario's single gateway faults.
+  std::optional<std::vector<Duration>> recovery_times;
 };
 
 // `scenario` is the scenario as run. Thread-safe.

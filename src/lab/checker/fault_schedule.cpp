@@ -21,11 +21,6 @@ constexpr Duration kBusiestWindow = 1200ms;
 // A gateway may go on working for this long after SIGTERM.
 constexpr Duration kMaxStopTime = 2s;
 
-template <typename Kind>
-bool is_event(const Event& event) {
-  return std::holds_alternative<Kind>(event.action);
-}
-
 std::optional<double> find_assignment(const LinkChange& change, double LinkSettings::* field) {
   const auto found = std::ranges::find(change.assignments, field, &LinkChange::Assignment::field);
   return found == change.assignments.end() ? std::nullopt : std::optional(found->value);
@@ -88,8 +83,7 @@ double get_delay_step_ms(const Scenario& scenario, size_t event_index) {
   return step_ms;
 }
 
-// Whether the event can keep a gateway from restoring a view. A change of capacity cannot: it ends in refusals for
-// bandwidth.
+// Whether the event can make a running site seem down.
 bool is_fault(const Scenario& scenario, size_t event_index) {
   const Event& event = scenario.events[event_index];
   if (const auto* link = std::get_if<SetLink>(&event.action)) {
@@ -97,16 +91,7 @@ bool is_fault(const Scenario& scenario, size_t event_index) {
            find_assignment(link->change, &LinkSettings::mtu) ||
            get_delay_step_ms(scenario, event_index) >= kFaultyDelayStepMs;
   }
-  if (const auto* camera = std::get_if<SetCamera>(&event.action)) {
-    return camera->fps.value_or(scenario.stream.fps) < scenario.stream.fps;
-  }
-  return !is_event<SetSite>(event) && !is_event<SetClock>(event) && !is_event<ViewerFault>(event);
-}
-
-std::optional<size_t> find_failed_gateway_site(const Event& event) {
-  if (const auto* fault = std::get_if<GatewayFault>(&event.action)) return fault->site_index;
-  if (const auto* cut = std::get_if<CutGateway>(&event.action)) return cut->site_index;
-  return std::nullopt;
+  return !event.is_any_of<SetCamera, SetSite, SetClock, ViewerFault>();
 }
 
 template <typename Kind>
@@ -116,7 +101,7 @@ bool is_event_of_stream(const Event& event, std::string_view stream_name) {
 }
 
 bool disconnects_camera(const Scenario& scenario, const Event& event, std::string_view stream_name) {
-  if (const auto site_index = find_failed_gateway_site(event))
+  if (const auto site_index = event.find_failed_gateway_site())
     return site_index == scenario.find_source_site(stream_name);
   return is_event_of_stream<CameraFault>(event, stream_name);
 }
@@ -128,6 +113,37 @@ bool interrupts_camera(const Scenario& scenario, const Event& event, std::string
            change->stream == stream_name;
   }
   return disconnects_camera(scenario, event, stream_name) || is_event_of_stream<DuplicateCamera>(event, stream_name);
+}
+
+// Whether `other` is an earlier pause or cut at the site of `fault`, after which its gateway can take over from the one
+// that `fault` hits.
+bool leaves_successor(const Event& other, const Event& fault) {
+  if (other.find_failed_gateway_site() != fault.find_failed_gateway_site() || !other.duration_s) return false;
+  const auto* pause = std::get_if<GatewayFault>(&other.action);
+  if (pause != nullptr && pause->signal != Signal::kStop) return false;
+  if (other.time_s + *other.duration_s <= fault.time_s) return true;
+  const auto* second = std::get_if<GatewayFault>(&fault.action);
+  return pause != nullptr && second != nullptr && other.time_s < fault.time_s && pause->gateway_index &&
+         second->gateway_index && pause->gateway_index != second->gateway_index;
+}
+
+std::optional<Duration> find_recovery_start(const Scenario& scenario, size_t fault_index) {
+  const Event& fault = scenario.events[fault_index];
+  const auto site_index = fault.find_failed_gateway_site();
+  if (!site_index || scenario.sites[*site_index].gateway_count < 2) return std::nullopt;
+  const Duration fault_time = from_seconds(fault.time_s);
+  Duration start_time = fault_time;
+  for (size_t index = 0; index < fault_index; ++index) {
+    if (leaves_successor(scenario.events[index], fault))
+      start_time = std::max(start_time, get_event_interval(scenario, index).end);
+  }
+  const bool has_other_outage =
+      has_event_during(scenario, {fault_time - kStartupTime, start_time + kRecoveryLimit}, [&](size_t index) {
+        const Event& other = scenario.events[index];
+        return index != fault_index && other.is_any_of<GatewayFault, CutGateway, Partition, CameraFault>() &&
+               !leaves_successor(other, fault);
+      });
+  return has_other_outage ? std::nullopt : std::optional(start_time);
 }
 
 }  // namespace
@@ -146,8 +162,7 @@ Interval get_event_interval(const Scenario& scenario, size_t event_index) {
                      find_assignment(later.change, &LinkSettings::loss_percent).has_value();
             })};
   }
-  const bool is_momentary = is_event<SetSite>(event) || is_event<SetLastHop>(event) || is_event<SetClock>(event) ||
-                            is_event<RebindNat>(event);
+  const bool is_momentary = event.is_any_of<SetSite, SetLastHop, SetClock, RebindNat>();
   return {start, is_momentary ? start : kForever};
 }
 
@@ -180,12 +195,15 @@ ViewerClock::ViewerClock(const Scenario& scenario, size_t viewer_index,
 }
 
 Duration ViewerClock::get_running_time(Duration start, Duration end) const {
+  const auto next_stall = std::ranges::upper_bound(stalls_, end, {}, &Interval::start);
+  return get_unpaused_time(next_stall == stalls_.begin() ? start : std::max(start, std::prev(next_stall)->end), end);
+}
+
+Duration ViewerClock::get_unpaused_time(Duration start, Duration end) const {
   if (end >= viewless_time_) return Duration::zero();
   for (const Interval& pause : pauses_) {
     if (pause.start <= end) start = std::max(start, pause.end);
   }
-  const auto next_stall = std::ranges::upper_bound(stalls_, end, {}, &Interval::start);
-  if (next_stall != stalls_.begin()) start = std::max(start, std::prev(next_stall)->end);
   return std::max(end - start, Duration::zero());
 }
 
@@ -208,7 +226,7 @@ bool has_unsynchronized_cause(const Scenario& scenario, std::string_view stream_
     if (const auto* change = std::get_if<SetCamera>(&event.action)) {
       return change->phase_ms || change->ignores_grid || change->fps;
     }
-    return is_event<SetClock>(event) || is_event<Partition>(event) || interrupts_camera(scenario, event, stream_name);
+    return event.is_any_of<SetClock, Partition>() || interrupts_camera(scenario, event, stream_name);
   });
 }
 
@@ -237,8 +255,8 @@ bool is_camera_down(const Scenario& scenario, std::string_view stream_name, Dura
   });
 }
 
-bool is_camera_interrupted(const Scenario& scenario, std::string_view stream_name, Duration time) {
-  return time <= 0us || has_event_during(scenario, {time, time}, [&](size_t index) {
+bool is_camera_interrupted(const Scenario& scenario, std::string_view stream_name, const Interval& interval) {
+  return interval.start <= 0us || has_event_during(scenario, interval, [&](size_t index) {
            return disconnects_camera(scenario, scenario.events[index], stream_name);
          });
 }
@@ -250,16 +268,9 @@ bool is_any_fault_in_force(const Scenario& scenario, Duration time) {
 std::vector<Duration> find_single_gateway_faults(const Scenario& scenario) {
   std::vector<Duration> times;
   for (size_t index = 0; index < scenario.events.size(); ++index) {
-    const auto site_index = find_failed_gateway_site(scenario.events[index]);
-    if (!site_index || scenario.sites[*site_index].gateway_count < 2) continue;
-    const Duration time = from_seconds(scenario.events[index].time_s);
-    const Interval window{time - kStartupTime, time + kRecoveryLimit};
-    bool is_alone = true;
-    for (size_t other = 0; other < scenario.events.size() && is_alone; ++other) {
-      is_alone = other == index || !is_fault(scenario, other) || !get_event_interval(scenario, other).overlaps(window);
-    }
-    if (is_alone) times.push_back(time);
+    if (const auto time = find_recovery_start(scenario, index)) times.push_back(*time);
   }
+  std::ranges::sort(times);
   return times;
 }
 

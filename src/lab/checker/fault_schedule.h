@@ -1,5 +1,5 @@
-// What a scenario's events excuse: when a viewer could not act, which refusal reasons have a cause, and which gateway
-// faults stand alone, so that recovery from them is required.
+// What follows from a scenario's events: when a viewer could not act, which refusal reasons have a cause, and which
+// gateway faults stand alone, so that recovery from them is required.
 #pragma once
 
 #include <string_view>
@@ -19,6 +19,10 @@ struct Interval {
 };
 
 inline constexpr Duration kRecoveryLimit = 1s;
+// For how long a refusal may keep a reason that has become false.
+inline constexpr Duration kReasonDelay = 2s;
+// From this publish delay on, a camera's process may seem to have stopped.
+inline constexpr Duration kLongPipelineDelay = 1s;
 
 // From the event's start to the end of its effect.
 Interval get_event_interval(const scenario::Scenario& scenario, size_t event_index);
@@ -30,6 +34,8 @@ class ViewerClock {
 
   // The time from `start` to `end` in which the viewer could run. Each pause and stall restarts the count.
   [[nodiscard]] Duration get_running_time(Duration start, Duration end) const;
+  // The same, but only a pause restarts the count.
+  [[nodiscard]] Duration get_unpaused_time(Duration start, Duration end) const;
   // Whether a scheduled pause overlaps `interval`.
   [[nodiscard]] bool is_paused_during(const Interval& interval) const;
 
@@ -54,12 +60,14 @@ bool has_unsynchronized_cause(const scenario::Scenario& scenario, std::string_vi
 bool is_site_down(const scenario::Scenario& scenario, size_t site_index, Duration time);
 // Whether the camera's process is down or paused at `time`.
 bool is_camera_down(const scenario::Scenario& scenario, std::string_view stream_name, Duration time);
-// Whether, at `time`, a fault may keep the camera's frames from a gateway of its site.
-bool is_camera_interrupted(const scenario::Scenario& scenario, std::string_view stream_name, Duration time);
+// Whether, during `interval`, a fault may keep the camera's frames from a gateway of its site.
+bool is_camera_interrupted(const scenario::Scenario& scenario, std::string_view stream_name, const Interval& interval);
 bool is_any_fault_in_force(const scenario::Scenario& scenario, Duration time);
 
-// The start times of the gateway crashes, pauses and cuts that leave their site a gateway, with no other fault in force
-// from 2 s before to kRecoveryLimit after.
+// The times from which recovery is required: those of the gateway crashes, pauses and cuts that leave their site a
+// gateway, with no other outage of a gateway, a camera or a route from 2 s before to kRecoveryLimit after. Loss, delay,
+// other traffic and a partition between a site's gateways are no outages. Nor is an earlier pause or cut at the same
+// site: the gateway that it hit must take over again, and if it is still paused, the time counts from its resumption.
 std::vector<Duration> find_single_gateway_faults(const scenario::Scenario& scenario);
 
 }  // namespace viewcast::checker

@@ -1,4 +1,5 @@
 // Promises 1 and 4: every frame is genuine, in order, on time and decodable, and an instant's frames are synchronized.
+#include <algorithm>
 #include <unordered_map>
 
 #include "lab/checker/promise_checks.h"
@@ -6,22 +7,34 @@
 namespace viewcast::checker {
 namespace {
 
+// By how much a true capture time of `instant` may miss a limit.
+Duration get_tolerance(const ViewerState& state, const CheckOptions& options, const ResolvedInstant& instant,
+                       bool is_verified) {
+  const auto lacks_reference = [&](std::optional<size_t> site_index) {
+    return site_index && !state.run.get_scenario().sites[*site_index].wall_clock_error_ms;
+  };
+  const bool is_estimated = std::ranges::any_of(instant.frames, [&](const ResolvedFrame& frame) {
+    return state.is_remote(frame.stream) &&
+           (lacks_reference(state.viewer.site_index) || lacks_reference(state.run.get_stream(frame.stream).site_index));
+  });
+  return options.clock_tolerance + (is_estimated && !is_verified ? options.asymmetry_tolerance : 0us);
+}
+
 class IntegrityCheck final : public ViewerObserver {
  public:
   IntegrityCheck(const ViewerState& state, const CheckOptions& options)
-      : ViewerObserver(state),
-        options_(options),
-        deadline_(state.run.get_scenario().get_deadline(state.viewer) + options.clock_tolerance) {}
+      : ViewerObserver(state), options_(options), deadline_(state.run.get_scenario().get_deadline(state.viewer)) {}
 
   void on_instant(const ResolvedInstant& instant) override {
-    const bool checks_deadline = instant.timing.is_deadline_verified || !options_.excuses_unverified_timing;
+    const Duration tolerance = get_tolerance(state_, options_, instant, instant.timing.is_deadline_verified);
     for (const ResolvedFrame& frame : instant.frames) {
       if (!check_digests(frame)) continue;
       const Duration age = state_.now - frame.source->capture_time;
-      if (checks_deadline && age > deadline_) {
+      if (age > deadline_ + tolerance) {
         state_.report_violation("integrity.late", "{} arrived {:.1f} ms after capture", frame.source->stream,
                                 to_milliseconds(age));
       }
+      check_rig_delay(frame, age);
       check_sequence(frame, last_frames_[frame.stream]);
       last_frames_[frame.stream] = frame;
     }
@@ -49,6 +62,14 @@ class IntegrityCheck final : public ViewerObserver {
                               delivered.stream, delivered.get_layer_count(), captured_count);
     }
     return true;
+  }
+
+  void check_rig_delay(const ResolvedFrame& frame, Duration age) const {
+    const auto site_index = state_.run.get_stream(frame.stream).site_index;
+    const auto& rig = site_index ? state_.run.get_scenario().sites[*site_index].rig : std::nullopt;
+    if (!rig || age + options_.clock_tolerance + 1ms >= from_milliseconds(rig->publish_delay_ms)) return;
+    state_.report_violation("load.camera", "{} arrived {:.1f} ms after capture, before its rig's publish_delay_ms",
+                            frame.source->stream, to_milliseconds(age));
   }
 
   void check_sequence(const ResolvedFrame& frame, const ResolvedFrame& previous) const {
@@ -87,31 +108,30 @@ class SynchronizationCheck final : public ViewerObserver {
   void on_instant(const ResolvedInstant& instant) override {
     if (!instant.captures) return;
     const auto [earliest, latest] = *instant.captures;
-    const bool has_true_bounds = instant.timing.is_deadline_verified || !options_.excuses_unverified_timing;
-    if (has_true_bounds && instant.timing.max_spread &&
-        latest - earliest > *instant.timing.max_spread + options_.clock_tolerance) {
+    const Duration tolerance = get_tolerance(state_, options_, instant, instant.timing.is_deadline_verified);
+    if (instant.timing.max_spread && latest - earliest > *instant.timing.max_spread + tolerance) {
       state_.report_violation("synchronization.claim", "capture times differ by {:.2f} ms, claimed at most {:.2f} ms",
                               to_milliseconds(latest - earliest), to_milliseconds(*instant.timing.max_spread));
     }
-    if (options_.excuses_unverified_timing && !instant.timing.is_window_verified) return;
+    const Duration window_tolerance = get_tolerance(state_, options_, instant, instant.timing.is_window_verified);
     if (state_.viewer.sync_scope == scenario::SyncScope::kSite) {
-      check_spread(measure_site_spread(instant), kSynchronizationWindow);
-      check_spread(latest - earliest, kSynchronizationWindow + from_seconds(1 / state_.run.get_scenario().stream.fps));
+      check_spread(measure_site_spread(instant), kSynchronizationWindow, options_.clock_tolerance);
+      check_spread(latest - earliest, kSynchronizationWindow + from_seconds(1 / state_.run.get_scenario().stream.fps),
+                   window_tolerance);
     } else {
-      check_spread(latest - earliest, kSynchronizationWindow);
+      check_spread(latest - earliest, kSynchronizationWindow, window_tolerance);
     }
-    // Without verified capture times, instants of different sites cannot be ordered.
-    if (!has_true_bounds) return;
-    if (previous_capture_time_ >= earliest + options_.clock_tolerance) {
+    if (previous_capture_time_ >= earliest + std::max(tolerance, previous_tolerance_)) {
       state_.report_violation("synchronization.order", "earliest capture {} us follows {} us", earliest.count(),
                               previous_capture_time_.count());
     }
     previous_capture_time_ = earliest;
+    previous_tolerance_ = tolerance;
   }
 
  private:
-  void check_spread(Duration spread, Duration limit) const {
-    if (spread <= limit + options_.clock_tolerance) return;
+  void check_spread(Duration spread, Duration limit, Duration tolerance) const {
+    if (spread <= limit + tolerance) return;
     state_.report_violation("synchronization.spread", "capture times differ by {:.1f} ms, expected at most {:.1f} ms",
                             to_milliseconds(spread), to_milliseconds(limit));
   }
@@ -131,6 +151,7 @@ class SynchronizationCheck final : public ViewerObserver {
   }
 
   CheckOptions options_;
+  Duration previous_tolerance_{};
   Duration previous_capture_time_ = Duration::min();
 };
 

@@ -85,4 +85,11 @@ const std::vector<double>& PathDelays::compute_delays_ms(size_t destination, Dur
   return delays_ms;
 }
 
+double PathDelays::compute_max_delay_ms(size_t source, size_t destination, Duration start_time, Duration end_time) {
+  double delay_ms = 0;
+  for (auto epoch = std::prev(epochs_.upper_bound(start_time)); epoch != epochs_.upper_bound(end_time); ++epoch)
+    delay_ms = std::max(delay_ms, compute_delays_ms(destination, epoch->first)[source]);
+  return delay_ms;
+}
+
 }  // namespace viewcast::checker

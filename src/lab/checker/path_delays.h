@@ -18,6 +18,8 @@ class PathDelays {
 
   // Indexed by source site. Infinite without a path.
   const std::vector<double>& compute_delays_ms(size_t destination, Duration time);
+  // The largest delay between start_time and end_time.
+  double compute_max_delay_ms(size_t source, size_t destination, Duration start_time, Duration end_time);
 
  private:
   using Matrix = std::vector<std::vector<double>>;  // By destination, then source.

@@ -3,6 +3,7 @@
 
 #include <memory>
 
+#include "lab/checker/cause_oracle.h"
 #include "lab/checker/score_collector.h"
 #include "lab/checker/viewer_replay.h"
 
@@ -14,8 +15,9 @@ std::unique_ptr<ViewerObserver> make_synchronization_check(const ViewerState& st
 std::unique_ptr<ViewerObserver> make_rank_order_check(const ViewerState& state);
 std::unique_ptr<ViewerObserver> make_starvation_check(const ViewerState& state);
 std::unique_ptr<ViewerObserver> make_reason_check(const ViewerState& state);
-// `path_delays` has outages applied.
-std::unique_ptr<ViewerObserver> make_standing_status_check(const ViewerState& state, PathDelays& path_delays);
+// `path_delays` has outages applied. `oracle` may be null.
+std::unique_ptr<ViewerObserver> make_standing_status_check(const ViewerState& state, PathDelays& path_delays,
+                                                           const CauseOracle* oracle);
 
 std::unique_ptr<ViewerObserver> make_view_change_check(const ViewerState& state);
 // `fault_times` is the result of find_single_gateway_faults.

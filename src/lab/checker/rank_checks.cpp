@@ -9,7 +9,6 @@
 namespace viewcast::checker {
 namespace {
 
-constexpr Duration kDroppedFrameGrace = 250ms;
 constexpr Duration kAbsenceWindow = 10s;
 constexpr size_t kMaxAbsencesPerWindow = 3;
 constexpr size_t kMaxConsecutiveAbsences = 2;
@@ -31,7 +30,6 @@ class RankOrderCheck final : public ViewerObserver {
   using ViewerObserver::ViewerObserver;
 
   void on_instant(const ResolvedInstant& instant) override {
-    ++instant_count_;
     // A new process has received nothing and missed nothing.
     const size_t restart_count = state_.clock.count_restarts(state_.now);
     if (std::exchange(restart_count_, restart_count) != restart_count) streams_.clear();
@@ -51,8 +49,11 @@ class RankOrderCheck final : public ViewerObserver {
       if (!state_.is_granted(frame.stream))
         state_.report_violation("rank_order.not_granted", "{} is not granted", name);
       lowest_held = std::max(lowest_held, position);
-      streams_[frame.stream].delivery_time = state_.now;
-      streams_[frame.stream].next_frame_index = frame.frame_index + 1;
+      Stream& stream = streams_[frame.stream];
+      stream.delivery_time = state_.now;
+      stream.capture_time = frame.source != nullptr ? frame.source->capture_time : state_.now;
+      stream.consecutive_absence_count = 0;
+      stream.next_frame_index = frame.frame_index + 1;
     }
     for (auto position = ranking.begin(); position != lowest_held; ++position) {
       if (instant.has_stream(*position) || state_.is_refused(*position) || is_between_frames(*position, instant))
@@ -64,13 +65,14 @@ class RankOrderCheck final : public ViewerObserver {
  private:
   struct Stream {
     std::optional<Duration> delivery_time;
-    size_t next_frame_index = 0;         // The first that was neither delivered nor counted as absent.
-    std::deque<Duration> absence_times;  // Within kAbsenceWindow.
-    size_t last_absent_instant = 0;
-    size_t consecutive_absence_count = 0;
+    Duration capture_time{};               // Of the last delivered frame.
+    size_t next_frame_index = 0;           // The first that was neither delivered nor counted as absent.
+    std::deque<Duration> absence_times;    // Within kAbsenceWindow.
+    size_t consecutive_absence_count = 0;  // Since the last delivery.
   };
 
-  // Whether the stream's camera is slower than one in `instant`, and has captured nothing for an earlier instant.
+  // Whether the stream's camera is slower than one in `instant`, and its next frame is neither overdue nor captured for
+  // an earlier instant.
   [[nodiscard]] bool is_between_frames(StreamIndex absent, const ResolvedInstant& instant) {
     const Stream& stream = streams_[absent];
     if (!stream.delivery_time || !instant.captures) return false;
@@ -80,7 +82,8 @@ class RankOrderCheck final : public ViewerObserver {
       max_fps = std::max(max_fps, get_recent_fps(state_.run.get_stream(frame.stream), time).max);
     }
     const StreamRecord& record = state_.run.get_stream(absent);
-    return get_recent_fps(record, time).min < max_fps &&
+    const double fps = get_recent_fps(record, time).min;
+    return fps < max_fps && time <= stream.capture_time + from_seconds(1 / fps) + kDroppedFrameGrace &&
            (stream.next_frame_index >= record.frames.size() ||
             record.frames[stream.next_frame_index]->capture_time > time - from_seconds(0.5 / max_fps));
   }
@@ -94,9 +97,7 @@ class RankOrderCheck final : public ViewerObserver {
                               name);
       return;
     }
-    stream.consecutive_absence_count =
-        stream.last_absent_instant + 1 == instant_count_ ? stream.consecutive_absence_count + 1 : 1;
-    stream.last_absent_instant = instant_count_;
+    ++stream.consecutive_absence_count;
     stream.absence_times.push_back(state_.now);
     while (stream.absence_times.front() <= state_.now - kAbsenceWindow) stream.absence_times.pop_front();
     if (stream.consecutive_absence_count > kMaxConsecutiveAbsences ||
@@ -106,7 +107,6 @@ class RankOrderCheck final : public ViewerObserver {
     }
   }
 
-  size_t instant_count_ = 0;
   size_t restart_count_ = 0;
   std::unordered_map<StreamIndex, Stream> streams_;
 };
@@ -118,10 +118,11 @@ class StarvationCheck final : public ViewerObserver {
   void on_time_advanced() override {
     for (auto& [stream, start_time] : wait_start_times_) {
       if (state_.now - start_time <= kStarvationLimit || state_.is_refused(stream)) continue;
-      // A camera that is slower than the space has its own period in addition.
+      // A camera that is slower than the space may need one period to capture, and then has the deadline.
       const double fps = get_recent_fps(state_.run.get_stream(stream), start_time + kStarvationLimit).min;
       const Duration period = fps < state_.run.get_scenario().stream.fps ? from_seconds(1 / fps) : 0us;
-      if (state_.get_running_time_since(start_time) <= kStarvationLimit + period) continue;
+      const Duration frame_limit = period > 0us ? period + state_.run.get_scenario().get_deadline(state_.viewer) : 0us;
+      if (state_.clock.get_unpaused_time(start_time, state_.now) <= std::max(kStarvationLimit, frame_limit)) continue;
       state_.report_violation("rank_order.starved", "{} is neither delivered nor refused since {:.3f} s",
                               state_.get_name(stream), to_seconds(start_time));
       start_time = state_.now;
@@ -130,8 +131,7 @@ class StarvationCheck final : public ViewerObserver {
 
   void on_view_sent(uint64_t /*view_id*/, const Ranking& ranking) override {
     std::erase_if(wait_start_times_, [&](const auto& entry) { return std::ranges::count(ranking, entry.first) == 0; });
-    for (const StreamIndex stream : ranking)
-      wait_start_times_.try_emplace(stream, std::max(state_.now, Duration::zero()));
+    for (const StreamIndex stream : ranking) wait_start_times_.try_emplace(stream, state_.now);
   }
 
   void on_status(StreamIndex stream, const history::StreamStatus& /*status*/,

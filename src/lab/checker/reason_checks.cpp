@@ -9,12 +9,13 @@
 namespace viewcast::checker {
 namespace {
 
-constexpr Duration kReasonDelay = 2s;
+// Up to this error, time references prove the window of triggered cameras.
+constexpr double kMaxProvingErrorMs = 5;
 constexpr Duration kStatusSampleInterval = 100ms;
 // Not longer than the shortest fault that matters.
 constexpr Duration kTruthSampleInterval = 10ms;
 
-constexpr std::array<std::pair<std::string_view, std::string_view>, 11> kReasonByCause{{
+constexpr std::array<std::pair<std::string_view, std::string_view>, 17> kCauseReasonPairs{{
     {"uplink_full", "bandwidth"},
     {"link_full", "bandwidth"},
     {"downlink_full", "bandwidth"},
@@ -26,20 +27,30 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 11> kReasonB
     {"clock_error", "unreachable"},
     {"camera_offline", "offline"},
     {"phase_gap", "unsynchronized"},
+    {"clock_error", "unsynchronized"},
+    {"off_air", "offline"},
+    {"not_permitted", "offline"},
+    {"late_frames", "unreachable"},
+    {"no_frames", "unreachable"},
+    {"no_frames", "bandwidth"},
 }};
 
 class ReasonCheck final : public ViewerObserver {
  public:
   using ViewerObserver::ViewerObserver;
 
-  void on_status(StreamIndex /*stream*/, const history::StreamStatus& status,
+  void on_instant(const ResolvedInstant& instant) override {
+    for (const ResolvedFrame& frame : instant.frames) delivery_times_[frame.stream] = state_.now;
+  }
+
+  void on_status(StreamIndex stream, const history::StreamStatus& status,
                  const history::StreamStatus* /*previous*/) override {
     if (status.is_granted || state_.now >= state_.run.get_end_time()) return;
     if (!has_cause(status)) {
       state_.report_violation("rank_order.reason", "{} is refused as \"{}\" without a cause", status.stream,
                               status.reason);
     }
-    if (!is_detail_consistent(status)) {
+    if (!is_detail_consistent(status) || overstates_silence(stream, status.detail)) {
       state_.report_violation("rank_order.detail", R"({} is refused as "{}" with the cause "{}" at site "{}")",
                               status.stream, status.reason, status.detail.cause, status.detail.site);
     }
@@ -57,9 +68,11 @@ class ReasonCheck final : public ViewerObserver {
     const scenario::Scenario& scenario = state_.run.get_scenario();
     if (status.reason == "offline") return has_offline_cause(scenario, status.stream, state_.now);
     if (status.reason == "unsynchronized") {
-      const auto may_miss_window = [](const scenario::Site& site) { return site.rig || site.wall_clock_error_ms > 5; };
+      const auto may_exceed_window = [](const scenario::Site& site) {
+        return site.rig || site.wall_clock_error_ms > kMaxProvingErrorMs;
+      };
       return (state_.viewer.sync_scope == scenario::SyncScope::kSpace &&
-              std::ranges::any_of(scenario.sites, may_miss_window)) ||
+              std::ranges::any_of(scenario.sites, may_exceed_window)) ||
              has_unsynchronized_cause(scenario, status.stream, state_.now);
     }
     if (status.reason == "keyframe") {
@@ -72,18 +85,29 @@ class ReasonCheck final : public ViewerObserver {
   // A cause of a later version passes. A cause at the camera must not name another site than the stream's.
   static bool is_detail_consistent(const history::StreamStatus& status) {
     const history::RefusalDetail& detail = status.detail;
-    const auto* entry = std::ranges::find(kReasonByCause, detail.cause, [](const auto& pair) { return pair.first; });
-    const bool is_unproved_window = detail.cause == "clock_error" && status.reason == "unsynchronized";
-    if (!is_unproved_window && entry != kReasonByCause.end() && entry->second != status.reason) return false;
+    const bool is_known =
+        std::ranges::count(kCauseReasonPairs, detail.cause, [](const auto& pair) { return pair.first; }) > 0;
+    if (is_known && std::ranges::count(kCauseReasonPairs,
+                                       std::pair<std::string_view, std::string_view>(detail.cause, status.reason)) == 0)
+      return false;
     const bool is_at_camera = detail.cause == "camera_offline" || detail.cause == "slow_camera";
     return !is_at_camera || detail.site.empty() || status.stream.starts_with(detail.site + '/');
   }
+
+  // A gateway counts from the arrival of the last frame, which is at most one deadline before its delivery.
+  [[nodiscard]] bool overstates_silence(StreamIndex stream, const history::RefusalDetail& detail) const {
+    const auto entry = delivery_times_.find(stream);
+    return detail.cause == "no_frames" && entry != delivery_times_.end() &&
+           detail.delay > state_.now - entry->second + state_.run.get_scenario().get_deadline(state_.viewer);
+  }
+
+  std::map<StreamIndex, Duration> delivery_times_;
 };
 
 class StandingStatusCheck final : public ViewerObserver {
  public:
-  StandingStatusCheck(const ViewerState& state, PathDelays& path_delays)
-      : ViewerObserver(state), scenario_(state.run.get_scenario()), path_delays_(path_delays) {}
+  StandingStatusCheck(const ViewerState& state, PathDelays& path_delays, const CauseOracle* oracle)
+      : ViewerObserver(state), scenario_(state.run.get_scenario()), path_delays_(path_delays), oracle_(oracle) {}
 
   void on_time_advanced() override {
     const Ranking* ranking = state_.find_ranking(state_.latest_view_id);
@@ -124,16 +148,33 @@ class StandingStatusCheck final : public ViewerObserver {
     // A busy machine can cause what the scenario does not, so only a lasting detail counts.
     if (status_times_.at(stream) <= start_time)
       report_if_always("rank_order.detail", &StandingStatusCheck::is_detail_false);
+    const std::string refutation =
+        oracle_ == nullptr ? ""
+                           : oracle_->find_refutation({state_.viewer, record, status, status_times_.at(stream), time});
+    if (refutation.empty() || !reported_.insert(&status).second) return;
+    add_violation(state_.report, {"rank_order.false_cause", state_.viewer.name, time,
+                                  fmt::format(R"({} stands refused with the cause "{}" at "{}", but {})", record.name,
+                                              status.detail.cause, status.detail.site, refutation)});
   }
 
   [[nodiscard]] double get_path_delay_ms(size_t source_index, Duration time) const {
     return path_delays_.compute_delays_ms(state_.viewer.site_index, time)[source_index];
   }
 
+  // A process that has just started publishes nothing until its pipeline is full. That of a rig does not even learn of
+  // its exposures while a long pipeline fills.
+  [[nodiscard]] bool may_be_offline(const StreamRecord& record, Duration time) const {
+    const Duration delay = record.camera.get_pipeline_delay(time);
+    if (delay < kLongPipelineDelay) return is_camera_interrupted(scenario_, record.name, {time, time});
+    return is_camera_interrupted(scenario_, record.name, {time - delay, time}) ||
+           (scenario_.sites[record.site_index.value()].rig &&
+            record.camera.get_settings(time - delay).publish_delay < delay);
+  }
+
   [[nodiscard]] bool is_reason_false(const StreamRecord& record, const history::StreamStatus& status,
                                      Duration time) const {
     if (status.reason == "unreachable") return false;
-    if (status.reason == "offline") return !is_camera_interrupted(scenario_, record.name, time);
+    if (status.reason == "offline") return !may_be_offline(record, time);
     const double path_delay_ms = get_path_delay_ms(*record.site_index, time);
     if (status.reason == "unsynchronized") return std::isinf(path_delay_ms);
     const Duration time_budget = scenario_.get_deadline(state_.viewer) - record.camera.get_settings(time).publish_delay;
@@ -150,7 +191,7 @@ class StandingStatusCheck final : public ViewerObserver {
     if (status.reason == "unreachable" && is_site_down(scenario_, *record.site_index, time)) return true;
     if (cause == "last_hop_full") return !state_.viewer.last_hop;
     const Duration publish_delay = record.camera.get_settings(time).publish_delay;
-    if (cause == "slow_camera") return publish_delay == 0us;
+    if (cause == "slow_camera") return record.camera.get_pipeline_delay(time) == 0us;
     const Duration deadline = scenario_.get_deadline(state_.viewer);
     return cause == "path_too_long" && publish_delay > deadline &&
            get_path_delay_ms(*record.site_index, time) < to_milliseconds(deadline / 2);
@@ -158,6 +199,7 @@ class StandingStatusCheck final : public ViewerObserver {
 
   const scenario::Scenario& scenario_;
   PathDelays& path_delays_;
+  const CauseOracle* oracle_;
   Duration next_sample_time_ = kReasonDelay;
   std::map<StreamIndex, Duration> status_times_;
   std::set<const history::StreamStatus*> reported_;
@@ -169,8 +211,9 @@ std::unique_ptr<ViewerObserver> make_reason_check(const ViewerState& state) {
   return std::make_unique<ReasonCheck>(state);
 }
 
-std::unique_ptr<ViewerObserver> make_standing_status_check(const ViewerState& state, PathDelays& path_delays) {
-  return std::make_unique<StandingStatusCheck>(state, path_delays);
+std::unique_ptr<ViewerObserver> make_standing_status_check(const ViewerState& state, PathDelays& path_delays,
+                                                           const CauseOracle* oracle) {
+  return std::make_unique<StandingStatusCheck>(state, path_delays, oracle);
 }
 
 }  // namespace viewcast::checker

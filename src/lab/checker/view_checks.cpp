@@ -23,7 +23,7 @@ class ViewChangeCheck final : public ViewerObserver {
   }
 
   void on_view_sent(uint64_t view_id, const Ranking& ranking) override {
-    pending_send_times_[view_id] = std::max(state_.now, Duration::zero());
+    pending_send_times_[view_id] = state_.now;
     // An empty view has no instants, so it takes effect at once.
     if (ranking.empty()) resolve_views(view_id);
   }
@@ -65,18 +65,21 @@ class RecoveryCheck final : public ViewerObserver {
          ++next_fault_index_) {
       const Duration time = fault_times_[next_fault_index_];
       // A view with no stream to deliver before the fault has nothing to resume.
-      if (!acked_view_id_ || is_wholly_refused(acked_view_id_, [](StreamIndex) { return true; }) ||
-          state_.clock.is_paused_during({time, time + kRecoveryLimit}))
+      const bool was_served = delivery_time_ + kDroppedFrameGrace >= time;
+      if (!acked_view_id_ || (!was_served && is_wholly_refused(acked_view_id_, [](StreamIndex) { return true; })) ||
+          is_view_empty_ || state_.clock.is_paused_during({time, time + kRecoveryLimit}))
         continue;
-      pending_.push_back({time, *acked_view_id_});
+      pending_.push_back({time, *acked_view_id_, was_served});
     }
 
     std::erase_if(pending_, [&](const Recovery& recovery) {
       if (state_.get_running_time_since(recovery.fault_time) <= kRecoveryLimit) return false;
       const auto is_excused = [&](StreamIndex stream) {
-        return state_.statuses.at(stream)->reason == "bandwidth" || is_too_late(stream, recovery.fault_time);
+        return state_.statuses.at(stream)->reason == "bandwidth" ||
+               (!recovery.was_served && is_too_late(stream, recovery.fault_time));
       };
       if (is_wholly_refused(state_.latest_view_id, is_excused)) return true;
+      state_.report.missed_recoveries.emplace(state_.viewer.name, recovery.fault_time);
       state_.report_violation("view_change.recovery",
                               "view {} did not resume within 1 s of the gateway fault at {:.3f} s", recovery.view_id,
                               to_seconds(recovery.fault_time));
@@ -85,12 +88,14 @@ class RecoveryCheck final : public ViewerObserver {
   }
 
   void on_view_sent(uint64_t /*view_id*/, const Ranking& ranking) override {
-    if (ranking.empty()) pending_.clear();
+    is_view_empty_ = ranking.empty();
+    if (is_view_empty_) pending_.clear();
   }
 
   void on_view_acked(uint64_t view_id) override { acked_view_id_ = std::max(acked_view_id_.value_or(0), view_id); }
 
   void on_instant(const ResolvedInstant& instant) override {
+    if (!instant.frames.empty()) delivery_time_ = state_.now;
     std::erase_if(pending_, [&](const Recovery& recovery) {
       return instant.view_id >= recovery.view_id && instant.captures && instant.captures->start > recovery.fault_time &&
              state_.is_complete(instant);
@@ -101,6 +106,7 @@ class RecoveryCheck final : public ViewerObserver {
   struct Recovery {
     Duration fault_time;
     uint64_t view_id;
+    bool was_served;  // Otherwise the view was still joining, and may never have had a timely path.
   };
 
   [[nodiscard]] bool is_wholly_refused(std::optional<uint64_t> view_id,
@@ -126,16 +132,15 @@ class RecoveryCheck final : public ViewerObserver {
     }
     const double path_delay_ms =
         path_delays_.compute_delays_ms(state_.viewer.site_index, fault_time)[*record.site_index];
-    return path_delay_ms + kClockErrorMs > to_milliseconds(deadline - publish_delay);
+    return path_delay_ms > to_milliseconds(deadline - publish_delay);
   }
-
-  // Half the delay asymmetry for which the promises hold. A viewer must drop frames that have less to spare.
-  static constexpr double kClockErrorMs = 10;
 
   const std::vector<Duration>& fault_times_;
   PathDelays& path_delays_;
   size_t next_fault_index_ = 0;
   std::optional<uint64_t> acked_view_id_;
+  Duration delivery_time_ = Duration::min();
+  bool is_view_empty_ = false;
   std::vector<Recovery> pending_;
 };
 

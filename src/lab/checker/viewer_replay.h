@@ -19,6 +19,8 @@ namespace viewcast::checker {
 
 inline constexpr Duration kViewChangeLimit = 500ms;
 inline constexpr Duration kSynchronizationWindow = 33ms;
+// A stream that was delivered this recently still counts as held.
+inline constexpr Duration kDroppedFrameGrace = 250ms;
 
 void add_violation(Report& report, Violation violation);
 

@@ -79,6 +79,19 @@ void add_gateway_partition(const FaultDraw& draw) {
   draw.add_interval(scenario::PartitionGateways{draw.draw_site_index()});
 }
 
+// Gateway 1 takes over from gateway 0, which is paused or cut off, and then fails itself.
+void add_takeover_sequence(const FaultDraw& draw) {
+  const size_t site_index = draw.draw_site_index();
+  if (draw.scenario.sites[site_index].gateway_count < 2) return add_gateway_fault(draw);
+  const bool is_paused = draw_boolean(draw.random, 0.5);
+  draw.add_interval(is_paused ? scenario::Action(scenario::GatewayFault{site_index, 0, Signal::kStop})
+                              : scenario::PartitionGateways{site_index});
+  const double delay_s = is_paused ? draw.duration_s + draw_rounded(draw.random, -0.5, 0.5)
+                                   : draw_rounded(draw.random, 0, draw.duration_s + 0.5);
+  draw.scenario.events.push_back({draw.start_s + std::max(delay_s, 0.06), draw_rounded(draw.random, 1, 4),
+                                  scenario::GatewayFault{site_index, 1, draw.draw_signal()}});
+}
+
 void add_partition(const FaultDraw& draw) {
   scenario::Partition partition{.is_one_way = draw_boolean(draw.random, 0.4)};
   const scenario::Link link = draw.draw_link();
@@ -156,7 +169,7 @@ void add_camera_change(const FaultDraw& draw) {
   scenario::SetCamera change{.stream = draw.draw_stream()};
   scenario::SetCamera undo = change;
   if (draw_boolean(draw.random, 0.4)) {
-    change.publish_delay_ms = draw_rounded(draw.random, 20, 350);
+    change.publish_delay_ms = draw_rounded(draw.random, 20, draw_element(draw.random, {350, 350, 350, 3000}));
     undo.publish_delay_ms = 0;
   } else if (draw_boolean(draw.random, 0.6)) {
     change.phase_ms = draw_rounded(draw.random, -45, 45);
@@ -233,11 +246,12 @@ struct FaultKind {
   void (*add_fault)(const FaultDraw& draw);
 };
 
-constexpr std::array<FaultKind, 17> kFaultKinds{{
+constexpr std::array<FaultKind, 18> kFaultKinds{{
     {&FaultMix::gateway_weight, 30, add_gateway_fault},
     {&FaultMix::gateway_weight, 7, add_site_outage},
     {&FaultMix::gateway_weight, 7, add_gateway_partition},
     {&FaultMix::gateway_weight, 7, add_gateway_cut},
+    {&FaultMix::gateway_weight, 7, add_takeover_sequence},
     {&FaultMix::network_weight, 12, add_partition},
     {&FaultMix::network_weight, 14, add_link_change},
     {&FaultMix::network_weight, 6, add_capacity_change},

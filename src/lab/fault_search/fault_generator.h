@@ -16,6 +16,8 @@ struct FaultMix {
   double reference_weight = 0;  // Steps of a wall clock that is a time reference.
   double min_reference_step_ms = 10;
   double earliest_start_s = 0;
+  // Only a gateway that ran before an asymmetry or a step of its reference can know of it, so each site must keep one.
+  bool spares_one_gateway = false;
 };
 
 // Adds one fault of a random kind to scenario.events, with the event that undoes it if it needs one. The events are

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "lab/checker/network_timeline.h"
 #include "lab/fault_search/draws.h"
 
 namespace viewcast::fault_search {
@@ -14,7 +15,6 @@ constexpr double kMaxFineErrorMs = 2;
 constexpr double kRefutableStepMs = 5000;
 // Without references, gateways need this long to learn the delays from which a later step departs.
 constexpr double kClockAcquisitionS = 6;
-constexpr FaultMix kClientFaults{.gateway_weight = 0, .network_weight = 0};
 
 // Each layer has twice the rate of the one below, and adds the same utility.
 void add_layers(scenario::StreamSettings& stream, Random& random) {
@@ -74,7 +74,7 @@ void add_asymmetry(const scenario::Link& link, Random& random, std::vector<scena
 FaultMix add_fine_references(Scenario& scenario, Random& random, std::vector<scenario::Event>& events) {
   for (scenario::Site& site : scenario.sites)
     site.wall_clock_error_ms = draw_element(random, {0.1, 1.0, kMaxFineErrorMs});
-  if (draw_boolean(random, 0.1)) return {.gateway_weight = 0, .reference_weight = 1, .earliest_start_s = 1};
+  if (draw_boolean(random, 0.1)) return {.reference_weight = 1, .earliest_start_s = 1, .spares_one_gateway = true};
   if (draw_boolean(random, 0.1)) return {.reference_weight = 1, .min_reference_step_ms = kRefutableStepMs};
   for (const scenario::Link& link : scenario.links) {
     if (draw_boolean(random, 0.5)) add_asymmetry(link, random, events);
@@ -83,15 +83,17 @@ FaultMix add_fine_references(Scenario& scenario, Random& random, std::vector<sce
 }
 
 FaultMix add_mixed_references(Scenario& scenario, Random& random, std::vector<scenario::Event>& events) {
+  const bool has_every_reference = draw_boolean(random, 0.5);
   for (scenario::Site& site : scenario.sites) {
-    site.wall_clock_error_ms = draw_element<std::optional<double>>(random, {std::nullopt, kMaxFineErrorMs, 8, 8, 50});
+    if (has_every_reference || draw_boolean(random, 0.7))
+      site.wall_clock_error_ms = draw_element<double>(random, {kMaxFineErrorMs, 8, 8, 20, 50});
   }
   scenario.sites[random.draw_index(scenario.sites.size())].wall_clock_error_ms = 8;
   const bool is_asymmetric = draw_boolean(random, 0.3);
   for (const scenario::Link& link : scenario.links) {
     if (is_asymmetric) add_asymmetry(link, random, events);
   }
-  return {};
+  return {.route_weight = has_every_reference ? 1.0 : 0.0};
 }
 
 FaultMix add_time_conditions(Scenario& scenario, Random& random, std::vector<scenario::Event>& events) {
@@ -99,7 +101,7 @@ FaultMix add_time_conditions(Scenario& scenario, Random& random, std::vector<sce
   if (choice < 0.35) return add_fine_references(scenario, random, events);
   if (choice < 0.5) return add_mixed_references(scenario, random, events);
   if (choice < 0.56) {
-    return {.gateway_weight = 0, .network_weight = 0, .route_weight = 3, .earliest_start_s = kClockAcquisitionS};
+    return {.network_weight = 0, .route_weight = 3, .earliest_start_s = kClockAcquisitionS, .spares_one_gateway = true};
   }
   if (choice >= 0.66) return {};
   // The other links of a full mesh outvote one asymmetric link.
@@ -107,7 +109,7 @@ FaultMix add_time_conditions(Scenario& scenario, Random& random, std::vector<sce
   if (site_count >= 4 && scenario.links.size() == site_count * (site_count - 1) / 2) {
     add_asymmetry(scenario.links[random.draw_index(scenario.links.size())], random, events);
   }
-  return kClientFaults;
+  return {.network_weight = 0, .earliest_start_s = 1, .spares_one_gateway = true};
 }
 
 }  // namespace
@@ -129,14 +131,18 @@ bool has_fine_references(const Scenario& scenario) {
   });
 }
 
-bool exceeds_asymmetry_limit(const Scenario& scenario) {
+Duration get_unreferenced_asymmetry(const Scenario& scenario) {
   const auto has_reference = [](const scenario::Site& site) { return site.wall_clock_error_ms.has_value(); };
-  const auto is_initial_asymmetry = [](const scenario::Event& event) {
-    const auto* change = std::get_if<scenario::SetLink>(&event.action);
-    return event.time_s == 0 && change != nullptr && change->is_one_way;
+  if (std::ranges::all_of(scenario.sites, has_reference) || std::ranges::none_of(scenario.sites, has_reference))
+    return {};
+  const checker::NetworkTimeline network(scenario);
+  const auto get_delay_ms = [&](size_t sender, size_t receiver) {
+    return network.list_link_settings(sender, receiver, {}).front().delay_ms;
   };
-  return std::ranges::any_of(scenario.sites, has_reference) && !has_fine_references(scenario) &&
-         std::ranges::any_of(scenario.events, is_initial_asymmetry);
+  double asymmetry_ms = 0;
+  for (const auto& [sites, settings] : scenario.links)
+    asymmetry_ms += std::abs(get_delay_ms(sites[0], sites[1]) - get_delay_ms(sites[1], sites[0]));
+  return from_milliseconds(asymmetry_ms / 2);
 }
 
 }  // namespace viewcast::fault_search

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "lab/scenario/camera_timeline.h"
 #include "lab/simulator/forest_snapshot.h"
 #include "lab/simulator/status_names.h"
 
@@ -52,10 +53,15 @@ std::optional<std::string> find_forwarding_loop(const Simulation& simulation) {
 
 std::optional<std::string> find_unbounded_queue(const Simulation& simulation) {
   const scenario::Scenario& scenario = simulation.get_scenario();
-  double camera_count = 0;
-  for (const scenario::Site& site : scenario.sites) camera_count += site.camera_count;
-  const double frame_count = camera_count * scenario.stream.fps * ((scenario.deadline_ms / 1000) + kCacheTimeMarginS);
-  const double max_byte_count = frame_count * scenario.get_max_frame_size() * kCacheSizeFactor;
+  double byte_rate = 0;
+  for (const scenario::Site& site : scenario.sites) {
+    for (int index = 0; index < site.camera_count; ++index) {
+      const scenario::CameraTimeline camera(scenario, format_stream_name(site, index));
+      const auto largest = std::ranges::max(camera.get_entries(), {}, &scenario::CameraSettings::rate_factor);
+      byte_rate += scenario.get_max_frame_size(largest.rate_factor) * scenario.stream.fps;
+    }
+  }
+  const double max_byte_count = byte_rate * ((scenario.deadline_ms / 1000) + kCacheTimeMarginS) * kCacheSizeFactor;
   for (size_t site_index = 0; site_index < scenario.sites.size(); ++site_index) {
     for (const Gateway* gateway : list_running_gateways(simulation, site_index)) {
       const uint64_t byte_count = gateway->get_transport_statistics().cache_bytes;

@@ -3,11 +3,13 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <functional>
 #include <numeric>
 #include <utility>
 
 #include "core/base/error.h"
 #include "lab/checker/checker.h"
+#include "lab/checker/fault_schedule.h"
 #include "lab/fault_search/field_conditions.h"
 #include "lab/fault_search/invariants.h"
 #include "lab/fault_search/recovery_checks.h"
@@ -73,19 +75,14 @@ double compute_recovered_quality(const scenario::Scenario& schedule, const check
   return std::reduce(qualities.end() - kMeasurementTime.count(), qualities.end()) / kMeasurementTime.count();
 }
 
-template <typename... Kinds>
-bool is_any_of(const scenario::Event& event) {
-  return (std::holds_alternative<Kinds>(event.action) || ...);
-}
-
 // Has the schedule's final links and cameras from time 0. A viewer that leaves for good changes the demand, so it
 // leaves here too.
 scenario::Scenario remove_faults(scenario::Scenario schedule) {
   std::erase_if(schedule.events, [](const scenario::Event& event) {
-    return event.duration_s || !is_any_of<scenario::ViewerFault, scenario::SetLink, scenario::SetCamera>(event);
+    return event.duration_s || !event.is_any_of<scenario::ViewerFault, scenario::SetLink, scenario::SetCamera>();
   });
   for (scenario::Event& event : schedule.events) {
-    if (!is_any_of<scenario::ViewerFault>(event)) event.time_s = 0;
+    if (!event.is_any_of<scenario::ViewerFault>()) event.time_s = 0;
   }
   std::ranges::stable_sort(schedule.events, {}, &scenario::Event::time_s);
   return schedule;
@@ -94,9 +91,8 @@ scenario::Scenario remove_faults(scenario::Scenario schedule) {
 // Faults of clients leave every capacity as it was, so nothing has to be measured again after them.
 bool has_only_client_faults(const scenario::Scenario& schedule) {
   return std::ranges::all_of(schedule.events, [](const scenario::Event& event) {
-    return event.time_s == 0 ||
-           is_any_of<scenario::SetCamera, scenario::CameraFault, scenario::DuplicateCamera, scenario::ViewerFault>(
-               event);
+    return event.time_s == 0 || event.is_any_of<scenario::SetCamera, scenario::CameraFault, scenario::DuplicateCamera,
+                                                scenario::ViewerFault>();
   });
 }
 
@@ -110,14 +106,27 @@ Verdict compare_with_fault_free_run(const scenario::Scenario& schedule, const hi
     return {"liveness.refusal", *refusal};
   const double fault_free_quality =
       compute_recovered_quality(schedule, checker::check_run(simulation.get_scenario(), simulation.collect_history()));
-  // If the rigs do not all fit the window even without faults, the window's hysteresis decides which ones do.
-  const bool is_comparable = !schedule.has_rig() ||
-                             !find_refusal(schedule, simulation.collect_history(), "unsynchronized") ||
-                             !find_refusal(schedule, history, "unsynchronized");
   return {
-      .failure_kind = is_comparable && quality < fault_free_quality * kMinRecoveredShare ? "liveness.quality" : "",
+      .failure_kind = quality < fault_free_quality * kMinRecoveredShare ? "liveness.quality" : "",
       .detail = fmt::format("quality is {:.3f} after recovery, and {:.3f} without faults", quality, fault_free_quality),
       .meets_recovery_target = quality >= fault_free_quality * kTargetRecoveredShare};
+}
+
+// Recovery is required whatever the links and cameras do, but a schedule may leave no timely path at all. A missed
+// recovery therefore counts unless the same viewer also gets no instant in that second when no gateway fails.
+void remove_impossible_recoveries(scenario::Scenario schedule, checker::Report& report) {
+  if (report.missed_recoveries.empty()) return;
+  const checker::CheckOptions options{.recovery_times = checker::find_single_gateway_faults(schedule)};
+  std::erase_if(
+      schedule.events,
+      std::mem_fn(
+          &scenario::Event::is_any_of<scenario::GatewayFault, scenario::CutGateway, scenario::PartitionGateways>));
+  Simulation simulation(schedule);
+  simulation.run_to_end();
+  const checker::Report control_report = checker::check_run(schedule, simulation.collect_history(), options);
+  if (!std::ranges::includes(control_report.missed_recoveries, report.missed_recoveries)) return;
+  std::erase_if(report.violations,
+                [](const checker::Violation& violation) { return violation.kind == "view_change.recovery"; });
 }
 
 }  // namespace
@@ -136,8 +145,11 @@ Verdict check_schedule(const scenario::Scenario& schedule) {
   Simulation simulation(schedule);
   if (const auto verdict = run_with_invariants(simulation)) return *verdict;
   const history::RunHistory& history = simulation.collect_history();
-  const checker::Report report =
-      checker::check_run(schedule, history, {.excuses_unverified_timing = exceeds_asymmetry_limit(schedule)});
+  // An asymmetry that no gateway can measure also falsifies the delays and gaps that refusals state.
+  const Duration asymmetry = get_unreferenced_asymmetry(schedule);
+  checker::Report report =
+      checker::check_run(schedule, history, {.asymmetry_tolerance = asymmetry, .is_network_exact = asymmetry == 0us});
+  remove_impossible_recoveries(schedule, report);
   if (!report.violations.empty()) return describe_first_violation(report);
   for (const HistoryCheck& check : kHistoryChecks) {
     if (const auto violation = check.find_violation(schedule, history)) return {std::string(check.name), *violation};

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <numeric>
 #include <set>
 #include <utility>
 
@@ -87,17 +88,47 @@ double draw_fault_duration(Random& random) {
   return draw_boolean(random, 0.4) ? draw_logarithmic(random, 0.01, 1) : draw_rounded(random, 0.2, 4);
 }
 
+// Removes each gateway fault that could hit the last gateway of its site. Returns the number of those that remain.
+int spare_one_gateway(Scenario& scenario) {
+  std::vector<int> fault_counts(scenario.sites.size());
+  std::erase_if(scenario.events, [&](const scenario::Event& event) {
+    const auto site_index = event.find_failed_gateway_site();
+    if (!site_index) return false;
+    if (fault_counts[*site_index] + 1 >= scenario.sites[*site_index].gateway_count) return true;
+    ++fault_counts[*site_index];
+    return false;
+  });
+  return std::reduce(fault_counts.begin(), fault_counts.end());
+}
+
+// A process that starts while its camera is killed duplicates nothing, and the restart would replace it.
+void remove_duplicates_of_killed_cameras(Scenario& scenario) {
+  const std::vector<scenario::Event> events = scenario.events;
+  std::erase_if(scenario.events, [&](const scenario::Event& event) {
+    const auto* duplicate = std::get_if<scenario::DuplicateCamera>(&event.action);
+    return duplicate != nullptr && std::ranges::any_of(events, [&](const scenario::Event& other) {
+             const auto* fault = std::get_if<scenario::CameraFault>(&other.action);
+             return fault != nullptr && fault->stream == duplicate->stream &&
+                    fault->signal != scenario::Signal::kStop && other.time_s <= event.time_s &&
+                    event.time_s <= other.time_s + other.duration_s.value_or(0);
+           });
+  });
+}
+
 // Returns the whole second at which the last fault heals.
 double add_faults(Scenario& scenario, const FaultMix& mix, Random& random) {
   const size_t fault_count = draw_element<size_t>(random, {1, 2, 2, 3, 3, 4, 5, 7});
-  for (size_t index = 0; index < fault_count; ++index) {
+  int gateway_fault_count = 0;
+  for (size_t index = 0; index < fault_count || scenario.events.empty(); ++index) {
     const double start_s = draw_fault_start(scenario, random);
     add_random_fault(scenario, start_s, draw_fault_duration(random), random, mix);
+    if (mix.spares_one_gateway) gateway_fault_count = spare_one_gateway(scenario);
   }
-  // Without references, only a gateway that was running before a one-way step knows that it is not a clock offset.
-  if (mix.route_weight > 0 && mix.gateway_weight == 0 && draw_boolean(random, 0.5)) {
+  // A rolling restart leaves time for each gateway to learn the clocks from its sibling.
+  if (mix.spares_one_gateway && gateway_fault_count == 0 && draw_boolean(random, 0.5)) {
     add_rolling_restart(scenario, draw_fault_start(scenario, random), random);
   }
+  remove_duplicates_of_killed_cameras(scenario);
   double last_end_s = 0;
   for (const scenario::Event& event : scenario.events) {
     last_end_s = std::max(last_end_s, event.time_s + event.duration_s.value_or(0));

@@ -66,6 +66,7 @@ struct RefusalDetail {
   std::string site;
   std::string peer_site;
   Duration delay{};
+  int loss_percent = 0;
 
   bool operator==(const RefusalDetail&) const = default;
 };

@@ -43,8 +43,9 @@ std::string format_delivered_frame(const DeliveredFrame& frame) {
 // These two return further members of an object, each after a comma, and omit default values.
 std::string format_detail(const RefusalDetail& detail) {
   if (detail == RefusalDetail{}) return "";
-  return fmt::format(R"(,"detail":{{"cause":{},"site":{},"peer_site":{},"delay_us":{}}})", quote_text(detail.cause),
-                     quote_text(detail.site), quote_text(detail.peer_site), detail.delay.count());
+  return fmt::format(R"(,"detail":{{"cause":{},"site":{},"peer_site":{},"delay_us":{},"loss_percent":{}}})",
+                     quote_text(detail.cause), quote_text(detail.site), quote_text(detail.peer_site),
+                     detail.delay.count(), detail.loss_percent);
 }
 
 std::string format_timing(const TimingClaim& timing) {
@@ -165,7 +166,8 @@ RefusalDetail parse_detail(const Json& status) {
   const auto object = status.find("detail");
   if (object == status.end() || !object->is_object()) return {};
   return {get_text(*object, "cause"), get_text(*object, "site"), get_text(*object, "peer_site"),
-          Duration(get_integer(*object, "delay_us"))};
+          Duration(get_integer(*object, "delay_us")),
+          object->contains("loss_percent") ? static_cast<int>(get_integer(*object, "loss_percent")) : 0};
 }
 
 ViewSent parse_view_sent(const Json& object) {

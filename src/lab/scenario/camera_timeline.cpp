@@ -43,4 +43,13 @@ const CameraSettings& CameraTimeline::get_settings(Duration true_time) const {
   return *std::prev(std::ranges::upper_bound(entries_, true_time, {}, &CameraSettings::start_time));
 }
 
+Duration CameraTimeline::get_pipeline_delay(Duration true_time) const {
+  Duration delay = get_settings(true_time).publish_delay;
+  for (size_t index = 1; index < entries_.size() && entries_[index].start_time <= true_time; ++index) {
+    const Duration earlier_delay = entries_[index - 1].publish_delay;
+    if (true_time < entries_[index].start_time + earlier_delay) delay = std::max(delay, earlier_delay);
+  }
+  return delay;
+}
+
 }  // namespace viewcast::scenario

@@ -23,6 +23,8 @@ class CameraTimeline {
   CameraTimeline(const Scenario& scenario, std::string_view stream_name);
 
   [[nodiscard]] const CameraSettings& get_settings(Duration true_time) const;
+  // The largest publish_delay of the frames that may be in the camera's pipeline, which keeps their order.
+  [[nodiscard]] Duration get_pipeline_delay(Duration true_time) const;
   // In time order. The first starts at Duration::min().
   [[nodiscard]] const std::vector<CameraSettings>& get_entries() const { return entries_; }
 

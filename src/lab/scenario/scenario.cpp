@@ -42,6 +42,12 @@ int64_t Rig::find_next_exposure(Duration true_time) const {
   return get_exposure_time(index) < true_time ? index + 1 : index;
 }
 
+std::optional<size_t> Event::find_failed_gateway_site() const {
+  if (const auto* fault = std::get_if<GatewayFault>(&action)) return fault->site_index;
+  if (const auto* cut = std::get_if<CutGateway>(&action)) return cut->site_index;
+  return std::nullopt;
+}
+
 std::optional<size_t> Scenario::find_site(std::string_view site_name) const {
   return find_by_name(sites, site_name);
 }
@@ -80,11 +86,15 @@ double Scenario::get_max_frame_size() const {
     const auto* change = std::get_if<SetCamera>(&event.action);
     if (change != nullptr) max_rate_factor = std::max(max_rate_factor, change->rate_factor.value_or(1));
   }
+  return get_max_frame_size(max_rate_factor);
+}
+
+double Scenario::get_max_frame_size(double rate_factor) const {
   double size = 0;
   for (const LayerSettings& layer : stream.list_layers()) {
     size += std::max(get_mean_layer_size(layer, true), get_mean_layer_size(layer, false));
   }
-  return size * (1 + stream.size_jitter) * max_rate_factor;
+  return size * (1 + stream.size_jitter) * rate_factor;
 }
 
 std::string format_stream_name(const Site& site, int camera_index) {

@@ -234,6 +234,12 @@ struct Event {
   std::optional<double> duration_s;
   Action action;
 
+  template <typename... Kinds>
+  [[nodiscard]] bool is_any_of() const {
+    return (std::holds_alternative<Kinds>(action) || ...);
+  }
+  // The site of the gateway that a GatewayFault or a CutGateway hits.
+  [[nodiscard]] std::optional<size_t> find_failed_gateway_site() const;
   // An event at time_s 0 is in force from the start of the processes.
   [[nodiscard]] Duration get_start_time() const { return from_seconds(time_s == 0 ? -kLeadTimeS : time_s); }
 };
@@ -262,8 +268,9 @@ struct Scenario {
   [[nodiscard]] double get_mean_frame_size() const { return stream.mbps * rate_scale * 1e6 / 8 / stream.fps; }
   // The same for one layer's key frames only, or for its other frames only.
   [[nodiscard]] double get_mean_layer_size(const LayerSettings& layer, bool is_keyframe) const;
-  // Of all layers of one frame, at the largest rate_factor of the run.
+  // Of all layers of one frame, at the largest rate_factor of the run or at the given one.
   [[nodiscard]] double get_max_frame_size() const;
+  [[nodiscard]] double get_max_frame_size(double rate_factor) const;
   [[nodiscard]] Duration get_deadline(const Viewer& viewer) const {
     return from_milliseconds(viewer.deadline_ms.value_or(deadline_ms));
   }

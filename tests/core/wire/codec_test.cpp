@@ -2,6 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
+#include "core/wire/view_messages.h"
+
 namespace viewcast {
 namespace {
 
@@ -85,6 +89,37 @@ TYPED_TEST(CodecTest, RejectsATruncatedField) {
   const ByteVector bytes = encode_fields<TypeParam>(std::vector<uint64_t>(3, UINT64_MAX));
   for (size_t size = 1; size < bytes.size(); ++size) {
     EXPECT_FALSE((decode_fields<TypeParam, std::vector<uint64_t>>(ByteSpan(bytes).first(size)))) << size;
+  }
+}
+
+TEST(CodecTest, RejectsEveryTruncationOfAViewRequest) {
+  const StreamId stream{SiteId{7}, 300};
+  const ByteVector bytes = encode_message(ViewRequest{.view_id = 9,
+                                                      .ranking = {stream, stream},
+                                                      .retained = {stream},
+                                                      .predicted = {{stream, 0.5F}},
+                                                      .expected = {{stream, 1}},
+                                                      .accepts_partial_frames = true,
+                                                      .layer_limits = {1, 2},
+                                                      .deadline = 200ms});
+  ASSERT_TRUE(decode_message<ViewRequest>(bytes));
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    EXPECT_FALSE(decode_message<ViewRequest>(ByteSpan(bytes).first(size))) << size;
+  }
+}
+
+// An earlier version's message ends after any whole field, so exactly those sizes decode.
+TEST(CodecTest, RejectsEveryTruncationOfACompactMessageInsideAField) {
+  const std::vector entries(2, kEntry);
+  const std::string text = "text";
+  const ByteVector bytes = encode_fields<std::true_type>(entries, text, UINT64_MAX, kEntry);
+  const std::array field_ends{size_t{0}, encode_fields<std::true_type>(entries).size(),
+                              encode_fields<std::true_type>(entries, text).size(),
+                              encode_fields<std::true_type>(entries, text, UINT64_MAX).size()};
+  for (size_t size = 0; size < bytes.size(); ++size) {
+    const auto fields =
+        decode_fields<std::true_type, std::vector<Entry>, std::string, uint64_t, Entry>(ByteSpan(bytes).first(size));
+    EXPECT_EQ(fields.has_value(), std::ranges::count(field_ends, size) == 1) << size;
   }
 }
 

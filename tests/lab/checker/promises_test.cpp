@@ -233,13 +233,37 @@ TEST_F(RecoveryTest, IsRequiredIfTheCamerasPublishLateOnlyAtItsStartOrAfterItsLi
   EXPECT_THAT(get_violation_kinds(), ElementsAre("view_change.recovery"));
 }
 
-TEST_F(RecoveryTest, IsNotRequiredOnlyIfEveryCameraPublishesTooLateForItsPath) {
+TEST_F(RecoveryTest, IsNotRequiredOfAnUnservedViewWhoseCamerasAllPublishTooLateForTheirPath) {
   crash_gateway("unreachable");
-  delay_camera(5.1, "b/0", 270);
-  delay_camera(5.1, "b/1", 270);
-  delay_camera(5.1, "b/2", 250);
+  remove_instants(47, 51);
+  delay_camera(5.1, "b/0", 271);
+  delay_camera(5.1, "b/1", 271);
+  delay_camera(5.1, "b/2", 270);
   EXPECT_THAT(get_violation_kinds(), ElementsAre("view_change.recovery"));
-  delay_camera(5.2, "b/2", 270);
+  delay_camera(5.2, "b/2", 271);
+  EXPECT_THAT(get_violation_kinds(), IsEmpty());
+}
+
+TEST_F(RecoveryTest, IsRequiredDuringEveryEventThatIsNoOutage) {
+  using namespace scenario;
+  crash_gateway("unreachable");
+  for (const Action& action :
+       std::vector<Action>{SetLink{{0, 1}, make_link_change(&LinkSettings::loss_percent, 20)},
+                           SetLink{{0, 1}, make_link_change(&LinkSettings::mtu, 1280)},
+                           SetLink{{0, 1}, make_link_change(&LinkSettings::delay_ms, 295)}, SetLastHop{}, RebindNat{},
+                           TcpTransfer{}, CrossTraffic{}, PartitionGateways{}, SetCamera{.stream = "a/0", .fps = 5}}) {
+    scenario_.events.resize(1);
+    scenario_.events.push_back({5.1, 3, action});
+    EXPECT_THAT(get_violation_kinds(), testing::Contains("view_change.recovery")) << action.index();
+  }
+}
+
+TEST_F(RecoveryTest, IsRequiredFromTheEndOfTheSiblingsPause) {
+  crash_gateway("unreachable");
+  scenario_.events = {{3, 2.02, scenario::GatewayFault{0, 0, scenario::Signal::kStop}},
+                      {4.9, 3, scenario::GatewayFault{0, 1}}};
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("view_change.recovery"));
+  scenario_.events[0].duration_s = 2.1;
   EXPECT_THAT(get_violation_kinds(), IsEmpty());
 }
 

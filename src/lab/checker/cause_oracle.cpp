@@ -1,0 +1,260 @@
+#include "lab/checker/cause_oracle.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <cmath>
+#include <functional>
+#include <ranges>
+#include <set>
+#include <utility>
+
+namespace viewcast::checker {
+namespace {
+
+using namespace scenario;
+
+constexpr Duration kEvidenceLifetime = 5s;
+// Packet headers, repair and the error of a capacity estimate take less than this factor.
+constexpr double kCapacityMargin = 2;
+// The error of a measured delay: jitter, the hysteresis of routes, and a frame's transfer inside a site.
+constexpr double kDelayMarginMs = 30;
+constexpr double kLossMargin = 4;
+// Below this, loss repair delivers nearly every frame. From the second figure, heartbeats may time out.
+constexpr double kHarmfulLossPercent = 1;
+constexpr double kSilencingLossPercent = 10;
+// Half the delay asymmetry that the promises allow without a time reference.
+constexpr double kUnreferencedErrorMs = 10;
+
+}  // namespace
+
+class CauseOracle::Query {
+ public:
+  Query(const CauseOracle& oracle, const RefusalClaim& claim)
+      : oracle_(oracle),
+        scenario_(oracle.run_.get_scenario()),
+        network_(oracle.network_),
+        claim_(claim),
+        detail_(claim.status.detail),
+        window_{claim.time - kEvidenceLifetime, claim.time},
+        source_(claim.stream.site_index.value()),
+        site_(scenario_.find_site(detail_.site).value_or(source_)),
+        peer_site_(scenario_.find_site(detail_.peer_site).value_or(claim.viewer.site_index)) {}
+
+  [[nodiscard]] std::string find_refutation() const {
+    const std::string& cause = detail_.cause;
+    if (cause == "no_frames" || cause == "late_frames") return refute_unreachable();
+    if (detail_.site.empty()) return "";
+    if (cause == "uplink_full") return refute_full(network_.get_min_uplink_mbps(site_, window_), std::nullopt);
+    if (cause == "downlink_full") return refute_full(network_.get_min_downlink_mbps(site_, window_), site_);
+    if (cause == "link_full") return refute_full(get_min_path_mbps(site_, peer_site_), peer_site_);
+    if (cause == "last_hop_full") return claim_.viewer.last_hop ? "" : "the viewer has no shaped last hop";
+    if (cause == "site_down") return refute_site_down();
+    if (cause == "path_too_long")
+      return refute_delay(get_max_path_delay_ms(site_, peer_site_) + get_standing_queue_ms());
+    if (cause == "slow_camera") return refute_delay(get_publish_delay_ms());
+    if (cause == "path_lossy") return refute_loss();
+    if (cause == "clock_error") return refute_clock_error();
+    if (cause == "phase_gap") return refute_phase_gap();
+    return "";
+  }
+
+ private:
+  template <typename... Kinds>
+  [[nodiscard]] bool has_recent_event() const {
+    return network_.has_event(window_, [](const Event& event) { return event.is_any_of<Kinds...>(); });
+  }
+
+  // The start of the run counts, since the sites are still connecting.
+  [[nodiscard]] bool has_recent_outage() const {
+    return window_.start < 0s || has_recent_event<GatewayFault, CutGateway, Partition, PartitionGateways, RebindNat>();
+  }
+
+  [[nodiscard]] double get_max_camera_setting(const auto& get_value, const StreamRecord* stream = nullptr) const {
+    const CameraTimeline& camera = (stream == nullptr ? claim_.stream : *stream).camera;
+    double value = std::invoke(get_value, camera.get_settings(window_.start));
+    for (const CameraSettings& settings : camera.get_entries()) {
+      if (window_.contains(settings.start_time)) value = std::max(value, std::invoke(get_value, settings));
+    }
+    return value;
+  }
+
+  [[nodiscard]] double get_publish_delay_ms() const {
+    return std::max(
+        to_milliseconds(claim_.stream.camera.get_pipeline_delay(window_.start)),
+        get_max_camera_setting([](const CameraSettings& settings) { return to_milliseconds(settings.publish_delay); }));
+  }
+
+  // Without a time reference, a gateway cannot tell the two directions apart.
+  [[nodiscard]] double get_max_path_delay_ms(size_t first_site, size_t second_site) const {
+    return std::max(oracle_.path_delays_.compute_max_delay_ms(first_site, second_site, window_.start, window_.end),
+                    oracle_.path_delays_.compute_max_delay_ms(second_site, first_site, window_.start, window_.end));
+  }
+
+  // Other traffic may keep an uplink's and a downlink's queue full.
+  [[nodiscard]] double get_standing_queue_ms() const {
+    return has_recent_event<CrossTraffic, TcpTransfer>() ? 2 * scenario_.queue_ms : 0;
+  }
+
+  // A sender that has one receiver cannot tell the link from the two access lines.
+  [[nodiscard]] double get_min_path_mbps(size_t sender, size_t receiver) const {
+    double mbps =
+        std::min(network_.get_min_uplink_mbps(sender, window_), network_.get_min_downlink_mbps(receiver, window_));
+    for (const LinkSettings& link : network_.list_link_settings(sender, receiver, window_))
+      mbps = std::min(mbps, link.mbps * scenario_.rate_scale);
+    return mbps;
+  }
+
+  // The uncertainty of a capture time of `site_index` at the viewer, at worst.
+  [[nodiscard]] double get_clock_error_ms(size_t site_index) const {
+    const auto get_error_ms = [this](size_t index) {
+      return scenario_.sites[index].wall_clock_error_ms.value_or(kUnreferencedErrorMs / 2);
+    };
+    return 2 * (get_error_ms(site_index) + get_error_ms(claim_.viewer.site_index));
+  }
+
+  // Whether the stream's largest frame crosses the fastest path at `mbps` with time to spare.
+  [[nodiscard]] bool is_timely(double mbps) const {
+    const double size = scenario_.get_max_frame_size(get_max_camera_setting(&CameraSettings::rate_factor));
+    const double transfer_ms = size * 8 / (mbps * 1e3);
+    return get_publish_delay_ms() + get_max_path_delay_ms(source_, claim_.viewer.site_index) +
+               (transfer_ms * kCapacityMargin) + get_clock_error_ms(source_) + kDelayMarginMs <
+           to_milliseconds(scenario_.get_deadline(claim_.viewer));
+  }
+
+  // The rate of one copy of each recently requested stream for each site that requested it, or of one copy in all for a
+  // `receiver`, which may relay to any site. The sum stops once it exceeds limit_mbps.
+  [[nodiscard]] double get_demand_mbps(std::optional<size_t> receiver, double limit_mbps) const {
+    double mbps = 0;
+    std::set<StreamIndex> streams;
+    for (size_t site_index = 0; site_index < scenario_.sites.size() && mbps <= limit_mbps; ++site_index) {
+      if (!receiver) streams.clear();
+      for (const Request& request : oracle_.requests_[site_index]) {
+        for (const StreamIndex stream : request.interval.overlaps(window_) ? request.ranking : Ranking()) {
+          const StreamRecord& record = oracle_.run_.get_stream(stream);
+          if (record.site_index == site_index || record.site_index == receiver || !streams.insert(stream).second)
+            continue;
+          mbps += scenario_.stream.mbps * scenario_.rate_scale *
+                  get_max_camera_setting(&CameraSettings::rate_factor, &record) *
+                  get_max_camera_setting(&CameraSettings::fps, &record) / scenario_.stream.fps;
+        }
+      }
+    }
+    return mbps;
+  }
+
+  // An estimate needs kEvidenceLifetime to follow a change of the network, and heavy loss looks like a full link.
+  [[nodiscard]] std::string refute_full(double mbps, std::optional<size_t> receiver) const {
+    if (has_recent_outage() || has_recent_event<SetSite, SetLink, CrossTraffic, TcpTransfer>()) return "";
+    const double demand_mbps = get_demand_mbps(receiver, mbps);
+    if (demand_mbps * kCapacityMargin >= mbps || !is_timely(mbps) ||
+        network_.has_impaired_link(window_, kSilencingLossPercent))
+      return "";
+    return fmt::format("it has {:.1f} Mbps for a demand of at most {:.1f} Mbps", mbps, demand_mbps);
+  }
+
+  [[nodiscard]] std::string refute_site_down() const {
+    const bool is_possible = has_recent_outage() ||
+                             std::isinf(get_max_path_delay_ms(site_, claim_.viewer.site_index)) ||
+                             has_recent_event<SetSite, SetLink, SetLastHop, CrossTraffic, TcpTransfer, ViewerFault>() ||
+                             network_.has_impaired_link(window_, kSilencingLossPercent);
+    return is_possible ? "" : "the site runs and has a path";
+  }
+
+  [[nodiscard]] std::string refute_delay(double true_delay_ms) const {
+    const double claimed_ms = to_milliseconds(detail_.delay);
+    const bool is_possible = true_delay_ms > 0 && claimed_ms <= true_delay_ms + kDelayMarginMs;
+    return is_possible ? "" : fmt::format("the delay is {:.0f} ms, not {:.0f} ms", true_delay_ms, claimed_ms);
+  }
+
+  [[nodiscard]] std::string refute_loss() const {
+    double percent = 0;
+    for (const LinkSettings& link : network_.list_link_settings(site_, peer_site_, window_))
+      percent = std::max(percent, link.loss_percent + link.corrupt_percent);
+    // A line that is slower than its gateways were told drops packets too.
+    const bool may_overflow =
+        network_.get_min_uplink_mbps(site_, window_) < scenario_.sites[site_].uplink_mbps * scenario_.rate_scale ||
+        network_.get_min_downlink_mbps(peer_site_, window_) <
+            scenario_.sites[peer_site_].downlink_mbps * scenario_.rate_scale;
+    const bool is_possible =
+        percent * kLossMargin >= std::max(detail_.loss_percent, 1) || has_recent_outage() || may_overflow;
+    return is_possible ? "" : fmt::format("the link loses {}% of its packets", percent);
+  }
+
+  // References bound the error between their sites. Without them, the round trip does.
+  [[nodiscard]] std::string refute_clock_error() const {
+    double max_error_ms = 0;
+    for (const size_t site_index : {site_, peer_site_, source_}) {
+      const bool has_references = scenario_.sites[site_index].wall_clock_error_ms &&
+                                  scenario_.sites[claim_.viewer.site_index].wall_clock_error_ms &&
+                                  !network_.has_event({0s, window_.end}, std::mem_fn(&Event::is_any_of<SetClock>));
+      max_error_ms += get_clock_error_ms(site_index) +
+                      (has_references ? 0 : 2 * get_max_path_delay_ms(site_index, claim_.viewer.site_index));
+    }
+    const bool is_possible =
+        to_milliseconds(detail_.delay) <= max_error_ms + kUnreferencedErrorMs || has_recent_outage();
+    return is_possible ? ""
+                       : fmt::format("the error is at most {:.0f} ms, not {:.0f} ms", max_error_ms,
+                                     to_milliseconds(detail_.delay));
+  }
+
+  // A gap is false if every recent capture of the stream has one of each camera at the other site beside it.
+  [[nodiscard]] std::string refute_phase_gap() const {
+    constexpr Duration kMinGap = 5ms;
+    const auto find_frame = [](const StreamRecord& stream, Duration time) {
+      return std::ranges::lower_bound(stream.frames, time, {}, &history::CapturedFrame::capture_time);
+    };
+    for (int index = 0; index < scenario_.sites[peer_site_].camera_count; ++index) {
+      const StreamRecord& other = oracle_.run_.get_stream(oracle_.run_.get_first_stream(peer_site_) + index);
+      for (const auto& [first, second] : {std::pair(&claim_.stream, &other), std::pair(&other, &claim_.stream)}) {
+        for (auto frame = find_frame(*first, window_.start); frame != find_frame(*first, window_.end); ++frame) {
+          const auto nearest = find_frame(*second, (*frame)->capture_time - kMinGap);
+          if (nearest == second->frames.end() || (*nearest)->capture_time > (*frame)->capture_time + kMinGap) return "";
+        }
+      }
+    }
+    return "the cameras capture within 5 ms of each other";
+  }
+
+  // Missing frames are an observation. But on a healthy path they may last only for lack of bandwidth.
+  [[nodiscard]] std::string refute_unreachable() const {
+    if (claim_.status.reason != "unreachable" || claim_.time - claim_.status_time < kReasonDelay) return "";
+    const bool is_possible = window_.start < 0s || claim_.viewer.last_hop ||
+                             network_.has_event(
+                                 window_, [](const Event&) { return true; }) ||
+                             !is_timely(get_min_path_mbps(source_, claim_.viewer.site_index)) ||
+                             network_.has_impaired_link(window_, kHarmfulLossPercent);
+    return is_possible ? "" : "a path without faults meets the deadline";
+  }
+
+  const CauseOracle& oracle_;
+  const Scenario& scenario_;
+  const NetworkTimeline& network_;
+  const RefusalClaim& claim_;
+  const history::RefusalDetail& detail_;
+  Interval window_;
+  size_t source_;
+  size_t site_;
+  size_t peer_site_;
+};
+
+CauseOracle::CauseOracle(RunIndex& run, const history::RunHistory& history, PathDelays& path_delays)
+    : run_(run), network_(run.get_scenario()), path_delays_(path_delays), requests_(run.get_scenario().sites.size()) {
+  for (const Viewer& viewer : run.get_scenario().viewers) {
+    const auto events = history.viewers.find(viewer.name);
+    if (events == history.viewers.end()) continue;
+    Duration end_time = run.get_end_time();
+    for (const history::ViewerEvent& event : std::views::reverse(events->second)) {
+      const auto* view = std::get_if<history::ViewSent>(&event.detail);
+      if (view == nullptr) continue;
+      requests_[viewer.site_index].push_back(
+          {{event.time, std::exchange(end_time, event.time)}, run.resolve_ranking(view->ranking)});
+    }
+  }
+}
+
+std::string CauseOracle::find_refutation(const RefusalClaim& claim) const {
+  return Query(*this, claim).find_refutation();
+}
+
+}  // namespace viewcast::checker

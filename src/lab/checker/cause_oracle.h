@@ -1,0 +1,44 @@
+// Refutes the cause of a refusal, and its figures, from the scenario and the cameras' histories. This is valid only in
+// the simulator, where nothing but the scenario delays or drops a packet.
+//
+// A gateway's evidence is a measurement of the recent past, so a cause is refuted only if it was false throughout the
+// last 5 s. Each rule has a margin for the error of that measurement.
+#pragma once
+
+#include "lab/checker/network_timeline.h"
+#include "lab/checker/path_delays.h"
+#include "lab/checker/run_index.h"
+
+namespace viewcast::checker {
+
+struct RefusalClaim {
+  const scenario::Viewer& viewer;
+  const StreamRecord& stream;  // Of a camera that exists.
+  const history::StreamStatus& status;
+  Duration status_time;
+  Duration time;  // At which the status still stands.
+};
+
+class CauseOracle {
+ public:
+  // `path_delays` has outages applied. All arguments must outlive this object.
+  CauseOracle(RunIndex& run, const history::RunHistory& history, PathDelays& path_delays);
+
+  // The fact that contradicts `claim`, or an empty string.
+  [[nodiscard]] std::string find_refutation(const RefusalClaim& claim) const;
+
+ private:
+  class Query;
+
+  struct Request {
+    Interval interval;
+    Ranking ranking;
+  };
+
+  const RunIndex& run_;
+  NetworkTimeline network_;
+  PathDelays& path_delays_;
+  std::vector<std::vector<Request>> requests_;  // By the site of the viewer.
+};
+
+}  // namespace viewcast::checker

@@ -1,0 +1,94 @@
+// Each cause is rejected on a healthy network, and accepted once the scenario makes it true.
+#include "lab/checker/recorded_run.h"
+
+namespace viewcast::checker {
+namespace {
+
+using namespace scenario;
+
+class CauseOracleTest : public RecordedRun {
+ protected:
+  // b/2 stands refused from 8 s on.
+  void expect_true_only_with(const std::string& reason, const history::RefusalDetail& detail, const auto& add_cause) {
+    remove_frames("b/2", 80, kTickCount);
+    add_event(8s, history::StreamStatus{"b/2", false, reason, detail});
+    EXPECT_THAT(check_run(scenario_, history_, {.is_network_exact = true}).violation_counts,
+                testing::Contains(testing::Key("rank_order.false_cause")));
+    add_cause();
+    const Report report = check_run(scenario_, history_, {.is_network_exact = true});
+    EXPECT_TRUE(report.violations.empty()) << format_violations(report);
+  }
+
+  LinkSettings& link_ = scenario_.links[0].settings;
+};
+
+TEST_F(CauseOracleTest, RefutesUplinkFull) {
+  expect_true_only_with("bandwidth", {"uplink_full", "b"}, [&] { scenario_.sites[1].uplink_mbps = 4; });
+}
+
+TEST_F(CauseOracleTest, RefutesUplinkFullAtASiteOtherThanTheFullOne) {
+  scenario_.sites[0].uplink_mbps = 4;
+  expect_true_only_with("bandwidth", {"uplink_full", "b"}, [&] { scenario_.events = {{7, 20, CrossTraffic{1, 97}}}; });
+}
+
+TEST_F(CauseOracleTest, RefutesLinkFull) {
+  expect_true_only_with("bandwidth", {"link_full", "b", "a"}, [&] { link_.mbps = 4; });
+}
+
+TEST_F(CauseOracleTest, RefutesDownlinkFull) {
+  expect_true_only_with("bandwidth", {"downlink_full", "a"}, [&] { scenario_.sites[0].downlink_mbps = 4; });
+}
+
+TEST_F(CauseOracleTest, RefutesLastHopFull) {
+  expect_true_only_with("bandwidth", {"last_hop_full", "a"}, [&] { scenario_.viewers[0].last_hop = {.mbps = 4}; });
+}
+
+TEST_F(CauseOracleTest, RefutesSiteDown) {
+  expect_true_only_with("unreachable", {"site_down", "b"},
+                        [&] { scenario_.events = {{7, 20, Partition{{{{0}, {1}}}}}}; });
+}
+
+TEST_F(CauseOracleTest, RefutesPathTooLong) {
+  expect_true_only_with("unreachable", {"path_too_long", "b", "a", 310ms}, [&] { link_.delay_ms = 305; });
+}
+
+TEST_F(CauseOracleTest, RefutesSlowCamera) {
+  scenario_.events = {{1, {}, SetCamera{"b/2", 40}}};
+  expect_true_only_with("unreachable", {"slow_camera", "b", "", 310ms},
+                        [&] { scenario_.events = {{1, {}, SetCamera{"b/2", 305}}}; });
+}
+
+TEST_F(CauseOracleTest, RefutesPathLossy) {
+  link_.loss_percent = 1;
+  expect_true_only_with("unreachable", {"path_lossy", "b", "a", {}, 20}, [&] { link_.loss_percent = 18; });
+}
+
+TEST_F(CauseOracleTest, RefutesClockError) {
+  for (Site& site : scenario_.sites) site.wall_clock_error_ms = 1;
+  expect_true_only_with("unreachable", {"clock_error", "b", "", 50ms},
+                        [&] { scenario_.sites[1].wall_clock_error_ms = 50; });
+}
+
+TEST_F(CauseOracleTest, RefutesPhaseGap) {
+  scenario_.sites[0].rig = {.sensor_fps = 10};
+  expect_true_only_with("unsynchronized", {"phase_gap", "b", "b", 40ms}, [&] {
+    for (int tick = 80; tick < kTickCount; ++tick) get_frame("b/2", tick).capture_time -= 40ms;
+  });
+}
+
+TEST_F(CauseOracleTest, RefutesLastingSilenceOnAHealthyPath) {
+  expect_true_only_with("unreachable", {"no_frames", "b", "a"}, [&] { link_.loss_percent = 30; });
+}
+
+TEST_F(CauseOracleTest, RefutesLastingLatenessOnAHealthyPath) {
+  expect_true_only_with("unreachable", {"late_frames", "b", "a", 310ms}, [&] { link_.delay_ms = 280; });
+}
+
+TEST_F(CauseOracleTest, RejectsASilenceThatIncludesADelivery) {
+  add_event(8s, history::StreamStatus{"b/2", false, "unreachable", {"no_frames", "b", "a", 900ms}});
+  grant_stream(8s + 1ms, "b/2");
+  EXPECT_THAT(get_violation_kinds(), testing::ElementsAre("rank_order.detail"));
+}
+
+}  // namespace
+}  // namespace viewcast::checker
