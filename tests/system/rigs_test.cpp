@@ -72,7 +72,7 @@ class CamerasTest : public SystemTest {
 };
 
 TEST_F(CamerasTest, ACameraThatPublishesTooLateIsNamedAndNeverOffline) {
-  for (const double delay_ms : {280, 299, 350, 1500}) {
+  for (const double delay_ms : {280, 299, 350, 1500, 2500, 4000}) {
     scenario_.events = {{1, {}, SetCamera{.stream = "a/1", .publish_delay_ms = delay_ms}}};
     run_scenario(8);
     history::StreamStatus last_status;

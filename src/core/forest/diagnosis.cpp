@@ -8,6 +8,10 @@
 namespace viewcast {
 namespace {
 
+// A viewer refuses a stream that misses more than 3 frames in 10 s.
+constexpr double kMinFrameLossRatio = 0.02;
+constexpr Duration kRouteSettlingTime = 700ms;  // Two updates of the topology in a large space.
+
 RefusalDetail describe_silence(const SiteState& site, TimePoint now, const TreeNode& node) {
   const TimePoint start_time = std::max(node.subscription.get_meter().get_arrival_time(), node.request_start_time);
   return RefusalDetail::make_no_frames(node.track.site, site.config.site, now - std::min(start_time, now));
@@ -26,6 +30,12 @@ RefusalDetail describe_bottleneck(const SiteState& site, SiteId parent, const Qu
 const Quote* find_quote(const SiteState& site, SiteId parent) {
   const Neighbor* neighbor = site.find_neighbor(parent);
   return neighbor != nullptr && neighbor->quote ? &*neighbor->quote : nullptr;
+}
+
+std::optional<RefusalDetail> find_link_loss(const SiteState& site, SiteId parent) {
+  const Quote* quote = find_quote(site, parent);
+  if (quote == nullptr || quote->loss_percent == 0) return std::nullopt;
+  return RefusalDetail::make_path_lossy(parent, site.config.site, quote->loss_percent);
 }
 
 // The resource on which, by the quote of `parent`, the track would have to displace another.
@@ -48,12 +58,28 @@ std::optional<TrackStatus> find_slow_transfer(const SiteState& site, const TreeN
   const TreePosition position = predict_position(site, node.descriptor, neighbor, parent_position);
   const Duration fixed_delay = parent_position.path_delay + parent_position.burst_delay + neighbor.path.inbound_delay;
   if (is_timely(node, position) || fixed_delay > limit) return std::nullopt;
-  return TrackStatus{StreamState::kNoBandwidth,
-                     RefusalDetail::make_slow_transfer(describe_bottleneck(site, parent, *quote),
-                                                       position.arrival_delay + position.burst_delay, limit)};
+  const Duration delay = position.arrival_delay + position.burst_delay;
+  if (delay - fixed_delay >= node.descriptor.period / 4)
+    return TrackStatus{StreamState::kNoBandwidth,
+                       RefusalDetail::make_slow_transfer(describe_bottleneck(site, parent, *quote), delay, limit)};
+  // A hop that carries the largest frame in a quarter of a period is ample, so the distance is the cause.
+  const Duration publish_delay = node.descriptor.publish_delay;
+  const Duration min_delay = get_min_delay(site, node.track.site, node.descriptor).value_or(fixed_delay);
+  if (min_delay + (delay - fixed_delay) <= limit) return std::nullopt;
+  return TrackStatus{StreamState::kUnreachable,
+                     RefusalDetail::make_excess_delay(node.track.site, site.config.site, publish_delay,
+                                                      min_delay - publish_delay, limit - (delay - fixed_delay))};
 }
 
-// The same for the last hop of the fastest route, and for the direct link.
+// After a source has failed, the other sites offer each other stale routes from it, whose delays rise until they
+// expire.
+bool has_unsettled_route(const SiteState& site, TimePoint now, SiteId source) {
+  const auto entry = site.routes.find(source);
+  return entry != site.routes.end() && entry->second.route.hop_count > 1 &&
+         now < entry->second.change_time + kRouteSettlingTime;
+}
+
+// The result of find_slow_transfer for the last hop of the fastest route, and for the direct link.
 std::optional<TrackStatus> find_slow_route(const SiteState& site, const TreeNode& node, SiteId last_hop) {
   for (const SiteId parent : {last_hop, node.track.site}) {
     const Neighbor* neighbor = site.find_neighbor(parent);
@@ -99,11 +125,28 @@ std::optional<TrackStatus> explain_failed_request(const SiteState& site, const T
     return is_evidence ? status : std::nullopt;
   }
   if (is_silent(site.neighbors.at(request.parent), kNever)) return std::nullopt;
-  if (const Quote* quote = find_quote(site, request.parent); quote != nullptr && quote->loss_percent > 0) {
-    return TrackStatus{StreamState::kUnreachable,
-                       RefusalDetail::make_path_lossy(request.parent, site.config.site, quote->loss_percent)};
-  }
+  if (const std::optional loss = find_link_loss(site, request.parent))
+    return TrackStatus{StreamState::kUnreachable, *loss};
   return find_slow_transfer(site, node, request.parent, request.answer.position);
+}
+
+RefusalDetail explain_poor_delivery(const SiteState& site, const TreeNode& node) {
+  const ArrivalMeter& meter = node.subscription.get_meter();
+  if (!node.subscription.is_granted() ||
+      (meter.get_loss_ratio() < kMinFrameLossRatio && meter.get_delay() <= node.demand.deadline_delay))
+    return {};
+  const SiteId parent = node.subscription.get_request()->parent;
+  if (is_silent(site.neighbors.at(parent), kNever)) return {};
+  if (const std::optional fault = find_path_fault(site, node)) return fault->detail;
+  if (const std::optional loss = find_link_loss(site, parent)) return *loss;
+  // Either the frames wait at a full parent, or a full site has forced them onto a slower path.
+  for (const SiteId sender : {parent, node.track.site}) {
+    if (const std::optional resource = find_full_resource(site, node, sender)) return *resource;
+  }
+  for (const ParentBackoff& backoff : node.search.backoffs) {
+    if (backoff.refusal && backoff.refusal->state == StreamState::kNoBandwidth) return backoff.refusal->detail;
+  }
+  return {};
 }
 
 TrackStatus explain_price(const SiteState& site, TimePoint now, const TreeNode& node, const Candidate& parent) {
@@ -119,19 +162,21 @@ TrackStatus explain_price(const SiteState& site, TimePoint now, const TreeNode& 
 }
 
 TrackStatus diagnose_refusal(const SiteState& site, TimePoint now, const TreeNode& node, const Candidate* cheapest) {
-  if (const std::optional fault = find_path_fault(site, node)) return *fault;
+  const bool is_unsettled = has_unsettled_route(site, now, node.track.site);
+  const TrackStatus silence{StreamState::kUnreachable, describe_silence(site, now, node)};
+  if (const std::optional fault = find_path_fault(site, node))
+    return fault->detail.cause == RefusalCause::kPathTooLong && is_unsettled ? silence : *fault;
   const Quote* source_quote = find_quote(site, node.track.site);
   if (source_quote != nullptr && !source_quote->is_link_fuller &&
       CoarseNumber(node.get_rate_mbps()) > source_quote->capacity_mbps) {
     return {StreamState::kNoBandwidth, describe_bottleneck(site, node.track.site, *source_quote)};
   }
-  const TrackStatus silence{StreamState::kUnreachable, describe_silence(site, now, node)};
   const SiteId last_hop = find_last_hop(site, node.track.site);
   if (cheapest == nullptr) {
     for (const ParentBackoff& backoff : node.search.backoffs) {
       if (backoff.min_bid >= kInfiniteCost && backoff.refusal) return *backoff.refusal;
     }
-    return find_slow_route(site, node, last_hop).value_or(silence);
+    return is_unsettled ? silence : find_slow_route(site, node, last_hop).value_or(silence);
   }
   // A failure on the fastest route is the cause, unless a site that holds the track would serve a higher bid.
   const auto failure = std::ranges::find(node.search.backoffs, last_hop, &ParentBackoff::parent);
@@ -142,7 +187,8 @@ TrackStatus diagnose_refusal(const SiteState& site, TimePoint now, const TreeNod
   if (request != nullptr && request->is_refused_as(StreamState::kNoBandwidth)) {
     if (const std::optional refusal = explain_failed_request(site, node, *request)) return *refusal;
   }
-  return explain_price(site, now, node, *cheapest);
+  const TrackStatus refusal = explain_price(site, now, node, *cheapest);
+  return is_unsettled && cheapest->is_transit ? silence : refusal;
 }
 
 }  // namespace viewcast

@@ -15,6 +15,10 @@ std::optional<TrackStatus> find_camera_fault(const TreeNode& node);
 std::optional<TrackStatus> explain_failed_request(const SiteState& site, const TreeNode& node,
                                                   const ParentRequest& request);
 
+// The evidence, if there is any, of why frames of a granted track are late or skipped. A viewer states it if it has to
+// refuse the stream. Silence alone has no explanation, since the camera may have stopped.
+RefusalDetail explain_poor_delivery(const SiteState& site, const TreeNode& node);
+
 // The refusal for bandwidth that the node expects from `parent`, whose price it cannot pay.
 TrackStatus explain_price(const SiteState& site, TimePoint now, const TreeNode& node, const Candidate& parent);
 

@@ -5,6 +5,7 @@
 
 #include "core/base/error.h"
 #include "core/forest/demand.h"
+#include "core/forest/diagnosis.h"
 #include "core/forest/inbox.h"
 #include "core/forest/local_demand.h"
 #include "core/forest/outbox.h"
@@ -147,6 +148,7 @@ class Forest::Implementation {
     if (status.state == StreamState::kRejoining && !node.subscription.is_granted() && !has_had_frames &&
         !node.is_pure_relay())
       status.state = StreamState::kNoBandwidth;
+    if (status.detail.cause == RefusalCause::kNone) status.detail = explain_poor_delivery(site_, node);
     if (status == node.reported_status && node.descriptor == node.reported_descriptor) return;
     if (status.state != node.reported_status.state) {
       local_demand_.invalidate_values();

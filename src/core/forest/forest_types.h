@@ -52,6 +52,7 @@ struct CameraReport {
   std::vector<float> utilities;
   // From capture to publication, while the camera drops its frames because that exceeds the deadline. Otherwise 0.
   Duration late_publish_delay{};
+  Duration publish_delay{};  // As the camera states it.
 };
 
 struct TrackStatus {

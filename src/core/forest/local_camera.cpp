@@ -21,8 +21,13 @@ void LocalCamera::record_frame(TimePoint now, const FrameInfo& info, const Fores
   const uint8_t layer = info.track.layer;
   if (layer >= kMaxLayerCount) return;
   if (now - std::ranges::max(frame_times_) >= get_timeout(0, config)) alive_time_ = now;
-  const std::optional publish_delay =
-      info.capture_time > takeover_time_ ? std::optional(now - info.capture_time) : std::nullopt;
+  // After an interruption the camera sends its cached frames, whose age is no measure of its publish delay.
+  const Duration period = std::max(meters_[0].get_descriptor().period, config.frame_period);
+  if (now - std::ranges::max(frame_times_) > 2 * period) resumption_time_ = now;
+  const Duration age = now - info.capture_time;
+  const bool is_cached =
+      info.capture_time <= resumption_time_ && age > report_.publish_delay + (config.frame_period / 4);
+  const std::optional publish_delay = is_cached ? std::nullopt : std::optional(age);
   meters_.at(layer).record_frame(info, publish_delay, config.frame_period);
   frame_times_.at(layer) = now;
   layer_count_ = std::clamp<uint8_t>(layer_count_, layer + 1, kMaxLayerCount);

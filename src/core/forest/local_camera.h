@@ -14,7 +14,7 @@ class LocalCamera {
   void set_report(TimePoint now, const CameraReport& report);
   void record_frame(TimePoint now, const FrameInfo& info, const ForestConfig& config);
   // After a takeover, the camera counts as connecting, and sends its cached frames again.
-  void resume_at(TimePoint now) { alive_time_ = takeover_time_ = now; }
+  void resume_at(TimePoint now) { alive_time_ = resumption_time_ = now; }
 
   // From layer 0, as far as frames have arrived.
   [[nodiscard]] std::vector<TrackDescriptor> describe_layers() const;
@@ -29,7 +29,7 @@ class LocalCamera {
   std::array<TrackMeter, kMaxLayerCount> meters_;
   std::array<TimePoint, kMaxLayerCount> frame_times_{kDistantPast, kDistantPast, kDistantPast, kDistantPast};
   uint8_t layer_count_ = 0;  // Of the recent frames.
-  TimePoint takeover_time_ = kDistantPast;
+  TimePoint resumption_time_ = kDistantPast;
   TimePoint alive_time_ = kDistantPast;  // When the camera connected or resumed.
 };
 

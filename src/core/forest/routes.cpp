@@ -70,8 +70,8 @@ bool update_routes(SiteState& site, TimePoint now) {
   std::map<SiteId, RouteEntry> entries;
   const auto add_route = [&](const Route& route, SiteId last_hop) {
     if (route.source == site.config.site || route.hop_count > kMaxHopCount || route.delay > kMaxTrackDelay) return;
-    const auto [entry, is_new] = entries.try_emplace(route.source, RouteEntry{route, last_hop});
-    if (!is_new && get_route_cost(route) < get_route_cost(entry->second.route)) entry->second = {route, last_hop};
+    const auto [entry, is_new] = entries.try_emplace(route.source, RouteEntry{route, last_hop, now});
+    if (!is_new && get_route_cost(route) < get_route_cost(entry->second.route)) entry->second = {route, last_hop, now};
   };
   for (const auto& [id, neighbor] : site.neighbors) {
     if (!is_link_up(neighbor, now)) continue;
@@ -87,6 +87,7 @@ bool update_routes(SiteState& site, TimePoint now) {
     if (previous != site.routes.end() &&
         std::chrono::abs(previous->second.route.delay - entry.route.delay) < kDelayHysteresis) {
       entry.route.delay = previous->second.route.delay;
+      entry.change_time = previous->second.change_time;
       entry.route.price = previous->second.route.price;
     }
     entry.route.price = get_route_price(site, entry.route, site.neighbors.at(entry.last_hop));

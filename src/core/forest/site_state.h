@@ -45,6 +45,7 @@ struct Holder {
 struct RouteEntry {
   Route route;
   SiteId last_hop = SiteId::kNone;
+  TimePoint change_time;  // Of route.delay.
 };
 
 struct SiteState {

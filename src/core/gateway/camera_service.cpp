@@ -93,12 +93,16 @@ void CameraService::report_camera(TimePoint now, uint16_t camera_index) {
   CameraReport report;
   if (const Session* session = find_current_session(camera)) {
     const CameraState& state = session->second;
-    report = {.is_connected = true, .is_publishing = is_publishing(*session), .utilities = state.layer_utilities};
+    report = {.is_connected = true,
+              .is_publishing = is_publishing(*session),
+              .utilities = state.layer_utilities,
+              .publish_delay = state.publish_delay};
     // A camera also drops a frame that is published in time but cannot arrive in time.
     const bool is_late = state.publish_delay >= context_.config.deadline ||
                          (state.publish_delay > context_.config.deadline - context_.frame_period &&
                           now > camera.last_frame_time + context_.frame_period + kPublishingTimeout);
     if (report.is_publishing && is_late) report.late_publish_delay = state.publish_delay;
+    report.is_publishing = report.is_publishing || (state.is_capturing && is_heard(session->first));
   }
   context_.forest->set_camera_report(now, camera_index, report);
 }

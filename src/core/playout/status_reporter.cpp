@@ -10,10 +10,6 @@ constexpr Duration kReasonHoldTime = 1s;
 // Healthy clocks take up to this much from the deadline.
 constexpr Duration kMaxUsualClockError = 15ms;
 
-bool is_bottleneck(RefusalCause cause) {
-  return cause >= RefusalCause::kUplinkFull && cause <= RefusalCause::kLastHopFull;
-}
-
 }  // namespace
 
 void StatusReporter::set_gateway_detail(TimePoint now, const RefusalDetail& detail) {
@@ -66,7 +62,7 @@ Refusal StatusReporter::diagnose_path(TimePoint now) const {
   // The gateway may know why frames are missing without refusing the stream.
   const RefusalCause cause = gateway_detail_.cause;
   const bool has_evidence = cause != RefusalCause::kNone && cause != RefusalCause::kNoFrames;
-  return {.reason = is_bottleneck(cause) ? RefusalReason::kBandwidth : RefusalReason::kUnreachable,
+  return {.reason = is_capacity_cause(cause) ? RefusalReason::kBandwidth : RefusalReason::kUnreachable,
           .detail = has_evidence ? gateway_detail_ : diagnose_delay(now)};
 }
 
@@ -108,6 +104,9 @@ PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
     const bool has_new_cause =
         refusal.detail.cause != RefusalCause::kNone && !refusal.detail.has_same_cause(get_refusal().detail);
     if (has_frame || (is_same_reason && !has_new_cause)) return {};
+    // Evidence at once replaces a refusal that had none.
+    if (is_same_reason && get_refusal().detail.cause == RefusalCause::kNoFrames)
+      return {.time = now, .refusal = refusal};
     if (is_gateway_reason_known)
       return {.time = is_same_reason ? get_record().status_time + kReasonHoldTime : now, .refusal = refusal};
     // Frames have arrived since, and shown another cause.

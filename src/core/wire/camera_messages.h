@@ -17,10 +17,11 @@ struct CameraState {
   // Of a camera that cannot follow a jump of the ticks: a recent exposure, and the period. Otherwise the period is 0.
   TimePoint exposure_time;
   float sensor_period_s = 0;
+  bool is_capturing = false;  // The camera captures, and its frames may still be in its pipeline.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.is_publishing, self.start_time, self.layer_utilities, self.publish_delay, self.exposure_time,
-                    self.sensor_period_s);
+                    self.sensor_period_s, self.is_capturing);
   }
 };
 

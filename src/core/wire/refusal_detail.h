@@ -35,6 +35,10 @@ enum class RefusalCause : uint8_t {
 };
 inline constexpr RefusalCause kLastRefusalCause = RefusalCause::kNotPermitted;
 
+constexpr bool is_capacity_cause(RefusalCause cause) {
+  return cause >= RefusalCause::kUplinkFull && cause <= RefusalCause::kLastHopFull;
+}
+
 // A field that its cause does not use is 0 or kNone. So is a figure that a process of version 0.2.0 did not send.
 struct RefusalDetail {
   RefusalCause cause = RefusalCause::kNone;

@@ -18,6 +18,7 @@ namespace {
 
 constexpr Duration kConnectionTimeout = 1s;
 // Counts from the time at which the next frame is due.
+constexpr Duration kMaxPipelineDelay = 10s;  // A camera that captures without publishing is offline after this.
 constexpr Duration kPublishingTimeout = 2s;
 
 }  // namespace
@@ -36,6 +37,7 @@ PublisherEndpoint::PublisherEndpoint(const ClientHost& host, const viewcast_publ
 TimePoint PublisherEndpoint::take_tick() {
   const TimePoint now = get_time();
   follow_grid(now);
+  tick_request_time_ = now;
   return aligner_.take_tick(now);
 }
 
@@ -189,6 +191,8 @@ TimePoint PublisherEndpoint::send_camera_state(TimePoint now) {
   const bool is_urgent = is_publishing != state_.is_publishing || (is_rig && state_.sensor_period_s == 0);
   if (!is_urgent && now < state_update_time_) return state_update_time_;
   state_.is_publishing = is_publishing;
+  state_.is_capturing = now < std::min(std::max(tick_request_time_, exposure_time_) + kPublishingTimeout,
+                                       capture_time_ + kMaxPipelineDelay);
   state_.publish_delay = publish_delay_;
   state_.exposure_time = is_rig ? exposures.get_exposure_time() : TimePoint();
   state_.sensor_period_s = is_rig ? static_cast<float>(exposures.get_period_s()) : 0;

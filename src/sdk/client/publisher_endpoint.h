@@ -70,6 +70,7 @@ class PublisherEndpoint final : public ClientEndpoint {
   std::array<Duration, 3> recent_publish_delays_{};
   Duration publish_delay_{};
   TimePoint publishing_end_time_ = kDistantPast;
+  TimePoint tick_request_time_ = kDistantPast;
   std::map<PeerId, CameraGrant> grants_;
   bool is_replaced_ = false;
   PeerId destination_ = PeerId::kNone;
