@@ -53,6 +53,7 @@ class ViewerCore::Implementation {
   void receive_message(PeerId gateway, Topic topic, ByteSpan message);
   TimePoint advance();
   void update_view();
+  void update_layer_limits();
   void follow_active_gateway();
   void apply_stream_states(const ViewStatus* status);
   void acknowledge_views();
@@ -73,6 +74,7 @@ class ViewerCore::Implementation {
   PeerId followed_gateway_ = PeerId::kNone;
   bool are_stream_states_stale_ = false;
   bool is_request_stale_ = false;
+  std::vector<uint8_t> layer_limits_;  // For the latest ranking; empty unless partial frames are accepted.
   bool needs_layout_ = false;
   bool has_application_layout_ = false;
   // The newest of each gateway. A gateway that becomes active again does not repeat its layout.
@@ -130,7 +132,20 @@ void ViewerCore::Implementation::update_view() {
   are_stream_states_stale_ |= followed_gateway_ == PeerId::kNone;
   const std::vector<StreamId>& ranking = source_.get_ranking();
   if (ranking != playout_.get_views().get_latest_view().ranking) playout_.add_view(now_, ranking);
-  if (get_options().accepts_partial_frames) playout_.set_layer_limits(now_, source_.get_layer_limits());
+  update_layer_limits();
+}
+
+// Layer 0 tells when an unsynchronized stream fits again. Its upper layers would only cost bandwidth and key frames.
+void ViewerCore::Implementation::update_layer_limits() {
+  if (!get_options().accepts_partial_frames) return;
+  std::vector<uint8_t> limits = source_.get_layer_limits();
+  const std::vector<StreamStatus> unsynchronized = playout_.list_unsynchronized_streams();
+  for (size_t index = 0; index < limits.size(); ++index) {
+    if (std::ranges::count(unsynchronized, source_.get_ranking()[index], &StreamStatus::stream) > 0) limits[index] = 1;
+  }
+  playout_.set_layer_limits(now_, limits);
+  is_request_stale_ |= limits != layer_limits_;
+  layer_limits_ = std::move(limits);
 }
 
 void ViewerCore::Implementation::follow_active_gateway() {
@@ -197,7 +212,7 @@ void ViewerCore::Implementation::send_view_request() {
                       .expected = source_.get_expected_weights(),
                       .accepts_partial_frames = get_options().accepts_partial_frames,
                       .deadline = get_options().deadline};
-  if (get_options().accepts_partial_frames) request.layer_limits = source_.get_layer_limits();
+  request.layer_limits = layer_limits_;
   for (const StreamId stream : playout_.get_views().get_effective_ranking()) {
     if (std::ranges::find(latest.ranking, stream) == latest.ranking.end()) request.retained.push_back(stream);
   }
@@ -338,6 +353,7 @@ std::optional<ViewerEvent> ViewerCore::poll_event(TimePoint now) {
   Implementation& self = *implementation_;
   const uint64_t oldest_view_id = self.playout_.get_views().get_views().front().id;
   auto event = self.playout_.poll_event(self.clamp_time(now));
+  if (event && event->type == ViewerEvent::Type::kStreamStatus) self.update_layer_limits();
   // The view in effect determines the retained streams.
   self.is_request_stale_ |= self.playout_.get_views().get_views().front().id != oldest_view_id;
   if (event) self.explain_missing_layers(event->frames);

@@ -57,7 +57,8 @@ class ViewerCoreTest : public testing::Test, public GatewayChannel {
   }
   void set_ranking(const std::vector<std::string>& names) { ASSERT_EQ(core_.set_ranking(now_, names), std::nullopt); }
   void receive_frame(std::string_view stream, uint32_t sequence, bool is_keyframe, Duration age = 20ms) {
-    const auto bytes = std::make_shared<ByteVector>(encode_frame_envelope({.sequence = sequence}));
+    const auto bytes =
+        std::make_shared<ByteVector>(encode_frame_envelope({.sequence = sequence, .grid_state = grid_state_}));
     const FrameInfo info{make_track_id(get_stream(stream), 0), sequence, now_ - age,
                          static_cast<uint32_t>(bytes->size()), is_keyframe};
     core_.receive_frame(now_, info, *bytes, bytes);
@@ -83,11 +84,27 @@ class ViewerCoreTest : public testing::Test, public GatewayChannel {
   }
 
   TimePoint now_{100s};
+  GridState grid_state_ = GridState::kUnaligned;
   std::map<std::pair<PeerId, Topic>, ByteVector> states_;
   std::vector<std::pair<PeerId, KeyframeRequest>> keyframe_requests_;
   std::map<PeerId, TimePoint> silence_times_;
   ViewerCore core_{{.deadline = 250ms, .accepts_partial_frames = true}, create_ranker("contribution"), *this};
 };
+
+TEST_F(ViewerCoreTest, RequestsOnlyLayer0OfAnUnsynchronizedStream) {
+  set_ranking({"nyc/0", "lon/0"});
+  acknowledge_everywhere(1);
+  grid_state_ = GridState::kMissed;
+  uint32_t sequence = 0;
+  for (const auto& [age, expected_limit] : {std::pair(45ms, size_t{1}), std::pair(20ms, size_t{kMaxLayerCount})}) {
+    for (int tick = 0; tick < 10; ++tick) {
+      run_for(67ms);
+      receive_frame("nyc/0", ++sequence, true);
+      receive_frame("lon/0", sequence, true, age);
+    }
+    EXPECT_THAT(get_request(kFirst).layer_limits, ElementsAre(kMaxLayerCount, expected_limit));
+  }
+}
 
 TEST_F(ViewerCoreTest, TakesTheSyncScopeOfTheSpace) {
   set_ranking({"nyc/0", "lon/0"});
