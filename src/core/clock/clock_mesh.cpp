@@ -132,9 +132,8 @@ OffsetEvidence ClockMesh::collect_evidence(const ClockSession& session) const {
     }
     const ClockWitness& local_side = third.is_sibling() ? own_side : peer_side;
     const ClockWitness& parallel_side = third.is_sibling() ? peer_side : own_side;
-    // A standby's few packets may have missed a route change that the active gateway's session has recalled.
-    const bool knows_more =
-        parallel_side.is_established || (parallel_side.has_inherited_asymmetry && !session.has_inherited());
+    // In a rolling restart, the older session may itself be young.
+    const bool knows_more = parallel_side.is_established || (parallel_side.has_inherited && !session.has_inherited());
     if (!knows_more || estimate.is_established || error >= least_error) continue;
     least_error = error;
     evidence.inherited = TimeInterval::from_middle(offset, local_side.error + kInheritanceTolerance);

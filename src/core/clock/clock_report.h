@@ -38,11 +38,10 @@ struct ClockWitness {
   int16_t skew_ppm = 0;
   Duration error{};  // Apart from the asymmetry of a path between sites.
   bool is_established = false;
-  bool has_inherited_asymmetry = false;
+  bool has_inherited = false;  // From an older session.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.clock_id, self.offset, self.skew_ppm, self.error, self.is_established,
-                    self.has_inherited_asymmetry);
+    return std::tie(self.clock_id, self.offset, self.skew_ppm, self.error, self.is_established, self.has_inherited);
   }
 };
 

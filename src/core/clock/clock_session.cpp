@@ -72,7 +72,7 @@ ClockWitness ClockSession::make_witness(TimePoint now) const {
                               .skew_ppm = static_cast<int16_t>(std::lround(estimate_.skew * 1e6)),
                               .error = is_sibling_ ? estimate_.absolute_error : estimate_.excess_error,
                               .is_established = estimate_.is_established,
-                              .has_inherited_asymmetry = std::chrono::abs(inherited_bias_) > kAsymmetryMargin},
+                              .has_inherited = has_inherited_},
                              now - estimate_.time);
 }
 

@@ -10,6 +10,8 @@ constexpr Duration kMaxReportInterval = 4s;
 // A viewer widens a PeerClockBound by 0.25 ms in this time.
 constexpr Duration kPeerClockInterval = 1s;
 constexpr double kMaxReportUplinkShare = 0.002;
+// In a session's first seconds, when the votes must arrive ahead of the frames.
+constexpr double kMaxInitialReportUplinkShare = 0.02;
 constexpr double kReportWireSize = 250;  // With its acknowledgment.
 
 // What a published reference adds to the error, so that it stays true until its replacement has arrived.
@@ -147,7 +149,8 @@ void TimeService::send_report(TimePoint now, PeerId peer, bool is_urgent) {
 
 // Estimates change most while they are young.
 Duration TimeService::get_report_interval(Duration session_age) const {
-  const BitRate budget = context_.config.uplink_capacity * kMaxReportUplinkShare;
+  const BitRate budget = context_.config.uplink_capacity *
+                         (session_age < kMaxReportInterval ? kMaxInitialReportUplinkShare : kMaxReportUplinkShare);
   return std::max(std::min(session_age / 4, kMaxReportInterval),
                   budget.get_transfer_time(kReportWireSize * static_cast<double>(recipients_.size())));
 }

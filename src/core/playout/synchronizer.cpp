@@ -101,7 +101,7 @@ std::optional<Tick> Synchronizer::find_oldest_tick(PlayoutStreams streams) const
 }
 
 // The bound on two frames' distance is the gap that is certain plus twice the error, and the cause names the larger
-// part. A camera is blamed only if one of the two is off the grid, and not for the first frames of the other one's
+// part. A camera is blamed only if the two are out of phase, and not for the first frames of the other one's
 // fault.
 Refusal Synchronizer::check_window(const PlayoutStream& candidate, const PlayoutStream& selected) const {
   const PlayoutFrame& frame = *candidate.buffer.get_head();
@@ -114,16 +114,20 @@ Refusal Synchronizer::check_window(const PlayoutStream& candidate, const Playout
     return stream.reporter.get_refusal().reason == RefusalReason::kUnsynchronized;
   };
   const bool has_missed_grid = frame.grid_state == GridState::kMissed;
-  const bool has_either_missed_grid = has_missed_grid || selected_frame.grid_state == GridState::kMissed;
+  // The tick may move between two rigs, so that each is on the grid while their gap stays.
+  const Duration phase_difference =
+      std::chrono::abs(frame.timing.grid_offset.value_or(0us) - selected_frame.timing.grid_offset.value_or(0us));
+  const bool are_out_of_phase = has_missed_grid || selected_frame.grid_state == GridState::kMissed ||
+                                (is_refused_for_phase(candidate) && phase_difference > distance / 2);
   const bool is_error_larger = 2 * error > distance - error;
   const bool is_reference_at_fault =
       is_error_larger && spread.is_verified && frame.stream.site != selected_frame.stream.site;
-  const bool has_hysteresis = (has_either_missed_grid || is_reference_at_fault) &&
+  const bool has_hysteresis = (are_out_of_phase || is_reference_at_fault) &&
                               (is_refused_for_phase(candidate) || is_refused_for_phase(selected));
   if (spread.fits_window(window - (has_hysteresis ? kWindowHysteresis : 0us))) return {};
 
   const bool is_persistent = candidate.reporter.get_sync_failure_count() >= kMaxTransientFailureCount;
-  const bool is_camera_at_fault = is_persistent ? has_either_missed_grid : has_missed_grid && distance > error;
+  const bool is_camera_at_fault = is_persistent ? are_out_of_phase : has_missed_grid && distance > error;
   const bool is_unsynchronized = window == kSyncWindow && (is_camera_at_fault || is_reference_at_fault);
   return {
       .reason = is_unsynchronized ? RefusalReason::kUnsynchronized : RefusalReason::kUnreachable,
