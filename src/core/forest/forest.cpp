@@ -277,6 +277,19 @@ std::span<const ChildEdge> Forest::get_children(TrackId track) const {
   return node != nullptr ? std::span(node->edges) : std::span<const ChildEdge>();
 }
 
+std::vector<ChildEdge> Forest::list_requested_edges(TrackId track) const {
+  const std::span children = get_children(track);
+  std::vector<ChildEdge> edges(children.begin(), children.end());
+  const TreeNode* node = implementation_->site_.find_node(track);
+  if (node == nullptr) return edges;
+  for (const ChildRequest& child : node->child_requests) {
+    const SubtreeDemand& demand = child.request.demand;
+    if (!child.is_carried)
+      edges.push_back({child.child, demand.value, demand.deadline_delay, demand.target_delay, demand.is_speculative});
+  }
+  return edges;
+}
+
 StreamState Forest::get_track_state(TrackId track) const {
   const TreeNode* node = implementation_->site_.find_node(track);
   return node != nullptr ? node->reported_status.state : StreamState::kJoining;

@@ -40,6 +40,8 @@ class Forest {
   TimePoint advance(TimePoint now);
 
   [[nodiscard]] std::span<const ChildEdge> get_children(TrackId track) const;
+  // The children, and an edge for each site whose request this site refuses, for whatever reason.
+  [[nodiscard]] std::vector<ChildEdge> list_requested_edges(TrackId track) const;
   [[nodiscard]] StreamState get_track_state(TrackId track) const;
   [[nodiscard]] RefusalDetail get_refusal_detail(TrackId track) const;
   // Of the fastest path from `source`; 0 without one.

@@ -53,6 +53,8 @@ struct CameraReport {
   // From capture to publication, while the camera drops its frames because that exceeds the deadline. Otherwise 0.
   Duration late_publish_delay{};
   Duration publish_delay{};  // As the camera states it.
+  // The camera has been told that nobody requests the layers from this one on. They stay described without frames.
+  uint8_t first_resting_layer = kMaxLayerCount;
 };
 
 struct TrackStatus {

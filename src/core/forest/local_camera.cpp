@@ -30,6 +30,10 @@ void LocalCamera::record_frame(TimePoint now, const FrameInfo& info, const Fores
   const std::optional publish_delay = is_cached ? std::nullopt : std::optional(age);
   meters_.at(layer).record_frame(info, publish_delay, config.frame_period);
   frame_times_.at(layer) = now;
+  for (size_t resting_layer = report_.first_resting_layer;
+       resting_layer < std::min<size_t>(layer_count_, report_.utilities.size()); ++resting_layer) {
+    frame_times_.at(resting_layer) = now;
+  }
   layer_count_ = std::clamp<uint8_t>(layer_count_, layer + 1, kMaxLayerCount);
   const uint8_t top_layer = layer_count_ - 1;
   if (now - std::max(frame_times_.at(top_layer), alive_time_) >= get_timeout(top_layer, config)) --layer_count_;

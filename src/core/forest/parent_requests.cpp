@@ -112,7 +112,10 @@ bool is_stalled(TimePoint now, const TreeNode& node, TimePoint start_time) {
 
 void back_off_from_parent(const SiteState& site, TimePoint now, TreeNode& node, const ParentRequest& request) {
   const bool is_upstream_cause = request.answer.status && request.answer.status->detail.site != request.parent;
-  const bool is_brief = request.is_refused() && site.neighbors.at(request.parent).is_preferred && !is_upstream_cause;
+  // After a collapse of the link from the source, a long backoff would leave the link to a lower rank.
+  const bool is_congested_source = request.parent == node.track.site && request.is_granted();
+  const bool is_brief = (request.is_refused() || is_congested_source) &&
+                        site.neighbors.at(request.parent).is_preferred && !is_upstream_cause;
   ParentBackoff backoff{.parent = request.parent,
                         .expiry_time = now + (is_brief ? kRefusalBackoff : kFailureBackoff),
                         .refusal = explain_failed_request(site, node, request)};

@@ -81,13 +81,16 @@ void CameraService::advance(TimePoint now) {
 }
 
 void CameraService::report_camera(TimePoint now, uint16_t camera_index) {
-  const Camera& camera = cameras_.at(camera_index);
+  Camera& camera = cameras_.at(camera_index);
+  if (!context_.is_serving()) camera.status.advice = {};
+  const std::vector<LayerAdvice>& advice = camera.status.advice;
   for (const Session& session : camera.sessions) {
     // A handle that does not publish neither replaces another nor is replaced.
     const bool is_replaced = session.second.is_publishing && has_newer_publisher(camera, session);
-    context_.send_state(
-        now, session.first, Topic::kCameraGrant,
-        CameraGrant{.is_replaced = is_replaced, .is_off_air = context_.access->is_off_air(camera_index)});
+    context_.send_state(now, session.first, Topic::kCameraGrant,
+                        CameraGrant{.is_replaced = is_replaced,
+                                    .layer_advice = advice,
+                                    .is_off_air = context_.access->is_off_air(camera_index)});
   }
   if (!context_.is_serving()) return;
   CameraReport report;
@@ -103,6 +106,9 @@ void CameraService::report_camera(TimePoint now, uint16_t camera_index) {
                           now > camera.last_frame_time + context_.frame_period + kPublishingTimeout);
     if (report.is_publishing && is_late) report.late_publish_delay = state.publish_delay;
     report.is_publishing = report.is_publishing || (state.is_capturing && is_heard(session->first));
+  }
+  if (const auto layer = std::ranges::find(advice, false, &LayerAdvice::is_requested); layer != advice.end()) {
+    report.first_resting_layer = static_cast<uint8_t>(std::max<ptrdiff_t>(layer - advice.begin(), 1));
   }
   context_.forest->set_camera_report(now, camera_index, report);
 }
@@ -166,6 +172,18 @@ void CameraService::send_keyframe_request(TimePoint now, const KeyframeRequest& 
   for (const PeerId peer : std::views::keys(entry->second.sessions)) {
     context_.transport.send_event(now, peer, Topic::kKeyframeRequest, encode_message(request));
   }
+}
+
+void CameraService::set_advice(TimePoint now, uint16_t camera_index, std::vector<LayerAdvice> advice) {
+  std::vector<LayerAdvice>& current = cameras_.at(camera_index).status.advice;
+  if (advice == current) return;
+  current = std::move(advice);
+  report_camera(now, camera_index);
+}
+
+std::vector<uint16_t> CameraService::list_camera_indexes() const {
+  const auto indexes = std::views::keys(cameras_);
+  return {indexes.begin(), indexes.end()};
 }
 
 std::vector<RigPhase> CameraService::get_rigs(TimePoint now) const {

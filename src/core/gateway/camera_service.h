@@ -39,7 +39,9 @@ class CameraService {
   // `grid_offset` is the capture time less the nearest tick.
   void record_frame(TimePoint now, const FrameInfo& info, Duration grid_offset);
   void send_keyframe_request(TimePoint now, const KeyframeRequest& request);
+  void set_advice(TimePoint now, uint16_t camera_index, std::vector<LayerAdvice> advice);
 
+  [[nodiscard]] std::vector<uint16_t> list_camera_indexes() const;
   // One for each free-running camera, with `now` as the reference time.
   [[nodiscard]] std::vector<RigPhase> get_rigs(TimePoint now) const;
   // Leaves out what the Forest measures.

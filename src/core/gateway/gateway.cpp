@@ -48,6 +48,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     const TimePoint forest_time = context_.is_serving() ? context_.forest->advance(now) : kNever;
     parts_.viewers.update_viewers(now);
     parts_.keyframes.advance(now);
+    parts_.advisor.advance(now);
     parts_.failover.replicate_state(now);
     parts_.monitor.advance(now);
     parts_.grid.follow_rigs(now, parts_.cameras);

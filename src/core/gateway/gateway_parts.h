@@ -6,6 +6,7 @@
 #include "core/gateway/child_forwarder.h"
 #include "core/gateway/data_track_service.h"
 #include "core/gateway/dial_planner.h"
+#include "core/gateway/encoder_advisor.h"
 #include "core/gateway/failover.h"
 #include "core/gateway/grid_service.h"
 #include "core/gateway/keyframe_router.h"
@@ -34,6 +35,7 @@ struct GatewayParts {
         cameras(context),
         viewer_forwarder(context),
         keyframes(context, neighbors, monitor, viewer_forwarder, cameras),
+        advisor(context, neighbors, viewer_forwarder, cameras),
         viewers(context, membership.get_directory(), monitor, viewer_forwarder),
         children(context, neighbors),
         status_exchange(context, neighbors),
@@ -54,6 +56,7 @@ struct GatewayParts {
   CameraService cameras;
   ViewerForwarder viewer_forwarder;
   KeyframeRouter keyframes;
+  EncoderAdvisor advisor;
   ViewerService viewers;
   ChildForwarder children;
   StatusExchange status_exchange;

@@ -12,6 +12,7 @@
 #include "core/clock/time_status.h"
 #include "core/forest/forest_types.h"
 #include "core/session/protocol_version.h"
+#include "core/wire/camera_messages.h"
 #include "core/wire/client_messages.h"
 #include "core/wire/data_messages.h"
 #include "core/wire/line_condition.h"
@@ -97,12 +98,13 @@ struct CameraStatus {
   bool is_slow = false;       // publish_delay takes half the deadline, or makes frames late at a linked site.
   float sensor_period_s = 0;  // 0 for a camera that captures on the ticks.
   bool is_off_air = false;
-  Duration outage_duration{};  // Metered: the total time without frames since the first one.
+  Duration outage_duration{};       // Metered: the total time without frames since the first one.
+  std::vector<LayerAdvice> advice;  // From layer 0.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.camera_index, self.is_connected, self.is_publishing, self.rate, self.grid_offset,
                     self.publish_delay, self.is_off_grid, self.frame_count, self.keyframe_request_count, self.layers,
-                    self.is_slow, self.sensor_period_s, self.is_off_air, self.outage_duration);
+                    self.is_slow, self.sensor_period_s, self.is_off_air, self.outage_duration, self.advice);
   }
 };
 

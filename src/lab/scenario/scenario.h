@@ -34,6 +34,7 @@ struct StreamSettings {
   int keyframe_interval = 1;
   double keyframe_size_ratio = 1;
   std::vector<LayerSettings> layers;  // Empty for whole frames. Otherwise `mbps` is their sum.
+  bool follows_advice = false;        // Cameras keep to their gateway's advice, where that is below these sizes.
 
   // `layers`, or one layer with the stream's own settings.
   [[nodiscard]] std::vector<LayerSettings> list_layers() const;

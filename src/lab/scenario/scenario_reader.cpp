@@ -78,6 +78,7 @@ StreamSettings read_stream_settings(const JsonField& object) {
   StreamSettings stream;
   stream.fps = object.find_number("fps", kFrameRateRange).value_or(stream.fps);
   stream.mbps = object.find_number("mbps", kRateRangeMbps).value_or(stream.mbps);
+  stream.follows_advice = object.find_boolean("follow_advice").value_or(false);
   stream.size_jitter = object.find_number("size_jitter", {0, 1}).value_or(stream.size_jitter);
   read_keyframe_settings(object, stream);
   const auto layers = object.find_member("layers");

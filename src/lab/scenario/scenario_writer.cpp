@@ -159,6 +159,7 @@ Json format_stream(const StreamSettings& stream) {
               {"size_jitter", stream.size_jitter},
               {"keyframe_interval", stream.keyframe_interval},
               {"keyframe_size_ratio", stream.keyframe_size_ratio}};
+  if (stream.follows_advice) object["follow_advice"] = true;
   for (const LayerSettings& layer : stream.layers) {
     object["layers"].push_back({{"mbps", layer.mbps},
                                 {"utility", layer.utility},

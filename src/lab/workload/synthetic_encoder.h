@@ -29,7 +29,7 @@ class SyntheticEncoder {
   viewcast_publisher* publisher_;
   Random random_;
   std::vector<Layer> layers_;
-  bool is_first_frame_ = true;
+  size_t previous_layer_count_ = 0;
 };
 
 }  // namespace viewcast::workload

@@ -1,0 +1,94 @@
+#include "core/gateway/encoder_advisor.h"
+
+#include <algorithm>
+#include <cmath>
+#include <ranges>
+
+namespace viewcast {
+namespace {
+
+// An encoder that has rested starts with a key frame, so it keeps running through a short pause in the requests.
+constexpr Duration kRequestHoldTime = 2s;
+constexpr Duration kPeakRateTimeConstant = 30s;
+// The queue that pacing keeps in the network, and the peer's downlink queue.
+constexpr Duration kQueueDelay = 15ms;
+constexpr double kTypicalWireOverhead = 1.05;
+// Relayed tracks compete for the uplink with the own ones. Advice that always made room for them would attract more.
+constexpr double kMaxRelayedShare = 0.5;
+// A smaller change is within an encoder's own error.
+constexpr double kMinRelativeChange = 0.1;
+
+bool is_significant_change(double value, double previous) {
+  return std::abs(value - previous) > kMinRelativeChange * previous;
+}
+
+void update_advice(LayerAdvice& advice, const LayerAdvice& derived) {
+  if (is_significant_change(derived.target_rate.to_bps(), advice.target_rate.to_bps()))
+    advice.target_rate = derived.target_rate;
+  for (const auto size : {&LayerAdvice::max_frame_size, &LayerAdvice::max_keyframe_size}) {
+    if (is_significant_change(derived.*size, advice.*size)) advice.*size = derived.*size;
+  }
+}
+
+}  // namespace
+
+void EncoderAdvisor::advance(TimePoint now) {
+  if (!context_.is_serving()) return tracks_.clear();
+  if (!timer_.poll_expiry(now)) return;
+  std::vector<TrackId> ids;
+  std::vector<AdvisedTrack> tracks;
+  std::map<uint16_t, std::vector<LayerAdvice>> camera_advice;
+  for (const uint16_t camera_index : cameras_.list_camera_indexes()) {
+    camera_advice[camera_index] = {};
+    TrackId id{context_.site, camera_index};
+    for (const TrackDescriptor& descriptor : context_.forest->get_layers(id.get_stream())) {
+      tracks.push_back(describe_track(now, ids.emplace_back(id), descriptor));
+      ++id.layer;
+    }
+  }
+  const BitRate uplink_capacity = context_.transport.get_uplink_capacity() / kTypicalWireOverhead;
+  const BitRate relayed_rate = std::min(context_.transport.get_relayed_rate(now), uplink_capacity * kMaxRelayedShare);
+  const std::vector<LayerAdvice> results = derive_advice(uplink_capacity - relayed_rate, tracks);
+  for (size_t index = 0; index < ids.size(); ++index) {
+    const TrackId id = ids[index];
+    Track& track = tracks_.at(id);
+    update_advice(track.advice, results[index]);
+    // Without dependent frames, the key frames of all tracks share every tick.
+    if (!context_.get_descriptor(id).is_inter_coded) track.advice.max_keyframe_size = track.advice.max_frame_size;
+    track.advice.is_requested = now < track.request_time + kRequestHoldTime;
+    std::vector<LayerAdvice>& advice = camera_advice.at(id.camera_index);
+    for (LayerAdvice& lower : advice) lower.is_requested |= track.advice.is_requested;
+    advice.push_back(track.advice);
+  }
+  for (auto& [camera_index, advice] : camera_advice) cameras_.set_advice(now, camera_index, std::move(advice));
+}
+
+AdvisedTrack EncoderAdvisor::describe_track(TimePoint now, TrackId id, const TrackDescriptor& descriptor) {
+  Track& state = tracks_.try_emplace(id, Track{.request_time = now}).first->second;
+  // A rate must last for two frames: that of a new track is measured from its first key frame.
+  const BitRate rate = std::min(std::exchange(state.previous_rate, descriptor.rate), descriptor.rate);
+  const double decay = std::exp(-to_seconds(context_.frame_period) / to_seconds(kPeakRateTimeConstant));
+  state.peak_rate = std::max(state.peak_rate * decay, rate);
+
+  AdvisedTrack track{.period = descriptor.period,
+                     .peak_rate = std::max(state.peak_rate, descriptor.rate),
+                     .is_base_layer = id.layer == 0 && descriptor.layer_count > 1};
+  for (const ViewerSubscription& subscription : std::views::values(viewers_.get_subscribers(id.get_stream()))) {
+    if (id.layer >= subscription.layer_count) continue;
+    state.request_time = now;
+    if (subscription.is_ranked) track.local_value += subscription.weight * descriptor.utility;
+  }
+  for (const ChildEdge& edge : context_.forest->list_requested_edges(id)) {
+    state.request_time = now;
+    const PeerId peer = neighbors_.get_link_peer(edge.child);
+    if (edge.is_speculative || peer == PeerId::kNone) continue;
+    const PathStatus path = context_.transport.get_path_status(peer);
+    track.copies.push_back({.child = edge.child,
+                            .value = edge.priority,
+                            .slack = edge.target_delay - descriptor.publish_delay - path.one_way_delay - kQueueDelay,
+                            .link_capacity = path.capacity / path.wire_overhead});
+  }
+  return track;
+}
+
+}  // namespace viewcast
