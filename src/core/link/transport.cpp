@@ -77,10 +77,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
 
   TimePoint advance(TimePoint now) {
     latest_time = now;
-<<<<<<< Updated upstream
     capacity.start_turn(now, datagram_sink.get_send_delay());
-=======
->>>>>>> Stashed changes
     TimePoint next_time = sessions.advance(now);
     capacity.record_handshake_total(now, sessions.get_counters().handshake_byte_count);
     closed_links.clear();
