@@ -8,6 +8,7 @@
 #include <numeric>
 
 #include "lab/simulator/loss_classifier.h"
+#include "lab/simulator/viewer_replays.h"
 
 namespace viewcast::simulator {
 namespace {
@@ -121,20 +122,14 @@ double get_uplink_utilization(const Simulation& simulation, size_t site_index) {
 LossBreakdown run_with_loss_breakdown(Simulation& simulation) {
   const SiteTrace trace(simulation);
   const scenario::Scenario& scenario = simulation.get_scenario();
-  const history::RunHistory& history = simulation.collect_history();
   Tallies tallies{.by_layer = std::vector<Tally>(scenario.stream.list_layers().size()),
                   .by_site = std::vector<Tally>(scenario.sites.size()),
                   .by_second = std::vector<Tally>(static_cast<size_t>(std::ceil(scenario.duration_s)))};
-  checker::RunIndex run(scenario, history);
-  checker::Report unused_report;
-  for (size_t viewer_index = 0; viewer_index < scenario.viewers.size(); ++viewer_index) {
-    const auto& events = history.viewers.at(scenario.viewers[viewer_index].name);
-    checker::ViewerState state = make_viewer_state(run, unused_report, viewer_index, events);
-    const std::unique_ptr<checker::ViewerObserver> counter = std::make_unique<TickCounter>(state, trace, tallies);
-    replay_viewer(events, state, {&counter, 1});
-  }
+  replay_viewers(simulation, [&](const checker::ViewerState& state) {
+    return std::make_unique<TickCounter>(state, trace, tallies);
+  });
   for (Tally& tally : tallies.by_layer) tally.tick_count = tallies.total.tick_count;
-  LossBreakdown breakdown{.total = tallies.total.get_shares()};
+  LossBreakdown breakdown{.total = tallies.total.get_shares(), .accounting = account_for_frames(simulation, trace)};
   std::ranges::transform(tallies.by_layer, std::back_inserter(breakdown.by_layer), &Tally::get_shares);
   std::ranges::transform(tallies.by_site, std::back_inserter(breakdown.by_site), &Tally::get_shares);
   std::ranges::transform(tallies.by_second, std::back_inserter(breakdown.by_second), &Tally::get_shares);
@@ -181,7 +176,7 @@ std::string format_loss_breakdown_text(const Simulation& simulation, const LossB
   }
   append_row("sum", [](const Column& column) { return std::reduce(column.shares.begin(), column.shares.end()); });
   append_row("uplink utilization, %", [](const Column& column) { return column.uplink_utilization; });
-  return text + '\n';
+  return text + '\n' + format_frame_accounting(breakdown.accounting);
 }
 
 }  // namespace viewcast::simulator

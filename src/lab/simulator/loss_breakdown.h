@@ -8,7 +8,7 @@
 #include <string>
 #include <vector>
 
-#include "lab/simulator/site_trace.h"
+#include "lab/simulator/frame_accounting.h"
 
 namespace viewcast::simulator {
 
@@ -20,6 +20,7 @@ struct LossBreakdown {
   std::vector<LossShares> by_layer;   // Of `total`, by the layer that had the cause.
   std::vector<LossShares> by_site;    // Each of the site's own viewers' ticks.
   std::vector<LossShares> by_second;  // Each of that second's ticks.
+  FrameAccounting accounting;
 };
 
 // Runs `simulation` from its start to its end.
