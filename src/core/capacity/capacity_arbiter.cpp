@@ -178,6 +178,7 @@ bool CapacityArbiter::apply_burst_fit(TimePoint now, const SearchResult& fit) {
 }
 
 void CapacityArbiter::record_delivery_rate(TimePoint now, BitRate rate, TimePoint drain_time) {
+  if (is_within_step(rate, model_.rate)) backlog_meter_.record_overload(now);
   const bool is_fair_share = pacing_limit_ < model_.rate && rate > pacing_limit_ * kMinRevertedRatio;
   if (is_fair_share) return discard_evidence(drain_time);
   apply_measurement(now, std::min(rate, model_.rate));
