@@ -13,10 +13,12 @@ constexpr double kBurstCostFactor = 4;
 }  // namespace
 
 void KeyframeDemand::add_waiter(float weight, bool is_optional, Duration wait_time) {
+  // A stream that is still missing then holds up its viewer's whole view change.
+  if (!is_optional && wait_time >= kMaxKeyframeWaitTime) weight = std::max(weight, get_rank_weight(0));
   weight_ += weight;
   expected_loss_ += weight * to_seconds(wait_time + kExpectedWaitTime) / to_seconds(period_);
   is_optional_ &= is_optional;
-  is_urgent_ |= !is_optional && (weight >= get_rank_weight(0) || wait_time >= kMaxKeyframeWaitTime);
+  is_urgent_ |= !is_optional && weight >= get_rank_weight(0);
 }
 
 bool KeyframeDemand::is_request_due(double keyframe_cost, std::optional<Duration> periodic_wait_time) const {

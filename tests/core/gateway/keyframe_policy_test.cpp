@@ -30,6 +30,7 @@ TEST(KeyframePolicyTest, BlankIsBoundedAtAnyPrice) {
   EXPECT_TRUE(make_demand(1, false).is_request_due(1000, 1s));
   EXPECT_FALSE(make_demand(0.1F, false).is_request_due(1000, 1s));
   EXPECT_TRUE(make_demand(0.1F, false, 600ms).is_request_due(1000, 1s));
+  EXPECT_EQ(make_demand(0.1F, false, 600ms).get_expected_loss(), make_demand(1, false, 600ms).get_expected_loss());
 }
 
 }  // namespace
