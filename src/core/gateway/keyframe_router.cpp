@@ -8,8 +8,9 @@ namespace {
 
 constexpr size_t kMaxPendingTrackCount = 1024;
 constexpr float kMaxWeight = 1e6;  // Keeps sums finite.
-// A viewer repeats its request every 100 ms.
-constexpr Duration kViewerRequestLifetime = 150ms;
+// A viewer repeats its request at its first wake-up after 100 ms. If the request expired sooner, its wait would start
+// anew.
+constexpr Duration kViewerRequestLifetime = 500ms;
 // The share of the deadline for which a parent's cache can still get a key frame to a new child in time.
 constexpr double kCachedKeyframeDeadlineShare = 0.6;
 // A peer that needs a track's key frames more often than this probably loses them, so each further one halves its
