@@ -84,7 +84,7 @@ EncoderControl::EncoderControl(Owned<GstElement> encoder)
   current_ = configured_;
 }
 
-EncoderControl::~EncoderControl() {
+void EncoderControl::restore_settings() {
   if (is_supported()) write_settings(configured_);
 }
 

@@ -18,10 +18,6 @@ struct EncoderTraits;
 class EncoderControl {
  public:
   explicit EncoderControl(Owned<GstElement> encoder);
-  EncoderControl(const EncoderControl&) = delete;
-  EncoderControl& operator=(const EncoderControl&) = delete;
-  // Restores the configured values.
-  ~EncoderControl();
 
   // Whether the encoder's properties are known. Otherwise apply_advice does nothing.
   [[nodiscard]] bool is_supported() const { return traits_ != nullptr; }
@@ -29,6 +25,8 @@ class EncoderControl {
   // Call these just before the encoder gets a picture. frames_per_second is that of the space.
   void apply_advice(const viewcast_layer_advice& advice, double frames_per_second, bool is_keyframe);
   void force_keyframe();
+  // Writes the configured values back, so that they are the ceilings of the next start too.
+  void restore_settings();
 
  private:
   struct Settings {

@@ -93,6 +93,7 @@ void PublisherSession::stop_streaming() {
   monitor_thread_.join();
   for (const Layer& layer : layers_) {
     if (layer.probe_id != 0) gst_pad_remove_probe(layer.encoder->get_input_pad(), layer.probe_id);
+    if (has_encoders_ && follows_advice_) layer.encoder->restore_settings();
   }
 }
 
@@ -121,7 +122,6 @@ bool PublisherSession::prepare_encoder(size_t layer_index, int64_t running_time)
   if (!assembler_.expects_layer(running_time, layer_index)) return false;
   const bool is_keyframe = take_keyframe_request(layer_index) || assembler_.resumes_layer(running_time, layer_index) ||
                            (layer_index == 0 && has_intra_preview_);
-  lock.unlock();
   if (follows_advice_) {
     layer.encoder->apply_advice(publisher_.get_layer_advice(layer_index), publisher_.get_status().frames_per_second,
                                 is_keyframe);

@@ -21,7 +21,8 @@ class PublisherSession : public std::enable_shared_from_this<PublisherSession> {
   // `pads` are by layer. Throws std::exception for an invalid property.
   PublisherSession(GstElement* element, std::span<GstPad* const> pads);
 
-  // Each probe keeps the session alive until stop_streaming.
+  // Each probe keeps the session alive until stop_streaming. The last probe may destroy the session under its pad's
+  // lock, so no destructor may call an encoder.
   void start_streaming();
   void stop_streaming();
   // Buffers wait while the element is paused.

@@ -159,6 +159,39 @@ class PluginTest(SiteTestCase):
         self.assertLess(statistics.median(abs(index - round(index)) for index in indices), 0.01)
         self.assertAlmostEqual(statistics.median(b - a for a, b in itertools.pairwise(indices)), 2, delta=0.01)
 
+    def test_an_encoder_rests_until_it_is_requested_and_then_fits_a_thin_uplink(self) -> None:
+        self.site.run_command("credential", "issue", "space", "site", "wings", "--cameras", "1")
+        (self.site.directory / "wings.toml").write_text(
+            '[gateway]\nlisten = "127.0.0.1:0"\ncredential = "space/credentials/wings/gateway-0.pem"\n'
+            '[site]\nname = "wings"\nuplink_mbps = 2\nuplink_limit_mbps = 2\ndownlink_mbps = 100\n'
+            f'[space]\nframes_per_second = 30\ndeadline_ms = {DEADLINE_MS}\n[time]\nsource = "none"\n'
+            f'[[peers]]\nname = "studio"\naddresses = ["{self.site.address}"]\n'
+        )
+        address = self.site.start_process([EXECUTABLE, "gateway", "wings.toml"]).wait_for_log(r"listens on (\S+)\n")[1]
+        camera = self.create_pipeline(
+            f"viewcastsink gateways={address} credential={self.site.get_credential('../wings/camera-0')} "
+            f"{SOURCE.replace('horizontal-speed=1', 'pattern=snow')} ! tee name=source "
+            f"source. ! queue ! {PREVIEW} ! {X264} bitrate=200 ! viewcast.sink_0 "
+            f"source. ! queue ! {X264} name=encoder bitrate=3000 vbv-buf-capacity=66 ! viewcast.sink_1"
+        )
+        previews, mains = (camera.record_buffers("viewcast", f"sink_{layer}") for layer in range(2))
+        camera.bin.set_state(Gst.State.PLAYING)
+        wait_until(lambda: len(previews) > len(mains) + 30, camera.read_log)
+        viewer = self.start_pipeline(f"viewcastsrc streams=wings/0 ! {DECODERS[X264]} ! fakesink name=display")
+        pictures = viewer.record_buffers("display", "sink")
+        wait_until(lambda: sum(size > PREVIEW_SIZE for size, _, _ in pictures[-60:]) == 60, viewer.read_log)
+        self.assertLess(camera.bin.get_by_name("encoder").get_property("bitrate"), 1800)
+
+    def test_a_pipeline_publishes_again_after_each_stop(self) -> None:
+        camera = self.create_pipeline(f"{SOURCE.replace('is-live=true', '')} ! {X264} ! viewcastsink")
+        buffers = camera.record_buffers("viewcast", "sink_0")
+        for _ in range(20):
+            buffers.clear()
+            camera.bin.set_state(Gst.State.PLAYING)
+            wait_until(lambda: len(buffers) > 1, camera.read_log)
+            self.assertNotIn("error", camera.read_log())
+            camera.bin.set_state(Gst.State.NULL)
+
     def test_a_stalled_pad_is_named_while_the_preview_continues(self) -> None:
         camera = self.start_pipeline(
             f"viewcastsink follow-advice=false stall-timeout-ms=90000 {SOURCE} ! tee name=source "
