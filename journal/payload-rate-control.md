@@ -15,3 +15,6 @@ With one step the controller kept re-encoding, at 10 to 13 ms a frame. The likel
 quantization. Mixing two steps makes the size continuous, and takes 7 to 9 ms against 7 uncontrolled. At half the rate it costs 0.8 mm of RMS error.
 
 **The floor** is 0.31 of layer 0 and 0.17 of the upper layers, at the coarsest step. Holes and silhouettes are never rounded.
+
+**Colour's share.** Scaling JPEG by the cube root of the coarseness, not its square root, gains 1.0 dB at half the rate. It raises the depth error from
+6.3 to 8.7 mm and the floor from 2.7 to 3.3 Mbps, so the square root stays.
