@@ -28,7 +28,8 @@ void StatusReporter::record_late_frame(TimePoint now, const CaptureTiming& timin
 
 void StatusReporter::set_sync_failure(TimePoint now, const Refusal& failure) {
   constexpr int kMaxCount = 1000;
-  if (is_refused() && failure.reason == get_refusal().reason && failure.detail.has_same_cause(get_refusal().detail)) {
+  if (is_refused() && failure.reason == get_refusal().reason &&
+      (failure.reason == RefusalReason::kUnsynchronized || failure.detail.has_same_cause(get_refusal().detail))) {
     confirmation_time_ = now;
   }
   sync_failure_ = failure;
@@ -109,6 +110,8 @@ PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
       return {.time = now, .refusal = refusal};
     if (is_gateway_reason_known)
       return {.time = is_same_reason ? get_record().status_time + kReasonHoldTime : now, .refusal = refusal};
+    if (is_same_reason && refusal.reason == RefusalReason::kUnsynchronized)
+      return {.time = get_record().status_time + kReasonHoldTime, .refusal = refusal};
     // Frames have arrived since, and shown another cause.
     if (last_late_frame_.arrival_time > confirmation_time_ && refusal.detail.cause == RefusalCause::kClockError) {
       return {.time = get_record().status_time + kReasonHoldTime, .refusal = refusal};

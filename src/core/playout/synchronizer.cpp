@@ -114,20 +114,25 @@ Refusal Synchronizer::check_window(const PlayoutStream& candidate, const Playout
     return stream.reporter.get_refusal().reason == RefusalReason::kUnsynchronized;
   };
   const bool has_missed_grid = frame.grid_state == GridState::kMissed;
-  // The tick may move between two rigs, so that each is on the grid while their gap stays.
-  const Duration phase_difference =
-      std::chrono::abs(frame.timing.grid_offset.value_or(0us) - selected_frame.timing.grid_offset.value_or(0us));
-  const bool are_out_of_phase = has_missed_grid || selected_frame.grid_state == GridState::kMissed ||
-                                (is_refused_for_phase(candidate) && phase_difference > distance / 2);
+  const bool has_either_missed_grid = has_missed_grid || selected_frame.grid_state == GridState::kMissed;
   const bool is_error_larger = 2 * error > distance - error;
   const bool is_reference_at_fault =
       is_error_larger && spread.is_verified && frame.stream.site != selected_frame.stream.site;
-  const bool has_hysteresis = (are_out_of_phase || is_reference_at_fault) &&
+  const bool has_hysteresis = (has_either_missed_grid || is_reference_at_fault) &&
                               (is_refused_for_phase(candidate) || is_refused_for_phase(selected));
   if (spread.fits_window(window - (has_hysteresis ? kWindowHysteresis : 0us))) return {};
+  const Duration period = settings_.space_period;
+  if (frame.stream.site == selected_frame.stream.site &&
+      std::chrono::abs(distance - period) < period / kGroupOverlapDivisor) {
+    // The two are in phase, and the candidate lacks the frame of the selected one's tick.
+    return {RefusalReason::kUnreachable,
+            RefusalDetail::make_no_frames(frame.stream.site, settings_.options.local_site, distance)};
+  }
 
   const bool is_persistent = candidate.reporter.get_sync_failure_count() >= kMaxTransientFailureCount;
-  const bool is_camera_at_fault = is_persistent ? are_out_of_phase : has_missed_grid && distance > error;
+  // A stream keeps its reason when the tick moves between two rigs, so that each is on the grid while their gap stays.
+  const bool is_camera_at_fault =
+      is_refused_for_phase(candidate) || (is_persistent ? has_either_missed_grid : has_missed_grid && distance > error);
   const bool is_unsynchronized = window == kSyncWindow && (is_camera_at_fault || is_reference_at_fault);
   return {
       .reason = is_unsynchronized ? RefusalReason::kUnsynchronized : RefusalReason::kUnreachable,
