@@ -200,6 +200,14 @@ TEST_P(RouteChangeTest, OneAsymmetricLinkIsCorrected) {
   run_with_all_streams(3, 15);
 }
 
+TEST_P(RouteChangeTest, OneAsymmetricLinkStaysCorrectedWhenAVoterIsGone) {
+  set_delays(0, 140, 40, 1);
+  for (const int gateway_index : {0, 1})
+    add_event(5, {}, scenario::GatewayFault{.site_index = 3, .gateway_index = gateway_index});
+  run_scenario(25);
+  EXPECT_LE(count_missed_frames("v1", "a/0", 8, 24), 7);
+}
+
 TEST_P(RouteChangeTest, RestartedGatewaysInheritTheOffsetFromTheirSiblings) {
   set_delays(0, 80, 80);
   set_delays(8, 180, 80);

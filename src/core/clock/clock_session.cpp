@@ -24,6 +24,7 @@ void ClockSession::record_estimate(const PacketEstimate& estimate) {
   if (!estimate_.is_established && std::chrono::abs(jump) > max_drift + 1ms) {
     Duration& bias = inherited_bias_ != 0us ? inherited_bias_ : reference_bias_;
     if (bias != 0us) bias -= jump;
+    if (vote_bias_ != 0us && bias == 0us) vote_bias_ -= jump;
   }
   estimate_ = estimate;
 }
@@ -40,8 +41,10 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
   const Duration previous_bias = inherited_bias_;
   if (evidence.inherited) inherited_bias_ = evidence.inherited->confine_estimate(estimate_.offset) - estimate_.offset;
   // A queue that has drained misled the site's other sessions too, so their earlier votes are void.
-  if (std::chrono::abs(inherited_bias_ - previous_bias) > kAsymmetryMargin)
+  if (std::chrono::abs(inherited_bias_ - previous_bias) > kAsymmetryMargin) {
     min_vote_time_ = get_peer_time() + kMaxExchangeTime;
+    vote_bias_ = 0us;
+  }
   has_inherited_ |= evidence.inherited.has_value();
   // A session that opened through a queue keeps the history until the queue has drained.
   if (has_inherited_ && estimate_.is_established) path_history_.reset();
@@ -52,7 +55,8 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
   offset += reference_bias_;
   if (references) reference_bias_ = references->confine_estimate(offset) - offset;
 
-  if (evidence.voted && report_.time >= min_vote_time_) offset = evidence.voted->confine_estimate(offset);
+  update_vote_bias(offset, report_.time >= min_vote_time_ ? evidence.voted : std::nullopt);
+  offset += vote_bias_;
   const bool is_from_references = references && evidence.is_space_precise;
   if (references) offset = is_from_references ? references->get_middle() : references->confine_estimate(offset);
   offset = std::clamp(offset, estimate_.causal_interval.minimum, estimate_.causal_interval.maximum);
@@ -60,6 +64,13 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
   correction_ = offset - estimate_.offset;
   if (correction_ == 0us && !is_from_references && !evidence.inherited) return std::nullopt;
   return ClockCorrection{.time = estimate_.time, .offset = offset, .is_from_references = is_from_references};
+}
+
+// An outvoted asymmetry stands until a vote excludes it, so that a voter's failover does not bring it back.
+void ClockSession::update_vote_bias(Duration offset, const std::optional<TimeInterval>& voted) {
+  const bool is_excluded = voted && voted->confine_estimate(offset + vote_bias_) != offset + vote_bias_;
+  if (std::chrono::abs(vote_bias_) > kAsymmetryMargin && !is_excluded) return;
+  vote_bias_ = voted ? voted->confine_estimate(offset) - offset : 0us;
 }
 
 PathDelays ClockSession::get_corrected_delays() const {

@@ -2,7 +2,7 @@
 //
 // The session's packet estimate errs by half of the asymmetry that its path had when it opened. Three kinds of evidence
 // correct it, each overriding the one before: an older session between the same sites, the majority of the paths
-// through third sites, and the two gateways' references. What the first and the last have shown is kept as a bias when
+// through third sites, and the two gateways' references. What they have shown is kept as a bias when
 // they end, since the packet estimate holds its error through later route changes.
 #pragma once
 
@@ -64,6 +64,7 @@ class ClockSession {
   [[nodiscard]] bool is_plausible(const TimeInterval& references) const;
 
  private:
+  void update_vote_bias(Duration offset, const std::optional<TimeInterval>& voted);
   [[nodiscard]] TimePoint get_peer_time() const { return estimate_.time + estimate_.offset; }
 
   SiteId site_;
@@ -73,8 +74,9 @@ class ClockSession {
   TimePoint min_vote_time_ = kDistantPast;  // On the peer's clock.
   PacketEstimate estimate_;
   ClockReport report_;
-  // Each is added to the packet estimate. correction_ includes the two biases.
+  // Each is added to the packet estimate. correction_ includes the biases.
   Duration inherited_bias_{};
+  Duration vote_bias_{};
   Duration reference_bias_{};
   Duration correction_{};
 };
