@@ -64,6 +64,19 @@ bool excludes_top_frame_for_clock_error(std::span<const Slot> slots) {
   return failure.reason == RefusalReason::kUnsynchronized && failure.detail.cause == RefusalCause::kClockError;
 }
 
+// The frames of an unsynchronized stream would fit a tick in which the others' are lost. Delivering them would flip its
+// status twice, and might not leave the others' next frames provably later.
+void hold_unsynchronized_streams(std::span<Slot> slots, TimePoint now) {
+  const auto has_lost_frame = [now](const Slot& slot) {
+    const DeliveryRecord& record = slot.stream->reporter.get_record();
+    return !slot.has_frame && !slot.is_between_captures && record.is_granted() &&
+           now - record.delivery_time <= 2 * kAbsenceHoldTime;
+  };
+  if (std::ranges::none_of(slots, has_lost_frame)) return;
+  for (Slot& slot : slots)
+    slot.has_frame &= slot.stream->reporter.get_refusal().reason != RefusalReason::kUnsynchronized;
+}
+
 Refusal find_refusal(const Slot& slot, TimePoint now, Completion completion) {
   if (slot.has_frame) return slot.sync_failure;
   const Refusal refusal = slot.stream->reporter.diagnose_absence(now);
@@ -143,6 +156,7 @@ InstantPlan find_best_plan(const PlanRequest& request, Completion max_completion
     if (view.id > gate.get_views().get_acknowledged_id()) break;
     const Completion completion = view.id >= request.min_complete_view_id ? max_completion : Completion::kOptional;
     std::vector<Slot> slots = collect_slots(view, request.tick, gate, synchronizer, streams);
+    hold_unsynchronized_streams(slots, request.now);
     for (const Slot& anchor : slots) {
       if (!anchor.has_frame) continue;
       select_frames(slots, anchor, synchronizer);
