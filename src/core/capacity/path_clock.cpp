@@ -26,7 +26,7 @@ void PathClock::update_readiness(TimePoint now, SiteRoundTrips& site_round_trips
   } else if (clock_.is_from_references()) {
     site_round_trips.remove_site(site_);  // No queue can shift such an offset, so the next session need not wait.
   } else if (site_ != SiteId::kNone) {
-    site_round_trips.record_round_trip(now, site_, round_trip_time);
+    site_round_trips.record_round_trip(now, site_, round_trip_time, clock_.is_path_remembered());
   }
 }
 

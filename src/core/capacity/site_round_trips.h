@@ -14,12 +14,12 @@ namespace viewcast {
 
 class SiteRoundTrips {
  public:
-  void record_round_trip(TimePoint now, SiteId site, Duration round_trip_time) {
+  void record_round_trip(TimePoint now, SiteId site, Duration round_trip_time, bool can_be_recalled) {
     Entry& entry = entries_[site];
     if (round_trip_time <= entry.round_trip_time + kTolerance || now - entry.time > kReplacementAge) {
       entry = {.round_trip_time = round_trip_time, .time = now};
     }
-    entry.latest_round_trip_time = round_trip_time;
+    if (can_be_recalled) entry.latest_round_trip_time = round_trip_time;
   }
 
   void remove_site(SiteId site) { entries_.erase(site); }

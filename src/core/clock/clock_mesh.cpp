@@ -106,6 +106,7 @@ void ClockMesh::correct_clock(PeerId peer, ClockSession& session, const TimeRefe
       known_paths_.try_emplace(session.get_site(), KnownPath{.history = {.fastest = delays}}).first->second;
   path.time = session.get_estimate().time;
   path.history.latest = delays;
+  clock->mark_path_remembered();
   if (delays.get_round_trip() < path.history.fastest.get_round_trip()) path.history.fastest = delays;
 }
 

@@ -78,6 +78,9 @@ class PeerClock {
   // Applies to to_local_time, get_offset and get_excess_error_bound until the next call.
   void set_correction(const std::optional<ClockCorrection>& correction);
   [[nodiscard]] bool is_from_references() const { return correction_ && correction_->is_from_references; }
+  // The gateway has stored this session's delays, so a new session with the same round trip can recall its asymmetry.
+  void mark_path_remembered() { is_path_remembered_ = true; }
+  [[nodiscard]] bool is_path_remembered() const { return is_path_remembered_; }
 
  private:
   // One value per direction, under the current offset.
@@ -164,6 +167,7 @@ class PeerClock {
 
   std::optional<ClockCorrection> correction_;
   Duration error_at_correction_{};
+  bool is_path_remembered_ = false;
 };
 
 }  // namespace viewcast
