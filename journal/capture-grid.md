@@ -74,3 +74,9 @@ A free-running camera that reports its nearest tick made the compensation diverg
 error again. A limit on the offset would only have bounded the damage. Each step of 1 ms or more now tests whether the captures follow,
 and three failures freeze the offset and make the camera a rig. Resetting the offset instead would throw a triggered camera
 with jitter off the grid whenever it failed three tests by chance.
+
+## Gossip in large spaces
+
+Every gateway sent the whole table of rigs to every link on each change, and every gateway proposed moves. Now the table goes to a few
+links in rotation, and eight sites propose. On `festival_day` (seed 11, 12 s at a twentieth of the rate), control traffic fell from 2.79 to
+1.52 Mbps a site, at a quality of 0.573 in both.

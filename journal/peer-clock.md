@@ -63,3 +63,16 @@ The guess was wrong: with the wait, that schedule still failed on 15 of 160 seed
 peer's estimate made it 21. Without any correction it was 0, and a trace showed why. The path's history had remembered a queue
 in one direction as a route; a later queue in the other direction gave the same round trip, and the recalled asymmetry moved a
 correct offset by 53 ms. History now applies only at the session's least round trip: 0 of 400 seeds fail.
+
+## Queues that stood since the start, restarts and votes
+
+A constant queue that drains has the same packet times as a symmetric route of which one direction gets shorter, so no rule is right
+for both. A TCP transfer's queue is not constant. A direction that has never rested at its base for 3 s is now taken for a queue, and its
+end corrects the offset within 2 s.
+
+The wait of a new session is skipped if its round trip is the one that the path's history ends with. After a one-way change and a crash
+of a site's only gateway, all streams are back after 3 s instead of 7 or 8. One seed in 12 then still went wrong 10 s later, as it had
+before. I inferred that the standbys' sparse sessions had missed the change, and outvoted the right one. They now inherit from a session that
+has itself inherited: 80 of 80 seeds pass.
+
+With four sites, one voter's failover left no majority, and the outvoted asymmetry returned. A vote now stands until another excludes it.

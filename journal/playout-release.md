@@ -71,3 +71,23 @@ The timer first ran 478 ms, which allows for one wake-up that is 20 ms late. One
 kept, so the cause is inferred: the timer is unconditional, and a process can be delayed just under 20 ms in its turn and
 again in its wake-up without recording a stall. The timer now runs 458 ms. That refuses a few more views that were about
 to complete.
+
+## The last 30 ms
+
+On `studio_day`, 1.1 points were chains that playout broke although their frames were in time, and each break also costs a key frame.
+Simulator, mean of generator seeds 1 and 11 to 17; runs of one variant differ by about 0.003.
+
+| Change | `view_quality` | Coverage | Chains broken by playout, points |
+| --- | --- | --- | --- |
+| Before | 0.630 | 0.9926 | 0.98 |
+| A: no 4 ms margin while a layer is arriving | 0.638 | 0.9925 | 0.63 |
+| B: frames expire singly, and an earlier rig yields to an arriving layer that is worth more | 0.637 | 0.9915 | 0.59 |
+| A, B and a stall limit of 330 ms for such a layer | 0.644 | 0.9917 | 0.57 |
+| Those, and a tick split into two instants where the absence allowance permits | 0.644 | 0.9908 | 0.61 |
+| **Those three, and the next frame of a granted chain counts as arriving** | 0.653 | 0.9908 | 0.17 |
+
+Median latency went from 262.3 to 261.4 ms. I had guessed that late key frames broke the chains. A trace showed small dependent
+frames instead, of which no packet had arrived at the earlier rig's deadline. Splitting would keep both rigs, but half of the
+ticks that needed it had no allowance left. Of the 4.8 ms of clock error that remain, 4 ms are the two references'.
+
+Awaiting an intra-coded layer that does not flow yet gains 0.3 points on `studio_day_scalable`, and costs 2 ms of median latency there.

@@ -1,0 +1,62 @@
+# One gate, and only proved frames
+
+## Problem
+
+With references of 5 to 20 ms, the viewer let the packet estimate decide the window, and marked such instants unverified.
+`studio_day_ntp` had 2,073, 0, 208 and 8,328 instants over 33 ms on generator seeds 1, 11, 12 and 13. A reference above 25 ms,
+which every new chronyd has, counted as none. The checks of the promises lay in five classes, and two paths avoided the rank assertion.
+
+## The gate
+
+`DeliveryGate` makes every event from its own record of earlier events. It trims a proposed instant instead of asserting, and
+playout then records only what passed, so that a withheld frame still causes a key-frame request. 300 runs of arbitrary proposals pass the
+independent checker. In 600 runs of random network input the gate withholds nothing, so the planner agrees with it.
+
+Two things still rest on its inputs: that a capture interval is true, and a slow camera's period, which its source measures. Refusing
+such a camera between its captures would need no period, and would flip its status twice a frame. The gate cannot force a
+complete instant after a crash either; the planner does that.
+
+## What proves a capture time
+
+| Option | Verdict |
+| --- | --- |
+| References only | A site whose chronyd is new or down would see nothing remote |
+| Absolute bounds summed over the hops | Changes the segment header, and grows with each relay. Not built |
+| Each gateway narrows its reference by its peers' | One wrong reference would spread to honest sites. Not built |
+| **References, intersected with the bound of the direct session** | The gateway sends viewers only the bounds that add something. Sites without a direct session need references |
+
+A chronyd that answers counts as a time source before it synchronizes, since the first minute was the worst case.
+
+The grid follows the references' middles, which leaves triggered cameras the most window. The hops do not: a site without a time
+source behind two sites with references would get an estimate that is wrong by both errors.
+
+Choosing the set with the most weight dropped a top-ranked site for three others when only its clock was in doubt. The top rank now stays.
+
+Simulator, mean of seeds 1, 11, 12 and 13, with the gate and the rule alone:
+
+| Scenario | Coverage before | After | Quality before | After | Violations after |
+| --- | --- | --- | --- | --- | --- |
+| `studio_day_ntp` | 0.976 | 0.934 | 0.702 | 0.656 | 0 |
+| `layered_ensemble`, 5 ms references | 0.9995 | 0.9997 | 0.727 | 0.726 | 0 |
+
+On seed 1 the deadline costs twice as much coverage as the window: a site with a 20 ms error, 71 ms of publish delay and 140 to 180 ms routes.
+Requesting only layer 0 of unsynchronized streams changed quality by +0.4 points over eight seeds, which is within the noise.
+
+## chronyd's first minute
+
+chronyd 4.3, no drift file, one server at 17 ms of round trip with jitter, four clients for each row:
+
+| Setting | Stated error below 25 ms after |
+| --- | --- |
+| Debian's: `iburst`, `maxupdateskew 100` | 75 s for one client, over 120 s for three. Meanwhile the error grows by 1 s a second |
+| `chronyc burst` at once | The same: it is ignored during `iburst` |
+| `maxupdateskew 1000` | 8 s for one, 75 s for three |
+| A burst after 8 s | 10 to 24 s |
+| **Both** | 8 to 10 s |
+
+A file in `conf.d` cannot do it, because Debian's own directives come later and win.
+
+## Suspension
+
+The process clock adds `CLOCK_BOOTTIME` less `CLOCK_MONOTONIC`, so all state ages at once and nothing needs a reset. A browser has no such
+clock, and its API's times are those of `performance.now()`, so it detects the jump of the wall clock and drops frames and sockets.
