@@ -76,3 +76,14 @@ Parity was priced as if every byte displaced a frame's. On idle 50 Mbps links wi
 At 1% loss and 180 ms, frames on time rise from 99.8% to 99.98%, for 19% of parity instead of 11%. Admission does not
 count the difference, since it vanishes as the path fills.
 The lower price applies only to measured loss: applied to the assumed loss of a clean path, it encoded parity for every frame.
+
+That price gave large frames 19% of parity for 0.2% of frames, and broke a test's limit of 12%. It is gone. Spare capacity
+now buys at most 6 symbols, only where no retransmission fits: those are the ones that small frames lacked. Frames of 3
+packets at 0.5% loss arrive in time in 99.95% of cases.
+
+## Layer 0 below a chain
+
+Once trees carried their key frames in time, lost packets of layer 0 caused over half of the broken chains of
+`hot_studio_day`: a frame of 9 packets got no parity, and its loss takes the upper layer's chain. Its loss cost now includes
+that chain, in proportion to its priority. At the full rate, 8 seeds, the points lost to lost frames fell from 0.63 to 0.48
+there, and from 0.57 to 0.40 on `studio_day_low_delay`. Three times the cost gave 0.43 and 0.38, and lost as much to bytes.

@@ -84,3 +84,25 @@ In the relay benchmark the code of `src/link` is under 10% of the relay's time, 
 another 7%: pooled buffers have left the CPU's cache. Prefetching the next symbol's bytes raised fan-out 1 from 6.6, 7.9,
 7.3 and 7.5 to 7.2, 7.8, 9.5 and 8.1 Gbit per CPU-second, in alternating runs on a busy machine.
 A later build lost the prefetch instruction: GCC 12 deleted the call as having no effect. The function is now always inlined.
+
+## Chains
+
+The victim of a conflict was the frame with the least priority per byte, which is nearly always a key frame, even that
+of a top rank when 5 ms were missing. Now it is the one that loses the least value per millisecond of the missing time,
+an inter-coded frame counts as 8, and chains are planned anew every 4 ms. At 0.4 of the rate, 8 seeds; each cell is
+`view_quality` / points lost to lost frames and their chains:
+
+| | `studio_day` | `hot_studio_day` | `preview_storm` |
+| --- | --- | --- | --- |
+| before | 62.7 / 5.8 | 67.6 / 7.9 | 75.2 / 2.5 |
+| layer 0 strictly first | 61.8 / 6.3 | 67.2 / 7.7 | 74.2 / 3.1 |
+| layer 0 by its target alone | 62.9 / 5.3 | 69.4 / 6.6 | 75.9 / 2.0 |
+| least laxity first | 62.8 / 5.6 | 65.9 / 8.6 | 75.0 / 2.5 |
+| the new victim; layer 0 yields until 30 ms before its target | 62.2 / 5.4 | 68.5 / 6.2 | 74.2 / 2.7 |
+| **the same, planning to arrive 8 ms early** | 62.7 / 5.0 | 69.5 / 5.8 | 75.5 / 2.1 |
+
+So the choice of the victim gains nothing measurable by itself, against my expectation. The trace shows why: most chains
+broke on paths that could never carry a key frame, because admission left out the 5 to 8 ms that pacing queues at each
+hop. No order repairs that. The rule stays because it keeps rank order in a conflict.
+
+Layer 0 yields only to chains, and to frames that had less slack from the start. It no longer waits behind a mere backlog.

@@ -2,6 +2,9 @@
 
 #include "core/gateway/access_control.h"
 
+#include <algorithm>
+#include <ranges>
+
 namespace viewcast {
 
 void ChildForwarder::forward_frame(TimePoint now, const FramePointer& frame) {
@@ -42,14 +45,18 @@ void ChildForwarder::cancel_frames(PeerId peer) {
 void ChildForwarder::send_frame(TimePoint now, const FramePointer& frame, const ChildEdge& edge) {
   const PeerId peer = neighbors_.get_link_peer(edge.child);
   if (peer == PeerId::kNone || !context_.access->may_send(peer, frame->get_info())) return;
+  const TrackId track = frame->get_info().track;
+  const auto upper_layers = context_.forest->get_layers(track.get_stream()) | std::views::drop(track.layer + 1);
   const TimePoint capture_time = frame->get_info().capture_time;
-  context_.transport.send_frame(now, peer, frame,
-                                {.priority = edge.priority,
-                                 .arrival_deadline = capture_time + edge.deadline_delay,
-                                 .arrival_target = capture_time + edge.target_delay,
-                                 .is_speculative = edge.is_speculative,
-                                 .descriptor = context_.get_descriptor(frame->get_info().track),
-                                 .preferred_lead = std::max(edge.target_delay - edge.preferred_delay, Duration())});
+  context_.transport.send_frame(
+      now, peer, frame,
+      {.priority = edge.priority,
+       .arrival_deadline = capture_time + edge.deadline_delay,
+       .arrival_target = capture_time + edge.target_delay,
+       .is_speculative = edge.is_speculative,
+       .descriptor = context_.get_descriptor(frame->get_info().track),
+       .preferred_lead = std::max(edge.target_delay - edge.preferred_delay, Duration()),
+       .has_inter_coded_upper_layer = std::ranges::any_of(upper_layers, &TrackDescriptor::is_inter_coded)});
 }
 
 // A parent resends only what the predecessor missed; a camera resends its whole cache.

@@ -56,8 +56,11 @@ double RepairPlanner::get_loss_cost(const Transfer& transfer, const SegmentLayou
   const TrackDescriptor& descriptor = transfer.options.descriptor;
   const double mean_frame_size =
       descriptor.is_inter_coded ? descriptor.rate.get_byte_count(descriptor.period) : transfer.frame->get_info().size;
-  const double factor =
-      transfer.is_base_layer() ? kBaseLayerCostFactor : std::clamp(transfer.options.priority, kMinPriorityFactor, 1.0F);
+  const float priority = transfer.options.priority;
+  double factor = transfer.is_base_layer() ? kBaseLayerCostFactor : std::clamp(priority, kMinPriorityFactor, 1.0F);
+  if (transfer.options.has_inter_coded_upper_layer && !transfer.is_inter_coded()) {
+    factor *= std::max(kDeltaStreamCostFactor * priority, 1.0);
+  }
   return kFrameLossCost * factor * (transfer.is_inter_coded() ? kDeltaStreamCostFactor : 1) * (mean_frame_size + 1) /
          (layout.get_description().length + 1);
 }

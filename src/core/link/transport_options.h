@@ -48,6 +48,8 @@ struct SendOptions {
   TrackDescriptor descriptor;
   // Arriving this long before arrival_target keeps the frame from raising any viewer's latency.
   Duration preferred_lead{};
+  // A higher layer of the stream is inter-coded. A viewer that lacks this frame cannot decode that layer's either.
+  bool has_inter_coded_upper_layer = false;
 };
 
 }  // namespace viewcast

@@ -1,0 +1,43 @@
+# One key-frame scheduler
+
+**Problem.** A request passed four throttles: a price, slots, a budget and a wait limit. None of them saw the send queue.
+A trace that followed each broken chain to the hop that lost its first frame showed that about three in four of the
+lost points began with a key frame.
+
+Figures are points of `view_quality` in the simulator at 0.4 of the rate, on the auction's trees: means of 8 generator
+seeds, or 4 for the last two columns. Differences under 0.3 are noise, and under 1 on `hot_studio_day`. All rows but the
+first two have the send order of [send-order.md](send-order.md); the third lacks its margin.
+
+| | `studio_day` | `_low_delay` | `hot_studio_day` | `preview_storm` | `large_keyframes` |
+| --- | --- | --- | --- | --- | --- |
+| four throttles | 62.7 | 73.9 | 67.6 | 75.2 | 74.5 |
+| the same, with the new send order | 62.7 | 73.5 | 69.5 | 75.5 | 74.3 |
+| forecast: a key frame is free if it makes nothing late | 56.1 | 71.3 | 68.2 | 67.3 | 69.6 |
+| the same with relayed traffic counted, at twice the price | 61.2 | | 69.6 | 73.8 | 71.2 |
+| no forecast: wait for a queue under 7 ms | 63.8 | 73.9 | 70.1 | 76.3 | 76.0 |
+| **forecast, in which frames may use 0.3 of their slack** | 64.2 | 74.2 | 70.2 | 76.9 | 76.5 |
+
+Layer drops a minute fell from 42, 42, 51 and 23 to 31, 33, 29 and 14.
+
+**The wrong guess** was the third row: that a feasible schedule is a good one. It filled all slack with key frames
+(7.6% of frames instead of 5.2%), so every frame left at its last moment, and any jitter, relay or retransmission broke
+its chain. The backlog then made admission shed copies, which made room for more key frames. Slack is a resource of the
+whole path, and the source may spend only a part of it.
+
+**Each part by itself**, removed from the last row:
+
+| without | effect |
+| --- | --- |
+| moving a periodic key frame that would collide | none (64.3 against 64.1): requests already keep them apart. It stays for cameras that start together and are never asked |
+| halving the weight of a peer that keeps asking | none on quality; 34 layer drops a minute instead of 26 on `hot_studio_day` |
+| the cost to the viewers that already show the track | none at 8 sites. It is what keeps one leaf from giving a whole festival a key frame |
+
+A relay that asks on its child's behalf, as the source does, gained nothing (56.2 against 56.1). Nor did withholding five
+in six undecodable frames from spare capacity (62.0 against 62.2), which raised the median latency by up to 11 ms.
+Draining a standing backlog three times as fast gained nothing either.
+
+**Cameras without a period.** The interval was the longest one seen, so a camera that makes key frames only on request
+seemed about to make one. Now only key frames that nobody requested measure it.
+
+**A bug that a test met by chance.** A viewer's request expired after 150 ms, but an idle viewer repeats it only at its
+next wake-up. Its bounded wait of 600 ms then started anew, and lasted 1.07 s.
