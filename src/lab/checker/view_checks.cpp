@@ -24,7 +24,6 @@ class ViewChangeCheck final : public ViewerObserver {
 
   void on_view_sent(uint64_t view_id, const Ranking& ranking) override {
     pending_send_times_[view_id] = state_.now;
-    // An empty view has no instants, so it takes effect at once.
     if (ranking.empty()) resolve_views(view_id);
   }
 

@@ -23,6 +23,8 @@ class Replay {
     }
     const Ranking& ranking = state_.rankings[event.view_id] = state_.run.resolve_ranking(event.ranking);
     state_.latest_view_id = event.view_id;
+    // An empty view has no instants, so it takes effect at once.
+    if (ranking.empty()) state_.effective_view_id = event.view_id;
     expire_statuses();
     notify_observers(&ViewerObserver::on_view_sent, event.view_id, ranking);
   }

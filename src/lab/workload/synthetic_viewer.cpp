@@ -40,7 +40,7 @@ history::StreamStatus describe_status(const viewcast_event& event) {
   status.reason = viewcast_get_reason_name(event.reason);
   if (const viewcast_refusal_detail* detail = event.detail) {
     status.detail = {viewcast_get_cause_name(detail->cause), detail->site, detail->peer_site,
-                     Duration(detail->delay_us)};
+                     Duration(detail->delay_us), static_cast<int>(detail->loss_percent)};
   }
   return status;
 }
