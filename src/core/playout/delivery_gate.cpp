@@ -45,6 +45,11 @@ void DeliveryGate::add_view(TimePoint now, std::vector<StreamId> ranking) {
 ViewerEvent DeliveryGate::report_status(TimePoint now, StreamId stream, const Refusal& status) {
   DeliveryRecord& record = records_[stream];
   if (record.is_refused()) record.wait_start_time = now;
+  if (!record.is_refused()) {
+    record.reason_change_time = kDistantPast;
+  } else if (record.status.value_or(status).reason != status.reason) {
+    record.reason_change_time = now;
+  }
   record.status = status;
   record.status_time = now;
   return {.type = ViewerEvent::Type::kStreamStatus, .stream = stream, .reason = status.reason, .detail = status.detail};

@@ -107,7 +107,7 @@ void plan_missing_stream(const Slot& slot, bool is_covered, TimePoint now, Compl
   const StatusChange refusal{.stream = slot.stream, .status = find_refusal(slot, now, completion)};
   if (slot.sync_failure.reason != RefusalReason::kNone) plan.unsynchronized.push_back(refusal);
   if (reporter.is_refused()) {
-    if (reporter.is_reason_superseded(refusal.status.reason)) plan.status_changes.push_back(refusal);
+    if (reporter.is_reason_superseded(now, refusal.status.reason)) plan.status_changes.push_back(refusal);
     return;
   }
   const bool prefers_refusal = completion != Completion::kOptional && refusal.status.reason != RefusalReason::kNone;

@@ -10,6 +10,16 @@ constexpr Duration kReasonHoldTime = 1s;
 // Healthy clocks take up to this much from the deadline.
 constexpr Duration kMaxUsualClockError = 15ms;
 
+// A stream at the edge of the deadline can be late, outside the window and outbid in turn. Each of these reasons stays
+// true for this long, so that the application does not see them alternate.
+constexpr Duration kMarginalReasonHoldTime = 5s;
+
+bool is_marginal(const Refusal& refusal) {
+  const RefusalCause cause = refusal.detail.cause;
+  return refusal.reason == RefusalReason::kBandwidth || refusal.reason == RefusalReason::kUnsynchronized ||
+         cause == RefusalCause::kLateFrames || cause == RefusalCause::kClockError || cause == RefusalCause::kPathLossy;
+}
+
 }  // namespace
 
 void StatusReporter::set_gateway_detail(TimePoint now, const RefusalDetail& detail) {
@@ -36,8 +46,9 @@ void StatusReporter::set_sync_failure(TimePoint now, const Refusal& failure) {
   sync_failure_count_ = failure.reason == RefusalReason::kNone ? 0 : std::min(sync_failure_count_ + 1, kMaxCount);
 }
 
-bool StatusReporter::is_reason_superseded(RefusalReason reason) const {
+bool StatusReporter::is_reason_superseded(TimePoint now, RefusalReason reason) const {
   if (reason == get_refusal().reason || is_refusal(get_gateway_state())) return false;
+  if (is_marginal(get_refusal()) && now < get_record().reason_change_time + kMarginalReasonHoldTime) return false;
   return reason == RefusalReason::kUnsynchronized ||
          (reason == RefusalReason::kKeyframe && get_refusal().reason == RefusalReason::kOffline);
 }
@@ -54,7 +65,8 @@ Refusal StatusReporter::diagnose_absence(TimePoint now) const {
 Refusal StatusReporter::diagnose_path(TimePoint now) const {
   const StreamState state = get_gateway_state();
   if (state == StreamState::kNoBandwidth || state == StreamState::kRejoining) {
-    return {.reason = RefusalReason::kBandwidth, .detail = gateway_detail_};
+    const bool has_evidence = gateway_detail_.cause != RefusalCause::kNoFrames;
+    return {.reason = RefusalReason::kBandwidth, .detail = has_evidence ? gateway_detail_ : describe_silence(now)};
   }
   if (state == StreamState::kOffline) {
     if (gateway_detail_.cause != RefusalCause::kNone) return {RefusalReason::kOffline, gateway_detail_};
@@ -82,7 +94,11 @@ RefusalDetail StatusReporter::diagnose_delay(TimePoint now) const {
                ? RefusalDetail::make_slow_camera(site, publish_delay, std::max(0us, max_age - path_delay))
                : RefusalDetail::make_late_frames(site, settings_.options.local_site, age, std::max(0us, max_age));
   }
-  return RefusalDetail::make_no_frames(site, settings_.options.local_site,
+  return describe_silence(now);
+}
+
+RefusalDetail StatusReporter::describe_silence(TimePoint now) const {
+  return RefusalDetail::make_no_frames(buffer_.get_stream().site, settings_.options.local_site,
                                        now - std::max(buffer_.get_delivery_time(), buffer_.get_rank_time()));
 }
 
@@ -90,6 +106,29 @@ FrameDropCause StatusReporter::diagnose_drop() const {
   if (!buffer_.is_ranked()) return FrameDropCause::kUnranked;
   if (!buffer_.is_head_decodable()) return FrameDropCause::kUndecodable;
   return sync_failure_.reason == RefusalReason::kNone ? FrameDropCause::kRankOrder : FrameDropCause::kUnsynchronized;
+}
+
+TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& refusal) const {
+  const Refusal standing = get_refusal();
+  const StreamState state = get_gateway_state();
+  const TimePoint hold_end_time = get_record().status_time + kReasonHoldTime;
+  const TimePoint expiry_time =
+      std::max(get_record().status_time, confirmation_time_) + buffer_.get_timeout_extension() + kReasonHoldTime;
+  const bool is_from_gateway = is_refusal(state) || state == StreamState::kRejoining;
+  // Frames have arrived since, and shown another cause.
+  const bool is_disproved =
+      last_late_frame_.arrival_time > confirmation_time_ && refusal.detail.cause == RefusalCause::kClockError;
+  if (refusal.reason == standing.reason) {
+    if (refusal.detail.cause == RefusalCause::kNone || refusal.detail.has_same_cause(standing.detail)) return kNever;
+    if (standing.detail.cause == RefusalCause::kNoFrames) return now;
+    return is_from_gateway || is_disproved ? hold_end_time : expiry_time;
+  }
+  const TimePoint own_time = is_disproved ? hold_end_time : expiry_time;
+  const TimePoint time = is_from_gateway ? now : own_time;
+  const bool may_alternate =
+      is_marginal(standing) &&
+      (is_marginal(refusal) || (!is_from_gateway && refusal.detail.cause == RefusalCause::kNoFrames));
+  return may_alternate ? std::max(time, get_record().reason_change_time + kMarginalReasonHoldTime) : time;
 }
 
 PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
@@ -100,26 +139,7 @@ PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
   const Refusal refusal = diagnosis.reason == RefusalReason::kNone ? diagnose_path(now) : diagnosis;
   const StreamState state = get_gateway_state();
   const bool is_gateway_reason_known = is_refusal(state) || state == StreamState::kRejoining;
-  if (is_refused()) {
-    const bool is_same_reason = refusal.reason == get_refusal().reason;
-    const bool has_new_cause =
-        refusal.detail.cause != RefusalCause::kNone && !refusal.detail.has_same_cause(get_refusal().detail);
-    if (has_frame || (is_same_reason && !has_new_cause)) return {};
-    // Evidence at once replaces a refusal that had none.
-    if (is_same_reason && get_refusal().detail.cause == RefusalCause::kNoFrames)
-      return {.time = now, .refusal = refusal};
-    if (is_gateway_reason_known)
-      return {.time = is_same_reason ? get_record().status_time + kReasonHoldTime : now, .refusal = refusal};
-    if (is_same_reason && refusal.reason == RefusalReason::kUnsynchronized)
-      return {.time = get_record().status_time + kReasonHoldTime, .refusal = refusal};
-    // Frames have arrived since, and shown another cause.
-    if (last_late_frame_.arrival_time > confirmation_time_ && refusal.detail.cause == RefusalCause::kClockError) {
-      return {.time = get_record().status_time + kReasonHoldTime, .refusal = refusal};
-    }
-    return {.time = std::max(get_record().status_time, confirmation_time_) + buffer_.get_timeout_extension() +
-                    kReasonHoldTime,
-            .refusal = refusal};
-  }
+  if (is_refused()) return {.time = has_frame ? kNever : get_replacement_time(now, refusal), .refusal = refusal};
   const TimePoint delivery_time = buffer_.get_delivery_time();
   if (is_gateway_reason_known && !has_frame && (is_refusal(state) || delivery_time >= buffer_.get_rank_time())) {
     return {.time = delivery_time + kAbsenceHoldTime, .refusal = refusal};

@@ -30,7 +30,7 @@ class StatusReporter {
   [[nodiscard]] Refusal get_refusal() const { return get_record().get_refusal(); }
 
   // Whether a refused stream should be refused again at once, because its frames show `reason` to be the true one.
-  [[nodiscard]] bool is_reason_superseded(RefusalReason reason) const;
+  [[nodiscard]] bool is_reason_superseded(TimePoint now, RefusalReason reason) const;
   // The true reason for a missing frame; kNone if the stream is merely joining or leaving.
   [[nodiscard]] Refusal diagnose_absence(TimePoint now) const;
   // Why frames do not arrive in time: the gateway's refusal, or else what the viewer can tell. Never kNone.
@@ -43,6 +43,9 @@ class StatusReporter {
  private:
   [[nodiscard]] StreamState get_gateway_state() const { return buffer_.get_base_track().get_gateway_state(); }
   [[nodiscard]] RefusalDetail diagnose_delay(TimePoint now) const;
+  [[nodiscard]] RefusalDetail describe_silence(TimePoint now) const;
+  // From when `refusal` may replace the standing one.
+  [[nodiscard]] TimePoint get_replacement_time(TimePoint now, const Refusal& refusal) const;
 
   const StreamBuffer& buffer_;
   const DeliveryGate& gate_;

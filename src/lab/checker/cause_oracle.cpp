@@ -50,8 +50,7 @@ class CauseOracle::Query {
     if (cause == "link_full") return refute_full(get_min_path_mbps(site_, peer_site_), peer_site_);
     if (cause == "last_hop_full") return claim_.viewer.last_hop ? "" : "the viewer has no shaped last hop";
     if (cause == "site_down") return refute_site_down();
-    if (cause == "path_too_long")
-      return refute_delay(get_max_path_delay_ms(site_, peer_site_) + get_standing_queue_ms());
+    if (cause == "path_too_long") return refute_path_delay();
     if (cause == "slow_camera") return refute_delay(get_publish_delay_ms());
     if (cause == "path_lossy") return refute_loss();
     if (cause == "clock_error") return refute_clock_error();
@@ -165,6 +164,12 @@ class CauseOracle::Query {
     const double claimed_ms = to_milliseconds(detail_.delay);
     const bool is_possible = true_delay_ms > 0 && claimed_ms <= true_delay_ms + kDelayMarginMs;
     return is_possible ? "" : fmt::format("the delay is {:.0f} ms, not {:.0f} ms", true_delay_ms, claimed_ms);
+  }
+
+  // While sessions fail over, the fastest path that works may be a detour.
+  [[nodiscard]] std::string refute_path_delay() const {
+    if (has_recent_outage()) return "";
+    return refute_delay(get_max_path_delay_ms(site_, peer_site_) + get_standing_queue_ms());
   }
 
   [[nodiscard]] std::string refute_loss() const {
