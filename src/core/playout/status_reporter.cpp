@@ -121,7 +121,8 @@ TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& ref
   if (refusal.reason == standing.reason) {
     if (refusal.detail.cause == RefusalCause::kNone || refusal.detail.has_same_cause(standing.detail)) return kNever;
     if (standing.detail.cause == RefusalCause::kNoFrames) return now;
-    return is_from_gateway || is_disproved ? hold_end_time : expiry_time;
+    return is_from_gateway || is_disproved || refusal.reason == RefusalReason::kUnsynchronized ? hold_end_time
+                                                                                               : expiry_time;
   }
   const TimePoint own_time = is_disproved ? hold_end_time : expiry_time;
   const TimePoint time = is_from_gateway ? now : own_time;

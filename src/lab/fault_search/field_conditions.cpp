@@ -13,8 +13,6 @@ using scenario::Scenario;
 constexpr double kMaxFineErrorMs = 2;
 // A step that packets refute on any path, so that a gateway that starts after it cannot be misled.
 constexpr double kRefutableStepMs = 5000;
-// Without references, gateways need this long to learn the delays from which a later step departs.
-constexpr double kClockAcquisitionS = 6;
 
 // Each layer has twice the rate of the one below, and adds the same utility.
 void add_layers(scenario::StreamSettings& stream, Random& random) {

@@ -7,6 +7,9 @@
 
 namespace viewcast::fault_search {
 
+// Without references, gateways need this long to learn the delays from which a later step departs.
+inline constexpr double kClockAcquisitionS = 6;
+
 struct FieldConditions {
   std::vector<scenario::Event> initial_events;  // All at time 0.
   FaultMix fault_mix;

@@ -78,11 +78,21 @@ double compute_recovered_quality(const scenario::Scenario& schedule, const check
 // Has the schedule's final links and cameras from time 0. A viewer that leaves for good changes the demand, so it
 // leaves here too.
 scenario::Scenario remove_faults(scenario::Scenario schedule) {
+  const bool has_unreferenced_route_steps =
+      std::ranges::none_of(schedule.sites, [](const auto& site) { return site.wall_clock_error_ms.has_value(); }) &&
+      std::ranges::all_of(schedule.events, [](const scenario::Event& event) {
+        const auto* link = std::get_if<scenario::SetLink>(&event.action);
+        return link == nullptr || (link->is_one_way && event.time_s >= kClockAcquisitionS);
+      });
   std::erase_if(schedule.events, [](const scenario::Event& event) {
     return event.duration_s || !event.is_any_of<scenario::ViewerFault, scenario::SetLink, scenario::SetCamera>();
   });
   for (scenario::Event& event : schedule.events) {
-    if (!event.is_any_of<scenario::ViewerFault>()) event.time_s = 0;
+    // Without references, gateways take an asymmetry that exists from the start for a clock offset, and deliver late
+    // frames.
+    const bool is_route_step = event.is_any_of<scenario::SetLink>() && has_unreferenced_route_steps;
+    if (!event.is_any_of<scenario::ViewerFault>())
+      event.time_s = std::min(event.time_s, is_route_step ? kClockAcquisitionS : 0);
   }
   std::ranges::stable_sort(schedule.events, {}, &scenario::Event::time_s);
   return schedule;
