@@ -1,20 +1,12 @@
 // A tone from `viewcast audio send` reaches the page's audio output, through one real gateway.
 import assert from "node:assert/strict";
-import { execFileSync, spawn } from "node:child_process";
-import { existsSync, mkdtempSync, rmSync, writeFileSync } from "node:fs";
-import { tmpdir } from "node:os";
-import { resolve } from "node:path";
+import { spawn } from "node:child_process";
+import { existsSync } from "node:fs";
 import { test, type TestContext } from "node:test";
-import { EXECUTABLE, launchBrowser, openPage, waitUntil } from "./harness.js";
+import { launchBrowser, openPage, waitUntil } from "./harness.js";
+import { LocalSite } from "./local_site.js";
 
 const TONE_HZ = 750;
-const GATEWAY_FILE = `
-gateway = { listen = "127.0.0.1:0", credential = "space/credentials/home/gateway-0.pem" }
-site = { name = "home", uplink_mbps = 100, downlink_mbps = 100 }
-space = { deadline_ms = 2000 }
-time = { source = "none" }
-http = { listen = "127.0.0.1:0", viewer_credential = "space/credentials/home/viewer-page.pem" }
-`;
 
 // Runs in the page. The result returns the strongest frequency of what the page plays, or 0 for silence.
 function observeSound(): () => number {
@@ -47,37 +39,16 @@ async function startAudioServer(context: TestContext, directory: string): Promis
 }
 
 void test("the page plays an Opus track while it is selected, and says when it is silent", async (context) => {
-  const cwd = mkdtempSync(`${tmpdir()}/viewcast-web-`);
-  context.after(() => rmSync(cwd, { recursive: true }));
-  let log = "";
-  const startCommand = (command: string) => {
-    const child = spawn(resolve(EXECUTABLE), command.split(" "), { cwd });
-    child.stderr.on("data", (text: Buffer) => (log += text.toString()));
-    context.after(() => child.kill("SIGKILL"));
-    return child;
-  };
-  const members = ["site home", "viewer home/page", "track home/music"];
-  for (const command of ["init space", ...members.map((member) => `credential issue space ${member}`)]) {
-    execFileSync(resolve(EXECUTABLE), command.split(" "), { cwd });
-  }
-  writeFileSync(`${cwd}/gateway.toml`, GATEWAY_FILE);
+  const site = new LocalSite(context);
+  const url = await site.startGateway();
   const getSample = (_: number, index: number) => 8000 * Math.sin((2 * Math.PI * TONE_HZ * index) / 48_000);
-  writeFileSync(`${cwd}/tone`, new Int16Array(120 * 48_000).map(getSample));
-  writeFileSync(`${cwd}/silence`, new Int16Array(120 * 48_000));
-  startCommand("gateway gateway.toml");
-  const findUrl = () => /http:\/\/[\d.:]+/.exec(log)?.[0];
-  const findAddress = () => /listens on ([\d.:]+)/.exec(log)?.[1];
-  await waitUntil("the gateway listens", () => Promise.resolve(Boolean(findUrl() && findAddress())));
-  const credential = "space/credentials/home/track-music.pem";
-  const startSender = (input: string) =>
-    startCommand(`audio send --gateway ${findAddress()} --credential ${credential} --input ${input} --channels 1`);
-  const sender = startSender("tone");
+  const sender = site.startAudioSender(new Int16Array(120 * 48_000).map(getSample));
 
-  const browser = await launchBrowser(await startAudioServer(context, cwd));
+  const browser = await launchBrowser(await startAudioServer(context, site.directory));
   context.after(() => browser.close());
   const errors: string[] = [];
   const page = await openPage(browser, errors);
-  await page.goto(findUrl() ?? "");
+  await page.goto(url);
   const observer = await page.evaluateHandle(observeSound);
   const getFrequencyHz = () => observer.evaluate((measure) => measure());
   await page.getByRole("button", { name: "Sound" }).click();
@@ -90,7 +61,28 @@ void test("the page plays an Opus track while it is selected, and says when it i
   await page.getByLabel("home/music").check();
   sender.kill("SIGTERM");
   await page.getByText("not sending").waitFor();
-  startSender("silence");
+  site.startAudioSender(new Int16Array(120 * 48_000));
   await page.getByText("silent", { exact: true }).waitFor();
   assert.deepEqual(errors, []);
+});
+
+void test("a guest's link plays the sound, does not open the dashboard, and says when it is revoked", async (context) => {
+  const site = new LocalSite(context);
+  const url = await site.startGateway();
+  site.startAudioSender(new Int16Array(120 * 48_000));
+  site.runCommand("credential issue space viewer home/critic --sites home --expires 1h");
+  const browser = await launchBrowser(await startAudioServer(context, site.directory));
+  context.after(() => browser.close());
+  const page = await openPage(browser);
+  await page.goto(site.runCommand(`credential link space/credentials/home/viewer-critic.pem ${url}`).trim());
+  await page.goto(`${url}/dashboard`);
+  await page.getByText("No access").waitFor();
+  await page.goto(url);
+  await page.getByRole("button", { name: "Sound" }).click();
+  await page.getByText("silent", { exact: true }).waitFor();
+  await waitUntil("the studio sees its guest", () =>
+    Promise.resolve(/Watching home\n.*\n +home +critic .*music/.test(site.runCommand(`status ${url}`))),
+  );
+  site.runCommand("credential revoke space viewer home/critic");
+  await page.getByText("No access").waitFor();
 });

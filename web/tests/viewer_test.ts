@@ -100,6 +100,20 @@ void describe("the viewer page", () => {
         .waitFor(),
     ));
 
+  void test("the dashboard's button takes a studio off the air and back, and lists who is watching", () =>
+    visitPage("?stage=home", async (page) => {
+      await waitForDancer(page, "home");
+      await visitPage("dashboard", async (dashboard) => {
+        await dashboard.locator("#watchers", { hasText: /home: cameras? \d/ }).waitFor();
+        await dashboard.getByRole("button", { name: "Take home off the air" }).click();
+        await dashboard.getByText(/"Take home off the air" was confirmed/).waitFor();
+        await dashboard.locator("#verdict", { hasText: "Off the air: home" }).waitFor();
+        await dashboard.getByRole("button", { name: "Put home on the air" }).click();
+        await dashboard.locator("#verdict", { hasNotText: "Off the air" }).waitFor();
+        await dashboard.locator("#events", { hasText: "home the site is off the air" }).waitFor();
+      });
+    }));
+
   void test("a bad viewpoint in the address is named", () =>
     visitPage("?view=1,2", (page) => page.getByText('view is "1,2", expected 6 numbers').waitFor()));
 

@@ -2,6 +2,7 @@
 // since a loudspeaker would feed them back into their microphone. The address holds each departure from that.
 import type { TrackInfo, TrackMessage } from "viewcast";
 import { createElement, getElement, setText } from "../dom.js";
+import { isGuestToken, loadToken } from "../token.js";
 import { getParameter, setParameters } from "./address.js";
 import { SAMPLES_PER_SECOND } from "./playout_schedule.js";
 import { TrackPlayer } from "./track_player.js";
@@ -55,9 +56,12 @@ export class SoundPanel {
   }
 
   updateTracks(allTracks: TrackInfo[], siteName: string): void {
+    // A guest is assumed to listen away from the microphones.
+    const isOwn = (track: string) =>
+      !isGuestToken(loadToken()) && track.toLowerCase().startsWith(`${siteName}/`.toLowerCase());
     const tracks = new Map(allTracks.filter(({ format }) => format === "opus").map((info) => [info.track, info]));
     for (const track of tracks.keys()) {
-      if (!this.#rows.has(track)) this.#addRow(track, track.toLowerCase().startsWith(`${siteName}/`.toLowerCase()));
+      if (!this.#rows.has(track)) this.#addRow(track, isOwn(track));
     }
     for (const [track, row] of this.#rows) {
       setText(row.state, describeTrack(row, tracks.get(track), this.#isRunning()));

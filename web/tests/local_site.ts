@@ -1,0 +1,57 @@
+// A space directory with the site "home" and one real gateway. Both end with the test.
+import { execFileSync, spawn, type ChildProcess } from "node:child_process";
+import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
+import { tmpdir } from "node:os";
+import { resolve } from "node:path";
+import type { TestContext } from "node:test";
+import { EXECUTABLE, waitUntil } from "./harness.js";
+
+const GATEWAY_FILE = `
+gateway = { listen = "127.0.0.1:0", credential = "space/credentials/home/gateway-0.pem", revocations = "space/revocations.crl" }
+site = { name = "home", uplink_mbps = 100, downlink_mbps = 100 }
+space = { deadline_ms = 2000 }
+time = { source = "none" }
+http = { listen = "127.0.0.1:0", viewer_credential = "space/credentials/home/viewer-page.pem" }
+`;
+
+export class LocalSite {
+  readonly directory = mkdtempSync(`${tmpdir()}/viewcast-web-`);
+  #log = "";
+
+  constructor(private readonly context: TestContext) {
+    context.after(() => rmSync(this.directory, { recursive: true }));
+    this.runCommand("init space");
+    for (const member of ["site home", "viewer home/page", "track home/music"])
+      this.runCommand(`credential issue space ${member}`);
+  }
+
+  runCommand(command: string): string {
+    return execFileSync(resolve(EXECUTABLE), command.split(" "), { cwd: this.directory, encoding: "utf8" });
+  }
+
+  /** Returns the URL of its pages. */
+  async startGateway(): Promise<string> {
+    writeFileSync(`${this.directory}/gateway.toml`, GATEWAY_FILE);
+    this.#startCommand("gateway gateway.toml");
+    const findUrl = () => /http:\/\/[\d.:]+/.exec(this.#log)?.[0];
+    await waitUntil("the gateway listens", () => Promise.resolve(findUrl() !== undefined));
+    return findUrl() ?? "";
+  }
+
+  /** Sends mono samples as the track home/music. */
+  startAudioSender(samples: Int16Array): ChildProcess {
+    writeFileSync(`${this.directory}/samples`, samples);
+    const address = /listens on ([\d.:]+)/.exec(this.#log)?.[1];
+    const credential = "space/credentials/home/track-music.pem";
+    return this.#startCommand(
+      `audio send --gateway ${address} --credential ${credential} --input samples --channels 1`,
+    );
+  }
+
+  #startCommand(command: string): ChildProcess {
+    const child = spawn(resolve(EXECUTABLE), command.split(" "), { cwd: this.directory });
+    child.stderr.on("data", (text: Buffer) => (this.#log += text.toString()));
+    this.context.after(() => child.kill("SIGKILL"));
+    return child;
+  }
+}
