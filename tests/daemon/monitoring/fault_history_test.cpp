@@ -131,8 +131,12 @@ TEST(FaultHistory, CostliestProblemComesFirstAlthoughItIsTheNewest) {
                                                    ContainsRegex("a: camera 0 [^;]*$")));
 }
 
-TEST(FaultHistory, StreamThatDoesNotExistIsAProblemOfItsViewersSite) {
-  const ViewerStatus viewer{.viewer_name = "wall", .streams = {{{make_site_id("a"), 7}, StreamState::kOffline}}};
+TEST(FaultHistory, StreamThatDoesNotExistIsAProblemButOneThatIsNotPermittedIsNone) {
+  const SiteId other_site = make_site_id("b");
+  const ViewerStatus viewer{
+      .viewer_name = "wall",
+      .streams = {{{make_site_id("a"), 7}, StreamState::kOffline},
+                  {{other_site, 0}, StreamState::kOffline, RefusalDetail::make_not_permitted(other_site)}}};
   SpaceMonitor monitor;
   for (TimePoint now; now < TimePoint(5s); now += 1s)
     monitor.record_status(merge_reports(now, {.site_name = "a", .is_active = true, .viewers = {viewer}}, {}));
