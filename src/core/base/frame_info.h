@@ -9,6 +9,8 @@ namespace viewcast {
 
 // A payload of 8 MiB and its envelope.
 inline constexpr uint32_t kMaxFrameSize = (8 << 20) + 256;
+// Of the encoded tree that a frame may carry.
+inline constexpr size_t kMaxRouteSize = 224;
 // Not less than any deadline, so a sum of clock errors may saturate here.
 inline constexpr Duration kMaxClockError = 60s;
 

@@ -158,6 +158,9 @@ class CandidateSearch {
                         .round_trip_time = neighbor->path.get_round_trip_time()};
     if (!is_timely(node_, candidate.position)) return nullptr;
     set_min_bids(candidate, *neighbor);
+    // The auction's copies are served before routed ones, so those that no promise needs must be worth as much.
+    if (node_.demand.is_speculative || node_.track.layer > 0)
+      candidate.min_bid = std::max(candidate.min_bid, neighbor->routing.price * node_.get_rate_mbps());
     for (const ParentBackoff& backoff : node_.search.backoffs) {
       if (backoff.parent != id) continue;
       if (backoff.min_bid >= kInfiniteCost) return nullptr;

@@ -25,6 +25,18 @@ std::span<const TrackDescriptor> Catalog::get_layers(StreamId stream) const {
   return entry->layers;
 }
 
+const TrackDescriptor* Catalog::find_descriptor(TrackId track) const {
+  const std::span layers = get_layers(track.get_stream());
+  return track.layer < layers.size() ? &layers[track.layer] : nullptr;
+}
+
+bool Catalog::has_upper_layers() const {
+  return std::ranges::any_of(sites_, [](const auto& entry) {
+    return std::ranges::any_of(entry.second.streams,
+                               [](const StreamDescription& stream) { return stream.layers.size() > 1; });
+  });
+}
+
 BitRate Catalog::get_max_track_rate(SiteId site) const {
   const SiteCatalog* catalog = find_site_catalog(site);
   if (catalog == nullptr) return {};

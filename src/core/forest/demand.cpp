@@ -70,6 +70,15 @@ void summarize_consumers(TreeNode& node, Duration min_delay) {
       latency_cost > 0 ? round_delay(from_seconds(weighted_delay_s / latency_cost)) : demand.target_delay;
 }
 
+// Routed tracks cannot outbid an auctioned copy, so a prefetch that is worth less than they are ends by itself.
+bool is_below_routed_price(const SiteState& site, const TreeNode& node) {
+  const ParentRequest* request = node.subscription.get_request();
+  if (request == nullptr) return false;
+  float value = 0;
+  for (const Consumer& consumer : node.consumers) value += consumer.value;
+  return value * (1 + kHoldBonus) < site.neighbors.at(request->parent).routing.price * node.get_rate_mbps();
+}
+
 }  // namespace
 
 void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
@@ -82,7 +91,7 @@ void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
                               .is_speculative = true});
   }
   // A viewer that turns to an inter-coded track needs a key frame anyway.
-  if (node.descriptor.is_inter_coded && !node.is_base_layer()) {
+  if ((node.descriptor.is_inter_coded && !node.is_base_layer()) || is_below_routed_price(site, node)) {
     std::erase_if(node.consumers, [](const Consumer& consumer) { return consumer.is_speculative; });
   }
   node.surplus = 0;

@@ -1,6 +1,7 @@
 #include "core/forest/forest.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 #include "core/base/error.h"
@@ -12,6 +13,7 @@
 #include "core/forest/routes.h"
 #include "core/forest/snapshot.h"
 #include "core/forest/source.h"
+#include "core/forest/source_routing/source_router.h"
 #include "core/forest/subscriber.h"
 
 namespace viewcast {
@@ -48,7 +50,8 @@ class Forest::Implementation {
   void request_update() { site_.is_update_requested = true; }
 
   [[nodiscard]] TimePoint get_update_time() const {
-    return update_time_ + (site_.is_update_requested ? kMinUpdateInterval : kUpdateInterval);
+    return std::min(update_time_ + (site_.is_update_requested ? kMinUpdateInterval : kUpdateInterval),
+                    router_.get_plan_time());
   }
 
   [[nodiscard]] Duration get_topology_interval() const {
@@ -59,6 +62,7 @@ class Forest::Implementation {
   void remove_neighbor(SiteId neighbor) {
     apply_neighbor_removal(site_, neighbor);
     outbox_.close_channel(neighbor);
+    router_.remove_neighbor(neighbor);
     request_update();
   }
 
@@ -102,6 +106,9 @@ class Forest::Implementation {
     site_.policy->exchange_state(now);
     update_subscriptions(site_, now);
     auction_.admit_requests(now);
+    if (router_.advance(now)) {
+      for (auto& [id, neighbor] : site_.neighbors) neighbor.routing = router_.describe_neighbor(id);
+    }
     outbox_.send_changes(now);
     for (auto& [track, node] : site_.nodes) {
       assert_invariants(site_, node);
@@ -111,11 +118,12 @@ class Forest::Implementation {
     std::erase_if(site_.nodes, [&](const auto& entry) {
       const TreeNode& node = entry.second;
       return node.surplus <= 0 && node.local_consumers.empty() && node.child_requests.empty() &&
-             node.camera_status.state != StreamState::kFlowing;
+             node.routed_consumer.value <= 0 && node.camera_status.state != StreamState::kFlowing;
     });
   }
 
   void report_edges(TimePoint now, TreeNode& node) {
+    node.edges.resize(node.granted_edge_count);
     previous_edges_.swap(node.edges);
     node.edges.clear();
     for (ChildRequest& child : node.child_requests) {
@@ -129,7 +137,8 @@ class Forest::Implementation {
                             .target_delay = std::min(request.demand.target_delay, request.demand.deadline_delay),
                             .is_speculative = request.demand.is_speculative && !node.is_base_layer(),
                             .is_continuation = is_resumed || (request.is_continuation && !child.has_waited),
-                            .preferred_delay = request.demand.preferred_delay});
+                            .preferred_delay = request.demand.preferred_delay,
+                            .target_value = request.demand.target_value});
       if (std::erase_if(previous_edges_, [&](const ChildEdge& edge) { return edge.child == child.child; }) == 0) {
         const Duration requested_age = child.has_waited ? Duration() : request.max_cached_age;
         listener_.on_child_added(now, node.track, node.edges.back(),
@@ -137,6 +146,8 @@ class Forest::Implementation {
       }
     }
     for (const ChildEdge& edge : previous_edges_) listener_.on_child_removed(now, node.track, edge.child);
+    node.granted_edge_count = node.edges.size();
+    std::ranges::move(router_.list_keyframe_edges(node), std::back_inserter(node.edges));
   }
 
   void report_status(TimePoint now, TreeNode& node) {
@@ -149,6 +160,9 @@ class Forest::Implementation {
         !node.is_pure_relay())
       status.state = StreamState::kNoBandwidth;
     if (status.detail.cause == RefusalCause::kNone) status.detail = explain_poor_delivery(site_, node);
+    if (const TrackStatus* routed_status = router_.find_status(node.track);
+        routed_status != nullptr && node.is_pure_relay())
+      status = *routed_status;
     if (status == node.reported_status && node.descriptor == node.reported_descriptor) return;
     if (status.state != node.reported_status.state) {
       local_demand_.invalidate_values();
@@ -180,6 +194,7 @@ class Forest::Implementation {
   ForestListener& listener_;
   LocalDemand local_demand_{site_};
   UplinkAuction auction_{site_};
+  SourceRouter router_{site_, listener_};
   Outbox outbox_{site_, auction_, listener_};
   std::vector<ChildEdge> previous_edges_;
   uint64_t catalog_revision_ = 0;
@@ -210,7 +225,8 @@ void Forest::set_site_capacity(BitRate uplink_capacity, BitRate downlink_capacit
   site.downlink_capacity = downlink_capacity;
 }
 
-void Forest::set_clock_margin(Duration margin) {
+void Forest::set_clock_margins(Duration margin, const std::map<SiteId, Duration>& source_margins) {
+  implementation_->site_.source_clock_margins = source_margins;
   implementation_->site_.clock_margin = margin;
 }
 
@@ -232,6 +248,7 @@ void Forest::reset_neighbor_session(TimePoint now, SiteId neighbor) {
   apply_session_reset(site, now, neighbor);
   site.policy->reset_neighbor(neighbor);
   implementation_->outbox_.reset_channel(neighbor);
+  implementation_->router_.reset_neighbor(neighbor);
   implementation_->has_new_neighbor_ = true;
   implementation_->request_update();
 }
@@ -241,6 +258,9 @@ void Forest::remove_neighbor(SiteId neighbor) {
 }
 
 bool Forest::receive_message(TimePoint now, SiteId neighbor, Topic topic, ByteSpan message) {
+  if (topic == Topic::kLoadReport || topic == Topic::kLayerPeering)
+    return implementation_->site_.neighbors.contains(neighbor) &&
+           implementation_->router_.receive_message(neighbor, topic, message);
   if (!apply_message(implementation_->site_, now, neighbor, topic, message)) return false;
   if (topic == Topic::kForestPeering) implementation_->outbox_.open_channel(neighbor);
   return true;
@@ -253,6 +273,7 @@ void Forest::record_frame(TimePoint now, SiteId sender, const FrameInfo& info) {
     return;
   TreeNode& node = site.get_or_add_node(info.track);
   if (node.reported_status.state != StreamState::kFlowing) implementation_->request_update();
+  site.capture_times[info.track.site] = info.capture_time;
   if (is_own) {
     site.cameras[info.track.camera_index].record_frame(now, info, site.config);
   } else {
@@ -261,6 +282,7 @@ void Forest::record_frame(TimePoint now, SiteId sender, const FrameInfo& info) {
     const bool is_typical = !(info.is_keyframe && node.descriptor.is_inter_coded) && parent != nullptr &&
                             info.capture_time > parent->session_time;
     node.subscription.record_frame(now, info, is_typical);
+    implementation_->router_.record_frame(now, info, is_typical);
   }
 }
 
@@ -280,6 +302,7 @@ std::span<const ChildEdge> Forest::get_children(TrackId track) const {
 std::vector<ChildEdge> Forest::list_requested_edges(TrackId track) const {
   const std::span children = get_children(track);
   std::vector<ChildEdge> edges(children.begin(), children.end());
+  std::ranges::move(implementation_->router_.list_refused_edges(track), std::back_inserter(edges));
   const TreeNode* node = implementation_->site_.find_node(track);
   if (node == nullptr) return edges;
   for (const ChildRequest& child : node->child_requests) {
@@ -288,6 +311,15 @@ std::vector<ChildEdge> Forest::list_requested_edges(TrackId track) const {
       edges.push_back({child.child, demand.value, demand.deadline_delay, demand.target_delay, demand.is_speculative});
   }
   return edges;
+}
+
+std::vector<ChildEdge> Forest::route_frame(TimePoint now, const FrameInfo& info, ByteSpan route) {
+  return implementation_->router_.route_frame(now, info, route);
+}
+
+std::span<const ChildEdge> Forest::get_granted_children(TrackId track) const {
+  const TreeNode* node = implementation_->site_.find_node(track);
+  return node != nullptr ? std::span(node->edges).first(node->granted_edge_count) : std::span<const ChildEdge>();
 }
 
 StreamState Forest::get_track_state(TrackId track) const {
@@ -309,11 +341,13 @@ std::span<const TrackDescriptor> Forest::get_layers(StreamId stream) const {
 }
 
 const TrackDescriptor* Forest::find_descriptor(TrackId track) const {
-  const std::span layers = get_layers(track.get_stream());
-  return track.layer < layers.size() ? &layers[track.layer] : nullptr;
+  return implementation_->site_.catalog.find_descriptor(track);
 }
 
 SiteId Forest::get_parent(TrackId track) const {
+  if (const TrackStatus* status = implementation_->router_.find_status(track);
+      status != nullptr && !is_refusal(status->state))
+    return track.site;
   const TreeNode* node = implementation_->site_.find_node(track);
   return node != nullptr && node->subscription.is_active() ? node->subscription.get_request()->parent : SiteId::kNone;
 }
@@ -323,7 +357,8 @@ float Forest::get_keyframe_cost(TrackId track) const {
   if (node == nullptr || !node->descriptor.is_inter_coded) return 0;
   const TrackDescriptor& descriptor = node->descriptor;
   const double size_ratio = descriptor.burst_size / descriptor.rate.get_byte_count(descriptor.period);
-  return get_tree_cost(implementation_->site_, *node) * static_cast<float>(std::max(size_ratio - 1, 0.0));
+  return (get_tree_cost(implementation_->site_, *node) + implementation_->router_.get_tree_cost(track)) *
+         static_cast<float>(std::max(size_ratio - 1, 0.0));
 }
 
 bool Forest::is_neighbor_in_use(SiteId neighbor_id) const {
@@ -338,28 +373,34 @@ bool Forest::is_neighbor_preferred(SiteId neighbor_id) const {
 
 std::vector<TreeNodeStatus> Forest::get_tree_nodes() const {
   const SiteState& site = implementation_->site_;
-  std::vector<TreeNodeStatus> statuses;
+  std::map<TrackId, TreeNodeStatus> statuses;
   for (const auto& [track, node] : site.nodes) {
-    TreeNodeStatus& status = statuses.emplace_back(TreeNodeStatus{
+    const TrackStatus& track_status =
+        implementation_->router_.find_status(track) != nullptr ? node.reported_status : site.get_status(node);
+    TreeNodeStatus& status = statuses[track] = {
         .track = track,
-        .state = site.get_status(node).state,
+        .state = track_status.state,
         .parent = node.subscription.is_granted() ? node.subscription.get_request()->parent : SiteId::kNone,
         .level = node.position.level,
         .value = node.surplus,
         .arrival_delay = node.position.arrival_delay,
         .rate = node.descriptor.rate,
-        .detail = site.get_status(node).detail});
+        .detail = track_status.detail};
     for (const ChildEdge& edge : node.edges) status.children.push_back(edge.child);
   }
-  return statuses;
+  implementation_->router_.describe_trees(statuses);
+  const auto values = std::views::values(statuses);
+  return {values.begin(), values.end()};
 }
 
 ByteVector Forest::save_snapshot() const {
-  return encode_snapshot(implementation_->site_);
+  return encode_snapshot(implementation_->site_, implementation_->router_.save_trees());
 }
 
 bool Forest::load_snapshot(TimePoint now, ByteSpan snapshot) {
-  return apply_snapshot(implementation_->site_, now, snapshot);
+  std::optional trees = apply_snapshot(implementation_->site_, now, snapshot);
+  if (trees) implementation_->router_.restore_trees(now, std::move(*trees));
+  return trees.has_value();
 }
 
 }  // namespace viewcast

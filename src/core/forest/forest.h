@@ -1,6 +1,7 @@
 // One site's part in building a delivery tree per track. Only the active gateway has a Forest.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <span>
 
@@ -23,8 +24,9 @@ class Forest {
   // Call these two about every 20 ms for paths that carry frames, and at least every 500 ms for the others.
   void set_site_capacity(BitRate uplink_capacity, BitRate downlink_capacity);
   void set_neighbor_path(TimePoint now, SiteId neighbor, const NeighborPath& path);
-  // What a viewer takes off a remote frame's deadline for clock error, beyond FrameInfo::clock_error.
-  void set_clock_margin(Duration margin);
+  // What a viewer takes off a remote frame's deadline for clock error, beyond FrameInfo::clock_error. `margin` holds
+  // for the sources that source_margins lacks.
+  void set_clock_margins(Duration margin, const std::map<SiteId, Duration>& source_margins);
   // Replaces ForestConfig::deadline.
   void set_deadline(Duration deadline);
   // The session to the neighbour's active gateway is new: all state is sent again. Grants and requests stay.
@@ -39,6 +41,11 @@ class Forest {
   // Cheap when nothing is due. Returns the time of the next call.
   TimePoint advance(TimePoint now);
 
+  // Call it once for each frame that begins to arrive, with the route that it carries. Returns its routed edges.
+  std::vector<ChildEdge> route_frame(TimePoint now, const FrameInfo& info, ByteSpan route);
+  // The edges that every frame of the track takes besides those.
+  [[nodiscard]] std::span<const ChildEdge> get_granted_children(TrackId track) const;
+  // The granted edges, and at the source the routed ones that the next key frame would take.
   [[nodiscard]] std::span<const ChildEdge> get_children(TrackId track) const;
   // The children, and an edge for each site whose request this site refuses, for whatever reason.
   [[nodiscard]] std::vector<ChildEdge> list_requested_edges(TrackId track) const;

@@ -15,8 +15,9 @@
 
 namespace viewcast {
 
-// kViewcast is the product; the others are baselines for measurement, on the same transport.
-enum class Policy : uint8_t { kViewcast, kDirect, kHub, kUnranked, kViewcastClassic, kPlanned };
+// kViewcast is the product; the others are baselines for measurement, on the same transport. kAuction is
+// kViewcast without source routing; it needs fewer control bytes, and journal/source-routing.md has what it loses.
+enum class Policy : uint8_t { kViewcast, kDirect, kHub, kUnranked, kViewcastClassic, kPlanned, kAuction };
 
 std::optional<Policy> parse_policy(std::string_view name);
 std::string_view get_policy_name(Policy policy);
@@ -87,6 +88,8 @@ struct ChildEdge {
   bool is_speculative = false;
   bool is_continuation = true;  // The child had the track until it made this request.
   Duration preferred_delay{};   // A frame that reaches the child later raises the latency of its subtree's viewers.
+  float target_value = 0;       // The part of `priority` that is lost after target_delay.
+  ByteVector route;             // The tree below the child, for a frame that carries its own.
 };
 
 // One track that this site requests, holds or publishes, for the operator and for invariant checks.
@@ -100,10 +103,11 @@ struct TreeNodeStatus {
   std::vector<SiteId> children;
   BitRate rate;  // Of the track's descriptor; 0 while that is unknown.
   RefusalDetail detail;
+  bool is_source_routed = false;  // Its frames carry their tree, which has no levels.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.track, self.state, self.parent, self.level, self.value, self.arrival_delay, self.children,
-                    self.rate, self.detail);
+                    self.rate, self.detail, self.is_source_routed);
   }
 };
 
@@ -118,6 +122,8 @@ class ForestListener {
   virtual void on_child_removed(TimePoint now, TrackId track, SiteId child) = 0;
   // Also called when only the track's RefusalDetail or TrackDescriptor has changed.
   virtual void on_track_state_changed(TimePoint now, TrackId track, StreamState state) = 0;
+  // `site` gets an own track from its next key frame on. Repeated while that holds.
+  virtual void request_keyframe(TimePoint /*now*/, TrackId /*track*/, SiteId /*site*/, float /*value*/) {}
   // A session to `site` would be useful. Repeated while that holds.
   virtual void request_neighbor(TimePoint now, SiteId site) = 0;
 };

@@ -12,6 +12,8 @@ namespace {
 
 using namespace forest_parameters;
 
+// A frame that arrives after the deadline of its instant's earliest capture costs the viewer that capture.
+constexpr float kCaptureLagShare = 0.7F;
 constexpr Duration kTurnoverTimeConstant = 3s;
 
 void limit_stream_count(std::vector<ViewDemand>& views, std::map<StreamId, float>& weights) {
@@ -60,23 +62,29 @@ void LocalDemand::update_consumers(TimePoint now) {
   if (now - change_time_ > kTurnoverTimeConstant) site_.turnover_per_second = 0;
   site_.turnover_per_second *= static_cast<float>(std::exp(-to_seconds(elapsed) / to_seconds(kTurnoverTimeConstant)));
   if (!std::exchange(are_values_stale_, false)) return;
-  for (auto& [track, node] : site_.nodes) node.local_consumers.clear();
+  for (auto& [track, node] : site_.nodes) {
+    node.local_consumers.clear();
+    node.routed_consumer = {};
+  }
   for (const ViewDemand& view : views_) add_view(view);
 }
 
 void LocalDemand::add_view(const ViewDemand& view) {
   const Duration deadline =
       view.deadline > Duration() ? std::min(view.deadline, site_.config.deadline) : site_.config.deadline;
-  const Consumer viewer{.deadline_delay = site_.get_arrival_limit(deadline),
-                        .latency_cost_per_second = kLatencyCostPerSecond,
-                        .preferred_delay = get_latency_floor(view, site_.get_arrival_limit(deadline))};
+  const Duration latency_floor = get_latency_floor(view, site_.get_arrival_limit(deadline));
+  const auto make_consumer = [&](StreamId stream) {
+    return Consumer{.deadline_delay = site_.get_arrival_limit(deadline, stream.site),
+                    .latency_cost_per_second = kLatencyCostPerSecond,
+                    .preferred_delay = latency_floor};
+  };
   std::vector<StreamId> streams;
   std::vector<StreamValuation> valuations;
   const std::optional essential_stream = find_essential_stream(view);
   for (const StreamDemand& demand : view.streams) {
     StreamValuation valuation = value_demand(view, demand);
     if (!competes_for_capacity(demand.stream)) {
-      add_consumers(demand.stream, valuation, viewer);
+      add_consumers(demand.stream, valuation, make_consumer(demand.stream));
       continue;
     }
     if (demand.stream == essential_stream) valuation.values[0] += kBlankCost;
@@ -84,7 +92,10 @@ void LocalDemand::add_view(const ViewDemand& view) {
     valuations.push_back(valuation);
   }
   enforce_rank_order(valuations);
-  for (size_t index = 0; index < streams.size(); ++index) add_consumers(streams[index], valuations[index], viewer);
+  for (size_t index = 0; index < streams.size(); ++index) {
+    route_upper_layers(view, streams[index], valuations[index]);
+    add_consumers(streams[index], valuations[index], make_consumer(streams[index]));
+  }
 
   for (const StreamDemand& demand : view.predicted) {
     StreamValuation valuation = value_demand(view, demand);
@@ -92,7 +103,9 @@ void LocalDemand::add_view(const ViewDemand& view) {
     for (size_t layer = 0; layer < kMaxLayerCount; ++layer) {
       valuation.values.at(layer) *= layer == 0 && has_small_base ? kBasePrefetchShare : kPrefetchShare;
     }
-    add_consumers(demand.stream, valuation, {.deadline_delay = viewer.deadline_delay, .is_speculative = true});
+    route_upper_layers(view, demand.stream, valuation);
+    add_consumers(demand.stream, valuation,
+                  {.deadline_delay = make_consumer(demand.stream).deadline_delay, .is_speculative = true});
   }
 }
 
@@ -106,6 +119,38 @@ StreamValuation LocalDemand::value_demand(const ViewDemand& view, const StreamDe
       valuation.values.at(layer) *= 1 + get_hold_bonus(site_, *node);
   }
   return valuation;
+}
+
+// Takes the layers that the stream's source routes out of `valuation`. A site's request has one deadline, so a viewer
+// with a shorter one stays with the auction.
+void LocalDemand::route_upper_layers(const ViewDemand& view, StreamId stream, StreamValuation& valuation) {
+  const Neighbor* source = site_.find_neighbor(stream.site);
+  if (source == nullptr || !source->routing.is_routing ||
+      (view.deadline > Duration() && view.deadline < site_.config.deadline))
+    return;
+  const Duration deadline_delay = site_.get_arrival_limit(site_.config.deadline, stream.site) -
+                                  std::chrono::round<Duration>(get_capture_lag(view, stream.site) * kCaptureLagShare);
+  for (size_t layer = valuation.base_layer_count; layer < valuation.layers.size(); ++layer) {
+    Consumer& consumer = site_.get_or_add_node(make_track_id(stream, static_cast<uint8_t>(layer))).routed_consumer;
+    const float value = std::exchange(valuation.values.at(layer), 0);
+    if (value <= 0) return;
+    consumer.value += value;
+    consumer.deadline_delay +=
+        std::chrono::round<Duration>((deadline_delay - consumer.deadline_delay) * (value / consumer.value));
+  }
+}
+
+// By how much `source` captures after the view's earliest rig.
+Duration LocalDemand::get_capture_lag(const ViewDemand& view, SiteId source) const {
+  const auto own = site_.capture_times.find(source);
+  const double period_s = to_seconds(site_.config.frame_period);
+  double lag_s = 0;
+  for (const StreamDemand& demand : view.streams) {
+    const auto other = site_.capture_times.find(demand.stream.site);
+    if (own != site_.capture_times.end() && other != site_.capture_times.end())
+      lag_s = std::max(lag_s, std::remainder(to_seconds(own->second - other->second), period_s));
+  }
+  return from_seconds(lag_s);
 }
 
 void LocalDemand::add_consumers(StreamId stream, const StreamValuation& valuation, const Consumer& viewer) {

@@ -82,7 +82,8 @@ float get_scarcity_cost(const TreeNode& node, const Neighbor& parent, bool is_ca
   const BitRate rate = std::max(node.descriptor.rate, kMinTrackRate);
   const BitRate spare_rate = BitRate::from_mbps(parent.quote ? parent.quote->spare_uplink_mbps.get_value() : 0) -
                              parent.unquoted_rate + (is_carried ? rate : BitRate());
-  return kScarcityCost * node.rate_share * static_cast<float>(rate / std::max(spare_rate * node.rate_share, rate));
+  return (kScarcityCost * node.rate_share * static_cast<float>(rate / std::max(spare_rate * node.rate_share, rate))) +
+         (parent.routing.price * node.get_rate_mbps());
 }
 
 float get_interruption_cost(const SiteState& site, const TreeNode& node, Duration duration) {

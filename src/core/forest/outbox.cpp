@@ -120,8 +120,9 @@ void Outbox::collect_peerings() {
     channel.peering.requests.clear();
     channel.peering.answers.clear();
     channel.peering.requested_catalogs.clear();
-    channel.is_in_use = channel.has_new_verdict = false;
     Neighbor& neighbor = site_.neighbors.at(id);
+    channel.is_in_use = neighbor.routing.is_in_use;
+    channel.has_new_verdict = false;
     neighbor.unquoted_rate = {};
     sources.insert(neighbor.requested_catalogs.begin(), neighbor.requested_catalogs.end());
   }

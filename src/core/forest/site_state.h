@@ -15,11 +15,20 @@
 
 namespace viewcast {
 
+// What the SourceRouter knows about a neighbour.
+struct NeighborRouting {
+  bool is_routing = false;  // Both sites route their own upper layers.
+  bool is_in_use = false;   // A routed tree depends on the two hearing each other.
+  float price = 0;          // The value per Mbit/s that routed tracks lose to a copy from the neighbour.
+};
+
 struct Neighbor {
   NeighborPath path;
   TimePoint path_time = kDistantPast;
   TimePoint session_time = kDistantPast;  // Of the newest session to it.
   Resource link;                          // Toward the neighbour.
+
+  NeighborRouting routing;
 
   // From its messages.
   std::optional<bool> requests_adverts;
@@ -64,9 +73,11 @@ struct SiteState {
   [[nodiscard]] const TrackStatus& get_status(const TreeNode& node) const {
     return is_source(node) ? node.camera_status : node.subscription.get_status();
   }
-  // By when a frame must be at the gateway for a viewer with `deadline`.
-  [[nodiscard]] Duration get_arrival_limit(Duration deadline) const {
-    return deadline - clock_margin - forest_parameters::kPlayoutMargin;
+  // By when a frame from `source` must be at the gateway for a viewer with `deadline`.
+  [[nodiscard]] Duration get_arrival_limit(Duration deadline, SiteId source = SiteId::kNone) const {
+    const auto margin = source_clock_margins.find(source);
+    return deadline - (margin != source_clock_margins.end() ? margin->second : clock_margin) -
+           forest_parameters::kPlayoutMargin;
   }
 
   ForestConfig config;
@@ -76,6 +87,7 @@ struct SiteState {
   bool is_update_requested = true;  // Something has changed that must not wait for the periodic update.
 
   Duration clock_margin = 10500us;
+  std::map<SiteId, Duration> source_clock_margins;  // They replace clock_margin.
   BitRate uplink_capacity;
   BitRate downlink_capacity;
   Resource uplink;
@@ -84,6 +96,7 @@ struct SiteState {
   float market_price = 0;          // The median of the preferred neighbours' uplink prices.
   float turnover_per_second = 0;   // The share of the viewers' weight that moves to other streams, smoothed.
 
+  std::map<SiteId, TimePoint> capture_times;  // Of the newest frame from each source.
   std::map<uint16_t, LocalCamera> cameras;
   Catalog catalog;
   std::map<TrackId, TreeNode> nodes;

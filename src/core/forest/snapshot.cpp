@@ -16,9 +16,10 @@ struct SavedNeighbor {
   Duration one_way_delay{};
   BitRate capacity;
   float wire_overhead = 1;
+  bool is_routing = false;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.site, self.one_way_delay, self.capacity, self.wire_overhead);
+    return std::tie(self.site, self.one_way_delay, self.capacity, self.wire_overhead, self.is_routing);
   }
 };
 
@@ -51,10 +52,11 @@ struct Snapshot {
   std::vector<SiteCatalog> catalogs;  // Of the streams in `nodes`.
   std::vector<SavedNode> nodes;
   CoarseNumber uplink_price;
+  std::vector<PlannedTree> routed_trees;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.version, self.newest_request_id, self.neighbors, self.cameras, self.catalogs, self.nodes,
-                    self.uplink_price);
+                    self.uplink_price, self.routed_trees);
   }
 };
 
@@ -105,12 +107,14 @@ void add_description(std::vector<SiteCatalog>& catalogs, StreamId stream, std::s
 
 }  // namespace
 
-ByteVector encode_snapshot(const SiteState& site) {
-  Snapshot snapshot{.newest_request_id = site.newest_request_id, .uplink_price = CoarseNumber(site.uplink.get_price())};
+ByteVector encode_snapshot(const SiteState& site, std::vector<PlannedTree> routed_trees) {
+  Snapshot snapshot{.newest_request_id = site.newest_request_id,
+                    .uplink_price = CoarseNumber(site.uplink.get_price()),
+                    .routed_trees = std::move(routed_trees)};
   for (const auto& [id, neighbor] : site.neighbors) {
     if (neighbor.use_start_time == kNever) continue;  // Other requests are made again.
-    snapshot.neighbors.push_back(
-        {id, neighbor.path.one_way_delay, neighbor.path.capacity, static_cast<float>(neighbor.path.wire_overhead)});
+    snapshot.neighbors.push_back({id, neighbor.path.one_way_delay, neighbor.path.capacity,
+                                  static_cast<float>(neighbor.path.wire_overhead), neighbor.routing.is_routing});
   }
   for (const auto& [index, camera] : site.cameras) snapshot.cameras.push_back({index, camera});
   for (const auto& [track, node] : site.nodes) {
@@ -122,11 +126,12 @@ ByteVector encode_snapshot(const SiteState& site) {
   return encode_message(snapshot);
 }
 
-bool apply_snapshot(SiteState& site, TimePoint now, ByteSpan bytes) {
+std::optional<std::vector<PlannedTree>> apply_snapshot(SiteState& site, TimePoint now, ByteSpan bytes) {
   std::optional snapshot = decode_message<Snapshot>(bytes);
   if (!snapshot || snapshot->version != kSnapshotVersion || !are_valid(snapshot->catalogs) ||
-      !std::ranges::all_of(snapshot->nodes, is_valid_node))
-    return false;
+      !std::ranges::all_of(snapshot->nodes, is_valid_node) ||
+      !std::ranges::all_of(snapshot->routed_trees, &PlannedTree::is_valid))
+    return std::nullopt;
   site.newest_request_id = snapshot->newest_request_id + kRequestIdGap;
   site.uplink.restore_price(now, snapshot->uplink_price.get_value());
   for (const SavedNeighbor& saved : snapshot->neighbors) {
@@ -135,12 +140,13 @@ bool apply_snapshot(SiteState& site, TimePoint now, ByteSpan bytes) {
                                                  .capacity = saved.capacity,
                                                  .wire_overhead = std::clamp(saved.wire_overhead, 1.F, 10.F),
                                                  .last_receive_time = now},
-                                        .path_time = now});
+                                        .path_time = now,
+                                        .routing = {.is_routing = saved.is_routing}});
   }
   for (const SavedCamera& saved : snapshot->cameras) (site.cameras[saved.index] = saved.camera).resume_at(now);
   for (SiteCatalog& catalog : snapshot->catalogs) site.catalog.set_site_catalog(std::move(catalog));
   for (SavedNode& saved : snapshot->nodes) restore_node(site, now, std::move(saved));
-  return true;
+  return std::move(snapshot->routed_trees);
 }
 
 }  // namespace viewcast

@@ -3,12 +3,13 @@
 #pragma once
 
 #include "core/forest/site_state.h"
+#include "core/forest/source_routing/planned_tree.h"
 
 namespace viewcast {
 
-ByteVector encode_snapshot(const SiteState& site);
+ByteVector encode_snapshot(const SiteState& site, std::vector<PlannedTree> routed_trees);
 
-// Returns false, and changes nothing, if `bytes` is malformed or of another version.
-bool apply_snapshot(SiteState& site, TimePoint now, ByteSpan bytes);
+// Returns the routed trees, or nullopt if `bytes` is malformed or of another version. `site` is then unchanged.
+std::optional<std::vector<PlannedTree>> apply_snapshot(SiteState& site, TimePoint now, ByteSpan bytes);
 
 }  // namespace viewcast

@@ -73,6 +73,7 @@ struct TreeNode {
   TrackDescriptor descriptor;  // From the catalog. Its rate is 0 while the source has not described the track.
   float rate_share = 1;        // Of its stream's rate.
 
+  Consumer routed_consumer;  // The viewers for which the site requests the track from its source, outside the auction.
   std::vector<Consumer> local_consumers;
   std::vector<Consumer> consumers;  // Those and the children's.
   SubtreeDemand demand;
@@ -92,7 +93,8 @@ struct TreeNode {
   PooledBid pooled_bid;
 
   // What the listener was last told.
-  std::vector<ChildEdge> edges;
+  std::vector<ChildEdge> edges;  // Those that the auction granted, and at the source then those of the routed tree.
+  size_t granted_edge_count = 0;
   TrackStatus reported_status;
   TrackDescriptor reported_descriptor;
 

@@ -9,7 +9,14 @@ namespace viewcast {
 
 void ChildForwarder::forward_frame(TimePoint now, const FramePointer& frame) {
   if (!context_.forest || !is_forwarded_here(*frame)) return;
-  for (const ChildEdge& edge : context_.forest->get_children(frame->get_info().track)) send_frame(now, frame, edge);
+  while (!routed_frames_.empty() && now - routed_frames_.front().send_time > context_.config.deadline)
+    routed_frames_.pop_front();
+  for (ChildEdge& edge : context_.forest->route_frame(now, frame->get_info(), frame->get_route())) {
+    send_frame(now, frame, edge);
+    routed_frames_.push_back({now, frame, std::move(edge)});
+  }
+  for (const ChildEdge& edge : context_.forest->get_granted_children(frame->get_info().track))
+    send_frame(now, frame, edge);
 }
 
 void ChildForwarder::start_edge(TimePoint now, TrackId track, const ChildEdge& edge, Duration max_cached_age) {
@@ -25,8 +32,12 @@ void ChildForwarder::stop_edge(TrackId track, SiteId child) {
 }
 
 void ChildForwarder::resend_frames(TimePoint now, SiteId child, TimePoint resend_time) {
+  for (const RoutedFrame& routed : routed_frames_) {
+    const FramePointer frame = routed.edge.child == child ? routed.frame.lock() : nullptr;
+    if (frame && frame->get_last_write_time() > resend_time) send_frame(now, frame, routed.edge);
+  }
   for (const TreeNodeStatus& node : context_.forest->get_tree_nodes()) {
-    for (const ChildEdge& edge : context_.forest->get_children(node.track)) {
+    for (const ChildEdge& edge : context_.forest->get_granted_children(node.track)) {
       if (edge.child != child) continue;
       for (const FramePointer& frame : context_.transport.get_cached_frames(node.track)) {
         if (frame->get_last_write_time() > resend_time && is_forwarded_here(*frame)) send_frame(now, frame, edge);
@@ -56,7 +67,8 @@ void ChildForwarder::send_frame(TimePoint now, const FramePointer& frame, const 
        .is_speculative = edge.is_speculative,
        .descriptor = context_.get_descriptor(frame->get_info().track),
        .preferred_lead = std::max(edge.target_delay - edge.preferred_delay, Duration()),
-       .has_inter_coded_upper_layer = std::ranges::any_of(upper_layers, &TrackDescriptor::is_inter_coded)});
+       .has_inter_coded_upper_layer = std::ranges::any_of(upper_layers, &TrackDescriptor::is_inter_coded),
+       .route = edge.route});
 }
 
 // A parent resends only what the predecessor missed; a camera resends its whole cache.

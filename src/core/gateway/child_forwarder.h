@@ -1,6 +1,8 @@
 // Sends frames along the Forest's edges to other sites. A frame is passed on from its first packet.
 #pragma once
 
+#include <deque>
+
 #include "core/gateway/gateway_context.h"
 #include "core/gateway/neighbor_table.h"
 
@@ -23,11 +25,18 @@ class ChildForwarder {
   void cancel_frames(PeerId peer);
 
  private:
+  struct RoutedFrame {
+    TimePoint send_time;
+    std::weak_ptr<Frame> frame;
+    ChildEdge edge;
+  };
+
   void send_frame(TimePoint now, const FramePointer& frame, const ChildEdge& edge);
   [[nodiscard]] bool is_forwarded_here(const Frame& frame) const;
 
   GatewayContext& context_;
   const NeighborTable& neighbors_;
+  std::deque<RoutedFrame> routed_frames_;  // Those of the last deadline, for resend_frames.
   TimePoint forwarding_start_time_ = kDistantPast;
 };
 

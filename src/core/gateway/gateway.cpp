@@ -40,7 +40,9 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     lifecycle_.advance(now);
     if (lifecycle_.is_stopped()) return kNever;
     parts_.time.advance(now);
-    if (context_.is_serving()) context_.forest->set_clock_margin(parts_.time.get_deadline_margin());
+    if (context_.is_serving() && margin_timer_.poll_expiry(now)) {
+      context_.forest->set_clock_margins(parts_.time.get_deadline_margin(), parts_.time.get_deadline_margins());
+    }
     follow_access(now);
     parts_.neighbors.advance(now);
     parts_.cameras.advance(now);
@@ -181,6 +183,8 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     parts_.keyframes.record_frame(frame->get_info());
   }
 
+  void on_route_added(TimePoint now, const FramePointer& frame) override { parts_.children.forward_frame(now, frame); }
+
   void on_frame_completed(TimePoint now, PeerId peer, const FramePointer& frame) override {
     const FrameInfo& info = frame->get_info();
     if (frame_observer_) frame_observer_(now, info);
@@ -213,6 +217,10 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     parts_.failover.mark_forest_changed();
   }
 
+  void request_keyframe(TimePoint now, TrackId track, SiteId site, float value) override {
+    parts_.keyframes.add_waiting_site(now, track, site, value);
+  }
+
   void request_neighbor(TimePoint now, SiteId site) override { parts_.dial_planner.request_site(now, site); }
 
   void on_link_up(TimePoint now, SiteId site, PeerId peer, TimePoint resend_time) override {
@@ -233,6 +241,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   GatewayContext context_;
   GatewayParts parts_;
   Lifecycle lifecycle_;
+  IntervalTimer margin_timer_{context_.frame_period};
   std::function<void(TimePoint, const FrameInfo&)> frame_observer_;
 };
 

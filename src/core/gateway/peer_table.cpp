@@ -53,6 +53,8 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kPlanOutput:
     case Topic::kForestCatalog:
     case Topic::kHubElection:
+    case Topic::kLoadReport:
+    case Topic::kLayerPeering:
     case Topic::kPathHealth:
     case Topic::kDataRoutes:
     case Topic::kDataSubscriptions:

@@ -32,6 +32,10 @@ class Frame {
   [[nodiscard]] size_t get_range_count() const { return ranges_.get_range_count(); }
   [[nodiscard]] bool has_range(uint32_t begin, uint32_t end) const { return ranges_.contains_range(begin, end); }
 
+  // SendOptions::route of the first sender that gave one. The link does not read it.
+  [[nodiscard]] ByteSpan get_route() const { return route_; }
+  void set_route(ByteVector route) { route_ = std::move(route); }
+
   // Stores the parts of `bytes` that are new, and returns their size. They must end at or before info.size.
   uint32_t write_bytes(TimePoint now, uint32_t offset, ByteSpan bytes) {
     const uint32_t previous_size = received_size_;
@@ -48,6 +52,7 @@ class Frame {
   TimePoint start_time_;
   TimePoint last_write_time_;
   std::shared_ptr<uint8_t> storage_;
+  ByteVector route_;
   RangeSet ranges_;
   uint32_t received_size_ = 0;
 };

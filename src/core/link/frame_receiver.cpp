@@ -106,12 +106,18 @@ void FrameReceiver::open_segment(TimePoint now, Segment& segment, ByteSpan first
   segment.is_rejected = !is_frame_accepted(now, segment, info);
   if (segment.is_rejected || !path_.is_open()) return;
 
+  const ByteVector& route = segment.layout->get_description().route;
   if (const FrameStore::Entry* entry = context.store.find_entry(info)) {
     if (entry->size != info.size) return context.statistics.count_drop(DropCause::kPacketMalformed);
     segment.frame = entry->frame;
+    if (const FramePointer frame = entry->frame; frame && frame->get_route().empty() && !route.empty()) {
+      frame->set_route(route);
+      listener_.on_route_added(now, frame);
+    }
     return;
   }
   const FramePointer frame = context.store.add_frame(info, now);
+  frame->set_route(route);
   segment.frame = frame;
   listener_.on_frame_started(now, path_.get_peer(), frame);
   if (info.size == 0 && path_.is_open()) listener_.on_frame_completed(now, path_.get_peer(), frame);

@@ -19,6 +19,7 @@ class FrameReceiverListener {
   virtual void on_frame_started(TimePoint now, PeerId peer, const FramePointer& frame) = 0;
   // The frame has grown by enough to be worth a send call to local peers.
   virtual void on_frame_extended(TimePoint now, const FramePointer& frame) = 0;
+  virtual void on_route_added(TimePoint /*now*/, const FramePointer& /*frame*/) {}
   virtual void on_frame_completed(TimePoint now, PeerId peer, const FramePointer& frame) = 0;
 };
 

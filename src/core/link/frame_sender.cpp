@@ -69,7 +69,7 @@ void FrameSender::create_segments(Transfer& transfer) const {
   for (size_t index = 0; index < count; ++index) {
     const auto begin = static_cast<uint32_t>(info.size * index / count);
     const auto end = static_cast<uint32_t>(info.size * (index + 1) / count);
-    transfer.segments.emplace_back(SegmentLayout({info, begin, end - begin}, max_symbol_size));
+    transfer.segments.emplace_back(SegmentLayout({info, begin, end - begin, transfer.options.route}, max_symbol_size));
   }
 }
 

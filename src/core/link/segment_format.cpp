@@ -23,9 +23,9 @@ std::optional<SegmentLayout> SegmentLayout::parse_first_symbol(ByteSpan first_sy
   SegmentLayout layout;
   MessageReader reader(prefix);
   reader.read(layout.description_);
-  const auto& [frame, offset, length, extension] = layout.description_;
+  const auto& [frame, offset, length, route] = layout.description_;
   if (!reader.is_valid() || frame.size > kMaxFrameSize || uint64_t{offset} + length > frame.size) return std::nullopt;
-  if (!is_valid_clock_error(frame.clock_error)) return std::nullopt;
+  if (!is_valid_clock_error(frame.clock_error) || route.size() > kMaxRouteSize) return std::nullopt;
 
   layout.description_size_ = prefix.size() - reader.get_remaining_size();
   layout.source_count_ = source_count;

@@ -17,7 +17,7 @@ inline constexpr size_t kSymbolHeaderSize = 4;
 inline constexpr uint32_t kMaxSourceCount = 192;
 inline constexpr uint32_t kMaxParityCount = 64;
 inline constexpr uint32_t kMaxPacketDistance = 0x7FFF;
-inline constexpr size_t kMaxDescriptionSize = 128;
+inline constexpr size_t kMaxDescriptionSize = 128 + kMaxRouteSize;
 
 using SymbolSet = std::bitset<kMaxSourceCount + kMaxParityCount>;
 
@@ -50,11 +50,11 @@ struct SegmentDescription {
   FrameInfo frame;  // capture_time is on the sender's clock.
   uint32_t offset = 0;
   uint32_t length = 0;
-  ByteVector extension;  // Fields of a later version. This one sends none, and ignores them.
+  ByteVector route;  // See SendOptions::route.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.frame.track, self.frame.frame_number, self.frame.capture_time, self.frame.size,
-                    self.frame.is_keyframe, self.frame.clock_error, self.offset, self.length, self.extension);
+                    self.frame.is_keyframe, self.frame.clock_error, self.offset, self.length, self.route);
   }
 };
 

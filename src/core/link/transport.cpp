@@ -59,6 +59,8 @@ class Transport::Implementation final : public SessionListener, public FrameRece
   }
 
   // The uplink's queue needs no notice: it is examined in every advance.
+  void on_route_added(TimePoint now, const FramePointer& frame) override { listener.on_route_added(now, frame); }
+
   void on_frame_extended(TimePoint now, const FramePointer& frame) override {
     const FrameStore::Entry* entry = store.find_entry(frame->get_info());
     if (entry == nullptr) return;

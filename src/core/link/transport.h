@@ -66,6 +66,8 @@ class TransportListener {
   // Each is called once per frame, however many peers send parts of it.
   virtual void on_frame_started(TimePoint now, PeerId peer, const FramePointer& frame) = 0;
   virtual void on_frame_completed(TimePoint now, PeerId peer, const FramePointer& frame) = 0;
+  // A frame that started without a route has got one from another peer.
+  virtual void on_route_added(TimePoint /*now*/, const FramePointer& /*frame*/) {}
 };
 
 class Transport final : public Endpoint {

@@ -50,6 +50,8 @@ struct SendOptions {
   Duration preferred_lead{};
   // A higher layer of the stream is inter-coded. A viewer that lacks this frame cannot decode that layer's either.
   bool has_inter_coded_upper_layer = false;
+  // Tells the peer where to forward the frame. At most kMaxRouteSize bytes.
+  ByteVector route;
 };
 
 }  // namespace viewcast

@@ -15,7 +15,8 @@
 namespace viewcast {
 
 constexpr bool is_forest_topic(Topic topic) {
-  return static_cast<uint8_t>(topic) >= 24 && static_cast<uint8_t>(topic) <= 31;
+  return (topic >= Topic::kForestPeering && topic <= Topic::kHubElection) || topic == Topic::kLoadReport ||
+         topic == Topic::kLayerPeering;
 }
 
 // Binds a Forest message to one term of each side, so that no state of an earlier Forest reaches a later one.
@@ -38,7 +39,9 @@ struct PathHealth {
   uint64_t lost_rival_term = 0;
 
   bool operator==(const PathHealth&) const = default;
-  static auto tie_fields(auto& self) { return std::tie(self.is_receiving, self.is_full, self.needs_link, self.lost_rival_term); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.is_receiving, self.is_full, self.needs_link, self.lost_rival_term);
+  }
 };
 
 // What a site announces about itself. Only that site raises the version.

@@ -203,7 +203,7 @@ TEST(Forest, ChangeCountSurvivesASnapshotAndTheFirstViews) {
   SiteState predecessor(config);
   predecessor.get_or_add_node(track).change_count = 5;
   SiteState successor(config);
-  ASSERT_TRUE(apply_snapshot(successor, TimePoint(), encode_snapshot(predecessor)));
+  ASSERT_TRUE(apply_snapshot(successor, TimePoint(), encode_snapshot(predecessor, {})));
   LocalDemand(successor).set_views({{.streams = {{track.get_stream(), 1}}}});
   EXPECT_EQ(std::ceil(successor.nodes.at(track).change_count), 5);
 }

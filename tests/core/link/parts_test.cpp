@@ -97,9 +97,9 @@ TEST(ControlFormatTest, SkipsAChunkOfAnUnknownType) {
   EXPECT_EQ(std::get<MtuAckChunk>(read_chunk(reader).value()).plaintext_size, 1400);
 }
 
-TEST(SegmentLayoutTest, SkipsTheExtensionOfADescription) {
+TEST(SegmentLayoutTest, SkipsTheRouteOfADescription) {
   MessageWriter writer;
-  writer.write(SegmentDescription{.frame = {.size = 1}, .length = 1, .extension = {1, 2, 3}});
+  writer.write(SegmentDescription{.frame = {.size = 1}, .length = 1, .route = {1, 2, 3}});
   ByteVector symbol = writer.take_bytes();
   symbol.push_back(42);
   Frame frame({.size = 1}, {}, std::make_shared<uint8_t>());

@@ -10,8 +10,8 @@ namespace viewcast {
 namespace {
 
 // In the order of Policy.
-constexpr std::array<std::string_view, 6> kPolicyNames{"viewcast", "direct",           "hub",
-                                                       "unranked", "viewcast_classic", "planned"};
+constexpr std::array<std::string_view, 7> kPolicyNames{"viewcast",         "direct",  "hub",    "unranked",
+                                                       "viewcast_classic", "planned", "auction"};
 
 // Only the source sends.
 class MeshPolicy final : public TreePolicy {
@@ -77,6 +77,7 @@ std::unique_ptr<TreePolicy> make_tree_policy(SiteState& site, ForestListener& li
     case Policy::kPlanned:
       return std::make_unique<PlannedPolicy>(site, listener);
     case Policy::kViewcast:
+    case Policy::kAuction:
       break;
   }
   return std::make_unique<TreePolicy>();

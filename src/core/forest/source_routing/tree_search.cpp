@@ -1,0 +1,192 @@
+#include "core/forest/source_routing/tree_search.h"
+
+#include <algorithm>
+#include <bitset>
+#include <ranges>
+#include <utility>
+
+namespace viewcast {
+namespace {
+
+constexpr size_t kMaxEvaluationCount = 1500;  // About a millisecond.
+constexpr int kMaxYieldCount = 3;             // Of the steps by which other copies give way in one exchange.
+// Sources plan on reports that are one delay old, so several would take the same spare capacity for a small gain. A
+// move therefore costs these shares of the copy's value, and of its rate at the mean price.
+constexpr float kMoveValueShare = 0.03F;
+constexpr float kMovePriceShare = 0.2F;
+
+// The copies in which two trees of one track differ.
+class CopyDifference {
+ public:
+  CopyDifference(const TreeCopies& before, const TreeCopies& after, SiteIndex site_count) {
+    for (SiteIndex site = 0; site < site_count; ++site) {
+      const RoutedCopy* old_copy = before.find_copy(site);
+      const RoutedCopy* new_copy = after.find_copy(site);
+      if (old_copy != nullptr && new_copy != nullptr && *old_copy == *new_copy) continue;
+      if (old_copy != nullptr) removed_[removed_count_++] = *old_copy;
+      if (new_copy != nullptr) added_[added_count_++] = *new_copy;
+    }
+  }
+
+  [[nodiscard]] std::span<const RoutedCopy> get_removed() const { return std::span(removed_).first(removed_count_); }
+  [[nodiscard]] std::span<const RoutedCopy> get_added() const { return std::span(added_).first(added_count_); }
+
+ private:
+  PerSite<RoutedCopy> removed_;
+  PerSite<RoutedCopy> added_;
+  size_t removed_count_ = 0;
+  size_t added_count_ = 0;
+};
+
+}  // namespace
+
+TreeSearch::TreeSearch(SpaceLoad& load, std::span<RoutedTrack> tracks, Random& random)
+    : load_(load), tracks_(tracks), random_(random), copies_(tracks.size()) {
+  for (const RoutedTrack& track : tracks_) {
+    const auto has_use = [&](SiteIndex site) {
+      return track.values[site] > 0 && (!track.needs_previous_track || tracks_[track.index - 1].tree.contains(site));
+    };
+    apply_step({track.index, track.tree.select_paths(has_use)});
+  }
+}
+
+void TreeSearch::improve_trees() {
+  struct Position {
+    float order;
+    const RoutedTrack* track;
+    SiteIndex site;
+  };
+  std::vector<Position> positions;
+  for (const RoutedTrack& track : tracks_) {
+    for (SiteIndex site = 0; site < load_.get_site_count(); ++site) {
+      const RoutedCopy* copy = copies_[track.index].find_copy(site);
+      const float value = copy != nullptr ? copy->value : track.values[site];
+      // The random factor gives every position its turn when the evaluations do not suffice for all.
+      if (value > 0 && track.is_reviewed[site])
+        positions.push_back({static_cast<float>(random_.draw_uniform()) * track.rate / value, &track, site});
+    }
+  }
+  std::ranges::stable_sort(positions, {}, &Position::order);
+  for (const Position& position : positions) {
+    if (evaluation_count_ < kMaxEvaluationCount) improve_position(*position.track, position.site);
+  }
+  for (const Position& position : positions) {
+    if (evaluation_count_ < kMaxEvaluationCount && position.track->values[position.site] > 0 &&
+        !position.track->tree.contains(position.site))
+      try_exchange(*position.track, position.site);
+  }
+}
+
+// Considers each parent for `site`, directly or through one further relay; its swap with its parent; and its removal.
+std::optional<TreeSearch::Step> TreeSearch::find_best_step(const RoutedTrack& track, SiteIndex site) {
+  const SiteTree& present = track.tree;
+  std::optional<Step> best;
+  for (SiteIndex parent = 0; parent < load_.get_site_count(); ++parent) {
+    if (!present.contains(parent) || present.is_in_subtree(parent, site)) continue;
+    const float budget_ms = (track.values[site] > 0 ? track.budgets_ms[site] : std::ranges::max(track.budgets_ms)) -
+                            get_path_delay_ms(load_, present, parent);
+    for (SiteIndex relay = 0; relay < load_.get_site_count(); ++relay) {
+      const bool is_direct = relay == site;
+      if (!load_.has_link(parent, relay) || (!is_direct && (present.contains(relay) || !load_.has_link(relay, site))) ||
+          load_.get_site(parent).delays_ms[relay] + load_.get_site(relay).delays_ms[site] >= budget_ms)
+        continue;
+      SiteTree tree = present;
+      tree.set_parent(site, relay);
+      tree.set_parent(relay, parent);
+      consider_tree(track, tree, best);
+    }
+  }
+  if (!present.contains(site)) return best;
+  if (const SiteIndex parent = present.get_parent(site); parent != present.get_root() &&
+                                                         load_.has_link(present.get_parent(parent), site) &&
+                                                         load_.has_link(site, parent)) {
+    SiteTree tree = present;
+    tree.set_parent(site, present.get_parent(parent));
+    tree.set_parent(parent, site);
+    consider_tree(track, tree, best);
+  }
+  consider_tree(track, present.select_paths([&](SiteIndex other) { return !present.is_in_subtree(other, site); }),
+                best);
+  return best;
+}
+
+void TreeSearch::consider_tree(const RoutedTrack& track, const SiteTree& unpruned_tree, std::optional<Step>& best) {
+  const SiteTree tree = unpruned_tree.select_paths([&](SiteIndex site) { return track.values[site] > 0; });
+  if (tree == track.tree || !keeps_layer_order(track, tree)) return;
+  ++evaluation_count_;
+  const TreeCopies& before = copies_[track.index];
+  const TreeCopies after(load_, track, tree);
+  const CopyDifference difference(before, after, load_.get_site_count());
+  float move_cost = 0;
+  for (const RoutedCopy& copy : difference.get_removed()) {
+    if (tree.contains(copy.receiver) && tree.get_parent(copy.receiver) != copy.sender)
+      move_cost += (kMoveValueShare * copy.value) + (kMovePriceShare * copy.rate * load_.get_mean_uplink_price());
+  }
+  const float gain = after.get_net_value() - before.get_net_value() - move_cost -
+                     load_.estimate_replacement_cost(difference.get_removed(), difference.get_added());
+  if (!best || gain > best->gain) best = {track.index, tree, gain};
+}
+
+// A site enters the tree of a layer only after that of the layer below, and leaves them in the opposite order.
+bool TreeSearch::keeps_layer_order(const RoutedTrack& track, const SiteTree& tree) const {
+  const RoutedTrack* lower = track.needs_previous_track ? &tracks_[track.index - 1] : nullptr;
+  const size_t next_index = track.index + 1U;
+  const RoutedTrack* upper =
+      next_index < tracks_.size() && tracks_[next_index].needs_previous_track ? &tracks_[next_index] : nullptr;
+  for (SiteIndex site = 0; site < load_.get_site_count(); ++site) {
+    if (tree.contains(site) == track.tree.contains(site) || track.values[site] <= 0) continue;
+    if (tree.contains(site) ? lower != nullptr && !lower->tree.contains(site)
+                            : upper != nullptr && upper->values[site] > 0 && upper->tree.contains(site))
+      return false;
+  }
+  return true;
+}
+
+float TreeSearch::apply_step(const Step& step) {
+  RoutedTrack& track = tracks_[step.track_index];
+  const TreeCopies after(load_, track, step.tree);
+  const CopyDifference difference(copies_[track.index], after, load_.get_site_count());
+  load_.replace_copies(difference.get_removed(), difference.get_added());
+  copies_[track.index] = after;
+  undo_steps_.push_back({track.index, std::exchange(track.tree, step.tree)});
+  return step.gain;
+}
+
+float TreeSearch::improve_position(const RoutedTrack& track, SiteIndex site) {
+  const std::optional step = find_best_step(track, site);
+  return step && step->gain > 0 ? apply_step(*step) : 0;
+}
+
+void TreeSearch::try_exchange(const RoutedTrack& track, SiteIndex site) {
+  const std::optional first_step = find_best_step(track, site);
+  if (!first_step) return;
+  std::bitset<kMaxRoutedSiteCount> new_senders;
+  for (SiteIndex node = site; !track.tree.contains(node); node = first_step->tree.get_parent(node))
+    new_senders[first_step->tree.get_parent(node)] = true;
+  undo_steps_.clear();
+  float gain = apply_step(*first_step);
+  for (SiteIndex other = 0; other < load_.get_site_count(); ++other) {
+    if (track.values[other] > 0 && !track.tree.contains(other)) gain += improve_position(track, other);
+  }
+  for (int count = 0; count < kMaxYieldCount && gain <= 0; ++count) {
+    std::optional<Step> best;
+    for (const RoutedTrack& other : tracks_) {
+      for (SiteIndex receiver = 0; receiver < load_.get_site_count(); ++receiver) {
+        const RoutedCopy* copy = copies_[other.index].find_copy(receiver);
+        if (copy == nullptr || (!new_senders[copy->sender] && receiver != site) ||
+            (&other == &track && track.tree.is_in_subtree(site, receiver)))
+          continue;
+        const std::optional step = find_best_step(other, receiver);
+        if (step && step->gain > (best ? best->gain : 0)) best = step;
+      }
+    }
+    if (!best) break;
+    gain += apply_step(*best);
+  }
+  // The other steps may have been worth taking without the new receiver.
+  if (gain > 0) return static_cast<void>(improve_position(track, site));
+  for (const std::vector<Step> steps = std::exchange(undo_steps_, {}); const Step& step : std::views::reverse(steps))
+    apply_step(step);
+}
+
+}  // namespace viewcast

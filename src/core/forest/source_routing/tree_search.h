@@ -1,0 +1,47 @@
+// Improves the trees of one source's tracks by local search, while the other sources' copies stay fixed.
+//
+// The objective is the trees' net value less the value that every queue of the space is expected to lose, which
+// includes the other sources' copies. All sources thus raise one function, and their plans come to rest. A step changes
+// one site's position in one tree. An exchange adds a refused receiver at a loss, lets other copies give way, and is
+// undone unless the sum is a gain.
+#pragma once
+
+#include "core/base/random.h"
+#include "core/forest/source_routing/routed_track.h"
+
+namespace viewcast {
+
+class TreeSearch {
+ public:
+  struct Step {
+    uint16_t track_index = 0;
+    SiteTree tree;
+    float gain = 0;
+  };
+
+  // Adds the copies of the tracks' present trees to `load`.
+  TreeSearch(SpaceLoad& load, std::span<RoutedTrack> tracks, Random& random);
+
+  // Changes the tracks' trees, and `load` with them. The work per call is bounded.
+  void improve_trees();
+
+  [[nodiscard]] const TreeCopies& get_copies(const RoutedTrack& track) const { return copies_[track.index]; }
+  // nullopt if `site` is outside the tree, and no path's delay is within its budget.
+  [[nodiscard]] std::optional<Step> find_best_step(const RoutedTrack& track, SiteIndex site);
+
+ private:
+  void consider_tree(const RoutedTrack& track, const SiteTree& tree, std::optional<Step>& best);
+  [[nodiscard]] bool keeps_layer_order(const RoutedTrack& track, const SiteTree& tree) const;
+  float apply_step(const Step& step);
+  float improve_position(const RoutedTrack& track, SiteIndex site);
+  void try_exchange(const RoutedTrack& track, SiteIndex site);
+
+  SpaceLoad& load_;
+  std::span<RoutedTrack> tracks_;
+  Random& random_;
+  std::vector<TreeCopies> copies_;  // By track index.
+  std::vector<Step> undo_steps_;
+  size_t evaluation_count_ = 0;
+};
+
+}  // namespace viewcast
