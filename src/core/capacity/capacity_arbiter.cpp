@@ -320,6 +320,11 @@ void CapacityArbiter::defer_admission_change(TimePoint now, TimePoint end_time) 
   commit_time_ = end_time;
 }
 
+bool CapacityArbiter::is_configured_rate_confirmed(TimePoint now) const {
+  return model_.rate == configured_rate_ && now - confirmed_time_ < kFailureBackoff && !is_probe_requested_ &&
+         !model_.competing_flow_count;
+}
+
 bool CapacityArbiter::has_increase_failed(TimePoint now) const {
   return now - failure_time_ < kFailureBackoff;
 }

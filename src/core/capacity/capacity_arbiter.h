@@ -98,6 +98,8 @@ class CapacityArbiter {
   [[nodiscard]] bool has_responsive_traffic() const { return model_.competition == Competition::kResponsive; }
   // Whether delays tell the rate. They do not behind a policer, or in a queue that others fill.
   [[nodiscard]] bool is_delay_informative() const { return !model_.drop_backlog && !has_responsive_traffic(); }
+  // Whether recent delays have shown that the uplink is a FIFO with the operator's figure.
+  [[nodiscard]] bool is_configured_rate_confirmed(TimePoint now) const;
   [[nodiscard]] bool has_increase_failed(TimePoint now) const;
   // Whether the rate has just fallen, and not for the first time.
   [[nodiscard]] bool is_declining(TimePoint now) const;
@@ -110,6 +112,7 @@ class CapacityArbiter {
   [[nodiscard]] BitRate get_peak_rate(TimePoint now) const;
   // The uplink's rate if other traffic explains its recent decreases.
   [[nodiscard]] BitRate get_line_rate(TimePoint now) const {
+    if (!model_.competing_flow_count && now - decrease_time_ > kLongWindow) return model_.rate;
     return std::max(model_.rate, std::min(get_peak_rate(now), configured_rate_));
   }
   [[nodiscard]] LineCondition get_condition() const;

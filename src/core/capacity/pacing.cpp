@@ -10,9 +10,9 @@ namespace {
 constexpr double kUplinkPeakRateRatio = 2.5;
 constexpr Duration kPeakBacklog = 1ms;
 
-// The uplink's backlog alternates between two levels, which costs no throughput. Reported delays follow it only if the
-// uplink is as slow as estimated, and the low phase gives every session of the site, the standby's too, nearly unqueued
-// packets for its clock. The period is no multiple of a common frame period.
+// While the uplink's rate is in doubt, its backlog alternates between two levels, which costs no throughput. Reported
+// delays follow it only if the uplink is as slow as estimated. The period is no multiple of a common frame period.
+// Otherwise the backlog stays at the low level, because an urgent frame waits behind all of it.
 constexpr Duration kModulationPeriod = 77ms;
 constexpr Duration kLowPhaseLength = 28ms;
 constexpr Duration kLowBacklog = 3500us;
@@ -25,7 +25,7 @@ constexpr Duration kWakeupDelayFall = 5us;
 
 // Not positive outside a low phase. At the operator's cap, a backlog would be a burst above the cap.
 Duration get_remaining_low_phase(TimePoint time, const Bottleneck& uplink) {
-  if (uplink.arbiter.is_at_limit()) return kModulationPeriod;
+  if (uplink.arbiter.is_at_limit() || uplink.arbiter.is_configured_rate_confirmed(time)) return kModulationPeriod;
   return kLowPhaseLength - ((time - kDistantPast) % kModulationPeriod);
 }
 

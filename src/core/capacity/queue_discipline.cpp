@@ -36,19 +36,23 @@ void assign_fair_rates(TimePoint now, Uplink& uplink) {
   const BottleneckModel& model = uplink.arbiter.get_model();
   // A flow that takes only part of its share may take all of it at any time.
   const double competing_count = std::ceil(model.competing_flow_count.value_or(0));
+  const auto carries_frames = [&](const Path& path) { return now - path.log.get_frame_send_time() < kLongWindow; };
   std::vector<BitRate> rates;
+  bool has_unused_path = false;
   for (Path* path : uplink.paths) {
     path->link.arbiter.set_fair_rates(kMaxCapacity, kMaxCapacity);
-    if (now - path->log.get_frame_send_time() < kLongWindow) rates.push_back(path->log.get_mean_rate(now));
+    if (competing_count > 0 && carries_frames(*path)) rates.push_back(path->log.get_mean_rate(now));
+    has_unused_path |= !carries_frames(*path) && path->probes.is_enabled();
   }
-  const double own_count = std::max(1.0, static_cast<double>(rates.size()));
+  // One more path would get a share of its own.
+  const double own_count = std::max(1.0, static_cast<double>(rates.size()) + (has_unused_path ? 1 : 0));
   const BitRate equal_rate = model.rate / (own_count + competing_count);
   uplink.arbiter.set_fair_rates(kMaxCapacity, competing_count > 0 ? equal_rate * own_count : kMaxCapacity);
   if (competing_count == 0) return;
   std::ranges::sort(rates);
   for (Path* path : uplink.paths) {
     std::vector<BitRate> other_rates = rates;
-    if (now - path->log.get_frame_send_time() < kLongWindow) {
+    if (carries_frames(*path)) {
       other_rates.erase(std::ranges::find(other_rates, path->log.get_mean_rate(now)));
     }
     const BitRate rate = compute_fair_rate(model.rate, competing_count, other_rates);

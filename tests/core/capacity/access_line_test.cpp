@@ -185,6 +185,13 @@ TEST(AccessLineTest, AdmissionLeavesRoomToRecoverFromWiFiPauses) {
   EXPECT_NEAR(capacity.to_mbps() / 70, 0.93, 0.03);
 }
 
+TEST(AccessLineTest, AFullUplinkWithItsConfiguredRateKeepsAShortQueue) {
+  TestNetwork network(make_sites(96), {.max_wake_delay = 2ms});
+  request_streams(network);
+  EXPECT_GT(measure_stream_count(network, 2, 6), 0.99 * 6);
+  EXPECT_LE(network.get_model().get_uplink(0).get_statistics(6s).queue_delay_p99_ms, 4);
+}
+
 TEST(AccessLineTest, LowLatencyHalvesTheQueueOfAFullUplink) {
   TestNetwork network(make_sites(96));
   network.get_controller(0).set_low_latency(true);
