@@ -18,10 +18,10 @@ constexpr Duration kLowPhaseLength = 28ms;
 constexpr Duration kLowBacklog = 3500us;
 
 // The backlogs above keep the uplink busy through a wakeup that is this late. On a machine that is often later, they
-// grow by the excess, which the steps make follow the 98th percentile. See journal/cpu-per-wakeup.md.
+// grow by the excess, which the steps make follow the 99th percentile. See journal/cpu-per-wakeup.md.
 constexpr Duration kCoveredWakeupDelay = 2ms;
 constexpr Duration kWakeupDelayRise = 250us;
-constexpr Duration kWakeupDelayFall = 5us;
+constexpr Duration kWakeupDelayFall = 2us;
 
 // Not positive outside a low phase. At the operator's cap, a backlog would be a burst above the cap.
 Duration get_remaining_low_phase(TimePoint time, const Bottleneck& uplink) {

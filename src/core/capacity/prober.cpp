@@ -28,7 +28,7 @@ constexpr double kAmpleUplinkRatio = 2;
 // handshakes and other unpaced traffic find room.
 constexpr double kPauseShare = 0.5;
 constexpr double kLimitingUtilization = 0.7;
-constexpr double kBudgetShare = 0.05;
+constexpr double kBudgetShare = 0.05;  // Of the time that frames leave on the uplink.
 constexpr Duration kInitialBudget = 1500ms;
 constexpr Duration kMaxBudget = 300ms;
 
@@ -205,7 +205,8 @@ void Prober::refill_budget(TimePoint now) {
   if (refill_time_ == kDistantPast) {
     budget_ = kInitialBudget;
   } else {
-    const Duration refill = from_seconds(to_seconds(now - refill_time_) * kBudgetShare);
+    const Duration refill =
+        from_seconds(to_seconds(now - refill_time_) * kBudgetShare * std::max(kBudgetShare, 1 - uplink_utilization_));
     // What the start has left of the initial budget expires within a few seconds.
     budget_ = budget_ < kMaxBudget ? budget_ + std::min(refill, kMaxBudget - budget_)
                                    : std::max(kMaxBudget, budget_ - (3 * refill));

@@ -72,7 +72,7 @@ TEST_F(LossRepairTest, ParityRepairsALongLossyLink) {
 // A full path would give a frame of 3 packets no parity, and lose 1.5% of such frames.
 TEST_F(LossRepairTest, SpareCapacityBuysParityThatAdmissionDoesNotCount) {
   frame_size = 4000;
-  const RepairResult result = measure_repair({.mbps = 200, .delay_ms = 180, .jitter_ms = 1, .loss_percent = 0.5}, 1000);
+  const RepairResult result = measure_repair({.mbps = 200, .delay_ms = 180, .jitter_ms = 1, .loss_percent = 0.5}, 5000);
   EXPECT_GE(result.on_time_ratio, 0.9995);
   EXPECT_GT(result.wire_overhead, 1.2);
   EXPECT_LE(result.repair_ratio, 0.5);
