@@ -28,7 +28,7 @@ whole path, and the source may spend only a part of it.
 
 | without | effect |
 | --- | --- |
-| moving a periodic key frame that would collide | none (64.3 against 64.1): requests already keep them apart. It stays for cameras that start together and are never asked |
+| moving a periodic key frame that would collide | none (64.3 against 64.1): requests already keep them apart. It is deleted |
 | halving the weight of a peer that keeps asking | none on quality; 34 layer drops a minute instead of 26 on `hot_studio_day` |
 | the cost to the viewers that already show the track | none at 8 sites. It is what keeps one leaf from giving a whole festival a key frame |
 
@@ -41,3 +41,24 @@ seemed about to make one. Now only key frames that nobody requested measure it.
 
 **A bug that a test met by chance.** A viewer's request expired after 150 ms, but an idle viewer repeats it only at its
 next wake-up. Its bounded wait of 600 ms then started anew, and lasted 1.07 s.
+
+## Joins
+
+A viewer's first instant after a turn was captured about 230 ms before the turn. A key frame that is requested at the turn
+therefore misses three or more ticks, whatever the capacity, and one that comes a tick too early is useless. These runs use
+an early version of the source's own trees.
+
+| | `ample_day` | `studio_day` | `_low_delay` | key frames of the last |
+| --- | --- | --- | --- | --- |
+| the viewer asks at the turn | 97.3 | 66.1 | 75.5 | 5.0% |
+| **150 ms before the predicted turn** | 97.7 | 66.2 | 75.5 | 5.4% |
+| 300 ms before | 97.6 | 65.7 | 75.3 | 5.8% |
+
+The last two rows also have more parity for layer 0. Prediction pays only with spare capacity.
+
+The source asks for a new child without waiting for the child's request, which is worth 0.3 on `studio_day` and 1.0 on
+`large_keyframes`. It does not for a weight below 0.1, which is mostly a prediction: that took `ample_day`'s key frames from
+7.5% to 6.5% at the same quality.
+
+Halving the queue that pacing keeps in the network gained 0.4 on `studio_day` and `preview_storm`, 1.0 on `large_keyframes`,
+and nothing on the other two. That queue covers late wake-ups, which the simulator does not have.

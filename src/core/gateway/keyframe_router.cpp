@@ -11,6 +11,10 @@ constexpr float kMaxWeight = 1e6;  // Keeps sums finite.
 // A viewer repeats its request at its first wake-up after 100 ms. If the request expired sooner, its wait would start
 // anew.
 constexpr Duration kViewerRequestLifetime = 500ms;
+// By then the viewer ranks the stream, or its prediction was wrong.
+constexpr Duration kPredictedRequestLifetime = 150ms;
+// A site with less weight probably only expects to rank the track, so a key frame would come too early for its viewers.
+constexpr float kMinWaitingSiteWeight = 0.1F;
 // The share of the deadline for which a parent's cache can still get a key frame to a new child in time.
 constexpr double kCachedKeyframeDeadlineShare = 0.6;
 // A peer that needs a track's key frames more often than this probably loses them, so each further one halves its
@@ -38,10 +42,31 @@ void KeyframeRouter::request_for_viewer(TimePoint now, PeerId viewer, KeyframeRe
   add_waiter(now, viewer, request, kViewerRequestLifetime);
 }
 
+// A viewer's first instant after a turn was captured before the turn, and so must its key frame be.
+void KeyframeRouter::request_for_prediction(TimePoint now, PeerId viewer, KeyframeRequest request) {
+  const std::span layers = context_.forest->get_layers(request.track.get_stream());
+  const float weight = std::clamp(request.weight, 0.F, 1.F);
+  for (request.track.layer = 0; request.track.layer < static_cast<uint8_t>(layers.size()); ++request.track.layer) {
+    if (!layers[request.track.layer].is_inter_coded) continue;
+    request.newest_frame_number = find_newest_frame_number(request.track);
+    request.weight = weight * layers[request.track.layer].utility;
+    request.is_optional = true;
+    add_waiter(now, viewer, request, kPredictedRequestLifetime);
+  }
+}
+
+std::optional<uint32_t> KeyframeRouter::find_newest_frame_number(TrackId track) const {
+  const TrackHistory* history = monitor_.find_history(track);
+  return history == nullptr ? std::nullopt : std::optional(history->newest.frame_number);
+}
+
 void KeyframeRouter::receive_request(TimePoint now, PeerId peer, ByteSpan bytes) {
   const auto request = context_.parse_message<KeyframeRequest>(bytes);
   if (!request || request->track.layer >= kMaxLayerCount || !context_.forest) return;
-  if (context_.peers.at(peer).kind == PeerKind::kViewer) return request_for_viewer(now, peer, *request);
+  if (context_.peers.at(peer).kind == PeerKind::kViewer) {
+    return request->is_predicted ? request_for_prediction(now, peer, *request)
+                                 : request_for_viewer(now, peer, *request);
+  }
   add_waiter(now, peer, *request, get_repeat_interval(peer) + context_.frame_period);
 }
 
@@ -73,10 +98,8 @@ bool KeyframeRouter::is_keyframe_in_flight(TimePoint now, const KeyframeRequest&
 
 void KeyframeRouter::add_waiting_site(TimePoint now, TrackId track, SiteId site, float weight) {
   const PeerId peer = neighbors_.get_link_peer(site);
-  if (peer == PeerId::kNone) return;
-  KeyframeRequest request{.track = track, .weight = weight, .is_optional = track.layer > 0};
-  if (const TrackHistory* history = monitor_.find_history(track))
-    request.newest_frame_number = history->newest.frame_number;
+  if (peer == PeerId::kNone || weight < kMinWaitingSiteWeight) return;
+  KeyframeRequest request{track, find_newest_frame_number(track), weight, /*is_optional=*/track.layer > 0};
   // Only the site itself knows whether its viewers can do without the layer.
   const auto pending = pending_tracks_.find(track);
   if (pending != pending_tracks_.end() && pending->second.waiters.contains(peer)) {
@@ -136,7 +159,7 @@ void KeyframeRouter::advance(TimePoint now) {
 bool KeyframeRouter::refresh_waiter(TimePoint now, PeerId peer, Waiter& waiter) const {
   const auto entry = context_.peers.find(peer);
   if (now >= waiter.expiry_time || entry == context_.peers.end()) return false;
-  if (entry->second.kind != PeerKind::kViewer) return true;
+  if (entry->second.kind != PeerKind::kViewer || waiter.request.is_predicted) return true;
   KeyframeRequest& request = waiter.request;
   const ViewerForwarder::Subscribers& subscribers = viewers_.get_subscribers(request.track.get_stream());
   if (!subscribers.contains(peer)) return false;

@@ -55,6 +55,8 @@ class KeyframeRouter {
   };
 
   void request_for_viewer(TimePoint now, PeerId viewer, KeyframeRequest request);
+  void request_for_prediction(TimePoint now, PeerId viewer, KeyframeRequest request);
+  [[nodiscard]] std::optional<uint32_t> find_newest_frame_number(TrackId track) const;
   bool refresh_waiter(TimePoint now, PeerId peer, Waiter& waiter) const;
   void add_waiter(TimePoint now, PeerId peer, const KeyframeRequest& request, Duration lifetime);
   [[nodiscard]] bool is_keyframe_in_flight(TimePoint now, const KeyframeRequest& request) const;

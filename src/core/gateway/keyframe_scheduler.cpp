@@ -50,15 +50,8 @@ void KeyframeScheduler::record_frame(const FrameInfo& info) {
 
 void KeyframeScheduler::request_keyframes(TimePoint now, const std::map<TrackId, KeyframeDemand>& demands) {
   std::vector<std::pair<TrackId, KeyframeDemand>> candidates;
-  for (const auto& [id, track] : tracks_) {
-    const uint32_t frame_count = track.count_frames_before_keyframe().value_or(0);
-    if (const auto demand = demands.find(id); demand != demands.end()) {
-      candidates.emplace_back(*demand);
-    } else if (frame_count > 0 && frame_count < kForecastFrameCount && !track.request_frame_number &&
-               !context_.forest->get_children(id).empty()) {
-      candidates.emplace_back(id, KeyframeDemand(context_.frame_period));
-    }
-  }
+  std::ranges::copy_if(demands, std::back_inserter(candidates),
+                       [this](const auto& entry) { return tracks_.contains(entry.first); });
   std::ranges::stable_sort(candidates, std::greater(),
                            [](const auto& entry) { return entry.second.get_expected_loss(); });
   std::optional<Load> load;

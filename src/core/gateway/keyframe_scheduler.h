@@ -7,8 +7,7 @@
 //   this from the real send queue and the next frames of every camera, with their periodic key frames.
 //
 // The camera is asked once the KeyframeDemand outweighs their sum. A requested key frame restarts the camera's
-// interval. If that avoids a collision of periodic key frames, the third cost is negative, and the camera is asked
-// although nobody waits. See journal/key-frame-scheduler.md.
+// interval, so one that finds a free tick also keeps the periodic ones apart. See journal/key-frame-scheduler.md.
 #pragma once
 
 #include <map>
@@ -62,7 +61,7 @@ class KeyframeScheduler {
   [[nodiscard]] double get_tree_cost(TrackId track) const;
   [[nodiscard]] double forecast_overload_cost(TimePoint now, const Load& load,
                                               std::optional<TrackId> requested_track) const;
-  void request_from_camera(TimePoint now, TrackId track, bool is_optional);
+  void request_from_camera(TimePoint now, TrackId id, bool is_optional);
 
   GatewayContext& context_;
   const NeighborTable& neighbors_;

@@ -64,6 +64,7 @@ std::vector<PredictedStream> StreamPredictor::predict_streams(TimePoint now, Ran
     add_predictions(now, future_ranking, horizon.confidence);
     add_mean_weights(future_ranking, mean_weights);
     is_changing |= !std::ranges::equal(future_ranking, ranking);
+    if (horizon.duration == kHorizons.front().duration) find_imminent_streams(ranking, future_ranking);
   }
   expected_weights_.clear();
   for (const auto& [stream, weight] : mean_weights) {
@@ -80,6 +81,17 @@ std::vector<PredictedStream> StreamPredictor::predict_streams(TimePoint now, Ran
   std::ranges::stable_sort(predicted, std::greater{}, &PredictedStream::weight);
   predicted.resize(std::min(predicted.size(), kMaxPredictionCount));
   return predicted;
+}
+
+void StreamPredictor::find_imminent_streams(std::span<const StreamId> ranking,
+                                            const std::vector<StreamId>& nearest_ranking) {
+  imminent_streams_.clear();
+  for (size_t index = 0; index < nearest_ranking.size(); ++index) {
+    const StreamId stream = nearest_ranking[index];
+    if (std::ranges::count(ranking, stream) + std::ranges::count(nearest_ranking_, stream) > 0) continue;
+    imminent_streams_.push_back({stream, kHorizons.front().confidence / static_cast<float>(index + 1)});
+  }
+  nearest_ranking_ = nearest_ranking;
 }
 
 void StreamPredictor::add_predictions(TimePoint now, std::span<const StreamId> ranking, float confidence) {

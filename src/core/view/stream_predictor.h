@@ -8,6 +8,7 @@
 #include <deque>
 #include <map>
 #include <span>
+#include <utility>
 
 #include "core/view/ranker.h"
 #include "core/wire/view_messages.h"
@@ -27,6 +28,8 @@ class StreamPredictor {
   // Each stream's mean 1 / rank over the present and the horizons, as of the last predict_streams. Empty if the ranking
   // is not expected to change.
   [[nodiscard]] const std::vector<PredictedStream>& get_expected_weights() const { return expected_weights_; }
+  // The streams that the last predict_streams found, for the first time, to enter the ranking by the nearest horizon.
+  std::vector<PredictedStream> take_imminent_streams() { return std::exchange(imminent_streams_, {}); }
 
  private:
   struct Sample {
@@ -38,11 +41,14 @@ class StreamPredictor {
     TimePoint expiry_time;
   };
 
+  void find_imminent_streams(std::span<const StreamId> ranking, const std::vector<StreamId>& nearest_ranking);
   void add_predictions(TimePoint now, std::span<const StreamId> ranking, float confidence);
 
   std::deque<Sample> samples_;
   std::map<StreamId, Prediction> predictions_;
   std::vector<PredictedStream> expected_weights_;
+  std::vector<StreamId> nearest_ranking_;
+  std::vector<PredictedStream> imminent_streams_;
 };
 
 }  // namespace viewcast

@@ -46,6 +46,7 @@ class RankingSource {
   // For each stream of the ranking, the lower of the application's limit and the display's.
   [[nodiscard]] std::vector<uint8_t> get_layer_limits() const;
   [[nodiscard]] uint8_t get_layer_limit(StreamId stream) const;
+  std::vector<PredictedStream> take_imminent_streams() { return predictor_.take_imminent_streams(); }
 
  private:
   struct SiteName {

@@ -224,6 +224,10 @@ void ViewerCore::Implementation::broadcast_state(Topic topic, ByteSpan value) {
 }
 
 void ViewerCore::Implementation::request_keyframes(PeerId gateway) {
+  for (const auto& [stream, weight] : source_.take_imminent_streams()) {
+    const KeyframeRequest request{.track = make_track_id(stream, 0), .weight = weight, .is_predicted = true};
+    channel_.send_event(now_, gateway, Topic::kKeyframeRequest, encode_message(request));
+  }
   std::erase_if(keyframe_request_times_,
                 [this](const auto& entry) { return now_ - entry.second >= kKeyframeRequestInterval; });
   for (const KeyframeRequest& request : playout_.list_keyframe_requests(now_)) {

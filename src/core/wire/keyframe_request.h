@@ -18,10 +18,13 @@ struct KeyframeRequest {
   // they lack. A gateway sets this and is_optional for its own viewers, whatever they send.
   float weight = 0;
   bool is_optional = false;  // All those viewers show lower layers meanwhile.
+  // From a viewer that is about to rank the stream with `weight`. It stands for each of the stream's inter-coded
+  // layers.
+  bool is_predicted = false;
 
   static constexpr bool kIsCompact = true;
   static auto tie_fields(auto& self) {
-    return std::tie(self.track, self.newest_frame_number, self.weight, self.is_optional);
+    return std::tie(self.track, self.newest_frame_number, self.weight, self.is_optional, self.is_predicted);
   }
 };
 

@@ -55,7 +55,7 @@ class InstantCounter final : public checker::ViewerObserver {
     if (frame.source == nullptr) return std::nullopt;
     Duration latest_time{};
     for (TrackId track = make_track_id(parse_stream_name(state_.get_name(frame.stream)).value(), 0);
-         track.layer < layer_count; ++track.layer) {
+         track.layer < static_cast<uint8_t>(layer_count); ++track.layer) {
       const auto frame_number = trace_.find_frame_number(track, frame.source->capture_time);
       const auto time = frame_number ? trace_.find_arrival_time(site_index, track, *frame_number) : std::nullopt;
       if (!time) return std::nullopt;

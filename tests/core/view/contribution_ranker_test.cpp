@@ -69,6 +69,22 @@ TEST_F(ContributionRankerTest, PredictsTheSiteThatATurningViewerWillFace) {
   EXPECT_THAT(predictor_.get_expected_weights(), Contains(Field(&PredictedStream::stream, get_stream("left/0"))));
 }
 
+TEST_F(ContributionRankerTest, AStreamIsImminentOnceAbout150MsBeforeItIsRanked) {
+  std::vector<Duration> imminent_times;
+  Duration time{};
+  for (;; time += 33ms) {
+    const Viewpoint viewpoint = make_viewpoint(0, 4, static_cast<float>(to_seconds(time)), 1);
+    const std::vector<StreamId> ranking = ranker_.rank_streams(viewpoint);
+    if (ranking == std::vector{get_stream("left/0")} || time > 2s) break;
+    predictor_.record_viewpoint(TimePoint(time), viewpoint);
+    predictor_.predict_streams(TimePoint(time), ranker_, ranking);
+    if (std::ranges::count(predictor_.take_imminent_streams(), get_stream("left/0"), &PredictedStream::stream) > 0)
+      imminent_times.push_back(time);
+  }
+  ASSERT_EQ(imminent_times.size(), 1);
+  EXPECT_NEAR(to_milliseconds(time - imminent_times[0]), 150, 33);
+}
+
 TEST_F(ContributionRankerTest, PredictsOnlyNeighborsAtLowWeightForAViewerAtRest) {
   for (const Duration time : {0ms, 100ms}) predictor_.record_viewpoint(TimePoint(time), make_viewpoint(0.1F, 4, 0, 1));
   const auto predicted = predictor_.predict_streams(TimePoint(100ms), ranker_, std::vector{get_stream("near/2")});
