@@ -20,6 +20,13 @@ bool is_marginal(const Refusal& refusal) {
          cause == RefusalCause::kLateFrames || cause == RefusalCause::kClockError || cause == RefusalCause::kPathLossy;
 }
 
+// Most figures vary from frame to frame. Those of a camera's or a path's delay are steady, so a change is reported.
+bool is_new_evidence(const RefusalDetail& detail, const RefusalDetail& standing) {
+  const bool is_steady = detail.cause == RefusalCause::kSlowCamera || detail.cause == RefusalCause::kPathTooLong;
+  return !detail.has_same_cause(standing) ||
+         (is_steady && std::chrono::abs(detail.delay - standing.delay) > standing.delay / 8);
+}
+
 }  // namespace
 
 void StatusReporter::set_gateway_detail(TimePoint now, const RefusalDetail& detail) {
@@ -114,22 +121,22 @@ TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& ref
   const TimePoint hold_end_time = get_record().status_time + kReasonHoldTime;
   const TimePoint expiry_time =
       std::max(get_record().status_time, confirmation_time_) + buffer_.get_timeout_extension() + kReasonHoldTime;
+  const TimePoint marginal_end_time = get_record().reason_change_time + kMarginalReasonHoldTime;
   const bool is_from_gateway = is_refusal(state) || state == StreamState::kRejoining;
   // Frames have arrived since, and shown another cause.
   const bool is_disproved =
       last_late_frame_.arrival_time > confirmation_time_ && refusal.detail.cause == RefusalCause::kClockError;
+  const bool is_unexplained = !is_from_gateway && refusal.detail.cause == RefusalCause::kNoFrames;
+  if (is_marginal(standing) && is_unexplained) return std::max(expiry_time, marginal_end_time);
   if (refusal.reason == standing.reason) {
-    if (refusal.detail.cause == RefusalCause::kNone || refusal.detail.has_same_cause(standing.detail)) return kNever;
+    if (refusal.detail.cause == RefusalCause::kNone || !is_new_evidence(refusal.detail, standing.detail)) return kNever;
     if (standing.detail.cause == RefusalCause::kNoFrames) return now;
     return is_from_gateway || is_disproved || refusal.reason == RefusalReason::kUnsynchronized ? hold_end_time
                                                                                                : expiry_time;
   }
   const TimePoint own_time = is_disproved ? hold_end_time : expiry_time;
   const TimePoint time = is_from_gateway ? now : own_time;
-  const bool may_alternate =
-      is_marginal(standing) &&
-      (is_marginal(refusal) || (!is_from_gateway && refusal.detail.cause == RefusalCause::kNoFrames));
-  return may_alternate ? std::max(time, get_record().reason_change_time + kMarginalReasonHoldTime) : time;
+  return is_marginal(standing) && is_marginal(refusal) ? std::max(time, marginal_end_time) : time;
 }
 
 PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {

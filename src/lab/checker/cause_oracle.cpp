@@ -43,7 +43,8 @@ class CauseOracle::Query {
 
   [[nodiscard]] std::string find_refutation() const {
     const std::string& cause = detail_.cause;
-    if (cause == "no_frames" || cause == "late_frames") return refute_unreachable();
+    if (cause == "no_frames") return refute_unreachable();
+    if (cause == "late_frames") return refute_lateness();
     if (detail_.site.empty()) return "";
     if (cause == "uplink_full") return refute_full(network_.get_min_uplink_mbps(site_, window_), std::nullopt);
     if (cause == "downlink_full") return refute_full(network_.get_min_downlink_mbps(site_, window_), site_);
@@ -219,6 +220,12 @@ class CauseOracle::Query {
       }
     }
     return "the cameras capture within 5 ms of each other";
+  }
+
+  // A detour can delay frames by any amount, so only the stated delay can be wrong.
+  [[nodiscard]] std::string refute_lateness() const {
+    const double max_age_ms = to_milliseconds(detail_.delay) + get_clock_error_ms(source_) + kDelayMarginMs;
+    return max_age_ms >= to_milliseconds(scenario_.get_deadline(claim_.viewer)) ? "" : "that delay meets the deadline";
   }
 
   // Missing frames are an observation. But on a healthy path they may last only for lack of bandwidth.

@@ -177,7 +177,11 @@ class StandingStatusCheck final : public ViewerObserver {
     if (status.reason == "offline") return !may_be_offline(record, time);
     const double path_delay_ms = get_path_delay_ms(*record.site_index, time);
     if (status.reason == "unsynchronized") return std::isinf(path_delay_ms);
-    const Duration time_budget = scenario_.get_deadline(state_.viewer) - record.camera.get_settings(time).publish_delay;
+    // Nothing reveals a long pipeline before its first frame leaves it.
+    Duration publish_delay = record.camera.get_settings(time).publish_delay;
+    if (publish_delay >= kLongPipelineDelay)
+      publish_delay = std::min(publish_delay, record.camera.get_settings(time - publish_delay).publish_delay);
+    const Duration time_budget = scenario_.get_deadline(state_.viewer) - publish_delay;
     return path_delay_ms > to_milliseconds(time_budget) ||
            (!status.is_granted && is_camera_down(scenario_, record.name, time));
   }

@@ -80,8 +80,9 @@ TEST_F(CauseOracleTest, RefutesLastingSilenceOnAHealthyPath) {
   expect_true_only_with("unreachable", {"no_frames", "b", "a"}, [&] { link_.loss_percent = 30; });
 }
 
-TEST_F(CauseOracleTest, RefutesLastingLatenessOnAHealthyPath) {
-  expect_true_only_with("unreachable", {"late_frames", "b", "a", 310ms}, [&] { link_.delay_ms = 280; });
+TEST_F(CauseOracleTest, RefutesLateFramesThatMeetTheDeadline) {
+  expect_true_only_with("unreachable", {"late_frames", "b", "a", 150ms},
+                        [&] { scenario_.viewers[0].deadline_ms = 140; });
 }
 
 TEST_F(CauseOracleTest, RejectsASilenceThatIncludesADelivery) {
