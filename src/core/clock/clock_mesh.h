@@ -33,6 +33,10 @@ class ClockMesh {
   void correct_clocks(const TimeReference& own_reference);
 
   [[nodiscard]] ReferenceAssessment assess_reference(const TimeReference& own_reference) const;
+  // Whether a report to `peer` has the witnesses of two third sites, which can outvote the direct path.
+  [[nodiscard]] bool has_quorum(PeerId peer) const {
+    return voters_.size() - voters_.count(sessions_.at(peer).get_site()) >= 2;
+  }
   // Fills in the time, the witnesses and the previous delays.
   [[nodiscard]] ClockReport make_report(TimePoint now, PeerId peer) const;
   [[nodiscard]] TimeStatus get_status(const TimeReference& own_reference, bool has_time_source) const;

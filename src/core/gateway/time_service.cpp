@@ -10,8 +10,6 @@ constexpr Duration kMaxReportInterval = 4s;
 // A viewer widens a PeerClockBound by 0.25 ms in this time.
 constexpr Duration kPeerClockInterval = 1s;
 constexpr double kMaxReportUplinkShare = 0.002;
-// In a session's first seconds, when the votes must arrive ahead of the frames.
-constexpr double kMaxInitialReportUplinkShare = 0.02;
 constexpr double kReportWireSize = 250;  // With its acknowledgment.
 
 // What a published reference adds to the error, so that it stays true until its replacement has arrived.
@@ -88,7 +86,9 @@ void TimeService::advance(TimePoint now) {
     // No promise rests on another gateway's copy of the reference, so it may lag a little.
     const bool is_urgent = recipient.reference.state != current.state || recipient.conflict_count != conflict_count_ ||
                            recipient.source_state != source_state_;
-    if (is_urgent || is_outdated(recipient.reference, current, 8 * get_error_slack(current)) ||
+    // The first votes must arrive ahead of the frames, whatever the budget.
+    const bool has_first_votes = mesh_.has_quorum(peer) && !recipient.has_votes;
+    if (is_urgent || has_first_votes || is_outdated(recipient.reference, current, 8 * get_error_slack(current)) ||
         now >= recipient.report_time + get_report_interval(now - recipient.start_time)) {
       send_report(now, peer, is_urgent);
     }
@@ -139,6 +139,7 @@ void TimeService::send_report(TimePoint now, PeerId peer, bool is_urgent) {
   ClockReport report = mesh_.make_report(now, peer);
   Recipient& recipient = recipients_.at(peer);
   recipient.report_time = now;
+  recipient.has_votes |= mesh_.has_quorum(peer);
   report.clock_id = clock_id_;
   report.reference = recipient.reference = clock_.reference;
   report.conflict_count = recipient.conflict_count = conflict_count_;
@@ -149,8 +150,7 @@ void TimeService::send_report(TimePoint now, PeerId peer, bool is_urgent) {
 
 // Estimates change most while they are young.
 Duration TimeService::get_report_interval(Duration session_age) const {
-  const BitRate budget = context_.config.uplink_capacity *
-                         (session_age < kMaxReportInterval ? kMaxInitialReportUplinkShare : kMaxReportUplinkShare);
+  const BitRate budget = context_.config.uplink_capacity * kMaxReportUplinkShare;
   return std::max(std::min(session_age / 4, kMaxReportInterval),
                   budget.get_transfer_time(kReportWireSize * static_cast<double>(recipients_.size())));
 }

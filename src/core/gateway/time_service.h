@@ -43,6 +43,7 @@ class TimeService {
     TimePoint report_time;
     TimeReference reference;
     uint32_t conflict_count = 0;
+    bool has_votes = false;
     TimeSourceState source_state = TimeSourceState::kUnknown;
   };
 
