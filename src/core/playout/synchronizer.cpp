@@ -122,7 +122,8 @@ Refusal Synchronizer::check_window(const PlayoutStream& candidate, const Playout
                               (is_refused_for_phase(candidate) || is_refused_for_phase(selected));
   if (spread.fits_window(window - (has_hysteresis ? kWindowHysteresis : 0us))) return {};
   const Duration period = settings_.space_period;
-  if (frame.stream.site == selected_frame.stream.site &&
+  if (!is_error_larger && !is_refused_for_phase(candidate) &&
+      (frame.stream.site == selected_frame.stream.site || distance - error > window) &&
       std::chrono::abs(distance - period) < period / kGroupOverlapDivisor) {
     // The two are in phase, and the candidate lacks the frame of the selected one's tick.
     return {RefusalReason::kUnreachable,
