@@ -23,8 +23,8 @@ void PathClock::update_readiness(TimePoint now, SiteRoundTrips& site_round_trips
   } else if (!is_ready_) {
     is_ready_ = now - start_time_ > kMaxReadinessDelay ||
                 (clock_.is_settled() && !site_round_trips.is_inflated(now, site_, round_trip_time));
-  } else if (clock_.is_from_references()) {
-    site_round_trips.remove_site(site_);  // No queue can shift such an offset, so the next session need not wait.
+  } else if (clock_.is_timing_proved()) {
+    site_round_trips.remove_site(site_);  // The next session need not wait.
   } else if (site_ != SiteId::kNone) {
     site_round_trips.record_round_trip(now, site_, round_trip_time, clock_.is_path_remembered());
   }

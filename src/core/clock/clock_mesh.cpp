@@ -99,6 +99,7 @@ void ClockMesh::correct_clock(PeerId peer, ClockSession& session, const TimeRefe
   evidence.own_reference = own_reference;
   evidence.is_space_precise = are_peers_precise_ && own_reference.is_precise();
   clock->set_correction(session.apply_evidence(evidence));
+  clock->set_timing_proved(have_peers_time_sources_ && session.compare_trusted_references(own_reference));
 
   if (!session.get_estimate().is_established || session.get_path_history()) return;
   const PathDelays delays = session.get_corrected_delays();

@@ -77,7 +77,9 @@ class PeerClock {
   [[nodiscard]] PacketEstimate get_packet_estimate(TimePoint now) const;
   // Applies to to_local_time, get_offset and get_excess_error_bound until the next call.
   void set_correction(const std::optional<ClockCorrection>& correction);
-  [[nodiscard]] bool is_from_references() const { return correction_ && correction_->is_from_references; }
+  // Whether every site has a time source, so that no promise rests on this estimate.
+  void set_timing_proved(bool is_proved) { is_timing_proved_ = is_proved; }
+  [[nodiscard]] bool is_timing_proved() const { return is_timing_proved_; }
   // The gateway has stored this session's delays, so a new session with the same round trip can recall its asymmetry.
   void mark_path_remembered() { is_path_remembered_ = true; }
   [[nodiscard]] bool is_path_remembered() const { return is_path_remembered_; }
@@ -168,6 +170,7 @@ class PeerClock {
   std::optional<ClockCorrection> correction_;
   Duration error_at_correction_{};
   bool is_path_remembered_ = false;
+  bool is_timing_proved_ = false;
 };
 
 }  // namespace viewcast
