@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "core/link/send_order.h"
+#include "core/link/transfer_timing.h"
 
 namespace viewcast {
 

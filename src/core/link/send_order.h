@@ -19,15 +19,8 @@
 
 namespace viewcast {
 
-// Finite also at a rate of 0.
-Duration get_send_duration(BitRate rate, size_t byte_count);
-
 // `uplink_rate` is nullopt for a queue that does not use the uplink.
 void plan_send_order(TimePoint now, SchedulingPolicy policy, std::optional<BitRate> uplink_rate,
                      std::vector<TransferPointer>& transfers);
-
-// When the transfer's last byte would arrive if it had the path and the uplink to itself from `now` on, and met no
-// queue.
-TimePoint get_earliest_arrival_time(TimePoint now, std::optional<BitRate> uplink_rate, const Transfer& transfer);
 
 }  // namespace viewcast

@@ -5,6 +5,7 @@
 
 #include "core/link/frame_sender.h"
 #include "core/link/send_order.h"
+#include "core/link/transfer_timing.h"
 
 namespace viewcast {
 namespace {
