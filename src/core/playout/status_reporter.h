@@ -22,6 +22,9 @@ class StatusReporter {
   void record_late_frame(TimePoint now, const CaptureTiming& timing);
   // Why the stream's frame did not fit the last instant's window; kNone if it did.
   void set_sync_failure(TimePoint now, const Refusal& failure);
+  // The stream's frame missed an instant's window, hysteresis aside.
+  void record_window_miss(TimePoint now) { window_miss_time_ = now; }
+  [[nodiscard]] TimePoint get_window_miss_time() const { return window_miss_time_; }
   // Of consecutive instants.
   [[nodiscard]] int get_sync_failure_count() const { return sync_failure_count_; }
 
@@ -58,6 +61,7 @@ class StatusReporter {
   };
   LateFrame last_late_frame_;
   Refusal sync_failure_;
+  TimePoint window_miss_time_ = kDistantPast;
   int sync_failure_count_ = 0;
   TimePoint confirmation_time_ = kDistantPast;  // When the reported cause was last known to be true.
 };

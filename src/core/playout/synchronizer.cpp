@@ -16,6 +16,8 @@ constexpr int kMaxTransientFailureCount = 2;
 // A stream that stands refused for its phase needs this much of the window to spare, so that the noise of the clock
 // estimates does not flip the status of a rig that drifts along the window's edge.
 constexpr Duration kWindowHysteresis = 500us;
+// A stream that has fitted for this long is not within that noise.
+constexpr Duration kHysteresisLifetime = 2s;
 
 struct CaptureRange {
   TimePoint first = kNever;
@@ -118,13 +120,15 @@ Refusal Synchronizer::check_window(const PlayoutStream& candidate, const Playout
   const bool is_error_larger = 2 * error > distance - error;
   const bool is_reference_at_fault =
       is_error_larger && spread.is_verified && frame.stream.site != selected_frame.stream.site;
-  const bool has_hysteresis = (has_either_missed_grid || is_reference_at_fault) &&
-                              (is_refused_for_phase(candidate) || is_refused_for_phase(selected));
+  const auto has_missed_recently = [&](const PlayoutStream& stream) {
+    return is_refused_for_phase(stream) && instant_time_ - stream.reporter.get_window_miss_time() < kHysteresisLifetime;
+  };
+  const bool has_hysteresis = has_missed_recently(candidate) || has_missed_recently(selected);
   if (spread.fits_window(window - (has_hysteresis ? kWindowHysteresis : 0us))) return {};
   const Duration period = settings_.space_period;
   if (!is_error_larger && !is_refused_for_phase(candidate) &&
-      (frame.stream.site == selected_frame.stream.site || distance - error > window) &&
-      std::chrono::abs(distance - period) < period / kGroupOverlapDivisor) {
+      (frame.stream.site == selected_frame.stream.site || distance - error > window) && distance > period / 2 &&
+      std::chrono::abs(wrap_phase(distance + (period / 2), period) - (period / 2)) < period / kGroupOverlapDivisor) {
     // The two are in phase, and the candidate lacks the frame of the selected one's tick.
     return {RefusalReason::kUnreachable,
             RefusalDetail::make_no_frames(frame.stream.site, settings_.options.local_site, distance)};
@@ -148,6 +152,15 @@ void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStream
   CaptureRange range;
   std::map<StreamId, CaptureRange> group_ranges;
   instant_time_ = now;
+  for (PlayoutStream* stream : unsynchronized) {
+    const PlayoutFrame& frame = *stream->buffer.get_head();
+    const auto fits_window = [&](const PlayoutStream* other) {
+      const PlayoutFrame& other_frame = *other->buffer.get_head();
+      return measure_spread(frame.timing, other_frame.timing)
+          .fits_window(settings_.get_window(frame.stream, other_frame.stream));
+    };
+    if (!std::ranges::all_of(delivered, fits_window)) stream->reporter.record_window_miss(now);
+  }
   for (const PlayoutStream* stream : delivered) {
     const PlayoutFrame& frame = *stream->buffer.get_head();
     range.add_time(frame.capture_time);
