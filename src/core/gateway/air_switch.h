@@ -22,6 +22,9 @@ namespace viewcast {
 
 class NeighborTable;
 
+// Covers a disk's flush, and the longest round trip between sites with a few retransmissions.
+inline constexpr Duration kAirConfirmationTimeout = 2s;
+
 // The own site's state just after a command. A gateway whose state includes it has the command.
 struct AirReceipt {
   AirLedger ledger;

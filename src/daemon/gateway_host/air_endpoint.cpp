@@ -11,9 +11,6 @@
 namespace viewcast {
 namespace {
 
-// Covers a disk's flush, and the longest round trip between sites with a few retransmissions.
-constexpr Duration kConfirmationTimeout = 2s;
-
 auto call_gateway(UdpHost& host, auto function) {
   auto result = call_on_gateway_thread(host, std::move(function));
   if (!result) throw std::runtime_error("the gateway's thread does not respond");
@@ -65,7 +62,7 @@ HttpResponse AirEndpoint::handle_request(const HttpRequest& request) {
 HttpResponse AirEndpoint::start_command(TimePoint now, const Command& command) {
   if (std::optional<HttpResponse> rejection = check_command(now, command)) return std::move(*rejection);
   const AirReceipt receipt = gateway_.get_air_switch().apply_command(now, command.is_off_air, command.camera_index);
-  const auto poll_result = [this, command, receipt, timeout_time = now + kConfirmationTimeout](TimePoint time) {
+  const auto poll_result = [this, command, receipt, timeout_time = now + kAirConfirmationTimeout](TimePoint time) {
     return poll_command(command, receipt, time >= timeout_time);
   };
   return {.poll_deferred_response = [this, poll_result] { return call_gateway(host_, poll_result); }};

@@ -1,2 +1,3 @@
 viewcast_add_module(fault_search
-  DEPENDS viewcast_base viewcast_checker viewcast_files viewcast_history viewcast_scenario viewcast_simulator)
+  DEPENDS viewcast_base viewcast_checker viewcast_files viewcast_gateway viewcast_history viewcast_scenario
+          viewcast_simulator)

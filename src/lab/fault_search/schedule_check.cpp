@@ -10,6 +10,7 @@
 #include "core/base/error.h"
 #include "lab/checker/checker.h"
 #include "lab/checker/fault_schedule.h"
+#include "lab/fault_search/air_check.h"
 #include "lab/fault_search/field_conditions.h"
 #include "lab/fault_search/invariants.h"
 #include "lab/fault_search/recovery_checks.h"
@@ -164,6 +165,9 @@ Verdict check_schedule(const scenario::Scenario& schedule) {
   for (const HistoryCheck& check : kHistoryChecks) {
     if (const auto violation = check.find_violation(schedule, history)) return {std::string(check.name), *violation};
   }
+  constexpr uint64_t kAirCheckSeedInterval = 4;  // It needs a second run.
+  if (const auto verdict = schedule.seed % kAirCheckSeedInterval == 0 ? check_air_promise(schedule) : std::nullopt)
+    return *verdict;
   return compare_with_fault_free_run(schedule, history, compute_recovered_quality(schedule, report));
 }
 

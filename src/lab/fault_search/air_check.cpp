@@ -1,0 +1,121 @@
+#include "lab/fault_search/air_check.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+#include "lab/fault_search/air_gateway.h"
+#include "lab/fault_search/draws.h"
+#include "lab/fault_search/schedule_generator.h"
+#include "lab/simulator/simulation.h"
+
+namespace viewcast::fault_search {
+namespace {
+
+// Of the sites with cameras, the one whose gateways fail most often.
+size_t select_studio(const scenario::Scenario& schedule) {
+  std::vector<std::pair<bool, int>> ranks(schedule.sites.size());
+  for (size_t index = 0; index < ranks.size(); ++index) ranks[index].first = schedule.sites[index].camera_count > 0;
+  for (const scenario::Event& event : schedule.events) {
+    if (const auto* fault = std::get_if<scenario::GatewayFault>(&event.action)) ++ranks[fault->site_index].second;
+    if (const auto* split = std::get_if<scenario::PartitionGateways>(&event.action)) ++ranks[split->site_index].second;
+  }
+  return std::ranges::max_element(ranks) - ranks.begin();
+}
+
+// The last request puts the whole site on the air, after the recovery from the faults.
+AirRun plan_requests(const scenario::Scenario& schedule) {
+  AirRun run{.studio_index = select_studio(schedule), .random = Random(derive_seed(schedule, "air"))};
+  const scenario::Site& studio = schedule.sites[run.studio_index];
+  const Duration final_time = from_seconds(schedule.duration_s) - kDrainTime;
+  for (const scenario::Event& event : schedule.events) {
+    // The requests of one fault stay the same when the shrinker removes another.
+    Random random(derive_seed(schedule, fmt::format("air {}", event.time_s)));
+    const auto add_request = [&](double time_s, bool is_off_air) {
+      AirRequest request{.time = from_seconds(time_s),
+                         .gateway_index = static_cast<uint16_t>(random.draw_index(studio.gateway_count)),
+                         .is_off_air = is_off_air};
+      if (draw_boolean(random, 0.25)) request.camera_index = random.draw_index(studio.camera_count);
+      if (event.time_s > 0 && request.time < final_time) run.requests.push_back(request);
+    };
+    add_request(event.time_s + random.draw_uniform(-0.8, 0.4), /*is_off_air=*/true);
+    const double on_time_s = event.time_s + random.draw_uniform(-0.3, event.duration_s.value_or(0) + 1);
+    if (draw_boolean(random, 0.5)) add_request(on_time_s, /*is_off_air=*/false);
+  }
+  std::ranges::stable_sort(run.requests, {}, &AirRequest::time);
+  run.requests.push_back({.time = final_time});
+  return run;
+}
+
+// Returns the confirmed `off` that holds for the camera at capture_time, or null.
+const AirRequest* find_off_in_force(const scenario::Scenario& schedule, const AirRun& run, uint16_t camera_index,
+                                    Duration capture_time) {
+  const size_t linked_site_count = std::ranges::count_if(schedule.links, [&](const scenario::Link& link) {
+    return std::ranges::count(link.site_indexes, run.studio_index) > 0;
+  });
+  const AirRequest* result = nullptr;
+  for (const AirRequest& request : run.requests) {
+    if (!request.is_applied || request.time > capture_time ||
+        request.camera_index.value_or(camera_index) != camera_index)
+      continue;
+    // A sibling that has not confirmed may still send to a site that was not connected.
+    const bool reaches_every_path = request.confirmation.unconfirmed_gateways.empty() ||
+                                    request.confirmation.confirmed_site_count == linked_site_count;
+    if (!request.is_off_air) {
+      result = nullptr;
+    } else if (request.confirmation_time.value_or(Duration::max()) < capture_time && reaches_every_path) {
+      result = &request;
+    }
+  }
+  return result;
+}
+
+std::optional<std::string> find_leak(const scenario::Scenario& schedule, const AirRun& run,
+                                     const history::RunHistory& history) {
+  std::map<uint64_t, std::string> private_frames;  // By digest.
+  for (const history::CapturedFrame& frame : history.frames) {
+    if (schedule.find_source_site(frame.stream) != run.studio_index) continue;
+    const uint16_t camera_index = parse_stream_name(frame.stream).value_or(StreamId{}).camera_index;
+    if (const AirRequest* request = find_off_in_force(schedule, run, camera_index, frame.capture_time)) {
+      private_frames[frame.digest] =
+          fmt::format("{} of {:.3f} s, after the air off of {:.3f} s at gateway {}", frame.stream,
+                      to_seconds(frame.capture_time), to_seconds(request->time), request->gateway_index);
+    }
+  }
+  for (const scenario::Viewer& viewer : schedule.viewers) {
+    if (viewer.site_index == run.studio_index || !history.viewers.contains(viewer.name)) continue;
+    for (const history::ViewerEvent& event : history.viewers.at(viewer.name)) {
+      const auto* instant = std::get_if<history::Instant>(&event.detail);
+      if (instant == nullptr) continue;
+      for (const history::DeliveredFrame& frame : instant->frames) {
+        if (private_frames.contains(frame.digest))
+          return fmt::format("{} got {}", viewer.name, private_frames.at(frame.digest));
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::optional<Verdict> check_air_promise(const scenario::Scenario& schedule) {
+  AirRun run = plan_requests(schedule);
+  simulator::Simulation simulation(schedule);
+  simulation.set_program_factory([&run](simulator::ProgramEnvironment environment) {
+    environment.factory = nullptr;
+    return environment.identity.role == Role::kGateway ? create_air_gateway(std::move(environment), run)
+                                                       : create_program(std::move(environment));
+  });
+  simulation.run_to_end();
+  const history::RunHistory& history = simulation.collect_history();
+  if (const auto leak = find_leak(schedule, run, history)) return Verdict{"air.leak", *leak};
+  const Gateway* gateway = simulation.find_active_gateway(run.studio_index);
+  if (!run.requests.back().confirmation_time || gateway == nullptr ||
+      simulation.get_gateway_status(run.studio_index, *gateway).is_off_air) {
+    return Verdict{"air.stuck", fmt::format("the last air on at {} is not confirmed or not in force",
+                                            schedule.sites[run.studio_index].name)};
+  }
+  return std::nullopt;
+}
+
+}  // namespace viewcast::fault_search
