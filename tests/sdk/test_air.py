@@ -72,10 +72,12 @@ class AirTest(SiteTestCase):
             self.assertEqual(output, f"the site is {setting} the air\n")
             causes.clear()
             wait_until(lambda payload=payload: exchange_payload(payload), lambda: str((frames, messages, causes)))
+        wait_until(lambda: not camera.get_status().is_off_air, lambda: "the tally light is still off")
         self.assertEqual(frames | messages, {b"before", b"after"})
         run_program(EXECUTABLE, "air", "off", self.url, "--camera", "0")
         output = run_program(EXECUTABLE, "air", "show", self.url).stdout
         self.assertEqual(output, "the site is on the air; camera 0 is off the air\n")
+        wait_until(lambda: camera.get_status().is_off_air, lambda: "the tally light is still on")
 
     def test_the_state_survives_a_kill_and_a_damaged_file_starts_off_the_air(self):
         self.start_gateway()

@@ -37,6 +37,8 @@ void AccessControl::receive_origin(TimePoint now, PeerId peer, ByteSpan bytes) {
 }
 
 bool AccessControl::poll_changes(TimePoint now) {
+  air_state_timeout_time_ = std::min(air_state_timeout_time_, now + kAirStateTimeout);
+  awaits_air_state_ = now < air_state_timeout_time_ && !air_switch_.has_heard_other_site();
   if (poll_timer_.poll_expiry(now)) {
     for (auto& [peer, viewer] : viewers_) update_viewer(now, peer, viewer);
   }
@@ -84,8 +86,8 @@ bool AccessControl::may_send(PeerId peer, SiteId source, std::optional<uint16_t>
                              TimePoint earliest_capture_time) const {
   const bool is_viewer = viewers_.contains(peer);
   if (is_viewer && !is_permitted(peer, source)) return false;
-  return source != context_.site || air_switch_.may_leave_site(peer, camera_index, earliest_capture_time) ||
-         (is_viewer && !is_outside(peer));
+  if (source != context_.site || (is_viewer && !is_outside(peer))) return true;
+  return (!is_viewer || !awaits_air_state_) && air_switch_.may_leave_site(peer, camera_index, earliest_capture_time);
 }
 
 bool AccessControl::is_permitted(PeerId viewer, SiteId source) const {

@@ -19,6 +19,9 @@ class AccessControl {
  public:
   // Wi-Fi takes 1 to 5 ms at best, and a path through two access lines rarely less than this.
   static constexpr Duration kMaxLanRoundTripTime = 10ms;
+  // A gateway's disk may be old. After a start, outside viewers therefore wait for another site's copy of the air
+  // state, for as long as a site may take to notice the restart and dial again.
+  static constexpr Duration kAirStateTimeout = 5s;
 
   AccessControl(GatewayContext& context, const AirSwitch& air_switch) : context_(context), air_switch_(air_switch) {}
 
@@ -64,6 +67,8 @@ class AccessControl {
   const AirSwitch& air_switch_;
   std::map<PeerId, Viewer> viewers_;
   std::chrono::sys_seconds wall_time_ = std::chrono::sys_seconds::max();
+  TimePoint air_state_timeout_time_ = kNever;
+  bool awaits_air_state_ = true;
   bool is_changed_ = false;
   IntervalTimer poll_timer_{50ms};
 };

@@ -38,6 +38,7 @@ void AirSwitch::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpa
     if (!message) return;
     const Peer& sender = context_.peers.at(peer);
     merge_ledgers(*message, sender.kind == PeerKind::kSibling ? std::nullopt : std::optional(sender.site));
+    has_heard_other_site_ = has_heard_other_site_ || sender.kind == PeerKind::kRemoteGateway;
     const AirLedger& ledger = gateway.ledger.emplace(find_own_ledger(*message));
     if (message->is_stored) gateway.stored_ledger = ledger;
   } else if (auto report = context_.parse_message<AirReport>(bytes)) {

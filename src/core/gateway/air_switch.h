@@ -69,6 +69,8 @@ class AirSwitch {
   [[nodiscard]] AirConfirmation get_confirmation(const AirReceipt& receipt) const;
   // When this gateway last learned of a new `off` command. An `on` that was requested earlier must not be applied.
   [[nodiscard]] TimePoint get_last_off_time() const { return last_off_time_; }
+  // Whether another site's gateway has sent its copy of the own site's ledger.
+  [[nodiscard]] bool has_heard_other_site() const { return has_heard_other_site_; }
 
   // In these two, an empty camera_index stands for the audio and data tracks.
   // Whether what the own site captured at earliest_capture_time or later may go to `peer`, which is outside the site.
@@ -102,6 +104,7 @@ class AirSwitch {
   std::set<SiteId> changed_sites_;       // Since update_state.
   AirState volatile_state_;
   AirLedger stored_ledger_;
+  bool has_heard_other_site_ = false;
   bool has_unsaved_change_ = false;
   std::map<PeerId, GatewayReport> gateways_;
 

@@ -23,12 +23,29 @@ size_t select_studio(const scenario::Scenario& schedule) {
   return std::ranges::max_element(ranks) - ranks.begin();
 }
 
+// After the schedule's faults, the studio's gateways lose power at once, or those of all sites do.
+scenario::Scenario add_power_cut(scenario::Scenario schedule) {
+  Random random(derive_seed(schedule, "power cut"));
+  const size_t studio_index = select_studio(schedule);
+  const bool cuts_all_sites = draw_boolean(random, 0.3);
+  const double time_s = schedule.duration_s - to_seconds(kDrainTime + kMeasurementTime + kRecoveryTime) + 2;
+  for (size_t site_index = 0; site_index < schedule.sites.size(); ++site_index) {
+    if (site_index != studio_index && !cuts_all_sites) continue;
+    for (int index = 0; index < schedule.sites[site_index].gateway_count; ++index) {
+      schedule.events.push_back({time_s, draw_rounded(random, 0.1, 1), scenario::GatewayFault{site_index, index}});
+    }
+  }
+  std::ranges::stable_sort(schedule.events, {}, &scenario::Event::time_s);
+  return schedule;
+}
+
 // The last request puts the whole site on the air, after the recovery from the faults.
 AirRun plan_requests(const scenario::Scenario& schedule) {
   AirRun run{.studio_index = select_studio(schedule), .random = Random(derive_seed(schedule, "air"))};
   const scenario::Site& studio = schedule.sites[run.studio_index];
   const Duration final_time = from_seconds(schedule.duration_s) - kDrainTime;
-  for (const scenario::Event& event : schedule.events) {
+  for (double previous_time_s = 0; const scenario::Event& event : schedule.events) {
+    if (std::exchange(previous_time_s, event.time_s) == event.time_s) continue;
     // The requests of one fault stay the same when the shrinker removes another.
     Random random(derive_seed(schedule, fmt::format("air {}", event.time_s)));
     const auto add_request = [&](double time_s, bool is_off_air) {
@@ -36,7 +53,7 @@ AirRun plan_requests(const scenario::Scenario& schedule) {
                          .gateway_index = static_cast<uint16_t>(random.draw_index(studio.gateway_count)),
                          .is_off_air = is_off_air};
       if (draw_boolean(random, 0.25)) request.camera_index = random.draw_index(studio.camera_count);
-      if (event.time_s > 0 && request.time < final_time) run.requests.push_back(request);
+      if (request.time < final_time) run.requests.push_back(request);
     };
     add_request(event.time_s + random.draw_uniform(-0.8, 0.4), /*is_off_air=*/true);
     const double on_time_s = event.time_s + random.draw_uniform(-0.3, event.duration_s.value_or(0) + 1);
@@ -96,9 +113,25 @@ std::optional<std::string> find_leak(const scenario::Scenario& schedule, const A
   return std::nullopt;
 }
 
+// The other sites discard what such a gateway sends, so no viewer's history would show it.
+std::optional<std::string> find_forgotten_off(const simulator::Simulation& simulation, const AirRun& run) {
+  const Gateway* gateway = simulation.find_active_gateway(run.studio_index);
+  if (gateway == nullptr) return std::nullopt;
+  const GatewayStatus status = simulation.get_gateway_status(run.studio_index, *gateway);
+  for (const CameraStatus& camera : status.cameras) {
+    const AirRequest* request =
+        find_off_in_force(simulation.get_scenario(), run, camera.camera_index, simulation.get_time());
+    if (request == nullptr || camera.is_off_air) continue;
+    return fmt::format("{}/{} is on the air despite the air off of {:.3f} s", status.site_name, camera.camera_index,
+                       to_seconds(request->time));
+  }
+  return std::nullopt;
+}
+
 }  // namespace
 
-std::optional<Verdict> check_air_promise(const scenario::Scenario& schedule) {
+std::optional<Verdict> check_air_promise(const scenario::Scenario& original_schedule) {
+  const scenario::Scenario schedule = add_power_cut(original_schedule);
   AirRun run = plan_requests(schedule);
   simulator::Simulation simulation(schedule);
   simulation.set_program_factory([&run](simulator::ProgramEnvironment environment) {
@@ -106,6 +139,8 @@ std::optional<Verdict> check_air_promise(const scenario::Scenario& schedule) {
     return environment.identity.role == Role::kGateway ? create_air_gateway(std::move(environment), run)
                                                        : create_program(std::move(environment));
   });
+  simulation.run_until(run.requests.back().time - 1ms);
+  if (const auto detail = find_forgotten_off(simulation, run)) return Verdict{"air.forgotten", *detail};
   simulation.run_to_end();
   const history::RunHistory& history = simulation.collect_history();
   if (const auto leak = find_leak(schedule, run, history)) return Verdict{"air.leak", *leak};
