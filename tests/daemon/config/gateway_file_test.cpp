@@ -80,6 +80,7 @@ TEST(GatewayFileTest, WrittenFileReadsBack) {
   file.gateway.frames_per_second = 29.97F;
   file.gateway.policy = Policy::kHub;
   file.dscp = 34;
+  file.gateway.local_networks = {IpNetwork::from_ipv4(0x0A010000, 16), {.ip = {0xFD}, .prefix_length = 48}};
   file.addresses.peers.at(0).addresses = {"studio.test:7400", "[2001:db8::1]:7400"};
   file.gateway.layout.dancer_positions = {{1e-7F, 0, -2.5F}};
   file.revocation_file = "/a \"quoted\" \\ päth\n.crl";
@@ -89,6 +90,7 @@ TEST(GatewayFileTest, WrittenFileReadsBack) {
   EXPECT_EQ(copy.gateway.uplink_limit, file.gateway.uplink_limit);
   EXPECT_EQ(copy.gateway.frames_per_second, 29.97F);
   EXPECT_EQ(copy.dscp, 34);
+  EXPECT_EQ(copy.gateway.local_networks, file.gateway.local_networks);
   EXPECT_EQ(copy.gateway.policy, Policy::kHub);
   EXPECT_EQ(copy.gateway.layout.dancer_positions, file.gateway.layout.dancer_positions);
   EXPECT_EQ(copy.addresses, file.addresses);
@@ -114,6 +116,8 @@ TEST(GatewayFileTest, ErrorNamesFileFieldAndValue) {
       {"uplink_mbps = 200", "", "site.uplink_mbps is missing"},
       {"uplink_mbps = 200", "Uplink_Mbps = 200", "site.Uplink_Mbps = 200: unknown key; expected one of name,"},
       {"uplink_mbps = 200", "uplink_mbps = 200,5", "nyc.toml:12:18: "},
+      {"uplink_mbps = 200", "local_networks = ['10.0.0.0/']", "expected a network such as"},
+      {"uplink_mbps = 200", "local_networks = ['10.0.0.0/33']", "expected a network such as"},
       {"version = 1", "version = 2\nnew_key = 1", "version = 2: expected 1"},
       {"version = 1", "version = '1'", "expected 1, without quotes"},
       {"index = 0", "index = 2", "gateway.index = 2: site.gateways lists 2 addresses"},

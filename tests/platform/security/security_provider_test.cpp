@@ -158,6 +158,23 @@ TEST_F(SecurityProviderTest, OnlyNewerListsOfTheOwnAuthorityAreAdopted) {
   EXPECT_TRUE(viewer_->update_revocation_list(gateway_->get_revocation_list()));
 }
 
+TEST_F(SecurityProviderTest, TheLongestLimitsOfAViewerReachTheGatewayAndAForeignOneIsStillRefused) {
+  const std::string name(kMaxNameLength, 'a');
+  ViewerLimits limits{.site_names = std::vector(kMaxSiteListLength / (name.size() + 1), name),
+                      .expiry_time = std::chrono::sys_days(std::chrono::year(2060) / 2 / 29) + 61s};
+  limits.site_names.emplace_back(kMaxSiteListLength % (name.size() + 1), 'b');
+  const Authority authority = Authority::create_space(name);
+  const auto viewer = create_tls_security_provider(authority.issue_credential({Role::kViewer, name, 0, name, limits}));
+  const auto gateway = create_tls_security_provider(authority.issue_credential({Role::kGateway, name}));
+  const HandshakeRun run(*viewer, *gateway);
+  ASSERT_TRUE(run.is_complete);
+  EXPECT_EQ(run.responder->get_peer_credential().identity.limits, limits);
+  const Credential credential = authority.issue_credential({Role::kViewer, "nyc", 0, "guest", {.site_names = {"nyc"}}});
+  const Credential::KeyMaterial& material = credential.get_key_material();
+  EXPECT_TRUE(PlainClientRun(*gateway, material.certificate.get(), material.private_key.get(), nullptr).is_accepted);
+  EXPECT_FALSE(PlainClientRun(*gateway_, material.certificate.get(), material.private_key.get(), nullptr).is_accepted);
+}
+
 TEST_F(SecurityProviderTest, LongestRevocationListIsAccepted) {
   const std::vector serials(kMaxRevocationCount, viewer_credential_.get_serial());
   EXPECT_TRUE(gateway_->update_revocation_list(authority_.sign_revocation_list(1, serials)));
