@@ -1,13 +1,54 @@
 # Off the air
 
-**Problem.** An acknowledged command must hold through a failover, a restart of both gateways, and a return with an old disk.
+**Problem.** A confirmed `air off` must hold through failovers, power cuts and old disks, with no setting.
 
-| Option | Why not |
+## The first design, and why it leaked
+
+Release 0.2.0 stored nothing, started off the air, and needed every sibling's confirmation. That was opt-in, so by default a
+power cut put a studio on the air. It had rejected disks (an old one cannot know that it is old) and other sites as witnesses
+(a partitioned site has not heard the command). Both objections fall once the gateway asks the very site to which it is about to send.
+
+It also ordered commands by the wall clock at which they were read. An `on` that had waited in a paused gateway therefore won over
+a later `off`: 4,000 frames and messages leaked.
+
+## Order
+
+| Option | Verdict |
 | --- | --- |
-| Store the state | A gateway with an old disk cannot tell that it is old while its sibling is down. Waiting for the sibling makes one failure an outage. |
-| Cameras or other sites as witnesses | A power cut restarts the cameras too, and a partitioned site has not heard the command. |
-| A lease from the sibling | A standby cannot tell a crash from a cut, so every failover would end off the air. |
-| **Store nothing, start off the air, and confirm on every gateway (chosen)** | It needs `air on` after a whole site has restarted, so it is opt-in. |
+| Stamp the request with the client's wall clock | A wrong clock or a request without a stamp leaks |
+| Counters, with `off` winning ties | A gateway with an empty disk issues an `off` below an old `on` |
+| **An `on` ends only the `off` commands that it has seen (chosen)** | No clock. It costs a record for each process that took an `off`; the last 64 are kept |
 
-Only the last was built. The source enforces the state where it queues a frame for another site. Receivers read it in the
-site record and drop their demand, so the trees need no new verdict and the reason reaches sites without a direct link.
+A model test compares the ledger with sets of seen and ended commands. A request can also be stale before the gateway reads it, so
+the endpoint refuses an `on` whose client has gone, that is older than 1 s by the kernel's receive time, or that predates an `off`.
+
+`starts_off_air` keeps its meaning through a second state that only running siblings share. Storing it would have put a studio on
+the air each morning that had relied on the opposite.
+
+## Confirmation by sites
+
+With a paused sibling, the connected sites confirm instead. That sibling may resume and send before it hears of the command, so each
+site that has confirmed discards those frames. The price is in the tests: this second defence hid faults of the first.
+
+The first fault search looked only at viewers' histories. It passed 8,000 schedules, and also found none of four planted bugs in
+300. With a power cut in each schedule and a check of the gateway's own state:
+
+| Planted bug | Schedules of 150 that fail |
+| --- | --- |
+| The peers' copies are ignored | 13 |
+| The disk is ignored | 27 |
+| Neither sender nor receiver enforces | 121 |
+
+Sending before the peer has answered, and a receiver that does not discard, were not planted again, since each covers the other.
+
+## Viewers outside the studio
+
+| Rule for "inside" | Verdict |
+| --- | --- |
+| A private address | A VPN or an SSH tunnel passes |
+| The gateway's subnet | The studio's Wi-Fi is usually another one |
+| A setting only | Not safe by default |
+| **A private or adjacent address, and a least round trip of at most 10 ms (chosen)** | The limit is a judgement. Wi-Fi with bursts every 5 to 30 ms stayed inside, and a private address 30 ms away was outside |
+
+Outside viewers could bid in the uplink's auction, but a path's kind is fixed at the handshake, before its delay is known. They
+have a budget beside the auction instead, and their bytes are charged to the uplink's pacer.

@@ -21,3 +21,13 @@ site would double that, so only the central one is tried by default.
 
 A recording of a real testbed run gave a link of 30 Mbps and 35 ms as 30.01 Mbps and 35.6 ms. The share of 0.8 above which a link
 counts as hidden by its line is a judgement, and was not swept.
+
+## Events
+
+A relay copied its studio's links and not their events: +30.0 points where the links were slowed by an event, and +18.2 where they
+were slow from the start. Both now give +18.0 ± 0.2.
+
+The report ended each event's cost at the next event, so a crash of 29.5 points read 0.0 among harmless changes. It now finds the
+drops first and gives each to the events before it: 29.5 in both runs. A simulation without each event would be exact, but takes
+a run for each, and says nothing about a testbed run. The first version charged `studio_day`'s crash 3.5 points, although 463 view
+changes fell in the same second, against a usual 90. Such a row now names the burst and gives only an upper bound.

@@ -39,6 +39,11 @@ constexpr bool is_capacity_cause(RefusalCause cause) {
   return cause >= RefusalCause::kUplinkFull && cause <= RefusalCause::kLastHopFull;
 }
 
+// Whether a studio or the space's operator chose the refusal, so that it is no fault.
+constexpr bool is_intended_refusal(RefusalCause cause) {
+  return cause == RefusalCause::kOffAir || cause == RefusalCause::kNotPermitted;
+}
+
 // A field that its cause does not use is 0 or kNone. So is a figure that a process of version 0.2.0 did not send.
 struct RefusalDetail {
   RefusalCause cause = RefusalCause::kNone;

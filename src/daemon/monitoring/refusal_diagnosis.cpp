@@ -89,7 +89,7 @@ class RefusalDiagnosis {
   };
 
   void add_refusal(const ViewerRefusal& refusal, Severity severity) {
-    if (refusal.detail.cause == RefusalCause::kOffAir || refusal.detail.cause == RefusalCause::kNotPermitted) return;
+    if (is_intended_refusal(refusal.detail.cause)) return;
     const Problem problem = identify_problem(refusal, severity);
     Group& group = groups_[problem.get_key()];
     if (group.streams.empty() || severity > group.problem.severity) group = {.problem = problem, .example = refusal};

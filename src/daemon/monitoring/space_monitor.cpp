@@ -20,7 +20,7 @@ SiteSample sample_site(const GatewayStatus& gateway) {
   sample.quality = get_site_quality(gateway);
   for (const ViewerStatus& viewer : gateway.viewers) {
     for (const StreamStatus& refusal : list_refusals(viewer)) {
-      if (!viewer.is_paused && refusal.detail.cause != RefusalCause::kOffAir) ++sample.refused_stream_count;
+      if (!viewer.is_paused && !is_intended_refusal(refusal.detail.cause)) ++sample.refused_stream_count;
     }
   }
   return sample;

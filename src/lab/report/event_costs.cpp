@@ -98,6 +98,15 @@ void merge_overlapping_drops(std::vector<Incident>& incidents) {
   }
 }
 
+std::optional<double> find_view_change_burst(const Incident& incident, std::span<const double> counts_by_second) {
+  if (!incident.has_drop() || incident.fall_end_second > counts_by_second.size()) return std::nullopt;
+  std::vector<double> sorted_counts(counts_by_second.begin(), counts_by_second.end());
+  std::ranges::sort(sorted_counts);
+  const double count =
+      std::ranges::max(counts_by_second.first(incident.fall_end_second).subspan(incident.start_second - 1));
+  return count > 2 * sorted_counts[sorted_counts.size() / 2] ? std::optional(count) : std::nullopt;
+}
+
 // Also adds a drop's shortfall back to `qualities`, so that an earlier incident is not charged for it.
 EventCost take_cost(const scenario::Scenario& scenario, const Incident& incident, std::span<double> qualities) {
   const auto reference = get_reference(qualities, incident.start_second);
@@ -129,7 +138,8 @@ EventCost take_cost(const scenario::Scenario& scenario, const Incident& incident
 }  // namespace
 
 std::vector<EventGroup> compute_event_costs(const scenario::Scenario& scenario,
-                                            std::span<const double> quality_by_second) {
+                                            std::span<const double> quality_by_second,
+                                            std::span<const double> view_changes_by_second) {
   std::vector<Incident> incidents = find_incidents(scenario, quality_by_second);
   merge_overlapping_drops(incidents);
   std::vector<double> qualities(quality_by_second.begin(), quality_by_second.end());
@@ -137,7 +147,9 @@ std::vector<EventGroup> compute_event_costs(const scenario::Scenario& scenario,
   for (size_t index = incidents.size(); index-- > 0;) {
     const Incident& incident = incidents[index];
     EventGroup& group = groups[index];
-    group = {.time_s = incident.events.front()->time_s, .has_fault = is_fault(*incident.events.front())};
+    group = {.time_s = incident.events.front()->time_s,
+             .has_fault = is_fault(*incident.events.front()),
+             .view_change_burst = find_view_change_burst(incident, view_changes_by_second)};
     for (const scenario::Event* event : incident.events) group.descriptions.push_back(describe_event(scenario, *event));
     if (incident.start_second >= 2 && incident.start_second < qualities.size())
       group.cost = take_cost(scenario, incident, qualities);

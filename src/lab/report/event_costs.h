@@ -26,13 +26,16 @@ struct EventGroup {
   double time_s = 0;                      // Of its first event.
   std::vector<std::string> descriptions;  // Faults first.
   bool has_fault = false;                 // Otherwise its events only change settings.
-  std::optional<EventCost> cost;          // Absent without a reference second.
+  // The view changes per second around its drop, if they were at least twice the run's median. They share its cost.
+  std::optional<double> view_change_burst;
+  std::optional<EventCost> cost;  // Absent without a reference second.
 };
 
 std::string describe_event(const scenario::Scenario& scenario, const scenario::Event& event);
 
 // In time order. Every fault is in a group; a change of settings is in one only if a drop follows it.
 std::vector<EventGroup> compute_event_costs(const scenario::Scenario& scenario,
-                                            std::span<const double> quality_by_second);
+                                            std::span<const double> quality_by_second,
+                                            std::span<const double> view_changes_by_second = {});
 
 }  // namespace viewcast::report

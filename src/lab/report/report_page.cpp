@@ -108,7 +108,7 @@ std::string format_section(std::string_view title, const std::string& content, s
   return fmt::format("<section class=\"{}\"><h2>{}</h2>{}</section>\n", class_name, title, content);
 }
 
-std::string format_plots(const scenario::Scenario& scenario, const history::RunHistory& history,
+std::string format_plots(const scenario::Scenario& scenario, const std::vector<SecondSummary>& seconds,
                          const checker::Scores& scores, const std::vector<EventGroup>& event_groups) {
   std::vector<PlotMarker> markers;
   markers.reserve(event_groups.size());
@@ -117,7 +117,6 @@ std::string format_plots(const scenario::Scenario& scenario, const history::RunH
     return draw_line_plot(
         {markers.empty() ? "seconds" : "seconds; dashed lines are the numbered events", std::move(series), markers});
   };
-  const std::vector<SecondSummary> seconds = summarize_seconds(scenario, history);
   std::vector<PlotSeries> latency_series = make_latency_series(seconds);
   latency_series.push_back({"deadline", {{0, scenario.deadline_ms}, {scenario.duration_s, scenario.deadline_ms}}});
   std::vector<PlotBar> rank_bars;
@@ -140,11 +139,14 @@ std::string format_plots(const scenario::Scenario& scenario, const history::RunH
 
 std::string format_report_page(const scenario::Scenario& scenario, const history::RunHistory& history,
                                const checker::Report& report, const std::vector<std::string>& warnings) {
+  const std::vector<SecondSummary> seconds = summarize_seconds(scenario, history);
+  std::vector<double> view_change_counts(seconds.size());
+  std::ranges::transform(seconds, view_change_counts.begin(), &SecondSummary::view_change_count);
   const EventSelection events =
-      select_event_groups(scenario, compute_event_costs(scenario, report.scores.quality_by_second));
+      select_event_groups(scenario, compute_event_costs(scenario, report.scores.quality_by_second, view_change_counts));
   std::string sections = format_section("Scores", format_score_table(report.scores), "wide");
   if (!report.violation_counts.empty()) sections += format_section("Violations", format_violation_list(report), "wide");
-  sections += format_plots(scenario, history, report.scores, events.groups);
+  sections += format_plots(scenario, seconds, report.scores, events.groups);
   if (!events.groups.empty() || events.omitted_event_count > 0)
     sections += format_section("Events", format_event_table(events), "wide");
   return fmt::format(

@@ -21,13 +21,15 @@ std::string describe_promise(const std::string& promise) {
   return promise;
 }
 
-std::string format_cost_cells(const std::optional<EventCost>& cost) {
+std::string format_cost_cells(const EventGroup& group) {
+  const std::optional<EventCost>& cost = group.cost;
   if (!cost) return R"(<td colspan="4">no quality before it to compare with</td>)";
   std::string recovery = "not reached";
   if (cost->recovery_time_s)
     recovery = cost->recovery_time_s == 0 ? "no drop" : fmt::format("{} s", *cost->recovery_time_s);
-  return fmt::format("<td><b>{:.1f}</b></td><td>{:.2f}</td><td>{:.2f}</td><td>{}</td>", 100 * cost->lost_quality,
-                     cost->reference_quality, cost->lowest_quality, recovery);
+  return fmt::format("<td>{}<b>{:.1f}</b></td><td>{:.2f}</td><td>{:.2f}</td><td>{}</td>",
+                     group.view_change_burst ? "at most " : "", 100 * cost->lost_quality, cost->reference_quality,
+                     cost->lowest_quality, recovery);
 }
 
 }  // namespace
@@ -132,7 +134,11 @@ std::string format_event_table(const EventSelection& selection) {
       html += "<div>" + escape_html(description) + "</div>";
     if (group.descriptions.size() > kMaxDescriptionCount)
       html += fmt::format("<div>and {} more</div>", group.descriptions.size() - kMaxDescriptionCount);
-    html += "</td>" + format_cost_cells(group.cost) + "</tr>\n";
+    if (group.view_change_burst) {
+      html += fmt::format("<div><b>A burst of view changes, {:g} a second, may have caused this drop.</b></div>",
+                          *group.view_change_burst);
+    }
+    html += "</td>" + format_cost_cells(group) + "</tr>\n";
   }
   html = selection.groups.empty() ? "" : html + "</table>";
   if (selection.omitted_event_count == 0) return html;

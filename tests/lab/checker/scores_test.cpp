@@ -22,6 +22,11 @@ TEST_F(ScoresTest, FaultlessRunHasFullQuality) {
   EXPECT_EQ(scores.quality_by_second.size(), 20);
 }
 
+TEST_F(ScoresTest, ALastPartialSecondHasNoQuality) {
+  scenario_.duration_s = 19.2;
+  EXPECT_THAT(check().scores.quality_by_second, testing::AllOf(testing::SizeIs(19), testing::Each(testing::Le(1))));
+}
+
 TEST_F(ScoresTest, RankWeighsItsReciprocal) {
   remove_frames("b/1", 110, kTickCount);
   refuse_stream(11s, "b/1", "bandwidth");

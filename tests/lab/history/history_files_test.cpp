@@ -42,6 +42,13 @@ TEST_F(HistoryFilesTest, EveryEventSurvivesWritingAndReading) {
   EXPECT_EQ(read_run_history(directory_.get_path()), history);
 }
 
+TEST_F(HistoryFilesTest, AnUnfinishedRunIsRefusedUntilItsHistoryIsWritten) {
+  set_run_unfinished(directory_.get_path(), true);
+  EXPECT_THAT([&] { read_viewer_text(line_); }, ThrowsMessage<InputError>(HasSubstr("interrupted")));
+  write_run_history(directory_.get_path(), {});
+  EXPECT_NO_THROW(read_viewer_text(line_));
+}
+
 TEST_F(HistoryFilesTest, AcceptsByteOrderMarkCarriageReturnsAndBlankLines) {
   EXPECT_EQ(read_viewer_text("\xEF\xBB\xBF" + line_ + "\r\n\r\n" + line_).viewers["v"].size(), 2);
 }

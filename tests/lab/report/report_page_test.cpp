@@ -89,6 +89,16 @@ TEST(EventCosts, FaultsThatOverlapInPartShareTheirCost) {
   EXPECT_NEAR(groups[0].cost.value_or(EventCost{}).lost_quality, 0.16, 1e-9);
 }
 
+TEST(EventCosts, ADropDuringABurstOfViewChangesIsOnlyAnUpperBound) {
+  const scenario::Scenario scenario{.duration_s = 6, .warmup_s = 1, .events = {{3, 1, scenario::CameraFault{"a/0"}}}};
+  const auto format_table = [&](const std::vector<double>& view_change_counts) {
+    return format_event_table(
+        {compute_event_costs(scenario, std::vector{1.0, 1.0, 1.0, 0.5, 1.0, 1.0}, view_change_counts)});
+  };
+  EXPECT_THAT(format_table({9, 9, 9, 40, 9, 9}), HasSubstr("at most <b>10.0"));
+  EXPECT_THAT(format_table({9, 9, 9, 12, 9, 40}), HasSubstr("<td><b>10.0"));
+}
+
 TEST(ReportPage, NamesEventsAndStatesTheVerdictWithWarnings) {
   checker::Report report{.scores = {.view_quality = 0.875, .latency_ms = {.count = 1}}};
   report.scores.quality_by_second = {1, 1, 1, 1, 1, 1, 1, 1, 1, 1, 0.5, 0.5};

@@ -160,8 +160,9 @@ TEST_F(SecurityProviderTest, OnlyNewerListsOfTheOwnAuthorityAreAdopted) {
 
 TEST_F(SecurityProviderTest, TheLongestLimitsOfAViewerReachTheGatewayAndAForeignOneIsStillRefused) {
   const std::string name(kMaxNameLength, 'a');
-  ViewerLimits limits{.site_names = std::vector(kMaxSiteListLength / (name.size() + 1), name),
-                      .expiry_time = std::chrono::sys_days(std::chrono::year(2060) / 2 / 29) + 61s};
+  ViewerLimits limits{
+      .site_names = std::vector(kMaxSiteListLength / (name.size() + 1), name),
+      .expiry_time = std::chrono::sys_days(std::chrono::year(2060) / 2 / 29) + std::chrono::seconds(61)};
   limits.site_names.emplace_back(kMaxSiteListLength % (name.size() + 1), 'b');
   const Authority authority = Authority::create_space(name);
   const auto viewer = create_tls_security_provider(authority.issue_credential({Role::kViewer, name, 0, name, limits}));
