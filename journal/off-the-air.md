@@ -41,6 +41,9 @@ The first fault search looked only at viewers' histories. It passed 8,000 schedu
 
 Sending before the peer has answered, and a receiver that does not discard, were not planted again, since each covers the other.
 
+Of 6,000 fresh schedules none leaked. In one, the restarted studio had no link for 5 s, because its peer distrusts a round trip that
+is longer than a recent one. Its old disks said "on", and it sent nothing. The check of the state now needs a link, as the promise does.
+
 ## Viewers outside the studio
 
 | Rule for "inside" | Verdict |
@@ -51,4 +54,13 @@ Sending before the peer has answered, and a receiver that does not discard, were
 | **A private or adjacent address, and a least round trip of at most 10 ms (chosen)** | The limit is a judgement. Wi-Fi with bursts every 5 to 30 ms stayed inside, and a private address 30 ms away was outside |
 
 Outside viewers could bid in the uplink's auction, but a path's kind is fixed at the handshake, before its delay is known. They
-have a budget beside the auction instead, and their bytes are charged to the uplink's pacer.
+have a budget beside the auction instead, and their bytes are charged to the uplink's pacer. On a kernel network with a
+45 Mbps uplink, two studios and a guest each watch four streams of 8 Mbps in three layers. Mean layers per frame:
+
+| | Studios without the guest | Studios | Guest |
+| --- | --- | --- | --- |
+| 0.2.0, one run | 3.0 | 2.0 | 2.6 |
+| With the budget, two runs | 3.0 | 3.0 | 1.0 |
+
+With 80 Mbps the guest gets 1.9, and with 200 Mbps 3.0. After a restart of both gateways while off the air, the Wi-Fi viewer lost
+about 2 s more of its own studio than of another, probably until its round trip was proved.

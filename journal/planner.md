@@ -29,5 +29,5 @@ were slow from the start. Both now give +18.0 ± 0.2.
 
 The report ended each event's cost at the next event, so a crash of 29.5 points read 0.0 among harmless changes. It now finds the
 drops first and gives each to the events before it: 29.5 in both runs. A simulation without each event would be exact, but takes
-a run for each, and says nothing about a testbed run. The first version charged `studio_day`'s crash 3.5 points, although 463 view
+a run for each, and says nothing about a testbed run. The first version charged `studio_day`'s crash 3.5 points, where a run without it gains 0.8: 463 view
 changes fell in the same second, against a usual 90. Such a row now names the burst and gives only an upper bound.

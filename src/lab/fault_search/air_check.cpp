@@ -113,11 +113,15 @@ std::optional<std::string> find_leak(const scenario::Scenario& schedule, const A
   return std::nullopt;
 }
 
+// Empty without an active gateway.
+GatewayStatus get_studio_status(const simulator::Simulation& simulation, const AirRun& run) {
+  const Gateway* gateway = simulation.find_active_gateway(run.studio_index);
+  return gateway != nullptr ? simulation.get_gateway_status(run.studio_index, *gateway) : GatewayStatus{};
+}
+
 // The other sites discard what such a gateway sends, so no viewer's history would show it.
 std::optional<std::string> find_forgotten_off(const simulator::Simulation& simulation, const AirRun& run) {
-  const Gateway* gateway = simulation.find_active_gateway(run.studio_index);
-  if (gateway == nullptr) return std::nullopt;
-  const GatewayStatus status = simulation.get_gateway_status(run.studio_index, *gateway);
+  const GatewayStatus status = get_studio_status(simulation, run);
   for (const CameraStatus& camera : status.cameras) {
     const AirRequest* request =
         find_off_in_force(simulation.get_scenario(), run, camera.camera_index, simulation.get_time());
@@ -140,13 +144,15 @@ std::optional<Verdict> check_air_promise(const scenario::Scenario& original_sche
                                                        : create_program(std::move(environment));
   });
   simulation.run_until(run.requests.back().time - 1ms);
-  if (const auto detail = find_forgotten_off(simulation, run)) return Verdict{"air.forgotten", *detail};
+  // Without a link, the studio can neither learn the other sites' copy of its state nor send to them.
+  const bool is_linked = std::ranges::any_of(get_studio_status(simulation, run).sites,
+                                             [](const SiteStatus& site) { return site.link.has_value(); });
+  if (const auto detail = find_forgotten_off(simulation, run); detail && is_linked)
+    return Verdict{"air.forgotten", *detail};
   simulation.run_to_end();
   const history::RunHistory& history = simulation.collect_history();
   if (const auto leak = find_leak(schedule, run, history)) return Verdict{"air.leak", *leak};
-  const Gateway* gateway = simulation.find_active_gateway(run.studio_index);
-  if (!run.requests.back().confirmation_time || gateway == nullptr ||
-      simulation.get_gateway_status(run.studio_index, *gateway).is_off_air) {
+  if (is_linked && (!run.requests.back().confirmation_time || get_studio_status(simulation, run).is_off_air)) {
     return Verdict{"air.stuck", fmt::format("the last air on at {} is not confirmed or not in force",
                                             schedule.sites[run.studio_index].name)};
   }
