@@ -114,6 +114,7 @@ class AccessTest(unittest.TestCase):
         self.assertEqual(self.get_http_status("/api/viewer", token[:-8]), 401)
         self.site.run_command("credential", "revoke", "space", "viewer", "studio/guest")
         self.wait_for_close(connection)
+        self.assertEqual(self.get_http_status("/api/viewer", token), 401)
 
     def test_a_limited_viewer_gets_no_frame_of_another_site_or_after_its_expiry(self):
         self.site.run_command("credential", "issue", "space", "site", "wings")

@@ -222,7 +222,11 @@ void run_gateway(const GatewayHostOptions& options) {
       web_service.emplace(
           load_web_settings(*file.http), credential, host.get_local_address(), file.gateway.deadline,
           [&](StatusPoll poll) { return read_status(std::move(poll), hosted.get_gateway(), host); },
-          [&](const HttpRequest& request) { return hosted.get_air_endpoint().handle_request(request); });
+          [&](const HttpRequest& request) { return hosted.get_air_endpoint().handle_request(request); },
+          [&](CredentialSerial serial) {
+            return call_on_gateway_thread(
+                       host, [&security, serial](TimePoint /*now*/) { return security->is_revoked(serial); }) == true;
+          });
     });
     hosted.write_log(read_process_clock(), "serves " + web_service->get_url());
   }

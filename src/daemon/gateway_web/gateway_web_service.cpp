@@ -40,8 +40,9 @@ SocketAddress get_dialable_address(const SocketAddress& bound_address) {
 
 GatewayWebService::GatewayWebService(WebSettings settings, Credential gateway_credential,
                                      const SocketAddress& gateway_address, Duration deadline, StatusReader read_status,
-                                     RequestHandler handle_air_request)
+                                     RequestHandler handle_air_request, RevocationCheck is_revoked)
     : handle_air_request_(std::move(handle_air_request)),
+      is_revoked_(std::move(is_revoked)),
       monitor_(std::move(read_status)),
       site_urls_(std::move(settings.site_urls)),
       assets_(load_static_assets(find_asset_directory())),
@@ -73,6 +74,9 @@ std::variant<Credential, HttpResponse> GatewayWebService::admit_browser(const Ht
       expiry_time && identity.limits.is_expired(read_wall_time())) {
     return make_text_response(
         401, fmt::format("the access of {} expired at {}", format_identity(identity), format_utc_time(*expiry_time)));
+  }
+  if (is_revoked_(credential->get_serial())) {
+    return make_text_response(401, fmt::format("the access of {} is revoked", format_identity(identity)));
   }
   // Guests cannot exclude the studio's own browsers.
   const size_t max_count = is_guest ? WebBridge::kMaxSessionCount * 3 / 4 : WebBridge::kMaxSessionCount;

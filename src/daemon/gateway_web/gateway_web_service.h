@@ -15,10 +15,12 @@ namespace viewcast {
 class GatewayWebService final : HttpApplication {
  public:
   using RequestHandler = std::function<HttpResponse(const HttpRequest& request)>;
+  using RevocationCheck = std::function<bool(CredentialSerial serial)>;
 
   // `gateway_address` is the gateway's bound UDP address. Throws InputError if the listener cannot be bound.
   GatewayWebService(WebSettings settings, Credential gateway_credential, const SocketAddress& gateway_address,
-                    Duration deadline, StatusReader read_status, RequestHandler handle_air_request);
+                    Duration deadline, StatusReader read_status, RequestHandler handle_air_request,
+                    RevocationCheck is_revoked);
 
   // Thread-safe. Adopts the token, the certificate and the viewer credential, and ends the sessions of replaced ones.
   void replace_settings(const WebSettings& settings);
@@ -34,6 +36,7 @@ class GatewayWebService final : HttpApplication {
   [[nodiscard]] std::variant<Credential, HttpResponse> admit_browser(const HttpRequest& request) const;
 
   RequestHandler handle_air_request_;
+  RevocationCheck is_revoked_;
   MonitorThread monitor_;
   std::shared_ptr<int> document_socket_counter_ = std::make_shared<int>();  // Each open DocumentSocket shares it.
   std::vector<std::string> site_urls_;

@@ -72,6 +72,7 @@ TEST(EventCosts, ACrashAmongHarmlessEventsKeepsItsCostAndComesFirst) {
   const std::vector<double> qualities{1, 1, 1, 1, 1, 1, 1, 0.6, 0.5, 0.5, 0.3, 0.5, 0.5, 1, 1, 1};
   const EventSelection selection = select_event_groups(scenario, compute_event_costs(scenario, qualities));
   std::vector<double> costs;
+  costs.reserve(selection.groups.size());
   for (const EventGroup& group : selection.groups) costs.push_back(group.cost.value_or(EventCost{}).lost_quality);
   EXPECT_THAT(costs, testing::Pointwise(testing::DoubleNear(1e-9), {0.29, 0.02, 0.0}));
   EXPECT_THAT(selection.groups.at(0).descriptions.at(0), HasSubstr("Gateway 0 of nyc is killed"));
