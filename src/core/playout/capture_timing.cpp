@@ -59,18 +59,26 @@ void prove_timing(TimePoint now, const std::optional<ReferenceStamp>& stamp, con
                                 std::max(0us, timing.viewer_stamp.clock_error - gateway.clock_error) + kLocalHopMargin);
   // No frame arrives before its capture.
   TimeInterval proved = TimeInterval{(now - kMaxClockError).time_since_epoch(), now.time_since_epoch()} - last_hop;
-  if (peer_clock != nullptr) proved = proved.intersect(peer_clock->translate_stamp(timing.site_stamp));
+  std::optional<TimeInterval> by_packets;
+  if (peer_clock != nullptr) {
+    by_packets = peer_clock->translate_stamp(timing.site_stamp);
+    proved = proved.intersect(*by_packets);
+  }
+  // The estimate is the middle that the capture grid follows too. Unlike the hops' estimate, it is the same on any
+  // route.
+  std::optional<TimeInterval> estimated = by_packets;
   if (timing.reference_interval && reference != nullptr) {
     const TimeInterval by_references =
         *timing.reference_interval -
         TimeInterval::from_middle(reference->get_offset(gateway.capture_time), reference->error);
     if (by_references.overlaps(proved)) {
       proved = proved.intersect(by_references);
-      if (are_verifying(stamp, reference)) timing.capture_time = TimePoint((by_references + last_hop).get_middle());
+      estimated = by_packets && !are_verifying(stamp, reference) ? by_packets->intersect(by_references) : by_references;
     } else {
       timing.reference_interval.reset();  // One of the two references is wrong.
     }
   }
+  if (estimated) timing.capture_time = TimePoint((*estimated + last_hop).get_middle());
   timing.is_deadline_verified = true;
   timing.gateway_interval = proved;
   timing.earliest_time = TimePoint((proved + last_hop).minimum);

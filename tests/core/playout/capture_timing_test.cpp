@@ -84,6 +84,10 @@ TEST(CaptureTimingTest, IntervalIsTheIntersectionOfReferencesAndPackets) {
   EXPECT_NEAR(to_milliseconds(timing.latest_time - kOrigin), 22.5, 0.15);
 }
 
+TEST(CaptureTimingTest, EstimateUnderACoarseReferenceDoesNotDependOnTheRoute) {
+  EXPECT_EQ(make_timing({.hop_bias = 40ms, .source_error = 50ms}).capture_time, kOrigin);
+}
+
 TEST(CaptureTimingTest, ClientRemembersTheTimeSourceUntilItIsTurnedOff) {
   GatewayReferences references;
   references.receive_reference(PeerId{1}, encode_message(GatewayClock{.source_state = TimeSourceState::kPresent}));
