@@ -39,3 +39,6 @@ pings, the confirmation, and a round trip for the takeover.
 - In two of them, the neighbours had closed their links 60 ms before the takeover, and then asked each other for the source's
   tracks for 400 ms. A link now stays for up to 1 s while another gateway of its site answers. 2 of 100 remain, with no link
   under 100 ms: the acknowledgements that are in flight hide such a fault for a round trip.
+- The fault search then found recoveries of 1.01 to 1.2 s two hops from the site. A distant site's late acknowledgement had hidden the
+  fault, so evidence now counts from when the nearest site would have answered. With the active gateway pinging that site on demand,
+  the timeout fell from 240 to 200 ms, and the confirmation from 220 to 160 ms. None of the 100 misses the limit.

@@ -12,12 +12,12 @@ constexpr Duration kPollInterval = 20ms;
 constexpr Duration kClientTimeout = 200ms;
 constexpr Duration kConfirmationTime = 220ms;
 constexpr Duration kClientPingInterval = 40ms;
-// A link in use is acknowledged at least every 200 ms.
-constexpr Duration kSiteTimeout = 240ms;
 constexpr Duration kSitePingInterval = 80ms;
+constexpr Duration kSiteTimeout = kSitePingInterval * 5 / 2;
+// When a fault of the whole site ends, the replies to the two gateways are at most a ping interval and a few polls
+// apart.
+constexpr Duration kSiteConfirmationTime = 2 * kSitePingInterval;
 constexpr Duration kNearestSearchInterval = 1s;
-constexpr Duration kStandbySiteTimeout = kSitePingInterval * 5 / 2;
-static_assert(kStandbySiteTimeout < kConfirmationTime, "a last reply before a fault of the site must confirm nothing");
 // A standby's heartbeat to another site is acknowledged by that site's next one. Each takes up to 1.2 s and a delay.
 constexpr Duration kIdleSiteTimeout = 3200ms;
 // A client's sessions to two gateways may open this far apart, if handshake packets are lost or rate-limited.
@@ -43,7 +43,11 @@ void ReachabilityMonitor::Evidence::record_acknowledgement(TimePoint now, TimePo
 }
 
 ReachabilityMonitor::ReachabilityMonitor(GatewayContext& context)
-    : context_(context), poll_timer_(kPollInterval), site_timer_(kSitePingInterval), nearest_search_timer_(kNearestSearchInterval), nearest_ping_timer_(kSitePingInterval) {}
+    : context_(context),
+      poll_timer_(kPollInterval),
+      site_timer_(kSitePingInterval),
+      nearest_search_timer_(kNearestSearchInterval),
+      nearest_ping_timer_(kSitePingInterval) {}
 
 void ReachabilityMonitor::add_peer(TimePoint now, PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
@@ -89,7 +93,10 @@ void ReachabilityMonitor::compare_reachability(TimePoint now, const std::optiona
       active_reachability->reaches_other_sites ? has_acknowledged_heartbeat(now) : check_other_sites(now);
   const bool is_better = is_better_reachability(measured, *active_reachability);
   better_since_time_ = is_better ? std::min(better_since_time_, now) : kNever;
-  is_replacement_due_ = now >= better_since_time_ + kConfirmationTime;
+  is_replacement_due_ =
+      now >= better_since_time_ + (measured.reaches_other_sites && !active_reachability->reaches_other_sites
+                                       ? kSiteConfirmationTime
+                                       : kConfirmationTime);
 }
 
 bool ReachabilityMonitor::has_acknowledged_heartbeat(TimePoint now) const {
@@ -130,32 +137,39 @@ bool ReachabilityMonitor::check_client(TimePoint now, PeerId peer, Client& clien
 }
 
 void ReachabilityMonitor::ping_nearest_gateway(TimePoint now) {
-  if (nearest_search_timer_.poll_expiry(now)) nearest_gateway_ = find_distant_nearest_gateway(now);
+  if (nearest_search_timer_.poll_expiry(now)) select_nearest_gateway(now);
   if (nearest_gateway_ == PeerId::kNone) return;
-  site_evidence_.record_acknowledgement(now, context_.transport.get_acknowledged_send_time(nearest_gateway_));
-  if (nearest_ping_timer_.poll_expiry(now)) context_.transport.request_acknowledgement(now, nearest_gateway_);
+  record_site_acknowledgement(now, context_.transport.get_acknowledged_send_time(nearest_gateway_));
+  // From a nearby site, the reply to a ping on demand arrives before the timeout.
+  const bool is_needed = nearest_round_trip_time_ > kSitePingInterval ||
+                         (reachability_ && now >= site_evidence_.acknowledgement_time + kSitePingInterval);
+  if (is_needed && nearest_ping_timer_.poll_expiry(now))
+    context_.transport.request_acknowledgement(now, nearest_gateway_);
 }
 
-// Returns kNone if the nearest gateway answers within one ping interval, because a ping on demand is then as quick.
-PeerId ReachabilityMonitor::find_distant_nearest_gateway(TimePoint now) const {
-  std::pair nearest(Duration::max(), PeerId::kNone);
+void ReachabilityMonitor::select_nearest_gateway(TimePoint now) {
+  std::pair<Duration, PeerId> nearest(kIdleSiteTimeout, PeerId::kNone);
   for (const PeerId peer : remote_gateways_) {
     if (now > context_.transport.get_acknowledged_send_time(peer) + kIdleSiteTimeout) continue;
     nearest = std::min(nearest, {context_.transport.get_path_status(peer).round_trip_time, peer});
-    if (nearest.first <= kSitePingInterval) return PeerId::kNone;
   }
-  return nearest.second;
+  std::tie(nearest_round_trip_time_, nearest_gateway_) = nearest;
+}
+
+// A distant site's acknowledgement counts from when the nearest site would have sent it, so that it hides no fault.
+void ReachabilityMonitor::record_site_acknowledgement(TimePoint now, TimePoint send_time) {
+  site_evidence_.record_acknowledgement(std::min(now, send_time + nearest_round_trip_time_ + kSitePingInterval),
+                                        send_time);
 }
 
 bool ReachabilityMonitor::check_other_sites(TimePoint now) {
-  const Duration timeout = is_comparing_ ? kStandbySiteTimeout : kSiteTimeout;
-  const auto is_reached = [&] { return now < site_evidence_.acknowledgement_time + timeout; };
+  const auto is_reached = [&] { return now < site_evidence_.acknowledgement_time + kSiteTimeout; };
   const bool is_ping_due = site_timer_.poll_expiry(now);
   if (!is_ping_due && is_reached()) return true;
   Transport& transport = context_.transport;
   for (const PeerId peer : remote_gateways_) {
     const TimePoint send_time = transport.get_acknowledged_send_time(peer);
-    if (send_time >= comparison_start_time_) site_evidence_.record_acknowledgement(now, send_time);
+    if (send_time >= comparison_start_time_) record_site_acknowledgement(now, send_time);
   }
   if (is_ping_due && (is_comparing_ || !is_reached())) {
     for (const PeerId peer : remote_gateways_) transport.request_acknowledgement(now, peer);

@@ -55,14 +55,16 @@ class ReachabilityMonitor {
   bool check_client(TimePoint now, PeerId peer, Client& client);
   bool check_other_sites(TimePoint now);
   void ping_nearest_gateway(TimePoint now);
-  [[nodiscard]] PeerId find_distant_nearest_gateway(TimePoint now) const;
+  void select_nearest_gateway(TimePoint now);
+  void record_site_acknowledgement(TimePoint now, TimePoint send_time);
 
   GatewayContext& context_;
   IntervalTimer poll_timer_;
   IntervalTimer site_timer_;
   IntervalTimer nearest_search_timer_;
   IntervalTimer nearest_ping_timer_;
-  PeerId nearest_gateway_ = PeerId::kNone;  // Pinged all the time.
+  PeerId nearest_gateway_ = PeerId::kNone;
+  Duration nearest_round_trip_time_{};
   TimePoint comparison_start_time_ = kDistantPast;
   std::map<PeerId, Client> clients_;
   std::vector<PeerId> remote_gateways_;

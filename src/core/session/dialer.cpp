@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kMinAttemptInterval = 250ms;
 constexpr Duration kRefusedAttemptInterval = 2s;
 constexpr Duration kConfirmationTimeout = 3s;
+// A gateway that dials many others is also dialed by as many, whose flights must fit its downlink together.
+constexpr Duration kIntervalPerDial = 8ms;
+constexpr Duration kMaxRetransmissionInterval = 1s;
 
 // Shorter than a long path's round trip: a redundant flight costs under 1 kB, a lost one without it a round trip.
 Duration get_retransmission_interval(Duration elapsed) {
@@ -83,11 +86,13 @@ void Dialer::start_attempt(TimePoint now, Dial& dial) {
 }
 
 void Dialer::transmit_flight(TimePoint now, Dial& dial) {
+  Duration interval = get_retransmission_interval(now - dial.attempt->flight_start_time);
   if (dial.attempt->session || context_.handshake_limiter.is_start_allowed(now, dial.address)) {
     context_.send_handshake(now, dial.address, dial.attempt->datagram);
+    interval = std::clamp(kIntervalPerDial * std::ssize(dials_), interval, kMaxRetransmissionInterval);
   }
   // The jitter spreads the retransmissions of dials that started together.
-  const double interval_s = to_seconds(get_retransmission_interval(now - dial.attempt->flight_start_time));
+  const double interval_s = to_seconds(interval);
   timers_.set_timer(dial.address, now + from_seconds(interval_s * context_.random.draw_uniform(0.8, 1.0)));
 }
 
