@@ -31,6 +31,11 @@ constexpr Duration kSupersedeMargin = 150ms;
 // A link in use moves to a rival after two missed heartbeats.
 constexpr Duration kRivalTimeout = kFastHeartbeatInterval * 5 / 2;
 
+// Mirrored messages only save a round trip in a crash, so those beyond this share of the uplink are left out.
+constexpr double kMirrorUplinkShare = 0.005;
+constexpr Duration kMirrorBurstTime = 2s;
+constexpr double kMirrorWireSize = 250;  // A typical delta, with its headers.
+
 }  // namespace
 
 NeighborTable::NeighborTable(GatewayContext& context, NeighborListener& listener)
@@ -292,9 +297,12 @@ void NeighborTable::send_forest_state(TimePoint now, SiteId site, Topic topic, B
                                 .receiver_term = neighbors_.at(site).link.term,
                                 .message = {value.begin(), value.end()}};
   context_.send_state(now, peer, topic, envelope, is_urgent);
-  if (!is_urgent || topic != Topic::kForestPeering) return;
+  if (!is_urgent || topic != Topic::kForestPeering || mirror_budget_.get_backlog(now) > kMirrorBurstTime) return;
+  const BitRate mirror_rate = context_.config.uplink_capacity * kMirrorUplinkShare;
   for (const PeerId standby : std::views::keys(neighbors_.at(site).sessions)) {
-    if (standby != peer) context_.send_state(now, standby, topic, envelope, false);
+    if (standby == peer) continue;
+    context_.send_state(now, standby, topic, envelope, false);
+    mirror_budget_.add_cost(now, mirror_rate.get_transfer_time(kMirrorWireSize));
   }
 }
 

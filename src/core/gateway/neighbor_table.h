@@ -8,13 +8,14 @@
 // may have missed, which saves a join that coincides with a crash a round trip.
 //
 // Gateways that cannot reach each other are both active, and neither notices the other's crash. The one that the link
-// does not follow is a rival. When the followed gateway falls silent, the link moves to a rival that is still heard, and
-// tells it to renew its claim for all other sites.
+// does not follow is a rival. When the followed gateway falls silent, the link moves to a rival that is still heard,
+// and tells it to renew its claim for all other sites.
 #pragma once
 
 #include <map>
 #include <set>
 
+#include "core/base/leaky_bucket.h"
 #include "core/gateway/gateway_context.h"
 #include "core/gateway/gateway_status.h"
 
@@ -117,6 +118,7 @@ class NeighborTable {
   size_t link_count_ = 0;
   uint64_t lost_rival_term_ = 0;
   std::optional<uint64_t> predecessor_term_;
+  LeakyBucket mirror_budget_;
   IntervalTimer poll_timer_;
 };
 

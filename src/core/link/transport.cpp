@@ -2,9 +2,11 @@
 // name a peer that is not connected do nothing.
 #include "core/link/transport.h"
 
+#include <numeric>
 #include <unordered_map>
 
 #include "core/base/error.h"
+#include "core/link/control_pacer.h"
 #include "core/link/peer_link.h"
 #include "core/link/rate_meter.h"
 
@@ -77,6 +79,27 @@ class Transport::Implementation final : public SessionListener, public FrameRece
     listener.on_frame_completed(now, peer, frame);
   }
 
+  void request_turn(TimePoint now, const ControlPacer::Turn& turn) {
+    PeerLink& link = *links.at(turn.peer);
+    if (link.get_path().is_local()) return link.run_timers(now, turn.is_feedback_due);
+    link.get_path().set_timer(kNever);
+    control_pacer.add_turn(turn);
+  }
+
+  TimePoint run_paced_turns(TimePoint now) {
+    const auto count_bytes = [this] {
+      return std::reduce(statistics.uplink_bytes.begin(), statistics.uplink_bytes.end());
+    };
+    while (const auto turn = control_pacer.poll_turn(now)) {
+      const uint64_t start_byte_count = count_bytes();
+      if (PeerLink* link = find_link(turn->peer)) link->run_timers(now, turn->is_feedback_due);
+      // An estimate that is too low must not silence the heartbeats and the feedback that correct it.
+      const BitRate rate = std::max(config.uplink_capacity, capacity.get_uplink_pacing_rate());
+      control_pacer.charge_turn(now, rate.get_transfer_time(static_cast<double>(count_bytes() - start_byte_count)));
+    }
+    return control_pacer.get_next_time(now);
+  }
+
   TimePoint advance(TimePoint now) {
     latest_time = now;
     capacity.start_turn(now, datagram_sink.get_send_delay());
@@ -84,10 +107,12 @@ class Transport::Implementation final : public SessionListener, public FrameRece
     capacity.record_handshake_total(now, sessions.get_counters().handshake_byte_count);
     closed_links.clear();
     store.evict_frames(now);
-    while (const auto peer = capacity.poll_due_feedback(now)) links.at(*peer)->run_timers(now, true);
+    while (const auto peer = capacity.poll_due_feedback(now))
+      request_turn(now, {.peer = *peer, .is_feedback_due = true});
     while (!context.timers.empty() && context.timers.begin()->first <= now) {
-      links.at(context.timers.begin()->second)->run_timers(now, false);
+      request_turn(now, {.peer = context.timers.begin()->second});
     }
+    next_time = std::min(next_time, run_paced_turns(now));
     next_time = std::min(next_time, uplink_queue.send_transfers(now));
     while (const auto probe = capacity.poll_probe(now)) links.at(probe->peer)->send_padding(now, probe->byte_count);
     next_time = std::min(next_time, capacity.get_next_poll_time());
@@ -107,6 +132,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
   LinkContext context{config, sessions, capacity, store, statistics, {}};
   SendQueue uplink_queue{context, PathKind::kRemote};
   ControlWriter writer;
+  ControlPacer control_pacer;
   RateMeter relay_meter;
   std::unordered_map<PeerId, std::unique_ptr<PeerLink>> links;
   std::vector<std::unique_ptr<PeerLink>> closed_links;
