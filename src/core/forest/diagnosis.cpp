@@ -132,8 +132,12 @@ std::optional<TrackStatus> explain_failed_request(const SiteState& site, const T
 
 RefusalDetail explain_poor_delivery(const SiteState& site, const TreeNode& node) {
   const ArrivalMeter& meter = node.subscription.get_meter();
-  if (!node.subscription.is_granted() ||
-      (meter.get_loss_ratio() < kMinFrameLossRatio && meter.get_delay() <= node.demand.deadline_delay))
+  // Frames that are nearly late on average are late often. A new parent has not yet shown that its frames are in time.
+  const bool is_timely = meter.get_delay().value_or(kMaxTrackDelay) + (2 * forest_parameters::kDelayDeviation) <=
+                         node.demand.deadline_delay;
+  const bool has_had_frames = meter.get_arrival_time() != kDistantPast;
+  if (!(has_had_frames ? node.subscription.is_active() : node.subscription.is_granted()) ||
+      (meter.get_loss_ratio() < kMinFrameLossRatio && is_timely))
     return {};
   const SiteId parent = node.subscription.get_request()->parent;
   if (is_silent(site.neighbors.at(parent), kNever)) return {};
@@ -158,6 +162,10 @@ TrackStatus explain_price(const SiteState& site, TimePoint now, const TreeNode& 
   const Quote* source_quote = find_quote(site, node.track.site);
   if (!detail && parent.is_transit && source_quote != nullptr && !source_quote->is_link_fuller)
     detail = find_full_resource(site, node, node.track.site);
+  // The price of a parent without a quote is the market's, which the full uplinks of the preferred neighbours set.
+  for (const SiteId id : site.preferred_neighbors) {
+    if (!detail) detail = find_full_resource(site, node, id);
+  }
   return {StreamState::kNoBandwidth, detail.value_or(describe_silence(site, now, node))};
 }
 

@@ -118,7 +118,8 @@ TimePoint ReleaseTimer::get_blank_limit(const Tick& tick, PlayoutStreams streams
   for (const PlayoutStream* stream : streams) {
     if (stream->buffer.is_inter_coded()) return kNever;
     if (!stream->buffer.is_ranked()) continue;
-    can_end_blank = can_end_blank || synchronizer_.has_frame(tick, stream->buffer);
+    // A frame of a later tick counts too, because it waits behind this one.
+    can_end_blank = can_end_blank || stream->buffer.get_head() != nullptr;
     blank_start_time = std::max(blank_start_time, stream->buffer.get_delivery_time());
   }
   if (!can_end_blank || tick.first_arrival_time > blank_start_time + kRecoveryTimeout) return kNever;
