@@ -17,9 +17,10 @@ struct SavedNeighbor {
   BitRate capacity;
   float wire_overhead = 1;
   bool is_routing = false;
+  std::optional<Quote> quote;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.site, self.one_way_delay, self.capacity, self.wire_overhead, self.is_routing);
+    return std::tie(self.site, self.one_way_delay, self.capacity, self.wire_overhead, self.is_routing, self.quote);
   }
 };
 
@@ -36,9 +37,11 @@ struct SavedNode {
   CoarseNumber change_count;
   std::optional<ParentRequest> request;
   std::vector<ChildRequest> children;
+  float change_count_remainder = 0;  // Rounding it off would let a discounted bid win again.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.track, self.status, self.change_count, self.request, self.children);
+    return std::tie(self.track, self.status, self.change_count, self.request, self.children,
+                    self.change_count_remainder);
   }
 };
 
@@ -69,7 +72,7 @@ bool is_valid_node(const SavedNode& node) {
 void restore_node(SiteState& site, TimePoint now, SavedNode saved) {
   TreeNode& node = site.get_or_add_node(saved.track);
   if (saved.status.state > StreamState::kOffline) saved.status = {};
-  node.change_count = saved.change_count.get_value();
+  node.change_count = saved.change_count.get_value() + std::clamp(saved.change_count_remainder, 0.F, 1.F);
   node.demand_time = now;
   if (site.is_source(node) || (saved.request && !site.neighbors.contains(saved.request->parent))) saved.request.reset();
   if (saved.request) {
@@ -114,13 +117,15 @@ ByteVector encode_snapshot(const SiteState& site, std::vector<PlannedTree> route
   for (const auto& [id, neighbor] : site.neighbors) {
     if (neighbor.use_start_time == kNever) continue;  // Other requests are made again.
     snapshot.neighbors.push_back({id, neighbor.path.one_way_delay, neighbor.path.capacity,
-                                  static_cast<float>(neighbor.path.wire_overhead), neighbor.routing.is_routing});
+                                  static_cast<float>(neighbor.path.wire_overhead), neighbor.routing.is_routing,
+                                  neighbor.is_preferred ? neighbor.quote : std::nullopt});
   }
   for (const auto& [index, camera] : site.cameras) snapshot.cameras.push_back({index, camera});
   for (const auto& [track, node] : site.nodes) {
     const ParentRequest* request = node.subscription.get_request();
     snapshot.nodes.push_back({track, node.reported_status, CoarseNumber(node.change_count),
-                              request != nullptr ? std::optional(*request) : std::nullopt, node.child_requests});
+                              request != nullptr ? std::optional(*request) : std::nullopt, node.child_requests,
+                              node.change_count - CoarseNumber(node.change_count).get_value()});
     add_description(snapshot.catalogs, track.get_stream(), site.catalog.get_layers(track.get_stream()));
   }
   return encode_message(snapshot);
@@ -141,6 +146,7 @@ std::optional<std::vector<PlannedTree>> apply_snapshot(SiteState& site, TimePoin
                                                  .wire_overhead = std::clamp(saved.wire_overhead, 1.F, 10.F),
                                                  .last_receive_time = now},
                                         .path_time = now,
+                                        .quote = saved.quote && is_valid(*saved.quote) ? saved.quote : std::nullopt,
                                         .routing = {.is_routing = saved.is_routing}});
   }
   for (const SavedCamera& saved : snapshot->cameras) (site.cameras[saved.index] = saved.camera).resume_at(now);
