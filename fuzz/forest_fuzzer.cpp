@@ -11,8 +11,9 @@ namespace {
 
 constexpr SiteId kSite{4};
 constexpr std::array kNeighbors{SiteId{1}, SiteId{5}, SiteId{6}};
-constexpr std::array kTopics{Topic::kForestPeering, Topic::kForestAdvert, Topic::kForestRoutes,  Topic::kForestOffer,
-                             Topic::kPlanInput,     Topic::kPlanOutput,   Topic::kForestCatalog, Topic::kHubElection};
+constexpr std::array kTopics{Topic::kForestPeering, Topic::kForestAdvert,  Topic::kForestRoutes,  Topic::kForestOffer,
+                             Topic::kPlanInput,     Topic::kPlanOutput,    Topic::kForestCatalog, Topic::kHubElection,
+                             Topic::kAudiencePlan,  Topic::kAudienceReport};
 constexpr size_t kMaxMessageCount = 60;
 
 class IdleListener final : public ForestListener {

@@ -38,15 +38,21 @@ class CandidateSearch {
       const std::optional<Quote>& quote = site_.neighbors.at(source->site).quote;
       if (quote && !quote->is_link_fuller) first_copy_min_bid_ = source->min_bid;
     }
+    const std::optional<AdvisedParent>& planned = node_.search.planned_parent;
+    const SiteId planned_site = planned ? planned->site : SiteId::kNone;
+    if (planned && planned_site != node_.track.site && find_holder(planned_site) == nullptr && !is_child(planned_site))
+      add_candidate(planned_site, planned->position);
     for (const Referral& referral : node_.search.referrals) {
       const Neighbor* neighbor = site_.find_neighbor(referral.site);
-      if (neighbor != nullptr && !neighbor->is_preferred && find_holder(referral.site) == nullptr &&
-          !is_child(referral.site)) {
+      if (neighbor != nullptr && referral.site != planned_site && !neighbor->is_preferred &&
+          find_holder(referral.site) == nullptr && !is_child(referral.site)) {
         if (Candidate* candidate = add_candidate(referral.site, referral.position)) candidate->firm_min_bid.reset();
       }
     }
     if (!node_.demand.is_speculative) {
-      for (const SiteId id : site_.preferred_neighbors) add_transit_candidate(id);
+      for (const SiteId id : site_.preferred_neighbors) {
+        if (id != planned_site) add_transit_candidate(id);
+      }
     }
     site_.policy->adjust_candidates(node_, candidates_);
     return std::move(candidates_);
@@ -132,7 +138,8 @@ class CandidateSearch {
       candidate->spare_relay_rate = spare_rate;
     candidate->is_transit = true;
     candidate->min_bid = candidate->firm_min_bid.value_or(candidate->min_bid) + estimate_upstream_bid(neighbor, route);
-    candidate->min_bid *= kTransitPriceFactor;
+    const bool is_optional = site_.is_large_space() && (!holders_.empty() || site_.neighbors.contains(source));
+    candidate->min_bid *= is_optional ? kOptionalTransitPriceFactor : kTransitPriceFactor;
     candidate->firm_min_bid.reset();
     candidate->overhead_cost += kRelayCost * node_.rate_share * static_cast<float>(route.hop_count);
     candidate->round_trip_time += 2 * route.delay;
@@ -167,7 +174,7 @@ class CandidateSearch {
       candidate.min_bid = std::max(candidate.min_bid, backoff.min_bid);
     }
     if (candidate.firm_min_bid) candidate.firm_min_bid = std::max(*candidate.firm_min_bid, candidate.min_bid);
-    candidate.overhead_cost = get_lateness_cost(node_, candidate.position) +
+    candidate.overhead_cost = get_deviation_cost(node_, id) + get_lateness_cost(node_, candidate.position) +
                               get_latency_cost(node_, candidate.position) + get_scarcity_cost(node_, *neighbor, false);
     return &candidates_.emplace_back(candidate);
   }

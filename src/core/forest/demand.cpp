@@ -111,6 +111,13 @@ void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
   if (was_speculative && !node.subscription.is_granted()) node.subscription.clear_status();
 }
 
+void add_expected_consumer(const SiteState& site, TreeNode& node, const Consumer& consumer) {
+  node.consumers.push_back(consumer);
+  node.surplus = std::min(node.surplus + consumer.value, kMaxValue);
+  node.demand = {.deadline_delay = std::max(node.demand.deadline_delay, consumer.deadline_delay)};
+  summarize_consumers(node, get_min_delay(site, node.track.site, node.descriptor).value_or(Duration()));
+}
+
 const TrackStatus* find_lower_refusal(const SiteState& site, const TreeNode& node) {
   if (node.track.layer == 0) return nullptr;
   const TreeNode* lower = site.find_node(make_track_id(node.track.get_stream(), node.track.layer - 1));

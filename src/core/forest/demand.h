@@ -20,5 +20,7 @@ float get_deficit(const TreeNode& node, float surplus);
 
 // At the source: the cost of the capacity that the edges of the track's tree use, as far as adverts tell.
 float get_tree_cost(const SiteState& site, const TreeNode& node);
+// Adds sites that are expected to join below the node to the result of update_demand.
+void add_expected_consumer(const SiteState& site, TreeNode& node, const Consumer& consumer);
 
 }  // namespace viewcast

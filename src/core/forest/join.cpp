@@ -42,6 +42,7 @@ const Candidate* choose_parent(const SiteState& site, const TreeNode& node, std:
 // Each failed attempt doubles the wait for the next one, so that waiting sites do not all try each parent in turn.
 bool begin_attempt(SiteState& site, TimePoint now, TreeNode& node) {
   JoinSearch& search = node.search;
+  if (search.attempt_count > 0 && !site.request_budget.is_available(now)) return false;
   if (node.surplus > search.attempt_surplus * (1 + 2 * kHoldBonus)) search.attempt_count = 0;
   if (search.attempt_count > 0 && now < search.retry_time) return false;
   const double scale = (std::exp2(std::min(search.attempt_count++, 16U)) - 1) * site.random.draw_uniform() /
@@ -69,6 +70,8 @@ void place_standing_request(SiteState& site, TimePoint now, TreeNode& node, std:
       (best.min_bid > node.surplus * kMaxStandingBidFactor && !site.neighbors.at(best.site).is_preferred)) {
     return node.subscription.release();
   }
+  // A granted request whose frames have stopped is always replaced.
+  if (!node.subscription.is_active() && !site.request_budget.is_available(now)) return;
   const ParentRequest* request = node.subscription.get_request();
   const auto standing =
       std::ranges::find(candidates, request != nullptr ? request->parent : SiteId::kNone, &Candidate::site);

@@ -86,6 +86,11 @@ float get_scarcity_cost(const TreeNode& node, const Neighbor& parent, bool is_ca
          (parent.routing.price * node.get_rate_mbps());
 }
 
+float get_deviation_cost(const TreeNode& node, SiteId parent) {
+  const std::optional<AdvisedParent>& planned = node.search.planned_parent;
+  return planned && planned->site != parent ? planned->deviation_cost : 0;
+}
+
 float get_interruption_cost(const SiteState& site, const TreeNode& node, Duration duration) {
   return node.demand.value * static_cast<float>(to_seconds(duration)) *
          (kMinChangesPerSecond + site.turnover_per_second);
@@ -107,8 +112,10 @@ float get_damping_factor(const TreeNode& node) {
 }
 
 float get_full_bid(const TreeNode& node, const TreePosition& position) {
-  // A base keeps its value whatever its path, and with it its rank.
-  const float lost_share = node.track.layer > 0 && node.demand.value > 0
+  // A base keeps its value whatever its path, and with it its rank. A whole stream in a planned tree does not, because
+  // late copies at the leaves would take the capacity of the timely ones.
+  const bool is_planned = node.search.planned_parent && !node.is_base_layer() && position.level > 0;
+  const float lost_share = (node.track.layer > 0 || is_planned) && node.demand.value > 0
                                ? kLatenessBidShare * get_lateness_cost(node, position) / node.demand.value
                                : 0;
   const float surplus = node.surplus * (1 - std::min(lost_share, kLatenessBidShare));

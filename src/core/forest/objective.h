@@ -28,6 +28,8 @@ float get_lateness_cost(const TreeNode& node, const TreePosition& position);
 float get_latency_cost(const TreeNode& node, const TreePosition& position);
 // The expected price of spare capacity, which a later request may need.
 float get_scarcity_cost(const TreeNode& node, const Neighbor& parent, bool is_carried);
+// The cost of `parent` if the track's source has planned another one.
+float get_deviation_cost(const TreeNode& node, SiteId parent);
 // Of one interruption of the node's frames, spread over the time until the site's demand changes.
 float get_interruption_cost(const SiteState& site, const TreeNode& node, Duration duration);
 // The share by which a granted copy is worth more than a new one, which would first have to start.

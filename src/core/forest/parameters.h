@@ -41,6 +41,8 @@ inline constexpr float kRelayCost = 0.1F;        // Of a whole stream at a site 
 // For the risk of a price that is not quoted: that of a route, and the market's for a distant site.
 inline constexpr float kTransitPriceFactor = 2;
 inline constexpr float kUnknownPriceFactor = 1.5F;
+// In a large space, many sites would try the same transits in vain. Beside another path, only a nearly free one counts.
+inline constexpr float kOptionalTransitPriceFactor = 16;
 // The downlink queues in the network, where rank is unknown. These are its shares for tracks, and for what is optional:
 // prefetches, the second copy during a move, and older cached frames.
 inline constexpr double kDownlinkShare = 0.97;

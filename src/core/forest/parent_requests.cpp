@@ -87,6 +87,7 @@ uint32_t choose_level(const TreeNode& node, uint32_t parent_level) {
 ParentRequest make_parent_request(SiteState& site, TimePoint now, const TreeNode& node, const Candidate& candidate) {
   Neighbor& parent = site.neighbors.at(candidate.site);
   parent.unquoted_rate += node.descriptor.rate;
+  site.request_budget.charge_request(now, site.uplink_capacity);
   // A track that flowed a moment ago continues after its last frame.
   const ArrivalMeter& meter = node.subscription.get_meter();
   const bool is_continuation = now - meter.get_arrival_time() < site.config.deadline;
@@ -128,7 +129,12 @@ void back_off_from_parent(const SiteState& site, TimePoint now, TreeNode& node, 
 
 void settle_requests(SiteState& site, TimePoint now, TreeNode& node) {
   Subscription& subscription = node.subscription;
-  std::erase_if(node.search.backoffs, [&](const ParentBackoff& backoff) { return backoff.expiry_time <= now; });
+  std::erase_if(node.search.backoffs, [&](const ParentBackoff& backoff) {
+    // Only a publishing camera's track is described.
+    const bool is_outdated =
+        backoff.refusal && backoff.refusal->state == StreamState::kOffline && node.descriptor.rate > BitRate();
+    return backoff.expiry_time - (is_outdated ? kFailureBackoff - kRefusalBackoff : 0ms) <= now;
+  });
   subscription.for_each_request(
       [&](const ParentRequest& request) { resolve_level_conflict(site, now, node, request); });
   if (const ParentRequest* replacement = subscription.get_replacement()) settle_move(site, now, node, *replacement);

@@ -18,7 +18,8 @@ constexpr Duration kReviewInterval = 100ms;
 float get_present_cost(const SiteState& site, const TreeNode& node, const ParentRequest& request) {
   const Neighbor& parent = site.neighbors.at(request.parent);
   const TreePosition position = predict_position(site, node.descriptor, parent, request.answer.position);
-  return get_lateness_cost(node, position) + get_latency_cost(node, position) + get_scarcity_cost(node, parent, true);
+  return get_deviation_cost(node, request.parent) + get_lateness_cost(node, position) +
+         get_latency_cost(node, position) + get_scarcity_cost(node, parent, true);
 }
 
 // After a displacement, the next frame comes from the new parent's cache a round trip later than it would have.
@@ -30,7 +31,9 @@ float get_rejoin_cost(const SiteState& site, const TreeNode& node, const Candida
 }
 
 void record_fallback(const SiteState& site, TreeNode& node, const Candidate& candidate) {
-  if (!candidate.firm_min_bid || candidate.position.arrival_delay > node.demand.target_delay) return;
+  // In a large space many sites count on the same spare capacity, so one displacement would start a cascade.
+  if (site.is_large_space() || !candidate.firm_min_bid || candidate.position.arrival_delay > node.demand.target_delay)
+    return;
   const float bid = (*candidate.firm_min_bid * (1 + kHoldBonus)) + get_rejoin_cost(site, node, candidate);
   // Layer 0 is too small to be worth an interruption, so it only moves by itself.
   if (!node.is_base_layer()) node.review.fallback_bid = std::min(node.review.fallback_bid, bid);
@@ -85,7 +88,7 @@ void review_parent(SiteState& site, TimePoint now, TreeNode& node) {
     const float cost = displaced_value + candidate.overhead_cost;
     if (cost < best_cost) std::tie(best, best_cost) = std::pair(&candidate, cost);
   }
-  if (best != nullptr && site.optional_downlink_rate >= node.descriptor.rate)
+  if (best != nullptr && site.request_budget.is_available(now) && site.optional_downlink_rate >= node.descriptor.rate)
     begin_move(site, now, node, *best,
                is_bypass(site, node, request, *best) ? node.surplus : saving - best->overhead_cost);
 }

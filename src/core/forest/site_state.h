@@ -9,6 +9,7 @@
 #include "core/forest/catalog.h"
 #include "core/forest/local_camera.h"
 #include "core/forest/parameters.h"
+#include "core/forest/request_budget.h"
 #include "core/forest/resource.h"
 #include "core/forest/tree_node.h"
 #include "core/forest/tree_policy.h"
@@ -73,6 +74,8 @@ struct SiteState {
   [[nodiscard]] const TrackStatus& get_status(const TreeNode& node) const {
     return is_source(node) ? node.camera_status : node.subscription.get_status();
   }
+  // Whether some neighbours send this site no adverts.
+  [[nodiscard]] bool is_large_space() const { return neighbors.size() > forest_parameters::kPreferredNeighborCount; }
   // By when a frame from `source` must be at the gateway for a viewer with `deadline`.
   [[nodiscard]] Duration get_arrival_limit(Duration deadline, SiteId source = SiteId::kNone) const {
     const auto margin = source_clock_margins.find(source);
@@ -90,6 +93,7 @@ struct SiteState {
   std::map<SiteId, Duration> source_clock_margins;  // They replace clock_margin.
   BitRate uplink_capacity;
   BitRate downlink_capacity;
+  RequestBudget request_budget;
   Resource uplink;
   Resource downlink;
   BitRate optional_downlink_rate;  // What is left for second copies and older cached frames.

@@ -43,8 +43,16 @@ struct ParentBackoff {
   std::optional<TrackStatus> refusal;  // Absent if nothing shows why the parent failed.
 };
 
+// The parent that a popular source has planned for this site.
+struct AdvisedParent {
+  SiteId site = SiteId::kNone;
+  TreePosition position;
+  float deviation_cost = 0;  // Of any other parent.
+};
+
 // What the search for a parent keeps between attempts.
 struct JoinSearch {
+  std::optional<AdvisedParent> planned_parent;
   std::vector<ParentBackoff> backoffs;
   std::vector<Referral> referrals;
   TimePoint time = kDistantPast;  // Of the last search that found no affordable parent,

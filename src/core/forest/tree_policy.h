@@ -1,4 +1,4 @@
-// The points at which a baseline departs from the product's policy, which is this class itself.
+// The points at which a policy departs from the plain auction, which is this class itself.
 #pragma once
 
 #include <memory>

@@ -49,6 +49,8 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kForestAdvert:
     case Topic::kForestRoutes:
     case Topic::kForestOffer:
+    case Topic::kAudiencePlan:
+    case Topic::kAudienceReport:
     case Topic::kPlanInput:
     case Topic::kPlanOutput:
     case Topic::kForestCatalog:

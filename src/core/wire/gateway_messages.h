@@ -16,7 +16,7 @@ namespace viewcast {
 
 constexpr bool is_forest_topic(Topic topic) {
   return (topic >= Topic::kForestPeering && topic <= Topic::kHubElection) || topic == Topic::kLoadReport ||
-         topic == Topic::kLayerPeering;
+         topic == Topic::kLayerPeering || topic == Topic::kAudiencePlan || topic == Topic::kAudienceReport;
 }
 
 // Binds a Forest message to one term of each side, so that no state of an earlier Forest reaches a later one.

@@ -59,6 +59,9 @@ enum class Topic : uint8_t {
   kDancerPositions = 63,    // state, gateway to viewer: SpaceDancers
   kAirLedgers = 64,         // state, between any two gateways: AirLedgers
   kViewerOrigin = 65,       // state, web bridge to gateway and back: ViewerOrigin
+  // Between a popular source's Forest and its neighbours', in a ForestEnvelope.
+  kAudiencePlan = 80,    // state: AudiencePlan
+  kAudienceReport = 81,  // state: AudienceReport
   // Between the Forests of a small space, in a ForestEnvelope.
   kLoadReport = 108,    // state: LoadReport
   kLayerPeering = 109,  // state: LayerPeering

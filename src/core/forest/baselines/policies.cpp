@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 
+#include "core/forest/audience/audience_policy.h"
 #include "core/forest/baselines/hub_policy.h"
 #include "core/forest/baselines/planned_policy.h"
 #include "core/forest/candidates.h"
@@ -80,7 +81,7 @@ std::unique_ptr<TreePolicy> make_tree_policy(SiteState& site, ForestListener& li
     case Policy::kAuction:
       break;
   }
-  return std::make_unique<TreePolicy>();
+  return std::make_unique<AudiencePolicy>(site, listener);
 }
 
 }  // namespace viewcast
