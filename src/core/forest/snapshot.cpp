@@ -146,8 +146,8 @@ std::optional<std::vector<PlannedTree>> apply_snapshot(SiteState& site, TimePoin
                                                  .wire_overhead = std::clamp(saved.wire_overhead, 1.F, 10.F),
                                                  .last_receive_time = now},
                                         .path_time = now,
-                                        .quote = saved.quote && is_valid(*saved.quote) ? saved.quote : std::nullopt,
-                                        .routing = {.is_routing = saved.is_routing}});
+                                        .routing = {.is_routing = saved.is_routing},
+                                        .quote = saved.quote && is_valid(*saved.quote) ? saved.quote : std::nullopt});
   }
   for (const SavedCamera& saved : snapshot->cameras) (site.cameras[saved.index] = saved.camera).resume_at(now);
   for (SiteCatalog& catalog : snapshot->catalogs) site.catalog.set_site_catalog(std::move(catalog));

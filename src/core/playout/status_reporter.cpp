@@ -134,6 +134,8 @@ TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& ref
     return is_from_gateway || is_disproved || refusal.reason == RefusalReason::kUnsynchronized ? hold_end_time
                                                                                                : expiry_time;
   }
+  // A full resource also explains late and missing frames, so that evidence does not wait.
+  if (refusal.reason == RefusalReason::kBandwidth && standing.reason == RefusalReason::kUnreachable) return now;
   const TimePoint own_time = is_disproved ? hold_end_time : expiry_time;
   const TimePoint time = is_from_gateway ? now : own_time;
   return is_marginal(standing) && is_marginal(refusal) ? std::max(time, marginal_end_time) : time;
