@@ -9,19 +9,25 @@ namespace {
 // A coarse figure changes rarely, so that the status is rarely sent.
 using ReportedDelay = std::chrono::duration<int64_t, std::centi>;
 
-// The camera or the path is the cause only if the two leave no time. Otherwise transfers or queues take it.
-RefusalDetail explain_late_arrival(SiteId source, const SiteLayer& layer, SiteId viewer_site, Duration deadline) {
+// The refusal if the camera and the fastest route alone exceed the viewer's own deadline. No capacity can end it.
+std::optional<TrackStatus> find_excess_delay(SiteId source, const SiteLayer& layer, const ViewerConstraints& viewer) {
   const Duration publish_delay = layer.descriptor == nullptr ? Duration() : layer.descriptor->publish_delay;
-  if (publish_delay + layer.route_delay > deadline)
-    return RefusalDetail::make_excess_delay(source, viewer_site, publish_delay, layer.route_delay, deadline);
-  return RefusalDetail::make_late_frames(source, viewer_site, std::chrono::ceil<ReportedDelay>(layer.arrival_delay),
-                                         deadline);
+  if (!viewer.deadline || publish_delay + layer.route_delay <= *viewer.deadline) return std::nullopt;
+  return TrackStatus{StreamState::kUnreachable, RefusalDetail::make_excess_delay(source, viewer.site, publish_delay,
+                                                                                 layer.route_delay, *viewer.deadline)};
 }
 
 TrackStatus restrict_to_viewer(TrackId track, const SiteLayer& layer, const ViewerConstraints& viewer) {
+  const std::optional excess_delay = find_excess_delay(track.site, layer, viewer);
+  const bool lacks_bandwidth =
+      layer.status.state == StreamState::kNoBandwidth || layer.status.state == StreamState::kRejoining;
+  if (lacks_bandwidth && excess_delay) return *excess_delay;
   if (is_refusal(layer.status.state)) return layer.status;
-  if (viewer.deadline && layer.arrival_delay > *viewer.deadline)
-    return {StreamState::kUnreachable, explain_late_arrival(track.site, layer, viewer.site, *viewer.deadline)};
+  if (viewer.deadline && layer.arrival_delay > *viewer.deadline) {
+    const Duration delay = std::chrono::ceil<ReportedDelay>(layer.arrival_delay);
+    return excess_delay.value_or(TrackStatus{
+        StreamState::kUnreachable, RefusalDetail::make_late_frames(track.site, viewer.site, delay, *viewer.deadline)});
+  }
   if (track.layer < viewer.last_hop_limit) return layer.status;
   return {StreamState::kNoBandwidth,
           RefusalDetail::make_last_hop_full(viewer.site, round_rate(viewer.last_hop_capacity))};

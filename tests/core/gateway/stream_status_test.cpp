@@ -38,6 +38,13 @@ TEST_F(StreamStatusTest, FullLastHopIsNamedUnlessTheSiteIsRefusedToo) {
   EXPECT_EQ(get_status().detail.cause, RefusalCause::kSiteDown);
 }
 
+TEST_F(StreamStatusTest, PathBeyondTheViewersOwnDeadlineOutweighsAFullUplink) {
+  layers[0].status = {StreamState::kNoBandwidth, RefusalDetail::make_uplink_full(kSource, BitRate::from_mbps(80))};
+  layers[0].route_delay = 130ms;
+  viewer.deadline = 120ms;
+  EXPECT_EQ(get_status().detail.cause, RefusalCause::kPathTooLong);
+}
+
 TEST_F(StreamStatusTest, ViewersOwnDeadlineNamesThePathOrTheCamera) {
   viewer.deadline = 160ms;
   EXPECT_EQ(get_status().state, StreamState::kFlowing);
