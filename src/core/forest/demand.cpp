@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <ranges>
 
 #include "core/forest/objective.h"
 #include "core/forest/routes.h"

@@ -121,7 +121,7 @@ void Subscription::report_refusal(TimePoint now, const TrackStatus& refusal) {
   const bool adds_evidence = refusal.state == status_.state && status_.detail.cause == RefusalCause::kNoFrames;
   const bool is_held =
       is_refusal(status_.state) && !is_conclusive(refusal) && !adds_evidence && now - refusal_time_ < kReasonHoldTime;
-  if (!is_same && is_held) return;
+  if (!is_same && is_held && status_.detail.cause != RefusalCause::kSiteDown) return;
   if (!is_same || !status_.detail.is_equivalent(refusal.detail)) status_ = refusal;
   refusal_time_ = now;
 }

@@ -126,10 +126,11 @@ Refusal Synchronizer::check_window(const PlayoutStream& candidate, const Playout
   const bool has_hysteresis = has_missed_recently(candidate) || has_missed_recently(selected);
   if (spread.fits_window(window - (has_hysteresis ? kWindowHysteresis : 0us))) return {};
   const Duration period = settings_.space_period;
-  if (!is_error_larger && !is_refused_for_phase(candidate) &&
-      (frame.stream.site == selected_frame.stream.site || distance - error > window) && distance > period / 2 &&
-      std::chrono::abs(wrap_phase(distance + (period / 2), period) - (period / 2)) < period / kGroupOverlapDivisor) {
+  const Duration tolerance = period / kGroupOverlapDivisor;
+  if (!is_error_larger && (frame.stream.site == selected_frame.stream.site || distance - error > window) &&
+      distance > tolerance && (distance + tolerance) % period < 2 * tolerance) {
     // The two are in phase, and the candidate lacks the frame of the selected one's tick.
+    if (is_refused_for_phase(candidate)) return candidate.reporter.get_refusal();
     return {RefusalReason::kUnreachable,
             RefusalDetail::make_no_frames(frame.stream.site, settings_.options.local_site, distance)};
   }
