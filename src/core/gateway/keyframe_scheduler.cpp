@@ -21,7 +21,7 @@ constexpr Duration kPacedQueueDelay = 8ms;
 // Losing a frame costs about 8 frames of its chain, and a frame that exceeds that share is lost one time in four.
 constexpr double kLateFrameCost = 2;
 // The share of one frame's value that a viewer who already shows the track is expected to lose with a key frame.
-constexpr double kKeyframeLossShare = 0.1;
+constexpr double kKeyframeLossShare = 0.2;
 
 }  // namespace
 
