@@ -18,10 +18,10 @@ rate to a fifth; at 8, to two thirds. Half of the weight can still cut it to 22%
 | x264, 180 ms | 328 | 15 |
 | x264, 8 studios; layer drops a minute | 232; 71 | 33; 8 |
 
-Those are single runs. With simulated cameras that follow it, seed 12 of `hot_studio_day` scores 0.99 and `studio_day` 0.93, which
-only says that layers arrive: `view_quality` does not see their rate. With constant views the rates stay within 15% of
-their mean after a step.
+Those are single runs on the auction's trees. With simulated cameras that follow the advice, on the source's own trees, seed 12 of
+`hot_studio_day` scores 0.99 and `studio_day` 0.95, with 6 and 9 layer drops a minute. That only says that layers arrive:
+`view_quality` does not see their rate.
 
 **What it leaves.** Thin layers make every uplink cheap, so the auction's sites all take direct copies, and the hot studio's
-layers settle at 15 to 20% of their rate while relays idle. Counting fewer copies than the source sends would make admission
+layers settle at 15 to 20% of their rate while relays idle. On the source's own trees they settle at 16 to 40%. Counting fewer copies than the source sends would make admission
 displace chains to find out whether relays exist.

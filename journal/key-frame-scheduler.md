@@ -62,3 +62,9 @@ The source asks for a new child without waiting for the child's request, which i
 
 Halving the queue that pacing keeps in the network gained 0.4 on `studio_day` and `preview_storm`, 1.0 on `large_keyframes`,
 and nothing on the other two. That queue covers late wake-ups, which the simulator does not have.
+
+A granted layer is silent until its key frame, so its viewer waited for it in every tick until the deadline. Layer 0 now says
+which layers of its capture are no key frames. That took 9 ms off the median latency of `studio_day`, and 7 off `preview_storm`.
+
+Letting frames use 0.5 or 0.6 of their slack gained up to 0.4 with small key frames or spare capacity, and lost 1 to 2 on
+`preview_storm`.

@@ -106,3 +106,7 @@ broke on paths that could never carry a key frame, because admission left out th
 hop. No order repairs that. The rule stays because it keeps rank order in a conflict.
 
 Layer 0 yields only to chains, and to frames that had less slack from the start. It no longer waits behind a mere backlog.
+
+On the source's own trees, two more changes gained nothing at the full rate (`studio_day`, `_low_delay`, `hot_studio_day`:
+66.1, 75.6, 71.3). The true value behind a relay's target, instead of a fixed share, gave 66.0, 75.6 and 71.2. Raising a track's
+rate at its first large frame, instead of its second, gave 66.2, 75.5 and 70.8: it saved 0.1 points of chains, and refused as much more.

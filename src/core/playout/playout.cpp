@@ -112,7 +112,8 @@ void Playout::receive_frame(TimePoint now, const FrameInfo& info, const Envelope
                      .payload = content.payload,
                      .owner = std::move(owner),
                      .frame_number = info.frame_number,
-                     .published_layer_count = envelope.layer_count};
+                     .published_layer_count = envelope.layer_count,
+                     .dependent_layer_mask = envelope.dependent_layer_mask};
   const auto cause =
       stream.buffer.receive_layer(now, layer, std::move(frame), synchronizer_.get_position(stream.buffer));
   if (cause) statistics_.count_drop(*cause);

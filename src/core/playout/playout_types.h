@@ -47,6 +47,7 @@ struct PlayoutFrame {
   std::shared_ptr<const void> owner;  // Keeps `payload` valid.
   uint32_t frame_number = 0;          // As in FrameInfo.
   uint8_t published_layer_count = 1;
+  uint8_t dependent_layer_mask = 0;      // As in FrameEnvelope.
   std::vector<FrameLayer> upper_layers;  // The delivered layers from layer 1 on.
   RefusalDetail missing_layer;           // Why the next published layer is not delivered; kNone if all are.
   Duration period{};                     // Until the camera's next capture.

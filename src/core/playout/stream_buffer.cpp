@@ -266,7 +266,8 @@ LayerWait StreamBuffer::get_layer_wait() const {
     // A frame of which no packet precedes a later frame has usually been dropped by its sender.
     const bool is_overtaken = track.get_newest_capture_time() > head.capture_time - (get_period() / 2);
     if (is_overtaken && !track.has_intact_chain()) return {};
-    // Senders withhold undecodable frames, so a key frame can follow any silence.
+    // Senders withhold undecodable frames, so only layer 0 tells whether a silent layer has a key frame on its way.
+    if (track.awaits_keyframe() && (head.dependent_layer_mask >> layer & 1U) != 0) return {};
     if (track.awaits_keyframe()) return {.limit = grant_limit, .is_speculative = true};
     return {.limit = get_expectation_limit(track), .is_speculative = !is_track_flowing(head.arrival_time, track)};
   }

@@ -90,6 +90,10 @@ void PublisherEndpoint::create_frames(TimePoint now, std::span<const viewcast_la
   envelope_.grid_state = aligner_.get_grid_state();
   envelope_.grid_offset = aligner_.get_grid_offset(capture_time_);
   envelope_.layer_count = static_cast<uint8_t>(layers.size());
+  envelope_.dependent_layer_mask = 0;
+  for (size_t index = 0; index < layers.size(); ++index) {
+    if (!layers[index].is_keyframe) envelope_.dependent_layer_mask |= 1U << index;
+  }
   const ByteVector header = encode_frame_envelope(envelope_);
   const uint32_t frame_number = first_frame_number_ + static_cast<uint32_t>(envelope_.sequence);
   for (uint8_t index = 0; index < envelope_.layer_count; ++index) {

@@ -157,6 +157,14 @@ TEST_F(LayersTest, AwaitsTheKeyFrameOfAGrantedLayerAfterALongSilence) {
   EXPECT_EQ(get_layer_counts('A', 34), std::string(30, '1') + "2222");
 }
 
+TEST_F(LayersTest, DoesNotAwaitASilentLayerWhoseFrameIsKnownToBeUndecodable) {
+  request_view(0ms, "A");
+  describe_stream(1ms, 'A', {{}, {.is_inter_coded = true}});
+  send_layer("A", 0, {.end_tick = 20, .dependent_layer_mask = 0b10});
+  run_until(get_tick_time(25));
+  EXPECT_EQ(get_last_latency('A'), 50ms);
+}
+
 TEST_F(LayersTest, CountsALayerOutsideItsEnvelopeAsMalformed) {
   request_view(0ms, "A");
   send_frames("A", {.end_tick = 1, .layer = 2, .layer_count = 2});

@@ -29,6 +29,7 @@ struct Flow {
   Duration period{};  // 0 for the space's.
   uint8_t layer = 0;
   uint8_t layer_count = 1;
+  uint8_t dependent_layer_mask = 0;
   Duration transfer_time{};  // Part of latency.
 };
 
@@ -62,7 +63,8 @@ class PlayoutTest : public testing::Test, public PlayoutDriver {
              .grid_state = flow.phase == 0ms ? GridState::kOnGrid : GridState::kMissed,
              .grid_offset = flow.phase,
              .layer_count = flow.layer_count,
-             .reference_stamp = flow.has_reference ? std::optional(make_reference_stamp(capture_time)) : std::nullopt},
+             .reference_stamp = flow.has_reference ? std::optional(make_reference_stamp(capture_time)) : std::nullopt,
+             .dependent_layer_mask = flow.dependent_layer_mask},
             flow.transfer_time);
       }
     }
