@@ -43,6 +43,7 @@ Sending before the peer has answered, and a receiver that does not discard, were
 
 Of 6,000 fresh schedules none leaked. In one, the restarted studio had no link for 5 s, because its peer distrusts a round trip that
 is longer than a recent one. Its old disks said "on", and it sent nothing. The check of the state now needs a link, as the promise does.
+Another 4,000 then passed.
 
 ## Viewers outside the studio
 
@@ -61,6 +62,8 @@ have a budget beside the auction instead, and their bytes are charged to the upl
 | --- | --- | --- | --- |
 | 0.2.0, one run | 3.0 | 2.0 | 2.6 |
 | With the budget, two runs | 3.0 | 3.0 | 1.0 |
+| A later commit, one run | not run | 2.8 and 2.6 | 1.2 |
+| With source routing, one run | 3.0 | 3.0 | 1.8 |
 
 With 80 Mbps the guest gets 1.9, and with 200 Mbps 3.0. After a restart of both gateways while off the air, the Wi-Fi viewer lost
 about 2 s more of its own studio than of another, probably until its round trip was proved.
