@@ -13,7 +13,8 @@ playout then records only what passed, so that a withheld frame still causes a k
 independent checker. In 600 runs of random network input the gate withholds nothing, so the planner agrees with it.
 
 Two things still rest on its inputs: that a capture interval is true, and a slow camera's period, which its source measures. Refusing
-such a camera between its captures would need no period, and would flip its status twice a frame. The gate cannot force a
+such a camera between its captures would need no period, and would flip its status twice a frame. A fault schedule showed the risk: a camera
+that missed three exposures passed for a slower one. A long period now needs a second of such intervals. The gate cannot force a
 complete instant after a crash either; the planner does that.
 
 ## What proves a capture time
@@ -29,6 +30,9 @@ A chronyd that answers counts as a time source before it synchronizes, since the
 
 The grid follows the references' middles, which leaves triggered cameras the most window. The hops do not: a site without a time
 source behind two sites with references would get an estimate that is wrong by both errors.
+
+The viewer first grouped frames by the hops' estimate under very coarse references. Two routes from one site then put its cameras
+into different ticks for good. It now takes the middle of the proved interval.
 
 Choosing the set with the most weight dropped a top-ranked site for three others when only its clock was in doubt. The top rank now stays.
 

@@ -9,8 +9,10 @@ bool is_captured_later(const CaptureTiming& frame, const CaptureTiming& previous
   return frame.earliest_time > previous_frame.latest_time || measure_spread(previous_frame, frame).is_ascending();
 }
 
-TimePoint get_first_capture_time(std::span<const PlayoutFrame> frames) {
-  return std::ranges::min_element(frames, {}, &PlayoutFrame::capture_time)->capture_time;
+InstantTiming measure_instant(std::span<const PlayoutFrame> frames) {
+  InstantTiming instant;
+  for (const PlayoutFrame& frame : frames) instant.add_frame(frame.capture_time, frame.period);
+  return instant;
 }
 
 ViewerEvent make_instant(uint64_t view_id, std::vector<PlayoutFrame> frames) {
@@ -61,7 +63,11 @@ std::optional<ViewerEvent> DeliveryGate::admit_instant(TimePoint now, uint64_t v
   if (view == views_.get_views().end() || view_id > views_.get_acknowledged_id() || views_.has_event())
     return std::nullopt;
   frames = select_frames(now, view->ranking, std::move(frames));
-  if (!frames.empty()) apply_rank_order(now, view->ranking, frames);
+  // Removing the fastest camera can end the excuse of a slower one.
+  for (size_t frame_count = 0; !frames.empty() && frames.size() != frame_count;) {
+    frame_count = frames.size();
+    apply_rank_order(now, view->ranking, frames);
+  }
   if (frames.empty()) return std::nullopt;
   record_instant(now, *view, frames);
   return make_instant(view_id, std::move(frames));
@@ -97,13 +103,13 @@ std::vector<PlayoutFrame> DeliveryGate::select_frames(TimePoint now, std::span<c
 
 void DeliveryGate::apply_rank_order(TimePoint now, std::span<const StreamId> ranking,
                                     std::vector<PlayoutFrame>& frames) const {
-  const TimePoint capture_time = get_first_capture_time(frames);
+  const InstantTiming instant = measure_instant(frames);
   size_t frame_count = 0;
   for (const StreamId stream : ranking) {
     const DeliveryRecord& record = get_record(stream);
     if (frame_count < frames.size() && frames[frame_count].stream == stream) {
       ++frame_count;
-    } else if (!record.is_refused() && !record.can_be_absent(now) && !is_between_captures(stream, capture_time)) {
+    } else if (!record.is_refused() && !record.can_be_absent(now) && !is_between_captures(stream, instant)) {
       break;
     }
   }
@@ -111,7 +117,7 @@ void DeliveryGate::apply_rank_order(TimePoint now, std::span<const StreamId> ran
 }
 
 void DeliveryGate::record_instant(TimePoint now, const View& view, std::span<const PlayoutFrame> frames) {
-  const TimePoint capture_time = get_first_capture_time(frames);
+  const InstantTiming instant = measure_instant(frames);
   bool is_complete = true;
   auto frame = frames.begin();
   last_instant_.clear();
@@ -126,7 +132,7 @@ void DeliveryGate::record_instant(TimePoint now, const View& view, std::span<con
     } else if (!record.is_refused()) {
       is_complete = false;
       // A camera that seems to be between two captures may have missed an exposure, so that counts too.
-      if (frame == frames.end() && !is_between_captures(stream, capture_time)) continue;
+      if (frame == frames.end() && !is_between_captures(stream, instant)) continue;
       std::shift_left(record.absence_times.begin(), record.absence_times.end(), 1);
       record.absence_times.back() = now;
       ++record.consecutive_absence_count;
@@ -201,11 +207,11 @@ bool DeliveryGate::is_in_capture_order(const PlayoutFrame& frame) const {
   });
 }
 
-bool DeliveryGate::is_between_captures(StreamId stream, TimePoint capture_time) const {
+bool DeliveryGate::is_between_captures(StreamId stream, const InstantTiming& instant) const {
   const DeliveryRecord& record = get_record(stream);
   const auto& last = record.last_frame;
-  return record.is_granted() && last && settings_.is_slower_than_ticks(last->period) &&
-         last->timing.capture_time + last->period > capture_time;
+  return record.is_granted() && last && settings_.is_slower(last->period, instant.shortest_period) &&
+         last->timing.capture_time + last->period > instant.first_capture_time;
 }
 
 }  // namespace viewcast

@@ -40,6 +40,17 @@ struct DeliveryRecord {
   [[nodiscard]] bool can_be_absent(TimePoint now) const;
 };
 
+// Of the frames of one instant.
+struct InstantTiming {
+  TimePoint first_capture_time = kNever;
+  Duration shortest_period = 1h;
+
+  void add_frame(TimePoint capture_time, Duration period) {
+    first_capture_time = std::min(first_capture_time, capture_time);
+    shortest_period = std::min(shortest_period, period);
+  }
+};
+
 class DeliveryGate {
  public:
   explicit DeliveryGate(const PlayoutSettings& settings) : settings_(settings) {}
@@ -70,8 +81,8 @@ class DeliveryGate {
   [[nodiscard]] const DeliveryRecord& get_record(StreamId stream) const;
   // Whether `frame` is certain to be later than its stream's last frame and the last instant's earliest capture.
   [[nodiscard]] bool is_in_capture_order(const PlayoutFrame& frame) const;
-  // Whether the stream's camera is slower than the instants, and its next capture is due after capture_time.
-  [[nodiscard]] bool is_between_captures(StreamId stream, TimePoint capture_time) const;
+  // Whether the stream's camera is slower than the instant's, and its next capture is due after theirs.
+  [[nodiscard]] bool is_between_captures(StreamId stream, const InstantTiming& instant) const;
 
  private:
   // Promise 1. Removes the layers that cannot be decoded, and returns whether the rest may be delivered.

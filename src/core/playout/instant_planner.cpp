@@ -21,13 +21,18 @@ std::vector<Slot> collect_slots(const View& view, const Tick& tick, const Delive
                                 const Synchronizer& synchronizer, PlayoutStreamMap& streams) {
   std::vector<Slot> slots;
   slots.reserve(view.ranking.size());
+  InstantTiming instant;
   for (const StreamId stream_id : view.ranking) {
     PlayoutStream& stream = streams.find(stream_id)->second;
     const TimePoint window_end = synchronizer.get_window_end(tick.end, stream.buffer);
     slots.push_back({.stream = &stream,
                      .has_frame = stream.buffer.has_frame_before(window_end) && stream.buffer.is_head_decodable(),
-                     .is_between_captures = stream.buffer.is_between_captures(window_end) &&
-                                            gate.is_between_captures(stream_id, tick.start)});
+                     .is_between_captures = stream.buffer.is_between_captures(window_end)});
+    if (slots.back().has_frame) instant.add_frame(slots.back().get_capture_time(), stream.buffer.get_period());
+  }
+  for (Slot& slot : slots) {
+    slot.is_between_captures =
+        slot.is_between_captures && gate.is_between_captures(slot.stream->buffer.get_stream(), instant);
   }
   return slots;
 }

@@ -47,7 +47,9 @@ Duration StreamBuffer::get_period() const {
   const Duration period = get_base_track().get_descriptor().period;
   if (period == 0us) return settings_.space_period;
   // A long period excuses absences, so it counts only as far as the frames do not contradict it.
-  const Duration max_period = std::max(settings_.space_period, get_base_track().get_shortest_interval());
+  // They must confirm it for about a second, so that a few missed exposures do not pass for a slower camera.
+  const auto interval_count = static_cast<size_t>(std::clamp<int64_t>(1s / period, 2, TrackBuffer::kMaxIntervalCount));
+  const Duration max_period = std::max(settings_.space_period, get_base_track().get_shortest_interval(interval_count));
   return std::clamp(std::min(period, max_period), kMinPeriod, kMaxPeriod);
 }
 

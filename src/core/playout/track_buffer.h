@@ -23,6 +23,9 @@ class TrackBuffer {
  public:
   // Past this, the frame that was inserted first is dropped.
   static constexpr size_t kMaxFrameCount = 256;
+  static constexpr size_t kMaxIntervalCount = 16;
+
+  TrackBuffer() { intervals_.fill(Duration::max()); }
 
   void set_descriptor(const TrackDescriptor& descriptor) { descriptor_ = descriptor; }
   [[nodiscard]] const TrackDescriptor& get_descriptor() const { return descriptor_; }
@@ -42,8 +45,10 @@ class TrackBuffer {
   // Of all recorded frames; kDistantPast before the first.
   [[nodiscard]] TimePoint get_newest_capture_time() const { return newest_.capture_time; }
   [[nodiscard]] uint32_t get_newest_frame_number() const { return newest_.frame_number; }
-  // Of the last two between consecutive frames; Duration::max() before the first.
-  [[nodiscard]] Duration get_shortest_interval() const { return std::ranges::min(intervals_); }
+  // Of the last `count` between consecutive frames; Duration::max() before the first.
+  [[nodiscard]] Duration get_shortest_interval(size_t count) const {
+    return std::ranges::min(std::span(intervals_).last(count));
+  }
 
   [[nodiscard]] const TrackFrame* find_frame(uint32_t frame_number) const;
   [[nodiscard]] const TrackFrame* find_oldest_frame() const;
@@ -72,7 +77,7 @@ class TrackBuffer {
 
   std::vector<TrackFrame> frames_;
   TrackFrame newest_{.capture_time = kDistantPast};  // Without its payload.
-  std::array<Duration, 2> intervals_{Duration::max(), Duration::max()};
+  std::array<Duration, kMaxIntervalCount> intervals_{};
   TimePoint arrival_time_ = kDistantPast;
   Duration latency_{};
   DecodeChain chain_;

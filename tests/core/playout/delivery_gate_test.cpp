@@ -190,6 +190,13 @@ TEST_F(TwoStreamGateTest, DeadlineAndWindowHaveNoMargin) {
   EXPECT_EQ(count_admitted_frames(300001us, {make_frame(kTop, 2)}), 0);
 }
 
+TEST_F(TwoStreamGateTest, FastTicksExcuseNothingWithoutAFrameOfTheFastCamera) {
+  settings_.tick_period = kPeriod / 2;
+  EXPECT_EQ(count_admitted_frames(10ms, {make_frame(kTop, 0)}), 1);
+  EXPECT_EQ(count_admitted_frames(290ms, {make_frame(kSecond, 0, 30ms)}), 0);
+  EXPECT_EQ(count_admitted_frames(290ms, {make_frame(kSecond, 0, 30ms, kPeriod / 2)}), 1);
+}
+
 TEST_F(TwoStreamGateTest, SlowCameraMayBeAbsentOnlyUntilItsNextCapture) {
   EXPECT_EQ(count_admitted_frames(50ms, {make_frame(kTop, 0, 0ms, 7 * kPeriod), make_frame(kSecond, 0)}), 2);
   for (int tick = 1; tick < 7; ++tick) EXPECT_EQ(count_admitted_frames(50ms, {make_frame(kSecond, tick)}), 1);
