@@ -122,7 +122,8 @@ OffsetEvidence ClockMesh::collect_evidence(const ClockSession& session) const {
     const auto entry = peers_by_clock_id_.find(witness.clock_id);
     if (entry == peers_by_clock_id_.end()) continue;
     const ClockSession& third = sessions_.at(entry->second);
-    const ClockWitness own_side = third.make_witness(estimate.time);
+    const ClockWitness own_side = third.get_site() == session.get_site() ? third.make_parallel_witness(estimate.time)
+                                                                         : third.make_witness(estimate.time);
     const ClockWitness peer_side = session.update_witness(witness);
     const Duration offset = own_side.offset - peer_side.offset;
     const Duration error = own_side.error + peer_side.error;
@@ -185,7 +186,7 @@ ClockReport ClockMesh::make_report(TimePoint now, PeerId peer) const {
   for (const auto& [third_peer, third] : sessions_) {
     const bool is_parallel = third_peer != peer && (third.is_sibling() || third.get_site() == receiver.get_site());
     if (is_parallel && third.has_report() && report.witnesses.size() < ClockReport::kMaxWitnessCount) {
-      report.witnesses.push_back(third.make_witness(now));
+      report.witnesses.push_back(third.make_parallel_witness(now));
     }
   }
   return report;

@@ -87,6 +87,12 @@ ClockWitness ClockSession::make_witness(TimePoint now) const {
                              now - estimate_.time);
 }
 
+ClockWitness ClockSession::make_parallel_witness(TimePoint now) const {
+  ClockWitness witness = make_witness(now);
+  if (std::chrono::abs(vote_bias_) > kAsymmetryMargin) witness.offset += vote_bias_;
+  return witness;
+}
+
 ClockWitness ClockSession::update_witness(const ClockWitness& witness) const {
   return extrapolate_witness(witness, get_peer_time() - report_.time);
 }

@@ -48,6 +48,8 @@ class ClockSession {
   [[nodiscard]] PathDelays get_corrected_delays() const;
   // Leaves out the vote, so that votes never feed back into each other.
   [[nodiscard]] ClockWitness make_witness(TimePoint now) const;
+  // For another session between the same two sites, which must also inherit an outvoted asymmetry.
+  [[nodiscard]] ClockWitness make_parallel_witness(TimePoint now) const;
   // A witness of the peer's report, extrapolated.
   [[nodiscard]] ClockWitness update_witness(const ClockWitness& witness) const;
   // The offset under which the path has the asymmetry that earlier sessions knew, at the same round trip.
