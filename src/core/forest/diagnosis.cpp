@@ -10,6 +10,7 @@ namespace {
 
 // A viewer refuses a stream that misses more than 3 frames in 10 s.
 constexpr double kMinFrameLossRatio = 0.02;
+constexpr Duration kLastQuoteLifetime = 10s;    // For about this long, its price keeps a site from asking again.
 constexpr Duration kRouteSettlingTime = 700ms;  // Two updates of the topology in a large space.
 
 RefusalDetail describe_silence(const SiteState& site, TimePoint now, const TreeNode& node) {
@@ -41,11 +42,30 @@ std::optional<RefusalDetail> find_link_loss(const SiteState& site, SiteId parent
 // The resource on which, by the quote of `parent`, the track would have to displace another.
 std::optional<RefusalDetail> find_full_resource(const SiteState& site, const TreeNode& node, SiteId parent) {
   const Quote* quote = find_quote(site, parent);
-  if (quote == nullptr) return std::nullopt;
+  if (quote == nullptr) {
+    // A distant site quotes only while it has a request.
+    const Neighbor* neighbor = site.find_neighbor(parent);
+    if (neighbor == nullptr || neighbor->last_uplink_price <= 0 ||
+        neighbor->path_time > neighbor->last_quote_time + kLastQuoteLifetime)
+      return std::nullopt;
+    return RefusalDetail::make_uplink_full(parent, neighbor->last_uplink_capacity);
+  }
   const BitRate rate = site.neighbors.at(parent).unquoted_rate + node.descriptor.rate;
   if (rate > quote->get_capacity()) return describe_bottleneck(site, parent, *quote);
   if (quote->prices.get_price(rate / quote->get_capacity()) <= 0) return std::nullopt;
   return describe_resource(site, parent, *quote, quote->is_link_fuller);
+}
+
+// In a large space, the price of a site without a quote is the market's, which full preferred neighbours set.
+std::optional<RefusalDetail> find_full_neighbor(const SiteState& site, const TreeNode& node) {
+  if (!site.is_large_space() || site.market_price <= 0) return std::nullopt;
+  for (const Holder& holder : site.get_holders(node.track)) {
+    if (const std::optional resource = find_full_resource(site, node, holder.site)) return resource;
+  }
+  for (const SiteId id : site.preferred_neighbors) {
+    if (const std::optional resource = find_full_resource(site, node, id)) return resource;
+  }
+  return std::nullopt;
 }
 
 // The refusal if frames that `parent` has at parent_position would be late only for their transfer time on its hop.
@@ -127,6 +147,10 @@ std::optional<TrackStatus> explain_failed_request(const SiteState& site, const T
   if (is_silent(site.neighbors.at(request.parent), kNever)) return std::nullopt;
   if (const std::optional loss = find_link_loss(site, request.parent))
     return TrackStatus{StreamState::kUnreachable, *loss};
+  // A parent that is heard drops the frames that full uplinks have made late.
+  if (const RefusalDetail detail = explain_poor_delivery(site, node);
+      site.is_large_space() && is_capacity_cause(detail.cause))
+    return TrackStatus{StreamState::kNoBandwidth, detail};
   return find_slow_transfer(site, node, request.parent, request.answer.position);
 }
 
@@ -150,7 +174,7 @@ RefusalDetail explain_poor_delivery(const SiteState& site, const TreeNode& node)
   for (const ParentBackoff& backoff : node.search.backoffs) {
     if (backoff.refusal && backoff.refusal->state == StreamState::kNoBandwidth) return backoff.refusal->detail;
   }
-  return {};
+  return parent == node.track.site ? RefusalDetail() : find_full_neighbor(site, node).value_or(RefusalDetail());
 }
 
 TrackStatus explain_price(const SiteState& site, TimePoint now, const TreeNode& node, const Candidate& parent) {
@@ -162,10 +186,7 @@ TrackStatus explain_price(const SiteState& site, TimePoint now, const TreeNode& 
   const Quote* source_quote = find_quote(site, node.track.site);
   if (!detail && parent.is_transit && source_quote != nullptr && !source_quote->is_link_fuller)
     detail = find_full_resource(site, node, node.track.site);
-  // The price of a parent without a quote is the market's, which the full uplinks of the preferred neighbours set.
-  for (const SiteId id : site.preferred_neighbors) {
-    if (!detail) detail = find_full_resource(site, node, id);
-  }
+  if (!detail) detail = find_full_neighbor(site, node);
   return {StreamState::kNoBandwidth, detail.value_or(describe_silence(site, now, node))};
 }
 
@@ -184,6 +205,10 @@ TrackStatus diagnose_refusal(const SiteState& site, TimePoint now, const TreeNod
     for (const ParentBackoff& backoff : node.search.backoffs) {
       if (backoff.min_bid >= kInfiniteCost && backoff.refusal) return *backoff.refusal;
     }
+    // Neighbours that receive the track, though too late for this site, do so through full uplinks.
+    if (const std::optional resource = find_full_neighbor(site, node);
+        resource && !is_unsettled && !site.get_holders(node.track).empty())
+      return {StreamState::kNoBandwidth, *resource};
     return is_unsettled ? silence : find_slow_route(site, node, last_hop).value_or(silence);
   }
   // A failure on the fastest route is the cause, unless a site that holds the track would serve a higher bid.

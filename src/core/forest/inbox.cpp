@@ -60,6 +60,7 @@ bool apply_offer(SiteState& site, TimePoint now, SiteId sender, ByteSpan message
   Neighbor& neighbor = site.neighbors.at(sender);
   if (neighbor.quote) {
     neighbor.last_uplink_price = neighbor.quote->uplink_price.get_value();
+    neighbor.last_uplink_capacity = neighbor.quote->uplink_capacity;
     neighbor.last_quote_time = now;
   }
   neighbor.requests_adverts = offer->requests_adverts;

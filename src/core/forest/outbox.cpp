@@ -37,9 +37,13 @@ bool has_urgent_change(const std::vector<Request>& requests, const std::vector<R
   return std::ranges::any_of(requests, is_urgent) || std::ranges::any_of(sent_requests, is_released);
 }
 
-bool has_new_verdict(const ChildRequest& child, const std::vector<Answer>& sent_answers) {
+// The end of an `offline` refusal counts too, even if another refusal follows. `state` is the track's at this site.
+bool has_new_verdict(const ChildRequest& child, StreamState state, const std::vector<Answer>& sent_answers) {
   const auto sent = std::ranges::find(sent_answers, child.request.id, &Answer::request_id);
-  if (sent != sent_answers.end()) return child.verdict != sent->verdict;
+  if (sent != sent_answers.end()) {
+    const bool was_offline = sent->status && sent->status->state == StreamState::kOffline;
+    return child.verdict != sent->verdict || (was_offline && state != StreamState::kOffline);
+  }
   return child.verdict != Verdict::kRefused || !child.request.is_standing;
 }
 
@@ -139,7 +143,8 @@ void Outbox::collect_peerings() {
     });
     for (const ChildRequest& child : node.child_requests) {
       Channel& channel = channels_[child.child];
-      channel.has_new_verdict = channel.has_new_verdict || has_new_verdict(child, channel.sent_peering.answers);
+      channel.has_new_verdict =
+          channel.has_new_verdict || has_new_verdict(child, site_.get_status(node).state, channel.sent_peering.answers);
       channel.peering.answers.push_back(make_answer(site_, node, child));
       channel.is_in_use =
           channel.is_in_use || child.is_admitted() || site_.neighbors.at(child.child).requests_adverts.value_or(true);

@@ -129,12 +129,7 @@ void back_off_from_parent(const SiteState& site, TimePoint now, TreeNode& node, 
 
 void settle_requests(SiteState& site, TimePoint now, TreeNode& node) {
   Subscription& subscription = node.subscription;
-  std::erase_if(node.search.backoffs, [&](const ParentBackoff& backoff) {
-    // Only a publishing camera's track is described.
-    const bool is_outdated =
-        backoff.refusal && backoff.refusal->state == StreamState::kOffline && node.descriptor.rate > BitRate();
-    return backoff.expiry_time - (is_outdated ? kFailureBackoff - kRefusalBackoff : 0ms) <= now;
-  });
+  std::erase_if(node.search.backoffs, [&](const ParentBackoff& backoff) { return backoff.expiry_time <= now; });
   subscription.for_each_request(
       [&](const ParentRequest& request) { resolve_level_conflict(site, now, node, request); });
   if (const ParentRequest* replacement = subscription.get_replacement()) settle_move(site, now, node, *replacement);

@@ -37,7 +37,8 @@ struct Neighbor {
   std::vector<TrackId> advertised_tracks;
   std::unordered_map<SiteId, Route> routes;
   std::vector<SiteId> requested_catalogs;
-  float last_uplink_price = 0;               // Of its last quote,
+  BitRate last_uplink_capacity;
+  float last_uplink_price = 0;               // Both are of its last quote,
   TimePoint last_quote_time = kDistantPast;  // which ended at this time.
 
   BitRate unquoted_rate;  // Requested from the neighbour, and not yet answered. A new quote comes with each answer.

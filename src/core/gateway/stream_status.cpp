@@ -50,6 +50,9 @@ StreamStatus make_stream_status(StreamId stream, std::span<const SiteLayer> laye
     const bool is_required = track.layer == 0 || !viewer.accepts_partial_frames;
     if (layer.descriptor != nullptr)
       result.layers.push_back({status.state, *layer.descriptor, is_required ? RefusalDetail() : status.detail});
+    // A flowing layer's detail says why its frames may be late or missing.
+    if (is_required && result.state == status.state && result.detail.cause == RefusalCause::kNone)
+      result.detail = status.detail;
     if (!is_required || !is_worse_state(status.state, result.state)) continue;
     result.state = status.state;
     result.detail = status.detail;

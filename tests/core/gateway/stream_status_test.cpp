@@ -18,6 +18,12 @@ class StreamStatusTest : public testing::Test {
   ViewerConstraints viewer{.site = kViewerSite};
 };
 
+TEST_F(StreamStatusTest, FlowingStreamKeepsTheEvidenceForItsLateFrames) {
+  layers[0].status.detail = RefusalDetail::make_uplink_full(kSource, BitRate::from_mbps(80));
+  EXPECT_EQ(get_status().state, StreamState::kFlowing);
+  EXPECT_EQ(get_status().detail, layers[0].status.detail);
+}
+
 TEST_F(StreamStatusTest, RefusedUpperLayerRefusesTheStreamOnlyForAViewerThatNeedsEveryLayer) {
   layers[1].status = {StreamState::kNoBandwidth, RefusalDetail::make_uplink_full(kSource, BitRate::from_mbps(80))};
   layers[2].status = {StreamState::kJoining};
