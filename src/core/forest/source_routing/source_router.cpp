@@ -13,8 +13,8 @@ namespace {
 
 // A plan is made this long before the site's next frames, so that a key frame which it needs is among them.
 constexpr Duration kPlanLead = 6ms;
-// A takeover delivers the neighbours' messages within this time. Until then the predecessor's plan holds.
-constexpr Duration kRestoreTime = 100ms;
+// After a takeover, a neighbour's messages arrive within its round trip and this time.
+constexpr Duration kRestoreMargin = 200ms;
 constexpr Duration kFrameTimeout = 3s;
 constexpr double kMessageUplinkShare = 0.005;
 constexpr Duration kMinMessageInterval = 30ms;
@@ -115,12 +115,21 @@ std::vector<ChildEdge> SourceRouter::route_frame(TimePoint now, const FrameInfo&
   return split_route(planner_.route_frame(info));
 }
 
+// A plan without some neighbour's state would drop that neighbour from every tree, so the predecessor's plan holds.
+bool SourceRouter::is_awaiting_neighbors(TimePoint now) const {
+  return std::ranges::any_of(site_.neighbors, [&](const auto& entry) {
+    const auto& [id, neighbor] = entry;
+    return neighbor.routing.is_routing && now < restore_time_ + neighbor.path.get_round_trip_time() + kRestoreMargin &&
+           !(reports_.contains(id) && peerings_.contains(id));
+  });
+}
+
 bool SourceRouter::advance(TimePoint now) {
   update_receptions(now);
   const bool is_plan_due = now >= plan_time_;
   if (is_plan_due) {
     plan_time_ = now + site_.config.frame_period;
-    if (now - restore_time_ < kRestoreTime) return false;
+    if (is_awaiting_neighbors(now)) return false;
     update_plan(now);
     update_neighbors();
     send_reports(now);
@@ -294,7 +303,7 @@ std::vector<PlannedTree> SourceRouter::save_trees() const {
 }
 
 void SourceRouter::restore_trees(TimePoint now, std::vector<PlannedTree> trees) {
-  if (!trees.empty()) restore_time_ = now;
+  restore_time_ = now;
   planner_.restore_trees(std::move(trees));
 }
 

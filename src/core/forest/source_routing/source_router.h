@@ -59,6 +59,7 @@ class SourceRouter {
   };
 
   [[nodiscard]] bool is_enabled() const;
+  [[nodiscard]] bool is_awaiting_neighbors(TimePoint now) const;
   void update_receptions(TimePoint now);
   [[nodiscard]] TrackStatus derive_status(TimePoint now, const TreeNode& node, Reception& reception) const;
   void update_plan(TimePoint now);
