@@ -91,8 +91,11 @@ void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
                               .deadline_delay = site.get_arrival_limit(site.config.deadline),
                               .is_speculative = true});
   }
-  // A viewer that turns to an inter-coded track needs a key frame anyway.
-  if ((node.descriptor.is_inter_coded && !node.is_base_layer()) || is_below_routed_price(site, node)) {
+  // A viewer that turns to an inter-coded track needs a key frame anyway, and the layers above it wait for that too.
+  const auto lower_layers =
+      site.catalog.get_layers(node.track.get_stream()) | std::views::take(node.track.layer) | std::views::drop(1);
+  if ((node.descriptor.is_inter_coded && !node.is_base_layer()) ||
+      std::ranges::any_of(lower_layers, &TrackDescriptor::is_inter_coded) || is_below_routed_price(site, node)) {
     std::erase_if(node.consumers, [](const Consumer& consumer) { return consumer.is_speculative; });
   }
   node.surplus = 0;

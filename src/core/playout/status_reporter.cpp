@@ -126,7 +126,10 @@ TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& ref
   // Frames have arrived since, and shown another cause.
   const bool is_disproved =
       last_late_frame_.arrival_time > confirmation_time_ && refusal.detail.cause == RefusalCause::kClockError;
-  const bool is_unexplained = !is_from_gateway && refusal.detail.cause == RefusalCause::kNoFrames;
+  // Only the gateway knows about bandwidth, so its silence ends such a refusal at once.
+  const bool is_unexplained = refusal.reason == RefusalReason::kUnreachable &&
+                              refusal.detail.cause == RefusalCause::kNoFrames &&
+                              (!is_from_gateway || standing.reason != RefusalReason::kBandwidth);
   if (is_marginal(standing) && is_unexplained) return std::max(expiry_time, marginal_end_time);
   if (refusal.reason == standing.reason) {
     if (refusal.detail.cause == RefusalCause::kNone || !is_new_evidence(refusal.detail, standing.detail)) return kNever;

@@ -127,8 +127,8 @@ Refusal Synchronizer::check_window(const PlayoutStream& candidate, const Playout
   if (spread.fits_window(window - (has_hysteresis ? kWindowHysteresis : 0us))) return {};
   const Duration period = settings_.space_period;
   const Duration tolerance = period / kGroupOverlapDivisor;
-  if (!is_error_larger && (frame.stream.site == selected_frame.stream.site || distance - error > window) &&
-      distance > tolerance && (distance + tolerance) % period < 2 * tolerance) {
+  if ((frame.stream.site == selected_frame.stream.site || distance - error > window) && distance > tolerance &&
+      (distance + tolerance) % period < 2 * tolerance) {
     // The two are in phase, and the candidate lacks the frame of the selected one's tick.
     if (is_refused_for_phase(candidate)) return candidate.reporter.get_refusal();
     return {RefusalReason::kUnreachable,
