@@ -55,7 +55,7 @@ void StatusReporter::set_sync_failure(TimePoint now, const Refusal& failure) {
 
 bool StatusReporter::is_reason_superseded(TimePoint now, RefusalReason reason) const {
   if (reason == get_refusal().reason || is_refusal(get_gateway_state())) return false;
-  if (is_marginal(get_refusal()) && now < get_record().reason_change_time + kMarginalReasonHoldTime) return false;
+  if (is_marginal(get_refusal()) && now < get_marginal_end_time()) return false;
   return reason == RefusalReason::kUnsynchronized ||
          (reason == RefusalReason::kKeyframe && get_refusal().reason == RefusalReason::kOffline);
 }
@@ -115,13 +115,20 @@ FrameDropCause StatusReporter::diagnose_drop() const {
   return sync_failure_.reason == RefusalReason::kNone ? FrameDropCause::kRankOrder : FrameDropCause::kUnsynchronized;
 }
 
+// A lack of bandwidth that the gateway no longer states is held for only half as long.
+TimePoint StatusReporter::get_marginal_end_time() const {
+  const TimePoint end_time = get_record().reason_change_time + kMarginalReasonHoldTime;
+  if (get_refusal().reason != RefusalReason::kBandwidth) return end_time;
+  return std::min(end_time, std::max(get_record().status_time, confirmation_time_) + (kMarginalReasonHoldTime / 2));
+}
+
 TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& refusal) const {
   const Refusal standing = get_refusal();
   const StreamState state = get_gateway_state();
   const TimePoint hold_end_time = get_record().status_time + kReasonHoldTime;
   const TimePoint expiry_time =
       std::max(get_record().status_time, confirmation_time_) + buffer_.get_timeout_extension() + kReasonHoldTime;
-  const TimePoint marginal_end_time = get_record().reason_change_time + kMarginalReasonHoldTime;
+  const TimePoint marginal_end_time = get_marginal_end_time();
   const bool is_from_gateway = is_refusal(state) || state == StreamState::kRejoining;
   // Frames have arrived since, and shown another cause.
   const bool is_disproved =

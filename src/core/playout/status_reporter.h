@@ -47,6 +47,7 @@ class StatusReporter {
   [[nodiscard]] StreamState get_gateway_state() const { return buffer_.get_base_track().get_gateway_state(); }
   [[nodiscard]] RefusalDetail diagnose_delay(TimePoint now) const;
   [[nodiscard]] RefusalDetail describe_silence(TimePoint now) const;
+  [[nodiscard]] TimePoint get_marginal_end_time() const;
   // From when `refusal` may replace the standing one.
   [[nodiscard]] TimePoint get_replacement_time(TimePoint now, const Refusal& refusal) const;
 
