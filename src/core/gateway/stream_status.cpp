@@ -19,8 +19,9 @@ std::optional<TrackStatus> find_excess_delay(SiteId source, const SiteLayer& lay
 
 TrackStatus restrict_to_viewer(TrackId track, const SiteLayer& layer, const ViewerConstraints& viewer) {
   const std::optional excess_delay = find_excess_delay(track.site, layer, viewer);
-  const bool lacks_bandwidth =
-      layer.status.state == StreamState::kNoBandwidth || layer.status.state == StreamState::kRejoining;
+  const bool lacks_bandwidth = layer.status.state == StreamState::kNoBandwidth ||
+                               layer.status.state == StreamState::kRejoining ||
+                               is_capacity_cause(layer.status.detail.cause);
   if (lacks_bandwidth && excess_delay) return *excess_delay;
   if (is_refusal(layer.status.state)) return layer.status;
   if (viewer.deadline && layer.arrival_delay > *viewer.deadline) {

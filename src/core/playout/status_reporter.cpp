@@ -159,7 +159,11 @@ PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
   const Refusal refusal = diagnosis.reason == RefusalReason::kNone ? diagnose_path(now) : diagnosis;
   const StreamState state = get_gateway_state();
   const bool is_gateway_reason_known = is_refusal(state) || state == StreamState::kRejoining;
-  if (is_refused()) return {.time = has_frame ? kNever : get_replacement_time(now, refusal), .refusal = refusal};
+  if (is_refused()) {
+    // A queued frame may end the refusal, but it has already disproved `offline`.
+    const bool awaits_instant = has_frame && get_refusal().reason != RefusalReason::kOffline;
+    return {.time = awaits_instant ? kNever : get_replacement_time(now, refusal), .refusal = refusal};
+  }
   const TimePoint delivery_time = buffer_.get_delivery_time();
   if (is_gateway_reason_known && !has_frame && (is_refusal(state) || delivery_time >= buffer_.get_rank_time())) {
     return {.time = delivery_time + kAbsenceHoldTime, .refusal = refusal};
