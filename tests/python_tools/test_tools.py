@@ -69,6 +69,18 @@ class BoundTest(unittest.TestCase):
         scenario["viewers"][1]["deadline_ms"] = 200
         self.assertAlmostEqual(compute_bound(scenario), 2 / 3 * 1 / 3)
 
+    def test_timed_bound_counts_the_bytes_that_fit_the_slack(self):
+        scenario = make_star_scenario(2, delay_ms=300 - 1000 / 30 + 0.01)
+        scenario["stream"]["mbps"] = 8 / 1.045
+        self.assertAlmostEqual(compute_bound(scenario), 1)
+        self.assertAlmostEqual(compute_bound(scenario, is_timed=True), 2 / 3 + (20 / 2 - 8) / 8 / 3)
+
+    def test_timed_bound_leaves_out_a_site_that_no_keyframe_reaches(self):
+        for delay_ms, expected in ((20, 2 / 3), (200, 0)):
+            scenario = make_star_scenario(2, delay_ms=delay_ms)
+            scenario["stream"] |= {"keyframe_interval": 30, "keyframe_size_ratio": 4}
+            self.assertAlmostEqual(compute_bound(scenario, is_timed=True), expected)
+
     def test_large_scenario_is_limited_by_the_source_uplink(self):
         self.assertAlmostEqual(compute_bound(make_star_scenario(20)), 2 / 3)
 

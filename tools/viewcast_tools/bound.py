@@ -4,7 +4,13 @@ Once a second, a linear program chooses which layers of which streams reach whic
 downlinks and links hold a whole number of them. Up to MAX_ROUTED_SITE_COUNT sites, each delivery is a unit flow from
 the source whose mean delay meets the deadline, and a link carries a layer once for all the flows that use it. Above
 that, links are ignored, which loosens the bound: only uplinks, downlinks and the sum of all uplinks limit it. Loss,
-faults, key frames and the rigs' phases are ignored.
+faults and the rigs' phases are ignored.
+
+optimal_quality counts only mean rates. timed_quality also counts serialization. All cameras of a site publish at once,
+so a byte can cross a link only in a window: after the fastest path has brought it to the sender, and early enough for
+the fastest path onward. The bytes of one source whose windows last at most t must fit the link, and the sender's
+uplink, in t. A key frame must fit the windows of the links out of its source, and of those into its destination. Both
+rules hold even if frames are split over any number of paths, so timed_quality is an upper bound too.
 """
 
 import argparse
@@ -24,6 +30,7 @@ from viewcast_tools.snapshot import Delivery, Edge, Snapshot, Track, take_snapsh
 
 MAX_ROUTED_SITE_COUNT = 10
 SAMPLE_INTERVAL_S = 1.0
+WINDOW_STEP_COUNT = 12  # Windows are rounded up to this fraction of a frame period.
 
 
 class LinearProgram:
@@ -68,16 +75,53 @@ def compute_path_delays_ms(snapshot: Snapshot) -> dict[Edge, float]:
     return delays_ms
 
 
-def add_flow(program: LinearProgram, snapshot: Snapshot, delivery: Delivery, path_delays_ms: dict[Edge, float]) -> None:
+def compute_windows_ms(snapshot: Snapshot, delivery: Delivery, path_delays_ms: dict[Edge, float]) -> dict[Edge, float]:
+    """Return for how long each usable link can carry bytes of one frame of the delivery."""
+    source, destination = get_source_site(delivery.track.stream), delivery.site
+    windows_ms = {
+        (first, second): snapshot.budgets_ms[delivery]
+        - (path_delays_ms[source, first] + delay_ms + path_delays_ms[second, destination])
+        for (first, second), delay_ms in snapshot.link_delays_ms.items()
+        if first != destination and second != source
+    }
+    return {edge: window_ms for edge, window_ms in windows_ms.items() if window_ms >= 0}
+
+
+def can_deliver_keyframe(snapshot: Snapshot, delivery: Delivery, windows_ms: dict[Edge, float]) -> bool:
+    source = get_source_site(delivery.track.stream)
+    link_kbits = {edge: snapshot.links_mbps[edge] * window_ms for edge, window_ms in windows_ms.items()}
+    return snapshot.keyframe_kbits[delivery.track] <= min(
+        snapshot.uplinks_mbps[source] * max(windows_ms.values(), default=0),
+        sum(kbits for edge, kbits in link_kbits.items() if edge[0] == source),
+        sum(kbits for edge, kbits in link_kbits.items() if edge[1] == delivery.site),
+    )
+
+
+def limit_serialization(
+    program: LinearProgram, snapshot: Snapshot, windows_ms: dict[Delivery, dict[Edge, float]]
+) -> None:
+    step_ms = snapshot.period_ms / WINDOW_STEP_COUNT
+    rates_by_limit: defaultdict[tuple[Hashable, float], dict[Hashable, float]] = defaultdict(dict)
+    for delivery, edge_windows_ms in windows_ms.items():
+        if not can_deliver_keyframe(snapshot, delivery, edge_windows_ms):
+            program.add_limit([(delivery, 1)], 0)
+        track, source = delivery.track, get_source_site(delivery.track.stream)
+        for edge, window_ms in edge_windows_ms.items():
+            for step_count in range(math.ceil(window_ms / step_ms), WINDOW_STEP_COUNT):
+                # The share of the track that must cross the edge within step_count steps.
+                urgent_share = (track, edge, step_count)
+                program.add_limit([((delivery, *edge), 1), (urgent_share, -1)], 0)
+                for queue, mbps in ((edge, snapshot.links_mbps[edge]), (edge[0], snapshot.uplinks_mbps[edge[0]])):
+                    limit = (source, queue, step_count), mbps * step_count / WINDOW_STEP_COUNT
+                    rates_by_limit[limit][urgent_share] = snapshot.rates_mbps[track]
+    for (_, mbps), rates_mbps in rates_by_limit.items():
+        program.add_limit(rates_mbps.items(), mbps)
+
+
+def add_flow(program: LinearProgram, snapshot: Snapshot, delivery: Delivery, edges: Iterable[Edge]) -> None:
     source, destination = get_source_site(delivery.track.stream), delivery.site
     budget_ms = snapshot.budgets_ms[delivery]
-    flows = {
-        (first, second): (delivery, first, second)
-        for (first, second), delay_ms in snapshot.link_delays_ms.items()
-        if first != destination
-        and second != source
-        and path_delays_ms[source, first] + delay_ms + path_delays_ms[second, destination] <= budget_ms
-    }
+    flows = {edge: (delivery, *edge) for edge in edges}
     for edge, flow in flows.items():
         program.add_limit([(flow, 1), ((delivery.track, edge), -1)], 0)
     # What a site consumes and sends on is at most what it receives.
@@ -89,14 +133,18 @@ def add_flow(program: LinearProgram, snapshot: Snapshot, delivery: Delivery, pat
     )
 
 
-def solve_routed(snapshot: Snapshot) -> float:
+def solve_routed(snapshot: Snapshot, *, is_timed: bool) -> float:
     program, path_delays_ms = create_program(snapshot), compute_path_delays_ms(snapshot)
-    for delivery in snapshot.values:
-        add_flow(program, snapshot, delivery, path_delays_ms)
+    windows_ms = {delivery: compute_windows_ms(snapshot, delivery, path_delays_ms) for delivery in snapshot.values}
+    for delivery, edges in windows_ms.items():
+        add_flow(program, snapshot, delivery, edges)
+    if is_timed:
+        limit_serialization(program, snapshot, windows_ms)
 
     def limit_edges(edges: Iterable[Edge], mbps: float) -> None:
         program.add_limit(
-            [((track, edge), rate) for edge in edges for track, rate in snapshot.rates_mbps.items()], mbps
+            [((track, edge), rate) for edge in edges for track, rate in snapshot.rates_mbps.items()],
+            snapshot.get_usable_mbps(mbps),
         )
 
     for edge, mbps in snapshot.links_mbps.items():
@@ -116,16 +164,20 @@ def solve_pooled(snapshot: Snapshot) -> float:
         program.add_limit([(delivery, 1), (track, -1)], 0)
         exports[get_source_site(track.stream)][track] = imports[delivery.site][delivery] = snapshot.rates_mbps[track]
     for site, mbps in snapshot.uplinks_mbps.items():
-        program.add_limit(exports[site].items(), mbps)
-        program.add_limit(imports[site].items(), snapshot.downlinks_mbps[site])
+        program.add_limit(exports[site].items(), snapshot.get_usable_mbps(mbps))
+        program.add_limit(imports[site].items(), snapshot.get_usable_mbps(snapshot.downlinks_mbps[site]))
     program.add_limit(
-        [term for terms in imports.values() for term in terms.items()], sum(snapshot.uplinks_mbps.values())
+        [term for terms in imports.values() for term in terms.items()],
+        sum(map(snapshot.get_usable_mbps, snapshot.uplinks_mbps.values())),
     )
     return program.maximize(snapshot.values)
 
 
-def compute_bound(scenario: Json) -> float:
-    solve = solve_routed if len(scenario["sites"]) <= MAX_ROUTED_SITE_COUNT else solve_pooled
+def compute_bound(scenario: Json, *, is_timed: bool = False) -> float:
+    def solve(snapshot: Snapshot) -> float:
+        is_routed = len(scenario["sites"]) <= MAX_ROUTED_SITE_COUNT
+        return solve_routed(snapshot, is_timed=is_timed) if is_routed else solve_pooled(snapshot)
+
     scored_s = scenario["duration_s"] - scenario["warmup_s"]
     sample_count = math.ceil(scored_s / SAMPLE_INTERVAL_S)
     qualities: list[float] = []
@@ -140,13 +192,17 @@ def compute_bound(scenario: Json) -> float:
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("scenario_files", nargs="+", type=Path, metavar="SCENARIO")
+    parser.add_argument("--timed", action="store_true", help="also print timed_quality, which counts serialization")
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     for path in arguments.scenario_files:
         scenario = load_scenario(path)
         try:
-            print(json.dumps({"scenario": scenario["name"], "optimal_quality": round(compute_bound(scenario), 4)}))
+            result = {"scenario": scenario["name"], "optimal_quality": round(compute_bound(scenario), 4)}
+            if arguments.timed:
+                result["timed_quality"] = round(compute_bound(scenario, is_timed=True), 4)
+            print(json.dumps(result))
         except KeyError as error:
             raise InputError(f"{path}: the field or site {error} is missing") from error
     return 0

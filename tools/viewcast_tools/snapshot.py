@@ -33,6 +33,13 @@ class Snapshot:
     values: dict[Delivery, float]  # Shares of view_quality.
     budgets_ms: dict[Delivery, float]  # The longest deadline among the site's viewers, less the publish delay.
     local_value: float
+    period_ms: float
+    keyframe_kbits: dict[Track, float]  # Of the smallest key frame, on the wire.
+
+    def get_usable_mbps(self, mbps: float) -> float:
+        """If all tracks have one rate, round a capacity down to whole copies."""
+        distinct_rates_mbps = set(self.rates_mbps.values())
+        return mbps - mbps % min(distinct_rates_mbps) if len(distinct_rates_mbps) == 1 else mbps
 
 
 def get_links(scenario: Json, events: list[Json]) -> dict[Edge, Json]:
@@ -59,6 +66,13 @@ def list_added_utilities(layers: list[Json], viewer: Json) -> list[float]:
         return [0.0] * (len(layers) - 1) + [1.0]
     utilities = [layer["utility"] for layer in layers]
     return [utility - lower for utility, lower in zip(utilities, [0, *utilities], strict=False)]
+
+
+def compute_keyframe_factor(stream: Json, layer: Json) -> float:
+    """Return the size of the layer's smallest key frame over the mean size of its frames."""
+    coding = stream | layer
+    interval, ratio = coding.get("keyframe_interval", 1), coding.get("keyframe_size_ratio", 1)
+    return float(ratio * interval / (interval - 1 + ratio) * (1 - stream.get("size_jitter", 0.1)))
 
 
 def take_snapshot(scenario: Json, time_s: float) -> Snapshot | None:
@@ -92,18 +106,19 @@ def take_snapshot(scenario: Json, time_s: float) -> Snapshot | None:
                 values[delivery] += utility / rank / total_weight
                 budgets_ms[delivery] = max(budgets_ms[delivery], budget_ms)
                 rates_mbps[delivery.track] = layers[layer]["mbps"] * camera.get("rate_factor", 1) * WIRE_OVERHEAD
-    distinct_rates_mbps = set(rates_mbps.values())
-
-    def get_usable_mbps(mbps: float) -> float:
-        return mbps - mbps % min(distinct_rates_mbps) if len(distinct_rates_mbps) == 1 else mbps
-
+    period_ms = 1000 / scenario["stream"].get("fps", 15)
     return Snapshot(
-        uplinks_mbps={name: get_usable_mbps(site["uplink_mbps"]) for name, site in sites.items()},
-        downlinks_mbps={name: get_usable_mbps(site["downlink_mbps"]) for name, site in sites.items()},
-        links_mbps={edge: get_usable_mbps(link["mbps"]) for edge, link in links.items()},
+        uplinks_mbps={name: site["uplink_mbps"] for name, site in sites.items()},
+        downlinks_mbps={name: site["downlink_mbps"] for name, site in sites.items()},
+        links_mbps={edge: link["mbps"] for edge, link in links.items()},
         link_delays_ms={edge: link["delay_ms"] for edge, link in links.items()},
         rates_mbps=rates_mbps,
         values=dict(values),
         budgets_ms=dict(budgets_ms),
         local_value=1 - sum(values.values()),
+        period_ms=period_ms,
+        keyframe_kbits={
+            track: mbps * period_ms * compute_keyframe_factor(scenario["stream"], layers[track.layer])
+            for track, mbps in rates_mbps.items()
+        },
     )
