@@ -68,13 +68,25 @@ bool apply_offer(SiteState& site, TimePoint now, SiteId sender, ByteSpan message
   return true;
 }
 
+// A site that refused the track for lack of its own copy has got one.
+void remove_price_backoff(SiteState& site, TrackId track, SiteId holder) {
+  const auto node = site.nodes.find(track);
+  if (node == site.nodes.end()) return;
+  std::erase_if(node->second.search.backoffs, [&](const ParentBackoff& backoff) {
+    return backoff.parent == holder && backoff.min_bid < kInfiniteCost;
+  });
+}
+
 void replace_holders(SiteState& site, SiteId sender, const AdvertMessage& advert) {
   std::vector<TrackId>& advertised_tracks = site.neighbors.at(sender).advertised_tracks;
   const std::vector<TrackId> previous_tracks = std::exchange(advertised_tracks, {});
   for (const AdvertEntry& entry : advert.entries) {
     std::vector<Holder>& holders = site.holders[entry.track];
     auto holder = std::ranges::find(holders, sender, &Holder::site);
-    if (holder == holders.end()) holder = holders.emplace(holder);
+    if (holder == holders.end()) {
+      holder = holders.emplace(holder);
+      remove_price_backoff(site, entry.track, sender);
+    }
     *holder = {sender, entry};
     advertised_tracks.push_back(entry.track);
   }

@@ -18,7 +18,11 @@ constexpr Duration kReviewInterval = 100ms;
 float get_present_cost(const SiteState& site, const TreeNode& node, const ParentRequest& request) {
   const Neighbor& parent = site.neighbors.at(request.parent);
   const TreePosition position = predict_position(site, node.descriptor, parent, request.answer.position);
-  return get_deviation_cost(node, request.parent) + get_lateness_cost(node, position) +
+  // Candidates have only predicted delays, so the measured one counts only once it is about to miss the deadline.
+  TreePosition measured_position = position;
+  if (node.position.arrival_delay + (2 * kDelayResolution) > node.demand.deadline_delay)
+    measured_position.arrival_delay = node.position.arrival_delay;
+  return get_deviation_cost(node, request.parent) + get_lateness_cost(node, measured_position) +
          get_latency_cost(node, position) + get_scarcity_cost(node, parent, true);
 }
 

@@ -74,6 +74,7 @@ struct ParentReview {
 struct PooledBid {
   float bid = 0;
   bool has_won = false;
+  TimePoint carried_time = kDistantPast;  // When the track last had a first copy.
 };
 
 struct TreeNode {
@@ -82,6 +83,8 @@ struct TreeNode {
   float rate_share = 1;        // Of its stream's rate.
 
   Consumer routed_consumer;  // The viewers for which the site requests the track from its source, outside the auction.
+  StreamState routed_state = StreamState::kJoining;
+  bool is_fallback = false;  // The auction serves only routed_consumer, which the source has refused.
   std::vector<Consumer> local_consumers;
   std::vector<Consumer> consumers;  // Those and the children's.
   SubtreeDemand demand;

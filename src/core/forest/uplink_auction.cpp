@@ -91,10 +91,13 @@ void UplinkAuction::update_pooled_bid(TimePoint now, TreeNode& node, const Child
   PooledBid& pool = node.pooled_bid;
   // Less than the whole count is returned, so that a cycle of true bids ends too.
   const auto undo_discount = [&] { node.change_count = std::max(node.change_count - 0.9F, 0.F); };
+  if (first_child.is_carried) pool.carried_time = now;
   if (!first_child.is_carried) {
     if (pool.has_won && pool.bid > 0) undo_discount();
     pool.bid = 0;
     pool.has_won = false;
+    // The copy that displaced this one needs this long to prove its own bid.
+    if (now - pool.carried_time < forest_parameters::kPoolingTime) return;
     for (const ChildRequest& child : node.child_requests) {
       if (&child == &first_child || child.verdict > Verdict::kRefused) continue;
       const float gain =
