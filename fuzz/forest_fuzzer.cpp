@@ -5,6 +5,7 @@
 #include <array>
 
 #include "core/forest/forest.h"
+#include "idle_forest_listener.h"
 
 namespace viewcast {
 namespace {
@@ -15,16 +16,6 @@ constexpr std::array kTopics{Topic::kForestPeering, Topic::kForestAdvert,  Topic
                              Topic::kPlanInput,     Topic::kPlanOutput,    Topic::kForestCatalog, Topic::kHubElection,
                              Topic::kAudiencePlan,  Topic::kAudienceReport};
 constexpr size_t kMaxMessageCount = 60;
-
-class IdleListener final : public ForestListener {
-  void send_state(TimePoint /*now*/, SiteId /*neighbor*/, Topic /*topic*/, ByteSpan /*value*/,
-                  bool /*is_urgent*/) override {}
-  void on_child_added(TimePoint /*now*/, TrackId /*track*/, const ChildEdge& /*edge*/,
-                      Duration /*max_cached_age*/) override {}
-  void on_child_removed(TimePoint /*now*/, TrackId /*track*/, SiteId /*child*/) override {}
-  void on_track_state_changed(TimePoint /*now*/, TrackId /*track*/, StreamState /*state*/) override {}
-  void request_neighbor(TimePoint /*now*/, SiteId /*site*/) override {}
-};
 
 void advance_forest(Forest& forest, TimePoint now, uint32_t frame_number) {
   forest.set_site_capacity(BitRate::from_mbps(40), BitRate::from_mbps(60));
@@ -39,7 +30,7 @@ void advance_forest(Forest& forest, TimePoint now, uint32_t frame_number) {
 
 void run_input(ByteSpan input) {
   if (input.empty()) return;
-  IdleListener listener;
+  IdleForestListener listener;
   const auto policy = static_cast<Policy>(input[0] % (static_cast<int>(Policy::kPlanned) + 1));
   Forest forest({.site = kSite, .policy = policy}, listener);
   TimePoint now(1s);

@@ -31,6 +31,7 @@ class CandidateSearch {
       candidate->descends_from_parent =
           request != nullptr && has_ancestor(holder, [&](SiteId site) { return site == request->parent; });
     }
+    if (node_.is_fallback) return std::move(candidates_);
     const Duration publish_delay = node_.descriptor.publish_delay;
     const Candidate* source =
         add_candidate(node_.track.site, {.path_delay = publish_delay, .arrival_delay = publish_delay});
@@ -49,6 +50,7 @@ class CandidateSearch {
         if (Candidate* candidate = add_candidate(referral.site, referral.position)) candidate->firm_min_bid.reset();
       }
     }
+    has_direct_candidate_ = !candidates_.empty() || !node_.search.backoffs.empty();
     if (!node_.demand.is_speculative) {
       for (const SiteId id : site_.preferred_neighbors) {
         if (id != planned_site) add_transit_candidate(id);
@@ -118,8 +120,11 @@ class CandidateSearch {
 
   void add_transit_candidate(SiteId id) {
     const SiteId source = node_.track.site;
-    // A route does not tell whether key frames would cross it in time, and an upper layer is not worth the attempt.
-    if (node_.track.layer > 0 && node_.descriptor.is_inter_coded && site_.find_neighbor(source) != nullptr) return;
+    // A route does not tell whether key frames would cross it in time, so an upper layer tries one only as a last
+    // resort.
+    if (node_.waits_for_keyframes() && site_.find_neighbor(source) != nullptr &&
+        (has_direct_candidate_ || site_.is_large_space()))
+      return;
     const Neighbor& neighbor = site_.neighbors.at(id);
     const auto entry = neighbor.routes.find(source);
     if (entry == neighbor.routes.end() || id == source || find_holder(id) != nullptr || is_child(id)) return;
@@ -166,7 +171,7 @@ class CandidateSearch {
     if (!is_timely(node_, candidate.position)) return nullptr;
     set_min_bids(candidate, *neighbor);
     // The auction's copies are served before routed ones, so those that no promise needs must be worth as much.
-    if (node_.demand.is_speculative || node_.track.layer > 0)
+    if (node_.demand.is_speculative || (node_.track.layer > 0 && node_.routed_state != StreamState::kFlowing))
       candidate.min_bid = std::max(candidate.min_bid, neighbor->routing.price * node_.get_rate_mbps());
     for (const ParentBackoff& backoff : node_.search.backoffs) {
       if (backoff.parent != id) continue;
@@ -184,6 +189,7 @@ class CandidateSearch {
   const TreeNode& node_;
   std::span<const Holder> holders_;
   std::vector<Candidate> candidates_;
+  bool has_direct_candidate_ = false;  // The source or a holder is in time, or has just been tried.
   float first_copy_min_bid_ = 0;  // At the source's uplink, which every route passes while no site holds the track.
 };
 

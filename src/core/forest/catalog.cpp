@@ -1,6 +1,7 @@
 #include "core/forest/catalog.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace viewcast {
 
@@ -30,10 +31,11 @@ const TrackDescriptor* Catalog::find_descriptor(TrackId track) const {
   return track.layer < layers.size() ? &layers[track.layer] : nullptr;
 }
 
-bool Catalog::has_upper_layers() const {
+bool Catalog::has_inter_coded_upper_layers() const {
   return std::ranges::any_of(sites_, [](const auto& entry) {
-    return std::ranges::any_of(entry.second.streams,
-                               [](const StreamDescription& stream) { return stream.layers.size() > 1; });
+    return std::ranges::any_of(entry.second.streams, [](const StreamDescription& stream) {
+      return std::ranges::any_of(stream.layers | std::views::drop(1), &TrackDescriptor::is_inter_coded);
+    });
   });
 }
 

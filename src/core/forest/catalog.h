@@ -18,7 +18,7 @@ class Catalog {
   [[nodiscard]] const SiteCatalog* find_site_catalog(SiteId site) const;
   [[nodiscard]] std::span<const TrackDescriptor> get_layers(StreamId stream) const;
   [[nodiscard]] const TrackDescriptor* find_descriptor(TrackId track) const;
-  [[nodiscard]] bool has_upper_layers() const;
+  [[nodiscard]] bool has_inter_coded_upper_layers() const;
   [[nodiscard]] BitRate get_max_track_rate(SiteId site) const;
   // Rises with each change.
   [[nodiscard]] uint64_t get_revision() const { return revision_; }

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
+#include <utility>
 
 #include "core/forest/objective.h"
 #include "core/forest/routes.h"
@@ -80,12 +81,32 @@ bool is_below_routed_price(const SiteState& site, const TreeNode& node) {
   return value * (1 + kHoldBonus) < site.neighbors.at(request->parent).routing.price * node.get_rate_mbps();
 }
 
+// A source does not plan with the copies that the auction makes. The auction therefore serves the routed viewers too
+// where this site needs such a copy anyway, and where the source refuses them while a neighbour has one.
+void add_routed_consumer(const SiteState& site, TreeNode& node) {
+  const bool was_fallback = std::exchange(node.is_fallback, false);
+  if (node.routed_consumer.value <= 0) return;
+  const TreeNode* lower = site.find_node(make_track_id(node.track.get_stream(), node.track.layer - 1));
+  if (lower == nullptr || is_refusal(lower->reported_status.state)) return;
+  const bool is_auctioned = !std::ranges::all_of(node.consumers, &Consumer::is_speculative) ||
+                            std::ranges::any_of(node.child_requests, [](const ChildRequest& child) {
+                              return !child.request.demand.is_speculative;
+                            });
+  node.consumers.push_back(node.routed_consumer);
+  if (is_auctioned) return;
+  node.is_fallback = node.subscription.is_granted()
+                         ? was_fallback && !is_below_routed_price(site, node)
+                         : is_refusal(node.routed_state) && !site.get_holders(node.track).empty();
+  if (!node.is_fallback) node.consumers.pop_back();
+}
+
 }  // namespace
 
 void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
   const bool was_speculative = node.demand.is_speculative;
   node.consumers.clear();
   if (find_lower_refusal(site, node) == nullptr) node.consumers = node.local_consumers;
+  add_routed_consumer(site, node);
   if (node.consumers.empty() && node.subscription.is_granted() && now - node.demand_time < kLingerTime) {
     node.consumers.push_back({.value = kPrefetchShare / 10 * node.rate_share,
                               .deadline_delay = site.get_arrival_limit(site.config.deadline),

@@ -137,8 +137,7 @@ class Forest::Implementation {
                             .target_delay = std::min(request.demand.target_delay, request.demand.deadline_delay),
                             .is_speculative = request.demand.is_speculative && !node.is_base_layer(),
                             .is_continuation = is_resumed || (request.is_continuation && !child.has_waited),
-                            .preferred_delay = request.demand.preferred_delay,
-                            .target_value = request.demand.target_value});
+                            .preferred_delay = request.demand.preferred_delay});
       if (std::erase_if(previous_edges_, [&](const ChildEdge& edge) { return edge.child == child.child; }) == 0) {
         const Duration requested_age = child.has_waited ? Duration() : request.max_cached_age;
         listener_.on_child_added(now, node.track, node.edges.back(),
@@ -160,8 +159,9 @@ class Forest::Implementation {
         !node.is_pure_relay())
       status.state = StreamState::kNoBandwidth;
     if (status.detail.cause == RefusalCause::kNone) status.detail = explain_poor_delivery(site_, node);
-    if (const TrackStatus* routed_status = router_.find_status(node.track);
-        routed_status != nullptr && node.is_pure_relay())
+    const TrackStatus* routed_status = router_.find_status(node.track);
+    node.routed_state = routed_status != nullptr ? routed_status->state : StreamState::kJoining;
+    if (routed_status != nullptr && (node.is_pure_relay() || node.routed_state == StreamState::kFlowing))
       status = *routed_status;
     if (status == node.reported_status && node.descriptor == node.reported_descriptor) return;
     if (status.state != node.reported_status.state) {
@@ -248,7 +248,7 @@ void Forest::reset_neighbor_session(TimePoint now, SiteId neighbor) {
   apply_session_reset(site, now, neighbor);
   site.policy->reset_neighbor(neighbor);
   implementation_->outbox_.reset_channel(neighbor);
-  implementation_->router_.reset_neighbor(neighbor);
+  implementation_->router_.reset_neighbor(now, neighbor);
   implementation_->has_new_neighbor_ = true;
   implementation_->request_update();
 }

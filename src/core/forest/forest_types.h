@@ -88,7 +88,6 @@ struct ChildEdge {
   bool is_speculative = false;
   bool is_continuation = true;  // The child had the track until it made this request.
   Duration preferred_delay{};   // A frame that reaches the child later raises the latency of its subtree's viewers.
-  float target_value = 0;       // The part of `priority` that is lost after target_delay.
   ByteVector route;             // The tree below the child, for a frame that carries its own.
 };
 
@@ -103,11 +102,10 @@ struct TreeNodeStatus {
   std::vector<SiteId> children;
   BitRate rate;  // Of the track's descriptor; 0 while that is unknown.
   RefusalDetail detail;
-  bool is_source_routed = false;  // Its frames carry their tree, which has no levels.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.track, self.state, self.parent, self.level, self.value, self.arrival_delay, self.children,
-                    self.rate, self.detail, self.is_source_routed);
+                    self.rate, self.detail);
   }
 };
 

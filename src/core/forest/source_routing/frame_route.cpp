@@ -19,7 +19,6 @@ std::vector<ChildEdge> split_route(std::span<const RouteHop> route) {
                      .deadline_delay = hop.deadline_ms * 1ms,
                      .target_delay = hop.target_ms * 1ms,
                      .preferred_delay = hop.target_ms * 1ms,
-                     .target_value = hop.target_value.get_value(),
                      .route = writer.take_bytes()});
     route = route.subspan(1 + descendants.size());
   }

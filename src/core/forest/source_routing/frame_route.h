@@ -13,12 +13,11 @@ struct RouteHop {
   SiteId site = SiteId::kNone;
   uint8_t descendant_count = 0;
   CoarseNumber value;
-  CoarseNumber target_value;
   uint16_t deadline_ms = 0;
   uint16_t target_ms = 0;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.site, self.descendant_count, self.value, self.target_value, self.deadline_ms, self.target_ms);
+    return std::tie(self.site, self.descendant_count, self.value, self.deadline_ms, self.target_ms);
   }
 };
 

@@ -11,7 +11,6 @@ constexpr float kRelayLeadMs = 8;  // What a target leaves each later hop for qu
 
 struct SubtreeNeed {
   float value = 0;
-  float target_value = 0;
   float deadline_ms = 0;
   float target_ms = UINT16_MAX;
 };
@@ -48,7 +47,7 @@ class RouteBuilder {
     }
     for (const PlannedEdge& next : tree_.edges) {
       const SubtreeNeed below = next.parent == edge.child ? append_subtree(next, transfer_ms) : SubtreeNeed();
-      need = {need.value + below.value, need.target_value + below.value, std::max(need.deadline_ms, below.deadline_ms),
+      need = {need.value + below.value, std::max(need.deadline_ms, below.deadline_ms),
               std::min(need.target_ms, below.target_ms)};
     }
     if (need.value <= 0) {
@@ -58,7 +57,6 @@ class RouteBuilder {
     route_[index] = {.site = edge.child,
                      .descendant_count = static_cast<uint8_t>(route_.size() - index - 1),
                      .value = CoarseNumber(need.value),
-                     .target_value = CoarseNumber(need.target_value),
                      .deadline_ms = static_cast<uint16_t>(need.deadline_ms),
                      .target_ms = static_cast<uint16_t>(std::max(need.target_ms, 0.F))};
     need.deadline_ms -= static_cast<float>(edge.delay_ms);

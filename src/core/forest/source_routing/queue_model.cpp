@@ -14,11 +14,11 @@ constexpr float kMaxFifoUtilization = 0.95F;
 constexpr float kMaxRateErrorShare = 0.15F;  // Of the capacity, from changes that the reports do not show yet.
 // A lost copy costs more than its value, since it must join again. Its source thus gains by removing one that cannot
 // fit.
-constexpr float kShedCostFactor = 1.2F;
+constexpr float kShedCostFactor = 1.1F;
 
 // What is ahead of a frame.
 constexpr float kOtherSourceShare = 0.3F;    // Of other sources' frames with less slack, whose ticks overlap in part.
-constexpr float kReservedBurstMs = 40;       // Of the reserved rate.
+constexpr float kReservedBurstMs = 15;       // Of the reserved rate.
 constexpr float kOwnKeyframeFactor = 1.05F;  // A key frame's size varies, and the largest one breaks the chain.
 constexpr float kOtherKeyframeShare = 0.6F;  // The source can time those, and they are rarely first.
 

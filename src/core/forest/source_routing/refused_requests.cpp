@@ -50,6 +50,7 @@ std::optional<TrackStatus> explain_refusal(const SpaceModel& model, TreeSearch& 
   const SpaceLoad& load = model.get_load();
   const std::optional step = search.find_best_step(track, site);
   if (!step) {
+    if (!load.has_link(0, site)) return std::nullopt;  // The site cannot be told.
     return TrackStatus{StreamState::kUnreachable,
                        RefusalDetail::make_excess_delay(model.get_site_id(0), model.get_site_id(site), publish_delay,
                                                         to_duration(get_min_delay_ms(load, site)), deadline)};

@@ -9,7 +9,7 @@ constexpr float kHopDelayMs = 8;  // The queue that a sender's pacing keeps in t
 // A receiver's share in a copy's urgent_value falls to 0 at this much more slack than the copy's.
 constexpr float kUrgentSpanMs = 40;
 // Of a receiver's value. Among trees of equal cost, it selects the fastest.
-constexpr float kLatencyCostPerMs = 0.0001F;
+constexpr float kLatencyCostPerMs = 0.0003F;
 constexpr float kMaxLatencyCost = 0.2F;
 
 }  // namespace

@@ -23,8 +23,9 @@ struct LinkReport {
   SiteId receiver = SiteId::kNone;
   QueueReport queue;
   uint16_t delay_ms = 0;
+  bool is_silent = false;  // The sender does not hear `receiver`.
 
-  static auto tie_fields(auto& self) { return std::tie(self.receiver, self.queue, self.delay_ms); }
+  static auto tie_fields(auto& self) { return std::tie(self.receiver, self.queue, self.delay_ms, self.is_silent); }
 };
 
 // See RoutedCopy. Site 0 is the sender of the LoadReport, and site i the receiver of its link i - 1.

@@ -12,9 +12,10 @@ namespace viewcast {
 namespace {
 
 // A plan is made this long before the site's next frames, so that a key frame which it needs is among them.
-constexpr Duration kPlanLead = 6ms;
+constexpr Duration kPlanLead = 20ms;
 // After a takeover, a neighbour's messages arrive within its round trip and this time.
 constexpr Duration kRestoreMargin = 200ms;
+constexpr Duration kReportTimeout = 700ms;  // Beyond a round trip. A successor reports once it has those messages.
 constexpr Duration kFrameTimeout = 3s;
 constexpr double kMessageUplinkShare = 0.005;
 constexpr Duration kMinMessageInterval = 30ms;
@@ -27,7 +28,7 @@ BitRate get_payload_rate(BitRate wire_rate, double wire_overhead) {
 }
 
 // The site's queues, with a link to each of the other sites in `reports`.
-LoadReport measure_queues(const SiteState& site, const std::map<SiteId, LoadReport>& reports) {
+LoadReport measure_queues(const SiteState& site, TimePoint now, const std::map<SiteId, LoadReport>& reports) {
   std::map<SiteId, BitRate> link_rates;
   LoadReport report;
   for (const TreeNode& node : std::views::values(site.nodes)) {
@@ -45,7 +46,8 @@ LoadReport measure_queues(const SiteState& site, const std::map<SiteId, LoadRepo
     const auto delay = std::chrono::round<std::chrono::milliseconds>(path.one_way_delay + path.repair_delay);
     report.links.push_back({id,
                             {get_payload_rate(path.capacity, path.wire_overhead), link_rates[id]},
-                            static_cast<uint16_t>(std::clamp<int64_t>(delay.count(), 0, UINT16_MAX))});
+                            static_cast<uint16_t>(std::clamp<int64_t>(delay.count(), 0, UINT16_MAX)),
+                            is_silent(neighbor, now)});
   }
   // The model's site indexes then hold in the report too.
   std::ranges::stable_partition(report.links, [&](const LinkReport& link) { return reports.contains(link.receiver); });
@@ -58,6 +60,15 @@ LoadReport measure_queues(const SiteState& site, const std::map<SiteId, LoadRepo
 TimePoint get_next_send_time(const SiteState& site, TimePoint now, size_t sent_size) {
   const BitRate budget = std::max(site.uplink_capacity * kMessageUplinkShare, kMinTrackRate);
   return now + std::clamp<Duration>(budget.get_transfer_time(static_cast<double>(sent_size)), kMinMessageInterval, 1s);
+}
+
+void for_each_copy(const std::map<SiteId, LoadReport>& reports, const auto& visit) {
+  for (const auto& [source, report] : reports) {
+    for (const TreeReport& tree : report.trees) {
+      for (const CopyReport& copy : tree.copies)
+        visit(get_track(source, tree), report.get_site(source, copy.sender), report.get_site(source, copy.receiver));
+    }
+  }
 }
 
 template <typename Entry>
@@ -85,17 +96,21 @@ bool SourceRouter::receive_message(SiteId neighbor, Topic topic, ByteSpan messag
   std::optional report = decode_message<LoadReport>(message);
   if (!report || !is_valid(*report)) return false;
   reports_.erase(neighbor);
+  report_expiry_times_.erase(neighbor);
   if (!report->links.empty()) reports_[neighbor] = std::move(*report);
   return true;
 }
 
-void SourceRouter::reset_neighbor(SiteId neighbor) {
+void SourceRouter::reset_neighbor(TimePoint now, SiteId neighbor) {
+  if (reports_.contains(neighbor))
+    report_expiry_times_[neighbor] = now + site_.neighbors.at(neighbor).path.get_round_trip_time() + kReportTimeout;
   if (const auto entry = channels_.find(neighbor); entry != channels_.end())
     entry->second = {.routing = entry->second.routing};
 }
 
 void SourceRouter::remove_neighbor(SiteId neighbor) {
   reports_.erase(neighbor);
+  report_expiry_times_.erase(neighbor);
   peerings_.erase(neighbor);
   channels_.erase(neighbor);
 }
@@ -177,15 +192,24 @@ TrackStatus SourceRouter::derive_status(TimePoint now, const TreeNode& node, Rec
             RefusalDetail::make_no_frames(node.track.site, site_.config.site,
                                           std::chrono::floor<std::chrono::seconds>(silence))};
   }
-  return {arrival_time > reception.refusal_time ? StreamState::kFlowing : StreamState::kJoining};
+  const bool is_flowing =
+      arrival_time > reception.refusal_time && silence < site_.config.deadline + (2 * node.descriptor.period);
+  return {is_flowing ? StreamState::kFlowing : StreamState::kJoining};
 }
 
 void SourceRouter::update_plan(TimePoint now) {
+  std::erase_if(report_expiry_times_, [&](const auto& entry) {
+    const auto& [neighbor, expiry_time] = entry;
+    if (now < expiry_time) return false;
+    reports_.erase(neighbor);
+    peerings_.erase(neighbor);
+    return true;
+  });
   const SiteId own_site = site_.config.site;
   std::map<SiteId, LoadReport> reports{{own_site, {}}};
-  if (is_enabled() && site_.catalog.has_upper_layers()) {
+  if (is_enabled() && site_.catalog.has_inter_coded_upper_layers()) {
     reports = reports_;
-    LoadReport& report = reports[own_site] = measure_queues(site_, reports_);
+    LoadReport& report = reports[own_site] = measure_queues(site_, now, reports_);
     for (size_t index = 0; index <= report.links.size(); ++index)
       report.uplink_bids.emplace_back(
           planner_.get_uplink_bid(report.get_site(own_site, static_cast<SiteIndex>(index))));
@@ -206,20 +230,16 @@ void SourceRouter::update_neighbors() {
     routing = {.is_routing = model_.find_site_index(id).has_value(),
                .price = std::lerp(routing.price, kPriceShare * model_.estimate_inbound_price(id), kPriceGain)};
   }
-  for (const auto& [source, report] : reports_) {
-    for (const TreeReport& tree : report.trees) {
-      for (const CopyReport& copy : tree.copies) {
-        const SiteId sender = report.get_site(source, copy.sender);
-        const SiteId receiver = report.get_site(source, copy.receiver);
-        // The source watches its relays, and each receiver its sender.
-        for (const auto& [first, second] : {std::pair(source, sender), std::pair(sender, receiver)}) {
-          if (first != site_.config.site && second != site_.config.site) continue;
-          const auto channel = channels_.find(first == site_.config.site ? second : first);
-          if (channel != channels_.end()) channel->second.routing.is_in_use = true;
-        }
-      }
-    }
-  }
+  const auto mark_in_use = [this](SiteId first, SiteId second) {
+    if (first != site_.config.site && second != site_.config.site) return;
+    const auto channel = channels_.find(first == site_.config.site ? second : first);
+    if (channel != channels_.end()) channel->second.routing.is_in_use = true;
+  };
+  // The source watches its relays, and each receiver its sender.
+  for_each_copy(reports_, [&](TrackId track, SiteId sender, SiteId receiver) {
+    mark_in_use(track.site, sender);
+    mark_in_use(sender, receiver);
+  });
 }
 
 void SourceRouter::send_reports(TimePoint now) {
@@ -272,22 +292,20 @@ std::vector<ChildEdge> SourceRouter::list_keyframe_edges(const TreeNode& node) c
 }
 
 void SourceRouter::describe_trees(std::map<TrackId, TreeNodeStatus>& nodes) const {
-  for (const auto& [source, report] : reports_) {
-    for (const TreeReport& tree : report.trees) {
-      const TrackId track = get_track(source, tree);
-      const TrackDescriptor* descriptor = site_.catalog.find_descriptor(track);
-      for (const CopyReport& copy : tree.copies) {
-        const SiteId sender = report.get_site(source, copy.sender);
-        const SiteId receiver = report.get_site(source, copy.receiver);
-        if (descriptor == nullptr || (sender != site_.config.site && receiver != site_.config.site)) continue;
-        const TreeNodeStatus relay{.track = track, .state = StreamState::kFlowing, .rate = descriptor->rate};
-        TreeNodeStatus& node = nodes.try_emplace(track, relay).first->second;
-        node.is_source_routed = true;
-        if (sender == site_.config.site && std::ranges::count(node.children, receiver) == 0)
-          node.children.push_back(receiver);
-        if (receiver == site_.config.site && node.parent == SiteId::kNone) node.parent = sender;
-      }
-    }
+  std::map<TrackId, SiteId> parents;
+  for_each_copy(reports_, [&](TrackId track, SiteId sender, SiteId receiver) {
+    if (receiver == site_.config.site) parents[track] = sender;
+    const TrackDescriptor* descriptor = sender == site_.config.site ? site_.catalog.find_descriptor(track) : nullptr;
+    if (descriptor == nullptr) return;
+    const TreeNodeStatus relay{.track = track, .state = StreamState::kFlowing, .rate = descriptor->rate};
+    TreeNodeStatus& node = nodes.try_emplace(track, relay).first->second;
+    if (std::ranges::count(node.children, receiver) == 0) node.children.push_back(receiver);
+  });
+  // A report may be older than the end of this site's request.
+  for (const auto& [track, parent] : parents) {
+    const auto entry = nodes.find(track);
+    if (entry == nodes.end() || (!receptions_.contains(track) && entry->second.children.empty())) continue;
+    if (entry->second.parent == SiteId::kNone) entry->second.parent = parent;
   }
   for (const auto& [track, reception] : receptions_) {
     if (const auto entry = nodes.find(track); entry != nodes.end()) {

@@ -1,9 +1,11 @@
 // Delivers upper layers on trees that their source plans and each frame carries.
 //
 // A site requests a layer from its source, and reports its queues and its own trees to every neighbour. Once a tick,
-// each source improves its trees against those reports (tree_search.h). Layer 0 stays with the auction, which reaches a
-// nearby holder sooner and needs no knowledge of the whole space. So do all tracks of a source that is no neighbour or
-// sends no report, and those of a space of more than kMaxRoutedSiteCount sites.
+// each source improves its trees against those reports (tree_search.h).
+//
+// The auction keeps layer 0, since it reaches a nearby holder sooner. It keeps all tracks of a source that is no
+// neighbour or sends no report, and of a space of more than kMaxRoutedSiteCount sites. It also keeps a space whose
+// upper layers are all intra-coded: their moves lose no frame anyway, and the auction fills uplinks further.
 #pragma once
 
 #include "core/forest/site_state.h"
@@ -18,8 +20,9 @@ class SourceRouter {
 
   // Returns false if the message is malformed.
   bool receive_message(SiteId neighbor, Topic topic, ByteSpan message);
-  // Everything is sent to `neighbor` again.
-  void reset_neighbor(SiteId neighbor);
+  // Everything is sent to `neighbor` again. Its report expires unless the new session repeats it, since the gateway
+  // that has taken over may be of an earlier version.
+  void reset_neighbor(TimePoint now, SiteId neighbor);
   void remove_neighbor(SiteId neighbor);
   // A frame of another site is complete.
   void record_frame(TimePoint now, const FrameInfo& info, bool is_typical);
@@ -70,6 +73,7 @@ class SourceRouter {
   const SiteState& site_;
   ForestListener& listener_;
   std::map<SiteId, LoadReport> reports_;  // Of the neighbours that take part, and of this site.
+  std::map<SiteId, TimePoint> report_expiry_times_;
   std::map<SiteId, LayerPeering> peerings_;
   std::map<SiteId, Channel> channels_;
   std::map<TrackId, Reception> receptions_;

@@ -14,6 +14,16 @@ QueueCapacity make_capacity(const QueueReport& queue) {
   return {to_model_rate(queue.capacity), to_model_rate(queue.reserved_rate)};
 }
 
+// A site that nobody hears may be in a takeover, and keeps its links.
+bool has_failed(const LinkReport& link, const std::map<SiteId, LoadReport>& reports) {
+  const auto hears_receiver = [&](const LinkReport& other) {
+    return other.receiver == link.receiver && !other.is_silent;
+  };
+  return link.is_silent && std::ranges::any_of(reports, [&](const auto& entry) {
+           return std::ranges::any_of(entry.second.links, hears_receiver);
+         });
+}
+
 }  // namespace
 
 BitRate to_bit_rate(float model_rate) {
@@ -38,7 +48,7 @@ void SpaceModel::load_reports(SiteId own_site, const std::map<SiteId, LoadReport
     SiteNetwork& site = sites.emplace_back(SiteNetwork{make_capacity(report.uplink), make_capacity(report.downlink)});
     for (const LinkReport& link : report.links) {
       const std::optional receiver = find_site_index(link.receiver);
-      if (!receiver || link.receiver == id || site.uplink.rate <= 0) continue;
+      if (!receiver || link.receiver == id || site.uplink.rate <= 0 || has_failed(link, reports)) continue;
       site.links[*receiver] = make_capacity(link.queue);
       site.delays_ms[*receiver] = link.delay_ms;
     }

@@ -8,7 +8,7 @@
 namespace viewcast {
 namespace {
 
-constexpr size_t kMaxEvaluationCount = 1500;  // About a millisecond.
+constexpr size_t kMaxEvaluationCount = 2000;  // About a millisecond.
 constexpr int kMaxYieldCount = 3;             // Of the steps by which other copies give way in one exchange.
 // Sources plan on reports that are one delay old, so several would take the same spare capacity for a small gain. A
 // move therefore costs these shares of the copy's value, and of its rate at the mean price.
@@ -77,25 +77,45 @@ void TreeSearch::improve_trees() {
   }
 }
 
-// Considers each parent for `site`, directly or through one further relay; its swap with its parent; and its removal.
+// Considers each path of one or two edges from `parent` to `site`. A path through another site that requests the track
+// goes to best_shared, since its gain includes that site's value.
+void TreeSearch::consider_paths(const RoutedTrack& track, SiteIndex parent, SiteIndex site, std::optional<Step>& best,
+                                std::optional<Step>& best_shared) {
+  const SiteTree& present = track.tree;
+  const float budget_ms = (track.values[site] > 0 ? track.budgets_ms[site] : std::ranges::max(track.budgets_ms)) -
+                          get_path_delay_ms(load_, present, parent);
+  for (SiteIndex relay = 0; relay < load_.get_site_count(); ++relay) {
+    const bool is_direct = relay == site;
+    if (!load_.has_link(parent, relay) || (!is_direct && (present.contains(relay) || !load_.has_link(relay, site))) ||
+        load_.get_site(parent).delays_ms[relay] + load_.get_site(relay).delays_ms[site] >= budget_ms)
+      continue;
+    std::optional<Step>& result = is_direct || track.values[relay] <= 0 ? best : best_shared;
+    SiteTree tree = present;
+    tree.set_parent(site, relay);
+    tree.set_parent(relay, parent);
+    consider_tree(track, tree, result);
+    // The relay may also take over one of the parent's children, so that the parent sends no further copy.
+    for (SiteIndex sibling = 0; !is_direct && sibling < load_.get_site_count(); ++sibling) {
+      if (sibling == site || sibling == parent || !present.contains(sibling) || present.get_parent(sibling) != parent ||
+          !load_.has_link(relay, sibling))
+        continue;
+      SiteTree merged_tree = tree;
+      merged_tree.set_parent(sibling, relay);
+      consider_tree(track, merged_tree, result);
+    }
+  }
+}
+
+// Considers each new path to `site`, its swap with its parent, and its removal.
 std::optional<TreeSearch::Step> TreeSearch::find_best_step(const RoutedTrack& track, SiteIndex site) {
   const SiteTree& present = track.tree;
   std::optional<Step> best;
+  std::optional<Step> best_shared;
   for (SiteIndex parent = 0; parent < load_.get_site_count(); ++parent) {
-    if (!present.contains(parent) || present.is_in_subtree(parent, site)) continue;
-    const float budget_ms = (track.values[site] > 0 ? track.budgets_ms[site] : std::ranges::max(track.budgets_ms)) -
-                            get_path_delay_ms(load_, present, parent);
-    for (SiteIndex relay = 0; relay < load_.get_site_count(); ++relay) {
-      const bool is_direct = relay == site;
-      if (!load_.has_link(parent, relay) || (!is_direct && (present.contains(relay) || !load_.has_link(relay, site))) ||
-          load_.get_site(parent).delays_ms[relay] + load_.get_site(relay).delays_ms[site] >= budget_ms)
-        continue;
-      SiteTree tree = present;
-      tree.set_parent(site, relay);
-      tree.set_parent(relay, parent);
-      consider_tree(track, tree, best);
-    }
+    if (present.contains(parent) && !present.is_in_subtree(parent, site))
+      consider_paths(track, parent, site, best, best_shared);
   }
+  if (best_shared && (!best || (best->gain <= 0 && best_shared->gain > best->gain))) best = best_shared;
   if (!present.contains(site)) return best;
   if (const SiteIndex parent = present.get_parent(site); parent != present.get_root() &&
                                                          load_.has_link(present.get_parent(parent), site) &&

@@ -30,6 +30,8 @@ class TreeSearch {
   [[nodiscard]] std::optional<Step> find_best_step(const RoutedTrack& track, SiteIndex site);
 
  private:
+  void consider_paths(const RoutedTrack& track, SiteIndex parent, SiteIndex site, std::optional<Step>& best,
+                      std::optional<Step>& best_shared);
   void consider_tree(const RoutedTrack& track, const SiteTree& tree, std::optional<Step>& best);
   [[nodiscard]] bool keeps_layer_order(const RoutedTrack& track, const SiteTree& tree) const;
   float apply_step(const Step& step);

@@ -1,0 +1,116 @@
+#include "lab/scenario/scenario_file.h"
+#include "system/system_test.h"
+
+namespace viewcast {
+namespace {
+
+// Only site a has cameras. Their upper layers have key frames only on request, so one lost frame shows in the quality.
+class SourceRoutingTest : public SystemTest {
+ protected:
+  void create_space(size_t site_count) {
+    scenario_ = scenario::make_mesh_scenario(site_count);
+    scenario_.stream.mbps = 3.3;
+    scenario_.stream.layers = {{.mbps = 0.3, .utility = 0.25},
+                               {.mbps = 3, .utility = 1, .keyframe_interval = 3000, .keyframe_size_ratio = 2}};
+    for (scenario::Site& site : std::span(scenario_.sites).subspan(1)) site.camera_count = 0;
+  }
+
+  // Of layer 1 of a/0.
+  [[nodiscard]] SiteId get_parent_at(Duration time, size_t site_index) const {
+    simulation_->run_until(time);
+    for (const TreeNodeStatus& node : simulation_->find_active_gateway(site_index)->get_tree_nodes()) {
+      if (node.track == TrackId{make_site_id("a"), 0, 1}) return node.parent;
+    }
+    return SiteId::kNone;
+  }
+};
+
+TEST_F(SourceRoutingTest, ARentedRelayCarriesInterCodedLayers) {
+  create_space(5);
+  scenario_.sites[0].uplink_mbps = 11;
+  for (const size_t site_index : {1, 2, 3}) {
+    scenario_.sites[site_index].uplink_mbps = 2;
+    add_viewer(scenario_, site_index, {"a/0", "a/1"});
+  }
+  run_scenario(9);
+  EXPECT_GT(get_quality(5, 8), 0.99);
+  apply_overrides({.policy = "auction"}, scenario_);
+  run_scenario(9);
+  EXPECT_LT(get_quality(5, 8), 0.8);
+}
+
+TEST_F(SourceRoutingTest, AChangeOfParentLosesNoFrame) {
+  create_space(3);
+  scenario_.links[0].settings.mbps = 5;  // From a to b.
+  add_viewer(scenario_, 1, {"a/0"});
+  add_viewer(scenario_, 2, {"a/0"});
+  add_viewer(scenario_, 1, {"a/0"}).rankings.push_back({4, {"a/0", "a/1"}});
+  scenario_.links[1].settings.mbps = 5;  // From a to c.
+  start_scenario(10);
+  EXPECT_EQ(get_parent_at(3900ms, 1), make_site_id("a"));
+  EXPECT_EQ(get_parent_at(7s, 1), make_site_id("c"));
+  finish_scenario();
+  EXPECT_GT(get_quality(7, 9), 0.99);
+  EXPECT_EQ(report_.scores.layer_drops_per_viewer_minute, 0);
+}
+
+// The uplink has the rate for all four streams, and the time for two.
+TEST_F(SourceRoutingTest, AdmitsOnlyTheCopiesThatCanLeaveInTime) {
+  create_space(2);
+  scenario_.sites[0].uplink_mbps = 18;
+  scenario_.links[0].settings.delay_ms = 215;
+  add_viewer(scenario_, 1, {"a/0", "a/1", "a/2", "a/3"});
+  run_scenario(10);
+  EXPECT_GT(get_quality(3, 9), 0.75);
+  EXPECT_LT(get_quality(3, 9), 0.95);
+  EXPECT_EQ(report_.scores.layer_drops_per_viewer_minute, 0);
+}
+
+TEST_F(SourceRoutingTest, AnotherRelayReplacesOneThatIsCutOff) {
+  create_space(4);
+  scenario_.links[0].settings.mbps = 2;
+  scenario_.links[3].settings.delay_ms = 60;  // From a to d.
+  add_viewer(scenario_, 1, {"a/0"});
+  add_event(5, 4, scenario::Partition{{{{2}, {0, 1, 3}}}});
+  start_scenario(9);
+  EXPECT_EQ(get_parent_at(4900ms, 1), make_site_id("c"));
+  EXPECT_EQ(get_parent_at(6s, 1), make_site_id("d"));
+  finish_scenario();
+  EXPECT_GT(get_quality(6, 8), 0.99);
+}
+
+TEST_F(SourceRoutingTest, ASiteWithoutALinkToTheSourceGetsItsLayersFromTheAuction) {
+  create_space(3);
+  scenario_.links.erase(scenario_.links.begin());
+  add_viewer(scenario_, 1, {"a/0"});
+  add_viewer(scenario_, 2, {"a/0"});
+  run_scenario(7);
+  EXPECT_GT(get_quality(3, 6), 0.99);
+}
+
+// The source's uplink carries one copy, which the auction takes for a viewer with its own deadline.
+TEST_F(SourceRoutingTest, AnAuctionedCopyAlsoServesTheRoutedViewers) {
+  create_space(4);
+  scenario_.sites[0].uplink_mbps = 5.5;
+  for (const size_t site_index : {1, 2, 3}) add_viewer(scenario_, site_index, {"a/0"});
+  add_viewer(scenario_, 2, {"a/0"}).deadline_ms = 280;
+  run_scenario(8);
+  EXPECT_GT(get_quality(4, 7), 0.99);
+}
+
+TEST_F(SourceRoutingTest, SourcesThatCompeteForRelaysComeToRest) {
+  create_space(5);
+  for (size_t site_index = 0; site_index < 5; ++site_index) {
+    scenario_.sites[site_index].camera_count = site_index < 3 ? 2 : 0;
+    scenario_.sites[site_index].uplink_mbps = site_index < 3 ? 11 : 16;
+    add_viewer(scenario_, site_index, {"a/0", "b/0", "c/0", "a/1", "b/1", "c/1"});
+  }
+  scenario_.warmup_s = 10;
+  run_scenario(16);
+  EXPECT_GT(report_.scores.view_quality, 0.75);
+  EXPECT_LT(report_.scores.view_quality, 0.97);
+  EXPECT_LE(report_.scores.layer_drops_per_viewer_minute, 4);
+}
+
+}  // namespace
+}  // namespace viewcast
