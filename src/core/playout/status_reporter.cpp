@@ -146,6 +146,10 @@ TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& ref
   }
   // A full resource also explains late and missing frames, so that evidence does not wait.
   if (refusal.reason == RefusalReason::kBandwidth && standing.reason == RefusalReason::kUnreachable) return now;
+  // Frames that are now late as well show nothing about the window.
+  if (standing.reason == RefusalReason::kUnsynchronized && refusal.reason == RefusalReason::kUnreachable &&
+      is_marginal(refusal))
+    return std::max(get_record().status_time, confirmation_time_) + kMarginalReasonHoldTime;
   const TimePoint own_time = is_disproved ? hold_end_time : expiry_time;
   const TimePoint time = is_from_gateway ? now : own_time;
   return is_marginal(standing) && is_marginal(refusal) ? std::max(time, marginal_end_time) : time;
