@@ -89,3 +89,10 @@ point-seconds, 2.1 points on average, of which the round trip of the join is the
 Excess latency stays at 135 to 150 ms under overload. The bound needs the 37 uplink slots of the two Asian sites, so
 some low ranks travel there and back, and an instant waits for its slowest stream. `direct` has 55 ms and `planned`
 118 ms. No setting of the delay cost or the admission limit brought it under 127 ms.
+
+## Two pooled bids that displaced each other
+
+With three sites on one view and a source that carries three copies, rank 4 kept the last copy, or rank 3 lost frames, in 2 of
+80 seeds. The displaced track pooled its bids at once and won the copy back before the other had gathered its sites. On the next
+try one site kept avoiding the new holder, which had refused it a moment earlier, so the pooled bid counted as false. A displaced
+track now waits for the pooling time, and a new advert ends a backoff for price. None of the 80 seeds fails.
