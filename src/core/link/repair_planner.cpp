@@ -18,6 +18,8 @@ constexpr double kDeltaStreamCostFactor = 8;
 constexpr Duration kDelayWorthOneLoss = 3s;
 // From a loss to its report, and from the report to the retransmission, beyond the round trip.
 constexpr Duration kRetransmissionMargin = 8ms;
+// A viewer stalls an instant for no longer than this, whatever the deadline leaves (release_timer.cpp).
+constexpr Duration kMaxRepairDelay = 170ms;
 constexpr double kRemoteBudgetRatio = 0.2;
 constexpr double kLocalBudgetRatio = 2;
 
@@ -70,6 +72,7 @@ double RepairPlanner::get_retransmission_discount(Duration slack, uint32_t sourc
   const Duration attempt_time = path_.get_round_trip_time() + kRetransmissionMargin;
   const auto attempt_count = slack / attempt_time;
   if (attempt_count < 1 || path_.get_context().config.repair_policy == RepairPolicy::kFecOnly) return 1;
+  if (attempt_time > kMaxRepairDelay) return 1;
   const LossModel model = get_loss_model();
   const double lost_count = model.mean_burst_length + (model.loss_ratio * source_count);
   const double failure_probability = lost_count * std::pow(2 * model.loss_ratio, static_cast<double>(attempt_count));

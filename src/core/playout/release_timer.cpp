@@ -35,7 +35,8 @@ TimePoint ReleaseTimer::get_completion_time(const Tick& tick, PlayoutStreams str
   // While the latest view has no frame at all, the view in effect is what the application shows.
   const std::span<const StreamId> shown_streams =
       has_ranked_frame ? std::span<const StreamId>() : views_.get_effective_ranking();
-  TimePoint time = kDistantPast;
+  // That view does not catch up, because each tick that it uses is lost for the latest view's first frames.
+  TimePoint time = has_ranked_frame ? kDistantPast : instant_time_ + settings_.tick_period;
   for (const PlayoutStream* stream : streams) {
     const StreamBuffer& buffer = stream->buffer;
     if (!buffer.is_ranked() && std::ranges::count(shown_streams, buffer.get_stream()) == 0) continue;
@@ -114,15 +115,20 @@ std::optional<TimePoint> ReleaseTimer::find_best_expiry_time(const Tick& tick, P
 // same, and after a long outage one more tick makes no difference.
 TimePoint ReleaseTimer::get_blank_limit(const Tick& tick, PlayoutStreams streams) const {
   TimePoint blank_start_time = views_.get_latest_view().send_time;
-  bool can_end_blank = false;
+  double held_weight = 0;     // Of the highest rank that has a frame.
+  double joining_weight = 0;  // Of the highest rank that still holds back all lower ones.
   for (const PlayoutStream* stream : streams) {
     if (stream->buffer.is_inter_coded()) return kNever;
     if (!stream->buffer.is_ranked()) continue;
     // A frame of a later tick counts too, because it waits behind this one.
-    can_end_blank = can_end_blank || stream->buffer.get_head() != nullptr;
+    if (stream->buffer.get_head() != nullptr) {
+      held_weight = std::max<double>(held_weight, stream->buffer.get_weight());
+    } else if (stream->buffer.get_delivery_time() < stream->buffer.get_rank_time() && !stream->reporter.is_refused()) {
+      joining_weight = std::max<double>(joining_weight, stream->buffer.get_weight());
+    }
     blank_start_time = std::max(blank_start_time, stream->buffer.get_delivery_time());
   }
-  if (!can_end_blank || tick.first_arrival_time > blank_start_time + kRecoveryTimeout) return kNever;
+  if (held_weight <= joining_weight || tick.first_arrival_time > blank_start_time + kRecoveryTimeout) return kNever;
   return blank_start_time + settings_.tick_period + kMaxJoinStall;
 }
 
