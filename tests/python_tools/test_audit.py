@@ -120,6 +120,24 @@ def add_camera_outage(run: Run) -> None:
     insert_record(run, "status", 2_500_000, stream="nyc/0", state="offline")
 
 
+def add_off_air_period(run: Run, exit_code: int = 0) -> None:
+    add_operation(run, "off_air", end_time_us=SECOND_US, exit_codes=[exit_code, 0])
+
+
+def leak_only_frames(run: Run) -> None:
+    add_off_air_period(run)
+    run.subscribers.clear()
+
+
+def leak_only_track_messages(run: Run) -> None:
+    add_off_air_period(run)
+    remove_frames(run, range(30), RANKING[:3])
+
+
+def insert_refusal(run: Run, cause: str) -> None:
+    insert_record(run, "status", 3 * SECOND_US, stream="tyo/0", state="offline", cause=[cause, "tyo"])
+
+
 def rename_viewer(run: Run, name: str) -> None:
     run.viewers[name] = run.viewers.pop(VIEWER)
 
@@ -185,6 +203,13 @@ PLANTED_FAULTS: list[tuple[str, Callable[[Run], object]]] = [
     ("revocation.camera", lambda run: get_instant(run, 200)["frames"].append(["lon/4", "lon/4@200"])),
     ("revocation.viewer", lambda run: run.viewers.update({plan.REVOKED_VIEWER: run.viewers[VIEWER]})),
     ("integrity.undecodable", lambda run: get_instant(run, 20)["frames"][2].pop()),
+    ("air.leak", leak_only_frames),
+    ("air.leak", leak_only_track_messages),
+    ("air.exit", lambda run: add_off_air_period(run, exit_code=1)),
+    ("air.reason", lambda run: insert_refusal(run, "off_air")),
+    ("guest.leak", lambda run: run.viewers.update({plan.GUEST_VIEWER: run.viewers[VIEWER]})),
+    ("guest.blank", lambda run: run.viewers.update({plan.GUEST_VIEWER: run.viewers[VIEWER][:2]})),
+    ("guest.reason", lambda run: insert_refusal(run, "not_permitted")),
     ("layer.digest", lambda run: get_instant(run, 20)["frames"][0].__setitem__(2, "nyc/0@19 layer 1")),
     ("layer.limit", lambda run: rename_viewer(run, "ber/v2")),
     ("layer.partial", deliver_partial_frame_to_viewer_of_whole_frames),

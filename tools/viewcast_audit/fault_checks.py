@@ -6,6 +6,7 @@ from collections.abc import Iterator
 from dataclasses import dataclass
 
 from . import plan
+from .access_checks import check_access
 from .plan import SECOND_US
 from .reason_checks import check_camera_outage, check_reasons, check_site_outage
 from .records import Record, Run
@@ -225,7 +226,7 @@ def _check_fault(
                 result.violations.append(Violation("stop.frame_loss", timeline.name, capture.time_us, detail))
     gap_ms = max(_measure_gap_ms(timeline, start_us - 100_000, start_us + 3 * SECOND_US) for timeline in timelines)
     result.summary.append(
-        f"{start_us / 1e6:7.2f}  {fault['kind']:23}{fault['site']:5}{gap_ms:7}"
+        f"{start_us / 1e6:7.2f}  {fault['kind']:32}{fault['site']:5}{gap_ms:7}"
         f"{'storm' if fault['has_storm'] else missed_count:>8}"
         f"{_measure_quality(timelines, start_us, start_us + 2 * SECOND_US):9.3f}"
         f"{_measure_quality(timelines, end_us - 2_400_000, end_us - 400_000):7.3f}"
@@ -261,10 +262,13 @@ def check_run(run: Run, run_plan: plan.Plan) -> Result:
         for fault in faults:
             if fault["kind"] == "revoke":
                 result.violations += _check_revocation(timeline, fault["time_us"])
-    members = [timeline for timeline in timelines if timeline.name != plan.REVOKED_VIEWER]
+    result.violations += check_access(run, timelines)
+    members = [timeline for timeline in timelines if timeline.name not in (plan.REVOKED_VIEWER, plan.GUEST_VIEWER)]
     for cut in _get_operations(run, "cut"):
         result.violations += _check_cut(cut, members)
-    result.summary.append(" time_s  fault                  site  gap_ms  missed  quality  later  lost_messages")
+    result.summary.append(
+        " time_s  fault                           site  gap_ms  missed  quality  later  lost_messages"
+    )
     message_losses = find_message_losses(run)
     for fault in faults:
         nearby = [capture for capture in captures.values() if abs(capture.time_us - fault["time_us"]) < plan.SLOT_US]

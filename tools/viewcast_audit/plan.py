@@ -23,7 +23,10 @@ FRAMES_PER_SECOND = 15
 STREAM_MBPS = 15
 DEADLINE_MS = 300
 STREAMS = tuple(f"{site}/{index}" for site in SITES for index in range(CAMERA_COUNT))
-VIEWERS = tuple(f"{site}/v{index}" for site in SITES for index in range(VIEWERS_PER_SITE))
+MEMBER_VIEWERS = tuple(f"{site}/v{index}" for site in SITES for index in range(VIEWERS_PER_SITE))
+GUEST_VIEWER = "ber/guest"
+GUEST_SITES = ("nyc", "lon")
+VIEWERS = (*MEMBER_VIEWERS, GUEST_VIEWER)
 REVOKED_SITE = "lon"
 REVOKED_STREAM = "lon/4"
 REVOKED_VIEWER = "lon/v2"
@@ -68,6 +71,9 @@ _LONG_FAULT_KINDS = (
     ("site_outage", False),
     ("one_way_queue", True),
     ("starvation", True),
+    ("off_air_and_pause", True),
+    ("crash_site_off_air_old_state", False),
+    ("crash_site_off_air_empty_state", True),
 )
 # Only time references cover these. The route flap replaces the one-way queue, which is its milder form.
 _LONG_FIELD_FAULT_KINDS = (
@@ -132,6 +138,10 @@ class Plan:
 
 def get_site(member: str) -> str:
     return member.partition("/")[0]
+
+
+def is_permitted(viewer: str, stream: str) -> bool:
+    return viewer != GUEST_VIEWER or get_site(stream) in GUEST_SITES
 
 
 def _draw_faults(generator: random.Random, duration_us: int, is_field: bool) -> list[Fault]:

@@ -11,6 +11,7 @@ import struct
 import subprocess
 import sys
 from collections.abc import Callable
+from pathlib import Path
 
 from . import clients, clock_sampler, plan, track_clients
 from .proxy import Proxy, ProxyFaults
@@ -24,6 +25,7 @@ _ROUTE_FLAP_US = 80_000
 _CLOCK_STEPS_US = (8000, 40_000, 200_000, plan.SECOND_US, 3600 * plan.SECOND_US)
 _MAX_SUSPENSION_US = 40_000
 _RECONNECTION_US = 1_500_000
+_AIR_PROPAGATION_US = 300_000
 
 
 class SiteRunner(contextlib.ExitStack):
@@ -37,6 +39,7 @@ class SiteRunner(contextlib.ExitStack):
         self._recorder = Recorder(space.directory, site, "operations")
         self._proxy_faults = multiprocessing.RawValue(ProxyFaults)
         self._gateways: dict[int, subprocess.Popen[bytes]] = {}
+        self._old_states: dict[int, dict[Path, bytes]] = {}
         self._cameras: dict[str, multiprocessing.Process] = {}
 
     def run_plan(self, start_time_us: int, has_own_clock: bool) -> None:
@@ -145,9 +148,9 @@ class SiteRunner(contextlib.ExitStack):
             case "crash_site_old_state" | "crash_site_empty_state" | "site_outage":
                 self._crash_gateways([*plan.GATEWAY_INDEXES], end_time_us, fault.kind == "crash_site_old_state")
             case "pause":
-                self._gateways[active_index].send_signal(signal.SIGSTOP)
-                sleep_until(end_time_us)
-                self._gateways[active_index].send_signal(signal.SIGCONT)
+                self._pause_gateway(active_index, end_time_us)
+            case "off_air_and_pause" | "crash_site_off_air_old_state" | "crash_site_off_air_empty_state":
+                self._apply_off_air_fault(fault.kind, active_index, end_time_us)
             case "stop":
                 self._restart_gracefully(active_index)
             case "upgrade":
@@ -172,6 +175,33 @@ class SiteRunner(contextlib.ExitStack):
             case "starvation":
                 self._starve_processes(proxy, random.Random(fault.time_us), end_time_us)
         self._recorder.append_record("healed", time_us=get_time_us(), kind=fault.kind)
+
+    def _pause_gateway(self, index: int, end_time_us: int) -> None:
+        self._gateways[index].send_signal(signal.SIGSTOP)
+        sleep_until(end_time_us)
+        self._gateways[index].send_signal(signal.SIGCONT)
+
+    def _run_air_command(self, command: str, index: int) -> int:
+        url = "http://{}:{}".format(*self._space.get_http_address((self._site, index)))
+        return subprocess.call([self._space.executable, "air", command, url], stdout=subprocess.DEVNULL)
+
+    def _apply_off_air_fault(self, kind: str, active_index: int, end_time_us: int) -> None:
+        """After a crash, no disk of the site has the `off` command, so the other sites must supply it."""
+        self._old_states = {
+            index: {path: path.read_bytes() for path in self._space.list_state_paths((self._site, index))}
+            for index in plan.GATEWAY_INDEXES
+        }
+        exit_codes = [self._run_air_command("off", 1 - active_index)]
+        off_time_us = get_time_us()
+        if kind == "off_air_and_pause":
+            self._pause_gateway(active_index, off_time_us + plan.SECOND_US)
+        else:
+            sleep_until(off_time_us + _AIR_PROPAGATION_US)
+            self._crash_gateways([*plan.GATEWAY_INDEXES], get_time_us(), kind.endswith("old_state"))
+        sleep_until(end_time_us)
+        on_time_us = get_time_us()
+        exit_codes.append(self._run_air_command("on", active_index))
+        self._recorder.append_record("off_air", time_us=off_time_us, end_time_us=on_time_us, exit_codes=exit_codes)
 
     def _flap_routes(self, generator: random.Random, end_time_us: int) -> None:
         while get_time_us() < end_time_us:
@@ -229,14 +259,18 @@ class SiteRunner(contextlib.ExitStack):
         shutil.copyfile(self._space.get_revocations_path(has_revocations), path)
 
     def _crash_gateways(self, indexes: list[int], restart_time_us: int, has_old_state: bool) -> None:
-        """The revocation list is a gateway's only stored state. It returns from before the revocation, or absent."""
+        """Each disk is empty, or with `has_old_state` from before the revocation and the last `air off`."""
         for index in indexes:
             self._kill_gateway(index)
         sleep_until(restart_time_us)
         for index in indexes:
             self._gateways[index].wait()
             self._space.get_gateway_path((self._site, index), ".crl").unlink(missing_ok=True)
+            for path in self._space.list_state_paths((self._site, index)):
+                path.unlink()
             if has_old_state:
+                for path, content in self._old_states.get(index, {}).items():
+                    path.write_bytes(content)
                 self._restore_state(index, has_revocations=False)
             self._start_gateway(index)
 

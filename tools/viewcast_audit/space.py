@@ -53,6 +53,10 @@ class Space:
     def get_gateway_path(self, gateway: Gateway, suffix: str) -> Path:
         return self.directory / "gateways" / f"{gateway[0]}-{gateway[1]}{suffix}"
 
+    def list_state_paths(self, gateway: Gateway) -> list[Path]:
+        """The files that the gateway has stored, apart from its revocation list."""
+        return list((self.directory / "gateways").glob("{}-gateway-{}.*".format(*gateway)))
+
     def get_revocations_path(self, has_revocations: bool) -> Path:
         return self.directory / ("space/revocations.crl" if has_revocations else "initial-revocations.crl")
 
@@ -71,7 +75,9 @@ class Space:
         counts = ("--gateways", str(len(GATEWAY_INDEXES)), "--cameras", str(plan.CAMERA_COUNT))
         self.run_command("credential", "issue", "space", "site", *SITES, *counts)
         subscribers = (f"{site}/{plan.SUBSCRIBER_NAME}" for site in SITES)
-        self.run_command("credential", "issue", "space", "viewer", *plan.VIEWERS, *subscribers)
+        self.run_command("credential", "issue", "space", "viewer", *plan.MEMBER_VIEWERS, *subscribers)
+        guest_limits = ("--sites", ",".join(plan.GUEST_SITES))
+        self.run_command("credential", "issue", "space", "viewer", plan.GUEST_VIEWER, *guest_limits)
         self.run_command("credential", "issue", "space", "track", *(f"{site}/{plan.TRACK_NAME}" for site in SITES))
         shutil.copy(self.get_revocations_path(True), self.get_revocations_path(False))
         self.run_command("credential", "revoke", "space", "camera", plan.REVOKED_STREAM)
