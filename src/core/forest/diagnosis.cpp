@@ -174,6 +174,8 @@ RefusalDetail explain_poor_delivery(const SiteState& site, const TreeNode& node)
   for (const ParentBackoff& backoff : node.search.backoffs) {
     if (backoff.refusal && backoff.refusal->state == StreamState::kNoBandwidth) return backoff.refusal->detail;
   }
+  const TreePosition& parent_position = node.subscription.get_request()->answer.position;
+  if (const std::optional refusal = find_slow_transfer(site, node, parent, parent_position)) return refusal->detail;
   return parent == node.track.site ? RefusalDetail() : find_full_neighbor(site, node).value_or(RefusalDetail());
 }
 
