@@ -46,6 +46,10 @@ Simulator, mean of seeds 1, 11, 12 and 13, with the gate and the rule alone:
 On seed 1 the deadline costs twice as much coverage as the window: a site with a 20 ms error, 71 ms of publish delay and 140 to 180 ms routes.
 Requesting only layer 0 of unsynchronized streams changed quality by +0.4 points over eight seeds, which is within the noise.
 
+Holding over the time before a step was a bet. A gateway that started 8 ms wrong kept that time after its clock was corrected, and
+delivered late frames as verified. The error now covers both times for steps that packets cannot judge. Doing so for every step would
+leave one site in view for 10 minutes after a large false one.
+
 ## chronyd's first minute
 
 chronyd 4.3, no drift file, one server at 17 ms of round trip with jitter, four clients for each row:

@@ -125,8 +125,17 @@ TEST_F(ReferenceTimeTest, StepRightAfterTheReturnFromAnotherHasNoEffect) {
   add_evenly_phased_rigs();
   add_event(3, {}, scenario::SetClock{.site_index = 0, .offset_ms = -200});
   add_event(4, {}, scenario::SetClock{.site_index = 0, .offset_ms = 200});
-  add_event(4.4, {}, scenario::SetClock{.site_index = 0, .offset_ms = 12});
+  add_event(4.4, {}, scenario::SetClock{.site_index = 0, .offset_ms = 25});
   run_with_all_streams(3, 8);
+}
+
+TEST_F(ReferenceTimeTest, GatewayThatStartedWithAWrongClockCoversItsCorrection) {
+  set_references(0.5);
+  add_event(2, {}, scenario::SetClock{.site_index = 0, .offset_ms = -8});
+  restart_gateway(2, 1, scenario::Signal::kKill);
+  add_event(6, {}, scenario::SetClock{.site_index = 0, .offset_ms = 8});
+  restart_gateway(9, 0, scenario::Signal::kKill);
+  run_with_all_streams(11, 20);
 }
 
 TEST_F(ReferenceTimeTest, ReferenceThatLiesFromTheStartIsNotUsed) {

@@ -15,6 +15,17 @@ constexpr double kMaxWander = 15e-6;
 constexpr double kMaxUnknownSkew = 1000e-6;
 constexpr Duration kReadingTimeout = 8 * kReferenceReadingInterval;
 
+// Other sites find every time within kAsymmetryMargin of their estimate plausible, so they cannot tell whether a step
+// below twice that was a fault or a correction. The result then contains both times.
+TimeReference cover_small_step(TimeReference earlier, const TimeReference& later) {
+  if (std::chrono::abs(later.offset - earlier.offset) > 2 * kAsymmetryMargin) return earlier;
+  const TimeInterval both{std::min(earlier.offset - earlier.error, later.offset - later.error),
+                          std::max(earlier.offset + earlier.error, later.offset + later.error)};
+  earlier.offset = both.get_middle();
+  earlier.error = both.get_error();
+  return earlier;
+}
+
 }  // namespace
 
 TimeReference ReferenceTracker::Model::extrapolate_reading(TimePoint now, ReferenceState state) const {
@@ -96,7 +107,10 @@ void ReferenceTracker::update_trust(TimePoint now,
 TimeReference ReferenceTracker::get_reference(TimePoint now) const {
   if (!model_) return {};
   if (now < distrust_end_time_) return model_->extrapolate_reading(now, ReferenceState::kContradicted);
-  if (model_before_step_) return model_before_step_->extrapolate_reading(now, ReferenceState::kStepped);
+  if (model_before_step_) {
+    return cover_small_step(model_before_step_->extrapolate_reading(now, ReferenceState::kStepped),
+                            model_->extrapolate_reading(now, ReferenceState::kStepped));
+  }
   const bool is_recent = now <= model_->reading.local_time + kReadingTimeout;
   return model_->extrapolate_reading(now, is_recent ? ReferenceState::kTracking : ReferenceState::kHoldover);
 }

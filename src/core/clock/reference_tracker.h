@@ -1,8 +1,9 @@
 // Turns a host's readings into the gateway's TimeReference, and decides whether to trust it.
 //
 // The oscillator never steps, so two consecutive readings whose intervals are disjoint prove that one is wrong. The
-// earlier one is then extrapolated, until the source returns to it or the packets prefer the later one. The same
-// holdover bridges a source that gives no readings. Its error grows with the drift that the measured skew may miss.
+// earlier one is then extrapolated, until the source returns to it or the packets prefer the later one. After a small
+// step, the error covers both. The same holdover bridges a source that gives no readings. Its error grows with the
+// drift that the measured skew may miss.
 #pragma once
 
 #include <deque>
