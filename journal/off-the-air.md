@@ -45,6 +45,9 @@ Of 6,000 fresh schedules none leaked. In one, the restarted studio had no link f
 is longer than a recent one. Its old disks said "on", and it sent nothing. The check of the state now needs a link, as the promise does.
 Another 4,000 then passed.
 
+A review with real 0.2.0 gateways found a leak in a mixed site. An `off` reached the volatile state only if the older sibling was
+connected during the command, so one that returned later took an `on`. It is now copied there whenever such a sibling is connected.
+
 ## Viewers outside the studio
 
 | Rule for "inside" | Verdict |

@@ -28,6 +28,7 @@ AirSwitch::AirSwitch(GatewayContext& context, const NeighborTable& neighbors, ui
 void AirSwitch::add_gateway(TimePoint now, PeerId peer) {
   const uint64_t capabilities = context_.transport.get_session_table().get_protocol(peer).capabilities;
   gateways_[peer] = {.has_ledgers = (capabilities & kAirLedgerCapability) != 0};
+  update_state(now);
   send_reports(now, peer);
 }
 
@@ -77,18 +78,24 @@ AirReceipt AirSwitch::apply_command(TimePoint now, bool is_off_air, std::optiona
     ledger.add_off_command(issuer_id_, {.version = off_version_, .is_off_air = true, .camera_index = camera_index});
   } else {
     ledger.add_on_command(camera_index);
-  }
-  const bool has_sibling_without_ledgers = std::ranges::any_of(gateways_, [this](const auto& entry) {
-    return !entry.second.has_ledgers && context_.peers.at(entry.first).kind == PeerKind::kSibling;
-  });
-  if (!is_off_air || has_sibling_without_ledgers) {
-    const uint64_t version = volatile_state_.commands.empty() ? 1 : volatile_state_.commands.back().version + 1;
-    volatile_state_.merge_command({.version = version, .is_off_air = is_off_air, .camera_index = camera_index});
+    add_volatile_command({.camera_index = camera_index});
   }
   changed_sites_.insert(context_.site);
   has_unsaved_change_ = true;
   update_state(now);
   return {.ledger = ledger, .volatile_state = volatile_state_};
+}
+
+void AirSwitch::add_volatile_command(AirCommand command) {
+  command.version = volatile_state_.commands.empty() ? 1 : volatile_state_.commands.back().version + 1;
+  volatile_state_.merge_command(command);
+  changed_sites_.insert(context_.site);
+}
+
+bool AirSwitch::has_gateway(SiteId site, bool has_ledgers) const {
+  return std::ranges::any_of(gateways_, [&](const auto& entry) {
+    return entry.second.has_ledgers == has_ledgers && context_.peers.at(entry.first).site == site;
+  });
 }
 
 void AirSwitch::update_state(TimePoint now) {
@@ -99,6 +106,10 @@ void AirSwitch::update_state(TimePoint now) {
   applied_ledger_ = ledger;
   const AirState previous_state = std::exchange(state_, ledger.combine_states(volatile_state_));
   is_changed_ = is_changed_ || state_ != previous_state;
+  // A sibling without ledgers follows only the volatile state, which must therefore hold every `off` in force.
+  if (state_ != AirLedger().combine_states(volatile_state_) && has_gateway(context_.site, /*has_ledgers=*/false)) {
+    for (const AirCommand& command : state_.commands) add_volatile_command(command);
+  }
   for (const AirCommand& command : state_.commands) {
     on_air_times_.try_emplace(command.camera_index, on_air_times_.at(std::nullopt));
   }
@@ -221,10 +232,10 @@ bool AirSwitch::may_leave_site(PeerId peer, std::optional<uint16_t> camera_index
 bool AirSwitch::may_enter_site(PeerId peer, SiteId source, std::optional<uint16_t> camera_index) const {
   const auto ledger = ledgers_.find(source);
   if (source == context_.site || ledger == ledgers_.end()) return true;
-  // Only a session with the source keeps its ledger current.
-  if (context_.peers.at(peer).site != source || !gateways_.at(peer).has_ledgers) return true;
-  return std::ranges::none_of(ledger->second.issuers,
-                              [&](const AirIssuer& issuer) { return issuer.state.is_off_air(camera_index); });
+  const auto is_off_air = [&](const AirIssuer& issuer) { return issuer.state.is_off_air(camera_index); };
+  // Only a session with a gateway of the source keeps its ledger current.
+  return std::ranges::none_of(ledger->second.issuers, is_off_air) || context_.peers.at(peer).site != source ||
+         !has_gateway(source, /*has_ledgers=*/true);
 }
 
 }  // namespace viewcast

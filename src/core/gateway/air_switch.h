@@ -89,6 +89,8 @@ class AirSwitch {
   };
 
   void merge_ledgers(const AirLedgers& message, std::optional<SiteId> sender_site);
+  void add_volatile_command(AirCommand command);
+  [[nodiscard]] bool has_gateway(SiteId site, bool has_ledgers) const;
   // Call it after any change of ledgers_ or volatile_state_.
   void update_state(TimePoint now);
   void send_reports(TimePoint now, PeerId peer);
