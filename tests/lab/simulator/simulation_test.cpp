@@ -60,9 +60,11 @@ TEST_F(SimulationTest, HistoriesDependOnTheSeedAndNotOnThreadsOrInterruptions) {
 TEST_F(SimulationTest, RealTlsReplaysTooAndScoresLikeItsSubstitute) {
   add_noise_and_a_crash();
   record_history();
-  const double expected_quality = report_.scores.view_quality;
+  // view_quality would count the frames that are still in flight at the end as lost.
+  const double expected_quality = get_quality(2, 4);
   const history::RunHistory history = record_history({.uses_tls = true});
-  EXPECT_NEAR(report_.scores.view_quality, expected_quality, 0.03);
+  EXPECT_NEAR(get_quality(2, 4), expected_quality, 0.03);
+  EXPECT_GT(get_quality(2, 4), 0.9);
   EXPECT_TRUE(record_history({.uses_tls = true}) == history);
 }
 
