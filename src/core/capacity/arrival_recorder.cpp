@@ -9,10 +9,8 @@ constexpr Duration kFrameSelectionInterval = 5ms;
 constexpr Duration kProbeSelectionInterval = 3ms;
 // A block costs about 90 bytes on the wire. The first bound applies once that is under 0.15% of the reported bytes.
 constexpr Duration kMinReportDelay = 40ms;
-constexpr Duration kMaxReportDelay = 100ms;
 constexpr uint32_t kPacketsPerEarlyReport = 48;
-// So much loss is probably an overflowing queue, which costs frames of every rank until the sender learns of it.
-constexpr int32_t kOverflowLostCount = 12;
+// Heavy loss is probably an overflowing queue, which costs frames of every rank until the sender learns of it.
 constexpr Duration kOverflowReportDelay = 10ms;
 
 }  // namespace
@@ -32,8 +30,8 @@ void ArrivalRecorder::record_packet(TimePoint now, uint64_t packet_number, Packe
 
   if (kind != PacketKind::kControl) {
     bulk_arrival_time_ = now;
-    if (++bulk_count_ == 1) report_time_ = now + kMaxReportDelay;
-    if (bulk_count_ == kPacketsPerEarlyReport) report_time_ -= kMaxReportDelay - kMinReportDelay;
+    if (++bulk_count_ == 1) report_time_ = now + kReportInterval;
+    if (bulk_count_ == kPacketsPerEarlyReport) report_time_ -= kReportInterval - kMinReportDelay;
   }
   const bool is_path_busy = now - bulk_arrival_time_ < kIdleTimeout;
   const bool is_burst_start = now - newest_.arrival_time >= kBurstGap;
@@ -45,7 +43,7 @@ void ArrivalRecorder::record_packet(TimePoint now, uint64_t packet_number, Packe
   is_newest_selected_ = false;
   const Duration interval = kind == PacketKind::kProbe ? kProbeSelectionInterval : kFrameSelectionInterval;
   if (is_path_busy && (is_burst_start || now - selection_time_ >= interval)) select_newest_packet();
-  if (static_cast<int32_t>(lost_count_ - reported_lost_count_) >= kOverflowLostCount) {
+  if (static_cast<int32_t>(lost_count_ - reported_lost_count_) >= kMinPacketCount) {
     report_time_ = std::min(report_time_, now + kOverflowReportDelay);
   }
   if (reports_.size() >= kMaxArrivalReports - 2) report_time_ = std::min(report_time_, now);

@@ -4,7 +4,7 @@
 // the peer how the queue grew and drained.
 #pragma once
 
-#include "core/capacity/capacity_types.h"
+#include "core/capacity/estimator_parameters.h"
 #include "core/capacity/feedback.h"
 
 namespace viewcast {

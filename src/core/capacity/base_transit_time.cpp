@@ -28,7 +28,7 @@ void BaseTransitTime::add_value(TimePoint time, Duration transit_time, bool is_q
 void BaseTransitTime::update_level(TimePoint time) {
   const Duration floor = get_floor();
   const Duration queue_delay = floor - get_base();
-  if (queue_delay < kFloorTolerance) {
+  if (queue_delay < kQueueTolerance) {
     level_count_ = 0;
     return;
   }
@@ -37,7 +37,7 @@ void BaseTransitTime::update_level(TimePoint time) {
   level_.min_floor = std::min(level_.min_floor, floor);
   level_.max_floor = std::max(level_.max_floor, floor);
   // TCP lowers its queue by at least 30% after a loss, so a smaller share of it may be noise.
-  if (level_count_ == 0 || level_.max_floor - level_.min_floor > std::max(kFloorTolerance, queue_delay / 8)) {
+  if (level_count_ == 0 || level_.max_floor - level_.min_floor > std::max(kQueueTolerance, queue_delay / 8)) {
     if (level_count_++ == 0) rise_time_ = time;
     level_ = {.start_time = time, .min_floor = floor, .max_floor = floor};
   }

@@ -10,9 +10,6 @@
 
 namespace viewcast {
 
-// Pacing and jitter move the floor by less than this.
-inline constexpr Duration kFloorTolerance = 4ms;
-
 class BaseTransitTime {
  public:
   // floor_bucket_length is that of the floor's WindowedMinimum.

@@ -8,7 +8,7 @@
 #include <algorithm>
 #include <optional>
 
-#include "core/base/units.h"
+#include "core/capacity/estimator_parameters.h"
 
 namespace viewcast {
 

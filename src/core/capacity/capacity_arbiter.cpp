@@ -8,19 +8,12 @@ namespace {
 
 using Verdict = SearchResult::Verdict;
 
-// The error of a delay fit or a delivery rate.
-constexpr double kMeasurementTolerance = 0.035;
 // Evidence for or against a change arrives within this time.
 constexpr Duration kTrialTime = 1500ms;
-// A refuted hypothesis is not tried again for this long.
-constexpr Duration kFailureBackoff = 30s;
 // The operator's figure is a contract, which rarely changes.
 constexpr Duration kConfiguredRateBackoff = 10min;
-// Decreases that follow each other within this time have one cause.
-constexpr Duration kReactionTime = 600ms;
 // CUBIC takes this long to regain its window.
 constexpr Duration kCompetitionTimeout = 10s;
-constexpr Duration kPeakRateLifetime = 60s;
 constexpr double kMinRevertedRatio = 0.75;
 constexpr double kMinPlausibleShareOfPrior = 0.15;
 constexpr int kMaxInconclusiveProbes = 4;
@@ -39,9 +32,8 @@ CapacityArbiter::CapacityArbiter(BitRate configured_rate, BitRate rate_limit)
 }
 
 void CapacityArbiter::set_rate(BitRate rate) {
-  const bool is_near_configured =
-      std::abs((rate - configured_rate_).to_bps()) < kMeasurementTolerance * configured_rate_.to_bps();
-  model_.rate = std::clamp(is_near_configured ? configured_rate_ : rate, kMinCapacity, rate_limit_);
+  model_.rate =
+      std::clamp(is_within_tolerance(rate, configured_rate_) ? configured_rate_ : rate, kMinCapacity, rate_limit_);
   if (is_at_limit()) model_.burst_time = 0us;
 }
 
@@ -194,7 +186,7 @@ void CapacityArbiter::record_drops(TimePoint now, BitRate rate, Duration drop_ba
   defer_admission_change(now, now + kTrialTime);
   // A few milliseconds of drops give the rate only roughly.
   if (is_within_step(rate, configured_rate_) && model_.rate != configured_rate_) rate = configured_rate_;
-  if (std::abs((rate / model_.rate) - 1) < kMeasurementTolerance) rate = model_.rate;
+  if (is_within_tolerance(rate, model_.rate)) rate = model_.rate;
   apply_measurement(now, rate);
   model_.drop_backlog = std::min(drop_backlog, kMaxDropBacklog);
   model_.burst_time = 0us;
@@ -217,7 +209,7 @@ void CapacityArbiter::record_lossless_backlog(TimePoint now, Duration backlog) {
   if (model_.drop_backlog == kMaxDropBacklog) {
     // No probe empties such a bucket, so only more traffic can test the rate.
     const bool is_rate_known = has_increase_failed(now) || model_.rate == configured_rate_;
-    if (now - drop_time_ < (is_rate_known ? kFailureBackoff : kTrialTime)) return;
+    if (now - drop_time_ < (is_rate_known ? kEvidenceLifetime : kTrialTime)) return;
   } else if (model_.drop_backlog && drop_lease_.is_active(now)) {
     if (backlog < *model_.drop_backlog * 3 / 2) return;
     is_probe_requested_ = true;
@@ -274,7 +266,7 @@ void CapacityArbiter::record_queue_discipline(TimePoint now, std::optional<doubl
 
 void CapacityArbiter::record_responsive_traffic(TimePoint now) {
   // A queue per flow holds only this process's own packets.
-  if (now - persistent_loss_time_ < kFailureBackoff || admission_limit_ < kMaxCapacity) return;
+  if (now - persistent_loss_time_ < kEvidenceLifetime || admission_limit_ < kMaxCapacity) return;
   peak_rate_ = get_peak_rate(now);
   model_.competition = Competition::kResponsive;
   model_.competing_flow_count.reset();
@@ -321,12 +313,12 @@ void CapacityArbiter::defer_admission_change(TimePoint now, TimePoint end_time) 
 }
 
 bool CapacityArbiter::is_configured_rate_confirmed(TimePoint now) const {
-  return model_.rate == configured_rate_ && now - confirmed_time_ < kFailureBackoff && !is_probe_requested_ &&
+  return model_.rate == configured_rate_ && now - confirmed_time_ < kEvidenceLifetime && !is_probe_requested_ &&
          !model_.competing_flow_count;
 }
 
 bool CapacityArbiter::has_increase_failed(TimePoint now) const {
-  return now - failure_time_ < kFailureBackoff;
+  return now - failure_time_ < kEvidenceLifetime;
 }
 
 bool CapacityArbiter::is_declining(TimePoint now) const {
@@ -352,7 +344,7 @@ LineCondition CapacityArbiter::get_condition() const {
 }
 
 BitRate CapacityArbiter::get_peak_rate(TimePoint now) const {
-  return now - decrease_time_ < kPeakRateLifetime ? std::max(peak_rate_, model_.rate) : model_.rate;
+  return now - decrease_time_ < 2 * kEvidenceLifetime ? std::max(peak_rate_, model_.rate) : model_.rate;
 }
 
 }  // namespace viewcast

@@ -13,16 +13,6 @@
 
 namespace viewcast {
 
-// Two rates within this ratio may be two measurements of the same line. It is also the step of a cautious increase.
-inline constexpr double kRateStepRatio = 1.1;
-
-// Another kind of explanation replaces the current one only if it leaves at most this share of the error.
-inline constexpr double kMaxAlternativeErrorRatio = 0.6;
-
-constexpr bool is_within_step(BitRate first, BitRate second) {
-  return first < second * kRateStepRatio && second < first * kRateStepRatio;
-}
-
 class CapacityArbiter {
  public:
   // A link, whose rate is a prior until the first measurement.

@@ -15,8 +15,6 @@
 namespace viewcast {
 namespace {
 
-// A sender of frames writes blocks too: their timestamps feed the peer's clock and downlink estimate.
-constexpr Duration kSenderFeedbackInterval = 200ms;
 constexpr BitRate kLocalPriorCapacity = BitRate::from_mbps(4000);
 constexpr BitRate kInitialBurstLimit = BitRate::from_mbps(200);
 // However many senders share a receiver, each may send a frame in a quarter of its period.
@@ -167,7 +165,8 @@ void CapacityController::record_sent_packet(TimePoint now, PathId path_id, uint6
     return;
   }
   if (is_remote && kind == PacketKind::kFrame) self.prober_.record_frame_bytes(wire_size);
-  self.scheduler_.request_block(path_id, now + kSenderFeedbackInterval);
+  // A sender of frames writes blocks too: their timestamps feed the peer's clock and downlink estimate.
+  self.scheduler_.request_block(path_id, now + kTimestampInterval);
 }
 
 void CapacityController::record_lost_packets(PathId path_id, uint64_t first_packet_number, uint32_t packet_count) {

@@ -5,27 +5,20 @@
 
 #include "core/capacity/drop_attribution.h"
 #include "core/capacity/queue_discipline.h"
+#include "core/capacity/sample_interval.h"
 
 namespace viewcast {
 namespace {
 
 using Verdict = SearchResult::Verdict;
 
-constexpr Duration kShortFitInterval = 100ms;
-constexpr Duration kLongFitInterval = 1s;
-constexpr Duration kProbingLongFitInterval = 300ms;
-constexpr Duration kMaxSearchInterval = 700ms;
 constexpr double kUnusualErrorRatio = 1.4;
-constexpr Duration kMaxReportDelay = 250ms;
 // Inside a site, the time that a busy process takes to read a burst resembles a queue of a few milliseconds.
 constexpr Duration kMinLocalQueueDelay = 5ms;
 constexpr double kMinEvidenceAgainstOperatorUs = 600;
-constexpr double kMaxLossAboveOperator = 0.025;
 constexpr double kMinLinkRaisingRatio = 1.5;
-constexpr Duration kUplinkSettlingTime = 1s;
 constexpr double kPriorShareOfUplink = 0.4;
 constexpr size_t kMinPathsForPrior = 3;
-constexpr std::array<std::optional<double>, 8> kCompetingFlowCounts{std::nullopt, 0, 0.25, 0.5, 1, 2, 3, 4};
 
 // One window of all kRemote paths.
 class SiteFit {
@@ -36,7 +29,7 @@ class SiteFit {
       if (path->link.arbiter.has_responsive_traffic()) continue;
       std::optional<LinkFit> fit = LinkFit::create_fit(*path, window_length, get_evidence_time(uplink, *path));
       // A path that has stopped reporting says nothing about the present.
-      if (!fit || now - fit->get_start_time() > window_length + path->delays.get_round_trip_time() + kMaxReportDelay)
+      if (!fit || now - fit->get_start_time() > window_length + path->delays.get_round_trip_time() + kShortWindow)
         continue;
       start_time_ = std::min(start_time_, fit->get_start_time());
       fits_.push_back(std::move(*fit));
@@ -52,7 +45,7 @@ class SiteFit {
       if (select_queue_discipline() || (!has_competing_flows && fit_uplink())) return;
     }
     // The links would take up the error that remains in a new estimate of the uplink.
-    if (now_ - arbiter_->get_change_time() < kUplinkSettlingTime) return;
+    if (now_ - arbiter_->get_change_time() < kSettlingTime) return;
     for (const LinkFit& fit : fits_) fit.apply_result(now_);
   }
 
@@ -106,7 +99,7 @@ class SiteFit {
       totals.min_reduction_us += kMinEvidenceAgainstOperatorUs * static_cast<double>(fit.get_degrees_of_freedom());
     }
     const bool is_explained = totals.error_us - totals.link_reduction_us < totals.min_reduction_us;
-    if (!model.competing_flow_count && (fits_.size() < 2 || is_explained)) return false;
+    if (!model.competing_flow_count && (fits_.size() < 2 || is_explained || has_shared_queue())) return false;
     const DisciplineFit fit = fit_queue_discipline(now_, *uplink_, fits_, get_replay_start_time());
     if (!is_discipline_the_cause(fit, totals)) return false;
     arbiter_->record_queue_discipline(now_, fit.competing_flow_count);
@@ -129,6 +122,14 @@ class SiteFit {
     return fit.error_us < (totals.error_us - rate_reduction_us) * kMaxAlternativeErrorRatio;
   }
 
+  // TCP in a FIFO slows a burst as it does under a queue per flow, but it also delays every path's first packet.
+  [[nodiscard]] bool has_shared_queue() const {
+    return std::ranges::all_of(uplink_->paths, [&](const Path* path) {
+      const auto interval = find_interval(*path, start_time_, kNever);
+      return !interval || interval->get_min_queue_delay() > kJitterTolerance;
+    });
+  }
+
   [[nodiscard]] bool is_window_settled() const { return start_time_ > arbiter_->get_change_time(); }
 
   // Returns whether the uplink is worth a search.
@@ -138,7 +139,7 @@ class SiteFit {
     double error_us = 0;
     double usual_error_us = 0;
     for (LinkFit& fit : fits_) {
-      bool is_unusual = is_long || now_ - fit.get_path().fits.get_search_time() > kMaxSearchInterval;
+      bool is_unusual = is_long || now_ - fit.get_path().fits.get_search_time() > kReactionTime;
       if (!is_long) {
         const auto [path_error_us, usual_path_error_us] = fit.measure_error(schedule_);
         error_us += path_error_us;
@@ -175,7 +176,7 @@ class SiteFit {
       has_link_decreased |= now_ - fit.get_path().link.arbiter.get_decrease_time() < kLongWindow;
     }
     return !arbiter_->is_at_limit() && (arbiter_->is_below_configured_rate() ||
-                                        (lost_count < kMaxLossAboveOperator * packet_count && !has_link_decreased));
+                                        (lost_count < kRepairableLossRatio * packet_count && !has_link_decreased));
   }
 
   SearchResult search_uplink(SearchDirection direction) {
@@ -262,7 +263,7 @@ BitRate get_prior_capacity(const Uplink& uplink) {
 }
 
 void CapacityFitter::fit_remote_paths(TimePoint now, Uplink& uplink) {
-  if (now - short_fit_time_ < kShortFitInterval) return;
+  if (now - short_fit_time_ < kReportInterval) return;
   short_fit_time_ = now;
   detect_remote_drops(now, uplink);
   SiteFit(now, uplink, kShortWindow).run();
@@ -270,9 +271,9 @@ void CapacityFitter::fit_remote_paths(TimePoint now, Uplink& uplink) {
   // Only the long window holds two probes.
   const bool is_probing = std::ranges::any_of(uplink.paths, [&](const Path* path) {
     return path->probes.get_probe_time() > path->log.get_frame_send_time() &&
-           now - path->probes.get_probe_time() < kLongFitInterval;
+           now - path->probes.get_probe_time() < kSettlingTime;
   });
-  if (now - long_fit_time_ < (is_probing ? kProbingLongFitInterval : kLongFitInterval)) return;
+  if (now - long_fit_time_ < (is_probing ? kShortWindow : kSettlingTime)) return;
   long_fit_time_ = now;
   SiteFit(now, uplink, kLongWindow).run();
   const BitRate prior_capacity = get_prior_capacity(uplink);
@@ -287,7 +288,7 @@ void CapacityFitter::fit_local_path(TimePoint now, Path& path) {
   if (!is_measured && path.delays.get_queue_delay() < kMinLocalQueueDelay) return;
   // A slow path is probed, and two probes must fit the window.
   const Duration window_length = is_measured ? 3 * kShortWindow : kShortWindow;
-  if (now - path.fits.get_search_time() < kShortFitInterval) return;
+  if (now - path.fits.get_search_time() < kReportInterval) return;
   std::optional<LinkFit> fit = LinkFit::create_fit(path, window_length, path.link.arbiter.get_evidence_time());
   if (!fit) return;
   fit->search_capacity(now, UplinkSchedule{});

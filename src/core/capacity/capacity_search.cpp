@@ -13,13 +13,9 @@ constexpr std::array kIncreaseRatios{1.015, 1.05, 1.1, 1.2, 1.35, 1.6, 2.0};
 // A constant paced backlog resembles no backlog at all, so the error can have a second minimum far above the estimate.
 constexpr std::array kLargeIncreaseRatios{4.0, 2.6, 2.0, 1.6, 1.35, 1.2};
 constexpr std::array kDecreaseRatios{0.985, 0.95, 0.9, 0.8, 0.68, 0.55, 0.42, 0.3, 0.2, 0.12, 0.06, 0.03, 0.01};
-constexpr double kResolution = 0.004;
 constexpr Duration kBurstResolution = 2ms;
 constexpr double kMinChange = 0.01;
 constexpr double kMinNoiseUs = 100;
-// In units of the mean residual: for Laplace noise, the logarithm of a likelihood ratio.
-constexpr double kSignificance = 8;
-constexpr double kEquivalence = 1;
 // Periodic traffic repeats its errors, so a large number of samples proves no small effect.
 constexpr double kMinErrorReduction = 0.15;
 
@@ -87,6 +83,7 @@ class Search {
 
   [[nodiscard]] double get_noise_us() const { return std::max(kMinNoiseUs, best_.error_us / degrees_of_freedom_); }
 
+  // For Laplace noise, a reduction in units of the mean residual is the logarithm of a likelihood ratio.
   [[nodiscard]] bool is_significant(double reduction_us) const {
     return reduction_us > kSignificance * get_noise_us() && reduction_us > kMinErrorReduction * current_.error_us;
   }
@@ -109,7 +106,7 @@ class Search {
 
   void refine_minimum() {
     auto [low, high] = bracket_;
-    while (high / low > 1 + (2 * kResolution)) {
+    while (high / low > 1 + (2 * kRateResolution)) {
       const bool is_above = high / best_.ratio > best_.ratio / low;
       const Candidate candidate = evaluate_ratio(std::sqrt(best_.ratio * (is_above ? high : low)));
       if (candidate.error_us < best_.error_us) {
@@ -122,9 +119,9 @@ class Search {
   }
 
   [[nodiscard]] Candidate find_lowest_equivalent() const {
-    const double max_error_us = best_.error_us + std::max(kEquivalence * get_noise_us(), 0.03 * best_.error_us);
+    const double max_error_us = best_.error_us + std::max(get_noise_us(), 0.03 * best_.error_us);
     Candidate high = best_;
-    for (double low = 1; high.ratio / low > 1 + kResolution;) {
+    for (double low = 1; high.ratio / low > 1 + kRateResolution;) {
       const Candidate middle = evaluate_ratio(std::sqrt(low * high.ratio));
       if (middle.error_us <= max_error_us) {
         high = middle;

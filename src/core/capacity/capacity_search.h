@@ -13,10 +13,6 @@
 
 namespace viewcast {
 
-// A short window reacts to large changes, and a long one refines.
-inline constexpr Duration kShortWindow = 300ms;
-inline constexpr Duration kLongWindow = 2s;
-
 // The error of each segment, in microseconds, under a model.
 using ErrorFunction = std::function<std::vector<double>(const BottleneckModel&)>;
 

@@ -4,7 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "core/base/units.h"
+#include "core/capacity/estimator_parameters.h"
 
 namespace viewcast {
 
@@ -12,10 +12,10 @@ class ControlMeter {
  public:
   void record_packet(TimePoint now, size_t wire_size, BitRate capacity) {
     byte_count_ += static_cast<double>(wire_size);
-    if (now - start_time_ < kInterval) return;
+    if (now - start_time_ < kIdleTimeout) return;
     const BitRate rate = BitRate::from_transfer(byte_count_, now - start_time_);
     mean_rate_ += (rate - mean_rate_) * kSmoothingGain;
-    if (std::abs((mean_rate_ - reported_rate_) / capacity) > kHysteresis) reported_rate_ = mean_rate_;
+    if (std::abs((mean_rate_ - reported_rate_) / capacity) > kRateResolution) reported_rate_ = mean_rate_;
     start_time_ = now;
     byte_count_ = 0;
   }
@@ -29,10 +29,6 @@ class ControlMeter {
   [[nodiscard]] BitRate get_rate() const { return reported_rate_; }
 
  private:
-  static constexpr Duration kInterval = 500ms;
-  static constexpr double kSmoothingGain = 0.2;
-  static constexpr double kHysteresis = 0.004;
-
   TimePoint start_time_ = kDistantPast;
   double byte_count_ = 0;
   BitRate mean_rate_;

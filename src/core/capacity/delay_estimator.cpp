@@ -16,7 +16,7 @@ void update_delay(Duration& reported_delay, Duration delay) {
 
 void DelayEstimator::record_sample(const DelaySample& sample, const SentTrain& train, bool is_queue_standing) {
   transit_times_.add_value(sample.send_time, sample.transit_time, is_queue_standing);
-  if (train.backlog <= kFloorTolerance && sample.packet_number == train.first_packet_number && sample.is_exact()) {
+  if (train.backlog <= kQueueTolerance && sample.packet_number == train.first_packet_number && sample.is_exact()) {
     unqueued_minimum_.add_value(sample.send_time, sample.transit_time - train.backlog);
     unqueued_send_time_ = sample.send_time;
   }
@@ -30,7 +30,7 @@ void DelayEstimator::record_round_trip(TimePoint now, Duration outbound_transit_
   round_trip_time_ += (round_trip_time - round_trip_time_) / (round_trip_time_ == 0us ? 1 : kSmoothingDivisor);
   inbound_minimum_.add_value(now, inbound_transit_time);
   // On a busy path with jitter, the short minimum exceeds the base without any change of route.
-  const bool has_delay_risen = transit_times_.get_floor() > get_base_transit_time() + kFloorTolerance;
+  const bool has_delay_risen = transit_times_.get_floor() > get_base_transit_time() + kQueueTolerance;
   update_delay(one_way_delay_, (has_delay_risen ? transit_times_.get_floor() : get_base_transit_time()) - clock_offset);
   update_delay(inbound_delay_, inbound_minimum_.get_minimum() + clock_offset);
 }

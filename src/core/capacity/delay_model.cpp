@@ -8,7 +8,6 @@
 namespace viewcast {
 namespace {
 
-constexpr Duration kSegmentLength = 100ms;
 constexpr size_t kMinSegmentSamples = 3;
 
 // The backlog that causes no delay.
@@ -53,7 +52,7 @@ SampleWindow::SampleWindow(const SendLog& log, TimePoint start_time, TimePoint e
       bound_(bound) {
   const auto& samples = log.get_samples();
   for (uint64_t end_index = samples.get_end_index(); end_index > first_sample_index_;) {
-    const TimePoint segment_start_time = samples[end_index - 1].send_time - kSegmentLength;
+    const TimePoint segment_start_time = samples[end_index - 1].send_time - kReportInterval;
     uint64_t begin_index = end_index;
     size_t exact_count = 0;
     while (begin_index > first_sample_index_ && samples[begin_index - 1].send_time > segment_start_time) {

@@ -8,24 +8,15 @@ namespace {
 
 // Arrivals never exceed the capacity, so only a slower virtual queue shows a backlog while the real one is busy.
 constexpr double kBusyRateRatio = 0.88;
-constexpr Duration kMaxBusyBacklog = 1500us;
 constexpr double kContendedShare = 0.85;
 constexpr Duration kMinContention = 2ms;
 constexpr double kFullUtilization = 0.85;
 constexpr Duration kBinLength = 12ms;
-constexpr Duration kEpochLength = 200ms;
-constexpr double kMinIncreaseRatio = 1.05;
-constexpr double kConfiguredTolerance = 0.04;
 constexpr double kRecoveryRatio = 1.25;
-constexpr Duration kMinExcessBacklog = 5ms;
-constexpr int kExcessEpochsPerStep = 3;
-constexpr double kIdleUtilization = 0.25;
-constexpr int kIdleEpochsPerStep = 4;
+constexpr int kEpochsPerStep = 3;
 // Below this capacity a bin holds under four packets, and arrivals may never show that it has returned.
 constexpr BitRate kMinObservableCapacity = BitRate::from_mbps(4);
-constexpr int kUnobservedEpochsPerStep = 8;
 constexpr Duration kStandingDelay = 20ms;
-constexpr Duration kStandingTime = 200ms;
 
 }  // namespace
 
@@ -50,7 +41,7 @@ bool DownlinkEstimator::record_packet(TimePoint now, DownlinkFlow& flow, size_t 
   arrival_time_ = now;
   byte_count_ += wire_size;
   if (capacity_ < configured_capacity_) {
-    has_epoch_excess_ |= excess_queue_.get_backlog(now) > kMinExcessBacklog;
+    has_epoch_excess_ |= excess_queue_.get_backlog(now) > kQueueTolerance;
     if (!has_epoch_excess_) excess_queue_.add_bytes(now, {.rate = capacity_ * kRecoveryRatio}, wire_size);
   }
 
@@ -60,7 +51,7 @@ bool DownlinkEstimator::record_packet(TimePoint now, DownlinkFlow& flow, size_t 
     ++busy_period_index_;
     busy_byte_count_ = 0;
   }
-  if (backlog < kMaxBusyBacklog) queue_.add_bytes(now, {.rate = capacity_ * kBusyRateRatio}, wire_size);
+  if (backlog < kTrainDuration) queue_.add_bytes(now, {.rate = capacity_ * kBusyRateRatio}, wire_size);
   if (flow.busy_period_index != busy_period_index_) flow.busy_byte_count = 0;
   flow.busy_period_index = busy_period_index_;
   flow.busy_byte_count += wire_size;
@@ -85,12 +76,12 @@ void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, SiteId s
     first_late_site_ = site;
   }
   if (site != first_late_site_) ++other_late_count_;
-  if (now - standing_start_time_ < kStandingTime || other_late_count_ < 2) return;
+  if (now - standing_start_time_ < kTimestampInterval || other_late_count_ < 2) return;
   const BitRate rate =
       BitRate::from_transfer(static_cast<double>(byte_count_ - standing_start_byte_count_), now - standing_start_time_);
   // Arrivals from a queue of their own are even. Faster bursts show that other traffic fills the gaps between them.
-  const bool is_shared = is_every_path_late(now) && epoch_peak_rates_.at(1) > rate * kMinIncreaseRatio;
-  if (!is_shared && rate < capacity_ * (1 - kConfiguredTolerance)) {
+  const bool is_shared = is_every_path_late(now) && epoch_peak_rates_.at(1) > rate * (1 + kRateTolerance);
+  if (!is_shared && rate < capacity_ * (1 - kRateTolerance)) {
     set_capacity(rate);
     decrease_time_ = now;
     epoch_peak_rates_.fill(BitRate{});
@@ -110,9 +101,8 @@ void DownlinkEstimator::set_configured_capacity(BitRate capacity) {
 }
 
 void DownlinkEstimator::set_capacity(BitRate capacity) {
-  const bool is_near_configured = capacity > configured_capacity_ * (1 - kConfiguredTolerance) &&
-                                  capacity < configured_capacity_ * (1 + kConfiguredTolerance);
-  capacity_ = std::clamp(is_near_configured ? configured_capacity_ : capacity, kMinCapacity, kMaxCapacity);
+  capacity_ = std::clamp(is_within_tolerance(capacity, configured_capacity_) ? configured_capacity_ : capacity,
+                         kMinCapacity, kMaxCapacity);
   excess_epoch_count_ = 0;
   idle_epoch_count_ = 0;
   unchanged_epoch_count_ = 0;
@@ -123,12 +113,12 @@ bool DownlinkEstimator::is_full(TimePoint now) const {
 }
 
 std::optional<BitRate> DownlinkEstimator::get_peak_rate(TimePoint now, const DownlinkFlow& flow) const {
-  return policer_.get_peak_rate(now, flow.policed_flow, capacity_ * (1 - kConfiguredTolerance));
+  return policer_.get_peak_rate(now, flow.policed_flow, capacity_ * (1 - kRateTolerance));
 }
 
 // The senders drain a queue of their own within a second.
 bool DownlinkEstimator::is_every_path_late(TimePoint now) const {
-  return now - late_start_time_ > 1s && late_peer_ == PeerId::kNone;
+  return now - late_start_time_ > kSettlingTime && late_peer_ == PeerId::kNone;
 }
 
 LineCondition DownlinkEstimator::get_condition(TimePoint now) const {
@@ -139,7 +129,7 @@ LineCondition DownlinkEstimator::get_condition(TimePoint now) const {
 }
 
 bool DownlinkEstimator::has_decreased(TimePoint now) const {
-  return now - decrease_time_ < 2 * kStandingTime;
+  return now - decrease_time_ < 2 * kTimestampInterval;
 }
 
 void DownlinkEstimator::close_bin(TimePoint now) {
@@ -152,7 +142,7 @@ void DownlinkEstimator::close_bin(TimePoint now) {
   previous_bin_rate_ = rate;
   bin_start_time_ = now;
   bin_start_byte_count_ = byte_count_;
-  if (now - epoch_start_time_ >= kEpochLength) close_epoch(now);
+  if (now - epoch_start_time_ >= kTimestampInterval) close_epoch(now);
 }
 
 void DownlinkEstimator::close_epoch(TimePoint now) {
@@ -163,8 +153,9 @@ void DownlinkEstimator::close_epoch(TimePoint now) {
   auto sorted_rates = epoch_peak_rates_;
   std::ranges::sort(sorted_rates);
   // Timing noise must not lift the estimate above the operator's figure, so that takes all epochs, not two.
-  const BitRate rate = std::max(std::min(sorted_rates.at(3), configured_capacity_), sorted_rates.front() / 1.05);
-  if (rate > capacity_ * kMinIncreaseRatio) set_capacity(rate);
+  const BitRate rate =
+      std::max(std::min(sorted_rates.at(3), configured_capacity_), sorted_rates.front() / (1 + kRateTolerance));
+  if (rate > capacity_ * (1 + kRateTolerance)) set_capacity(rate);
   std::shift_right(epoch_peak_rates_.begin(), epoch_peak_rates_.end(), 1);
   epoch_peak_rates_.front() = BitRate{};
   recover_capacity();
@@ -174,9 +165,9 @@ void DownlinkEstimator::close_epoch(TimePoint now) {
 void DownlinkEstimator::recover_capacity() {
   if (capacity_ >= configured_capacity_) return;
   excess_epoch_count_ = std::exchange(has_epoch_excess_, false) ? excess_epoch_count_ + 1 : 0;
-  idle_epoch_count_ = mean_rate_ < capacity_ * kIdleUtilization ? idle_epoch_count_ + 1 : 0;
-  const bool is_trial_due = capacity_ < kMinObservableCapacity && ++unchanged_epoch_count_ >= kUnobservedEpochsPerStep;
-  if (is_trial_due || excess_epoch_count_ >= kExcessEpochsPerStep || idle_epoch_count_ >= kIdleEpochsPerStep) {
+  idle_epoch_count_ = mean_rate_ < capacity_ * (1 - kBusyUtilization) ? idle_epoch_count_ + 1 : 0;
+  const bool is_trial_due = capacity_ < kMinObservableCapacity && ++unchanged_epoch_count_ >= 3 * kEpochsPerStep;
+  if (is_trial_due || excess_epoch_count_ >= kEpochsPerStep || idle_epoch_count_ >= kEpochsPerStep) {
     set_capacity(std::min(capacity_ * kRecoveryRatio, configured_capacity_));
   }
 }

@@ -8,10 +8,6 @@
 namespace viewcast {
 namespace {
 
-constexpr Duration kWindowLength = 1s;
-// Fewer lost or passed packets measure nothing.
-constexpr double kMinByteCount = 12 * kTypicalPacketSize;
-
 struct Totals {
   double byte_count = 0;
   double lost_byte_count = 0;
@@ -155,7 +151,7 @@ bool DropDetector::start_examination(TimePoint now, uint64_t lost_byte_count, co
     lost_byte_count_ = lost_byte_count;
     loss_time_ = now;
   }
-  return now - loss_time_ < kWindowLength || loss_ratio_before_trial_ || arbiter.get_model().drop_backlog;
+  return now - loss_time_ < kSettlingTime || loss_ratio_before_trial_ || arbiter.get_model().drop_backlog;
 }
 
 std::optional<DropFit> DropDetector::examine_trains(TimePoint now, std::span<const UplinkTrain> trains,
@@ -178,7 +174,7 @@ void DropDetector::apply_fit(TimePoint now, const DropFit& fit, CapacityArbiter&
 }
 
 void DropDetector::withdraw_recent_fits(TimePoint now, CapacityArbiter& arbiter) {
-  arbiter.record_misattribution(now - kWindowLength);
+  arbiter.record_misattribution(now - kSettlingTime);
   start_time_ = now;
   loss_ratio_before_trial_.reset();
 }
@@ -187,7 +183,7 @@ void DropDetector::evaluate_trial(TimePoint now, std::span<const UplinkTrain> tr
   const Totals totals = sum_trains(trains, false);
   const double expected_lost_bytes = totals.byte_count * *loss_ratio_before_trial_;
   const bool is_tested = expected_lost_bytes >= 2 * kMinByteCount;
-  if (!is_tested && now - start_time_ < kWindowLength) return;
+  if (!is_tested && now - start_time_ < kSettlingTime) return;
   loss_ratio_before_trial_.reset();
   const bool is_confirmed = totals.lost_byte_count <= (expected_lost_bytes / 2) + kTypicalPacketSize;
   arbiter.record_drop_trial_result(now, is_confirmed);
@@ -195,7 +191,7 @@ void DropDetector::evaluate_trial(TimePoint now, std::span<const UplinkTrain> tr
 }
 
 TimePoint DropDetector::get_window_start(TimePoint end_time) const {
-  return std::max(start_time_, end_time - kWindowLength);
+  return std::max(start_time_, end_time - kSettlingTime);
 }
 
 std::optional<double> DropDetector::take_remaining_loss_ratio() {

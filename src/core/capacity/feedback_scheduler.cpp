@@ -6,11 +6,9 @@ namespace viewcast {
 namespace {
 
 constexpr int kSetupBlockCount = 6;
-constexpr Duration kSetupInterval = 100ms;
-// A block that is due within kMaxAdvance takes the next control packet, and any other at most every kIdleSpacing.
+// A block that is due within kMaxAdvance takes the next control packet, and any other at most every kShortWindow.
 constexpr Duration kMaxAdvance = 70ms;
 constexpr Duration kMinSpacing = 45ms;
-constexpr Duration kIdleSpacing = 300ms;
 constexpr Duration kLocalTimerSlack = 75ms;
 
 }  // namespace
@@ -38,12 +36,12 @@ void FeedbackScheduler::record_block(TimePoint now, PathId path, bool is_path_re
   timing.send_time = now;
   timing.due_time = timing.timer_time = kNever;
   if (is_path_ready && timing.setup_block_count < kSetupBlockCount) ++timing.setup_block_count;
-  if (timing.setup_block_count < kSetupBlockCount) request_block(path, now + kSetupInterval);
+  if (timing.setup_block_count < kSetupBlockCount) request_block(path, now + kReportInterval);
 }
 
 bool FeedbackScheduler::is_block_useful(TimePoint now, PathId path) const {
   const Timing& timing = timings_[static_cast<size_t>(path)];
-  const Duration spacing = timing.due_time <= now + kMaxAdvance ? kMinSpacing : kIdleSpacing;
+  const Duration spacing = timing.due_time <= now + kMaxAdvance ? kMinSpacing : kShortWindow;
   return timing.due_time <= now || now - timing.send_time >= spacing;
 }
 

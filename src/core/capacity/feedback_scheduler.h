@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "core/capacity/capacity_types.h"
+#include "core/capacity/estimator_parameters.h"
 
 namespace viewcast {
 

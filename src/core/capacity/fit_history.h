@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "core/base/units.h"
+#include "core/capacity/estimator_parameters.h"
 
 namespace viewcast {
 
@@ -13,15 +13,13 @@ class FitHistory {
   void record_search(TimePoint now, double noise_us) {
     search_time_ = now;
     // It falls at once, so that a past disturbance hides no change.
-    noise_us_ = std::min(noise_us, noise_us_ + (kNoiseGain * (noise_us - noise_us_)));
+    noise_us_ = std::min(noise_us, noise_us_ + (kSmoothingGain * (noise_us - noise_us_)));
   }
 
   [[nodiscard]] TimePoint get_search_time() const { return search_time_; }
   [[nodiscard]] double get_noise_us() const { return noise_us_; }
 
  private:
-  static constexpr double kNoiseGain = 0.25;
-
   TimePoint search_time_ = kDistantPast;
   double noise_us_ = 0;
 };

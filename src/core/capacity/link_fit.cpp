@@ -10,7 +10,6 @@ namespace {
 using Verdict = SearchResult::Verdict;
 
 constexpr size_t kMinDegreesOfFreedom = 5;
-constexpr double kMinShortWindowChange = 0.05;
 // A change must reduce the mean error by this much per relative change. Jitter delays packets in a burst more than
 // single ones, which resembles a short queue.
 constexpr double kDecreaseEvidenceUs = 5000;
@@ -112,7 +111,7 @@ void filter_result(SearchResult& result, const BottleneckModel& model, Duration 
   const double min_reduction_us =
       change < 0 ? kDecreaseEvidenceUs * -change
                  : std::min(kIncreaseEvidenceUs * change, kMaxIncreaseEvidenceUs) * model.get_backlog_share();
-  const bool is_too_fine = window_length == kShortWindow && std::abs(change) < kMinShortWindowChange;
+  const bool is_too_fine = window_length == kShortWindow && std::abs(change) < kRateTolerance;
   if (result.verdict != Verdict::kUnchanged && (is_too_fine || result.mean_reduction_us < min_reduction_us)) {
     result = {.capacity = model.rate,
               .is_upper_bound = is_too_fine && result.is_upper_bound,

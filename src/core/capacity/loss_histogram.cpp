@@ -6,10 +6,11 @@
 #include <limits>
 #include <ranges>
 
+#include "core/capacity/estimator_parameters.h"
+
 namespace viewcast {
 namespace {
 
-constexpr double kMinSignificance = 15;
 // Correlated losses can make a small difference significant.
 constexpr double kMinLossRatioContrast = 5;
 // Jitter behind the bottleneck bunches this share of the packets at most.
@@ -51,7 +52,8 @@ std::optional<LossHistogram::Threshold> LossHistogram::find_threshold() const {
     best_significance = significance;
     median_rank = below.loss_count + (above.loss_count / 2);
   }
-  if (best_significance < kMinSignificance) return std::nullopt;
+  // Many thresholds were tried, and losses are correlated.
+  if (best_significance < 2 * kSignificance) return std::nullopt;
   uint32_t index = 0;
   for (; median_rank > buckets_.at(index).loss_count; ++index) median_rank -= buckets_.at(index).loss_count;
   // A threshold that many packets exceed twofold is none.

@@ -9,20 +9,10 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kMinOverflowTime = 70ms;
-constexpr double kMinOverflowPackets = 12;
-constexpr Duration kMinStandingTime = 300ms;
-constexpr Duration kMaxIntervalLength = 600ms;
 constexpr Duration kTestPause = 30ms;  // As a backlog: 20 ms more than pacing allows.
-constexpr Duration kTestResultTime = 100ms;
-constexpr Duration kRefillTestTime = 4 * kTestResultTime;
-constexpr Duration kMaxQueueAge = 3s;
-constexpr Duration kDrainMargin = 8ms;
-constexpr Duration kAttributionMargin = 100ms;
-constexpr Duration kMaxAttributionTime = 300ms;
+constexpr Duration kRefillTestTime = 4 * kReportInterval;
 // The delivery rate of a short interval is imprecise. An error toward too little lets the queue drain.
 constexpr double kDeliveryRateRatio = 0.98;
-// Parity covers this much loss for less than yielding to other traffic would cost.
-constexpr double kRepairableLossRatio = 0.03;
 constexpr double kSharedBackoffRatio = 0.85;
 
 // The shortest interval that ends at the newest sample, queued throughout, and satisfies `is_conclusive`.
@@ -32,9 +22,9 @@ std::optional<SampleInterval> find_queued_interval(const Path& path, TimePoint e
   for (uint64_t index = last_index + 1; index-- > samples.get_begin_index();) {
     if (get_queue_delay(path, samples[index]) < kCongestedDelay) break;
     const SampleInterval interval(path, index, last_index);
-    if (interval.get_start_time() < evidence_time || interval.get_send_span() > kMaxIntervalLength) break;
+    if (interval.get_start_time() < evidence_time || interval.get_send_span() > kReactionTime) break;
     if (std::min(interval.get_send_span(), interval.get_arrival_span()) >= kMinOverflowTime &&
-        interval.get_packet_count() >= kMinOverflowPackets && is_conclusive(interval)) {
+        interval.get_packet_count() >= kMinPacketCount && is_conclusive(interval)) {
       return interval;
     }
   }
@@ -88,8 +78,7 @@ Diagnosis diagnose_queue(const Uplink& uplink, const Path& queued_path, const Sa
     if (!other) continue;
     if (other->get_min_queue_delay() < shared_delay) {
       // A session that opened while the queue stood cannot see it.
-      if (path->start_time >
-          std::max(queued_path.start_time + kMinStandingTime, interval.get_start_time() - kMaxQueueAge))
+      if (path->start_time > std::max(queued_path.start_time + kShortWindow, interval.get_start_time() - kLogRetention))
         continue;
       return link;
     }
@@ -104,8 +93,8 @@ Diagnosis diagnose_queue(const Uplink& uplink, const Path& queued_path, const Sa
   }
   if (least_round_trip_time) {
     link.attribution_time =
-        std::clamp(*least_round_trip_time - queued_path.delays.get_round_trip_time() + kAttributionMargin,
-                   kAttributionMargin, kMaxAttributionTime);
+        std::clamp(*least_round_trip_time - queued_path.delays.get_round_trip_time() + kReportInterval, kReportInterval,
+                   kShortWindow);
   }
   return link;
 }
@@ -115,7 +104,7 @@ bool is_queue_in_uplink(const Uplink& uplink, const Path& queued_path) {
   int balance = 0;
   for (const Path* path : uplink.paths) {
     if (path->log.get_samples().empty() || path->clock.get_peer_site() == queued_path.clock.get_peer_site()) continue;
-    balance += get_queue_delay(*path, path->log.get_samples().back()) >= kFloorTolerance ? 1 : -1;
+    balance += get_queue_delay(*path, path->log.get_samples().back()) >= kQueueTolerance ? 1 : -1;
   }
   return queued_path.kind == PathKind::kRemote && balance > 0;
 }
@@ -142,13 +131,13 @@ bool is_loaded(const Path& path, const SampleInterval& interval) {
 Duration respond_to_overload(TimePoint now, Path& path, Uplink& uplink, const SampleInterval& interval,
                              const Diagnosis& diagnosis) {
   const BitRate capacity = diagnosis.delivery_rate * kDeliveryRateRatio;
-  const Duration backlog = std::min(interval.get_max_queue_delay() + kDrainMargin, VirtualQueue::kMaxBacklog);
+  const Duration backlog = std::min(interval.get_max_queue_delay() + (kCongestedDelay / 2), VirtualQueue::kMaxBacklog);
   auto& [arbiter, queue, drops] = diagnosis.is_uplink ? uplink : path.link;
   queue.raise_backlog(now, backlog);
   if (diagnosis.is_uplink) {
     arbiter.record_delivery_rate(now, capacity, now + backlog);
     for (Path* other : uplink.paths) {
-      other->link.arbiter.record_misattribution(interval.get_start_time() - kMinStandingTime);
+      other->link.arbiter.record_misattribution(interval.get_start_time() - kShortWindow);
     }
   } else if (interval.is_downlink_contended()) {
     // The peer lowers its demand to its downlink's capacity. Until then, the pause empties the queue.
@@ -168,7 +157,7 @@ Duration respond_to_overload(TimePoint now, Path& path, Uplink& uplink, const Sa
 // stalled router and a Wi-Fi batch.
 bool is_queue_growing(const Path& path, const SampleInterval& interval) {
   if (interval.get_arrival_span() - interval.get_send_span() < 2 * kCongestedDelay ||
-      interval.get_send_span() < kMinStandingTime) {
+      interval.get_send_span() < kShortWindow) {
     return false;
   }
   const Duration length = interval.get_send_span() / 3;
@@ -198,8 +187,8 @@ bool is_loss_persistent(const Path& path) {
   const TimePoint newest_time = path.log.get_samples().back().send_time;
   const TimePoint start_time =
       newest_time - kRefillTestTime - (3 * get_queue_delay(path, path.log.get_samples().back()));
-  for (TimePoint end_time = newest_time; end_time > start_time; end_time -= kTestResultTime) {
-    const auto interval = find_interval(path, end_time - kTestResultTime, end_time);
+  for (TimePoint end_time = newest_time; end_time > start_time; end_time -= kReportInterval) {
+    const auto interval = find_interval(path, end_time - kReportInterval, end_time);
     if (!interval) return false;
     const double packet_count = interval->get_packet_count();
     if (!path.loss.is_excess_loss(packet_count, interval->get_lost_count() - (kRepairableLossRatio * packet_count)))
@@ -220,7 +209,7 @@ void OverloadDetector::start_drain_test(TimePoint now, Path& path, Uplink& uplin
 void OverloadDetector::finish_drain_test(TimePoint now, Path& path, Uplink& uplink) {
   const auto& samples = path.log.get_samples();
   const DrainTest test = *drain_test_;
-  if (samples.back().send_time < test.pause_time + kTestResultTime) return;
+  if (samples.back().send_time < test.pause_time + kReportInterval) return;
   drain_test_.reset();
   const uint64_t first_index = path.log.find_sample_index(test.queue_start_time);
   const uint64_t pause_index = path.log.find_sample_index(test.pause_time);
@@ -229,21 +218,22 @@ void OverloadDetector::finish_drain_test(TimePoint now, Path& path, Uplink& upli
   if (before.get_min_queue_delay() < kCongestedDelay || before.get_arrival_span() < kMinOverflowTime) return;
   // Only the last period counts, since the queue may have been growing.
   const uint64_t recent_index =
-      std::min(path.log.find_sample_index(test.pause_time - kTestResultTime), pause_index - 1);
+      std::min(path.log.find_sample_index(test.pause_time - kReportInterval), pause_index - 1);
   // The pause also drains the paced backlog, which proves nothing.
   const Duration response = SampleInterval(path, recent_index, pause_index - 1).get_min_unpaced_transit_time() -
                             SampleInterval(path, pause_index, samples.get_end_index() - 1).get_min_transit_time();
   const BaseTransitTime& transit_times = path.delays.get_transit_times();
   CapacityArbiter& arbiter = (is_queue_in_uplink(uplink, path) ? uplink : path.link).arbiter;
   const bool is_overloaded = has_large_deficit(before) || now - arbiter.get_decrease_time() < kLongWindow;
-  if (response >= kFloorTolerance || (transit_times.has_varying_queue() && is_overloaded)) {
+  if (response >= kQueueTolerance || (transit_times.has_varying_queue() && is_overloaded)) {
     start_refill_test(now, path, uplink, before);
   } else if (transit_times.has_varying_queue()) {
     arbiter.record_responsive_traffic(now);
   } else if (transit_times.is_floor_steady() && (!test.is_uplink || ++failed_drain_test_count_ % 2 == 0)) {
     path.delays.reset_base_transit_time(
         SampleInterval(path, first_index, samples.get_end_index() - 1).get_min_transit_time());
-    path.link.arbiter.discard_evidence(test.pause_time);
+    // The samples so far count their random losses as overflows.
+    path.link.arbiter.discard_evidence(samples.back().send_time);
   }
 }
 
@@ -272,8 +262,8 @@ void OverloadDetector::finish_refill_test(TimePoint now, Path& path, Uplink& upl
   const TimePoint end_time = test.drain_time + kRefillTestTime;
   if (path.log.get_samples().back().send_time < end_time) return;
   refill_test_.reset();
-  const auto early = find_interval(path, test.drain_time + kTestResultTime, test.drain_time + (2 * kTestResultTime));
-  const auto late = find_interval(path, end_time - kTestResultTime, end_time);
+  const auto early = find_interval(path, test.drain_time + kReportInterval, test.drain_time + (2 * kReportInterval));
+  const auto late = find_interval(path, end_time - kReportInterval, end_time);
   CapacityArbiter& arbiter = (test.is_uplink ? uplink : path.link).arbiter;
   // A delay that even this pause has left constant is a longer route.
   const bool is_route = path.delays.get_transit_times().has_stepped_before(test.drain_time);
@@ -311,7 +301,7 @@ void OverloadDetector::examine_path(TimePoint now, Path& path, Uplink& uplink, D
   } else if (drain_test_) {
     finish_drain_test(now, path, uplink);
   } else if (const auto standing = find_queued_interval(path, evidence_time, [&](const SampleInterval& interval) {
-               return interval.get_send_span() >= kMinStandingTime &&
+               return interval.get_send_span() >= kShortWindow &&
                       path.log.get_frame_send_time() >= interval.get_end_time();
              })) {
     // Frames that leave at the prior of a kLocal path make up for a short pause at once.

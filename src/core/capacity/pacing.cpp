@@ -15,11 +15,10 @@ constexpr Duration kPeakBacklog = 1ms;
 // Otherwise the backlog stays at the low level, because an urgent frame waits behind all of it.
 constexpr Duration kModulationPeriod = 77ms;
 constexpr Duration kLowPhaseLength = 28ms;
-constexpr Duration kLowBacklog = 3500us;
+constexpr Duration kLowBacklog = kWakeupInterval + kTrainDuration;
 
-// The backlogs above keep the uplink busy through a wakeup that is this late. On a machine that is often later, they
-// grow by the excess, which the steps make follow the 99th percentile. See journal/cpu-per-wakeup.md.
-constexpr Duration kCoveredWakeupDelay = 2ms;
+// The backlogs above keep the uplink busy through a wakeup that is kWakeupInterval late. On a machine that is often
+// later, they grow by the excess, which the steps make follow the 99th percentile. See journal/cpu-per-wakeup.md.
 constexpr Duration kWakeupDelayRise = 250us;
 constexpr Duration kWakeupDelayFall = 2us;
 
@@ -36,7 +35,7 @@ Duration get_backlog_limit(const Bottleneck& bottleneck) {
 }  // namespace
 
 void UplinkPacer::record_wakeup_delay(Duration delay) {
-  excess_wakeup_delay_ += delay > kCoveredWakeupDelay + excess_wakeup_delay_ ? kWakeupDelayRise : -kWakeupDelayFall;
+  excess_wakeup_delay_ += delay > kWakeupInterval + excess_wakeup_delay_ ? kWakeupDelayRise : -kWakeupDelayFall;
   excess_wakeup_delay_ = std::clamp(excess_wakeup_delay_, 0us, kPacedBacklog - kLowBacklog);
 }
 
@@ -51,7 +50,7 @@ Duration UplinkPacer::get_low_backlog(const Bottleneck& uplink) const {
 
 // The peak queue drains more than twice as fast as the uplink.
 Duration UplinkPacer::get_peak_backlog() const {
-  return kCoveredWakeupDelay + (excess_wakeup_delay_ / 2);
+  return kWakeupInterval + (excess_wakeup_delay_ / 2);
 }
 
 TimePoint UplinkPacer::get_send_time(TimePoint now, const Bottleneck& uplink, Duration extension) const {

@@ -10,7 +10,6 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kMinLossWindow = 3s;
-constexpr Duration kMaxLossWindow = 30s;
 constexpr double kLossWindowPackets = 3000;
 constexpr double kPriorPackets = 30;  // Without loss.
 constexpr double kSeedPackets = 500;
@@ -18,9 +17,7 @@ constexpr double kBurstWindow = 50;
 // The estimate restarts when a loss ratio this many times lower explains the recent packets better, by this logarithm
 // of the likelihood ratio.
 constexpr double kLossDecreaseFactor = 8;
-constexpr double kLossDecreaseSignificance = 7;
 constexpr double kMaxLossRatio = 0.9;
-constexpr Duration kExclusionTime = 2s;
 
 }  // namespace
 
@@ -48,7 +45,7 @@ void LossEstimator::record_packets(TimePoint now, double packet_count, double lo
   }
   const double elapsed_s = update_time_ == kDistantPast ? 0 : to_seconds(now - update_time_);
   update_time_ = now;
-  const double window_share = std::clamp(packet_count / kLossWindowPackets, elapsed_s / to_seconds(kMaxLossWindow),
+  const double window_share = std::clamp(packet_count / kLossWindowPackets, elapsed_s / to_seconds(kEvidenceLifetime),
                                          elapsed_s / to_seconds(kMinLossWindow));
   const double decay = 1 / (1 + window_share);
   packet_count_ = (packet_count_ * decay) + packet_count;
@@ -64,12 +61,12 @@ void LossEstimator::detect_end_of_loss(double packet_count, double lost_count) {
   const double missing_count = decrease_.packet_count * decrease_.earlier_loss_ratio * (1 - (1 / kLossDecreaseFactor));
   const double significance =
       (missing_count - (decrease_.lost_count * std::log(kLossDecreaseFactor))) / get_mean_burst_length();
-  if (significance >= kLossDecreaseSignificance) {
+  if (significance >= kSignificance) {
     const double kept_share = std::min(1.0, packet_count_ / std::max(1.0, decrease_.packet_count));
     packet_count_ = decrease_.packet_count * kept_share;
     lost_count_ = std::max(0.0, decrease_.lost_count) * kept_share;
   }
-  if (significance <= 0 || significance >= kLossDecreaseSignificance) decrease_ = {};
+  if (significance <= 0 || significance >= kSignificance) decrease_ = {};
 }
 
 void LossEstimator::record_bursts(double burst_count, double lost_count) {
@@ -96,7 +93,7 @@ void LossEstimator::continue_estimate(double loss_ratio, double mean_burst_lengt
 
 void LossEstimator::exclude_packet(TimePoint now) {
   excluded_count_ = now < exclusion_end_time_ ? excluded_count_ + 1 : 1;
-  exclusion_end_time_ = now + kExclusionTime;
+  exclusion_end_time_ = now + kLongWindow;
 }
 
 double LossEstimator::get_loss_ratio() const {

@@ -3,7 +3,7 @@
 
 #include <array>
 
-#include "core/base/units.h"
+#include "core/capacity/estimator_parameters.h"
 
 namespace viewcast {
 

@@ -7,19 +7,11 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kProbeDuration = 40ms;
-constexpr double kMinProbeSize = 12 * kTypicalPacketSize;
 constexpr size_t kMinTrainSize = 3 * kTypicalPacketSize;
-constexpr Duration kMaxProbeDuration = 300ms;
 // An overshoot takes this long per unit of backlog, so it sends at 1.5 times the rate.
 constexpr int kOvershootTimeRatio = 2;
-constexpr Duration kPollInterval = 100ms;
-constexpr Duration kLimitingProbeInterval = 1s;
-constexpr Duration kRecoveryProbeInterval = 800ms;
 // An overshoot delays frames by tens of milliseconds.
 constexpr Duration kOvershootInterval = 5s;
-constexpr Duration kRefreshInterval = 15s;
-constexpr Duration kBusyRefreshInterval = 45s;
-constexpr double kBusyUtilization = 0.75;
 constexpr double kRecoveringShare = 0.6;
 constexpr BitRate kAmpleLocalCapacity = BitRate::from_mbps(500);
 // Padding finds no use for capacity beyond this multiple of the configured uplink. Frames that fill it do.
@@ -27,7 +19,6 @@ constexpr double kAmpleUplinkRatio = 2;
 // After a probe, the uplink stays free of padding for this share of the time that the probe took on it, so that
 // handshakes and other unpaced traffic find room.
 constexpr double kPauseShare = 0.5;
-constexpr double kLimitingUtilization = 0.7;
 constexpr double kBudgetShare = 0.05;  // Of the time that frames leave on the uplink.
 constexpr Duration kInitialBudget = 1500ms;
 constexpr Duration kMaxBudget = 300ms;
@@ -52,7 +43,7 @@ TimePoint get_result_time(const Path& path) {
 
 // A test that has not reproduced the drop_backlog is repeated at growing intervals until the lease expires.
 Duration get_drop_test_interval(TimePoint now, const CapacityArbiter& arbiter) {
-  return std::clamp((now - arbiter.get_confirmed_time()) / 2, kLimitingProbeInterval, kOvershootInterval);
+  return std::clamp((now - arbiter.get_confirmed_time()) / 2, kSettlingTime, kOvershootInterval);
 }
 
 // While frames fill the uplink, only links that may limit them are worth padding.
@@ -61,7 +52,7 @@ TimePoint get_link_probe_time(TimePoint now, const Uplink& uplink, const Path& p
   const CapacityArbiter& link = path.link.arbiter;
   if (!is_probe_possible(path) || (is_local && !link.is_measured())) return kNever;
   const BitRate capacity = path.link.arbiter.get_rate();
-  const bool is_limiting = path.log.get_mean_rate(now) > capacity * kLimitingUtilization;
+  const bool is_limiting = path.log.get_mean_rate(now) > capacity * kBusyUtilization;
   if (!is_local && !is_limiting && is_ample(uplink, capacity)) return kNever;
   const bool is_recovering = capacity < link.get_peak_rate(now) * kRecoveringShare;
   const bool is_eligible = is_limiting || is_recovering || is_local || !is_uplink_busy;
@@ -70,11 +61,10 @@ TimePoint get_link_probe_time(TimePoint now, const Uplink& uplink, const Path& p
   if (is_local && !is_limiting && capacity > kAmpleLocalCapacity) return kNever;
 
   // A decrease may be a mistake or short-lived, so probes follow it at growing intervals.
-  Duration interval = std::clamp((now - link.get_decrease_time()) / 2, kLimitingProbeInterval,
-                                 is_uplink_busy ? kBusyRefreshInterval : kRefreshInterval);
+  Duration interval = std::clamp((now - link.get_decrease_time()) / 2, kSettlingTime,
+                                 is_uplink_busy ? kEvidenceLifetime : kEvidenceLifetime / 2);
   // Padding inside the site costs no uplink.
-  if (is_limiting || is_local) interval = kLimitingProbeInterval;
-  if (is_recovering) interval = kRecoveryProbeInterval;
+  if (is_limiting || is_recovering || is_local) interval = kSettlingTime;
   if (link.get_model().drop_backlog) interval = std::max(interval, kOvershootInterval);
   if (link.is_drop_test_due(now)) interval = get_drop_test_interval(now, link);
   const TimePoint last_test_time = std::max({path.probes.get_probe_time(), link.get_confirmed_time(), path.start_time});
@@ -84,7 +74,7 @@ TimePoint get_link_probe_time(TimePoint now, const Uplink& uplink, const Path& p
 Duration get_uplink_probe_interval(TimePoint now, const CapacityArbiter& uplink) {
   if (uplink.is_drop_test_due(now)) return get_drop_test_interval(now, uplink);
   if (!uplink.is_below_configured_rate()) return Duration::max();
-  return uplink.get_model().drop_backlog ? kOvershootInterval : kRecoveryProbeInterval;
+  return uplink.get_model().drop_backlog ? kOvershootInterval : kSettlingTime;
 }
 
 // The widest link shows the uplink best.
@@ -142,7 +132,7 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
     has_candidate |= path->probes.is_enabled() && (path->kind == PathKind::kRemote || time != kNever);
     if (time > now) return;
     // Sites that start together would otherwise probe the same downlink at the same time.
-    time -= from_seconds(random_.draw_uniform(0, to_seconds(kPollInterval)));
+    time -= from_seconds(random_.draw_uniform(0, to_seconds(kReportInterval)));
     if (time >= earliest_time) return;
     earliest_time = time;
     path_ = path;
@@ -165,7 +155,7 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
   }
   if (path_ == nullptr) {
     next_poll_time_ =
-        has_candidate ? now + from_seconds(to_seconds(kPollInterval) * random_.draw_uniform(0.5, 1.5)) : kNever;
+        has_candidate ? now + from_seconds(to_seconds(kReportInterval) * random_.draw_uniform(0.5, 1.5)) : kNever;
     return;
   }
   start_probe(now, uplink);
@@ -179,8 +169,8 @@ void Prober::start_probe(TimePoint now, const Uplink& uplink) {
   is_overshooting_ = model.drop_backlog.value_or(kMaxDropBacklog) < kMaxDropBacklog;
   const Duration min_duration = is_overshooting_ ? kOvershootTimeRatio * (*model.drop_backlog + (kPacedBacklog / 2))
                                                  : kProbeDuration + model.burst_time;
-  end_time_ = now + std::clamp(get_path_capacity(uplink, *path_).get_transfer_time(kMinProbeSize), min_duration,
-                               kMaxProbeDuration);
+  end_time_ =
+      now + std::clamp(get_path_capacity(uplink, *path_).get_transfer_time(kMinByteCount), min_duration, kShortWindow);
 }
 
 BacklogExtension Prober::get_extension(TimePoint now) const {

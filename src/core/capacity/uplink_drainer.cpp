@@ -6,23 +6,20 @@
 namespace viewcast {
 namespace {
 
-constexpr Duration kObservationTime = 300ms;
 constexpr size_t kMinObservations = 8;
 constexpr size_t kMaxObservations = 256;
 constexpr size_t kMinPeers = 3;
 // Above jitter and above the route changes that are common.
 constexpr Duration kMinExcessDelay = 8ms;
-constexpr Duration kMaxPause = 50ms;
-constexpr Duration kPauseInterval = 1s;
 
 }  // namespace
 
 void UplinkDrainer::record_excess_delay(TimePoint now, PeerId peer, TimePoint send_time, Duration excess_delay,
                                         VirtualQueue& queue) {
-  if (send_time < drain_time_ || now - test_time_ < 2 * kObservationTime) return;
+  if (send_time < drain_time_ || now - test_time_ < 2 * kShortWindow) return;
   if (observations_.empty()) start_time_ = now;
   if (observations_.size() < kMaxObservations) observations_.push_back({.peer = peer, .excess_delay = excess_delay});
-  if (now - start_time_ < kObservationTime || observations_.size() < kMinObservations) return;
+  if (now - start_time_ < kShortWindow || observations_.size() < kMinObservations) return;
 
   // Not the minimum: a session that opened while the queue stood cannot see it.
   std::ranges::sort(observations_, {}, &Observation::excess_delay);
@@ -33,19 +30,19 @@ void UplinkDrainer::record_excess_delay(TimePoint now, PeerId peer, TimePoint se
       late_observations.size() - std::ranges::unique(late_observations, {}, &Observation::peer).size();
   observations_.clear();
   if (shared_delay < kMinExcessDelay || peer_count < kMinPeers) return;
-  const Duration backlog = kPacedBacklog + std::min(shared_delay, kMaxPause);
+  const Duration backlog = kPacedBacklog + std::min(shared_delay, 3 * kCongestedDelay);
   queue.raise_backlog(now, backlog);
   drain_time_ = now + backlog;
 }
 
 bool UplinkDrainer::start_drain_test(TimePoint now) {
-  if (now - test_time_ < kPauseInterval) return false;
+  if (now - test_time_ < kSettlingTime) return false;
   test_time_ = now;
   return true;
 }
 
 bool UplinkDrainer::has_drained_recently(TimePoint now) const {
-  return now - drain_time_ < kPauseInterval;
+  return now - drain_time_ < kSettlingTime;
 }
 
 }  // namespace viewcast
