@@ -2,7 +2,8 @@
 //
 // Traffic above `rate` builds a backlog, measured as the time that it takes at that rate. The first burst_time of it
 // passes at once, the rest waits, and packets are dropped once it reaches drop_backlog. A plain FIFO has no burst_time,
-// a shaper has one, and a policer or a shallow buffer has a drop_backlog too short to show as delay.
+// a shaper has one, and a policer or a shallow buffer has a drop_backlog too short to show as delay. An uplink may have
+// a queue per flow instead; see fair_queue_model.h.
 #pragma once
 
 #include <algorithm>

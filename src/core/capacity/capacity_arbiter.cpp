@@ -8,13 +8,8 @@ namespace {
 
 using Verdict = SearchResult::Verdict;
 
-// Evidence for or against a change arrives within this time.
-constexpr Duration kTrialTime = 1500ms;
 // The operator's figure is a contract, which rarely changes.
 constexpr Duration kConfiguredRateBackoff = 10min;
-// CUBIC takes this long to regain its window.
-constexpr Duration kCompetitionTimeout = 10s;
-constexpr double kMinRevertedRatio = 0.75;
 constexpr double kMinPlausibleShareOfPrior = 0.15;
 constexpr int kMaxInconclusiveProbes = 4;
 
@@ -43,29 +38,19 @@ void CapacityArbiter::apply_measurement(TimePoint now, BitRate rate) {
   is_measured_ = true;
   set_rate(rate);
   if (model_.rate != old_rate) change_time_ = now;
-  if (model_.rate <= old_rate) return;
-  if (now - std::exchange(increase_time_, now) >= kTrialTime) rate_before_increase_ = old_rate;
+  if (model_.rate > old_rate) history_.record_increase(now, old_rate);
 }
 
 void CapacityArbiter::record_decrease(TimePoint now, BitRate rate) {
   // A first measurement far below the prior may be a mistake, and is probed like a decrease.
   if (!is_measured_ && rate >= model_.rate * kMinPlausibleShareOfPrior) return;
+  history_.record_peak(now, model_.rate);
+  history_.record_decrease(now, is_measured_ ? model_.rate : rate, rate);
   if (is_measured_ && !is_within_step(rate, model_.rate)) {
-    // A fall far below the earlier rate is a change of the bottleneck, whatever preceded it.
-    if (now - increase_time_ < kTrialTime && rate > rate_before_increase_ * kMinRevertedRatio) failure_time_ = now;
     if (is_within_step(rate, configured_rate_)) configured_rate_failure_time_ = now;
     // A token bucket may have made the earlier rate look too high.
     if (configured_rate_failure_time_ == now || has_increase_failed(now)) burst_test_end_time_ = kNever;
   }
-  if (now - decrease_time_ > kCompetitionTimeout || model_.rate > rate_before_decrease_) decrease_count_ = 0;
-  if (now - decrease_time_ > kReactionTime) rate_before_decrease_ = is_measured_ ? model_.rate : rate;
-  if (now - counted_decrease_time_ > kReactionTime) {
-    counted_decrease_time_ = now;
-    ++decrease_count_;
-  }
-  peak_rate_ = get_peak_rate(now);
-  decrease_time_ = now;
-  increase_time_ = kDistantPast;
   is_rate_rough_ = false;
 }
 
@@ -74,7 +59,7 @@ BitRate CapacityArbiter::limit_change(TimePoint now, BitRate rate) const {
   if (model_.competition == Competition::kUnresponsive) rate = std::max(rate, model_.rate * kMinRevertedRatio);
   if (rate <= model_.rate) return rate;
   const bool is_burst_untested = burst_test_end_time_ == kNever && has_increase_failed(now);
-  if (is_burst_untested || (has_increase_failed(now) && now - increase_time_ >= kTrialTime)) {
+  if (is_burst_untested || (has_increase_failed(now) && !history_.is_increase_on_trial(now))) {
     rate = std::min(rate, model_.rate * kRateStepRatio);
   }
   // A shaper at the configured rate enforces the contract, so a slightly higher fit is noise.
@@ -110,9 +95,8 @@ void CapacityArbiter::record_prior(BitRate rate) {
 void CapacityArbiter::record_seed(TimePoint now, BitRate rate) {
   // The predecessor's history is unknown, so a low seed is probed like a decrease.
   if (rate < model_.rate * kMinRevertedRatio) {
-    peak_rate_ = get_peak_rate(now);
-    rate_before_decrease_ = rate;
-    decrease_time_ = now;
+    history_.record_peak(now, model_.rate);
+    history_.record_decrease(now, rate, rate);
   }
   is_measured_ = true;
   set_rate(rate);
@@ -174,9 +158,9 @@ void CapacityArbiter::record_delivery_rate(TimePoint now, BitRate rate, TimePoin
   const bool is_fair_share = pacing_limit_ < model_.rate && rate > pacing_limit_ * kMinRevertedRatio;
   if (is_fair_share) return discard_evidence(drain_time);
   apply_measurement(now, std::min(rate, model_.rate));
-  is_rate_rough_ = !committed_rate_ && !is_within_step(model_.rate, rate_before_increase_);
-  // Responsive traffic grows gradually, and the decreases that follow a sudden overload only refine its rate.
-  if (!committed_rate_) decrease_count_ = -1;
+  is_rate_rough_ = !committed_rate_ && !is_within_step(model_.rate, history_.get_rate_before_increase());
+  // A refill test defers the change, so without one the queue has overflowed or grown fast.
+  if (!committed_rate_) history_.record_sudden_overload();
   if (!has_responsive_traffic()) model_.competition = Competition::kNone;
   discard_evidence(drain_time);
 }
@@ -226,9 +210,7 @@ void CapacityArbiter::record_misattribution(TimePoint start_time) {
     state_before_drop_trial_.reset();
     drop_lease_ = {};
   }
-  if (decrease_time_ < start_time) return;
-  set_rate(std::max(model_.rate, rate_before_decrease_));
-  decrease_time_ = kDistantPast;
+  set_rate(std::max(model_.rate, history_.withdraw_decrease(start_time)));
 }
 
 void CapacityArbiter::record_policed_downlink(TimePoint now) {
@@ -267,7 +249,7 @@ void CapacityArbiter::record_queue_discipline(TimePoint now, std::optional<doubl
 void CapacityArbiter::record_responsive_traffic(TimePoint now) {
   // A queue per flow holds only this process's own packets.
   if (now - persistent_loss_time_ < kEvidenceLifetime || admission_limit_ < kMaxCapacity) return;
-  peak_rate_ = get_peak_rate(now);
+  uncontested_rate_ = get_peak_rate(now);
   model_.competition = Competition::kResponsive;
   model_.competing_flow_count.reset();
   competing_queue_time_ = now;
@@ -275,15 +257,17 @@ void CapacityArbiter::record_responsive_traffic(TimePoint now) {
   claim_rate(now, get_committed_rate() * kRateStepRatio);
 }
 
-// Responsive traffic is left one step of the line.
+// Raises the rate to `rate`, but keeps it kRateStepRatio below uncontested_rate_, so that responsive traffic is not
+// starved.
 void CapacityArbiter::claim_rate(TimePoint now, BitRate rate) {
   change_time_ = now;
-  set_rate(std::min(rate, peak_rate_ / kRateStepRatio));
+  set_rate(std::min(rate, uncontested_rate_ / kRateStepRatio));
 }
 
 void CapacityArbiter::record_persistent_loss(TimePoint now) {
   model_.competition = Competition::kNone;
-  persistent_loss_time_ = failure_time_ = now;
+  persistent_loss_time_ = now;
+  history_.record_failure(now);
 }
 
 void CapacityArbiter::record_excess_delay(TimePoint now, Duration excess_delay) {
@@ -295,11 +279,11 @@ void CapacityArbiter::record_excess_delay(TimePoint now, Duration excess_delay) 
     if (now - change_time_ >= kReactionTime) claim_rate(now, model_.rate * kRateStepRatio);
   } else if (now - competing_queue_time_ > 2 * kTrialTime) {
     model_.competition = Competition::kNone;
-    set_rate(peak_rate_);
+    set_rate(uncontested_rate_);
     discard_evidence(now);
   } else if (now - competing_queue_time_ > kReactionTime) {  // The transfer has ended, or has just backed off.
     competing_delay_ = 0us;
-    claim_rate(now, peak_rate_);
+    claim_rate(now, uncontested_rate_);
   }
 }
 
@@ -317,14 +301,6 @@ bool CapacityArbiter::is_configured_rate_confirmed(TimePoint now) const {
          !model_.competing_flow_count;
 }
 
-bool CapacityArbiter::has_increase_failed(TimePoint now) const {
-  return now - failure_time_ < kEvidenceLifetime;
-}
-
-bool CapacityArbiter::is_declining(TimePoint now) const {
-  return now - decrease_time_ < kReactionTime && decrease_count_ >= 2;
-}
-
 bool CapacityArbiter::needs_probe() const {
   return is_probe_requested_ && inconclusive_probe_count_ < kMaxInconclusiveProbes;
 }
@@ -332,7 +308,7 @@ bool CapacityArbiter::needs_probe() const {
 // Losses that pass exactly the operator's figure are no coincidence.
 bool CapacityArbiter::is_policer_confirmed() const {
   const bool is_contract = model_.drop_backlog == kMaxDropBacklog && model_.rate == configured_rate_ &&
-                           decrease_time_ == drop_time_ && !state_before_drop_trial_;
+                           get_decrease_time() == drop_time_ && !state_before_drop_trial_;
   return model_.drop_backlog && (drop_lease_.is_confirmed() || is_contract);
 }
 
@@ -341,10 +317,6 @@ LineCondition CapacityArbiter::get_condition() const {
       .competing_delay = has_responsive_traffic() ? competing_delay_ : 0us,
       .burst_size = static_cast<uint32_t>(model_.rate.get_byte_count(model_.drop_backlog.value_or(model_.burst_time))),
       .is_policed = is_policer_confirmed()};
-}
-
-BitRate CapacityArbiter::get_peak_rate(TimePoint now) const {
-  return now - decrease_time_ < 2 * kEvidenceLifetime ? std::max(peak_rate_, model_.rate) : model_.rate;
 }
 
 }  // namespace viewcast

@@ -9,6 +9,7 @@
 #include "core/capacity/backlog_meter.h"
 #include "core/capacity/capacity_search.h"
 #include "core/capacity/drop_lease.h"
+#include "core/capacity/rate_history.h"
 #include "core/wire/line_condition.h"
 
 namespace viewcast {
@@ -90,25 +91,24 @@ class CapacityArbiter {
   [[nodiscard]] bool is_delay_informative() const { return !model_.drop_backlog && !has_responsive_traffic(); }
   // Whether recent delays have shown that the uplink is a FIFO with the operator's figure.
   [[nodiscard]] bool is_configured_rate_confirmed(TimePoint now) const;
-  [[nodiscard]] bool has_increase_failed(TimePoint now) const;
-  // Whether the rate has just fallen, and not for the first time.
-  [[nodiscard]] bool is_declining(TimePoint now) const;
+  [[nodiscard]] bool has_increase_failed(TimePoint now) const { return history_.has_increase_failed(now); }
+  [[nodiscard]] bool is_declining(TimePoint now) const { return history_.is_declining(now); }
   [[nodiscard]] bool needs_probe() const;
   // Whether the drop_backlog will expire unless a probe reproduces it.
   [[nodiscard]] bool is_drop_test_due(TimePoint now) const {
     return model_.drop_backlog.value_or(kMaxDropBacklog) < kMaxDropBacklog && now >= drop_lease_.get_test_time();
   }
   // The rate before the decreases of the last minute.
-  [[nodiscard]] BitRate get_peak_rate(TimePoint now) const;
+  [[nodiscard]] BitRate get_peak_rate(TimePoint now) const { return history_.get_peak_rate(now, model_.rate); }
   // The uplink's rate if other traffic explains its recent decreases.
   [[nodiscard]] BitRate get_line_rate(TimePoint now) const {
-    if (!model_.competing_flow_count && now - decrease_time_ > kLongWindow) return model_.rate;
+    if (!model_.competing_flow_count && now - get_decrease_time() > kLongWindow) return model_.rate;
     return std::max(model_.rate, std::min(get_peak_rate(now), configured_rate_));
   }
   [[nodiscard]] LineCondition get_condition() const;
   [[nodiscard]] TimePoint get_evidence_time() const { return evidence_time_; }
   [[nodiscard]] TimePoint get_change_time() const { return change_time_; }
-  [[nodiscard]] TimePoint get_decrease_time() const { return decrease_time_; }
+  [[nodiscard]] TimePoint get_decrease_time() const { return history_.get_decrease_time(); }
   // When delays last showed that the rate is no higher.
   [[nodiscard]] TimePoint get_confirmed_time() const { return confirmed_time_; }
 
@@ -137,22 +137,16 @@ class CapacityArbiter {
   bool is_probe_requested_ = false;
   int inconclusive_probe_count_ = 0;  // Consecutive requested probes that changed nothing.
 
-  TimePoint increase_time_ = kDistantPast;  // Unless a decrease has followed.
-  BitRate rate_before_increase_;
-  TimePoint failure_time_ = kDistantPast;                  // Of an increase.
+  RateHistory history_;
   TimePoint configured_rate_failure_time_ = kDistantPast;  // Of an increase above configured_rate_.
-  TimePoint decrease_time_ = kDistantPast;
-  BitRate rate_before_decrease_;
-  BitRate peak_rate_;
   bool is_rate_rough_ = false;  // The last decrease was to the delivery rate of one short overflow.
-  TimePoint counted_decrease_time_ = kDistantPast;
-  int decrease_count_ = 0;  // Of consecutive decreases with separate causes.
 
   TimePoint burst_test_end_time_ = kNever;  // kNever until a test starts. In the past once burst_time is known.
   DropLease drop_lease_;
   std::optional<std::pair<BottleneckModel, DropLease>> state_before_drop_trial_;
   TimePoint drop_time_ = kDistantPast;
 
+  BitRate uncontested_rate_;                       // The rate before responsive traffic began.
   TimePoint competing_queue_time_ = kDistantPast;  // When the queue of responsive traffic was last seen.
   Duration competing_delay_{};
   TimePoint persistent_loss_time_ = kDistantPast;

@@ -1,0 +1,53 @@
+// The recent increases and decreases of one bottleneck's rate.
+//
+// An increase is on trial for kTrialTime. If a decrease takes it back within that time, it has failed, and the next
+// increases are cautious. Decreases that follow each other within kReactionTime have one cause.
+#pragma once
+
+#include "core/capacity/estimator_parameters.h"
+
+namespace viewcast {
+
+// Evidence for or against a change arrives within this time.
+inline constexpr Duration kTrialTime = 1500ms;
+// A rate below this share of an earlier one is a change of the bottleneck, and no correction of the estimate.
+inline constexpr double kMinRevertedRatio = 0.75;
+// CUBIC takes this long to regain its window.
+inline constexpr Duration kCompetitionTimeout = 10s;
+
+class RateHistory {
+ public:
+  void record_increase(TimePoint now, BitRate old_rate);
+  // For a first measurement, which replaces no measured rate, old_rate is new_rate.
+  void record_decrease(TimePoint now, BitRate old_rate, BitRate new_rate);
+  // `rate` counts toward get_peak_rate. Call it before record_decrease.
+  void record_peak(TimePoint now, BitRate rate) { peak_rate_ = get_peak_rate(now, rate); }
+  // The decreases that follow a sudden overload only refine its rate, and are no decline.
+  void record_sudden_overload() { decrease_count_ = -1; }
+  void record_failure(TimePoint now) { failure_time_ = now; }
+  // Withdraws a decrease at or after start_time, and returns the rate before it. Returns 0 if there was none.
+  BitRate withdraw_decrease(TimePoint start_time);
+
+  [[nodiscard]] bool is_increase_on_trial(TimePoint now) const { return now - increase_time_ < kTrialTime; }
+  [[nodiscard]] bool has_increase_failed(TimePoint now) const { return now - failure_time_ < kEvidenceLifetime; }
+  // Whether the rate has just fallen, and not for the first time.
+  [[nodiscard]] bool is_declining(TimePoint now) const {
+    return now - decrease_time_ < kReactionTime && decrease_count_ >= 2;
+  }
+  // The higher of current_rate and the rate before the decreases of the last minute.
+  [[nodiscard]] BitRate get_peak_rate(TimePoint now, BitRate current_rate) const;
+  [[nodiscard]] BitRate get_rate_before_increase() const { return rate_before_increase_; }
+  [[nodiscard]] TimePoint get_decrease_time() const { return decrease_time_; }
+
+ private:
+  TimePoint increase_time_ = kDistantPast;  // Unless a decrease has followed.
+  BitRate rate_before_increase_;
+  TimePoint failure_time_ = kDistantPast;
+  TimePoint decrease_time_ = kDistantPast;
+  BitRate rate_before_decrease_;
+  BitRate peak_rate_;
+  TimePoint counted_decrease_time_ = kDistantPast;
+  int decrease_count_ = 0;  // Of consecutive decreases with separate causes.
+};
+
+}  // namespace viewcast
