@@ -250,6 +250,7 @@ void CapacityArbiter::record_responsive_traffic(TimePoint now) {
   // A queue per flow holds only this process's own packets.
   if (now - persistent_loss_time_ < kEvidenceLifetime || admission_limit_ < kMaxCapacity) return;
   uncontested_rate_ = get_peak_rate(now);
+  if (now - competing_queue_time_ > kCompetitionTimeout) competition_start_time_ = now;
   model_.competition = Competition::kResponsive;
   model_.competing_flow_count.reset();
   competing_queue_time_ = now;
@@ -267,7 +268,7 @@ void CapacityArbiter::claim_rate(TimePoint now, BitRate rate) {
 void CapacityArbiter::record_persistent_loss(TimePoint now) {
   model_.competition = Competition::kNone;
   persistent_loss_time_ = now;
-  history_.record_failure(now);
+  history_.record_failure(now, model_.rate / kRateStepRatio, model_.rate);
 }
 
 void CapacityArbiter::record_excess_delay(TimePoint now, Duration excess_delay) {
@@ -313,8 +314,10 @@ bool CapacityArbiter::is_policer_confirmed() const {
 }
 
 LineCondition CapacityArbiter::get_condition() const {
+  // An overload that was mistaken for responsive traffic shows as persistent loss before this time.
+  const bool is_confirmed = has_responsive_traffic() && competing_queue_time_ - competition_start_time_ > kSettlingTime;
   return {
-      .competing_delay = has_responsive_traffic() ? competing_delay_ : 0us,
+      .competing_delay = is_confirmed ? competing_delay_ : 0us,
       .burst_size = static_cast<uint32_t>(model_.rate.get_byte_count(model_.drop_backlog.value_or(model_.burst_time))),
       .is_policed = is_policer_confirmed()};
 }

@@ -146,7 +146,8 @@ class CapacityArbiter {
   std::optional<std::pair<BottleneckModel, DropLease>> state_before_drop_trial_;
   TimePoint drop_time_ = kDistantPast;
 
-  BitRate uncontested_rate_;                       // The rate before responsive traffic began.
+  BitRate uncontested_rate_;  // The rate before responsive traffic began.
+  TimePoint competition_start_time_;
   TimePoint competing_queue_time_ = kDistantPast;  // When the queue of responsive traffic was last seen.
   Duration competing_delay_{};
   TimePoint persistent_loss_time_ = kDistantPast;

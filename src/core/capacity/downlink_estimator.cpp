@@ -122,8 +122,9 @@ bool DownlinkEstimator::is_every_path_late(TimePoint now) const {
 }
 
 LineCondition DownlinkEstimator::get_condition(TimePoint now) const {
+  const bool has_queue = is_every_path_late(now - kSettlingTime) && has_late_delay_varied_;
   const std::optional<double> burst_size = policer_.get_confirmed_burst_size(now);
-  return {.competing_delay = is_every_path_late(now) && has_late_delay_varied_ ? late_delay_ : 0us,
+  return {.competing_delay = has_queue ? late_delay_ : 0us,
           .burst_size = static_cast<uint32_t>(burst_size.value_or(0)),
           .is_policed = burst_size.has_value()};
 }

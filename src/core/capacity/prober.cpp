@@ -47,14 +47,17 @@ Duration get_drop_test_interval(TimePoint now, const CapacityArbiter& arbiter) {
 }
 
 // While frames fill the uplink, only links that may limit them are worth padding.
-TimePoint get_link_probe_time(TimePoint now, const Uplink& uplink, const Path& path, bool is_uplink_busy) {
+TimePoint get_link_probe_time(TimePoint now, const Uplink& uplink, const Path& path, bool is_uplink_busy,
+                              BitRate earlier_rate) {
   const bool is_local = path.kind == PathKind::kLocal;
   const CapacityArbiter& link = path.link.arbiter;
   if (!is_probe_possible(path) || (is_local && !link.is_measured())) return kNever;
   const BitRate capacity = path.link.arbiter.get_rate();
   const bool is_limiting = path.log.get_mean_rate(now) > capacity * kBusyUtilization;
   if (!is_local && !is_limiting && is_ample(uplink, capacity)) return kNever;
-  const bool is_recovering = capacity < link.get_peak_rate(now) * kRecoveringShare;
+  const bool is_recovering =
+      capacity <
+      std::max(link.get_peak_rate(now), std::min(earlier_rate, uplink.arbiter.get_rate())) * kRecoveringShare;
   const bool is_eligible = is_limiting || is_recovering || is_local || !is_uplink_busy;
   const bool is_new = !is_local && path.probes.needs_initial_probe(link.is_measured());
   if (is_eligible && (link.needs_probe() || is_new)) return get_result_time(path);
@@ -119,9 +122,20 @@ std::optional<ProbeRequest> Prober::poll_probe(TimePoint now, Uplink& uplink, st
 
 void Prober::remove_path(const Path& path) {
   if (path_ == &path) path_ = nullptr;
+  if (path.kind == PathKind::kLocal || !path.link.arbiter.is_measured()) return;
+  const TimePoint time = path.log.get_acknowledged_send_time();
+  closed_links_[path.clock.get_peer_site()] = {time,
+                                               std::max(path.link.arbiter.get_peak_rate(time), get_earlier_rate(path))};
+}
+
+// What an earlier session to the same site measured, or 0.
+BitRate Prober::get_earlier_rate(const Path& path) const {
+  const auto link = closed_links_.find(path.clock.get_peer_site());
+  return link != closed_links_.end() ? link->second.rate : BitRate{};
 }
 
 void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* const> local_paths) {
+  std::erase_if(closed_links_, [&](const auto& entry) { return now - entry.second.time > kEvidenceLifetime; });
   refill_budget(now);
   measure_utilization(now, uplink);
   const bool is_uplink_busy = uplink_utilization_ > kBusyUtilization;
@@ -137,11 +151,12 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
     earliest_time = time;
     path_ = path;
   };
-  for (Path* path : local_paths) consider_path(path, get_link_probe_time(now, uplink, *path, is_uplink_busy));
+  for (Path* path : local_paths) consider_path(path, get_link_probe_time(now, uplink, *path, is_uplink_busy, {}));
   const bool is_contested = uplink.arbiter.has_responsive_traffic();
   const bool has_budget = budget_ > 0us && !is_contested && !uplink.drainer.has_drained_recently(now);
   for (Path* path : uplink.paths)
-    consider_path(path, has_budget ? get_link_probe_time(now, uplink, *path, is_uplink_busy) : kNever);
+    consider_path(
+        path, has_budget ? get_link_probe_time(now, uplink, *path, is_uplink_busy, get_earlier_rate(*path)) : kNever);
 
   const bool is_uplink_due =
       (uplink.arbiter.needs_probe() && (is_uplink_busy || !is_ample(uplink, uplink.arbiter.get_rate()))) ||

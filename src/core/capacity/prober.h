@@ -6,6 +6,7 @@
 // past the drop_backlog, and the padding that is dropped measures the policer again.
 #pragma once
 
+#include <map>
 #include <span>
 
 #include "core/base/random.h"
@@ -31,14 +32,21 @@ class Prober {
   void record_frame_bytes(size_t wire_size) { frame_byte_count_ += wire_size; }
 
  private:
+  struct ClosedLink {
+    TimePoint time;
+    BitRate rate;
+  };
+
   void start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* const> local_paths);
   void start_probe(TimePoint now, const Uplink& uplink);
   [[nodiscard]] BacklogExtension get_extension(TimePoint now) const;
+  [[nodiscard]] BitRate get_earlier_rate(const Path& path) const;
   void measure_utilization(TimePoint now, const Uplink& uplink);
   void refill_budget(TimePoint now);
 
   Random random_;
-  Path* path_ = nullptr;  // Of the running probe.
+  std::map<SiteId, ClosedLink> closed_links_;  // Of the probed sessions that ended within kEvidenceLifetime.
+  Path* path_ = nullptr;                       // Of the running probe.
   bool is_overshooting_ = false;
   TimePoint end_time_;
   TimePoint next_poll_time_ = kNever;

@@ -1,7 +1,8 @@
 // The recent increases and decreases of one bottleneck's rate.
 //
 // An increase is on trial for kTrialTime. If a decrease takes it back within that time, it has failed, and the next
-// increases are cautious. Decreases that follow each other within kReactionTime have one cause.
+// increases are cautious until the rate is far from that range. Decreases that follow each other within
+// kReactionTime have one cause.
 #pragma once
 
 #include "core/capacity/estimator_parameters.h"
@@ -24,12 +25,15 @@ class RateHistory {
   void record_peak(TimePoint now, BitRate rate) { peak_rate_ = get_peak_rate(now, rate); }
   // The decreases that follow a sudden overload only refine its rate, and are no decline.
   void record_sudden_overload() { decrease_count_ = -1; }
-  void record_failure(TimePoint now) { failure_time_ = now; }
+  // The bottleneck has carried safe_rate, but not failed_rate.
+  void record_failure(TimePoint now, BitRate safe_rate, BitRate failed_rate) {
+    failure_ = {now, safe_rate, failed_rate};
+  }
   // Withdraws a decrease at or after start_time, and returns the rate before it. Returns 0 if there was none.
   BitRate withdraw_decrease(TimePoint start_time);
 
   [[nodiscard]] bool is_increase_on_trial(TimePoint now) const { return now - increase_time_ < kTrialTime; }
-  [[nodiscard]] bool has_increase_failed(TimePoint now) const { return now - failure_time_ < kEvidenceLifetime; }
+  [[nodiscard]] bool has_increase_failed(TimePoint now) const { return now - failure_.time < kEvidenceLifetime; }
   // Whether the rate has just fallen, and not for the first time.
   [[nodiscard]] bool is_declining(TimePoint now) const {
     return now - decrease_time_ < kReactionTime && decrease_count_ >= 2;
@@ -40,9 +44,15 @@ class RateHistory {
   [[nodiscard]] TimePoint get_decrease_time() const { return decrease_time_; }
 
  private:
+  struct Failure {
+    TimePoint time = kDistantPast;
+    BitRate safe_rate;
+    BitRate failed_rate;
+  };
+
   TimePoint increase_time_ = kDistantPast;  // Unless a decrease has followed.
   BitRate rate_before_increase_;
-  TimePoint failure_time_ = kDistantPast;
+  Failure failure_;
   TimePoint decrease_time_ = kDistantPast;
   BitRate rate_before_decrease_;
   BitRate peak_rate_;

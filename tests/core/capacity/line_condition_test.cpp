@@ -3,6 +3,7 @@
 
 #include "core/capacity/downlink_policer.h"
 #include "core/capacity/drop_lease.h"
+#include "core/capacity/rate_history.h"
 #include "core/capacity/test_network.h"
 
 namespace viewcast::testing {
@@ -83,6 +84,22 @@ TEST(DownlinkPolicerTest, OneOverflowOfALinkAndRandomLossOnOthersAreNoPolicer) {
   for (size_t index = 0; index < 5000; ++index) {
     ASSERT_FALSE(policer.record_packet(now += 1ms, flows.at(index % 3), kTypicalPacketSize, index % 200 == 199, kRate));
   }
+}
+
+TEST(RateHistoryTest, AFailedIncreaseIsForgottenFarFromItsRate) {
+  const auto mbps = BitRate::from_mbps;
+  RateHistory history;
+  history.record_increase(TimePoint(0s), mbps(50));
+  history.record_decrease(TimePoint(1s), mbps(60), mbps(50));
+  history.record_increase(TimePoint(5s), mbps(66));
+  EXPECT_TRUE(history.has_increase_failed(TimePoint(5s)));
+  history.record_increase(TimePoint(6s), mbps(88));
+  EXPECT_FALSE(history.has_increase_failed(TimePoint(6s)));
+
+  history.record_decrease(TimePoint(7s), mbps(100), mbps(80));
+  EXPECT_TRUE(history.has_increase_failed(TimePoint(7s)));
+  history.record_decrease(TimePoint(9s), mbps(80), mbps(5));
+  EXPECT_FALSE(history.has_increase_failed(TimePoint(9s)));
 }
 
 TEST(DropLeaseTest, OneEpisodeExpiresUnreportedAndAReproducedThresholdLasts) {
