@@ -143,7 +143,7 @@ bool CapacityArbiter::apply_burst_fit(TimePoint now, const SearchResult& fit) {
   // A bucket that had no time to refill was measured too small. That is likelier than a wrong figure in a contract.
   const bool may_burst_grow = is_burst_unknown || has_increase_failed(now) || model_.rate == configured_rate_;
   double max_error_ratio = may_burst_grow && is_increase ? kRateStepRatio : kMaxAlternativeErrorRatio;
-  if (is_increase && model_.rate == configured_rate_) max_error_ratio = 1 / kMaxAlternativeErrorRatio;
+  if (model_.rate == configured_rate_) max_error_ratio = is_increase ? 1 / kMaxAlternativeErrorRatio : 1;
   const bool is_explained =
       fit.verdict == Verdict::kChanged ? fit.burst_error_ratio <= max_error_ratio : model_.burst_time > 0us;
   if (!fit.burst_time || !is_explained || (!may_burst_grow && fit.burst_time == kMaxBurstTime)) return false;
