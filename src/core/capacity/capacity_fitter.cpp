@@ -12,6 +12,7 @@ namespace {
 
 using Verdict = SearchResult::Verdict;
 
+constexpr Duration kMaxSearchInterval = 700ms;
 constexpr double kUnusualErrorRatio = 1.4;
 // Inside a site, the time that a busy process takes to read a burst resembles a queue of a few milliseconds.
 constexpr Duration kMinLocalQueueDelay = 5ms;
@@ -29,7 +30,7 @@ class SiteFit {
       if (path->link.arbiter.has_responsive_traffic()) continue;
       std::optional<LinkFit> fit = LinkFit::create_fit(*path, window_length, get_evidence_time(uplink, *path));
       // A path that has stopped reporting says nothing about the present.
-      if (!fit || now - fit->get_start_time() > window_length + path->delays.get_round_trip_time() + kShortWindow)
+      if (!fit || now - fit->get_start_time() > window_length + path->delays.get_round_trip_time() + kFitDelay)
         continue;
       start_time_ = std::min(start_time_, fit->get_start_time());
       fits_.push_back(std::move(*fit));
@@ -139,7 +140,7 @@ class SiteFit {
     double error_us = 0;
     double usual_error_us = 0;
     for (LinkFit& fit : fits_) {
-      bool is_unusual = is_long || now_ - fit.get_path().fits.get_search_time() > kReactionTime;
+      bool is_unusual = is_long || now_ - fit.get_path().fits.get_search_time() > kMaxSearchInterval;
       if (!is_long) {
         const auto [path_error_us, usual_path_error_us] = fit.measure_error(schedule_);
         error_us += path_error_us;

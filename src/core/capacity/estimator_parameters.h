@@ -9,6 +9,8 @@ namespace viewcast {
 inline constexpr Duration kReportInterval = 100ms;
 // A sender of frames sends a timestamp at least this often.
 inline constexpr Duration kTimestampInterval = 2 * kReportInterval;
+// Beyond a round trip, a packet has been reported and fitted after this time.
+inline constexpr Duration kFitDelay = kReportInterval * 5 / 2;
 // The shortest window whose evidence remains if one report is an outlier. It reacts to large changes.
 inline constexpr Duration kShortWindow = 3 * kReportInterval;
 // A short window and a long round trip: from a change of the sending rate until its effect is known.

@@ -19,6 +19,7 @@ constexpr double kAmpleUplinkRatio = 2;
 // After a probe, the uplink stays free of padding for this share of the time that the probe took on it, so that
 // handshakes and other unpaced traffic find room.
 constexpr double kPauseShare = 0.5;
+constexpr double kLimitingUtilization = 0.7;
 constexpr double kBudgetShare = 0.05;  // Of the time that frames leave on the uplink.
 constexpr Duration kInitialBudget = 1500ms;
 constexpr Duration kMaxBudget = 300ms;
@@ -38,7 +39,7 @@ bool is_probe_possible(const Path& path) {
 
 // When the last probe has been reported and fitted.
 TimePoint get_result_time(const Path& path) {
-  return path.probes.get_probe_time() + path.delays.get_round_trip_time() + 250ms;
+  return path.probes.get_probe_time() + path.delays.get_round_trip_time() + kFitDelay;
 }
 
 // A test that has not reproduced the drop_backlog is repeated at growing intervals until the lease expires.
@@ -53,7 +54,7 @@ TimePoint get_link_probe_time(TimePoint now, const Uplink& uplink, const Path& p
   const CapacityArbiter& link = path.link.arbiter;
   if (!is_probe_possible(path) || (is_local && !link.is_measured())) return kNever;
   const BitRate capacity = path.link.arbiter.get_rate();
-  const bool is_limiting = path.log.get_mean_rate(now) > capacity * kBusyUtilization;
+  const bool is_limiting = path.log.get_mean_rate(now) > capacity * kLimitingUtilization;
   if (!is_local && !is_limiting && is_ample(uplink, capacity)) return kNever;
   const bool is_recovering =
       capacity <
