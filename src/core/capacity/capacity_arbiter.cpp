@@ -131,7 +131,8 @@ bool CapacityArbiter::record_delay_fit(TimePoint now, const SearchResult& fit, T
 // Returns whether the burst allowance, and not the rate, explains `fit`.
 bool CapacityArbiter::apply_burst_fit(TimePoint now, const SearchResult& fit) {
   const bool is_burst_unknown = now < burst_test_end_time_;
-  if (!is_measured_ || (!is_burst_unknown && model_.burst_time == 0us)) return false;
+  const bool is_plain_fifo = !is_burst_unknown && model_.burst_time == 0us && model_.rate != configured_rate_;
+  if (!is_measured_ || is_plain_fifo) return false;
   const bool is_increase = fit.verdict == Verdict::kChanged && fit.capacity > model_.rate;
   if (is_increase && model_.burst_time == kMaxBurstTime) {
     // No queue shows even now. Only traffic at a higher rate can tell a larger bucket from a faster line.
