@@ -10,7 +10,6 @@
 
 #include <algorithm>
 
-#include "core/capacity/bottleneck_model.h"
 #include "core/capacity/path_statistics.h"
 
 namespace viewcast {
@@ -22,7 +21,7 @@ class BacklogMeter {
     if (now - sample_time_ > kMaxSampleInterval) minimum_.add_value(now, 0us);
     minimum_.add_value(now, backlog);
     sample_time_ = now;
-    if (minimum_.get_minimum() > kCongestedDelay) record_overload(now);
+    if (minimum_.get_minimum() > kToleratedBacklog) record_overload(now);
   }
 
   void record_overload(TimePoint now) { overload_time_ = now; }
@@ -35,13 +34,14 @@ class BacklogMeter {
   [[nodiscard]] BitRate reduce_capacity(TimePoint now, BitRate capacity) const {
     const Duration backlog = std::max(now - sample_time_ <= kMaxSampleInterval ? minimum_.get_minimum() : 0us,
                                       now - pause_time_ < kEvidenceLifetime ? pause_duration_ : 0us);
-    const Duration margin = now - overload_time_ < kEvidenceLifetime ? kCongestedDelay : 0us;
-    const Duration excess = std::clamp<Duration>(backlog - kCongestedDelay, margin, kShortWindow);
+    const Duration margin = now - overload_time_ < kEvidenceLifetime ? kToleratedBacklog : 0us;
+    const Duration excess = std::clamp<Duration>(backlog - kToleratedBacklog, margin, kShortWindow);
     return capacity * (1 - (to_seconds(excess) / to_seconds(kLongWindow)));
   }
 
  private:
   static constexpr Duration kMaxSampleInterval = 30ms;
+  static constexpr Duration kToleratedBacklog = 15ms;
 
   WindowedMinimum minimum_{WindowedMinimum::kShortBucket};
   TimePoint sample_time_ = kDistantPast;
