@@ -53,6 +53,20 @@ void add_access_lines(Scenario& scenario, Random& random) {
   }
 }
 
+// These have a generator of their own, so that they change no other draw of a seed.
+void add_policers_and_wifi(Scenario& scenario) {
+  Random random(derive_seed(scenario, "policers and Wi-Fi"));
+  for (scenario::Site& site : scenario.sites) {
+    for (scenario::QueueSettings* queue : {&site.uplink_queue, &site.downlink_queue}) {
+      if (draw_boolean(random, 0.03)) *queue = {.queue_ms = 0, .burst_kb = draw_logarithmic(random, 16, 256)};
+    }
+  }
+  for (scenario::Viewer& viewer : scenario.viewers) {
+    if (!viewer.last_hop || draw_boolean(random, 0.5)) continue;
+    viewer.last_hop->queue = {.queue_ms = 250, .aggregation_ms = draw_rounded(random, 5, 30)};
+  }
+}
+
 void add_stream_rates(const Scenario& scenario, Random& random, std::vector<scenario::Event>& events) {
   for (const scenario::Site& site : scenario.sites) {
     for (int index = 0; index < site.camera_count; ++index) {
@@ -119,6 +133,7 @@ FieldConditions add_field_conditions(Scenario& scenario, Random& random) {
   if (draw_boolean(random, 0.25)) add_stream_rates(scenario, random, conditions.initial_events);
   add_viewer_options(scenario, random);
   add_access_lines(scenario, random);
+  add_policers_and_wifi(scenario);
   conditions.fault_mix = add_time_conditions(scenario, random, conditions.initial_events);
   return conditions;
 }
