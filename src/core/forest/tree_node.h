@@ -75,6 +75,8 @@ struct PooledBid {
   float bid = 0;
   bool has_won = false;
   TimePoint carried_time = kDistantPast;  // When the track last had a first copy.
+  float peak_bid = 0;                     // The highest recent upstream_bid of the copy that has won.
+  TimePoint peak_time;
 };
 
 struct TreeNode {

@@ -108,8 +108,14 @@ void UplinkAuction::update_pooled_bid(TimePoint now, TreeNode& node, const Child
   } else if (pool.bid > 0 && !std::exchange(pool.has_won, true)) {
     ++node.change_count;
   } else if (pool.bid > 0 && now - first_child.grant_time > forest_parameters::kPoolingTime) {
-    if (first_child.request.upstream_bid >= pool.bid) undo_discount();
+    if (pool.peak_bid >= pool.bid) undo_discount();
     pool.bid = 0;
+  }
+  // A subtree's bid dips while one of its sites changes parent, which must not let a lower rank's pooled bid win.
+  const float subtree_bid = first_child.is_carried ? first_child.request.upstream_bid : 0;
+  if (subtree_bid >= pool.peak_bid || !pool.has_won || now - pool.peak_time > forest_parameters::kPoolingTime) {
+    pool.peak_bid = subtree_bid;
+    pool.peak_time = now;
   }
 }
 
@@ -121,7 +127,8 @@ void UplinkAuction::raise_first_copy(TimePoint now, TreeNode& node, std::span<Cl
   const ChildRequest& first_child = *copies_[first_copy.index].request;
   if (site_.is_source(node)) update_pooled_bid(now, node, first_child);
   first_copy.density =
-      get_density(std::max(first_child.request.upstream_bid, node.pooled_bid.bid), node.descriptor.rate);
+      get_density(std::max({first_child.request.upstream_bid, node.pooled_bid.bid, node.pooled_bid.peak_bid}),
+                  node.descriptor.rate);
 }
 
 void UplinkAuction::apply_result(TimePoint now, const Claim& claim) {
