@@ -60,7 +60,7 @@ void TrackMeter::record_frame(const FrameInfo& info, std::optional<Duration> pub
   if (is_significant_change(measured.rate.to_bps(), descriptor_.rate.to_bps()) ||
       is_significant_change(to_seconds(measured.period + measured.publish_delay),
                             to_seconds(descriptor_.period + descriptor_.publish_delay)) ||
-      measured.is_inter_coded != descriptor_.is_inter_coded) {
+      2 * measured.burst_size < descriptor_.burst_size || measured.is_inter_coded != descriptor_.is_inter_coded) {
     descriptor_ = measured;
   }
 }
@@ -73,8 +73,11 @@ void TrackMeter::record_size(const FrameInfo& info, float window_frame_count) {
     if (keyframe_ratio_.get_mean() <= 0) frame_size_ = {};
     frame_size_.add_sample(size, window_frame_count);
     if (std::exchange(keyframe_count_, 0) > 0 || keyframe_ratio_.get_mean() <= 0) {
-      keyframe_ratio_.add_sample(std::max(static_cast<float>(newest_frame_.size) / frame_size_.get_mean(), 1.F),
-                                 window_frame_count);
+      const float ratio = std::max(static_cast<float>(newest_frame_.size) / frame_size_.get_mean(), 1.F);
+      // The encoder has been capped. While the earlier size keeps a site refused, no second key frame may follow.
+      if (2 * ratio < keyframe_ratio_.get_mean() && 2 * newest_frame_.size < descriptor_.burst_size)
+        keyframe_ratio_ = {};
+      keyframe_ratio_.add_sample(ratio, window_frame_count);
     }
     ++delta_frame_count_;
     return;
