@@ -78,5 +78,5 @@ One run on each of three 8-core virtual machines. The third stalled most often.
 
 ## Constants
 
-Intervals and tolerances that meant the same now come from `estimator_parameters.h`. That leaves about 160 of 208 named
+Intervals and tolerances that meant the same now come from `estimator_parameters.h`. That leaves 163 of 208 named
 constants, not half. The rest belong to separate mechanisms: the wire format, the search grid, the prober and the downlink.
