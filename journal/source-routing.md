@@ -43,7 +43,7 @@ Simulator, `studio_day_low_delay` at the full rate, mean of seeds 1 and 11 to 17
 - **The first hysteresis did nothing.** A copy's own risk is proportional to its value, so scaling the value scales both sides.
   A join cost that is subtracted works.
 - **Layer 0 decides `hot_studio_day`.** Without a price it leaves the source seven times: 61.5 against 71.6.
-- **Refused demand was invisible.** One studio used 69 of its 284 Mbps for its own upper layers and refused rank 1, while
+- **Refused demand was invisible.** One studio used 103 of its 285 Mbps for its own upper layers and refused rank 1, while
   other sources' small, dense tracks took detours through it. Bids fix that, but each also throttles admission, hence the small share.
 - **Sources oscillated against each other**, with a period of 2 to 4 ticks, even with constant views. A wide overload cost had
   hidden this by leaving uplinks 15% empty: `preview_storm` was 3.6 points below the auction. Two changes ended it. Each plan reviews a
