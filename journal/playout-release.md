@@ -91,3 +91,6 @@ frames instead, of which no packet had arrived at the earlier rig's deadline. Sp
 ticks that needed it had no allowance left. Of the 4.8 ms of clock error that remain, 4 ms are the two references'.
 
 Awaiting an intra-coded layer that does not flow yet gains 0.3 points on `studio_day_scalable`, and costs 2 ms of median latency there.
+
+On the testbed (8 cores, seeds 11 and 12, three alternating pairs each), 3 ms more margin gave a quality of 0.627 against 0.638, and the
+same coverage of 0.968. So the smaller margin does not cost coverage there.
