@@ -43,3 +43,23 @@ the 8 studios, and its picture was sampled about 20 times a second. One run each
 Layers alone were not enough: distant studios have a few tens of milliseconds to spare, less than one slow rendering. Keeping a missing
 dancer's last points was rejected, because the picture would mix capture times. Both runs widen the ranking cone while the view turns;
 that was not measured by itself, and the second run also had newer gateways.
+
+## Rankers and layers, scored in pixels
+
+`build/delivery_benchmark RUN_DIRECTORY...` scores each pose viewer's last instant, twice a second, against the
+[ranking benchmark's](ranking.md#measurements) ground truth. A prefix has the linear resolution of its utility. A pixel's error is the distance
+from its surface point to the nearest received sample; beyond 15 mm times the sample step it is missing. A dancer is missing if all
+her pixels are, in the whole cone. An instant older than 250 ms counts as blank; motion and colour are not scored.
+
+One simulated run each, with the 40 viewers of `studio_day`, on its own links and on those of `layered_thin`. Whole streams have 15 Mbps,
+and layered ones 16.5. Pairs are whole / layered.
+
+| links | ranker | `view_quality` | missing pixels, % | missing dancers, % | error, mm |
+| --- | --- | --- | --- | --- | --- |
+| `studio_day` | `contribution` | 0.47 / 0.55 | 40.8 / 7.5 | 60.7 / 39.5 | 2.7 / 5.2 |
+| `studio_day` | `coverage` | 0.38 / 0.45 | 41.7 / 2.6 | 38.7 / 4.7 | 2.8 / 5.9 |
+| `layered_thin` | `contribution` | 0.50 / 0.58 | 19.1 / 7.2 | 54.3 / 39.2 | 2.9 / 4.0 |
+| `layered_thin` | `coverage` | 0.39 / 0.47 | 21.8 / 1.9 | 40.0 / 3.9 | 3.0 / 4.7 |
+
+For one ranker, `view_quality` orders the runs as the missing pixels do, and understates what layers gain. It cannot compare rankers:
+it scores against `contribution`, so the SDKs' default, `coverage`, scores lower while its layered views miss far less.

@@ -1,0 +1,38 @@
+# Real encoders in the loop
+
+## The plugin
+
+**Steer at the encoder's input.** A force-key-unit event sent from the sink is one frame late, and a sink cannot rest an encoder or skip surplus
+exposures of an inter-coded stream. A probe on each encoder's sink pad does all three for the very next picture, and tells the sink which layers to
+expect, so a resting layer delays nothing.
+
+**What failed.**
+- A viewer with one decoder froze when it lost the main layer: it held layer 0's chain, so nobody requested a key frame there. The sink now intra-codes the preview.
+- An exception crashed Python programs that had loaded the C++ runtime before GStreamer, whose libunwind then supplied half of the unwinder.
+  The plugin and the libraries now link the runtime statically.
+- One benchmark camera hung at its stop. The last probe destroyed the session under the pad's lock, and restoring the encoder's rate there deadlocked.
+- `x265enc` restarts its encoder for a new rate, so such changes wait for a key frame unless they exceed 20%.
+
+## The benchmark
+
+docs/payload-measurements.md has the method. No public sequence of a dancer was at hand. 7-Scenes has a moving camera, which makes key frames unrealistically cheap,
+hence `--still-background`; that background has no sensor noise. With 32 cameras, 8 cores published up to 89 ms after capture, so the layout has 24.
+
+| x264 main layer, moving camera | full rate | 1/2 | 1/4 | 1/8 | preview only |
+| --- | --- | --- | --- | --- | --- |
+| colour MSE | 8.3 | 15.6 | 27.5 | 49.9 | 393 |
+
+So the error of a view is mostly its share of previews. A preview's utility of 0.25 orders the layers rightly, but `view_quality` has no term for a layer's rate.
+
+Colour MSE on commit 8655a16, where the auction routed every layer; seeds 1, 2 and 3:
+
+| layout | uncapped | capped | advised | other figures, uncapped and advised |
+| --- | --- | --- | --- | --- |
+| `near`: 85 ms, 99 Mbps requested of 60 | 191, 203, 191 | 171 | 30, 34, 30 | Sharp after 385-395 and 340-350 ms |
+| `far`: 180 ms, 99 Mbps of 100 | 234, 275, 282 | 103 | 12, 12, 12 | Rank 1 sharp 98-100% and 100% |
+| `studios` | 233, 247, 243 | 127 | 32, 38, 37 | Sharp after 586-664 and 349-357 ms |
+| `near`, moving camera | 113 | | 33 | |
+| `studios`, moving camera | 108 | | 32 | |
+
+Our own codec with advice scores 159 on `near` and 148 on `far`, against 254 and 220 without. On `near` it drops layers 90 times a minute,
+probably because the advice is below its floor. With uncapped encoders on `studios`, 2.3% of pictures missed even layer 0, against 0.4% under `direct`.
