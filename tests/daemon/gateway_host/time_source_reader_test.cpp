@@ -15,7 +15,14 @@ const UdpHostConfig kLoopback{.listen_address = SocketAddress::from_ipv4(0x7F000
 // Plays a chronyd that has not synchronized yet.
 class TimeSourceReaderTest : public testing::Test, public Endpoint {
  protected:
-  ~TimeSourceReaderTest() override { chronyd_host_.request_stop(); }
+  // The thread makes virtual calls, so it must not overlap a constructor or destructor.
+  void SetUp() override {
+    thread_ = std::jthread([this] { chronyd_host_.run_endpoint(*this); });
+  }
+  void TearDown() override {
+    chronyd_host_.request_stop();
+    thread_.join();
+  }
 
   void receive_datagram(TimePoint /*now*/, const SocketAddress& source, MutableByteSpan request) override {
     if (!is_answering_) return;
@@ -36,7 +43,7 @@ class TimeSourceReaderTest : public testing::Test, public Endpoint {
   TemporaryDirectory directory_;
   std::atomic<bool> is_answering_ = false;
   UdpHost chronyd_host_{kLoopback};
-  std::jthread thread_{[this] { chronyd_host_.run_endpoint(*this); }};
+  std::jthread thread_;
 };
 
 TEST_F(TimeSourceReaderTest, DiskRemembersThatChronydAnsweredUntilTheSourceIsTurnedOff) {
