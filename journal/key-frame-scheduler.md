@@ -68,3 +68,9 @@ which layers of its capture are no key frames. That took 9 ms off the median lat
 
 Letting frames use 0.5 or 0.6 of their slack gained up to 0.4 with small key frames or spare capacity, and lost 1 to 2 on
 `preview_storm`.
+
+## Festivals
+
+`festival_day` at a tenth of the rate, 18 s, two seeds: 59.8 before and 61.4 with this scheduler and send order, with 44 layer
+drops a minute instead of 65, and 4.6% key frames instead of 4.1%. A cost to the other viewers of 0, 0.1 and 0.4 of a frame's
+value gave 61.7, 61.4 and 61.6, and 4.6, 4.6 and 4.4% key frames. The default is 0.2. Lost frames still cost 5.8 points there.

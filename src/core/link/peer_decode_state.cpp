@@ -13,7 +13,7 @@ void PeerDecodeState::record_queued_frame(TimePoint now, const FrameInfo& info) 
   const uint32_t next_frame_number = track.next_frame_number.value_or(info.frame_number);
   if (info.frame_number - next_frame_number < DecodeChain::kWindowSize) {
     for (uint32_t number = next_frame_number; number != info.frame_number; ++number)
-      track.chain.add_frame(number, false);
+      track.chain.add_frame(number, true);
   }
   const bool is_reordered = next_frame_number - 1 - info.frame_number < kMaxFramesInFlight;
   if (!is_reordered) track.next_frame_number = info.frame_number + 1;

@@ -1,7 +1,7 @@
 // The DecodeChain of each inter-coded track that one peer is sent. Frames that the peer cannot decode are sent only
 // with spare capacity, which drains the queue that broke the chain.
 //
-// The peer may have another parent, so it is assumed to have every frame that was never queued here.
+// The peer may have another parent, so it is assumed to have and to decode every frame that was never queued here.
 #pragma once
 
 #include <map>

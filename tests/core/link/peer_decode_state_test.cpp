@@ -54,5 +54,14 @@ TEST(PeerDecodeStateTest, FramesThatWereNeverQueuedMayComeFromAnotherParent) {
   EXPECT_EQ(describe_frames(state, "dddddddd"), "........");
 }
 
+TEST(PeerDecodeStateTest, AnotherParentMayHaveSentTheKeyFrame) {
+  PeerDecodeState state;
+  queue_frames(state, "Kdd");
+  state.record_dropped_frame(make_frame(1));
+  EXPECT_TRUE(state.awaits_keyframe(kTrack));
+  state.record_queued_frame(kNow, make_frame(6));
+  EXPECT_FALSE(state.awaits_keyframe(kTrack));
+}
+
 }  // namespace
 }  // namespace viewcast
