@@ -75,4 +75,5 @@ of a site's only gateway, all streams are back after 3 s instead of 7 or 8. One 
 before. I inferred that the standbys' sparse sessions had missed the change, and outvoted the right one. They now inherit from a session that
 has itself inherited: 80 of 80 seeds pass.
 
-With four sites, one voter's failover left no majority, and the outvoted asymmetry returned. A vote now stands until another excludes it.
+With four sites, one voter's failover left no majority, and the outvoted asymmetry returned. A vote now stands until another excludes it, but only
+if its correction exceeds its own error by 21 ms, because sessions that open through queues also vote.

@@ -24,7 +24,7 @@ void ClockSession::record_estimate(const PacketEstimate& estimate) {
   if (!estimate_.is_established && std::chrono::abs(jump) > max_drift + 1ms) {
     Duration& bias = inherited_bias_ != 0us ? inherited_bias_ : reference_bias_;
     if (bias != 0us) bias -= jump;
-    if (vote_bias_ != 0us && bias == 0us) vote_bias_ -= jump;
+    vote_bias_ = 0us;
   }
   estimate_ = estimate;
 }
@@ -69,8 +69,14 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
 // An outvoted asymmetry stands until a vote excludes it, so that a voter's failover does not bring it back.
 void ClockSession::update_vote_bias(Duration offset, const std::optional<TimeInterval>& voted) {
   const bool is_excluded = voted && voted->confine_estimate(offset + vote_bias_) != offset + vote_bias_;
-  if (std::chrono::abs(vote_bias_) > kAsymmetryMargin && !is_excluded) return;
+  if (has_outvoted_asymmetry() && !is_excluded) return;
   vote_bias_ = voted ? voted->confine_estimate(offset) - offset : 0us;
+  vote_error_ = voted ? voted->get_error() : 0us;
+}
+
+// A wide vote comes from sessions that have met queues, and may itself be wrong.
+bool ClockSession::has_outvoted_asymmetry() const {
+  return std::chrono::abs(vote_bias_) > (2 * kAsymmetryMargin) + std::chrono::abs(vote_error_);
 }
 
 PathDelays ClockSession::get_corrected_delays() const {
@@ -89,7 +95,7 @@ ClockWitness ClockSession::make_witness(TimePoint now) const {
 
 ClockWitness ClockSession::make_parallel_witness(TimePoint now) const {
   ClockWitness witness = make_witness(now);
-  if (std::chrono::abs(vote_bias_) > kAsymmetryMargin) witness.offset += vote_bias_;
+  if (has_outvoted_asymmetry()) witness.offset += vote_bias_;
   return witness;
 }
 

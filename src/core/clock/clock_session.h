@@ -66,6 +66,7 @@ class ClockSession {
   [[nodiscard]] bool is_plausible(const TimeInterval& references) const;
 
  private:
+  [[nodiscard]] bool has_outvoted_asymmetry() const;
   void update_vote_bias(Duration offset, const std::optional<TimeInterval>& voted);
   [[nodiscard]] TimePoint get_peer_time() const { return estimate_.time + estimate_.offset; }
 
@@ -74,6 +75,7 @@ class ClockSession {
   std::optional<PathHistory> path_history_;  // Of earlier sessions, until this one is established and has inherited.
   bool has_inherited_ = false;
   TimePoint min_vote_time_ = kDistantPast;  // On the peer's clock.
+  Duration vote_error_{};
   PacketEstimate estimate_;
   ClockReport report_;
   // Each is added to the packet estimate. correction_ includes the biases.
