@@ -68,6 +68,7 @@ One run on each of three 8-core virtual machines. The third stalled most often.
 
 | case | runs |
 | --- | --- |
+| tbf, 50 Mbps, 128 kB | no frame of the three streams lost; estimates of 49, 46 and 49 Mbps |
 | policer, 64 kB | 99 or more at all ranks, three times |
 | policer, 16 kB | 99 or more, twice; 96/96/93/95/82/82 |
 | policed downlink, 64 kB | 100 at all; 98 or more; 100/100/98/100/100/96 |

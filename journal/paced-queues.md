@@ -30,7 +30,8 @@ An urgent frame waits behind the paced backlog at every hop.
 Only the uplink matters. Its backlog is now 3.5 ms while the configured rate is confirmed: +1.0 and +0.8 points on a later
 commit, and +0.3 to +1.7 in six alternating testbed pairs of `studio_day`. On `spin_storm` and `rehearsal` the testbed's quality
 stayed, but the median latency changed by -1 to +10 ms, probably because the uplink ran empty after late wakeups. The backlog
-now follows their 99th percentile instead of the 98th.
+now follows their 99th percentile instead of the 98th; nine more pairs then differed by -5 to +11 ms. With source routing,
+three testbed pairs of `studio_day` differed by -1.3, -0.4 and +0.7 points, and the emulator fell behind in the first two.
 
 ## Probes
 
