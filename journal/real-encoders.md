@@ -36,3 +36,11 @@ Colour MSE on commit 8655a16, where the auction routed every layer; seeds 1, 2 a
 
 Our own codec with advice scores 159 on `near` and 148 on `far`, against 254 and 220 without. On `near` it drops layers 90 times a minute,
 probably because the advice is below its floor. With uncapped encoders on `studios`, 2.3% of pictures missed even layer 0, against 0.4% under `direct`.
+
+On commit 4a8dc10, where sources route the upper layers; seed 1, uncapped and advised:
+
+| layout | colour MSE | other figures |
+| --- | --- | --- |
+| `near` | 220, 34 | Sharp after 409 and 369 ms |
+| `far` | 390, 12 | Rank 1 sharp 71% and 100%. The cause of the uncapped encoder's loss against 8655a16 was not investigated |
+| `studios` | 208, 33 | Sharp after 485 and 344 ms |
