@@ -164,3 +164,27 @@ The scenarios of `bench/gateway/make_scenarios.py`, in the simulator: `hot_studi
 
 In `crowd`, on the testbed with 10 AMD EPYC cores, one gateway served 100 viewers with six 15 Mbps streams each, on 0.64 cores
 and 48 MB, at a `view_quality` of 0.999.
+
+## Graceful stops, again
+
+Stops with a lost frame in the scenarios of `bench/gateway/count_stop_losses.py`, whose uplinks are full.
+
+- **Source routing broke nearly every layered stop.** A successor planned after 100 ms, when its distant neighbours' requests had not
+  arrived, and dropped them from every tree. It now keeps its predecessor's routes until each neighbour has answered: 1 of 40 stops lost a frame.
+- **A successor's first auction differed from its predecessor's last.** It had no quotes, so its market price was 0, and a pooled bid won. Quotes and
+  exact change counts are replicated now. We did not measure this by itself.
+- **Single-layer inter-coded tracks** still lose a frame in 7 of 80 stops. In the cases that we traced, a few milliseconds of further backlog on an uplink with 1% to spare evicted a copy.
+  Headroom reduces that, and costs 1.4 to 2.3 points of quality all the time (flash-crowd.md).
+
+## The blank after a crash in a join
+
+`scenarios/gateway_crash.json`, 13 s at a rate scale of 0.1, 18 runs. The longest blank is a join whose receiver crashes just before the first frame.
+
+| | mean of the longest blank | runs over 500 ms |
+| --- | --- | --- |
+| before | 461 ms | 4 |
+| the parent resends its newest frame first (removed) | 490 ms | 8 |
+| **the blank limit counts a later tick's frame** | 438 ms | 2 |
+| **also only a frame that rank order lets out, and the previous view does not catch up** | 436 ms | 0 |
+
+We had blamed the resent backlog. The time was lost in the viewer, where the previous view used up the ticks for which the new view's frames then arrived.

@@ -76,3 +76,23 @@ On `festival_day`, the table of all sites' rigs was 1.5 of 2.3 Mbps of control t
 
 Admitting them at 110% of their rate gained 0.5 points on `festival_day`, and cut the graceful stops that lose a frame on full uplinks from 20
 to 7 of 160. It cost 1.4 points on `large_keyframes` and 2.3 on `interframe`, so it was not kept.
+
+## Result
+
+Whole scenarios, one run each. `flash_crowd` at its own rate scale of 0.2, on generator seeds that were not used above:
+
+| seed | bound | 0.2.0 | now | of the bound | `switch_ms` p99, 0.2.0 and now |
+| --- | --- | --- | --- | --- | --- |
+| 14 | 0.760 | 0.454 | 0.591 | 0.78 | 11,782; 2,956 |
+| 15 | 0.767 | 0.508 | 0.630 | 0.82 | 11,888; 4,476 |
+| 16 | 0.784 | 0.514 | 0.661 | 0.84 | 11,004; 1,871 |
+
+The worst viewer still gets nothing. In the traced runs, quality settled about 2 s after the last viewer had turned, and late frames at the
+leaves then cost 7 points: the source's last copy leaves 60 ms after its first, which the bound ignores.
+
+At a rate scale of 0.1, the median site's gateways send 0.8 to 0.9 Mbps of control traffic in `festival` and `layered_festival`, and 1.4 in
+`festival_day`. With 256 sites, 4,000 viewers and three layers at 0.05, they send 1.9 Mbps; `view_quality` is 0.63 and `view_coverage` 0.99.
+
+Most violations of the 1 s recovery were wrong reasons. A starved viewer's last stream arrived late through full uplinks, and stood as `unreachable`.
+The gateway had the evidence for `bandwidth`, but dropped it from the status of a flowing stream. At a rate scale of 0.02, where uplinks
+have 1.6 Mbps, a few of 1,000 viewers still miss the recovery in about a quarter of the runs.

@@ -77,3 +77,40 @@ studios on 24 machines was not repeated either.
 | 64 | 0.689 | 0.95 | 136, 633 | 988, 1,863 | 0.24, 0.34 | 29 | 0 |
 | 128 | 0.610 | 0.87 | 177, 3,114 | 1,393, 2,913 | 0.27, 0.54 | 31 | 0 |
 | 256 | 0.506 | 0.74 | 238, 7,501 | 2,065, 5,873 | 0.32, 0.52 | 33 | 19 |
+
+## Runs up to 0.2.0
+
+`festival` has 1,768 processes and needs a whole 32-core machine, of which it uses 22 to 26 cores. The figures are from
+`./run testbed SCENARIO --output-directory DIR --rate-scale X` as root, with another draw of it than
+`scenarios/festival.json`, on a virtual AMD EPYC machine.
+
+| `rate_scale` | `view_quality` in three runs | violations |
+| --- | --- | --- |
+| 0.05 | 0.711, 0.727, 0.727 | 0 |
+| 0.1 | 0.606, 0.715, 0.730 | 0 |
+
+At 0.1 the machine is at its limit: the emulator falls behind, and the host's other load decides the score. It needs the
+right to raise priorities at that rate. The handshakes saturate the machine
+for the first seconds.
+
+Where the user may, the emulator runs at niceness -15 and gateways at -8.
+[cpu-per-wakeup.md](cpu-per-wakeup.md) has the costs by cause.
+
+### A long run
+
+`./run generate DIR --kinds soak --seed 7`, on 8 cores: 30 minutes of storms, drift and restarting clients at a quarter of
+the rate, without a violation. `view_quality` is between 0.850 and 0.860 in each 5 minutes. An active gateway's memory rises
+by at most 0.8 MB after the first 5 minutes, to under 30 MB.
+
+### Measured on several machines
+
+All machines were virtual, with 3 to 8 AMD EPYC cores, joined by tunnels with a 1,500-byte MTU and a least round trip of
+2 to 3 ms. Each row is one run of release 0.1.0, checked without any allowance for the clock tolerance.
+
+| run | machines | faults | `view_quality` | violations | clock tolerance |
+| --- | --- | --- | --- | --- | --- |
+| 8 studios at full rate, 90 s of storms. The network itself applied the links' delays (20 to 180 ms), rates and loss; the emulator only uplinks and downlinks | 24: one for each gateway, one for each studio's clients | An active gateway's machine lost power; a studio was cut off for 6 s; another's wall clocks stepped by an hour and back | 0.853 | 0 | 9.0 ms |
+| `festival`: 64 sites and 1,000 viewers at `rate_scale` 0.1, with two storms | 64 | A gateway was killed in a storm, and three whole sites lost power | 0.708 | 0 | 4.4 ms |
+
+In the first run the busiest gateway used 0.29 cores and 44 MB. In the festival a site's machine used about 0.7 of its 3
+cores, tunnels aside: 0.23 for the gateways, 0.03 for cameras, 0.11 for viewers and 0.32 for the emulator.
