@@ -44,3 +44,22 @@ is path delay. `late_frames` on a slow detour is true although a faster path exi
 | A slow camera | Absent only until its next frame is due; starved after the larger of 1 s and its period plus the deadline |
 | The cache limit | Each camera's own largest rate factor |
 | Gateway faults under hard clock conditions | Drawn. With all gateways of a site restarted, about 1% of all schedules broke promises 1 or 4, since no packet reveals a standing asymmetry; one gateway is now spared |
+
+One kind of schedule is no longer drawn: a duplicate camera that starts while its camera is killed, after which the simulator ends the
+wrong process.
+
+## Results
+
+On commit 60541a3, 35 of 10,000 schedules from seed 50000000 fail; the target is none.
+
+| failures | kind | example seeds |
+| --- | --- | --- |
+| 17 | Quality is below 90% of the fault-free run after 5 s | 50009567, 50002833 |
+| 12 | A false reason or cause | 50000434 (`no_frames` for a window miss under coarse references), 50007869 |
+| 3 | Alternating reasons | 50005214 |
+| 2 | Recovery takes over 1 s | 50005367 (the successor pauses 6 ms after its sibling resumes), 50004158 (a stop 14 ms after a delay step of 190 ms) |
+| 1 | An instant of 60 ms at 0.2 s, on an asymmetric link without references | 50007227 |
+
+With `studio_day_ntp` as the base, 5 of the 100 schedules from seed 2001 fail: four for one stream whose reason alternates, and one for
+a path delay that is stated 30 ms too high. With `studio_day`, some commits earlier, 1 of 200 failed, for an upper layer without its
+layer 0. In runs of `hub`, this checker reports missed recoveries wherever the reference checker does: 17 against 16 in five runs.
