@@ -98,6 +98,16 @@ TEST_F(SourceRoutingTest, AnAuctionedCopyAlsoServesTheRoutedViewers) {
   EXPECT_GT(get_quality(4, 7), 0.99);
 }
 
+TEST_F(SourceRoutingTest, AViewerOfTheAuctionThatComesAndGoesBreaksNoChain) {
+  create_space(2);
+  add_viewer(scenario_, 1, {"a/0"});
+  scenario::Viewer& visitor = add_viewer(scenario_, 1, {"a/1"});
+  visitor.deadline_ms = 280;
+  visitor.rankings.insert(visitor.rankings.end(), {{3, {"a/0"}}, {5, {"a/1"}}});
+  run_scenario(9);
+  EXPECT_EQ(report_.scores.layer_drops_per_viewer_minute, 0);
+}
+
 TEST_F(SourceRoutingTest, SourcesThatCompeteForRelaysComeToRest) {
   create_space(5);
   for (size_t site_index = 0; site_index < 5; ++site_index) {

@@ -86,7 +86,8 @@ struct TreeNode {
 
   Consumer routed_consumer;  // The viewers for which the site requests the track from its source, outside the auction.
   StreamState routed_state = StreamState::kJoining;
-  bool is_fallback = false;  // The auction serves only routed_consumer, which the source has refused.
+  bool serves_routed_consumer = false;  // `consumers` includes it,
+  bool is_fallback = false;             // and no other viewer needs the auction.
   std::vector<Consumer> local_consumers;
   std::vector<Consumer> consumers;  // Those and the children's.
   SubtreeDemand demand;

@@ -5,7 +5,7 @@
 namespace viewcast {
 namespace {
 
-constexpr float kHopDelayMs = 8;  // The queue that a sender's pacing keeps in the network.
+constexpr float kHopDelayMs = 9;  // The queue that a sender's pacing keeps in the network.
 // A receiver's share in a copy's urgent_value falls to 0 at this much more slack than the copy's.
 constexpr float kUrgentSpanMs = 40;
 // Of a receiver's value. Among trees of equal cost, it selects the fastest.

@@ -21,7 +21,7 @@ constexpr double kMessageUplinkShare = 0.005;
 constexpr Duration kMinMessageInterval = 30ms;
 constexpr size_t kPacketOverhead = 100;
 constexpr float kPriceGain = 0.08F;  // For each plan.
-constexpr float kPriceShare = 0.8F;
+constexpr float kPriceShare = 0.55F;
 
 BitRate get_payload_rate(BitRate wire_rate, double wire_overhead) {
   return std::max(wire_rate / wire_overhead, kMinTrackRate);
