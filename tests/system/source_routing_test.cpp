@@ -103,8 +103,10 @@ TEST_F(SourceRoutingTest, AViewerOfTheAuctionThatComesAndGoesBreaksNoChain) {
   add_viewer(scenario_, 1, {"a/0"});
   scenario::Viewer& visitor = add_viewer(scenario_, 1, {"a/1"});
   visitor.deadline_ms = 280;
-  visitor.rankings.insert(visitor.rankings.end(), {{3, {"a/0"}}, {5, {"a/1"}}});
-  run_scenario(9);
+  // A return to the source leaves a gap of under a frame period, so the visits end at several phases of the tick.
+  for (const double time_s : {3.0, 5.01, 7.02, 9.03, 11.04, 13.05})
+    visitor.rankings.insert(visitor.rankings.end(), {{time_s, {"a/0"}}, {time_s + 1, {"a/1"}}});
+  run_scenario(16);
   EXPECT_EQ(report_.scores.layer_drops_per_viewer_minute, 0);
 }
 
