@@ -83,24 +83,26 @@ bool is_below_routed_price(const SiteState& site, const TreeNode& node) {
 
 // A source does not plan with the copies that the auction makes. The auction therefore serves the routed viewers too
 // where this site needs such a copy anyway, and where the source refuses them while a neighbour has one. It keeps
-// them afterwards, since a return to the source would break their chain.
+// them afterwards, since a return to the source would break their chain. A copy that only a child needed is not kept,
+// because the auction would then spread from site to site.
 void add_routed_consumer(const SiteState& site, TreeNode& node) {
   const bool was_serving = std::exchange(node.serves_routed_consumer, false);
   node.is_fallback = false;
   if (node.routed_consumer.value <= 0) return;
   const TreeNode* lower = site.find_node(make_track_id(node.track.get_stream(), node.track.layer - 1));
   if (lower == nullptr || is_refusal(lower->reported_status.state)) return;
-  const bool is_auctioned = !std::ranges::all_of(node.consumers, &Consumer::is_speculative) ||
-                            std::ranges::any_of(node.child_requests, [](const ChildRequest& child) {
-                              return !child.request.demand.is_speculative;
-                            });
+  const bool has_auctioned_viewer = !std::ranges::all_of(node.consumers, &Consumer::is_speculative);
+  const bool is_auctioned =
+      has_auctioned_viewer || std::ranges::any_of(node.child_requests, [](const ChildRequest& child) {
+        return !child.request.demand.is_speculative;
+      });
   node.consumers.push_back(node.routed_consumer);
   const bool is_useful = node.subscription.is_granted()
                              ? was_serving && !is_below_routed_price(site, node)
                              : is_refusal(node.routed_state) && !site.get_holders(node.track).empty();
   node.is_fallback = !is_auctioned && is_useful;
-  node.serves_routed_consumer = is_auctioned || is_useful;
-  if (!node.serves_routed_consumer) node.consumers.pop_back();
+  node.serves_routed_consumer = has_auctioned_viewer || is_useful;
+  if (!is_auctioned && !is_useful) node.consumers.pop_back();
 }
 
 }  // namespace

@@ -86,8 +86,8 @@ struct TreeNode {
 
   Consumer routed_consumer;  // The viewers for which the site requests the track from its source, outside the auction.
   StreamState routed_state = StreamState::kJoining;
-  bool serves_routed_consumer = false;  // `consumers` includes it,
-  bool is_fallback = false;             // and no other viewer needs the auction.
+  bool serves_routed_consumer = false;  // A granted copy is kept for routed_consumer.
+  bool is_fallback = false;             // The auction serves only routed_consumer.
   std::vector<Consumer> local_consumers;
   std::vector<Consumer> consumers;  // Those and the children's.
   SubtreeDemand demand;
