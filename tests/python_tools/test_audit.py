@@ -134,8 +134,8 @@ def leak_only_track_messages(run: Run) -> None:
     remove_frames(run, range(30), RANKING[:3])
 
 
-def insert_refusal(run: Run, cause: str) -> None:
-    insert_record(run, "status", 3 * SECOND_US, stream="tyo/0", state="offline", cause=[cause, "tyo"])
+def insert_refusal(run: Run, cause: str, reason: str = "offline") -> None:
+    insert_record(run, "status", 3 * SECOND_US, stream="tyo/0", state=reason, cause=[cause, "tyo"])
 
 
 def rename_viewer(run: Run, name: str) -> None:
@@ -184,6 +184,8 @@ PLANTED_FAULTS: list[tuple[str, Callable[[Run], object]]] = [
     ("reason.untrue", lambda run: insert_record(run, "status", 3 * SECOND_US, stream="tyo/0", state="offline")),
     ("reason.untrue", lambda run: insert_record(run, "status", 3 * SECOND_US, stream="tyo/0", state="keyframe")),
     ("reason.untrue", refuse_as_unsynchronized_with_site_scope),
+    ("reason.untrue", lambda run: insert_refusal(run, "off_air", reason="keyframe")),
+    ("reason.untrue", lambda run: insert_refusal(run, "not_permitted", reason="keyframe")),
     (
         "reason.cause",
         lambda run: insert_record(

@@ -22,10 +22,10 @@ class AirTest(SiteTestCase):
         self.site.run_command("credential", "issue", "space", "site", "wings", "--cameras", "1")
         self.site.run_command("credential", "issue", "space", "track", "wings/voice")
 
-    def start_gateway(self, gateway_keys=""):
+    def start_gateway(self, gateway_keys="", site_keys=""):
         (self.site.directory / "wings.toml").write_text(
             '[gateway]\nlisten = "127.0.0.1:0"\ncredential = "space/credentials/wings/gateway-0.pem"\n'
-            f'{gateway_keys}[site]\nname = "wings"\nuplink_mbps = 100\ndownlink_mbps = 100\n'
+            f'{gateway_keys}[site]\nname = "wings"\nuplink_mbps = 100\ndownlink_mbps = 100\n{site_keys}'
             f'[space]\nframes_per_second = 30\ndeadline_ms = {DEADLINE_MS}\n[time]\nsource = "none"\n'
             f'[http]\nlisten = "127.0.0.1:0"\n[[peers]]\nname = "studio"\naddresses = ["{self.site.address}"]\n'
         )
@@ -45,7 +45,8 @@ class AirTest(SiteTestCase):
         return connection
 
     def test_nothing_leaves_between_off_and_on_and_the_viewer_is_told_why(self):
-        addresses = [self.start_gateway()]
+        addresses = [self.start_gateway(site_keys="starts_off_air = true\n")]
+        self.assertEqual(self.run_air("show"), OFF_AIR)
         credentials = self.site.directory / "space/credentials/wings"
         camera = self.enterContext(viewcast.Publisher(addresses, credentials / "camera-0.pem"))
         voice = self.enterContext(tracks.TrackClient(addresses, credentials / "track-voice.pem"))

@@ -91,15 +91,27 @@ class KeyframeSchedulingTest : public SystemTest {
     std::ranges::sort(times);
     return times;
   }
+
+  // A viewer requests four key frames at once. From then on, all key frames must be more than min_gap apart.
+  void check_simultaneous_requests(Duration min_gap) {
+    add_viewer(scenario_, 0, {"b/0"}).rankings.push_back({8, {"a/0", "a/1", "a/2", "a/3"}});
+    run_scenario(14);
+    const std::vector<Duration> times = list_keyframe_times({"a/0", "a/1", "a/2", "a/3"}, 8);
+    ASSERT_GE(times.size(), 12);
+    for (size_t index = 1; index < times.size(); ++index)
+      EXPECT_GT(times[index] - times[index - 1], min_gap) << "key frame at " << to_seconds(times[index]) << " s";
+    EXPECT_GT(get_quality(10, 13), 0.99);
+  }
 };
 
 TEST_F(KeyframeSchedulingTest, SimultaneousRequestsTakeTurnsWithEachOtherAndWithPeriodicKeyFrames) {
-  add_viewer(scenario_, 0, {"b/0"}).rankings.push_back({8, {"a/0", "a/1", "a/2", "a/3"}});
-  run_scenario(14);
-  const std::vector<Duration> times = list_keyframe_times({"a/0", "a/1", "a/2", "a/3"}, 8);
-  ASSERT_GE(times.size(), 12);
-  for (size_t index = 1; index < times.size(); ++index) EXPECT_GT(times[index] - times[index - 1], 60ms) << index;
-  EXPECT_GT(get_quality(10, 13), 0.99);
+  check_simultaneous_requests(60ms);
+}
+
+TEST_F(KeyframeSchedulingTest, KeyFramesOfOneAndAHalfPeriodsDoNotOverlapOnTheUplink) {
+  scenario_.stream.layers[1].keyframe_size_ratio = 21;  // 2.5 Mbit, which is 100 ms of the uplink.
+  scenario_.links[0].settings.delay_ms = 80;            // This leaves time for two key frames.
+  check_simultaneous_requests(100ms);
 }
 
 TEST_F(KeyframeSchedulingTest, AKeyFrameThatStaysInTheSiteDoesNotWaitForTheUplink) {

@@ -47,13 +47,15 @@ class TimeTest : public SystemTest {
     add_event(time_s, 1, scenario::GatewayFault{.gateway_index = gateway_index, .signal = signal});
   }
 
-  // Every viewer gets 97% of the frames of its first rank_count streams from `start_s` on.
+  // From `start_s` on, every viewer gets 97% of the frames of its first rank_count streams, and of every other stream
+  // that stands granted at duration_s.
   void run_with_top_streams(size_t rank_count, double start_s, double duration_s) {
     run_scenario(duration_s);
     for (size_t index = 0; index < scenario_.viewers.size(); ++index) {
       const std::string& viewer_name = scenario_.viewers[index].name;
-      for (size_t rank = 1; rank <= rank_count; ++rank) {
+      for (size_t rank = 1; rank <= streams_.size(); ++rank) {
         const std::string& stream = streams_[(index + rank) % streams_.size()];
+        if (rank > rank_count && get_stream_status(viewer_name, stream, duration_s) != "granted") continue;
         EXPECT_LE(count_missed_frames(viewer_name, stream, start_s, duration_s - 1),
                   0.03 * 15 * (duration_s - 1 - start_s))
             << viewer_name << " " << stream;

@@ -72,7 +72,7 @@ def check_reasons(
     """Rigs can be unsynchronized until the grid moves. The liveness check limits for how long."""
     has_phase_gaps = run_plan.is_field and not run_plan.get_viewer_options(timeline.name).has_site_scope
     for refusal in timeline.refusals:
-        if refusal.cause in ("off_air", "not_permitted"):
+        if refusal.reason == "offline" and refusal.cause in ("off_air", "not_permitted"):
             continue  # See check_access.
         detail = f"{refusal.stream} {refusal.reason}, {refusal.cause} at {refusal.cause_site}"
         if not _is_reason_true(refusal, frames, faults, has_phase_gaps):

@@ -38,7 +38,9 @@ void describe("the viewer page", () => {
     const page = await openPage(browser);
     const exceptions: Error[] = [];
     // Firefox reports a failed connection as if it were an exception.
-    page.on("pageerror", (error) => /connection to (the server at )?ws:/.test(String(error)) || exceptions.push(error));
+    page.on("pageerror", (error) => {
+      if (!(IS_FIREFOX && /connection to (the server at )?ws:/.test(String(error)))) exceptions.push(error);
+    });
     await page.setViewportSize({ width: 480, height: 320 });
     await preparePage?.(page);
     await page.goto(`${url}/${query}`);

@@ -17,6 +17,9 @@ using testing::ElementsAre;
 class AirSwitchTest : public testing::TestWithParam<bool> {
  protected:
   static constexpr size_t kFrameCount = 30;
+  static constexpr Duration kDiskStep = 10ms;
+  static constexpr Duration kSiblingTimeout = 10ms + kDiskStep;
+  static constexpr Duration kRemoteSiteTimeout = 200ms;
   using Counts = std::array<size_t, 2>;
 
   AirSwitchTest() {
@@ -42,14 +45,23 @@ class AirSwitchTest : public testing::TestWithParam<bool> {
   }
 
   void run_for(Duration duration) {
-    for (Duration elapsed{}; elapsed < duration; elapsed += 10ms) {
-      network_.run_for(std::min<Duration>(10ms, duration - elapsed));
+    for (Duration elapsed{}; elapsed < duration; elapsed += kDiskStep) {
+      network_.run_for(std::min(kDiskStep, duration - elapsed));
       for (const size_t index : {0, 1}) {
         GatewayNode& node = *gateways_.at(index);
         const auto bytes = node.gateway.get_air_switch().take_unsaved_bytes();
         if (bytes && index != failed_disk_index_)
           node.gateway.get_air_switch().mark_stored(node.get_time(), disks_.at(index) = *bytes);
       }
+    }
+    check_sent_frame_bytes();
+  }
+
+  // The relay discards off-air frames before relayed_counts_ counts them, so this checks the studio's own counters.
+  void check_sent_frame_bytes() {
+    const uint64_t previous_byte_count = std::exchange(checked_byte_count_, count_sent_frame_bytes());
+    if (is_off_air_at_both_gateways_[0] && is_off_air_at_both_gateways_[1]) {
+      EXPECT_EQ(checked_byte_count_, previous_byte_count) << "sent off the air at frame_number " << frame_number_;
     }
   }
 
@@ -66,6 +78,7 @@ class AirSwitchTest : public testing::TestWithParam<bool> {
     config.peers = {{make_site_name(1), {make_address(1, 0)}}};
     config.starts_off_air = GetParam();
     gateways_.at(index) = &network_.start_gateway(0, config);
+    checked_byte_count_ = count_sent_frame_bytes();  // The new gateway's counters start at 0.
     if (!disks_.at(index).empty()) {
       gateways_.at(index)->gateway.get_air_switch().restore_bytes(gateways_.at(index)->get_time(), disks_.at(index));
     }
@@ -76,20 +89,28 @@ class AirSwitchTest : public testing::TestWithParam<bool> {
     }
   }
 
-  // Returns whether the command is confirmed.
-  bool run_command(size_t gateway_index, bool is_off_air, std::optional<uint16_t> camera_index = {}) {
+  // Returns whether the command is confirmed. After kSiblingTimeout, only confirmation by remote sites counts.
+  bool run_command(size_t gateway_index, bool is_off_air, std::optional<uint16_t> camera_index = {},
+                   Duration timeout = kSiblingTimeout) {
+    const auto camera_flags =
+        std::span(is_off_air_at_both_gateways_).subspan(camera_index.value_or(0), camera_index ? 1 : 2);
+    if (!is_off_air) std::ranges::fill(camera_flags, false);
     GatewayNode& node = *gateways_.at(gateway_index);
     AirSwitch& air_switch = node.gateway.get_air_switch();
     const AirReceipt receipt = air_switch.apply_command(node.get_time(), is_off_air, camera_index);
     confirmation_ = {};
-    for (Duration elapsed{}; elapsed < 200ms && !confirmation_.is_complete(); elapsed += 10ms) {
-      run_for(10ms);
+    Duration elapsed{};
+    for (; elapsed < timeout && !confirmation_.is_complete(); elapsed += kDiskStep) {
+      run_for(kDiskStep);
       confirmation_ = air_switch.get_confirmation(receipt);
     }
-    return confirmation_.is_complete();
+    if (!confirmation_.is_complete()) return false;
+    if (is_off_air && confirmation_.unconfirmed_gateways.empty()) std::ranges::fill(camera_flags, true);
+    return elapsed <= kSiblingTimeout ||
+           (confirmation_.unconfirmed_sites.empty() && confirmation_.confirmed_site_count > 0);
   }
 
-  // Returns how many frames of each camera have left the studio since the previous call.
+  // Returns how many frames of each camera the relay has accepted since the previous call.
   Counts publish_frames(size_t frame_count = kFrameCount) {
     remote_viewer_->frame_counts.clear();
     for (size_t count = 0; count < frame_count; ++count, ++frame_number_) {
@@ -108,12 +129,17 @@ class AirSwitchTest : public testing::TestWithParam<bool> {
   }
 
   // Whether or not the relay discards them.
-  [[nodiscard]] uint64_t count_sent_frame_bytes() const {
+  [[nodiscard]] uint64_t count_sent_bytes(TrafficKind kind) const {
     uint64_t byte_count = 0;
     for (const GatewayNode* node : gateways_) {
-      byte_count += node->gateway.get_transport_statistics().uplink_bytes[static_cast<size_t>(TrafficKind::kPayload)];
+      if (node == nullptr) continue;
+      byte_count += node->gateway.get_transport_statistics().uplink_bytes.at(static_cast<size_t>(kind));
     }
     return byte_count;
+  }
+
+  [[nodiscard]] uint64_t count_sent_frame_bytes() const {
+    return count_sent_bytes(TrafficKind::kPayload) + count_sent_bytes(TrafficKind::kRepair);
   }
 
   [[nodiscard]] StreamStatus get_remote_status(size_t camera_index) const {
@@ -130,6 +156,9 @@ class AirSwitchTest : public testing::TestWithParam<bool> {
   std::array<ByteVector, 2> disks_;
   std::optional<size_t> failed_disk_index_;
   AirConfirmation confirmation_;  // Of the last command.
+  // By camera index: both gateways have confirmed an `off` or started off the air, and no `on` has followed.
+  std::array<bool, 2> is_off_air_at_both_gateways_{GetParam(), GetParam()};
+  uint64_t checked_byte_count_ = 0;
   bool is_isolated_ = false;
   bool is_inbound_path_cut_ = false;  // No packet of another site reaches gateway 0.
   bool is_partitioned_ = false;
@@ -169,7 +198,7 @@ TEST_P(AirSwitchTest, CachedFramesStayInTheSiteWhenItReturnsToTheAir) {
   publish_frames(2);
   ASSERT_TRUE(run_command(0, false));
   is_partitioned_ = true;  // The standby takes over, and resends its cache.
-  network_.run_for(500ms);
+  run_for(500ms);
   ASSERT_TRUE(gateways_[1]->gateway.is_active());
   EXPECT_THAT(relayed_counts_, ElementsAre(0, 0));
 }
@@ -193,18 +222,21 @@ TEST_P(AirSwitchTest, TheStateSurvivesARollingRestartAndWithoutStartsOffAirARest
 
 TEST_P(AirSwitchTest, ACommandNeedsTheDiskAndEitherEverySiblingOrEveryConnectedSite) {
   failed_disk_index_ = 0;
-  EXPECT_FALSE(run_command(0, true));
-  EXPECT_TRUE(run_command(1, true));
+  run_command(0, true, {}, kRemoteSiteTimeout);
+  EXPECT_FALSE(confirmation_.is_complete());
+  EXPECT_TRUE(run_command(1, true, {}, kRemoteSiteTimeout));
   EXPECT_THAT(confirmation_.unconfirmed_gateways, ElementsAre(0));
   failed_disk_index_.reset();
   is_isolated_ = true;
   EXPECT_TRUE(run_command(0, true));
   is_partitioned_ = true;
-  EXPECT_FALSE(run_command(0, true));
+  run_command(0, true, {}, kRemoteSiteTimeout);
+  EXPECT_FALSE(confirmation_.is_complete());
   EXPECT_THAT(confirmation_.unconfirmed_gateways, ElementsAre(1));
   EXPECT_THAT(confirmation_.unconfirmed_sites, ElementsAre("site1"));
   run_for(11s);
-  EXPECT_FALSE(run_command(0, true));
+  run_command(0, true, {}, kRemoteSiteTimeout);
+  EXPECT_FALSE(confirmation_.is_complete());
   EXPECT_THAT(confirmation_.unconfirmed_sites, ElementsAre());
 }
 
@@ -229,8 +261,11 @@ TEST_P(AirSwitchTest, OffLastsWhileOneDiskOrThePeerHasIt) {
 TEST_P(AirSwitchTest, AnOnCannotEndAnOffThatItsGatewayHasNotSeen) {
   ASSERT_TRUE(run_command(0, true));
   is_partitioned_ = is_inbound_path_cut_ = true;
-  ASSERT_TRUE(run_command(1, true));
-  for (int count = 0; count < 3; ++count) EXPECT_FALSE(run_command(0, false));
+  ASSERT_TRUE(run_command(1, true, {}, kRemoteSiteTimeout));
+  for (int count = 0; count < 3; ++count) {
+    run_command(0, false, {}, kRemoteSiteTimeout);
+    EXPECT_FALSE(confirmation_.is_complete());
+  }
   is_partitioned_ = is_inbound_path_cut_ = false;
   EXPECT_THAT(publish_frames(2 * kFrameCount), ElementsAre(0, 0));
   EXPECT_TRUE(gateways_[0]->gateway.get_air_switch().get_state().is_off_air(0));
@@ -240,10 +275,10 @@ TEST_P(AirSwitchTest, ASiteThatHasConfirmedDiscardsTheFramesOfAGatewayThatMissed
   ASSERT_TRUE(run_command(0, false));
   publish_after_settling();
   is_partitioned_ = is_inbound_path_cut_ = true;
-  ASSERT_TRUE(run_command(1, true));
-  const uint64_t byte_count = count_sent_frame_bytes();
+  ASSERT_TRUE(run_command(1, true, {}, kRemoteSiteTimeout));
+  const uint64_t byte_count = count_sent_bytes(TrafficKind::kPayload);
   EXPECT_THAT(publish_frames(3), ElementsAre(0, 0));
-  EXPECT_GT(count_sent_frame_bytes(), byte_count);
+  EXPECT_GT(count_sent_bytes(TrafficKind::kPayload), byte_count);
 }
 
 TEST_P(AirSwitchTest, ACameraIsToldWhetherItIsOffTheAir) {
@@ -272,8 +307,8 @@ TEST_P(AirSwitchTest, NoFrameLeavesAfterAConfirmationUnderRandomFaults) {
     if (action >= 4) {
       const bool is_off_air = action % 2 == 0;
       const auto camera = action >= 6 ? std::optional(static_cast<uint16_t>(random.draw_index(2))) : std::nullopt;
-      const bool is_confirmed = run_command(gateway_index, is_off_air, camera);
-      totals[0] += is_confirmed && is_off_air ? 1 : 0;
+      totals[0] += run_command(gateway_index, is_off_air, camera, kRemoteSiteTimeout) && is_off_air ? 1 : 0;
+      const bool is_confirmed = confirmation_.is_complete();
       for (const uint16_t index : {camera.value_or(0), camera.value_or(1)}) {
         is_private.at(index) = is_off_air && (is_confirmed || is_private.at(index));
       }
