@@ -9,10 +9,11 @@ bool is_captured_later(const CaptureTiming& frame, const CaptureTiming& previous
   return frame.earliest_time > previous_frame.latest_time || measure_spread(previous_frame, frame).is_ascending();
 }
 
-InstantTiming measure_instant(std::span<const PlayoutFrame> frames) {
-  InstantTiming instant;
-  for (const PlayoutFrame& frame : frames) instant.add_frame(frame.capture_time, frame.period);
-  return instant;
+// The mean capture interval since the stream's last delivered frame, or 0 if that is unknown.
+Duration measure_interval(const PlayoutFrame& frame, const std::optional<DeliveryRecord::Frame>& last) {
+  if (!last || frame.epoch != last->epoch || frame.sequence <= last->sequence) return 0us;
+  return from_seconds(to_seconds(frame.capture_time - last->timing.capture_time) /
+                      static_cast<double>(frame.sequence - last->sequence));
 }
 
 ViewerEvent make_instant(uint64_t view_id, std::vector<PlayoutFrame> frames) {
@@ -101,6 +102,19 @@ std::vector<PlayoutFrame> DeliveryGate::select_frames(TimePoint now, std::span<c
   return selected;
 }
 
+// A short period excuses the absences of slower cameras, so it does not count if the last two intervals contradict it.
+// One long interval may be a missed exposure.
+InstantTiming DeliveryGate::measure_instant(std::span<const PlayoutFrame> frames) const {
+  InstantTiming instant;
+  for (const PlayoutFrame& frame : frames) {
+    const auto& last = get_record(frame.stream).last_frame;
+    const Duration min_period =
+        std::min({measure_interval(frame, last), last ? last->interval : 0us, settings_.space_period});
+    instant.add_frame(frame.capture_time, std::max(frame.period, min_period));
+  }
+  return instant;
+}
+
 void DeliveryGate::apply_rank_order(TimePoint now, std::span<const StreamId> ranking,
                                     std::vector<PlayoutFrame>& frames) const {
   const InstantTiming instant = measure_instant(frames);
@@ -124,7 +138,8 @@ void DeliveryGate::record_instant(TimePoint now, const View& view, std::span<con
   for (const StreamId stream : view.ranking) {
     DeliveryRecord& record = records_[stream];
     if (frame != frames.end() && frame->stream == stream) {
-      record.last_frame = {frame->epoch, frame->sequence, frame->get_layer_count(), frame->timing, frame->period};
+      record.last_frame = {frame->epoch,  frame->sequence, frame->get_layer_count(),
+                           frame->timing, frame->period,   measure_interval(*frame, record.last_frame)};
       record.delivery_time = record.wait_start_time = now;
       record.consecutive_absence_count = 0;
       last_instant_.emplace_back(stream, frame->timing);

@@ -21,6 +21,7 @@ struct DeliveryRecord {
     size_t layer_count = 0;
     CaptureTiming timing;
     Duration period{};
+    Duration interval{};  // Measured since the previous delivered frame; 0 if unknown.
   };
 
   std::optional<Refusal> status;
@@ -90,6 +91,7 @@ class DeliveryGate {
   // Promises 1 and 4. The result is in the order of `ranking`.
   [[nodiscard]] std::vector<PlayoutFrame> select_frames(TimePoint now, std::span<const StreamId> ranking,
                                                         std::vector<PlayoutFrame> frames) const;
+  [[nodiscard]] InstantTiming measure_instant(std::span<const PlayoutFrame> frames) const;
   // Promise 2. Removes the frames below the first stream that may not be absent.
   void apply_rank_order(TimePoint now, std::span<const StreamId> ranking, std::vector<PlayoutFrame>& frames) const;
   void record_instant(TimePoint now, const View& view, std::span<const PlayoutFrame> frames);

@@ -197,6 +197,14 @@ TEST_F(TwoStreamGateTest, FastTicksExcuseNothingWithoutAFrameOfTheFastCamera) {
   EXPECT_EQ(count_admitted_frames(290ms, {make_frame(kSecond, 0, 30ms, kPeriod / 2)}), 1);
 }
 
+TEST_F(TwoStreamGateTest, ShortPeriodExcusesNothingAfterTwoLongerIntervals) {
+  // Each frame of kSecond comes later than kAbsenceHoldTime after kTop's, so only its period can excuse kTop.
+  for (int tick = 0; tick < 3; ++tick) {
+    EXPECT_EQ(count_admitted_frames(10ms, {make_frame(kTop, 5 * tick)}), 1);
+    EXPECT_EQ(count_admitted_frames(290ms, {make_frame(kSecond, 5 * tick, 30ms, kPeriod / 2)}), tick < 2 ? 1 : 0);
+  }
+}
+
 TEST_F(TwoStreamGateTest, SlowCameraMayBeAbsentOnlyUntilItsNextCapture) {
   EXPECT_EQ(count_admitted_frames(50ms, {make_frame(kTop, 0, 0ms, 7 * kPeriod), make_frame(kSecond, 0)}), 2);
   for (int tick = 1; tick < 7; ++tick) EXPECT_EQ(count_admitted_frames(50ms, {make_frame(kSecond, tick)}), 1);
