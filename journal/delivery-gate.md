@@ -68,3 +68,9 @@ A file in `conf.d` cannot do it, because Debian's own directives come later and 
 
 The process clock adds `CLOCK_BOOTTIME` less `CLOCK_MONOTONIC`, so all state ages at once and nothing needs a reset. A browser has no such
 clock, and its API's times are those of `performance.now()`, so it detects the jump of the wall clock and drops frames and sockets.
+
+## A short period that was not true
+
+The first run on 65 machines broke promise 2 195 times, all in the first second. Cameras that started late had a first interval of half a period, so
+their sources described them as twice as fast, and every other camera's absence was excused as "between captures". The gate had taken the period on trust.
+It now measures each stream's last two intervals itself. The repeated run had no such violation. The fault search has no camera that starts this way.

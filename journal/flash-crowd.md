@@ -96,3 +96,22 @@ At a rate scale of 0.1, the median site's gateways send 0.8 to 0.9 Mbps of contr
 Most violations of the 1 s recovery were wrong reasons. A starved viewer's last stream arrived late through full uplinks, and stood as `unreachable`.
 The gateway had the evidence for `bandwidth`, but dropped it from the status of a flowing stream. At a rate scale of 0.02, where uplinks
 have 1.6 Mbps, a few of 1,000 viewers still miss the recovery in about a quarter of the runs.
+
+## On 65 machines
+
+[performance.md](../docs/performance.md#scaling) has the method. **`festival_day` is worse than in 0.2.0 there, though it is better in the simulator.**
+
+| | `view_quality` | `view_coverage` | refusals for `uplink_full` | machines whose emulator fell behind |
+| --- | --- | --- | --- | --- |
+| 0.3.0, simulated | 0.656 | 0.972 | 5,615 | |
+| 0.3.0, two runs | 0.511, 0.505 | 0.923, 0.909 | 29,961, 31,647 | 26, 21 |
+| 0.2.0, one run | 0.562 | 0.967 | 3,973 | 14 |
+
+The refusals suggest that uplinks are underestimated when the machine's timing jitters; that is not confirmed. Both releases, and the
+simulator, keep a dead site's streams refused with a false reason for seconds, probably while routes count to infinity.
+
+## Late frames without a time source
+
+At a rate scale of 0.02, 6 of 16 runs of `flash_crowd` and `thin_festival` show 115 frames up to 3.8 ms late; 0.2.0 shows 2 in 2 runs, at a much lower
+quality. Seed 19 of `flash_crowd` has 94 of them, all from one source. The route's clock error must exceed its bound plus the asymmetry margin. Pacing
+handshakes and adding half a packet's time for each hop did not remove them. Untested: a standing queue on full uplinks biases every hop the same way.

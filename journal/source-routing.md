@@ -113,3 +113,17 @@ Of the rest on `studio_day`, joins cost 4.6 points and broken chains 2. The othe
 infer three causes, and did not separate them: copies of up to 37 Mbps do not divide on links of 75 Mbps; uplinks stay under about
 90%; and key frames need room on relays, where no scheduler keeps those of different sources apart. Next I would let a relay's
 owner grant each source a quota, so that uplinks can fill, and alternate a track's frames between two first hops.
+
+## A mistake at the boundary
+
+The first fix for auctioned copies kept such a copy for as long as any routed viewer used it, which cost 2 points on `studio_day` (66.9 against 68.9 on
+seeds 14 to 21). Only a sweep showed it. A site now keeps the copy only for its own viewers.
+
+## On real processes
+
+On a quiet machine with 32 cores, three alternating runs of seed 11 gave 66.0 for 0.2.0, 71.3 for the auction and 71.1 for routing. Most
+of the release's gain therefore comes from the changes that both designs share. In the simulator, on seeds 901 to 904, which nothing was tuned to,
+the three give 62.1, 67.5 and 68.5.
+
+On hosts that delay the emulator by 10 ms or more, standbys take over from live gateways 8 to 34 times a run, and quality falls by up to 27 points. 0.2.0
+also collapses on such a host, but with fewer takeovers. The cause of that difference is open.
