@@ -107,8 +107,10 @@ have 1.6 Mbps, a few of 1,000 viewers still miss the recovery in about a quarter
 | 0.3.0, two runs | 0.511, 0.505 | 0.923, 0.909 | 29,961, 31,647 | 26, 21 |
 | 0.2.0, one run | 0.562 | 0.967 | 3,973 | 14 |
 
-The refusals suggest that uplinks are underestimated when the machine's timing jitters; that is not confirmed. Both releases, and the
-simulator, keep a dead site's streams refused with a false reason for seconds, probably while routes count to infinity.
+The cause is open. The uplinks carried only 2% less payload than in 0.2.0, but twice as many frames missed their send deadline, and standbys took over from
+live gateways 4 or 5 times a run, against none. The failure detector's timeouts in the election are unchanged. Next, add scheduling jitter to the simulator.
+
+Both releases, and the simulator, keep a dead site's streams refused with a false reason for seconds, probably while routes count to infinity.
 
 ## Late frames without a time source
 
