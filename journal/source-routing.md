@@ -125,5 +125,7 @@ On a quiet machine with 32 cores, three alternating runs of seed 11 gave 66.0 fo
 of the release's gain therefore comes from the changes that both designs share. In the simulator, on seeds 901 to 904, which nothing was tuned to,
 the three give 62.1, 67.5 and 68.5.
 
+With one run of each of those seeds on a quiet machine, 0.2.0 gave 61.5 and the release 67.4. Twelve runs of each on a shared host, before the last fix, gave 60.7 and 62.2.
+
 On hosts that delay the emulator by 10 ms or more, standbys take over from live gateways 8 to 34 times a run, and quality falls by up to 26 points. 0.2.0
 also collapses on such a host, but with fewer takeovers. The cause of that difference is open.
