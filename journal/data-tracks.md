@@ -49,3 +49,9 @@ downlinks' 32 to 46 ms, and two links' 32 and 45 ms: frames of one tick reach a 
 The last three rows apply `DownlinkPolicer::get_peak_rate` to every downlink. They meet the target on one scenario and not
 on the other, and cost 0.011 to 0.035 of quality, so they are not in the code. The cause of the variant's remaining tail
 was not examined.
+
+## Result
+
+`build/track_bench SCENARIO` adds 1% loss and a 64 kbit/s track per site. In two simulated `studio_day` runs with a gateway crash, 81,199 of
+81,200 messages arrived, with gaps of at most 72 ms. Latency above the shortest path's had a median of 5 ms and a 99th percentile of 27 ms,
+mostly from queueing behind frames in downlinks. The tracks cost 0.003 of `view_quality`.

@@ -1,7 +1,7 @@
 # The layered depth-plus-colour payload
 
 **Problem.** Layers are useful only if a payload has a cheap prefix. The targets were 8 ms to encode 640x576, at most 15% more bytes
-than one layer, and a decoder made of what a browser has. docs/payload-measurements.md has the results and the sources of the frames.
+than one layer, and a decoder made of what a browser has. The last section has the results and the sources of the frames.
 
 **Colour.** A pyramid of JPEG residuals codes 31% more pixels and needs a decoder inside the encoder; it was not built. One progressive
 JPEG cut between scans costs 1 to 3% more than the same with one luma scan, and a browser decodes any prefix in one call.
@@ -47,7 +47,7 @@ that was not measured by itself, and the second run also had newer gateways.
 ## Rankers and layers, scored in pixels
 
 `build/delivery_benchmark RUN_DIRECTORY...` scores each pose viewer's last instant, twice a second, against the
-[ranking benchmark's](ranking.md#measurements) ground truth. A prefix has the linear resolution of its utility. A pixel's error is the distance
+[ranking benchmark's](coverage-ranker.md#result-on-all-traces) ground truth. A prefix has the linear resolution of its utility. A pixel's error is the distance
 from its surface point to the nearest received sample; beyond 15 mm times the sample step it is missing. A dancer is missing if all
 her pixels are, in the whole cone. An instant older than 250 ms counts as blank; motion and colour are not scored.
 
@@ -63,3 +63,22 @@ and layered ones 16.5. Pairs are whole / layered.
 
 For one ranker, `view_quality` orders the runs as the missing pixels do, and understates what layers gain. It cannot compare rankers:
 it scores against `contribution`, so the SDKs' default, `coverage`, scores lower while its layered views miss far less.
+
+## Size and time
+
+`build/rgbd_bench WIDTH HEIGHT FILE...` measures the payload with its default options. Bytes per frame:
+
+| frames | one layer | three layers | difference |
+| --- | --- | --- | --- |
+| Azure Kinect, 640x576 (1 frame of pyk4a's test recording) | 124,541 | 24,929 + 26,687 + 62,946 | -8% |
+| Kinect, 640x480 (1 frame of the TUM RGB-D data set) | 94,788 | 25,824 + 24,188 + 45,638 | +1% |
+| Kinect v2, 512x424 (10 frames of CMU Panoptic, Joo et al.) | 152,516 | 19,121 + 31,415 + 99,913 | -1% |
+| The same, within 1.5 m of the dome's centre | 44,819 | 6,401 + 9,261 + 28,773 | -1% |
+
+Milliseconds for the Azure Kinect frame on an AMD EPYC whose other cores were busy; ranges are of three medians. C++ calls C inline.
+
+| interface | encoding | decoding 1 layer | 2 layers | 3 layers |
+| --- | --- | --- | --- | --- |
+| C and C++, one core | 7.4-11.5 | 1.8-2.8 | 2.8-4.1 | 5.4-8.5 |
+| Python, one core (`bench/rgbd/rgbd_bench.py`) | 7.5-12.2 | 1.8-3.1 | 2.9-4.9 | 5.5-10.3 |
+| TypeScript in Chromium, one run (`web/bench/decode_bench.ts`) | | 15 | 27 | 34 |

@@ -7,7 +7,7 @@ every byte of it is taken from the lowest ranks.
 **Design.** One cost function decides per frame: parity bytes, plus the probability that the parity fails times a loss
 cost. The failure probability comes from a Poisson number of geometric bursts, which matches a simulated Gilbert channel
 within 15%. Where a round trip fits before the arrival target, the loss cost shrinks to that of the delay. The
-single-link figures are in [docs/links.md](../docs/links.md).
+single-link figures are in [docs/benchmarks.md](../docs/benchmarks.md#others).
 
 Below, whole scenarios are simulated, as means over generator seeds. `view_quality` differences under 0.5 points are
 noise. "Lost" is the points booked as lost or late frames. Rows compare only within a table.

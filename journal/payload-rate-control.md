@@ -18,3 +18,12 @@ quantization. Mixing two steps makes the size continuous, and takes 7 to 9 ms ag
 
 **Colour's share.** Scaling JPEG by the cube root of the coarseness, not its square root, gains 1.0 dB at half the rate. It raises the depth error from
 6.3 to 8.7 mm and the floor from 2.7 to 3.3 Mbps, so the square root stays.
+
+**Quality by rate**, on 640x480 frames of 7-Scenes:
+
+| Mbps | 12.8, no target | 10.7 | 8.0 | 5.3 | 2.7, the floor |
+| --- | --- | --- | --- | --- | --- |
+| Depth error, RMS / largest, mm | 0.7 / 1 | 1.5 / 3 | 3.8 / 15 | 9.7 / 40 | 32 / 65 |
+| Colour PSNR, dB | 39.4 | 36.1 | 34.0 | 31.4 | 29.6 |
+
+A target of 60% takes 0.8, 9 and 36 ms a frame at 160x120, 640x480 and 1280x960, against 0.7, 7 and 21 ms without one.

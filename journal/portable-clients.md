@@ -59,3 +59,19 @@ and enumerator against the headers.
 
 `rs2::pipeline` did not find a software device that had been added to its context (2.56.5). The example opens the
 sensors with an `rs2::syncer`, so the test runs the same code as a camera would.
+
+## Latency and throughput
+
+The method is that of [the other SDKs](python-bindings.md#all-sdks), on 3 cores of a busy AMD EPYC virtual machine.
+The last two rows include their emulator, and do not predict real hardware.
+
+| Client | Latency, 1 kB | 1 MB | Frames a second, 1 kB | 1 MB |
+| --- | --- | --- | --- | --- |
+| C | 1.03 ms | 2.2 ms | 960 | 397 |
+| C# | 0.99 ms | 2.1 ms | 986 | 394 |
+| Windows, under Wine | 3.4 ms | 22 ms | 626 | 12 (51 if offered 60) |
+| aarch64, under qemu-user | 2.5 ms | 86 ms | 729 | 13 |
+
+```sh
+PYTHONPATH=tools python3 bench/sdk/compare_sdks.py --modes c csharp windows aarch64 --sizes 1000 1000000
+```

@@ -26,3 +26,26 @@ poll, as would any slice or NumPy array made from it. Doing it safely needs a C 
 **A wrong guess.** The first throughput run offered 1 MB at 1,000 frames a second and got no frame in any language: 8 Gbps
 exceeds the last hop's 4 Gbps prior, so the gateway does not admit the stream. 400 a second flows and 700 does not. The
 benchmark therefore shows that each SDK sustains the admitted rate, and not where it would saturate.
+
+## All SDKs
+
+One process publishes and views through a gateway on loopback. Latency runs from the publish call to the event, at 30
+frames a second. Throughput has up to 4 frames in flight, and is offered 1,000 frames a second or 3,200 Mbps, whichever is
+less: a space has at most 1,000 ticks a second, and a gateway admits about 3,600 Mbps to a new viewer.
+
+| SDK | Latency, 1 kB | 1 MB | 8 MB | Frames a second, 1 kB | 1 MB | 8 MB |
+| --- | --- | --- | --- | --- | --- | --- |
+| C | 0.67 ms | 1.40 ms | 9.0 ms | 1,000 | 400 | 50 |
+| C++ | 0.68 ms | 1.44 ms | 8.9 ms | 1,000 | 400 | 50 |
+| Python | 0.69 ms | 1.48 ms | 10.3 ms | 1,000 | 400 | 50 |
+| Python beside a busy thread | 5.90 ms | 6.97 ms | 14.7 ms | 174 | 143 | 50 |
+| The same, with a 0.2 ms switch interval | 1.12 ms | 1.98 ms | 11.4 ms | 999 | 400 | 50 |
+| GStreamer, sink to source, on 8 cores | 1.54 ms | 2.77 ms | 11.9 ms | 999 | 400 | 50 |
+
+Each figure is the median of 3 one-second runs on 10 cores of an AMD EPYC virtual machine, without link-time optimization.
+Runs differ from it by up to 11%. Python copies each received payload once, and reads a layer's advice in 2.6 µs.
+
+```sh
+./run --version && cmake --build build --target sdk_bench
+PYTHONPATH=tools python3 bench/sdk/compare_sdks.py
+```

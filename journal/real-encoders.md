@@ -15,7 +15,7 @@ expect, so a resting layer delays nothing.
 
 ## The benchmark
 
-docs/payload-measurements.md has the method. No public sequence of a dancer was at hand. 7-Scenes has a moving camera, which makes key frames unrealistically cheap,
+docs/benchmarks.md has the method. No public sequence of a dancer was at hand. 7-Scenes has a moving camera, which makes key frames unrealistically cheap,
 hence `--still-background`; that background has no sensor noise. With 32 cameras, 8 cores published up to 89 ms after capture, so the layout has 24.
 
 | x264 main layer, moving camera | full rate | 1/2 | 1/4 | 1/8 | preview only |
@@ -44,3 +44,19 @@ On commit 4a8dc10, where sources route the upper layers; seed 1, uncapped and ad
 | `near` | 220, 34 | Sharp after 409 and 369 ms |
 | `far` | 390, 12 | Rank 1 sharp 71% and 100%. The cause of the uncapped encoder's loss against 8655a16 was not investigated |
 | `studios` | 208, 33 | Sharp after 485 and 344 ms |
+
+## All encoders and policies
+
+Real encoders publish a 7-Scenes sequence 55 ms after capture, through real gateways on emulated links, at 320x240 and a fifth of every rate.
+Only the middle fifth of the image moves, as before a tripod. Each decoded picture is compared with the true image of its tick, weighted by 1 / rank.
+*Uncapped* has a key frame every 2 s; *capped* has them on request, at twice the size; *advised* also follows the advice.
+
+One 32 s run each of 24 cameras and 24 viewers on `studio_day`'s links, with 3/5 of its uplinks, on 8 EPYC cores and commit 8655a16:
+
+| Encoder | PSNR, dB | under `direct` / `hub` | Depth error, RMS / mean, mm | Blank | Layer drops a minute | Turn to sharp |
+| --- | --- | --- | --- | --- | --- | --- |
+| x264, uncapped | 24.5 | 25.5 / 22.0 | 82 / 20 | 0.5% | 68 | 611 ms |
+| x264, capped | 27.1 | 27.6 / 22.3 | 60 / 13 | 0.6% | 60 | 420 ms |
+| **x264, advised** | **33.0** | 33.0 / 22.6 | 28 / 8 | 0.2% | 9 | 349 ms |
+| This codec | 25.4 | 25.8 / 22.4 | 74 / 10 | 12.2% | 117 | 336 ms |
+| This codec, advised | 26.9 | 26.9 / 22.6 | 20 / 11 | 0.3% | 21 | 90 ms |

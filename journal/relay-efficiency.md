@@ -87,3 +87,20 @@ In 8 profiled pairs the new relay had 3.8% more samples: the same number in the 
 
 Context switches and page faults did not rise. Six of the 26 pairs had a ratio of 0.86 to 0.90; none of them was profiled.
 The code is unchanged, since removing any one of these costs would gain about 1% at most.
+
+## An idle relay
+
+From publication to arrival through the relay, over both hops, for 10 s, with release 0.1.0:
+
+| frames | p50 | p99 | command |
+| --- | --- | --- | --- |
+| 1 kB | 0.44 ms | 0.62 ms | `build/relay_viewcast --streams 1 --fan-out 1 --frame-size 1000 --fps 100 --duration-s 10` |
+| 125 kB | 0.66 ms | 0.86 ms | `build/relay_viewcast --streams 1 --fan-out 1 --fps 50 --duration-s 10` |
+
+## Conditions of the comparison
+
+Runs differ by up to 30%. Zenoh has one worker per runtime. The TCP systems keep their offloads. Zenoh's shared memory is off, since it bypasses TLS.
+
+A busy gateway wakes once per 2 ms, which adds 1 ms per hop on average. In this job the receivers do so too, as gateways.
+With Linux's default socket buffer limit the interval is 0.17 ms and saves little: raise `net.core.rmem_max` as
+`viewcast doctor` advises. On an overloaded machine the interval grows by up to 5 ms, which saves up to a third of the CPU time.

@@ -45,3 +45,19 @@ code, with no function above 7%.
 - The first three-hour run showed the heap rising from 6.5 to 7.9 MB without levelling off. The cause was the simulator:
   each of a wheel's 1,024 buckets kept the largest capacity that it had ever needed. With storage handed from bucket to
   bucket the same run stays between 4.8 and 5.1 MB.
+
+## Speed with the full protocol
+
+CPU time of `./run simulate SCENARIO --rate-scale X` on shared AMD EPYC machines.
+Simulated time includes the 3 s before time 0. A range is that of three to five runs.
+
+| scenario | rate scale | simulated | CPU time | peak memory |
+| --- | --- | --- | --- | --- |
+| `spin_storm`, 8 sites | 1 | 38 s | 28 to 31 s | |
+| `spin_storm` | 0.1 | 38 s | 10 to 12 s | |
+| `festival`, 64 sites | 0.1 | 28 s | 210 to 300 s | 1.4 GB |
+| `festival` | 1 | 28 s | 650 s | 6.3 GB |
+| `festival_256` | 0.1 | 28 s | 1,810 to 2,340 s | 8.3 GB |
+
+About nine tenths of that is protocol code. Heartbeats, feedback and estimation do not shrink with the rate, so a tenth of
+the rate is less than three times as fast.

@@ -36,3 +36,15 @@ The QUIC result was not examined further; it is as low as CUBIC's on the same lo
 
 With one emulator thread, 20 to 30% of packets were over 5 ms late, because writing to a TUN interface runs the receiver's
 TCP stack. Those runs were discarded. With a writer thread per site at most 1% were, and every run prints that share.
+
+## The command
+
+`zenoh_scenario` puts one Zenoh router in a network namespace per site, behind the testbed's network model. Zenoh gets
+TCP with BBR and large buffers, and priorities computed from all viewers' rankings. It need not keep the promises: every
+frame that reaches a viewer's site within the deadline scores.
+
+```sh
+mkdir tls && bench/create_tls_files.sh tls
+build/zenoh_scenario scenarios/hot_studio.json --tls-directory tls --duration-s 15 \
+  --links nyc:mex,lon:sto,sel:bkk,mad:sto,nyc:sto,nyc:sel,nyc:sfo --stream-limit 5
+```

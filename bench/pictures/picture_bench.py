@@ -1,6 +1,6 @@
 """Measures the pictures that viewers get from real encoders, through real gateways on the testbed's emulated links.
 
-It prints one JSON line for each run. docs/payload-measurements.md has the command and the results.
+It prints one JSON line for each run. docs/benchmarks.md has the command and the results.
 """
 
 import argparse

@@ -1,6 +1,6 @@
 // Usage: delivery_benchmark RUN_DIRECTORY...
 //
-// Scores what the pose viewers of a run received against the ground truth, as docs/payload-format.md describes. A
+// Scores what the pose viewers of a run received against the ground truth; see journal/layered-payload.md. A
 // viewer shows its last instant from its current pose. A prefix of layers has the linear resolution of its utility.
 #include <fmt/core.h>
 

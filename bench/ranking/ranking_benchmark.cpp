@@ -1,4 +1,4 @@
-// Usage: ranking_benchmark [DATA_DIRECTORY]. Compares the rankers as docs/ranking.md describes.
+// Usage: ranking_benchmark [DATA_DIRECTORY]. Compares the rankers as docs/benchmarks.md describes.
 //
 // Each ranker follows every pose of every trace, as a viewer would, and is scored once a second against the ground
 // truth. Views in which the reference formula ranks nothing are left out, which favours the reference.

@@ -1,4 +1,4 @@
-// The cases that print a line are the source of the figures in docs/links.md.
+// The cases that print a line are the source of the figures in docs/benchmarks.md.
 #include <fmt/core.h>
 
 #include "core/link/test_network.h"
