@@ -65,6 +65,9 @@ class ActionFormatter {
   std::string operator()(const scenario::RebindNat& action) const {
     return fmt::format("The NAT of {} assigns new ports", get_site_name(action.site_index));
   }
+  std::string operator()(const scenario::LoadHost& action) const {
+    return fmt::format("The gateways of {} are short of CPU time", get_site_name(action.site_index));
+  }
   std::string operator()(const scenario::GatewayFault& action) const {
     return fmt::format("{} {}", format_gateway(action.site_index, action.gateway_index),
                        get_signal_verb(action.signal));

@@ -100,6 +100,10 @@ Action read_rebind_nat(const JsonField& object, const Scenario& scenario) {
   return RebindNat{site_index};
 }
 
+Action read_load_host(const JsonField& object, const Scenario& scenario) {
+  return LoadHost{read_site_member(object, scenario), read_host_settings(object)};
+}
+
 template <Signal kDefaultSignal>
 Action read_gateway_fault(const JsonField& object, const Scenario& scenario) {
   return GatewayFault{.site_index = read_site_member(object, scenario),
@@ -152,7 +156,7 @@ struct EventType {
   Action (*read_action)(const JsonField& object, const Scenario& scenario);
 };
 
-constexpr std::array<EventType, 20> kEventTypes{{
+constexpr std::array<EventType, 21> kEventTypes{{
     {"set_link", "", read_set_link},
     {"set_site", "", read_set_site},
     {"set_last_hop", "", read_set_last_hop},
@@ -162,6 +166,7 @@ constexpr std::array<EventType, 20> kEventTypes{{
     {"cross_traffic", "duration_s", read_cross_traffic},
     {"tcp_transfer", "duration_s", read_tcp_transfer},
     {"rebind_nat", "", read_rebind_nat},
+    {"load_host", "duration_s", read_load_host},
     {"kill_gateway", "restart_after_s", read_gateway_fault<Signal::kKill>},
     {"stop_gateway", "restart_after_s", read_gateway_fault<Signal::kTerminate>},
     {"pause_gateway", "duration_s", read_gateway_fault<Signal::kStop>},
@@ -181,6 +186,12 @@ size_t read_name_index(const JsonField& field, std::span<const std::string_view>
   const auto name = std::ranges::find(names, field.get_string());
   if (name == names.end()) field.reject_value(fmt::format("one of {}", fmt::join(names, ", ")));
   return name - names.begin();
+}
+
+HostSettings read_host_settings(const JsonField& object) {
+  return {.wakeup_delay_ms = object.find_number("wakeup_delay_ms", kDelayRangeMs).value_or(0),
+          .turn_ms = object.find_number("turn_ms", kDelayRangeMs).value_or(0),
+          .delivery_delay_ms = object.find_number("delivery_delay_ms", kDelayRangeMs).value_or(0)};
 }
 
 Event read_event(const JsonField& object, const Scenario& scenario) {

@@ -65,6 +65,7 @@ size_t read_site_index(const JsonField& field, const Scenario& scenario);
 std::array<size_t, 2> read_site_pair(const JsonField& field, const Scenario& scenario);
 std::string read_stream_name(const JsonField& field, const Scenario& scenario);
 LinkChange read_link_change(const JsonField& object);
+HostSettings read_host_settings(const JsonField& object);
 Event read_event(const JsonField& object, const Scenario& scenario);
 
 }  // namespace viewcast::scenario

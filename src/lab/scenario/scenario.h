@@ -54,6 +54,13 @@ struct Rig {
   [[nodiscard]] int64_t find_next_exposure(Duration true_time) const;
 };
 
+// The machines of a site's gateways. Only the simulator applies these delays, since the testbed has real ones.
+struct HostSettings {
+  double wakeup_delay_ms = 0;    // The mean time for which a gateway waits for a core, exponentially distributed.
+  double turn_ms = 0;            // The duration of each turn of a gateway's event loop.
+  double delivery_delay_ms = 0;  // Datagrams from other sites arrive in batches, at this mean interval.
+};
+
 struct Site {
   std::string name;
   double uplink_mbps = 0;
@@ -68,6 +75,7 @@ struct Site {
   std::optional<Rig> rig;
   QueueSettings uplink_queue;
   QueueSettings downlink_queue;
+  std::optional<HostSettings> host;
 };
 
 // One direction of a link, or of a viewer's last hop.
@@ -180,6 +188,12 @@ struct RebindNat {
   size_t site_index = 0;
 };
 
+// Replaces the site's HostSettings until the event ends.
+struct LoadHost {
+  size_t site_index = 0;
+  HostSettings settings;
+};
+
 // After kKill and kTerminate the process restarts at the event's end; after kStop it continues.
 enum class Signal : uint8_t { kKill, kTerminate, kStop };
 
@@ -227,7 +241,7 @@ struct SetClock {
 
 using Action =
     std::variant<SetLink, SetSite, SetLastHop, Partition, PartitionGateways, CrossTraffic, RebindNat, GatewayFault,
-                 CameraFault, ViewerFault, SetCamera, SetClock, CutGateway, DuplicateCamera, TcpTransfer>;
+                 CameraFault, ViewerFault, SetCamera, SetClock, CutGateway, DuplicateCamera, TcpTransfer, LoadHost>;
 
 struct Event {
   double time_s = 0;

@@ -116,6 +116,7 @@ Site read_site(const JsonField& object, std::set<SiteId>& used_hashes) {
   if (const auto rig = object.find_member("rig")) site.rig = read_rig(*rig);
   site.uplink_queue = read_queue_settings(object, "uplink_queue");
   site.downlink_queue = read_queue_settings(object, "downlink_queue");
+  if (const auto host = object.find_member("host")) site.host = read_host_settings(*host);
   return site;
 }
 

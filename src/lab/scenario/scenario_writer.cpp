@@ -38,6 +38,12 @@ void write_link_settings(Json& object, const LinkSettings& settings) {
   write_queue_settings(object, "queue", settings.queue);
 }
 
+Json format_host_settings(const HostSettings& settings) {
+  return {{"wakeup_delay_ms", settings.wakeup_delay_ms},
+          {"turn_ms", settings.turn_ms},
+          {"delivery_delay_ms", settings.delivery_delay_ms}};
+}
+
 class EventWriter {
  public:
   EventWriter(const Scenario& scenario, const Event& event) : scenario_(scenario), event_(event) {}
@@ -111,6 +117,11 @@ class EventWriter {
     write_type("rebind_nat");
     write_site(action.site_index);
   }
+  void write_action(const LoadHost& action) {
+    write_type("load_host");
+    write_site(action.site_index);
+    object_.update(format_host_settings(action.settings));
+  }
   void write_action(const GatewayFault& action) {
     const bool is_pause = action.signal == Signal::kStop;
     write_type(is_pause ? "pause_gateway" : "kill_gateway", is_pause ? "duration_s" : "restart_after_s");
@@ -182,6 +193,7 @@ Json format_site(const Site& site) {
   write_optional(object, "wall_clock_error_ms", site.wall_clock_error_ms);
   write_queue_settings(object, "uplink_queue", site.uplink_queue);
   write_queue_settings(object, "downlink_queue", site.downlink_queue);
+  if (site.host) object["host"] = format_host_settings(*site.host);
   if (site.rig) {
     object["rig"] = {{"sensor_fps", site.rig->sensor_fps},
                      {"phase_ms", site.rig->phase_ms},

@@ -55,7 +55,7 @@ struct Datagram {
   Location destination;
   bool is_duplicated = false;
   bool is_corrupted = false;
-  network_model::Time arrival_time{};  // At the destination's downlink.
+  network_model::Time arrival_time{};  // At the destination's downlink, and then at its socket.
 };
 
 }  // namespace viewcast::simulator

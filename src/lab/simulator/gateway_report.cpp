@@ -4,6 +4,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
+#include "lab/simulator/host_model.h"
 #include "lab/simulator/status_names.h"
 
 namespace viewcast::simulator {
@@ -99,6 +100,10 @@ Json describe_site(const Simulation& simulation, size_t site_index) {
     if (gateway == nullptr) continue;
     const GatewayStatus status = simulation.get_gateway_status(site_index, *gateway);
     object["gateways"].push_back(describe_gateway(status, gateway->get_transport_statistics()));
+    if (const HostStatistics* host = simulation.find_host_statistics(site_index, gateway_index)) {
+      object["gateways"].back()["host"] = {{"busy_s", to_seconds(host->busy_time)},
+                                           {"max_turn_ms", to_milliseconds(host->max_turn_duration)}};
+    }
     if (status.is_active) neighbors = status.sites;
   }
   for (size_t peer_index = 0; peer_index < sites.size(); ++peer_index) {

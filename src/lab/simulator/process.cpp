@@ -17,6 +17,7 @@ void Process::start_program(ProgramEnvironment environment) {
   if (environment.identity.role != Role::kGateway) ++location_.port;
   environment.sink = this;
   is_socket_open_ = true;
+  has_signal_ = true;
   program_ = create_program(std::move(environment));
 }
 
@@ -33,8 +34,17 @@ void Process::kill_program() {
   clear_socket();
 }
 
-void Process::end_stall() {
-  is_stalled_ = false;
+void Process::add_pauses(int count_change) {
+  pause_count_ += count_change;
+  has_signal_ = true;
+}
+
+void Process::record_send_delay() {
+  send_delay_ = (step_ * kStepDuration) - endpoint_time_;
+}
+
+void Process::release_datagrams() {
+  is_holding_datagrams_ = false;
   for (const auto& [destination, bytes] : std::exchange(unsent_datagrams_, {})) {
     std::ranges::copy(bytes, allocate_datagram(destination, bytes.size()).begin());
   }
@@ -43,27 +53,42 @@ void Process::end_stall() {
 void Process::terminate_program() {
   if (!program_ || is_terminating_) return;
   is_terminating_ = true;
-  program_->request_stop(step_ * kStepDuration);
+  has_signal_ = true;
+  endpoint_time_ = step_ * kStepDuration;
+  program_->request_stop(endpoint_time_);
 }
 
 void Process::deliver_datagram(Datagram& datagram) {
   if (!is_socket_open_ || datagram.destination.port != location_.port) return;
-  if ((is_paused() || is_stalled_) && received_byte_count_ + datagram.buffer.get_size() > kSocketBufferSize) return;
+  if ((is_paused() || is_holding_datagrams_) && received_byte_count_ + datagram.buffer.get_size() > kSocketBufferSize)
+    return;
   received_byte_count_ += datagram.buffer.get_size();
+  datagram.arrival_time = step_ * kStepDuration;
   received_datagrams_.push_back(std::move(datagram));
 }
 
-std::optional<Step> Process::run_program() {
-  if (!program_ || is_paused()) return std::nullopt;
-  const Duration now = step_ * kStepDuration;
-  const TimePoint local_now = clock_.to_local_time(now);
+std::optional<Duration> Process::get_max_turn_interval() const {
+  return program_ ? program_->get_endpoint().get_max_turn_interval() : std::nullopt;
+}
+
+void Process::receive_datagrams(bool has_arrival_times) {
+  if (!is_running()) return;
   Endpoint& endpoint = program_->get_endpoint();
   for (Datagram& datagram : received_datagrams_) {
-    endpoint.receive_datagram(local_now, datagram.source.to_address(), datagram.buffer.get_bytes());
+    const Step receive_step = has_arrival_times ? round_up_to_step(datagram.arrival_time) : step_;
+    endpoint_time_ = std::max(endpoint_time_, receive_step * kStepDuration);
+    endpoint.receive_datagram(clock_.to_local_time(endpoint_time_), datagram.source.to_address(),
+                              datagram.buffer.get_bytes());
     datagram.buffer = {};
   }
   clear_socket();
-  const Duration next_time = program_->advance(now);
+}
+
+std::optional<Step> Process::advance_program() {
+  if (!is_running()) return std::nullopt;
+  has_signal_ = false;
+  endpoint_time_ = step_ * kStepDuration;
+  const Duration next_time = program_->advance(endpoint_time_);
   if (is_terminating_ && program_->is_stopped()) {
     program_.reset();
     kill_program();
@@ -78,7 +103,7 @@ MutableByteSpan Process::allocate_datagram(const SocketAddress& destination, siz
     discarded_buffer_ = DatagramBuffer(size);
     return discarded_buffer_.get_bytes();
   }
-  if (is_stalled_) return unsent_datagrams_.emplace_back(destination, size).second;
+  if (is_holding_datagrams_) return unsent_datagrams_.emplace_back(destination, size).second;
   sent_byte_count_ += size;
   ++sent_datagram_count_;
   return network_.send_datagram(step_, location_, Location::from_address(destination), size);

@@ -24,25 +24,34 @@ class Process final : public DatagramSink {
   void kill_program();
   void terminate_program();
   // Pauses may overlap, so they are counted.
-  void add_pauses(int count_change) { pause_count_ += count_change; }
-  // Holds back the datagrams that the program sends until end_stall, as if it were preempted before the system call.
-  void begin_stall() { is_stalled_ = true; }
-  void end_stall();
+  void add_pauses(int count_change);
+  // Holds back the datagrams that the program sends until release_datagrams, which stands for the system call.
+  void hold_datagrams() { is_holding_datagrams_ = true; }
+  void release_datagrams();
+  // Makes get_send_delay return the time since the last advance_program.
+  void record_send_delay();
 
   void deliver_datagram(Datagram& datagram);
-  // Passes the queued datagrams to the program and advances it. Returns the step of its next timer, if it has one.
-  std::optional<Step> run_program();
+  // Passes the queued datagrams to the program.
+  void receive_datagrams(bool has_arrival_times);
+  // Returns the step of the program's next timer, if it has one.
+  std::optional<Step> advance_program();
 
   MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size) override;
+  [[nodiscard]] Duration get_send_delay() const override { return send_delay_; }
 
   // Null while no program runs, or if it is a client.
   [[nodiscard]] const Gateway* get_gateway() const { return program_ ? program_->get_gateway() : nullptr; }
   [[nodiscard]] bool is_paused() const { return pause_count_ > 0; }
-  [[nodiscard]] bool is_stalled() const { return is_stalled_; }
+  // Whether a datagram or a signal awaits the next turn.
+  [[nodiscard]] bool has_pending_event() const { return is_running() && (has_signal_ || !received_datagrams_.empty()); }
+  [[nodiscard]] size_t get_queued_byte_count() const { return received_byte_count_; }
+  [[nodiscard]] std::optional<Duration> get_max_turn_interval() const;
   [[nodiscard]] uint64_t get_sent_byte_count() const { return sent_byte_count_; }
   [[nodiscard]] uint64_t get_sent_datagram_count() const { return sent_datagram_count_; }
 
  private:
+  [[nodiscard]] bool is_running() const { return program_ && !is_paused(); }
   void clear_socket();
 
   Location location_;
@@ -50,7 +59,10 @@ class Process final : public DatagramSink {
   const Step& step_;
   const scenario::SiteClock& clock_;
   int pause_count_ = 0;
-  bool is_stalled_ = false;
+  bool is_holding_datagrams_ = false;
+  bool has_signal_ = false;  // The program was started, resumed or told to stop since it last advanced.
+  Duration endpoint_time_ = step_ * kStepDuration;  // The latest true time that was passed to the program.
+  Duration send_delay_{};
   std::vector<std::pair<SocketAddress, ByteVector>> unsent_datagrams_;
   bool is_socket_open_ = false;
   bool is_terminating_ = false;

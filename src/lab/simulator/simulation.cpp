@@ -48,8 +48,8 @@ Simulation::Simulation(scenario::Scenario scenario, const SimulationOptions& opt
   }
   const SecurityProviderFactory create_security_provider = make_security_provider_factory(options.uses_tls);
   for (size_t site_index = 0; site_index < scenario_.sites.size(); ++site_index) {
-    sites_.push_back(std::make_unique<SiteSimulator>(scenario_, site_index, network_, create_security_provider,
-                                                     options.stalls, step_));
+    sites_.push_back(
+        std::make_unique<SiteSimulator>(scenario_, site_index, network_, create_security_provider, options, step_));
   }
 }
 
@@ -127,6 +127,10 @@ const Gateway* Simulation::find_active_gateway(size_t site_index) const {
     if (gateway != nullptr && gateway->is_active()) return gateway;
   }
   return nullptr;
+}
+
+const HostStatistics* Simulation::find_host_statistics(size_t site_index, int gateway_index) const {
+  return sites_[site_index]->find_host_statistics(gateway_index);
 }
 
 GatewayStatus Simulation::get_gateway_status(size_t site_index, const Gateway& gateway) const {

@@ -19,6 +19,7 @@
 
 namespace viewcast::simulator {
 
+struct HostStatistics;
 class SiteSimulator;
 class WorkerPool;
 
@@ -36,6 +37,10 @@ struct SimulationOptions {
   bool uses_tls = false;
   size_t thread_count = 1;
   StallOptions stalls;
+  // Each turn of a gateway takes this multiple of the CPU time that it really used. That reveals computations which
+  // keep a gateway from sending. It is 0 because such a run is not reproducible; set it to compare with real machines.
+  // See journal/host-model.md.
+  double cpu_time_factor = 0;
 };
 
 // A frame that is complete at a gateway. Times are true times.
@@ -81,6 +86,8 @@ class Simulation {
   // The running gateway of lowest index that considers itself active, or null.
   [[nodiscard]] const Gateway* find_active_gateway(size_t site_index) const;
   [[nodiscard]] GatewayStatus get_gateway_status(size_t site_index, const Gateway& gateway) const;
+  // Null unless a HostModel times the gateway's turns.
+  [[nodiscard]] const HostStatistics* find_host_statistics(size_t site_index, int gateway_index) const;
 
  private:
   void run_window(int64_t end_step);

@@ -1,6 +1,7 @@
 #include "lab/simulator/site_network.h"
 
 #include <algorithm>
+#include <cmath>
 
 namespace viewcast::simulator {
 
@@ -11,6 +12,10 @@ using network_model::Route;
 constexpr size_t kCacheLineSize = 64;
 
 }  // namespace
+
+Duration draw_exponential_delay(Random& random, double mean_ms) {
+  return from_milliseconds(-mean_ms * std::log1p(-random.draw_uniform()));
+}
 
 SiteNetwork::SiteNetwork(const scenario::Scenario& scenario, size_t site_index, network_model::NetworkModel& model,
                          Step first_step)
@@ -112,6 +117,13 @@ void SiteNetwork::accept_datagram(Datagram datagram) {
   arrivals_.add_item(arrival_step, std::move(datagram));
 }
 
+// Batches form a Poisson process, so each datagram's delay is exponentially distributed and the order is kept.
+network_model::Time SiteNetwork::delay_to_next_batch(network_model::Time time) {
+  if (delivery_delay_ms_ > 0 && time > batch_time_)
+    batch_time_ = time + draw_exponential_delay(random_, delivery_delay_ms_);
+  return std::max(time, batch_time_);
+}
+
 void SiteNetwork::pass_downlink(Datagram datagram) {
   std::optional<network_model::Time> delivery_time = datagram.arrival_time;
   if (datagram.source.site_index != site_index_) {
@@ -122,6 +134,7 @@ void SiteNetwork::pass_downlink(Datagram datagram) {
       if (!nat_mappings_.contains(make_nat_mapping(datagram.destination, datagram.source))) return;
       datagram.destination.port -= get_nat_port_offset();
     }
+    if (delivery_time) delivery_time = delay_to_next_batch(*delivery_time);
   }
   if (delivery_time) deliveries_.add_item(round_up_to_step(*delivery_time), std::move(datagram));
 }

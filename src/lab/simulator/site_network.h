@@ -15,6 +15,8 @@
 
 namespace viewcast::simulator {
 
+Duration draw_exponential_delay(Random& random, double mean_ms);
+
 class SiteNetwork {
  public:
   SiteNetwork(const scenario::Scenario& scenario, size_t site_index, network_model::NetworkModel& model,
@@ -26,6 +28,9 @@ class SiteNetwork {
   // `cut` must have a gateway_index. Cuts may overlap.
   void add_cut(const scenario::CutGateway& cut) { cuts_.push_back(cut); }
   void remove_cut(const scenario::CutGateway& cut);
+
+  // See HostSettings::delivery_delay_ms.
+  void set_delivery_delay(double mean_ms) { delivery_delay_ms_ = mean_ms; }
 
   // Decides the datagram's fate, and returns its storage for the sender to fill.
   MutableByteSpan send_datagram(Step step, Location source, Location destination, size_t size);
@@ -56,6 +61,7 @@ class SiteNetwork {
   void send_inside_site(Step step, Datagram& datagram);
   void send_to_other_site(Step step, Datagram& datagram);
   void receive_arrival(Datagram& datagram);
+  network_model::Time delay_to_next_batch(network_model::Time time);
   void pass_downlink(Datagram datagram);
 
   size_t site_index_;
@@ -65,6 +71,8 @@ class SiteNetwork {
   bool is_behind_nat_;
   network_model::NetworkModel& model_;
   Random random_;
+  double delivery_delay_ms_ = 0;
+  network_model::Time batch_time_ = network_model::Time::min();
   std::vector<std::optional<uint32_t>> last_hop_viewer_indexes_;  // By process index; empty without any last hop.
   std::set<NatMapping> nat_mappings_;
   std::vector<scenario::CutGateway> cuts_;

@@ -13,15 +13,17 @@ constexpr Duration kMaxGatewayStartDelay = 100ms;
 constexpr Duration kMaxClientStartDelay = 500ms;
 constexpr uint16_t kFirstClientPort = 40000;
 constexpr Duration kBusiestWindow = 1s;
+constexpr scenario::HostSettings kIdleHost;
 
 }  // namespace
 
 SiteSimulator::SiteSimulator(const scenario::Scenario& scenario, size_t site_index, network_model::NetworkModel& model,
-                             SecurityProviderFactory create_security_provider, StallOptions stalls, Step first_step)
+                             SecurityProviderFactory create_security_provider, const SimulationOptions& options,
+                             Step first_step)
     : scenario_(scenario),
       site_index_(site_index),
       create_security_provider_(std::move(create_security_provider)),
-      stalls_(stalls),
+      options_(options),
       clock_(make_site_clock(scenario, site_index)),
       random_(derive_seed(scenario, "processes " + scenario.sites[site_index].name)),
       step_(first_step),
@@ -42,6 +44,8 @@ SiteSimulator::SiteSimulator(const scenario::Scenario& scenario, size_t site_ind
     viewer_process_indexes_[viewer_index] = process_index;
     if (viewer.last_hop) network_.attach_last_hop(static_cast<uint16_t>(process_index), viewer_index);
   }
+  host_settings_ = {site.host ? &*site.host : &kIdleHost};
+  if (site.host || options.cpu_time_factor > 0) add_host_models();
   for (const scenario::Event& event : scenario.events) schedule_event(event);
 }
 
@@ -110,12 +114,32 @@ void SiteSimulator::schedule_duplicate(const scenario::Event& event, size_t& cam
   });
 }
 
+void SiteSimulator::add_host_models() {
+  const scenario::Site& site = scenario_.sites[site_index_];
+  Random random(derive_seed(scenario_, "hosts " + site.name));
+  for (int index = 0; index < site.gateway_count; ++index)
+    slots_[index].host.emplace(options_.cpu_time_factor, random.draw_bits());
+}
+
+const HostStatistics* SiteSimulator::find_host_statistics(int gateway_index) const {
+  const std::optional<HostModel>& host = slots_[gateway_index].host;
+  return host ? &host->get_statistics() : nullptr;
+}
+
+void SiteSimulator::schedule_host_load(const scenario::Event& event, const scenario::HostSettings& settings) {
+  add_host_models();
+  schedule_action(event.get_start_time(), [this, &settings] { host_settings_.push_back(&settings); });
+  schedule_event_end(event, [this, &settings] { std::erase(host_settings_, &settings); });
+}
+
 void SiteSimulator::schedule_event(const scenario::Event& event) {
   if (const auto* gateway_fault = std::get_if<scenario::GatewayFault>(&event.action)) {
     if (gateway_fault->site_index != site_index_) return;
     schedule_fault(event, gateway_fault->signal, make_gateway_selector(event, gateway_fault->gateway_index));
   } else if (const auto* cut = std::get_if<scenario::CutGateway>(&event.action)) {
     if (cut->site_index == site_index_) schedule_cut(event, *cut);
+  } else if (const auto* load = std::get_if<scenario::LoadHost>(&event.action)) {
+    if (load->site_index == site_index_) schedule_host_load(event, load->settings);
   } else if (const auto* camera_fault = std::get_if<scenario::CameraFault>(&event.action)) {
     const auto entry = camera_process_indexes_.find(camera_fault->stream);
     if (entry != camera_process_indexes_.end())
@@ -186,11 +210,13 @@ void SiteSimulator::mark_runnable(size_t process_index) {
 }
 
 void SiteSimulator::begin_stall(size_t process_index) {
-  const Duration duration = from_milliseconds(random_.draw_uniform(0, stalls_.max_duration_ms));
-  slots_[process_index].process.begin_stall();
+  const Duration duration = from_milliseconds(random_.draw_uniform(0, options_.stalls.max_duration_ms));
+  slots_[process_index].process.hold_datagrams();
+  slots_[process_index].is_stalled = true;
   schedule_action((step_ * kStepDuration) + duration, [this, process_index, duration] {
     Slot& slot = slots_[process_index];
-    slot.process.end_stall();
+    slot.process.release_datagrams();
+    slot.is_stalled = false;
     mark_runnable(process_index);
     if (slot.identity.role != Role::kViewer || duration <= history::kStallThreshold || step_ <= 0) return;
     history::ViewerEvent& event = slot.viewer_events.emplace_back();
@@ -199,7 +225,17 @@ void SiteSimulator::begin_stall(size_t process_index) {
   });
 }
 
+std::optional<Step> SiteSimulator::run_process(size_t process_index) {
+  Slot& slot = slots_[process_index];
+  if (slot.host) return slot.host->run_process(step_, *host_settings_.back(), slot.process);
+  if (options_.stalls.probability > 0 && random_.draw_uniform() < options_.stalls.probability)
+    begin_stall(process_index);
+  slot.process.receive_datagrams(/*has_arrival_times=*/false);
+  return slot.process.advance_program();
+}
+
 void SiteSimulator::run_step() {
+  network_.set_delivery_delay(host_settings_.back()->delivery_delay_ms);
   for (Datagram& datagram : network_.take_next_deliveries()) {
     const size_t process_index = datagram.destination.process_index;
     if (process_index >= slots_.size()) continue;
@@ -213,9 +249,8 @@ void SiteSimulator::run_step() {
   for (const size_t process_index : runnable_indexes_) {
     Slot& slot = slots_[process_index];
     slot.is_runnable = false;
-    if (slot.process.is_stalled()) continue;
-    if (stalls_.probability > 0 && random_.draw_uniform() < stalls_.probability) begin_stall(process_index);
-    const std::optional<Step> timer_step = slot.process.run_program();
+    if (slot.is_stalled) continue;
+    const std::optional<Step> timer_step = run_process(process_index);
     if (timer_step && timer_step != slot.timer_step) timers_.add_item(*timer_step, process_index);
     slot.timer_step = timer_step;
   }

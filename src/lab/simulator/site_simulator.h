@@ -6,7 +6,7 @@
 #include <map>
 
 #include "lab/history/history.h"
-#include "lab/simulator/process.h"
+#include "lab/simulator/host_model.h"
 #include "lab/simulator/simulation.h"
 
 namespace viewcast::simulator {
@@ -17,7 +17,7 @@ using SecurityProviderFactory = std::function<std::unique_ptr<SecurityProvider>(
 class SiteSimulator {
  public:
   SiteSimulator(const scenario::Scenario& scenario, size_t site_index, network_model::NetworkModel& model,
-                SecurityProviderFactory create_security_provider, StallOptions stalls, Step first_step);
+                SecurityProviderFactory create_security_provider, const SimulationOptions& options, Step first_step);
 
   void add_program(Identity identity, ProgramFactory factory);
   void set_program_factory(const ProgramFactory& factory);
@@ -32,6 +32,7 @@ class SiteSimulator {
 
   SiteNetwork& get_network() { return network_; }
   [[nodiscard]] const Process& get_gateway_process(int gateway_index) const { return slots_[gateway_index].process; }
+  [[nodiscard]] const HostStatistics* find_host_statistics(int gateway_index) const;
   [[nodiscard]] const scenario::SiteClock& get_clock() const { return clock_; }
   [[nodiscard]] uint64_t get_sent_datagram_count() const;
 
@@ -44,6 +45,8 @@ class SiteSimulator {
     ProgramFactory factory;
     std::vector<history::ViewerEvent> viewer_events;
     Process process;
+    std::optional<HostModel> host;  // Without it, a turn takes no time.
+    bool is_stalled = false;
     std::optional<Step> timer_step;  // An entry of timers_ for another step is stale.
     bool is_runnable = false;
     int outage_count = 0;  // Kills that have not ended; the process starts when the last one does.
@@ -59,6 +62,8 @@ class SiteSimulator {
   ProcessSelector make_gateway_selector(const scenario::Event& event, std::optional<int> gateway_index);
   void schedule_cut(const scenario::Event& event, scenario::CutGateway cut);
   void schedule_duplicate(const scenario::Event& event, size_t& camera_process_index);
+  void add_host_models();
+  void schedule_host_load(const scenario::Event& event, const scenario::HostSettings& settings);
   void schedule_event(const scenario::Event& event);
   void begin_fault(size_t process_index, scenario::Signal signal);
   void end_fault(size_t process_index, scenario::Signal signal);
@@ -66,12 +71,15 @@ class SiteSimulator {
   void report_frame(const FrameInfo& info) const;
   void mark_runnable(size_t process_index);
   void begin_stall(size_t process_index);
+  std::optional<Step> run_process(size_t process_index);
   void run_step();
 
   const scenario::Scenario& scenario_;
   size_t site_index_;
   SecurityProviderFactory create_security_provider_;
-  StallOptions stalls_;
+  SimulationOptions options_;
+  // The site's own settings, followed by those of each LoadHost event in force. The last one applies.
+  std::vector<const scenario::HostSettings*> host_settings_;
   FrameObserver frame_observer_;
   scenario::SiteClock clock_;
   Random random_;

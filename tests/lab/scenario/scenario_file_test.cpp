@@ -21,7 +21,8 @@ constexpr std::string_view kExample = R"({
   "stream": {"fps": 10, "mbps": 16, "keyframe_interval": 4, "keyframe_size_ratio": 5},
   "sites": [
     {"name": "a", "uplink_mbps": 200, "downlink_mbps": 400, "camera_count": 2, "stage": [0, 0, 6], "clock_skew_ppm": 40},
-    {"name": "b", "uplink_mbps": 100, "downlink_mbps": 400, "camera_count": 0, "gateway_count": 1, "behind_nat": true},
+    {"name": "b", "uplink_mbps": 100, "downlink_mbps": 400, "camera_count": 0, "gateway_count": 1, "behind_nat": true,
+     "host": {"wakeup_delay_ms": 0.5, "delivery_delay_ms": 3}},
     {"name": "c", "uplink_mbps": 100, "downlink_mbps": 400, "camera_count": 1, "wall_clock_error_ms": 2,
      "rig": {"sensor_fps": 30, "phase_ms": 7, "drift_ppm": -1000, "publish_delay_ms": 68}}],
   "links": [{"sites": ["a", "b"], "mbps": 200, "delay_ms": 38, "mtu": 1280}],
@@ -45,7 +46,8 @@ constexpr std::string_view kExample = R"({
     {"time_s": 20, "type": "set_clock", "site": "c", "offset_ms": -500, "skew_ppm": 300},
     {"time_s": 21, "type": "set_camera", "stream": "c/0", "rate_factor": 2, "fps": 1},
     {"time_s": 22, "type": "cut_gateway", "site": "a", "gateway": 0, "peers": "viewers", "direction": "incoming"},
-    {"time_s": 23, "type": "duplicate_camera", "stream": "c/0", "duration_s": 1}]
+    {"time_s": 23, "type": "duplicate_camera", "stream": "c/0", "duration_s": 1},
+    {"time_s": 24, "type": "load_host", "site": "a", "wakeup_delay_ms": 2, "turn_ms": 1, "delivery_delay_ms": 3}]
 })";
 
 Scenario parse_text(std::string_view text) {
@@ -67,6 +69,7 @@ TEST(ScenarioFile, ReadsValuesAndSortsEventsByTime) {
   EXPECT_EQ(scenario.deadline_ms, 300);
   EXPECT_EQ(scenario.links.at(0).settings.mtu, 1280);
   EXPECT_TRUE(scenario.sites.at(1).is_behind_nat);
+  EXPECT_EQ(scenario.sites.at(1).host.value_or(HostSettings()).delivery_delay_ms, 3);
   EXPECT_THAT(scenario.viewers.at(0).rankings.at(0).streams, ElementsAre("a/1", "a/0"));
   const auto& fault = std::get<GatewayFault>(scenario.events.at(0).action);
   EXPECT_EQ(fault.signal, Signal::kTerminate);

@@ -1,0 +1,71 @@
+#include "lab/simulator/host_model.h"
+
+#include <ctime>
+
+#include "platform/runtime/udp_host.h"
+
+namespace viewcast::simulator {
+namespace {
+
+double read_thread_cpu_time_s() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return static_cast<double>(time.tv_sec) + (static_cast<double>(time.tv_nsec) * 1e-9);
+}
+
+}  // namespace
+
+HostModel::HostModel(double cpu_time_factor, uint64_t seed)
+    : cpu_time_factor_(cpu_time_factor), random_(seed), turn_limiter_(kRelayTurnInterval, kSocketBufferSize) {}
+
+Duration HostModel::measure_cpu_time(const auto& work) const {
+  const double start_time_s = cpu_time_factor_ > 0 ? read_thread_cpu_time_s() : 0;
+  work();
+  return cpu_time_factor_ > 0 ? from_seconds((read_thread_cpu_time_s() - start_time_s) * cpu_time_factor_) : 0us;
+}
+
+// A process whose next turn is due when the previous one ends keeps its core.
+void HostModel::begin_wakeup(Duration event_time, const scenario::HostSettings& settings) {
+  phase_ = Phase::kWaking;
+  const Duration limit_time = turn_limiter_.get_next_turn_time().time_since_epoch();
+  if (std::max(event_time, limit_time) <= phase_end_time_) return;
+  const Duration delay = draw_exponential_delay(random_, settings.wakeup_delay_ms);
+  if (limit_time > phase_end_time_) turn_limiter_.record_wakeup_delay(delay);
+  phase_end_time_ = std::max(event_time, limit_time) + delay;
+}
+
+std::optional<Step> HostModel::run_process(Step step, const scenario::HostSettings& settings, Process& process) {
+  const Duration now = step * kStepDuration;
+  while (phase_end_time_ <= now) {
+    switch (phase_) {
+      case Phase::kSleeping:
+        begin_wakeup(now, settings);
+        break;
+      case Phase::kWaking:
+        phase_ = Phase::kReceiving;
+        turn_start_time_ = phase_end_time_;
+        turn_limiter_.record_turn(TimePoint(turn_start_time_), process.get_queued_byte_count(),
+                                  process.get_max_turn_interval().value_or(Duration::max()));
+        process.hold_datagrams();
+        phase_end_time_ += measure_cpu_time([&] { process.receive_datagrams(/*has_arrival_times=*/true); });
+        break;
+      case Phase::kReceiving:
+        phase_ = Phase::kAdvancing;
+        phase_end_time_ += measure_cpu_time([&] { timer_step_ = process.advance_program(); });
+        phase_end_time_ += from_milliseconds(settings.turn_ms);
+        break;
+      case Phase::kAdvancing:
+        phase_ = Phase::kSleeping;
+        process.release_datagrams();
+        process.record_send_delay();
+        statistics_.busy_time += phase_end_time_ - turn_start_time_;
+        statistics_.max_turn_duration = std::max(statistics_.max_turn_duration, phase_end_time_ - turn_start_time_);
+        if (!process.has_pending_event() && timer_step_.value_or(INT64_MAX) > step) return timer_step_;
+        begin_wakeup(phase_end_time_, settings);
+        break;
+    }
+  }
+  return round_up_to_step(phase_end_time_);
+}
+
+}  // namespace viewcast::simulator

@@ -1,0 +1,48 @@
+// The timing of a gateway's event loop on a machine where waking up and computing take time.
+//
+// A turn has the phases of UdpHost. The process sleeps until an event and the TurnLimiter allow a turn, and gets a core
+// after a random wakeup delay. It reads the queued datagrams with their arrival times, and then advances. The datagrams
+// of a turn leave when the turn ends, so a long turn leaves the uplink idle.
+#pragma once
+
+#include "core/base/random.h"
+#include "lab/simulator/process.h"
+#include "platform/runtime/turn_limiter.h"
+
+namespace viewcast::simulator {
+
+struct HostStatistics {
+  Duration busy_time{};
+  Duration max_turn_duration{};
+};
+
+class HostModel {
+ public:
+  // See SimulationOptions for cpu_time_factor.
+  HostModel(double cpu_time_factor, uint64_t seed);
+
+  // Continues the turn of `process`, or begins one. Returns the step of the next call, unless only an event can cause
+  // work.
+  std::optional<Step> run_process(Step step, const scenario::HostSettings& settings, Process& process);
+
+  [[nodiscard]] const HostStatistics& get_statistics() const { return statistics_; }
+
+ private:
+  enum class Phase : uint8_t { kSleeping, kWaking, kReceiving, kAdvancing };
+
+  void begin_wakeup(Duration event_time, const scenario::HostSettings& settings);
+  // Runs `work`, and returns its CPU time multiplied by cpu_time_factor_.
+  Duration measure_cpu_time(const auto& work) const;
+
+  double cpu_time_factor_;
+  Random random_;
+  TurnLimiter turn_limiter_;
+  Phase phase_ = Phase::kSleeping;
+  // These are true times, which are not rounded to steps.
+  Duration phase_end_time_ = Duration::min();
+  Duration turn_start_time_{};
+  std::optional<Step> timer_step_;
+  HostStatistics statistics_;
+};
+
+}  // namespace viewcast::simulator

@@ -1,0 +1,64 @@
+#include "lab/simulator/host_model.h"
+
+#include "system/system_test.h"
+
+namespace viewcast::simulator {
+namespace {
+
+class HostModelTest : public SystemTest {
+ protected:
+  HostModelTest() { add_viewer(scenario_, 1, {"a/0"}); }
+
+  // The mean time from capture to the gateway of site b, of the frames of site a in the last second of a run of 3 s.
+  double measure_arrival_delay_ms() {
+    start_scenario(3);
+    std::vector<double> delays_ms;
+    simulation_->set_frame_observer([&](const FrameArrival& arrival) {
+      if (arrival.site_index == 1 && arrival.track.site == make_site_id("a") && arrival.capture_time >= 2s)
+        delays_ms.push_back(to_milliseconds(arrival.arrival_time - arrival.capture_time));
+    });
+    finish_scenario();
+    EXPECT_GE(delays_ms.size(), 12);
+    return std::reduce(delays_ms.begin(), delays_ms.end()) / static_cast<double>(delays_ms.size());
+  }
+};
+
+TEST_F(HostModelTest, EachSettingDelaysFrames) {
+  scenario_.sites[1].host.emplace();
+  const double idle_delay_ms = measure_arrival_delay_ms();
+  for (const scenario::HostSettings settings :
+       {scenario::HostSettings{.wakeup_delay_ms = 4}, {.turn_ms = 8}, {.delivery_delay_ms = 4}}) {
+    scenario_.sites[0].host = scenario_.sites[1].host = settings;
+    EXPECT_THAT(measure_arrival_delay_ms() - idle_delay_ms, testing::AllOf(testing::Gt(1), testing::Lt(40)));
+  }
+}
+
+TEST_F(HostModelTest, LoadHostEventAppliesOnlyDuringItsDuration) {
+  add_event(0.5, 1, scenario::LoadHost{0, {.turn_ms = 8}});
+  run_scenario(3);
+  const HostStatistics* statistics = simulation_->find_host_statistics(0, 0);
+  ASSERT_NE(statistics, nullptr);
+  EXPECT_EQ(statistics->max_turn_duration, 8ms);
+  EXPECT_LE(statistics->busy_time, 1s + 8ms);
+  EXPECT_EQ(simulation_->find_host_statistics(1, 0), nullptr);
+}
+
+TEST_F(HostModelTest, GatewayServesAgainAfterARestartOrPauseWithinATurn) {
+  scenario_.sites[0].gateway_count = 1;
+  scenario_.sites[0].host = {.wakeup_delay_ms = 1, .turn_ms = 8};
+  add_event(0.3, 0.001, scenario::GatewayFault{0, 0, scenario::Signal::kKill});
+  add_event(0.6, 0.05, scenario::GatewayFault{0, 0, scenario::Signal::kStop});
+  run_scenario(3);
+  EXPECT_EQ(count_missed_frames(scenario_.viewers[0].name, "a/0", 2, 2.6), 0);
+}
+
+TEST_F(HostModelTest, CpuTimeFactorMakesTurnsTakeTime) {
+  start_scenario(1, {.cpu_time_factor = 1});
+  simulation_->run_until(0s);
+  const HostStatistics* statistics = simulation_->find_host_statistics(0, 0);
+  ASSERT_NE(statistics, nullptr);
+  EXPECT_GT(statistics->busy_time, 0us);
+}
+
+}  // namespace
+}  // namespace viewcast::simulator
