@@ -1,4 +1,9 @@
-// The feedback block: arrival times of a few of the peer's packets, and loss counts. See docs/protocol/feedback.md.
+// The feedback block: arrival times of a few of the peer's packets, and loss counts. The counts are cumulative, so a
+// block is never retransmitted.
+//
+// Its fields, in the compact encoding: the report count times 16 plus four flags; send_time; burst_limit, if flagged.
+// With reports, the newest one's packet_number and lost_count follow, then loss_burst_count, the reports from the
+// newest on as differences, and credit_size unless it is 0. A reader ignores further bytes.
 #pragma once
 
 #include <optional>

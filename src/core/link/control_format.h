@@ -1,5 +1,5 @@
 // A control packet is a sequence of chunks: the chunk's index in ControlChunk, then its fields (wire/codec.h).
-// See docs/protocol/link.md.
+// A receiver stops at a malformed chunk. A type is below 128, because the top bit marks a symbol (segment_format.h).
 #pragma once
 
 #include <optional>

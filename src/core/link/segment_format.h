@@ -1,4 +1,4 @@
-// How frames travel. See docs/protocol/link.md.
+// The packets that carry frames.
 //
 // A hop splits a frame into segments, usually one. A segment is its description, its range of the frame and zero
 // padding, cut into source symbols of equal size; parity symbols may follow. Each symbol is one packet. A segment is

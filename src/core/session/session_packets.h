@@ -1,5 +1,10 @@
 // The two kinds of datagram. A data packet starts with the receiver's connection id, which is never 0; a signal, which
-// sets up or ends a session, starts with two zero bytes. See docs/protocol/session.md.
+// sets up or ends a session, starts with two zero bytes.
+//
+//   data packet  connection id (2 bytes), low 24 bits of the packet number, ciphertext, authentication tag
+//   signal       00 00 02, a Signal in the compact encoding with its size, zero padding, FNV-1a checksum (4 bytes)
+//
+// Integers of fixed size are little-endian.
 #pragma once
 
 #include <optional>

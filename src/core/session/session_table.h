@@ -1,4 +1,4 @@
-// The authenticated, encrypted sessions of one UDP socket. See docs/protocol/session.md.
+// The authenticated, encrypted sessions of one UDP socket. See docs/protocol.md.
 //
 // There is one session, and one PeerId, per remote process, whichever side dialed. Packets are unreliable and may be
 // reordered, but are never duplicated or altered. The table sends no heartbeats: its user must send to each peer more

@@ -1,4 +1,4 @@
-// The WebSocket messages between a browser and a gateway's bridge; docs/protocol/browser.md describes the exchange.
+// The WebSocket messages between a browser and a gateway's bridge; docs/protocol.md describes the exchange.
 // Each is a type byte, a byte with the header's size, the encoded header, and a body that fills the rest.
 #pragma once
 

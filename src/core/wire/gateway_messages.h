@@ -1,4 +1,4 @@
-// Control messages between gateways. A TimePoint is on the sender's clock. See docs/protocol/gateway.md.
+// Control messages between gateways. A TimePoint is on the sender's clock. See docs/protocol.md.
 #pragma once
 
 #include <optional>
