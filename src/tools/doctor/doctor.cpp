@@ -8,7 +8,7 @@
 #include <thread>
 
 #include "core/base/error.h"
-#include "platform/files/read_file.h"
+#include "daemon/gateway_host/revocation_file.h"
 #include "platform/runtime/address_text.h"
 #include "platform/runtime/process_clock.h"
 #include "platform/runtime/udp_host.h"
@@ -66,27 +66,28 @@ void check_socket_buffers(std::vector<Finding>& findings) {
   }
 }
 
-Finding check_revocations(const std::filesystem::path& path, SecurityProvider& security, CredentialSerial own_serial) {
-  if (path.empty()) {
-    return {Severity::kWarning, "revocations",
-            "gateway.revocations is not set, so a restart forgets revocations until a peer repeats them",
-            "copy the space's revocations.crl to this machine and name it there"};
-  }
+// Loads into `security` the list that the gateway would load at its start.
+Finding check_revocations(const GatewayFile& file, const std::filesystem::path& file_path, SecurityProvider& security,
+                          CredentialSerial own_serial) {
+  const std::string remedy = fmt::format(
+      "copy revocations.crl from the space's directory, as a binary file, to the directory of {}", file_path.string());
   try {
-    const std::string bytes = read_file(path, kMaxRevocationListSize);
-    if (!security.update_revocation_list(ByteVector(bytes.begin(), bytes.end()))) {
-      throw InputError(path.string() + ": is not a list signed by this space's authority");
-    }
+    const RevocationFile revocation_file(file, file_path, security,
+                                         [&](ByteSpan list) { return security.update_revocation_list(list); });
   } catch (const InputError& error) {
-    return {Severity::kError, "revocations", error.what(),
-            "copy revocations.crl from the space's directory, as a binary file"};
+    return {Severity::kError, "revocations", error.what(), remedy};
+  }
+  if (security.get_revocation_version() == 0) {
+    if (!file.revocation_file.empty()) {
+      return {Severity::kError, "revocations", file.revocation_file.string() + " is missing or inaccessible", remedy};
+    }
+    return {Severity::kWarning, "revocations", "no valid revocation list was found", remedy};
   }
   if (security.is_revoked(own_serial)) {
     return {Severity::kError, "revocations", "this gateway's credential is revoked",
             "issue a new one with: viewcast credential issue"};
   }
-  return {Severity::kOk, "revocations",
-          fmt::format("{} has version {}", path.string(), security.get_revocation_version())};
+  return {Severity::kOk, "revocations", fmt::format("the list has version {}", security.get_revocation_version())};
 }
 
 std::vector<Finding> check_listen_address(const GatewayFile& file, SecurityProvider& security) {
@@ -176,11 +177,12 @@ void check_paths(const GatewayFile& file, const NameResolver& resolver, Security
   }
 }
 
-void check_network(const GatewayFile& file, const NameResolver& resolver, std::vector<Finding>& findings) {
+void check_network(const GatewayFile& file, const std::filesystem::path& file_path, const NameResolver& resolver,
+                   std::vector<Finding>& findings) {
   const Credential credential = Credential::load_file(file.credential_file);
   const std::unique_ptr<SecurityProvider> security = create_tls_security_provider(credential);
   findings.push_back(assess_identity(credential.get_identity(), file));
-  findings.push_back(check_revocations(file.revocation_file, *security, credential.get_serial()));
+  findings.push_back(check_revocations(file, file_path, *security, credential.get_serial()));
   std::ranges::move(check_listen_address(file, *security), std::back_inserter(findings));
   check_paths(file, resolver, *security, findings);
 }
@@ -196,7 +198,7 @@ std::vector<Finding> diagnose_gateway(const std::filesystem::path& configuration
     findings.push_back(assess_layout(file.gateway.layout));
     findings.push_back(assess_time_reference(read_time_source(file.time)));
     subject = "credential";
-    check_network(file, resolver, findings);
+    check_network(file, configuration_path, resolver, findings);
   } catch (const InputError& error) {
     findings.push_back(
         {Severity::kError, subject, error.what(), "correct this, then run the check again to test the network"});

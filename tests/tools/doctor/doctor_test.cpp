@@ -169,6 +169,20 @@ TEST_F(DoctorTest, WrongAndRevokedCredentialsAreErrors) {
   EXPECT_THAT(findings, has_finding(Severity::kError, "listen address", "cannot listen"));
 }
 
+TEST_F(DoctorTest, ReadsTheRevocationListFromEachPathThatTheGatewayReads) {
+  space_.revoke_site("nyc");
+  file_.state_directory = directory_.get_path();
+  file_.revocation_file = directory_.get_path() / "absent.crl";
+  EXPECT_THAT(run_doctor(), has_finding(Severity::kError, "revocations", "absent.crl"));
+  file_.revocation_file.clear();
+  EXPECT_THAT(run_doctor(), has_finding(Severity::kWarning, "revocations", "no valid revocation list"));
+  for (const char* file_name : {"revocations.crl", "nyc-gateway-0.crl"}) {
+    std::filesystem::copy_file(space_.get_revocation_path(), directory_.get_path() / file_name);
+    EXPECT_THAT(run_doctor(), has_finding(Severity::kError, "revocations", "is revoked")) << file_name;
+    std::filesystem::remove(directory_.get_path() / file_name);
+  }
+}
+
 TEST_F(DoctorTest, MissingFilesAreNamed) {
   EXPECT_THAT(diagnose_gateway(directory_.get_path() / "absent.toml"),
               has_finding(Severity::kError, "configuration", "absent.toml"));
