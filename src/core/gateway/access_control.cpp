@@ -30,7 +30,7 @@ void AccessControl::receive_origin(TimePoint now, PeerId peer, ByteSpan bytes) {
   const auto origin = context_.parse_message<ViewerOrigin>(bytes);
   if (!origin) return;
   Viewer& viewer = viewers_.at(peer);
-  if (!viewer.origin) viewer.inside_ip.reset();  // That proof was of the bridge, not of its browser.
+  if (!viewer.origin) viewer.inside_ip.reset();  // inside_ip was the bridge's address, not the browser's.
   viewer.origin = origin;
   update_viewer(now, peer, viewer);
   context_.send_state(now, peer, Topic::kViewerOrigin, *origin);
@@ -63,7 +63,8 @@ Duration AccessControl::get_round_trip_time(TimePoint now, PeerId peer, const Vi
   if (viewer.origin) return viewer.origin->min_round_trip_time;
   const PathStatus path = context_.transport.get_path_status(peer);
   if (!viewer.move_time) return path.one_way_delay + path.inbound_delay;
-  // The least delays may still be those of the previous address. The smoothed time follows within a few heartbeats.
+  // After a change of address, the path's minimum delays may be those of the previous address. The smoothed
+  // round_trip_time reflects the new address within a few heartbeats.
   return now > *viewer.move_time + (8 * kClientHeartbeatInterval) ? path.round_trip_time : Duration::max();
 }
 

@@ -9,8 +9,8 @@
 namespace viewcast {
 namespace {
 
-// The squared error of a viewer that lacks the layer, relative to that at the encoder's full quality. A preview's
-// real error is higher. With that figure, one low-ranked viewer could blur all others.
+// The squared error of a viewer that lacks the layer, relative to that at the encoder's full quality. A preview's real
+// error is higher, but with the real value one low-ranked viewer could lower the rate for all others.
 constexpr double kMissingLayerError = 8;
 // Encoders miss their target by about a tenth, and requested key frames need room too.
 constexpr double kMaxUtilization = 0.85;
@@ -19,19 +19,20 @@ constexpr double kTickSlackShare = 0.5;
 // An encoder that has not reached its full quality yet may exceed its peak rate by this factor.
 constexpr double kGrowthFactor = 1.25;
 
-// One track's part in one capacity.
+// One track's share of an uplink or a link.
 struct Share {
   double value = 0;
   double copy_count = 0;
   BitRate peak_rate;
   bool is_base_layer = false;
-  BitRate rate;  // The result.
+  BitRate rate;  // divide_capacity sets it.
 
   [[nodiscard]] double get_weight() const { return copy_count > 0 ? std::sqrt(value / copy_count) : 0; }
 };
 
-// Base layers keep their rate while they fit. The others divide the rest by water-filling: what a share cannot use goes
-// to the others. Its own rate is still at least its plain proportion of `capacity`.
+// Sets each share's rate. Base layers keep their rate while they fit. The other shares divide the rest by
+// water-filling: what one cannot use goes to the others. Each still gets at least its weight's proportion of
+// `capacity`.
 void divide_capacity(BitRate capacity, std::span<Share> shares) {
   std::vector<Share*> order;
   double weight = 0;
@@ -80,8 +81,8 @@ bool is_reachable(const RequestedCopy& copy) {
   return copy.slack > 0us && copy.value > 0;
 }
 
-// A further copy takes from the others about the error that a copy of the track's mean value has. It counts if its own
-// viewers gain more.
+// Counts the copies of `track` for which the uplink should have room. Each copy lowers the rate of the others, which
+// adds an error of about the mean value of a copy. A copy counts only if its own viewers gain more than that.
 Share make_uplink_share(const AdvisedTrack& track) {
   Share all;
   for (const RequestedCopy& copy : track.copies) {
@@ -148,8 +149,9 @@ struct SizeLimits {
   double keyframe_size = kMaxFrameSize;
 };
 
-// The copies with no more slack than `copy` leave before it. All their frames may grow at once, as when dancers start
-// to move. Only one track has a key frame at a time, which therefore has all of the spare time.
+// Returns the largest frames with which `copy` arrives in time. It waits for the copies that have no more slack. Their
+// dependent frames may all grow at once, as when dancers start to move, so those share the spare time. Only one track
+// has a key frame at a time, so a key frame gets all of the spare time.
 SizeLimits derive_size_limits(BitRate uplink_capacity, std::span<const AdvisedTrack> tracks,
                               std::span<const BitRate> rates, size_t track_index, const RequestedCopy& copy) {
   const double frame_size = rates[track_index].get_byte_count(tracks[track_index].period);
@@ -191,7 +193,7 @@ std::vector<LayerAdvice> derive_advice(BitRate uplink_capacity, std::span<const 
       keyframe_limits.push_back({copy.value, limits.keyframe_size});
     }
     if (rates[index] <= BitRate()) continue;
-    // A limit above the mean frame size blurs only single frames, which is worth keeping any site.
+    // A size limit above mean_size affects only single frames, so it counts as no loss of quality.
     const double mean_size = std::min(rates[index], track.peak_rate).get_byte_count(track.period);
     results[index] = {.target_rate = rates[index],
                       .max_frame_size = to_frame_size(choose_limit(frame_limits, track.local_value, mean_size)),

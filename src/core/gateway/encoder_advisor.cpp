@@ -7,13 +7,14 @@
 namespace viewcast {
 namespace {
 
-// An encoder that has rested starts with a key frame, so it keeps running through a short pause in the requests.
+// An encoder that was paused restarts with a key frame, so a layer stays requested this long after its last request.
 constexpr Duration kRequestHoldTime = 2s;
 constexpr Duration kPeakRateTimeConstant = 30s;
 // The queue that pacing keeps in the network, and the peer's downlink queue.
 constexpr Duration kQueueDelay = 15ms;
 constexpr double kTypicalWireOverhead = 1.05;
-// Relayed tracks compete for the uplink with the own ones. Advice that always made room for them would attract more.
+// The largest share of the uplink that the advice leaves to relayed tracks. Without a limit, lowering the site's own
+// rates would free capacity, which further relayed tracks would then take.
 constexpr double kMaxRelayedShare = 0.5;
 // A smaller change is within an encoder's own error.
 constexpr double kMinRelativeChange = 0.1;

@@ -1,8 +1,8 @@
 // The part of the uplink that viewers outside the studio may use.
 //
-// Together they are entitled to what one more site would get of an even split, and only for base layers. The Forest
-// sees the uplink less what they use of that. Anything else they get only from capacity that the Forest leaves idle,
-// and they lose it as soon as the Forest grants it to a site.
+// For base layers, these viewers together get what one more site would get if the uplink were split evenly. The
+// Forest's uplink capacity is reduced by the part that they use. Any further layers use only capacity that the Forest
+// leaves idle, and stop as soon as the Forest grants that capacity to a site.
 #pragma once
 
 #include <algorithm>

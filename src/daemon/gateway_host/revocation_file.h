@@ -1,5 +1,5 @@
-// Keeps a gateway's revocation list in step with two files. The gateway reads both, and adopts a newer list from
-// either. It writes only the stored file, which so also keeps a list that came from a peer.
+// Synchronizes a gateway's revocation list with two files. The gateway reads both, and adopts a newer list from either.
+// It writes each new list, including one from a peer, to stored_file_.
 #pragma once
 
 #include <filesystem>

@@ -1,4 +1,5 @@
-// What an [http] table and the files that it names say. A start, a reload and `gateway --check` all load it here.
+// The settings of an [http] table, with the content of the files that it names. The gateway's start, a reload and
+// `gateway --check` all use load_web_settings.
 #pragma once
 
 #include "daemon/config/gateway_file.h"

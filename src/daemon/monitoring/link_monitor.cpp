@@ -39,7 +39,8 @@ LinkFindings LinkMonitor::record_status(const SpaceStatus& status) {
       } else if (auto event = find_route_change(report_time, name, site.site_name, site.link->one_way_delay, link)) {
         findings.events.push_back(std::move(*event));
       }
-      // Both ends have reported the failure, so neither is down. The first by name has the problem.
+      // If both sites report the link as down, both are running and the link itself has failed. The problem is listed
+      // once, under the site whose name sorts first.
       if (site.link || report_time > link.use_time + kFailedLinkTimeout || name > site.site_name) continue;
       if (peer == nullptr || has_link_to(*peer, name)) continue;
       findings.problems.push_back({"link_down", Severity::kNotice, name, "link to " + site.site_name,

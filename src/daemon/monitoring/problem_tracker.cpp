@@ -44,7 +44,7 @@ void ProblemTracker::record_observation(TimePoint now, Problem problem, Duration
   const bool is_start = is_new || entry.problem.end_time.has_value();
   problem.start_time = is_start ? now : entry.problem.start_time;
   problem.is_recurring = entry.appearance_count >= kMinRecurringCount;
-  // A second report must confirm it, unless it is a site's absence.
+  // A problem that is not critical also needs a report that was made after appearance_time.
   const bool is_lasting = now >= entry.appearance_time + kConfirmationDelay &&
                           (problem.severity == Severity::kCritical || now - max_report_age > entry.appearance_time);
   if (is_lasting && !entry.is_confirmed) problem.start_time = entry.appearance_time;

@@ -34,7 +34,8 @@ bool is_slow_transfer(const RefusalDetail& detail) {
   return detail.capacity > BitRate() && detail.delay > detail.delay_limit;
 }
 
-// A lower bound: each byte less saves at least its time on the slowest line.
+// Returns a frame size that meets delay_limit. Each byte removed saves at least its transfer time at detail.capacity,
+// so a somewhat larger frame may fit too.
 double get_fitting_size(const ViewerRefusal& refusal) {
   const RefusalDetail& detail = refusal.detail;
   return refusal.descriptor.burst_size - (to_seconds(detail.delay - detail.delay_limit) * detail.capacity.to_bps() / 8);

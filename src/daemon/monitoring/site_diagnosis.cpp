@@ -16,13 +16,13 @@ constexpr float kMaxLossRatio = 0.01F;
 // Above it, repair takes so much time and capacity that frames are lost.
 constexpr float kMaxHarmlessLossRatio = 0.05F;
 constexpr Duration kMaxQueueDelay = 15ms;
-// Above the second that a takeover may cost within SiteMeter::kWindow.
+// A takeover may cost a viewer 1 s of SiteMeter::kWindow, which must stay below this share.
 constexpr float kMaxLostShare = 0.3F;
 constexpr float kMaxCpuShare = 0.9F;
 // A busy gateway's loop turns every 2 ms.
 constexpr Duration kMaxTimerDelay = 10ms;
 
-// Such a gateway measures its own delay as a queue in its links, and as a loss at its viewers.
+// An overloaded gateway mistakes its own delay for a queue in its links, and for loss at its viewers.
 bool is_overloaded(const HostLoad& load) {
   return load.cpu_share > kMaxCpuShare || load.timer_delay > kMaxTimerDelay;
 }

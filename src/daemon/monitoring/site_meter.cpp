@@ -73,7 +73,8 @@ void SiteMeter::record_cameras(TimePoint now, Duration elapsed, const GatewaySta
   }
 }
 
-// A link in use carries several packets a second, so its silence is no lost heartbeat. Idle links must time out.
+// A link in use carries several packets a second, so kIsolationTimeout of silence proves isolation. On idle links the
+// same silence may be one lost heartbeat, so the site is then isolated only once all links have timed out.
 bool SiteMeter::is_isolated(const GatewayStatus& status) const {
   if (!status.is_active || status.sites.empty()) return false;
   const bool was_link_in_use = link_use_uptime_ >= status.uptime - status.remote_silence - kSampleInterval;
@@ -118,7 +119,8 @@ void SiteMeter::add_measurements(GatewayStatus& status) const {
     viewer.quality = reported_sum / sample_count;
     // A viewer's first join would dominate a shorter window.
     if (samples.back().time < entry->second.start_time + kWindow) continue;
-    // Relative to the peak, the frames lost just before a refusal stay a small share while the refusal lasts.
+    // The divisor is the peak of granted_quality, not its mean. A refusal lowers the mean, which would exaggerate the
+    // share of the frames lost just before it.
     const float peak = std::ranges::max(samples, {}, &QualitySample::granted_quality).granted_quality;
     if (granted_sum > reported_sum) viewer.lost_share = (granted_sum - reported_sum) / (peak * sample_count);
   }

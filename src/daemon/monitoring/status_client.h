@@ -14,7 +14,7 @@ struct StatusQuery {
   bool is_site_only = false;             // Asks no other site.
 };
 
-// Adds the token to `request`. Both throw unless the response has status 200.
+// Sends `request` with the token of `query`. Throws unless the response has status 200.
 HttpResponse send_listener_request(const StatusQuery& query, HttpRequest request);
 inline std::string fetch_listener_response(const StatusQuery& query, const std::string& path) {
   return send_listener_request(query, {.path = path}).body;

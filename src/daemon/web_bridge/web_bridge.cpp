@@ -60,7 +60,7 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
   }
 
   std::optional<ByteVector> take_message() override {
-    if (!is_greeted_) return std::nullopt;
+    if (!is_hello_queued_) return std::nullopt;
     const std::scoped_lock lock(mutex_);
     std::optional<ByteVector> message = outbox_.take_message(read_process_clock());
     counters_.dropped_frame_count += outbox_.take_dropped_frame_count();
@@ -139,7 +139,7 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
   TimePoint advance(TimePoint now) override {
     const TimePoint next_time = transport_.advance(now);
     if (security_->get_identity().limits.is_expired(read_wall_time())) close_session();
-    if (!is_greeted_) {
+    if (!is_hello_queued_) {
       if (now > connect_timeout_time_) close_session();
     } else if (transport_.get_last_receive_time(gateway_) > heartbeat_time_ + kMinBrowserHeartbeatInterval) {
       heartbeat_time_ = now;
@@ -156,12 +156,12 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
     send_origin(now);
   }
 
-  void greet_browser() {
+  void send_hello() {
     const std::optional<BridgeHello> hello = std::exchange(pending_hello_, std::nullopt);
     if (!hello) return;
     update_outbox([&](BrowserOutbox& outbox) {
       outbox.push_hello(*hello);
-      is_greeted_ = true;
+      is_hello_queued_ = true;
     });
   }
 
@@ -178,7 +178,7 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
   }
 
   void on_message(TimePoint /*now*/, PeerId peer, Topic topic, ByteSpan message) override {
-    if (topic == Topic::kViewerOrigin) return greet_browser();
+    if (topic == Topic::kViewerOrigin) return send_hello();
     if (topic == Topic::kDataPacket) return forward_data_packet(peer, message);
     if (const auto timing = topic == Topic::kSpaceTiming ? decode_message<SpaceTiming>(message) : std::nullopt) {
       deadline_ = timing->deadline;
@@ -204,7 +204,7 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
   WebBridgeCounters& counters_;
   WebSocketNotifier notify_;
   std::atomic<bool> is_closed_ = false;
-  std::atomic<bool> is_greeted_ = false;  // The hello must be the first message.
+  std::atomic<bool> is_hello_queued_ = false;  // The hello must be the first message.
   std::atomic<size_t> pending_task_count_ = 0;
   std::mutex mutex_;
   BrowserOutbox outbox_;

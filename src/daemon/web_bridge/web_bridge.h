@@ -2,7 +2,7 @@
 //
 // The bridge has no viewer logic: it passes control messages and complete frames, and the browser runs ViewerCore.
 // Each session has its own Transport, UDP socket and thread, so a browser costs the gateway's thread what a native
-// viewer costs. The bridge tells the gateway where the browser is, and greets the browser only once the gateway has
+// viewer costs. The bridge tells the gateway where the browser is, and sends its hello only once the gateway has
 // confirmed that, so that no request is served as if it came from this machine.
 #pragma once
 

@@ -28,7 +28,7 @@ struct SiteSamples {
   std::vector<double> uplinks_mbps;
   std::vector<double> downlinks_mbps;
   std::map<int, std::vector<double>> camera_rates_mbps;  // By camera index, while it published.
-  std::map<int, std::vector<double>> publish_delays_ms;  // The same.
+  std::map<int, std::vector<double>> publish_delays_ms;  // By camera index, while it published.
   std::vector<double> reference_errors_ms;               // While the time reference was tracking.
   std::map<std::string, LinkSamples> links;              // By the name of the receiving site.
   std::map<std::string, ViewerSamples> viewers;          // By name and address.

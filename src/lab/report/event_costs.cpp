@@ -16,10 +16,10 @@ constexpr size_t kMinWindowSecondCount = 2;
 constexpr double kMaxFaultDelayS = 3;
 
 struct Incident {
-  size_t start_second = 0;                     // The first that may show its effect.
+  size_t start_second = 0;                     // The first second that the incident may affect.
   size_t fall_end_second = 0;                  // Equal to start_second if the quality does not drop.
   std::vector<const scenario::Event*> events;  // Faults first.
-  double end_time_s = 0;                       // Of the last of them that has a duration.
+  double end_time_s = 0;                       // The latest end of those events that have a duration.
 
   [[nodiscard]] bool has_drop() const { return fall_end_second > start_second; }
 };
@@ -32,7 +32,8 @@ bool is_fault(const scenario::Event& event) {
          !holds_alternative<scenario::SetClock>(action);
 }
 
-// The seconds just before `second` that are on one level. Second 0 is none, since the streams are still joining.
+// Returns the qualities of the seconds just before `second`, as far back as they are about equal. Second 0 is left out,
+// since the streams are still joining.
 std::span<const double> get_reference(std::span<const double> qualities, size_t second) {
   size_t count = 1;
   while (count < std::min(second - 1, kReferenceSecondCount) &&
@@ -67,7 +68,8 @@ std::vector<Incident> find_incidents(const scenario::Scenario& scenario, std::sp
   std::vector<Incident> incidents = find_drops(qualities);
   for (const scenario::Event& event : scenario.events) {
     if (event.time_s >= scenario.duration_s) break;
-    // An instant counts in the second of its deadline, and a small part of a second may not make a drop.
+    // How late the event's drop may start. A frame is scored up to deadline_ms after its capture, and an event near the
+    // end of a second may lower only the next second's quality.
     const double max_delay_s = (scenario.deadline_ms / 1000) + (is_fault(event) ? kMaxFaultDelayS : 1);
     const auto second = static_cast<size_t>(event.time_s);
     auto incident = std::ranges::find_if(incidents, [&](const Incident& other) {

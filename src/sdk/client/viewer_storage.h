@@ -38,7 +38,7 @@ class EventStorage {
   std::vector<const char*> name_pointers_;
   std::vector<viewcast_frame> frames_;
   std::array<std::vector<viewcast_layer>, kMaxRankingLength> upper_layers_;  // By index in frames_.
-  std::array<DetailStorage, kMaxRankingLength> missing_layers_;              // Likewise.
+  std::array<DetailStorage, kMaxRankingLength> missing_layers_;              // By index in frames_.
   DetailStorage detail_;
 };
 

@@ -6,7 +6,7 @@
 namespace viewcast::rgbd {
 namespace {
 
-// As logarithms.
+// Differences of log(size) and of log(coarseness).
 constexpr double kSizeTolerance = 0.07;
 constexpr double kMinMeasurableStep = 0.15;
 // The range of the exponent on sensor images.

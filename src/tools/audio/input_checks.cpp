@@ -16,7 +16,8 @@ namespace {
 constexpr double kMaxResidual = 7000;
 // A compressed file has short stretches of padding between its noise.
 constexpr int64_t kMuteHoldCount = to_sample_count(100ms);
-// A pop at the start of a microphone is muted for less than half of this.
+// Noise is an error only after this many samples. A microphone's initial pop mutes less than half of them, so it is
+// tolerated.
 constexpr int64_t kMinRefusedCount = 4 * kMuteHoldCount;
 constexpr Duration kRateWindow = 2s;
 constexpr size_t kRateWindowCount = 3;

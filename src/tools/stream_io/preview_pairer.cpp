@@ -69,7 +69,7 @@ bool PreviewPairer::is_full(size_t layer) const {
   return input.frames.size() >= FrameBacklog::kMaxFrameCount || input.byte_count >= FrameBacklog::kMaxByteCount;
 }
 
-// The other input has a waiting frame.
+// Whether the input of `layer` has stalled. Requires a queued frame in the other input.
 bool PreviewPairer::has_stalled(TimePoint now, size_t layer) const {
   const TimePoint wait_start_time =
       std::max(inputs_[layer].last_arrival_time, inputs_[1 - layer].frames.front().arrival_time);
