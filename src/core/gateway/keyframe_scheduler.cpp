@@ -12,6 +12,9 @@ namespace {
 constexpr uint32_t kMaxAnswerFrameCount = 8;
 // About twice the frames that can be queued within a deadline.
 constexpr uint32_t kForecastFrameCount = 10;
+// Each new waiter causes a decision, and a popular source has hundreds a second. They share a forecast for this long,
+// unless a camera publishes a frame.
+constexpr Duration kForecastLifetime = 16ms;
 // A track without a frame for this long is left out of the forecast.
 constexpr Duration kTrackTimeout = 1s;
 // The share of its slack that a frame may spend in the source's queue. Relays and retransmissions need the rest.
@@ -31,11 +34,36 @@ std::optional<uint32_t> KeyframeScheduler::Track::count_frames_before_keyframe()
   return frame_count < keyframe_interval ? std::optional(keyframe_interval - frame_count - 1) : std::nullopt;
 }
 
+KeyframeScheduler::Queues KeyframeScheduler::Queues::forecast_addition(std::vector<SendJob> jobs) const {
+  Queues addition{.uplink = uplink, .link_late_byte_count = link_late_byte_count};
+  std::map<PeerId, std::vector<SendJob>> jobs_by_peer;
+  for (const SendJob& job : jobs) jobs_by_peer[job.peer].push_back(job);
+  for (auto& [peer, link_jobs] : jobs_by_peer) {
+    const auto previous = links.find(peer);
+    if (previous == links.end()) continue;
+    SendForecast& link = addition.links.insert(*previous).first->second;
+    link.add_jobs(std::move(link_jobs));
+    addition.link_late_byte_count += link.get_late_byte_count() - previous->second.get_late_byte_count();
+  }
+  addition.uplink.add_jobs(std::move(jobs));
+  return addition;
+}
+
+void KeyframeScheduler::Queues::apply_addition(Queues addition) {
+  addition.links.merge(links);
+  *this = std::move(addition);
+}
+
+double KeyframeScheduler::Queues::get_late_byte_count() const {
+  return std::max(link_late_byte_count, uplink.get_late_byte_count());
+}
+
 void KeyframeScheduler::record_frame(const FrameInfo& info) {
   Track& track = tracks_[info.track];
   if (info.capture_time <= track.newest.capture_time) return;
   if (info.frame_number - track.newest.frame_number >= kMaxFramesInFlight) track = {};
   track.newest = info;
+  load_.reset();
   if (!info.is_keyframe) {
     track.delta_frame_size = info.size;
     return;
@@ -54,8 +82,7 @@ void KeyframeScheduler::request_keyframes(TimePoint now, const std::map<TrackId,
                        [this](const auto& entry) { return tracks_.contains(entry.first); });
   std::ranges::stable_sort(candidates, std::greater(),
                            [](const auto& entry) { return entry.second.get_expected_loss(); });
-  std::optional<Load> load;
-  double overload_cost = 0;  // With the requests so far.
+  if (load_ && now >= load_->time + kForecastLifetime) load_.reset();
   for (const auto& [id, demand] : candidates) {
     const Track& track = tracks_.at(id);
     if (track.request_frame_number) {
@@ -69,11 +96,13 @@ void KeyframeScheduler::request_keyframes(TimePoint now, const std::map<TrackId,
     const double tree_cost =
         get_tree_cost(id) * (frame_count ? static_cast<double>(*frame_count) / track.keyframe_interval : 1);
     if (!frame_count && !demand.is_request_due(tree_cost, wait_time)) continue;
-    if (!load) overload_cost = forecast_overload_cost(now, load.emplace(measure_load(now)), std::nullopt);
-    const double new_overload_cost = forecast_overload_cost(now, *load, id);
-    const double added_cost = new_overload_cost - overload_cost;
+    Load& load = load_ ? *load_ : load_.emplace(measure_load(now));
+    const Queues& queues = forecast_request(load, id);
+    const double added_cost =
+        kLateFrameCost * load.value_per_byte * (queues.get_late_byte_count() - load.queues.get_late_byte_count());
     if (added_cost > demand.get_expected_loss() || !demand.is_request_due(tree_cost + added_cost, wait_time)) continue;
-    overload_cost = new_overload_cost;
+    load.queues.apply_addition(queues);
+    load.request_forecasts.clear();
     request_from_camera(now, id, demand.is_optional());
   }
 }
@@ -89,12 +118,11 @@ double KeyframeScheduler::get_tree_cost(TrackId track) const {
 void KeyframeScheduler::append_jobs(TimePoint now, const Copy& copy, bool is_requested,
                                     std::vector<SendJob>& jobs) const {
   const Track& track = tracks_.at(copy.track);
-  const TrackDescriptor descriptor = context_.get_descriptor(copy.track);
+  const TrackDescriptor& descriptor = copy.descriptor;
   const uint32_t due_index = track.request_frame_number ? 0 : track.count_frames_before_keyframe().value_or(UINT32_MAX);
   const uint32_t keyframe_index = is_requested ? 0 : due_index;
-  const bool is_waiting = context_.transport.is_awaiting_keyframe(copy.peer, copy.track);
   for (uint32_t index = 0; index < kForecastFrameCount; ++index) {
-    if (is_waiting && index < due_index && index != keyframe_index) continue;
+    if (copy.awaits_keyframe && index < due_index && index != keyframe_index) continue;
     const bool is_keyframe = index == keyframe_index || !descriptor.is_inter_coded;
     const double byte_count = (is_keyframe ? descriptor.burst_size : track.delta_frame_size) * copy.wire_overhead;
     const TimePoint release_time =
@@ -108,46 +136,51 @@ void KeyframeScheduler::append_jobs(TimePoint now, const Copy& copy, bool is_req
 
 KeyframeScheduler::Load KeyframeScheduler::measure_load(TimePoint now) const {
   const Transport& transport = context_.transport;
-  Load load{.jobs = transport.list_uplink_jobs(now)};
+  Load load{.time = now, .queues = {.uplink = SendForecast(transport.get_uplink_capacity())}};
+  std::vector<SendJob> jobs = transport.list_uplink_jobs(now);
   // Relayed frames arrive at any phase of the tick.
   const Duration step = context_.frame_period / 2;
   const double relayed_byte_count = transport.get_relayed_rate(now).get_byte_count(step);
   for (uint32_t index = 0; index < 2 * kForecastFrameCount; ++index) {
-    load.jobs.push_back({PeerId::kNone, now + (index * step), now + ((index + 2) * step), relayed_byte_count});
+    jobs.push_back({PeerId::kNone, now + (index * step), now + ((index + 2) * step), relayed_byte_count});
   }
   double value = 0;
   double byte_count = 1;
+  std::map<PeerId, PathStatus> paths;
   for (const auto& [id, track] : tracks_) {
     if (now > track.newest.capture_time + kTrackTimeout) continue;
+    const TrackDescriptor descriptor = context_.get_descriptor(id);
     for (const ChildEdge& edge : context_.forest->get_children(id)) {
       const PeerId peer = neighbors_.get_link_peer(edge.child);
       if (edge.is_speculative || peer == PeerId::kNone) continue;
-      const PathStatus path = transport.get_path_status(peer);
-      load.link_capacities[peer] = path.capacity;
+      const PathStatus& path = paths.contains(peer) ? paths.at(peer) : paths[peer] = transport.get_path_status(peer);
+      load.queues.links.try_emplace(peer, path.capacity);
       load.copies.push_back({id, peer, edge.target_delay - path.one_way_delay - kPacedQueueDelay,
-                             std::min(path.capacity, transport.get_uplink_capacity()), path.wire_overhead});
+                             std::min(path.capacity, transport.get_uplink_capacity()), path.wire_overhead, descriptor,
+                             transport.is_awaiting_keyframe(peer, id)});
+      append_jobs(now, load.copies.back(), /*is_requested=*/false, jobs);
       if (track.delta_frame_size == 0) continue;
       value += edge.priority;
       byte_count += track.delta_frame_size;
     }
   }
   load.value_per_byte = value / byte_count;
+  load.queues.apply_addition(load.queues.forecast_addition(std::move(jobs)));
   return load;
 }
 
-double KeyframeScheduler::forecast_overload_cost(TimePoint now, const Load& load,
-                                                 std::optional<TrackId> requested_track) const {
-  std::vector<SendJob> jobs = load.jobs;
-  for (const Copy& copy : load.copies) append_jobs(now, copy, copy.track == requested_track, jobs);
-  double link_byte_count = 0;
-  for (const auto& link : load.link_capacities) {
-    std::vector<SendJob> link_jobs;
-    std::ranges::copy_if(jobs, std::back_inserter(link_jobs),
-                         [&](const SendJob& job) { return job.peer == link.first; });
-    link_byte_count += count_late_bytes(std::move(link_jobs), link.second);
+const KeyframeScheduler::Queues& KeyframeScheduler::forecast_request(Load& load, TrackId track) const {
+  if (const auto entry = load.request_forecasts.find(track); entry != load.request_forecasts.end())
+    return entry->second;
+  std::vector<SendJob> jobs;
+  for (const Copy& copy : load.copies) {
+    if (copy.track != track) continue;
+    const size_t start_index = jobs.size();
+    append_jobs(load.time, copy, /*is_requested=*/false, jobs);
+    for (SendJob& job : std::span(jobs).subspan(start_index)) job.byte_count = -job.byte_count;
+    append_jobs(load.time, copy, /*is_requested=*/true, jobs);
   }
-  const double uplink_byte_count = count_late_bytes(std::move(jobs), context_.transport.get_uplink_capacity());
-  return kLateFrameCost * load.value_per_byte * std::max(link_byte_count, uplink_byte_count);
+  return load.request_forecasts.emplace(track, load.queues.forecast_addition(std::move(jobs))).first->second;
 }
 
 void KeyframeScheduler::request_from_camera(TimePoint now, TrackId id, bool is_optional) {

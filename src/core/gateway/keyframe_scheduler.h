@@ -47,26 +47,39 @@ class KeyframeScheduler {
     Duration departure_delay{};  // From capture until the last byte must have left.
     BitRate capacity;            // Of the uplink or the link, whichever is less.
     double wire_overhead = 1;
+    TrackDescriptor descriptor;
+    bool awaits_keyframe = false;
   };
-  // What the forecast needs that does not depend on the requests.
+  struct Queues {
+    SendForecast uplink;
+    std::map<PeerId, SendForecast> links;
+    double link_late_byte_count = 0;  // The sum over all links of the site.
+
+    // The queues after the addition of `jobs`. Its `links` are only those that the jobs use.
+    [[nodiscard]] Queues forecast_addition(std::vector<SendJob> jobs) const;
+    void apply_addition(Queues addition);
+    [[nodiscard]] double get_late_byte_count() const;
+  };
+  // The forecast with the requests so far.
   struct Load {
-    std::vector<SendJob> jobs;  // The queued and the relayed frames.
+    TimePoint time;
+    Queues queues;
     std::vector<Copy> copies;
-    std::map<PeerId, BitRate> link_capacities;
-    double value_per_byte = 0;  // The mean over the inter-coded copies.
+    std::map<TrackId, Queues> request_forecasts;  // The results of forecast_request since `queues` last changed.
+    double value_per_byte = 0;                    // The mean over the inter-coded copies.
   };
 
   [[nodiscard]] Load measure_load(TimePoint now) const;
   void append_jobs(TimePoint now, const Copy& copy, bool is_requested, std::vector<SendJob>& jobs) const;
   [[nodiscard]] double get_tree_cost(TrackId track) const;
-  [[nodiscard]] double forecast_overload_cost(TimePoint now, const Load& load,
-                                              std::optional<TrackId> requested_track) const;
+  const Queues& forecast_request(Load& load, TrackId track) const;
   void request_from_camera(TimePoint now, TrackId id, bool is_optional);
 
   GatewayContext& context_;
   const NeighborTable& neighbors_;
   CameraService& cameras_;
   std::map<TrackId, Track> tracks_;
+  std::optional<Load> load_;
 };
 
 }  // namespace viewcast

@@ -8,7 +8,7 @@
 namespace viewcast {
 
 double count_late_bytes(std::vector<SendJob> jobs, BitRate rate) {
-  std::ranges::sort(jobs, {}, &SendJob::release_time);
+  if (!std::ranges::is_sorted(jobs, {}, &SendJob::release_time)) std::ranges::sort(jobs, {}, &SendJob::release_time);
   std::vector<SendJob> heap;  // Of the released jobs, with the earliest due_time first.
   double late_byte_count = 0;
   for (size_t index = 0; index < jobs.size(); ++index) {
@@ -29,6 +29,29 @@ double count_late_bytes(std::vector<SendJob> jobs, BitRate rate) {
     }
   }
   return late_byte_count;
+}
+
+void SendForecast::add_jobs(std::vector<SendJob> jobs) {
+  for (SendJob& job : jobs) {
+    // The interval is rounded up, so that rounding makes no job late by itself.
+    const Duration interval = (job.due_time - job.release_time + kResolution - 1us) / kResolution * kResolution;
+    job.release_time -= job.release_time.time_since_epoch() % kResolution;
+    job.due_time = job.release_time + interval;
+  }
+  const auto get_times = [](const SendJob& job) { return std::pair(job.release_time, job.due_time); };
+  std::ranges::sort(jobs, {}, get_times);
+  std::vector<SendJob> all_jobs(jobs_.size() + jobs.size());
+  std::ranges::merge(jobs_, jobs, all_jobs.begin(), {}, get_times, get_times);
+  jobs_.clear();
+  for (const SendJob& job : all_jobs) {
+    if (!jobs_.empty() && get_times(jobs_.back()) == get_times(job)) {
+      jobs_.back().byte_count += job.byte_count;
+    } else {
+      jobs_.push_back(job);
+    }
+  }
+  std::erase_if(jobs_, [](const SendJob& job) { return job.byte_count < 1; });
+  late_byte_count_ = count_late_bytes(jobs_, rate_);
 }
 
 }  // namespace viewcast

@@ -21,4 +21,23 @@ struct SendJob {
 
 double count_late_bytes(std::vector<SendJob> jobs, BitRate rate);
 
+// The jobs of one bottleneck, for comparing several small changes to them. Jobs whose times agree within kResolution
+// are merged, so the cost of a comparison does not grow with the number of copies.
+class SendForecast {
+ public:
+  static constexpr Duration kResolution = 1ms;
+
+  explicit SendForecast(BitRate rate) : rate_(rate) {}
+
+  // A job with a negative byte_count removes those bytes from an earlier job with the same times.
+  void add_jobs(std::vector<SendJob> jobs);
+
+  [[nodiscard]] double get_late_byte_count() const { return late_byte_count_; }
+
+ private:
+  BitRate rate_;
+  std::vector<SendJob> jobs_;  // Sorted by release_time, then by due_time.
+  double late_byte_count_ = 0;
+};
+
 }  // namespace viewcast
