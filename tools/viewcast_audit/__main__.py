@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 from .fault_checks import check_run
-from .plan import FIRST_SLOT_US, SECOND_US, SITES, SLOT_US, Plan, draw_plan
+from .plan import FIRST_SLOT_US, SECOND_US, SITES, SLOT_US, Plan, draw_plan, list_fault_kinds
 from .records import get_time_us, read_run
 from .site_runner import run_site
 from .space import Space
@@ -32,6 +32,8 @@ def _parse_options() -> argparse.Namespace:
         help="with or without time references, asymmetric routes, layers and rigs",
     )
     parser.add_argument("--uplink-scale", type=float, default=1, help="from 3, no uplink is overloaded")
+    parser.add_argument("--rate-scale", type=float, default=1, help="multiplies the rates of streams and uplinks")
+    parser.add_argument("--faults", nargs="+", metavar="KIND", help="the default is every kind of the workload")
     parser.add_argument("--base-port", type=int, default=17400)
     machines = parser.add_argument_group("separate machines")
     machines.add_argument("--hosts", nargs=len(SITES), metavar="IPV4", help=f"the addresses of {', '.join(SITES)}")
@@ -42,6 +44,12 @@ def _parse_options() -> argparse.Namespace:
     options = parser.parse_args()
     if options.duration_s is not None and options.duration_s * SECOND_US < FIRST_SLOT_US + SLOT_US:
         parser.error(f"--duration-s {options.duration_s}: expected at least {(FIRST_SLOT_US + SLOT_US) // SECOND_US}")
+    if not 0 < options.rate_scale <= 1:
+        parser.error(f"--rate-scale {options.rate_scale}: expected a value above 0 and at most 1")
+    known_kinds = sorted({kind for kind, _ in list_fault_kinds(options.workload == "field")})
+    for kind in options.faults or ():
+        if kind not in known_kinds:
+            parser.error(f"--faults {kind}: expected one of {', '.join(known_kinds)}")
     if options.step in ("prepare", "site") and not options.hosts:
         parser.error(f"--step {options.step} needs --hosts")
     if options.step == "site" and (options.site_index is None or (options.start_unix_s or 0) < time.time() + 3):
@@ -77,7 +85,19 @@ def _print_result(directory: Path, run_plan: Plan) -> bool:
 
 def main() -> int:
     options = _parse_options()
-    run_plan = draw_plan(options.seed, options.duration_s, options.uplink_scale, options.workload == "field")
+    is_field = options.workload == "field"
+    run_plan = draw_plan(
+        options.seed,
+        options.duration_s,
+        [
+            (kind, has_storm)
+            for kind, has_storm in list_fault_kinds(is_field)
+            if not options.faults or kind in options.faults
+        ],
+        uplink_scale=options.uplink_scale,
+        rate_scale=options.rate_scale,
+        is_field=is_field,
+    )
     # Loopback addresses derived from the process id keep concurrent runs apart.
     hosts = options.hosts or [f"127.{1 + os.getpid() % 250}.0.{index + 1}" for index in range(len(SITES))]
     space = Space(

@@ -58,7 +58,10 @@ def run_camera(space: Space, stream: str, run_plan: plan.Plan) -> None:
     addresses, credential_path = space.get_client_addresses(site), space.get_credential_path("camera", stream)
     with viewcast.Publisher(addresses, credential_path, layer_utilities=utilities) as publisher:
         generator = run_plan.make_generator(stream)
-        encoders = [_encode_layer(publisher, *layer, interval, generator) for layer in enumerate(shares)]
+        encoders = [
+            _encode_layer(publisher, layer_index, share * run_plan.rate_scale, interval, generator)
+            for layer_index, share in enumerate(shares)
+        ]
         captures = _trigger_captures(publisher)
         if run_plan.is_field and site in plan.SENSOR_FRAMES_PER_SECOND:
             period_us = plan.SECOND_US / plan.SENSOR_FRAMES_PER_SECOND[site]

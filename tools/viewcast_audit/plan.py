@@ -115,6 +115,8 @@ class Plan:
     views: dict[str, list[View]]
     is_field: bool
     seed: int
+    # Multiplies the rates of all streams and uplinks, so the overload stays the same.
+    rate_scale: float = 1
 
     def make_generator(self, purpose: str) -> random.Random:
         return random.Random(f"{self.seed} {purpose}")
@@ -129,10 +131,10 @@ class Plan:
         return ViewerOptions(True, False, {}) if viewer.endswith("v0") else ViewerOptions(True, True, _LAYER_LIMITS)
 
     def get_uplink_mbps(self, site: str) -> float:
-        return UPLINK_MBPS[site] * self.uplink_scale
+        return UPLINK_MBPS[site] * self.uplink_scale * self.rate_scale
 
     def is_overloaded(self) -> bool:
-        mesh_mbps = CAMERA_COUNT * STREAM_MBPS * (len(SITES) - 1)
+        mesh_mbps = CAMERA_COUNT * STREAM_MBPS * self.rate_scale * (len(SITES) - 1)
         return any(self.get_uplink_mbps(site) < mesh_mbps for site in SITES)
 
 
@@ -144,11 +146,18 @@ def is_permitted(viewer: str, stream: str) -> bool:
     return viewer != GUEST_VIEWER or get_site(stream) in GUEST_SITES
 
 
-def _draw_faults(generator: random.Random, duration_us: int, is_field: bool) -> list[Fault]:
+def list_fault_kinds(is_field: bool) -> list[tuple[str, bool]]:
+    """Returns each kind of fault of a workload, and whether a storm of view changes coincides with it."""
+    return [*_SHORT_FAULT_KINDS, *(_LONG_FIELD_FAULT_KINDS if is_field else _LONG_FAULT_KINDS)]
+
+
+def _draw_faults(generator: random.Random, duration_us: int, fault_kinds: list[tuple[str, bool]]) -> list[Fault]:
     """The revocation comes first, so that every later restart can bring back a list from before it."""
     faults = [Fault("revoke", SITES[0], FIRST_SLOT_US, 0, False)]
     kinds: list[tuple[str, bool]] = []
-    groups = itertools.cycle((_SHORT_FAULT_KINDS, _LONG_FIELD_FAULT_KINDS if is_field else _LONG_FAULT_KINDS))
+    short_kinds = [kind for kind in fault_kinds if kind in _SHORT_FAULT_KINDS]
+    long_kinds = [kind for kind in fault_kinds if kind not in _SHORT_FAULT_KINDS]
+    groups = itertools.cycle(filter(None, (short_kinds, long_kinds)))
     for slot_us in range(FIRST_SLOT_US + SLOT_US, duration_us - SLOT_US + 1, SLOT_US):
         if not kinds:
             group = next(groups)
@@ -156,7 +165,7 @@ def _draw_faults(generator: random.Random, duration_us: int, is_field: bool) -> 
         kind, has_storm = kinds.pop()
         site = REVOKED_SITE if kind == "crash_site_old_state" else generator.choice(SITES)
         time_us = slot_us + generator.randrange(100_000)
-        fault_duration_us = generator.randrange(80_000, 1_000_000) if group is _SHORT_FAULT_KINDS else LONG_FAULT_US
+        fault_duration_us = generator.randrange(80_000, 1_000_000) if group is short_kinds else LONG_FAULT_US
         faults.append(Fault(kind, site, time_us, fault_duration_us, has_storm))
     return faults
 
@@ -187,11 +196,19 @@ def _draw_views(generator: random.Random, faults: list[Fault], is_constant: bool
     return views
 
 
-def draw_plan(seed: int, duration_s: int | None, uplink_scale: float, is_field: bool) -> Plan:
-    """Without `duration_s`, the plan has each kind of fault once."""
+def draw_plan(
+    seed: int,
+    duration_s: int | None,
+    fault_kinds: list[tuple[str, bool]],
+    *,
+    uplink_scale: float,
+    rate_scale: float,
+    is_field: bool,
+) -> Plan:
+    """Without `duration_s`, the plan has each of `fault_kinds` once."""
     generator = random.Random(seed)
-    slot_count = 1 + len(_SHORT_FAULT_KINDS) + len(_LONG_FIELD_FAULT_KINDS if is_field else _LONG_FAULT_KINDS)
+    slot_count = 1 + len(fault_kinds)
     duration_us = duration_s * SECOND_US if duration_s else FIRST_SLOT_US + slot_count * SLOT_US
-    faults = _draw_faults(generator, duration_us, is_field)
+    faults = _draw_faults(generator, duration_us, fault_kinds)
     views = {viewer: _draw_views(generator, faults, viewer.endswith("v0")) for viewer in VIEWERS}
-    return Plan(duration_us, uplink_scale, faults, views, is_field, seed)
+    return Plan(duration_us, uplink_scale, faults, views, is_field, seed, rate_scale)
