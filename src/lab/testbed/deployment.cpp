@@ -106,7 +106,8 @@ class DeploymentWriter {
         .gateway = scenario::make_gateway_config(scenario_, gateway.site_index, gateway.gateway_index,
                                                  std::bind_front(&DeploymentWriter::resolve_gateway, this)),
         .listen_address = gateway.listen_address,
-        .credential_file = fs::path(stem + ".pem").filename()};
+        .credential_file = fs::path(stem + ".pem").filename(),
+        .state_directory = fs::path(stem + "-state").filename()};
     if (const auto error_ms = scenario_.sites[gateway.site_index].wall_clock_error_ms) {
       file.time.wall_clock_error = from_milliseconds(*error_ms);
     }
@@ -114,6 +115,7 @@ class DeploymentWriter {
     write_text_file(stem + ".toml", format_gateway_file(file));
     ProcessPlan& plan = plans_.back();
     plan.gateway_number = number;
+    plan.state_directory = directory_ / file.state_directory;
     plan.command.niceness = kGatewayNiceness;
     plan.statistics_path = fs::path(plan.command.log_path).replace_extension(".json");
     fs::remove(plan.statistics_path);

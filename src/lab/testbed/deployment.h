@@ -22,6 +22,7 @@ struct ProcessPlan {
   Command command;
   size_t gateway_number = 0;              // For a gateway, its index in Placement::get_gateways.
   std::filesystem::path statistics_path;  // For a gateway, what it writes when it stops.
+  std::filesystem::path state_directory;  // For a gateway.
 };
 
 // Lets a caller such as the demo extend the deployment.

@@ -10,6 +10,10 @@ using scenario::Signal;
 void SupervisedProcess::start() {
   if (child_ || kill_count_ > 0) return;
   silent_socket_.reset();
+  if (!std::exchange(keeps_state_, true) && !plan_.state_directory.empty()) {
+    std::filesystem::remove_all(plan_.state_directory);
+    std::filesystem::create_directory(plan_.state_directory);
+  }
   child_ = std::make_unique<ChildProcess>(plan_.command);
   if (pause_count_ > 0) child_->send_signal(SIGSTOP);
   // Restarts run the launcher's own image, also if a build has replaced its file in the meantime.

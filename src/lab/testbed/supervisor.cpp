@@ -128,7 +128,10 @@ void Supervisor::schedule_event(const scenario::Event& event) {
   }
   actions_.emplace(event.get_start_time(), [this, &event] {
     if (const auto* gateway = std::get_if<scenario::GatewayFault>(&event.action)) {
-      begin_fault(find_gateway(*gateway), gateway->signal, event);
+      SupervisedProcess* process = find_gateway(*gateway);
+      if (process != nullptr && gateway->signal != scenario::Signal::kStop && !gateway->keeps_state)
+        process->discard_state();
+      begin_fault(process, gateway->signal, event);
     } else if (const auto* camera = std::get_if<scenario::CameraFault>(&event.action)) {
       begin_fault(find_process(Role::kCamera, camera->stream), camera->signal, event);
     } else if (const auto* viewer = std::get_if<scenario::ViewerFault>(&event.action);

@@ -102,6 +102,29 @@ TEST_F(TestbedTest, DeliversFramesAndRestartsAKilledGateway) {
   EXPECT_THAT(find_processes(), testing::IsEmpty());
 }
 
+TEST_F(TestbedTest, RestartEmptiesTheStateDirectoryUnlessTheEventKeepsIt) {
+  scenario_.duration_s = 600;
+  for (int time_s = 1; time_s < scenario_.duration_s; ++time_s) {
+    for (const int index : {0, 1}) {
+      scenario_.events.push_back(
+          {static_cast<double>(time_s), 0.1,
+           scenario::GatewayFault{.site_index = 1, .gateway_index = index, .keeps_state = index == 0}});
+    }
+  }
+  const auto launcher = start_testbed();
+  const fs::path kept_path = directory_ / "run/deployment/gateway-b-0-state/marker";
+  const fs::path discarded_path = directory_ / "run/deployment/gateway-b-1-state/marker";
+  ASSERT_TRUE(wait_until([&] { return std::ofstream(kept_path).good(); })) << read_output();
+  // Gateway 0 restarts between two restarts of gateway 1.
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    ASSERT_TRUE(wait_until([&] { return std::ofstream(discarded_path).good(); })) << read_output();
+    ASSERT_TRUE(wait_until([&] { return !fs::exists(discarded_path); })) << read_output();
+  }
+  EXPECT_TRUE(fs::exists(kept_path));
+  launcher->send_signal(SIGINT);
+  wait_for_exit(*launcher);
+}
+
 TEST_F(TestbedTest, GivesProcessesTheirRigsLayersAndTimeReferences) {
   scenario_.duration_s = 4;
   scenario_.stream.layers = {{.mbps = 0.5, .utility = 0.25}, {.mbps = 1}};
