@@ -35,7 +35,7 @@ void Acceptor::handle_hello(TimePoint now, const SocketAddress& source, const Si
   if (entry == pending_handshakes_.end()) {
     if (!admit_handshake(now)) return;
     std::unique_ptr<Handshake> handshake = context_.security.create_handshake(HandshakeRole::kResponder);
-    std::optional<ByteVector> flight = handshake->process_flight(hello.flight);
+    std::optional<ByteVector> flight = context_.run_handshake_step(*handshake, hello.flight);
     if (!flight) {
       ++context_.counters.refused_handshake_count;
       return;
@@ -92,7 +92,7 @@ std::unique_ptr<Session> Acceptor::handle_finish(TimePoint now, const SocketAddr
 }
 
 bool Acceptor::authenticate_initiator(PendingHandshake& pending, const SocketAddress& source, const Signal& finish) {
-  if (!pending.handshake->process_flight(finish.flight)) return false;
+  if (!context_.run_handshake_step(*pending.handshake, finish.flight)) return false;
   std::unique_ptr<PacketCipher> cipher = pending.handshake->create_cipher(
       make_cipher_context(finish.handshake_id, pending.remote, context_.make_parameters(pending.connection)));
   const std::optional<ByteVector> message = open_signal_message(*cipher, finish);

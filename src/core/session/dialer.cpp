@@ -27,7 +27,11 @@ void Dialer::start_dialing(TimePoint now, const SocketAddress& address) {
     ++context_.counters.overload_count;
     return;
   }
-  start_attempt(now, dials_.emplace(address, Dial{.address = address}).first->second);
+  Dial& dial = dials_.emplace(address, Dial{.address = address}).first->second;
+  // A starting gateway waits only briefly for its siblings, so their dials precede all others.
+  if (context_.can_run_handshake_step() || context_.handshake_limiter.is_exempt(address))
+    return start_attempt(now, dial);
+  timers_.set_timer(address, now);
 }
 
 void Dialer::stop_dialing(const SocketAddress& address) {
@@ -45,7 +49,11 @@ DialStatus Dialer::get_dial_status(const SocketAddress& address) const {
 }
 
 void Dialer::run_timers(TimePoint now) {
-  while (const auto address = timers_.take_due_key(now)) run_timer(now, dials_.at(*address));
+  while (context_.can_run_handshake_step()) {
+    const auto address = timers_.take_due_key(now);
+    if (!address) return;
+    run_timer(now, dials_.at(*address));
+  }
 }
 
 void Dialer::run_timer(TimePoint now, Dial& dial) {
@@ -75,7 +83,7 @@ void Dialer::start_attempt(TimePoint now, Dial& dial) {
       .connection = ConnectionIdLease(context_.registry, context_.random),
       .handshake = context_.security.create_handshake(HandshakeRole::kInitiator),
   });
-  std::optional<ByteVector> flight = attempt.handshake->process_flight({});
+  std::optional<ByteVector> flight = context_.run_handshake_step(*attempt.handshake, {});
   VIEWCAST_ASSERT(flight.has_value());
   attempt.datagram = encode_signal({.type = SignalType::kHello,
                                     .handshake_id = attempt.id,
@@ -124,7 +132,7 @@ void Dialer::handle_response(TimePoint now, const Signal& response) {
   }
   if (response.type != SignalType::kResponse) return;
   Attempt& attempt = *dial->attempt;
-  std::optional<ByteVector> flight = attempt.handshake->process_flight(response.flight);
+  std::optional<ByteVector> flight = context_.run_handshake_step(*attempt.handshake, response.flight);
   if (!flight || context_.security.is_revoked(attempt.handshake->get_peer_credential().serial)) {
     ++context_.counters.refused_handshake_count;
     return fail_attempt(now, *dial, DialStatus::kPeerNotTrusted);

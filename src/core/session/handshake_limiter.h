@@ -14,6 +14,9 @@ class HandshakeLimiter {
  public:
   void set_limit(std::optional<HandshakeLimit> limit) { limit_ = std::move(limit); }
 
+  [[nodiscard]] bool is_exempt(const SocketAddress& address) const {
+    return limit_ && std::ranges::count(limit_->exempt_addresses, address) > 0;
+  }
   [[nodiscard]] bool is_start_allowed(TimePoint now, const SocketAddress& address) const {
     return !limit_ || is_exempt(address) || bucket_.get_backlog(now) < kBurstTime;
   }
@@ -25,10 +28,6 @@ class HandshakeLimiter {
  private:
   // The shortest retransmission interval, so that dials that started together can use the whole rate.
   static constexpr Duration kBurstTime = 100ms;
-
-  [[nodiscard]] bool is_exempt(const SocketAddress& address) const {
-    return limit_ && std::ranges::count(limit_->exempt_addresses, address) > 0;
-  }
 
   std::optional<HandshakeLimit> limit_;
   LeakyBucket bucket_;

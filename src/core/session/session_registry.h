@@ -86,7 +86,13 @@ struct SessionContext {
   SessionRegistry registry;
   HandshakeLimiter handshake_limiter;
   MismatchTable mismatches;
+  size_t handshake_step_count = 0;  // In the current turn.
 
+  [[nodiscard]] bool can_run_handshake_step() const { return handshake_step_count < kMaxHandshakeStepsPerTurn; }
+  std::optional<ByteVector> run_handshake_step(Handshake& handshake, ByteSpan flight) {
+    ++handshake_step_count;
+    return handshake.process_flight(flight);
+  }
   [[nodiscard]] ConnectionParameters make_parameters(const ConnectionIdLease& lease) const {
     return {instance_id, lease.get_id(), config.first_packet_number, config.protocol};
   }

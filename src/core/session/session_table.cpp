@@ -3,6 +3,8 @@
 #include "core/session/session_table.h"
 
 #include <array>
+#include <deque>
+#include <utility>
 
 #include "core/base/error.h"
 #include "core/session/acceptor.h"
@@ -12,6 +14,13 @@ namespace {
 
 constexpr size_t kMaxPeerCountLimit = 32'768;
 constexpr Duration kUnknownConnectionHintInterval = 50ms;
+// A larger burst of Hellos would only displace its own handshakes from the Acceptor.
+constexpr size_t kMaxQueuedFlightCount = Acceptor::kMaxPendingCount - kMaxHandshakeStepsPerTurn;
+
+struct QueuedFlight {
+  SocketAddress source;
+  Signal signal;
+};
 
 struct SentHint {
   ConnectionId connection_id = ConnectionId::kNone;
@@ -23,6 +32,10 @@ Random make_random(uint64_t seed, const Identity& identity) {
   const uint64_t identity_bits = (uint64_t{static_cast<uint32_t>(identity.get_site_id())} << 32) |
                                  (uint64_t{static_cast<uint8_t>(identity.role)} << 16) | identity.index;
   return Random(Random(seed).draw_bits() ^ Random(~identity_bits).draw_bits());
+}
+
+bool has_flight(SignalType type) {
+  return type == SignalType::kHello || type == SignalType::kResponse || type == SignalType::kFinish;
 }
 
 }  // namespace
@@ -42,7 +55,9 @@ class SessionTable::Implementation {
   void receive_datagram(TimePoint now, const SocketAddress& source, MutableByteSpan datagram) {
     if (datagram.size() >= kSessionOverhead && read_data_header(datagram).connection_id != ConnectionId::kNone) {
       receive_data_packet(now, source, datagram);
-    } else if (const std::optional<Signal> signal = decode_signal(datagram)) {
+    } else if (std::optional<Signal> signal = decode_signal(datagram)) {
+      const bool must_wait = !queued_flights_.empty() || !context.can_run_handshake_step();
+      if (has_flight(signal->type) && must_wait) return queue_flight(source, std::move(*signal));
       receive_signal(now, source, *signal);
     } else if (const std::optional<ProtocolSupport> remote = parse_foreign_signal(datagram)) {
       context.record_mismatch(now, source, *remote);
@@ -61,8 +76,14 @@ class SessionTable::Implementation {
         idle_timers_.set_timer(*peer, expiry_time);
       }
     }
+    while (!queued_flights_.empty() && context.can_run_handshake_step()) {
+      const QueuedFlight flight = std::move(queued_flights_.front());
+      queued_flights_.pop_front();
+      receive_signal(now, flight.source, flight.signal);
+    }
     acceptor_.run_timers(now);
     dialer.run_timers(now);
+    if (std::exchange(context.handshake_step_count, 0) >= kMaxHandshakeStepsPerTurn) return now + 1us;
     return std::min({idle_timers_.get_next_time(), acceptor_.get_next_time(), dialer.get_next_time(),
                      context.mismatches.remove_expired(now)});
   }
@@ -126,6 +147,15 @@ class SessionTable::Implementation {
     if (hint.connection_id == connection_id && now - hint.time < kUnknownConnectionHintInterval) return;
     hint = {connection_id, now};
     context.send_signal(source, {.type = SignalType::kUnknownConnection, .connection_id = connection_id});
+  }
+
+  void queue_flight(const SocketAddress& source, Signal signal) {
+    queued_flights_.insert(
+        context.handshake_limiter.is_exempt(source) ? queued_flights_.begin() : queued_flights_.end(),
+        {source, std::move(signal)});
+    if (queued_flights_.size() <= kMaxQueuedFlightCount) return;
+    queued_flights_.pop_back();
+    ++context.counters.overload_count;
   }
 
   void receive_signal(TimePoint now, const SocketAddress& source, const Signal& signal) {
@@ -204,6 +234,7 @@ class SessionTable::Implementation {
   SessionListener& listener_;
   Acceptor acceptor_{context, dialer};
   TimerQueue<PeerId> idle_timers_;
+  std::deque<QueuedFlight> queued_flights_;
   uint64_t revocation_version_ = 0;
   std::array<SentHint, 256> sent_hints_{};  // A direct-mapped cache.
 };

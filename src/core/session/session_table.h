@@ -19,6 +19,10 @@ namespace viewcast {
 inline constexpr size_t kSessionOverhead = 5 + kAuthenticationTagSize;
 // A packet is dropped if one with a number this much higher has already arrived.
 inline constexpr uint64_t kReplayWindowSize = 4096;
+// A handshake step, which is the making or the processing of one flight, takes up to 1 ms of public-key arithmetic. A
+// turn, which ends with a call of advance, runs at most this many. The other steps wait for the next turns, so that a
+// burst of handshakes does not delay an active gateway's heartbeat by more than its interval.
+inline constexpr size_t kMaxHandshakeStepsPerTurn = 8;
 
 struct SessionConfig {
   uint64_t seed = 0;                 // Differs between processes, and from one start of a process to the next.

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "core/session/session_network.h"
+#include "core/session/session_packets.h"
 
 namespace viewcast {
 namespace {
@@ -31,6 +32,19 @@ TEST_P(HandshakeLimiterTest, HandshakesKeepToTheRateAndAllComplete) {
   EXPECT_LT(node_.table.get_counters().handshake_byte_count, kRate.get_byte_count(1500ms));
   network_.run_for(30s);
   EXPECT_EQ(node_.peers.size(), kPeerCount);
+}
+
+TEST_P(HandshakeLimiterTest, BurstOfHandshakesIsSpreadOverTurnsWithoutRetransmission) {
+  // Each step of the node sends one signal.
+  std::map<TimePoint, size_t> signal_counts;
+  network_.filter_datagram = [&](const SessionNetwork::Datagram& datagram) {
+    if (datagram.source == node_.address && decode_signal(datagram.bytes)) ++signal_counts[network_.now];
+    return true;
+  };
+  for (uint16_t index = 0; index < kPeerCount; ++index) start_handshake(100 + index);
+  network_.run_for(50ms);
+  EXPECT_EQ(node_.peers.size(), kPeerCount);
+  for (const auto& [time, signal_count] : signal_counts) EXPECT_LE(signal_count, kMaxHandshakeStepsPerTurn);
 }
 
 TEST_P(HandshakeLimiterTest, ExemptAddressDoesNotWait) {
