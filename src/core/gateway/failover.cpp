@@ -114,6 +114,8 @@ GatewayRole Failover::advance_election(TimePoint now) {
     for (const PeerId peer : siblings_) announce_state(now, peer);
   }
   update_client_heartbeats();
+  neighbors_.set_unreached_client_kind_count(
+      election_.is_role_contested() ? reachability_monitor_.count_unreached_client_kinds(now) : 0);
   if (stop_request_time_ && drain_end_time_ == kNever) advance_stop(now);
   return announced_state_.role;
 }

@@ -159,6 +159,10 @@ void NeighborTable::watch_rivals(TimePoint now, Neighbor& neighbor) {
     if (receive_time < followed.claim_time || now > receive_time + kIdleTimeout) continue;
     const TimePoint silence_start_time = context_.transport.get_last_receive_time(followed_peer);
     if (receive_time > silence_start_time + (is_fast ? kRivalTimeout : kIdleTimeout)) rival.claim_time = now;
+    const bool reaches_more_clients =
+        rival.peer_health.unreached_client_kind_count < followed.peer_health.unreached_client_kind_count;
+    if (reaches_more_clients && std::exchange(rival.own_health.lost_rival_term, rival.rival_term) != rival.rival_term)
+      context_.send_state(now, peer, Topic::kPathHealth, rival.own_health);
     // The pings also keep the rival's own link up, so that it is ready to serve.
     if (is_ping_due && link.fast_start_time != kNever) ping_gateway(now, neighbor, peer);
   }
@@ -196,7 +200,8 @@ bool NeighborTable::check_path_health(TimePoint now, SiteId site, Neighbor& neig
   const PathHealth health{.is_receiving = now <= last_receive_time + timeout,
                           .is_full = !is_below_link_limit && !peer_health.needs_link,
                           .needs_link = peer_health.is_full && has_few_links(),
-                          .lost_rival_term = session.rival_term};
+                          .lost_rival_term = session.rival_term,
+                          .unreached_client_kind_count = unreached_client_kind_count_};
   if (std::exchange(session.own_health, health) != health) context_.send_state(now, peer, Topic::kPathHealth, health);
   return health.is_receiving && !health.is_full && peer_health.is_receiving && !peer_health.is_full;
 }
@@ -236,7 +241,8 @@ void NeighborTable::open_link(TimePoint now, SiteId site, Neighbor& neighbor, Pe
   ++link_count_;
   neighbor.link = {.peer = peer, .term = session.role.term, .grace_end_time = now + round_trip_time};
   context_.transport.set_heartbeat_interval(peer, kIdleHeartbeatInterval);
-  if (neighbor.seed) context_.transport.seed_path(now, peer, *neighbor.seed);
+  if (const auto seed = path_seeds_.find(site); seed != path_seeds_.end())
+    context_.transport.seed_path(now, peer, seed->second);
   report_path(now, site, neighbor);
   context_.forest->reset_neighbor_session(now, site);
   for (const auto& [topic, envelope] : session.forest_messages) deliver_envelope(now, site, topic, envelope);
@@ -278,7 +284,7 @@ void NeighborTable::update_link_activity(TimePoint now, SiteId site, Neighbor& n
 void NeighborTable::report_path(TimePoint now, SiteId site, Neighbor& neighbor) {
   const Link& link = neighbor.link;
   const PathStatus path = context_.transport.get_path_status(link.peer);
-  if (link.is_probing) neighbor.seed = path.seed;
+  if (link.is_probing) path_seeds_[site] = path.seed;
   context_.forest->set_neighbor_path(
       now, site,
       {.one_way_delay = path.one_way_delay,
@@ -359,8 +365,9 @@ std::vector<SiteId> NeighborTable::get_linked_sites() const {
 std::vector<ReplicatedPath> NeighborTable::save_paths() const {
   std::vector<ReplicatedPath> paths;
   for (const SiteId site : get_linked_sites()) {
+    const auto seed = path_seeds_.find(site);
     paths.push_back({.site = site,
-                     .seed = neighbors_.at(site).seed,
+                     .seed = seed == path_seeds_.end() ? std::nullopt : std::optional(seed->second),
                      .clock_error = context_.transport.get_path_status(get_link_peer(site)).clock_error});
   }
   return paths;
@@ -378,8 +385,8 @@ void NeighborTable::continue_term(uint64_t term, TimePoint start_time) {
 
 void NeighborTable::load_paths(const std::vector<ReplicatedPath>& paths) {
   for (const ReplicatedPath& path : paths) {
-    const auto entry = neighbors_.find(path.site);
-    if (entry != neighbors_.end() && path.seed) entry->second.seed = path.seed;
+    if (path.seed && (neighbors_.contains(path.site) || path_seeds_.contains(path.site)))
+      path_seeds_[path.site] = *path.seed;
   }
 }
 

@@ -9,7 +9,8 @@
 //
 // Gateways that cannot reach each other are both active, and neither notices the other's crash. The one that the link
 // does not follow is a rival. When the followed gateway falls silent, the link moves to a rival that is still heard,
-// and tells it to renew its claim for all other sites.
+// and tells it to renew its claim for all other sites. A rival is told so too when the followed gateway has lost its
+// cameras or its viewers, and the rival has not.
 #pragma once
 
 #include <map>
@@ -46,6 +47,8 @@ class NeighborTable {
   // Call it when the Forest was created or destroyed.
   void reset_links(TimePoint now);
   void stop_probing();
+  // For PathHealth.
+  void set_unreached_client_kind_count(uint8_t count) { unreached_client_kind_count_ = count; }
   void advance(TimePoint now);
 
   void send_forest_state(TimePoint now, SiteId site, Topic topic, ByteSpan value, bool is_urgent);
@@ -94,7 +97,6 @@ class NeighborTable {
     Link link;
     TimePoint next_poll_time = kDistantPast;
     TimePoint next_ping_time = kDistantPast;  // Of the gateways beside the link's peer.
-    std::optional<PathSeed> seed;
   };
 
   void receive_envelope(TimePoint now, PeerId peer, Topic topic, ForestEnvelope envelope);
@@ -114,9 +116,11 @@ class NeighborTable {
   GatewayContext& context_;
   NeighborListener& listener_;
   std::map<SiteId, Neighbor> neighbors_;
+  std::map<SiteId, PathSeed> path_seeds_;  // They outlast the sessions, which a long pause ends.
   std::set<SiteId> dialed_sites_;
   size_t link_count_ = 0;
   uint64_t lost_rival_term_ = 0;
+  uint8_t unreached_client_kind_count_ = 0;
   std::optional<uint64_t> predecessor_term_;
   LeakyBucket mirror_budget_;
   IntervalTimer poll_timer_;

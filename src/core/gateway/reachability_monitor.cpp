@@ -65,12 +65,19 @@ void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachabilit
   if (!poll_timer_.poll_expiry(now)) return;
   ping_nearest_gateway(now);
   compare_reachability(now, active_reachability);
+  if (!reachability_ || reachability_->camera_count > 0) camera_reach_time_ = now;
+  if (!reachability_ || reachability_->viewer_count > 0) viewer_reach_time_ = now;
   if (!context_.is_serving()) return reachability_.reset();
   // A new active gateway's first packets to other sites are still on their way.
   if (!reachability_) site_evidence_.acknowledgement_time = now;
   reachability_ = measure_clients(now);
   reachability_->reaches_other_sites = check_other_sites(now);
   if (!reachability_->reaches_other_sites) isolation_time_ = now;
+}
+
+uint8_t ReachabilityMonitor::count_unreached_client_kinds(TimePoint now) const {
+  const TimePoint oldest_time = now - (2 * kClientPingInterval);
+  return (camera_reach_time_ < oldest_time ? 1 : 0) + (viewer_reach_time_ < oldest_time ? 1 : 0);
 }
 
 void ReachabilityMonitor::compare_reachability(TimePoint now, const std::optional<Reachability>& active_reachability) {

@@ -33,6 +33,8 @@ class ReachabilityMonitor {
   // Empty unless this gateway serves the site.
   [[nodiscard]] const std::optional<Reachability>& get_reachability() const { return reachability_; }
   [[nodiscard]] bool is_replacement_due() const { return is_replacement_due_; }
+  // Of cameras and viewers, how many kinds this gateway has not reached for a few ping intervals of its service.
+  [[nodiscard]] uint8_t count_unreached_client_kinds(TimePoint now) const;
 
  private:
   struct Evidence {
@@ -70,6 +72,9 @@ class ReachabilityMonitor {
   std::vector<PeerId> remote_gateways_;
   Evidence site_evidence_;  // Over all of remote_gateways_.
   std::optional<Reachability> reachability_;
+  // When this gateway last reached a camera or a viewer, or did not serve the site.
+  TimePoint camera_reach_time_ = kDistantPast;
+  TimePoint viewer_reach_time_ = kDistantPast;
   TimePoint isolation_time_ = kDistantPast;  // When this gateway was last active and reached no other site.
   bool is_comparing_ = false;
   TimePoint better_since_time_ = kNever;

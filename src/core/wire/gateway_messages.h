@@ -37,10 +37,14 @@ struct PathHealth {
   bool needs_link = false;  // The answer to is_full of a site with few links, which is then accepted anyway.
   // Unless 0, the sender has followed a sibling of the receiver with at most this term, and has lost it.
   uint64_t lost_rival_term = 0;
+  // Of cameras and viewers, how many kinds the sender does not reach at all. 0 while it knows that no sibling is
+  // active.
+  uint8_t unreached_client_kind_count = 0;
 
   bool operator==(const PathHealth&) const = default;
   static auto tie_fields(auto& self) {
-    return std::tie(self.is_receiving, self.is_full, self.needs_link, self.lost_rival_term);
+    return std::tie(self.is_receiving, self.is_full, self.needs_link, self.lost_rival_term,
+                    self.unreached_client_kind_count);
   }
 };
 

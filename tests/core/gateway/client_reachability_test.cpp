@@ -43,6 +43,17 @@ TEST_P(ClientCutTest, StandbyTakesOverOnceAndNoViewerIsBlankForASecond) {
   EXPECT_EQ(run.count_missed_frames(5s, 9s), 0);
 }
 
+TEST_P(ClientCutTest, RivalReplacesAFollowedGatewayThatItCannotHear) {
+  const auto [peers, direction] = GetParam();
+  scenario::Scenario scenario = make_duet_scenario(120);
+  scenario.duration_s = 7;
+  scenario.events.push_back({2, 5, scenario::PartitionGateways{0}});
+  scenario.events.push_back({4, 3, CutGateway{0, 1, peers, direction}});
+  SimulatedRun run(scenario);
+  EXPECT_LE(run.finish_run().blank_ms.max, 1000);
+  EXPECT_EQ(run.count_missed_frames(5s, 6500ms), 0);
+}
+
 TEST_P(ClientCutTest, CutOfTheStandbyOrOfBothGatewaysCausesNoTakeover) {
   const auto [peers, direction] = GetParam();
   scenario::Scenario scenario = make_duet_scenario(30);
