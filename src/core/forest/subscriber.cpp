@@ -32,7 +32,11 @@ bool is_grant_unlikely(const SiteState& site, const TreeNode& node) {
 void release_node(const SiteState& site, TimePoint now, TreeNode& node) {
   node.subscription.release();
   node.subscription.clear_status();
-  if (const TrackStatus* refusal = find_lower_refusal(site, node)) node.subscription.report_refusal(now, *refusal);
+  if (const TrackStatus* refusal = find_lower_refusal(site, node)) {
+    node.subscription.report_refusal(now, *refusal);
+    // One outage failed both layers, so the lower layer's return shows that it has ended for this layer too.
+    if (refusal->state != StreamState::kNoBandwidth) node.search.backoffs.clear();
+  }
   refresh_requests(site, node);
 }
 
