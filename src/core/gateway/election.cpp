@@ -20,8 +20,8 @@ Election::Election(uint16_t gateway_index, size_t gateway_count)
 void Election::set_sibling_state(TimePoint now, PeerId peer, uint16_t gateway_index, const SiblingState& state) {
   Sibling& sibling = siblings_[peer];
   sibling.gateway_index = gateway_index;
-  sibling.state = state;
   set_last_receive_time(peer, now);
+  sibling.state = state;
   const uint64_t reported_term = std::min(std::max(state.highest_term, state.role.term), kMaxReportedTerm);
   state_.highest_term = std::max(state_.highest_term, reported_term);
 }
@@ -29,8 +29,18 @@ void Election::set_sibling_state(TimePoint now, PeerId peer, uint16_t gateway_in
 void Election::set_last_receive_time(PeerId peer, TimePoint time) {
   const auto entry = siblings_.find(peer);
   if (entry == siblings_.end() || time <= entry->second.last_receive_time) return;
-  entry->second.last_receive_time = time;
-  entry->second.silence = {};
+  Sibling& sibling = entry->second;
+  // Only the newest heartbeat is reported, so a stall of this process also counts here.
+  if (sibling.state.role.is_active)
+    record_stall(time - sibling.last_receive_time - kActiveHeartbeatInterval - kMaxObservedStep);
+  sibling.last_receive_time = time;
+  sibling.silence = {};
+  sibling.active_timeout = timeout_.get_timeout();
+}
+
+// No timeout would outlast a long stall, so it says nothing about the right one.
+void Election::record_stall(Duration stall) {
+  if (stall < kLongStall) timeout_.record_stall(stall);
 }
 
 void Election::accept_handover(PeerId peer, uint64_t term) {
@@ -52,7 +62,7 @@ TimePoint Election::advance(TimePoint now) {
   for (const Sibling& sibling : std::views::values(siblings_)) {
     if (!sibling.is_serving()) continue;
     predecessor_time_ = std::max(predecessor_time_, sibling.last_receive_time);
-    interval = std::min(interval, kActiveTimeout - sibling.silence);
+    interval = std::min(interval, sibling.active_timeout - sibling.silence);
     start_wait_ = kStartTimeout;
     is_handover_offered_ = false;
   }
@@ -68,6 +78,8 @@ TimePoint Election::advance(TimePoint now) {
 void Election::observe_silence(TimePoint now) {
   const Duration elapsed = now - last_poll_time_.value_or(now);
   last_poll_time_ = now;
+  timeout_.advance(now);
+  if (state_.role.is_active) record_stall(elapsed - kMaxObservedStep);
   if (elapsed >= kLongStall) restart_after_stall();
   const Duration step = std::min(elapsed, kMaxObservedStep);
   start_wait_ = std::min(start_wait_ + step, kStartTimeout);

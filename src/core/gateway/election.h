@@ -14,6 +14,7 @@
 
 #include <map>
 
+#include "core/gateway/election_timeout.h"
 #include "core/wire/gateway_messages.h"
 
 namespace viewcast {
@@ -29,8 +30,8 @@ class Election {
   static constexpr Duration kPollInterval = 10ms;
   static constexpr Duration kActiveHeartbeatInterval = 10ms;
   static constexpr Duration kStandbyHeartbeatInterval = 40ms;
-  static constexpr Duration kActiveTimeout = 50ms;
-  static constexpr Duration kStandbyTimeout = 200ms;
+  static constexpr Duration kActiveTimeout = ElectionTimeout::kMinTimeout;
+  static constexpr Duration kStandbyTimeout = ElectionTimeout::kMaxTimeout;
   // How long a starting gateway waits for siblings that it has not heard from.
   static constexpr Duration kStartTimeout = 500ms;
 
@@ -39,9 +40,10 @@ class Election {
     SiblingState state;
     TimePoint last_receive_time = kDistantPast;
     Duration silence{};
+    Duration active_timeout = kActiveTimeout;
     bool has_handed_over = false;
 
-    [[nodiscard]] bool is_alive() const { return silence < (state.role.is_active ? kActiveTimeout : kStandbyTimeout); }
+    [[nodiscard]] bool is_alive() const { return silence < (state.role.is_active ? active_timeout : kStandbyTimeout); }
     [[nodiscard]] bool is_serving() const { return is_alive() && state.role.is_active && !has_handed_over; }
     [[nodiscard]] bool is_candidate() const { return is_alive() && !state.role.is_active && !state.is_stopping; }
   };
@@ -79,6 +81,7 @@ class Election {
 
  private:
   void observe_silence(TimePoint now);
+  void record_stall(Duration stall);
   void restart_after_stall();
   [[nodiscard]] bool is_any_sibling_unheard() const;
   [[nodiscard]] bool is_outranked() const;
@@ -88,6 +91,7 @@ class Election {
   size_t gateway_count_;
   SiblingState state_;
   std::map<PeerId, Sibling> siblings_;
+  ElectionTimeout timeout_;
   std::optional<TimePoint> last_poll_time_;
   TimePoint predecessor_time_ = kDistantPast;
   Duration start_wait_{};

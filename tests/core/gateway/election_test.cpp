@@ -61,6 +61,31 @@ TEST_F(ElectionTest, StandbyTakesOverAfterTheTimeoutWithAHigherTerm) {
   EXPECT_EQ(election.get_state().role, (GatewayRole{.is_active = true, .term = 5}));
 }
 
+TEST_F(ElectionTest, SingleStallLeavesTheTimeout) {
+  follow_active_sibling();
+  run_for(40ms);
+  run_for(1s, {kSibling});
+  run_for(Election::kActiveTimeout);
+  EXPECT_TRUE(is_active());
+}
+
+TEST_F(ElectionTest, RecurringStallsRaiseTheTimeoutUpToItsLimitAndForALimitedTime) {
+  for (const auto& [quiet_time, timeout] : {std::pair<Duration, Duration>(1s, ElectionTimeout::kMaxTimeout),
+                                            {2 * ElectionTimeout::kWindow, ElectionTimeout::kMinTimeout}}) {
+    election = Election(1, 2);
+    follow_active_sibling();
+    for (const Duration silence : {30ms, 30ms, 70ms, 90ms, 150ms, 180ms}) {
+      run_for(silence);
+      run_for(500ms, {kSibling});
+    }
+    run_for(quiet_time, {kSibling});
+    run_for(timeout - Election::kPollInterval);
+    EXPECT_FALSE(is_active());
+    run_for(Election::kPollInterval);
+    EXPECT_TRUE(is_active());
+  }
+}
+
 TEST_F(ElectionTest, DescheduledStandbyReadsItsSocketBeforeJudging) {
   follow_active_sibling();
   for (const Duration stall : {100ms, 5000ms}) {
