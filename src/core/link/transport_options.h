@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "core/base/units.h"
+#include "core/session/protocol_version.h"
 #include "core/wire/track_descriptor.h"
 
 namespace viewcast {
@@ -32,6 +33,7 @@ struct TransportConfig {
   SchedulingPolicy scheduling_policy = SchedulingPolicy::kPriorityWithinTargets;
   RepairPolicy repair_policy = RepairPolicy::kHybrid;
   uint64_t first_packet_number = 0;  // Of each session.
+  ProtocolSupport protocol;
 };
 
 struct SendOptions {

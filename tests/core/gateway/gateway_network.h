@@ -80,10 +80,14 @@ struct GatewayNode final : Node {
 
 // Has a session with one gateway.
 struct ScriptedPeer final : Node, TransportListener {
-  ScriptedPeer(const SocketAddress& node_address, const Identity& identity, uint64_t seed)
+  ScriptedPeer(const SocketAddress& node_address, const Identity& identity, const ProtocolSupport& protocol,
+               uint64_t seed)
       : Node(node_address, identity, seed * 7919ms),
-        transport({BitRate::from_mbps(20), BitRate::from_mbps(20), std::nullopt, 300ms, seed}, *security, *this,
-                  *this) {}
+        transport({.uplink_capacity = BitRate::from_mbps(20),
+                   .downlink_capacity = BitRate::from_mbps(20),
+                   .seed = seed,
+                   .protocol = protocol},
+                  *security, *this, *this) {}
 
   Endpoint& get_endpoint() override { return transport; }
 
@@ -142,8 +146,9 @@ class GatewayNetwork {
   }
 
   // From another IP address than the gateway's, each packet takes site_delay.
-  ScriptedPeer& connect_peer(const Node& gateway, const Identity& identity, const SocketAddress& host) {
-    auto& peer = add_node<ScriptedPeer>({host.ip, static_cast<uint16_t>(100 + seed_)}, identity);
+  ScriptedPeer& connect_peer(const Node& gateway, const Identity& identity, const SocketAddress& host,
+                             const ProtocolSupport& protocol = {}) {
+    auto& peer = add_node<ScriptedPeer>({host.ip, static_cast<uint16_t>(100 + seed_)}, identity, protocol);
     peer.transport.start_dialing(peer.get_time(), gateway.address);
     run_for(20ms);
     return peer;
@@ -176,9 +181,9 @@ class GatewayNetwork {
     ByteVector bytes;
   };
 
-  template <typename NodeType, typename Settings>
-  NodeType& add_node(const SocketAddress& address, const Settings& settings) {
-    auto node = std::make_unique<NodeType>(address, settings, ++seed_);
+  template <typename NodeType, typename... Settings>
+  NodeType& add_node(const SocketAddress& address, const Settings&... settings) {
+    auto node = std::make_unique<NodeType>(address, settings..., ++seed_);
     node->true_time = now_;
     NodeType& result = *node;
     nodes_[address] = std::move(node);

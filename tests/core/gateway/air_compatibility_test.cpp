@@ -1,0 +1,66 @@
+// The off-air promise in a site whose gateway 1 runs release 0.2.0, and is absent during `air off`. That release has no
+// AirLedger: it follows the newest command in its siblings' AirReport.
+#include <gtest/gtest.h>
+
+#include "core/gateway/air_switch.h"
+#include "core/gateway/gateway_network.h"
+
+namespace viewcast::gateway_test {
+namespace {
+
+class AirCompatibilityTest : public testing::Test {
+ protected:
+  AirCompatibilityTest() {
+    GatewayConfig config = make_config(0, 0, 2);
+    config.peers = {{make_site_name(1), {make_address(1, 0)}}};
+    studio_gateway_ = &network_.start_gateway(0, config);
+    network_.run_for(3s);
+  }
+
+  void apply_command(bool is_off_air, std::optional<uint16_t> camera_index = {}) {
+    studio_gateway_->gateway.get_air_switch().apply_command(studio_gateway_->get_time(), is_off_air, camera_index);
+    network_.run_for(200ms);
+  }
+
+  ScriptedPeer& connect_old_gateway(const GatewayNode& node) {
+    ScriptedPeer& peer = network_.connect_peer(node, {.site_name = make_site_name(0), .index = 1}, make_address(0, 1),
+                                               {.capabilities = 0});
+    network_.run_for(500ms);
+    return peer;
+  }
+
+  GatewayNetwork network_;
+  GatewayNode* remote_gateway_ = &network_.start_gateway(1, make_config(1));
+  GatewayNode* studio_gateway_ = nullptr;
+};
+
+TEST_F(AirCompatibilityTest, AReturningOldSiblingLearnsAnOffThatOutranksItsOwnOn) {
+  apply_command(/*is_off_air=*/true);
+  ScriptedPeer& sibling = connect_old_gateway(*studio_gateway_);
+  const auto get_reported_state = [&] {
+    return sibling.find_message<AirReport>(Topic::kAirReport).value_or(AirReport{}).state;
+  };
+  EXPECT_TRUE(get_reported_state().is_off_air(0));
+
+  constexpr AirCommand kEarlierOnCommand{.version = 9, .is_off_air = false};
+  sibling.send_state(Topic::kAirReport, AirReport{.state = {{kEarlierOnCommand}}});
+  network_.run_for(20ms);
+  AirState sibling_state = get_reported_state();
+  sibling_state.merge_command(kEarlierOnCommand);
+  EXPECT_TRUE(sibling_state.is_off_air(0));
+  EXPECT_TRUE(studio_gateway_->gateway.get_air_switch().get_state().is_off_air(0));
+}
+
+TEST_F(AirCompatibilityTest, AnotherSiteDiscardsTheOffAirFramesOfAnOldSiblingThatMissedTheCommand) {
+  std::vector<uint16_t> accepted_camera_indexes;
+  remote_gateway_->gateway.set_frame_observer(
+      [&](TimePoint /*now*/, const FrameInfo& info) { accepted_camera_indexes.push_back(info.track.camera_index); });
+  apply_command(/*is_off_air=*/true, 0);
+  ScriptedPeer& sibling = connect_old_gateway(*remote_gateway_);
+  for (const uint16_t camera_index : {0, 1}) sibling.publish_frame(make_stream(0, camera_index));
+  network_.run_for(300ms);
+  EXPECT_EQ(accepted_camera_indexes, std::vector<uint16_t>{1});
+}
+
+}  // namespace
+}  // namespace viewcast::gateway_test
