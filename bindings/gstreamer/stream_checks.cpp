@@ -1,6 +1,6 @@
 #include "stream_checks.h"
 
-#include <bitset>
+#include "nal_unit_types.h"
 
 namespace viewcast::gstreamer {
 
@@ -18,13 +18,7 @@ void check_keyframe(const GstCaps* caps, std::span<const uint8_t> payload) {
   const std::string_view media_type = gst_structure_get_name(gst_caps_get_structure(caps, 0));
   const bool is_h264 = media_type == "video/x-h264";
   if (!is_h264 && media_type != "video/x-h265") return;
-  std::bitset<64> nal_types;
-  const std::string_view bytes(reinterpret_cast<const char*>(payload.data()), payload.size());
-  for (size_t index = bytes.find('\1', 2); index < bytes.size() && index + 1 < bytes.size();
-       index = bytes.find('\1', index + 1)) {
-    if (bytes[index - 2] == 0 && bytes[index - 1] == 0)
-      nal_types.set(is_h264 ? payload[index + 1] & 0x1F : (payload[index + 1] >> 1) & 0x3F);
-  }
+  const NalUnitTypes nal_types = find_nal_unit_types(payload, is_h264);
   if (is_h264 && !nal_types[kH264IdrSlice]) {
     throw std::runtime_error("a key frame is no IDR picture; turn off the encoder's intra refresh and open GOPs");
   }
