@@ -23,7 +23,6 @@ constexpr Duration kUpdateInterval = 20ms;
 constexpr Duration kMinUpdateInterval = 2ms;
 constexpr Duration kTopologyIntervalPerNeighbor = 6ms;
 constexpr Duration kPathTimeout = 2s;  // For a neighbour that is known only from a snapshot.
-constexpr Duration kChangeHalfLife = 30s;
 constexpr size_t kMaxSessionRequestCount = 8;
 
 void assert_invariants(const SiteState& site, const TreeNode& node) {
@@ -84,9 +83,7 @@ class Forest::Implementation {
     });
     local_demand_.invalidate_values();
     request_sessions(now);
-    if (now - change_decay_time_ < kChangeHalfLife) return;
-    if (std::exchange(change_decay_time_, now) == kDistantPast) return;
-    for (auto& [track, node] : site_.nodes) node.change_count /= 2;
+    for (auto& [track, node] : site_.nodes) node.changes.decay_count(now);
   }
 
   void update_trees(TimePoint now) {
@@ -200,7 +197,6 @@ class Forest::Implementation {
   uint64_t catalog_revision_ = 0;
   TimePoint update_time_ = kDistantPast;
   TimePoint topology_time_ = kDistantPast;
-  TimePoint change_decay_time_ = kDistantPast;
   bool has_new_neighbor_ = false;
 };
 

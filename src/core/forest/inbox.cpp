@@ -46,11 +46,13 @@ void apply_answers(SiteState& site, TimePoint now, SiteId parent, std::vector<An
 bool apply_peering(SiteState& site, TimePoint now, SiteId sender, ByteSpan message) {
   std::optional peering = decode_message<PeeringMessage>(message);
   if (!peering || !are_valid(peering->requests) || !are_valid(peering->answers) ||
-      peering->requested_catalogs.size() > kMaxTracksPerMessage)
+      !are_valid(peering->demand_report.values) || peering->requested_catalogs.size() > kMaxTracksPerMessage)
     return false;
   apply_requests(site, sender, std::move(peering->requests));
   apply_answers(site, now, sender, std::move(peering->answers));
   site.neighbors.at(sender).requested_catalogs = std::move(peering->requested_catalogs);
+  site.demand_reports.erase(sender);
+  if (!peering->demand_report.values.empty()) site.demand_reports[sender] = std::move(peering->demand_report);
   return true;
 }
 
@@ -161,6 +163,7 @@ void apply_neighbor_removal(SiteState& site, SiteId neighbor) {
   replace_holders(site, neighbor, {});
   for (auto& [track, node] : site.nodes) node.subscription.remove_parent(neighbor);
   site.neighbors.erase(neighbor);
+  site.demand_reports.erase(neighbor);
   std::erase(site.preferred_neighbors, neighbor);
   std::erase(site.advert_receivers, neighbor);
 }

@@ -77,11 +77,12 @@ void place_standing_request(SiteState& site, TimePoint now, TreeNode& node, std:
       std::ranges::find(candidates, request != nullptr ? request->parent : SiteId::kNone, &Candidate::site);
   if (request != nullptr && standing != candidates.end()) {
     const auto [best_class, best_cost] = get_rank(best);
-    const float min_gain = std::abs(best_cost) * (std::exp2(std::min(node.change_count, 16.F)) - 1 + kHoldBonus);
+    const float min_gain =
+        std::abs(best_cost) * (std::exp2(std::min(node.changes.get_change_count(), 16.F)) - 1 + kHoldBonus);
     if (get_rank(*standing) <= std::pair(best_class, best_cost + min_gain) ||
         now - request->request_time < kMaxRetryInterval)
       return;
-    ++node.change_count;
+    node.changes.record_change(now);
   }
   ParentRequest new_request = make_parent_request(site, now, node, best);
   site.neighbors.at(best.site).unquoted_rate -= node.descriptor.rate;

@@ -48,7 +48,7 @@ void LocalDemand::set_views(std::vector<ViewDemand> views) {
     }
     if (total_weight > 0)
       site_.turnover_per_second += added_weight / total_weight / static_cast<float>(to_seconds(kTurnoverTimeConstant));
-    for (auto& [track, node] : site_.nodes) node.change_count /= 2;
+    for (auto& [track, node] : site_.nodes) node.changes.record_view_change();
   }
   weights_ = std::move(weights);
   views_ = std::move(views);
@@ -116,7 +116,7 @@ StreamValuation LocalDemand::value_demand(const ViewDemand& view, const StreamDe
   for (size_t layer = 0; layer < valuation.layers.size(); ++layer) {
     const TreeNode* node = site_.find_node(make_track_id(demand.stream, static_cast<uint8_t>(layer)));
     if (node != nullptr && node->subscription.is_granted())
-      valuation.values.at(layer) *= 1 + get_hold_bonus(site_, *node);
+      valuation.values.at(layer) *= (1 + get_hold_bonus(site_, *node)) * get_damping_factor(*node);
   }
   return valuation;
 }

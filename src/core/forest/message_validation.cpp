@@ -37,6 +37,10 @@ bool is_valid(const Answer& answer) {
   return is_valid(answer.position) && are_valid(answer.referrals, kMaxReferralCount);
 }
 
+bool is_valid(const TrackValue& value) {
+  return value.track.layer < kMaxLayerCount;
+}
+
 bool is_valid(const Quote& quote) {
   return quote.prices.is_valid() && quote.firm_prices.is_valid() && are_valid_delays(quote.repair_delay);
 }

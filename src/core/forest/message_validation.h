@@ -11,6 +11,7 @@ bool is_valid(const TreePosition& position);
 bool is_valid(const Request& request);
 bool is_valid(const Referral& referral);
 bool is_valid(const Answer& answer);
+bool is_valid(const TrackValue& value);
 bool is_valid(const Quote& quote);
 bool is_valid(const AdvertEntry& entry);
 bool is_valid(const Route& route);

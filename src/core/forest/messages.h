@@ -101,15 +101,47 @@ struct Answer {
   }
 };
 
+// A track of the source that sends or receives the message.
+struct SourceTrack {
+  uint16_t camera_index = 0;
+  uint8_t layer = 0;
+
+  [[nodiscard]] TrackId get_id(SiteId source) const { return make_track_id({source, camera_index}, layer); }
+  auto operator<=>(const SourceTrack&) const = default;
+  static auto tie_fields(auto& self) { return std::tie(self.camera_index, self.layer); }
+};
+
+struct TrackValue {
+  SourceTrack track;
+  CoarseNumber value;  // To the sender's own viewers.
+  bool is_refused = false;
+
+  bool operator==(const TrackValue&) const = default;
+  static auto tie_fields(auto& self) { return std::tie(self.track, self.value, self.is_refused); }
+};
+
+// What the receiver's own tracks are worth to the sender, whichever parents it has. Empty unless the receiver's uplink
+// is full.
+struct DemandReport {
+  std::vector<TrackValue> values;
+  CoarseNumber relay_price;  // What the sender expects a copy from another site to displace, per Mbit/s.
+
+  bool operator==(const DemandReport&) const = default;
+  static auto tie_fields(auto& self) { return std::tie(self.values, self.relay_price); }
+};
+
 struct PeeringMessage {
   static constexpr bool kIsCompact = true;
 
   std::vector<Request> requests;
   std::vector<Answer> answers;
   std::vector<SiteId> requested_catalogs;
+  DemandReport demand_report;
 
   bool operator==(const PeeringMessage&) const = default;
-  static auto tie_fields(auto& self) { return std::tie(self.requests, self.answers, self.requested_catalogs); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.requests, self.answers, self.requested_catalogs, self.demand_report);
+  }
 };
 
 // The terms on which the sender would send further tracks to the receiver. Rates count frame bytes.

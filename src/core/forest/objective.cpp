@@ -8,12 +8,6 @@ namespace {
 
 using namespace forest_parameters;
 
-constexpr float kFreeChangeCount = 2;
-
-float count_excess_changes(const TreeNode& node) {
-  return std::clamp(std::ceil(node.change_count) - kFreeChangeCount, 0.F, 16.F);
-}
-
 double get_burst_excess(const TrackDescriptor& descriptor) {
   return descriptor.is_inter_coded
              ? std::max(descriptor.burst_size - descriptor.rate.get_byte_count(descriptor.period), 0.0)
@@ -104,11 +98,11 @@ float get_hold_bonus(const SiteState& site, const TreeNode& node) {
 
 float get_move_cost(const TreeNode& node) {
   return (node.waits_for_keyframes() ? kInterCodedMoveCost : kMoveCost) *
-         std::max(node.descriptor.utility, node.rate_share) * std::exp2(count_excess_changes(node));
+         std::max(node.descriptor.utility, node.rate_share) * std::exp2(node.changes.count_excess_changes());
 }
 
 float get_damping_factor(const TreeNode& node) {
-  return std::pow(1 + kHoldBonus, count_excess_changes(node));
+  return std::pow(1 + kHoldBonus, node.changes.count_excess_changes());
 }
 
 float get_full_bid(const TreeNode& node, const TreePosition& position) {

@@ -124,6 +124,7 @@ void Outbox::collect_peerings() {
     channel.peering.requests.clear();
     channel.peering.answers.clear();
     channel.peering.requested_catalogs.clear();
+    channel.peering.demand_report = {};
     Neighbor& neighbor = site_.neighbors.at(id);
     channel.is_in_use = neighbor.routing.is_in_use;
     channel.has_new_verdict = false;
@@ -133,6 +134,7 @@ void Outbox::collect_peerings() {
   // A request that stands at a preferred neighbour also keeps the link in use, so that its loss is noticed soon.
   for (const auto& [track, node] : site_.nodes) {
     sources.insert(track.site);
+    report_demand(node);
     const BitRate rate = node.descriptor.rate;
     node.subscription.for_each_request([&](const ParentRequest& request) {
       Channel& channel = channels_[request.parent];
@@ -151,6 +153,21 @@ void Outbox::collect_peerings() {
     }
   }
   request_catalogs(std::move(sources));
+}
+
+void Outbox::report_demand(const TreeNode& node) {
+  const Neighbor* source = site_.find_neighbor(node.track.site);
+  if (source == nullptr || !source->quote || source->quote->uplink_price == CoarseNumber()) return;
+  // A first copy is of no use to a site that lacks a timely path, downlink capacity or the lower layer.
+  const TrackStatus& status = node.subscription.get_status();
+  if (node.is_pure_relay() || node.surplus <= 0 || status.state > StreamState::kNoBandwidth ||
+      status.detail.cause == RefusalCause::kDownlinkFull)
+    return;
+  DemandReport& report = channels_[node.track.site].peering.demand_report;
+  report.relay_price = CoarseNumber(site_.market_price);
+  report.values.push_back({.track = {node.track.camera_index, node.track.layer},
+                           .value = CoarseNumber(std::min(node.get_local_value(), node.surplus)),
+                           .is_refused = is_refusal(status.state)});
 }
 
 void Outbox::request_catalogs(std::set<SiteId> sources) {

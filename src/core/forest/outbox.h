@@ -39,6 +39,7 @@ class Outbox {
   };
 
   void collect_peerings();
+  void report_demand(const TreeNode& node);
   void request_catalogs(std::set<SiteId> sources);
   // These return the bytes that they sent.
   size_t send_peering(TimePoint now, SiteId neighbor, Channel& channel);

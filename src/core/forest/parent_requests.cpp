@@ -60,7 +60,7 @@ void settle_move(const SiteState& site, TimePoint now, TreeNode& node, const Par
   if (replacement.is_refused() || has_failed(site, now, node, replacement)) {
     back_off_from_parent(site, now, node, replacement);
     node.subscription.cancel_move();
-    ++node.change_count;
+    node.changes.record_change(now);
   } else if (replacement.is_granted() || !node.subscription.is_granted()) {
     node.subscription.complete_move();
     node.review = {};
@@ -133,10 +133,7 @@ void settle_requests(SiteState& site, TimePoint now, TreeNode& node) {
   subscription.for_each_request(
       [&](const ParentRequest& request) { resolve_level_conflict(site, now, node, request); });
   if (const ParentRequest* replacement = subscription.get_replacement()) settle_move(site, now, node, *replacement);
-  if (subscription.is_granted()) {
-    const TimePoint grant_time = subscription.get_request()->verdict_time;
-    if (std::exchange(node.counted_grant_time, grant_time) != grant_time) ++node.change_count;
-  }
+  if (subscription.is_granted()) node.changes.record_grant(subscription.get_request()->verdict_time);
   subscription.set_failed(subscription.is_active() &&
                           (has_failed(site, now, node, *subscription.get_request()) ||
                            (subscription.is_granted() && subscription.get_meter().get_loss_ratio() > kMaxLossRatio)));
@@ -153,7 +150,7 @@ void refresh_requests(const SiteState& site, TreeNode& node) {
   if (subscription.get_status().state != StreamState::kFlowing) node.review = {};
   const TreePosition position =
       predict_position(site, node.descriptor, site.neighbors.at(request->parent), request->answer.position);
-  const float full_bid = get_full_bid(node, position) * (subscription.is_granted() ? get_damping_factor(node) : 1);
+  const float full_bid = get_full_bid(node, position);
   subscription.set_bids(node.demand, {std::min(full_bid, kInfiniteCost), node.review.fallback_bid,
                                       node.review.upstream_fallback_bid, get_hold_bonus(site, node)});
 

@@ -110,6 +110,7 @@ struct SiteState {
   std::vector<SiteId> advert_receivers;
   std::map<SiteId, RouteEntry> routes;  // By source.
   std::unordered_map<TrackId, std::vector<Holder>> holders;
+  std::map<SiteId, DemandReport> demand_reports;  // Those that are not empty, by sender.
 };
 
 }  // namespace viewcast

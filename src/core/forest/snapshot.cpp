@@ -37,7 +37,7 @@ struct SavedNode {
   CoarseNumber change_count;
   std::optional<ParentRequest> request;
   std::vector<ChildRequest> children;
-  float change_count_remainder = 0;  // Rounding it off would let a discounted bid win again.
+  float change_count_remainder = 0;  // Rounding it off would lower the cost of the next move.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.track, self.status, self.change_count, self.request, self.children,
@@ -72,7 +72,6 @@ bool is_valid_node(const SavedNode& node) {
 void restore_node(SiteState& site, TimePoint now, SavedNode saved) {
   TreeNode& node = site.get_or_add_node(saved.track);
   if (saved.status.state > StreamState::kOffline) saved.status = {};
-  node.change_count = saved.change_count.get_value() + std::clamp(saved.change_count_remainder, 0.F, 1.F);
   node.demand_time = now;
   if (site.is_source(node) || (saved.request && !site.neighbors.contains(saved.request->parent))) saved.request.reset();
   if (saved.request) {
@@ -83,8 +82,9 @@ void restore_node(SiteState& site, TimePoint now, SavedNode saved) {
     saved.request->verdict_time = now + site.neighbors.at(saved.request->parent).path.get_round_trip_time();
     node.review = {.fallback_bid = saved.request->request.bid,
                    .upstream_fallback_bid = std::max(saved.request->request.upstream_bid, saved.request->request.bid)};
-    node.counted_grant_time = saved.request->verdict_time;
   }
+  node.changes = ChangeHistory(saved.change_count.get_value() + std::clamp(saved.change_count_remainder, 0.F, 1.F),
+                               saved.request ? saved.request->verdict_time : kDistantPast);
   if (site.is_source(node)) {
     node.camera_status = saved.status;
   } else {
@@ -123,9 +123,10 @@ ByteVector encode_snapshot(const SiteState& site, std::vector<PlannedTree> route
   for (const auto& [index, camera] : site.cameras) snapshot.cameras.push_back({index, camera});
   for (const auto& [track, node] : site.nodes) {
     const ParentRequest* request = node.subscription.get_request();
-    snapshot.nodes.push_back({track, node.reported_status, CoarseNumber(node.change_count),
+    const float change_count = node.changes.get_change_count();
+    snapshot.nodes.push_back({track, node.reported_status, CoarseNumber(change_count),
                               request != nullptr ? std::optional(*request) : std::nullopt, node.child_requests,
-                              node.change_count - CoarseNumber(node.change_count).get_value()});
+                              change_count - CoarseNumber(change_count).get_value()});
     add_description(snapshot.catalogs, track.get_stream(), site.catalog.get_layers(track.get_stream()));
   }
   return encode_message(snapshot);

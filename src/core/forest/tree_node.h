@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <vector>
 
+#include "core/forest/change_history.h"
 #include "core/forest/subscription.h"
 
 namespace viewcast {
@@ -70,15 +71,6 @@ struct ParentReview {
   float upstream_fallback_bid = kInfiniteCost;  // and at the best one that does not descend from the present parent.
 };
 
-// At the source: the bid of all sites that wait for the first copy.
-struct PooledBid {
-  float bid = 0;
-  bool has_won = false;
-  TimePoint carried_time = kDistantPast;  // When the track last had a first copy.
-  float peak_bid = 0;                     // The highest recent upstream_bid of the copy that has won.
-  TimePoint peak_time;
-};
-
 struct TreeNode {
   TrackId track;
   TrackDescriptor descriptor;  // From the catalog. Its rate is 0 while the source has not described the track.
@@ -100,11 +92,9 @@ struct TreeNode {
   TreePosition position;
   JoinSearch search;
   ParentReview review;
-  float change_count = 0;  // Recent changes of parent. Halved when the site's views change, and periodically.
-  TimePoint counted_grant_time = kDistantPast;
+  ChangeHistory changes;
 
   std::vector<ChildRequest> child_requests;
-  PooledBid pooled_bid;
 
   // What the listener was last told.
   std::vector<ChildEdge> edges;  // Those that the auction granted, and at the source then those of the routed tree.
@@ -113,6 +103,12 @@ struct TreeNode {
   TrackDescriptor reported_descriptor;
 
   [[nodiscard]] float get_rate_mbps() const { return static_cast<float>(descriptor.rate.to_mbps()); }
+  // To the viewers of this site that rank the track.
+  [[nodiscard]] float get_local_value() const {
+    float value = 0;
+    for (const Consumer& consumer : local_consumers) value += consumer.is_speculative ? 0 : consumer.value;
+    return value;
+  }
   // No viewer of this site ranks the track.
   [[nodiscard]] bool is_pure_relay() const { return std::ranges::all_of(local_consumers, &Consumer::is_speculative); }
   // Whether a viewer of the track may be left to wait for the camera's next key frame.

@@ -1,7 +1,6 @@
 #include "core/forest/uplink_auction.h"
 
 #include <algorithm>
-#include <cmath>
 #include <ranges>
 #include <utility>
 
@@ -41,8 +40,9 @@ void UplinkAuction::admit_requests(TimePoint now) {
   copies_.clear();
   claims_.clear();
   link_budgets_.clear();
+  pooled_bids_.update_bids(site_, now);
   Budget* const uplink_budget = site_.uplink.reset_budget(site_.uplink_capacity);
-  for (auto& [track, node] : site_.nodes) collect_claims(now, node, uplink_budget);
+  for (auto& [track, node] : site_.nodes) collect_claims(node, uplink_budget);
   admit_claims(claims_);
   for (const Claim& claim : claims_) apply_result(now, claim);
   site_.uplink.finish_round(now);
@@ -52,7 +52,7 @@ void UplinkAuction::admit_requests(TimePoint now) {
 }
 
 // Refuses the requests that no capacity could satisfy, and makes a claim for each other one.
-void UplinkAuction::collect_claims(TimePoint now, TreeNode& node, Budget* uplink_budget) {
+void UplinkAuction::collect_claims(TreeNode& node, Budget* uplink_budget) {
   const size_t first_index = claims_.size();
   const Verdict upstream_verdict = get_upstream_verdict(site_, node);
   for (ChildRequest& child : node.child_requests) {
@@ -78,57 +78,20 @@ void UplinkAuction::collect_claims(TimePoint now, TreeNode& node, Budget* uplink
     copies_.push_back({&node, &child, &neighbor});
   }
   const std::span claims = std::span(claims_).subspan(first_index);
-  if (!claims.empty()) raise_first_copy(now, node, claims);
+  if (!claims.empty()) raise_first_copy(node, claims);
   for (Claim& claim : claims) {
     if (claim.was_admitted) claim.density *= 1 + copies_[claim.index].request->request.grant_bonus.get_value();
   }
 }
 
-// The first copy to leave the source also serves the other sites that wait, and bids for them until they have joined
-// it. They may bring less than they bid, so each pooled bid that wins discounts the next, unless it proves true or
-// loses its copy before they could join.
-void UplinkAuction::update_pooled_bid(TimePoint now, TreeNode& node, const ChildRequest& first_child) const {
-  PooledBid& pool = node.pooled_bid;
-  // Less than the whole count is returned, so that a cycle of true bids ends too.
-  const auto undo_discount = [&] { node.change_count = std::max(node.change_count - 0.9F, 0.F); };
-  if (first_child.is_carried) pool.carried_time = now;
-  if (!first_child.is_carried) {
-    if (pool.has_won && pool.bid > 0) undo_discount();
-    pool.bid = 0;
-    pool.has_won = false;
-    // The copy that displaced this one needs this long to prove its own bid.
-    if (now - pool.carried_time < forest_parameters::kPoolingTime) return;
-    for (const ChildRequest& child : node.child_requests) {
-      if (&child == &first_child || child.verdict > Verdict::kRefused) continue;
-      const float gain =
-          std::min(child.request.bid, child.request.demand.value) - (site_.market_price * node.get_rate_mbps());
-      pool.bid += std::max(gain, 0.F) * std::exp2(-2 * node.change_count);
-    }
-    if (node.child_requests.size() > 1) pool.bid += first_child.request.bid;
-  } else if (pool.bid > 0 && !std::exchange(pool.has_won, true)) {
-    ++node.change_count;
-  } else if (pool.bid > 0 && now - first_child.grant_time > forest_parameters::kPoolingTime) {
-    if (pool.peak_bid >= pool.bid) undo_discount();
-    pool.bid = 0;
-  }
-  // A subtree's bid dips while one of its sites changes parent, which must not let a lower rank's pooled bid win.
-  const float subtree_bid = first_child.is_carried ? first_child.request.upstream_bid : 0;
-  if (subtree_bid >= pool.peak_bid || !pool.has_won || now - pool.peak_time > forest_parameters::kPoolingTime) {
-    pool.peak_bid = subtree_bid;
-    pool.peak_time = now;
-  }
-}
-
-void UplinkAuction::raise_first_copy(TimePoint now, TreeNode& node, std::span<Claim> claims) {
+void UplinkAuction::raise_first_copy(const TreeNode& node, std::span<Claim> claims) {
   Claim& first_copy = *std::ranges::max_element(claims, {}, [&](const Claim& claim) {
     const ChildRequest& child = *copies_[claim.index].request;
     return std::pair(claim.was_admitted, child.request.upstream_bid - (claim.was_admitted ? 0 : child.cost));
   });
   const ChildRequest& first_child = *copies_[first_copy.index].request;
-  if (site_.is_source(node)) update_pooled_bid(now, node, first_child);
   first_copy.density =
-      get_density(std::max({first_child.request.upstream_bid, node.pooled_bid.bid, node.pooled_bid.peak_bid}),
-                  node.descriptor.rate);
+      get_density(std::max(first_child.request.upstream_bid, pooled_bids_.get_bid(node.track)), node.descriptor.rate);
 }
 
 void UplinkAuction::apply_result(TimePoint now, const Claim& claim) {

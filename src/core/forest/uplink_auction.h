@@ -1,10 +1,11 @@
 // The parent's side: which requested copies the uplink and each link carry, and what further ones would displace.
 //
 // Every update admits the requests by bid per bit, so a higher bid always displaces a lower one. One copy of each track
-// counts with its upstream_bid, because the lower bids of the others may rely on it as their next parent.
+// counts with its upstream_bid, because the lower bids of the others may rely on it as their next parent. At the
+// source, that copy has at least the pooled bid.
 #pragma once
 
-#include "core/forest/site_state.h"
+#include "core/forest/pooled_bids.h"
 
 namespace viewcast {
 
@@ -29,14 +30,14 @@ class UplinkAuction {
     std::vector<Supply> by_value;
   };
 
-  void collect_claims(TimePoint now, TreeNode& node, Budget* uplink_budget);
-  void update_pooled_bid(TimePoint now, TreeNode& node, const ChildRequest& first_child) const;
-  void raise_first_copy(TimePoint now, TreeNode& node, std::span<Claim> claims);
+  void collect_claims(TreeNode& node, Budget* uplink_budget);
+  void raise_first_copy(const TreeNode& node, std::span<Claim> claims);
   void apply_result(TimePoint now, const Claim& claim);
   void collect_supplies();
   [[nodiscard]] float get_answer_cost(const Claim& claim) const;
 
   SiteState& site_;
+  PooledBids pooled_bids_;
   std::vector<Copy> copies_;
   std::vector<Claim> claims_;
   Supplies uplink_supplies_;

@@ -201,11 +201,11 @@ TEST(Forest, ChangeCountSurvivesASnapshotAndTheFirstViews) {
   const ForestConfig config{.site = make_site_id("a")};
   const TrackId track{make_site_id("source"), 0};
   SiteState predecessor(config);
-  predecessor.get_or_add_node(track).change_count = 5;
+  predecessor.get_or_add_node(track).changes = ChangeHistory(5, kDistantPast);
   SiteState successor(config);
   ASSERT_TRUE(apply_snapshot(successor, TimePoint(), encode_snapshot(predecessor, {})));
   LocalDemand(successor).set_views({{.streams = {{track.get_stream(), 1}}}});
-  EXPECT_EQ(std::ceil(successor.nodes.at(track).change_count), 5);
+  EXPECT_EQ(std::ceil(successor.nodes.at(track).changes.get_change_count()), 5);
 }
 
 TEST(Forest, DirectPolicyNeverRelaysAndHubPolicyAlwaysDoes) {

@@ -11,15 +11,6 @@ namespace viewcast {
 inline constexpr size_t kMaxAudienceTrackCount = 64;  // Of one source. Its other tracks get no plan.
 inline constexpr uint8_t kMaxPlannedDepth = 3;
 
-struct SourceTrack {
-  uint16_t camera_index = 0;
-  uint8_t layer = 0;
-
-  [[nodiscard]] TrackId get_id(SiteId source) const { return make_track_id({source, camera_index}, layer); }
-  auto operator<=>(const SourceTrack&) const = default;
-  static auto tie_fields(auto& self) { return std::tie(self.camera_index, self.layer); }
-};
-
 // One site's position in the planned tree of one track.
 struct Placement {
   SourceTrack track;
@@ -51,13 +42,6 @@ struct NearbySite {
   uint16_t delay_ms = 0;
 
   static auto tie_fields(auto& self) { return std::tie(self.site, self.delay_ms); }
-};
-
-struct TrackValue {
-  SourceTrack track;
-  CoarseNumber value;  // To the sender's own viewers.
-
-  static auto tie_fields(auto& self) { return std::tie(self.track, self.value); }
 };
 
 // To a source that requests it.

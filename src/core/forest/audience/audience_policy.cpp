@@ -121,8 +121,7 @@ AudienceReport AudiencePolicy::make_report(SiteId id, const Source& source) cons
   // A popular source needs its uplink for its own tracks.
   if (!planner_) report.uplink_mbps = CoarseNumber(site_.uplink_capacity.to_mbps() / wire_overhead);
   for (auto node = site_.nodes.lower_bound({id}); node != site_.nodes.end() && node->first.site == id; ++node) {
-    float value = 0;
-    for (const Consumer& consumer : node->second.local_consumers) value += consumer.is_speculative ? 0 : consumer.value;
+    const float value = node->second.get_local_value();
     if (value > 0 && report.values.size() < kMaxAudienceTrackCount)
       report.values.push_back({{node->first.camera_index, node->first.layer}, CoarseNumber(value)});
   }

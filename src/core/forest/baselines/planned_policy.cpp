@@ -60,8 +60,7 @@ PlanInput PlannedPolicy::make_input() const {
   input.uplink_capacity = site_.uplink_capacity / wire_overhead;
   input.downlink_capacity = site_.downlink_capacity / wire_overhead;
   for (const auto& [track, node] : site_.nodes) {
-    float value = 0;
-    for (const Consumer& consumer : node.local_consumers) value += consumer.is_speculative ? 0 : consumer.value;
+    const float value = node.get_local_value();
     if (value > 0) input.demands.push_back({track, value, node.descriptor.rate});
   }
   return input;
