@@ -12,6 +12,11 @@ namespace {
 constexpr uint32_t kMaxAnswerFrameCount = 8;
 // About twice the frames that can be queued within a deadline.
 constexpr uint32_t kForecastFrameCount = 10;
+// A source with hundreds of copies forecasts fewer frames of each, so that a forecast takes under 1 ms. The interval
+// between two forecasts keeps them near a twentieth of a core.
+constexpr size_t kMaxForecastJobCount = 1000;
+constexpr uint32_t kMinForecastFrameCount = 3;
+constexpr Duration kForecastIntervalPerCopy = 100us;
 // Each new waiter causes a decision, and a popular source has hundreds a second. They share a forecast for this long,
 // unless a camera publishes a frame.
 constexpr Duration kForecastLifetime = 16ms;
@@ -96,7 +101,10 @@ void KeyframeScheduler::request_keyframes(TimePoint now, const std::map<TrackId,
     const double tree_cost =
         get_tree_cost(id) * (frame_count ? static_cast<double>(*frame_count) / track.keyframe_interval : 1);
     if (!frame_count && !demand.is_request_due(tree_cost, wait_time)) continue;
+    if (!load_ && now < next_forecast_time_) continue;
     Load& load = load_ ? *load_ : load_.emplace(measure_load(now));
+    next_forecast_time_ =
+        load.time + std::min(std::ssize(load.copies) * kForecastIntervalPerCopy, context_.frame_period / 2);
     const Queues& queues = forecast_request(load, id);
     const double added_cost =
         kLateFrameCost * load.value_per_byte * (queues.get_late_byte_count() - load.queues.get_late_byte_count());
@@ -115,18 +123,20 @@ double KeyframeScheduler::get_tree_cost(TrackId track) const {
 
 // Appends the next frames of one copy. A child that waits for a key frame gets nothing before it. The frames that it
 // gets because of a request are no cost of that request, since admission has reserved their rate.
-void KeyframeScheduler::append_jobs(TimePoint now, const Copy& copy, bool is_requested,
+void KeyframeScheduler::append_jobs(const Load& load, const Copy& copy, bool is_requested,
                                     std::vector<SendJob>& jobs) const {
   const Track& track = tracks_.at(copy.track);
   const TrackDescriptor& descriptor = copy.descriptor;
   const uint32_t due_index = track.request_frame_number ? 0 : track.count_frames_before_keyframe().value_or(UINT32_MAX);
   const uint32_t keyframe_index = is_requested ? 0 : due_index;
-  for (uint32_t index = 0; index < kForecastFrameCount; ++index) {
+  const size_t frame_count =
+      std::clamp<size_t>(kMaxForecastJobCount / load.copies.size(), kMinForecastFrameCount, kForecastFrameCount);
+  for (uint32_t index = 0; index < frame_count; ++index) {
     if (copy.awaits_keyframe && index < due_index && index != keyframe_index) continue;
     const bool is_keyframe = index == keyframe_index || !descriptor.is_inter_coded;
     const double byte_count = (is_keyframe ? descriptor.burst_size : track.delta_frame_size) * copy.wire_overhead;
     const TimePoint release_time =
-        std::max(now, track.newest.capture_time + descriptor.publish_delay + ((index + 1) * descriptor.period));
+        std::max(load.time, track.newest.capture_time + descriptor.publish_delay + ((index + 1) * descriptor.period));
     const Duration duration = get_send_duration(copy.capacity, static_cast<size_t>(byte_count));
     const Duration slack = std::max(copy.departure_delay - descriptor.publish_delay - duration, 0us);
     jobs.push_back({copy.peer, release_time,
@@ -158,13 +168,13 @@ KeyframeScheduler::Load KeyframeScheduler::measure_load(TimePoint now) const {
       load.copies.push_back({id, peer, edge.target_delay - path.one_way_delay - kPacedQueueDelay,
                              std::min(path.capacity, transport.get_uplink_capacity()), path.wire_overhead, descriptor,
                              transport.is_awaiting_keyframe(peer, id)});
-      append_jobs(now, load.copies.back(), /*is_requested=*/false, jobs);
       if (track.delta_frame_size == 0) continue;
       value += edge.priority;
       byte_count += track.delta_frame_size;
     }
   }
   load.value_per_byte = value / byte_count;
+  for (const Copy& copy : load.copies) append_jobs(load, copy, /*is_requested=*/false, jobs);
   load.queues.apply_addition(load.queues.forecast_addition(std::move(jobs)));
   return load;
 }
@@ -176,9 +186,9 @@ const KeyframeScheduler::Queues& KeyframeScheduler::forecast_request(Load& load,
   for (const Copy& copy : load.copies) {
     if (copy.track != track) continue;
     const size_t start_index = jobs.size();
-    append_jobs(load.time, copy, /*is_requested=*/false, jobs);
+    append_jobs(load, copy, /*is_requested=*/false, jobs);
     for (SendJob& job : std::span(jobs).subspan(start_index)) job.byte_count = -job.byte_count;
-    append_jobs(load.time, copy, /*is_requested=*/true, jobs);
+    append_jobs(load, copy, /*is_requested=*/true, jobs);
   }
   return load.request_forecasts.emplace(track, load.queues.forecast_addition(std::move(jobs))).first->second;
 }

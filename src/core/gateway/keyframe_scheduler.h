@@ -70,7 +70,7 @@ class KeyframeScheduler {
   };
 
   [[nodiscard]] Load measure_load(TimePoint now) const;
-  void append_jobs(TimePoint now, const Copy& copy, bool is_requested, std::vector<SendJob>& jobs) const;
+  void append_jobs(const Load& load, const Copy& copy, bool is_requested, std::vector<SendJob>& jobs) const;
   [[nodiscard]] double get_tree_cost(TrackId track) const;
   const Queues& forecast_request(Load& load, TrackId track) const;
   void request_from_camera(TimePoint now, TrackId id, bool is_optional);
@@ -80,6 +80,7 @@ class KeyframeScheduler {
   CameraService& cameras_;
   std::map<TrackId, Track> tracks_;
   std::optional<Load> load_;
+  TimePoint next_forecast_time_ = kDistantPast;
 };
 
 }  // namespace viewcast
