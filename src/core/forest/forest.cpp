@@ -21,6 +21,9 @@ namespace {
 
 constexpr Duration kUpdateInterval = 20ms;
 constexpr Duration kMinUpdateInterval = 2ms;
+// An update visits every node and request, for about 3 us each. In a large space some message always requests
+// one, so this interval keeps updates near a twentieth of a core. See journal/host-model.md.
+constexpr Duration kUpdateIntervalPerEntry = 50us;
 constexpr Duration kTopologyIntervalPerNeighbor = 6ms;
 constexpr Duration kPathTimeout = 2s;  // For a neighbour that is known only from a snapshot.
 constexpr size_t kMaxSessionRequestCount = 8;
@@ -49,7 +52,7 @@ class Forest::Implementation {
   void request_update() { site_.is_update_requested = true; }
 
   [[nodiscard]] TimePoint get_update_time() const {
-    return std::min(update_time_ + (site_.is_update_requested ? kMinUpdateInterval : kUpdateInterval),
+    return std::min(update_time_ + (site_.is_update_requested ? min_update_interval_ : kUpdateInterval),
                     router_.get_plan_time());
   }
 
@@ -107,11 +110,16 @@ class Forest::Implementation {
       for (auto& [id, neighbor] : site_.neighbors) neighbor.routing = router_.describe_neighbor(id);
     }
     outbox_.send_changes(now);
+    int64_t entry_count = 0;
     for (auto& [track, node] : site_.nodes) {
+      entry_count += 1 + std::ssize(node.child_requests);
       assert_invariants(site_, node);
       report_edges(now, node);
       report_status(now, node);
     }
+    min_update_interval_ = !site_.is_large_space()
+                               ? kMinUpdateInterval
+                               : std::clamp(entry_count * kUpdateIntervalPerEntry, kMinUpdateInterval, kUpdateInterval);
     std::erase_if(site_.nodes, [&](const auto& entry) {
       const TreeNode& node = entry.second;
       return node.surplus <= 0 && node.local_consumers.empty() && node.child_requests.empty() &&
@@ -196,6 +204,7 @@ class Forest::Implementation {
   std::vector<ChildEdge> previous_edges_;
   uint64_t catalog_revision_ = 0;
   TimePoint update_time_ = kDistantPast;
+  Duration min_update_interval_ = kMinUpdateInterval;
   TimePoint topology_time_ = kDistantPast;
   bool has_new_neighbor_ = false;
 };
