@@ -144,7 +144,12 @@ CaptureTiming make_capture_timing(TimePoint now, SiteId viewer_site, const Frame
 }
 
 CaptureTiming make_message_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info,
+                                  const std::optional<CaptureStamp>& site_stamp,
                                   const std::optional<ReferenceStamp>& stamp, const GatewayReferences& references) {
+  if (site_stamp) {
+    const FrameEnvelope envelope{.site_stamp = *site_stamp, .reference_stamp = stamp, .has_time_source = true};
+    return make_capture_timing(now, viewer_site, info, envelope, references);
+  }
   const TimeReference* reference = references.find_reference(PeerId{info.sender_stamp.clock_id});
   if (info.track.site != viewer_site && are_verifying(stamp, reference)) {
     CaptureTiming timing = estimate_timing(viewer_site, info, {.reference_stamp = stamp});

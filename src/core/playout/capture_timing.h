@@ -39,9 +39,10 @@ struct CaptureTiming {
 // the capture time, its interval is kMaxClockError wide, so the frame meets no deadline.
 CaptureTiming make_capture_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info,
                                   const FrameEnvelope& envelope, const GatewayReferences& references);
-// The same for a message of an audio or data track. It has no site stamp, so packets cannot prove its time, and the
-// estimate stands unless both references are within kMaxVerifyingReferenceError.
+// The same for a message of an audio or data track, with the two stamps of its DataPacket. Version 0.2.0 neither writes
+// nor relays site_stamp. The estimate then stands unless both references are within kMaxVerifyingReferenceError.
 CaptureTiming make_message_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info,
+                                  const std::optional<CaptureStamp>& site_stamp,
                                   const std::optional<ReferenceStamp>& stamp, const GatewayReferences& references);
 
 struct CaptureSpread {

@@ -64,6 +64,7 @@ void TrackPublisher::send_packets(TimePoint now, Duration deadline) {
     FrameEnvelope stamps;
     clock_.stamp_capture(now, packet.capture_time, stamps);
     packet.reference_stamp = stamps.reference_stamp;
+    if (stamps.has_time_source) packet.site_stamp = stamps.site_stamp;
     const ByteVector bytes = encode_message(packet);
     for (const PeerId gateway : gateways) transport_.send_event(now, gateway, Topic::kDataPacket, bytes);
   }

@@ -80,7 +80,8 @@ TEST(DataPacketTest, LargestValidPacketFitsAnEvent) {
                           .capture_time = TimePoint(kLargestTime),
                           .clock_error = kMaxClockError,
                           .reference_stamp = ReferenceStamp{kLargestTime, kMaxClockError, kMaxClockError},
-                          .payload = ByteVector(kDataFragmentSize)};
+                          .payload = ByteVector(kDataFragmentSize),
+                          .site_stamp = CaptureStamp{UINT32_MAX, TimePoint(kLargestTime), kMaxClockError}};
   EXPECT_TRUE(packet.is_valid());
   EXPECT_LE(encode_message(packet).size(), kMaxEventSize);
 }

@@ -20,6 +20,7 @@ struct Capture {
   std::optional<Duration> viewer_error = 2ms;
   bool has_time_source = false;          // Of both sites, though their references may be missing.
   std::optional<Duration> packet_error;  // Of the offset that packets prove, whose middle has hop_bias.
+  bool is_message = false;               // Of an audio or data track.
 };
 
 CaptureTiming make_timing(const Capture& capture) {
@@ -44,6 +45,10 @@ CaptureTiming make_timing(const Capture& capture) {
                        .capture_time = kOrigin + hop_time,
                        .clock_error = 1500us,
                        .sender_stamp = {7, kGatewayOrigin + hop_time, 1ms}};
+  if (capture.is_message) {
+    return make_message_timing(kOrigin + 200ms, kViewerSite, info, envelope.site_stamp, envelope.reference_stamp,
+                               references);
+  }
   return make_capture_timing(kOrigin + 200ms, kViewerSite, info, envelope, references);
 }
 
@@ -76,6 +81,13 @@ TEST(CaptureTimingTest, SiteThatHasLostItsReferenceGetsOnlyWhatPacketsProve) {
   capture.packet_error = 100ms;
   EXPECT_TRUE(make_timing(capture).is_deadline_verified);
   EXPECT_NEAR(to_milliseconds(kOrigin - make_timing(capture).earliest_time), 60.5, 0.15);
+}
+
+TEST(CaptureTimingTest, PacketsProveAMessageWhileTheReferencesConverge) {
+  const CaptureTiming timing = make_timing(
+      {.hop_bias = 50ms, .source_error = 2s, .has_time_source = true, .packet_error = 100ms, .is_message = true});
+  EXPECT_TRUE(timing.is_deadline_verified);
+  EXPECT_NEAR(to_milliseconds(kOrigin - timing.earliest_time), 50.5, 0.15);
 }
 
 TEST(CaptureTimingTest, IntervalIsTheIntersectionOfReferencesAndPackets) {
