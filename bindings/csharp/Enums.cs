@@ -52,6 +52,7 @@ public enum RefusalCause
     KeyframeWait = 15,
     LayerLimit = 16,
     NotPermitted = 17,
+    BetweenCaptures = 18,
 }
 
 /// <summary>See viewcast_track_state.</summary>

@@ -252,7 +252,9 @@ typedef enum viewcast_cause {
   VIEWCAST_CAUSE_LATE_FRAMES = 14,    /* Frames from site are complete at peer_site delay_us after capture. */
   VIEWCAST_CAUSE_KEYFRAME_WAIT = 15,  /* An upper layer is granted, and waits for a key frame from site. */
   VIEWCAST_CAUSE_LAYER_LIMIT = 16,    /* An upper layer is not requested, for the dancer's distance or a layer limit. */
-  VIEWCAST_CAUSE_NOT_PERMITTED = 17   /* The viewer's credential excludes site, or has expired. */
+  VIEWCAST_CAUSE_NOT_PERMITTED = 17,  /* The viewer's credential excludes site, or has expired. */
+  /* The camera at site is healthy, but captures only every delay_us. Keep its last frame until the next. */
+  VIEWCAST_CAUSE_BETWEEN_CAPTURES = 18
 } viewcast_cause;
 
 /* The cause behind a reason, and where it is. No string is NULL; a site that is unused or unknown is empty. */

@@ -38,6 +38,7 @@ class Cause(enum.Enum):
     KEYFRAME_WAIT = 15
     LAYER_LIMIT = 16
     NOT_PERMITTED = 17
+    BETWEEN_CAPTURES = 18
 
     @classmethod
     def _missing_(cls, value: object) -> "Cause":

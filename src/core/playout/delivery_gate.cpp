@@ -9,13 +9,6 @@ bool is_captured_later(const CaptureTiming& frame, const CaptureTiming& previous
   return frame.earliest_time > previous_frame.latest_time || measure_spread(previous_frame, frame).is_ascending();
 }
 
-// The mean capture interval since the stream's last delivered frame, or 0 if that is unknown.
-Duration measure_interval(const PlayoutFrame& frame, const std::optional<DeliveryRecord::Frame>& last) {
-  if (!last || frame.epoch != last->epoch || frame.sequence <= last->sequence) return 0us;
-  return from_seconds(to_seconds(frame.capture_time - last->timing.capture_time) /
-                      static_cast<double>(frame.sequence - last->sequence));
-}
-
 ViewerEvent make_instant(uint64_t view_id, std::vector<PlayoutFrame> frames) {
   ViewerEvent event{
       .view_id = view_id, .frames = std::move(frames), .is_deadline_verified = true, .is_window_verified = true};
@@ -48,7 +41,7 @@ void DeliveryGate::add_view(TimePoint now, std::vector<StreamId> ranking) {
 ViewerEvent DeliveryGate::report_status(TimePoint now, StreamId stream, const Refusal& status) {
   DeliveryRecord& record = records_[stream];
   if (record.is_refused()) record.wait_start_time = now;
-  if (!record.is_refused()) {
+  if (!record.is_interrupted()) {
     record.reason_change_time = kDistantPast;
   } else if (record.status.value_or(status).reason != status.reason) {
     record.reason_change_time = now;
@@ -64,11 +57,7 @@ std::optional<ViewerEvent> DeliveryGate::admit_instant(TimePoint now, uint64_t v
   if (view == views_.get_views().end() || view_id > views_.get_acknowledged_id() || views_.has_event())
     return std::nullopt;
   frames = select_frames(now, view->ranking, std::move(frames));
-  // Removing the fastest camera can end the excuse of a slower one.
-  for (size_t frame_count = 0; !frames.empty() && frames.size() != frame_count;) {
-    frame_count = frames.size();
-    apply_rank_order(now, view->ranking, frames);
-  }
+  apply_rank_order(now, view->ranking, frames);
   if (frames.empty()) return std::nullopt;
   record_instant(now, *view, frames);
   return make_instant(view_id, std::move(frames));
@@ -102,28 +91,14 @@ std::vector<PlayoutFrame> DeliveryGate::select_frames(TimePoint now, std::span<c
   return selected;
 }
 
-// A short period excuses the absences of slower cameras, so it does not count if the last two intervals contradict it.
-// One long interval may be a missed exposure.
-InstantTiming DeliveryGate::measure_instant(std::span<const PlayoutFrame> frames) const {
-  InstantTiming instant;
-  for (const PlayoutFrame& frame : frames) {
-    const auto& last = get_record(frame.stream).last_frame;
-    const Duration min_period =
-        std::min({measure_interval(frame, last), last ? last->interval : 0us, settings_.space_period});
-    instant.add_frame(frame.capture_time, std::max(frame.period, min_period));
-  }
-  return instant;
-}
-
 void DeliveryGate::apply_rank_order(TimePoint now, std::span<const StreamId> ranking,
                                     std::vector<PlayoutFrame>& frames) const {
-  const InstantTiming instant = measure_instant(frames);
   size_t frame_count = 0;
   for (const StreamId stream : ranking) {
     const DeliveryRecord& record = get_record(stream);
     if (frame_count < frames.size() && frames[frame_count].stream == stream) {
       ++frame_count;
-    } else if (!record.is_refused() && !record.can_be_absent(now) && !is_between_captures(stream, instant)) {
+    } else if (!record.is_refused() && !record.can_be_absent(now)) {
       break;
     }
   }
@@ -131,23 +106,20 @@ void DeliveryGate::apply_rank_order(TimePoint now, std::span<const StreamId> ran
 }
 
 void DeliveryGate::record_instant(TimePoint now, const View& view, std::span<const PlayoutFrame> frames) {
-  const InstantTiming instant = measure_instant(frames);
   bool is_complete = true;
   auto frame = frames.begin();
   last_instant_.clear();
   for (const StreamId stream : view.ranking) {
     DeliveryRecord& record = records_[stream];
     if (frame != frames.end() && frame->stream == stream) {
-      record.last_frame = {frame->epoch,  frame->sequence, frame->get_layer_count(),
-                           frame->timing, frame->period,   measure_interval(*frame, record.last_frame)};
+      record.last_frame = {frame->epoch, frame->sequence, frame->get_layer_count(), frame->timing};
       record.delivery_time = record.wait_start_time = now;
       record.consecutive_absence_count = 0;
       last_instant_.emplace_back(stream, frame->timing);
       ++frame;
     } else if (!record.is_refused()) {
       is_complete = false;
-      // A camera that seems to be between two captures may have missed an exposure, so that counts too.
-      if (frame == frames.end() && !is_between_captures(stream, instant)) continue;
+      if (frame == frames.end()) continue;
       std::shift_left(record.absence_times.begin(), record.absence_times.end(), 1);
       record.absence_times.back() = now;
       ++record.consecutive_absence_count;
@@ -198,8 +170,7 @@ TimePoint DeliveryGate::get_view_timeout() const {
 TimePoint DeliveryGate::get_stream_timeout(StreamId stream) const {
   const DeliveryRecord& record = get_record(stream);
   if (record.is_refused()) return kNever;
-  return record.wait_start_time +
-         settings_.extend_timeout(kStarvationTimeout, record.last_frame ? record.last_frame->period : 0us);
+  return record.wait_start_time + settings_.extend_timeout(kStarvationTimeout, 0us);
 }
 
 const DeliveryRecord& DeliveryGate::get_record(StreamId stream) const {
@@ -220,13 +191,6 @@ bool DeliveryGate::is_in_capture_order(const PlayoutFrame& frame) const {
   return std::ranges::any_of(last_instant_, [&](const auto& previous) {
     return previous.first == frame.stream || is_captured_later(frame.timing, previous.second);
   });
-}
-
-bool DeliveryGate::is_between_captures(StreamId stream, const InstantTiming& instant) const {
-  const DeliveryRecord& record = get_record(stream);
-  const auto& last = record.last_frame;
-  return record.is_granted() && last && settings_.is_slower(last->period, instant.shortest_period) &&
-         last->timing.capture_time + last->period > instant.first_capture_time;
 }
 
 }  // namespace viewcast

@@ -20,8 +20,6 @@ struct DeliveryRecord {
     uint64_t sequence = 0;
     size_t layer_count = 0;
     CaptureTiming timing;
-    Duration period{};
-    Duration interval{};  // Measured since the previous delivered frame; 0 if unknown.
   };
 
   std::optional<Refusal> status;
@@ -37,19 +35,12 @@ struct DeliveryRecord {
   [[nodiscard]] Refusal get_refusal() const { return status.value_or(Refusal{}); }
   [[nodiscard]] bool is_granted() const { return status && status->reason == RefusalReason::kNone; }
   [[nodiscard]] bool is_refused() const { return status && !is_granted(); }
+  // Whether the stream is refused for more than the interval between two captures of its camera.
+  [[nodiscard]] bool is_interrupted() const {
+    return is_refused() && get_refusal().detail.cause != RefusalCause::kBetweenCaptures;
+  }
   // Whether promise 2 lets an instant at `now` hold a lower rank without this stream, though it is not refused.
   [[nodiscard]] bool can_be_absent(TimePoint now) const;
-};
-
-// Of the frames of one instant.
-struct InstantTiming {
-  TimePoint first_capture_time = kNever;
-  Duration shortest_period = 1h;
-
-  void add_frame(TimePoint capture_time, Duration period) {
-    first_capture_time = std::min(first_capture_time, capture_time);
-    shortest_period = std::min(shortest_period, period);
-  }
 };
 
 class DeliveryGate {
@@ -76,14 +67,13 @@ class DeliveryGate {
   // Refuses a view that is unanswered, or a stream that is neither delivered nor refused, once its timeout has passed.
   std::optional<ViewerEvent> poll_timeout(TimePoint now);
   [[nodiscard]] TimePoint get_next_timeout() const;
+  [[nodiscard]] TimePoint get_stream_timeout(StreamId stream) const;
 
   // With these, playout proposes only what the gate passes.
   [[nodiscard]] const ViewHistory& get_views() const { return views_; }
   [[nodiscard]] const DeliveryRecord& get_record(StreamId stream) const;
   // Whether `frame` is certain to be later than its stream's last frame and the last instant's earliest capture.
   [[nodiscard]] bool is_in_capture_order(const PlayoutFrame& frame) const;
-  // Whether the stream's camera is slower than the instant's, and its next capture is due after theirs.
-  [[nodiscard]] bool is_between_captures(StreamId stream, const InstantTiming& instant) const;
 
  private:
   // Promise 1. Removes the layers that cannot be decoded, and returns whether the rest may be delivered.
@@ -91,13 +81,11 @@ class DeliveryGate {
   // Promises 1 and 4. The result is in the order of `ranking`.
   [[nodiscard]] std::vector<PlayoutFrame> select_frames(TimePoint now, std::span<const StreamId> ranking,
                                                         std::vector<PlayoutFrame> frames) const;
-  [[nodiscard]] InstantTiming measure_instant(std::span<const PlayoutFrame> frames) const;
   // Promise 2. Removes the frames below the first stream that may not be absent.
   void apply_rank_order(TimePoint now, std::span<const StreamId> ranking, std::vector<PlayoutFrame>& frames) const;
   void record_instant(TimePoint now, const View& view, std::span<const PlayoutFrame> frames);
   void expire_records(TimePoint now);
   [[nodiscard]] TimePoint get_view_timeout() const;
-  [[nodiscard]] TimePoint get_stream_timeout(StreamId stream) const;
 
   const PlayoutSettings& settings_;
   ViewHistory views_;

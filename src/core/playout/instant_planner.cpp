@@ -17,22 +17,16 @@ struct Slot {
   [[nodiscard]] TimePoint get_capture_time() const { return stream->buffer.get_head()->capture_time; }
 };
 
-std::vector<Slot> collect_slots(const View& view, const Tick& tick, const DeliveryGate& gate,
-                                const Synchronizer& synchronizer, PlayoutStreamMap& streams) {
+std::vector<Slot> collect_slots(const View& view, const Tick& tick, const Synchronizer& synchronizer,
+                                PlayoutStreamMap& streams) {
   std::vector<Slot> slots;
   slots.reserve(view.ranking.size());
-  InstantTiming instant;
   for (const StreamId stream_id : view.ranking) {
     PlayoutStream& stream = streams.find(stream_id)->second;
     const TimePoint window_end = synchronizer.get_window_end(tick.end, stream.buffer);
     slots.push_back({.stream = &stream,
                      .has_frame = stream.buffer.has_frame_before(window_end) && stream.buffer.is_head_decodable(),
                      .is_between_captures = stream.buffer.is_between_captures(window_end)});
-    if (slots.back().has_frame) instant.add_frame(slots.back().get_capture_time(), stream.buffer.get_period());
-  }
-  for (Slot& slot : slots) {
-    slot.is_between_captures =
-        slot.is_between_captures && gate.is_between_captures(slot.stream->buffer.get_stream(), instant);
   }
   return slots;
 }
@@ -107,8 +101,11 @@ size_t count_covered_slots(std::span<const Slot> slots, TimePoint now, Completio
 
 void plan_missing_stream(const Slot& slot, bool is_covered, TimePoint now, Completion completion, InstantPlan& plan) {
   const StatusReporter& reporter = slot.stream->reporter;
-  plan.lacks_slow_camera |= slot.is_between_captures;
-  if (slot.is_between_captures) return;
+  if (slot.is_between_captures) {
+    if (!reporter.get_record().is_refused())
+      plan.status_changes.push_back({.stream = slot.stream, .status = reporter.describe_capture_interval()});
+    return;
+  }
   const StatusChange refusal{.stream = slot.stream, .status = find_refusal(slot, now, completion)};
   if (slot.sync_failure.reason != RefusalReason::kNone) plan.unsynchronized.push_back(refusal);
   if (reporter.is_refused()) {
@@ -160,7 +157,7 @@ InstantPlan find_best_plan(const PlanRequest& request, Completion max_completion
   for (const View& view : gate.get_views().get_views()) {
     if (view.id > gate.get_views().get_acknowledged_id()) break;
     const Completion completion = view.id >= request.min_complete_view_id ? max_completion : Completion::kOptional;
-    std::vector<Slot> slots = collect_slots(view, request.tick, gate, synchronizer, streams);
+    std::vector<Slot> slots = collect_slots(view, request.tick, synchronizer, streams);
     hold_unsynchronized_streams(slots, request.now);
     for (const Slot& anchor : slots) {
       if (!anchor.has_frame) continue;

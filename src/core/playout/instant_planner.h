@@ -1,7 +1,7 @@
 // Chooses what to deliver from the frames of one tick. It changes nothing.
 //
 // A plan is one acknowledged view and one set of frames that fits the sync window despite clock errors. It follows the
-// view's ranking downward. A missing stream is passed if it stands refused, is between two captures, may use its
+// view's ranking downward. A missing stream is passed if it stands refused, may use its
 // absence allowance, or can be refused for a true reason; any other missing stream ends the instant. The plan with the
 // most weight in the *latest* view wins, so during a view change the previous view competes with the prefix of the new
 // one.
@@ -39,7 +39,6 @@ struct InstantPlan {
   std::vector<StatusChange> status_changes;  // To be reported before the instant.
   double weight = 0;
   bool is_complete = false;
-  bool lacks_slow_camera = false;  // One that is between two captures. Such an instant does not answer its view.
 };
 
 // `streams` has an entry for every stream of every view.

@@ -182,7 +182,8 @@ void Playout::update_tick_period() {
   settings_.tick_period = period;
 }
 
-// A viewer with its own deadline has stated which latency it accepts, and one with SyncScope::kSite wants every stream.
+// A viewer with its own deadline has stated which latency it accepts, and one with SyncScope::kSite requests every
+// stream.
 void Playout::update_exclusions(TimePoint now) {
   if (settings_.options.deadline == 0us && settings_.sync_scope != SyncScope::kSite) {
     exclude_slow_cameras(now, live_streams_);

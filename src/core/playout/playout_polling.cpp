@@ -87,7 +87,7 @@ PlanRequest Playout::make_plan_request(TimePoint now, const Tick& tick) const {
 
 // A view is better answered by an overdue instant without its stragglers than by a timeout.
 bool Playout::can_answer_view(TimePoint now, const InstantPlan& plan) const {
-  return plan.is_complete && !plan.lacks_slow_camera && plan.view_id >= views_.find_unanswered_view()->view_id &&
+  return plan.is_complete && plan.view_id >= views_.find_unanswered_view()->view_id &&
          now >= release_timer_.get_instant_time() + settings_.tick_period;
 }
 

@@ -35,7 +35,7 @@ struct PlayoutSettings {
     return get_timeout_extension(period) == 0us ? timeout : std::max(timeout, period + deadline - kSchedulingMargin);
   }
   // Whether `period` is longer than the space's, or than shortest_period.
-  // The jitter of one camera can shorten the ticks a little, which must not excuse the absences of all others.
+  // The jitter of one camera can shorten the ticks a little, which must not make all others count as slower.
   [[nodiscard]] bool is_slower(Duration period, Duration shortest_period) const {
     constexpr double kMinRateRatio = 1.5;
     return period > std::min(space_period * kPeriodTolerance, shortest_period * kMinRateRatio);

@@ -50,7 +50,6 @@ struct PlayoutFrame {
   uint8_t dependent_layer_mask = 0;      // As in FrameEnvelope.
   std::vector<FrameLayer> upper_layers;  // The delivered layers from layer 1 on.
   RefusalDetail missing_layer;           // Why the next published layer is not delivered; kNone if all are.
-  Duration period{};                     // Until the camera's next capture.
 
   // The last moment at which the frame is certain to meet `deadline`.
   [[nodiscard]] TimePoint get_expiry_time(Duration deadline) const { return timing.earliest_time + deadline; }

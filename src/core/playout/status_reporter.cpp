@@ -69,6 +69,11 @@ Refusal StatusReporter::diagnose_absence(TimePoint now) const {
   return buffer_.is_ranked() && !buffer_.is_joining(now) ? diagnose_path(now) : Refusal{};
 }
 
+Refusal StatusReporter::describe_capture_interval() const {
+  return {RefusalReason::kUnsynchronized,
+          RefusalDetail::make_between_captures(buffer_.get_stream().site, buffer_.get_period())};
+}
+
 Refusal StatusReporter::diagnose_path(TimePoint now) const {
   const StreamState state = get_gateway_state();
   if (state == StreamState::kNoBandwidth || state == StreamState::kRejoining) {
@@ -174,10 +179,13 @@ PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
   }
   // A joining stream holds back the lower ranks, so its own period does not extend the join.
   const bool has_joined = delivery_time >= buffer_.get_rank_time();
-  return {.time = std::max(delivery_time, buffer_.get_rank_time()) +
-                  settings_.extend_timeout(has_frame ? kStarvationTimeout : kJoinTimeout,
-                                           has_joined ? buffer_.get_period() : 0us),
-          .refusal = refusal};
+  const TimePoint timeout =
+      std::max(delivery_time, buffer_.get_rank_time()) +
+      settings_.extend_timeout(has_frame ? kStarvationTimeout : kJoinTimeout, has_joined ? buffer_.get_period() : 0us);
+  // Only a camera's long period puts `timeout` after that of promise 2.
+  const TimePoint gate_timeout = gate_.get_stream_timeout(buffer_.get_stream());
+  if (gate_timeout < timeout) return {.time = gate_timeout, .refusal = describe_capture_interval()};
+  return {.time = timeout, .refusal = refusal};
 }
 
 }  // namespace viewcast

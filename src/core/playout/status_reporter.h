@@ -29,13 +29,16 @@ class StatusReporter {
   [[nodiscard]] int get_sync_failure_count() const { return sync_failure_count_; }
 
   [[nodiscard]] const DeliveryRecord& get_record() const { return gate_.get_record(buffer_.get_stream()); }
-  [[nodiscard]] bool is_refused() const { return get_record().is_refused(); }
-  [[nodiscard]] Refusal get_refusal() const { return get_record().get_refusal(); }
+  // In both, a refusal between two captures does not count: the stream is healthy, and its next frame is awaited.
+  [[nodiscard]] bool is_refused() const { return get_record().is_interrupted(); }
+  [[nodiscard]] Refusal get_refusal() const { return is_refused() ? get_record().get_refusal() : Refusal{}; }
 
   // Whether a refused stream should be refused again at once, because its frames show `reason` to be the true one.
   [[nodiscard]] bool is_reason_superseded(TimePoint now, RefusalReason reason) const;
   // The true reason for a missing frame; kNone if the stream is merely joining or leaving.
   [[nodiscard]] Refusal diagnose_absence(TimePoint now) const;
+  // The refusal of a camera that is slower than the instants, until its next frame.
+  [[nodiscard]] Refusal describe_capture_interval() const;
   // Why frames do not arrive in time: the gateway's refusal, or else what the viewer can tell. Never kNone.
   [[nodiscard]] Refusal diagnose_path(TimePoint now) const;
   // Why the oldest queued frame, whose tick is over, was not delivered.

@@ -46,7 +46,7 @@ Duration StreamBuffer::get_period() const {
   constexpr Duration kMaxPeriod = from_seconds(1 / double{kMinFramesPerSecond});
   const Duration period = get_base_track().get_descriptor().period;
   if (period == 0us) return settings_.space_period;
-  // A long period excuses absences, so it counts only as far as the frames do not contradict it.
+  // A long period is stated as the cause of absences, so it counts only as far as the frames do not contradict it.
   // They must confirm it for about a second, so that a few missed exposures do not pass for a slower camera.
   const auto interval_count = static_cast<size_t>(std::clamp<int64_t>(1s / period, 2, TrackBuffer::kMaxIntervalCount));
   const Duration max_period = std::max(settings_.space_period, get_base_track().get_shortest_interval(interval_count));
@@ -148,7 +148,6 @@ bool StreamBuffer::is_head_decodable() const {
 
 PlayoutFrame StreamBuffer::assemble_head() const {
   PlayoutFrame frame = static_cast<const PlayoutFrame&>(*get_head());
-  frame.period = get_period();
   for (size_t layer = frame.get_layer_count(); layer < count_used_layers(frame.published_layer_count); ++layer) {
     const TrackFrame* part = tracks_[layer].find_frame(frame.frame_number);
     if (part == nullptr || !part->is_complete) break;

@@ -103,8 +103,8 @@ std::optional<Tick> Synchronizer::find_oldest_tick(PlayoutStreams streams) const
 }
 
 // The bound on two frames' distance is the gap that is certain plus twice the error, and the cause names the larger
-// part. A camera is blamed only if the two are out of phase, and not for the first frames of the other one's
-// fault.
+// part. A camera is named as the cause only if the two are out of phase, and not for the first frames of the other
+// one's fault.
 Refusal Synchronizer::check_window(const PlayoutStream& candidate, const PlayoutStream& selected) const {
   const PlayoutFrame& frame = *candidate.buffer.get_head();
   const PlayoutFrame& selected_frame = *selected.buffer.get_head();

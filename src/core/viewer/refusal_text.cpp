@@ -77,6 +77,8 @@ std::string format_refusal_text(const RefusalDetail& detail, std::string site_na
       return camera + " captures " + delay + " away from one at " + peer_site_name +
              (detail.site == detail.peer_site ? "; wire both to one sync master"
                                               : "; run the sensors at 30 fps or more, or set sync_scope to site");
+    case RefusalCause::kBetweenCaptures:
+      return camera + " captures only every " + delay + "; keep its last frame until the next";
     case RefusalCause::kKeyframeWait:
       return "the layer waits for a key frame from " + camera;
     case RefusalCause::kLayerLimit:

@@ -88,6 +88,10 @@ RefusalDetail RefusalDetail::make_phase_gap(SiteId source, SiteId other_source, 
   return {RefusalCause::kPhaseGap, source, other_source, gap};
 }
 
+RefusalDetail RefusalDetail::make_between_captures(SiteId source, Duration period) {
+  return {RefusalCause::kBetweenCaptures, source, SiteId::kNone, period};
+}
+
 RefusalDetail RefusalDetail::make_keyframe_wait(SiteId source) {
   return {RefusalCause::kKeyframeWait, source};
 }
@@ -141,6 +145,8 @@ const char* get_cause_name(RefusalCause cause) {
       return "layer_limit";
     case RefusalCause::kNotPermitted:
       return "not_permitted";
+    case RefusalCause::kBetweenCaptures:
+      return "between_captures";
   }
   return "unknown";
 }

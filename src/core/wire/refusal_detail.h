@@ -32,8 +32,9 @@ enum class RefusalCause : uint8_t {
   kKeyframeWait,
   kLayerLimit,
   kNotPermitted,
+  kBetweenCaptures,
 };
-inline constexpr RefusalCause kLastRefusalCause = RefusalCause::kNotPermitted;
+inline constexpr RefusalCause kLastRefusalCause = RefusalCause::kBetweenCaptures;
 
 constexpr bool is_capacity_cause(RefusalCause cause) {
   return cause >= RefusalCause::kUplinkFull && cause <= RefusalCause::kLastHopFull;
@@ -89,6 +90,8 @@ struct RefusalDetail {
   static RefusalDetail make_clock_error(SiteId source, Duration error);
   // The camera captures `gap` away from a delivered one at other_source.
   static RefusalDetail make_phase_gap(SiteId source, SiteId other_source, Duration gap);
+  // The camera is healthy, but captures only once per `period`, so some instants have no frame of it.
+  static RefusalDetail make_between_captures(SiteId source, Duration period);
 
   // Only for a missing upper layer: it is granted and inter-coded, and its next key frame has not arrived.
   static RefusalDetail make_keyframe_wait(SiteId source);

@@ -56,6 +56,7 @@ class CauseOracle::Query {
     if (cause == "path_lossy") return refute_loss();
     if (cause == "clock_error") return refute_clock_error();
     if (cause == "phase_gap") return refute_phase_gap();
+    if (cause == "between_captures") return refute_capture_interval();
     return "";
   }
 
@@ -188,6 +189,16 @@ class CauseOracle::Query {
   }
 
   // References bound the error between their sites. Without them, the round trip does.
+  [[nodiscard]] std::string refute_capture_interval() const {
+    const double period_ms = get_max_camera_setting([](const CameraSettings& settings) { return 1000 / settings.fps; });
+    double max_fps = scenario_.stream.fps;
+    for (const Event& event : scenario_.events) {
+      if (const auto* change = std::get_if<SetCamera>(&event.action))
+        max_fps = std::max(max_fps, change->fps.value_or(0));
+    }
+    return period_ms > 1000 / max_fps ? refute_delay(period_ms) : "no camera is faster";
+  }
+
   [[nodiscard]] std::string refute_clock_error() const {
     double max_error_ms = 0;
     for (const size_t site_index : {site_, peer_site_, source_}) {

@@ -14,17 +14,6 @@ constexpr size_t kMaxAbsencesPerWindow = 3;
 constexpr size_t kMaxConsecutiveAbsences = 2;
 constexpr Duration kStarvationLimit = 1s;
 
-// The range of the camera's frame rate in the second up to `time`, which is the longest frame period.
-std::ranges::min_max_result<double> get_recent_fps(const StreamRecord& record, Duration time) {
-  const double first_fps = record.camera.get_settings(time - 1s).fps;
-  std::ranges::min_max_result<double> range{first_fps, first_fps};
-  for (const scenario::CameraSettings& settings : record.camera.get_entries()) {
-    if (Interval{time - 1s, time}.contains(settings.start_time))
-      range = {std::min(range.min, settings.fps), std::max(range.max, settings.fps)};
-  }
-  return range;
-}
-
 class RankOrderCheck final : public ViewerObserver {
  public:
   using ViewerObserver::ViewerObserver;
@@ -51,13 +40,10 @@ class RankOrderCheck final : public ViewerObserver {
       lowest_held = std::max(lowest_held, position);
       Stream& stream = streams_[frame.stream];
       stream.delivery_time = state_.now;
-      stream.capture_time = frame.source != nullptr ? frame.source->capture_time : state_.now;
       stream.consecutive_absence_count = 0;
-      stream.next_frame_index = frame.frame_index + 1;
     }
     for (auto position = ranking.begin(); position != lowest_held; ++position) {
-      if (instant.has_stream(*position) || state_.is_refused(*position) || is_between_frames(*position, instant))
-        continue;
+      if (instant.has_stream(*position) || state_.is_refused(*position)) continue;
       check_absence(*position, *lowest_held);
     }
   }
@@ -65,32 +51,12 @@ class RankOrderCheck final : public ViewerObserver {
  private:
   struct Stream {
     std::optional<Duration> delivery_time;
-    Duration capture_time{};               // Of the last delivered frame.
-    size_t next_frame_index = 0;           // The first that was neither delivered nor counted as absent.
     std::deque<Duration> absence_times;    // Within kAbsenceWindow.
     size_t consecutive_absence_count = 0;  // Since the last delivery.
   };
 
-  // Whether the stream's camera is slower than one in `instant`, and its next frame is neither overdue nor captured for
-  // an earlier instant.
-  [[nodiscard]] bool is_between_frames(StreamIndex absent, const ResolvedInstant& instant) {
-    const Stream& stream = streams_[absent];
-    if (!stream.delivery_time || !instant.captures) return false;
-    const Duration time = instant.captures->start;
-    double max_fps = 0;
-    for (const ResolvedFrame& frame : instant.frames) {
-      max_fps = std::max(max_fps, get_recent_fps(state_.run.get_stream(frame.stream), time).max);
-    }
-    const StreamRecord& record = state_.run.get_stream(absent);
-    const double fps = get_recent_fps(record, time).min;
-    return fps < max_fps && time <= stream.capture_time + from_seconds(1 / fps) + kDroppedFrameGrace &&
-           (stream.next_frame_index >= record.frames.size() ||
-            record.frames[stream.next_frame_index]->capture_time > time - from_seconds(0.5 / max_fps));
-  }
-
   void check_absence(StreamIndex absent, StreamIndex held) {
     Stream& stream = streams_[absent];
-    ++stream.next_frame_index;
     const std::string& name = state_.get_name(absent);
     if (!stream.delivery_time || state_.now - *stream.delivery_time > kDroppedFrameGrace) {
       state_.report_violation("rank_order.gap", "{} is delivered without the higher-ranked {}", state_.get_name(held),
@@ -118,11 +84,7 @@ class StarvationCheck final : public ViewerObserver {
   void on_time_advanced() override {
     for (auto& [stream, start_time] : wait_start_times_) {
       if (state_.now - start_time <= kStarvationLimit || state_.is_refused(stream)) continue;
-      // A camera that is slower than the space may need one period to capture, and then has the deadline.
-      const double fps = get_recent_fps(state_.run.get_stream(stream), start_time + kStarvationLimit).min;
-      const Duration period = fps < state_.run.get_scenario().stream.fps ? from_seconds(1 / fps) : 0us;
-      const Duration frame_limit = period > 0us ? period + state_.run.get_scenario().get_deadline(state_.viewer) : 0us;
-      if (state_.clock.get_unpaused_time(start_time, state_.now) <= std::max(kStarvationLimit, frame_limit)) continue;
+      if (state_.clock.get_unpaused_time(start_time, state_.now) <= kStarvationLimit) continue;
       state_.report_violation("rank_order.starved", "{} is neither delivered nor refused since {:.3f} s",
                               state_.get_name(stream), to_seconds(start_time));
       start_time = state_.now;

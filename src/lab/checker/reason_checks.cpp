@@ -15,7 +15,7 @@ constexpr Duration kStatusSampleInterval = 100ms;
 // Not longer than the shortest fault that matters.
 constexpr Duration kTruthSampleInterval = 10ms;
 
-constexpr std::array<std::pair<std::string_view, std::string_view>, 17> kCauseReasonPairs{{
+constexpr std::array<std::pair<std::string_view, std::string_view>, 18> kCauseReasonPairs{{
     {"uplink_full", "bandwidth"},
     {"link_full", "bandwidth"},
     {"downlink_full", "bandwidth"},
@@ -27,6 +27,7 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 17> kCauseRe
     {"clock_error", "unreachable"},
     {"camera_offline", "offline"},
     {"phase_gap", "unsynchronized"},
+    {"between_captures", "unsynchronized"},
     {"clock_error", "unsynchronized"},
     {"off_air", "offline"},
     {"not_permitted", "offline"},

@@ -20,11 +20,21 @@ void ViewLog::record_event(const viewcast_event& event) {
   } else if (event.type == VIEWCAST_EVENT_VIEW_REFUSED) {
     write_log_line("view {}: not yet in effect ({})", event.view_id, format_refusal(event));
   } else if (event.type == VIEWCAST_EVENT_STREAM_STATUS) {
-    write_log_line("stream {}: {}", event.stream,
-                   event.is_granted ? "granted" : fmt::format("refused ({})", format_refusal(event)));
+    record_status(event);
   } else if (event.type == VIEWCAST_EVENT_INSTANT) {
     record_timing(event);
   }
+}
+
+// A slower camera is refused and granted again for each of its frames, which is not logged.
+void ViewLog::record_status(const viewcast_event& status) {
+  if (status.detail != nullptr && status.detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES) {
+    streams_between_captures_.insert(status.stream);
+    return;
+  }
+  if (streams_between_captures_.erase(status.stream) > 0 && status.is_granted) return;
+  write_log_line("stream {}: {}", status.stream,
+                 status.is_granted ? "granted" : fmt::format("refused ({})", format_refusal(status)));
 }
 
 // A change is reported once it has lasted, since a spread near the limit alternates from instant to instant.

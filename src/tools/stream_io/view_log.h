@@ -1,6 +1,7 @@
 // Tells a command's user about its views, refusals and the verification of its timing.
 #pragma once
 
+#include <set>
 #include <string>
 
 #include "viewcast/viewcast.h"
@@ -16,7 +17,9 @@ class ViewLog {
 
  private:
   void record_timing(const viewcast_event& instant);
+  void record_status(const viewcast_event& status);
 
+  std::set<std::string> streams_between_captures_;
   std::string_view timing_;
   std::string_view reported_timing_;
   uint64_t repeat_count_ = 0;

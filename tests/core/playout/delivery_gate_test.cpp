@@ -94,8 +94,7 @@ class ArbitraryRun : private RandomChoices {
                        .is_keyframe = base.is_keyframe,
                        .payload = base.payload,
                        .owner = base.owner,
-                       .published_layer_count = kLayerCount,
-                       .period = kPeriod};
+                       .published_layer_count = kLayerCount};
     const size_t layer_count = draw_choice({1U, 2U, 3U, 3U, 3U});
     for (size_t layer = 1; layer < layer_count; ++layer) {
       frame.upper_layers.push_back(make_layer(index, layer, is_keyframe(index, layer)));
@@ -166,13 +165,12 @@ class TwoStreamGateTest : public testing::Test {
     for (const StreamId stream : {kTop, kSecond}) gate_.report_status({}, stream, {});
   }
 
-  static PlayoutFrame make_frame(StreamId stream, int tick, Duration delay = 0ms, Duration period = kPeriod) {
+  static PlayoutFrame make_frame(StreamId stream, int tick, Duration delay = 0ms) {
     const TimePoint time((kPeriod * tick) + delay);
     return {.stream = stream,
             .sequence = static_cast<uint64_t>(tick),
             .capture_time = time,
-            .timing = {.capture_time = time, .earliest_time = time, .latest_time = time, .is_deadline_verified = true},
-            .period = period};
+            .timing = {.capture_time = time, .earliest_time = time, .latest_time = time, .is_deadline_verified = true}};
   }
 
   size_t count_admitted_frames(Duration age, std::vector<PlayoutFrame> frames) {
@@ -190,25 +188,12 @@ TEST_F(TwoStreamGateTest, DeadlineAndWindowHaveNoMargin) {
   EXPECT_EQ(count_admitted_frames(300001us, {make_frame(kTop, 2)}), 0);
 }
 
-TEST_F(TwoStreamGateTest, FastTicksExcuseNothingWithoutAFrameOfTheFastCamera) {
+TEST_F(TwoStreamGateTest, OnlyARefusalPermitsALongAbsence) {
   settings_.tick_period = kPeriod / 2;
   EXPECT_EQ(count_admitted_frames(10ms, {make_frame(kTop, 0)}), 1);
   EXPECT_EQ(count_admitted_frames(290ms, {make_frame(kSecond, 0, 30ms)}), 0);
-  EXPECT_EQ(count_admitted_frames(290ms, {make_frame(kSecond, 0, 30ms, kPeriod / 2)}), 1);
-}
-
-TEST_F(TwoStreamGateTest, ShortPeriodExcusesNothingAfterTwoLongerIntervals) {
-  // Each frame of kSecond comes later than kAbsenceHoldTime after kTop's, so only its period can excuse kTop.
-  for (int tick = 0; tick < 3; ++tick) {
-    EXPECT_EQ(count_admitted_frames(10ms, {make_frame(kTop, 5 * tick)}), 1);
-    EXPECT_EQ(count_admitted_frames(290ms, {make_frame(kSecond, 5 * tick, 30ms, kPeriod / 2)}), tick < 2 ? 1 : 0);
-  }
-}
-
-TEST_F(TwoStreamGateTest, SlowCameraMayBeAbsentOnlyUntilItsNextCapture) {
-  EXPECT_EQ(count_admitted_frames(50ms, {make_frame(kTop, 0, 0ms, 7 * kPeriod), make_frame(kSecond, 0)}), 2);
-  for (int tick = 1; tick < 7; ++tick) EXPECT_EQ(count_admitted_frames(50ms, {make_frame(kSecond, tick)}), 1);
-  EXPECT_EQ(count_admitted_frames(50ms, {make_frame(kSecond, 7)}), 0);
+  gate_.report_status(TimePoint(320ms), kTop, {.reason = RefusalReason::kUnsynchronized});
+  EXPECT_EQ(count_admitted_frames(290ms, {make_frame(kSecond, 0, 30ms)}), 1);
 }
 
 }  // namespace

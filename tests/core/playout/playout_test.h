@@ -129,6 +129,15 @@ class PlayoutTest : public testing::Test, public PlayoutDriver {
     return refusals;
   }
 
+  // Expects that these are the only refusals.
+  void expect_refusals_between_captures(char letter, size_t refusal_count) const {
+    const auto is_between_captures = [letter](const TimedEvent& timed) {
+      return timed.event.stream == get_stream(letter) && timed.event.detail.cause == RefusalCause::kBetweenCaptures;
+    };
+    EXPECT_EQ(std::ranges::count_if(select_events(Type::kStreamStatus), is_between_captures), refusal_count);
+    EXPECT_THAT(get_refusals(), testing::SizeIs(refusal_count));
+  }
+
   [[nodiscard]] Duration get_longest_gap() const {
     const auto instants = select_events(Type::kInstant);
     Duration gap{};

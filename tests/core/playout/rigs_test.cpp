@@ -107,10 +107,10 @@ TEST_F(RigsTest, DeliversEveryFrameOfAFasterInterCodedCamera) {
   run_until(get_tick_time(31));
   EXPECT_THAT(select_deliveries('A'), SizeIs(30));
   EXPECT_THAT(select_deliveries('B'), SizeIs(60));
-  EXPECT_THAT(get_refusals(), IsEmpty());
+  expect_refusals_between_captures('A', 30);
 }
 
-TEST_F(RigsTest, KeepsASlowerCameraGrantedUntilItStops) {
+TEST_F(RigsTest, RefusesASlowerCameraOnlyBetweenCapturesUntilItStops) {
   request_view(0ms, "AB");
   describe_stream(1ms, 'A', {{.period = 1s}});
   send_frames("A", {.end_tick = 6, .latency = 40ms, .period = 1s});
@@ -119,9 +119,19 @@ TEST_F(RigsTest, KeepsASlowerCameraGrantedUntilItStops) {
   EXPECT_THAT(select_deliveries('A'), SizeIs(6));
   EXPECT_THAT(select_deliveries('B'), SizeIs(85));
   EXPECT_EQ(get_longest_gap(), 66667us);
-  EXPECT_THAT(get_refusals(), IsEmpty());
+  expect_refusals_between_captures('A', 6);
   run_until(get_tick_time(110));
-  EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
+  ASSERT_THAT(get_refusals(), SizeIs(7));
+  EXPECT_EQ(get_refusals().back(), "A unreachable");
+}
+
+TEST_F(RigsTest, RefusesTheOnlyCameraBetweenCapturesOverASecondApart) {
+  request_view(0ms, "A");
+  describe_stream(1ms, 'A', {{.period = 2s}});
+  send_frames("A", {.end_tick = 3, .period = 2s});
+  run_until(TimePoint(5s));
+  EXPECT_THAT(select_deliveries('A'), SizeIs(3));
+  expect_refusals_between_captures('A', 3);
 }
 
 TEST_F(RigsTest, DeliversNoLowerRankUntilASlowerCameraArrivesOrIsRefused) {
@@ -134,7 +144,7 @@ TEST_F(RigsTest, DeliversNoLowerRankUntilASlowerCameraArrivesOrIsRefused) {
   run_until(get_tick_time(21));
   EXPECT_THAT(select_events(Type::kInstant).at(0).event.frames, SizeIs(2));
   EXPECT_THAT(get_instants(8, 20), Each("B"));
-  EXPECT_THAT(get_refusals(), IsEmpty());
+  expect_refusals_between_captures('A', 1);
 }
 
 TEST_F(RigsTest, RefusesASlowerCameraWhoseFrameExpiredBetweenTwoInstants) {
@@ -144,10 +154,10 @@ TEST_F(RigsTest, RefusesASlowerCameraWhoseFrameExpiredBetweenTwoInstants) {
   send_frames("B", {.end_tick = 22});
   schedule_pause(TimePoint(1s), TimePoint(1320ms));
   run_until(get_tick_time(22));
-  EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
+  EXPECT_THAT(get_refusals(), ElementsAre("A unsynchronized", "A unreachable"));
 }
 
-TEST_F(RigsTest, DoesNotExcuseAbsencesByAPeriodThatTheFramesContradict) {
+TEST_F(RigsTest, IgnoresAPeriodThatTheFramesContradict) {
   request_view(0ms, "AB");
   describe_stream(200ms, 'A', {{.period = 1s}});
   send_frames("A", {.end_tick = 10, .latency = 90ms});
@@ -157,7 +167,7 @@ TEST_F(RigsTest, DoesNotExcuseAbsencesByAPeriodThatTheFramesContradict) {
   EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
 }
 
-TEST_F(RigsTest, CountsAMissedSecondExposureAgainstTheAbsenceAllowance) {
+TEST_F(RigsTest, RefusesForAMissedSecondExposureAndKeepsTheAbsenceAllowance) {
   request_view(0ms, "AB");
   describe_stream(1ms, 'A', {{.period = 133333us}});
   send_frames("B", {.end_tick = 40});
@@ -165,7 +175,7 @@ TEST_F(RigsTest, CountsAMissedSecondExposureAgainstTheAbsenceAllowance) {
   for (int tick = 1; tick < 40; tick += 10)
     send_frames("A", {.first_tick = tick, .end_tick = tick + 9, .phase = 66667us});
   run_until(get_tick_time(40));
-  EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
+  expect_refusals_between_captures('A', 1);
 }
 
 class SlowSpaceTest : public PlayoutTest {

@@ -76,6 +76,12 @@ TEST_F(CauseOracleTest, RefutesPhaseGap) {
   });
 }
 
+TEST_F(CauseOracleTest, RefutesBetweenCaptures) {
+  scenario_.sites[0].rig = {.sensor_fps = 10};
+  expect_true_only_with("unsynchronized", {"between_captures", "b", "", 100ms},
+                        [&] { scenario_.events.push_back({.action = SetCamera{.stream = "a/0", .fps = 10.1}}); });
+}
+
 TEST_F(CauseOracleTest, RefutesLastingSilenceOnAHealthyPath) {
   expect_true_only_with("unreachable", {"no_frames", "b", "a"}, [&] { link_.loss_percent = 30; });
 }

@@ -20,6 +20,7 @@ export class ViewState {
   applyEvent(event: ViewerEvent, pollTimeMs: number, payloadSize: number): void {
     const timeMs = performance.now();
     if (event.type === "stream_status") {
+      if (event.state === "refused" && event.detail?.cause === "between_captures") return;
       this.#states.set(event.stream, event);
       if (event.state === "refused") this.layers.delete(event.stream);
     } else if (event.type === "view_sent") {

@@ -23,6 +23,7 @@ export type RefusalCause =
   | "keyframe_wait"
   | "layer_limit"
   | "not_permitted"
+  | "between_captures"
   | "unknown";
 
 /** What is behind a refusal's reason, and where. */
