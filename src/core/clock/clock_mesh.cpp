@@ -175,13 +175,27 @@ ReferenceAssessment ClockMesh::assess_reference(const TimeReference& own_referen
   return assessment;
 }
 
+std::vector<const ClockSession*> ClockMesh::list_voters(SiteId receiver_site) const {
+  std::vector<const ClockSession*> voters;
+  for (const auto& [site, voter] : voters_) {
+    if (site != receiver_site && voters.size() < kVoterCount) voters.push_back(&sessions_.at(voter));
+  }
+  return voters;
+}
+
+// A session's first exchanges give a vote so wide that it also contains the offset of an asymmetric direct path.
+bool ClockMesh::has_quorum(PeerId peer) const {
+  const std::vector<const ClockSession*> voters = list_voters(sessions_.at(peer).get_site());
+  const auto accurate_count = std::ranges::count_if(
+      voters, [](const ClockSession* voter) { return voter->get_estimate().excess_error <= kAsymmetryMargin; });
+  return 2 * accurate_count > std::ssize(voters) + 1;
+}
+
 ClockReport ClockMesh::make_report(TimePoint now, PeerId peer) const {
   const ClockSession& receiver = sessions_.at(peer);
   ClockReport report{.time = now, .path_history = receiver.get_path_history()};
-  for (const auto& [site, voter] : voters_) {
-    if (site == receiver.get_site() || report.witnesses.size() == kVoterCount) continue;
-    report.witnesses.push_back(sessions_.at(voter).make_witness(now));
-  }
+  for (const ClockSession* voter : list_voters(receiver.get_site()))
+    report.witnesses.push_back(voter->make_witness(now));
   if (receiver.get_estimate().is_established) return report;
   for (const auto& [third_peer, third] : sessions_) {
     const bool is_parallel = third_peer != peer && (third.is_sibling() || third.get_site() == receiver.get_site());

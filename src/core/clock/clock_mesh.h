@@ -33,10 +33,8 @@ class ClockMesh {
   void correct_clocks(const TimeReference& own_reference);
 
   [[nodiscard]] ReferenceAssessment assess_reference(const TimeReference& own_reference) const;
-  // Whether a report to `peer` has the witnesses of two third sites, which can outvote the direct path.
-  [[nodiscard]] bool has_quorum(PeerId peer) const {
-    return voters_.size() - voters_.count(sessions_.at(peer).get_site()) >= 2;
-  }
+  // Whether a report to `peer` has enough accurate witnesses of third sites to outvote the direct path.
+  [[nodiscard]] bool has_quorum(PeerId peer) const;
   // Fills in the time, the witnesses and the previous delays.
   [[nodiscard]] ClockReport make_report(TimePoint now, PeerId peer) const;
   [[nodiscard]] TimeStatus get_status(const TimeReference& own_reference, bool has_time_source) const;
@@ -57,6 +55,7 @@ class ClockMesh {
   void read_clock(TimePoint now, PeerId peer, ClockSession& session);
   void correct_clock(PeerId peer, ClockSession& session, const TimeReference& own_reference);
   void select_voters();
+  [[nodiscard]] std::vector<const ClockSession*> list_voters(SiteId receiver_site) const;
   [[nodiscard]] OffsetEvidence collect_evidence(const ClockSession& session) const;
 
   SiteId site_;

@@ -86,7 +86,7 @@ void TimeService::advance(TimePoint now) {
     // No promise rests on another gateway's copy of the reference, so it may lag a little.
     const bool is_urgent = recipient.reference.state != current.state || recipient.conflict_count != conflict_count_ ||
                            recipient.source_state != source_state_;
-    // The first votes must arrive ahead of the frames, whatever the budget.
+    // The first accurate votes must arrive ahead of the frames, whatever the budget.
     const bool has_first_votes = mesh_.has_quorum(peer) && !recipient.has_votes;
     if (is_urgent || has_first_votes || is_outdated(recipient.reference, current, 8 * get_error_slack(current)) ||
         now >= recipient.report_time + get_report_interval(now - recipient.start_time)) {
@@ -139,7 +139,7 @@ void TimeService::send_report(TimePoint now, PeerId peer, bool is_urgent) {
   ClockReport report = mesh_.make_report(now, peer);
   Recipient& recipient = recipients_.at(peer);
   recipient.report_time = now;
-  recipient.has_votes |= mesh_.has_quorum(peer);
+  recipient.has_votes = mesh_.has_quorum(peer);
   report.clock_id = clock_id_;
   report.reference = recipient.reference = clock_.reference;
   report.conflict_count = recipient.conflict_count = conflict_count_;
