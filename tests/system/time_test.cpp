@@ -184,6 +184,25 @@ TEST_F(TimeTest, CoarseReferencesKeepThePromisesForTriggeredCameras) {
   run_with_all_streams(3, 10);
 }
 
+// An uplink that is overestimated from the start keeps a full queue, half of which every session takes for clock
+// offset.
+TEST_F(SystemTest, HandshakesOfManySitesRaiseNoUplinkEstimate) {
+  scenario_ = scenario::make_mesh_scenario(24);
+  for (scenario::Site& site : scenario_.sites)
+    std::tie(site.uplink_mbps, site.downlink_mbps, site.camera_count) = std::tuple(1.6, 3.2, 0);
+  for (auto& [sites, settings] : scenario_.links)
+    settings = {
+        .mbps = 4, .delay_ms = static_cast<double>(20 + (((sites[0] * 7) + (sites[1] * 13)) % 120)), .jitter_ms = 1};
+  for (scenario_.seed = 1; scenario_.seed <= 4; ++scenario_.seed) {
+    scenario_.warmup_s = 0;
+    run_scenario(0.1);
+    for (size_t index = 0; index < scenario_.sites.size(); ++index) {
+      const GatewayStatus status = simulation_->get_gateway_status(index, *simulation_->find_active_gateway(index));
+      EXPECT_LE(status.uplink_capacity.to_bps(), 1.6e6) << "seed " << scenario_.seed << ", site " << index;
+    }
+  }
+}
+
 // With references, and without.
 class RouteChangeTest : public TimeTest, public testing::WithParamInterface<bool> {
  protected:

@@ -215,6 +215,10 @@ void CapacityController::charge_uplink(TimePoint now, const UplinkUsage& usage) 
   uplink.queue.add_bytes(now, uplink.arbiter.get_model(), usage.byte_count);
   append_uplink_train(uplink.log, {.send_time = now, .byte_count = usage.byte_count});
   implementation_->sent_control_.record_packet(now, usage.control_byte_count, uplink.arbiter.get_rate());
+  const auto handshake_byte_count = static_cast<double>(usage.byte_count - usage.control_byte_count);
+  uplink.handshake_load_end_time = std::min(
+      now + kLongWindow, std::max(now, uplink.handshake_load_end_time) +
+                             (uplink.arbiter.get_rate() * kRateTolerance).get_transfer_time(handshake_byte_count));
   // A late report puts a queue into the log where there was none, which would look like spare capacity.
   if (usage.is_draining) uplink.arbiter.discard_evidence(now);
 }

@@ -167,6 +167,10 @@ class SiteFit {
 
   // A full queue has a constant delay, as an empty one has. Each path alone may lose too few packets to tell. An uplink
   // with a queue per flow looks like slower links behind a faster uplink.
+  //
+  // Handshakes are not paced, and pass the uplink at other times than the log says. A higher rate then fits better only
+  // because it predicts less. That error lasts: paths that open through the resulting full queue take it for their
+  // base.
   [[nodiscard]] bool is_uplink_increase_possible() const {
     double packet_count = 0;
     double lost_count = 0;
@@ -176,8 +180,9 @@ class SiteFit {
       lost_count += fit.get_lost_count();
       has_link_decreased |= now_ - fit.get_path().link.arbiter.get_decrease_time() < kLongWindow;
     }
-    return !arbiter_->is_at_limit() && (arbiter_->is_below_configured_rate() ||
-                                        (lost_count < kRepairableLossRatio * packet_count && !has_link_decreased));
+    return !arbiter_->is_at_limit() &&
+           (arbiter_->is_below_configured_rate() || (lost_count < kRepairableLossRatio * packet_count &&
+                                                     !has_link_decreased && now_ > uplink_->handshake_load_end_time));
   }
 
   SearchResult search_uplink(SearchDirection direction) {

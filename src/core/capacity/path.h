@@ -47,6 +47,8 @@ struct Uplink : Bottleneck {
   UplinkLog log;
   UplinkDrainer drainer;
   std::vector<Path*> paths;  // The kRemote paths, in the order in which they were added.
+  // Until when handshakes count as more than kRateTolerance of the uplink.
+  TimePoint handshake_load_end_time = kDistantPast;
 };
 
 inline TimePoint get_evidence_time(const Uplink& uplink, const Path& path) {
