@@ -140,6 +140,17 @@ TEST_F(ReferenceTimeTest, GatewayThatStartedWithAWrongClockCoversItsCorrection) 
   run_with_all_streams(11, 20);
 }
 
+TEST_F(ReferenceTimeTest, RestartedGatewaysLearnOfAStepFromTheirSiblings) {
+  set_references(0.5);
+  for (const double step_ms : {-8, 40}) {
+    scenario_.events.clear();
+    add_event(2, {}, scenario::SetClock{.site_index = 0, .offset_ms = step_ms});
+    restart_gateway(3, 0, scenario::Signal::kKill);
+    restart_gateway(5, 1, scenario::Signal::kKill);
+    run_with_all_streams(7, 10);
+  }
+}
+
 TEST_F(ReferenceTimeTest, ReferenceThatLiesFromTheStartIsNotUsed) {
   add_event(0, {}, scenario::SetClock{.site_index = 0, .offset_ms = 70});
   set_delays(0, 100, 100, 2);  // Only the link to d is short enough to prove it.

@@ -117,6 +117,14 @@ std::optional<Duration> ClockSession::recall_offset() const {
   return std::nullopt;
 }
 
+TimeReference ClockSession::translate_reference() const {
+  const TimeReference& reference = report_.reference;
+  return {.state = reference.state,
+          .time = estimate_.time,
+          .offset = reference.get_offset(get_peer_time()) + estimate_.offset,
+          .error = reference.error + estimate_.absolute_error};
+}
+
 std::optional<TimeInterval> ClockSession::compare_references(const TimeReference& own_reference) const {
   const TimeReference& peer_reference = report_.reference;
   if (own_reference.state == ReferenceState::kNone || peer_reference.state == ReferenceState::kNone)

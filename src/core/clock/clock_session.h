@@ -54,6 +54,8 @@ class ClockSession {
   [[nodiscard]] ClockWitness update_witness(const ClockWitness& witness) const;
   // The offset under which the path has the asymmetry that earlier sessions knew, at the same round trip.
   [[nodiscard]] std::optional<Duration> recall_offset() const;
+  // The peer's reference as a map from the own clock. Only a sibling's offset is exact enough for that.
+  [[nodiscard]] TimeReference translate_reference() const;
   // What the two references say, whether they are trusted or not.
   [[nodiscard]] std::optional<TimeInterval> compare_references(const TimeReference& own_reference) const;
   // The same, if both are trusted and the packets do not contradict them.

@@ -85,6 +85,27 @@ void ReferenceTracker::record_reading(const ReferenceReading& reading) {
   }
   if (readings_.size() > kMaxReadingCount) readings_.pop_front();
   model_ = fit_model();
+  // An inherited model has no readings, so its skew is that of the first own ones.
+  if (model_before_step_ && readings_before_step_.empty() && model_->skew_error < model_before_step_->skew_error) {
+    model_before_step_->skew = model_->skew;
+    model_before_step_->skew_error = model_->skew_error;
+  }
+}
+
+void ReferenceTracker::inherit_step(const TimeReference& stepped) {
+  if (!model_ || model_before_step_) return;
+  const TimeReference own = model_->extrapolate_reading(stepped.time, ReferenceState::kTracking);
+  // If `stepped` covers both times of a small step, the earlier one is at the end that is farther from the own time.
+  const bool covers_own_time = std::chrono::abs(stepped.offset - own.offset) <= stepped.error;
+  const Duration error = covers_own_time ? std::min(own.error, stepped.error) : stepped.error;
+  const Duration offset = stepped.offset + ((stepped.error - error) * (stepped.offset < own.offset ? -1 : 1));
+  if (std::chrono::abs(offset - own.offset) <= error + own.error) return;
+  model_before_step_ = {.reading = {.local_time = stepped.time,
+                                    .reference_time = stepped.time.time_since_epoch() + offset,
+                                    .error = error},
+                        .skew = model_->skew,
+                        .skew_error = model_->skew_error};
+  readings_before_step_.clear();
 }
 
 void ReferenceTracker::update_trust(TimePoint now,

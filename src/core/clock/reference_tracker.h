@@ -27,6 +27,8 @@ class ReferenceTracker {
 
   // Ignores a reading that is not later than the previous one, or whose error is not in [0, kMaxClockError / 2].
   void record_reading(const ReferenceReading& reading);
+  // Takes over the holdover of a sibling that saw a step before this gateway started. `stepped` is on the own clock.
+  void inherit_step(const TimeReference& stepped);
   void update_trust(TimePoint now, const std::function<ReferenceVerdict(const TimeReference&)>& judge_reference);
   // Its error holds at `now`.
   [[nodiscard]] TimeReference get_reference(TimePoint now) const;

@@ -44,6 +44,7 @@ class TimeService {
     TimeReference reference;
     uint32_t conflict_count = 0;
     bool has_votes = false;
+    bool has_reported = false;  // Whether it has sent a report itself.
     TimeSourceState source_state = TimeSourceState::kUnknown;
   };
 
