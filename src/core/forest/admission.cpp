@@ -19,9 +19,10 @@ bool fits_budget(const Claim& claim, const Budget& budget) {
 
 }  // namespace
 
-Budget make_budget(BitRate capacity) {
-  using forest_parameters::kHeadroomShare;
-  return {.capacity = capacity, .headroom = capacity * kHeadroomShare};
+Budget make_budget(BitRate capacity, double overload_share) {
+  const BitRate overload_rate = capacity * overload_share;
+  return {.capacity = capacity + overload_rate,
+          .headroom = (capacity * forest_parameters::kHeadroomShare) + overload_rate};
 }
 
 void admit_claims(std::span<Claim> claims) {

@@ -22,8 +22,10 @@ struct Budget {
   [[nodiscard]] BitRate get_spare_rate() const { return capacity - headroom - admitted_rate; }
 };
 
-// With a headroom above the noise of rates and capacity estimates, so that no claim is admitted and dropped in turn.
-Budget make_budget(BitRate capacity);
+// The headroom rule: a new claim must leave kHeadroomShare of the estimated `capacity` free, and admitted ones stay
+// until they exceed it by overload_share. The difference covers the noise of rates and estimates, so that no claim is
+// admitted and dropped in turn.
+Budget make_budget(BitRate capacity, double overload_share = 0);
 
 struct Claim {
   size_t index = 0;   // For the caller.

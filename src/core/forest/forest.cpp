@@ -49,10 +49,10 @@ class Forest::Implementation {
  private:
   friend class Forest;
 
-  void request_update() { site_.is_update_requested = true; }
+  void request_update() { is_update_requested_ = true; }
 
   [[nodiscard]] TimePoint get_update_time() const {
-    return std::min(update_time_ + (site_.is_update_requested ? min_update_interval_ : kUpdateInterval),
+    return std::min(update_time_ + (is_update_requested_ ? min_update_interval_ : kUpdateInterval),
                     router_.get_plan_time());
   }
 
@@ -91,26 +91,32 @@ class Forest::Implementation {
 
   void update_trees(TimePoint now) {
     update_time_ = now;
-    site_.is_update_requested = false;
-    describe_cameras(site_, now);
+    is_update_requested_ = false;
+    site_.catalog.set_site_catalog(describe_cameras(site_, now));
     if (std::exchange(catalog_revision_, site_.catalog.get_revision()) != site_.catalog.get_revision()) {
       for (auto& [track, node] : site_.nodes) site_.describe_node(node);
       local_demand_.invalidate_values();
     }
     local_demand_.update_consumers(now);
+    for (const TrackId track : site_.policy->list_planned_tracks()) site_.get_or_add_node(track);
     for (auto& [track, node] : site_.nodes) {
       if (site_.is_source(node)) update_source(site_, now, node);
       update_demand(site_, now, node);
       site_.policy->adjust_demand(node);
     }
     site_.policy->exchange_state(now);
-    update_subscriptions(site_, now);
+    update_subscriptions(site_, issuer_, now);
     auction_.admit_requests(now);
     if (router_.advance(now)) {
       for (auto& [id, neighbor] : site_.neighbors) neighbor.routing = router_.describe_neighbor(id);
     }
     outbox_.send_changes(now);
     int64_t entry_count = 0;
+    outbox_.for_each_link_use([&](SiteId id, const LinkUse& use) {
+      Neighbor& neighbor = site_.neighbors.at(id);
+      neighbor.use_start_time = use.is_in_use ? std::min(neighbor.use_start_time, now) : kNever;
+      neighbor.unquoted_rate = use.unquoted_rate;
+    });
     for (auto& [track, node] : site_.nodes) {
       entry_count += 1 + std::ssize(node.child_requests);
       assert_invariants(site_, node);
@@ -197,12 +203,14 @@ class Forest::Implementation {
 
   SiteState site_;
   ForestListener& listener_;
+  RequestIssuer issuer_{site_.config.seed};
   LocalDemand local_demand_{site_};
   UplinkAuction auction_{site_};
   SourceRouter router_{site_, listener_};
   Outbox outbox_{site_, auction_, listener_};
   std::vector<ChildEdge> previous_edges_;
   uint64_t catalog_revision_ = 0;
+  bool is_update_requested_ = true;  // Something has changed that must not wait for the periodic update.
   TimePoint update_time_ = kDistantPast;
   Duration min_update_interval_ = kMinUpdateInterval;
   TimePoint topology_time_ = kDistantPast;
@@ -266,7 +274,9 @@ bool Forest::receive_message(TimePoint now, SiteId neighbor, Topic topic, ByteSp
   if (topic == Topic::kLoadReport || topic == Topic::kLayerPeering)
     return implementation_->site_.neighbors.contains(neighbor) &&
            implementation_->router_.receive_message(neighbor, topic, message);
-  if (!apply_message(implementation_->site_, now, neighbor, topic, message)) return false;
+  const MessageResult result = apply_message(implementation_->site_, now, neighbor, topic, message);
+  if (result == MessageResult::kRejected) return false;
+  if (result == MessageResult::kUrgent) implementation_->request_update();
   if (topic == Topic::kForestPeering) implementation_->outbox_.open_channel(neighbor);
   return true;
 }
@@ -399,11 +409,11 @@ std::vector<TreeNodeStatus> Forest::get_tree_nodes() const {
 }
 
 ByteVector Forest::save_snapshot() const {
-  return encode_snapshot(implementation_->site_, implementation_->router_.save_trees());
+  return encode_snapshot(implementation_->site_, implementation_->issuer_, implementation_->router_.save_trees());
 }
 
 bool Forest::load_snapshot(TimePoint now, ByteSpan snapshot) {
-  std::optional trees = apply_snapshot(implementation_->site_, now, snapshot);
+  std::optional trees = apply_snapshot(implementation_->site_, implementation_->issuer_, now, snapshot);
   if (trees) implementation_->router_.restore_trees(now, std::move(*trees));
   return trees.has_value();
 }

@@ -10,13 +10,14 @@
 namespace viewcast {
 namespace {
 
-void apply_requests(SiteState& site, SiteId child, std::vector<Request> requests) {
+// Returns whether a request has begun or ended.
+bool apply_requests(SiteState& site, SiteId child, std::vector<Request> requests) {
+  bool has_changed = false;
   std::ranges::sort(requests, {}, &Request::track);
   for (auto& [track, node] : site.nodes) {
-    site.is_update_requested |=
-        0 < std::erase_if(node.child_requests, [&, track = track](const ChildRequest& each) {
-          return each.child == child && !std::ranges::binary_search(requests, track, {}, &Request::track);
-        });
+    has_changed |= 0 < std::erase_if(node.child_requests, [&, track = track](const ChildRequest& each) {
+                     return each.child == child && !std::ranges::binary_search(requests, track, {}, &Request::track);
+                   });
   }
   for (const Request& request : requests) {
     std::vector<ChildRequest>& child_requests = site.get_or_add_node(request.track).child_requests;
@@ -25,11 +26,14 @@ void apply_requests(SiteState& site, SiteId child, std::vector<Request> requests
     if (known == child_requests.end()) known = child_requests.insert(known, {.child = child});
     if (is_new && !known->is_admitted()) *known = {.child = child};
     known->request = request;
-    site.is_update_requested |= is_new;
+    has_changed |= is_new;
   }
+  return has_changed;
 }
 
-void apply_answers(SiteState& site, TimePoint now, SiteId parent, std::vector<Answer> answers) {
+// Returns whether a verdict has changed.
+bool apply_answers(SiteState& site, TimePoint now, SiteId parent, std::vector<Answer> answers) {
+  bool has_changed = false;
   std::ranges::for_each(answers, normalize_answer);
   for (auto& [track, node] : site.nodes) {
     Subscription& subscription = node.subscription;
@@ -37,23 +41,24 @@ void apply_answers(SiteState& site, TimePoint now, SiteId parent, std::vector<An
       if (request.parent != parent) return;
       const auto answer = std::ranges::find(answers, request.request.id, &Answer::request_id);
       if (answer == answers.end()) return;
-      site.is_update_requested |= answer->verdict != request.answer.verdict;
+      has_changed |= answer->verdict != request.answer.verdict;
       subscription.apply_answer(now, parent, *answer);
     });
   }
+  return has_changed;
 }
 
-bool apply_peering(SiteState& site, TimePoint now, SiteId sender, ByteSpan message) {
+MessageResult apply_peering(SiteState& site, TimePoint now, SiteId sender, ByteSpan message) {
   std::optional peering = decode_message<PeeringMessage>(message);
   if (!peering || !are_valid(peering->requests) || !are_valid(peering->answers) ||
       !are_valid(peering->demand_report.values) || peering->requested_catalogs.size() > kMaxTracksPerMessage)
-    return false;
-  apply_requests(site, sender, std::move(peering->requests));
-  apply_answers(site, now, sender, std::move(peering->answers));
+    return MessageResult::kRejected;
+  const bool has_new_request = apply_requests(site, sender, std::move(peering->requests));
+  const bool has_new_verdict = apply_answers(site, now, sender, std::move(peering->answers));
   site.neighbors.at(sender).requested_catalogs = std::move(peering->requested_catalogs);
   site.demand_reports.erase(sender);
   if (!peering->demand_report.values.empty()) site.demand_reports[sender] = std::move(peering->demand_report);
-  return true;
+  return has_new_request || has_new_verdict ? MessageResult::kUrgent : MessageResult::kApplied;
 }
 
 bool apply_offer(SiteState& site, TimePoint now, SiteId sender, ByteSpan message) {
@@ -79,32 +84,10 @@ void remove_price_backoff(SiteState& site, TrackId track, SiteId holder) {
   });
 }
 
-void replace_holders(SiteState& site, SiteId sender, const AdvertMessage& advert) {
-  std::vector<TrackId>& advertised_tracks = site.neighbors.at(sender).advertised_tracks;
-  const std::vector<TrackId> previous_tracks = std::exchange(advertised_tracks, {});
-  for (const AdvertEntry& entry : advert.entries) {
-    std::vector<Holder>& holders = site.holders[entry.track];
-    auto holder = std::ranges::find(holders, sender, &Holder::site);
-    if (holder == holders.end()) {
-      holder = holders.emplace(holder);
-      remove_price_backoff(site, entry.track, sender);
-    }
-    *holder = {sender, entry};
-    advertised_tracks.push_back(entry.track);
-  }
-  std::ranges::sort(advertised_tracks);
-  for (const TrackId track : previous_tracks) {
-    if (std::ranges::binary_search(advertised_tracks, track)) continue;
-    std::vector<Holder>& holders = site.holders[track];
-    std::erase_if(holders, [&](const Holder& holder) { return holder.site == sender; });
-    if (holders.empty()) site.holders.erase(track);
-  }
-}
-
 bool apply_advert(SiteState& site, SiteId sender, ByteSpan message) {
   const std::optional advert = decode_advert(message);
   if (!advert || !are_valid(advert->entries)) return false;
-  replace_holders(site, sender, *advert);
+  for (const TrackId track : site.holders.replace_advert(sender, *advert)) remove_price_backoff(site, track, sender);
   return true;
 }
 
@@ -130,22 +113,23 @@ bool apply_catalogs(SiteState& site, SiteId sender, ByteSpan message) {
 
 }  // namespace
 
-bool apply_message(SiteState& site, TimePoint now, SiteId sender, Topic topic, ByteSpan message) {
+MessageResult apply_message(SiteState& site, TimePoint now, SiteId sender, Topic topic, ByteSpan message) {
   const auto neighbor = site.neighbors.find(sender);
-  if (neighbor == site.neighbors.end()) return false;
+  if (neighbor == site.neighbors.end()) return MessageResult::kRejected;
+  const auto make_result = [](bool is_valid) { return is_valid ? MessageResult::kApplied : MessageResult::kRejected; };
   switch (topic) {
     case Topic::kForestPeering:
       return apply_peering(site, now, sender, message);
     case Topic::kForestOffer:
-      return apply_offer(site, now, sender, message);
+      return make_result(apply_offer(site, now, sender, message));
     case Topic::kForestAdvert:
-      return apply_advert(site, sender, message);
+      return make_result(apply_advert(site, sender, message));
     case Topic::kForestRoutes:
-      return apply_routes(neighbor->second, message);
+      return make_result(apply_routes(neighbor->second, message));
     case Topic::kForestCatalog:
-      return apply_catalogs(site, sender, message);
+      return make_result(apply_catalogs(site, sender, message));
     default:
-      return site.policy->receive_message(sender, topic, message);
+      return make_result(site.policy->receive_message(sender, topic, message));
   }
 }
 
@@ -160,7 +144,7 @@ void apply_session_reset(SiteState& site, TimePoint now, SiteId neighbor) {
 void apply_neighbor_removal(SiteState& site, SiteId neighbor) {
   if (!site.neighbors.contains(neighbor)) return;
   apply_requests(site, neighbor, {});
-  replace_holders(site, neighbor, {});
+  site.holders.replace_advert(neighbor, {});
   for (auto& [track, node] : site.nodes) node.subscription.remove_parent(neighbor);
   site.neighbors.erase(neighbor);
   site.demand_reports.erase(neighbor);

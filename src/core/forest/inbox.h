@@ -5,8 +5,13 @@
 
 namespace viewcast {
 
-// Returns false, and changes nothing, if the message is malformed or the sender is not a neighbour.
-bool apply_message(SiteState& site, TimePoint now, SiteId sender, Topic topic, ByteSpan message);
+enum class MessageResult : uint8_t {
+  kRejected,  // The message is malformed or the sender is not a neighbour. Nothing has changed.
+  kApplied,
+  kUrgent,  // Applied, and the change must not wait for the periodic update.
+};
+
+MessageResult apply_message(SiteState& site, TimePoint now, SiteId sender, Topic topic, ByteSpan message);
 
 void apply_session_reset(SiteState& site, TimePoint now, SiteId neighbor);
 void apply_neighbor_removal(SiteState& site, SiteId neighbor);

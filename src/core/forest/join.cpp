@@ -40,12 +40,12 @@ const Candidate* choose_parent(const SiteState& site, const TreeNode& node, std:
 }
 
 // Each failed attempt doubles the wait for the next one, so that waiting sites do not all try each parent in turn.
-bool begin_attempt(SiteState& site, TimePoint now, TreeNode& node) {
+bool begin_attempt(RequestIssuer& issuer, TimePoint now, TreeNode& node) {
   JoinSearch& search = node.search;
-  if (search.attempt_count > 0 && !site.request_budget.is_available(now)) return false;
+  if (search.attempt_count > 0 && !issuer.has_budget(now)) return false;
   if (node.surplus > search.attempt_surplus * (1 + 2 * kHoldBonus)) search.attempt_count = 0;
   if (search.attempt_count > 0 && now < search.retry_time) return false;
-  const double scale = (std::exp2(std::min(search.attempt_count++, 16U)) - 1) * site.random.draw_uniform() /
+  const double scale = (std::exp2(std::min(search.attempt_count++, 16U)) - 1) * issuer.draw_retry_jitter() /
                        std::max(node.surplus / node.rate_share, 0.25F);
   search.retry_time = now + std::min(kMaxRetryInterval, std::chrono::round<Duration>(kSearchInterval * scale));
   search.attempt_surplus = node.surplus;
@@ -62,8 +62,8 @@ std::pair<int, float> get_standing_rank(const SiteState& site, const Candidate& 
 }
 
 // `candidates` is not empty.
-void place_standing_request(SiteState& site, TimePoint now, TreeNode& node, std::span<const Candidate> candidates,
-                            const TrackStatus& refusal) {
+void place_standing_request(const SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode& node,
+                            std::span<const Candidate> candidates, const TrackStatus& refusal) {
   const auto get_rank = [&](const Candidate& candidate) { return get_standing_rank(site, candidate); };
   const Candidate& best = *std::ranges::min_element(candidates, {}, get_rank);
   if (node.demand.is_speculative ||
@@ -71,7 +71,7 @@ void place_standing_request(SiteState& site, TimePoint now, TreeNode& node, std:
     return node.subscription.release();
   }
   // A granted request whose frames have stopped is always replaced.
-  if (!node.subscription.is_active() && !site.request_budget.is_available(now)) return;
+  if (!node.subscription.is_active() && !issuer.has_budget(now)) return;
   const ParentRequest* request = node.subscription.get_request();
   const auto standing =
       std::ranges::find(candidates, request != nullptr ? request->parent : SiteId::kNone, &Candidate::site);
@@ -84,8 +84,7 @@ void place_standing_request(SiteState& site, TimePoint now, TreeNode& node, std:
       return;
     node.changes.record_change(now);
   }
-  ParentRequest new_request = make_parent_request(site, now, node, best);
-  site.neighbors.at(best.site).unquoted_rate -= node.descriptor.rate;
+  ParentRequest new_request = make_parent_request(site, issuer, now, node, best);
   new_request.answer.verdict = Verdict::kRefused;
   new_request.answer.cost = CoarseNumber(best.min_bid);
   new_request.answer.status =
@@ -93,7 +92,8 @@ void place_standing_request(SiteState& site, TimePoint now, TreeNode& node, std:
   node.subscription.join(std::move(new_request));
 }
 
-void wait_for_capacity(SiteState& site, TimePoint now, TreeNode& node, std::span<const Candidate> candidates) {
+void wait_for_capacity(const SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode& node,
+                       std::span<const Candidate> candidates) {
   node.search.time = now;
   node.search.surplus = node.surplus;
   if (node.subscription.is_granted() && !is_stalled(now, node)) {
@@ -104,12 +104,12 @@ void wait_for_capacity(SiteState& site, TimePoint now, TreeNode& node, std::span
   const TrackStatus refusal = diagnose_refusal(site, now, node, cheapest);
   node.subscription.report_refusal(now, refusal);
   node.search.min_bid = cheapest != nullptr ? cheapest->min_bid : kInfiniteCost;
-  if (cheapest != nullptr) place_standing_request(site, now, node, candidates, refusal);
+  if (cheapest != nullptr) place_standing_request(site, issuer, now, node, candidates, refusal);
 }
 
 }  // namespace
 
-void join_tree(SiteState& site, TimePoint now, TreeNode& node) {
+void join_tree(const SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode& node) {
   if (!is_search_due(now, node)) return;
   Subscription& subscription = node.subscription;
   if (const std::optional fault = find_camera_fault(node)) return subscription.report_refusal(now, *fault);
@@ -127,12 +127,13 @@ void join_tree(SiteState& site, TimePoint now, TreeNode& node) {
 
   const std::vector<Candidate> candidates = find_candidates(site, now, node);
   const Candidate* parent = choose_parent(site, node, candidates);
-  if (parent == nullptr || !begin_attempt(site, now, node)) {
-    wait_for_capacity(site, now, node, candidates);
+  if (parent == nullptr || !begin_attempt(issuer, now, node)) {
+    wait_for_capacity(site, issuer, now, node, candidates);
   } else if (subscription.is_granted()) {
-    subscription.begin_move(make_parent_request(site, now, node, *parent));  // The failed parent may yet recover.
+    subscription.begin_move(
+        make_parent_request(site, issuer, now, node, *parent));  // The failed parent may yet recover.
   } else {
-    subscription.join(make_parent_request(site, now, node, *parent));
+    subscription.join(make_parent_request(site, issuer, now, node, *parent));
   }
 }
 

@@ -4,10 +4,11 @@
 // stands at one candidate, which grants it as soon as it can.
 #pragma once
 
+#include "core/forest/request_issuer.h"
 #include "core/forest/site_state.h"
 
 namespace viewcast {
 
-void join_tree(SiteState& site, TimePoint now, TreeNode& node);
+void join_tree(const SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode& node);
 
 }  // namespace viewcast

@@ -105,8 +105,6 @@ void Outbox::send_changes(TimePoint now) {
   size_t advert_size = 0;
   size_t catalog_size = 0;
   for (auto& [id, channel] : channels_) {
-    TimePoint& use_start_time = site_.neighbors.at(id).use_start_time;
-    use_start_time = channel.is_in_use ? std::min(use_start_time, now) : kNever;
     catalog_size += send_catalogs(now, id, channel);
     peering_size += send_peering(now, id, channel);
     if (now >= offer_time_ || channel.has_new_verdict) offer_size += send_offer(now, id, channel);
@@ -125,10 +123,9 @@ void Outbox::collect_peerings() {
     channel.peering.answers.clear();
     channel.peering.requested_catalogs.clear();
     channel.peering.demand_report = {};
-    Neighbor& neighbor = site_.neighbors.at(id);
-    channel.is_in_use = neighbor.routing.is_in_use;
+    const Neighbor& neighbor = site_.neighbors.at(id);
+    channel.use = {.is_in_use = neighbor.routing.is_in_use};
     channel.has_new_verdict = false;
-    neighbor.unquoted_rate = {};
     sources.insert(neighbor.requested_catalogs.begin(), neighbor.requested_catalogs.end());
   }
   // A request that stands at a preferred neighbour also keeps the link in use, so that its loss is noticed soon.
@@ -139,17 +136,17 @@ void Outbox::collect_peerings() {
     node.subscription.for_each_request([&](const ParentRequest& request) {
       Channel& channel = channels_[request.parent];
       channel.peering.requests.push_back(request.request);
-      Neighbor& parent = site_.neighbors.at(request.parent);
-      if (request.answer.verdict == Verdict::kUnanswered) parent.unquoted_rate += rate;
-      channel.is_in_use = channel.is_in_use || !request.is_refused() || parent.is_preferred;
+      const Neighbor& parent = site_.neighbors.at(request.parent);
+      if (request.answer.verdict == Verdict::kUnanswered) channel.use.unquoted_rate += rate;
+      channel.use.is_in_use = channel.use.is_in_use || !request.is_refused() || parent.is_preferred;
     });
     for (const ChildRequest& child : node.child_requests) {
       Channel& channel = channels_[child.child];
       channel.has_new_verdict =
           channel.has_new_verdict || has_new_verdict(child, site_.get_status(node).state, channel.sent_peering.answers);
       channel.peering.answers.push_back(make_answer(site_, node, child));
-      channel.is_in_use =
-          channel.is_in_use || child.is_admitted() || site_.neighbors.at(child.child).requests_adverts.value_or(true);
+      channel.use.is_in_use = channel.use.is_in_use || child.is_admitted() ||
+                              site_.neighbors.at(child.child).requests_adverts.value_or(true);
     }
   }
   request_catalogs(std::move(sources));

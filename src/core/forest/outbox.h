@@ -11,12 +11,22 @@
 
 namespace viewcast {
 
+// What the requests and answers for one neighbour imply for the link to it.
+struct LinkUse {
+  bool is_in_use = false;  // Both sides need fast heartbeats.
+  BitRate unquoted_rate;   // Of the requests that the neighbour has not answered.
+};
+
 class Outbox {
  public:
-  Outbox(SiteState& site, const UplinkAuction& auction, ForestListener& listener)
+  Outbox(const SiteState& site, const UplinkAuction& auction, ForestListener& listener)
       : site_(site), auction_(auction), listener_(listener) {}
 
   void send_changes(TimePoint now);
+  // Calls visit(neighbor, use) for each neighbour with a channel, as of the last send_changes.
+  void for_each_link_use(const auto& visit) const {
+    for (const auto& [id, channel] : channels_) visit(id, channel.use);
+  }
   // Call it after update_routes.
   void send_routes(TimePoint now, bool has_lost_route);
   // `neighbor` has asked for something.
@@ -28,7 +38,7 @@ class Outbox {
  private:
   struct Channel {
     bool is_new_session = false;  // The neighbour may hold any earlier state, so empty values are sent too.
-    bool is_in_use = false;
+    LinkUse use;
     bool has_new_verdict = false;
     PeeringMessage peering;
     PeeringMessage sent_peering;
@@ -49,7 +59,7 @@ class Outbox {
   size_t send_value(TimePoint now, SiteId id, Channel& channel, Topic topic, ByteVector value, bool is_empty);
   [[nodiscard]] TimePoint get_next_send_time(TimePoint now, size_t sent_size) const;
 
-  SiteState& site_;
+  const SiteState& site_;
   const UplinkAuction& auction_;
   ForestListener& listener_;
   std::map<SiteId, Channel> channels_;

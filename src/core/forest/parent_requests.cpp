@@ -35,11 +35,11 @@ Duration get_backfill_age(const SiteState& site, const TreeNode& node, const Can
 }
 
 // Asks again above the parent's level, unless that happened a moment ago: the parent may then be a descendant.
-void resolve_level_conflict(SiteState& site, TimePoint now, TreeNode& node, const ParentRequest& request) {
+void resolve_level_conflict(RequestIssuer& issuer, TimePoint now, TreeNode& node, const ParentRequest& request) {
   const uint32_t parent_level = request.answer.position.level;
   if (request.answer.verdict != Verdict::kLevelConflict || request.is_level_raised) return;
   if (request.max_bid < kInfiniteCost && !has_level_between(node, parent_level)) return;
-  node.subscription.repeat_request(now, request.parent, ++site.newest_request_id, choose_level(node, parent_level));
+  node.subscription.repeat_request(now, request.parent, issuer.allocate_id(), choose_level(node, parent_level));
 }
 
 // Whether a request that is not refused has timed out, or its frames do not arrive.
@@ -84,10 +84,10 @@ uint32_t choose_level(const TreeNode& node, uint32_t parent_level) {
   return std::min(parent_level + std::min(step, kLevelStep), kMaxLevel);
 }
 
-ParentRequest make_parent_request(SiteState& site, TimePoint now, const TreeNode& node, const Candidate& candidate) {
-  Neighbor& parent = site.neighbors.at(candidate.site);
-  parent.unquoted_rate += node.descriptor.rate;
-  site.request_budget.charge_request(now, site.uplink_capacity);
+ParentRequest make_parent_request(const SiteState& site, RequestIssuer& issuer, TimePoint now, const TreeNode& node,
+                                  const Candidate& candidate) {
+  const Neighbor& parent = site.neighbors.at(candidate.site);
+  issuer.charge_request(now, site.uplink_capacity);
   // A track that flowed a moment ago continues after its last frame.
   const ArrivalMeter& meter = node.subscription.get_meter();
   const bool is_continuation = now - meter.get_arrival_time() < site.config.deadline;
@@ -96,7 +96,7 @@ ParentRequest make_parent_request(SiteState& site, TimePoint now, const TreeNode
                       : get_backfill_age(site, node, candidate);
   return {.parent = candidate.site,
           .request = {.track = node.track,
-                      .id = ++site.newest_request_id,
+                      .id = issuer.allocate_id(),
                       .level = choose_level(node, candidate.parent_position.level),
                       .max_cached_age = std::clamp(max_cached_age, Duration(), kMaxTrackDelay),
                       .is_continuation = is_continuation},
@@ -127,11 +127,11 @@ void back_off_from_parent(const SiteState& site, TimePoint now, TreeNode& node, 
   if (!request.answer.referrals.empty()) node.search.referrals = request.answer.referrals;
 }
 
-void settle_requests(SiteState& site, TimePoint now, TreeNode& node) {
+void settle_requests(const SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode& node) {
   Subscription& subscription = node.subscription;
   std::erase_if(node.search.backoffs, [&](const ParentBackoff& backoff) { return backoff.expiry_time <= now; });
   subscription.for_each_request(
-      [&](const ParentRequest& request) { resolve_level_conflict(site, now, node, request); });
+      [&](const ParentRequest& request) { resolve_level_conflict(issuer, now, node, request); });
   if (const ParentRequest* replacement = subscription.get_replacement()) settle_move(site, now, node, *replacement);
   if (subscription.is_granted()) node.changes.record_grant(subscription.get_request()->verdict_time);
   subscription.set_failed(subscription.is_active() &&

@@ -5,6 +5,7 @@
 #pragma once
 
 #include "core/forest/candidates.h"
+#include "core/forest/request_issuer.h"
 
 namespace viewcast {
 
@@ -13,7 +14,8 @@ bool has_level_between(const TreeNode& node, uint32_t parent_level);
 // A level above parent_level; one that keeps the children, if there is one.
 uint32_t choose_level(const TreeNode& node, uint32_t parent_level);
 
-ParentRequest make_parent_request(SiteState& site, TimePoint now, const TreeNode& node, const Candidate& candidate);
+ParentRequest make_parent_request(const SiteState& site, RequestIssuer& issuer, TimePoint now, const TreeNode& node,
+                                  const Candidate& candidate);
 
 // Whether no frame has arrived for several periods, counting from start_time at the earliest.
 bool is_stalled(TimePoint now, const TreeNode& node, TimePoint start_time = kDistantPast);
@@ -21,7 +23,7 @@ bool is_stalled(TimePoint now, const TreeNode& node, TimePoint start_time = kDis
 void back_off_from_parent(const SiteState& site, TimePoint now, TreeNode& node, const ParentRequest& request);
 
 // Applies answers and timeouts: asks again after a level conflict, completes or abandons a move, and detects a failure.
-void settle_requests(SiteState& site, TimePoint now, TreeNode& node);
+void settle_requests(const SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode& node);
 // Brings the node's bids and position up to date with its demand and its parent.
 void refresh_requests(const SiteState& site, TreeNode& node);
 

@@ -55,20 +55,20 @@ bool is_bypass(const SiteState& site, const TreeNode& node, const ParentRequest&
          });
 }
 
-void begin_move(SiteState& site, TimePoint now, TreeNode& node, const Candidate& parent, float max_bid) {
-  ParentRequest move = make_parent_request(site, now, node, parent);
+void begin_move(const SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode& node, const Candidate& parent,
+                float max_bid) {
+  ParentRequest move = make_parent_request(site, issuer, now, node, parent);
   move.max_bid = max_bid;
   // The old parent keeps sending until it learns of the new one's grant.
   const Duration overlap =
       parent.round_trip_time + site.neighbors.at(node.subscription.get_request()->parent).path.one_way_delay;
   move.request.max_cached_age = std::max(move.request.max_cached_age - overlap, Duration());
   node.subscription.begin_move(std::move(move));
-  site.optional_downlink_rate -= node.descriptor.rate;
 }
 
 }  // namespace
 
-void review_parent(SiteState& site, TimePoint now, TreeNode& node) {
+void review_parent(const SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode& node) {
   const ParentRequest& request = *node.subscription.get_request();
   ParentReview& review = node.review;
   if (now - review.time < kReviewInterval || now - request.verdict_time < kSettleTime) return;
@@ -92,8 +92,8 @@ void review_parent(SiteState& site, TimePoint now, TreeNode& node) {
     const float cost = displaced_value + candidate.overhead_cost;
     if (cost < best_cost) std::tie(best, best_cost) = std::pair(&candidate, cost);
   }
-  if (best != nullptr && site.request_budget.is_available(now) && site.optional_downlink_rate >= node.descriptor.rate)
-    begin_move(site, now, node, *best,
+  if (best != nullptr && issuer.has_budget(now) && site.optional_downlink_rate >= node.descriptor.rate)
+    begin_move(site, issuer, now, node, *best,
                is_bypass(site, node, request, *best) ? node.surplus : saving - best->overhead_cost);
 }
 

@@ -4,10 +4,11 @@
 // displaces it. It moves by itself, make before break, when that raises the objective by more than the cost of a move.
 #pragma once
 
+#include "core/forest/request_issuer.h"
 #include "core/forest/site_state.h"
 
 namespace viewcast {
 
-void review_parent(SiteState& site, TimePoint now, TreeNode& node);
+void review_parent(const SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode& node);
 
 }  // namespace viewcast

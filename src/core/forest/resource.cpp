@@ -11,26 +11,28 @@ namespace {
 
 using namespace forest_parameters;
 
-constexpr Duration kWaiverDelay = 1s;
-constexpr Duration kMinWaiverInterval = 30s;
+constexpr Duration kNearFitTime = 1s;
+constexpr Duration kMinReductionInterval = 30s;
+constexpr double kReducedHeadroomShare = 1.0 / 3;
 
 }  // namespace
 
 Budget* Resource::reset_budget(BitRate capacity) {
   // A capacity that has changed by more than its noise is a new case.
-  if (capacity > budget_.capacity * 1.1) waiver_time_ = kDistantPast;
+  if (capacity > budget_.capacity * 1.1) reduction_time_ = kDistantPast;
   // Admitted claims may exceed the estimate by its noise. If they really do, the send backlog lowers the estimate.
-  const BitRate noise_rate = capacity * kHeadroomShare;
-  const bool is_waived = round_time_ - waiver_time_ < kWaiverDelay && waiver_time_ != kDistantPast;
-  budget_ = {.capacity = capacity + (noise_rate * 2), .headroom = noise_rate * (is_waived ? 1 : 3)};
+  budget_ = make_budget(capacity, 2 * kHeadroomShare);
+  if (reduction_time_ != kDistantPast && round_time_ - reduction_time_ < kNearFitTime)
+    budget_.headroom = budget_.headroom * kReducedHeadroomShare;
   is_near_fit_ = false;
   clearing_price_ = 0;
   return &budget_;
 }
 
 void Resource::record_claim(const Claim& claim) {
-  is_near_fit_ = is_near_fit_ ||
-                 (claim.full_budget == &budget_ && claim.rate <= budget_.get_spare_rate() + (budget_.headroom * 2 / 3));
+  is_near_fit_ =
+      is_near_fit_ || (claim.full_budget == &budget_ &&
+                       claim.rate <= budget_.get_spare_rate() + (budget_.headroom * (1 - kReducedHeadroomShare)));
   if (claim.is_tentative) return;
   if (claim.full_budget == &budget_ && claim.rate <= budget_.capacity)
     clearing_price_ = std::max(clearing_price_, claim.density);
@@ -42,11 +44,11 @@ void Resource::finish_round(TimePoint now) {
   update_headroom(now);
 }
 
-// The headroom would keep a claim that just fits out for ever. It is waived briefly once the claim has fitted for
-// kWaiverDelay, and so rarely that a wrong guess causes no oscillation.
+// The headroom would keep a claim that just fits out for ever. It is reduced briefly once the claim has fitted for
+// kNearFitTime, and so rarely that a wrong guess causes no oscillation.
 void Resource::update_headroom(TimePoint now) {
   near_fit_time_ = is_near_fit_ ? std::min(near_fit_time_, now) : kNever;
-  if (now - near_fit_time_ >= kWaiverDelay && now - waiver_time_ >= kMinWaiverInterval) waiver_time_ = now;
+  if (now - near_fit_time_ >= kNearFitTime && now - reduction_time_ >= kMinReductionInterval) reduction_time_ = now;
 }
 
 }  // namespace viewcast

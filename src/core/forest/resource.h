@@ -31,8 +31,8 @@ class Resource {
   float price_ = 0;
   TimePoint round_time_ = kDistantPast;
   bool is_near_fit_ = false;
-  TimePoint near_fit_time_ = kNever;  // Since when only the headroom has kept a claim out.
-  TimePoint waiver_time_ = kDistantPast;
+  TimePoint near_fit_time_ = kNever;         // Since when only the headroom has kept a claim out.
+  TimePoint reduction_time_ = kDistantPast;  // When the headroom was last reduced for such a claim.
 };
 
 }  // namespace viewcast

@@ -29,9 +29,4 @@ const Neighbor* SiteState::find_neighbor(SiteId site) const {
   return entry == neighbors.end() ? nullptr : &entry->second;
 }
 
-std::span<const Holder> SiteState::get_holders(TrackId track) const {
-  const auto entry = holders.find(track);
-  return entry == holders.end() ? std::span<const Holder>() : entry->second;
-}
-
 }  // namespace viewcast

@@ -1,15 +1,24 @@
 // The state that the parts of a Forest share: the site's neighbours, and its node in each track's tree.
+//
+// Only these parts may write it; every other one takes it as const:
+//
+//   Forest          the inputs of forest.h, and the results of the parts that only read
+//   inbox           what the neighbours' messages say
+//   routes          routes, preferred_neighbors, advert_receivers and market_price
+//   LocalDemand     the nodes' local consumers, and turnover_per_second
+//   subscriber      the nodes' subscriptions, and the downlink
+//   UplinkAuction   the verdicts on child requests, the uplink and the links
+//   snapshot        all of it, once, before the first update
 #pragma once
 
 #include <map>
 #include <span>
 #include <unordered_map>
 
-#include "core/base/random.h"
 #include "core/forest/catalog.h"
+#include "core/forest/holder_index.h"
 #include "core/forest/local_camera.h"
 #include "core/forest/parameters.h"
-#include "core/forest/request_budget.h"
 #include "core/forest/resource.h"
 #include "core/forest/tree_node.h"
 #include "core/forest/tree_policy.h"
@@ -34,7 +43,6 @@ struct Neighbor {
   // From its messages.
   std::optional<bool> requests_adverts;
   std::optional<Quote> quote;
-  std::vector<TrackId> advertised_tracks;
   std::unordered_map<SiteId, Route> routes;
   std::vector<SiteId> requested_catalogs;
   BitRate last_uplink_capacity;
@@ -47,12 +55,6 @@ struct Neighbor {
   TimePoint use_start_time = kNever;  // Since when both sides need fast heartbeats.
 };
 
-// A neighbour that advertises a track.
-struct Holder {
-  SiteId site = SiteId::kNone;
-  AdvertEntry advert;
-};
-
 struct RouteEntry {
   Route route;
   SiteId last_hop = SiteId::kNone;
@@ -60,17 +62,14 @@ struct RouteEntry {
 };
 
 struct SiteState {
-  explicit SiteState(const ForestConfig& forest_config)
-      : config(forest_config),
-        random(config.seed),
-        newest_request_id(static_cast<uint32_t>(random.draw_index(1 << 13))) {}
+  explicit SiteState(const ForestConfig& forest_config) : config(forest_config) {}
 
   TreeNode& get_or_add_node(TrackId track);
   // Copies the node's descriptor from the catalog.
   void describe_node(TreeNode& node) const;
   [[nodiscard]] const TreeNode* find_node(TrackId track) const;
   [[nodiscard]] const Neighbor* find_neighbor(SiteId site) const;
-  [[nodiscard]] std::span<const Holder> get_holders(TrackId track) const;
+  [[nodiscard]] std::span<const Holder> get_holders(TrackId track) const { return holders.get_holders(track); }
   [[nodiscard]] bool is_source(const TreeNode& node) const { return node.track.site == config.site; }
   [[nodiscard]] const TrackStatus& get_status(const TreeNode& node) const {
     return is_source(node) ? node.camera_status : node.subscription.get_status();
@@ -86,15 +85,11 @@ struct SiteState {
 
   ForestConfig config;
   std::unique_ptr<TreePolicy> policy = std::make_unique<TreePolicy>();
-  Random random;
-  uint32_t newest_request_id;
-  bool is_update_requested = true;  // Something has changed that must not wait for the periodic update.
 
   Duration clock_margin = 10500us;
   std::map<SiteId, Duration> source_clock_margins;  // They replace clock_margin.
   BitRate uplink_capacity;
   BitRate downlink_capacity;
-  RequestBudget request_budget;
   Resource uplink;
   Resource downlink;
   BitRate optional_downlink_rate;  // What is left for second copies and older cached frames.
@@ -109,7 +104,7 @@ struct SiteState {
   std::vector<SiteId> preferred_neighbors;
   std::vector<SiteId> advert_receivers;
   std::map<SiteId, RouteEntry> routes;  // By source.
-  std::unordered_map<TrackId, std::vector<Holder>> holders;
+  HolderIndex holders;
   std::map<SiteId, DemandReport> demand_reports;  // Those that are not empty, by sender.
 };
 

@@ -8,8 +8,6 @@ namespace {
 
 // Rises only with a change that a reader of the previous version would misread. Appended fields need none.
 constexpr uint32_t kSnapshotVersion = 1;
-// More than the requests that an active gateway makes after its last snapshot.
-constexpr uint32_t kRequestIdGap = 256;
 
 struct SavedNeighbor {
   SiteId site = SiteId::kNone;
@@ -110,8 +108,8 @@ void add_description(std::vector<SiteCatalog>& catalogs, StreamId stream, std::s
 
 }  // namespace
 
-ByteVector encode_snapshot(const SiteState& site, std::vector<PlannedTree> routed_trees) {
-  Snapshot snapshot{.newest_request_id = site.newest_request_id,
+ByteVector encode_snapshot(const SiteState& site, const RequestIssuer& issuer, std::vector<PlannedTree> routed_trees) {
+  Snapshot snapshot{.newest_request_id = issuer.get_newest_id(),
                     .uplink_price = CoarseNumber(site.uplink.get_price()),
                     .routed_trees = std::move(routed_trees)};
   for (const auto& [id, neighbor] : site.neighbors) {
@@ -132,13 +130,14 @@ ByteVector encode_snapshot(const SiteState& site, std::vector<PlannedTree> route
   return encode_message(snapshot);
 }
 
-std::optional<std::vector<PlannedTree>> apply_snapshot(SiteState& site, TimePoint now, ByteSpan bytes) {
+std::optional<std::vector<PlannedTree>> apply_snapshot(SiteState& site, RequestIssuer& issuer, TimePoint now,
+                                                       ByteSpan bytes) {
   std::optional snapshot = decode_message<Snapshot>(bytes);
   if (!snapshot || snapshot->version != kSnapshotVersion || !are_valid(snapshot->catalogs) ||
       !std::ranges::all_of(snapshot->nodes, is_valid_node) ||
       !std::ranges::all_of(snapshot->routed_trees, &PlannedTree::is_valid))
     return std::nullopt;
-  site.newest_request_id = snapshot->newest_request_id + kRequestIdGap;
+  issuer.restore_id(snapshot->newest_request_id);
   site.uplink.restore_price(now, snapshot->uplink_price.get_value());
   for (const SavedNeighbor& saved : snapshot->neighbors) {
     site.neighbors.try_emplace(saved.site,

@@ -4,7 +4,7 @@
 
 namespace viewcast {
 
-void describe_cameras(SiteState& site, TimePoint now) {
+SiteCatalog describe_cameras(const SiteState& site, TimePoint now) {
   SiteCatalog catalog{.site = site.config.site};
   for (const auto& [index, camera] : site.cameras) {
     const TrackStatus status = camera.get_status(now, 0, site.config);
@@ -12,7 +12,7 @@ void describe_cameras(SiteState& site, TimePoint now) {
 
     catalog.streams.push_back({index, camera.describe_layers()});
   }
-  site.catalog.set_site_catalog(std::move(catalog));
+  return catalog;
 }
 
 void update_source(const SiteState& site, TimePoint now, TreeNode& node) {

@@ -5,8 +5,8 @@
 
 namespace viewcast {
 
-// Lists each camera that publishes in the site's own catalog.
-void describe_cameras(SiteState& site, TimePoint now);
+// The site's own catalog, which lists each camera that publishes.
+SiteCatalog describe_cameras(const SiteState& site, TimePoint now);
 
 // Sets the status and position of a node of an own camera.
 void update_source(const SiteState& site, TimePoint now, TreeNode& node);

@@ -49,24 +49,34 @@ void refuse_at_downlink(const SiteState& site, TimePoint now, TreeNode& node, co
       claim.rate > claim.full_budget->capacity ? kInfiniteCost : site.downlink.get_price() * node.get_rate_mbps();
 }
 
-void attach_node(SiteState& site, TimePoint now, TreeNode& node) {
+void attach_node(SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode& node) {
   if (node.subscription.get_replacement() != nullptr) return;
+  const uint32_t previous_id = issuer.get_newest_id();
   switch (node.subscription.get_state()) {
     case SubscriptionState::kIdle:
     case SubscriptionState::kRefused:
     case SubscriptionState::kFailed:
-      return join_tree(site, now, node);
+      join_tree(site, issuer, now, node);
+      break;
     case SubscriptionState::kFlowing:
-      return review_parent(site, now, node);
+      review_parent(site, issuer, now, node);
+      if (node.subscription.get_replacement() != nullptr) site.optional_downlink_rate -= node.descriptor.rate;
+      break;
     case SubscriptionState::kRequested:
     case SubscriptionState::kGranted:
-      return;
+      break;
   }
+  if (issuer.get_newest_id() == previous_id) return;
+  // The next nodes of this update must not count on the same quoted capacity.
+  node.subscription.for_each_request([&](const ParentRequest& request) {
+    if (request.request.id == issuer.get_newest_id() && !request.is_refused())
+      site.neighbors.at(request.parent).unquoted_rate += node.descriptor.rate;
+  });
 }
 
 }  // namespace
 
-void update_subscriptions(SiteState& site, TimePoint now) {
+void update_subscriptions(SiteState& site, RequestIssuer& issuer, TimePoint now) {
   const double wire_overhead = get_mean_wire_overhead(site);
   Budget* const budget = site.downlink.reset_budget(site.downlink_capacity * kDownlinkShare);
   Budget optional_budget = make_budget(site.downlink_capacity * kOptionalDownlinkShare);
@@ -79,7 +89,7 @@ void update_subscriptions(SiteState& site, TimePoint now) {
       release_node(site, now, node);
       continue;
     }
-    settle_requests(site, now, node);
+    settle_requests(site, issuer, now, node);
     const Subscription& subscription = node.subscription;
     const BitRate wire_rate = node.descriptor.rate * wire_overhead;
     claims.push_back(
@@ -103,7 +113,7 @@ void update_subscriptions(SiteState& site, TimePoint now) {
     const bool exceeds_every_path =
         node.subscription.get_state() == SubscriptionState::kRefused && node.search.min_bid >= kInfiniteCost;
     if (claim.full_budget == nullptr || exceeds_every_path) {
-      attach_node(site, now, node);
+      attach_node(site, issuer, now, node);
     } else {
       refuse_at_downlink(site, now, node, claim);
     }

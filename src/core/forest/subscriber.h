@@ -2,11 +2,12 @@
 // them, and keeps each one attached to a parent.
 #pragma once
 
+#include "core/forest/request_issuer.h"
 #include "core/forest/site_state.h"
 
 namespace viewcast {
 
 // Updates the subscription and position of every node of a remote track.
-void update_subscriptions(SiteState& site, TimePoint now);
+void update_subscriptions(SiteState& site, RequestIssuer& issuer, TimePoint now);
 
 }  // namespace viewcast

@@ -15,6 +15,8 @@ class TreePolicy {
  public:
   virtual ~TreePolicy() = default;
 
+  // The tracks that need a node even without a viewer or a child.
+  [[nodiscard]] virtual std::vector<TrackId> list_planned_tracks() const { return {}; }
   // Called after the node's demand and surplus are computed.
   virtual void adjust_demand(TreeNode& /*node*/) {}
   // Called before a parent is chosen among `candidates`, for a join or a move.
@@ -27,6 +29,6 @@ class TreePolicy {
 };
 
 // The policy of site.config; baselines/policies.cpp defines it.
-std::unique_ptr<TreePolicy> make_tree_policy(SiteState& site, ForestListener& listener);
+std::unique_ptr<TreePolicy> make_tree_policy(const SiteState& site, ForestListener& listener);
 
 }  // namespace viewcast

@@ -203,7 +203,8 @@ TEST(Forest, ChangeCountSurvivesASnapshotAndTheFirstViews) {
   SiteState predecessor(config);
   predecessor.get_or_add_node(track).changes = ChangeHistory(5, kDistantPast);
   SiteState successor(config);
-  ASSERT_TRUE(apply_snapshot(successor, TimePoint(), encode_snapshot(predecessor, {})));
+  RequestIssuer issuer(config.seed);
+  ASSERT_TRUE(apply_snapshot(successor, issuer, TimePoint(), encode_snapshot(predecessor, issuer, {})));
   LocalDemand(successor).set_views({{.streams = {{track.get_stream(), 1}}}});
   EXPECT_EQ(std::ceil(successor.nodes.at(track).changes.get_change_count()), 5);
 }

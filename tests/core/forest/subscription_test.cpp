@@ -28,7 +28,7 @@ class SubscriptionTest : public ::testing::Test {
   bool receive_answer(const Answer& answer, const std::vector<Request>& requests = {}) {
     now_ += 1ms;
     return apply_message(site_, now_, kParent, Topic::kForestPeering,
-                         encode_message(PeeringMessage{requests, {answer}}));
+                         encode_message(PeeringMessage{requests, {answer}})) != MessageResult::kRejected;
   }
   void start_flow() {
     receive_answer({.request_id = 1, .verdict = Verdict::kGranted});
@@ -84,8 +84,9 @@ TEST_F(SubscriptionTest, TheStallTimeoutFollowsTheDescriptor) {
 }
 
 TEST_F(SubscriptionTest, ASnapshotOfALaterVersionIsRejected) {
-  EXPECT_TRUE(apply_snapshot(site_, now_, encode_message(LaterSnapshot{1})));
-  EXPECT_FALSE(apply_snapshot(site_, now_, encode_message(LaterSnapshot{2})));
+  RequestIssuer issuer(1);
+  EXPECT_TRUE(apply_snapshot(site_, issuer, now_, encode_message(LaterSnapshot{1})));
+  EXPECT_FALSE(apply_snapshot(site_, issuer, now_, encode_message(LaterSnapshot{2})));
 }
 
 TEST_F(SubscriptionTest, WeightsAddUpOverViewsAndPredictionsStayBelowEveryRank) {

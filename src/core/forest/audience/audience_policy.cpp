@@ -27,6 +27,16 @@ size_t count_audience(const SiteState& site) {
 
 }  // namespace
 
+std::vector<TrackId> AudiencePolicy::list_planned_tracks() const {
+  std::vector<TrackId> tracks;
+  for (const auto& [id, source] : sources_) {
+    for (const Placement& placement : source.placements) {
+      if (placement.descendant_value != CoarseNumber()) tracks.push_back(placement.track.get_id(id));
+    }
+  }
+  return tracks;
+}
+
 void AudiencePolicy::adjust_demand(TreeNode& node) {
   node.search.planned_parent.reset();
   const auto source = sources_.find(node.track.site);
@@ -54,7 +64,7 @@ void AudiencePolicy::adjust_demand(TreeNode& node) {
 
 void AudiencePolicy::exchange_state(TimePoint now) {
   std::erase_if(sources_, [this](const auto& entry) { return !site_.neighbors.contains(entry.first); });
-  for (auto& [id, source] : sources_) follow_source(now, id, source);
+  for (auto& [id, source] : sources_) send_report(now, id, source);
   if (now >= next_plan_time_) update_planner(now);
 }
 
@@ -95,12 +105,7 @@ void AudiencePolicy::send_plans(TimePoint now) {
   if (!planner_) sent_plans_.clear();
 }
 
-void AudiencePolicy::follow_source(TimePoint now, SiteId id, Source& source) {
-  for (const Placement& placement : source.placements) {
-    const TrackId track = placement.track.get_id(id);
-    if (placement.descendant_value == CoarseNumber() || site_.nodes.contains(track)) continue;
-    adjust_demand(site_.get_or_add_node(track));
-  }
+void AudiencePolicy::send_report(TimePoint now, SiteId id, Source& source) {
   if (now < source.next_report_time) return;
   source.next_report_time = now + kReportInterval;
   const ByteVector report = encode_message(make_report(id, source));

@@ -13,8 +13,9 @@ namespace viewcast {
 
 class AudiencePolicy final : public TreePolicy {
  public:
-  AudiencePolicy(SiteState& site, ForestListener& listener) : site_(site), listener_(listener) {}
+  AudiencePolicy(const SiteState& site, ForestListener& listener) : site_(site), listener_(listener) {}
 
+  [[nodiscard]] std::vector<TrackId> list_planned_tracks() const override;
   void adjust_demand(TreeNode& node) override;
   void exchange_state(TimePoint now) override;
   bool receive_message(SiteId sender, Topic topic, ByteSpan message) override;
@@ -31,10 +32,10 @@ class AudiencePolicy final : public TreePolicy {
 
   void update_planner(TimePoint now);
   void send_plans(TimePoint now);
-  void follow_source(TimePoint now, SiteId id, Source& source);
+  void send_report(TimePoint now, SiteId id, Source& source);
   [[nodiscard]] AudienceReport make_report(SiteId id, const Source& source) const;
 
-  SiteState& site_;
+  const SiteState& site_;
   ForestListener& listener_;
   std::map<SiteId, Source> sources_;
 

@@ -2,6 +2,7 @@
 #include <algorithm>
 #include <array>
 
+#include "core/base/random.h"
 #include "core/forest/audience/audience_policy.h"
 #include "core/forest/baselines/hub_policy.h"
 #include "core/forest/baselines/planned_policy.h"
@@ -33,7 +34,7 @@ class UnrankedPolicy final : public TreePolicy {
 // In the style of ViewCast: a random parent among those with room, no repacking, and no prefetch.
 class ClassicPolicy final : public TreePolicy {
  public:
-  explicit ClassicPolicy(Random& random) : random_(random) {}
+  explicit ClassicPolicy(uint64_t seed) : random_(seed) {}
 
   void adjust_demand(TreeNode& node) override {
     if (node.demand.is_speculative) node.surplus = 0;
@@ -51,7 +52,7 @@ class ClassicPolicy final : public TreePolicy {
   }
 
  private:
-  Random& random_;
+  Random random_;
 };
 
 }  // namespace
@@ -65,7 +66,7 @@ std::string_view get_policy_name(Policy policy) {
   return kPolicyNames.at(static_cast<size_t>(policy));
 }
 
-std::unique_ptr<TreePolicy> make_tree_policy(SiteState& site, ForestListener& listener) {
+std::unique_ptr<TreePolicy> make_tree_policy(const SiteState& site, ForestListener& listener) {
   switch (site.config.policy) {
     case Policy::kDirect:
       return std::make_unique<MeshPolicy>();
@@ -74,7 +75,7 @@ std::unique_ptr<TreePolicy> make_tree_policy(SiteState& site, ForestListener& li
     case Policy::kUnranked:
       return std::make_unique<UnrankedPolicy>();
     case Policy::kViewcastClassic:
-      return std::make_unique<ClassicPolicy>(site.random);
+      return std::make_unique<ClassicPolicy>(site.config.seed);
     case Policy::kPlanned:
       return std::make_unique<PlannedPolicy>(site, listener);
     case Policy::kViewcast:
