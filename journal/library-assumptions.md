@@ -61,6 +61,35 @@ Each **Fixed** row has a regression test.
 
 Not read: the H.264 and FLV specifications, RFC 5280, and kernels other than 6.1.
 
+## chrony, FlatBuffers, Windows, Opus, .NET and cameras
+
+A second reading, also by a model that did not write the code. It used chrony 4.3, FlatBuffers 2.0.8, libopus 1.3.1 and
+librealsense 2.56.5. No row was tried on Windows or on a real camera.
+
+| Assumption | Where | Source | Verdict |
+| --- | --- | --- | --- |
+| A tracking reply has 104 bytes, with our word indexes and float format | `time_source/chrony_protocol.cpp` | `candm.h`; `UTI_FloatNetworkToHost` | Holds. The newest source has the same version and command numbers |
+| UTC is the wall clock plus the correction, within half the root delay plus the root dispersion | the same | `REF_GetTrackingReport`; `chronyc.adoc`, tracking | Holds. The dispersion already includes its growth since the last update |
+| `local` mode and a lost source are recognizable | the same | `REF_GetReferenceParams`, `handle_slew` | Holds. A leap second in progress, and a step that chronyd detects, also read as unsynchronized |
+| A burst is ignored during another; `maxupdateskew` defaults to 1,000 | `viewcast-chrony-burst.service` | `NCR_InitiateSampleBurst`; `conf.c` | Holds |
+| A scalar that equals 0 is still written, so an absent field keeps the struct's default | `wire/table_codec.cpp` | `flatbuffer_builder.h`, `AddElement` without a default | Holds |
+| The verifier's single steps bound every read | the same | `verifier.h`; `table.h`, `GetOptionalFieldOffset` | Holds. Each step has its own verifier, so the library's limits of depth and table count do not apply. The message's type and `vector_byte_budget_` replace them |
+| `StartVector` takes a count and a size | the same | `flatbuffer_builder.h` of 2.0.8 and 22.9.29 | Only for Debian 12's version: from 22.9.29 it also needs an alignment, so this file will not compile there |
+| A dual-stack socket takes IPv4 options after `IPV6_V6ONLY` is cleared | `runtime/asio_udp_host.cpp` | Microsoft, Dual-Stack Sockets | Holds, unless IPv4 is disabled on the machine, where such an option fails with `WSAEINVAL` |
+| The control codes are 12 and 15; `IP_DONTFRAGMENT` has Winsock 2's value | the same | MinGW-w64's headers, preprocessed; code 15 only in third parties' copies | Holds |
+| Asio leaves `WSAStartup` to a DLL that declares `manual` | the same | Asio 1.74 `winsock_init.hpp` | Holds |
+| `QueryPerformanceCounter` counts sleep | `runtime/process_clock.cpp` | Microsoft, Acquiring high-resolution time stamps, in copies | Holds |
+| A constant rate stays within the track's declared rate | `audio/send_audio.cpp` | `opus_encoder.c`, `cbrBytes` | Holds narrowly. Packets are rounded to the nearest byte, so 12 kbps at 5 ms is 6.7% more payload. With the packet overhead that is under 0.4%, and the declaration allows 0.5% |
+| 120 ms holds any packet; a null packet conceals a multiple of 2.5 ms | `audio/opus_codec.cpp` | `opus.h`, `opus_decode` | Holds |
+| A `SafeHandle` is released only after running calls return | `csharp/NativeHandle.cs` | `SafeHandle.cs` | Holds. Until then it also accepts new calls |
+| Structs of bytes, numbers and pointers are not marshalled | `csharp/Native.cs` | .NET, Native interoperability best practices | Holds |
+| A payload's span is valid until the next poll or `Dispose` | `csharp/Viewer.cs` | the same, Keep managed objects alive | Only while the viewer is reachable, as `using` ensures. A span does not keep it from being finalized |
+| A global timestamp is the start of the readout on the wall clock, and the sensor timestamp the middle of the exposure | `realsense/depth_rig.cpp` | `rs_frame.h`; `global_timestamp_reader.cpp` | Holds |
+| A texture coordinate is a pixel index over the width; the order of the distortion coefficients; sync modes 1 and 2 | the same | `pointcloud.cpp`; `rs_types.h`; `inter_cam_sync_mode` | Holds |
+| Colour arrives at the profile's 30 fps | the same | `rs_option.h`, `AUTO_EXPOSURE_PRIORITY` | Not in dim light while that option is on. The example skips each depth frame without colour, so it must turn the option off |
+| Kinect's two timestamps, and its master's colour camera | `docs/rigs.md` | `k4a.h`, `k4atypes.h` | Holds |
+| Orbbec's function names and system timestamp; ZED's time references | the same | `libobsensor/h/`; ZED's API reference, `TIME_REFERENCE` | Holds |
+
 ## Input
 
 Each text format was rewritten in the ways that editors and spreadsheets save it: 385 variants of the gateway file, a
