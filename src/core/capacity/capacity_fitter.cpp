@@ -20,14 +20,44 @@ constexpr double kMinEvidenceAgainstOperatorUs = 600;
 constexpr double kMinLinkRaisingRatio = 1.5;
 constexpr double kPriorShareOfUplink = 0.4;
 constexpr size_t kMinPathsForPrior = 3;
+// The paths that one call fits. It bounds the CPU time of a turn, during which the uplink may run empty.
+constexpr size_t kMaxGroupSize = 8;
 
-// One window of all kRemote paths.
+struct ErrorTotals {
+  double error_us = 0;           // Under the current models.
+  double link_reduction_us = 0;  // What other link rates would remove.
+  double min_reduction_us = 0;   // That another discipline must remove.
+
+  [[nodiscard]] bool is_explained() const { return error_us - link_reduction_us < min_reduction_us; }
+};
+
+ErrorTotals sum_totals(std::span<const ErrorTotals> path_totals) {
+  ErrorTotals sum;
+  for (const ErrorTotals& totals : path_totals) {
+    sum.error_us += totals.error_us;
+    sum.link_reduction_us += totals.link_reduction_us;
+    sum.min_reduction_us += totals.min_reduction_us;
+  }
+  return sum;
+}
+
+// The uplink's discipline affects every path, whereas a stall or a full downlink can dominate the error of a single
+// one.
+bool is_supported_by_several_paths(const DisciplineFit& fit, std::span<const ErrorTotals> path_totals) {
+  int path_count = 0;
+  for (size_t index = 0; index < path_totals.size(); ++index) {
+    if (fit.path_errors_us[index] < path_totals[index].error_us * kMaxAlternativeErrorRatio) ++path_count;
+  }
+  return path_count > 1;
+}
+
+// One window of a group of kRemote paths.
 class SiteFit {
  public:
-  SiteFit(TimePoint now, Uplink& uplink, Duration window_length)
+  SiteFit(TimePoint now, Uplink& uplink, std::span<const PeerId> peers, Duration window_length)
       : now_(now), uplink_(&uplink), arbiter_(&uplink.arbiter), window_length_(window_length) {
     for (Path* path : uplink.paths) {
-      if (path->link.arbiter.has_responsive_traffic()) continue;
+      if (std::ranges::count(peers, path->peer) == 0 || path->link.arbiter.has_responsive_traffic()) continue;
       std::optional<LinkFit> fit = LinkFit::create_fit(*path, window_length, get_evidence_time(uplink, *path));
       // A path that has stopped reporting says nothing about the present.
       if (!fit || now - fit->get_start_time() > window_length + path->delays.get_round_trip_time() + kFitDelay)
@@ -37,12 +67,13 @@ class SiteFit {
     }
   }
 
-  void run() {
+  void run(bool includes_uplink) {
     if (fits_.empty() || arbiter_->has_responsive_traffic()) return;
-    if (arbiter_->is_delay_informative()) select_uplink_model();
+    includes_uplink &= arbiter_->is_delay_informative();
+    if (includes_uplink) select_uplink_model();
     const bool is_error_unusual = search_links();
     const bool has_competing_flows = arbiter_->get_model().competing_flow_count > 0;
-    if (arbiter_->is_delay_informative() && (is_error_unusual || has_competing_flows)) {
+    if (includes_uplink && !arbiter_->has_responsive_traffic() && (is_error_unusual || has_competing_flows)) {
       if (select_queue_discipline() || (!has_competing_flows && fit_uplink())) return;
     }
     // The links would take up the error that remains in a new estimate of the uplink.
@@ -51,12 +82,6 @@ class SiteFit {
   }
 
  private:
-  struct ErrorTotals {
-    double error_us = 0;           // Under the current models.
-    double link_reduction_us = 0;  // What other link rates would remove.
-    double min_reduction_us = 0;   // That another discipline must remove.
-  };
-
   [[nodiscard]] TimePoint get_replay_start_time() const {
     return std::max(start_time_ - SampleWindow::kWarmupTime, arbiter_->get_evidence_time());
   }
@@ -93,16 +118,26 @@ class SiteFit {
   bool select_queue_discipline() {
     const BottleneckModel& model = arbiter_->get_model();
     if (window_length_ == kLongWindow && !is_window_settled()) return false;
-    ErrorTotals totals;
+    std::vector<const LinkFit*> fits;
+    std::vector<ErrorTotals> path_totals;
+    int slowed_path_count = 0;
     for (const LinkFit& fit : fits_) {
-      totals.error_us += fit.measure_error(schedule_).first;
-      totals.link_reduction_us += fit.get_result().error_reduction_us;
-      totals.min_reduction_us += kMinEvidenceAgainstOperatorUs * static_cast<double>(fit.get_degrees_of_freedom());
+      // A link that has not been measured can explain any queue.
+      if (!fit.get_path().link.arbiter.is_measured()) continue;
+      fits.push_back(&fit);
+      path_totals.push_back(
+          {.error_us = fit.measure_error(schedule_).first,
+           .link_reduction_us = fit.get_result().error_reduction_us,
+           .min_reduction_us = kMinEvidenceAgainstOperatorUs * static_cast<double>(fit.get_degrees_of_freedom())});
+      if (!path_totals.back().is_explained() && fit.get_path().log.get_frame_send_time() > start_time_)
+        ++slowed_path_count;
     }
-    const bool is_explained = totals.error_us - totals.link_reduction_us < totals.min_reduction_us;
-    if (!model.competing_flow_count && (fits_.size() < 2 || is_explained || has_shared_queue())) return false;
-    const DisciplineFit fit = fit_queue_discipline(now_, *uplink_, fits_, get_replay_start_time());
-    if (!is_discipline_the_cause(fit, totals)) return false;
+    // To a single busy path, competing flows look like a slower link. Probes keep only one path busy at a time.
+    const bool is_fifo_likely = slowed_path_count < 2 || sum_totals(path_totals).is_explained() || has_shared_queue();
+    if (fits.empty() || (!model.competing_flow_count && is_fifo_likely)) return false;
+    const DisciplineFit fit = fit_queue_discipline(now_, *uplink_, fits, get_replay_start_time());
+    if (!is_discipline_the_cause(fit, sum_totals(path_totals))) return false;
+    if (!model.competing_flow_count && !is_supported_by_several_paths(fit, path_totals)) return false;
     arbiter_->record_queue_discipline(now_, fit.competing_flow_count);
     for (Path* path : uplink_->paths) path->link.arbiter.record_misattribution(now_ - kLongWindow);
     return true;
@@ -269,11 +304,35 @@ BitRate get_prior_capacity(const Uplink& uplink) {
 }
 
 void CapacityFitter::fit_remote_paths(TimePoint now, Uplink& uplink) {
-  if (now - short_fit_time_ < kReportInterval) return;
+  if (pending_groups_.empty() && now - short_fit_time_ >= kReportInterval) start_round(now, uplink);
+  if (pending_groups_.empty() || now - group_fit_time_ < kWakeupInterval) return;
+  group_fit_time_ = now;
+  const PathGroup& group = pending_groups_.front();
+  SiteFit(now, uplink, group.peers, group.window_length).run(group.includes_uplink);
+  if (group.includes_uplink) assign_fair_rates(now, uplink);
+  pending_groups_.pop_front();
+}
+
+void CapacityFitter::enqueue_groups(TimePoint now, const Uplink& uplink, Duration window_length) {
+  std::vector<std::pair<uint64_t, PeerId>> sample_counts;
+  for (const Path* path : uplink.paths) {
+    if (now - path->log.get_bulk_send_time() > kLogRetention) continue;
+    const uint64_t first_index = path->log.find_sample_index(path->log.get_acknowledged_send_time() - window_length);
+    sample_counts.emplace_back(path->log.get_samples().get_end_index() - first_index, path->peer);
+  }
+  std::ranges::sort(sample_counts, std::greater{});
+  pending_groups_.push_back({.window_length = window_length, .includes_uplink = true});
+  for (const auto& [sample_count, peer] : sample_counts) {
+    if (pending_groups_.back().peers.size() == kMaxGroupSize)
+      pending_groups_.push_back({.window_length = window_length});
+    pending_groups_.back().peers.push_back(peer);
+  }
+}
+
+void CapacityFitter::start_round(TimePoint now, Uplink& uplink) {
   short_fit_time_ = now;
   detect_remote_drops(now, uplink);
-  SiteFit(now, uplink, kShortWindow).run();
-  assign_fair_rates(now, uplink);
+  enqueue_groups(now, uplink, kShortWindow);
   // Only the long window holds two probes.
   const bool is_probing = std::ranges::any_of(uplink.paths, [&](const Path* path) {
     return path->probes.get_probe_time() > path->log.get_frame_send_time() &&
@@ -281,7 +340,7 @@ void CapacityFitter::fit_remote_paths(TimePoint now, Uplink& uplink) {
   });
   if (now - long_fit_time_ < (is_probing ? kShortWindow : kSettlingTime)) return;
   long_fit_time_ = now;
-  SiteFit(now, uplink, kLongWindow).run();
+  enqueue_groups(now, uplink, kLongWindow);
   const BitRate prior_capacity = get_prior_capacity(uplink);
   for (Path* path : uplink.paths) {
     if (now - path->log.get_bulk_send_time() > kLogRetention) path->link.arbiter.record_prior(prior_capacity);

@@ -40,30 +40,29 @@ std::optional<LinkFit> LinkFit::create_fit(Path& path, Duration window_length, T
   return fit;
 }
 
-std::pair<double, double> LinkFit::measure_error(const UplinkSchedule& schedule) const {
+std::vector<double> LinkFit::compute_errors(const UplinkSchedule& schedule, const BottleneckModel& model) const {
   std::vector<double> errors_us;
-  window_.append_errors(schedule, path_->link.arbiter.get_model(), errors_us);
-  return {sum_errors(errors_us), path_->fits.get_noise_us() * static_cast<double>(get_degrees_of_freedom())};
+  window_.append_errors(schedule, model, errors_us);
+  return errors_us;
+}
+
+std::pair<double, double> LinkFit::measure_error(const UplinkSchedule& schedule) const {
+  return {sum_errors(compute_errors(schedule, path_->link.arbiter.get_model())),
+          path_->fits.get_noise_us() * static_cast<double>(get_degrees_of_freedom())};
 }
 
 double LinkFit::measure_least_error(TimePoint now, const UplinkSchedule& schedule) const {
   const double error_us = measure_error(schedule).first;
   const BitRate peak_rate = path_->link.arbiter.get_peak_rate(now);
   if (peak_rate == path_->link.arbiter.get_rate()) return error_us;
-  std::vector<double> errors_us;
-  window_.append_errors(schedule, {.rate = peak_rate}, errors_us);
-  return std::min(error_us, sum_errors(errors_us));
+  return std::min(error_us, sum_errors(compute_errors(schedule, {.rate = peak_rate})));
 }
 
 void LinkFit::search_capacity(TimePoint now, const UplinkSchedule& schedule) {
   const CapacityArbiter& arbiter = path_->link.arbiter;
   if (!arbiter.is_delay_informative()) return;
-  const auto compute_errors = [&](const BottleneckModel& model) {
-    std::vector<double> errors_us;
-    window_.append_errors(schedule, model, errors_us);
-    return errors_us;
-  };
-  result_ = viewcast::search_capacity(compute_errors, get_degrees_of_freedom(), arbiter.get_model(),
+  result_ = viewcast::search_capacity([&](const BottleneckModel& model) { return compute_errors(schedule, model); },
+                                      get_degrees_of_freedom(), arbiter.get_model(),
                                       is_congested_ ? SearchDirection::kDown : SearchDirection::kBoth);
   has_searched_ = true;
   if (window_length_ < kLongWindow) path_->fits.record_search(now, result_.noise_us);
@@ -93,8 +92,7 @@ void LinkFit::append_errors(const UplinkSchedule& schedule, SearchDirection dire
     model.rate = is_within_step(model.rate, uplink_rate) ? kMaxCapacity : std::max(model.rate, result_.capacity);
   window_.append_errors(schedule, model, errors_us);
   if (!is_increase || result_.is_upper_bound) return;
-  std::vector<double> unlimited_errors_us;
-  window_.append_errors(schedule, {.rate = kMaxCapacity}, unlimited_errors_us);
+  const std::vector<double> unlimited_errors_us = compute_errors(schedule, {.rate = kMaxCapacity});
   const std::span link_errors_us = std::span(errors_us).subspan(first_index);
   if (sum_errors(unlimited_errors_us) < sum_errors(link_errors_us)) {
     std::ranges::copy(unlimited_errors_us, link_errors_us.begin());

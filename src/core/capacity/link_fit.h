@@ -37,6 +37,8 @@ class LinkFit {
  private:
   LinkFit(Path& path, Duration window_length, TimePoint evidence_time);
 
+  [[nodiscard]] std::vector<double> compute_errors(const UplinkSchedule& schedule, const BottleneckModel& model) const;
+
   Path* path_;
   Duration window_length_;
   TimePoint start_time_;

@@ -82,8 +82,8 @@ Diagnosis diagnose_queue(const Uplink& uplink, const Path& queued_path, const Sa
         continue;
       return link;
     }
-    // An idle path may lead to the same site's standby, and share the link.
-    has_second_path |= path->link.arbiter.is_measured() && path->log.get_bulk_send_time() >= interval.get_start_time();
+    // An idle path may lead to the same site's standby, and share the link. A probe may overflow its own link.
+    has_second_path |= path->link.arbiter.is_measured() && path->log.get_frame_send_time() >= interval.get_start_time();
     sent_byte_count += other->get_sent_byte_count();
     passed_byte_count += other->get_passed_byte_count();
   }

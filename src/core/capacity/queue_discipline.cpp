@@ -5,7 +5,7 @@
 
 namespace viewcast {
 
-DisciplineFit fit_queue_discipline(TimePoint now, const Uplink& uplink, std::span<const LinkFit> fits,
+DisciplineFit fit_queue_discipline(TimePoint now, const Uplink& uplink, std::span<const LinkFit* const> fits,
                                    TimePoint start_time) {
   UplinkSchedule schedule;
   BottleneckModel model{.rate = uplink.arbiter.get_line_rate(now), .burst_time = uplink.arbiter.get_model().burst_time};
@@ -13,7 +13,8 @@ DisciplineFit fit_queue_discipline(TimePoint now, const Uplink& uplink, std::spa
     model.competing_flow_count = count;
     schedule.replay_log(uplink.log, start_time, model, {});
     DisciplineFit result{.competing_flow_count = count};
-    for (const LinkFit& fit : fits) result.error_us += fit.measure_least_error(now, schedule);
+    for (const LinkFit* fit : fits) result.path_errors_us.push_back(fit->measure_least_error(now, schedule));
+    result.error_us = sum_errors(result.path_errors_us);
     return result;
   };
   DisciplineFit best = evaluate_count(0);

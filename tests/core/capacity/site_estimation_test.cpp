@@ -195,6 +195,41 @@ TEST(MeshTest, SchedulingNoiseAndPausesOnAmpleLinksEvictNoStream) {
   }
 }
 
+TEST(MeshTest, SlowLinksAndStalledRoutersAreNoCompetingFlows) {
+  constexpr size_t kMeshSize = 8;
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    scenario::Scenario scenario = make_mesh(kMeshSize, 1000, {.mbps = 80, .delay_ms = 40, .jitter_ms = 1});
+    scenario.seed = seed;
+    scenario.rate_scale = 0.1;
+    for (scenario::Site& site : scenario.sites) site.downlink_mbps = 400;
+    TestNetwork network(scenario, {.max_router_stall = 20ms});
+    for (size_t peer = 1; peer < kMeshSize; ++peer) network.get_flow(0, peer).demand = 3;
+    network.run_until(2, [&] {
+      for (size_t site = 0; site < kMeshSize; ++site) {
+        const BitRate capacity =
+            network.get_controller(site).get_admissible_capacity(network.get_local_time(site), std::nullopt);
+        ASSERT_GT(capacity.to_mbps(), 98) << "seed " << seed << ", site " << site << " at " << network.get_time_s();
+      }
+    });
+  }
+}
+
+TEST(UplinkTest, AHalvedUplinkAndOneSlowLinkAreFoundAmongManyPaths) {
+  constexpr size_t kPeerCount = 20;
+  scenario::Scenario scenario = make_mesh(kPeerCount + 1, 1000, {.mbps = 100, .delay_ms = 40, .jitter_ms = 1});
+  scenario.rate_scale = 0.1;
+  std::erase_if(scenario.links, [](const scenario::Link& link) { return link.site_indexes[0] != 0; });
+  add_link_event(scenario, 2, kPeerCount, &LinkSettings::mbps, 50);
+  scenario.events.push_back({.time_s = 5, .action = scenario::SetSite{.uplink_mbps = 500}});
+  TestNetwork network(scenario);
+  for (size_t peer = 1; peer <= kPeerCount; ++peer) network.get_flow(0, peer).demand = peer == kPeerCount ? 1 : 2;
+  network.run_until(5);
+  EXPECT_NEAR(network.get_link_mbps(0, kPeerCount), 50, 5);
+  EXPECT_NEAR(network.get_uplink_mbps(0), 1000, 10);
+  network.run_until(7);
+  EXPECT_NEAR(network.get_uplink_mbps(0), 500, 25);
+}
+
 TEST(MeshTest, ProbesAndFeedbackStayWithinTheirBudgets) {
   TestNetwork network(make_sites());
   overload_uplink(network);

@@ -253,12 +253,24 @@ void TestNetwork::send_packet(Packet packet) {
   const size_t payload_size = packet.wire_size - std::min(packet.wire_size, network_model::kIpAndUdpHeaderSize);
   const network_model::Transit transit = model_.send_packet(now_, route, payload_size);
   if (transit.copy_count == 0) return;
-  schedule_action(to_duration(transit.arrival_time), [this, route, payload_size, packet = std::move(packet)] {
+  const Duration arrival_time = skip_router_stall(packet.source_index, to_duration(transit.arrival_time));
+  schedule_action(arrival_time, [this, route, payload_size, packet = std::move(packet)] {
     if (const auto time = model_.receive_packet(now_, route, payload_size)) {
-      schedule_action(std::max(to_duration(*time), sites_[packet.destination_index].resume_time),
+      const Duration delivery_time = skip_router_stall(packet.destination_index, to_duration(*time));
+      schedule_action(std::max(delivery_time, sites_[packet.destination_index].resume_time),
                       [this, packet] { deliver_packet(packet); });
     }
   });
+}
+
+Duration TestNetwork::skip_router_stall(size_t site_index, Duration time) const {
+  if (options_.max_router_stall == 0us) return time;
+  const Duration interval = options_.router_stall_interval;
+  const Duration interval_start = time - ((time + 1h) % interval);
+  Random random((static_cast<uint64_t>(interval_start.count()) * sites_.size()) + site_index + (scenario_.seed << 40U));
+  const Duration duration = from_seconds(random.draw_uniform(0, to_seconds(options_.max_router_stall)));
+  const Duration start_time = interval_start + from_seconds(random.draw_uniform(0, to_seconds(interval - duration)));
+  return time < start_time ? time : std::max(time, start_time + duration);
 }
 
 void TestNetwork::deliver_packet(const Packet& packet) {

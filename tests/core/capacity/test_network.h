@@ -24,6 +24,9 @@ void add_link_event(scenario::Scenario& scenario, double time_s, size_t peer_ind
 struct NetworkOptions {
   PathKind path_kind = PathKind::kRemote;
   Duration max_wake_delay{};  // Every timer fires late by a uniform time up to this.
+  // Each site's router stalls for a uniform time up to max_router_stall, once in every router_stall_interval.
+  Duration max_router_stall{};
+  Duration router_stall_interval = 50ms;
   bool is_probing_enabled = true;
   std::optional<BitRate> uplink_limit;
   uint64_t first_packet_number = 0;
@@ -117,6 +120,8 @@ class TestNetwork {
   void send_frames(size_t site_index, TimePoint& next_time);
   void send_feedback(size_t source_index, size_t destination_index);
   void send_packet(Packet packet);
+  // Returns `time`, or the end of the stall in which the site's router is at `time`.
+  [[nodiscard]] Duration skip_router_stall(size_t site_index, Duration time) const;
   void deliver_packet(const Packet& packet);
 
   scenario::Scenario scenario_;
