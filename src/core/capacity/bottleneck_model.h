@@ -43,6 +43,11 @@ struct BottleneckModel {
   std::optional<double> competing_flow_count;
   Duration paced_backlog = kPacedBacklog;
 
+  // The burst_time of the same bucket at rate_ratio times the rate. One of kMaxBurstTime may be of any larger size.
+  [[nodiscard]] Duration get_scaled_burst_time(double rate_ratio) const {
+    if (burst_time == kMaxBurstTime) return burst_time;
+    return std::min(from_seconds(to_seconds(burst_time) / rate_ratio), kMaxBurstTime);
+  }
   // A shorter backlog is less evidence when it is missing.
   [[nodiscard]] double get_backlog_share() const { return to_seconds(paced_backlog) / to_seconds(kPacedBacklog); }
   // The backlog that pacing allows beyond burst_time.

@@ -10,7 +10,6 @@ using Verdict = SearchResult::Verdict;
 
 // The operator's figure is a contract, which rarely changes.
 constexpr Duration kConfiguredRateBackoff = 10min;
-constexpr double kMinPlausibleShareOfPrior = 0.15;
 constexpr int kMaxInconclusiveProbes = 4;
 
 }  // namespace
@@ -34,24 +33,21 @@ void CapacityArbiter::set_rate(BitRate rate) {
 
 void CapacityArbiter::apply_measurement(TimePoint now, BitRate rate) {
   const BitRate old_rate = model_.rate;
-  if (rate < old_rate) record_decrease(now, rate);
+  if (is_measured_ && rate < old_rate) record_decrease(now, rate);
   is_measured_ = true;
-  set_rate(rate);
+  set_rate(configured_rate_failure_time_ == now ? configured_rate_ : rate);
   if (model_.rate != old_rate) change_time_ = now;
   if (model_.rate > old_rate) history_.record_increase(now, old_rate);
 }
 
 void CapacityArbiter::record_decrease(TimePoint now, BitRate rate) {
-  // A first measurement far below the prior may be a mistake, and is probed like a decrease.
-  if (!is_measured_ && rate >= model_.rate * kMinPlausibleShareOfPrior) return;
   history_.record_peak(now, model_.rate);
-  history_.record_decrease(now, is_measured_ ? model_.rate : rate, rate);
-  if (is_measured_ && !is_within_step(rate, model_.rate)) {
-    if (is_within_step(rate, configured_rate_)) configured_rate_failure_time_ = now;
+  history_.record_decrease(now, model_.rate, rate);
+  if (!is_within_step(rate, model_.rate)) {
+    if (model_.rate > configured_rate_ && is_within_step(rate, configured_rate_)) configured_rate_failure_time_ = now;
     // A token bucket may have made the earlier rate look too high.
     if (configured_rate_failure_time_ == now || has_increase_failed(now)) burst_test_end_time_ = kNever;
   }
-  is_rate_rough_ = false;
 }
 
 BitRate CapacityArbiter::limit_change(TimePoint now, BitRate rate) const {
@@ -121,6 +117,7 @@ bool CapacityArbiter::record_delay_fit(TimePoint now, const SearchResult& fit, T
   if (is_accepted) {
     inconclusive_probe_count_ = 0;
     apply_measurement(now, limit_change(now, fit.capacity));
+    model_.burst_time = model_.get_scaled_burst_time(model_.rate / old_rate);
     // Responsive traffic that had backed off has probably returned.
     if (model_.rate < old_rate && now - competing_queue_time_ < kCompetitionTimeout) record_responsive_traffic(now);
   }
@@ -136,8 +133,14 @@ bool CapacityArbiter::apply_burst_fit(TimePoint now, const SearchResult& fit) {
   const bool is_increase = fit.verdict == Verdict::kChanged && fit.capacity > model_.rate;
   if (is_increase && model_.burst_time == kMaxBurstTime) {
     // No queue shows even now. Only traffic at a higher rate can tell a larger bucket from a faster line.
+    // A queue that shows at the configured rate, however, is that of a line that has recovered.
+    if (is_below_configured_rate() && fit.is_upper_bound && is_within_step(fit.capacity, configured_rate_)) {
+      model_.burst_time = 0us;
+      apply_measurement(now, configured_rate_);
+      return true;
+    }
     if (is_burst_unknown) return true;
-    if (has_increase_failed(now)) return !is_rate_rough_ || now - change_time_ < kTrialTime;
+    if (has_increase_failed(now)) return !is_below_configured_rate() || now - get_decrease_time() < kTrialTime;
     if (limit_change(now, fit.capacity) > model_.rate) model_.burst_time = 0us;
     return false;
   }
@@ -159,7 +162,6 @@ void CapacityArbiter::record_delivery_rate(TimePoint now, BitRate rate, TimePoin
   const bool is_fair_share = pacing_limit_ < model_.rate && rate > pacing_limit_ * kMinRevertedRatio;
   if (is_fair_share) return discard_evidence(drain_time);
   apply_measurement(now, std::min(rate, model_.rate));
-  is_rate_rough_ = !committed_rate_ && !is_within_step(model_.rate, history_.get_rate_before_increase());
   // A refill test defers the change, so without one the queue has overflowed or grown fast.
   if (!committed_rate_) history_.record_sudden_overload();
   if (!has_responsive_traffic()) model_.competition = Competition::kNone;
@@ -177,6 +179,13 @@ void CapacityArbiter::record_drops(TimePoint now, BitRate rate, Duration drop_ba
   model_.burst_time = 0us;
   drop_lease_.record_detection(now, model_.rate.get_byte_count(*model_.drop_backlog));
   drop_time_ = confirmed_time_ = now;
+  discard_evidence(now);
+}
+
+void CapacityArbiter::record_heavy_loss(TimePoint now) {
+  if (model_.rate <= configured_rate_ || confirmed_time_ >= evidence_time_) return;
+  if (now - change_time_ < kTrialTime) return;  // The DropDetector may still measure the policer.
+  apply_measurement(now, configured_rate_);
   discard_evidence(now);
 }
 

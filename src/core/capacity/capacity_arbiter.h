@@ -38,6 +38,9 @@ class CapacityArbiter {
   void record_delivery_rate(TimePoint now, BitRate rate, TimePoint drain_time);
   // Packets were dropped, without a long delay, whenever the backlog at `rate` reached drop_backlog.
   void record_drops(TimePoint now, BitRate rate, Duration drop_backlog);
+  // More than kRepairableLossRatio was lost. That withdraws an increase above the configured rate that no queue has
+  // confirmed, since a policer with a large bucket passes bursts at any rate.
+  void record_heavy_loss(TimePoint now);
   // Pacing by the last record_drops has, or has not, removed the loss.
   void record_drop_trial_result(TimePoint now, bool is_confirmed);
   void record_lossless_backlog(TimePoint now, Duration backlog);
@@ -139,7 +142,6 @@ class CapacityArbiter {
 
   RateHistory history_;
   TimePoint configured_rate_failure_time_ = kDistantPast;  // Of an increase above configured_rate_.
-  bool is_rate_rough_ = false;  // The last decrease was to the delivery rate of one short overflow.
 
   TimePoint burst_test_end_time_ = kNever;  // kNever until a test starts. In the past once burst_time is known.
   DropLease drop_lease_;

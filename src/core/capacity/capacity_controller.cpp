@@ -188,9 +188,8 @@ void CapacityController::record_received_packet(TimePoint now, PathId path_id, u
   Implementation& self = *implementation_;
   Path& path = self.get_path(path_id);
   const bool is_remote = path.kind == PathKind::kRemote;
-  // A probe may overflow its own link, which is no evidence of a policer in the downlink.
-  const bool follows_loss = kind != PacketKind::kProbe && path.arrivals.follows_loss(packet_number);
-  const bool is_contended = is_remote && self.downlink_.record_packet(now, path.downlink_flow, wire_size, follows_loss);
+  const bool is_contended = is_remote && self.downlink_.record_packet(now, path.downlink_flow, wire_size, kind,
+                                                                      path.arrivals.follows_loss(packet_number));
   if (is_remote && kind == PacketKind::kControl) {
     self.received_control_.record_packet(now, wire_size, self.downlink_.get_capacity());
   }

@@ -44,11 +44,12 @@ ErrorTotals sum_totals(std::span<const ErrorTotals> path_totals) {
 // The uplink's discipline affects every path, whereas a stall or a full downlink can dominate the error of a single
 // one.
 bool is_supported_by_several_paths(const DisciplineFit& fit, std::span<const ErrorTotals> path_totals) {
-  int path_count = 0;
+  std::vector<double> surpluses_us;
   for (size_t index = 0; index < path_totals.size(); ++index) {
-    if (fit.path_errors_us[index] < path_totals[index].error_us * kMaxAlternativeErrorRatio) ++path_count;
+    const ErrorTotals& totals = path_totals[index];
+    surpluses_us.push_back(totals.error_us - fit.path_errors_us[index] - (totals.min_reduction_us / 2));
   }
-  return path_count > 1;
+  return sum_errors(surpluses_us) > std::ranges::max(surpluses_us);
 }
 
 // One window of a group of kRemote paths.
@@ -70,6 +71,7 @@ class SiteFit {
   void run(bool includes_uplink) {
     if (fits_.empty() || arbiter_->has_responsive_traffic()) return;
     includes_uplink &= arbiter_->is_delay_informative();
+    if (includes_uplink && has_heavy_loss()) arbiter_->record_heavy_loss(now_);
     if (includes_uplink) select_uplink_model();
     const bool is_error_unusual = search_links();
     const bool has_competing_flows = arbiter_->get_model().competing_flow_count > 0;
@@ -120,7 +122,7 @@ class SiteFit {
     if (window_length_ == kLongWindow && !is_window_settled()) return false;
     std::vector<const LinkFit*> fits;
     std::vector<ErrorTotals> path_totals;
-    int slowed_path_count = 0;
+    int frame_path_count = 0;
     for (const LinkFit& fit : fits_) {
       // A link that has not been measured can explain any queue.
       if (!fit.get_path().link.arbiter.is_measured()) continue;
@@ -129,11 +131,10 @@ class SiteFit {
           {.error_us = fit.measure_error(schedule_).first,
            .link_reduction_us = fit.get_result().error_reduction_us,
            .min_reduction_us = kMinEvidenceAgainstOperatorUs * static_cast<double>(fit.get_degrees_of_freedom())});
-      if (!path_totals.back().is_explained() && fit.get_path().log.get_frame_send_time() > start_time_)
-        ++slowed_path_count;
+      if (fit.get_path().log.get_frame_send_time() > start_time_) ++frame_path_count;
     }
     // To a single busy path, competing flows look like a slower link. Probes keep only one path busy at a time.
-    const bool is_fifo_likely = slowed_path_count < 2 || sum_totals(path_totals).is_explained() || has_shared_queue();
+    const bool is_fifo_likely = frame_path_count < 2 || sum_totals(path_totals).is_explained() || has_shared_queue();
     if (fits.empty() || (!model.competing_flow_count && is_fifo_likely)) return false;
     const DisciplineFit fit = fit_queue_discipline(now_, *uplink_, fits, get_replay_start_time());
     if (!is_discipline_the_cause(fit, sum_totals(path_totals))) return false;
@@ -207,17 +208,19 @@ class SiteFit {
   // because it predicts less. That error lasts: paths that open through the resulting full queue take it for their
   // base.
   [[nodiscard]] bool is_uplink_increase_possible() const {
-    double packet_count = 0;
-    double lost_count = 0;
-    bool has_link_decreased = false;
-    for (const LinkFit& fit : fits_) {
-      packet_count += fit.get_packet_count();
-      lost_count += fit.get_lost_count();
-      has_link_decreased |= now_ - fit.get_path().link.arbiter.get_decrease_time() < kLongWindow;
-    }
+    const bool has_link_decreased = std::ranges::any_of(fits_, [&](const LinkFit& fit) {
+      return now_ - fit.get_path().link.arbiter.get_decrease_time() < kLongWindow;
+    });
     return !arbiter_->is_at_limit() &&
-           (arbiter_->is_below_configured_rate() || (lost_count < kRepairableLossRatio * packet_count &&
-                                                     !has_link_decreased && now_ > uplink_->handshake_load_end_time));
+           (arbiter_->is_below_configured_rate() ||
+            (!has_heavy_loss() && !has_link_decreased && now_ > uplink_->handshake_load_end_time));
+  }
+
+  [[nodiscard]] bool has_heavy_loss() const {
+    double excess_count = 0;
+    for (const LinkFit& fit : fits_)
+      excess_count += fit.get_lost_count() - (kRepairableLossRatio * fit.get_packet_count());
+    return excess_count > 0;
   }
 
   SearchResult search_uplink(SearchDirection direction) {
@@ -290,6 +293,31 @@ class SiteFit {
   UplinkSchedule schedule_;
 };
 
+// A probe of a Wi-Fi hop arrives in one or two batches, which give too few samples for a fit. The bytes that have
+// arrived by a given time are a lower bound on the rate, however they were batched.
+void apply_probe_rate(TimePoint now, Path& path) {
+  CapacityArbiter& arbiter = path.link.arbiter;
+  const TimePoint start_time = path.probes.get_probe_time();
+  const auto& samples = path.log.get_samples();
+  const uint64_t first_index = path.log.find_sample_index(start_time);
+  if (start_time <= arbiter.get_change_time() || first_index == samples.get_begin_index() ||
+      arbiter.get_model().burst_time > 0us || !arbiter.is_delay_informative()) {
+    return;
+  }
+  BitRate rate;
+  for (uint64_t index = first_index;
+       index < samples.get_end_index() && samples[index].lost_count == samples[first_index - 1].lost_count; ++index) {
+    const DelaySample& sample = samples[index];
+    const uint64_t byte_count =
+        sample.sent_byte_count - path.log.get_trains()[path.log.find_train_index(start_time)].earlier_byte_count;
+    const Duration duration = sample.send_time + sample.transit_time - path.delays.get_base_transit_time() - start_time;
+    rate = std::max(rate,
+                    BitRate::from_transfer(static_cast<double>(byte_count), std::max(duration, 0us) + kQueueTolerance));
+  }
+  if (rate * kMinRevertedRatio < arbiter.get_rate()) return;
+  arbiter.record_delay_fit(now, {.verdict = Verdict::kChanged, .capacity = rate}, start_time);
+}
+
 }  // namespace
 
 BitRate get_prior_capacity(const Uplink& uplink) {
@@ -351,6 +379,7 @@ void CapacityFitter::fit_local_path(TimePoint now, Path& path) {
   detect_local_drops(now, path);
   const bool is_measured = path.link.arbiter.is_measured();
   if (!is_measured && path.delays.get_queue_delay() < kMinLocalQueueDelay) return;
+  if (is_measured) apply_probe_rate(now, path);
   // A slow path is probed, and two probes must fit the window.
   const Duration window_length = is_measured ? 3 * kShortWindow : kShortWindow;
   if (now - path.fits.get_search_time() < kReportInterval) return;

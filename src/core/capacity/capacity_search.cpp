@@ -66,6 +66,11 @@ class Search {
     return (*compute_errors_)(model);
   }
 
+  // The largest allowance stands for a bucket that has never run empty. A higher rate is the alternative to it.
+  [[nodiscard]] Duration get_burst_time(double ratio) const {
+    return ratio > 1 && current_model_.burst_time == kMaxBurstTime ? 0us : current_model_.get_scaled_burst_time(ratio);
+  }
+
   // The error is flat above the largest backlog that the traffic built, and the largest allowance then tests further.
   void search_burst_time(const Candidate& chosen, SearchResult& result) const {
     double least_error_us = current_.error_us;
@@ -89,12 +94,13 @@ class Search {
   }
 
   [[nodiscard]] Candidate evaluate_ratio(double ratio) const {
-    return {.ratio = ratio, .error_us = sum_errors(compute_errors(ratio, current_model_.burst_time))};
+    return {.ratio = ratio, .error_us = sum_errors(compute_errors(ratio, get_burst_time(ratio)))};
   }
 
   // Walks away from the current estimate until the error has clearly passed its minimum.
   void scan_ratios(std::span<const double> ratios) {
-    for (size_t index = 0; index < ratios.size() && is_significant(current_.error_us); ++index) {
+    if (current_.error_us <= kSignificance * kMinNoiseUs) return;  // Not even an exact fit would be significant.
+    for (size_t index = 0; index < ratios.size(); ++index) {
       const Candidate candidate = evaluate_ratio(ratios[index]);
       if (candidate.error_us > (1.05 * best_.error_us) + get_noise_us()) return;
       if (candidate.error_us >= best_.error_us) continue;
@@ -133,7 +139,7 @@ class Search {
   }
 
   [[nodiscard]] SearchResult evaluate_change(const Candidate& chosen) const {
-    const std::vector<double> errors_us = compute_errors(chosen.ratio, current_model_.burst_time);
+    const std::vector<double> errors_us = compute_errors(chosen.ratio, get_burst_time(chosen.ratio));
     double largest_reduction_us = 0;
     for (size_t index = 0; index < errors_us.size(); ++index) {
       largest_reduction_us = std::max(largest_reduction_us, current_errors_us_[index] - errors_us[index]);

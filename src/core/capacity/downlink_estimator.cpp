@@ -24,10 +24,11 @@ DownlinkEstimator::DownlinkEstimator(BitRate configured_capacity) : configured_c
   set_capacity(configured_capacity);
 }
 
-bool DownlinkEstimator::record_packet(TimePoint now, DownlinkFlow& flow, size_t wire_size, bool follows_loss) {
+bool DownlinkEstimator::record_packet(TimePoint now, DownlinkFlow& flow, size_t wire_size, PacketKind kind,
+                                      bool follows_loss) {
   // A token bucket passes bursts above its rate, which must not raise the estimate.
   const BitRate policed_rate = std::min(capacity_, configured_capacity_);
-  if (policer_.record_packet(now, flow.policed_flow, wire_size, follows_loss && late_start_time_ == kNever,
+  if (policer_.record_packet(now, flow.policed_flow, wire_size, kind, follows_loss && late_start_time_ == kNever,
                              policed_rate)) {
     decrease_time_ = now;
   }

@@ -14,7 +14,8 @@ constexpr double kMinBurstSize = 8 * kTypicalPacketSize;
 
 }  // namespace
 
-bool DownlinkPolicer::record_packet(TimePoint now, Flow& flow, size_t wire_size, bool follows_loss, BitRate rate) {
+bool DownlinkPolicer::record_packet(TimePoint now, Flow& flow, size_t wire_size, PacketKind kind, bool follows_loss,
+                                    BitRate rate) {
   count_bytes(now, flow, static_cast<double>(wire_size));
   queue_.add_bytes(now, {.rate = rate}, wire_size);
   const double backlog_bytes = rate.get_byte_count(queue_.get_backlog(now));
@@ -23,7 +24,7 @@ bool DownlinkPolicer::record_packet(TimePoint now, Flow& flow, size_t wire_size,
   // overflow has begun.
   if (now - test_start_time_ > kIdleTimeout) start_test(now);
   histogram_.add_packet(previous_backlog_bytes);
-  return follows_loss && record_loss(now, flow, previous_backlog_bytes);
+  return follows_loss && record_loss(now, flow, kind, previous_backlog_bytes);
 }
 
 void DownlinkPolicer::count_bytes(TimePoint now, Flow& flow, double byte_count) {
@@ -45,7 +46,7 @@ void DownlinkPolicer::start_test(TimePoint now) {
   loss_count_ = max_flow_loss_count_ = 0;
 }
 
-bool DownlinkPolicer::record_loss(TimePoint now, Flow& flow, double backlog_bytes) {
+bool DownlinkPolicer::record_loss(TimePoint now, Flow& flow, PacketKind kind, double backlog_bytes) {
   histogram_.add_loss(backlog_bytes);
   if (std::exchange(flow.test_start_time_, test_start_time_) != test_start_time_) flow.loss_count_ = 0;
   max_flow_loss_count_ = std::max(max_flow_loss_count_, ++flow.loss_count_);
@@ -56,8 +57,9 @@ bool DownlinkPolicer::record_loss(TimePoint now, Flow& flow, double backlog_byte
   start_test(now);
   if (!threshold || !is_shared || threshold->backlog_bytes < kMinBurstSize) return false;
   const bool is_new = !is_active(now);
+  has_dropped_frames_ = !is_new || kind != PacketKind::kProbe;
   lease_.record_detection(now, threshold->backlog_bytes);
-  return is_new;
+  return is_new && has_dropped_frames_;
 }
 
 std::optional<double> DownlinkPolicer::get_confirmed_burst_size(TimePoint now) const {

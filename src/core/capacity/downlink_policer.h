@@ -5,6 +5,7 @@
 // peak rate in proportion to its traffic, and the peak rates sum to the downlink's.
 #pragma once
 
+#include "core/capacity/capacity_types.h"
 #include "core/capacity/drop_lease.h"
 #include "core/capacity/loss_histogram.h"
 #include "core/capacity/virtual_queue.h"
@@ -24,17 +25,17 @@ class DownlinkPolicer {
   };
 
   // follows_loss says that the flow's previous packet is missing. Returns whether a policer has just been found.
-  bool record_packet(TimePoint now, Flow& flow, size_t wire_size, bool follows_loss, BitRate rate);
+  bool record_packet(TimePoint now, Flow& flow, size_t wire_size, PacketKind kind, bool follows_loss, BitRate rate);
 
   // Whether the senders are paced as for a policer, which may be only suspected.
-  [[nodiscard]] bool is_active(TimePoint now) const { return lease_.is_active(now); }
+  [[nodiscard]] bool is_active(TimePoint now) const { return has_dropped_frames_ && lease_.is_active(now); }
   [[nodiscard]] std::optional<double> get_confirmed_burst_size(TimePoint now) const;
   [[nodiscard]] std::optional<BitRate> get_peak_rate(TimePoint now, const Flow& flow, BitRate rate) const;
 
  private:
   void count_bytes(TimePoint now, Flow& flow, double byte_count);
   void start_test(TimePoint now);
-  bool record_loss(TimePoint now, Flow& flow, double backlog_bytes);
+  bool record_loss(TimePoint now, Flow& flow, PacketKind kind, double backlog_bytes);
 
   VirtualQueue queue_;
   LossHistogram histogram_;
@@ -42,6 +43,8 @@ class DownlinkPolicer {
   int loss_count_ = 0;
   int max_flow_loss_count_ = 0;
   DropLease lease_;
+  // Probes may overflow their own links, so their loss starts a lease but limits no sender.
+  bool has_dropped_frames_ = false;
 
   uint64_t interval_index_ = 0;
   TimePoint interval_start_time_ = kDistantPast;

@@ -122,7 +122,7 @@ bool has_large_deficit(const SampleInterval& interval) {
 
 // Whether the path has sent enough to build a queue by itself. A lighter one only observes that of other traffic.
 bool is_loaded(const Path& path, const SampleInterval& interval) {
-  if (path.log.get_frame_send_time() < interval.get_end_time()) return false;
+  if (!path.log.has_sent_frames(interval.get_start_time(), interval.get_end_time())) return false;
   return path.kind == PathKind::kLocal ||
          interval.get_sent_byte_count() > path.link.arbiter.get_rate().get_byte_count(interval.get_send_span() / 5);
 }
@@ -302,7 +302,7 @@ void OverloadDetector::examine_path(TimePoint now, Path& path, Uplink& uplink, D
     finish_drain_test(now, path, uplink);
   } else if (const auto standing = find_queued_interval(path, evidence_time, [&](const SampleInterval& interval) {
                return interval.get_send_span() >= kShortWindow &&
-                      path.log.get_frame_send_time() >= interval.get_end_time();
+                      path.log.has_sent_frames(interval.get_start_time(), interval.get_end_time());
              })) {
     // Frames that leave at the prior of a kLocal path make up for a short pause at once.
     if (is_local && !path.link.arbiter.is_measured()) return start_refill_test(now, path, uplink, *standing);

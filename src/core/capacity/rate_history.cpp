@@ -33,7 +33,7 @@ BitRate RateHistory::withdraw_decrease(TimePoint start_time) {
 }
 
 BitRate RateHistory::get_peak_rate(TimePoint now, BitRate current_rate) const {
-  return now - decrease_time_ < 2 * kEvidenceLifetime ? std::max(peak_rate_, current_rate) : current_rate;
+  return now - peak_time_ < 2 * kEvidenceLifetime ? std::max(peak_rate_, current_rate) : current_rate;
 }
 
 }  // namespace viewcast

@@ -19,10 +19,13 @@ inline constexpr Duration kCompetitionTimeout = 10s;
 class RateHistory {
  public:
   void record_increase(TimePoint now, BitRate old_rate);
-  // For a first measurement, which replaces no measured rate, old_rate is new_rate.
+  // For a seed, which replaces no measured rate, old_rate is new_rate.
   void record_decrease(TimePoint now, BitRate old_rate, BitRate new_rate);
-  // `rate` counts toward get_peak_rate. Call it before record_decrease.
-  void record_peak(TimePoint now, BitRate rate) { peak_rate_ = get_peak_rate(now, rate); }
+  // `rate` counts toward get_peak_rate.
+  void record_peak(TimePoint now, BitRate rate) {
+    peak_rate_ = get_peak_rate(now, rate);
+    peak_time_ = now;
+  }
   // The decreases that follow a sudden overload only refine its rate, and are no decline.
   void record_sudden_overload() { decrease_count_ = -1; }
   // The bottleneck has carried safe_rate, but not failed_rate.
@@ -40,7 +43,6 @@ class RateHistory {
   }
   // The higher of current_rate and the rate before the decreases of the last minute.
   [[nodiscard]] BitRate get_peak_rate(TimePoint now, BitRate current_rate) const;
-  [[nodiscard]] BitRate get_rate_before_increase() const { return rate_before_increase_; }
   [[nodiscard]] TimePoint get_decrease_time() const { return decrease_time_; }
 
  private:
@@ -56,6 +58,7 @@ class RateHistory {
   TimePoint decrease_time_ = kDistantPast;
   BitRate rate_before_decrease_;
   BitRate peak_rate_;
+  TimePoint peak_time_ = kDistantPast;  // Unlike decrease_time_, withdraw_decrease leaves it.
   TimePoint counted_decrease_time_ = kDistantPast;
   int decrease_count_ = 0;  // Of consecutive decreases with separate causes.
 };

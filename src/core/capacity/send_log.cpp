@@ -1,6 +1,7 @@
 #include "core/capacity/send_log.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace viewcast {
 namespace {
@@ -16,7 +17,8 @@ void append_uplink_train(UplinkLog& log, const UplinkTrain& train) {
 
 void SendLog::record_packet(TimePoint now, const SentPacket& packet, UplinkLog* uplink_log) {
   if (packet.kind != PacketKind::kControl) bulk_send_time_ = now;
-  if (packet.kind == PacketKind::kFrame) frame_send_time_ = now;
+  if (packet.kind == PacketKind::kFrame && now - std::exchange(frame_send_time_, now) > kIdleTimeout)
+    frame_start_time_ = now;
   const size_t wire_size = packet.wire_size;
   const bool is_same_train = !trains_.empty() && now - trains_.back().send_time <= kMaxTrainDuration &&
                              trains_.back().packet_size == wire_size &&

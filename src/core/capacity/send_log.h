@@ -94,6 +94,10 @@ class SendLog {
   // The total of record_lost_packets.
   [[nodiscard]] uint64_t get_lost_byte_count() const { return lost_byte_count_; }
   [[nodiscard]] TimePoint get_frame_send_time() const { return frame_send_time_; }
+  // Whether frames were sent throughout, with no pause of kIdleTimeout.
+  [[nodiscard]] bool has_sent_frames(TimePoint start_time, TimePoint end_time) const {
+    return frame_start_time_ <= start_time && frame_send_time_ >= end_time;
+  }
   // Of the last frame or probe packet.
   [[nodiscard]] TimePoint get_bulk_send_time() const { return bulk_send_time_; }
   // Of the newest packet that the peer has reported.
@@ -109,6 +113,7 @@ class SendLog {
   int64_t lost_count_ = 0;
   uint64_t lost_byte_count_ = 0;
   uint64_t loss_end_packet_number_ = 0;
+  TimePoint frame_start_time_ = kNever;  // Of the first frame packet since the path was last idle.
   TimePoint frame_send_time_ = kDistantPast;
   TimePoint bulk_send_time_ = kDistantPast;
   TimePoint acknowledged_send_time_ = kDistantPast;

@@ -173,6 +173,32 @@ TEST(AccessLineTest, WiFiAggregationAndPausesLeaveTheEstimateAlone) {
   network.run_until(15, [&] { ASSERT_EQ(network.get_flow(0, 1).admitted_count, 4) << network.get_time_s(); });
 }
 
+TEST(AccessLineTest, AWiFiHopRecoversFromAFade) {
+  for (uint64_t seed = 1; seed <= 6; ++seed) {
+    const QueueSettings wifi{.queue_ms = 250, .aggregation_ms = 30};
+    scenario::Scenario scenario = make_mesh(2, 10'000, {.mbps = 70, .delay_ms = 1, .queue = wifi});
+    scenario.seed = seed;
+    add_link_event(scenario, 2, 1, &scenario::LinkSettings::mbps, 4);
+    add_link_event(scenario, 4, 1, &scenario::LinkSettings::mbps, 70);
+    TestNetwork network(scenario, {.path_kind = PathKind::kLocal});
+    network.get_flow(0, 1).demand = 3;
+    network.run_until(9);
+    EXPECT_EQ(network.get_flow(0, 1).admitted_count, 3) << "seed " << seed;
+  }
+}
+
+TEST(AccessLineTest, AShapedUplinkRecoversFromOtherTraffic) {
+  for (const double burst_kb : {128, 400, 1000}) {
+    scenario::Scenario scenario = make_sites();
+    scenario.rate_scale = 0.1;
+    scenario.sites[0].uplink_queue = {.burst_kb = burst_kb};
+    scenario.events.push_back({.time_s = 2, .duration_s = 6, .action = scenario::CrossTraffic{.mbps = 65}});
+    TestNetwork network(scenario);
+    request_streams(network);
+    EXPECT_GT(measure_stream_count(network, 13, 15), 0.98 * 6) << burst_kb;
+  }
+}
+
 TEST(AccessLineTest, AdmissionLeavesRoomToRecoverFromWiFiPauses) {
   const QueueSettings wifi{.queue_ms = 250, .aggregation_ms = 30, .pause_ms = 150};
   TestNetwork network(make_mesh(2, 10'000, {.mbps = 70, .delay_ms = 1, .queue = wifi}),

@@ -80,9 +80,11 @@ TEST(DownlinkPolicerTest, OneOverflowOfALinkAndRandomLossOnOthersAreNoPolicer) {
   DownlinkPolicer policer;
   std::array<DownlinkPolicer::Flow, 3> flows;
   TimePoint now;
-  for (int index = 0; index < 76; ++index) policer.record_packet(now, flows[0], kTypicalPacketSize, index > 40, kRate);
+  for (int index = 0; index < 76; ++index)
+    policer.record_packet(now, flows[0], kTypicalPacketSize, PacketKind::kFrame, index > 40, kRate);
   for (size_t index = 0; index < 5000; ++index) {
-    ASSERT_FALSE(policer.record_packet(now += 1ms, flows.at(index % 3), kTypicalPacketSize, index % 200 == 199, kRate));
+    ASSERT_FALSE(policer.record_packet(now += 1ms, flows.at(index % 3), kTypicalPacketSize, PacketKind::kFrame,
+                                       index % 200 == 199, kRate));
   }
 }
 
@@ -100,6 +102,17 @@ TEST(RateHistoryTest, AFailedIncreaseIsForgottenFarFromItsRate) {
   EXPECT_TRUE(history.has_increase_failed(TimePoint(7s)));
   history.record_decrease(TimePoint(9s), mbps(80), mbps(5));
   EXPECT_FALSE(history.has_increase_failed(TimePoint(9s)));
+}
+
+TEST(RateHistoryTest, WithdrawingTheLastDecreaseKeepsThePeakRate) {
+  const auto mbps = BitRate::from_mbps;
+  RateHistory history;
+  for (const auto& [time, old_mbps] : {std::pair{TimePoint{1s}, 120.0}, {TimePoint{3s}, 60.0}}) {
+    history.record_peak(time, mbps(old_mbps));
+    history.record_decrease(time, mbps(old_mbps), mbps(old_mbps / 2));
+  }
+  ASSERT_EQ(history.withdraw_decrease(TimePoint{2s}), mbps(60));
+  EXPECT_EQ(history.get_peak_rate(TimePoint{4s}, mbps(60)), mbps(120));
 }
 
 TEST(DropLeaseTest, OneEpisodeExpiresUnreportedAndAReproducedThresholdLasts) {

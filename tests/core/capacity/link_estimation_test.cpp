@@ -230,6 +230,18 @@ TEST(LastHopTest, ASlowViewerLinkIsMeasuredAndRecovers) {
   EXPECT_EQ(network.get_flow(0, 1).admitted_count, 6);
 }
 
+TEST(LastHopTest, AViewerLinkRecoversFromBelowOneStream) {
+  for (const double low_mbps : {2.0, 4.5, 10.0}) {
+    scenario::Scenario scenario = make_mesh(2, 10'000, {.mbps = 50, .delay_ms = 1, .jitter_ms = 0.3});
+    add_link_event(scenario, 2, 1, &LinkSettings::mbps, low_mbps);
+    add_link_event(scenario, 5, 1, &LinkSettings::mbps, 50);
+    TestNetwork network(scenario, {.path_kind = PathKind::kLocal});
+    network.get_flow(0, 1).demand = 3;
+    network.run_until(10);
+    EXPECT_NEAR(network.get_link_mbps(0, 1), 50, 5) << low_mbps;
+  }
+}
+
 TEST(LastHopTest, AFastViewerLinkIsNeitherLimitedNorProbed) {
   TestNetwork network(make_link({.mbps = 10'000, .delay_ms = 0.1, .jitter_ms = 2}, 1),
                       {.path_kind = PathKind::kLocal, .max_wake_delay = 3ms});
