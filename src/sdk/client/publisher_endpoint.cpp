@@ -17,8 +17,9 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kConnectionTimeout = 1s;
+constexpr Duration kMaxPipelineDelay =
+    10s;  // A camera that may be capturing but does not publish is offline after this.
 // Counts from the time at which the next frame is due.
-constexpr Duration kMaxPipelineDelay = 10s;  // A camera that captures without publishing is offline after this.
 constexpr Duration kPublishingTimeout = 2s;
 
 }  // namespace
@@ -74,10 +75,23 @@ void PublisherEndpoint::publish_frame(int64_t capture_time_us, int64_t tick_time
   }
 }
 
+// A running process sends its state every kClientHeartbeatInterval.
+void PublisherEndpoint::detect_suspension(TimePoint now) {
+  if (now > running_time_ + (2 * kClientHeartbeatInterval)) {
+    suspension_time_ = running_time_;
+    resumption_time_ = now;
+  }
+  running_time_ = std::max(running_time_, now);
+}
+
 void PublisherEndpoint::measure_publication(TimePoint now, Duration capture_interval) {
   const bool is_first = published_frame_count_ == 0;
-  if (is_first) recent_publish_delays_.fill(now - capture_time_);
-  publish_delay_ = std::max(0us, update_median(recent_publish_delays_, now - capture_time_));
+  // The time for which the process was suspended delays only the frames that were then in its pipeline.
+  detect_suspension(now);
+  const Duration suspended_time = std::max(0us, resumption_time_ - std::max(suspension_time_, capture_time_));
+  const Duration delay = now - capture_time_ - suspended_time;
+  if (is_first) recent_publish_delays_.fill(delay);
+  publish_delay_ = std::max(0us, update_median(recent_publish_delays_, delay));
   const Duration expected_interval = is_first ? 0us : std::min(capture_interval, from_seconds(1 / kMinFramesPerSecond));
   publishing_end_time_ = now + expected_interval + kPublishingTimeout;
 }
@@ -175,6 +189,7 @@ void PublisherEndpoint::on_gateway_message(TimePoint /*now*/, PeerId gateway, To
 
 TimePoint PublisherEndpoint::advance_client(TimePoint now) {
   if (is_replaced_) return kNever;
+  detect_suspension(now);
   selector_.select_gateway(now, [this](PeerId peer) { return get_transport().get_last_receive_time(peer); });
   const GatewayState* active = selector_.get_active_gateway();
   if (active != nullptr && grants_[active->peer].is_replaced) {
@@ -195,8 +210,9 @@ TimePoint PublisherEndpoint::send_camera_state(TimePoint now) {
   const bool is_urgent = is_publishing != state_.is_publishing || (is_rig && state_.sensor_period_s == 0);
   if (!is_urgent && now < state_update_time_) return state_update_time_;
   state_.is_publishing = is_publishing;
-  state_.is_capturing = now < std::min(std::max(tick_request_time_, exposure_time_) + kPublishingTimeout,
-                                       capture_time_ + kMaxPipelineDelay);
+  // The application of a camera that takes no ticks learns of an exposure only when it leaves the pipeline.
+  const bool has_stopped_ticks = tick_request_time_ != kDistantPast && now >= tick_request_time_ + kPublishingTimeout;
+  state_.is_capturing = !has_stopped_ticks && now < std::max(capture_time_, state_.start_time) + kMaxPipelineDelay;
   state_.publish_delay = publish_delay_;
   state_.exposure_time = is_rig ? exposures.get_exposure_time() : TimePoint();
   state_.sensor_period_s = is_rig ? static_cast<float>(exposures.get_period_s()) : 0;

@@ -42,6 +42,7 @@ class PublisherEndpoint final : public ClientEndpoint {
   [[nodiscard]] bool is_connected() const;
   // The grant of the active gateway, or the default grant while none is connected.
   [[nodiscard]] const CameraGrant& get_grant() const;
+  void detect_suspension(TimePoint now);
   void measure_publication(TimePoint now, Duration capture_interval);
   void create_frames(TimePoint now, std::span<const viewcast_layer> layers);
   // Returns the time of the next update.
@@ -69,6 +70,10 @@ class PublisherEndpoint final : public ClientEndpoint {
   uint64_t skipped_exposure_count_ = 0;
   std::array<Duration, 3> recent_publish_delays_{};
   Duration publish_delay_{};
+  TimePoint running_time_ = get_time();  // When the process was last seen running.
+  // The start and the end of the process's last suspension.
+  TimePoint suspension_time_ = kDistantPast;
+  TimePoint resumption_time_ = kDistantPast;
   TimePoint publishing_end_time_ = kDistantPast;
   TimePoint tick_request_time_ = kDistantPast;
   std::map<PeerId, CameraGrant> grants_;
