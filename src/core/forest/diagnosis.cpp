@@ -4,12 +4,16 @@
 
 #include "core/forest/objective.h"
 #include "core/forest/routes.h"
+#include "core/wire/time_reference.h"
 
 namespace viewcast {
 namespace {
 
 // A viewer refuses a stream that misses more than 3 frames in 10 s.
 constexpr double kMinFrameLossRatio = 0.02;
+// The loss estimate of a slow link also counts the few packets that an outage or a full queue drops at its start, and
+// loss repair delivers nearly every frame below this figure. The dashboard has the same threshold.
+constexpr uint8_t kMinHarmfulLossPercent = 5;
 constexpr Duration kLastQuoteLifetime = 10s;    // For about this long, its price keeps a site from asking again.
 constexpr Duration kRouteSettlingTime = 700ms;  // Two updates of the topology in a large space.
 
@@ -33,9 +37,10 @@ const Quote* find_quote(const SiteState& site, SiteId parent) {
   return neighbor != nullptr && neighbor->quote ? &*neighbor->quote : nullptr;
 }
 
-std::optional<RefusalDetail> find_link_loss(const SiteState& site, SiteId parent) {
+std::optional<RefusalDetail> find_link_loss(const SiteState& site, const TreeNode& node, SiteId parent) {
   const Quote* quote = find_quote(site, parent);
-  if (quote == nullptr || quote->loss_percent == 0) return std::nullopt;
+  if (quote == nullptr || quote->loss_percent < kMinHarmfulLossPercent) return std::nullopt;
+  if (node.descriptor.rate > quote->get_capacity()) return std::nullopt;  // The track itself causes the loss.
   return RefusalDetail::make_path_lossy(parent, site.config.site, quote->loss_percent);
 }
 
@@ -119,6 +124,10 @@ std::optional<TrackStatus> find_path_fault(const SiteState& site, const TreeNode
   const std::optional min_delay = get_min_delay(site, node.track.site, node.descriptor);
   if (!min_delay) return TrackStatus{StreamState::kUnreachable, RefusalDetail::make_site_down(node.track.site)};
   if (*min_delay <= node.demand.deadline_delay) return std::nullopt;
+  // The cause names the largest part of the time. A clock error also makes the measured delay uncertain by as much.
+  if (const Duration margin = site.get_clock_margin(node.track.site);
+      margin > *min_delay - margin && margin > kAsymmetryMargin && *min_delay - margin <= node.demand.deadline_delay)
+    return TrackStatus{StreamState::kUnreachable, RefusalDetail::make_clock_error(node.track.site, margin)};
   const Duration publish_delay = node.descriptor.publish_delay;
   return TrackStatus{StreamState::kUnreachable,
                      RefusalDetail::make_excess_delay(node.track.site, site.config.site, publish_delay,
@@ -138,14 +147,14 @@ std::optional<TrackStatus> explain_failed_request(const SiteState& site, const T
                                                   const ParentRequest& request) {
   const std::optional<TrackStatus>& status = request.answer.status;
   if (request.answer.verdict == Verdict::kRefused && status) {
-    // These three causes describe the parent's own situation, and prove nothing about this site's other paths.
+    // These four causes describe the parent's own situation, and prove nothing about this site's other paths.
     const RefusalCause cause = status->detail.cause;
-    const bool is_evidence =
-        cause != RefusalCause::kSiteDown && cause != RefusalCause::kPathTooLong && cause != RefusalCause::kNoFrames;
+    const bool is_evidence = cause != RefusalCause::kSiteDown && cause != RefusalCause::kPathTooLong &&
+                             cause != RefusalCause::kClockError && cause != RefusalCause::kNoFrames;
     return is_evidence ? status : std::nullopt;
   }
   if (is_silent(site.neighbors.at(request.parent), kNever)) return std::nullopt;
-  if (const std::optional loss = find_link_loss(site, request.parent))
+  if (const std::optional loss = find_link_loss(site, node, request.parent))
     return TrackStatus{StreamState::kUnreachable, *loss};
   // A parent that is heard drops the frames that full uplinks have made late.
   if (const RefusalDetail detail = explain_poor_delivery(site, node);
@@ -166,7 +175,7 @@ RefusalDetail explain_poor_delivery(const SiteState& site, const TreeNode& node)
   const SiteId parent = node.subscription.get_request()->parent;
   if (is_silent(site.neighbors.at(parent), kNever)) return {};
   if (const std::optional fault = find_path_fault(site, node)) return fault->detail;
-  if (const std::optional loss = find_link_loss(site, parent)) return *loss;
+  if (const std::optional loss = find_link_loss(site, node, parent)) return *loss;
   // Either the frames wait at a full parent, or a full site has forced them onto a slower path.
   for (const SiteId sender : {parent, node.track.site}) {
     if (const std::optional resource = find_full_resource(site, node, sender)) return *resource;

@@ -57,21 +57,22 @@ class Forest::Implementation {
   }
 
   [[nodiscard]] Duration get_topology_interval() const {
-    return has_new_neighbor_ ? kUpdateInterval
-                             : kTopologyIntervalPerNeighbor * std::clamp<int64_t>(std::ssize(site_.neighbors), 12, 50);
+    return is_topology_stale_ ? kUpdateInterval
+                              : kTopologyIntervalPerNeighbor * std::clamp<int64_t>(std::ssize(site_.neighbors), 12, 50);
   }
 
   void remove_neighbor(SiteId neighbor) {
     apply_neighbor_removal(site_, neighbor);
     outbox_.close_channel(neighbor);
     router_.remove_neighbor(neighbor);
+    is_topology_stale_ = true;
     request_update();
   }
 
   // The only work that visits idle neighbours.
   void update_topology(TimePoint now) {
     topology_time_ = now;
-    has_new_neighbor_ = false;
+    is_topology_stale_ = false;
     for (auto entry = site_.neighbors.begin(); entry != site_.neighbors.end();) {
       const auto& [id, neighbor] = *entry++;
       if (now - neighbor.path_time > kPathTimeout) remove_neighbor(id);
@@ -214,7 +215,7 @@ class Forest::Implementation {
   TimePoint update_time_ = kDistantPast;
   Duration min_update_interval_ = kMinUpdateInterval;
   TimePoint topology_time_ = kDistantPast;
-  bool has_new_neighbor_ = false;
+  bool is_topology_stale_ = false;
 };
 
 Forest::Forest(const ForestConfig& config, ForestListener& listener)
@@ -252,6 +253,7 @@ void Forest::set_neighbor_path(TimePoint now, SiteId neighbor_id, const Neighbor
   const auto [entry, is_new] = implementation_->site_.neighbors.try_emplace(neighbor_id);
   entry->second.path = path;
   entry->second.path_time = now;
+  implementation_->is_topology_stale_ |= has_fallen_silent(entry->second, now);
   if (is_new) reset_neighbor_session(now, neighbor_id);
 }
 
@@ -262,7 +264,7 @@ void Forest::reset_neighbor_session(TimePoint now, SiteId neighbor) {
   site.policy->reset_neighbor(neighbor);
   implementation_->outbox_.reset_channel(neighbor);
   implementation_->router_.reset_neighbor(now, neighbor);
-  implementation_->has_new_neighbor_ = true;
+  implementation_->is_topology_stale_ = true;
   implementation_->request_update();
 }
 
@@ -278,6 +280,8 @@ bool Forest::receive_message(TimePoint now, SiteId neighbor, Topic topic, ByteSp
   if (result == MessageResult::kRejected) return false;
   if (result == MessageResult::kUrgent) implementation_->request_update();
   if (topic == Topic::kForestPeering) implementation_->outbox_.open_channel(neighbor);
+  if (topic == Topic::kForestRoutes)
+    implementation_->is_topology_stale_ |= has_broken_route(implementation_->site_, now);
   return true;
 }
 

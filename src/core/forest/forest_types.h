@@ -66,6 +66,9 @@ struct TrackStatus {
   static auto tie_fields(auto& self) { return std::tie(self.state, self.detail); }
 };
 
+// An idle link has a heartbeat every second, and is down after this time without a packet.
+inline constexpr Duration kIdleSilenceTimeout = 1100ms;
+
 // The measured path to another site's active gateway.
 struct NeighborPath {
   Duration one_way_delay{};  // Toward the neighbour.
@@ -75,6 +78,8 @@ struct NeighborPath {
   TimePoint last_receive_time;
   Duration inbound_delay = one_way_delay;
   double loss_ratio = 0;  // Of the packets toward the neighbour.
+  // Unlike last_receive_time, this does not count the first round trip of a new link as heard.
+  TimePoint last_packet_time = last_receive_time;
 
   [[nodiscard]] Duration get_round_trip_time() const { return one_way_delay + inbound_delay; }
 };

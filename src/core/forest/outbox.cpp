@@ -234,7 +234,7 @@ void Outbox::send_routes(TimePoint now, bool has_lost_route) {
   for (auto entry = channels_.begin(); entry != channels_.end();) {
     auto& [id, channel] = *entry;
     const Neighbor& neighbor = site_.neighbors.at(id);
-    const RoutesMessage message = neighbor.receives_adverts ? make_routes_message(site_, id) : RoutesMessage();
+    const RoutesMessage message = neighbor.receives_adverts ? make_routes_message(site_, now, id) : RoutesMessage();
     sent_size += send_value(now, id, channel, Topic::kForestRoutes, encode_message(message), message.routes.empty());
     const bool is_idle = !neighbor.is_preferred && !neighbor.receives_adverts && neighbor.requested_catalogs.empty() &&
                          channel.sent_peering == PeeringMessage() &&

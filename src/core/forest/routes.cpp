@@ -10,7 +10,10 @@ using namespace forest_parameters;
 constexpr Duration kDelayHysteresis = 8ms;  // Also what each hop counts.
 constexpr uint8_t kMaxHopCount = 12;
 constexpr Duration kSilenceTimeout = 250ms;
-constexpr Duration kIdleSilenceTimeout = 1100ms;  // An idle link has a heartbeat every second.
+// A new link counts as heard for a round trip. Before that, its session had a standby's heartbeat every 1.2 s.
+constexpr Duration kStandbySilenceTimeout = 1300ms;
+// From a withdrawal's arrival until it leaves again: the next update of the topology, and the control queue.
+constexpr Duration kWithdrawalHopTime = 40ms;
 
 Duration get_route_cost(const Route& route) {
   return route.delay + (kDelayHysteresis * route.hop_count);
@@ -37,8 +40,63 @@ bool is_withdrawn(const SiteState& site, const Route& route) {
   return first_hop == relay->routes.end() || first_hop->second.hop_count > 1;
 }
 
+// A link that has fallen silent stays down until its next packet, also if its use and its fast heartbeats end.
 bool is_link_up(const Neighbor& neighbor, TimePoint now) {
-  return !is_silent(neighbor, now) && neighbor.path_time - neighbor.path.last_receive_time <= kIdleSilenceTimeout;
+  const NeighborPath& path = neighbor.path;
+  return path.last_packet_time > neighbor.silence_start_time && !is_silent(neighbor, now) &&
+         neighbor.path_time - path.last_receive_time < kIdleSilenceTimeout &&
+         neighbor.path_time - path.last_packet_time <= kStandbySilenceTimeout;
+}
+
+// The route that continues `upstream` over the link from last_hop, whose state is `neighbor`.
+std::optional<Route> extend_route(const SiteState& site, const Route& upstream, SiteId last_hop,
+                                  const Neighbor& neighbor) {
+  const Duration delay = upstream.delay + neighbor.path.inbound_delay;
+  if (upstream.source == site.config.site || upstream.hop_count >= kMaxHopCount || delay > kMaxTrackDelay ||
+      is_withdrawn(site, upstream))
+    return std::nullopt;
+  return Route{upstream.source, delay, static_cast<uint8_t>(upstream.hop_count + 1),
+               upstream.source == last_hop ? std::nullopt : std::optional(upstream.first_relay.value_or(last_hop))};
+}
+
+// Whether `route` cannot be `previous`, or an equally fast path, with another measurement of its delay.
+bool is_slower(const Route& route, const Route& previous) {
+  return get_route_cost(route) >= get_route_cost(previous) + kDelayHysteresis &&
+         (route.hop_count != previous.hop_count || route.first_relay != previous.first_relay);
+}
+
+// Whether the last hop of `entry` has fallen silent, has withdrawn the route, or has replaced it with a slower one.
+bool is_broken(const SiteState& site, TimePoint now, const RouteEntry& entry) {
+  const Neighbor* neighbor = site.find_neighbor(entry.last_hop);
+  if (neighbor == nullptr || !is_link_up(*neighbor, now)) return true;
+  if (entry.last_hop == entry.route.source) return false;
+  const auto upstream = neighbor->routes.find(entry.route.source);
+  if (upstream == neighbor->routes.end()) return true;
+  const std::optional route = extend_route(site, upstream->second, entry.last_hop, *neighbor);
+  return !route || is_slower(*route, entry.route);
+}
+
+// When the withdrawal of `route` has arrived, if its first link is already down. The last hop of a route of two hops
+// hears the source itself, so such a route cannot be the echo of another.
+TimePoint get_hold_down_end_time(TimePoint now, const Route& route) {
+  return route.hop_count <= 2 ? now : now + route.delay + (kWithdrawalHopTime * route.hop_count);
+}
+
+std::map<SiteId, RouteEntry> select_routes(const SiteState& site, TimePoint now) {
+  std::map<SiteId, RouteEntry> entries;
+  for (const auto& [id, neighbor] : site.neighbors) {
+    const auto add_route = [&, id = id, &neighbor = neighbor](const Route& upstream) {
+      const std::optional route = extend_route(site, upstream, id, neighbor);
+      if (!route) return;
+      const RouteEntry entry{*route, id, now, get_hold_down_end_time(now, *route)};
+      RouteEntry& best = entries.try_emplace(route->source, entry).first->second;
+      if (get_route_cost(*route) < get_route_cost(best.route)) best = entry;
+    };
+    if (!is_link_up(neighbor, now)) continue;
+    add_route({.source = id});
+    for (const auto& [source, route] : neighbor.routes) add_route(route);
+  }
+  return entries;
 }
 
 }  // namespace
@@ -67,45 +125,41 @@ void choose_preferred_neighbors(SiteState& site) {
 }
 
 bool update_routes(SiteState& site, TimePoint now) {
-  std::map<SiteId, RouteEntry> entries;
-  const auto add_route = [&](const Route& route, SiteId last_hop) {
-    if (route.source == site.config.site || route.hop_count > kMaxHopCount || route.delay > kMaxTrackDelay) return;
-    const auto [entry, is_new] = entries.try_emplace(route.source, RouteEntry{route, last_hop, now});
-    if (!is_new && get_route_cost(route) < get_route_cost(entry->second.route)) entry->second = {route, last_hop, now};
-  };
-  for (const auto& [id, neighbor] : site.neighbors) {
-    if (!is_link_up(neighbor, now)) continue;
-    add_route({id, neighbor.path.inbound_delay, 1}, id);
-    for (const auto& [source, route] : neighbor.routes) {
-      const auto hop_count = static_cast<uint8_t>(std::min(route.hop_count, kMaxHopCount) + 1);
-      if (!is_withdrawn(site, route))
-        add_route({source, route.delay + neighbor.path.inbound_delay, hop_count, route.first_relay.value_or(id)}, id);
-    }
+  for (auto& [id, neighbor] : site.neighbors) {
+    if (!is_link_up(neighbor, now)) neighbor.silence_start_time = neighbor.path.last_packet_time;
   }
+  std::map<SiteId, RouteEntry> entries = select_routes(site, now);
   for (auto& [source, entry] : entries) {
-    const auto previous = site.routes.find(source);
-    if (previous != site.routes.end() &&
-        std::chrono::abs(previous->second.route.delay - entry.route.delay) < kDelayHysteresis) {
-      entry.route.delay = previous->second.route.delay;
-      entry.change_time = previous->second.change_time;
-      entry.route.price = previous->second.route.price;
+    if (const auto known = site.routes.find(source); known != site.routes.end()) {
+      const RouteEntry& previous = known->second;
+      if (!is_slower(entry.route, previous.route))
+        entry.hold_down_end_time = std::min(entry.hold_down_end_time, previous.hold_down_end_time);
+      if (std::chrono::abs(previous.route.delay - entry.route.delay) < kDelayHysteresis) {
+        entry.route.delay = previous.route.delay;
+        entry.change_time = previous.change_time;
+        entry.route.price = previous.route.price;
+      }
     }
     entry.route.price = get_route_price(site, entry.route, site.neighbors.at(entry.last_hop));
   }
-  const bool has_lost_route = std::ranges::any_of(site.routes, [&](const auto& previous) {
-    const auto& [source, entry] = previous;
-    const Neighbor* neighbor = site.find_neighbor(source);
-    return !entries.contains(source) ||
-           (entry.last_hop == source && (neighbor == nullptr || !is_link_up(*neighbor, now)));
-  });
+  const bool has_lost_route = has_broken_route(site, now);
   site.routes = std::move(entries);
   return has_lost_route;
 }
 
-RoutesMessage make_routes_message(const SiteState& site, SiteId receiver) {
+bool has_broken_route(const SiteState& site, TimePoint now) {
+  return std::ranges::any_of(site.routes, [&](const auto& entry) { return is_broken(site, now, entry.second); });
+}
+
+bool has_fallen_silent(const Neighbor& neighbor, TimePoint now) {
+  return neighbor.path.last_packet_time > neighbor.silence_start_time && !is_link_up(neighbor, now);
+}
+
+RoutesMessage make_routes_message(const SiteState& site, TimePoint now, SiteId receiver) {
   RoutesMessage message;
   for (const auto& [source, entry] : site.routes) {
-    if (entry.last_hop != receiver && source != receiver) message.routes.push_back(entry.route);
+    if (entry.last_hop != receiver && source != receiver && now >= entry.hold_down_end_time)
+      message.routes.push_back(entry.route);
   }
   return message;
 }

@@ -8,13 +8,19 @@ namespace viewcast {
 // Prefers the nearest neighbours, and serves adverts to a bounded number of those that prefer this site.
 void choose_preferred_neighbors(SiteState& site);
 
-// A distance vector. A route counts only while its first relay still advertises it, as far as this site hears that
-// relay, so the routes from a lost site end without counting to infinity. Returns whether a route was lost: its
-// source has no other, or is a neighbour that has fallen silent.
+// A distance vector in which withdrawals travel faster than replacements, so that the routes from a lost site end
+// without counting to infinity. A site that loses a route tells its neighbours at once. It uses a slower replacement
+// itself, but advertises it only after a hold-down time, in which the replacement's own withdrawal would have arrived.
+// A route also ends when a preferred neighbour that is its first relay no longer hears the source.
+//
+// Returns whether a route was broken, so that the new routes are urgent.
 bool update_routes(SiteState& site, TimePoint now);
+// If either function returns true, update_routes must not wait for its next period.
+bool has_broken_route(const SiteState& site, TimePoint now);
+bool has_fallen_silent(const Neighbor& neighbor, TimePoint now);
 
-// Leaves out the routes through `receiver`.
-RoutesMessage make_routes_message(const SiteState& site, SiteId receiver);
+// Leaves out the routes through `receiver`, and those that are held down.
+RoutesMessage make_routes_message(const SiteState& site, TimePoint now, SiteId receiver);
 
 // The neighbour at the end of the fastest route from `source`; SiteId::kNone without a route.
 SiteId find_last_hop(const SiteState& site, SiteId source);

@@ -35,8 +35,9 @@ struct NeighborRouting {
 struct Neighbor {
   NeighborPath path;
   TimePoint path_time = kDistantPast;
-  TimePoint session_time = kDistantPast;  // Of the newest session to it.
-  Resource link;                          // Toward the neighbour.
+  TimePoint session_time = kDistantPast;        // Of the newest session to it.
+  TimePoint silence_start_time = kDistantPast;  // path.last_packet_time when the link was last found down.
+  Resource link;                                // Toward the neighbour.
 
   NeighborRouting routing;
 
@@ -58,7 +59,8 @@ struct Neighbor {
 struct RouteEntry {
   Route route;
   SiteId last_hop = SiteId::kNone;
-  TimePoint change_time;  // Of route.delay.
+  TimePoint change_time;         // Of route.delay.
+  TimePoint hold_down_end_time;  // Until then, the route is not advertised.
 };
 
 struct SiteState {
@@ -76,11 +78,14 @@ struct SiteState {
   }
   // Whether some neighbours send this site no adverts.
   [[nodiscard]] bool is_large_space() const { return neighbors.size() > forest_parameters::kPreferredNeighborCount; }
+  // What the uncertainty of the capture times of `source` takes from the deadline.
+  [[nodiscard]] Duration get_clock_margin(SiteId source) const {
+    const auto margin = source_clock_margins.find(source);
+    return margin != source_clock_margins.end() ? margin->second : clock_margin;
+  }
   // By when a frame from `source` must be at the gateway for a viewer with `deadline`.
   [[nodiscard]] Duration get_arrival_limit(Duration deadline, SiteId source = SiteId::kNone) const {
-    const auto margin = source_clock_margins.find(source);
-    return deadline - (margin != source_clock_margins.end() ? margin->second : clock_margin) -
-           forest_parameters::kPlayoutMargin;
+    return deadline - get_clock_margin(source) - forest_parameters::kPlayoutMargin;
   }
 
   ForestConfig config;

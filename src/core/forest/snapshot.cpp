@@ -144,7 +144,8 @@ std::optional<std::vector<PlannedTree>> apply_snapshot(SiteState& site, RequestI
                                Neighbor{.path = {.one_way_delay = std::clamp<Duration>(saved.one_way_delay, {}, 1min),
                                                  .capacity = saved.capacity,
                                                  .wire_overhead = std::clamp(saved.wire_overhead, 1.F, 10.F),
-                                                 .last_receive_time = now},
+                                                 .last_receive_time = now,
+                                                 .last_packet_time = kDistantPast},
                                         .path_time = now,
                                         .routing = {.is_routing = saved.is_routing},
                                         .quote = saved.quote && is_valid(*saved.quote) ? saved.quote : std::nullopt});
