@@ -9,12 +9,16 @@ namespace {
 // A coarse figure changes rarely, so that the status is rarely sent.
 using ReportedDelay = std::chrono::duration<int64_t, std::centi>;
 
-// The refusal if the camera and the fastest route alone exceed the viewer's own deadline. No capacity can end it.
+// The refusal if the camera and the fastest route alone exceed the viewer's deadline. No capacity can end it.
 std::optional<TrackStatus> find_excess_delay(SiteId source, const SiteLayer& layer, const ViewerConstraints& viewer) {
-  const Duration publish_delay = layer.descriptor == nullptr ? Duration() : layer.descriptor->publish_delay;
-  if (!viewer.deadline || publish_delay + layer.route_delay <= *viewer.deadline) return std::nullopt;
-  return TrackStatus{StreamState::kUnreachable, RefusalDetail::make_excess_delay(source, viewer.site, publish_delay,
-                                                                                 layer.route_delay, *viewer.deadline)};
+  // A camera that drops its late frames has no descriptor, and its gateway's refusal states the delay.
+  const RefusalDetail& detail = layer.status.detail;
+  const Duration publish_delay = std::max(layer.descriptor == nullptr ? Duration() : layer.descriptor->publish_delay,
+                                          detail.cause == RefusalCause::kSlowCamera ? detail.delay : Duration());
+  const Duration deadline = viewer.deadline.value_or(viewer.space_deadline);
+  if (publish_delay + layer.route_delay <= deadline) return std::nullopt;
+  return TrackStatus{StreamState::kUnreachable,
+                     RefusalDetail::make_excess_delay(source, viewer.site, publish_delay, layer.route_delay, deadline)};
 }
 
 TrackStatus restrict_to_viewer(TrackId track, const SiteLayer& layer, const ViewerConstraints& viewer) {
@@ -58,6 +62,8 @@ StreamStatus make_stream_status(StreamId stream, std::span<const SiteLayer> laye
     result.state = status.state;
     result.detail = status.detail;
   }
+  result.exceeds_deadline = result.state == StreamState::kUnreachable && is_delay_cause(result.detail.cause) &&
+                            find_excess_delay(stream.site, layers.front(), viewer);
   return result;
 }
 

@@ -23,6 +23,7 @@ struct ViewerConstraints {
   uint8_t last_hop_limit = kMaxLayerCount;  // The first layer that does not fit.
   std::optional<Duration> deadline;         // Only if it is shorter than the space's.
   BitRate last_hop_capacity;
+  Duration space_deadline = Duration::max();
 };
 
 // `layers` holds at least layer 0.

@@ -250,7 +250,8 @@ StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, co
                              .accepts_partial_frames = request.accepts_partial_frames,
                              .last_hop_limit = last_hop_limit,
                              .deadline = get_shorter_deadline(request),
-                             .last_hop_capacity = last_hop_capacity});
+                             .last_hop_capacity = last_hop_capacity,
+                             .space_deadline = context_.config.deadline});
 }
 
 std::optional<RefusalDetail> ViewerService::find_access_refusal(PeerId peer, StreamId stream) const {

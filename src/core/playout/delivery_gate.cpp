@@ -41,7 +41,7 @@ void DeliveryGate::add_view(TimePoint now, std::vector<StreamId> ranking) {
 ViewerEvent DeliveryGate::report_status(TimePoint now, StreamId stream, const Refusal& status) {
   DeliveryRecord& record = records_[stream];
   if (record.is_refused()) record.wait_start_time = now;
-  if (!record.is_interrupted()) {
+  if (!record.is_interrupted() || record.get_refusal().reason == RefusalReason::kKeyframe) {
     record.reason_change_time = kDistantPast;
   } else if (record.status.value_or(status).reason != status.reason) {
     record.reason_change_time = now;

@@ -24,7 +24,8 @@ struct DeliveryRecord {
 
   std::optional<Refusal> status;
   TimePoint status_time = kDistantPast;
-  TimePoint reason_change_time = kDistantPast;  // When the standing refusal last replaced one with another reason.
+  // When the standing refusal last replaced one with another reason, other than `keyframe`.
+  TimePoint reason_change_time = kDistantPast;
   std::optional<Frame> last_frame;
   TimePoint delivery_time = kDistantPast;
   // Since when the stream has been in the latest view, and neither delivered nor refused.

@@ -71,7 +71,7 @@ void Playout::acknowledge_view(uint64_t view_id) {
 void Playout::set_gateway_status(TimePoint now, const StreamStatus& status) {
   const auto entry = streams_.find(status.stream);
   if (entry == streams_.end()) return;
-  entry->second.reporter.set_gateway_detail(now, status.detail);
+  entry->second.reporter.set_gateway_status(now, status);
   entry->second.buffer.set_gateway_status(now, status);
   pending_plan_.reset();
   update_tick_period();
@@ -121,6 +121,10 @@ void Playout::receive_frame(TimePoint now, const FrameInfo& info, const Envelope
   const bool has_time =
       timing.capture_time - timing.earliest_time < kMaxClockError / 2 || envelope.site_stamp.clock_id != 0;
   if (cause == FrameDropCause::kLate && has_time) stream.reporter.record_late_frame(now, timing);
+  if (cause == FrameDropCause::kOvertaken &&
+      timing.capture_time < instant_timing_.capture_time + (2 * settings_.tick_period))
+    stream.reporter.record_missed_instant(now,
+                                          std::ranges::min(timing, instant_timing_, {}, &CaptureTiming::earliest_time));
   if (stream.buffer.is_excluded()) update_exclusions(now);  // The streams that it yields to may have stopped.
   pending_plan_.reset();
   is_poll_time_stale_ = true;
@@ -161,7 +165,7 @@ void Playout::update_live_streams(TimePoint now) {
     if (is_live) {
       live_streams_.push_back(&stream);
     } else {
-      stream.reporter.set_gateway_detail(now, {});
+      stream.reporter.set_gateway_status(now, {});
       stream.buffer.set_gateway_status(now, {});
     }
     // A stream outlives its views, because its absences count for the whole window.

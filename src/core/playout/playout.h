@@ -78,6 +78,7 @@ class Playout {
   std::vector<PlayoutStream*> live_streams_;
   Synchronizer synchronizer_{settings_};
   ReleaseTimer release_timer_{settings_, views_, synchronizer_};
+  CaptureTiming instant_timing_{.capture_time = kDistantPast};  // Of the last instant's earliest frame.
   PlayoutStatistics statistics_;
 
   // The plan whose status changes are being reported. Planning again after each could undo the one before. Any change

@@ -176,18 +176,16 @@ std::optional<ViewerEvent> Playout::deliver_instant(TimePoint now, InstantPlan p
 }
 
 void Playout::record_instant(TimePoint now, const InstantPlan& plan, std::span<const PlayoutFrame> frames) {
-  TimePoint capture_time = kNever;
-  TimePoint earliest_capture_time = kNever;
-  for (const PlayoutFrame& frame : frames) {
-    capture_time = std::min(capture_time, frame.capture_time);
-    earliest_capture_time = std::min(earliest_capture_time, frame.timing.earliest_time);
-  }
+  const TimePoint capture_time = std::ranges::min_element(frames, {}, &PlayoutFrame::capture_time)->capture_time;
+  instant_timing_ = std::ranges::min_element(frames, {}, [](const PlayoutFrame& frame) {
+                      return frame.timing.earliest_time;
+                    })->timing;
   release_timer_.record_instant(now);
   if (plan.is_complete) {
     // The instant proves recovery from a crash before its capture and before the next view.
     const View* next_view = views_.find_view_after(plan.view_id);
     const TimePoint next_view_time = next_view == nullptr ? kNever : next_view->send_time;
-    recovered_time_ = std::max(recovered_time_, std::min(earliest_capture_time, next_view_time));
+    recovered_time_ = std::max(recovered_time_, std::min(instant_timing_.earliest_time, next_view_time));
   }
   double total_weight = 0;
   for (const PlayoutStream* stream : live_streams_) total_weight += stream->buffer.get_weight();

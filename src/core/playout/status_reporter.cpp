@@ -5,42 +5,48 @@
 namespace viewcast {
 namespace {
 
-// The shortest time for which a refusal stands, unless the gateway states another reason.
+// A refusal outlasts its evidence by this time, so that the gap between two late frames or two answers does not end it.
 constexpr Duration kReasonHoldTime = 1s;
 // Healthy clocks take up to this much from the deadline.
 constexpr Duration kMaxUsualClockError = 15ms;
+// The shortest time between two changes from one marginal reason to another.
+constexpr Duration kReasonChangeInterval = 5s;
 
-// A stream at the edge of the deadline can be late, outside the window and outbid in turn. Each of these reasons stays
-// true for this long, so that the application does not see them alternate.
-constexpr Duration kMarginalReasonHoldTime = 5s;
+bool is_outage(const Refusal& refusal) {
+  return refusal.reason == RefusalReason::kOffline || refusal.detail.cause == RefusalCause::kSiteDown;
+}
 
 bool is_marginal(const Refusal& refusal) {
-  const RefusalCause cause = refusal.detail.cause;
-  return refusal.reason == RefusalReason::kBandwidth || refusal.reason == RefusalReason::kUnsynchronized ||
-         cause == RefusalCause::kLateFrames || cause == RefusalCause::kClockError || cause == RefusalCause::kPathLossy;
+  return !is_outage(refusal) && refusal.reason != RefusalReason::kKeyframe;
 }
 
 // Most figures vary from frame to frame. Those of a camera's or a path's delay are steady, so a change is reported.
 bool is_new_evidence(const RefusalDetail& detail, const RefusalDetail& standing) {
-  const bool is_steady = detail.cause == RefusalCause::kSlowCamera || detail.cause == RefusalCause::kPathTooLong;
-  return !detail.has_same_cause(standing) ||
-         (is_steady && std::chrono::abs(detail.delay - standing.delay) > standing.delay / 8);
+  return is_delay_cause(detail.cause) ? !standing.is_equivalent(detail) : !detail.has_same_cause(standing);
 }
 
 }  // namespace
 
-void StatusReporter::set_gateway_detail(TimePoint now, const RefusalDetail& detail) {
+void StatusReporter::set_gateway_status(TimePoint now, const StreamStatus& status) {
   const Refusal previous = diagnose_path(now);
-  if (is_refusal(get_gateway_state()) && previous.reason == get_refusal().reason &&
-      previous.detail.has_same_cause(get_refusal().detail)) {
+  const bool was_from_gateway = has_gateway_reason() || gateway_detail_.cause != RefusalCause::kNone;
+  if (was_from_gateway && previous.reason == get_refusal().reason &&
+      (previous.reason == RefusalReason::kBandwidth || previous.detail.has_same_cause(get_refusal().detail))) {
     confirmation_time_ = now;
   }
-  gateway_detail_ = detail;
+  if (is_outage(previous)) outage_time_ = now;
+  gateway_detail_ = status.detail;
+  exceeds_deadline_ = status.exceeds_deadline;
 }
 
 void StatusReporter::record_late_frame(TimePoint now, const CaptureTiming& timing) {
   last_late_frame_ = {
       .arrival_time = now, .age = now - timing.capture_time, .clock_error = timing.capture_time - timing.earliest_time};
+}
+
+void StatusReporter::record_missed_instant(TimePoint now, const CaptureTiming& instant_timing) {
+  if (now - instant_timing.earliest_time + kMaxUsualClockError > settings_.deadline)
+    record_late_frame(now, instant_timing);
 }
 
 void StatusReporter::set_sync_failure(TimePoint now, const Refusal& failure) {
@@ -55,7 +61,7 @@ void StatusReporter::set_sync_failure(TimePoint now, const Refusal& failure) {
 
 bool StatusReporter::is_reason_superseded(TimePoint now, RefusalReason reason) const {
   if (reason == get_refusal().reason || is_refusal(get_gateway_state())) return false;
-  if (is_marginal(get_refusal()) && now < get_marginal_end_time()) return false;
+  if (is_marginal(get_refusal()) && now < get_next_change_time()) return false;
   return reason == RefusalReason::kUnsynchronized ||
          (reason == RefusalReason::kKeyframe && get_refusal().reason == RefusalReason::kOffline);
 }
@@ -76,9 +82,10 @@ Refusal StatusReporter::describe_capture_interval() const {
 
 Refusal StatusReporter::diagnose_path(TimePoint now) const {
   const StreamState state = get_gateway_state();
-  if (state == StreamState::kNoBandwidth || state == StreamState::kRejoining) {
-    const bool has_evidence = gateway_detail_.cause != RefusalCause::kNoFrames;
-    return {.reason = RefusalReason::kBandwidth, .detail = has_evidence ? gateway_detail_ : describe_silence(now)};
+  // A gateway that can name no full resource has only observed that frames are missing.
+  if ((state == StreamState::kNoBandwidth || state == StreamState::kRejoining) &&
+      gateway_detail_.cause != RefusalCause::kNoFrames) {
+    return {.reason = RefusalReason::kBandwidth, .detail = gateway_detail_};
   }
   if (state == StreamState::kOffline) {
     if (gateway_detail_.cause != RefusalCause::kNone) return {RefusalReason::kOffline, gateway_detail_};
@@ -120,44 +127,46 @@ FrameDropCause StatusReporter::diagnose_drop() const {
   return sync_failure_.reason == RefusalReason::kNone ? FrameDropCause::kRankOrder : FrameDropCause::kUnsynchronized;
 }
 
-// A lack of bandwidth that the gateway no longer states is held for only half as long.
-TimePoint StatusReporter::get_marginal_end_time() const {
-  const TimePoint end_time = get_record().reason_change_time + kMarginalReasonHoldTime;
-  if (get_refusal().reason != RefusalReason::kBandwidth) return end_time;
-  return std::min(end_time, std::max(get_record().status_time, confirmation_time_) + (kMarginalReasonHoldTime / 2));
+// The reason that follows an outage describes the stream's return, and the next one need not wait.
+TimePoint StatusReporter::get_next_change_time() const {
+  const TimePoint change_time = get_record().reason_change_time;
+  return change_time <= outage_time_ + kReasonHoldTime + kSchedulingMargin ? kDistantPast
+                                                                           : change_time + kReasonChangeInterval;
+}
+
+TimePoint StatusReporter::get_expiry_time() const {
+  return std::max(get_record().status_time, confirmation_time_) + buffer_.get_timeout_extension() + kReasonHoldTime;
+}
+
+TimePoint StatusReporter::get_detail_change_time(TimePoint now, const Refusal& refusal) const {
+  const RefusalDetail standing = get_refusal().detail;
+  const RefusalCause cause = refusal.detail.cause;
+  if (cause == RefusalCause::kNone || !is_new_evidence(refusal.detail, standing)) return kNever;
+  if (standing.cause == RefusalCause::kNoFrames || (is_outage(refusal) && cause != standing.cause)) return now;
+  const bool has_newer_frames =
+      refusal.reason == RefusalReason::kUnsynchronized ||
+      (cause == RefusalCause::kClockError && last_late_frame_.arrival_time > confirmation_time_);
+  const bool has_evidence = cause != RefusalCause::kNoFrames || standing.cause == RefusalCause::kSiteDown;
+  const bool is_superseded = has_evidence && (has_gateway_reason() || has_newer_frames);
+  return is_superseded ? get_record().status_time + kReasonHoldTime : get_expiry_time();
 }
 
 TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& refusal) const {
   const Refusal standing = get_refusal();
-  const StreamState state = get_gateway_state();
-  const TimePoint hold_end_time = get_record().status_time + kReasonHoldTime;
-  const TimePoint expiry_time =
-      std::max(get_record().status_time, confirmation_time_) + buffer_.get_timeout_extension() + kReasonHoldTime;
-  const TimePoint marginal_end_time = get_marginal_end_time();
-  const bool is_from_gateway = is_refusal(state) || state == StreamState::kRejoining;
-  // Frames have arrived since, and shown another cause.
-  const bool is_disproved =
-      last_late_frame_.arrival_time > confirmation_time_ && refusal.detail.cause == RefusalCause::kClockError;
-  // Only the gateway knows about bandwidth, so its silence ends such a refusal at once.
-  const bool is_unexplained = refusal.reason == RefusalReason::kUnreachable &&
-                              refusal.detail.cause == RefusalCause::kNoFrames &&
-                              (!is_from_gateway || standing.reason != RefusalReason::kBandwidth);
-  if (is_marginal(standing) && is_unexplained) return std::max(expiry_time, marginal_end_time);
-  if (refusal.reason == standing.reason) {
-    if (refusal.detail.cause == RefusalCause::kNone || !is_new_evidence(refusal.detail, standing.detail)) return kNever;
-    if (standing.detail.cause == RefusalCause::kNoFrames) return now;
-    return is_from_gateway || is_disproved || refusal.reason == RefusalReason::kUnsynchronized ? hold_end_time
-                                                                                               : expiry_time;
-  }
-  // A full resource also explains late and missing frames, so that evidence does not wait.
-  if (refusal.reason == RefusalReason::kBandwidth && standing.reason == RefusalReason::kUnreachable) return now;
-  // Frames that are now late as well show nothing about the window.
-  if (standing.reason == RefusalReason::kUnsynchronized && refusal.reason == RefusalReason::kUnreachable &&
-      is_marginal(refusal))
-    return std::max(get_record().status_time, confirmation_time_) + kMarginalReasonHoldTime;
-  const TimePoint own_time = is_disproved ? hold_end_time : expiry_time;
-  const TimePoint time = is_from_gateway ? now : own_time;
-  return is_marginal(standing) && is_marginal(refusal) ? std::max(time, marginal_end_time) : time;
+  if (refusal.reason == standing.reason) return get_detail_change_time(now, refusal);
+  if (is_outage(refusal) || exceeds_deadline_) return now;
+  // A gateway that resumes or takes over first repeats the prices from before the outage.
+  if (is_outage(standing) && refusal.reason == RefusalReason::kBandwidth) return get_expiry_time();
+  if (!is_marginal(standing) || !is_marginal(refusal)) return has_gateway_reason() ? now : get_expiry_time();
+  // A full resource also explains late and missing frames, so that evidence does not wait for theirs to expire.
+  if (refusal.reason == RefusalReason::kBandwidth && standing.reason == RefusalReason::kUnreachable)
+    return std::max(now, get_next_change_time());
+  // Late or missing frames show nothing about the window or the capacity, so they must last for longer.
+  const Duration extension = refusal.reason != RefusalReason::kUnreachable ? 0s
+                             : standing.reason == RefusalReason::kUnsynchronized
+                                 ? kReasonChangeInterval - kReasonHoldTime
+                                 : kReasonHoldTime / 2;
+  return std::max(get_expiry_time() + extension, get_next_change_time());
 }
 
 PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
@@ -167,14 +176,16 @@ PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
   const Refusal diagnosis = diagnose_absence(now);
   const Refusal refusal = diagnosis.reason == RefusalReason::kNone ? diagnose_path(now) : diagnosis;
   const StreamState state = get_gateway_state();
-  const bool is_gateway_reason_known = is_refusal(state) || state == StreamState::kRejoining;
   if (is_refused()) {
-    // A queued frame may end the refusal, but it has already disproved `offline`.
-    const bool awaits_instant = has_frame && get_refusal().reason != RefusalReason::kOffline;
+    // A queued frame may end the refusal, unless it is undecodable or the one before it missed its window. It has
+    // already disproved `offline`.
+    const bool awaits_instant = has_frame && buffer_.is_head_decodable() &&
+                                sync_failure_.reason == RefusalReason::kNone &&
+                                get_refusal().reason != RefusalReason::kOffline;
     return {.time = awaits_instant ? kNever : get_replacement_time(now, refusal), .refusal = refusal};
   }
   const TimePoint delivery_time = buffer_.get_delivery_time();
-  if (is_gateway_reason_known && !has_frame && (is_refusal(state) || delivery_time >= buffer_.get_rank_time())) {
+  if (has_gateway_reason() && !has_frame && (is_refusal(state) || delivery_time >= buffer_.get_rank_time())) {
     return {.time = delivery_time + kAbsenceHoldTime, .refusal = refusal};
   }
   // A joining stream holds back the lower ranks, so its own period does not extend the join.

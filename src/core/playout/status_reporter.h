@@ -1,4 +1,9 @@
 // Finds the true reason for a stream's missing frame, and the time at which its refusal is due.
+//
+// An *outage* (the camera is offline, or a site is down) and a path that exceeds the deadline by itself exclude every
+// other reason, and replace it at once. The remaining reasons are *marginal*: a stream at the edge of the deadline can
+// be late, outside the window and outbid in turn. One of those replaces another at most every 5 s, so that the
+// application never sees them alternate.
 #pragma once
 
 #include "core/playout/delivery_gate.h"
@@ -18,8 +23,11 @@ class StatusReporter {
       : buffer_(buffer), gate_(gate), settings_(settings) {}
 
   // Call it before the buffer gets the same status.
-  void set_gateway_detail(TimePoint now, const RefusalDetail& detail);
+  void set_gateway_status(TimePoint now, const StreamStatus& status);
   void record_late_frame(TimePoint now, const CaptureTiming& timing);
+  // The stream's frame has arrived after its instant, whose earliest frame has instant_timing. An instant's deadline
+  // counts from that frame, so the stream's frame is late if the instant could not have waited for it.
+  void record_missed_instant(TimePoint now, const CaptureTiming& instant_timing);
   // Why the stream's frame did not fit the last instant's window; kNone if it did.
   void set_sync_failure(TimePoint now, const Refusal& failure);
   // The stream's frame missed an instant's window, hysteresis aside.
@@ -48,16 +56,25 @@ class StatusReporter {
 
  private:
   [[nodiscard]] StreamState get_gateway_state() const { return buffer_.get_base_track().get_gateway_state(); }
+  [[nodiscard]] bool has_gateway_reason() const {
+    return is_refusal(get_gateway_state()) || get_gateway_state() == StreamState::kRejoining;
+  }
   [[nodiscard]] RefusalDetail diagnose_delay(TimePoint now) const;
   [[nodiscard]] RefusalDetail describe_silence(TimePoint now) const;
-  [[nodiscard]] TimePoint get_marginal_end_time() const;
-  // From when `refusal` may replace the standing one.
+  // From when a marginal reason may replace another again.
+  [[nodiscard]] TimePoint get_next_change_time() const;
+  // When the evidence of the standing refusal expires, unless it is confirmed again.
+  [[nodiscard]] TimePoint get_expiry_time() const;
+  // From when `refusal` may replace the standing one. The first function is for a refusal with the same reason.
+  [[nodiscard]] TimePoint get_detail_change_time(TimePoint now, const Refusal& refusal) const;
   [[nodiscard]] TimePoint get_replacement_time(TimePoint now, const Refusal& refusal) const;
 
   const StreamBuffer& buffer_;
   const DeliveryGate& gate_;
   const PlayoutSettings& settings_;
   RefusalDetail gateway_detail_;
+  bool exceeds_deadline_ = false;         // As in StreamStatus.
+  TimePoint outage_time_ = kDistantPast;  // When the gateway's status last showed an outage.
   struct LateFrame {
     TimePoint arrival_time = kDistantPast;
     Duration age{};

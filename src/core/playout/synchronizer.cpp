@@ -131,6 +131,12 @@ Refusal Synchronizer::check_window(const PlayoutStream& candidate, const Playout
       (distance + tolerance) % period < 2 * tolerance) {
     // The two are in phase, and the candidate lacks the frame of the selected one's tick.
     if (is_refused_for_phase(candidate)) return candidate.reporter.get_refusal();
+    // Frames a period apart share a tick if the viewer's estimates of their capture times are wrong by that much.
+    const Duration estimate_error = distance - std::chrono::abs(frame.capture_time - selected_frame.capture_time);
+    if (estimate_error > tolerance) {
+      return {RefusalReason::kUnreachable,
+              RefusalDetail::make_clock_error(settings_.options.local_site, estimate_error)};
+    }
     return {RefusalReason::kUnreachable,
             RefusalDetail::make_no_frames(frame.stream.site, settings_.options.local_site, distance)};
   }
@@ -139,10 +145,11 @@ Refusal Synchronizer::check_window(const PlayoutStream& candidate, const Playout
   // A stream keeps its reason when the tick moves between two rigs, so that each is on the grid while their gap stays.
   const bool is_camera_at_fault =
       is_refused_for_phase(candidate) || (is_persistent ? has_either_missed_grid : has_missed_grid && distance > error);
+  const Duration phase_distance = std::min(distance % period, period - (distance % period));
   const bool is_unsynchronized = window == kSyncWindow && (is_camera_at_fault || is_reference_at_fault);
   return {
       .reason = is_unsynchronized ? RefusalReason::kUnsynchronized : RefusalReason::kUnreachable,
-      .detail = is_unsynchronized && !is_reference_at_fault
+      .detail = is_unsynchronized && !is_reference_at_fault && phase_distance > std::max(error, tolerance)
                     ? RefusalDetail::make_phase_gap(frame.stream.site, selected_frame.stream.site, distance)
                     : RefusalDetail::make_clock_error(find_coarser_site(frame.timing, selected_frame.timing), error)};
 }

@@ -101,6 +101,8 @@ RefusalDetail RefusalDetail::make_layer_limit() {
 }
 
 bool RefusalDetail::is_equivalent(const RefusalDetail& other) const {
+  constexpr Duration kSteadyDelayResolution = 4ms;
+  if (is_delay_cause(cause) && std::chrono::abs(delay - other.delay) >= kSteadyDelayResolution) return false;
   const auto is_close = [](double first, double second) { return std::abs(first - second) <= std::abs(first) / 8; };
   return has_same_cause(other) && is_close(to_seconds(delay), to_seconds(other.delay)) &&
          is_close(to_seconds(delay_limit), to_seconds(other.delay_limit)) &&

@@ -2,7 +2,7 @@
 //
 // Each cause has one factory function, whose parameters are its evidence. Only the part that holds that evidence calls
 // it. Relays, the viewer's gateway and the viewer pass the result on unchanged. A part without evidence calls
-// make_no_frames, which states an observation and blames nothing.
+// make_no_frames, which states an observation and names no cause.
 #pragma once
 
 #include <tuple>
@@ -38,6 +38,11 @@ inline constexpr RefusalCause kLastRefusalCause = RefusalCause::kBetweenCaptures
 
 constexpr bool is_capacity_cause(RefusalCause cause) {
   return cause >= RefusalCause::kUplinkFull && cause <= RefusalCause::kLastHopFull;
+}
+
+// Whether the cause is a steady delay, which no capacity can remove.
+constexpr bool is_delay_cause(RefusalCause cause) {
+  return cause == RefusalCause::kPathTooLong || cause == RefusalCause::kSlowCamera;
 }
 
 // Whether a studio or the space's operator chose the refusal, so that it is no fault.
@@ -99,11 +104,12 @@ struct RefusalDetail {
   // limit.
   static RefusalDetail make_layer_limit();
 
-  // Whether `other` blames the same thing, whatever its figures.
+  // Whether `other` has the same cause at the same sites, whatever its figures.
   [[nodiscard]] bool has_same_cause(const RefusalDetail& other) const {
     return cause == other.cause && site == other.site && peer_site == other.peer_site;
   }
-  // Whether its figures are also within an eighth of these, so that it is not worth a message.
+  // Whether its figures are also within an eighth of these, and a steady delay within 4 ms, so that it is not
+  // worth a message.
   [[nodiscard]] bool is_equivalent(const RefusalDetail& other) const;
 
   bool operator==(const RefusalDetail&) const = default;
