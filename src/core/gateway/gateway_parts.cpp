@@ -20,14 +20,14 @@ std::vector<DropCount> collect_drops(const GatewayContext& context) {
   return drops;
 }
 
-std::vector<SiteStatus> collect_sites(const GatewayContext& context, const GatewayParts& parts) {
+std::vector<SiteStatus> collect_sites(TimePoint now, const GatewayContext& context, const GatewayParts& parts) {
   std::vector<SiteStatus> sites;
   for (const auto& [site, entry] : parts.membership.get_directory().get_entries()) {
     if (site == context.site || entry.record.has_left) continue;
     sites.push_back({.site = site,
                      .site_name = entry.record.layout.site_name,
                      .camera_count = entry.record.layout.cameras.size(),
-                     .link = parts.neighbors.get_link_status(site),
+                     .link = parts.neighbors.get_link_status(now, site),
                      .frames_per_second = entry.record.frames_per_second,
                      .deadline = entry.record.deadline});
     if (auto& link = sites.back().link) {
@@ -69,7 +69,7 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
                        .downlink_capacity = context.transport.get_downlink_capacity(),
                        .clock_error = parts.grid.get_phase_error(),
                        .siblings = parts.failover.get_sibling_statuses(),
-                       .sites = collect_sites(context, parts),
+                       .sites = collect_sites(now, context, parts),
                        .viewers = parts.viewers.get_statuses(parts.data_tracks.get_subscribers()),
                        .cameras = parts.cameras.get_statuses(now),
                        .drops = collect_drops(context),

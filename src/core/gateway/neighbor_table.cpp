@@ -341,13 +341,16 @@ PeerId NeighborTable::find_active_gateway(SiteId site) const {
   return entry == neighbors_.end() ? PeerId::kNone : select_active_gateway(entry->second);
 }
 
-std::optional<LinkStatus> NeighborTable::get_link_status(SiteId site) const {
+std::optional<LinkStatus> NeighborTable::get_link_status(TimePoint now, SiteId site) const {
   const auto entry = neighbors_.find(site);
   if (entry == neighbors_.end()) return std::nullopt;
   const Neighbor& neighbor = entry->second;
   const PeerId peer = context_.forest ? neighbor.link.peer : select_active_gateway(neighbor);
   if (peer == PeerId::kNone) return std::nullopt;
   const PathStatus path = context_.transport.get_path_status(peer);
+  // An idle link stays open until kIdleTimeout, but after two missed heartbeats it no longer shows that the site is up.
+  if (context_.forest && now > path.last_receive_time + kIdleHeartbeatInterval + kIdleSilenceTimeout)
+    return std::nullopt;
   return LinkStatus{.gateway_index = neighbor.sessions.at(peer).gateway_index,
                     .address = path.address,
                     .one_way_delay = path.one_way_delay,

@@ -65,7 +65,7 @@ class NeighborTable {
   [[nodiscard]] PeerId find_active_gateway(SiteId site) const;
   // The highest PathHealth::lost_rival_term that another site has reported.
   [[nodiscard]] uint64_t get_lost_rival_term() const { return lost_rival_term_; }
-  [[nodiscard]] std::optional<LinkStatus> get_link_status(SiteId site) const;
+  [[nodiscard]] std::optional<LinkStatus> get_link_status(TimePoint now, SiteId site) const;
   // The sites whose link is up.
   [[nodiscard]] std::vector<SiteId> get_linked_sites() const;
   [[nodiscard]] std::vector<ReplicatedPath> save_paths() const;

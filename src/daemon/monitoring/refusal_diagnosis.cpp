@@ -91,6 +91,11 @@ class RefusalDiagnosis {
 
   void add_refusal(const ViewerRefusal& refusal, Severity severity) {
     if (is_intended_refusal(refusal.detail.cause)) return;
+    // A gateway that has missed three heartbeats of every site is being cut off, which is a problem of its own.
+    constexpr Duration kMinOutageSilence = 250ms;
+    if (refusal.detail.cause == RefusalCause::kNoFrames && refusal.gateway->remote_silence > kMinOutageSilence &&
+        refusal.track.site != make_site_id(refusal.gateway->site_name))
+      return;
     const Problem problem = identify_problem(refusal, severity);
     Group& group = groups_[problem.get_key()];
     if (group.streams.empty() || severity > group.problem.severity) group = {.problem = problem, .example = refusal};
