@@ -106,7 +106,9 @@ TEST_F(SourceRoutingTest, AViewerOfTheAuctionThatComesAndGoesBreaksNoChain) {
   // A return to the source leaves a gap of under a frame period, so the visits end at several phases of the tick.
   for (const double time_s : {3.0, 5.01, 7.02, 9.03, 11.04, 13.05})
     visitor.rankings.insert(visitor.rankings.end(), {{time_s, {"a/0"}}, {time_s + 1, {"a/1"}}});
-  run_scenario(16);
+  // A longer visit also outlasts the timers of 1 s.
+  visitor.rankings.insert(visitor.rankings.end(), {{15, {"a/0"}}, {17, {"a/1"}}});
+  run_scenario(21);
   EXPECT_EQ(report_.scores.layer_drops_per_viewer_minute, 0);
 }
 
