@@ -86,7 +86,7 @@ librealsense 2.56.5. No row was tried on Windows or on a real camera.
 | A payload's span is valid until the next poll or `Dispose` | `csharp/Viewer.cs` | the same, Keep managed objects alive | Only while the viewer is reachable, as `using` ensures. A span does not keep it from being finalized |
 | A global timestamp is the start of the readout on the wall clock, and the sensor timestamp the middle of the exposure | `realsense/depth_rig.cpp` | `rs_frame.h`; `global_timestamp_reader.cpp` | Holds |
 | A texture coordinate is a pixel index over the width; the order of the distortion coefficients; sync modes 1 and 2 | the same | `pointcloud.cpp`; `rs_types.h`; `inter_cam_sync_mode` | Holds |
-| Colour arrives at the profile's 30 fps | the same | `rs_option.h`, `AUTO_EXPOSURE_PRIORITY` | Not in dim light while that option is on. The example skips each depth frame without colour, so it must turn the option off |
+| Colour arrives at the profile's 30 fps | the same | `rs_option.h`, `AUTO_EXPOSURE_PRIORITY` | **Fixed**: with that option on, the rate falls in dim light, and the example skips depth frames without colour |
 | Kinect's two timestamps, and its master's colour camera | `docs/rigs.md` | `k4a.h`, `k4atypes.h` | Holds |
 | Orbbec's function names and system timestamp; ZED's time references | the same | `libobsensor/h/`; ZED's API reference, `TIME_REFERENCE` | Holds |
 

@@ -171,6 +171,8 @@ int run_depth_rig(const std::vector<rs2::device>& devices, std::vector<std::stri
   const viewcast_pose pose = parse_pose(arguments[2]);
   const std::vector<rs2::sensor> sensors = find_device(devices, arguments[1]).query_sensors();
   set_sensor_option(sensors, RS2_OPTION_GLOBAL_TIME_ENABLED, 1);
+  // With this option on, the colour sensor lowers its frame rate in dim light.
+  set_sensor_option(sensors, RS2_OPTION_AUTO_EXPOSURE_PRIORITY, 0);
   if (sync_mode && !set_sensor_option(sensors, RS2_OPTION_INTER_CAM_SYNC_MODE, *sync_mode)) {
     throw std::runtime_error("the camera has no sync connector");
   }

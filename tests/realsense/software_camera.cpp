@@ -53,6 +53,7 @@ Stream add_stream(rs2::software_device& device, rs2_stream type, rs2_format form
     const steady_clock::time_point readout_time((index * kPeriod) + kReadoutDelay);
     std::this_thread::sleep_until(readout_time + kTransferDelay);
     if (streams[0].sensor.get_option(RS2_OPTION_INTER_CAM_SYNC_MODE) != sync_mode) continue;
+    if (streams[1].sensor.get_option(RS2_OPTION_AUTO_EXPOSURE_PRIORITY) != 0) continue;
     const std::chrono::duration<double, std::milli> timestamp =
         std::chrono::system_clock::now().time_since_epoch() - (steady_clock::now() - readout_time);
     for (Stream& stream : streams) {
@@ -81,6 +82,7 @@ int main(int argc, char** argv) {
                       add_stream(device, RS2_STREAM_COLOR, RS2_FORMAT_RGB8, colors.data(), 3)};
   streams[0].sensor.add_read_only_option(RS2_OPTION_DEPTH_UNITS, kDepthUnitMeters);
   streams[0].sensor.add_option(RS2_OPTION_INTER_CAM_SYNC_MODE, {0, 2, 0, 1});
+  streams[1].sensor.add_option(RS2_OPTION_AUTO_EXPOSURE_PRIORITY, {.min = 0, .max = 1, .def = 1, .step = 1});
   streams[0].profile.register_extrinsics_to(streams[1].profile, {{1, 0, 0, 0, 1, 0, 0, 0, 1}, {0, 0, 0}});
   device.create_matcher(RS2_MATCHER_DEFAULT);
   std::thread(produce_frames, streams).detach();
