@@ -136,7 +136,9 @@ class SiteFit {
     // To a single busy path, competing flows look like a slower link. Probes keep only one path busy at a time.
     const bool is_fifo_likely = frame_path_count < 2 || sum_totals(path_totals).is_explained() || has_shared_queue();
     if (fits.empty() || (!model.competing_flow_count && is_fifo_likely)) return false;
+    if (!model.competing_flow_count && uplink_->discipline_budget.is_exhausted(now_)) return false;
     const DisciplineFit fit = fit_queue_discipline(now_, *uplink_, fits, get_replay_start_time());
+    if (!fit.competing_flow_count) uplink_->discipline_budget.record_failed_search(now_, window_length_);
     if (!is_discipline_the_cause(fit, sum_totals(path_totals))) return false;
     if (!model.competing_flow_count && !is_supported_by_several_paths(fit, path_totals)) return false;
     arbiter_->record_queue_discipline(now_, fit.competing_flow_count);

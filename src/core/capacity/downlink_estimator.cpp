@@ -68,7 +68,15 @@ void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, SiteId s
   flow.base_transit_time.add_value(now, transit_time, is_every_path_late(now));
   record_queue_delay(now, peer, transit_time - flow.base_transit_time.get_base(),
                      flow.base_transit_time.has_varying_queue());
-  if (transit_time - flow.transit_minimum.get_minimum() < kStandingDelay) {
+  // A delay that lasts while another path's packet passes without queueing is that of this path's route.
+  const Duration lasting_time = std::min(transit_time, std::exchange(flow.transit_time, transit_time));
+  if (std::exchange(flow.timestamp_time, now) < unqueued_time_ &&
+      lasting_time - flow.transit_minimum.get_minimum() >= kStandingDelay) {
+    flow.transit_minimum.reset_minimum(lasting_time - (kStandingDelay / 2));
+  }
+  const Duration queue_delay = transit_time - flow.transit_minimum.get_minimum();
+  if (queue_delay < kQueueTolerance) unqueued_time_ = now;
+  if (queue_delay < kStandingDelay) {
     standing_start_time_ = kNever;
     return;
   }

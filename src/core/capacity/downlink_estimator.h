@@ -20,6 +20,8 @@ struct DownlinkFlow {
   uint64_t busy_period_index = 0;
   uint64_t busy_byte_count = 0;
   WindowedMinimum transit_minimum{WindowedMinimum::kLongBucket};
+  TimePoint timestamp_time = kNever;  // When the last timestamped packet arrived, and its transit time.
+  Duration transit_time{};
   // Few packets carry a timestamp, so the floor needs a longer window than at the sender.
   BaseTransitTime base_transit_time{kIdleTimeout};
   DownlinkPolicer::Flow policed_flow;
@@ -80,6 +82,7 @@ class DownlinkEstimator {
 
   // Since when every timestamped packet has been late.
   TimePoint standing_start_time_ = kNever;
+  TimePoint unqueued_time_ = kDistantPast;  // Of the last one that was not.
   uint64_t standing_start_byte_count_ = 0;
   SiteId first_late_site_ = SiteId::kNone;  // Both gateways of one site may be late in the link that they share.
   int other_late_count_ = 0;

@@ -1,7 +1,7 @@
 #include "core/capacity/fair_queue_model.h"
 
+#include <algorithm>
 #include <limits>
-#include <map>
 #include <queue>
 
 #include "core/capacity/virtual_queue.h"
@@ -12,13 +12,14 @@ void replay_fair_queue(const UplinkLog& log, BitRate line_rate, double competing
                        std::span<TrainService> services) {
   // served_bytes is what a flow that was always backlogged has passed. A train ends when it reaches the train's tag.
   struct Flow {
+    PeerId peer = PeerId::kNone;
     double last_tag = 0;
     double head_start_time_us = 0;
     size_t train_count = 0;
   };
   using TaggedTrain = std::pair<double, size_t>;
   const uint64_t first_index = log.get_end_index() - services.size();
-  std::map<PeerId, Flow> backlogged_flows;
+  std::vector<Flow> backlogged_flows;
   std::priority_queue<TaggedTrain, std::vector<TaggedTrain>, std::greater<>> queued_trains;
   double served_bytes = 0;
   double time_us = 0;
@@ -35,17 +36,20 @@ void replay_fair_queue(const UplinkLog& log, BitRate line_rate, double competing
       served_bytes = tag;
       time_us = train_end_time_us;
       const UplinkTrain& train = log[first_index + offset];
-      const auto flow = backlogged_flows.find(train.peer);
-      const double start_time_us = std::exchange(flow->second.head_start_time_us, time_us);
+      const auto flow = std::ranges::find(backlogged_flows, train.peer, &Flow::peer);
+      const double start_time_us = std::exchange(flow->head_start_time_us, time_us);
       services[offset] = {start_time_us, (time_us - start_time_us) / static_cast<double>(train.byte_count)};
-      if (--flow->second.train_count == 0) backlogged_flows.erase(flow);
+      if (--flow->train_count == 0) backlogged_flows.erase(flow);
     }
     time_us = end_time_us;
   };
   for (size_t offset = 0; offset < services.size(); ++offset) {
     const UplinkTrain& train = log[first_index + offset];
     serve_until(to_microseconds(train.send_time));
-    Flow& flow = backlogged_flows.try_emplace(train.peer, Flow{served_bytes, time_us}).first->second;
+    const auto entry = std::ranges::find(backlogged_flows, train.peer, &Flow::peer);
+    Flow& flow = entry != backlogged_flows.end()
+                     ? *entry
+                     : backlogged_flows.emplace_back(Flow{train.peer, served_bytes, time_us});
     flow.last_tag += static_cast<double>(train.byte_count);
     ++flow.train_count;
     queued_trains.emplace(flow.last_tag, offset);

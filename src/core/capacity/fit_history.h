@@ -24,4 +24,17 @@ class FitHistory {
   double noise_us_ = 0;
 };
 
+// Limits the unsuccessful searches for a queue per flow in an uplink, which jitter would otherwise start in every
+// round. After an initial allowance, their windows cover at most a quarter of the time that passes.
+class DisciplineSearchBudget {
+ public:
+  [[nodiscard]] bool is_exhausted(TimePoint now) const { return refill_time_ - now > 4 * kLongWindow; }
+  void record_failed_search(TimePoint now, Duration window_length) {
+    refill_time_ = std::max(refill_time_, now) + (4 * window_length);
+  }
+
+ private:
+  TimePoint refill_time_ = kDistantPast;  // When the budget is full again.
+};
+
 }  // namespace viewcast

@@ -46,6 +46,7 @@ struct Uplink : Bottleneck {
   UplinkPacer pacer;
   UplinkLog log;
   UplinkDrainer drainer;
+  DisciplineSearchBudget discipline_budget;
   std::vector<Path*> paths;  // The kRemote paths, in the order in which they were added.
   // Until when handshakes count as more than kRateTolerance of the uplink.
   TimePoint handshake_load_end_time = kDistantPast;

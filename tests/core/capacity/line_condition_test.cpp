@@ -1,6 +1,7 @@
 // What site 0 and its three peers report about their lines when loss or delay changes.
 #include <gtest/gtest.h>
 
+#include "core/capacity/downlink_estimator.h"
 #include "core/capacity/downlink_policer.h"
 #include "core/capacity/drop_lease.h"
 #include "core/capacity/rate_history.h"
@@ -74,6 +75,22 @@ TEST_P(LineConditionTest, ALongerRouteIsNoQueue) {
 }
 
 INSTANTIATE_TEST_SUITE_P(StreamCounts, LineConditionTest, ::testing::Values(1, 3));
+
+TEST(DownlinkEstimatorTest, TwoLongerRoutesBesideAnIdlePathAreNoQueue) {
+  constexpr BitRate kRate = BitRate::from_mbps(27);
+  DownlinkEstimator estimator(kRate);
+  std::array<DownlinkFlow, 3> flows;
+  for (uint32_t step = 0; step < 1500; ++step) {
+    const TimePoint now{step * 4ms};
+    // The busy paths 0 and 1 carry a timestamp every 100 ms, and the idle path 2 every 300 ms.
+    const uint32_t index = step % 75 == 10 ? 2 : step % 25 % 2;
+    estimator.record_packet(now, flows.at(index), kTypicalPacketSize, PacketKind::kFrame, false);
+    if (index < 2 && step % 25 > 1) continue;
+    const Duration transit_time = index < 2 && step > 250 * (index + 1) ? 100ms : 30ms;
+    estimator.record_transit_time(now, PeerId{index}, SiteId{index + 1}, flows.at(index), transit_time);
+    ASSERT_EQ(estimator.get_capacity(), kRate) << "step " << step;
+  }
+}
 
 TEST(DownlinkPolicerTest, OneOverflowOfALinkAndRandomLossOnOthersAreNoPolicer) {
   constexpr BitRate kRate = BitRate::from_mbps(400);
