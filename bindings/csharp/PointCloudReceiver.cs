@@ -96,7 +96,7 @@ public sealed class PointCloudReceiver : IDisposable
             case ViewerEventType.StreamStatus when viewerEvent.IsGranted:
                 _refusals.TryRemove(viewerEvent.Stream!, out _);
                 break;
-            case ViewerEventType.StreamStatus:
+            case ViewerEventType.StreamStatus when viewerEvent.Detail?.Cause != RefusalCause.BetweenCaptures:
                 _refusals[viewerEvent.Stream!] = viewerEvent.Detail?.Message ?? viewerEvent.Reason.GetName();
                 break;
             case ViewerEventType.ViewSent when !_refusals.IsEmpty:

@@ -31,7 +31,9 @@ class ViewerSession {
     reporter_.record_state(element_, viewer_.get_connection_error());
     viewer_.wait_for(kPollInterval);
     while (const auto event = viewer_.poll_event()) {
-      if (event->type == VIEWCAST_EVENT_STREAM_STATUS && !event->is_granted &&
+      const bool is_between_captures =
+          event->detail != nullptr && event->detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES;
+      if (event->type == VIEWCAST_EVENT_STREAM_STATUS && !event->is_granted && !is_between_captures &&
           event->reason != VIEWCAST_REASON_KEYFRAME) {
         const char* cause = event->detail != nullptr ? event->detail->message : viewcast_get_reason_name(event->reason);
         post_message(element_, GST_MESSAGE_WARNING, std::string(event->stream) + " is refused: " + cause);

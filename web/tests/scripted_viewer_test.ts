@@ -164,6 +164,17 @@ void describe("the viewer page with mock workers", () => {
     await page.getByText("muted").waitFor();
   });
 
+  void test("a slower camera stays in the picture between its frames", async () => {
+    await loadPage("?stage=lon");
+    await setStatus([LONDON]);
+    await showFrame();
+    const detail = makeDetail("between_captures", "the camera at lon captures only every 200 ms");
+    await sendEvent({ type: "stream_status", stream: "lon/0", state: "refused", reason: "unsynchronized", detail });
+    await page.evaluate(() => mocks.decode.onmessage?.({ data: { clouds: new Map(), errors: new Map() } }));
+    await waitForRendering();
+    assert.equal(await page.getByLabel("Stages in view: lon", { exact: true }).count(), 1);
+  });
+
   void test("a studio that goes off the air leaves the next picture, even if a decode ends later", async () => {
     await loadPage("?stage=lon");
     await setStatus([LONDON]);

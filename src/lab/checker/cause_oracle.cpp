@@ -188,7 +188,6 @@ class CauseOracle::Query {
     return is_possible ? "" : fmt::format("the link loses {}% of its packets", percent);
   }
 
-  // References bound the error between their sites. Without them, the round trip does.
   [[nodiscard]] std::string refute_capture_interval() const {
     const double period_ms = get_max_camera_setting([](const CameraSettings& settings) { return 1000 / settings.fps; });
     double max_fps = scenario_.stream.fps;
@@ -199,6 +198,7 @@ class CauseOracle::Query {
     return period_ms > 1000 / max_fps ? refute_delay(period_ms) : "no camera is faster";
   }
 
+  // References bound the error between their sites. Without them, the round trip does.
   [[nodiscard]] std::string refute_clock_error() const {
     double max_error_ms = 0;
     for (const size_t site_index : {site_, peer_site_, source_}) {

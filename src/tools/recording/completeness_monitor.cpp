@@ -20,7 +20,7 @@ void CompletenessMonitor::record_event(TimePoint now, const viewcast_event& even
     for (const char* name : std::span(event.ranking, event.ranking_length))
       ranking_.emplace_back(name, &get_stream(name));
   }
-  if (event.type == VIEWCAST_EVENT_STREAM_STATUS) record_status(now, event);
+  if (event.type == VIEWCAST_EVENT_STREAM_STATUS && !is_between_captures(event)) record_status(now, event);
   for (const viewcast_frame& frame : std::span(event.frames, event.frame_count)) {
     Stream& stream = get_stream(frame.stream);
     ++frame_count_;

@@ -14,6 +14,10 @@ std::string format_refusal(const viewcast_event& event) {
   return event.detail == nullptr ? reason : fmt::format("{}: {}", reason, event.detail->message);
 }
 
+bool is_between_captures(const viewcast_event& event) {
+  return event.detail != nullptr && event.detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES;
+}
+
 void ViewLog::record_event(const viewcast_event& event) {
   if (event.type == VIEWCAST_EVENT_VIEW_SENT) {
     write_log_line("view {}: {}", event.view_id, fmt::join(std::span(event.ranking, event.ranking_length), " "));
@@ -28,7 +32,7 @@ void ViewLog::record_event(const viewcast_event& event) {
 
 // A slower camera is refused and granted again for each of its frames, which is not logged.
 void ViewLog::record_status(const viewcast_event& status) {
-  if (status.detail != nullptr && status.detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES) {
+  if (is_between_captures(status)) {
     streams_between_captures_.insert(status.stream);
     return;
   }

@@ -10,6 +10,8 @@ namespace viewcast {
 
 // The reason, and the detail if there is one.
 std::string format_refusal(const viewcast_event& event);
+// Whether `event` refuses a healthy stream only until the next frame of its slower camera.
+bool is_between_captures(const viewcast_event& event);
 
 class ViewLog {
  public:

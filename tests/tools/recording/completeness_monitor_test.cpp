@@ -53,5 +53,15 @@ TEST_F(CompletenessMonitorTest, AShortRefusalAndAStoppedCameraLeaveTheRecordingC
   EXPECT_THAT(find_missing_streams(), ElementsAre());
 }
 
+TEST_F(CompletenessMonitorTest, TheIntervalOfASlowCameraIsNoGap) {
+  deliver_frame("lon/0");
+  const viewcast_refusal_detail detail{.cause = VIEWCAST_CAUSE_BETWEEN_CAPTURES, .message = ""};
+  monitor_.record_event(TimePoint(1s), {.type = VIEWCAST_EVENT_STREAM_STATUS,
+                                        .stream = "lon/0",
+                                        .reason = VIEWCAST_REASON_UNSYNCHRONIZED,
+                                        .detail = &detail});
+  EXPECT_THAT(find_missing_streams(), ElementsAre());
+}
+
 }  // namespace
 }  // namespace viewcast::recording

@@ -13,6 +13,7 @@ export class ViewState {
   layers = new Map<string, { deliveredCount: number; publishedCount: number; missingLayer?: RefusalDetail }>();
   readonly #rankings = new Map<number, string[]>(); // By view, from the one in effect to the latest.
   readonly #states = new Map<string, StreamState>();
+  readonly #slowerStreams = new Set<string>();
   #effectiveRanking: string[] = [];
   #latestRanking: string[] = [];
   #instants: { timeMs: number; latencyMs: number; size: number }[] = [];
@@ -20,7 +21,10 @@ export class ViewState {
   applyEvent(event: ViewerEvent, pollTimeMs: number, payloadSize: number): void {
     const timeMs = performance.now();
     if (event.type === "stream_status") {
-      if (event.state === "refused" && event.detail?.cause === "between_captures") return;
+      if (event.state === "refused" && event.detail?.cause === "between_captures") {
+        this.#slowerStreams.add(event.stream);
+        return;
+      }
       this.#states.set(event.stream, event);
       if (event.state === "refused") this.layers.delete(event.stream);
     } else if (event.type === "view_sent") {
@@ -54,6 +58,11 @@ export class ViewState {
   /** In rank order. */
   getStreamStates(): Map<string, StreamState> {
     return new Map(this.#latestRanking.map((stream) => [stream, this.#states.get(stream) ?? { state: "joining" }]));
+  }
+
+  /** Whether the stream's camera is healthy but slower than the instants, so that its last frame stays in the picture. */
+  keepsLastFrame(stream: string): boolean {
+    return this.#slowerStreams.has(stream) && this.#states.get(stream)?.state === "granted";
   }
 
   getRefusalReason(stream: string): RefusalReason | undefined {
@@ -92,8 +101,10 @@ export class ViewState {
   // A status lasts until both the view in effect and the latest view omit its stream.
   #expireStates(): void {
     for (const stream of this.#states.keys()) {
-      if (!this.#latestRanking.includes(stream) && !this.#effectiveRanking.includes(stream))
+      if (!this.#latestRanking.includes(stream) && !this.#effectiveRanking.includes(stream)) {
         this.#states.delete(stream);
+        this.#slowerStreams.delete(stream);
+      }
     }
   }
 }

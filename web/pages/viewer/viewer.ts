@@ -173,7 +173,8 @@ function startViewer(navigation: Navigation, renderer: THREE.WebGLRenderer): voi
       if (rejection) showNotice(rejection);
     },
     onInstant: (instant) => {
-      showCurrentClouds(instant.clouds);
+      const keptClouds = [...clouds.shownClouds].filter(([stream]) => view.keepsLastFrame(stream));
+      showCurrentClouds(new Map([...keptClouds, ...instant.clouds]));
       decodeErrors = instant.errors;
     },
     onFailure: () => {
