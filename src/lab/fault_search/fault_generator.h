@@ -16,7 +16,9 @@ struct FaultMix {
   double reference_weight = 0;  // Steps of a wall clock that is a time reference.
   double min_reference_step_ms = 10;
   double earliest_start_s = 0;
-  // Only a gateway that ran before an asymmetry or a step of its reference can know of it, so each site must keep one.
+  bool has_rolling_restarts = false;
+  // Without references, the promises allow only 20 ms of asymmetry. A larger one is known only to the gateways that saw
+  // it begin, so each site must keep one.
   bool spares_one_gateway = false;
 };
 

@@ -86,7 +86,7 @@ void add_asymmetry(const scenario::Link& link, Random& random, std::vector<scena
 FaultMix add_fine_references(Scenario& scenario, Random& random, std::vector<scenario::Event>& events) {
   for (scenario::Site& site : scenario.sites)
     site.wall_clock_error_ms = draw_element(random, {0.1, 1.0, kMaxFineErrorMs});
-  if (draw_boolean(random, 0.1)) return {.reference_weight = 1, .earliest_start_s = 1, .spares_one_gateway = true};
+  if (draw_boolean(random, 0.1)) return {.reference_weight = 1, .earliest_start_s = 1, .has_rolling_restarts = true};
   if (draw_boolean(random, 0.1)) return {.reference_weight = 1, .min_reference_step_ms = kRefutableStepMs};
   for (const scenario::Link& link : scenario.links) {
     if (draw_boolean(random, 0.5)) add_asymmetry(link, random, events);
@@ -113,7 +113,11 @@ FaultMix add_time_conditions(Scenario& scenario, Random& random, std::vector<sce
   if (choice < 0.35) return add_fine_references(scenario, random, events);
   if (choice < 0.5) return add_mixed_references(scenario, random, events);
   if (choice < 0.56) {
-    return {.network_weight = 0, .route_weight = 3, .earliest_start_s = kClockAcquisitionS, .spares_one_gateway = true};
+    return {.network_weight = 0,
+            .route_weight = 3,
+            .earliest_start_s = kClockAcquisitionS,
+            .has_rolling_restarts = true,
+            .spares_one_gateway = true};
   }
   if (choice >= 0.66) return {};
   // The other links of a full mesh outvote one asymmetric link.
@@ -121,7 +125,7 @@ FaultMix add_time_conditions(Scenario& scenario, Random& random, std::vector<sce
   if (site_count >= 4 && scenario.links.size() == site_count * (site_count - 1) / 2) {
     add_asymmetry(scenario.links[random.draw_index(scenario.links.size())], random, events);
   }
-  return {.network_weight = 0, .earliest_start_s = 1, .spares_one_gateway = true};
+  return {.network_weight = 0, .earliest_start_s = 1, .has_rolling_restarts = true};
 }
 
 }  // namespace

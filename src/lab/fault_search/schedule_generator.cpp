@@ -88,8 +88,8 @@ double draw_fault_duration(Random& random) {
   return draw_boolean(random, 0.4) ? draw_logarithmic(random, 0.01, 1) : draw_rounded(random, 0.2, 4);
 }
 
-// Removes each gateway fault that could hit the last gateway of its site. Returns the number of those that remain.
-int spare_one_gateway(Scenario& scenario) {
+// Removes each gateway fault that could hit the last gateway of its site.
+void spare_one_gateway(Scenario& scenario) {
   std::vector<int> fault_counts(scenario.sites.size());
   std::erase_if(scenario.events, [&](const scenario::Event& event) {
     const auto site_index = event.find_failed_gateway_site();
@@ -98,7 +98,6 @@ int spare_one_gateway(Scenario& scenario) {
     ++fault_counts[*site_index];
     return false;
   });
-  return std::reduce(fault_counts.begin(), fault_counts.end());
 }
 
 // A process that starts while its camera is killed duplicates nothing, and the restart would replace it.
@@ -118,14 +117,15 @@ void remove_duplicates_of_killed_cameras(Scenario& scenario) {
 // Returns the whole second at which the last fault heals.
 double add_faults(Scenario& scenario, const FaultMix& mix, Random& random) {
   const size_t fault_count = draw_element<size_t>(random, {1, 2, 2, 3, 3, 4, 5, 7});
-  int gateway_fault_count = 0;
   for (size_t index = 0; index < fault_count || scenario.events.empty(); ++index) {
     const double start_s = draw_fault_start(scenario, random);
     add_random_fault(scenario, start_s, draw_fault_duration(random), random, mix);
-    if (mix.spares_one_gateway) gateway_fault_count = spare_one_gateway(scenario);
+    if (mix.spares_one_gateway) spare_one_gateway(scenario);
   }
+  const bool has_gateway_fault = std::ranges::any_of(
+      scenario.events, [](const scenario::Event& event) { return event.find_failed_gateway_site().has_value(); });
   // A rolling restart leaves time for each gateway to learn the clocks from its sibling.
-  if (mix.spares_one_gateway && gateway_fault_count == 0 && draw_boolean(random, 0.5)) {
+  if (mix.has_rolling_restarts && !has_gateway_fault && draw_boolean(random, 0.5)) {
     add_rolling_restart(scenario, draw_fault_start(scenario, random), random);
   }
   remove_duplicates_of_killed_cameras(scenario);
