@@ -193,6 +193,7 @@ void CapacityController::record_received_packet(TimePoint now, PathId path_id, u
   if (is_remote && kind == PacketKind::kControl) {
     self.received_control_.record_packet(now, wire_size, self.downlink_.get_capacity());
   }
+  path.clock.get_peer_clock().record_inbound_losses(1, path.arrivals.follows_loss(packet_number) ? 1 : 0);
   path.arrivals.record_packet(now, packet_number, kind, is_contended);
   const bool needs_credit = !is_remote && kind == PacketKind::kFrame &&
                             self.receive_buffer_.record_frame_packet(now, path.buffer_use, wire_size);

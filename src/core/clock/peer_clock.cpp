@@ -26,6 +26,9 @@ constexpr double kCausalityToleranceUs = 5000;
 constexpr int kDenseEpochExchanges = 4;
 constexpr int kMinDenseEpochs = 6;
 constexpr int kMinSteadyEpochs = 3;
+// Above the random loss of a usable route. Fewer losses may reach that ratio by chance.
+constexpr double kMinOverflowLossRatio = 0.03;
+constexpr int64_t kMinOverflowLostCount = 3;
 constexpr double kMinDenseStepUs = 2500;
 constexpr double kMinSparseStepUs = 7000;
 // Per epoch. Bases above the least round trip may include a standing queue.
@@ -58,14 +61,19 @@ void PeerClock::Delays::take_maximum(const Delays& other) {
   inbound_us = std::max(inbound_us, other.inbound_us);
 }
 
+bool PeerClock::QueueEvidence::may_overflow() const {
+  return static_cast<double>(lost_count) > kMinOverflowLossRatio * static_cast<double>(packet_count);
+}
+
 void PeerClock::QueueEvidence::record_epoch(bool is_at_base, bool is_dense) {
   if (steady_epoch_count == kMinSteadyEpochs) return;
-  steady_epoch_count = is_at_base ? steady_epoch_count + 1 : 0;
+  steady_epoch_count = is_at_base && !may_overflow() ? steady_epoch_count + 1 : 0;
   if (!is_at_base && is_dense) varying_epoch_count = std::min(varying_epoch_count + 1, kEpochsPerPeriod);
 }
 
 bool PeerClock::QueueEvidence::has_queue_stood_since_start() const {
-  return steady_epoch_count < kMinSteadyEpochs && varying_epoch_count == kEpochsPerPeriod;
+  return steady_epoch_count < kMinSteadyEpochs &&
+         (varying_epoch_count == kEpochsPerPeriod || (may_overflow() && lost_count >= kMinOverflowLostCount));
 }
 
 void PeerClock::record_outbound_packet(TimePoint local_send_time, TimePoint peer_receive_time) {

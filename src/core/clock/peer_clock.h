@@ -57,6 +57,13 @@ class PeerClock {
   void record_outbound_packet(TimePoint local_send_time, TimePoint peer_receive_time);
   // A packet that left the peer at peer_send_time arrives `now`. Call it after the outbound packets that it reports.
   void record_inbound_packet(TimePoint now, TimePoint peer_send_time);
+  // Counts packets and their losses, apart from outages. A queue that overflows has a constant delay, as a route has.
+  void record_outbound_losses(int64_t packet_count, int64_t lost_count) {
+    outbound_queue_.record_losses(packet_count, lost_count);
+  }
+  void record_inbound_losses(int64_t packet_count, int64_t lost_count) {
+    inbound_queue_.record_losses(packet_count, lost_count);
+  }
 
   // True after one packet in each direction. The functions below require it.
   [[nodiscard]] bool is_ready() const { return exchange_count_ > 0; }
@@ -107,11 +114,18 @@ class PeerClock {
     double shift_us = 0;
   };
 
-  // A route's delay rests at its base for seconds on end, and a queue's rises and falls.
+  // A route's delay rests at its base for seconds on end, and a queue's rises and falls unless it overflows.
   struct QueueEvidence {
     int steady_epoch_count = 0;  // Consecutive ones, until they prove the base.
     int varying_epoch_count = 0;
+    int64_t packet_count = 0;
+    int64_t lost_count = 0;
 
+    void record_losses(int64_t new_packet_count, int64_t new_lost_count) {
+      packet_count += new_packet_count;
+      lost_count += new_lost_count;
+    }
+    [[nodiscard]] bool may_overflow() const;
     void record_epoch(bool is_at_base, bool is_dense);
     [[nodiscard]] bool has_queue_stood_since_start() const;
   };

@@ -219,8 +219,22 @@ TEST_F(PeerClockTest, AbsoluteErrorBoundCoversAConstantDelayInOneDirection) {
   EXPECT_LT(bound_ms, 16);
 }
 
-// The queue rises and falls as a TCP transfer's does. A constant one has the same packet times as the next test's
-// routes.
+// Only the losses of its overflow tell a constant queue from the routes of
+// OneDirectionThatGetsShorterNeverMovesTheOffset.
+TEST_F(PeerClockTest, CorrectsAConstantOneWayQueueThatStoodForTheFirstMinute) {
+  outbound_ms_ = 90;
+  for (int second = 0; second < 60; ++second) {
+    clock_.record_outbound_losses(20, 1);
+    run_exchanges(1);
+  }
+  outbound_ms_ = 40;
+  run_exchanges(1.1);
+  EXPECT_LE(get_error_ms(), get_excess_bound_ms());
+  run_exchanges(1.1);
+  EXPECT_LT(run_exchanges(20), 1.5);
+}
+
+// The queue rises and falls as a TCP transfer's does.
 TEST_F(PeerClockTest, CorrectsAOneWayQueueThatStoodForTheFirstMinute) {
   for (double* delay_ms : {&outbound_ms_, &inbound_ms_}) {
     for (const double period_s : {3.0, 7.0, 15.0}) {
