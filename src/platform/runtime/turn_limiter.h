@@ -4,8 +4,10 @@
 // reacts at once, and a loop that keeps being woken takes one larger batch per interval. Kernel timestamps keep delay
 // measurements exact. See journal/relay-efficiency.md.
 //
-// Late wakeups show that the machine is short of CPU time. The interval then grows, which saves up to a third of the
-// loop's time, as long as the socket's buffer has room for the larger batches. See journal/cpu-per-wakeup.md.
+// Late wakeups on busy cores show that the machine is short of CPU time. The interval then grows, which saves up to a
+// third of the loop's time, as long as the socket's buffer has room for the larger batches. A virtual machine also
+// wakes late while its cores are idle, and a longer interval would only add delay there. See journal/cpu-per-wakeup.md
+// and journal/host-model.md.
 #pragma once
 
 #include <algorithm>
@@ -36,6 +38,11 @@ class TurnLimiter {
   void record_wakeup_delay(Duration delay) {
     mean_wakeup_delay_s_ += (to_seconds(std::min(delay, kMaxExtension)) - mean_wakeup_delay_s_) * kDelayGain;
   }
+  // The unused share of the machine's CPU time.
+  void record_idle_share(double idle_share) {
+    const double shortage = std::clamp((kAmpleIdleShare - idle_share) / (kAmpleIdleShare - kScarceIdleShare), 0.0, 1.0);
+    max_extension_ = from_seconds(to_seconds(kMaxExtension) * shortage);
+  }
   // At most one extended interval after the last turn began.
   [[nodiscard]] TimePoint get_next_turn_time() const { return next_turn_time_; }
 
@@ -46,17 +53,22 @@ class TurnLimiter {
   static constexpr int kExtensionPerDelay = 40;
   static constexpr int kDecayTimePerExtension = 4000;
   static constexpr double kDelayGain = 1.0 / 128;
+  // The full extension frees about this share of a saturated machine, so it must still apply there.
+  static constexpr double kScarceIdleShare = 0.3;
+  static constexpr double kAmpleIdleShare = 0.4;
 
   // It decays slowly, because the extension itself ends the late wakeups.
   Duration update_extension(TimePoint now) {
     const Duration excess_delay = from_seconds(mean_wakeup_delay_s_) - kUncontendedWakeupDelay;
     const Duration extension = std::clamp(excess_delay * kExtensionPerDelay, 0us, kMaxExtension);
     extension_end_time_ = std::max(extension_end_time_, now + (extension * kDecayTimePerExtension));
-    return now > large_batch_time_ + kLargeBatchMemory ? (extension_end_time_ - now) / kDecayTimePerExtension : 0us;
+    if (now <= large_batch_time_ + kLargeBatchMemory) return 0us;
+    return std::min((extension_end_time_ - now) / kDecayTimePerExtension, max_extension_);
   }
 
   Duration interval_;
   size_t max_batch_size_;
+  Duration max_extension_ = kMaxExtension;
   double mean_wakeup_delay_s_ = 0;
   TimePoint large_batch_time_ = kDistantPast;
   TimePoint extension_end_time_ = kDistantPast;

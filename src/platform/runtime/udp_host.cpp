@@ -11,6 +11,7 @@
 #include <mutex>
 #include <thread>
 
+#include "platform/runtime/idle_meter.h"
 #include "platform/runtime/poll_timer.h"
 #include "platform/runtime/process_clock.h"
 #include "platform/runtime/receive_batch.h"
@@ -22,6 +23,7 @@ namespace {
 
 // After a stall, the backlog is read before timers run, so that they do not take it for silence; but only this long.
 constexpr Duration kMaxReceiveTime = 4ms;
+constexpr Duration kIdleSampleInterval = 500ms;
 constexpr unsigned long kTimerSlackNs = 1000;  // The kernel's default is 50 us.
 
 }  // namespace
@@ -31,6 +33,7 @@ class UdpHost::Implementation {
   explicit Implementation(const UdpHostConfig& config)
       : socket(config),
         turn_limiter_(config.busy_turn_interval, socket.get_receive_buffer_size()),
+        idle_sample_time_(config.busy_turn_interval > 0us ? kDistantPast : kNever),
         wakeup_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {}
 
   void run_endpoint(Endpoint& endpoint) {
@@ -55,6 +58,10 @@ class UdpHost::Implementation {
       const uint64_t previous_byte_count = counters.received_byte_count;
       reply_addresses.expire_entries(turn_time);
       if (requests[0].revents != 0) receive_datagrams(endpoint);
+      if (turn_time >= idle_sample_time_) {
+        idle_sample_time_ = turn_time + kIdleSampleInterval;
+        turn_limiter_.record_idle_share(idle_meter_.measure_idle_share());
+      }
       turn_limiter_.record_turn(turn_time, counters.received_byte_count - previous_byte_count,
                                 endpoint.get_max_turn_interval().value_or(Duration::max()));
       if (requests[2].revents != 0) run_signal_handlers();
@@ -167,6 +174,8 @@ class UdpHost::Implementation {
   ReceiveBatch receive_batch_{socket, reply_addresses, counters};
   TimePoint endpoint_time_ = kDistantPast;  // The latest time that was passed to the endpoint.
   TurnLimiter turn_limiter_;
+  IdleMeter idle_meter_;
+  TimePoint idle_sample_time_;
   FileDescriptor wakeup_;
   std::atomic<bool> is_wakeup_pending_ = false;
   std::mutex task_mutex_;

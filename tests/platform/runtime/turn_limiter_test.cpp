@@ -42,6 +42,15 @@ TEST(TurnLimiterTest, LateWakeupsExtendTheIntervalForAtMost20SecondsAfterTheyEnd
   EXPECT_NEAR(count_turns(limiter, TimePoint{28s}, 1s), 500 + TurnLimiter::kBurstTurnCount, 1);
 }
 
+TEST(TurnLimiterTest, LateWakeupsOnIdleCoresDoNotExtendTheInterval) {
+  TurnLimiter limiter(2ms, 4 << 20);
+  record_wakeup_delays(limiter, 1ms);
+  limiter.record_idle_share(0.5);
+  EXPECT_NEAR(count_turns(limiter, TimePoint{0s}, 1s), 500 + TurnLimiter::kBurstTurnCount, 1);
+  limiter.record_idle_share(0.2);
+  EXPECT_NEAR(count_turns(limiter, TimePoint{1s}, 7s), 1000, 1);
+}
+
 TEST(TurnLimiterTest, BatchesThatMightFillTheSocketBufferPreventAnExtension) {
   TurnLimiter limiter(2ms, 4 << 20);
   record_wakeup_delays(limiter, 1ms);
