@@ -92,7 +92,9 @@ std::optional<Forwarding> AddressPlan::route_between_gateways(const network_mode
                     .socket = &sending_port.socket,
                     .destination = receiver.attachment.address,
                     .site_index = destination_site,
-                    .sending_gateway = sender_index};
+                    .sending_gateway = sender_index,
+                    .is_from_other_machine = sender.attachment.is_remote,
+                    .is_to_other_machine = receiver.attachment.is_remote};
 }
 
 }  // namespace viewcast::emulator

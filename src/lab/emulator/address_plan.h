@@ -34,6 +34,8 @@ struct Forwarding {
   SocketAddress destination;
   size_t site_index = 0;  // The destination's.
   std::optional<size_t> sending_gateway;
+  bool is_from_other_machine = false;
+  bool is_to_other_machine = false;
 };
 
 class AddressPlan {

@@ -11,6 +11,9 @@ namespace {
 
 constexpr int kThreadNiceness = -15;
 constexpr Time kIdleInterval = 1s;
+// With its trailer, a full-sized packet exceeds this payload of a 1,500-byte MTU. The kernel fragments such a datagram,
+// but refuses a train of them.
+constexpr size_t kMaxUnfragmentedSize = 1472;
 
 constexpr auto kIsLater = [](const Packet& first, const Packet& second) {
   return first.time != second.time ? first.time > second.time : first.sequence > second.sequence;
@@ -18,6 +21,7 @@ constexpr auto kIsLater = [](const Packet& first, const Packet& second) {
 
 size_t count_train_packets(std::span<const Packet> packets) {
   const Packet& first = packets.front();
+  if (first.is_to_other_machine && first.size > kMaxUnfragmentedSize) return 1;
   const size_t max_length = std::min({packets.size(), kMaxTrainLength, kMaxTrainSize / first.size});
   size_t length = 1;
   while (length < max_length && packets[length - 1].size == first.size && packets[length].size <= first.size &&
@@ -130,9 +134,10 @@ void DeliveryWorker::send_train(std::span<const Packet> train) {
   const bool is_sent =
       train.front().socket->send_train(train.front().destination, std::span(datagrams).first(train.size()));
   if (now < Time::zero()) return;
+  if (!is_sent) statistics_.refused_packet_count += train.size();
+  if (train.front().is_to_other_machine) return;
   ++statistics_.train_count;
   statistics_.packet_count += train.size();
-  if (!is_sent) statistics_.refused_packet_count += train.size();
   for (const Packet& packet : train) {
     const Time lateness = now - packet.time;
     statistics_.byte_count += packet.size;

@@ -29,6 +29,7 @@ struct Packet {
   network_model::Route route;
   uint16_t size = 0;
   bool passes_downlink = true;
+  bool is_to_other_machine = false;  // That machine delivers the packet, and counts it in its statistics.
 };
 
 struct DeliveryStatistics {

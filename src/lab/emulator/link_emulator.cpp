@@ -18,6 +18,27 @@ std::shared_ptr<uint8_t[]> copy_bytes(ByteSpan bytes) {
   return copy;
 }
 
+// The low 32 bits of a time in microseconds, least significant byte first.
+constexpr size_t kTrailerSize = 4;
+
+void append_time_trailer(Packet& packet) {
+  auto bytes = std::make_shared_for_overwrite<uint8_t[]>(packet.size + kTrailerSize);
+  std::memcpy(bytes.get(), packet.bytes.get(), packet.size);
+  const auto time_us = static_cast<uint32_t>(std::chrono::ceil<Duration>(packet.time).count());
+  for (size_t index = 0; index < kTrailerSize; ++index)
+    bytes[packet.size++] = static_cast<uint8_t>(time_us >> (8 * index));
+  packet.bytes = std::move(bytes);
+}
+
+// Returns the time within 35 minutes of `now` that has the trailer's bits.
+Time read_time_trailer(ByteSpan packet, Time now) {
+  uint32_t time_us = 0;
+  for (size_t index = 0; index < kTrailerSize; ++index)
+    time_us |= uint32_t{packet.last(kTrailerSize)[index]} << (8 * index);
+  const auto reference_time = std::chrono::floor<Duration>(now);
+  return reference_time + Duration(static_cast<int32_t>(time_us - static_cast<uint32_t>(reference_time.count())));
+}
+
 // The upper edge of the bucket that holds the percentile.
 double get_lateness_percentile_ms(const DeliveryStatistics& statistics, double fraction) {
   size_t bucket = 0;
@@ -95,17 +116,29 @@ void LinkEmulator::forward_train(const Train& train) {
 }
 
 void LinkEmulator::forward_packet(const Forwarding& forwarding, std::shared_ptr<uint8_t[]> bytes, size_t size) {
+  Time arrival_time = model_time_;
+  if (forwarding.is_from_other_machine) {
+    if (size <= kTrailerSize) return;
+    arrival_time = std::max(arrival_time, read_time_trailer({bytes.get(), size}, model_time_));
+    size -= kTrailerSize;
+  }
   const network_model::Transit transit = forwarding.passes_link
                                              ? model_.send_packet(model_time_, forwarding.route, size)
-                                             : network_model::Transit{.copy_count = 1, .arrival_time = model_time_};
+                                             : network_model::Transit{.copy_count = 1, .arrival_time = arrival_time};
   const auto add_packet = [&](std::shared_ptr<uint8_t[]> packet_bytes) {
-    outboxes_[forwarding.site_index % workers_.size()].push_back({.bytes = std::move(packet_bytes),
-                                                                  .socket = forwarding.socket,
-                                                                  .time = transit.arrival_time,
-                                                                  .destination = forwarding.destination,
-                                                                  .route = forwarding.route,
-                                                                  .size = static_cast<uint16_t>(size),
-                                                                  .passes_downlink = forwarding.passes_downlink});
+    Packet packet{.bytes = std::move(packet_bytes),
+                  .socket = forwarding.socket,
+                  .time = transit.arrival_time,
+                  .destination = forwarding.destination,
+                  .route = forwarding.route,
+                  .size = static_cast<uint16_t>(size),
+                  .passes_downlink = forwarding.passes_downlink,
+                  .is_to_other_machine = forwarding.is_to_other_machine};
+    if (packet.is_to_other_machine) {
+      append_time_trailer(packet);
+      packet.time = model_time_;
+    }
+    outboxes_[forwarding.site_index % workers_.size()].push_back(std::move(packet));
   };
   if (transit.copy_count == 0) return;
   if (transit.copy_count > 1) add_packet(copy_bytes({bytes.get(), size}));

@@ -3,6 +3,9 @@
 // One thread reads every socket and passes the packets through their uplink and link in the order of their kernel
 // timestamps, so its own scheduling delay does not distort a queue and is hidden in the link's delay. DeliveryWorker
 // threads, each with its share of the destination sites, apply the downlinks and send.
+//
+// A packet for another machine leaves at once, with its modelled arrival time appended. That machine's emulator holds
+// it until then, so the delay and jitter of the real network are hidden in the link's delay too.
 #pragma once
 
 #include <atomic>

@@ -32,12 +32,12 @@ struct Datagram {
 // Gateways 0 and 1 are at site a, 2 and 3 at site b, 4 and 5 at site c.
 class LinkEmulatorTest : public testing::Test {
  protected:
-  void start_emulator() {
+  void start_emulator(std::optional<size_t> remote_site_index = std::nullopt) {
     placement_.emplace(scenario_, std::nullopt, true);
     std::vector<GatewayAttachment> attachments;
     for (const testbed::GatewayPlacement& gateway : placement_->get_gateways()) {
       sockets_.push_back(EmulatorSocket::try_bind(gateway.listen_address).value());
-      attachments.push_back({gateway.site_index, gateway.listen_address});
+      attachments.push_back({gateway.site_index, gateway.listen_address, gateway.site_index == remote_site_index});
     }
     plan_.emplace(scenario_, attachments, [&] { return placement_->bind_emulator_socket(); });
     emulator_.emplace(scenario_, *plan_, clock_, 2);
@@ -102,6 +102,34 @@ TEST_F(LinkEmulatorTest, DeliversFromTheSendersPublicAddressAfterTheDelay) {
   EXPECT_GE(datagrams[0].time - send_time, 199ms);
   EXPECT_EQ(emulator_->get_sent_byte_count(1), 100);
   EXPECT_EQ(emulator_->stop().packet_count, 2);
+}
+
+// The test stands in for the emulator of site b, and returns each datagram as if site b had sent it.
+TEST_F(LinkEmulatorTest, HoldsAPacketFromAnotherMachineUntilTheArrivalTimeThatItsSenderComputed) {
+  link_.delay_ms = 400;
+  start_emulator(1);
+  for (const size_t size : {100, 1472}) {
+    const Time send_time = clock_.read_precise_time();
+    send_between(0, 2, 3, size);
+    for (Datagram& datagram : receive_datagrams(sockets_[2], 3)) {
+      iovec bytes{datagram.bytes.data(), datagram.bytes.size()};
+      ASSERT_TRUE(sockets_[2].send_train(datagram.source, {&bytes, 1}));
+    }
+    const std::vector<Datagram> datagrams = receive_datagrams(sockets_[0], 3);
+    ASSERT_EQ(datagrams.size(), 3);
+    for (int number = next_number_ - 3; const Datagram& datagram : datagrams) {
+      EXPECT_EQ(datagram.get_number(), number++);
+      EXPECT_EQ(datagram.bytes.size(), size);
+      EXPECT_GE(datagram.time - send_time, 399ms);
+    }
+  }
+}
+
+TEST_F(LinkEmulatorTest, SendsAPacketToAnotherMachineWithoutWaitingForTheLinksDelay) {
+  link_.delay_ms = 2 * kReceiveTimeoutMs;
+  start_emulator(1);
+  send_between(0, 2);
+  EXPECT_THAT(receive_numbers(2, 1), ElementsAre(0));
 }
 
 // At 0.8 Mbps a datagram of 972 bytes takes 10 ms, so a queue of 205 ms holds 20.
