@@ -23,7 +23,19 @@ Duration round_delay(Duration delay) {
   return std::clamp(delay, Duration(), kMaxTrackDelay) / kDelayResolution * kDelayResolution;
 }
 
-void add_child(const SiteState& site, TreeNode& node, const ChildRequest& child) {
+// By when a frame must leave for `child` in order to meet its target.
+Duration get_departure_delay(const SiteState& site, const ChildRequest& child) {
+  return child.request.demand.target_delay - site.neighbors.at(child.child).path.one_way_delay;
+}
+
+// How long a frame waits on the uplink for copy_count copies of the same frame that leave earlier.
+Duration get_fan_out_delay(const SiteState& site, const TreeNode& node, int64_t copy_count) {
+  const BitRate track_capacity = std::max(site.uplink_capacity * kTrackUplinkShare, kMinTrackRate);
+  const double period_share = node.descriptor.rate * static_cast<double>(copy_count) / track_capacity;
+  return std::chrono::round<Duration>(node.descriptor.period * std::min(period_share, 1.0));
+}
+
+void add_child(const SiteState& site, TreeNode& node, const ChildRequest& child, Duration fan_out_delay) {
   const Neighbor& neighbor = site.neighbors.at(child.child);
   const SubtreeDemand& demand = child.request.demand;
   const float surplus = get_child_surplus(site, node, child);
@@ -35,10 +47,24 @@ void add_child(const SiteState& site, TreeNode& node, const ChildRequest& child)
         {.value = surplus, .deadline_delay = deadline_delay, .is_speculative = demand.is_speculative});
     return;
   }
-  const Duration hop_delay = predict_hop_delay(site, node.descriptor, neighbor);
+  const Duration hop_delay = predict_hop_delay(site, node.descriptor, neighbor) + fan_out_delay;
   if (demand.target_value > 0) node.consumers.push_back({demand.target_value, demand.target_delay - hop_delay});
   node.consumers.push_back({std::max(demand.value - demand.target_value, 0.F), demand.deadline_delay - hop_delay,
                             demand.latency_cost_per_second, demand.preferred_delay - hop_delay});
+}
+
+void add_children(const SiteState& site, TreeNode& node) {
+  std::vector<Duration> departure_delays;
+  departure_delays.reserve(node.child_requests.size());
+  for (const ChildRequest& child : node.child_requests) {
+    if (child.is_carried) departure_delays.push_back(get_departure_delay(site, child));
+  }
+  std::ranges::sort(departure_delays);
+  for (const ChildRequest& child : node.child_requests) {
+    if (child.full_resource.cause != RefusalCause::kNone) continue;
+    const auto position = std::ranges::lower_bound(departure_delays, get_departure_delay(site, child));
+    add_child(site, node, child, get_fan_out_delay(site, node, position - departure_delays.begin()));
+  }
 }
 
 // A request has two deadlines and one preferred delay, which keep the consumers' weighted means. A deadline that no
@@ -130,9 +156,7 @@ void update_demand(const SiteState& site, TimePoint now, TreeNode& node) {
     node.surplus += consumer.value;
     node.demand.deadline_delay = std::max(node.demand.deadline_delay, consumer.deadline_delay);
   }
-  for (const ChildRequest& child : node.child_requests) {
-    if (child.full_resource.cause == RefusalCause::kNone) add_child(site, node, child);
-  }
+  add_children(site, node);
   node.surplus = std::min(node.surplus, kMaxValue);
   summarize_consumers(node, get_min_delay(site, node.track.site, node.descriptor).value_or(Duration()));
   if (node.demand.is_speculative) return;

@@ -54,11 +54,19 @@ bool is_timely(const TreeNode& node, const TreePosition& position) {
   return position.arrival_delay + position.burst_delay <= node.demand.deadline_delay;
 }
 
+bool can_meet_deadline(const TreePosition& position, const Neighbor& child, Duration deadline_delay) {
+  return position.path_delay + child.path.one_way_delay <= deadline_delay;
+}
+
+float get_late_share(Duration slack, Duration deviation) {
+  return static_cast<float>(std::exp(-std::max(to_seconds(slack), 0.0) / to_seconds(deviation)));
+}
+
 float get_lateness_cost(const TreeNode& node, const TreePosition& position) {
   double cost = 0;
   for (const Consumer& consumer : node.consumers) {
     const Duration slack = consumer.deadline_delay - position.arrival_delay - position.burst_delay;
-    cost += consumer.value * std::exp(-std::max(to_seconds(slack), 0.0) / to_seconds(kDelayDeviation));
+    cost += consumer.value * get_late_share(slack, kDelayDeviation);
   }
   return static_cast<float>(cost);
 }

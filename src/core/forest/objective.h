@@ -20,6 +20,11 @@ TreePosition predict_position(const SiteState& site, const TrackDescriptor& desc
 Duration predict_hop_delay(const SiteState& site, const TrackDescriptor& descriptor, const Neighbor& child);
 // Whether key frames, too, reach `position` by the node's deadline.
 bool is_timely(const TreeNode& node, const TreePosition& position);
+// Whether a frame that never waits in a queue gets from `position` over the link to `child` by deadline_delay.
+bool can_meet_deadline(const TreePosition& position, const Neighbor& child, Duration deadline_delay);
+// The lateness model: arrival delays have an exponential tail of scale `deviation`. Returns the share of frames that
+// miss a deadline `slack` after their expected arrival.
+float get_late_share(Duration slack, Duration deviation);
 
 // The value of the frames that would miss their consumers' deadlines. It makes high ranks take paths with slack.
 float get_lateness_cost(const TreeNode& node, const TreePosition& position);

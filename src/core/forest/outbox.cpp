@@ -219,7 +219,7 @@ size_t Outbox::send_advert(TimePoint now, SiteId id, Channel& channel, std::span
   const Neighbor& neighbor = site_.neighbors.at(id);
   AdvertMessage advert;
   for (const AdvertEntry& entry : entries.first(neighbor.receives_adverts ? entries.size() : 0)) {
-    const bool is_in_time = entry.position.path_delay + neighbor.path.one_way_delay < site_.config.deadline;
+    const bool is_in_time = can_meet_deadline(entry.position, neighbor, site_.config.deadline);
     if (entry.track.site != id && is_in_time) advert.entries.push_back(entry);
   }
   return send_value(now, id, channel, Topic::kForestAdvert, encode_advert(advert), advert.entries.empty());

@@ -19,6 +19,8 @@ inline constexpr Duration kDelayDeviation = 15ms;     // The scale of the expone
 inline constexpr Duration kPlayoutMargin = 4500us;    // From arrival at the gateway to delivery.
 // The share of a holder's queueing delay that remains once a child with an early target is attached.
 inline constexpr double kResidualQueueShare = 0.4;
+// The share of a relay's uplink that the copies of one frame get while they leave. Other tracks' frames take the rest.
+inline constexpr float kTrackUplinkShare = 0.6F;
 // The largest shares of a bid that latency, and an upper layer's late frames, take off. Spare capacity is still used.
 inline constexpr float kMaxLatencyShare = 0.5F;
 inline constexpr float kLatenessBidShare = 0.9F;

@@ -60,7 +60,7 @@ void UplinkAuction::collect_claims(TreeNode& node, Budget* uplink_budget) {
     const Request& request = child.request;
     const bool is_conflict = node.subscription.get_request() != nullptr && request.level <= node.position.level;
     if (is_conflict || (upstream_verdict != Verdict::kRefused &&
-                        node.position.path_delay + neighbor.path.one_way_delay > request.demand.deadline_delay)) {
+                        !can_meet_deadline(node.position, neighbor, request.demand.deadline_delay))) {
       child = {.child = child.child,
                .request = request,
                .verdict = is_conflict ? Verdict::kLevelConflict : Verdict::kTooLate};

@@ -1,6 +1,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include "core/forest/audience/surge_detector.h"
+#include "core/forest/demand.h"
 #include "core/forest/forest_network.h"
 
 namespace viewcast::testing {
@@ -61,6 +63,43 @@ TEST_F(AudienceTest, TreeIsRebuiltWhenItsRootFails) {
   network_.remove_site(root);
   network_.run_for(2s);
   EXPECT_EQ(count_flowing_tracks(root), (kSiteCount - 2) * kCameraCount);
+}
+
+// Returns for how long the detector reports a surge. get_site_count takes the seconds since the cameras started.
+Duration measure_surge_time(const auto& get_site_count) {
+  SurgeDetector detector;
+  Duration surge_time{};
+  for (Duration time{}; time < 60s; time += 50ms) {
+    detector.record_audience(TimePoint(time), static_cast<size_t>(get_site_count(to_seconds(time))), true);
+    if (detector.is_surging(TimePoint(time))) surge_time += 50ms;
+  }
+  return surge_time;
+}
+
+TEST(SurgeDetector, ReportsOnlyASuddenRiseBeyondOneNeighbourhood) {
+  const Duration surge_time = measure_surge_time([](double time_s) { return time_s < 5 ? 4 : 50; });
+  EXPECT_GT(surge_time, 1500ms);
+  EXPECT_LT(surge_time, 4s);
+  EXPECT_EQ(measure_surge_time([](double time_s) { return time_s < 0.5 ? 0 : 50; }), 0s);
+  EXPECT_EQ(measure_surge_time([](double time_s) { return time_s < 5 ? 1 : 15; }), 0s);
+  EXPECT_EQ(measure_surge_time([](double time_s) { return time_s; }), 0s);
+}
+
+TEST(RelayDemand, TargetLeavesTimeToSendEveryCopy) {
+  SiteState site({.site = make_site_id("relay")});
+  site.uplink_capacity = BitRate::from_mbps(300);
+  TreeNode& node = site.get_or_add_node({make_site_id("source"), 0});
+  node.descriptor.rate = BitRate::from_mbps(15);
+  std::vector<Duration> target_delays;
+  for (int index = 0; index < 10; ++index) {
+    const SiteId child = make_site_id(fmt::format("child{}", index));
+    site.neighbors[child].path = {.one_way_delay = 30ms + (index * 10us), .capacity = site.uplink_capacity};
+    const SubtreeDemand demand{.value = 1, .deadline_delay = 280ms, .target_delay = 280ms};
+    node.child_requests.push_back({.child = child, .request = {.demand = demand}, .is_carried = true});
+    update_demand(site, TimePoint(), node);
+    target_delays.push_back(node.demand.target_delay);
+  }
+  EXPECT_GE(target_delays.front() - target_delays.back(), 30ms);  // The transfer time of 9 frames.
 }
 
 }  // namespace

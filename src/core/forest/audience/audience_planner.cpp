@@ -5,6 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include "core/forest/objective.h"
+
 namespace viewcast {
 namespace {
 
@@ -17,12 +19,10 @@ constexpr double kMinOverload = 12;
 // What each hop adds to its link's delay: the paced backlog, and the wait for the relay's other copies.
 constexpr int kHopDelayMs = 15;
 // The scale of the exponential tail of planned delays. Frames leave a full source over a whole period.
-constexpr float kDelayDeviationMs = 30;
+constexpr Duration kPlannedDelayDeviation = 30ms;
 constexpr float kLastHopDelayMs = 45;  // From a relay to a typical nearby site.
 // Views change and placements stay, so each member also counts for this share of the members' mean value.
 constexpr float kPriorValueShare = 0.5F;
-// The last copy of a frame waits for the others, so one track gets at most this share of a relay's uplink and period.
-constexpr float kMaxTrackShare = 0.6F;
 constexpr float kMembersPerRelay = 5;  // Expected of the relays that are still to be added.
 constexpr double kPayloadShare = 0.9;  // Of the source's uplink.
 
@@ -48,7 +48,8 @@ Placement make_child_placement(SiteId parent, const Placement& parent_placement,
 }
 
 float get_timely_share(float budget_ms, const Placement& placement) {
-  return 1 - std::exp(-std::max(budget_ms - static_cast<float>(placement.delay_ms), 0.F) / kDelayDeviationMs);
+  return 1 -
+         get_late_share(from_milliseconds(budget_ms - static_cast<float>(placement.delay_ms)), kPlannedDelayDeviation);
 }
 
 float find_value(const auto& values, const auto& key) {
@@ -67,13 +68,15 @@ void AudiencePlanner::set_report(SiteId member, AudienceReport report) {
   }
 }
 
-bool AudiencePlanner::extend_trees() {
-  update_trees();
+bool AudiencePlanner::extend_trees(bool is_surge) {
+  update_trees(is_surge);
   std::vector<Tree*> trees;
   for (Tree& tree : std::views::values(trees_)) trees.push_back(&tree);
   std::ranges::stable_sort(trees, std::greater(), [](const Tree* tree) { return tree->total_value / tree->rate_mbps; });
+  for (Tree* tree : trees) {
+    if (tree->placements.empty()) add_root(*tree);
+  }
   bool has_grown = false;
-  for (Tree* tree : trees) has_grown |= tree->placements.empty() && add_root(*tree);
   for (Tree* tree : trees) {
     has_grown |= add_relay(*tree);
     summarize_subtrees(*tree);
@@ -94,11 +97,12 @@ std::map<SourceTrack, size_t> AudiencePlanner::count_audiences() const {
   return audience_sizes;
 }
 
-void AudiencePlanner::update_trees() {
+void AudiencePlanner::update_trees(bool is_surge) {
   std::erase_if(members_, [this](const auto& entry) { return !site_.neighbors.contains(entry.first); });
   for (Member& member : std::views::values(members_)) member.free_mbps = member.uplink_mbps;
   std::map<SourceTrack, size_t> audience_sizes = count_audiences();
-  const double min_overload = trees_.empty() ? kMinOverload : kMinOverload / 2;
+  if (is_surge) std::ranges::fill(std::views::values(audience_sizes), members_.size());
+  const double min_overload = (trees_.empty() ? kMinOverload : kMinOverload / 2);
   BitRate requested_rate;
   for (const auto& [track, size] : audience_sizes) {
     requested_rate += site_.find_node(track.get_id(site_.config.site))->descriptor.rate * static_cast<double>(size);
@@ -156,7 +160,7 @@ float AudiencePlanner::Tree::get_expected_feed_mbps() const {
 }
 
 // The root is the preferred neighbour with the shortest detours to all members, among those that can feed the relays.
-bool AudiencePlanner::add_root(Tree& tree) {
+void AudiencePlanner::add_root(Tree& tree) {
   const float feed_mbps = tree.get_expected_feed_mbps();
   std::optional<std::tuple<float, float, SiteId>> best;
   for (const SiteId id : site_.preferred_neighbors) {
@@ -170,13 +174,12 @@ bool AudiencePlanner::add_root(Tree& tree) {
     }
     best = std::max(best, std::optional(std::tuple(std::min(root->second.free_mbps, feed_mbps), reach, id)));
   }
-  if (!best) return false;
+  if (!best) return;
   const SiteId root = std::get<SiteId>(*best);
   add_placement(tree, root,
                 make_child_placement(site_.config.site, {.track = tree.track}, get_link_delay_ms(site_, root)));
   tree.root = root;
   reserve_feeds(tree);
-  return true;
 }
 
 bool AudiencePlanner::add_relay(Tree& tree) {
@@ -234,7 +237,7 @@ AudiencePlanner::Extension AudiencePlanner::cover_nearby_sites(const Tree& tree,
       leaves.push_back(make_leaf(nearby.site, make_child_placement(relay, placement, nearby.delay_ms)));
   }
   std::ranges::stable_sort(leaves, std::greater(), &Leaf::gain);
-  float max_count = kMaxTrackShare * member.uplink_mbps / tree.rate_mbps;
+  float max_count = forest_parameters::kTrackUplinkShare * member.uplink_mbps / tree.rate_mbps;
   if (!tree.unplaced_values.contains(relay))
     max_count -= static_cast<float>(std::ranges::count(std::views::values(tree.placements), relay, &Placement::parent));
   max_count = std::min({max_count, member.free_mbps / tree.rate_mbps, static_cast<float>(leaves.size())});

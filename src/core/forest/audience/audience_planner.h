@@ -19,9 +19,11 @@ class AudiencePlanner {
   explicit AudiencePlanner(const SiteState& site) : site_(site) {}
 
   void set_report(SiteId member, AudienceReport report);
-  // Follows the reports, and adds at most one relay to each tree. Returns whether a further call may add more.
-  bool extend_trees();
+  // Follows the reports, and adds at most one relay to each tree. Returns whether a further call may add more. With
+  // is_surge, every member is expected to request each track that some member requests.
+  bool extend_trees(bool is_surge);
 
+  [[nodiscard]] bool has_member(SiteId member) const { return members_.contains(member); }
   [[nodiscard]] std::vector<Placement> list_placements(SiteId member) const;
 
  private:
@@ -50,10 +52,10 @@ class AudiencePlanner {
   };
 
   [[nodiscard]] std::map<SourceTrack, size_t> count_audiences() const;
-  void update_trees();
+  void update_trees(bool is_surge);
   void measure_tree(Tree& tree);
   void reserve_feeds(Tree& tree);
-  bool add_root(Tree& tree);
+  void add_root(Tree& tree);
   bool add_relay(Tree& tree);
   [[nodiscard]] std::optional<Placement> find_feed(const Tree& tree, std::span<const SiteId> roots,
                                                    SiteId member) const;

@@ -11,18 +11,32 @@ namespace {
 
 using namespace forest_parameters;
 
-constexpr Duration kPlanInterval = 250ms;
+constexpr Duration kCountInterval = 50ms;
+constexpr Duration kPlanInterval = 250ms;  // Also between the reports to a source that has a plan.
 constexpr Duration kReportInterval = 500ms;
 // Reports start above this audience, and end below one neighbourhood, within which adverts show every holder.
 constexpr size_t kMinReportingAudienceSize = kPreferredNeighborCount * 3 / 2;
 // The share of a subtree's value that another parent than the planned one is taken to lose.
 constexpr float kDeviationShare = 0.5F;
+constexpr float kReservedPriceFactor = 3;
 
 // Every site that requests one of this site's tracks, from any parent, also requests its catalog.
 size_t count_audience(const SiteState& site) {
   return std::ranges::count_if(std::views::values(site.neighbors), [&](const Neighbor& neighbor) {
     return std::ranges::count(neighbor.requested_catalogs, site.config.site) > 0;
   });
+}
+
+// The uplink that the site needs for one copy of each own track that is worth several relayed copies.
+BitRate sum_reserved_rate(const SiteState& site) {
+  BitRate rate;
+  for (auto entry = site.nodes.lower_bound({site.config.site});
+       entry != site.nodes.end() && site.is_source(entry->second); ++entry) {
+    const TreeNode& node = entry->second;
+    if (node.demand.value > kReservedPriceFactor * site.market_price * node.get_rate_mbps())
+      rate += node.descriptor.rate;
+  }
+  return rate;
 }
 
 }  // namespace
@@ -65,14 +79,32 @@ void AudiencePolicy::adjust_demand(TreeNode& node) {
 void AudiencePolicy::exchange_state(TimePoint now) {
   std::erase_if(sources_, [this](const auto& entry) { return !site_.neighbors.contains(entry.first); });
   for (auto& [id, source] : sources_) send_report(now, id, source);
+  if (now >= next_count_time_) detect_surge(now);
   if (now >= next_plan_time_) update_planner(now);
+}
+
+// In a surge, reports are requested at once, and the plan is made as soon as all have arrived.
+void AudiencePolicy::detect_surge(TimePoint now) {
+  next_count_time_ = now + kCountInterval;
+  const SiteCatalog* catalog = site_.catalog.find_site_catalog(site_.config.site);
+  surge_.record_audience(now, count_audience(site_), catalog != nullptr && !catalog->streams.empty());
+  if (!surge_.is_surging(now)) return;
+  const auto has_reported = [this](SiteId id) { return reports_.contains(id) || planner_->has_member(id); };
+  if (!planner_) {
+    next_plan_time_ = now;
+  } else if (now < first_plan_time_ && std::ranges::all_of(std::views::keys(site_.neighbors), has_reported)) {
+    first_plan_time_ = now;
+    next_plan_time_ = now;
+  }
 }
 
 void AudiencePolicy::update_planner(TimePoint now) {
   next_plan_time_ = now + kPlanInterval;
   const size_t audience_size = count_audience(site_);
   // Under a plan no request stands at the source, so a successor recognizes its predecessor's plan by the reports.
-  const bool is_popular = audience_size > kMinReportingAudienceSize && site_.uplink.get_price() > 0;
+  const bool is_popular = surge_.is_surging(now)
+                              ? audience_size > kPreferredNeighborCount
+                              : audience_size > kMinReportingAudienceSize && site_.uplink.get_price() > 0;
   if (!planner_ && (is_popular || std::min(audience_size, reports_.size()) > kPreferredNeighborCount)) {
     planner_.emplace(site_);
     first_plan_time_ = now + kReportInterval;
@@ -83,7 +115,7 @@ void AudiencePolicy::update_planner(TimePoint now) {
   if (planner_) {
     for (auto& [id, report] : std::exchange(reports_, {})) planner_->set_report(id, std::move(report));
   }
-  if (planner_ && now >= first_plan_time_ && planner_->extend_trees()) {
+  if (planner_ && now >= first_plan_time_ && planner_->extend_trees(surge_.is_surging(now))) {
     next_plan_time_ = now;  // The next update continues, so that none takes long.
     return;
   }
@@ -107,7 +139,7 @@ void AudiencePolicy::send_plans(TimePoint now) {
 
 void AudiencePolicy::send_report(TimePoint now, SiteId id, Source& source) {
   if (now < source.next_report_time) return;
-  source.next_report_time = now + kReportInterval;
+  source.next_report_time = now + (source.placements.empty() ? kReportInterval : kPlanInterval);
   const ByteVector report = encode_message(make_report(id, source));
   if (std::exchange(source.sent_report, report) != report)
     listener_.send_state(now, id, Topic::kAudienceReport, report, false);
@@ -123,8 +155,7 @@ AudienceReport AudiencePolicy::make_report(SiteId id, const Source& source) cons
     wire_overhead = std::max(wire_overhead, path.wire_overhead);
   }
   std::ranges::sort(report.nearby_sites, {}, &NearbySite::site);
-  // A popular source needs its uplink for its own tracks.
-  if (!planner_) report.uplink_mbps = CoarseNumber(site_.uplink_capacity.to_mbps() / wire_overhead);
+  report.uplink_mbps = CoarseNumber(((site_.uplink_capacity / wire_overhead) - sum_reserved_rate(site_)).to_mbps());
   for (auto node = site_.nodes.lower_bound({id}); node != site_.nodes.end() && node->first.site == id; ++node) {
     const float value = node->second.get_local_value();
     if (value > 0 && report.values.size() < kMaxAudienceTrackCount)

@@ -8,6 +8,7 @@
 #pragma once
 
 #include "core/forest/audience/audience_planner.h"
+#include "core/forest/audience/surge_detector.h"
 
 namespace viewcast {
 
@@ -30,6 +31,7 @@ class AudiencePolicy final : public TreePolicy {
     TimePoint next_report_time = kDistantPast;
   };
 
+  void detect_surge(TimePoint now);
   void update_planner(TimePoint now);
   void send_plans(TimePoint now);
   void send_report(TimePoint now, SiteId id, Source& source);
@@ -39,6 +41,8 @@ class AudiencePolicy final : public TreePolicy {
   ForestListener& listener_;
   std::map<SiteId, Source> sources_;
 
+  SurgeDetector surge_;
+  TimePoint next_count_time_ = kDistantPast;
   std::optional<AudiencePlanner> planner_;  // While this site is popular.
   TimePoint first_plan_time_ = kNever;      // The reports have arrived by then.
   TimePoint next_plan_time_ = kDistantPast;
