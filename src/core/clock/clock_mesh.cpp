@@ -250,6 +250,19 @@ std::vector<PeerClockBound> ClockMesh::list_peer_clocks(const TimeReference& own
   return bounds;
 }
 
+std::optional<Duration> ClockMesh::estimate_reference_correction(const TimeReference& own_reference) const {
+  if (own_reference.is_verifying()) return std::nullopt;
+  Duration sum{};
+  int count = 0;
+  for (const ClockSession& session : std::views::values(sessions_)) {
+    const auto references = session.compare_trusted_references(own_reference);
+    if (session.is_sibling() || !references || !session.get_report().reference.is_verifying()) continue;
+    sum += references->get_middle() - session.prove_offset(own_reference).get_middle();
+    ++count;
+  }
+  return count == 0 ? std::nullopt : std::optional(sum / count);
+}
+
 std::map<SiteId, Duration> ClockMesh::compute_deadline_margins(const TimeReference& own_reference,
                                                                bool has_time_source) const {
   std::map<SiteId, Duration> margins;

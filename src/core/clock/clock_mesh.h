@@ -43,6 +43,8 @@ class ClockMesh {
   [[nodiscard]] TimeStatus get_status(const TimeReference& own_reference, bool has_time_source) const;
   // Of the gateways with a time source whose packets prove more than the references.
   [[nodiscard]] std::vector<PeerClockBound> list_peer_clocks(const TimeReference& own_reference) const;
+  // As in GatewayClock. Empty without a session to a site with a verifying reference.
+  [[nodiscard]] std::optional<Duration> estimate_reference_correction(const TimeReference& own_reference) const;
   // For each site, the most by which a viewer takes a capture to be earlier than FrameInfo's time and error say.
   [[nodiscard]] std::map<SiteId, Duration> compute_deadline_margins(const TimeReference& own_reference,
                                                                     bool has_time_source) const;

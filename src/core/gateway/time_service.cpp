@@ -79,6 +79,7 @@ void TimeService::advance(TimePoint now) {
   mesh_.read_clocks(now);
   const bool has_new_reference = update_reference(now);
   mesh_.correct_clocks(clock_.reference);
+  clock_.reference_correction = mesh_.estimate_reference_correction(clock_.reference);
   const bool has_new_peer_clocks = update_peer_clocks(now);
   for (const auto& [peer, entry] : context_.peers) {
     if ((has_new_reference && entry.is_client()) || (has_new_peer_clocks && entry.kind == PeerKind::kViewer)) {

@@ -49,11 +49,13 @@ bool are_verifying(const std::optional<ReferenceStamp>& stamp, const TimeReferen
          reference->is_verifying();
 }
 
-// Replaces the estimate of a remote frame by what is proved. `reference` and `peer_clock` are those of the viewer's
-// gateway, and may be null.
-void prove_timing(TimePoint now, const std::optional<ReferenceStamp>& stamp, const TimeReference* reference,
-                  const PeerClockBound* peer_clock, CaptureTiming& timing) {
+// Replaces the estimate of a remote frame by what is proved.
+void prove_timing(TimePoint now, const std::optional<ReferenceStamp>& stamp, const GatewayReferences& references,
+                  CaptureTiming& timing) {
   const CaptureStamp& gateway = timing.gateway_stamp;
+  const PeerId gateway_id{gateway.clock_id};
+  const TimeReference* reference = references.find_reference(gateway_id);
+  const PeerClockBound* peer_clock = references.find_peer_clock(gateway_id, timing.site_stamp.clock_id);
   const auto last_hop =
       TimeInterval::from_middle(timing.viewer_stamp.capture_time - gateway.capture_time,
                                 std::max(0us, timing.viewer_stamp.clock_error - gateway.clock_error) + kLocalHopMargin);
@@ -74,6 +76,10 @@ void prove_timing(TimePoint now, const std::optional<ReferenceStamp>& stamp, con
     if (by_references.overlaps(proved)) {
       proved = proved.intersect(by_references);
       estimated = by_packets && !are_verifying(stamp, reference) ? by_packets->intersect(by_references) : by_references;
+      // The error of the viewer's own reference is the same for all sources, so one correction keeps them in one tick.
+      const std::optional<Duration> correction = references.find_reference_correction(gateway_id);
+      if (correction && stamp && stamp->reference_error <= kMaxVerifyingReferenceError)
+        estimated = by_references + TimeInterval::from_middle(*correction, 0us);
     } else {
       timing.reference_interval.reset();  // One of the two references is wrong.
     }
@@ -136,10 +142,7 @@ CaptureTiming make_capture_timing(TimePoint now, SiteId viewer_site, const Frame
   const bool requires_proof =
       !timing.is_local && (reference != nullptr || references.has_time_source()) &&
       (envelope.reference_stamp || envelope.has_time_source || references.has_time_source(timing.site));
-  if (requires_proof) {
-    prove_timing(now, envelope.reference_stamp, reference,
-                 references.find_peer_clock(gateway, envelope.site_stamp.clock_id), timing);
-  }
+  if (requires_proof) prove_timing(now, envelope.reference_stamp, references, timing);
   return timing;
 }
 
@@ -153,7 +156,7 @@ CaptureTiming make_message_timing(TimePoint now, SiteId viewer_site, const Frame
   const TimeReference* reference = references.find_reference(PeerId{info.sender_stamp.clock_id});
   if (info.track.site != viewer_site && are_verifying(stamp, reference)) {
     CaptureTiming timing = estimate_timing(viewer_site, info, {.reference_stamp = stamp});
-    prove_timing(now, stamp, reference, nullptr, timing);
+    prove_timing(now, stamp, references, timing);
     if (timing.reference_interval) return timing;
   }
   return estimate_timing(viewer_site, info, {});

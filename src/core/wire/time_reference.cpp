@@ -25,7 +25,8 @@ TimeInterval PeerClockBound::translate_stamp(const CaptureStamp& stamp) const {
 
 void GatewayReferences::receive_reference(PeerId gateway, ByteSpan message) {
   auto clock = decode_message<GatewayClock>(message);
-  if (!clock || !clock->reference.is_valid() || !std::ranges::all_of(clock->peer_clocks, &PeerClockBound::is_valid)) {
+  if (!clock || !clock->reference.is_valid() || !std::ranges::all_of(clock->peer_clocks, &PeerClockBound::is_valid) ||
+      !is_valid_clock_value(clock->reference_correction.value_or(0us))) {
     return remove_gateway(gateway);
   }
   if (clock->source_state == TimeSourceState::kOff) has_time_source_ = false;
@@ -48,6 +49,11 @@ const PeerClockBound* GatewayReferences::find_peer_clock(PeerId gateway, uint32_
   if (entry == clocks_.end()) return nullptr;
   const auto bound = std::ranges::find(entry->second.peer_clocks, clock_id, &PeerClockBound::clock_id);
   return bound == entry->second.peer_clocks.end() ? nullptr : &*bound;
+}
+
+std::optional<Duration> GatewayReferences::find_reference_correction(PeerId gateway) const {
+  const auto entry = clocks_.find(gateway);
+  return entry == clocks_.end() ? std::nullopt : entry->second.reference_correction;
 }
 
 std::optional<ReferenceStamp> GatewayReferences::make_stamp(PeerId gateway, const CaptureStamp& site_stamp) const {

@@ -95,16 +95,20 @@ struct PeerClockBound {
   }
 };
 
-// What a gateway tells a client on Topic::kTimeReference. Only viewers get the two lists.
+// What a gateway tells a client on Topic::kTimeReference. Only viewers get the last three fields.
 struct GatewayClock {
   TimeReference reference;
   TimeSourceState source_state = TimeSourceState::kUnknown;
   std::vector<SiteId> sites_with_time_source;
   std::vector<PeerClockBound> peer_clocks;  // Those that prove more than the two references do.
+  // While `reference` is not verifying: what to add to a time that it has converted from reference time, by the
+  // estimate of the sites whose references are. It proves nothing.
+  std::optional<Duration> reference_correction;
 
   static auto tie_fields(auto& self) {
     auto& [state, time, offset, skew, error] = self.reference;
-    return std::tie(state, time, offset, skew, error, self.source_state, self.sites_with_time_source, self.peer_clocks);
+    return std::tie(state, time, offset, skew, error, self.source_state, self.sites_with_time_source, self.peer_clocks,
+                    self.reference_correction);
   }
 };
 
@@ -121,6 +125,7 @@ class GatewayReferences {
   // Null unless the gateway's reference is_trusted.
   [[nodiscard]] const TimeReference* find_reference(PeerId gateway) const;
   [[nodiscard]] const PeerClockBound* find_peer_clock(PeerId gateway, uint32_t clock_id) const;
+  [[nodiscard]] std::optional<Duration> find_reference_correction(PeerId gateway) const;
   // `site_stamp` is on the clock of `gateway`.
   [[nodiscard]] std::optional<ReferenceStamp> make_stamp(PeerId gateway, const CaptureStamp& site_stamp) const;
 

@@ -21,6 +21,7 @@ struct Capture {
   bool has_time_source = false;          // Of both sites, though their references may be missing.
   std::optional<Duration> packet_error;  // Of the offset that packets prove, whose middle has hop_bias.
   bool is_message = false;               // Of an audio or data track.
+  std::optional<Duration> reference_correction;
 };
 
 CaptureTiming make_timing(const Capture& capture) {
@@ -36,6 +37,7 @@ CaptureTiming make_timing(const Capture& capture) {
                           .offset = kGatewayOrigin.time_since_epoch() + capture.hop_bias,
                           .error = *capture.packet_error}};
   }
+  clock.reference_correction = capture.reference_correction;
   references.receive_reference(PeerId{7}, encode_message(clock));
   FrameEnvelope envelope{.site_stamp = {capture.site, TimePoint(capture.time)},
                          .has_time_source = capture.has_time_source};
@@ -98,6 +100,13 @@ TEST(CaptureTimingTest, IntervalIsTheIntersectionOfReferencesAndPackets) {
 
 TEST(CaptureTimingTest, EstimateUnderACoarseReferenceDoesNotDependOnTheRoute) {
   EXPECT_EQ(make_timing({.hop_bias = 40ms, .source_error = 50ms}).capture_time, kOrigin);
+}
+
+TEST(CaptureTimingTest, SitesWithAndWithoutASessionShareTheCorrectionOfACoarseViewerReference) {
+  Capture capture{.hop_bias = 40ms, .viewer_error = 50ms, .reference_correction = 38ms};
+  EXPECT_EQ(make_timing(capture).capture_time, kOrigin + 38ms);
+  capture.packet_error = 10ms;
+  EXPECT_EQ(make_timing(capture).capture_time, kOrigin + 38ms);
 }
 
 TEST(CaptureTimingTest, ClientRemembersTheTimeSourceUntilItIsTurnedOff) {
