@@ -61,19 +61,24 @@ void PeerClock::Delays::take_maximum(const Delays& other) {
   inbound_us = std::max(inbound_us, other.inbound_us);
 }
 
-bool PeerClock::QueueEvidence::may_overflow() const {
-  return static_cast<double>(lost_count) > kMinOverflowLossRatio * static_cast<double>(packet_count);
+double PeerClock::QueueEvidence::get_loss_ratio() const {
+  return static_cast<double>(lost_count) / static_cast<double>(std::max<int64_t>(packet_count, 1));
+}
+
+// A lossy route loses about as much in both directions.
+bool PeerClock::QueueEvidence::may_overflow(const QueueEvidence& reverse) const {
+  return get_loss_ratio() > kMinOverflowLossRatio + (2 * reverse.get_loss_ratio());
 }
 
 void PeerClock::QueueEvidence::record_epoch(bool is_at_base, bool is_dense) {
   if (steady_epoch_count == kMinSteadyEpochs) return;
-  steady_epoch_count = is_at_base && !may_overflow() ? steady_epoch_count + 1 : 0;
+  steady_epoch_count = is_at_base ? steady_epoch_count + 1 : 0;
   if (!is_at_base && is_dense) varying_epoch_count = std::min(varying_epoch_count + 1, kEpochsPerPeriod);
 }
 
-bool PeerClock::QueueEvidence::has_queue_stood_since_start() const {
+bool PeerClock::QueueEvidence::has_queue_stood_since_start(const QueueEvidence& reverse) const {
   return steady_epoch_count < kMinSteadyEpochs &&
-         (varying_epoch_count == kEpochsPerPeriod || (may_overflow() && lost_count >= kMinOverflowLostCount));
+         (varying_epoch_count == kEpochsPerPeriod || (may_overflow(reverse) && lost_count >= kMinOverflowLostCount));
 }
 
 void PeerClock::record_outbound_packet(TimePoint local_send_time, TimePoint peer_receive_time) {
@@ -178,7 +183,8 @@ bool PeerClock::is_established(TimePoint now) const {
 // Later, it takes evidence of the queue.
 bool PeerClock::is_acquisition_refuted(TimePoint now) const {
   const QueueEvidence& queue = epoch_.get_asymmetry_us() < 0 ? outbound_queue_ : inbound_queue_;
-  return (now - start_time_ < kReacquisitionTime || queue.has_queue_stood_since_start()) &&
+  const QueueEvidence& reverse = epoch_.get_asymmetry_us() < 0 ? inbound_queue_ : outbound_queue_;
+  return (now - start_time_ < kReacquisitionTime || queue.has_queue_stood_since_start(reverse)) &&
          std::abs(epoch_.get_asymmetry_us()) > kMinDenseStepUs &&
          epoch_.get_round_trip_us() < least_round_trip_us_ - kMinDenseStepUs;
 }
@@ -268,8 +274,12 @@ void PeerClock::track_offset(TimePoint now) {
   const auto is_at_base = [this](double excess_us) {
     return is_path_fastest() && std::abs(excess_us) < kMinDenseStepUs;
   };
-  outbound_queue_.record_epoch(is_at_base(epoch_.outbound_us - base_.outbound_us), dense_epoch_count_ > 0);
-  inbound_queue_.record_epoch(is_at_base(epoch_.inbound_us - base_.inbound_us), dense_epoch_count_ > 0);
+  outbound_queue_.record_epoch(
+      is_at_base(epoch_.outbound_us - base_.outbound_us) && !outbound_queue_.may_overflow(inbound_queue_),
+      dense_epoch_count_ > 0);
+  inbound_queue_.record_epoch(
+      is_at_base(epoch_.inbound_us - base_.inbound_us) && !inbound_queue_.may_overflow(outbound_queue_),
+      dense_epoch_count_ > 0);
   lower_base_delays(now);
   drift_step_us_ = compute_drift_step_us();
   least_round_trip_us_ = std::min(least_round_trip_us_, base_.get_round_trip_us());

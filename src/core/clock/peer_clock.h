@@ -125,9 +125,11 @@ class PeerClock {
       packet_count += new_packet_count;
       lost_count += new_lost_count;
     }
-    [[nodiscard]] bool may_overflow() const;
+    [[nodiscard]] double get_loss_ratio() const;
+    // `reverse` is of the other direction.
+    [[nodiscard]] bool may_overflow(const QueueEvidence& reverse) const;
     void record_epoch(bool is_at_base, bool is_dense);
-    [[nodiscard]] bool has_queue_stood_since_start() const;
+    [[nodiscard]] bool has_queue_stood_since_start(const QueueEvidence& reverse) const;
   };
 
   [[nodiscard]] double predict_offset_us(TimePoint time) const;

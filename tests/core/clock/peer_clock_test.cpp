@@ -234,6 +234,15 @@ TEST_F(PeerClockTest, CorrectsAConstantOneWayQueueThatStoodForTheFirstMinute) {
   EXPECT_LT(run_exchanges(20), 1.5);
 }
 
+TEST_F(PeerClockTest, LossInBothDirectionsIsNoEvidenceOfAQueue) {
+  outbound_ms_ = inbound_ms_ = 90;
+  clock_.record_outbound_losses(200, 12);
+  clock_.record_inbound_losses(200, 8);
+  run_exchanges(20);
+  outbound_ms_ = 40;
+  EXPECT_LT(run_exchanges(20), 1.5);
+}
+
 // The queue rises and falls as a TCP transfer's does.
 TEST_F(PeerClockTest, CorrectsAOneWayQueueThatStoodForTheFirstMinute) {
   for (double* delay_ms : {&outbound_ms_, &inbound_ms_}) {
