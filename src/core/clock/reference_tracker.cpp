@@ -13,6 +13,8 @@ constexpr size_t kMinHoldoverReadingCount = 5;
 constexpr double kMaxWander = 15e-6;
 // Of an oscillator whose rate has not been measured.
 constexpr double kMaxUnknownSkew = 1000e-6;
+// The errors of a healthy source vary by less than this ratio.
+constexpr int kMaxErrorRatio = 2;
 constexpr Duration kReadingTimeout = 8 * kReferenceReadingInterval;
 
 // Other sites find every time within kAsymmetryMargin of their estimate plausible, so they cannot tell whether a step
@@ -46,6 +48,11 @@ bool ReferenceTracker::Model::is_consistent_with(const ReferenceReading& later) 
 ReferenceTracker::Model ReferenceTracker::fit_model() const {
   const size_t stride = std::max<size_t>(1, readings_.size() / 4);
   std::vector<double> slopes;
+  std::vector<double> error_slopes;
+  for (size_t index = 1; index < readings_.size(); ++index) {
+    error_slopes.push_back(to_seconds(readings_[index].error - readings_[index - 1].error) /
+                           to_seconds(readings_[index].local_time - readings_[index - 1].local_time));
+  }
   for (size_t index = stride; index < readings_.size(); ++index) {
     const ReferenceReading& first = readings_[index - stride];
     const ReferenceReading& last = readings_[index];
@@ -54,10 +61,13 @@ ReferenceTracker::Model ReferenceTracker::fit_model() const {
     slopes.push_back(std::clamp<double>(slope, -kMaxClockSkew, kMaxClockSkew));
   }
   std::ranges::sort(slopes);
+  std::ranges::sort(error_slopes);
   Model model{.reading = readings_.back(), .skew_error = kMaxUnknownSkew};
   if (!slopes.empty()) model.skew = slopes[slopes.size() / 2];
   if (readings_.size() >= kMinHoldoverReadingCount) {
     model.skew_error = kMaxWander + slopes[slopes.size() - 1 - (slopes.size() / 4)] - slopes[slopes.size() / 4];
+    // The measured skew is the source's own estimate, whose uncertainty it states as the growth of its error.
+    model.skew_error = std::max(model.skew_error, error_slopes[error_slopes.size() / 2]);
   }
   return model;
 }
@@ -71,6 +81,10 @@ void ReferenceTracker::record_reading(const ReferenceReading& reading) {
       readings_before_step_ = readings_;
     }
     readings_.clear();
+  } else if (model_ &&
+             reading.error >
+                 kMaxErrorRatio * model_->extrapolate_reading(reading.local_time, ReferenceState::kHoldover).error) {
+    return;
   }
   readings_.push_back(reading);
   // Only the source's own return counts, not a holdover error that has grown to cover the step.
@@ -92,9 +106,21 @@ void ReferenceTracker::record_reading(const ReferenceReading& reading) {
   }
 }
 
-void ReferenceTracker::inherit_step(const TimeReference& stepped) {
-  if (!model_ || model_before_step_) return;
-  const TimeReference own = model_->extrapolate_reading(stepped.time, ReferenceState::kTracking);
+void ReferenceTracker::inherit_reference(const TimeReference& sibling) {
+  if (model_before_step_) return;
+  if (!model_ || get_reference(sibling.time).error > kMaxErrorRatio * sibling.error) {
+    model_ = {.reading = {.local_time = sibling.time,
+                          .reference_time = sibling.time.time_since_epoch() + sibling.offset,
+                          .error = sibling.error},
+              .skew_error = kMaxUnknownSkew};
+    readings_.clear();
+  } else if (sibling.state == ReferenceState::kStepped) {
+    inherit_step(sibling, *model_);
+  }
+}
+
+void ReferenceTracker::inherit_step(const TimeReference& stepped, const Model& own_model) {
+  const TimeReference own = own_model.extrapolate_reading(stepped.time, ReferenceState::kTracking);
   // If `stepped` covers both times of a small step, the earlier one is at the end that is farther from the own time.
   const bool covers_own_time = std::chrono::abs(stepped.offset - own.offset) <= stepped.error;
   const Duration error = covers_own_time ? std::min(own.error, stepped.error) : stepped.error;
@@ -103,8 +129,8 @@ void ReferenceTracker::inherit_step(const TimeReference& stepped) {
   model_before_step_ = {.reading = {.local_time = stepped.time,
                                     .reference_time = stepped.time.time_since_epoch() + offset,
                                     .error = error},
-                        .skew = model_->skew,
-                        .skew_error = model_->skew_error};
+                        .skew = own_model.skew,
+                        .skew_error = own_model.skew_error};
   readings_before_step_.clear();
 }
 

@@ -2,8 +2,8 @@
 //
 // The oscillator never steps, so two consecutive readings whose intervals are disjoint prove that one is wrong. The
 // earlier one is then extrapolated, until the source returns to it or the packets prefer the later one. After a small
-// step, the error covers both. The same holdover bridges a source that gives no readings. Its error grows with the
-// drift that the measured skew may miss.
+// step, the error covers both. The same holdover bridges a source that gives no readings, or much coarser ones, as a
+// restarted chronyd does. Its error grows with the drift that the measured skew may miss.
 #pragma once
 
 #include <deque>
@@ -27,8 +27,9 @@ class ReferenceTracker {
 
   // Ignores a reading that is not later than the previous one, or whose error is not in [0, kMaxClockError / 2].
   void record_reading(const ReferenceReading& reading);
-  // Takes over the holdover of a sibling that saw a step before this gateway started. `stepped` is on the own clock.
-  void inherit_step(const TimeReference& stepped);
+  // Takes over what a sibling knew before this gateway started: a step, or a reference that is much finer than the own
+  // one. `sibling` is trusted, and on the own clock.
+  void inherit_reference(const TimeReference& sibling);
   void update_trust(TimePoint now, const std::function<ReferenceVerdict(const TimeReference&)>& judge_reference);
   // Its error holds at `now`.
   [[nodiscard]] TimeReference get_reference(TimePoint now) const;
@@ -44,6 +45,7 @@ class ReferenceTracker {
   };
 
   [[nodiscard]] Model fit_model() const;
+  void inherit_step(const TimeReference& stepped, const Model& own_model);
 
   std::deque<ReferenceReading> readings_;  // The latest since the last step.
   std::optional<Model> model_;

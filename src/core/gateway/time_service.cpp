@@ -66,11 +66,11 @@ void TimeService::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   if (is_present && sites_with_time_source_.size() < kMaxSiteCount) sites_with_time_source_.insert(site);
   const bool is_remembered = report->has_receiver_time_source || (is_present && site == context_.site);
   if (is_remembered && source_state_ == TimeSourceState::kUnknown) set_source_state(TimeSourceState::kPresent);
-  const bool knows_earlier_step = !std::exchange(recipients_.at(peer).has_reported, true) && site == context_.site &&
-                                  report->reference.state == ReferenceState::kStepped;
+  const bool can_inherit = !std::exchange(recipients_.at(peer).has_reported, true) && site == context_.site &&
+                           has_time_source() && report->reference.is_trusted();
   mesh_.receive_report(now, peer, std::move(*report), clock_.reference);
-  if (!knows_earlier_step) return;
-  tracker_.inherit_step(mesh_.translate_reference(peer));
+  if (!can_inherit) return;
+  tracker_.inherit_reference(mesh_.translate_reference(peer));
   update_timer_.expire_now();
 }
 

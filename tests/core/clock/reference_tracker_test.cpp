@@ -20,7 +20,7 @@ class ReferenceTrackerTest : public testing::Test {
     for (const TimePoint end_time = now_ + duration; now_ < end_time;) {
       now_ += kReferenceReadingInterval;
       if (source_error_)
-        tracker_.record_reading({now_, now_.time_since_epoch() + get_true_offset() + *source_error_, 2ms});
+        tracker_.record_reading({now_, now_.time_since_epoch() + get_true_offset() + *source_error_, source_bound_});
       tracker_.update_trust(now_, [&](const TimeReference& reference) {
         return is_true(reference) ? verdict_if_true_ : verdict_if_false_;
       });
@@ -30,6 +30,7 @@ class ReferenceTrackerTest : public testing::Test {
   ReferenceTracker tracker_;
   TimePoint now_{1000s};
   std::optional<Duration> source_error_ = 1ms;
+  Duration source_bound_ = 2ms;
   ReferenceVerdict verdict_if_true_ = ReferenceVerdict::kUndecided;
   ReferenceVerdict verdict_if_false_ = ReferenceVerdict::kUndecided;
 };
@@ -42,6 +43,39 @@ TEST_F(ReferenceTrackerTest, JumpWithinTheBoundChangesNeitherStateNorSkew) {
     ASSERT_EQ(get_reference().state, ReferenceState::kTracking);
     ASSERT_NEAR(get_reference().skew, 300e-6, 1e-6);
   }
+}
+
+TEST_F(ReferenceTrackerTest, HoldsOverUntilARestartedSourceHasConverged) {
+  run_tracker(10s);
+  source_bound_ = 1s;
+  run_tracker(60s);
+  EXPECT_EQ(get_reference().state, ReferenceState::kHoldover);
+  EXPECT_LT(get_reference().error, 4ms);
+  EXPECT_TRUE(is_true(get_reference()));
+  source_bound_ = 4ms;
+  run_tracker(1s);
+  EXPECT_EQ(get_reference().state, ReferenceState::kTracking);
+}
+
+TEST_F(ReferenceTrackerTest, HoldoverCoversTheFrequencyErrorThatTheSourceStates) {
+  for (int index = 0; index < 40; ++index) {
+    source_error_ = index * 100us;
+    source_bound_ += 100us;
+    run_tracker(kReferenceReadingInterval);
+  }
+  source_error_.reset();
+  run_tracker(60s);
+  EXPECT_TRUE(is_true(get_reference()));
+}
+
+TEST_F(ReferenceTrackerTest, InheritsAFinerReferenceOfASibling) {
+  source_bound_ = 1s;
+  run_tracker(kReferenceReadingInterval);
+  tracker_.inherit_reference(
+      {.state = ReferenceState::kHoldover, .time = now_, .offset = get_true_offset(), .error = 3ms});
+  run_tracker(5s);
+  EXPECT_LE(get_reference().error, 8ms);
+  EXPECT_TRUE(is_true(get_reference()));
 }
 
 TEST_F(ReferenceTrackerTest, StepIsBridgedUntilTheSourceReturns) {
