@@ -14,12 +14,18 @@ namespace {
 
 using namespace scenario;
 
+// The time within which an estimate must follow a change, and for which a viewer keeps a marginal reason.
 constexpr Duration kEvidenceLifetime = 5s;
-// Packet headers, repair and the error of a capacity estimate take less than this factor.
-constexpr double kCapacityMargin = 2;
-// The error of a measured delay: jitter, the hysteresis of routes, and a frame's transfer inside a site.
-constexpr double kDelayMarginMs = 30;
-constexpr double kLossMargin = 4;
+// Headers, parity and control traffic add up to a quarter to a stream's rate, and an estimate may be a sixth too low.
+constexpr double kCapacityMargin = 1.5;
+// The gateway and the viewer each repeat a stated delay until it has changed by 4 ms.
+constexpr double kReportingErrorMs = 2 * 4;
+// A publish delay includes the frame's transfer inside the site.
+constexpr double kPublishDelayErrorMs = kReportingErrorMs + 8;
+// A site and its last hop each keep a route's delay until it has changed by 8 ms.
+constexpr double kDelayMarginMs = kReportingErrorMs + (2 * 8);
+// A loss ratio that is estimated from nine lost packets has a standard error of a third.
+constexpr double kLossMargin = 2;
 // Below this, loss repair delivers nearly every frame. From the second figure, heartbeats may time out.
 constexpr double kHarmfulLossPercent = 1;
 constexpr double kSilencingLossPercent = 10;
@@ -52,7 +58,7 @@ class CauseOracle::Query {
     if (cause == "last_hop_full") return claim_.viewer.last_hop ? "" : "the viewer has no shaped last hop";
     if (cause == "site_down") return refute_site_down();
     if (cause == "path_too_long") return refute_path_delay();
-    if (cause == "slow_camera") return refute_delay(get_publish_delay_ms());
+    if (cause == "slow_camera") return refute_delay(get_publish_delay_ms(), kPublishDelayErrorMs);
     if (cause == "path_lossy") return refute_loss();
     if (cause == "clock_error") return refute_clock_error();
     if (cause == "phase_gap") return refute_phase_gap();
@@ -162,9 +168,9 @@ class CauseOracle::Query {
     return is_possible ? "" : "the site runs and has a path";
   }
 
-  [[nodiscard]] std::string refute_delay(double true_delay_ms) const {
+  [[nodiscard]] std::string refute_delay(double true_delay_ms, double margin_ms = kDelayMarginMs) const {
     const double claimed_ms = to_milliseconds(detail_.delay);
-    const bool is_possible = true_delay_ms > 0 && claimed_ms <= true_delay_ms + kDelayMarginMs;
+    const bool is_possible = true_delay_ms > 0 && claimed_ms <= true_delay_ms + margin_ms;
     return is_possible ? "" : fmt::format("the delay is {:.0f} ms, not {:.0f} ms", true_delay_ms, claimed_ms);
   }
 

@@ -255,8 +255,8 @@ bool is_camera_down(const Scenario& scenario, std::string_view stream_name, Dura
   });
 }
 
-bool is_camera_interrupted(const Scenario& scenario, std::string_view stream_name, const Interval& interval) {
-  return interval.start <= 0us || has_event_during(scenario, interval, [&](size_t index) {
+bool is_camera_interrupted(const Scenario& scenario, std::string_view stream_name, Duration time) {
+  return time <= 0us || has_event_during(scenario, {time, time}, [&](size_t index) {
            return disconnects_camera(scenario, scenario.events[index], stream_name);
          });
 }

@@ -60,8 +60,8 @@ bool has_unsynchronized_cause(const scenario::Scenario& scenario, std::string_vi
 bool is_site_down(const scenario::Scenario& scenario, size_t site_index, Duration time);
 // Whether the camera's process is down or paused at `time`.
 bool is_camera_down(const scenario::Scenario& scenario, std::string_view stream_name, Duration time);
-// Whether, during `interval`, a fault may keep the camera's frames from a gateway of its site.
-bool is_camera_interrupted(const scenario::Scenario& scenario, std::string_view stream_name, const Interval& interval);
+// Whether a fault may keep the camera's frames from a gateway of its site at `time`.
+bool is_camera_interrupted(const scenario::Scenario& scenario, std::string_view stream_name, Duration time);
 bool is_any_fault_in_force(const scenario::Scenario& scenario, Duration time);
 
 // The times from which recovery is required: those of the gateway crashes, pauses and cuts that leave their site a

@@ -15,7 +15,7 @@ constexpr Duration kStatusSampleInterval = 100ms;
 // Not longer than the shortest fault that matters.
 constexpr Duration kTruthSampleInterval = 10ms;
 
-constexpr std::array<std::pair<std::string_view, std::string_view>, 18> kCauseReasonPairs{{
+constexpr std::array<std::pair<std::string_view, std::string_view>, 17> kCauseReasonPairs{{
     {"uplink_full", "bandwidth"},
     {"link_full", "bandwidth"},
     {"downlink_full", "bandwidth"},
@@ -33,7 +33,6 @@ constexpr std::array<std::pair<std::string_view, std::string_view>, 18> kCauseRe
     {"not_permitted", "offline"},
     {"late_frames", "unreachable"},
     {"no_frames", "unreachable"},
-    {"no_frames", "bandwidth"},
 }};
 
 class ReasonCheck final : public ViewerObserver {
@@ -162,20 +161,10 @@ class StandingStatusCheck final : public ViewerObserver {
     return path_delays_.compute_delays_ms(state_.viewer.site_index, time)[source_index];
   }
 
-  // A process that has just started publishes nothing until its pipeline is full. That of a rig does not even learn of
-  // its exposures while a long pipeline fills.
-  [[nodiscard]] bool may_be_offline(const StreamRecord& record, Duration time) const {
-    const Duration delay = record.camera.get_pipeline_delay(time);
-    if (delay < kLongPipelineDelay) return is_camera_interrupted(scenario_, record.name, {time, time});
-    return is_camera_interrupted(scenario_, record.name, {time - delay, time}) ||
-           (scenario_.sites[record.site_index.value()].rig &&
-            record.camera.get_settings(time - delay).publish_delay < delay);
-  }
-
   [[nodiscard]] bool is_reason_false(const StreamRecord& record, const history::StreamStatus& status,
                                      Duration time) const {
     if (status.reason == "unreachable") return false;
-    if (status.reason == "offline") return !may_be_offline(record, time);
+    if (status.reason == "offline") return !is_camera_interrupted(scenario_, record.name, time);
     const double path_delay_ms = get_path_delay_ms(*record.site_index, time);
     if (status.reason == "unsynchronized") return std::isinf(path_delay_ms);
     // Nothing reveals a long pipeline before its first frame leaves it.

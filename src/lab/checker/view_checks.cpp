@@ -73,11 +73,11 @@ class RecoveryCheck final : public ViewerObserver {
 
     std::erase_if(pending_, [&](const Recovery& recovery) {
       if (state_.get_running_time_since(recovery.fault_time) <= kRecoveryLimit) return false;
-      const auto is_excused = [&](StreamIndex stream) {
+      const auto is_exempt = [&](StreamIndex stream) {
         return state_.statuses.at(stream)->reason == "bandwidth" ||
                (!recovery.was_served && is_too_late(stream, recovery.fault_time));
       };
-      if (is_wholly_refused(state_.latest_view_id, is_excused)) return true;
+      if (is_wholly_refused(state_.latest_view_id, is_exempt)) return true;
       state_.report.missed_recoveries.emplace(state_.viewer.name, recovery.fault_time);
       state_.report_violation("view_change.recovery",
                               "view {} did not resume within 1 s of the gateway fault at {:.3f} s", recovery.view_id,
@@ -109,10 +109,10 @@ class RecoveryCheck final : public ViewerObserver {
   };
 
   [[nodiscard]] bool is_wholly_refused(std::optional<uint64_t> view_id,
-                                       const std::function<bool(StreamIndex)>& is_excused) const {
+                                       const std::function<bool(StreamIndex)>& is_exempt) const {
     const Ranking* ranking = state_.find_ranking(view_id);
     return ranking != nullptr && std::ranges::all_of(*ranking, [&](StreamIndex stream) {
-             return state_.is_refused(stream) && is_excused(stream);
+             return state_.is_refused(stream) && is_exempt(stream);
            });
   }
 

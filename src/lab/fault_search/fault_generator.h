@@ -16,6 +16,7 @@ struct FaultMix {
   double reference_weight = 0;  // Steps of a wall clock that is a time reference.
   double min_reference_step_ms = 10;
   double earliest_start_s = 0;
+  double earliest_gateway_start_s = 0;  // The same for a schedule that has a gateway fault.
   bool has_rolling_restarts = false;
   // Without references, the promises allow only 20 ms of asymmetry. A larger one is known only to the gateways that saw
   // it begin, so each site must keep one.

@@ -125,7 +125,7 @@ FaultMix add_time_conditions(Scenario& scenario, Random& random, std::vector<sce
   if (site_count >= 4 && scenario.links.size() == site_count * (site_count - 1) / 2) {
     add_asymmetry(scenario.links[random.draw_index(scenario.links.size())], random, events);
   }
-  return {.network_weight = 0, .earliest_start_s = 1, .has_rolling_restarts = true};
+  return {.network_weight = 0, .earliest_gateway_start_s = 1, .has_rolling_restarts = true};
 }
 
 }  // namespace

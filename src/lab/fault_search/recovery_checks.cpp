@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "lab/checker/fault_schedule.h"
+#include "lab/checker/network_timeline.h"
 #include "lab/fault_search/field_conditions.h"
 #include "lab/fault_search/schedule_generator.h"
 
@@ -85,6 +86,18 @@ std::optional<std::string> find_refusal(const scenario::Scenario& schedule, cons
   return find_statuses(schedule, history, [reason](const Statuses& statuses) {
     return std::ranges::count(statuses, reason, &history::StreamStatus::reason) > 0;
   });
+}
+
+bool is_blank_view_explained(const scenario::Scenario& schedule, const std::vector<history::ViewerEvent>& events,
+                             checker::Interval interval) {
+  const auto is_fault = [](const scenario::Event& event) { return event.time_s > 0 || event.duration_s; };
+  if (checker::NetworkTimeline(schedule).has_event({interval.start - kRecoveryTime, interval.end}, is_fault))
+    return true;
+  const auto has_evidence = [](const history::StreamStatus* status) {
+    return !status->detail.cause.empty() && status->detail.cause != "no_frames";
+  };
+  return std::ranges::all_of(list_statuses(events, interval),
+                             [&](const auto& entry) { return std::ranges::any_of(entry.second, has_evidence); });
 }
 
 std::optional<std::string> find_unverified_instant(const scenario::Scenario& schedule,

@@ -5,6 +5,7 @@
 #include <optional>
 #include <string>
 
+#include "lab/checker/fault_schedule.h"
 #include "lab/history/history.h"
 #include "lab/scenario/scenario.h"
 
@@ -23,5 +24,10 @@ std::optional<std::string> find_unverified_instant(const scenario::Scenario& sch
 // No stream stands refused with `reason`. This is required only where a run without faults has no such refusal.
 std::optional<std::string> find_refusal(const scenario::Scenario& schedule, const history::RunHistory& history,
                                         std::string_view reason);
+
+// For a viewer that gets no instant during `interval`, which may be at any time: whether a recent fault explains that,
+// or each of its streams is refused with evidence.
+bool is_blank_view_explained(const scenario::Scenario& schedule, const std::vector<history::ViewerEvent>& events,
+                             checker::Interval interval);
 
 }  // namespace viewcast::fault_search

@@ -124,10 +124,11 @@ Verdict compare_with_fault_free_run(const scenario::Scenario& schedule, const hi
 }
 
 // Recovery is required whatever the links and cameras do, but a schedule may leave no timely path at all. A missed
-// recovery therefore counts unless the same viewer also gets no instant in that second when no gateway fails.
-void remove_impossible_recoveries(scenario::Scenario schedule, checker::Report& report) {
+// recovery therefore counts unless the same viewer also gets no instant in that second when no gateway fails, for
+// a reason that the checker confirms.
+void remove_impossible_recoveries(scenario::Scenario schedule, checker::CheckOptions options, checker::Report& report) {
   if (report.missed_recoveries.empty()) return;
-  const checker::CheckOptions options{.recovery_times = checker::find_single_gateway_faults(schedule)};
+  options.recovery_times = checker::find_single_gateway_faults(schedule);
   std::erase_if(
       schedule.events,
       std::mem_fn(
@@ -136,8 +137,14 @@ void remove_impossible_recoveries(scenario::Scenario schedule, checker::Report& 
   simulation.run_to_end();
   const checker::Report control_report = checker::check_run(schedule, simulation.collect_history(), options);
   if (!std::ranges::includes(control_report.missed_recoveries, report.missed_recoveries)) return;
-  std::erase_if(report.violations,
-                [](const checker::Violation& violation) { return violation.kind == "view_change.recovery"; });
+  const auto is_recovery = [](const checker::Violation& violation) { return violation.kind == "view_change.recovery"; };
+  if (!std::ranges::all_of(control_report.violations, is_recovery)) return;
+  for (const auto& [viewer_name, time] : report.missed_recoveries) {
+    if (!is_blank_view_explained(schedule, simulation.collect_history().viewers.at(viewer_name),
+                                 {time, time + checker::kRecoveryLimit}))
+      return;
+  }
+  std::erase_if(report.violations, is_recovery);
 }
 
 }  // namespace
@@ -158,9 +165,9 @@ Verdict check_schedule(const scenario::Scenario& schedule) {
   const history::RunHistory& history = simulation.collect_history();
   // An asymmetry that no gateway can measure also falsifies the delays and gaps that refusals state.
   const Duration asymmetry = get_unreferenced_asymmetry(schedule);
-  checker::Report report =
-      checker::check_run(schedule, history, {.asymmetry_tolerance = asymmetry, .is_network_exact = asymmetry == 0us});
-  remove_impossible_recoveries(schedule, report);
+  const checker::CheckOptions options{.asymmetry_tolerance = asymmetry, .is_network_exact = asymmetry == 0us};
+  checker::Report report = checker::check_run(schedule, history, options);
+  remove_impossible_recoveries(schedule, options, report);
   if (!report.violations.empty()) return describe_first_violation(report);
   for (const HistoryCheck& check : kHistoryChecks) {
     if (const auto violation = check.find_violation(schedule, history)) return {std::string(check.name), *violation};

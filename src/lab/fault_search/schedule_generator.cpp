@@ -100,18 +100,9 @@ void spare_one_gateway(Scenario& scenario) {
   });
 }
 
-// A process that starts while its camera is killed duplicates nothing, and the restart would replace it.
-void remove_duplicates_of_killed_cameras(Scenario& scenario) {
-  const std::vector<scenario::Event> events = scenario.events;
-  std::erase_if(scenario.events, [&](const scenario::Event& event) {
-    const auto* duplicate = std::get_if<scenario::DuplicateCamera>(&event.action);
-    return duplicate != nullptr && std::ranges::any_of(events, [&](const scenario::Event& other) {
-             const auto* fault = std::get_if<scenario::CameraFault>(&other.action);
-             return fault != nullptr && fault->stream == duplicate->stream &&
-                    fault->signal != scenario::Signal::kStop && other.time_s <= event.time_s &&
-                    event.time_s <= other.time_s + other.duration_s.value_or(0);
-           });
-  });
+bool has_gateway_fault(const Scenario& scenario) {
+  return std::ranges::any_of(scenario.events,
+                             [](const scenario::Event& event) { return event.find_failed_gateway_site().has_value(); });
 }
 
 // Returns the whole second at which the last fault heals.
@@ -122,23 +113,34 @@ double add_faults(Scenario& scenario, const FaultMix& mix, Random& random) {
     add_random_fault(scenario, start_s, draw_fault_duration(random), random, mix);
     if (mix.spares_one_gateway) spare_one_gateway(scenario);
   }
-  const bool has_gateway_fault = std::ranges::any_of(
-      scenario.events, [](const scenario::Event& event) { return event.find_failed_gateway_site().has_value(); });
   // A rolling restart leaves time for each gateway to learn the clocks from its sibling.
-  if (mix.has_rolling_restarts && !has_gateway_fault && draw_boolean(random, 0.5)) {
+  if (mix.has_rolling_restarts && !has_gateway_fault(scenario) && draw_boolean(random, 0.5)) {
     add_rolling_restart(scenario, draw_fault_start(scenario, random), random);
   }
-  remove_duplicates_of_killed_cameras(scenario);
   double last_end_s = 0;
   for (const scenario::Event& event : scenario.events) {
     last_end_s = std::max(last_end_s, event.time_s + event.duration_s.value_or(0));
   }
-  const double heal_time_s = std::ceil(last_end_s + mix.earliest_start_s);
+  const double heal_time_s = std::ceil(
+      last_end_s + std::max(mix.earliest_start_s, has_gateway_fault(scenario) ? mix.earliest_gateway_start_s : 0));
   for (scenario::Event& event : scenario.events) {
     event.time_s = std::round((event.time_s + heal_time_s - last_end_s) * 1000) / 1000;
   }
   std::ranges::stable_sort(scenario.events, {}, &scenario::Event::time_s);
   return heal_time_s;
+}
+
+// Its own generator leaves the other draws of a seed as they are.
+void add_host_load(Scenario& scenario, double heal_time_s) {
+  Random random(derive_seed(scenario, "host load"));
+  if (!draw_boolean(random, 0.04)) return;
+  const double start_s = draw_rounded(random, 0, heal_time_s - 0.1);
+  scenario.events.push_back({start_s, heal_time_s - start_s,
+                             scenario::LoadHost{random.draw_index(scenario.sites.size()),
+                                                {.wakeup_delay_ms = draw_rounded(random, 0, 4),
+                                                 .turn_ms = draw_rounded(random, 0, 2),
+                                                 .delivery_delay_ms = draw_rounded(random, 0, 4)}}});
+  std::ranges::stable_sort(scenario.events, {}, &scenario::Event::time_s);
 }
 
 // Half of the view changes fall within 300 ms of an event, so that faults hit each step of a view change.
@@ -205,6 +207,7 @@ Scenario generate_schedule(uint64_t seed) {
   for (scenario::Viewer& viewer : scenario.viewers) {
     (draw_boolean(random, 0.1) ? add_poses : add_rankings)(scenario, heal_time_s, random, viewer);
   }
+  add_host_load(scenario, heal_time_s);
   scenario.events.insert(scenario.events.begin(), conditions.initial_events.begin(), conditions.initial_events.end());
   add_final_phases(scenario, heal_time_s);
   return scenario;

@@ -109,6 +109,7 @@ void SiteSimulator::schedule_cut(const scenario::Event& event, scenario::CutGate
 void SiteSimulator::schedule_duplicate(const scenario::Event& event, size_t& camera_process_index) {
   schedule_action(from_seconds(event.time_s), [this, &event, &camera_process_index] {
     const size_t older_index = camera_process_index;
+    if (slots_[older_index].outage_count > 0) return;  // As on the testbed, a killed process has no duplicate.
     camera_process_index = add_process(slots_[older_index].identity, 1us);
     schedule_event_end(event, [this, older_index] { begin_fault(older_index, Signal::kKill); });
   });
