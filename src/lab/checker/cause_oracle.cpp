@@ -150,14 +150,16 @@ class CauseOracle::Query {
     return mbps;
   }
 
+  [[nodiscard]] bool may_be_full(double mbps, std::optional<size_t> receiver) const {
+    return get_demand_mbps(receiver, mbps) * kCapacityMargin >= mbps;
+  }
+
   // An estimate needs kEvidenceLifetime to follow a change of the network, and heavy loss looks like a full link.
   [[nodiscard]] std::string refute_full(double mbps, std::optional<size_t> receiver) const {
     if (has_recent_outage() || has_recent_event<SetSite, SetLink, CrossTraffic, TcpTransfer>()) return "";
-    const double demand_mbps = get_demand_mbps(receiver, mbps);
-    if (demand_mbps * kCapacityMargin >= mbps || !is_timely(mbps) ||
-        network_.has_impaired_link(window_, kSilencingLossPercent))
+    if (may_be_full(mbps, receiver) || !is_timely(mbps) || network_.has_impaired_link(window_, kSilencingLossPercent))
       return "";
-    return fmt::format("it has {:.1f} Mbps for a demand of at most {:.1f} Mbps", mbps, demand_mbps);
+    return fmt::format("it has {:.1f} Mbps for a demand of at most {:.1f} Mbps", mbps, get_demand_mbps(receiver, mbps));
   }
 
   [[nodiscard]] std::string refute_site_down() const {
@@ -189,8 +191,14 @@ class CauseOracle::Query {
         network_.get_min_uplink_mbps(site_, window_) < scenario_.sites[site_].uplink_mbps * scenario_.rate_scale ||
         network_.get_min_downlink_mbps(peer_site_, window_) <
             scenario_.sites[peer_site_].downlink_mbps * scenario_.rate_scale;
+    // So does a policer whose rate the demand can reach, since it has no queue.
+    const auto is_policer = [](const QueueSettings& queue) { return queue.queue_ms == 0 && queue.burst_kb > 0; };
+    const bool is_policed = (is_policer(scenario_.sites[site_].uplink_queue) &&
+                             may_be_full(network_.get_min_uplink_mbps(site_, window_), std::nullopt)) ||
+                            (is_policer(scenario_.sites[peer_site_].downlink_queue) &&
+                             may_be_full(network_.get_min_downlink_mbps(peer_site_, window_), peer_site_));
     const bool is_possible =
-        percent * kLossMargin >= std::max(detail_.loss_percent, 1) || has_recent_outage() || may_overflow;
+        percent * kLossMargin >= std::max(detail_.loss_percent, 1) || has_recent_outage() || may_overflow || is_policed;
     return is_possible ? "" : fmt::format("the link loses {}% of its packets", percent);
   }
 

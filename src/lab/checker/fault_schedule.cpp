@@ -242,7 +242,10 @@ bool is_site_down(const Scenario& scenario, size_t site_index, Duration time) {
     if (fault->signal == Signal::kTerminate) interval.start += kMaxStopTime;
     if (!interval.contains(time)) continue;
     if (fault->gateway_index) known_indexes.insert(*fault->gateway_index);
-    if (!fault->gateway_index && follows_all_earlier) ++down_count;
+    // At a site without a running gateway, "busiest" selects one that is already down.
+    if (!fault->gateway_index && follows_all_earlier &&
+        (down_count == 0 || !is_site_down(scenario, site_index, scenario.events[index].get_start_time() - 1us)))
+      ++down_count;
     down_count = std::max(down_count, static_cast<int>(known_indexes.size()));
     last_start_time = std::max(last_start_time, interval.start);
   }

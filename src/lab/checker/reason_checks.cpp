@@ -171,7 +171,11 @@ class StandingStatusCheck final : public ViewerObserver {
     Duration publish_delay = record.camera.get_settings(time).publish_delay;
     if (publish_delay >= kLongPipelineDelay)
       publish_delay = std::min(publish_delay, record.camera.get_settings(time - publish_delay).publish_delay);
-    const Duration time_budget = scenario_.get_deadline(state_.viewer) - publish_delay;
+    // A grant comes with a frame, which may have been captured up to one deadline earlier.
+    const Duration deadline = scenario_.get_deadline(state_.viewer);
+    if (status.is_granted)
+      publish_delay = std::min(publish_delay, record.camera.get_settings(time - deadline).publish_delay);
+    const Duration time_budget = deadline - publish_delay;
     return path_delay_ms > to_milliseconds(time_budget) ||
            (!status.is_granted && is_camera_down(scenario_, record.name, time));
   }

@@ -63,6 +63,11 @@ TEST_F(CauseOracleTest, RefutesPathLossy) {
   expect_true_only_with("unreachable", {"path_lossy", "b", "a", {}, 20}, [&] { link_.loss_percent = 18; });
 }
 
+TEST_F(CauseOracleTest, RefutesPathLossyBehindAPolicerThatTheDemandCannotFill) {
+  scenario_.sites[1].uplink_queue = {.queue_ms = 0, .burst_kb = 16};
+  expect_true_only_with("unreachable", {"path_lossy", "b", "a", {}, 5}, [&] { scenario_.sites[1].uplink_mbps = 4; });
+}
+
 TEST_F(CauseOracleTest, RefutesClockError) {
   for (Site& site : scenario_.sites) site.wall_clock_error_ms = 1;
   expect_true_only_with("unreachable", {"clock_error", "b", "", 50ms},
