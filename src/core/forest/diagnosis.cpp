@@ -15,11 +15,25 @@ constexpr double kMinFrameLossRatio = 0.02;
 // loss repair delivers nearly every frame below this figure. The dashboard has the same threshold.
 constexpr uint8_t kMinHarmfulLossPercent = 5;
 constexpr Duration kLastQuoteLifetime = 10s;    // For about this long, its price keeps a site from asking again.
+constexpr Duration kRouteSendDelay = 100ms;     // For the neighbour's next update of the topology.
 constexpr Duration kRouteSettlingTime = 700ms;  // Two updates of the topology in a large space.
 
 RefusalDetail describe_silence(const SiteState& site, TimePoint now, const TreeNode& node) {
   const TimePoint start_time = std::max(node.subscription.get_meter().get_arrival_time(), node.request_start_time);
   return RefusalDetail::make_no_frames(node.track.site, site.config.site, now - std::min(start_time, now));
+}
+
+// A site is down only if no neighbour has a route from it. A new neighbour's routes take a round trip to arrive.
+RefusalDetail describe_missing_route(const SiteState& site, const TreeNode& node) {
+  for (const auto& [id, neighbor] : site.neighbors) {
+    const bool are_routes_due =
+        neighbor.routes.empty() &&
+        neighbor.path_time < neighbor.session_time + neighbor.path.get_round_trip_time() + kRouteSendDelay;
+    if (neighbor.path.last_packet_time > neighbor.silence_start_time &&
+        (are_routes_due || neighbor.routes.contains(node.track.site)))
+      return describe_silence(site, neighbor.path_time, node);
+  }
+  return RefusalDetail::make_site_down(node.track.site);
 }
 
 // The link from `parent` to this site, or else its uplink, with the capacity that `quote` states.
@@ -96,8 +110,7 @@ std::optional<TrackStatus> find_slow_transfer(const SiteState& site, const TreeN
                                                       min_delay - publish_delay, limit - (delay - fixed_delay))};
 }
 
-// After a source has failed, the other sites offer each other stale routes from it, whose delays rise until they
-// expire.
+// The neighbours of a failed source notice it one by one, and until the last has, their routes replace each other.
 bool has_unsettled_route(const SiteState& site, TimePoint now, SiteId source) {
   const auto entry = site.routes.find(source);
   return entry != site.routes.end() && entry->second.route.hop_count > 1 &&
@@ -122,7 +135,7 @@ std::optional<TrackStatus> find_slow_route(const SiteState& site, const TreeNode
 
 std::optional<TrackStatus> find_path_fault(const SiteState& site, const TreeNode& node) {
   const std::optional min_delay = get_min_delay(site, node.track.site, node.descriptor);
-  if (!min_delay) return TrackStatus{StreamState::kUnreachable, RefusalDetail::make_site_down(node.track.site)};
+  if (!min_delay) return TrackStatus{StreamState::kUnreachable, describe_missing_route(site, node)};
   if (*min_delay <= node.demand.deadline_delay) return std::nullopt;
   // The cause names the largest part of the time. A clock error also makes the measured delay uncertain by as much.
   if (const Duration margin = site.get_clock_margin(node.track.site);

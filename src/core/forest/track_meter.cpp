@@ -39,6 +39,17 @@ void SteppedMean::add_sample(float sample, float window_sample_count) {
   }
 }
 
+// A pause lengthens one interval. A step back in phase shortens up to two, by different amounts.
+void SteppedMean::add_interval(float interval, float window_sample_count) {
+  if (outlier_) {
+    const float tolerance = kOutlierDeviationCount * std::max<float>(deviation_, kMinRelativeChange);
+    const bool is_confirmed = *outlier_ > mean_ ? interval - mean_ > tolerance * interval
+                                                : std::abs(interval - *outlier_) <= tolerance * interval;
+    if (!is_confirmed) outlier_.reset();
+  }
+  add_sample(interval, window_sample_count);
+}
+
 void TrackMeter::record_frame(const FrameInfo& info, std::optional<Duration> publish_delay, Duration default_period) {
   if (info.capture_time <= newest_frame_.capture_time) return;
   const auto window_frame_count = static_cast<float>(std::max<int64_t>(kWindow / default_period, 1));
@@ -46,7 +57,7 @@ void TrackMeter::record_frame(const FrameInfo& info, std::optional<Duration> pub
     const Duration interval = info.capture_time - newest_frame_.capture_time;
     // A missed exposure in the first interval must not set the period.
     const bool may_be_missed_exposure = period_s_.get_mean() <= 0 && interval < 3 * default_period;
-    period_s_.add_sample(
+    period_s_.add_interval(
         static_cast<float>(to_seconds(may_be_missed_exposure ? std::min(interval, default_period) : interval)),
         window_frame_count);
   }

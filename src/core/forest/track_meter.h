@@ -14,6 +14,8 @@ namespace viewcast {
 class SteppedMean {
  public:
   void add_sample(float sample, float window_sample_count);
+  // The same for the interval between two captures. A pause or a change of phase is no change of the period.
+  void add_interval(float interval, float window_sample_count);
   // 0 without samples.
   [[nodiscard]] float get_mean() const { return mean_; }
 

@@ -7,6 +7,8 @@ namespace {
 
 // A refusal outlasts its evidence by this time, so that the gap between two late frames or two answers does not end it.
 constexpr Duration kReasonHoldTime = 1s;
+// `bandwidth` stands this much longer, which covers a gateway's attempt at another parent.
+constexpr Duration kBandwidthHoldExtension = 500ms;
 // Healthy clocks take up to this much from the deadline.
 constexpr Duration kMaxUsualClockError = 15ms;
 // The shortest time between two changes from one marginal reason to another.
@@ -61,7 +63,7 @@ void StatusReporter::set_sync_failure(TimePoint now, const Refusal& failure) {
 
 bool StatusReporter::is_reason_superseded(TimePoint now, RefusalReason reason) const {
   if (reason == get_refusal().reason || is_refusal(get_gateway_state())) return false;
-  if (is_marginal(get_refusal()) && now < get_next_change_time()) return false;
+  if (is_marginal(get_refusal()) && now < get_next_change_time(reason)) return false;
   return reason == RefusalReason::kUnsynchronized ||
          (reason == RefusalReason::kKeyframe && get_refusal().reason == RefusalReason::kOffline);
 }
@@ -127,11 +129,15 @@ FrameDropCause StatusReporter::diagnose_drop() const {
   return sync_failure_.reason == RefusalReason::kNone ? FrameDropCause::kRankOrder : FrameDropCause::kUnsynchronized;
 }
 
-// The reason that follows an outage describes the stream's return, and the next one need not wait.
-TimePoint StatusReporter::get_next_change_time() const {
+TimePoint StatusReporter::get_next_change_time(RefusalReason reason) const {
   const TimePoint change_time = get_record().reason_change_time;
-  return change_time <= outage_time_ + kReasonHoldTime + kSchedulingMargin ? kDistantPast
-                                                                           : change_time + kReasonChangeInterval;
+  // The reason that follows an outage describes the stream's return, and the next one need not wait.
+  if (change_time <= outage_time_ + kReasonHoldTime + kSchedulingMargin) return kDistantPast;
+  // Frames that arrive in time and miss the window prove that there is bandwidth.
+  const bool is_disproved =
+      get_refusal().reason == RefusalReason::kBandwidth && reason == RefusalReason::kUnsynchronized;
+  return std::min(change_time + kReasonChangeInterval,
+                  is_disproved ? get_expiry_time() + kBandwidthHoldExtension : kNever);
 }
 
 TimePoint StatusReporter::get_expiry_time() const {
@@ -160,13 +166,11 @@ TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& ref
   if (!is_marginal(standing) || !is_marginal(refusal)) return has_gateway_reason() ? now : get_expiry_time();
   // A full resource also explains late and missing frames, so that evidence does not wait for theirs to expire.
   if (refusal.reason == RefusalReason::kBandwidth && standing.reason == RefusalReason::kUnreachable)
-    return std::max(now, get_next_change_time());
-  // Late or missing frames show nothing about the window or the capacity, so they must last for longer.
-  const Duration extension = refusal.reason != RefusalReason::kUnreachable ? 0s
-                             : standing.reason == RefusalReason::kUnsynchronized
-                                 ? kReasonChangeInterval - kReasonHoldTime
-                                 : kReasonHoldTime / 2;
-  return std::max(get_expiry_time() + extension, get_next_change_time());
+    return std::max(now, get_next_change_time(refusal.reason));
+  // Phases and clock errors change slowly, and frames that are late or refused show nothing about them.
+  Duration extension = standing.reason == RefusalReason::kBandwidth ? kBandwidthHoldExtension : 0s;
+  if (standing.reason == RefusalReason::kUnsynchronized) extension = kReasonChangeInterval - kReasonHoldTime;
+  return std::max(get_expiry_time() + extension, get_next_change_time(refusal.reason));
 }
 
 PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {

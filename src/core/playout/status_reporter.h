@@ -3,7 +3,7 @@
 // An *outage* (the camera is offline, or a site is down) and a path that exceeds the deadline by itself exclude every
 // other reason, and replace it at once. The remaining reasons are *marginal*: a stream at the edge of the deadline can
 // be late, outside the window and outbid in turn. One of those replaces another at most every 5 s, so that the
-// application never sees them alternate.
+// application does not see them alternate. Only a reason that frames have disproved ends sooner.
 #pragma once
 
 #include "core/playout/delivery_gate.h"
@@ -61,8 +61,8 @@ class StatusReporter {
   }
   [[nodiscard]] RefusalDetail diagnose_delay(TimePoint now) const;
   [[nodiscard]] RefusalDetail describe_silence(TimePoint now) const;
-  // From when a marginal reason may replace another again.
-  [[nodiscard]] TimePoint get_next_change_time() const;
+  // From when the marginal `reason` may replace the standing one.
+  [[nodiscard]] TimePoint get_next_change_time(RefusalReason reason) const;
   // When the evidence of the standing refusal expires, unless it is confirmed again.
   [[nodiscard]] TimePoint get_expiry_time() const;
   // From when `refusal` may replace the standing one. The first function is for a refusal with the same reason.
