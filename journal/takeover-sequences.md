@@ -42,3 +42,11 @@ pings, the confirmation, and a round trip for the takeover.
 - The fault search then found recoveries of 1.01 to 1.2 s two hops from the site. A distant site's late acknowledgement had hidden the
   fault, so evidence now counts from when the nearest site would have answered. With the active gateway pinging that site on demand,
   the timeout fell from 240 to 200 ms, and the confirmation from 220 to 160 ms. None of the 100 misses the limit.
+
+## More pairs of faults
+
+| schedule | cause | remedy |
+| --- | --- | --- |
+| Gateways are partitioned, and the followed one loses its clients | Only siblings compared reachability | A contested gateway tells other sites how many kinds of client it misses, and they ask the better rival to renew its claim. Clients cannot do it, because they do not notice a cut toward the gateway |
+| A 17 s pause ends as the successor crashes | The link estimates had ended with the sessions, so the links restarted at 1 Mbps | The estimates are kept by site |
+| A gateway two hops from a viewer of whole frames is replaced | Each upper layer kept its own 2 s backoff from the only parent | An outage of the lower layer clears them |

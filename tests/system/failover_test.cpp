@@ -39,6 +39,40 @@ TEST_F(FailoverTest, ARollingUpgradeOfEveryGatewayLosesNoFrame) {
   }
 }
 
+TEST_F(SystemTest, AGracefulStopRequestsNoKeyFrameOfAGrantedOrARefusedLayer) {
+  scenario_.stream.layers = {
+      {.mbps = scenario_.stream.mbps * 0.1, .utility = 0.25},
+      {.mbps = scenario_.stream.mbps * 0.9, .utility = 1, .keyframe_interval = 1000, .keyframe_size_ratio = 2}};
+  scenario_.sites[0].uplink_mbps = get_copies_mbps(2.7);
+  add_viewer(scenario_, 1, {"a/0", "a/1", "a/2", "a/3"});
+  add_event(6, {}, GatewayFault{1, 0, Signal::kTerminate});
+  add_event(7, {}, GatewayFault{0, 0, Signal::kTerminate});
+  run_scenario(8.5);
+  for (const history::CapturedFrame& frame : simulation_->collect_history().frames) {
+    EXPECT_FALSE(frame.capture_time > 5s && frame.upper_layers.at(0).is_keyframe)
+        << frame.stream << " at " << to_seconds(frame.capture_time) << " s";
+  }
+  EXPECT_GE(get_quality(6, 8), get_quality(4, 6) - 1e-9);
+  EXPECT_GT(get_quality(4, 6), 0.7);
+}
+
+TEST_F(SystemTest, ASuccessorsUrgentFramesPrecedeTheBacklogOfAStoppingGateway) {
+  scenario_ = scenario::make_mesh_scenario(3);
+  scenario_.links[1].settings.delay_ms = 245;
+  scenario_.links.pop_back();
+  scenario_.stream.mbps = 6;
+  scenario_.sites[0].uplink_mbps = 29;
+  add_viewer(scenario_, 1, {"a/0", "a/1", "a/2"});
+  add_viewer(scenario_, 2, {"a/3"});
+  add_event(0, {}, scenario::SetCamera{.stream = "a/3", .publish_delay_ms = 8});
+  run_scenario(4);
+  const double tick_s = list_deliveries("v0", "a/0").back().capture_time_s;
+  add_event(tick_s + 0.006, {}, GatewayFault{0, 0, Signal::kTerminate});
+  run_scenario(5);
+  EXPECT_EQ(count_missed_frames("v1", "a/3", 3, 4.5), 0);
+  EXPECT_EQ(count_missed_frames("v0", "a/2", 3, 4.5), 0);
+}
+
 TEST_F(FailoverTest, AnAcknowledgedViewSurvivesACrashAtEachStepOfTheChange) {
   scenario_.viewers[0].rankings.push_back({2, {"a/2", "a/3"}});
   for (const double delay_s : {0.0, 0.0005, 0.001, 0.02, 0.07, 0.13}) {

@@ -402,6 +402,7 @@ void CapacityController::seed_path(TimePoint now, PathId path_id, const PathSeed
   Path& path = implementation_->get_path(path_id);
   path.link.arbiter.record_seed(now, seed.capacity);
   path.loss.continue_estimate(seed.loss_ratio, seed.mean_loss_burst_length);
+  path.delays.continue_estimate(now, seed.one_way_delay);
   path.probes.skip_initial_probes(now);
 }
 

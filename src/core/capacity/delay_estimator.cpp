@@ -6,6 +6,8 @@ namespace viewcast {
 namespace {
 
 constexpr int kSmoothingDivisor = 8;
+// Among the frames of this time, some packet meets an empty queue.
+constexpr Duration kSeedSamplingTime = 500ms;
 
 void update_delay(Duration& reported_delay, Duration delay) {
   delay = std::clamp(delay, 0us, kLogRetention);
@@ -32,7 +34,15 @@ void DelayEstimator::record_round_trip(TimePoint now, Duration outbound_transit_
   // On a busy path with jitter, the short minimum exceeds the base without any change of route.
   const bool has_delay_risen = transit_times_.get_floor() > get_base_transit_time() + kQueueTolerance;
   update_delay(one_way_delay_, (has_delay_risen ? transit_times_.get_floor() : get_base_transit_time()) - clock_offset);
+  if (now < seed_expiry_time_) one_way_delay_ = std::min(one_way_delay_, seeded_delay_);
   update_delay(inbound_delay_, inbound_minimum_.get_minimum() + clock_offset);
+}
+
+void DelayEstimator::continue_estimate(TimePoint now, Duration one_way_delay) {
+  if (one_way_delay <= 0us) return;
+  seeded_delay_ = one_way_delay;
+  seed_expiry_time_ = now + round_trip_time_ + kSeedSamplingTime;
+  one_way_delay_ = std::min(one_way_delay_, one_way_delay);
 }
 
 TransitBound DelayEstimator::get_transit_bound() const {

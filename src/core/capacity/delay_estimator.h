@@ -12,6 +12,9 @@ class DelayEstimator {
   void record_sample(const DelaySample& sample, const SentTrain& train, bool is_queue_standing);
   void record_round_trip(TimePoint now, Duration outbound_transit_time, Duration inbound_transit_time,
                          Duration clock_offset);
+  // An idle session's few samples may all have waited in a queue. Until its frames give better ones, its estimate is at
+  // most that of the session that it replaces.
+  void continue_estimate(TimePoint now, Duration one_way_delay);
   // The route has become longer.
   void reset_base_transit_time(Duration transit_time) { transit_times_.reset_base(transit_time); }
 
@@ -30,6 +33,8 @@ class DelayEstimator {
   WindowedMinimum unqueued_minimum_{WindowedMinimum::kLongBucket};
   TimePoint unqueued_send_time_ = kDistantPast;  // Of the newest of them.
   Duration one_way_delay_{};
+  Duration seeded_delay_{};
+  TimePoint seed_expiry_time_ = kDistantPast;
   Duration inbound_delay_{};
   Duration queue_delay_{};
   Duration round_trip_time_{};

@@ -1,7 +1,6 @@
 #include "core/gateway/failover.h"
 
 #include <algorithm>
-#include <numeric>
 #include <ranges>
 
 namespace viewcast {
@@ -18,10 +17,6 @@ constexpr Duration kMaxHandoverWait = 1s;
 // Covers a round trip to the farthest parent, which sends here until it learns of the successor.
 constexpr Duration kDrainMargin = 400ms;
 constexpr Duration kMaxDrainTime = 950ms;
-// The most uplink time that one report takes from this gateway.
-constexpr Duration kMaxUsageDuration = 50ms;
-// A standby's heartbeats are reported once they amount to a full packet.
-constexpr uint64_t kMinReportedByteCount = 1500;
 // A standby that starts in a large space opens hundreds of sessions, while frames fill the uplink.
 constexpr double kStandbyHandshakeShare = 0.15;
 constexpr BitRate kMinStandbyHandshakeRate = BitRate::from_mbps(1);
@@ -36,6 +31,7 @@ Failover::Failover(GatewayContext& context, NeighborTable& neighbors)
       election_(context.config.gateway_index, context.config.site_gateways.size()),
       reachability_monitor_(context),
       clock_sampler_(context, neighbors),
+      uplink_sharing_(context),
       path_timer_(kPathReplicaInterval) {
   update_handshake_limit();
 }
@@ -75,13 +71,7 @@ void Failover::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan
     election_.accept_handover(peer, forest_replica_.term);
     poll_time_ = kDistantPast;
   } else if (topic == Topic::kUplinkUsage) {
-    auto usage = context_.parse_message<UplinkUsage>(bytes);
-    const auto max_byte_count =
-        static_cast<uint64_t>(context_.transport.get_uplink_capacity().get_byte_count(kMaxUsageDuration));
-    if (!usage) return;
-    usage->byte_count = std::min(usage->byte_count, max_byte_count);
-    usage->control_byte_count = std::min(usage->control_byte_count, usage->byte_count);
-    context_.transport.charge_uplink(now, *usage);
+    uplink_sharing_.receive_usage(now, bytes);
   } else if (auto replica = context_.parse_message<PathReplica>(bytes)) {
     path_replica_ = std::move(*replica);
   }
@@ -192,27 +182,6 @@ void Failover::send_forest_replica(TimePoint now, bool is_final) {
   if (bytes.size() > kMaxStateSize)
     bytes = encode_message(ForestReplica{.term = context_.role.term, .is_final = is_final});
   for (const PeerId peer : siblings_) context_.transport.set_state(now, peer, Topic::kForestReplica, bytes, false);
-}
-
-void Failover::report_uplink_usage(TimePoint now) {
-  if (context_.is_serving()) {
-    reported_usage_.reset();
-    return;
-  }
-  const TransportStatistics statistics = context_.transport.get_statistics();
-  const uint64_t handshake_byte_count = context_.transport.get_session_table().get_counters().handshake_byte_count;
-  const UplinkUsage total{
-      .byte_count = std::reduce(statistics.uplink_bytes.begin(), statistics.uplink_bytes.end(), handshake_byte_count),
-      .control_byte_count = statistics.uplink_bytes[static_cast<size_t>(TrafficKind::kControl)]};
-  const UplinkUsage previous = reported_usage_.value_or(total);
-  reported_usage_ = previous;
-  if (total.byte_count < previous.byte_count + kMinReportedByteCount) return;
-  reported_usage_ = total;
-  const ByteVector usage =
-      encode_message(UplinkUsage{.byte_count = total.byte_count - previous.byte_count,
-                                 .control_byte_count = total.control_byte_count - previous.control_byte_count,
-                                 .is_draining = context_.is_draining});
-  for (const PeerId peer : siblings_) context_.transport.send_event(now, peer, Topic::kUplinkUsage, usage);
 }
 
 // A gateway that renews its claim continues its own Forest, unless its failed successor has replicated a later one.

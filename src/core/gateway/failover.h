@@ -13,6 +13,7 @@
 #include "core/gateway/neighbor_table.h"
 #include "core/gateway/reachability_monitor.h"
 #include "core/gateway/standby_clock_sampler.h"
+#include "core/gateway/uplink_sharing.h"
 
 namespace viewcast {
 
@@ -33,8 +34,7 @@ class Failover {
   GatewayRole advance_election(TimePoint now);
   // Call it after the Forest has advanced.
   void replicate_state(TimePoint now);
-  // A standby and a draining gateway use the uplink too. The active gateway paces for the sum.
-  void report_uplink_usage(TimePoint now);
+  void report_uplink_usage(TimePoint now) { uplink_sharing_.report_usage(now, siblings_); }
   // Gives the new Forest and the Transport what the predecessor replicated.
   void restore_state(TimePoint now);
 
@@ -64,6 +64,7 @@ class Failover {
   Election election_;
   ReachabilityMonitor reachability_monitor_;
   StandbyClockSampler clock_sampler_;
+  UplinkSharing uplink_sharing_;
   SiblingState announced_state_;
   std::set<PeerId> siblings_;
   TimePoint poll_time_ = kDistantPast;
@@ -79,7 +80,6 @@ class Failover {
 
   std::optional<TimePoint> stop_request_time_;
   TimePoint drain_end_time_ = kNever;
-  std::optional<UplinkUsage> reported_usage_;  // Totals; none while this gateway serves.
   bool has_handed_over_ = false;
   bool is_site_leaving_ = false;
 };

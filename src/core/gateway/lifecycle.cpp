@@ -59,6 +59,12 @@ void Lifecycle::start_forest(TimePoint now) {
                    .first_offline_time = start_time_.value_or(now) + CameraService::kConnectionTime},
       forest_listener_);
   parts_.failover.restore_state(now);
+  // A crash loses frames, so only a handover leaves the viewers' decode chains intact.
+  std::set<TrackId> continued_tracks;
+  for (const TreeNodeStatus& node : context_.forest->get_tree_nodes()) {
+    if (context_.role.is_handover && !is_refusal(node.state)) continued_tracks.insert(node.track);
+  }
+  parts_.monitor.continue_chains(std::move(continued_tracks));
   parts_.cameras.report_cameras(now);
   const TimePoint predecessor_time = parts_.failover.get_predecessor_time();
   if (predecessor_time != kDistantPast) ++takeover_count_;

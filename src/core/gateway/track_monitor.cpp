@@ -12,6 +12,10 @@ constexpr size_t kMaxHistoryCount = 16'384;
 
 TrackMonitor::TrackMonitor() : expiry_timer_(kHistoryLifetime) {}
 
+void TrackMonitor::continue_chains(std::set<TrackId> tracks) {
+  continued_tracks_ = std::move(tracks);
+}
+
 void TrackMonitor::record_started_frame(const FrameInfo& info) {
   if (histories_.size() >= kMaxHistoryCount && !histories_.contains(info.track)) return;
   TrackHistory& history = histories_[info.track];
@@ -26,6 +30,10 @@ bool TrackMonitor::record_completed_frame(TimePoint now, const FrameInfo& info) 
   TrackHistory& history = entry->second;
   std::ranges::rotate(history.arrival_delays, history.arrival_delays.begin() + 1);
   history.arrival_delays.back() = now - info.capture_time;
+  if (continued_tracks_.erase(info.track) > 0) {
+    for (uint32_t age = DecodeChain::kWindowSize / 2; age > 0; --age)
+      history.chain.add_frame(info.frame_number - age, true);
+  }
   history.chain.add_frame(info.frame_number, info.is_keyframe);
   return info.capture_time <= history.newest_keyframe.capture_time ||
          history.chain.is_decodable(info.frame_number, info.is_keyframe) ||

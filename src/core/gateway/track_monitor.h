@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <set>
 #include <unordered_map>
 
 #include "core/base/frame_info.h"
@@ -29,6 +30,9 @@ class TrackMonitor {
  public:
   TrackMonitor();
 
+  // The viewers have the earlier frames of these tracks from this gateway's predecessor, or ask for a key frame
+  // themselves.
+  void continue_chains(std::set<TrackId> tracks);
   void record_started_frame(const FrameInfo& info);
   // Returns false if a viewer cannot decode the frame: it follows no key frame, or a frame since then is lost. A frame
   // that only the next one has overtaken may still be repaired, and does not count as lost.
@@ -41,6 +45,7 @@ class TrackMonitor {
 
  private:
   std::unordered_map<TrackId, TrackHistory> histories_;
+  std::set<TrackId> continued_tracks_;  // Until their first complete frame.
   IntervalTimer expiry_timer_;
 };
 

@@ -163,7 +163,8 @@ PathStatus PeerLink::get_status(TimePoint now) const {
                    .loss_ratio = static_cast<float>(estimate.loss_ratio),
                    .mean_loss_burst_length = static_cast<float>(estimate.mean_loss_burst_length),
                    .packet_count_since_loss = path_.get_packet_count_since_loss(),
-                   .wire_overhead = static_cast<float>(wire_overhead)}};
+                   .wire_overhead = static_cast<float>(wire_overhead),
+                   .one_way_delay = estimate.one_way_delay}};
 }
 
 }  // namespace viewcast

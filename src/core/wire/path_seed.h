@@ -14,10 +14,11 @@ struct PathSeed {
   float mean_loss_burst_length = 1;
   uint64_t packet_count_since_loss = 0;
   float wire_overhead = 1;
+  Duration one_way_delay{};  // 0 if unknown.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.capacity, self.loss_ratio, self.mean_loss_burst_length, self.packet_count_since_loss,
-                    self.wire_overhead);
+                    self.wire_overhead, self.one_way_delay);
   }
 };
 

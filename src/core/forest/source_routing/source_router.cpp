@@ -177,6 +177,9 @@ void SourceRouter::update_receptions(TimePoint now) {
 }
 
 TrackStatus SourceRouter::derive_status(TimePoint now, const TreeNode& node, Reception& reception) const {
+  // The refusal that a predecessor got stands until the source has answered this gateway.
+  if (is_refusal(reception.status.state) && !peerings_.contains(node.track.site) && is_awaiting_neighbors(now))
+    return reception.status;
   if (const auto peering = peerings_.find(node.track.site); peering != peerings_.end()) {
     for (const LayerRefusal& refusal : peering->second.refusals) {
       if (get_track(node.track.site, refusal) != node.track) continue;
@@ -322,6 +325,8 @@ std::vector<PlannedTree> SourceRouter::save_trees() const {
 
 void SourceRouter::restore_trees(TimePoint now, std::vector<PlannedTree> trees) {
   restore_time_ = now;
+  for (const auto& [track, node] : site_.nodes)
+    receptions_[track] = {.refusal_time = now, .status = site_.get_status(node)};
   planner_.restore_trees(std::move(trees));
 }
 
