@@ -99,6 +99,15 @@ TEST_F(CamerasTest, TheNewerCameraKeepsItsStreamAcrossFailovers) {
   }
 }
 
+TEST_F(CamerasTest, ShortFirstIntervalPermitsNoAbsenceOfAnotherCamera) {
+  scenario_.stream.keyframe_interval = 5;
+  add_event(0, {}, SetCamera{.stream = "a/1", .fps = 30});
+  add_event(0.1, {}, SetCamera{.stream = "a/1", .fps = 15});
+  add_event(0.2, 0.6, scenario::CameraFault{"a/0", scenario::Signal::kStop});
+  run_scenario(4);
+  EXPECT_EQ(count_missed_frames("v0", "a/0", 2, 3.5), 0);
+}
+
 TEST_F(CamerasTest, CamerasAtOtherRatesThanTheSpaceFlow) {
   for (const double fps : {0.4, 1.0, 5.0, 30.0, 60.0}) {
     scenario_.events = {{1, {}, SetCamera{.stream = "a/1", .fps = fps}}};

@@ -13,9 +13,12 @@ constexpr size_t kMinHoldoverReadingCount = 5;
 constexpr double kMaxWander = 15e-6;
 // Of an oscillator whose rate has not been measured.
 constexpr double kMaxUnknownSkew = 1000e-6;
-// The errors of a healthy source vary by less than this ratio.
-constexpr int kMaxErrorRatio = 2;
 constexpr Duration kReadingTimeout = 8 * kReferenceReadingInterval;
+
+// The errors of a healthy source vary by less than a factor of 2.
+bool is_much_finer(const TimeReference& reference, Duration other_error) {
+  return reference.is_verifying() && 2 * reference.error < other_error;
+}
 
 // Other sites find every time within kAsymmetryMargin of their estimate plausible, so they cannot tell whether a step
 // below twice that was a fault or a correction. The result then contains both times.
@@ -67,7 +70,8 @@ ReferenceTracker::Model ReferenceTracker::fit_model() const {
   if (readings_.size() >= kMinHoldoverReadingCount) {
     model.skew_error = kMaxWander + slopes[slopes.size() - 1 - (slopes.size() / 4)] - slopes[slopes.size() / 4];
     // The measured skew is the source's own estimate, whose uncertainty it states as the growth of its error.
-    model.skew_error = std::max(model.skew_error, error_slopes[error_slopes.size() / 2]);
+    const double stated_error = std::min(error_slopes[error_slopes.size() / 2], kMaxUnknownSkew + std::abs(model.skew));
+    model.skew_error = std::max(model.skew_error, stated_error);
   }
   return model;
 }
@@ -82,8 +86,7 @@ void ReferenceTracker::record_reading(const ReferenceReading& reading) {
     }
     readings_.clear();
   } else if (model_ &&
-             reading.error >
-                 kMaxErrorRatio * model_->extrapolate_reading(reading.local_time, ReferenceState::kHoldover).error) {
+             is_much_finer(model_->extrapolate_reading(reading.local_time, ReferenceState::kHoldover), reading.error)) {
     return;
   }
   readings_.push_back(reading);
@@ -108,7 +111,7 @@ void ReferenceTracker::record_reading(const ReferenceReading& reading) {
 
 void ReferenceTracker::inherit_reference(const TimeReference& sibling) {
   if (model_before_step_) return;
-  if (!model_ || get_reference(sibling.time).error > kMaxErrorRatio * sibling.error) {
+  if (is_much_finer(sibling, model_ ? get_reference(sibling.time).error : kMaxClockError)) {
     model_ = {.reading = {.local_time = sibling.time,
                           .reference_time = sibling.time.time_since_epoch() + sibling.offset,
                           .error = sibling.error},

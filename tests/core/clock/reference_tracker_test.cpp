@@ -68,6 +68,13 @@ TEST_F(ReferenceTrackerTest, HoldoverCoversTheFrequencyErrorThatTheSourceStates)
   EXPECT_TRUE(is_true(get_reference()));
 }
 
+TEST_F(ReferenceTrackerTest, HoldoverOfASourceThatHasNotConvergedStaysValid) {
+  for (source_bound_ = 250ms; source_bound_ < 16s; source_bound_ += 250ms) run_tracker(kReferenceReadingInterval);
+  source_error_.reset();
+  run_tracker(9min);
+  EXPECT_LT(get_reference().error, 17s);
+}
+
 TEST_F(ReferenceTrackerTest, InheritsAFinerReferenceOfASibling) {
   source_bound_ = 1s;
   run_tracker(kReferenceReadingInterval);
