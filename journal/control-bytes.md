@@ -20,3 +20,25 @@ version, not the last one sent, so a lost packet never makes a later one undecod
 measuring zstd, because raw DEFLATE has no frame header and the deltas have only tens of bytes.
 
 What remains is mostly the 49 bytes of IP, UDP and session header per packet, so only fewer packets would gain more.
+
+## 256 sites
+
+Three layers, no time references, `rate_scale` 0.1, simulated, one run each. The figures are kbit/s of both gateways of the mean site from 2 to 5 s,
+while the trees still settle. Each packet's headers count for its first chunk other than feedback.
+
+| | before | each topic's share of the uplink halved |
+| --- | --- | --- |
+| peering messages, with the copies for standbys | 697 | 564 |
+| heartbeats and feedback on links between active gateways | 458 | 495 |
+| heartbeats to and from standbys | 210 | 209 |
+| adverts | 191 | 102 |
+| routes | 183 | 137 |
+| acknowledgements | 183 | 157 |
+| offers | 155 | 97 |
+| clock reports | 104 | 104 |
+| all, with the rest | 2,268 | 1,960 |
+| `view_quality` from 2.5 to 5 s | 0.652 | 0.643 |
+
+The share now falls with the square root of the neighbour count above 64. That trades 0.9 points in this run for 14% of the control bytes. Fewer messages
+mean more heartbeats, since a message replaces one. Routes and adverts exceed one fragment at this size, so they get no delta coding, which is
+the next thing to try.

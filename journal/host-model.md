@@ -22,3 +22,47 @@ The second from 5 to 6 s of that scenario, one run each:
 
 So scheduling jitter costs little. Long turns cost the rest: the pacer keeps only a few milliseconds in the uplink's queue, so the
 uplink idles during any longer turn, while admission still fills it.
+
+## What made turns long
+
+Thread CPU time by section of `Gateway::advance`, on a loaded machine, at 64 sites.
+
+| section | before | change | after |
+| --- | --- | --- | --- |
+| Key frame forecast | up to 22 ms, repeated for each candidate and each new waiter | Equal jobs are merged, a candidate changes only its own links, and decisions share a forecast | up to 5.4 ms. The run above: 0.425 to 0.567 |
+| The same | up to 5.9 ms | At most 1,000 jobs or 3 frames, and an interval that grows with the copies | up to 2.4 ms |
+| Forest update | 0.7 ms, 170 times a second: a third of the gateway's time | In a large space the interval grows with the nodes and requests | Half as many. Without CPU time, 0.776 to 0.774 |
+| Capacity fit | up to 36 ms | Paths are fitted in groups (capacity-estimation.md) | |
+
+The second and third rows were measured only together, with the fit's time left out: from 2 to 5 s, 0.560 at a CPU time factor of 1.5 before, and
+0.745 at a factor of 1.2 after. The factor changed because 1.5 gave the median gateway 0.6 cores, where the real one used 0.46.
+
+A gateway that falls behind stays behind. Once a turn takes 20 ms, every periodic job is due in every turn.
+
+The rest of the profile is flat: kernel 18%, `malloc` and `free` 10%, DEFLATE 5%, and no function of ours above 2%.
+
+## The remaining gap
+
+32 sites on 32 machines of 4 cores, after those changes, one run each. The machines were about half idle. The hypervisor took 1% of the
+median machine's time, and up to 27%.
+
+| | `view_quality` |
+| --- | --- |
+| simulator | 0.670 |
+| real | 0.602 |
+| real, without the extension of the turn interval (cpu-per-wakeup.md) | 0.623 |
+
+Late wakeups had been taken for a shortage of CPU time, but here the hypervisor caused them. The extension now also needs busy cores. It was not
+measured again on the festival on one machine, which leaves 19 to 28% idle and so should keep all of it.
+
+The same scenario in the simulator, from 3 to 10 s:
+
+| model | `view_quality` |
+| --- | --- |
+| none | 0.732 |
+| the turn limit of 2 ms | 0.724 |
+| that, 1 ms more delay on every link, and a delivery delay of 1.5 ms | 0.711 |
+
+The last row stands for an error of the testbed: a packet waited for its link's delay and then crossed the real network, so the comparison was not like for like.
+It now leaves at once with its arrival time in a 4-byte trailer, and the receiving machine holds it. The cost is that a packet within 4 bytes of
+the MTU is fragmented: 31% of them in `smoke` at full rate. A link whose delay the real network also applies now has the larger of the two, not their sum.

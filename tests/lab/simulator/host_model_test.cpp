@@ -52,6 +52,24 @@ TEST_F(HostModelTest, GatewayServesAgainAfterARestartOrPauseWithinATurn) {
   EXPECT_EQ(count_missed_frames(scenario_.viewers[0].name, "a/0", 2, 2.6), 0);
 }
 
+// The source's uplink carries 6 of the 12 requested copies, so the other sites must relay.
+TEST_F(HostModelTest, FullUplinksLoseUnderThreePointsOnMachinesWithSchedulingJitter) {
+  scenario_ = scenario::make_mesh_scenario(4);
+  scenario_.warmup_s = 3;
+  for (size_t site_index = 1; site_index < 4; ++site_index) {
+    add_viewer(scenario_, site_index, {"a/0", "a/1", "a/2", "a/3"});
+    scenario_.sites[site_index].uplink_mbps = get_copies_mbps(2);
+  }
+  scenario_.sites[0].uplink_mbps = get_copies_mbps(6);
+  run_scenario(8);
+  const double expected_quality = report_.scores.view_quality;
+  EXPECT_GT(expected_quality, 0.85);
+  for (scenario::Site& site : scenario_.sites)
+    site.host = {.wakeup_delay_ms = 0.3, .turn_ms = 1, .delivery_delay_ms = 1};
+  run_scenario(8);
+  EXPECT_GT(report_.scores.view_quality, expected_quality - 0.03);
+}
+
 TEST_F(HostModelTest, CpuTimeFactorMakesTurnsTakeTime) {
   start_scenario(1, {.cpu_time_factor = 1});
   simulation_->run_until(0s);
