@@ -1,6 +1,7 @@
 #include "core/forest/outbox.h"
 
 #include <algorithm>
+#include <cmath>
 
 #include "core/forest/advert_format.h"
 #include "core/forest/demand.h"
@@ -17,6 +18,9 @@ constexpr Duration kMinPeeringInterval = 100ms;
 constexpr float kUrgentBidFactor = 1.4F;
 constexpr Duration kMinSendInterval = 30ms;
 constexpr Duration kMaxSendInterval = 4s;
+// Idle sessions' heartbeats grow with the space. Above this many neighbours, the topics' share of the uplink shrinks to
+// make room for them. See journal/control-bytes.md.
+constexpr size_t kFullShareNeighborCount = 64;
 constexpr size_t kPacketOverhead = 100;  // Headers and the acknowledgement.
 
 bool is_urgent_change(const Request& request, const Request& sent) {
@@ -253,7 +257,8 @@ size_t Outbox::send_value(TimePoint now, SiteId id, Channel& channel, Topic topi
 }
 
 TimePoint Outbox::get_next_send_time(TimePoint now, size_t sent_size) const {
-  const BitRate budget = std::max(site_.uplink_capacity * kTopicUplinkShare, kMinTrackRate);
+  const double size_ratio = std::max(static_cast<double>(site_.neighbors.size()) / kFullShareNeighborCount, 1.0);
+  const BitRate budget = std::max(site_.uplink_capacity * (kTopicUplinkShare / std::sqrt(size_ratio)), kMinTrackRate);
   return now + std::clamp(budget.get_transfer_time(static_cast<double>(sent_size)), kMinSendInterval, kMaxSendInterval);
 }
 
