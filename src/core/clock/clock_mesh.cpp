@@ -143,6 +143,7 @@ OffsetEvidence ClockMesh::collect_evidence(const ClockSession& session) const {
   }
   if (const auto offset = session.recall_offset(); offset && !evidence.inherited) {
     evidence.inherited = TimeInterval::from_middle(*offset, kInheritanceTolerance);
+    evidence.is_recalled = true;
   }
   evidence.voted = find_majority_interval(votes);
   return evidence;

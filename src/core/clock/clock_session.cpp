@@ -46,6 +46,11 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
     vote_bias_ = 0us;
   }
   has_inherited_ |= evidence.inherited.has_value();
+  // The history may predate a route change that the parallel session has seen.
+  if (evidence.inherited && !evidence.is_recalled && path_history_) {
+    const Duration bias = evidence.inherited->get_middle() - estimate_.offset;
+    path_history_->latest = {.outbound = estimate_.delays.outbound - bias, .inbound = estimate_.delays.inbound + bias};
+  }
   // A session that opened through a queue keeps the history until the queue has drained.
   if (has_inherited_ && estimate_.is_established) path_history_.reset();
   Duration offset = estimate_.offset + inherited_bias_;

@@ -16,6 +16,7 @@ namespace viewcast {
 // Each interval contains the peer's time less the local time.
 struct OffsetEvidence {
   std::optional<TimeInterval> inherited;
+  bool is_recalled = false;  // Whether `inherited` is from the path's history, and not from a parallel session.
   std::optional<TimeInterval> voted;
   TimeReference own_reference;
   // Every site has a precise reference. The offset is then the references' difference, which is the same on any route.
