@@ -74,3 +74,22 @@ clock, and its API's times are those of `performance.now()`, so it detects the j
 The first run on 65 machines broke promise 2 195 times, all in the first second. Cameras that started late had a first interval of half a period, so
 their sources described them as twice as fast, and every other camera's absence was excused as "between captures". The gate had taken the period on trust.
 It now measures each stream's last two intervals itself. The repeated run had no such violation. The fault search has no camera that starts this way.
+
+## The gate knows no periods
+
+A camera that went from 1 to 30 frames a second broke promise 2 again: no viewer can know that its next frame is due early. Any rule that permits an absence by an inferred
+period has such a case. A slower camera is now refused between its captures, with the cause `between_captures`, and the gate and the checker lost their rules for periods.
+The cost is two statuses for each of its frames. A renderer that hides refused streams must treat this cause as healthy. The viewer page now keeps such a camera in the picture; before, it
+drew only each instant's frames.
+
+## Tracks follow the same rule
+
+Messages used the estimate while a reference was coarser than 25 ms, which was 50 ms wrong in the first seconds on routes with 100 ms of asymmetry. They now carry the site stamp, and all are
+verified. A route of 260 ms between references that err by 8 ms in opposite directions, with bounds of 10 ms, has 3 ms to spare. On a loaded machine its audio is dropped for seconds.
+
+## A coarse reference at the viewer
+
+With a 50 ms reference at the viewer, a site with a session was estimated by packets and a relayed site by references, so the two never shared a tick. The gateway now states one correction for all
+sources. It moves only the estimate, so a wrong reference still cannot spread into a proof.
+
+Not fixed: an inter-coded stream whose clock error exceeds the period cannot enter an instant while another site is delivered, because its key frame is never provably later.

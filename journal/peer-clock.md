@@ -77,3 +77,39 @@ has itself inherited: 80 of 80 seeds pass.
 
 With four sites, one voter's failover left no majority, and the outvoted asymmetry returned. A vote now stands until another excludes it, but only
 if its correction exceeds its own error by 21 ms, because sessions that open through queues also vote.
+
+## Late frames in large spaces
+
+`flash_crowd` (generator seed 19, rate scale 0.02) showed 94 frames up to 3.8 ms late. The guess was that small biases add up by hop. A trace of
+every clock sample and every frame's translation against true time refuted it: relays add about 1 ms, and the first hop from one site erred by 17 ms
+with a bound of 3.5. That site's uplink queue stood at 35 to 50 ms for the whole run. Half a second after the start, a delay fit had raised its
+estimate from the true 1.60 to 1.96 Mbps, while the unpaced handshakes of two gateways made the send log wrong. Nearly all 126 sessions then opened through the
+full queue, so neither the estimator nor the clocks could see it.
+
+The uplink's estimate now does not rise above the configured rate while handshakes take over 4% of it. A first rule, no rise while most paths are under 2 s old,
+worked as well, but delayed the probing of small idle sites.
+
+| Simulator, all frames at all gateways | Largest error beyond `clock_error` (the margin is 10.5 ms) |
+| --- | --- |
+| Before: `flash_crowd` 19; `thin_festival` 11, 14 s | 14.4; 16.3 ms |
+| First rule: those two for 10 s; `flash_crowd` 12; `thin_festival` 14 | 3.4, 3.1; 2.6; 2.5 ms |
+| **Handshake rule**: those two for 6 s; `flash_crowd` 15; 256 sites with 1,000 viewers at 0.05 for 6 s | 3.5, 4.4; 2.2; 3.7 ms |
+
+The rest is probably serialization and paced backlog on 1.6 Mbps uplinks. It breaks a promise only together with over 12 ms of asymmetry. The median bound is 4.6 to 5.4 ms
+against a true error of under 2.2 ms for 80% of the frames. It is already exceeded for about 1% of them, so it was not narrowed.
+
+## The first votes were useless
+
+One report with votes is exempt from the byte budget. It left as soon as two third sites had sessions, whose bounds were still 40 ms or more, and on a 2.7 Mbps uplink
+the next report came 3 s later. The exemption now waits until a majority of the votes is within the asymmetry margin. That fixed three fault schedules.
+
+## A constant queue overflows
+
+Cross traffic of 1.2 times the uplink for the first 15 s left an error of 25 ms for good. Its delays equal those of a route that gets shorter in one direction, and a bound
+that covers both cases fits no sync window. The difference is loss: a direction that has lost 3% more than twice the other's share never counts as steady. Sessions with frames are now
+corrected within 2 s. Idle sessions often are not, since their small packets still fit a full queue; one of five such runs still overstated synchronization.
+
+## A stale history
+
+Two one-way changes of +52 and -48 ms restored the round trip of a path's oldest history. When the parallel session's evidence ended, that history replaced the inherited
+offset. Inheriting from a session now also updates the history.

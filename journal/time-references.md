@@ -50,3 +50,12 @@ The three changes were made together; each case exercises one of them.
 - When such a queue drained, the other sessions' stale votes pulled the corrected one back by 44 ms. Votes that packets
   refute, or that predate a large inherited correction, no longer count.
 - A site's only gateway that crashes within about 4 s of a route getting longer still waits 5 s for its links.
+
+## Restarts
+
+A gateway that restarted after a step of 8 ms trusted its clock, and stated errors of 2.4 ms. It now inherits the step, or a much finer reference, from its sibling's first report.
+A site's only gateway cannot, so the fault search, which no longer spares one, finds such a schedule now and then (seed 85000115). The other sites' path histories could reveal the step; that is not built.
+
+A restarted chronyd's first readings, with errors of seconds, no longer replace a holdover. With a restart of chronyd, two crashes and reversed NTP routes, a remote rank is delivered in 47 to 68% of the ticks, against 54 and 56%: no clear gain,
+because the reversal makes the holdover's error grow by 4 ms a second. That growth now includes what the source states. My first version had no limit on it, so an unconverged chronyd's
+1 s a second made the reference invalid after a minute, and viewers lost all remote audio for 7 s.
