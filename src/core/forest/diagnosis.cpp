@@ -14,6 +14,8 @@ constexpr double kMinFrameLossRatio = 0.02;
 // The loss estimate of a slow link also counts the few packets that an outage or a full queue drops at its start, and
 // loss repair delivers nearly every frame below this figure. The dashboard has the same threshold.
 constexpr uint8_t kMinHarmfulLossPercent = 5;
+// A quote states its spare rate without headers, so an idle uplink seems to be used by up to this share.
+constexpr double kMinBusyUplinkShare = 0.25;
 constexpr Duration kLastQuoteLifetime = 10s;    // For about this long, its price keeps a site from asking again.
 constexpr Duration kRouteSendDelay = 100ms;     // For the neighbour's next update of the topology.
 constexpr Duration kRouteSettlingTime = 700ms;  // Two updates of the topology in a large space.
@@ -110,6 +112,22 @@ std::optional<TrackStatus> find_slow_transfer(const SiteState& site, const TreeN
                                                       min_delay - publish_delay, limit - (delay - fixed_delay))};
 }
 
+// The uplink of the granting parent, if the track's frames are late once they wait behind that parent's other
+// copies. Cameras capture on the same ticks, so those copies occupy its uplink at once, for its used share of a period.
+// The parent drops such frames without sending them.
+std::optional<RefusalDetail> find_slow_queue(const SiteState& site, const TreeNode& node,
+                                             const ParentRequest& request) {
+  const Quote* quote = find_quote(site, request.parent);
+  if (quote == nullptr || !request.is_granted() || quote->uplink_capacity <= BitRate()) return std::nullopt;
+  const double used_share = 1 - (BitRate::from_mbps(quote->spare_uplink_mbps.get_value()) / quote->uplink_capacity);
+  const TreePosition position =
+      predict_position(site, node.descriptor, site.neighbors.at(request.parent), request.answer.position);
+  const Duration delay =
+      position.arrival_delay + position.burst_delay + std::chrono::round<Duration>(node.descriptor.period * used_share);
+  if (used_share < kMinBusyUplinkShare || delay <= node.demand.deadline_delay) return std::nullopt;
+  return describe_resource(site, request.parent, *quote, /*is_link=*/false);
+}
+
 // The neighbours of a failed source notice it one by one, and until the last has, their routes replace each other.
 bool has_unsettled_route(const SiteState& site, TimePoint now, SiteId source) {
   const auto entry = site.routes.find(source);
@@ -137,14 +155,15 @@ std::optional<TrackStatus> find_path_fault(const SiteState& site, const TreeNode
   const std::optional min_delay = get_min_delay(site, node.track.site, node.descriptor);
   if (!min_delay) return TrackStatus{StreamState::kUnreachable, describe_missing_route(site, node)};
   if (*min_delay <= node.demand.deadline_delay) return std::nullopt;
-  // The cause names the largest part of the time. A clock error also makes the measured delay uncertain by as much.
-  if (const Duration margin = site.get_clock_margin(node.track.site);
-      margin > *min_delay - margin && margin > kAsymmetryMargin && *min_delay - margin <= node.demand.deadline_delay)
-    return TrackStatus{StreamState::kUnreachable, RefusalDetail::make_clock_error(node.track.site, margin)};
+  // Coarse time references make the measured delay uncertain, and only the remainder proves that the path is too long.
+  const Duration margin = site.get_clock_margin(node.track.site);
   const Duration publish_delay = node.descriptor.publish_delay;
+  const Duration path_delay = std::max(*min_delay - publish_delay - (margin > kAsymmetryMargin ? margin : 0us), 0us);
+  if (publish_delay + path_delay <= node.demand.deadline_delay)
+    return TrackStatus{StreamState::kUnreachable, RefusalDetail::make_clock_error(node.track.site, margin)};
   return TrackStatus{StreamState::kUnreachable,
-                     RefusalDetail::make_excess_delay(node.track.site, site.config.site, publish_delay,
-                                                      *min_delay - publish_delay, node.demand.deadline_delay)};
+                     RefusalDetail::make_excess_delay(node.track.site, site.config.site, publish_delay, path_delay,
+                                                      node.demand.deadline_delay)};
 }
 
 std::optional<TrackStatus> find_camera_fault(const TreeNode& node) {
@@ -173,7 +192,9 @@ std::optional<TrackStatus> explain_failed_request(const SiteState& site, const T
   if (const RefusalDetail detail = explain_poor_delivery(site, node);
       site.is_large_space() && is_capacity_cause(detail.cause))
     return TrackStatus{StreamState::kNoBandwidth, detail};
-  return find_slow_transfer(site, node, request.parent, request.answer.position);
+  if (auto refusal = find_slow_transfer(site, node, request.parent, request.answer.position)) return refusal;
+  const std::optional uplink = find_slow_queue(site, node, request);
+  return uplink ? std::optional(TrackStatus{StreamState::kNoBandwidth, *uplink}) : std::nullopt;
 }
 
 RefusalDetail explain_poor_delivery(const SiteState& site, const TreeNode& node) {
