@@ -30,6 +30,14 @@ class TrackMeterTest : public ::testing::Test {
   FrameInfo frame_;
 };
 
+TEST_F(TrackMeterTest, NeitherAPauseNorAStepInPhaseChangesThePeriod) {
+  record_intervals(1, 30);
+  for (const Duration interval : {2000ms, 50ms, 50ms, 1ms, 30ms, 50ms, 50ms}) {
+    record_frame(10'000, false, interval);
+    EXPECT_NEAR(to_seconds(meter_.get_descriptor().period), 0.05, 0.001);
+  }
+}
+
 TEST_F(TrackMeterTest, NoiseRarelyChangesTheDescriptorAndAStepDoesWithinTwoFrames) {
   Random random(1);
   for (const double size : {100'000, 8'000'000, 100'000, 30'000}) {

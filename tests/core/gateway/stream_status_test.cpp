@@ -51,6 +51,15 @@ TEST_F(StreamStatusTest, PathBeyondTheViewersOwnDeadlineOutweighsAFullUplink) {
   EXPECT_EQ(get_status().detail.cause, RefusalCause::kPathTooLong);
 }
 
+TEST_F(StreamStatusTest, OnlyAPathBeyondTheDeadlineItselfExceedsIt) {
+  viewer.space_deadline = 300ms;
+  layers[0].status = {StreamState::kUnreachable, RefusalDetail::make_path_too_long(kSource, kViewerSite, 275ms, 265ms)};
+  layers[0].route_delay = 275ms;
+  EXPECT_FALSE(get_status().exceeds_deadline);
+  layers[0].route_delay = 285ms;
+  EXPECT_TRUE(get_status().exceeds_deadline);
+}
+
 TEST_F(StreamStatusTest, ViewersOwnDeadlineNamesThePathOrTheCamera) {
   viewer.deadline = 160ms;
   EXPECT_EQ(get_status().state, StreamState::kFlowing);

@@ -118,7 +118,7 @@ TEST_F(RecordedRun, SiteScopeWidensTheWindowOnlyBetweenSites) {
   EXPECT_THAT(get_violation_kinds(), ElementsAre("synchronization.spread"));
 }
 
-TEST_F(RecordedRun, RigsExcuseUnsynchronizedOnlyInTheSpaceScope) {
+TEST_F(RecordedRun, RigsPermitUnsynchronizedOnlyInTheSpaceScope) {
   scenario_.sites[0].rig = {.sensor_fps = 10};
   refuse_stream(5s, "b/2", "unsynchronized");
   remove_frames("b/2", 50, kTickCount);

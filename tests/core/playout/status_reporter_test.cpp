@@ -1,0 +1,64 @@
+// When one refusal replaces another.
+#include "core/playout/playout_test.h"
+
+namespace viewcast {
+namespace {
+
+using testing::ElementsAre;
+
+class StatusReporterTest : public PlayoutTest {
+ protected:
+  StatusReporterTest() { request_view(0ms, "A"); }
+
+  void schedule_refusal(Duration time, StreamState state, const RefusalDetail& detail, bool exceeds_deadline = false) {
+    schedule_status(
+        TimePoint(time),
+        {.stream = get_stream('A'), .state = state, .detail = detail, .exceeds_deadline = exceeds_deadline});
+  }
+  void schedule_full_uplink(Duration time) {
+    schedule_refusal(time, StreamState::kNoBandwidth, RefusalDetail::make_uplink_full(source_, {}));
+  }
+  void schedule_long_path(Duration time, bool exceeds_deadline = false) {
+    schedule_refusal(time, StreamState::kUnreachable, RefusalDetail::make_path_too_long(source_, {}, 290ms, 285ms),
+                     exceeds_deadline);
+  }
+
+  SiteId source_ = get_stream('A').site;
+};
+
+TEST_F(StatusReporterTest, MarginalReasonsReplaceEachOtherAtMostEveryFiveSeconds) {
+  for (Duration time = 10ms; time < 30s; time += 4s) {
+    schedule_long_path(time);
+    schedule_full_uplink(time + 2s);
+  }
+  run_until(TimePoint(30s));
+  const auto statuses = select_events(ViewerEvent::Type::kStreamStatus);
+  ASSERT_GE(statuses.size(), 4);
+  for (size_t index = 2; index < statuses.size(); ++index)
+    EXPECT_GE(statuses[index].time - statuses[index - 1].time, 5s);
+}
+
+TEST_F(StatusReporterTest, AnOutageReplacesANewReasonAtOnce) {
+  schedule_long_path(10ms);
+  schedule_full_uplink(100ms);
+  schedule_refusal(200ms, StreamState::kUnreachable, RefusalDetail::make_site_down(source_));
+  run_until(TimePoint(210ms));
+  EXPECT_THAT(get_refusals(), ElementsAre("A unreachable", "A bandwidth", "A unreachable"));
+}
+
+TEST_F(StatusReporterTest, APathBeyondTheDeadlineReplacesANewReasonAtOnce) {
+  schedule_long_path(10ms);
+  schedule_full_uplink(100ms);
+  schedule_long_path(200ms, /*exceeds_deadline=*/true);
+  run_until(TimePoint(210ms));
+  EXPECT_THAT(get_refusals(), ElementsAre("A unreachable", "A bandwidth", "A unreachable"));
+}
+
+TEST_F(StatusReporterTest, BandwidthIsNotReportedWithoutAFullResource) {
+  schedule_refusal(10ms, StreamState::kNoBandwidth, RefusalDetail::make_no_frames(source_, {}, 0s));
+  run_until(TimePoint(3s));
+  EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
+}
+
+}  // namespace
+}  // namespace viewcast
