@@ -251,8 +251,8 @@ class CauseOracle::Query {
   // deadline.
   [[nodiscard]] std::string refute_lateness() const {
     const double max_age_ms = to_milliseconds(detail_.delay) + get_clock_error_ms(source_) + kDelayMarginMs;
-    const double min_age_ms =
-        get_publish_delay_ms() + oracle_.path_delays_.compute_delays_ms(claim_.viewer.site_index, claim_.time)[source_];
+    const double min_age_ms = to_milliseconds(claim_.stream.camera.get_settings(claim_.time).publish_delay) +
+                              oracle_.path_delays_.compute_delays_ms(claim_.viewer.site_index, claim_.time)[source_];
     if (max_age_ms < min_age_ms && !has_recent_outage() && !has_recent_event<SetLink, SetCamera>())
       return fmt::format("the fastest path takes {:.0f} ms", min_age_ms);
     return max_age_ms >= to_milliseconds(scenario_.get_deadline(claim_.viewer)) ? "" : "that delay meets the deadline";

@@ -106,8 +106,13 @@ class ReasonCheck final : public ViewerObserver {
 
 class StandingStatusCheck final : public ViewerObserver {
  public:
-  StandingStatusCheck(const ViewerState& state, PathDelays& path_delays, const CauseOracle* oracle)
-      : ViewerObserver(state), scenario_(state.run.get_scenario()), path_delays_(path_delays), oracle_(oracle) {}
+  StandingStatusCheck(const ViewerState& state, PathDelays& path_delays, const CauseOracle* oracle,
+                      Duration asymmetry_tolerance)
+      : ViewerObserver(state),
+        scenario_(state.run.get_scenario()),
+        path_delays_(path_delays),
+        oracle_(oracle),
+        asymmetry_tolerance_(asymmetry_tolerance) {}
 
   void on_time_advanced() override {
     const Ranking* ranking = state_.find_ranking(state_.latest_view_id);
@@ -171,11 +176,12 @@ class StandingStatusCheck final : public ViewerObserver {
     Duration publish_delay = record.camera.get_settings(time).publish_delay;
     if (publish_delay >= kLongPipelineDelay)
       publish_delay = std::min(publish_delay, record.camera.get_settings(time - publish_delay).publish_delay);
-    // A grant comes with a frame, which may have been captured up to one deadline earlier.
+    // A grant comes with a frame, which may have been captured up to one deadline earlier, and to which the
+    // integrity check grants asymmetry_tolerance_.
     const Duration deadline = scenario_.get_deadline(state_.viewer);
     if (status.is_granted)
       publish_delay = std::min(publish_delay, record.camera.get_settings(time - deadline).publish_delay);
-    const Duration time_budget = deadline - publish_delay;
+    const Duration time_budget = deadline - publish_delay + (status.is_granted ? asymmetry_tolerance_ : 0us);
     return path_delay_ms > to_milliseconds(time_budget) ||
            (!status.is_granted && is_camera_down(scenario_, record.name, time));
   }
@@ -198,6 +204,7 @@ class StandingStatusCheck final : public ViewerObserver {
   const scenario::Scenario& scenario_;
   PathDelays& path_delays_;
   const CauseOracle* oracle_;
+  Duration asymmetry_tolerance_;
   Duration next_sample_time_ = kReasonDelay;
   std::map<StreamIndex, Duration> status_times_;
   std::set<const history::StreamStatus*> reported_;
@@ -210,8 +217,8 @@ std::unique_ptr<ViewerObserver> make_reason_check(const ViewerState& state) {
 }
 
 std::unique_ptr<ViewerObserver> make_standing_status_check(const ViewerState& state, PathDelays& path_delays,
-                                                           const CauseOracle* oracle) {
-  return std::make_unique<StandingStatusCheck>(state, path_delays, oracle);
+                                                           const CauseOracle* oracle, Duration asymmetry_tolerance) {
+  return std::make_unique<StandingStatusCheck>(state, path_delays, oracle, asymmetry_tolerance);
 }
 
 }  // namespace viewcast::checker
