@@ -10,13 +10,8 @@ namespace {
 // By how much a true capture time of `instant` may miss a limit.
 Duration get_tolerance(const ViewerState& state, const CheckOptions& options, const ResolvedInstant& instant,
                        bool is_verified) {
-  const auto lacks_reference = [&](std::optional<size_t> site_index) {
-    return site_index && !state.run.get_scenario().sites[*site_index].wall_clock_error_ms;
-  };
-  const bool is_estimated = std::ranges::any_of(instant.frames, [&](const ResolvedFrame& frame) {
-    return state.is_remote(frame.stream) &&
-           (lacks_reference(state.viewer.site_index) || lacks_reference(state.run.get_stream(frame.stream).site_index));
-  });
+  const bool is_estimated = std::ranges::any_of(
+      instant.frames, [&](const ResolvedFrame& frame) { return state.has_estimated_times(frame.stream); });
   return options.clock_tolerance + (is_estimated && !is_verified ? options.asymmetry_tolerance : 0us);
 }
 

@@ -141,7 +141,7 @@ class StandingStatusCheck final : public ViewerObserver {
       return;
     const auto report_if_always = [&](const char* kind, auto is_false) {
       for (Duration sample_time = time; sample_time >= start_time; sample_time -= kTruthSampleInterval) {
-        if (!(this->*is_false)(record, status, sample_time)) return;
+        if (!(this->*is_false)(stream, status, sample_time)) return;
       }
       reported_.insert(&status);
       add_violation(state_.report, {kind, state_.viewer.name, time,
@@ -166,8 +166,8 @@ class StandingStatusCheck final : public ViewerObserver {
     return path_delays_.compute_delays_ms(state_.viewer.site_index, time)[source_index];
   }
 
-  [[nodiscard]] bool is_reason_false(const StreamRecord& record, const history::StreamStatus& status,
-                                     Duration time) const {
+  [[nodiscard]] bool is_reason_false(StreamIndex stream, const history::StreamStatus& status, Duration time) const {
+    const StreamRecord& record = state_.run.get_stream(stream);
     if (status.reason == "unreachable") return false;
     if (status.reason == "offline") return !is_camera_interrupted(scenario_, record.name, time);
     const double path_delay_ms = get_path_delay_ms(*record.site_index, time);
@@ -181,13 +181,14 @@ class StandingStatusCheck final : public ViewerObserver {
     const Duration deadline = scenario_.get_deadline(state_.viewer);
     if (status.is_granted)
       publish_delay = std::min(publish_delay, record.camera.get_settings(time - deadline).publish_delay);
-    const Duration time_budget = deadline - publish_delay + (status.is_granted ? asymmetry_tolerance_ : 0us);
+    const Duration time_budget = deadline - publish_delay +
+                                 (status.is_granted && state_.has_estimated_times(stream) ? asymmetry_tolerance_ : 0us);
     return path_delay_ms > to_milliseconds(time_budget) ||
            (!status.is_granted && is_camera_down(scenario_, record.name, time));
   }
 
-  [[nodiscard]] bool is_detail_false(const StreamRecord& record, const history::StreamStatus& status,
-                                     Duration time) const {
+  [[nodiscard]] bool is_detail_false(StreamIndex stream, const history::StreamStatus& status, Duration time) const {
+    const StreamRecord& record = state_.run.get_stream(stream);
     const std::string& cause = status.detail.cause;
     if (cause.empty()) return false;
     if (cause == "site_down")
