@@ -179,10 +179,10 @@ std::optional<TrackStatus> explain_failed_request(const SiteState& site, const T
                                                   const ParentRequest& request) {
   const std::optional<TrackStatus>& status = request.answer.status;
   if (request.answer.verdict == Verdict::kRefused && status) {
-    // These four causes describe the parent's own situation, and prove nothing about this site's other paths.
+    // A parent's outages and delays prove nothing about this site's other paths. A camera's fault is left to
+    // find_camera_fault, because relays would otherwise repeat it to each other long after its end.
     const RefusalCause cause = status->detail.cause;
-    const bool is_evidence = cause != RefusalCause::kSiteDown && cause != RefusalCause::kPathTooLong &&
-                             cause != RefusalCause::kClockError && cause != RefusalCause::kNoFrames;
+    const bool is_evidence = is_capacity_cause(cause) || cause == RefusalCause::kPathLossy;
     return is_evidence ? status : std::nullopt;
   }
   if (is_silent(site.neighbors.at(request.parent), kNever)) return std::nullopt;
