@@ -159,7 +159,8 @@ Duration get_unreferenced_asymmetry(const Scenario& scenario) {
   double asymmetry_ms = 0;
   for (const auto& [sites, settings] : scenario.links)
     asymmetry_ms += std::abs(get_delay_ms(sites[0], sites[1]) - get_delay_ms(sites[1], sites[0]));
-  return from_milliseconds(asymmetry_ms / 2);
+  constexpr double kPromisedAsymmetryMs = 20;
+  return from_milliseconds(std::max(0.0, asymmetry_ms - kPromisedAsymmetryMs) / 2);
 }
 
 }  // namespace viewcast::fault_search

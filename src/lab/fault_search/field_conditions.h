@@ -21,8 +21,9 @@ FieldConditions add_field_conditions(scenario::Scenario& scenario, Random& rando
 // Whether every site has a reference with which the promises hold at any asymmetry.
 bool has_fine_references(const scenario::Scenario& scenario);
 
-// By how much the packets' estimate of a clock offset can be wrong, in a space where only some sites have a time
-// reference: half the sum of the links' initial asymmetries. It is 0 in every other space.
+// By how much the packets' estimate of a clock offset can exceed its margin, in a space where only some sites have a
+// time reference: half of what the sum of the links' initial asymmetries exceeds the promised 20 ms by. It is 0 in
+// every other space.
 Duration get_unreferenced_asymmetry(const scenario::Scenario& scenario);
 
 }  // namespace viewcast::fault_search
