@@ -23,6 +23,7 @@ void SpaceLoad::reset_network(std::vector<SiteNetwork> sites) {
     ++queue;
   };
   mean_uplink_price_ = 0;
+  visited_copy_count_ = 0;
   for (const SiteNetwork& site : sites_) {
     mean_uplink_price_ += site.uplink_price / static_cast<float>(sites_.size());
     reset_next_queue(site.uplink, QueueDiscipline::kEarliestDeadline);
@@ -92,16 +93,25 @@ float SpaceLoad::estimate_loss_after(size_t queue_index, QueueKind kind, std::sp
     if (get_queue_index(copy, kind) == queue_index)
       order_.insert(std::ranges::upper_bound(order_, copy.slack_ms, {}, &RoutedCopy::slack_ms), &copy);
   }
+  visited_copy_count_ += order_.size();
   return estimate_lost_value(queue.capacity, queue.discipline, order_);
 }
 
-float SpaceLoad::estimate_replacement_cost(std::span<const RoutedCopy> removed,
-                                           std::span<const RoutedCopy> added) const {
-  float cost = 0;
-  for_each_queue(removed, added, [&](size_t queue_index, QueueKind kind) {
-    cost += estimate_loss_after(queue_index, kind, removed, added) - queues_[queue_index].lost_value;
+// Only a queue from which a copy is removed can lose less value, and it can save no more than it loses now.
+std::optional<float> SpaceLoad::estimate_replacement_cost(std::span<const RoutedCopy> removed,
+                                                          std::span<const RoutedCopy> added, float max_cost) const {
+  float min_cost = 0;
+  std::bitset<kMaxQueueCount> has_removal;
+  for_each_queue(removed, {}, [&](size_t queue_index, QueueKind /*kind*/) {
+    min_cost -= queues_[queue_index].lost_value;
+    has_removal[queue_index] = true;
   });
-  return cost;
+  for_each_queue(removed, added, [&](size_t queue_index, QueueKind kind) {
+    if (min_cost >= max_cost) return;
+    min_cost += estimate_loss_after(queue_index, kind, removed, added) -
+                (has_removal[queue_index] ? 0 : queues_[queue_index].lost_value);
+  });
+  return min_cost < max_cost ? std::optional(min_cost) : std::nullopt;
 }
 
 float SpaceLoad::estimate_queue_cost(const RoutedCopy& copy, QueueKind kind) const {

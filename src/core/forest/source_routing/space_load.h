@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <vector>
 
 #include "core/forest/source_routing/queue_model.h"
@@ -29,14 +30,16 @@ class SpaceLoad {
   void add_copies(std::span<const RoutedCopy> copies);
   // `removed` are copies that were added before. Both spans belong to one track.
   void replace_copies(std::span<const RoutedCopy> removed, std::span<const RoutedCopy> added);
-  // By how much replace_copies would raise the lost value.
-  [[nodiscard]] float estimate_replacement_cost(std::span<const RoutedCopy> removed,
-                                                std::span<const RoutedCopy> added) const;
+  // By how much replace_copies would raise the lost value. nullopt as soon as that is known to reach max_cost.
+  [[nodiscard]] std::optional<float> estimate_replacement_cost(std::span<const RoutedCopy> removed,
+                                                               std::span<const RoutedCopy> added, float max_cost) const;
   // By how much `copy` alone would raise the lost value of one of its queues.
   [[nodiscard]] float estimate_queue_cost(const RoutedCopy& copy, QueueKind kind) const;
   // The value lost for each further byte per millisecond that is reserved in a queue between the two sites.
   [[nodiscard]] float estimate_price(SiteIndex sender, SiteIndex receiver, QueueKind kind) const;
 
+  // By the estimates since reset_network. Their CPU time is proportional to it.
+  [[nodiscard]] size_t get_visited_copy_count() const { return visited_copy_count_; }
   [[nodiscard]] float get_mean_uplink_price() const { return mean_uplink_price_; }
   [[nodiscard]] SiteIndex get_site_count() const { return static_cast<SiteIndex>(sites_.size()); }
   [[nodiscard]] const SiteNetwork& get_site(SiteIndex site) const { return sites_[site]; }
@@ -61,6 +64,7 @@ class SpaceLoad {
   std::vector<SiteNetwork> sites_;
   std::vector<Queue> queues_;
   float mean_uplink_price_ = 0;
+  mutable size_t visited_copy_count_ = 0;
   mutable std::vector<const RoutedCopy*> order_;  // Reused by each estimate.
 };
 

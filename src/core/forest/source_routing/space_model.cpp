@@ -61,19 +61,20 @@ void SpaceModel::load_reports(SiteId own_site, const std::map<SiteId, LoadReport
     }
   }
   load_.reset_network(std::move(sites));
+  std::vector<RoutedCopy> copies;
   for (const SiteId source : std::span(site_ids_).subspan(1)) {
     const LoadReport& report = reports.at(source);
     for (size_t index = 0; index < report.trees.size(); ++index) {
       if (const TrackDescriptor* descriptor = catalog.find_descriptor(get_track(source, report.trees[index])))
-        add_tree(source, report, static_cast<uint16_t>(index), *descriptor);
+        append_copies(source, report, static_cast<uint16_t>(index), *descriptor, copies);
     }
   }
+  load_.add_copies(copies);
 }
 
-void SpaceModel::add_tree(SiteId source, const LoadReport& report, uint16_t track_index,
-                          const TrackDescriptor& descriptor) {
+void SpaceModel::append_copies(SiteId source, const LoadReport& report, uint16_t track_index,
+                               const TrackDescriptor& descriptor, std::vector<RoutedCopy>& copies) const {
   const RoutedTrack track = make_routed_track(track_index, descriptor);
-  std::vector<RoutedCopy> copies;
   for (const CopyReport& copy : report.trees[track_index].copies) {
     const std::optional sender = find_site_index(report.get_site(source, copy.sender));
     const std::optional receiver = find_site_index(report.get_site(source, copy.receiver));
@@ -89,7 +90,6 @@ void SpaceModel::add_tree(SiteId source, const LoadReport& report, uint16_t trac
                       .sender = *sender,
                       .receiver = *receiver});
   }
-  load_.add_copies(copies);
 }
 
 std::optional<SiteIndex> SpaceModel::find_site_index(SiteId site) const {

@@ -22,7 +22,8 @@ class SpaceModel {
   [[nodiscard]] float estimate_inbound_price(SiteId sender) const;
 
  private:
-  void add_tree(SiteId source, const LoadReport& report, uint16_t track_index, const TrackDescriptor& descriptor);
+  void append_copies(SiteId source, const LoadReport& report, uint16_t track_index, const TrackDescriptor& descriptor,
+                     std::vector<RoutedCopy>& copies) const;
 
   std::vector<SiteId> site_ids_;
   SpaceLoad load_;

@@ -8,8 +8,8 @@
 namespace viewcast {
 namespace {
 
-constexpr size_t kMaxEvaluationCount = 2000;  // About a millisecond.
-constexpr int kMaxYieldCount = 3;             // Of the steps by which other copies give way in one exchange.
+constexpr size_t kMaxVisitedCopyCount = 40000;  // About a millisecond, during which the gateway sends nothing.
+constexpr int kMaxYieldCount = 3;               // Of the steps by which other copies give way in one exchange.
 // Sources plan on reports that are one delay old, so several would take the same spare capacity for a small gain. A
 // move therefore costs these shares of the copy's value, and of its rate at the mean price.
 constexpr float kMoveValueShare = 0.03F;
@@ -56,6 +56,7 @@ void TreeSearch::improve_trees() {
     const RoutedTrack* track;
     SiteIndex site;
   };
+  max_visited_copy_count_ = load_.get_visited_copy_count() + kMaxVisitedCopyCount;
   std::vector<Position> positions;
   for (const RoutedTrack& track : tracks_) {
     for (SiteIndex site = 0; site < load_.get_site_count(); ++site) {
@@ -68,19 +69,22 @@ void TreeSearch::improve_trees() {
   }
   std::ranges::stable_sort(positions, {}, &Position::order);
   for (const Position& position : positions) {
-    if (evaluation_count_ < kMaxEvaluationCount) improve_position(*position.track, position.site);
+    if (has_work_budget()) improve_position(*position.track, position.site);
   }
   for (const Position& position : positions) {
-    if (evaluation_count_ < kMaxEvaluationCount && position.track->values[position.site] > 0 &&
-        !position.track->tree.contains(position.site))
+    if (has_work_budget() && position.track->values[position.site] > 0 && !position.track->tree.contains(position.site))
       try_exchange(*position.track, position.site);
   }
 }
 
+bool TreeSearch::has_work_budget() const {
+  return load_.get_visited_copy_count() < max_visited_copy_count_;
+}
+
 // Considers each path of one or two edges from `parent` to `site`. A path through another site that requests the track
 // goes to best_shared, since its gain includes that site's value.
-void TreeSearch::consider_paths(const RoutedTrack& track, SiteIndex parent, SiteIndex site, std::optional<Step>& best,
-                                std::optional<Step>& best_shared) {
+void TreeSearch::consider_paths(const RoutedTrack& track, SiteIndex parent, SiteIndex site, BestStep& best,
+                                BestStep& best_shared) {
   const SiteTree& present = track.tree;
   const float budget_ms = (track.values[site] > 0 ? track.budgets_ms[site] : std::ranges::max(track.budgets_ms)) -
                           get_path_delay_ms(load_, present, parent);
@@ -89,7 +93,7 @@ void TreeSearch::consider_paths(const RoutedTrack& track, SiteIndex parent, Site
     if (!load_.has_link(parent, relay) || (!is_direct && (present.contains(relay) || !load_.has_link(relay, site))) ||
         load_.get_site(parent).delays_ms[relay] + load_.get_site(relay).delays_ms[site] >= budget_ms)
       continue;
-    std::optional<Step>& result = is_direct || track.values[relay] <= 0 ? best : best_shared;
+    BestStep& result = is_direct || track.values[relay] <= 0 ? best : best_shared;
     SiteTree tree = present;
     tree.set_parent(site, relay);
     tree.set_parent(relay, parent);
@@ -107,33 +111,33 @@ void TreeSearch::consider_paths(const RoutedTrack& track, SiteIndex parent, Site
 }
 
 // Considers each new path to `site`, its swap with its parent, and its removal.
-std::optional<TreeSearch::Step> TreeSearch::find_best_step(const RoutedTrack& track, SiteIndex site) {
+std::optional<TreeSearch::Step> TreeSearch::find_best_step(const RoutedTrack& track, SiteIndex site, float min_gain) {
   const SiteTree& present = track.tree;
-  std::optional<Step> best;
-  std::optional<Step> best_shared;
+  BestStep best{min_gain};
+  BestStep best_shared{min_gain};
   for (SiteIndex parent = 0; parent < load_.get_site_count(); ++parent) {
     if (present.contains(parent) && !present.is_in_subtree(parent, site))
       consider_paths(track, parent, site, best, best_shared);
   }
-  if (best_shared && (!best || (best->gain <= 0 && best_shared->gain > best->gain))) best = best_shared;
-  if (!present.contains(site)) return best;
-  if (const SiteIndex parent = present.get_parent(site); parent != present.get_root() &&
-                                                         load_.has_link(present.get_parent(parent), site) &&
-                                                         load_.has_link(site, parent)) {
-    SiteTree tree = present;
-    tree.set_parent(site, present.get_parent(parent));
-    tree.set_parent(parent, site);
-    consider_tree(track, tree, best);
+  if (best_shared.tree && (!best.tree || (best.gain <= 0 && best_shared.gain > best.gain))) best = best_shared;
+  if (present.contains(site)) {
+    if (const SiteIndex parent = present.get_parent(site); parent != present.get_root() &&
+                                                           load_.has_link(present.get_parent(parent), site) &&
+                                                           load_.has_link(site, parent)) {
+      SiteTree tree = present;
+      tree.set_parent(site, present.get_parent(parent));
+      tree.set_parent(parent, site);
+      consider_tree(track, tree, best);
+    }
+    consider_tree(track, present.select_paths([&](SiteIndex other) { return !present.is_in_subtree(other, site); }),
+                  best);
   }
-  consider_tree(track, present.select_paths([&](SiteIndex other) { return !present.is_in_subtree(other, site); }),
-                best);
-  return best;
+  return best.tree ? std::optional(Step{track.index, *best.tree, best.gain}) : std::nullopt;
 }
 
-void TreeSearch::consider_tree(const RoutedTrack& track, const SiteTree& unpruned_tree, std::optional<Step>& best) {
+void TreeSearch::consider_tree(const RoutedTrack& track, const SiteTree& unpruned_tree, BestStep& best) {
   const SiteTree tree = unpruned_tree.select_paths([&](SiteIndex site) { return track.values[site] > 0; });
   if (tree == track.tree || !keeps_layer_order(track, tree)) return;
-  ++evaluation_count_;
   const TreeCopies& before = copies_[track.index];
   const TreeCopies after(load_, track, tree);
   const CopyDifference difference(before, after, load_.get_site_count());
@@ -142,9 +146,10 @@ void TreeSearch::consider_tree(const RoutedTrack& track, const SiteTree& unprune
     if (tree.contains(copy.receiver) && tree.get_parent(copy.receiver) != copy.sender)
       move_cost += (kMoveValueShare * copy.value) + (kMovePriceShare * copy.rate * load_.get_mean_uplink_price());
   }
-  const float gain = after.get_net_value() - before.get_net_value() - move_cost -
-                     load_.estimate_replacement_cost(difference.get_removed(), difference.get_added());
-  if (!best || gain > best->gain) best = {track.index, tree, gain};
+  const float gross_gain = after.get_net_value() - before.get_net_value() - move_cost;
+  if (const std::optional cost =
+          load_.estimate_replacement_cost(difference.get_removed(), difference.get_added(), gross_gain - best.gain))
+    best = {gross_gain - *cost, tree};
 }
 
 // A site enters the tree of a layer only after that of the layer below, and leaves them in the opposite order.
@@ -173,8 +178,8 @@ float TreeSearch::apply_step(const Step& step) {
 }
 
 float TreeSearch::improve_position(const RoutedTrack& track, SiteIndex site) {
-  const std::optional step = find_best_step(track, site);
-  return step && step->gain > 0 ? apply_step(*step) : 0;
+  const std::optional step = find_best_step(track, site, 0);
+  return step ? apply_step(*step) : 0;
 }
 
 void TreeSearch::try_exchange(const RoutedTrack& track, SiteIndex site) {
@@ -188,7 +193,7 @@ void TreeSearch::try_exchange(const RoutedTrack& track, SiteIndex site) {
   for (SiteIndex other = 0; other < load_.get_site_count(); ++other) {
     if (track.values[other] > 0 && !track.tree.contains(other)) gain += improve_position(track, other);
   }
-  for (int count = 0; count < kMaxYieldCount && gain <= 0; ++count) {
+  for (int count = 0; count < kMaxYieldCount && gain <= 0 && has_work_budget(); ++count) {
     std::optional<Step> best;
     for (const RoutedTrack& other : tracks_) {
       for (SiteIndex receiver = 0; receiver < load_.get_site_count(); ++receiver) {
@@ -196,8 +201,7 @@ void TreeSearch::try_exchange(const RoutedTrack& track, SiteIndex site) {
         if (copy == nullptr || (!new_senders[copy->sender] && receiver != site) ||
             (&other == &track && track.tree.is_in_subtree(site, receiver)))
           continue;
-        const std::optional step = find_best_step(other, receiver);
-        if (step && step->gain > (best ? best->gain : 0)) best = step;
+        if (const std::optional step = find_best_step(other, receiver, best ? best->gain : 0)) best = step;
       }
     }
     if (!best) break;

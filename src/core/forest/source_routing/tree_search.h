@@ -6,6 +6,8 @@
 // undone unless the sum is a gain.
 #pragma once
 
+#include <limits>
+
 #include "core/base/random.h"
 #include "core/forest/source_routing/routed_track.h"
 
@@ -26,13 +28,22 @@ class TreeSearch {
   void improve_trees();
 
   [[nodiscard]] const TreeCopies& get_copies(const RoutedTrack& track) const { return copies_[track.index]; }
-  // nullopt if `site` is outside the tree, and no path's delay is within its budget.
-  [[nodiscard]] std::optional<Step> find_best_step(const RoutedTrack& track, SiteIndex site);
+  // nullopt if no step gains more than min_gain, or if `site` is outside the tree and no path's delay is within its
+  // budget.
+  [[nodiscard]] std::optional<Step> find_best_step(const RoutedTrack& track, SiteIndex site,
+                                                   float min_gain = std::numeric_limits<float>::lowest());
 
  private:
-  void consider_paths(const RoutedTrack& track, SiteIndex parent, SiteIndex site, std::optional<Step>& best,
-                      std::optional<Step>& best_shared);
-  void consider_tree(const RoutedTrack& track, const SiteTree& tree, std::optional<Step>& best);
+  // The step with the most gain so far. Until there is one, `gain` is what a step must exceed.
+  struct BestStep {
+    float gain = 0;
+    std::optional<SiteTree> tree;
+  };
+
+  [[nodiscard]] bool has_work_budget() const;
+  void consider_paths(const RoutedTrack& track, SiteIndex parent, SiteIndex site, BestStep& best,
+                      BestStep& best_shared);
+  void consider_tree(const RoutedTrack& track, const SiteTree& tree, BestStep& best);
   [[nodiscard]] bool keeps_layer_order(const RoutedTrack& track, const SiteTree& tree) const;
   float apply_step(const Step& step);
   float improve_position(const RoutedTrack& track, SiteIndex site);
@@ -43,7 +54,7 @@ class TreeSearch {
   Random& random_;
   std::vector<TreeCopies> copies_;  // By track index.
   std::vector<Step> undo_steps_;
-  size_t evaluation_count_ = 0;
+  size_t max_visited_copy_count_ = 0;
 };
 
 }  // namespace viewcast
