@@ -133,5 +133,14 @@ TEST_F(KeyframeSchedulingTest, AViewerThatKeepsLosingItsChainCostsAPopularStream
   EXPECT_LE(list_keyframe_times({"a/4"}, 4).size(), 1);
 }
 
+// The site requests key frames before it is admitted, and again while they are in flight.
+TEST_F(KeyframeSchedulingTest, EachJoinOfADistantSiteCostsOneKeyFrame) {
+  scenario_.stream.layers[1].keyframe_interval = 3000;
+  scenario_.viewers[0].rankings = {{0, {"a/4"}}, {5, {"a/0", "a/1", "a/2"}}};
+  run_scenario(9);
+  EXPECT_EQ(list_keyframe_times({"a/0", "a/1", "a/2"}, 4).size(), 3);
+  EXPECT_GT(get_quality(7, 8), 0.99);
+}
+
 }  // namespace
 }  // namespace viewcast

@@ -15,6 +15,23 @@ class SourceRoutingTest : public SystemTest {
     for (scenario::Site& site : std::span(scenario_.sites).subspan(1)) site.camera_count = 0;
   }
 
+  void set_rate_factors(double time_s, double rate_factor) {
+    for (const char* stream : {"a/0", "a/1", "a/2", "a/3"})
+      add_event(time_s, {}, scenario::SetCamera{.stream = stream, .rate_factor = rate_factor});
+  }
+
+  // The instants of `viewer_name` from start_s on that lack layer 1 of `stream`.
+  [[nodiscard]] int64_t count_blurred_instants(const std::string& viewer_name, const std::string& stream,
+                                               double start_s) const {
+    return std::ranges::count_if(get_events(viewer_name), [&](const history::ViewerEvent& event) {
+      const auto* instant = std::get_if<history::Instant>(&event.detail);
+      return instant != nullptr && to_seconds(event.time) >= start_s &&
+             std::ranges::none_of(instant->frames, [&](const history::DeliveredFrame& frame) {
+               return frame.stream == stream && !frame.upper_digests.empty();
+             });
+    });
+  }
+
   // Of layer 1 of a/0.
   [[nodiscard]] SiteId get_parent_at(Duration time, size_t site_index) const {
     simulation_->run_until(time);
@@ -124,6 +141,42 @@ TEST_F(SourceRoutingTest, SourcesThatCompeteForRelaysComeToRest) {
   EXPECT_GT(report_.scores.view_quality, 0.75);
   EXPECT_LT(report_.scores.view_quality, 0.97);
   EXPECT_LE(report_.scores.layer_drops_per_viewer_minute, 4);
+}
+
+TEST_F(SourceRoutingTest, AStepInAllRatesKeepsTheMostValuableChainWhole) {
+  create_space(3);
+  scenario_.sites[0].uplink_mbps = 32;
+  for (scenario::Link& link : scenario_.links) link.settings.delay_ms = link.site_indexes[0] == 0 ? 150 : 20;
+  for (const size_t site_index : {1, 2}) add_viewer(scenario_, site_index, {"a/3", "a/2", "a/1", "a/0"});
+  set_rate_factors(5, 4);
+  run_scenario(8);
+  for (const char* viewer_name : {"v0", "v1"}) {
+    EXPECT_EQ(count_blurred_instants(viewer_name, "a/3", 4), 0);
+    EXPECT_GT(count_blurred_instants(viewer_name, "a/0", 4), 30);
+  }
+}
+
+TEST_F(SourceRoutingTest, OneTickOfLargeFramesBreaksNoChain) {
+  create_space(2);
+  scenario_.sites[0].uplink_mbps = 25;
+  add_viewer(scenario_, 1, {"a/0", "a/1", "a/2", "a/3"});
+  set_rate_factors(5, 2.5);
+  set_rate_factors(5 + (1 / scenario_.stream.fps), 1);
+  run_scenario(7);
+  for (const char* stream : {"a/0", "a/1", "a/2", "a/3"})
+    EXPECT_EQ(count_blurred_instants("v0", stream, 4), 0) << stream;
+}
+
+// A key frame takes 100 ms of the uplink, and the link 165 ms.
+TEST_F(SourceRoutingTest, AKeyFrameThatBarelyFitsTheDeadlineIsAdmitted) {
+  create_space(2);
+  scenario_.stream.layers[1].keyframe_interval = 30;
+  scenario_.stream.layers[1].keyframe_size_ratio = 21;
+  scenario_.sites[0].uplink_mbps = 25;
+  scenario_.links[0].settings.delay_ms = 165;
+  add_viewer(scenario_, 1, {"a/0", "a/1", "a/2", "a/3"});
+  run_scenario(16);
+  EXPECT_EQ(count_blurred_instants("v0", "a/0", 10), 0);
 }
 
 }  // namespace

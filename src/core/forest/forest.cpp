@@ -371,6 +371,10 @@ SiteId Forest::get_parent(TrackId track) const {
   return node != nullptr && node->subscription.is_active() ? node->subscription.get_request()->parent : SiteId::kNone;
 }
 
+bool Forest::is_awaiting_admission(TrackId track, SiteId site) const {
+  return implementation_->router_.is_awaiting_admission(track, site);
+}
+
 float Forest::get_keyframe_cost(TrackId track) const {
   const TreeNode* node = implementation_->site_.find_node(track);
   if (node == nullptr || !node->descriptor.is_inter_coded) return 0;

@@ -62,6 +62,8 @@ class Forest {
   // At the source: the price of the capacity that one more key frame takes on the known edges of the track's tree, in
   // frames times 1 / rank.
   [[nodiscard]] float get_keyframe_cost(TrackId track) const;
+  // Whether `site` is known to get no frame of an own track although it requests it.
+  [[nodiscard]] bool is_awaiting_admission(TrackId track, SiteId site) const;
   // Whether frames flow or are about to, in either direction. Such a path needs fast heartbeats and probing.
   [[nodiscard]] bool is_neighbor_in_use(SiteId neighbor) const;
   // Whether the neighbour is in the bounded set that gets this site's adverts. Such a path needs probing.

@@ -18,6 +18,9 @@ class LocalCamera {
 
   // From layer 0, as far as frames have arrived.
   [[nodiscard]] std::vector<TrackDescriptor> describe_layers() const;
+  [[nodiscard]] FrameSizeEstimate estimate_frame_size(const FrameInfo& newest_frame) const {
+    return meters_.at(newest_frame.track.layer).estimate_frame_size(newest_frame);
+  }
   [[nodiscard]] TrackStatus get_status(TimePoint now, uint8_t layer, const ForestConfig& config) const;
 
   static auto tie_fields(auto& self) { return std::tie(self.meters_, self.report_.utilities, self.layer_count_); }

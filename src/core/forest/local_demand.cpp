@@ -13,7 +13,7 @@ namespace {
 using namespace forest_parameters;
 
 // A frame that arrives after the deadline of its instant's earliest capture costs the viewer that capture.
-constexpr float kCaptureLagShare = 0.7F;
+constexpr float kCaptureLagShare = 0.5F;
 constexpr Duration kTurnoverTimeConstant = 3s;
 
 void limit_stream_count(std::vector<ViewDemand>& views, std::map<StreamId, float>& weights) {
@@ -93,7 +93,8 @@ void LocalDemand::add_view(const ViewDemand& view) {
   }
   enforce_rank_order(valuations);
   for (size_t index = 0; index < streams.size(); ++index) {
-    route_upper_layers(view, streams[index], valuations[index]);
+    if (route_upper_layers(view, streams[index], valuations[index]))
+      add_instant_target(view, streams[index], valuations[index]);
     add_consumers(streams[index], valuations[index], make_consumer(streams[index]));
   }
 
@@ -122,22 +123,33 @@ StreamValuation LocalDemand::value_demand(const ViewDemand& view, const StreamDe
 }
 
 // Takes the layers that the stream's source routes out of `valuation`. A site's request has one deadline, so a viewer
-// with a shorter one stays with the auction.
-void LocalDemand::route_upper_layers(const ViewDemand& view, StreamId stream, StreamValuation& valuation) {
+// with a shorter one stays with the auction. Returns whether the stream has routed layers.
+bool LocalDemand::route_upper_layers(const ViewDemand& view, StreamId stream, StreamValuation& valuation) {
   const Neighbor* source = site_.find_neighbor(stream.site);
   if (source == nullptr || !source->routing.is_routing ||
       (view.deadline > Duration() && view.deadline < site_.config.deadline))
-    return;
+    return false;
   const Duration deadline_delay = site_.get_arrival_limit(site_.config.deadline, stream.site) -
                                   std::chrono::round<Duration>(get_capture_lag(view, stream.site) * kCaptureLagShare);
   for (size_t layer = valuation.base_layer_count; layer < valuation.layers.size(); ++layer) {
     Consumer& consumer = site_.get_or_add_node(make_track_id(stream, static_cast<uint8_t>(layer))).routed_consumer;
     const float value = std::exchange(valuation.values.at(layer), 0);
-    if (value <= 0) return;
+    if (value <= 0) break;
     consumer.value += value;
     consumer.deadline_delay +=
         std::chrono::round<Duration>((deadline_delay - consumer.deadline_delay) * (value / consumer.value));
   }
+  return valuation.base_layer_count < valuation.layers.size();
+}
+
+// A viewer may release an instant at the deadline of its earliest capture, and a missing layer 0 then breaks the chains
+// above it. Half of the value of layer 0 therefore gets that deadline.
+void LocalDemand::add_instant_target(const ViewDemand& view, StreamId stream, StreamValuation& valuation) {
+  const Duration lag = get_capture_lag(view, stream.site) / kDelayResolution * kDelayResolution;
+  if (lag <= Duration()) return;
+  valuation.values[0] /= 2;
+  add_consumers(stream, {.values = {valuation.values[0]}},
+                {.deadline_delay = site_.get_arrival_limit(site_.config.deadline, stream.site) - lag});
 }
 
 // By how much `source` captures after the view's earliest rig.

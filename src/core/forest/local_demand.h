@@ -22,7 +22,8 @@ class LocalDemand {
 
  private:
   void add_view(const ViewDemand& view);
-  void route_upper_layers(const ViewDemand& view, StreamId stream, StreamValuation& valuation);
+  void add_instant_target(const ViewDemand& view, StreamId stream, StreamValuation& valuation);
+  bool route_upper_layers(const ViewDemand& view, StreamId stream, StreamValuation& valuation);
   [[nodiscard]] Duration get_capture_lag(const ViewDemand& view, SiteId source) const;
   void add_consumers(StreamId stream, const StreamValuation& valuation, const Consumer& viewer);
   [[nodiscard]] StreamValuation value_demand(const ViewDemand& view, const StreamDemand& demand) const;

@@ -19,15 +19,23 @@ bool is_significant_change(double value, double previous) {
 
 }  // namespace
 
+float SteppedMean::get_relative_error(float sample) const {
+  return std::abs(sample - mean_) / std::max(sample, mean_);
+}
+
+bool SteppedMean::is_outlier(float sample) const {
+  return mean_ > 0 &&
+         get_relative_error(sample) > kOutlierDeviationCount * std::max<float>(deviation_, kMinRelativeChange);
+}
+
 void SteppedMean::add_sample(float sample, float window_sample_count) {
   const auto add_to_mean = [&](float value) {
     sample_count_ = std::clamp(sample_count_ + 1, 1.F, window_sample_count);
     mean_ += (value - mean_) / sample_count_;
   };
   if (mean_ <= 0) return add_to_mean(sample);
-  const float error = std::abs(sample - mean_) / std::max(sample, mean_);
-  const bool is_outlier = error > kOutlierDeviationCount * std::max<float>(deviation_, kMinRelativeChange);
-  deviation_ += (error - deviation_) / window_sample_count;
+  const bool is_outlier = this->is_outlier(sample);
+  deviation_ += (get_relative_error(sample) - deviation_) / window_sample_count;
   const std::optional<float> previous = std::exchange(outlier_, std::nullopt);
   const bool is_step = is_outlier && previous && (*previous > mean_) == (sample > mean_);
   if (is_step) sample_count_ = 0;
@@ -76,14 +84,23 @@ void TrackMeter::record_frame(const FrameInfo& info, std::optional<Duration> pub
   }
 }
 
+FrameSizeEstimate TrackMeter::estimate_frame_size(const FrameInfo& newest_frame) const {
+  const float size = static_cast<float>(newest_frame.size) /
+                     (newest_frame.is_keyframe ? std::max(keyframe_ratio_.get_mean(), 1.F) : 1);
+  return {.growth_factor = frame_size_.is_outlier(size) ? std::max(size / frame_size_.get_mean(), 1.F) : 1,
+          .delta_size = frame_size_.get_mean()};
+}
+
 // Requested key frames come in bursts, which are over by the time that a mean shows them. An interval between key
 // frames therefore counts in proportion to its length. See journal/key-frames.md.
 void TrackMeter::record_size(const FrameInfo& info, float window_frame_count) {
   const auto size = static_cast<float>(std::max(info.size, 1U));
   if (!info.is_keyframe) {
     if (keyframe_ratio_.get_mean() <= 0) frame_size_ = {};
+    // If the rate has changed next to a key frame, the size of that frame may belong to either rate.
+    const bool has_rate_changed = frame_size_.is_outlier(size);
     frame_size_.add_sample(size, window_frame_count);
-    if (std::exchange(keyframe_count_, 0) > 0 || keyframe_ratio_.get_mean() <= 0) {
+    if ((std::exchange(keyframe_count_, 0) > 0 && !has_rate_changed) || keyframe_ratio_.get_mean() <= 0) {
       const float ratio = std::max(static_cast<float>(newest_frame_.size) / frame_size_.get_mean(), 1.F);
       // The encoder has been capped. While the earlier size keeps a site refused, no second key frame may follow.
       if (2 * ratio < keyframe_ratio_.get_mean() && 2 * newest_frame_.size < descriptor_.burst_size)

@@ -16,16 +16,26 @@ class SteppedMean {
   void add_sample(float sample, float window_sample_count);
   // The same for the interval between two captures. A pause or a change of phase is no change of the period.
   void add_interval(float interval, float window_sample_count);
+  // Whether `sample` differs from the mean by more than the noise so far.
+  [[nodiscard]] bool is_outlier(float sample) const;
   // 0 without samples.
   [[nodiscard]] float get_mean() const { return mean_; }
 
   static auto tie_fields(auto& self) { return std::tie(self.mean_, self.sample_count_, self.deviation_); }
 
  private:
+  [[nodiscard]] float get_relative_error(float sample) const;
+
   float mean_ = 0;
   float sample_count_ = 0;
   float deviation_ = 0;  // The mean of |sample - mean| / max(sample, mean).
   std::optional<float> outlier_;
+};
+
+struct FrameSizeEstimate {
+  // The newest frame's size over the size that the descriptor predicts. 1 if it is smaller, or within the noise.
+  float growth_factor = 1;
+  float delta_size = 0;  // Of the frames between key frames, without growth_factor. 0 if unknown.
 };
 
 class TrackMeter {
@@ -36,6 +46,8 @@ class TrackMeter {
   // Its figures change only by more than their noise, since each change travels to every site that needs the track.
   // The caller sets `utility` and layer_count.
   [[nodiscard]] const TrackDescriptor& get_descriptor() const { return descriptor_; }
+  // `newest_frame` need not be complete or recorded yet.
+  [[nodiscard]] FrameSizeEstimate estimate_frame_size(const FrameInfo& newest_frame) const;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.descriptor_, self.frame_size_, self.period_s_, self.publish_delay_s_, self.keyframe_ratio_,

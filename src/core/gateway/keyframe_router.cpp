@@ -70,10 +70,11 @@ void KeyframeRouter::receive_request(TimePoint now, PeerId peer, ByteSpan bytes)
   add_waiter(now, peer, *request, get_repeat_interval(peer) + context_.frame_period);
 }
 
-void KeyframeRouter::add_waiter(TimePoint now, PeerId peer, const KeyframeRequest& request, Duration lifetime) {
+KeyframeRouter::Waiter* KeyframeRouter::add_waiter(TimePoint now, PeerId peer, const KeyframeRequest& request,
+                                                   Duration lifetime) {
   const TrackId track = request.track;
-  if (is_keyframe_in_flight(now, request)) return;
-  if (pending_tracks_.size() >= kMaxPendingTrackCount && !pending_tracks_.contains(track)) return;
+  if (is_keyframe_in_flight(now, peer, request)) return nullptr;
+  if (pending_tracks_.size() >= kMaxPendingTrackCount && !pending_tracks_.contains(track)) return nullptr;
   const auto [entry, is_new] =
       pending_tracks_[track].waiters.try_emplace(peer, Waiter{.start_time = now, .expiry_time = now});
   if (is_new && track.site == context_.site) schedule_timer_.expire_now();
@@ -81,10 +82,11 @@ void KeyframeRouter::add_waiter(TimePoint now, PeerId peer, const KeyframeReques
   waiter.request = request;
   waiter.request.weight = std::clamp(request.weight, 0.F, kMaxWeight);
   waiter.expiry_time = std::max(waiter.expiry_time, now + lifetime);
+  return &waiter;
 }
 
 // A site that does not get the track yet may find a recent key frame in its parent's cache. If not, it asks again.
-bool KeyframeRouter::is_keyframe_in_flight(TimePoint now, const KeyframeRequest& request) const {
+bool KeyframeRouter::is_keyframe_in_flight(TimePoint now, PeerId peer, const KeyframeRequest& request) const {
   const TrackHistory* history = monitor_.find_history(request.track);
   if (history == nullptr) return false;
   const Duration age = now - history->newest_keyframe.capture_time;
@@ -92,6 +94,8 @@ bool KeyframeRouter::is_keyframe_in_flight(TimePoint now, const KeyframeRequest&
     return age < 2 * context_.config.deadline &&
            is_request_satisfied(request.newest_frame_number, history->newest_keyframe.frame_number);
   }
+  const auto answers = answered_requests_.find({request.track, peer});
+  if (answers != answered_requests_.end() && now < answers->second.in_flight_end_time) return true;
   return age < kCachedKeyframeDeadlineShare * context_.config.deadline && request.track.site == context_.site &&
          context_.forest->get_keyframe_cost(request.track) > 0;
 }
@@ -105,7 +109,7 @@ void KeyframeRouter::add_waiting_site(TimePoint now, TrackId track, SiteId site,
   if (pending != pending_tracks_.end() && pending->second.waiters.contains(peer)) {
     request.is_optional = pending->second.waiters.at(peer).request.is_optional;
   }
-  add_waiter(now, peer, request, 2 * context_.frame_period);
+  if (Waiter* waiter = add_waiter(now, peer, request, 2 * context_.frame_period)) waiter->is_in_tree = true;
 }
 
 void KeyframeRouter::add_waiting_children(TimePoint now, TrackId track) {
@@ -122,8 +126,13 @@ void KeyframeRouter::record_frame(const FrameInfo& info) {
   scheduler_.record_frame(info);
   if (!info.is_keyframe) own_inter_coded_tracks_.insert(info.track);
   if (pending.empty()) return;
-  for (const PeerId peer : std::views::keys(pending.mapped().waiters)) {
-    answered_requests_[{info.track, peer}].add_cost(info.capture_time, kAnswerMemory);
+  for (const auto& [peer, waiter] : pending.mapped().waiters) {
+    Answers& answers = answered_requests_[{info.track, peer}];
+    answers.count.add_cost(info.capture_time, kAnswerMemory);
+    if (waiter.is_in_tree && context_.peers.contains(peer)) {
+      answers.in_flight_end_time =
+          info.capture_time + context_.config.deadline + context_.transport.get_path_status(peer).inbound_delay;
+    }
   }
 }
 
@@ -135,7 +144,7 @@ void KeyframeRouter::advance(TimePoint now) {
   const bool is_schedule_due = schedule_timer_.poll_expiry(now);
   if (is_schedule_due) {
     for (const TrackId track : own_inter_coded_tracks_) add_waiting_children(now, track);
-    std::erase_if(answered_requests_, [now](const auto& entry) { return entry.second.get_backlog(now) <= 0us; });
+    std::erase_if(answered_requests_, [now](const auto& entry) { return entry.second.count.get_backlog(now) <= 0us; });
   }
   std::map<TrackId, KeyframeDemand> demands;
   for (auto& [track, pending] : pending_tracks_) {
@@ -159,7 +168,11 @@ void KeyframeRouter::advance(TimePoint now) {
 bool KeyframeRouter::refresh_waiter(TimePoint now, PeerId peer, Waiter& waiter) const {
   const auto entry = context_.peers.find(peer);
   if (now >= waiter.expiry_time || entry == context_.peers.end()) return false;
-  if (entry->second.kind != PeerKind::kViewer || waiter.request.is_predicted) return true;
+  // A site requests a key frame together with the track. Before its admission, that frame would reach only other sites,
+  // and the scheduler would not know its load. The planner requests one when it admits the site.
+  if (entry->second.kind != PeerKind::kViewer)
+    return !context_.forest->is_awaiting_admission(waiter.request.track, entry->second.site);
+  if (waiter.request.is_predicted) return true;
   KeyframeRequest& request = waiter.request;
   const ViewerForwarder::Subscribers& subscribers = viewers_.get_subscribers(request.track.get_stream());
   if (!subscribers.contains(peer)) return false;
@@ -181,7 +194,7 @@ KeyframeDemand KeyframeRouter::sum_demand(TimePoint now, TrackId track, const Pe
   for (const auto& [peer, waiter] : pending.waiters) {
     const auto answers = answered_requests_.find({track, peer});
     const auto failure_count =
-        answers == answered_requests_.end() ? 0 : answers->second.get_backlog(now) / kAnswerMemory;
+        answers == answered_requests_.end() ? 0 : answers->second.count.get_backlog(now) / kAnswerMemory;
     demand.add_waiter(std::ldexp(waiter.request.weight, -static_cast<int>(failure_count)), waiter.request.is_optional,
                       now - waiter.start_time);
   }

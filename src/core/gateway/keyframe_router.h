@@ -48,6 +48,13 @@ class KeyframeRouter {
     KeyframeRequest request;
     TimePoint start_time;
     TimePoint expiry_time;
+    bool is_in_tree = false;  // The peer is a site to which the next key frame will be sent.
+  };
+  // The key frames of one own track that have answered one peer.
+  struct Answers {
+    LeakyBucket count;
+    // Until then, the peer's requests have left before the newest key frame could reach it.
+    TimePoint in_flight_end_time = kDistantPast;
   };
   struct PendingTrack {
     std::map<PeerId, Waiter> waiters;
@@ -58,8 +65,9 @@ class KeyframeRouter {
   void request_for_prediction(TimePoint now, PeerId viewer, KeyframeRequest request);
   [[nodiscard]] std::optional<uint32_t> find_newest_frame_number(TrackId track) const;
   bool refresh_waiter(TimePoint now, PeerId peer, Waiter& waiter) const;
-  void add_waiter(TimePoint now, PeerId peer, const KeyframeRequest& request, Duration lifetime);
-  [[nodiscard]] bool is_keyframe_in_flight(TimePoint now, const KeyframeRequest& request) const;
+  // Returns null if the request is ignored.
+  Waiter* add_waiter(TimePoint now, PeerId peer, const KeyframeRequest& request, Duration lifetime);
+  [[nodiscard]] bool is_keyframe_in_flight(TimePoint now, PeerId peer, const KeyframeRequest& request) const;
   [[nodiscard]] KeyframeDemand sum_demand(TimePoint now, TrackId track, const PendingTrack& pending) const;
   void add_waiting_children(TimePoint now, TrackId track);
   void request_from_upstream(TimePoint now, TrackId track, PendingTrack& pending);
@@ -73,7 +81,7 @@ class KeyframeRouter {
   std::set<TrackId> own_inter_coded_tracks_;
   KeyframeScheduler scheduler_;
   IntervalTimer schedule_timer_;
-  std::map<std::pair<TrackId, PeerId>, LeakyBucket> answered_requests_;  // Only at the source.
+  std::map<std::pair<TrackId, PeerId>, Answers> answered_requests_;
 };
 
 }  // namespace viewcast

@@ -23,7 +23,7 @@ constexpr Duration kForecastLifetime = 16ms;
 // A track without a frame for this long is left out of the forecast.
 constexpr Duration kTrackTimeout = 1s;
 // The share of its slack that a frame may spend in the source's queue. Relays and retransmissions need the rest.
-constexpr double kSourceSlackShare = 0.3;
+constexpr double kSourceSlackShare = 0.45;
 // The queue that pacing keeps in the network.
 constexpr Duration kPacedQueueDelay = 8ms;
 // Losing a frame costs about 8 frames of its chain, and a frame that exceeds that share is lost one time in four.

@@ -14,6 +14,7 @@ constexpr Duration kVelocityInterval = 60ms;
 // Poses further apart than this say nothing about velocity.
 constexpr Duration kMaxSampleGap = 500ms;
 constexpr size_t kMaxSampleCount = 128;
+constexpr int kArcStepCount = 4;
 constexpr size_t kNeighborCount = 2;
 constexpr float kNeighborConfidence = 0.2F;
 
@@ -45,11 +46,16 @@ Viewpoint StreamPredictor::extrapolate_viewpoint(Duration horizon) const {
   const Duration interval = samples_.back().time - samples_.front().time;
   if (interval < kVelocityInterval / 4) return viewpoint;
   const double factor = to_seconds(horizon) / to_seconds(interval);
-  const Vector position = Vector::from_array(viewpoint.position);
-  viewpoint.position = (position + ((position - Vector::from_array(earlier.position)) * factor)).to_array();
   const Quaternion orientation = Quaternion::from_array(viewpoint.orientation);
   const Quaternion rotation = orientation * Quaternion::from_array(earlier.orientation).get_inverse();
   viewpoint.orientation = (rotation.scale_angle(factor) * orientation).to_array();
+  // The velocity turns with the viewer. It was measured half an interval ago.
+  Vector position = Vector::from_array(viewpoint.position);
+  const double step_factor = factor / kArcStepCount;
+  const Vector step = (position - Vector::from_array(earlier.position)) * step_factor;
+  for (int index = 0; index < kArcStepCount; ++index)
+    position = position + rotation.scale_angle(0.5 + (step_factor * (index + 0.5))).rotate_vector(step);
+  viewpoint.position = position.to_array();
   return viewpoint;
 }
 

@@ -1,8 +1,8 @@
 // Predicts the streams that a moving viewpoint will rank next, so that its site can bid for them in time.
 //
-// The pose is extrapolated at constant linear and angular velocity, and ranked at several horizons. Streams just below
-// the end of the current ranking, which are the neighbours of ranked cameras, get a low weight. A prediction is kept
-// for kHoldTime after it was last made, so that a noisy pose does not start and stop joins.
+// The pose is extrapolated along an arc, at constant speed and angular velocity, and ranked at several horizons.
+// Streams just below the end of the current ranking, which are the neighbours of ranked cameras, get a low weight. A
+// prediction is kept for kHoldTime after it was last made, so that a noisy pose does not start and stop joins.
 #pragma once
 
 #include <deque>

@@ -94,5 +94,23 @@ TEST_F(TrackMeterTest, ATrackThatStartsBetweenKeyFramesHasTheSizeOfItsFrames) {
   EXPECT_TRUE(meter_.get_descriptor().is_inter_coded);
 }
 
+TEST_F(TrackMeterTest, AStepAfterAKeyFrameKeepsTheRatioOfKeyFrames) {
+  record_intervals(3, 10);
+  record_frame(30'000);
+  for (int index = 0; index < 5; ++index) record_frame(2'000, false);
+  record_frame(6'000);
+  for (int index = 0; index < 5; ++index) record_frame(2'000, false);
+  for (int index = 0; index < 5; ++index) record_frame(10'000, false);
+  EXPECT_NEAR(meter_.get_descriptor().burst_size, 30'000, 1'000);
+}
+
+TEST_F(TrackMeterTest, TheFirstLargeFrameOfEitherKindShowsTheGrowth) {
+  record_intervals(3, 10);
+  EXPECT_EQ(meter_.estimate_frame_size({.size = 10'500, .is_keyframe = false}).growth_factor, 1);
+  EXPECT_EQ(meter_.estimate_frame_size({.size = 30'000, .is_keyframe = true}).growth_factor, 1);
+  EXPECT_NEAR(meter_.estimate_frame_size({.size = 40'000, .is_keyframe = false}).growth_factor, 4, 0.1);
+  EXPECT_NEAR(meter_.estimate_frame_size({.size = 120'000, .is_keyframe = true}).growth_factor, 4, 0.1);
+}
+
 }  // namespace
 }  // namespace viewcast

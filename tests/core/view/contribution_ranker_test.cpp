@@ -69,6 +69,17 @@ TEST_F(ContributionRankerTest, PredictsTheSiteThatATurningViewerWillFace) {
   EXPECT_THAT(predictor_.get_expected_weights(), Contains(Field(&PredictedStream::stream, get_stream("left/0"))));
 }
 
+TEST_F(ContributionRankerTest, AViewerThatWalksAroundTheStageStaysOnItsCircle) {
+  for (const int index : {0, 1}) {
+    const float angle = 0.3F * static_cast<float>(index);
+    predictor_.record_viewpoint(TimePoint(index * 100ms),
+                                make_viewpoint(3 * std::sin(angle), 3 * std::cos(angle), angle, 1));
+  }
+  const Viewpoint viewpoint = predictor_.extrapolate_viewpoint(400ms);
+  EXPECT_NEAR(viewpoint.position[0], 3 * std::sin(1.5), 0.02);
+  EXPECT_NEAR(viewpoint.position[2], 3 * std::cos(1.5), 0.02);
+}
+
 TEST_F(ContributionRankerTest, AStreamIsImminentOnceAbout150MsBeforeItIsRanked) {
   std::vector<Duration> imminent_times;
   Duration time{};

@@ -15,9 +15,11 @@ struct RouteHop {
   CoarseNumber value;
   uint16_t deadline_ms = 0;
   uint16_t target_ms = 0;
+  bool is_speculative = false;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.site, self.descendant_count, self.value, self.deadline_ms, self.target_ms);
+    return std::tie(self.site, self.descendant_count, self.value, self.deadline_ms, self.target_ms,
+                    self.is_speculative);
   }
 };
 

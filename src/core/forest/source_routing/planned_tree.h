@@ -2,6 +2,9 @@
 //
 // A site that enters the tree of an inter-coded track can decode nothing before the next key frame, so the frames until
 // then leave it out.
+//
+// One large frame may be no step in the rate. The sites that it evicts therefore get their frames on idle capacity,
+// until the next frame shows whether they can return.
 #pragma once
 
 #include "core/forest/source_routing/frame_route.h"
@@ -26,10 +29,13 @@ struct PlannedEdge {
 struct PlannedTree {
   TrackId track;
   std::vector<PlannedEdge> edges;
+  // To the sites that a large frame has evicted since the last key frame.
+  std::vector<PlannedEdge> evicted_edges;
   BitRate rate;    // For which the tree was planned, smoothed.
   float cost = 0;  // The price of the uplinks that it uses.
 
   [[nodiscard]] const PlannedEdge* find_edge(SiteId child) const;
+  [[nodiscard]] const PlannedEdge* find_edge_including_evicted(SiteId child) const;
   // Whether each site has one parent at most, and the source none.
   [[nodiscard]] bool is_valid() const;
   [[nodiscard]] std::vector<RouteHop> make_route(uint32_t frame_size, bool is_keyframe) const;

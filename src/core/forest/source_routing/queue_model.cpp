@@ -9,7 +9,6 @@ namespace viewcast {
 namespace {
 
 // Rates. A downlink's overload would cost frames of any rank, so it is kept a little emptier.
-constexpr float kMaxUtilization = 0.96F;
 constexpr float kMaxFifoUtilization = 0.95F;
 constexpr float kMaxRateErrorShare = 0.15F;  // Of the capacity, from changes that the reports do not show yet.
 // A lost copy costs more than its value, since it must join again. Its source thus gains by removing one that cannot
@@ -29,9 +28,11 @@ constexpr float kRandomFrameShare = 0.2F;  // Of the frames of a scheduled queue
 // The key frames of one copy that the source's scheduler fails to keep apart from others, on its own uplink and
 // elsewhere.
 constexpr float kSourceKeyframesPerMs = 0.00003F;
-constexpr float kKeyframesPerMs = 0.0004F;
+constexpr float kKeyframesPerMs = 0.001F;
 constexpr float kFifoLengthMs = 55;  // A longer backlog overflows a router's queue.
 constexpr float kLostShareWithoutMargin = 0.35F;
+// Key frames differ in size by this share, so the smaller ones still arrive where the margin is negative.
+constexpr float kKeyframeSpreadShare = 0.25F;
 
 // exp(-exponent) for a positive exponent, within 0.04.
 float approximate_decay(float exponent) {
@@ -84,8 +85,7 @@ float estimate_lost_value(const QueueCapacity& capacity, QueueDiscipline discipl
   const float inverse_backlog = 1 / (kJitterMs + (variance * ms_per_byte * ms_per_byte / (2 * idle_share)));
 
   float lost_value =
-      kShedCostFactor * estimate_shed_value(copies,
-                                            rate - (capacity.rate * (is_fifo ? kMaxFifoUtilization : kMaxUtilization)),
+      kShedCostFactor * estimate_shed_value(copies, rate - (capacity.rate * (is_fifo ? kMaxFifoUtilization : 1)),
                                             kMaxRateErrorShare / ms_per_byte);
   std::array<float, kMaxRoutedSiteCount> source_bytes{};
   std::array<float, kMaxRoutedSiteCount> source_keyframe_bytes{};
@@ -111,8 +111,10 @@ float estimate_lost_value(const QueueCapacity& capacity, QueueDiscipline discipl
       margin_ms = copy.slack_ms - (bytes * ms_per_byte);
     }
     lost_value +=
-        copy.urgent_value * (margin_ms > 0 ? kLostShareWithoutMargin * approximate_decay(margin_ms * inverse_backlog)
-                                           : kLostShareWithoutMargin - (margin_ms / kJitterMs));
+        copy.urgent_value *
+        (margin_ms > 0 ? kLostShareWithoutMargin * approximate_decay(margin_ms * inverse_backlog)
+                       : kLostShareWithoutMargin -
+                             (margin_ms / (kJitterMs + (kKeyframeSpreadShare * copy.keyframe_excess * ms_per_byte))));
   }
   return lost_value;
 }

@@ -45,8 +45,11 @@ struct TreeReport {
   uint16_t camera_index = 0;
   uint8_t layer = 0;
   std::vector<CopyReport> copies;
+  CoarseNumber delta_kilobytes;  // The size of the frames between key frames.
 
-  static auto tie_fields(auto& self) { return std::tie(self.camera_index, self.layer, self.copies); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.camera_index, self.layer, self.copies, self.delta_kilobytes);
+  }
 };
 
 // To every neighbour: the sender's queues, and the trees of its own tracks. Without links, the sender takes no part.

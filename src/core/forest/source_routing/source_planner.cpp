@@ -9,20 +9,23 @@
 namespace viewcast {
 namespace {
 
-// The share of its value that a new receiver must give up, which is the only hysteresis of admission. It stands for
+// The share of its value that a new receiver must give up. It stands for
 // the time for which a new copy takes capacity without being shown: longer if it waits for a key frame.
 constexpr float kJoinCostShare = 0.35F;
-constexpr float kInterCodedJoinCostShare = 0.4F;
+constexpr float kInterCodedJoinCostShare = 0.3F;
 // A request that has waited long is likely to last, which spreads that cost over more time.
 constexpr float kMinJoinCostShare = 0.2F;
 constexpr Duration kJoinCostHalfLife = 2000ms;
+// A site that shows the track counts this share more, because its viewers would see the picture blur. A site that still
+// waits for its key frame therefore gives way first.
+constexpr float kDropCostShare = 0.5F;
 // Sources plan on reports that are one to three ticks old. If each reviewed every copy in every plan, all would take
 // the same spare capacity and then all leave it. A new request and a changed rate are reviewed at once.
-constexpr double kHeldReviewShare = 0.3;
+constexpr double kHeldReviewShare = 0.15;
 constexpr double kRefusedReviewShare = 0.4;
 constexpr double kRateJumpFactor = 1.2;
 // A refused request fits only some of the capacity that its bid frees.
-constexpr float kBidShare = 0.28F;
+constexpr float kBidShare = 0.42F;
 constexpr float kBidGain = 0.1F;  // For each plan.
 // Explaining a refusal takes a search, so the explanation stands this long.
 constexpr Duration kRefusalLifetime = 1s;
@@ -33,11 +36,19 @@ float get_join_cost_share(const TrackDescriptor& descriptor, Duration wait_time)
   return std::lerp(kMinJoinCostShare, first_share, static_cast<float>(decay));
 }
 
+TrackDescriptor scale_descriptor(TrackDescriptor descriptor, double factor) {
+  descriptor.rate = descriptor.rate * factor;
+  descriptor.burst_size = static_cast<uint32_t>(std::min<double>(descriptor.burst_size * factor, kMaxFrameSize));
+  return descriptor;
+}
+
 // The part of `planned` that is still connected to the source.
-SiteTree restore_site_tree(const SpaceModel& model, const PlannedTree& planned) {
+SiteTree restore_site_tree(const SpaceModel& model, const PlannedTree& planned, bool includes_evicted) {
+  std::vector<PlannedEdge> edges = planned.edges;
+  if (includes_evicted) std::ranges::copy(planned.evicted_edges, std::back_inserter(edges));
   SiteTree tree;
   for (SiteTree previous(1); std::exchange(previous, tree) != tree;) {
-    for (const PlannedEdge& edge : planned.edges) {
+    for (const PlannedEdge& edge : edges) {
       const std::optional parent = model.find_site_index(edge.parent);
       const std::optional child = model.find_site_index(edge.child);
       if (parent && child && tree.contains(*parent) && model.get_load().has_link(*parent, *child))
@@ -47,8 +58,22 @@ SiteTree restore_site_tree(const SpaceModel& model, const PlannedTree& planned) 
   return tree;
 }
 
-TreeReport make_tree_report(TrackId id, const TreeCopies& copies) {
-  TreeReport report{id.camera_index, id.layer};
+// Each site that can decode the next frame keeps its previous path, from where that leaves `tree`.
+void add_evicted_edges(const SpaceModel& model, const PlannedTree& previous, const RoutedTrack& track,
+                       PlannedTree& tree) {
+  const auto is_requesting = [&](SiteId id) { return track.values[model.find_site_index(id).value_or(0)] > 0; };
+  for (SiteIndex site = 1; site < model.get_load().get_site_count(); ++site) {
+    const PlannedEdge* edge = previous.find_edge_including_evicted(model.get_site_id(site));
+    if (edge == nullptr || !edge->has_keyframe || !is_requesting(edge->child)) continue;
+    for (; edge != nullptr && tree.find_edge_including_evicted(edge->child) == nullptr;
+         edge = previous.find_edge_including_evicted(edge->parent))
+      tree.evicted_edges.emplace_back(*edge).has_keyframe &= is_requesting(edge->child);
+  }
+}
+
+TreeReport make_tree_report(TrackId id, const RoutedTrack& track, const TreeCopies& copies) {
+  TreeReport report{
+      .camera_index = id.camera_index, .layer = id.layer, .delta_kilobytes = CoarseNumber(track.frame_size / 1000)};
   for (SiteIndex site = 0; site < kMaxRoutedSiteCount; ++site) {
     if (const RoutedCopy* copy = copies.find_copy(site)) {
       report.copies.push_back({copy->sender, site, static_cast<uint16_t>(std::max(copy->slack_ms, 0.F)),
@@ -61,7 +86,8 @@ TreeReport make_tree_report(TrackId id, const TreeCopies& copies) {
 }  // namespace
 
 void SourcePlanner::update_plan(TimePoint now, SpaceModel& model, const Catalog& catalog,
-                                const std::map<SiteId, LayerPeering>& peerings) {
+                                const std::map<SiteId, LayerPeering>& peerings,
+                                const FrameSizeEstimates& size_estimates) {
   std::map<TrackId, Requests> requests;
   for (const auto& [receiver, peering] : peerings) {
     const std::optional index = model.find_site_index(receiver);
@@ -72,8 +98,10 @@ void SourcePlanner::update_plan(TimePoint now, SpaceModel& model, const Catalog&
   }
   std::vector<RoutedTrack> tracks;
   for (const auto& [id, track_requests] : requests) {
-    const TrackDescriptor& descriptor = *catalog.find_descriptor(id);
-    RoutedTrack& track = tracks.emplace_back(make_routed_track(static_cast<uint16_t>(tracks.size()), descriptor));
+    const FrameSizeEstimate size = get_size_estimate(size_estimates, id);
+    const TrackDescriptor descriptor = scale_descriptor(*catalog.find_descriptor(id), size.growth_factor);
+    RoutedTrack& track = tracks.emplace_back(
+        make_routed_track(static_cast<uint16_t>(tracks.size()), descriptor, size.delta_size * size.growth_factor));
     track.needs_previous_track = requests.contains(make_track_id(id.get_stream(), id.layer - 1));
     prepare_track(now, model, id, descriptor, track_requests, track);
   }
@@ -81,16 +109,20 @@ void SourcePlanner::update_plan(TimePoint now, SpaceModel& model, const Catalog&
   search.improve_trees();
   update_refusals(now, model, catalog, search, tracks, requests);
 
+  const bool has_grown =
+      std::ranges::any_of(size_estimates, [](const auto& entry) { return entry.second.growth_factor > 1; });
   std::map<TrackId, PlannedTree> trees;
   tree_reports_.clear();
   for (size_t index = 0; const auto& [id, track_requests] : requests) {
     const RoutedTrack& track = tracks[index++];
-    if (track.tree == SiteTree()) continue;
-    trees[id] = make_planned_tree(model, id, track.tree, track_requests);
+    PlannedTree tree = make_planned_tree(model, id, track.tree, track_requests);
+    if (has_grown && trees_.contains(id)) add_evicted_edges(model, trees_.at(id), track, tree);
+    if (tree.edges.empty() && tree.evicted_edges.empty()) continue;
+    trees[id] = std::move(tree);
     trees[id].cost = search.get_copies(track).get_uplink_cost();
     const BitRate rate = to_bit_rate(track.rate);
     trees[id].rate = trees_.contains(id) ? (trees_.at(id).rate + rate) / 2 : rate;
-    tree_reports_.push_back(make_tree_report(id, search.get_copies(track)));
+    if (!trees[id].edges.empty()) tree_reports_.push_back(make_tree_report(id, track, search.get_copies(track)));
   }
   trees_ = std::move(trees);
 }
@@ -139,17 +171,20 @@ void SourcePlanner::update_refusals(TimePoint now, const SpaceModel& model, cons
 void SourcePlanner::prepare_track(TimePoint now, const SpaceModel& model, TrackId id, const TrackDescriptor& descriptor,
                                   const Requests& requests, RoutedTrack& track) {
   const auto planned = trees_.find(id);
-  if (planned != trees_.end()) track.tree = restore_site_tree(model, planned->second);
-  const bool has_rate_jumped = planned != trees_.end() && descriptor.rate > planned->second.rate * kRateJumpFactor;
+  // One large frame was no step in the rate, so the sites that it has evicted return.
+  const bool has_rate_fallen = planned != trees_.end() && descriptor.rate * kRateJumpFactor < planned->second.rate;
+  if (planned != trees_.end()) track.tree = restore_site_tree(model, planned->second, has_rate_fallen);
+  const bool has_rate_jumped = exceeds_planned_rate(id, descriptor.rate);
   for (SiteIndex site = 1; site < model.get_load().get_site_count(); ++site) {
-    const PlannedEdge* edge = find_edge(id, model.get_site_id(site));
+    const PlannedEdge* edge = track.tree.contains(site) ? find_edge(id, model.get_site_id(site)) : nullptr;
     const bool is_held = edge != nullptr && edge->value.get_value() > 0;
     const auto refusal = refusals_.find({id, model.get_site_id(site)});
     const bool is_refused = refusal != refusals_.end();
     const float join_cost_share =
         get_join_cost_share(descriptor, is_refused ? now - refusal->second.start_time : Duration());
     track.values[site] = requests[site].value.get_value();
-    track.join_costs[site] = is_held ? 0 : track.values[site] * join_cost_share;
+    const float drop_cost_share = is_held && edge->has_keyframe ? kDropCostShare : 0;
+    track.join_costs[site] = track.values[site] * (is_held ? -drop_cost_share : join_cost_share);
     track.is_reviewed[site] = track.tree.contains(site) ? has_rate_jumped || random_.draw_uniform() < kHeldReviewShare
                                                         : !is_refused || random_.draw_uniform() < kRefusedReviewShare;
     track.budgets_ms[site] = static_cast<float>(requests[site].deadline_ms - to_milliseconds(descriptor.publish_delay));
@@ -176,6 +211,11 @@ PlannedTree SourcePlanner::make_planned_tree(const SpaceModel& model, TrackId id
   return planned;
 }
 
+bool SourcePlanner::exceeds_planned_rate(TrackId track, BitRate rate) const {
+  const auto entry = trees_.find(track);
+  return entry != trees_.end() && rate > entry->second.rate * kRateJumpFactor;
+}
+
 void SourcePlanner::restore_trees(std::vector<PlannedTree> trees) {
   for (PlannedTree& tree : trees) {
     if (const TrackId track = tree.track; track.site == site_) trees_[track] = std::move(tree);
@@ -185,6 +225,7 @@ void SourcePlanner::restore_trees(std::vector<PlannedTree> trees) {
 std::vector<RouteHop> SourcePlanner::route_frame(const FrameInfo& info) {
   const auto entry = trees_.find(info.track);
   if (entry == trees_.end()) return {};
+  if (info.is_keyframe) entry->second.evicted_edges.clear();
   for (PlannedEdge& edge : entry->second.edges)
     edge.has_keyframe = edge.has_keyframe || (info.is_keyframe && edge.value.get_value() > 0);
   return entry->second.make_route(info.size, info.is_keyframe);
@@ -192,7 +233,7 @@ std::vector<RouteHop> SourcePlanner::route_frame(const FrameInfo& info) {
 
 const PlannedEdge* SourcePlanner::find_edge(TrackId track, SiteId child) const {
   const auto entry = trees_.find(track);
-  return entry == trees_.end() ? nullptr : entry->second.find_edge(child);
+  return entry == trees_.end() ? nullptr : entry->second.find_edge_including_evicted(child);
 }
 
 std::vector<LayerRefusal> SourcePlanner::list_refusals(SiteId receiver) const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/base/frame_info.h"
+#include "core/forest/source_routing/frame_size_estimator.h"
 #include "core/forest/source_routing/planned_tree.h"
 #include "core/forest/source_routing/space_model.h"
 #include "core/forest/source_routing/tree_search.h"
@@ -14,7 +15,9 @@ class SourcePlanner {
 
   // Continues from the previous plan. `model` gets the copies of the new one.
   void update_plan(TimePoint now, SpaceModel& model, const Catalog& catalog,
-                   const std::map<SiteId, LayerPeering>& peerings);
+                   const std::map<SiteId, LayerPeering>& peerings, const FrameSizeEstimates& size_estimates = {});
+  // Whether the tree of `track` was planned for much less than `rate`.
+  [[nodiscard]] bool exceeds_planned_rate(TrackId track, BitRate rate) const;
   // Continues a predecessor's plan. Each tree is valid.
   void restore_trees(std::vector<PlannedTree> trees);
 
@@ -22,6 +25,7 @@ class SourcePlanner {
   std::vector<RouteHop> route_frame(const FrameInfo& info);
 
   [[nodiscard]] const std::map<TrackId, PlannedTree>& get_trees() const { return trees_; }
+  [[nodiscard]] const PlannedEdge* find_edge(TrackId track, SiteId child) const;
   // Their site indexes are those of the model.
   [[nodiscard]] const std::vector<TreeReport>& get_tree_reports() const { return tree_reports_; }
   [[nodiscard]] std::vector<LayerRefusal> list_refusals(SiteId receiver) const;
@@ -44,7 +48,6 @@ class SourcePlanner {
   };
   using Refusals = std::map<std::pair<TrackId, SiteId>, Refusal>;
 
-  [[nodiscard]] const PlannedEdge* find_edge(TrackId track, SiteId child) const;
   void update_refusals(TimePoint now, const SpaceModel& model, const Catalog& catalog, TreeSearch& search,
                        std::span<const RoutedTrack> tracks, const std::map<TrackId, Requests>& requests);
   void prepare_track(TimePoint now, const SpaceModel& model, TrackId id, const TrackDescriptor& descriptor,

@@ -28,15 +28,17 @@ BitRate get_payload_rate(BitRate wire_rate, double wire_overhead) {
 }
 
 // The site's queues, with a link to each of the other sites in `reports`.
-LoadReport measure_queues(const SiteState& site, TimePoint now, const std::map<SiteId, LoadReport>& reports) {
+LoadReport measure_queues(const SiteState& site, TimePoint now, const std::map<SiteId, LoadReport>& reports,
+                          const FrameSizeEstimates& size_estimates) {
   std::map<SiteId, BitRate> link_rates;
   LoadReport report;
   for (const TreeNode& node : std::views::values(site.nodes)) {
     if (node.subscription.is_granted()) report.downlink.reserved_rate += node.descriptor.rate;
+    const BitRate rate = node.descriptor.rate * get_size_estimate(size_estimates, node.track).growth_factor;
     for (const ChildRequest& child : node.child_requests) {
       if (!child.is_carried || (child.request.demand.is_speculative && !node.is_base_layer())) continue;
-      link_rates[child.child] += node.descriptor.rate;
-      report.uplink.reserved_rate += node.descriptor.rate;
+      link_rates[child.child] += rate;
+      report.uplink.reserved_rate += rate;
     }
   }
   double overhead_sum = 0;
@@ -127,6 +129,13 @@ std::vector<ChildEdge> SourceRouter::route_frame(TimePoint now, const FrameInfo&
     tick_time_ = now;
     if (plan_time_ > now) plan_time_ = now + period - kPlanLead;
   }
+  const float growth_factor = size_estimator_.record_frame(info).growth_factor;
+  const TrackDescriptor* descriptor = site_.catalog.find_descriptor(info.track);
+  if (growth_factor > 1 && descriptor != nullptr && growth_plan_time_ < tick_time_ &&
+      planner_.exceeds_planned_rate(info.track, descriptor->rate * growth_factor) && !is_awaiting_neighbors(now)) {
+    growth_plan_time_ = now;
+    update_plan(now);
+  }
   return split_route(planner_.route_frame(info));
 }
 
@@ -209,10 +218,11 @@ void SourceRouter::update_plan(TimePoint now) {
     return true;
   });
   const SiteId own_site = site_.config.site;
+  const FrameSizeEstimates size_estimates = size_estimator_.estimate_sizes(site_.config.frame_period);
   std::map<SiteId, LoadReport> reports{{own_site, {}}};
   if (is_enabled() && site_.catalog.has_inter_coded_upper_layers()) {
     reports = reports_;
-    LoadReport& report = reports[own_site] = measure_queues(site_, now, reports_);
+    LoadReport& report = reports[own_site] = measure_queues(site_, now, reports_, size_estimates);
     for (size_t index = 0; index <= report.links.size(); ++index)
       report.uplink_bids.emplace_back(
           planner_.get_uplink_bid(report.get_site(own_site, static_cast<SiteIndex>(index))));
@@ -222,7 +232,7 @@ void SourceRouter::update_plan(TimePoint now) {
     if (id != own_site && is_silent(site_.neighbors.at(id), now)) report.uplink.capacity = {};
   }
   model_.load_reports(own_site, reports, site_.catalog);
-  planner_.update_plan(now, model_, site_.catalog, peerings_);
+  planner_.update_plan(now, model_, site_.catalog, peerings_, size_estimates);
   (reports_[own_site] = std::move(reports.at(own_site))).trees = planner_.get_tree_reports();
 }
 
@@ -286,6 +296,15 @@ NeighborRouting SourceRouter::describe_neighbor(SiteId neighbor) const {
 const TrackStatus* SourceRouter::find_status(TrackId track) const {
   const auto entry = receptions_.find(track);
   return entry == receptions_.end() ? nullptr : &entry->second.status;
+}
+
+bool SourceRouter::is_awaiting_admission(TrackId track, SiteId site) const {
+  const auto peering = peerings_.find(site);
+  const PlannedEdge* edge = planner_.find_edge(track, site);
+  if (peering == peerings_.end() || (edge != nullptr && edge->value.get_value() > 0)) return false;
+  return std::ranges::any_of(peering->second.requests, [&](const LayerRequest& request) {
+    return get_track(site_.config.site, request) == track;
+  });
 }
 
 std::vector<ChildEdge> SourceRouter::list_keyframe_edges(const TreeNode& node) const {

@@ -36,6 +36,8 @@ class SourceRouter {
   [[nodiscard]] NeighborRouting describe_neighbor(SiteId neighbor) const;
   // Null unless this site requests the track from its source.
   [[nodiscard]] const TrackStatus* find_status(TrackId track) const;
+  // Whether `site` requests an own track, and the plan does not serve it.
+  [[nodiscard]] bool is_awaiting_admission(TrackId track, SiteId site) const;
   // The edges that the next key frame of an own track would take.
   [[nodiscard]] std::vector<ChildEdge> list_keyframe_edges(const TreeNode& node) const;
   [[nodiscard]] std::vector<ChildEdge> list_refused_edges(TrackId track) const {
@@ -79,7 +81,9 @@ class SourceRouter {
   std::map<TrackId, Reception> receptions_;
   SpaceModel model_;
   SourcePlanner planner_;
-  TimePoint tick_time_ = kDistantPast;  // When the first frame of the site's newest tick arrived.
+  FrameSizeEstimator size_estimator_{site_.cameras};
+  TimePoint growth_plan_time_ = kDistantPast;  // Of the newest plan that a large frame has caused.
+  TimePoint tick_time_ = kDistantPast;         // When the first frame of the site's newest tick arrived.
   TimePoint plan_time_ = kDistantPast;
   TimePoint restore_time_ = kDistantPast;
   TimePoint report_time_ = kDistantPast;

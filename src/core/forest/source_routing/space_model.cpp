@@ -30,8 +30,9 @@ BitRate to_bit_rate(float model_rate) {
   return BitRate::from_transfer(model_rate, 1ms);
 }
 
-RoutedTrack make_routed_track(uint16_t track_index, const TrackDescriptor& descriptor) {
-  const auto frame_size = static_cast<float>(descriptor.rate.get_byte_count(descriptor.period));
+RoutedTrack make_routed_track(uint16_t track_index, const TrackDescriptor& descriptor, float delta_size) {
+  const auto mean_size = static_cast<float>(descriptor.rate.get_byte_count(descriptor.period));
+  const float frame_size = descriptor.is_inter_coded && delta_size > 0 ? std::min(delta_size, mean_size) : mean_size;
   const float keyframe_size = descriptor.is_inter_coded ? static_cast<float>(descriptor.burst_size) : 0;
   return {.index = track_index,
           .rate = to_model_rate(descriptor.rate),
@@ -74,7 +75,8 @@ void SpaceModel::load_reports(SiteId own_site, const std::map<SiteId, LoadReport
 
 void SpaceModel::append_copies(SiteId source, const LoadReport& report, uint16_t track_index,
                                const TrackDescriptor& descriptor, std::vector<RoutedCopy>& copies) const {
-  const RoutedTrack track = make_routed_track(track_index, descriptor);
+  const RoutedTrack track =
+      make_routed_track(track_index, descriptor, report.trees[track_index].delta_kilobytes.get_value() * 1000);
   for (const CopyReport& copy : report.trees[track_index].copies) {
     const std::optional sender = find_site_index(report.get_site(source, copy.sender));
     const std::optional receiver = find_site_index(report.get_site(source, copy.receiver));

@@ -29,8 +29,8 @@ class SpaceModel {
   SpaceLoad load_;
 };
 
-// A track without requests.
-RoutedTrack make_routed_track(uint16_t track_index, const TrackDescriptor& descriptor);
+// A track without requests. delta_size is that of the frames between key frames, or 0 if it is unknown.
+RoutedTrack make_routed_track(uint16_t track_index, const TrackDescriptor& descriptor, float delta_size);
 // From bytes per millisecond.
 BitRate to_bit_rate(float model_rate);
 

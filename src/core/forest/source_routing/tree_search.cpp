@@ -15,6 +15,10 @@ constexpr int kMaxYieldCount = 3;               // Of the steps by which other c
 constexpr float kMoveValueShare = 0.03F;
 constexpr float kMovePriceShare = 0.2F;
 
+SiteTree remove_subtree(const SiteTree& tree, SiteIndex root) {
+  return tree.select_paths([&](SiteIndex site) { return !tree.is_in_subtree(site, root); });
+}
+
 // The copies in which two trees of one track differ.
 class CopyDifference {
  public:
@@ -50,12 +54,46 @@ TreeSearch::TreeSearch(SpaceLoad& load, std::span<RoutedTrack> tracks, Random& r
   }
 }
 
+// In an overloaded queue every copy is late, so the removal of any is a gain. Before a reviewed copy is removed, those
+// of less value per byte therefore give way. Each removed site is then reviewed, and may return without a join.
+void TreeSearch::shed_overload() {
+  std::vector<std::tuple<float, uint16_t, SiteIndex>> copies;
+  float max_density = 0;
+  for (const RoutedTrack& track : tracks_) {
+    for (SiteIndex site = 0; site < load_.get_site_count(); ++site) {
+      const RoutedCopy* copy = copies_[track.index].find_copy(site);
+      if (copy == nullptr) continue;
+      const float density = copy->value / track.rate;
+      copies.emplace_back(density, track.index, site);
+      if (track.is_reviewed[site] && density > max_density && find_removal(track, site)) max_density = density;
+    }
+  }
+  std::ranges::sort(copies);
+  for (const auto& [density, track_index, site] : copies) {
+    RoutedTrack& track = tracks_[track_index];
+    const std::optional tree =
+        density <= max_density && track.tree.contains(site) ? find_removal(track, site) : std::nullopt;
+    if (!tree) continue;
+    for (SiteIndex other = 0; other < load_.get_site_count(); ++other)
+      track.is_reviewed[other] |= track.tree.contains(other) && !tree->contains(other);
+    apply_step({track_index, *tree});
+  }
+}
+
+// The tree without the subtree of `site`, if that is a gain.
+std::optional<SiteTree> TreeSearch::find_removal(const RoutedTrack& track, SiteIndex site) {
+  BestStep removal;
+  consider_tree(track, remove_subtree(track.tree, site), removal);
+  return removal.tree;
+}
+
 void TreeSearch::improve_trees() {
   struct Position {
     float order;
     const RoutedTrack* track;
     SiteIndex site;
   };
+  shed_overload();
   max_visited_copy_count_ = load_.get_visited_copy_count() + kMaxVisitedCopyCount;
   std::vector<Position> positions;
   for (const RoutedTrack& track : tracks_) {
@@ -129,8 +167,7 @@ std::optional<TreeSearch::Step> TreeSearch::find_best_step(const RoutedTrack& tr
       tree.set_parent(parent, site);
       consider_tree(track, tree, best);
     }
-    consider_tree(track, present.select_paths([&](SiteIndex other) { return !present.is_in_subtree(other, site); }),
-                  best);
+    consider_tree(track, remove_subtree(present, site), best);
   }
   return best.tree ? std::optional(Step{track.index, *best.tree, best.gain}) : std::nullopt;
 }

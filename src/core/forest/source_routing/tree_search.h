@@ -41,6 +41,8 @@ class TreeSearch {
   };
 
   [[nodiscard]] bool has_work_budget() const;
+  void shed_overload();
+  std::optional<SiteTree> find_removal(const RoutedTrack& track, SiteIndex site);
   void consider_paths(const RoutedTrack& track, SiteIndex parent, SiteIndex site, BestStep& best,
                       BestStep& best_shared);
   void consider_tree(const RoutedTrack& track, const SiteTree& tree, BestStep& best);

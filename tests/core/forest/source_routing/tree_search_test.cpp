@@ -132,5 +132,19 @@ TEST_F(TreeSearchTest, SendsALayerOnlyWithTheOneBelow) {
   EXPECT_EQ(format_tree(1), "0--");
 }
 
+// The uplink has time for two frames. The review of the most valuable copy finds it late behind the others.
+TEST_F(TreeSearchTest, CopiesOfLessValueGiveWayToALateOne) {
+  for (const float value : {0.1F, 0.11F, 0.12F, 0.13F, 0.14F, 0.15F, 1.F}) add_track({0, value}, 60);
+  run_plans();
+  for (RoutedTrack& track : tracks_) {
+    ASSERT_EQ(format_tree(track.index), "0--");
+    track.is_reviewed.fill(track.index == 6);
+  }
+  sites_[0].uplink.rate = 8 * kRate;
+  run_plans();
+  EXPECT_EQ(format_tree(0), "---");
+  EXPECT_EQ(format_tree(6), "0--");
+}
+
 }  // namespace
 }  // namespace viewcast
