@@ -5,7 +5,7 @@
 #include <cmath>
 #include <utility>
 
-#include "core/base/units.h"
+#include "core/forest/decay_timer.h"
 
 namespace viewcast {
 
@@ -18,8 +18,7 @@ class ChangeHistory {
   // A move has failed, or a standing request has moved.
   void record_change(TimePoint now) {
     ++change_count_;
-    // The decay has restarted a cycle, so the next one comes later.
-    if (now - decay_time_ < kCycleRestartTime && std::exchange(was_damped_, false)) half_life_ = kCycleHalfLife;
+    decay_timer_.record_rise(now);
   }
   // Counts each grant_time once.
   void record_grant(TimePoint grant_time) {
@@ -28,16 +27,11 @@ class ChangeHistory {
   // Earlier changes say less about the new demand.
   void record_view_change() {
     change_count_ /= 2;
-    half_life_ = kHalfLife;
+    decay_timer_.clear_cycle();
   }
-  // Halves the count once per half-life. A continuous decay would release moves at arbitrary times.
+  // Call it periodically. A continuous decay would release moves at arbitrary times.
   void decay_count(TimePoint now) {
-    if (decay_time_ == kDistantPast) decay_time_ = now;
-    if (now - decay_time_ < half_life_) return;
-    was_damped_ = count_excess_changes() > 0;
-    change_count_ /= 2;
-    decay_time_ = now;
-    half_life_ = kHalfLife;
+    if (decay_timer_.poll_expiry(now)) change_count_ /= 2;
   }
 
   [[nodiscard]] float get_change_count() const { return change_count_; }
@@ -45,15 +39,9 @@ class ChangeHistory {
   [[nodiscard]] float count_excess_changes() const { return std::clamp(std::ceil(change_count_) - 2, 0.F, 16.F); }
 
  private:
-  static constexpr Duration kHalfLife = 30s;
-  static constexpr Duration kCycleHalfLife = 10min;
-  static constexpr Duration kCycleRestartTime = 3s;
-
   float change_count_ = 0;
   TimePoint grant_time_ = kDistantPast;
-  TimePoint decay_time_ = kDistantPast;
-  Duration half_life_ = kHalfLife;
-  bool was_damped_ = false;  // The last decay lowered the cost of a change.
+  DecayTimer decay_timer_;
 };
 
 }  // namespace viewcast

@@ -110,7 +110,7 @@ float get_move_cost(const TreeNode& node) {
 }
 
 float get_damping_factor(const TreeNode& node) {
-  return std::pow(1 + kHoldBonus, node.changes.count_excess_changes());
+  return std::pow(1 + (2 * kHoldBonus), node.changes.count_excess_changes());
 }
 
 float get_full_bid(const TreeNode& node, const TreePosition& position) {

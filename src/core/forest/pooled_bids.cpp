@@ -7,14 +7,13 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kPoolingTime = 1s;  // For a waiting site to learn of a first copy and join it.
-constexpr Duration kPriceHoldTime = 30s;
 
 }  // namespace
 
 void PooledBids::Member::record_price(TimePoint now, float price) {
-  if (price < relay_price && now - price_time < kPriceHoldTime) return;
+  if (price <= relay_price) return;
+  if (relay_price < expired_price) decay_timer.record_rise(now);
   relay_price = price;
-  price_time = now;
 }
 
 void PooledBids::update_bids(const SiteState& site, TimePoint now) {
@@ -24,7 +23,9 @@ void PooledBids::update_bids(const SiteState& site, TimePoint now) {
 }
 
 void PooledBids::add_report(const SiteState& site, TimePoint now, const DemandReport& report, Member& member) {
-  member.record_price(now, report.relay_price.get_value());
+  const float reported_price = report.relay_price.get_value();
+  if (member.decay_timer.poll_expiry(now)) member.expired_price = std::exchange(member.relay_price, reported_price);
+  member.record_price(now, reported_price);
   const std::map<TrackId, TimePoint> wait_start_times = std::exchange(member.wait_start_times, {});
   for (const TrackValue& entry : report.values) {
     const TreeNode* node = site.find_node(entry.track.get_id(site.config.site));

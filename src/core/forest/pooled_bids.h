@@ -32,7 +32,8 @@ class PooledBids {
   struct Member {
     std::map<TrackId, TimePoint> wait_start_times;  // Of the tracks that are refused to it beside a first copy.
     float relay_price = 0;                          // Per Mbit/s; the highest recent one.
-    TimePoint price_time = kDistantPast;
+    float expired_price = 0;                        // relay_price before its last decay.
+    DecayTimer decay_timer;
 
     void record_price(TimePoint now, float price);
   };

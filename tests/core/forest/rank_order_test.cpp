@@ -11,6 +11,20 @@ namespace {
 
 constexpr uint16_t kCameraCount = 6;
 
+TEST(PooledBids, SitesThatNoRelayCanServeDoNotCount) {
+  ForestNetwork network;
+  network.add_site("source", 1, 2);
+  for (const char* name : {"a", "b", "c"}) network.add_site(name, 0);
+  network.link_all_sites(30ms);
+  network.set_demand("a", {{"source/0", 1}, {"source/1", 0.5F}});
+  for (const char* name : {"b", "c"}) network.set_demand(name, {{"source/1", 0.5F}});
+  network.run_for(4s);
+  const size_t edge_change_count = network.get_edge_change_count();
+  network.run_for(10s);
+  EXPECT_EQ(network.get_state("a", "source/0"), StreamState::kFlowing);
+  EXPECT_EQ(network.get_edge_change_count(), edge_change_count);
+}
+
 class SharedView : public ::testing::TestWithParam<uint64_t> {};
 
 TEST_P(SharedView, KeepsItsTopRanksAfterTheSourceUplinkHasVaried) {
