@@ -109,10 +109,8 @@ moments of seeds 1, 11, 12 and 13:
 | `studio_day_low_delay` | 91.9 | 87.3 | 77.5 |
 | `hot_studio_day` | 93.9 | 85.4 | 78.3 |
 
-Of the rest on `studio_day`, joins cost 4.6 points and broken chains 2. The other 8 are refusals that the program avoids. I
-infer three causes, and did not separate them: copies of up to 37 Mbps do not divide on links of 75 Mbps; uplinks stay under about
-90%; and key frames need room on relays, where no scheduler keeps those of different sources apart. Next I would let a relay's
-owner grant each source a quota, so that uplinks can fill, and alternate a track's frames between two first hops.
+Of the rest on `studio_day`, joins cost 4.6 points and broken chains 2. The other 8 are refusals that the program avoids.
+[routing-plateau.md](routing-plateau.md) separates their causes.
 
 ## A mistake at the boundary
 
