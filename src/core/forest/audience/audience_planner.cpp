@@ -79,7 +79,7 @@ bool AudiencePlanner::extend_trees(bool is_surge) {
   bool has_grown = false;
   for (Tree* tree : trees) {
     has_grown |= add_relay(*tree);
-    summarize_subtrees(*tree);
+    summarize_subtrees(*tree, is_surge);
   }
   return has_grown;
 }
@@ -102,10 +102,13 @@ void AudiencePlanner::update_trees(bool is_surge) {
   for (Member& member : std::views::values(members_)) member.free_mbps = member.uplink_mbps;
   std::map<SourceTrack, size_t> audience_sizes = count_audiences();
   if (is_surge) std::ranges::fill(std::views::values(audience_sizes), members_.size());
-  const double min_overload = (trees_.empty() ? kMinOverload : kMinOverload / 2);
+  const double min_overload = trees_.empty() ? kMinOverload : kMinOverload / 2;
   BitRate requested_rate;
   for (const auto& [track, size] : audience_sizes) {
-    requested_rate += site_.find_node(track.get_id(site_.config.site))->descriptor.rate * static_cast<double>(size);
+    const TreeNode& node = *site_.find_node(track.get_id(site_.config.site));
+    requested_rate += node.descriptor.rate * static_cast<double>(size);
+    // A base layer is so small that moving its settled tree to the plan would lose more than it gains.
+    if (node.is_base_layer() && !is_surge) continue;
     if (size >= kMinAudienceSize && trees_.size() < kMaxAudienceTrackCount) trees_.try_emplace(track);
   }
   if (requested_rate < site_.uplink_capacity * min_overload) trees_.clear();
@@ -256,11 +259,14 @@ void AudiencePlanner::add_placement(Tree& tree, SiteId member, const Placement& 
   if (placement.depth > 1) members_.at(placement.parent).free_mbps -= tree.rate_mbps;
 }
 
-void AudiencePlanner::summarize_subtrees(Tree& tree) const {
+// As in the auction, a descendant adds its value less the price of its copy. In a surge, the values are still rising,
+// so a descendant that cannot yet pay that price counts too.
+void AudiencePlanner::summarize_subtrees(Tree& tree, bool is_surge) const {
+  const float copy_cost = is_surge ? 0 : site_.market_price * tree.rate_mbps;
   std::map<SiteId, float> values;
   for (Placement& placement : std::views::values(tree.placements)) placement.subtree_delay_ms = placement.delay_ms;
   for (const auto& [id, placement] : tree.placements) {
-    const float value = find_value(members_.at(id).values, tree.track);
+    const float value = find_value(members_.at(id).values, tree.track) - copy_cost;
     if (value <= 0) continue;
     for (auto ancestor = tree.placements.find(placement.parent); ancestor != tree.placements.end();
          ancestor = tree.placements.find(ancestor->second.parent)) {

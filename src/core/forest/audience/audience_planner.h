@@ -61,7 +61,7 @@ class AudiencePlanner {
                                                    SiteId member) const;
   [[nodiscard]] Extension cover_nearby_sites(const Tree& tree, SiteId relay, const Placement& placement) const;
   void add_placement(Tree& tree, SiteId member, const Placement& placement);
-  void summarize_subtrees(Tree& tree) const;
+  void summarize_subtrees(Tree& tree, bool is_surge) const;
 
   const SiteState& site_;
   std::map<SiteId, Member> members_;
