@@ -188,3 +188,13 @@ Stops with a lost frame in the scenarios of `bench/gateway/count_stop_losses.py`
 | **also only a frame that rank order lets out, and the previous view does not catch up** | 436 ms | 0 |
 
 We had blamed the resent backlog. The time was lost in the viewer, where the previous view used up the ticks for which the new view's frames then arrived.
+
+## Why a successor on a 1.6 Mbps uplink is slow
+
+In `thin_festival` (seed 11, rate scale 0.02) one viewer of 1,000 misses the recovery. Control packets get a third of the uplink, and each
+peer's turn carries the successor's claim together with its whole state, so the last of 63 sites learned of the takeover after 1.05 s. A
+request that waits that long times out, and its parent is avoided for 2 s.
+
+We sent the claims first, unpaced. In a star of 24 sites on 1 Mbps, 16 sites then followed within 100 ms instead of 620. But `thin_festival`
+had two misses instead of one, presumably because the requests still wait, so we removed it. Untried: turns first for the neighbours in use,
+and the other neighbours' state spread over seconds.
