@@ -65,7 +65,11 @@ significant. I kept a change with a small effect only where it corrects the mode
 | Bids also weigh poses 450 to 850 ms ahead | -0.3, +0.1, -0.1 | +1 | no |
 | 5 instead of 9 ms a hop | -0.2 | +2.6 | no |
 | Less parity | +0.3, +0.1 | +1 | no |
+| Bids count only on uplinks without idle capacity (four paired runs) | -0.2 | +1 | no |
+| Layer 0 yields until 70 instead of 30 ms before its target | -0.8 | +2.9 | no |
 | Five times the search | 0.0 | -0.3 | no |
+
+Together the kept changes, and others of the same day, took seeds 1, 11, 12 and 13 from 68.4 to 70.0.
 
 **The wrong guess** was that admission is too careful. Nearly every change that admitted more lost as much again to waits for key
 frames and to broken chains. The idle tenth of an uplink is what carries the requested key frames.
@@ -106,8 +110,18 @@ The simulator charges no CPU time, so it hid that a plan blocked a real gateway 
 evaluations of any size, and an exchange did not check it. A step is now abandoned once its cost exceeds its best possible gain, and
 the budget counts visited copies. On a loaded machine a plan takes 1.0 ms on average, and 3.1 ms at the 99th percentile.
 
+## Intra-coded layers
+
+Routing them too, on seeds 11 and 12 at 0.3 of the rate, more than halves the layer drops but still loses where only rates bind. They stay with the auction.
+
+| quality; layer drops a minute | auction | routed |
+| --- | --- | --- |
+| `studio_day_scalable` | 82.7; 129 | 82.8; 54 |
+| `layered_storm` | 87.9; 69 | 87.3; 31 |
+| `layered_thin` | 58.0; 44 | 56.1; 20 |
+
 ## Whole streams
 
 For `interframe` and `large_keyframes`, a top rank's request can be made to ignore the forecast. That cut the refused views of
 `large_keyframes` by 9 in 100, and cost 3.0 points. Weighing a missing stream five times as much cost 1.7 points and left the 99th percentile of
-a switch at 2.3 s. A turn of 30 viewers needs about six key frames of 0.8 MB on each uplink and link that it touches, and these are already 93% full.
+a switch at 2.3 s. Each viewer that turns needs up to six key frames of eight times the size, on uplinks that are already 93% full.

@@ -12,7 +12,6 @@ namespace {
 
 // A transfer yields to higher priorities only until this long before it must start: room for frames still to come.
 constexpr Duration kYieldMargin = 30ms;
-constexpr Duration kBaseLayerYieldMargin = 30ms;
 constexpr Duration kLeadPerPriorityDoubling = 20ms;
 constexpr Duration kBaseLayerLead = 300ms;
 constexpr float kMinPriority = 0.1F;
@@ -37,7 +36,7 @@ void choose_preceding_transfers(TimePoint now, std::span<const TransferPointer> 
   }
   for (const TransferPointer& transfer : transfers) {
     const bool can_yield =
-        get_due_time(*transfer) - now >= kBaseLayerYieldMargin && get_due_delay(*transfer) > min_due_delay;
+        get_due_time(*transfer) - now >= kYieldMargin && get_due_delay(*transfer) > min_due_delay;
     transfer->precedes_others = transfer->is_sent || (transfer->is_base_layer() && !can_yield);
   }
 }
