@@ -81,16 +81,6 @@ std::optional<LossHistogram::Threshold> find_threshold(std::span<const UplinkTra
   return histogram.find_threshold();
 }
 
-// Whether the bottleneck had drained before most lossy trains. The measured rate is then only a lower bound.
-bool is_each_train_too_long(std::span<const UplinkTrain> trains, double threshold_bytes) {
-  const auto lossy_count = std::ranges::count_if(trains, &UplinkTrain::lost_byte_count);
-  const auto long_count = std::ranges::count_if(trains, [&](const UplinkTrain& train) {
-    return train.lost_byte_count > 0 &&
-           (get_passed_bytes(train) + kTypicalPacketSize) * kRateStepRatio > threshold_bytes;
-  });
-  return 2 * long_count > lossy_count;
-}
-
 // A large bucket runs empty only under lasting overload, and then passes exactly its rate.
 bool is_lasting_overload(std::span<const UplinkTrain> trains, BitRate rate) {
   while (!trains.empty() && trains.back().lost_byte_count == 0) trains = trains.first(trains.size() - 1);
@@ -113,13 +103,15 @@ std::optional<DropFit> fit_drops(std::span<const UplinkTrain> trains, BitRate cu
   // A small bucket overflows whenever the sender wakes late, so less may have passed than the rate allows.
   if (measured_rate.value_or(current_rate) < expected_rate) {
     const auto alternative = find_threshold(trains, expected_rate);
-    if (alternative && (!threshold || alternative->significance > threshold->significance)) {
+    // Under overload the tail of every train is lost, which at expected_rate looks like a threshold too low to pace by.
+    const bool is_usable =
+        alternative && alternative->backlog_bytes > expected_rate.get_byte_count(kMinPacedBacklog * 3 / 2);
+    if (is_usable && (!threshold || alternative->significance > threshold->significance)) {
       threshold = alternative;
       measured_rate = current_rate = expected_rate;
     }
   }
   if (!threshold) return std::nullopt;
-  if (is_each_train_too_long(trains, threshold->backlog_bytes)) measured_rate.reset();
   const BitRate rate = measured_rate.value_or(current_rate);
   const Duration drop_backlog = rate.get_transfer_time(threshold->backlog_bytes);
   if (drop_backlog >= kMaxDropBacklog && !is_lasting_overload(trains, rate)) return std::nullopt;
@@ -156,8 +148,9 @@ bool DropDetector::start_examination(TimePoint now, uint64_t lost_byte_count, co
 
 std::optional<DropFit> DropDetector::examine_trains(TimePoint now, std::span<const UplinkTrain> trains,
                                                     CapacityArbiter& arbiter) {
+  const BitRate configured_rate = arbiter.get_configured_rate();
   const std::optional<DropFit> fit =
-      fit_drops(trains, arbiter.get_rate(), std::max(arbiter.get_configured_rate(), arbiter.get_peak_rate(now)));
+      fit_drops(trains, arbiter.get_rate(), configured_rate > BitRate{} ? configured_rate : arbiter.get_peak_rate(now));
   if (fit) return fit;
   if (loss_ratio_before_trial_) {
     evaluate_trial(now, trains, arbiter);

@@ -92,6 +92,18 @@ TEST(AccessLineTest, LateWakeupsDoNotLowerThePolicedRate) {
   EXPECT_NEAR(network.get_uplink_mbps(0), 120, 2);
 }
 
+TEST(AccessLineTest, AnOverloadedPolicerIsNotTakenForATinyBucketAtTheConfiguredRate) {
+  for (const double burst_kb : {32, 100, 300}) {
+    scenario::Scenario scenario = make_sites(130);
+    scenario.rate_scale = 0.6;
+    scenario.sites[0].uplink_queue = {.queue_ms = 0, .burst_kb = burst_kb};
+    scenario.events.push_back({.time_s = 0, .action = scenario::SetSite{.uplink_mbps = 80}});
+    TestNetwork network(scenario);
+    request_streams(network);
+    EXPECT_GT(measure_stream_count(network, 4, 8), 0.95 * 4) << burst_kb;
+  }
+}
+
 TEST(AccessLineTest, SendersShareAPolicedDownlink) {
   scenario::Scenario scenario = make_sites(200);
   scenario.sites[0].downlink_queue = {.queue_ms = 0, .burst_kb = 64};
