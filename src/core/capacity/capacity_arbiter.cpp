@@ -51,17 +51,11 @@ void CapacityArbiter::record_decrease(TimePoint now, BitRate rate) {
 }
 
 BitRate CapacityArbiter::limit_change(TimePoint now, BitRate rate) const {
-  // Delays on a shared line hardly depend on a small share of it.
-  if (model_.competition == Competition::kUnresponsive) rate = std::max(rate, model_.rate * kMinRevertedRatio);
   if (rate <= model_.rate) return rate;
-  const bool is_burst_untested = burst_test_end_time_ == kNever && has_increase_failed(now);
-  if (is_burst_untested || (has_increase_failed(now) && !history_.is_increase_on_trial(now))) {
+  if (has_increase_failed(now) && !history_.is_increase_on_trial(now)) {
     rate = std::min(rate, model_.rate * kRateStepRatio);
   }
-  // A shaper at the configured rate enforces the contract, so a slightly higher fit is noise.
-  const bool is_shaped =
-      model_.burst_time > 0us && model_.burst_time < kMaxBurstTime && rate < configured_rate_ / kMinRevertedRatio;
-  if (is_shaped || now - configured_rate_failure_time_ < kConfiguredRateBackoff) {
+  if (now - configured_rate_failure_time_ < kConfiguredRateBackoff) {
     rate = std::min(rate, std::max(model_.rate, configured_rate_));
   }
   // An increase is a lower bound, so one that comes close to the operator's figure confirms that figure.
@@ -131,16 +125,23 @@ bool CapacityArbiter::apply_burst_fit(TimePoint now, const SearchResult& fit) {
   const bool is_plain_fifo = !is_burst_unknown && model_.burst_time == 0us && model_.rate != configured_rate_;
   if (!is_measured_ || is_plain_fifo) return false;
   const bool is_increase = fit.verdict == Verdict::kChanged && fit.capacity > model_.rate;
-  if (is_increase && model_.burst_time == kMaxBurstTime) {
-    // No queue shows even now. Only traffic at a higher rate can tell a larger bucket from a faster line.
-    // A queue that shows at the configured rate, however, is that of a line that has recovered.
-    if (is_below_configured_rate() && fit.is_upper_bound && is_within_step(fit.capacity, configured_rate_)) {
+  if (model_.burst_time == kMaxBurstTime && is_below_configured_rate() && fit.capacity >= model_.rate) {
+    // A queue that shows at the configured rate is that of a line that has recovered. Frames that fill the estimate
+    // never let the bucket refill, so that no fit finds anything, and only a trial of the configured rate can tell.
+    const bool is_retry_due =
+        fit.verdict == Verdict::kUnchanged &&
+        now - std::max(change_time_, confirmed_time_) > history_.get_retry_interval(now) + kSettlingTime;
+    if (fit.is_upper_bound ? is_within_step(fit.capacity, configured_rate_) && is_increase : is_retry_due) {
       model_.burst_time = 0us;
       apply_measurement(now, configured_rate_);
       return true;
     }
+  }
+  if (is_increase && model_.burst_time == kMaxBurstTime) {
+    // No queue shows even now. Only traffic at a higher rate can tell a larger bucket from a faster line.
+    burst_test_end_time_ = std::min(burst_test_end_time_, now + kTrialTime);
     if (is_burst_unknown) return true;
-    if (has_increase_failed(now)) return !is_below_configured_rate() || now - get_decrease_time() < kTrialTime;
+    if (has_increase_failed(now)) return now - get_decrease_time() < history_.get_retry_interval(now);
     if (limit_change(now, fit.capacity) > model_.rate) model_.burst_time = 0us;
     return false;
   }
@@ -161,10 +162,14 @@ void CapacityArbiter::record_delivery_rate(TimePoint now, BitRate rate, TimePoin
   if (is_within_step(rate, model_.rate)) backlog_meter_.record_overload(now);
   const bool is_fair_share = pacing_limit_ < model_.rate && rate > pacing_limit_ * kMinRevertedRatio;
   if (is_fair_share) return discard_evidence(drain_time);
+  // The delivery rate of one overflow is rough. After a failed increase it measures the same line a second time.
+  const BitRate earlier_rate = std::exchange(delivery_rate_, rate);
+  if (history_.is_increase_on_trial(now) && is_within_step(rate, earlier_rate)) rate = (rate + earlier_rate) / 2;
   apply_measurement(now, std::min(rate, model_.rate));
   // A refill test defers the change, so without one the queue has overflowed or grown fast.
   if (!committed_rate_) history_.record_sudden_overload();
   if (!has_responsive_traffic()) model_.competition = Competition::kNone;
+  model_.competing_flow_count.reset();  // All paths have waited in the same queue.
   discard_evidence(drain_time);
 }
 
@@ -173,7 +178,8 @@ void CapacityArbiter::record_drops(TimePoint now, BitRate rate, Duration drop_ba
   defer_admission_change(now, now + kTrialTime);
   // A few milliseconds of drops give the rate only roughly.
   if (is_within_step(rate, configured_rate_) && model_.rate != configured_rate_) rate = configured_rate_;
-  if (is_within_tolerance(rate, model_.rate)) rate = model_.rate;
+  // A rate that is only 2% too high empties a small bucket within one frame, so every decrease counts.
+  if (is_within_tolerance(rate, model_.rate)) rate = std::min(rate, model_.rate);
   apply_measurement(now, rate);
   model_.drop_backlog = std::min(drop_backlog, kMaxDropBacklog);
   model_.burst_time = 0us;
@@ -202,8 +208,10 @@ void CapacityArbiter::record_drop_trial_result(TimePoint now, bool is_confirmed)
 void CapacityArbiter::record_lossless_backlog(TimePoint now, Duration backlog) {
   if (model_.drop_backlog == kMaxDropBacklog) {
     // No probe empties such a bucket, so only more traffic can test the rate.
-    const bool is_rate_known = has_increase_failed(now) || model_.rate == configured_rate_;
-    if (now - drop_time_ < (is_rate_known ? kEvidenceLifetime : kTrialTime)) return;
+    // A failed test loses frames of every rank. It is repeated soon only if most of the configured rate is missing.
+    const bool is_rate_known =
+        model_.rate > configured_rate_ / 2 && (has_increase_failed(now) || model_.rate == configured_rate_);
+    if (now - drop_time_ < (is_rate_known ? kEvidenceLifetime : history_.get_retry_interval(now))) return;
   } else if (model_.drop_backlog && drop_lease_.is_active(now)) {
     if (backlog < *model_.drop_backlog * 3 / 2) return;
     is_probe_requested_ = true;
@@ -229,16 +237,6 @@ void CapacityArbiter::record_policed_downlink(TimePoint now) {
   committed_rate_.reset();
   state_before_drop_trial_.reset();
   drop_lease_ = {};
-}
-
-// A link that was measured through a far slower uplink may have been assigned that uplink's rate. Its estimate rises
-// with the uplink's, unless delays have confirmed it and it has lost no capacity.
-void CapacityArbiter::record_uplink_increase(TimePoint now, BitRate old_uplink_rate, double ratio) {
-  if (!is_measured_ || model_.rate > old_uplink_rate * 2) return;
-  is_probe_requested_ = true;
-  inconclusive_probe_count_ = 0;
-  if (model_.rate > old_uplink_rate) return;
-  set_rate(std::min(confirmed_time_ != kDistantPast ? get_peak_rate(now) : kMaxCapacity, model_.rate * ratio));
 }
 
 void CapacityArbiter::record_other_traffic(TimePoint now, bool is_present) {

@@ -48,8 +48,6 @@ class CapacityArbiter {
   void record_misattribution(TimePoint start_time);
   // The peer has found a policer in its downlink, which explains the drops on this link.
   void record_policed_downlink(TimePoint now);
-  // The uplink, through which this link was measured, has risen from old_uplink_rate by `ratio`.
-  void record_uplink_increase(TimePoint now, BitRate old_uplink_rate, double ratio);
   // Whether a shared line fits the delays better than a slower one.
   void record_other_traffic(TimePoint now, bool is_present);
   // The delays fit a FIFO, or a queue per flow, at get_line_rate.
@@ -141,6 +139,7 @@ class CapacityArbiter {
   int inconclusive_probe_count_ = 0;  // Consecutive requested probes that changed nothing.
 
   RateHistory history_;
+  BitRate delivery_rate_;                                  // The last argument of record_delivery_rate.
   TimePoint configured_rate_failure_time_ = kDistantPast;  // Of an increase above configured_rate_.
 
   TimePoint burst_test_end_time_ = kNever;  // kNever until a test starts. In the past once burst_time is known.

@@ -19,9 +19,6 @@ constexpr BitRate kLocalPriorCapacity = BitRate::from_mbps(4000);
 constexpr BitRate kInitialBurstLimit = BitRate::from_mbps(200);
 // However many senders share a receiver, each may send a frame in a quarter of its period.
 constexpr double kMinBurstToMeanRatio = 4;
-// A policed downlink gives a new sender no share yet. It may send its queued frames in this time.
-constexpr Duration kMaxPeakLimitedDelay = 100ms;
-constexpr double kMinDrainedShare = 0.8;
 
 }  // namespace
 
@@ -61,8 +58,7 @@ class CapacityController::Implementation {
     // The responses to an overload drain the queue themselves. With much other traffic, the queue is their evidence.
     const TimePoint send_time = path.log.get_acknowledged_send_time();
     if (send_time >= arbiter.get_evidence_time() && !arbiter.has_responsive_traffic() &&
-        arbiter.get_rate() == arbiter.get_committed_rate() &&
-        arbiter.get_rate() >= arbiter.get_configured_rate() * kMinDrainedShare) {
+        arbiter.get_rate() == arbiter.get_committed_rate() && arbiter.get_rate() >= arbiter.get_configured_rate()) {
       uplink_.drainer.record_excess_delay(now, path.peer, send_time, excess_delay, uplink_.queue);
     }
   }
@@ -176,8 +172,9 @@ void CapacityController::record_lost_packets(PathId path_id, uint64_t first_pack
 
 void CapacityController::record_send_backlog(TimePoint now, std::optional<PathId> path_id, size_t byte_count) {
   if (path_id) {
+    // A policed downlink gives a new sender no share until its next report, by which time the queued frames may leave.
     implementation_->get_path(*path_id).pacer.set_min_peak_rate(
-        BitRate::from_transfer(static_cast<double>(byte_count), kMaxPeakLimitedDelay));
+        BitRate::from_transfer(static_cast<double>(byte_count), kReportInterval));
   }
   CapacityArbiter& arbiter = implementation_->get_arbiter(path_id);
   arbiter.record_send_backlog(now, arbiter.get_pacing_rate().get_transfer_time(static_cast<double>(byte_count)));
@@ -407,12 +404,10 @@ void CapacityController::seed_path(TimePoint now, PathId path_id, const PathSeed
 }
 
 void CapacityController::seed_site(TimePoint now, const SiteSeed& seed) {
-  // A rate travels as a float. One that was rounded to below the configured rate would be probed.
-  constexpr double kRoundingFactor = 1.0 + std::numeric_limits<float>::epsilon();
   Implementation& self = *implementation_;
-  self.uplink_.arbiter.record_seed(now, seed.uplink_rate * kRoundingFactor);
+  self.uplink_.arbiter.record_seed(now, seed.uplink_rate);
   self.sent_control_.set_rate(seed.uplink_control_rate);
-  self.downlink_.set_capacity(seed.downlink_rate * kRoundingFactor);
+  self.downlink_.set_capacity(seed.downlink_rate);
   self.received_control_.set_rate(seed.downlink_control_rate);
 }
 

@@ -12,12 +12,9 @@ namespace {
 
 using Verdict = SearchResult::Verdict;
 
-constexpr Duration kMaxSearchInterval = 700ms;
-constexpr double kUnusualErrorRatio = 1.4;
 // Inside a site, the time that a busy process takes to read a burst resembles a queue of a few milliseconds.
 constexpr Duration kMinLocalQueueDelay = 5ms;
 constexpr double kMinEvidenceAgainstOperatorUs = 600;
-constexpr double kMinLinkRaisingRatio = 1.5;
 constexpr double kPriorShareOfUplink = 0.4;
 constexpr size_t kMinPathsForPrior = 3;
 // The paths that one call fits. It bounds the CPU time of a turn, during which the uplink may run empty.
@@ -178,16 +175,16 @@ class SiteFit {
     double error_us = 0;
     double usual_error_us = 0;
     for (LinkFit& fit : fits_) {
-      bool is_unusual = is_long || now_ - fit.get_path().fits.get_search_time() > kMaxSearchInterval;
+      bool is_unusual = is_long || now_ - fit.get_path().fits.get_search_time() > kSettlingTime;
       if (!is_long) {
         const auto [path_error_us, usual_path_error_us] = fit.measure_error(schedule_);
         error_us += path_error_us;
         usual_error_us += usual_path_error_us;
-        is_unusual |= path_error_us > kUnusualErrorRatio * usual_path_error_us;
+        is_unusual |= path_error_us * kMaxAlternativeErrorRatio > usual_path_error_us;
       }
       if (is_unusual) fit.search_capacity(now_, schedule_);
     }
-    return is_long || arbiter_->is_below_configured_rate() || error_us > kUnusualErrorRatio * usual_error_us;
+    return is_long || arbiter_->is_below_configured_rate() || error_us * kMaxAlternativeErrorRatio > usual_error_us;
   }
 
   // Returns whether the model changed.
@@ -199,7 +196,10 @@ class SiteFit {
     }
     const BitRate old_rate = arbiter_->get_rate();
     if (!arbiter_->record_delay_fit(now_, result, start_time_)) return false;
-    correct_links(old_rate);
+    if (arbiter_->get_rate() < old_rate) {
+      for (Path* path : uplink_->paths) path->link.arbiter.record_misattribution(start_time_);
+      uplink_->queue.raise_backlog(now_, std::ranges::min(std::views::transform(fits_, &LinkFit::get_standing_delay)));
+    }
     return true;
   }
 
@@ -247,11 +247,6 @@ class SiteFit {
     // On the faster line a backlog delays less, so its absence is less evidence too.
     if (is_increase_of_share) result.mean_reduction_us *= arbiter_->get_configured_rate() / current_capacity;
     filter_result(result, arbiter_->get_model(), window_length_);
-    // Jitter can keep that evidence inconclusive for good, and a small step is cheap to take back.
-    if (is_increase_of_share && result.verdict == Verdict::kSuspected) {
-      result.verdict = Verdict::kChanged;
-      result.capacity = std::min(result.capacity, current_capacity * kRateStepRatio);
-    }
     if (current_capacity == arbiter_->get_configured_rate() &&
         result.mean_reduction_us < kMinEvidenceAgainstOperatorUs) {
       result.verdict = Verdict::kUnchanged;
@@ -271,19 +266,6 @@ class SiteFit {
       ++affected_count;
     }
     return decrease.error_reduction_us > link_reduction_us * (affected_count > 1 ? 0.9 : 1.25);
-  }
-
-  // The links were fitted behind an uplink of old_rate.
-  void correct_links(BitRate old_rate) {
-    const double ratio = arbiter_->get_rate() / old_rate;
-    if (ratio >= kMinLinkRaisingRatio) {
-      // Above the operator's figure the links are only probed again.
-      const double link_ratio = old_rate < arbiter_->get_configured_rate() ? ratio : 1;
-      for (Path* path : uplink_->paths) path->link.arbiter.record_uplink_increase(now_, old_rate, link_ratio);
-    } else if (ratio < 1) {
-      for (Path* path : uplink_->paths) path->link.arbiter.record_misattribution(start_time_);
-      uplink_->queue.raise_backlog(now_, std::ranges::min(std::views::transform(fits_, &LinkFit::get_standing_delay)));
-    }
   }
 
   TimePoint now_;

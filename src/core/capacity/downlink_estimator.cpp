@@ -6,17 +6,12 @@
 namespace viewcast {
 namespace {
 
-// Arrivals never exceed the capacity, so only a slower virtual queue shows a backlog while the real one is busy.
-constexpr double kBusyRateRatio = 0.88;
-constexpr double kContendedShare = 0.85;
-constexpr Duration kMinContention = 2ms;
-constexpr double kFullUtilization = 0.85;
 constexpr Duration kBinLength = 12ms;
-constexpr double kRecoveryRatio = 1.25;
 constexpr int kEpochsPerStep = 3;
 // Below this capacity a bin holds under four packets, and arrivals may never show that it has returned.
 constexpr BitRate kMinObservableCapacity = BitRate::from_mbps(4);
-constexpr Duration kStandingDelay = 20ms;
+// A sender's pacing causes no more, in its uplink and its link together.
+constexpr Duration kStandingDelay = 2 * kPacedBacklog;
 
 }  // namespace
 
@@ -43,7 +38,7 @@ bool DownlinkEstimator::record_packet(TimePoint now, DownlinkFlow& flow, size_t 
   byte_count_ += wire_size;
   if (capacity_ < configured_capacity_) {
     has_epoch_excess_ |= excess_queue_.get_backlog(now) > kQueueTolerance;
-    if (!has_epoch_excess_) excess_queue_.add_bytes(now, {.rate = capacity_ * kRecoveryRatio}, wire_size);
+    if (!has_epoch_excess_) excess_queue_.add_bytes(now, {.rate = capacity_ / kBusyUtilization}, wire_size);
   }
 
   // A packet that did not queue finds the virtual queue empty when its own transmission starts.
@@ -52,14 +47,15 @@ bool DownlinkEstimator::record_packet(TimePoint now, DownlinkFlow& flow, size_t 
     ++busy_period_index_;
     busy_byte_count_ = 0;
   }
-  if (backlog < kTrainDuration) queue_.add_bytes(now, {.rate = capacity_ * kBusyRateRatio}, wire_size);
+  // Arrivals never exceed the capacity, so only a slower virtual queue shows a backlog while the real one is busy.
+  if (backlog < kTrainDuration) queue_.add_bytes(now, {.rate = capacity_ / kRateStepRatio}, wire_size);
   if (flow.busy_period_index != busy_period_index_) flow.busy_byte_count = 0;
   flow.busy_period_index = busy_period_index_;
   flow.busy_byte_count += wire_size;
   busy_byte_count_ += wire_size;
   const auto other_byte_count = static_cast<double>(busy_byte_count_ - flow.busy_byte_count);
-  return other_byte_count > (1 - kContendedShare) * static_cast<double>(busy_byte_count_) &&
-         other_byte_count > capacity_.get_byte_count(kMinContention);
+  return other_byte_count > (kRateStepRatio - 1) * static_cast<double>(busy_byte_count_) &&
+         other_byte_count > capacity_.get_byte_count(kWakeupInterval);
 }
 
 void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, SiteId site, DownlinkFlow& flow,
@@ -118,7 +114,7 @@ void DownlinkEstimator::set_capacity(BitRate capacity) {
 }
 
 bool DownlinkEstimator::is_full(TimePoint now) const {
-  return policer_.is_active(now) || (mean_rate_ > capacity_ * kFullUtilization && capacity_ >= configured_capacity_);
+  return policer_.is_active(now) || (mean_rate_ > capacity_ * kBusyUtilization && capacity_ >= configured_capacity_);
 }
 
 std::optional<BitRate> DownlinkEstimator::get_peak_rate(TimePoint now, const DownlinkFlow& flow) const {
@@ -171,14 +167,15 @@ void DownlinkEstimator::close_epoch(TimePoint now) {
   recover_capacity();
 }
 
-// Frames of a few packets fill no bin, and a downlink that admits no stream sees no frames at all.
+// Frames of a few packets fill no bin, and a downlink that admits no stream sees no frames at all. Each step is
+// the one after which traffic that filled the estimate no longer limits admission.
 void DownlinkEstimator::recover_capacity() {
   if (capacity_ >= configured_capacity_) return;
   excess_epoch_count_ = std::exchange(has_epoch_excess_, false) ? excess_epoch_count_ + 1 : 0;
   idle_epoch_count_ = mean_rate_ < capacity_ * (1 - kBusyUtilization) ? idle_epoch_count_ + 1 : 0;
   const bool is_trial_due = capacity_ < kMinObservableCapacity && ++unchanged_epoch_count_ >= 3 * kEpochsPerStep;
   if (is_trial_due || excess_epoch_count_ >= kEpochsPerStep || idle_epoch_count_ >= kEpochsPerStep) {
-    set_capacity(std::min(capacity_ * kRecoveryRatio, configured_capacity_));
+    set_capacity(std::min(capacity_ / kBusyUtilization, configured_capacity_));
   }
 }
 

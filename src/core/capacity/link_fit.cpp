@@ -10,10 +10,6 @@ namespace {
 using Verdict = SearchResult::Verdict;
 
 constexpr size_t kMinDegreesOfFreedom = 5;
-// A change must reduce the mean error by this much per relative change. Jitter delays packets in a burst more than
-// single ones, which resembles a short queue.
-constexpr double kDecreaseEvidenceUs = 5000;
-constexpr double kIncreaseEvidenceUs = 2500;
 constexpr double kMaxIncreaseEvidenceUs = 500;
 
 }  // namespace
@@ -105,10 +101,13 @@ Duration LinkFit::get_standing_delay() const {
 
 void filter_result(SearchResult& result, const BottleneckModel& model, Duration window_length) {
   const double change = (result.capacity / model.rate) - 1;
-  // The missing backlog is all the evidence that an increase can have.
+  // A real change alters the mean paced backlog in proportion, so it must reduce the mean error by as much. Jitter,
+  // which delays packets in a burst more than single ones, resembles a smaller queue. An increase needs half of that,
+  // since the missing backlog is all the evidence that it can have.
+  const double mean_backlog_us = to_microseconds(kPacedBacklog) / 2;
   const double min_reduction_us =
-      change < 0 ? kDecreaseEvidenceUs * -change
-                 : std::min(kIncreaseEvidenceUs * change, kMaxIncreaseEvidenceUs) * model.get_backlog_share();
+      change < 0 ? mean_backlog_us * -change
+                 : std::min(mean_backlog_us * change / 2, kMaxIncreaseEvidenceUs) * model.get_backlog_share();
   const bool is_too_fine = window_length == kShortWindow && std::abs(change) < kRateTolerance;
   if (result.verdict != Verdict::kUnchanged && (is_too_fine || result.mean_reduction_us < min_reduction_us)) {
     result = {.capacity = model.rate,

@@ -11,9 +11,6 @@ namespace {
 constexpr Duration kMinOverflowTime = 70ms;
 constexpr Duration kTestPause = 30ms;  // As a backlog: 20 ms more than pacing allows.
 constexpr Duration kRefillTestTime = 4 * kReportInterval;
-// The delivery rate of a short interval is imprecise. An error toward too little lets the queue drain.
-constexpr double kDeliveryRateRatio = 0.98;
-constexpr double kSharedBackoffRatio = 0.85;
 
 // The shortest interval that ends at the newest sample, queued throughout, and satisfies `is_conclusive`.
 std::optional<SampleInterval> find_queued_interval(const Path& path, TimePoint evidence_time, auto is_conclusive) {
@@ -130,7 +127,8 @@ bool is_loaded(const Path& path, const SampleInterval& interval) {
 // Lowers the capacity, and pauses until the queue has drained. Returns the length of the pause.
 Duration respond_to_overload(TimePoint now, Path& path, Uplink& uplink, const SampleInterval& interval,
                              const Diagnosis& diagnosis) {
-  const BitRate capacity = diagnosis.delivery_rate * kDeliveryRateRatio;
+  // The delivery rate of a short interval is imprecise. An error toward too little lets the queue drain.
+  const BitRate capacity = diagnosis.delivery_rate * (1 - (kRateTolerance / 2));
   const Duration backlog = std::min(interval.get_max_queue_delay() + (kCongestedDelay / 2), VirtualQueue::kMaxBacklog);
   auto& [arbiter, queue, drops] = diagnosis.is_uplink ? uplink : path.link;
   queue.raise_backlog(now, backlog);
@@ -147,7 +145,7 @@ Duration respond_to_overload(TimePoint now, Path& path, Uplink& uplink, const Sa
     // In a queue that it shares, a path's delivery rate is only its present share.
     const bool is_own_queue = path.kind == PathKind::kLocal || interval.has_even_arrivals() ||
                               (has_large_deficit(interval) && is_loaded(path, interval));
-    const BitRate min_capacity = is_own_queue ? BitRate{} : arbiter.get_rate() * kSharedBackoffRatio;
+    const BitRate min_capacity = is_own_queue ? BitRate{} : arbiter.get_rate() / kRateStepRatio;
     arbiter.record_delivery_rate(now, std::max(capacity, min_capacity), now + backlog);
   }
   return backlog;

@@ -12,14 +12,12 @@ constexpr size_t kMinTrainSize = 3 * kTypicalPacketSize;
 constexpr int kOvershootTimeRatio = 2;
 // An overshoot delays frames by tens of milliseconds.
 constexpr Duration kOvershootInterval = 5s;
-constexpr double kRecoveringShare = 0.6;
 constexpr BitRate kAmpleLocalCapacity = BitRate::from_mbps(500);
 // Padding finds no use for capacity beyond this multiple of the configured uplink. Frames that fill it do.
 constexpr double kAmpleUplinkRatio = 2;
 // After a probe, the uplink stays free of padding for this share of the time that the probe took on it, so that
 // handshakes and other unpaced traffic find room.
 constexpr double kPauseShare = 0.5;
-constexpr double kLimitingUtilization = 0.7;
 constexpr double kBudgetShare = 0.05;  // Of the time that frames leave on the uplink.
 constexpr Duration kInitialBudget = 1500ms;
 constexpr Duration kMaxBudget = 300ms;
@@ -54,11 +52,11 @@ TimePoint get_link_probe_time(TimePoint now, const Uplink& uplink, const Path& p
   const CapacityArbiter& link = path.link.arbiter;
   if (!is_probe_possible(path) || (is_local && !link.is_measured())) return kNever;
   const BitRate capacity = path.link.arbiter.get_rate();
-  const bool is_limiting = path.log.get_mean_rate(now) > capacity * kLimitingUtilization;
+  const bool is_limiting = path.log.get_mean_rate(now) > capacity * kBusyUtilization;
   if (!is_local && !is_limiting && is_ample(uplink, capacity)) return kNever;
   const bool is_recovering =
       capacity <
-      std::max(link.get_peak_rate(now), std::min(earlier_rate, uplink.arbiter.get_rate())) * kRecoveringShare;
+      std::max(link.get_peak_rate(now), std::min(earlier_rate, uplink.arbiter.get_rate())) * kMinRevertedRatio;
   const bool is_eligible = is_limiting || is_recovering || is_local || !is_uplink_busy;
   const bool is_new = !is_local && path.probes.needs_initial_probe(link.is_measured());
   if (is_eligible && (link.needs_probe() || is_new)) return get_result_time(path);

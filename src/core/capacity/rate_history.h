@@ -30,13 +30,17 @@ class RateHistory {
   void record_sudden_overload() { decrease_count_ = -1; }
   // The bottleneck has carried safe_rate, but not failed_rate.
   void record_failure(TimePoint now, BitRate safe_rate, BitRate failed_rate) {
-    failure_ = {now, safe_rate, failed_rate};
+    failure_ = {has_increase_failed(now) ? failure_.first_time : now, now, safe_rate, failed_rate};
   }
   // Withdraws a decrease at or after start_time, and returns the rate before it. Returns 0 if there was none.
   BitRate withdraw_decrease(TimePoint start_time);
 
   [[nodiscard]] bool is_increase_on_trial(TimePoint now) const { return now - increase_time_ < kTrialTime; }
   [[nodiscard]] bool has_increase_failed(TimePoint now) const { return now - failure_.time < kEvidenceLifetime; }
+  // How long an increase that only frames can test waits after a decrease. It grows while failures repeat.
+  [[nodiscard]] Duration get_retry_interval(TimePoint now) const {
+    return std::max(kTrialTime, has_increase_failed(now) ? (failure_.time - failure_.first_time) / 3 : 0us);
+  }
   // Whether the rate has just fallen, and not for the first time.
   [[nodiscard]] bool is_declining(TimePoint now) const {
     return now - decrease_time_ < kReactionTime && decrease_count_ >= 2;
@@ -47,6 +51,7 @@ class RateHistory {
 
  private:
   struct Failure {
+    TimePoint first_time = kDistantPast;  // Of failures that followed each other within kEvidenceLifetime.
     TimePoint time = kDistantPast;
     BitRate safe_rate;
     BitRate failed_rate;

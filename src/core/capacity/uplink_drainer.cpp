@@ -6,11 +6,8 @@
 namespace viewcast {
 namespace {
 
-constexpr size_t kMinObservations = 8;
 constexpr size_t kMaxObservations = 256;
 constexpr size_t kMinPeers = 3;
-// Above jitter and above the route changes that are common.
-constexpr Duration kMinExcessDelay = 8ms;
 
 }  // namespace
 
@@ -19,7 +16,7 @@ void UplinkDrainer::record_excess_delay(TimePoint now, PeerId peer, TimePoint se
   if (send_time < drain_time_ || now - test_time_ < 2 * kShortWindow) return;
   if (observations_.empty()) start_time_ = now;
   if (observations_.size() < kMaxObservations) observations_.push_back({.peer = peer, .excess_delay = excess_delay});
-  if (now - start_time_ < kShortWindow || observations_.size() < kMinObservations) return;
+  if (now - start_time_ < kShortWindow || observations_.size() < kMinPeers) return;
 
   // Not the minimum: a session that opened while the queue stood cannot see it.
   std::ranges::sort(observations_, {}, &Observation::excess_delay);
@@ -29,7 +26,7 @@ void UplinkDrainer::record_excess_delay(TimePoint now, PeerId peer, TimePoint se
   const size_t peer_count =
       late_observations.size() - std::ranges::unique(late_observations, {}, &Observation::peer).size();
   observations_.clear();
-  if (shared_delay < kMinExcessDelay || peer_count < kMinPeers) return;
+  if (shared_delay < kCongestedDelay / 2 || peer_count < kMinPeers) return;
   const Duration backlog = kPacedBacklog + std::min(shared_delay, 3 * kCongestedDelay);
   queue.raise_backlog(now, backlog);
   drain_time_ = now + backlog;
