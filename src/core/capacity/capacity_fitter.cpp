@@ -191,8 +191,12 @@ class SiteFit {
   bool fit_uplink() {
     SearchResult result = search_uplink(SearchDirection::kDown);
     if (result.verdict == Verdict::kUnchanged || !is_uplink_the_cause(result)) {
-      if (!is_uplink_increase_possible()) return false;
-      result = search_uplink(SearchDirection::kUp);
+      // An unchanged result still confirms the rate, which shortens the paced backlog.
+      if (is_uplink_increase_possible()) {
+        result = search_uplink(SearchDirection::kUp);
+      } else if (result.verdict != Verdict::kUnchanged) {
+        return false;
+      }
     }
     const BitRate old_rate = arbiter_->get_rate();
     if (!arbiter_->record_delay_fit(now_, result, start_time_)) return false;
