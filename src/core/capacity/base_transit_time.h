@@ -28,6 +28,8 @@ class BaseTransitTime {
   [[nodiscard]] bool has_stepped_before(TimePoint time) const { return level_count_ == 1 && rise_time_ < time; }
   // Whether the floor has passed more levels above the base than a route change explains.
   [[nodiscard]] bool has_varying_queue() const { return level_count_ > 2; }
+  // When the floor reached its current level.
+  [[nodiscard]] TimePoint get_level_time() const { return level_.start_time; }
 
  private:
   struct Level {

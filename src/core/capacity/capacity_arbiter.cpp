@@ -128,9 +128,8 @@ bool CapacityArbiter::apply_burst_fit(TimePoint now, const SearchResult& fit) {
   if (model_.burst_time == kMaxBurstTime && is_below_configured_rate() && fit.capacity >= model_.rate) {
     // A queue that shows at the configured rate is that of a line that has recovered. Frames that fill the estimate
     // never let the bucket refill, so that no fit finds anything, and only a trial of the configured rate can tell.
-    const bool is_retry_due =
-        fit.verdict == Verdict::kUnchanged &&
-        now - std::max(change_time_, confirmed_time_) > history_.get_retry_interval(now) + kSettlingTime;
+    const bool is_retry_due = fit.verdict == Verdict::kUnchanged &&
+                              now - std::max(change_time_, confirmed_time_) > get_retry_interval(now) + kSettlingTime;
     if (fit.is_upper_bound ? is_within_step(fit.capacity, configured_rate_) && is_increase : is_retry_due) {
       model_.burst_time = 0us;
       apply_measurement(now, configured_rate_);
@@ -141,7 +140,7 @@ bool CapacityArbiter::apply_burst_fit(TimePoint now, const SearchResult& fit) {
     // No queue shows even now. Only traffic at a higher rate can tell a larger bucket from a faster line.
     burst_test_end_time_ = std::min(burst_test_end_time_, now + kTrialTime);
     if (is_burst_unknown) return true;
-    if (has_increase_failed(now)) return now - get_decrease_time() < history_.get_retry_interval(now);
+    if (has_increase_failed(now)) return now - get_decrease_time() < get_retry_interval(now);
     if (limit_change(now, fit.capacity) > model_.rate) model_.burst_time = 0us;
     return false;
   }
@@ -158,12 +157,21 @@ bool CapacityArbiter::apply_burst_fit(TimePoint now, const SearchResult& fit) {
   return true;
 }
 
+// A slower line passes the same rate in every overload, whereas the share that other traffic leaves depends on the
+// load.
+Duration CapacityArbiter::get_retry_interval(TimePoint now) const {
+  const bool is_rate_known =
+      is_delivery_rate_reproduced_ && is_within_step(model_.rate, delivery_rate_) && model_.rate > configured_rate_ / 2;
+  return is_rate_known ? kEvidenceLifetime : history_.get_retry_interval(now);
+}
+
 void CapacityArbiter::record_delivery_rate(TimePoint now, BitRate rate, TimePoint drain_time) {
   if (is_within_step(rate, model_.rate)) backlog_meter_.record_overload(now);
   const bool is_fair_share = pacing_limit_ < model_.rate && rate > pacing_limit_ * kMinRevertedRatio;
   if (is_fair_share) return discard_evidence(drain_time);
   // The delivery rate of one overflow is rough. After a failed increase it measures the same line a second time.
   const BitRate earlier_rate = std::exchange(delivery_rate_, rate);
+  is_delivery_rate_reproduced_ = is_within_tolerance(rate, earlier_rate);
   if (history_.is_increase_on_trial(now) && is_within_step(rate, earlier_rate)) rate = (rate + earlier_rate) / 2;
   apply_measurement(now, std::min(rate, model_.rate));
   // A refill test defers the change, so without one the queue has overflowed or grown fast.
@@ -211,7 +219,7 @@ void CapacityArbiter::record_lossless_backlog(TimePoint now, Duration backlog) {
     // A failed test loses frames of every rank. It is repeated soon only if most of the configured rate is missing.
     const bool is_rate_known =
         model_.rate > configured_rate_ / 2 && (has_increase_failed(now) || model_.rate == configured_rate_);
-    if (now - drop_time_ < (is_rate_known ? kEvidenceLifetime : history_.get_retry_interval(now))) return;
+    if (now - drop_time_ < (is_rate_known ? kEvidenceLifetime : get_retry_interval(now))) return;
   } else if (model_.drop_backlog && drop_lease_.is_active(now)) {
     if (backlog < *model_.drop_backlog * 3 / 2) return;
     is_probe_requested_ = true;

@@ -118,6 +118,7 @@ class CapacityArbiter {
   void apply_measurement(TimePoint now, BitRate rate);
   void record_decrease(TimePoint now, BitRate rate);
   [[nodiscard]] BitRate limit_change(TimePoint now, BitRate rate) const;
+  [[nodiscard]] Duration get_retry_interval(TimePoint now) const;
   [[nodiscard]] bool is_policer_confirmed() const;
   void claim_rate(TimePoint now, BitRate rate);
   bool apply_burst_fit(TimePoint now, const SearchResult& fit);
@@ -139,6 +140,7 @@ class CapacityArbiter {
   int inconclusive_probe_count_ = 0;  // Consecutive requested probes that changed nothing.
 
   RateHistory history_;
+  bool is_delivery_rate_reproduced_ = false;
   BitRate delivery_rate_;                                  // The last argument of record_delivery_rate.
   TimePoint configured_rate_failure_time_ = kDistantPast;  // Of an increase above configured_rate_.
 

@@ -62,8 +62,12 @@ void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, SiteId s
                                             Duration transit_time) {
   flow.transit_minimum.add_value(now, transit_time);
   flow.base_transit_time.add_value(now, transit_time, is_every_path_late(now));
-  record_queue_delay(now, peer, transit_time - flow.base_transit_time.get_base(),
-                     flow.base_transit_time.has_varying_queue());
+  const BaseTransitTime& base = flow.base_transit_time;
+  if (transit_time - flow.transit_time > std::max(2 * kStandingDelay, flow.transit_time - base.get_base()))
+    flow.step_time = now;
+  // Until its window has passed a step, the floor still moves through the levels that preceded the step.
+  const bool is_varying = base.has_varying_queue() && base.get_level_time() > flow.step_time + (5 * kIdleTimeout);
+  record_queue_delay(now, peer, transit_time - base.get_base(), is_varying);
   // A delay that lasts while another path's packet passes without queueing is that of this path's route.
   const Duration lasting_time = std::min(transit_time, std::exchange(flow.transit_time, transit_time));
   if (std::exchange(flow.timestamp_time, now) < unqueued_time_ &&

@@ -22,6 +22,7 @@ struct DownlinkFlow {
   WindowedMinimum transit_minimum{WindowedMinimum::kLongBucket};
   TimePoint timestamp_time = kNever;  // When the last timestamped packet arrived, and its transit time.
   Duration transit_time{};
+  TimePoint step_time = kDistantPast;  // When the delay last doubled from one such packet to the next.
   // Few packets carry a timestamp, so the floor needs a longer window than at the sender.
   BaseTransitTime base_transit_time{kIdleTimeout};
   DownlinkPolicer::Flow policed_flow;

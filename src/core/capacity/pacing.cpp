@@ -10,13 +10,23 @@ namespace {
 constexpr double kUplinkPeakRateRatio = 2.5;
 constexpr Duration kPeakBacklog = 1ms;
 
-// The uplink's backlog unless its rate is in doubt. An urgent frame waits behind all of it.
+// While the uplink's rate is in doubt, its backlog alternates between two levels, which costs no throughput. Reported
+// delays follow it only if the uplink is as slow as estimated. The period is no multiple of a common frame period.
+// Otherwise the backlog stays at the low level, because an urgent frame waits behind all of it.
+constexpr Duration kModulationPeriod = 77ms;
+constexpr Duration kLowPhaseLength = 28ms;
 constexpr Duration kLowBacklog = kWakeupInterval + kTrainDuration;
 
 // The backlogs above keep the uplink busy through a wakeup that is kWakeupInterval late. On a machine that is often
 // later, they grow by the excess, which the steps make follow the 99th percentile. See journal/cpu-per-wakeup.md.
 constexpr Duration kWakeupDelayRise = 250us;
 constexpr Duration kWakeupDelayFall = 2us;
+
+// Not positive outside a low phase. At the operator's cap, a backlog would be a burst above the cap.
+Duration get_remaining_low_phase(TimePoint time, const Bottleneck& uplink) {
+  if (uplink.arbiter.is_at_limit() || uplink.arbiter.is_configured_rate_confirmed(time)) return kModulationPeriod;
+  return kLowPhaseLength - ((time - kDistantPast) % kModulationPeriod);
+}
 
 Duration get_backlog_limit(const Bottleneck& bottleneck) {
   return bottleneck.arbiter.get_model().get_backlog_limit();
@@ -34,11 +44,8 @@ void UplinkPacer::charge_packet(TimePoint now, Bottleneck& uplink, size_t wire_s
   peak_queue_.add_bytes(now, {.rate = uplink.arbiter.get_rate() * kUplinkPeakRateRatio}, wire_size);
 }
 
-Duration UplinkPacer::get_max_backlog(TimePoint now, const Bottleneck& uplink) const {
-  const Duration limit = get_backlog_limit(uplink);
-  // At the operator's cap, a backlog would be a burst above the cap.
-  if (uplink.arbiter.is_at_limit()) return std::min(limit, kLowBacklog);
-  return uplink.arbiter.is_configured_rate_confirmed(now) ? std::min(limit, kLowBacklog + excess_wakeup_delay_) : limit;
+Duration UplinkPacer::get_low_backlog(const Bottleneck& uplink) const {
+  return std::min(get_backlog_limit(uplink), kLowBacklog + (uplink.arbiter.is_at_limit() ? 0us : excess_wakeup_delay_));
 }
 
 // The peak queue drains more than twice as fast as the uplink.
@@ -47,13 +54,18 @@ Duration UplinkPacer::get_peak_backlog() const {
 }
 
 TimePoint UplinkPacer::get_send_time(TimePoint now, const Bottleneck& uplink, Duration extension) const {
-  return std::max({now, uplink.queue.get_send_time(get_max_backlog(now, uplink)) - extension,
-                   peak_queue_.get_send_time(get_peak_backlog())});
+  const TimePoint time = std::max({now, uplink.queue.get_send_time(get_backlog_limit(uplink)) - extension,
+                                   peak_queue_.get_send_time(get_peak_backlog())});
+  const Duration remaining_low_phase = get_remaining_low_phase(time, uplink);
+  if (remaining_low_phase <= 0us) return time;
+  return std::clamp(uplink.queue.get_send_time(get_low_backlog(uplink)) - extension, time, time + remaining_low_phase);
 }
 
 size_t UplinkPacer::get_free_bytes(TimePoint now, const Bottleneck& uplink, Duration extension) const {
+  const Duration limit =
+      get_remaining_low_phase(now, uplink) > 0us ? get_low_backlog(uplink) : get_backlog_limit(uplink);
   const BitRate rate = uplink.arbiter.get_rate();
-  return std::min(uplink.queue.get_free_bytes(now, rate, get_max_backlog(now, uplink) + extension),
+  return std::min(uplink.queue.get_free_bytes(now, rate, limit + extension),
                   peak_queue_.get_free_bytes(now, rate * kUplinkPeakRateRatio, get_peak_backlog()));
 }
 

@@ -25,7 +25,7 @@ class UplinkPacer {
   [[nodiscard]] size_t get_free_bytes(TimePoint now, const Bottleneck& uplink, Duration extension) const;
 
  private:
-  [[nodiscard]] Duration get_max_backlog(TimePoint now, const Bottleneck& uplink) const;
+  [[nodiscard]] Duration get_low_backlog(const Bottleneck& uplink) const;
   [[nodiscard]] Duration get_peak_backlog() const;
 
   Duration excess_wakeup_delay_{};
