@@ -10,6 +10,7 @@ using Verdict = SearchResult::Verdict;
 
 // The operator's figure is a contract, which rarely changes.
 constexpr Duration kConfiguredRateBackoff = 10min;
+constexpr double kMinPlausibleShareOfPrior = 0.15;
 constexpr int kMaxInconclusiveProbes = 4;
 
 }  // namespace
@@ -34,6 +35,8 @@ void CapacityArbiter::set_rate(BitRate rate) {
 void CapacityArbiter::apply_measurement(TimePoint now, BitRate rate) {
   const BitRate old_rate = model_.rate;
   if (is_measured_ && rate < old_rate) record_decrease(now, rate);
+  // A first measurement far below the prior may be that of a passing fault, and is probed like a decrease.
+  if (!is_measured_ && rate < old_rate * kMinPlausibleShareOfPrior) history_.record_peak(now, old_rate);
   is_measured_ = true;
   set_rate(configured_rate_failure_time_ == now ? configured_rate_ : rate);
   if (model_.rate != old_rate) change_time_ = now;
