@@ -14,7 +14,7 @@ class ControlMeter {
     byte_count_ += static_cast<double>(wire_size);
     if (now - start_time_ < kIdleTimeout) return;
     const BitRate rate = BitRate::from_transfer(byte_count_, now - start_time_);
-    mean_rate_ += (rate - mean_rate_) * kSmoothingGain;
+    mean_rate_ += (rate - mean_rate_) * kGain;
     if (std::abs((mean_rate_ - reported_rate_) / capacity) > kRateResolution) reported_rate_ = mean_rate_;
     start_time_ = now;
     byte_count_ = 0;
@@ -29,6 +29,7 @@ class ControlMeter {
   [[nodiscard]] BitRate get_rate() const { return reported_rate_; }
 
  private:
+  static constexpr double kGain = 0.2;
   TimePoint start_time_ = kDistantPast;
   double byte_count_ = 0;
   BitRate mean_rate_;
