@@ -98,6 +98,9 @@ void Dialer::transmit_flight(TimePoint now, Dial& dial) {
   if (dial.attempt->session || context_.handshake_limiter.is_start_allowed(now, dial.address)) {
     context_.send_handshake(now, dial.address, dial.attempt->datagram);
     interval = std::clamp(kIntervalPerDial * std::ssize(dials_), interval, kMaxRetransmissionInterval);
+  } else {
+    // No flight has left, so the dial only waits for its turn at the limiter.
+    interval = std::min(interval, kIntervalPerDial * std::ssize(dials_));
   }
   // The jitter spreads the retransmissions of dials that started together.
   const double interval_s = to_seconds(interval);
