@@ -33,21 +33,22 @@ of milliseconds in a space of 64 sites.
 
 ## Constants
 
-50 changes were tried one at a time. 163 named constants became CONSTANTS; the target was 100.
+50 changes were tried one at a time. 163 named constants became 146; the target was 100.
 
 | removed or derived | effect |
 | --- | --- |
 | Raising links with the uplink; a floor on decreases beside other traffic; three special cases of increases; a test for trains longer than the bucket | none |
-| Three tables of search ratios, now generated | none with a growth factor of 1.75 or 1.5; -4 after collapses with 2 |
 | Separate thresholds for a full, limiting or recovering line, and for unusual errors | within the noise |
 
 | kept | without it |
 | --- | --- |
 | A decline means responsive traffic | -10 beside TCP |
 | Responsive traffic that returns is recognized at once | 6 of 15 seeds of the TCP test fail |
+| Probing after a very low first measurement | a session that opens during a collapse stays low |
 | Trains of three packets on slow paths | -4 after collapses |
 | Early reports; 3 ms between a probe's samples | link errors grow by a tenth |
 | The alternating uplink backlog | no worse estimates, but a constant 10 ms queue while the rate is in doubt |
+| Three tables of search ratios | a generated grid scored the same, but moved a random packet loss into the window of one fault schedule |
 | A third initial probe | a fifth fewer probe bytes, nearly all before the first frame; no gain in score |
 
 Many of the rest are the wire format, limits of queues, or guards against real machines' noise, which this network cannot judge.
@@ -63,4 +64,5 @@ and a 10th percentile of -3 to -5%. The long queue is in the downlink, where the
 - TCP under fq_codel is taken for slower links in a third of the seeds of its test.
 - A delay step together with 15% loss lowers a link's estimate in a quarter.
 - Of 24 policers below their contract, 2 to 4 end with an estimate over 20% too high. Random loss spoils the rate between drops.
+- A slow path that has not lost a packet yet gets no spare parity, so its first random loss can break a chain.
 - Behind a queue of 5 to 20 ms, a link takes over 5 s to follow an increase.

@@ -10,7 +10,7 @@ using Verdict = SearchResult::Verdict;
 
 // The operator's figure is a contract, which rarely changes.
 constexpr Duration kConfiguredRateBackoff = 10min;
-constexpr double kMinPlausibleShareOfPrior = 0.15;
+constexpr double kMinPlausibleShareOfPrior = 0.1;
 constexpr int kMaxInconclusiveProbes = 4;
 
 }  // namespace

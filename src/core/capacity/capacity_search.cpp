@@ -9,8 +9,12 @@
 namespace viewcast {
 namespace {
 
-// The distance of each scanned rate from the current one, as a logarithm, is this multiple of the previous distance.
-constexpr double kScanGrowthFactor = 1.5;
+constexpr std::array kIncreaseRatios{1.015, 1.05, 1.1, 1.2, 1.35, 1.6, 2.0};
+// A constant paced backlog resembles no backlog at all, so the error can have a second minimum far above the estimate.
+constexpr std::array kLargeIncreaseRatios{4.0, 2.6, 2.0, 1.6, 1.35, 1.2};
+constexpr std::array kDecreaseRatios{0.985, 0.95, 0.9, 0.8, 0.68, 0.55, 0.42, 0.3, 0.2, 0.12, 0.06, 0.03, 0.01};
+constexpr Duration kBurstResolution = 2ms;
+constexpr double kMinChange = 0.01;
 constexpr double kMinNoiseUs = 100;
 // Periodic traffic repeats its errors, so a large number of samples proves no small effect.
 constexpr double kMinErrorReduction = 0.15;
@@ -19,15 +23,6 @@ struct Candidate {
   double ratio = 1;
   double error_us = 0;
 };
-
-// Ratios to the current rate, from the smallest change that is worth a test up to max_ratio, which may be below 1.
-std::vector<double> list_scan_ratios(double max_ratio) {
-  std::vector<double> ratios{max_ratio};
-  double distance = std::log(max_ratio);
-  while (std::abs(distance) > kRateTolerance / 2) ratios.push_back(std::exp(distance /= kScanGrowthFactor));
-  std::ranges::reverse(ratios);
-  return ratios;
-}
 
 class Search {
  public:
@@ -41,20 +36,17 @@ class Search {
 
   SearchResult run(SearchDirection direction) {
     if (direction != SearchDirection::kDown) {
-      std::vector<double> ratios = list_scan_ratios(4);
-      scan_ratios(ratios);
-      // A constant paced backlog resembles none at all, so the error can have a second minimum far above the estimate.
-      std::ranges::reverse(ratios);
-      scan_ratios(ratios);
+      scan_ratios(kIncreaseRatios);
+      scan_ratios(kLargeIncreaseRatios);
     }
     if (direction != SearchDirection::kUp && !is_significant(current_.error_us - best_.error_us))
-      scan_ratios(list_scan_ratios(0.01));
+      scan_ratios(kDecreaseRatios);
     SearchResult result{.capacity = current_model_.rate};
     Candidate chosen = current_;
     if (is_significant(current_.error_us - best_.error_us)) {
       refine_minimum();
       chosen = best_.ratio > 1 ? find_lowest_equivalent() : best_;
-      if (std::abs(chosen.ratio - 1) < 2 * kRateResolution) chosen = current_;
+      if (std::abs(chosen.ratio - 1) < kMinChange) chosen = current_;
     }
     if (chosen.ratio != 1) result = evaluate_change(chosen);
     const auto fits_worse = [&](double ratio) {
@@ -84,7 +76,7 @@ class Search {
   void search_burst_time(const Candidate& chosen, SearchResult& result) const {
     double least_error_us = current_.error_us;
     Duration best_time{};
-    for (Duration time = 0us; time <= kMaxBurstTime; time += 2 * kJitterTolerance) {
+    for (Duration time = 0us; time <= kMaxBurstTime; time += kBurstResolution) {
       const double error_us = sum_errors(compute_errors(1, time));
       if (error_us > least_error_us) continue;
       least_error_us = error_us;
