@@ -35,8 +35,7 @@ void choose_preceding_transfers(TimePoint now, std::span<const TransferPointer> 
     min_due_delay = std::min(min_due_delay, transfer->is_inter_coded() ? Duration::min() : get_due_delay(*transfer));
   }
   for (const TransferPointer& transfer : transfers) {
-    const bool can_yield =
-        get_due_time(*transfer) - now >= kYieldMargin && get_due_delay(*transfer) > min_due_delay;
+    const bool can_yield = get_due_time(*transfer) - now >= kYieldMargin && get_due_delay(*transfer) > min_due_delay;
     transfer->precedes_others = transfer->is_sent || (transfer->is_base_layer() && !can_yield);
   }
 }
