@@ -51,8 +51,8 @@ pings, the confirmation, and a round trip for the takeover.
 | A 17 s pause ends as the successor crashes | The link estimates had ended with the sessions, so the links restarted at 1 Mbps | The estimates are kept by site |
 | A gateway two hops from a viewer of whole frames is replaced | Each upper layer kept its own 2 s backoff from the only parent | An outage of the lower layer clears them |
 
-The schedule with the pause has almost no margin, because the resumed gateway needs new handshakes. If both sides dial at once, the
-link can come up a one-way delay later; we suspect the tie rule.
+The schedule with the pause has almost no margin, because the resumed gateway needs new handshakes. We suspected the tie rule for
+simultaneous dials, but a trace showed a Hello that waited 95 ms, apparently for the handshake limit. With few dials, such a Hello is now retried sooner.
 
 A site without a time source that restarts as its round trip grows has no link for 5.4 s. That is `kMaxReadinessDelay`: the other site cannot tell the
 longer route from a queue in one direction. Expiring the old round trip sooner did not help, since young sessions still reported it. Connecting at

@@ -47,6 +47,20 @@ TEST_P(HandshakeLimiterTest, BurstOfHandshakesIsSpreadOverTurnsWithoutRetransmis
   for (const auto& [time, signal_count] : signal_counts) EXPECT_LE(signal_count, kMaxHandshakeStepsPerTurn);
 }
 
+TEST(DeferredHelloTest, LeavesBeforeARetransmissionWould) {
+  SessionNetwork network;
+  SessionNetwork::Node& node = network.add_node(1, make_gateway_identity("own"));
+  node.table.set_handshake_limit(HandshakeLimit{.rate = BitRate::from_mbps(0.01)});
+  node.dial_node(network.add_node(2, make_gateway_identity("first")));
+  const SessionNetwork::Node& second = network.add_node(3, make_gateway_identity("second"));
+  const uint64_t byte_count = node.table.get_counters().handshake_byte_count;
+  node.dial_node(second);
+  ASSERT_EQ(node.table.get_counters().handshake_byte_count, byte_count);
+  node.table.set_handshake_limit(std::nullopt);
+  network.run_for(70ms);
+  EXPECT_EQ(second.events, "+");
+}
+
 TEST_P(HandshakeLimiterTest, ExemptAddressDoesNotWait) {
   const SocketAddress sibling_address{.ip = node_.address.ip, .port = 1000};
   node_.table.set_handshake_limit(HandshakeLimit{.rate = kRate, .exempt_addresses = {sibling_address}});
