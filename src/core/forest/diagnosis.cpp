@@ -158,8 +158,9 @@ std::optional<TrackStatus> find_path_fault(const SiteState& site, const TreeNode
   // Coarse time references make the measured delay uncertain, and only the remainder proves that the path is too long.
   const Duration margin = site.get_clock_margin(node.track.site);
   const Duration publish_delay = node.descriptor.publish_delay;
-  const Duration path_delay = std::max(*min_delay - publish_delay - (margin > kAsymmetryMargin ? margin : 0us), 0us);
-  if (publish_delay + path_delay <= node.demand.deadline_delay)
+  const Duration uncertainty = margin > kAsymmetryMargin ? margin : 0us;
+  const Duration path_delay = std::max(*min_delay - publish_delay - uncertainty, 0us);
+  if (uncertainty > 0us && publish_delay + path_delay <= std::max(node.demand.deadline_delay, uncertainty))
     return TrackStatus{StreamState::kUnreachable, RefusalDetail::make_clock_error(node.track.site, margin)};
   return TrackStatus{StreamState::kUnreachable,
                      RefusalDetail::make_excess_delay(node.track.site, site.config.site, publish_delay, path_delay,

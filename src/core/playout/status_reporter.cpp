@@ -37,6 +37,7 @@ void StatusReporter::set_gateway_status(TimePoint now, const StreamStatus& statu
     confirmation_time_ = now;
   }
   if (is_outage(previous)) outage_time_ = now;
+  if (previous.reason != RefusalReason::kBandwidth) bandwidth_start_time_ = now;
   gateway_detail_ = status.detail;
   exceeds_deadline_ = status.exceeds_deadline;
 }
@@ -165,8 +166,12 @@ TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& ref
   if (is_outage(standing) && refusal.reason == RefusalReason::kBandwidth) return get_expiry_time();
   if (!is_marginal(standing) || !is_marginal(refusal)) return has_gateway_reason() ? now : get_expiry_time();
   // A full resource also explains late and missing frames, so that evidence does not wait for theirs to expire.
-  if (refusal.reason == RefusalReason::kBandwidth && standing.reason == RefusalReason::kUnreachable)
-    return std::max(now, get_next_change_time(refusal.reason));
+  if (refusal.reason == RefusalReason::kBandwidth && standing.reason == RefusalReason::kUnreachable) {
+    // After a long silence, a full parent that the gateway is only trying does not show that the camera publishes.
+    const bool is_attempt = get_gateway_state() < StreamState::kFlowing &&
+                            bandwidth_start_time_ > get_record().status_time + kReasonHoldTime;
+    return std::max(is_attempt ? bandwidth_start_time_ + kReasonHoldTime : now, get_next_change_time(refusal.reason));
+  }
   // Phases and clock errors change slowly, and frames that are late or refused show nothing about them.
   Duration extension = standing.reason == RefusalReason::kBandwidth ? kBandwidthHoldExtension : 0s;
   if (standing.reason == RefusalReason::kUnsynchronized) extension = kReasonChangeInterval - kReasonHoldTime;

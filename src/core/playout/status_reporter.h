@@ -73,8 +73,9 @@ class StatusReporter {
   const DeliveryGate& gate_;
   const PlayoutSettings& settings_;
   RefusalDetail gateway_detail_;
-  bool exceeds_deadline_ = false;         // As in StreamStatus.
-  TimePoint outage_time_ = kDistantPast;  // When the gateway's status last showed an outage.
+  bool exceeds_deadline_ = false;                  // As in StreamStatus.
+  TimePoint outage_time_ = kDistantPast;           // When the gateway's status last showed an outage.
+  TimePoint bandwidth_start_time_ = kDistantPast;  // Since when it has named a full resource, if it does.
   struct LateFrame {
     TimePoint arrival_time = kDistantPast;
     Duration age{};

@@ -21,6 +21,7 @@ constexpr Duration kMaxPipelineDelay =
     10s;  // A camera that may be capturing but does not publish is offline after this.
 // Counts from the time at which the next frame is due.
 constexpr Duration kPublishingTimeout = 2s;
+constexpr Duration kMaxWakeupDelay = 100ms;  // A process that wakes up later has been suspended.
 
 }  // namespace
 
@@ -75,9 +76,9 @@ void PublisherEndpoint::publish_frame(int64_t capture_time_us, int64_t tick_time
   }
 }
 
-// A running process sends its state every kClientHeartbeatInterval.
+// A running process wakes up at state_update_time_.
 void PublisherEndpoint::detect_suspension(TimePoint now) {
-  if (now > running_time_ + (2 * kClientHeartbeatInterval)) {
+  if (now > std::max(running_time_, state_update_time_) + kMaxWakeupDelay) {
     suspension_time_ = running_time_;
     resumption_time_ = now;
   }

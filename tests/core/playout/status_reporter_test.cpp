@@ -54,6 +54,15 @@ TEST_F(StatusReporterTest, APathBeyondTheDeadlineReplacesANewReasonAtOnce) {
   EXPECT_THAT(get_refusals(), ElementsAre("A unreachable", "A bandwidth", "A unreachable"));
 }
 
+TEST_F(StatusReporterTest, ABriefAttemptAtAFullParentDoesNotExplainALongSilence) {
+  const RefusalDetail silence = RefusalDetail::make_no_frames(source_, {}, 0s);
+  schedule_refusal(10ms, StreamState::kUnreachable, silence);
+  schedule_refusal(1500ms, StreamState::kRejoining, RefusalDetail::make_uplink_full(source_, {}));
+  schedule_refusal(2300ms, StreamState::kUnreachable, silence);
+  run_until(TimePoint(4s));
+  EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
+}
+
 TEST_F(StatusReporterTest, BandwidthIsNotReportedWithoutAFullResource) {
   schedule_refusal(10ms, StreamState::kNoBandwidth, RefusalDetail::make_no_frames(source_, {}, 0s));
   run_until(TimePoint(3s));
