@@ -212,6 +212,19 @@ class CauseOracle::Query {
     return period_ms > 1000 / max_fps ? refute_delay(period_ms) : "no camera is faster";
   }
 
+  // The largest recent offset that steps of its wall clock have given the site's reference.
+  [[nodiscard]] double get_reference_step_ms(size_t site_index) const {
+    double offset_ms = 0;
+    double max_offset_ms = 0;
+    for (const Event& event : scenario_.events) {
+      const auto* step = std::get_if<SetClock>(&event.action);
+      if (step == nullptr || step->site_index != site_index || event.get_start_time() > window_.end) continue;
+      offset_ms += step->offset_ms;
+      max_offset_ms = std::max(event.get_start_time() < window_.start ? 0 : max_offset_ms, std::abs(offset_ms));
+    }
+    return scenario_.sites[site_index].wall_clock_error_ms ? max_offset_ms : 0;
+  }
+
   // References bound the error between their sites. Without them, the round trip does.
   [[nodiscard]] std::string refute_clock_error() const {
     double max_error_ms = 0;
@@ -222,6 +235,9 @@ class CauseOracle::Query {
       max_error_ms += get_clock_error_ms(site_index) +
                       (has_references ? 0 : 2 * get_max_path_delay_ms(site_index, claim_.viewer.site_index));
     }
+    // A reference that has stepped is really wrong by that much.
+    for (const size_t site_index : {source_, claim_.viewer.site_index})
+      max_error_ms += get_reference_step_ms(site_index);
     const bool is_possible =
         to_milliseconds(detail_.delay) <= max_error_ms + kUnreferencedErrorMs || has_recent_outage();
     return is_possible ? ""
