@@ -17,7 +17,7 @@ reasons that make another one false do not occur in steady conditions.
 | Marginal | All others but `keyframe` | One replaces another at most every 5 s |
 
 The first version held a marginal reason for 5 s without exception. It kept `uplink_full` for 2.5 s beside frames that arrived in time
-(seed 83000528). Such frames now end it after 1.5 s. That allows two changes in 5 s, so `unsynchronized` yields to `bandwidth` only after 5 s
+(seed 83000528). Such frames now end it after 1 s. That allows two changes in 5 s, so `unsynchronized` yields to `bandwidth` only after 5 s
 without a missed window.
 
 ## False causes, by kind
@@ -43,6 +43,26 @@ Its margins now follow from the resolution of each measurement: a factor of 1.5 
 camera (both were 30), and a factor of 2 on loss (was 4). The allowance for `offline` during long pipelines is gone. `bandwidth` may
 still stand until the first frame leaves a pipeline of 1 s or more, since no process can know its length before.
 
-Five of its rules rejected true statuses, and were corrected: loss behind a full policer; a fault of the busiest gateway at a site that
-was already down; a grant for a frame captured before its camera slowed down; a grant within the tolerance for asymmetry; and a lower
+Six of its rules rejected true statuses, and were corrected: loss behind a full policer; a fault of the busiest gateway at a site that
+was already down; a grant for a frame captured before its camera slowed down; a grant within the tolerance for asymmetry; the
+error of a reference that had really stepped; and a lower
 bound on a frame's age that used the largest recent publish delay.
+
+## Results
+
+Each batch has fresh seeds. Other parts changed between the batches too, and the later ones have the stricter checker.
+
+| first seed | state | schedules | failures | of a reason or cause |
+| --- | --- | --- | --- | --- |
+| 81000000 | Before | 5,000 | 25 | 17 |
+| 82000000 | The replacement rules and the [route withdrawals](route-withdrawal.md) | 5,000 | 10 | 5 |
+| 85000000 | The stricter checker | 6,000 | 13 | 4 |
+| 86000000 | All of the table above | 6,000 | 13 | 6 |
+
+Three kinds remain:
+
+- A capacity estimate stays low for over 5 s after a fault, so that an idle line is "full".
+- A camera dies, and its site's gateways fail before they report it `offline`. A refusal for bandwidth then outlasts the 2 s (seed
+  86000184). Delaying the evidence of a mere attempt by 1 s fixed one of that seed's two viewers. The source would have to tell every
+  requester, in its catalog, that the camera is silent.
+- A site without a time source defers a session over a slow link for up to 5 s, and the sites behind it are `site_down` (seed 82004089).

@@ -137,8 +137,7 @@ TimePoint StatusReporter::get_next_change_time(RefusalReason reason) const {
   // Frames that arrive in time and miss the window prove that there is bandwidth.
   const bool is_disproved =
       get_refusal().reason == RefusalReason::kBandwidth && reason == RefusalReason::kUnsynchronized;
-  return std::min(change_time + kReasonChangeInterval,
-                  is_disproved ? get_expiry_time() + kBandwidthHoldExtension : kNever);
+  return std::min(change_time + kReasonChangeInterval, is_disproved ? get_expiry_time() : kNever);
 }
 
 TimePoint StatusReporter::get_expiry_time() const {
