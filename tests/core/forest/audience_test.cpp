@@ -1,7 +1,7 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
-#include "core/forest/audience/surge_detector.h"
+#include "core/forest/audience/audience_policy.h"
 #include "core/forest/demand.h"
 #include "core/forest/forest_network.h"
 
@@ -83,6 +83,34 @@ TEST(SurgeDetector, ReportsOnlyASuddenRiseBeyondOneNeighbourhood) {
   EXPECT_EQ(measure_surge_time([](double time_s) { return time_s < 0.5 ? 0 : 50; }), 0s);
   EXPECT_EQ(measure_surge_time([](double time_s) { return time_s < 5 ? 1 : 15; }), 0s);
   EXPECT_EQ(measure_surge_time([](double time_s) { return time_s; }), 0s);
+}
+
+struct MessageCounter final : ForestListener {
+  void send_state(TimePoint /*now*/, SiteId /*neighbor*/, Topic /*topic*/, ByteSpan /*value*/,
+                  bool /*is_urgent*/) override {
+    ++message_count;
+  }
+  void on_child_added(TimePoint /*now*/, TrackId /*track*/, const ChildEdge& /*edge*/, Duration /*age*/) override {}
+  void on_child_removed(TimePoint /*now*/, TrackId /*track*/, SiteId /*child*/) override {}
+  void on_track_state_changed(TimePoint /*now*/, TrackId /*track*/, StreamState /*state*/) override {}
+  void request_neighbor(TimePoint /*now*/, SiteId /*site*/) override {}
+
+  int message_count = 0;
+};
+
+TEST(AudiencePolicy, AudienceThatArrivesBeforeTheFirstFrameIsNoSurge) {
+  for (const bool has_frames : {false, true}) {
+    SiteState site({.site = make_site_id("source")});
+    const std::vector<TrackDescriptor> layers(has_frames ? 1 : 0, {.rate = BitRate::from_mbps(15)});
+    site.catalog.set_site_catalog({site.config.site, {{0, layers}}});
+    MessageCounter listener;
+    AudiencePolicy policy(site, listener);
+    for (Duration time{}; time < 3s; time += 50ms) policy.exchange_state(TimePoint(time));
+    for (int index = 0; index < 20; ++index)
+      site.neighbors[make_site_id(fmt::format("s{}", index))].requested_catalogs = {site.config.site};
+    policy.exchange_state(TimePoint(3s));
+    EXPECT_EQ(listener.message_count, has_frames ? 20 : 0);
+  }
 }
 
 TEST(RelayDemand, TargetLeavesTimeToSendEveryCopy) {

@@ -55,6 +55,7 @@ TEST_P(SharedView, KeepsItsTopRanksAfterTheSourceUplinkHasVaried) {
   EXPECT_EQ(network.count_copies("source"), copy_count);
   for (const std::string& name : names) {
     std::vector<bool> flows_by_rank;
+    flows_by_rank.reserve(weights.size());
     for (const auto& [track, weight] : weights)
       flows_by_rank.push_back(network.get_state(name, track) == StreamState::kFlowing);
     EXPECT_TRUE(flows_by_rank.front()) << name;

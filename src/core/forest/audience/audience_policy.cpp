@@ -86,8 +86,9 @@ void AudiencePolicy::exchange_state(TimePoint now) {
 // In a surge, reports are requested at once, and the plan is made as soon as all have arrived.
 void AudiencePolicy::detect_surge(TimePoint now) {
   next_count_time_ = now + kCountInterval;
-  const SiteCatalog* catalog = site_.catalog.find_site_catalog(site_.config.site);
-  surge_.record_audience(now, count_audience(site_), catalog != nullptr && !catalog->streams.empty());
+  // The catalog also lists cameras that are connected and have sent no frame yet. Those have no rate.
+  const bool is_publishing = site_.catalog.get_max_track_rate(site_.config.site) > BitRate();
+  surge_.record_audience(now, count_audience(site_), is_publishing);
   if (!surge_.is_surging(now)) return;
   const auto has_reported = [this](SiteId id) { return reports_.contains(id) || planner_->has_member(id); };
   if (!planner_) {
