@@ -61,31 +61,12 @@ void LocalDemand::update_consumers(TimePoint now) {
   if (std::exchange(has_changed_, false)) change_time_ = now;
   if (now - change_time_ > kTurnoverTimeConstant) site_.turnover_per_second = 0;
   site_.turnover_per_second *= static_cast<float>(std::exp(-to_seconds(elapsed) / to_seconds(kTurnoverTimeConstant)));
-  update_blank_cost(elapsed);
   if (!std::exchange(are_values_stale_, false)) return;
   for (auto& [track, node] : site_.nodes) {
     node.local_consumers.clear();
     node.routed_consumer = {};
   }
   for (const ViewDemand& view : views_) add_view(view);
-}
-
-// A long blank is worse than several short ones, so its cost rises while it lasts. The cost falls slowly, because the
-// stream that has ended the blank must keep its bid.
-void LocalDemand::update_blank_cost(Duration elapsed) {
-  constexpr Duration kRiseInterval = 250ms;  // About the time that a parent takes to answer a bid.
-  constexpr Duration kFallInterval = 3s;
-  constexpr float kMaxFactor = 4.99F;  // Only its integer part counts, so that bids change rarely.
-  // A large space may lack the capacity for one stream per viewer, and its sites would only outbid each other.
-  if (site_.is_large_space()) return;
-  const bool has_blank = std::ranges::any_of(views_, [this](const ViewDemand& view) {
-    const std::optional stream = find_essential_stream(view);
-    return stream && is_refusal(site_.nodes.at(make_track_id(*stream, 0)).reported_status.state);
-  });
-  const double step =
-      to_seconds(std::min(elapsed, kRiseInterval)) / to_seconds(has_blank ? kRiseInterval : -kFallInterval);
-  const float factor = std::clamp(blank_cost_factor_ + static_cast<float>(step), 1.F, kMaxFactor);
-  if (std::floor(std::exchange(blank_cost_factor_, factor)) != std::floor(factor)) invalidate_values();
 }
 
 void LocalDemand::add_view(const ViewDemand& view) {
@@ -106,7 +87,7 @@ void LocalDemand::add_view(const ViewDemand& view) {
       add_consumers(demand.stream, valuation, make_consumer(demand.stream));
       continue;
     }
-    if (demand.stream == essential_stream) valuation.values[0] += kBlankCost * std::floor(blank_cost_factor_);
+    if (demand.stream == essential_stream) valuation.values[0] += kBlankCost;
     streams.push_back(demand.stream);
     valuations.push_back(valuation);
   }

@@ -21,7 +21,6 @@ class LocalDemand {
   void update_consumers(TimePoint now);
 
  private:
-  void update_blank_cost(Duration elapsed);
   void add_view(const ViewDemand& view);
   void add_instant_target(const ViewDemand& view, StreamId stream, StreamValuation& valuation);
   bool route_upper_layers(const ViewDemand& view, StreamId stream, StreamValuation& valuation);
@@ -35,7 +34,6 @@ class LocalDemand {
   SiteState& site_;
   std::vector<ViewDemand> views_;
   std::map<StreamId, float> weights_;  // Summed over views_; 0 for a stream that is only predicted.
-  float blank_cost_factor_ = 1;
   bool are_values_stale_ = false;
   bool has_changed_ = false;
   TimePoint change_time_ = kDistantPast;  // Of the weights.
