@@ -11,3 +11,9 @@ Remote gateways already report the path's earlier delays. A step changes the two
 This applies only to precise references and steps up to 21 ms, where a false detection only widens the error. After a
 larger step the tracker would use the recalled time alone, and a route change could make that wrong. A step between
 21 ms and the one-way delay therefore remains undetected in this case.
+
+## A route changes while a standby acquires its offset
+
+In schedule 73000402, two routes lengthen in one direction when a standby's sessions are a second old. The standby
+inherited its sibling's offset but not its error bound, and took over with 112 ms of error. It now also inherits the
+bound, which grows by the maximum skew after the sibling's session ends.

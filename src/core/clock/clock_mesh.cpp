@@ -140,6 +140,8 @@ OffsetEvidence ClockMesh::collect_evidence(const ClockSession& session) const {
     if (!knows_more || estimate.is_established || error >= least_error) continue;
     least_error = error;
     evidence.inherited = TimeInterval::from_middle(offset, local_side.error + kInheritanceTolerance);
+    if (parallel_side.is_established)
+      evidence.parallel = ClockWitness{.offset = offset, .error = error + kInheritanceTolerance};
   }
   if (const auto offset = session.recall_offset(); offset && !evidence.inherited) {
     evidence.inherited = TimeInterval::from_middle(*offset, kInheritanceTolerance);

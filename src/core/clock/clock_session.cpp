@@ -67,8 +67,23 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
   offset = std::clamp(offset, estimate_.causal_interval.minimum, estimate_.causal_interval.maximum);
 
   correction_ = offset - estimate_.offset;
-  if (correction_ == 0us && !is_from_references && !evidence.inherited) return std::nullopt;
-  return ClockCorrection{.time = estimate_.time, .offset = offset, .is_from_references = is_from_references};
+  if (evidence.parallel) {
+    parallel_witness_ = evidence.parallel;
+    parallel_witness_time_ = estimate_.time;
+  }
+  const Duration max_error = compute_inherited_error(offset);
+  const bool has_lower_error = parallel_witness_ && max_error < estimate_.excess_error;
+  if (correction_ == 0us && !is_from_references && !evidence.inherited && !has_lower_error) return std::nullopt;
+  return ClockCorrection{
+      .time = estimate_.time, .offset = offset, .is_from_references = is_from_references, .max_error = max_error};
+}
+
+// A session whose route changes during acquisition cannot confirm its base delays, so its own bound stays wide. The
+// parallel session's bound still holds after that session has ended, and grows by the drift.
+Duration ClockSession::compute_inherited_error(Duration offset) const {
+  if (!parallel_witness_) return kMaxClockError;
+  const ClockWitness witness = extrapolate_witness(*parallel_witness_, estimate_.time - parallel_witness_time_);
+  return std::chrono::abs(offset - witness.offset) + witness.error;
 }
 
 // An outvoted asymmetry stands until a vote excludes it, so that a voter's failover does not bring it back.

@@ -17,6 +17,7 @@ namespace viewcast {
 struct OffsetEvidence {
   std::optional<TimeInterval> inherited;
   bool is_recalled = false;  // Whether `inherited` is from the path's history, and not from a parallel session.
+  std::optional<ClockWitness> parallel;  // The peer's clock by an established session between the same two sites.
   std::optional<TimeInterval> voted;
   TimeReference own_reference;
   // Every site has a precise reference. The offset is then the references' difference, which is the same on any route.
@@ -70,6 +71,7 @@ class ClockSession {
 
  private:
   [[nodiscard]] bool has_outvoted_asymmetry() const;
+  [[nodiscard]] Duration compute_inherited_error(Duration offset) const;
   void update_vote_bias(Duration offset, const std::optional<TimeInterval>& voted);
   [[nodiscard]] TimePoint get_peer_time() const { return estimate_.time + estimate_.offset; }
 
@@ -77,6 +79,8 @@ class ClockSession {
   bool is_sibling_;
   std::optional<PathHistory> path_history_;  // Of earlier sessions, until this one is established and has inherited.
   bool has_inherited_ = false;
+  std::optional<ClockWitness> parallel_witness_;  // The last OffsetEvidence::parallel, at parallel_witness_time_.
+  TimePoint parallel_witness_time_;
   TimePoint min_vote_time_ = kDistantPast;  // On the peer's clock.
   Duration vote_error_{};
   PacketEstimate estimate_;

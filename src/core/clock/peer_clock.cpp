@@ -123,7 +123,9 @@ Duration PeerClock::get_absolute_error_bound(TimePoint now) const {
 
 Duration PeerClock::get_excess_error_bound(TimePoint now) const {
   if (!correction_) return compute_excess_error(now);
-  return correction_->is_from_references ? 0us : std::max(error_at_correction_, compute_excess_error(now));
+  if (correction_->is_from_references) return 0us;
+  const Duration drift = from_seconds(kMaxSkew * std::abs(to_seconds(now - correction_->time)));
+  return std::min(correction_->max_error + drift, std::max(error_at_correction_, compute_excess_error(now)));
 }
 
 PacketEstimate PeerClock::get_packet_estimate(TimePoint now) const {

@@ -46,6 +46,7 @@ struct ClockCorrection {
   Duration offset{};
   // The errors of such offsets cancel along a route, apart from those of its two ends, so the hop adds none.
   bool is_from_references = false;
+  Duration max_error = kMaxClockError;  // The excess error bound of `offset` that a parallel session has proved.
 };
 
 class PeerClock {
