@@ -66,3 +66,49 @@ The same scenario in the simulator, from 3 to 10 s:
 The last row stands for an error of the testbed: a packet waited for its link's delay and then crossed the real network, so the comparison was not like for like.
 It now leaves at once with its arrival time in a 4-byte trailer, and the receiving machine holds it. The cost is that a packet within 4 bytes of
 the MTU is fragmented: 31% of them in `smoke` at full rate. A link whose delay the real network also applies now has the larger of the two, not their sum.
+
+## What did not help enough
+
+Simulated at 64 sites with a CPU time factor of 1.1, one run each.
+
+| | `festival_day`, 2 to 5 s | `flash_crowd`, 5 to 14 s |
+| --- | --- | --- |
+| no host model | 0.756 | 0.545 |
+| host model | 0.724 | 0.512 |
+| a turn interval of 1 ms, which takes 24 to 39% more CPU time | 0.725 | 0.524 |
+| forest updates, replicas and key frame forecasts take no time | 0.736 | not run |
+
+So even a second thread for that control work would return only about one point. Neither change was made.
+
+## Result
+
+b861205 on 65 virtual machines of 4 cores at `rate_scale` 0.1, one run each. A source's machine and a relay's lost power. Neither checker found a violation,
+and the only takeover was the intended one.
+
+| | real, before | real | simulator, same faults | gap in points; at most 3 is required |
+| --- | --- | --- | --- | --- |
+| `festival_day` | 0.505, 0.511; 0.2.0 has 0.562 | 0.603 | 0.661 | 5.7 |
+| `flash_crowd` | 0.532 | 0.544 | 0.586 | 4.2 |
+
+Both miss. The model above explains about 3 points, as delay at each hop against a deadline that the trees use up. The rest is probably the hypervisor: it took
+10 to 27% of the time of 12 machines, including those of four much-watched sources. In `festival_day` those 12 sites lost 8.9 points, and the 35 with under 2% lost 4.8.
+Admission and the choice of relays know nothing of a host that stalls; letting them is the next thing to try.
+
+### 256 sites failed
+
+4,000 viewers and three layers at `rate_scale` 0.05 ran on 97 machines with 484 cores, at two to four sites each. That was too few, as multi-machine-testbed.md had
+found before; the guess that half the rate needs half the cores was wrong. The median machine was over 90% busy, and its emulator was 76 ms late at the 99th percentile.
+
+`view_quality` was 0.04, with 1,603 takeovers. `check_history.py` counted 238 views lost in the crash and 12 unsupported refusals. Our checker counted 849 missed recoveries, 161
+false reasons or causes, and one claimed spread that was 0.01 ms too small. No frame was late. Control traffic rose under the overload, and the space did not recover within the run.
+
+### A gateway's cost
+
+The busier gateway of the median site, and in parentheses the largest, on real machines.
+
+| sites | run | cores | MB | control, Mbps |
+| --- | --- | --- | --- | --- |
+| 8 | `festival_day` cut to 8 sites, at 0.05, before a source's plan was bounded | 0.30 (0.33) | 31 (32) | 0.35 (0.40) |
+| 64 | `festival_day` | 0.41 (0.59) | 39 (45) | 1.23 (2.08) |
+| 64 | `flash_crowd` | 0.22 (0.49) | 30 (45) | 0.56 (0.88) |
+| 256 | the overloaded run | 0.45 (0.78) | 49 (63) | 3.01 (8.15) |
