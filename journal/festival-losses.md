@@ -72,3 +72,4 @@ Whole scenarios, one run each, none with a violation. "Before" is b717a41 for se
 
 The small gains of the 28-site cuts did not show at 64 sites. These runs also had a bug that cost up to 5 points in the first seconds, mostly within the warm-up:
 a connected camera counted as publishing before its first frame, so the first views were taken for a surge.
+With that fixed, `flash_crowd` reached 0.83 and 0.80 of the bound on seeds 11 and 14.
