@@ -183,7 +183,10 @@ std::optional<TrackStatus> explain_failed_request(const SiteState& site, const T
     // A parent's outages and delays prove nothing about this site's other paths. A camera's fault is left to
     // find_camera_fault, because relays would otherwise repeat it to each other long after its end.
     const RefusalCause cause = status->detail.cause;
-    const bool is_evidence = is_capacity_cause(cause) || cause == RefusalCause::kPathLossy;
+    // A parent of a later release may lack bandwidth for a cause that this one does not know.
+    const bool is_unknown = cause == RefusalCause::kNone || cause > kLastRefusalCause;
+    const bool is_evidence = is_capacity_cause(cause) || cause == RefusalCause::kPathLossy ||
+                             (is_unknown && status->state == StreamState::kNoBandwidth);
     return is_evidence ? status : std::nullopt;
   }
   if (is_silent(site.neighbors.at(request.parent), kNever)) return std::nullopt;
