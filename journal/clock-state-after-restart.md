@@ -5,12 +5,13 @@
 In schedule 85000115, the wall clock steps by 13.8 ms while the gateway is down. The new process states an error of 2 ms,
 and no packet contradicts it: a viewer claimed 3.3 ms for captures 16.2 ms apart.
 
-Remote gateways already report the path's earlier delays. A step changes the two directions by opposite amounts, so
-`ClockMesh::recall_reference` derives the earlier reference from them, and the tracker covers both times.
+Remote gateways report the path's earlier delays. A step changes the two directions by opposite amounts, so a restarted
+gateway could derive the earlier reference from them, and cover both times.
 
-This applies only to precise references and steps up to 21 ms, where a false detection only widens the error. After a
-larger step the tracker would use the recalled time alone, and a route change could make that wrong. A step between
-21 ms and the one-way delay therefore remains undetected in this case.
+**That was tried and removed.** The wrong guess was that a false detection only widens the error. On asymmetric routes, gateways
+recalled a step of 10 ms that had never happened. A later real step left them with the false time alone, and the audit saw 43 late
+frames. In schedule 90002576, a route change during the restart gave instants of 50 ms. The original case remains: a reference
+that is wrong beyond its stated error, when no gateway of its site saw the step.
 
 ## A route changes while a standby acquires its offset
 

@@ -178,30 +178,6 @@ ReferenceAssessment ClockMesh::assess_reference(const TimeReference& own_referen
   return assessment;
 }
 
-// A clock step lengthens one direction by as much as it shortens the other. A queue or a one-way route change also
-// changes the round trip, and shifts the recalled offset by at most half of that change.
-std::optional<TimeReference> ClockMesh::recall_reference(PeerId peer, const TimeReference& own_reference) const {
-  const ClockSession& session = sessions_.at(peer);
-  const std::optional<PathHistory>& history = session.get_report().path_history;
-  const TimeReference& peer_reference = session.get_report().reference;
-  if (!history || known_paths_.contains(session.get_site()) || !own_reference.is_precise() ||
-      !peer_reference.is_precise()) {
-    return std::nullopt;
-  }
-  const PacketEstimate& estimate = session.get_estimate();
-  const auto compute_path_error = [&history](const PathDelays& delays) {
-    return std::chrono::abs(delays.get_round_trip() - history->fastest.get_round_trip()) / 2;
-  };
-  TimeReference recalled = session.translate_reference();
-  recalled.state = ReferenceState::kStepped;
-  recalled.offset += (estimate.delays.get_asymmetry() - history->latest.reverse_directions().get_asymmetry()) / 2;
-  // peer_reference.error applies once to the remembered delays and once to the translation.
-  recalled.error = own_reference.error + (2 * peer_reference.error) + compute_path_error(estimate.delays) +
-                   compute_path_error(history->latest);
-  if (std::chrono::abs(recalled.offset - own_reference.offset) > 2 * kAsymmetryMargin) return std::nullopt;
-  return recalled;
-}
-
 std::vector<const ClockSession*> ClockMesh::list_voters(SiteId receiver_site) const {
   std::vector<const ClockSession*> voters;
   for (const auto& [site, voter] : voters_) {

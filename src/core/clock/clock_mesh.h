@@ -36,9 +36,6 @@ class ClockMesh {
   [[nodiscard]] TimeReference translate_reference(PeerId sibling) const {
     return sessions_.at(sibling).translate_reference();
   }
-  // The reference that this site had before the gateway started, by the delays that `peer` remembers. Empty unless both
-  // references are precise and the result is so near `own_reference` that ReferenceTracker covers both times.
-  [[nodiscard]] std::optional<TimeReference> recall_reference(PeerId peer, const TimeReference& own_reference) const;
   // Whether a report to `peer` has enough accurate witnesses of third sites to outvote the direct path.
   [[nodiscard]] bool has_quorum(PeerId peer) const;
   // Fills in the time, the witnesses and the previous delays.

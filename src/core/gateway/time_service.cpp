@@ -68,13 +68,9 @@ void TimeService::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   if (is_remembered && source_state_ == TimeSourceState::kUnknown) set_source_state(TimeSourceState::kPresent);
   const bool can_inherit = !std::exchange(recipients_.at(peer).has_reported, true) && site == context_.site &&
                            has_time_source() && report->reference.is_trusted();
-  const bool can_recall = site != context_.site && report->has_receiver_time_source;
   mesh_.receive_report(now, peer, std::move(*report), clock_.reference);
-  std::optional<TimeReference> inherited;
-  if (can_inherit) inherited = mesh_.translate_reference(peer);
-  if (can_recall) inherited = mesh_.recall_reference(peer, tracker_.get_reference(now));
-  if (!inherited) return;
-  tracker_.inherit_reference(*inherited);
+  if (!can_inherit) return;
+  tracker_.inherit_reference(mesh_.translate_reference(peer));
   update_timer_.expire_now();
 }
 
