@@ -42,3 +42,6 @@ while the trees still settle. Each packet's headers count for its first chunk ot
 The share now falls with the square root of the neighbour count above 64. That trades 0.9 points in this run for 14% of the control bytes. Fewer messages
 mean more heartbeats, since a message replaces one. Routes and adverts exceed one fragment at this size, so they get no delta coding, which is
 the next thing to try.
+
+The target of 1.6 Mbps is not met. At b861205 and `rate_scale` 0.05, over the first 12 s and the 3 s before them, the median active gateway sent 1.71 Mbps,
+and 2.16 together with its standby. That run scored 0.617 without a violation. It ends before the crash, and its start weighs more than in a full run.
