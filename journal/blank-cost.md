@@ -15,3 +15,6 @@ On `flash_crowd` (seed 11, rate scale 0.05) it shortened the 99th percentile of 
 
 **Not kept.** Where there are fewer copies than blank viewers, sites outbid each other without end: a test with constant views had 18 changes of
 edges in 10 s. A rule that ends long blanks must also come to rest.
+
+With the fixed cost, the longest blanks on seeds 901 to 904 at the full rate are 1.0, 5.4, 4.6 and 5.0 s. Those of 0.2.0 are 1.2, 0.9, 1.0 and
+3.7 s, and commit fd5f067 had a mean of 0.95 s. The commit that lengthened them is not known.
