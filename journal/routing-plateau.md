@@ -41,7 +41,7 @@ its longer search. I did not build them: they double the search, and the sources
 ## Each change by itself
 
 Two-level factorial runs of 24 to 48 simulations each. The standard error of an effect is 0.13 to 0.17 points, so most single rows are not
-significant. I kept a change with a small effect only where it corrects the model or has a test that fails without it.
+significant. On seeds 901 to 904, to which nothing was tuned, all changes of that day together gained 1.2 points.
 
 | change | quality | layer drops a minute | kept |
 | --- | --- | --- | --- |
