@@ -5,13 +5,12 @@
 #include "core/base/error.h"
 #include "core/base/xxhash.h"
 #include "platform/files/read_file.h"
-#include "platform/security/private_file.h"
 
 namespace viewcast {
 namespace {
 
 constexpr Duration kWritePollInterval = 1ms;
-constexpr Duration kRetryInterval = 1s;
+constexpr Duration kRetryPollInterval = 20ms;
 
 std::string format_header(ByteSpan bytes) {
   return fmt::format("viewcast air state 1\n{:016x}\n", XXH64(bytes.data(), bytes.size(), 0));
@@ -28,13 +27,13 @@ ByteVector read_checked_bytes(const std::filesystem::path& path) {
 
 }  // namespace
 
-AirFile::AirFile(TimePoint now, std::filesystem::path path, AirSwitch& air_switch)
-    : path_(std::move(path)), air_switch_(air_switch) {
-  if (std::error_code error; !std::filesystem::exists(path_, error) && !error) return;
+AirFile::AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch)
+    : air_switch_(air_switch), writer_(path) {
+  if (std::error_code error; !std::filesystem::exists(path, error) && !error) return;
   ByteVector bytes;
-  std::string problem = path_.string() + ": the file is damaged";
+  std::string problem = path.string() + ": the file is damaged";
   try {
-    bytes = read_checked_bytes(path_);
+    bytes = read_checked_bytes(path);
   } catch (const InputError& error) {
     problem = error.what();
   }
@@ -42,47 +41,30 @@ AirFile::AirFile(TimePoint now, std::filesystem::path path, AirSwitch& air_switc
 }
 
 AirFile::~AirFile() {
-  if (pending_write_.valid()) pending_write_.wait();
-  if (auto bytes = air_switch_.take_unsaved_bytes()) {
-    unsaved_bytes_ = std::move(*bytes);
-    start_write();  // The future's destructor waits for it.
-  }
+  request_write();
 }
 
 TimePoint AirFile::advance(TimePoint now) {
-  if (pending_write_.valid()) {
-    if (pending_write_.wait_for(0s) != std::future_status::ready) return now + kWritePollInterval;
-    finish_write(now);
+  request_write();
+  if (!is_write_pending_) return kNever;
+  const StateFileWriter::Progress progress = writer_.take_progress();
+  is_write_pending_ = progress.is_pending;
+  if (progress.stored_content) {
+    const std::string_view body = std::string_view(*progress.stored_content).substr(format_header({}).size());
+    air_switch_.mark_stored(now, ByteVector(body.begin(), body.end()));
   }
-  if (auto bytes = air_switch_.take_unsaved_bytes()) {
-    unsaved_bytes_ = std::move(*bytes);
-  } else if (now < retry_time_) {
-    return retry_time_;
+  if (std::exchange(write_error_, progress.error) != progress.error && !write_error_.empty()) {
+    log_lines_.push_back(fmt::format("the air state is not stored: {}; check gateway.state_directory", write_error_));
   }
-  start_write();
-  return now + kWritePollInterval;
+  if (!is_write_pending_) return kNever;
+  return now + (write_error_.empty() ? kWritePollInterval : kRetryPollInterval);
 }
 
-void AirFile::start_write() {
-  retry_time_ = kNever;
-  std::string content = format_header(unsaved_bytes_).append(unsaved_bytes_.begin(), unsaved_bytes_.end());
-  pending_write_ = std::async(std::launch::async, [path = path_, content = std::move(content)] {
-    std::filesystem::create_directories(std::filesystem::absolute(path).parent_path());
-    write_private_file(path, content);
-  });
-}
-
-void AirFile::finish_write(TimePoint now) {
-  try {
-    pending_write_.get();
-    air_switch_.mark_stored(now, unsaved_bytes_);
-    write_error_.clear();
-  } catch (const std::runtime_error& error) {
-    retry_time_ = now + kRetryInterval;
-    if (std::exchange(write_error_, error.what()) != error.what()) {
-      log_lines_.push_back(fmt::format("the air state is not stored: {}; check gateway.state_directory", write_error_));
-    }
-  }
+void AirFile::request_write() {
+  const auto bytes = air_switch_.take_unsaved_bytes();
+  if (!bytes) return;
+  writer_.request_write(format_header(*bytes).append(bytes->begin(), bytes->end()));
+  is_write_pending_ = true;
 }
 
 }  // namespace viewcast

@@ -1,18 +1,18 @@
 // Keeps the AirSwitch's ledgers in one file: a line that names the format, an XXH64 checksum in hexadecimal, and the
-// bytes. Another thread writes it, because a gateway that waits 50 ms for a disk loses its role.
+// bytes.
 #pragma once
 
 #include <filesystem>
-#include <future>
 
 #include "core/gateway/air_switch.h"
+#include "daemon/gateway_host/state_file_writer.h"
 
 namespace viewcast {
 
 class AirFile {
  public:
   // Restores air_switch from the file, if that exists.
-  AirFile(TimePoint now, std::filesystem::path path, AirSwitch& air_switch);
+  AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch);
   // Finishes the pending writes.
   ~AirFile();
 
@@ -24,14 +24,11 @@ class AirFile {
   std::vector<std::string> take_log_lines() { return std::exchange(log_lines_, {}); }
 
  private:
-  void start_write();
-  void finish_write(TimePoint now);
+  void request_write();
 
-  std::filesystem::path path_;
   AirSwitch& air_switch_;
-  ByteVector unsaved_bytes_;  // Being written, or waiting for retry_time_.
-  std::future<void> pending_write_;
-  TimePoint retry_time_ = kNever;
+  StateFileWriter writer_;
+  bool is_write_pending_ = false;
   std::string write_error_;
   std::vector<std::string> log_lines_;
 };

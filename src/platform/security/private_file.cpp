@@ -4,23 +4,21 @@
 #include <fmt/core.h>
 
 #include "core/base/error.h"
-#include "platform/files/file_descriptor.h"
 #include "platform/files/read_file.h"
+#include "platform/files/sync_file.h"
+#include "platform/files/write_file.h"
 
 namespace viewcast {
 
 void write_private_file(const std::filesystem::path& path, std::string_view content) {
   std::string temporary_path = path.string() + ".XXXXXX";
   try {
-    const FileDescriptor file(check_system_call(mkostemp(temporary_path.data(), O_CLOEXEC), "cannot create"));
-    while (!content.empty()) {
-      content.remove_prefix(check_system_call(write(file.get(), content.data(), content.size()), "cannot write"));
-    }
-    check_system_call(fsync(file.get()), "cannot write");
+    FileDescriptor file(check_system_call(mkostemp(temporary_path.data(), O_CLOEXEC), "cannot create"));
+    write_all_bytes(file.get(), content);
+    sync_file(file.get());
+    close_file(std::move(file));
     check_system_call(rename(temporary_path.c_str(), path.c_str()), "cannot replace");
-    const std::filesystem::path directory_path = std::filesystem::absolute(path).parent_path();
-    const FileDescriptor directory(open(directory_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    check_system_call(fsync(directory.get()), "cannot synchronize its directory");
+    sync_parent_directory(path);
   } catch (const std::system_error& error) {
     unlink(temporary_path.c_str());
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
