@@ -1,0 +1,11 @@
+# Bug: audio receive fast sound card
+
+- **Found by** an independent tester (a model), on 0.3.0.
+- **Trigger.** Each of 12 `audio receive` writes to a model of `aplay -B 40000` (four periods of 10 ms) whose sound card
+  is 0.1% fast.
+- **How it showed.** The test expected 12 buffers that stay near 30 ms; got 7 drained; the worst every 5 s: [27, 27, 27,
+  27, 28, 27, 24, 19, 15, 9, 4, -1, -5, -10, -15] ms.
+- **Cause,** by reading. The stretch of 0.1% in `pipe_regulator.cpp` only equals the drift, so no queue forms and the 30
+  ms budget is never renewed.
+- **Fix.** None yet.
+- **Test.** `tests/known_issues/cases/audio_receive_fast_sound_card.py`, an expected failure.

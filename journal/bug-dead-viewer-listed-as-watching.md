@@ -1,0 +1,9 @@
+# Bug: dead viewer listed as watching
+
+- **Found by** an independent tester (a model), on 0.3.0.
+- **Trigger.** A viewer is killed.
+- **How it showed.** The test expected no watcher after 7 s; got [{'site': 'a', 'viewer': 'display', 'is_outside':
+  False, 'camera_indexes': [0], 'tracks': []}].
+- **Cause,** by reading. `watchers.cpp` and the dashboard's `streams.ts` ignore `is_paused`.
+- **Fix.** None yet.
+- **Test.** `tests/known_issues/cases/dead_viewer_listed_as_watching.py`, an expected failure.

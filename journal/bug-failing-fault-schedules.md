@@ -1,0 +1,11 @@
+# Bug: failing fault schedules
+
+- **Found by** the fault search on 0.3.0: 27 of 10,000 schedules from seed 91000000, and 19 of 10,000 others. Seeds
+  85000115 and 86000184 were known earlier.
+- **How it showed.** Quality stays low after the faults heal, a recovery takes over 1 s, or a refusal has a false,
+  unstable or lasting reason. One schedule sends a layer without the one below, and one captures too few frames. Three
+  overstate their synchronization or deliver a late frame.
+- **Cause.** Not traced for each file. Stale capacity estimates, and probably the auction's hysteresis, keep the quality
+  low ([fault search](fault-search.md)).
+- **Fix.** None yet.
+- **Test.** `tests/known_issues/schedules/`, expected failures.

@@ -1,0 +1,12 @@
+# Bug: outside subscribers fill uplink
+
+- **Found by** an independent tester (a model), on 0.3.0.
+- **Trigger.** 30 viewers outside studio a listen to its 256 kbit/s track over its 20 Mbps uplink, while site b watches
+  one 3 Mbps camera.
+- **How it showed.** The test expected at least 135 of 150 frames at b and at most 22 Mbps in both directions together;
+  got 0 frames (unreachable/no_frames) and 36.6 Mbps.
+- **Cause,** by reading. `data_track_service.cpp` sends each packet to each subscriber with no budget, redundantly, and
+  from the standby too (4 copies); the bytes are charged to the uplink and go ahead of frames. Only DataSender (site to
+  site) has the 10% bucket.
+- **Fix.** None yet.
+- **Test.** `tests/known_issues/cases/outside_subscribers_fill_uplink.py`, an expected failure.

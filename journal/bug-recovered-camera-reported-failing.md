@@ -1,0 +1,9 @@
+# Bug: recovered camera reported failing
+
+- **Found by** an independent tester (a model), on 0.3.0.
+- **Trigger.** A camera stops three times for 3 s, 12 s apart, and then runs.
+- **How it showed.** The test expected no current cost; got ['1 viewer loses 100% of its view'].
+- **Cause,** by reading. `problem_tracker.cpp` keeps a recurring problem for twice its longest gap, with the cost of its
+  last observation.
+- **Fix.** None yet.
+- **Test.** `tests/known_issues/cases/recovered_camera_reported_failing.py`, an expected failure.

@@ -1,0 +1,12 @@
+# Bug: source routing over lossy link
+
+- **Found by** an independent tester (a model), on 0.3.0.
+- **Trigger.** Site c watches inter-coded layers of site a, and has an idle, lossless direct link. The link between a
+  and a third site b loses half of its packets.
+- **How it showed.** The test expected at least 405 of 450 frames with both layers at c; got 59 (450 with layer 0;
+  missing layer causes: ['keyframe_wait', 'no_frames']).
+- **Cause,** by reading. LinkReport has no loss figure (`routing_messages.h`, `source_router.cpp`), and derive_status
+  (`source_router.cpp`) reports a failure only after 3 s without any frame, so neither the planner nor the fallback ever
+  leaves the link.
+- **Fix.** None yet.
+- **Test.** `tests/known_issues/cases/source_routing_over_lossy_link.py`, an expected failure.

@@ -1,0 +1,9 @@
+# Bug: stream count parameter silently changed
+
+- **Found by** an independent tester (a model), on 0.3.0.
+- **Trigger.** The viewer page's address has streams=30.
+- **How it showed.** The test expected 30, or a notice; got 24 and ''.
+- **Cause,** by reading. `viewer.ts` assigns the parameter to a range input, which clamps it to 24 and turns text into
+  13.
+- **Fix.** None yet.
+- **Test.** `tests/known_issues/cases/stream_count_parameter_silently_changed.py`, an expected failure.

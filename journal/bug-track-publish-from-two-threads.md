@@ -1,0 +1,10 @@
+# Bug: track publish from two threads
+
+- **Found by** an independent tester (a model), on 0.3.0.
+- **Trigger.** Python threads compute and call publish_message(payload) on one TrackClient, without a capture time and
+  within its rates.
+- **How it showed.** The test expected no error; got 47 in 2993 calls: ['capture_time_us = 1658631837 is not later than
+  that of the previous frame, 1658631935'].
+- **Cause,** by reading. The clock is read and the message published in two calls without a lock (`tracks.py`).
+- **Fix.** None yet.
+- **Test.** `tests/known_issues/cases/track_publish_from_two_threads.py`, an expected failure.
