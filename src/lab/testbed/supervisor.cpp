@@ -10,6 +10,7 @@
 #include "lab/testbed/simulated_clocks.h"
 #include "platform/files/read_file.h"
 #include "platform/log/log.h"
+#include "platform/runtime/ignored_signal.h"
 
 namespace viewcast::testbed {
 namespace {
@@ -34,7 +35,8 @@ std::string describe_exit(const ProcessPlan& plan, int wait_status, Duration tim
 
 SignalWaiter::SignalWaiter() {
   sigemptyset(&signals_);
-  for (const int signal_number : {SIGCHLD, SIGINT, SIGTERM, SIGHUP}) sigaddset(&signals_, signal_number);
+  for (const int signal_number : {SIGCHLD, SIGINT, SIGTERM}) sigaddset(&signals_, signal_number);
+  if (!is_signal_ignored(SIGHUP)) sigaddset(&signals_, SIGHUP);
   pthread_sigmask(SIG_BLOCK, &signals_, &previous_mask_);
   // A parent may have set it to be ignored, which would discard the children's exit statuses.
   static_cast<void>(std::signal(SIGCHLD, SIG_DFL));

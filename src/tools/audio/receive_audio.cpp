@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "platform/files/sync_file.h"
 #include "tools/audio/audio_commands.h"
 #include "tools/audio/audio_mixer.h"
 #include "tools/audio/pipe_regulator.h"
@@ -40,6 +41,12 @@ class SampleWriter {
       bytes = bytes.subspan(
           check_system_call(TEMP_FAILURE_RETRY(write(file_.get(), bytes.data(), bytes.size())), path_.c_str()));
     }
+  }
+
+  // Throws the write errors that the kernel deferred.
+  void finish_file() {
+    sync_file(file_.get());
+    close_file(std::move(file_));
   }
 
  private:
@@ -106,6 +113,7 @@ void receive_audio(const ReceiveOptions& options) {
       write_log_line("audio tracks of the space: {}", tracks);
     }
   }
+  writer.finish_file();
 }
 
 }  // namespace viewcast::audio

@@ -5,6 +5,7 @@
 
 #include "core/base/error.h"
 #include "core/view/look_at.h"
+#include "platform/runtime/ignored_signal.h"
 #include "platform/runtime/process_clock.h"
 #include "tools/command_line/client_options.h"
 #include "tools/recording/recording_commands.h"
@@ -21,7 +22,7 @@ struct RecordArguments {
   double duration_seconds = std::numeric_limits<double>::infinity();
 };
 
-volatile std::sig_atomic_t is_stop_requested = 0;
+volatile std::sig_atomic_t stop_signal_number = 0;
 
 viewcast_viewpoint make_viewpoint(const RecordArguments& arguments) {
   viewcast_viewpoint viewpoint{.fov_radians = static_cast<float>(arguments.fov_degrees * std::numbers::pi / 180),
@@ -37,12 +38,18 @@ void run_record(RecordArguments& arguments, bool has_viewpoint) {
     throw InputError("record needs --stream or --position, or --track");
   }
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
-    std::signal(signal_number, [](int) { is_stop_requested = 1; });
+    if (signal_number == SIGHUP && is_signal_ignored(SIGHUP)) continue;
+    std::signal(signal_number, [](int received_number) { stop_signal_number = received_number; });
   }
+  std::signal(SIGPIPE, SIG_IGN);  // The reader of the log may exit first, as `tee` does at Ctrl-C.
   const TimePoint start_time = read_process_clock();
   const bool is_complete = record_view(arguments.options, [&](uint64_t /*frame_count*/) {
-    return is_stop_requested != 0 || to_seconds(read_process_clock() - start_time) >= arguments.duration_seconds;
+    return stop_signal_number != 0 || to_seconds(read_process_clock() - start_time) >= arguments.duration_seconds;
   });
+  if (stop_signal_number == SIGHUP) {
+    throw std::runtime_error(fmt::format("SIGHUP ended {} early; use nohup to record after the terminal has closed",
+                                         arguments.options.file.string()));
+  }
   if (!is_complete) throw CLI::RuntimeError(1);
 }
 
@@ -56,8 +63,7 @@ const CommandRegistration kRecordRegistration([](CLI::App& application) {
   command->add_flag_callback(
       "--whole-frames", [&options] { options.viewer.accepts_partial_frames = false; },
       "Record a frame with all its layers or not at all");
-  command
-      ->add_option("--max-gap-s", options.max_gap_seconds, "Exit with code 1 if a live stream was refused for longer")
+  command->add_option("--max-gap-s", options.max_gap_seconds, "Exit with code 1 if a stream or track has a longer gap")
       ->capture_default_str()
       ->check(CLI::Range(0.0, 1e9));
   CLI::Option* position =
@@ -121,7 +127,8 @@ const CommandRegistration kReplayRegistration([](CLI::App& application) {
         options->cameras.empty() && options->tracks.empty() && options->credential_directory.empty();
     if (is_listing && !options->gateway_addresses.empty())
       throw InputError("--gateway requires --camera, --track or --credentials");
-    is_listing ? fmt::print("{}", recording::describe_recording(options->file)) : replay_recording(*options);
+    if (!(is_listing ? recording::list_recording(options->file) : replay_recording(*options)))
+      throw CLI::RuntimeError(1);
   });
 });
 

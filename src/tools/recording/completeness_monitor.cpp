@@ -3,44 +3,67 @@
 #include <fmt/core.h>
 
 #include <algorithm>
-#include <span>
+#include <ranges>
+#include <set>
 
 #include "tools/stream_io/view_log.h"
 
 namespace viewcast::recording {
+namespace {
 
-CompletenessMonitor::Gap CompletenessMonitor::Stream::get_longest_gap(TimePoint now) const {
-  return now - gap_start_time > longest_closed_gap.duration ? Gap{now - gap_start_time, last_refusal}
-                                                            : longest_closed_gap;
+bool has_camera(std::span<const viewcast_site_layout> layout, StreamId stream) {
+  return std::ranges::any_of(layout, [stream](const viewcast_site_layout& site) {
+    return make_site_id(site.site_name) == stream.site &&
+           std::ranges::count(std::span(site.cameras, site.camera_count), stream.camera_index,
+                              &viewcast_camera_layout::camera_index) > 0;
+  });
 }
 
-void CompletenessMonitor::record_event(TimePoint now, const viewcast_event& event) {
-  if (event.type == VIEWCAST_EVENT_VIEW_SENT) {
-    ranking_.clear();
-    for (const char* name : std::span(event.ranking, event.ranking_length))
-      ranking_.emplace_back(name, &get_stream(name));
+}  // namespace
+
+void CompletenessMonitor::Stream::record_frame(TimePoint now, const viewcast_frame& frame) {
+  const TimePoint capture_time{Duration(frame.capture_time_us)};
+  if (frame_count++ > 0 && frame.sequence == last_sequence + 1) {
+    ++interval_count;
+    min_interval = std::min(min_interval, capture_time - last_capture_time);
   }
-  if (event.type == VIEWCAST_EVENT_STREAM_STATUS && !is_between_captures(event)) record_status(now, event);
+  last_sequence = frame.sequence;
+  last_capture_time = capture_time;
+  gaps.record_capture(now, capture_time);
+  if (1 + frame.upper_layer_count < frame.published_layer_count) ++partial_frame_count;
+}
+
+void CompletenessMonitor::record_event(TimePoint now, const viewcast_event& event,
+                                       std::span<const viewcast_site_layout> layout) {
+  if (event.type == VIEWCAST_EVENT_VIEW_SENT) record_ranking(now, {event.ranking, event.ranking_length}, layout);
+  if (event.type == VIEWCAST_EVENT_STREAM_STATUS && !event.is_granted && !is_between_captures(event))
+    get_stream(event.stream).gaps.set_cause(format_refusal(event));
   for (const viewcast_frame& frame : std::span(event.frames, event.frame_count)) {
-    Stream& stream = get_stream(frame.stream);
     ++frame_count_;
-    ++stream.frame_count;
-    if (1 + frame.upper_layer_count < frame.published_layer_count) ++stream.partial_frame_count;
+    get_stream(frame.stream).record_frame(now, frame);
   }
 }
 
-void CompletenessMonitor::record_status(TimePoint now, const viewcast_event& event) {
-  Stream& stream = get_stream(event.stream);
-  stream.longest_closed_gap = stream.get_longest_gap(now);
-  const bool is_starting = event.reason == VIEWCAST_REASON_KEYFRAME && stream.frame_count == 0;
-  const bool loses_frames = !event.is_granted && event.reason != VIEWCAST_REASON_OFFLINE && !is_starting;
-  stream.gap_start_time = loses_frames ? std::min(stream.gap_start_time, now) : kNever;
-  if (!event.is_granted) stream.last_refusal = format_refusal(event);
+void CompletenessMonitor::record_ranking(TimePoint now, std::span<const char* const> ranking,
+                                         std::span<const viewcast_site_layout> layout) {
+  // A viewpoint has no ranking until a gateway answers, and that time is missing from the recording too.
+  const TimePoint request_time = ranked_streams_.empty() ? start_time_ : now;
+  std::set<const Stream*> current_streams;
+  for (const char* name : ranking) {
+    Stream& stream = get_stream(name);
+    current_streams.insert(&stream);
+    stream.gaps.start_interval(request_time);
+    if (std::ranges::count(std::views::values(ranked_streams_), &stream) == 0)
+      ranked_streams_.emplace_back(name, &stream);
+  }
+  for (auto& [id, stream] : streams_) {
+    if (!current_streams.contains(&stream) && has_camera(layout, id)) stream.gaps.end_interval(now);
+  }
 }
 
 std::vector<std::string> CompletenessMonitor::describe_streams() const {
   std::vector<std::string> lines;
-  for (const auto& [name, stream] : ranking_) {
+  for (const auto& [name, stream] : ranked_streams_) {
     lines.push_back(fmt::format("{}: {} frames", name, stream->frame_count));
     if (stream->partial_frame_count > 0)
       lines.back() += fmt::format(", {} without all their layers", stream->partial_frame_count);
@@ -50,13 +73,15 @@ std::vector<std::string> CompletenessMonitor::describe_streams() const {
 
 std::vector<std::string> CompletenessMonitor::find_missing_streams(TimePoint now, Duration max_gap) const {
   std::vector<std::string> messages;
-  if (ranking_.empty()) messages.emplace_back("the viewpoint ranks no stream");
-  for (const auto& [name, stream] : ranking_) {
-    if (stream->frame_count == 0) {
-      messages.push_back(fmt::format("{} has no frame ({})", name,
-                                     stream->last_refusal.empty() ? "still joining" : stream->last_refusal));
-    } else if (const Gap gap = stream->get_longest_gap(now); gap.duration > max_gap) {
-      messages.push_back(fmt::format("{} has a gap of {:.1f} s ({})", name, to_seconds(gap.duration), gap.refusal));
+  if (ranked_streams_.empty()) messages.emplace_back("the viewpoint ranks no stream");
+  for (const auto& [name, stream] : ranked_streams_) {
+    const Gap gap = stream->gaps.get_longest_gap(now);
+    if (stream->frame_count == 0 && stream->gaps.is_expected()) {
+      const std::string& cause = stream->gaps.get_cause();
+      messages.push_back(fmt::format("{} has no frame ({})", name, cause.empty() ? "still joining" : cause));
+    } else if (gap.duration > std::max(max_gap, stream->get_period() * 3 / 2)) {
+      messages.push_back(fmt::format("{} has a gap of {:.1f} s", name, to_seconds(gap.duration)));
+      if (!gap.cause.empty()) messages.back() += fmt::format(" ({})", gap.cause);
     }
   }
   return messages;

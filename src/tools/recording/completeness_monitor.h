@@ -1,47 +1,57 @@
-// Finds the requested streams that a recording lacks: those without a frame, and those that were refused for long while
-// their camera may have been publishing.
+// Finds the requested streams that a recording lacks: those without a frame, and those with a long gap between their
+// capture times. Times are on the client library's clock.
+//
+// A viewpoint's ranking changes as dancers move, which is no gap. A stream that leaves the ranking because its camera
+// has left the layout remains expected.
 #pragma once
 
 #include <map>
+#include <span>
 #include <string>
 #include <vector>
 
 #include "core/base/identifiers.h"
-#include "core/base/units.h"
+#include "tools/recording/gap_meter.h"
 #include "viewcast/viewcast.h"
 
 namespace viewcast::recording {
 
 class CompletenessMonitor {
  public:
-  void record_event(TimePoint now, const viewcast_event& event);
+  explicit CompletenessMonitor(TimePoint start_time) : start_time_(start_time) {}
+
+  // Only VIEWCAST_EVENT_VIEW_SENT needs the current `layout`.
+  void record_event(TimePoint now, const viewcast_event& event, std::span<const viewcast_site_layout> layout = {});
 
   [[nodiscard]] uint64_t get_frame_count() const { return frame_count_; }
-  // One line for each stream of the last ranking.
+  // One line for each stream that was ever ranked.
   [[nodiscard]] std::vector<std::string> describe_streams() const;
   // One message for each of them that is missing.
   [[nodiscard]] std::vector<std::string> find_missing_streams(TimePoint now, Duration max_gap) const;
 
  private:
-  struct Gap {
-    Duration duration{};
-    std::string refusal;
-  };
   struct Stream {
     uint64_t frame_count = 0;
     uint64_t partial_frame_count = 0;
-    std::string last_refusal;
-    TimePoint gap_start_time = kNever;
-    Gap longest_closed_gap;
+    GapMeter gaps;
+    uint64_t last_sequence = 0;
+    TimePoint last_capture_time;
+    // Of the intervals between frames with consecutive sequence numbers.
+    uint64_t interval_count = 0;
+    Duration min_interval = Duration::max();
 
-    [[nodiscard]] Gap get_longest_gap(TimePoint now) const;
+    void record_frame(TimePoint now, const viewcast_frame& frame);
+    // 0 while it is unknown: a single interval may be a stall of the camera.
+    [[nodiscard]] Duration get_period() const { return interval_count > 1 ? min_interval : Duration(); }
   };
 
   Stream& get_stream(const char* name) { return streams_[parse_stream_name(name).value()]; }
-  void record_status(TimePoint now, const viewcast_event& event);
+  void record_ranking(TimePoint now, std::span<const char* const> ranking,
+                      std::span<const viewcast_site_layout> layout);
 
+  TimePoint start_time_;
   std::map<StreamId, Stream> streams_;
-  std::vector<std::pair<std::string, const Stream*>> ranking_;
+  std::vector<std::pair<std::string, const Stream*>> ranked_streams_;  // In the order of their first ranking.
   uint64_t frame_count_ = 0;
 };
 

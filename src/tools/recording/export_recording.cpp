@@ -4,6 +4,7 @@
 #include <algorithm>
 
 #include "daemon/config/gateway_file.h"
+#include "platform/files/sync_file.h"
 #include "platform/files/write_file.h"
 #include "platform/log/log.h"
 #include "sdk/rgbd/payload_decoder.h"
@@ -33,6 +34,7 @@ class PlyWriter {
   // Returns the number of PLY files.
   size_t finish_sequence() {
     write_instant();
+    sync_file_system(directory_);
     write_text_file(directory_ / "instants.csv", table_);
     return file_count_;
   }
@@ -50,7 +52,8 @@ class PlyWriter {
                                 "property float x\nproperty float y\nproperty float z\n"
                                 "property uchar red\nproperty uchar green\nproperty uchar blue\nend_header\n",
                                 point_count) +
-                        vertices_);
+                        vertices_,
+                    SyncMode::kDeferred);
     table_ +=
         fmt::format("{},{:.6f},{}\n", name, static_cast<double>(*instant_time_ns_ - start_time_ns_) / 1e9, point_count);
     vertices_.clear();
@@ -65,9 +68,11 @@ class PlyWriter {
 };
 
 void create_empty_directory(const fs::path& directory) {
-  std::error_code error;
-  fs::create_directories(directory, error);
-  if (error) throw InputError(fmt::format("{}: {}", directory.string(), error.message()));
+  try {
+    create_synced_directories(directory);
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("{}: {}", directory.string(), error.code().message()));
+  }
   if (!fs::is_empty(directory)) throw InputError(fmt::format("{}: the directory is not empty", directory.string()));
 }
 
@@ -119,13 +124,16 @@ bool write_point_clouds(const ExportOptions& options, uint64_t start_time_ns) {
 }  // namespace
 
 bool export_recording(const ExportOptions& options) {
-  const RecordingSummary summary = summarize_file(options.file);
+  std::string layout;
+  const RecordingSummary summary =
+      summarize_file(options.file, [&](std::string_view text) { layout = merge_layouts(layout, text, options.file); });
   for (const std::string& stream : options.streams) check_stream(options.file, summary, stream);
-  if (options.is_layout_only && summary.layout.empty())
+  if (options.is_layout_only && layout.empty())
     throw InputError(fmt::format("{}: has no layout", options.file.string()));
   create_empty_directory(options.output_directory);
-  if (!summary.layout.empty()) write_layout(options, summary.layout);
-  return options.is_layout_only || write_point_clouds(options, summary.start_time_ns);
+  if (!layout.empty()) write_layout(options, layout);
+  const bool is_decoded = options.is_layout_only || write_point_clouds(options, summary.start_time_ns);
+  return check_integrity(options.file, summary) && is_decoded;
 }
 
 }  // namespace viewcast::recording

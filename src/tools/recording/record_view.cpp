@@ -1,13 +1,9 @@
-// Writes each instant that a viewer receives. A chunk goes to the kernel at least once a second, and is synced to the
-// disk on another thread, since a viewer that does not poll loses frames.
-#include <fcntl.h>
-
+// Writes each instant that a viewer receives, with a chunk at least once a second.
 #include <algorithm>
-#include <future>
 
-#include "platform/files/file_descriptor.h"
 #include "platform/log/log.h"
 #include "tools/recording/completeness_monitor.h"
+#include "tools/recording/output_file.h"
 #include "tools/recording/recorded_layout.h"
 #include "tools/recording/recording_commands.h"
 #include "tools/recording/recording_writer.h"
@@ -21,35 +17,6 @@ namespace {
 
 constexpr Duration kChunkInterval = 1s;
 constexpr Duration kPollTimeout = 50ms;
-
-class OutputFile {
- public:
-  explicit OutputFile(const std::filesystem::path& path)
-      : name_(path), file_(open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0666)) {
-    if (file_.get() < 0) throw InputError(fmt::format("{}: {}", name_, std::generic_category().message(errno)));
-  }
-
-  void write_bytes(ByteSpan bytes) {
-    while (!bytes.empty()) {
-      bytes = bytes.subspan(check_system_call(write(file_.get(), bytes.data(), bytes.size()), name_.c_str()));
-    }
-  }
-  void sync_data() const { check_system_call(fdatasync(file_.get()), name_.c_str()); }
-  // Does nothing while the previous sync runs, and throws that sync's error.
-  void start_sync() {
-    if (sync_.valid() && sync_.wait_for(0s) != std::future_status::ready) return;
-    finish_sync();
-    sync_ = std::async(std::launch::async, [this] { sync_data(); });
-  }
-  void finish_sync() {
-    if (sync_.valid()) sync_.get();
-  }
-
- private:
-  std::string name_;
-  FileDescriptor file_;
-  std::future<void> sync_;
-};
 
 void request_view(Viewer& viewer, const RecordOptions& options) {
   try {
@@ -95,15 +62,16 @@ void write_changed_layout(RecordingWriter& writer, Viewer& viewer, int64_t unix_
 bool record_view(const RecordOptions& options, const std::function<bool(uint64_t)>& should_stop) {
   auto viewer = create_client<Viewer>(options.connection, options.viewer);
   request_view(viewer, options);
-  TrackRecorder track_recorder(options.connection, options.tracks);
+  const auto get_time = [&viewer] { return TimePoint(Duration(viewer.get_time_us())); };
+  TrackRecorder track_recorder(options.connection, options.tracks, get_time());
   OutputFile file(options.file);
-  RecordingWriter writer([&file](ByteSpan bytes) { file.write_bytes(bytes); });
+  RecordingWriter writer([&file](ByteSpan bytes) { file.append_bytes(bytes); });
   ConnectionLog connection_log(options.connection);
   const int64_t unix_offset_us =
       (std::chrono::system_clock::now().time_since_epoch() / Duration(1)) - viewer.get_time_us();
   int64_t flush_time_us = viewer.get_time_us() + kChunkInterval.count();
   ViewLog view_log;
-  CompletenessMonitor monitor;
+  CompletenessMonitor monitor(get_time());
   std::string last_fixed_layout;
   write_changed_layout(writer, viewer, unix_offset_us, last_fixed_layout);
   while (!should_stop(monitor.get_frame_count())) {
@@ -112,30 +80,31 @@ bool record_view(const RecordOptions& options, const std::function<bool(uint64_t
     connection_log.record_state(viewer);
     while (const auto event = viewer.poll_event()) {
       view_log.record_event(*event);
-      monitor.record_event(read_process_clock(), *event);
+      monitor.record_event(
+          get_time(), *event,
+          event->type == VIEWCAST_EVENT_VIEW_SENT ? viewer.get_layout() : std::vector<viewcast_site_layout>());
       write_instant(writer, {event->frames, event->frame_count}, unix_offset_us);
     }
     if (viewer.get_time_us() >= flush_time_us) {
       flush_time_us = viewer.get_time_us() + kChunkInterval.count();
       write_changed_layout(writer, viewer, unix_offset_us, last_fixed_layout);
       writer.flush_chunk();
-      file.start_sync();
     }
+    file.poll_tasks();
   }
   const uint64_t expired_frame_count = viewer.get_status().expired_frame_count;
+  const Duration max_gap = from_seconds(options.max_gap_seconds);
   std::vector<std::string> failures;
-  if (options.viewpoint || !options.ranking.empty()) {
-    failures = monitor.find_missing_streams(read_process_clock(), from_seconds(options.max_gap_seconds));
-  }
-  std::ranges::move(track_recorder.find_missing_tracks(), std::back_inserter(failures));
+  if (options.viewpoint || !options.ranking.empty()) failures = monitor.find_missing_streams(get_time(), max_gap);
+  const TrackCompleteness& tracks = track_recorder.get_completeness();
+  std::ranges::move(tracks.find_missing_tracks(get_time(), max_gap), std::back_inserter(failures));
   write_changed_layout(writer, viewer, unix_offset_us, last_fixed_layout);
   writer.finish_file();
-  file.finish_sync();
-  file.sync_data();
+  file.finish_file();
   write_log_line("recorded {} frames; {} more expired before they were polled", monitor.get_frame_count(),
                  expired_frame_count);
   for (const std::string& line : monitor.describe_streams()) write_log_line("{}", line);
-  for (const std::string& line : track_recorder.describe_tracks()) write_log_line("{}", line);
+  for (const std::string& line : tracks.describe_tracks()) write_log_line("{}", line);
   for (const std::string& failure : failures)
     write_log_line("viewcast: {} is incomplete: {}", options.file.string(), failure);
   return failures.empty();

@@ -36,6 +36,14 @@ SiteLayout read_site(const JsonField& field) {
   return site;
 }
 
+// Returns the element of `array` that has the same `key` as `element`, which is appended if there is none.
+nlohmann::json& find_or_append(nlohmann::json& array, const nlohmann::json& element, const char* key) {
+  for (nlohmann::json& other : array) {
+    if (other.at(key) == element.at(key)) return other;
+  }
+  return array.emplace_back(element);
+}
+
 }  // namespace
 
 std::string format_layout(std::span<const viewcast_site_layout> sites) {
@@ -66,6 +74,18 @@ SpaceLayout parse_layout(std::string_view text, const std::string& file_name) {
     layout.sites.push_back(read_site(site));
   }
   return layout;
+}
+
+std::string merge_layouts(std::string_view earlier_text, std::string_view text, const std::string& file_name) {
+  parse_layout(text, file_name);
+  if (earlier_text.empty()) return std::string(text);
+  nlohmann::json layout = parse_json(text, file_name);
+  const nlohmann::json earlier_layout = parse_json(earlier_text, file_name);
+  for (const nlohmann::json& earlier_site : earlier_layout.at("sites")) {
+    nlohmann::json& site = find_or_append(layout.at("sites"), earlier_site, "name");
+    for (const nlohmann::json& camera : earlier_site.at("cameras")) find_or_append(site.at("cameras"), camera, "index");
+  }
+  return layout.dump();
 }
 
 }  // namespace viewcast::recording

@@ -43,7 +43,8 @@ struct ReplayOptions {
 };
 
 // Starts once every camera is connected, and publishes each recorded instant on one tick of the capture grid.
-void replay_recording(const ReplayOptions& given_options);
+// Returns false if a part of the file was damaged or cut off; all else is published in both cases.
+bool replay_recording(const ReplayOptions& given_options);
 
 struct ExportOptions {
   std::filesystem::path file;
@@ -54,10 +55,10 @@ struct ExportOptions {
   bool is_layout_only = false;
 };
 
-// Returns false if some frames could not be decoded; all others are written in both cases.
+// Returns false if some frames could not be read or decoded; all others are written in both cases.
 bool export_recording(const ExportOptions& options);
 
-// One line for each stream and track.
-std::string describe_recording(const std::filesystem::path& file);
+// Prints one line for each stream and track. Returns false if the file is corrupt.
+bool list_recording(const std::filesystem::path& file);
 
 }  // namespace viewcast::recording

@@ -10,14 +10,23 @@ std::ifstream open_recording(const std::filesystem::path& file) {
   return input;
 }
 
-RecordingSummary summarize_file(const std::filesystem::path& file) {
+RecordingSummary summarize_file(const std::filesystem::path& file,
+                                std::function<void(std::string_view)> layout_handler) {
   std::ifstream input = open_recording(file);
   RecordingReader reader(input, file);
+  reader.set_layout_handler(std::move(layout_handler));
   RecordingSummary summary = summarize_recording(reader);
   if (!reader.get_damage().empty()) write_log_line("warning: {}", reader.get_damage());
   if (summary.streams.empty() && summary.tracks.empty())
     throw InputError(fmt::format("{}: has no viewcast.frame messages", file.string()));
   return summary;
+}
+
+bool check_integrity(const std::filesystem::path& file, const RecordingSummary& summary) {
+  if (summary.integrity <= FileIntegrity::kUnfinished) return true;
+  write_log_line("viewcast: {} is {}; only its intact chunks were used", file.string(),
+                 summary.integrity == FileIntegrity::kTruncated ? "truncated" : "corrupt");
+  return false;
 }
 
 void check_stream(const std::filesystem::path& file, const RecordingSummary& summary, const std::string& stream_name) {

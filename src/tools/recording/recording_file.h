@@ -14,7 +14,10 @@ namespace viewcast::recording {
 
 std::ifstream open_recording(const std::filesystem::path& file);
 // Logs a warning for a damaged file, and rejects one without frames or messages.
-RecordingSummary summarize_file(const std::filesystem::path& file);
+RecordingSummary summarize_file(const std::filesystem::path& file,
+                                std::function<void(std::string_view)> layout_handler = {});
+// Logs an error and returns false if a part of the file is damaged or cut off.
+bool check_integrity(const std::filesystem::path& file, const RecordingSummary& summary);
 void check_stream(const std::filesystem::path& file, const RecordingSummary& summary, const std::string& stream_name);
 
 }  // namespace viewcast::recording

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <bitset>
 #include <charconv>
+#include <utility>
 
 #include "core/base/error.h"
 #include "core/base/identifiers.h"
@@ -13,6 +14,33 @@
 
 namespace viewcast::recording {
 namespace {
+
+// A file with more damaged regions ends there, which bounds the time for searching it.
+constexpr size_t kMaxSearchCount = 10'000;
+constexpr size_t kSearchBlockSize = 65'536;
+// A chunk's fields before its compression: two times, the uncompressed size and the CRC.
+constexpr size_t kChunkPrefixSize = 28;
+constexpr size_t kMaxChunkHeaderSize = 64;
+constexpr size_t kDataEndSize = 4;
+constexpr size_t kFooterSize = 20;
+
+// Whether `bytes` begin with the fields of a plain or zstd chunk whose record has the length `size`.
+bool has_chunk_fields(ByteSpan bytes, uint64_t size) {
+  constexpr size_t kPlainHeaderSize = kChunkPrefixSize + sizeof(uint32_t) + sizeof(uint64_t);
+  constexpr std::string_view kZstd = "zstd";
+  if (size > kMaxRecordSize || std::min<uint64_t>(size, bytes.size()) < kPlainHeaderSize + kZstd.size()) return false;
+  FieldReader fields(bytes.subspan(kChunkPrefixSize));
+  const auto name_size = fields.read_integer<uint32_t>();
+  if (name_size != 0 && (name_size != kZstd.size() || !std::ranges::equal(fields.read_bytes(name_size), kZstd)))
+    return false;
+  return fields.read_integer<uint64_t>() == size - kPlainHeaderSize - name_size;
+}
+
+bool has_index_fields(FieldReader fields) {
+  fields.read_integer<uint16_t>();  // The channel.
+  const auto size = fields.read_integer<uint32_t>();
+  return size == fields.get_remaining_bytes().size();
+}
 
 // For text from a file in a message.
 std::string make_printable(std::string text) {
@@ -67,23 +95,98 @@ RecordingReader::RecordingReader(std::istream& input, std::string file_name)
 }
 
 std::optional<RecordedFrame> RecordingReader::read_frame() {
-  try {
-    while (!is_finished_) {
-      const Record record = read_record();
-      if (record.opcode == Opcode::kInvalid) throw MalformedRecord("its opcode is 0");
-      if (record.opcode == Opcode::kChunk) open_chunk(record.fields);
-      if (record.opcode == Opcode::kChannel) add_channel(record.fields);
-      if (record.opcode == Opcode::kMessage) {
-        if (const auto frame = decode_message(record.fields)) return frame;
-      }
-      is_finished_ = record.opcode == Opcode::kDataEnd || record.opcode == Opcode::kFooter;
+  while (!is_finished_) {
+    try {
+      if (auto frame = process_record(read_record())) return frame;
+    } catch (const MalformedRecord& error) {
+      skip_damage(error.what());
     }
-  } catch (const MalformedRecord& error) {
-    damage_ =
-        fmt::format("{}: the recording ends at the record at byte {}: {}", file_name_, record_offset_, error.what());
-    is_finished_ = true;
   }
   return std::nullopt;
+}
+
+std::optional<RecordedFrame> RecordingReader::process_record(const Record& record) {
+  const ByteSpan bytes = record.fields.get_remaining_bytes();
+  if (record.opcode == Opcode::kInvalid) throw MalformedRecord("its opcode is 0");
+  if (record.opcode == Opcode::kMessage) return decode_message(record.fields);
+  const bool is_chunk = has_chunk_fields(bytes, bytes.size());
+  if (is_chunk) search_offset_ = file_offset_;
+  // No CRC covers an opcode, and a wrong one would skip a chunk or end the file unnoticed.
+  if (is_chunk && record.opcode != Opcode::kChunk) throw MalformedRecord("a chunk has another record's opcode");
+  if (record.opcode == Opcode::kDataEnd || record.opcode == Opcode::kFooter) {
+    if (bytes.size() != (record.opcode == Opcode::kFooter ? kFooterSize : kDataEndSize))
+      throw MalformedRecord(fmt::format("its length {} is not that of a final record", bytes.size()));
+    is_finished_ = true;
+  }
+  if (record.opcode == Opcode::kChunk) open_chunk(record.fields);
+  if (record.opcode == Opcode::kChannel) add_channel(record.fields);
+  return std::nullopt;
+}
+
+void RecordingReader::record_damage(std::string_view cause, FileIntegrity integrity) {
+  integrity_ = std::max(integrity_, integrity);
+  if (damage_count_++ == 0)
+    damage_ = fmt::format("{}: cannot use the record at byte {}: {}", file_name_, record_offset_, cause);
+}
+
+void RecordingReader::skip_damage(std::string_view cause) {
+  const bool is_at_end = input_.eof();
+  const bool is_between_records = is_at_end && input_.gcount() == 0 && file_offset_ == record_offset_;
+  chunk_records_ = FieldReader();
+  if (search_count_++ == 0) read_summary_channels();
+  is_finished_ = search_count_ > kMaxSearchCount || !seek_next_chunk();
+  const FileIntegrity end_integrity = is_between_records ? FileIntegrity::kUnfinished : FileIntegrity::kTruncated;
+  record_damage(cause, is_at_end && is_finished_ ? end_integrity : FileIntegrity::kCorrupt);
+}
+
+void RecordingReader::seek_file(uint64_t offset) {
+  input_.clear();
+  input_.seekg(static_cast<std::streamoff>(offset));
+  file_offset_ = offset;
+}
+
+bool RecordingReader::seek_next_chunk() {
+  ByteVector block(kSearchBlockSize + kMaxChunkHeaderSize);
+  for (;; search_offset_ += kSearchBlockSize) {
+    seek_file(search_offset_);
+    input_.read(reinterpret_cast<char*>(block.data()), std::ssize(block));
+    const ByteSpan bytes = ByteSpan(block).first(input_.gcount());
+    for (size_t index = 0; index < kSearchBlockSize; ++index) {
+      if (index + kRecordHeaderSize > bytes.size()) return false;
+      if (Opcode{bytes[index]} != Opcode::kChunk) continue;
+      FieldReader fields(bytes.subspan(index + 1));
+      const auto size = fields.read_integer<uint64_t>();
+      if (!has_chunk_fields(fields.get_remaining_bytes(), size)) continue;
+      seek_file(search_offset_ + index);
+      search_offset_ = file_offset_ + 1;
+      return true;
+    }
+  }
+}
+
+void RecordingReader::read_summary_channels() {
+  constexpr size_t kTrailerSize = kFooterSize + kMagic.size();
+  input_.clear();
+  const std::streamoff file_size = input_.seekg(0, std::ios::end).tellg();
+  if (std::cmp_less(file_size, kTrailerSize)) return;
+  try {
+    seek_file(file_size - kTrailerSize);
+    FieldReader footer = read_file_bytes(kFooterSize);
+    const auto start_offset = footer.read_integer<uint64_t>();
+    footer.read_integer<uint64_t>();  // The start of the summary's offsets.
+    const auto crc = footer.read_integer<uint32_t>();
+    const uint64_t end_offset = file_offset_ - sizeof crc;
+    if (start_offset > end_offset || end_offset - start_offset > kMaxRecordSize) return;
+    seek_file(start_offset);
+    FieldReader records = read_file_bytes(end_offset - start_offset);
+    if (crc != compute_crc32(records.get_remaining_bytes())) return;
+    for (Opcode opcode{}; (opcode = Opcode{records.read_integer<uint8_t>()}) != Opcode::kFooter;) {
+      const FieldReader fields(records.read_bytes(records.read_integer<uint64_t>()));
+      if (opcode == Opcode::kChannel) add_channel(fields);
+    }
+  } catch (const MalformedRecord&) {
+    return;  // decode_message reports each channel that stays unknown.
+  }
 }
 
 RecordingReader::Record RecordingReader::read_record() {
@@ -97,7 +200,13 @@ RecordingReader::Record RecordingReader::read_record() {
   const Opcode opcode{header.read_integer<uint8_t>()};
   const auto size = header.read_integer<uint64_t>();
   if (size > kMaxRecordSize) throw MalformedRecord(fmt::format("its length {} exceeds {}", size, kMaxRecordSize));
-  return {opcode, read_file_bytes(size)};
+  const FieldReader fields = read_file_bytes(size);
+  const bool follows_chunk = std::exchange(follows_chunk_, opcode == Opcode::kChunk || opcode == Opcode::kMessageIndex);
+  if (opcode == Opcode::kMessage) {
+    search_offset_ = file_offset_;
+    if (follows_chunk && has_index_fields(fields)) throw MalformedRecord("a message index has a message's opcode");
+  }
+  return {opcode, fields};
 }
 
 FieldReader RecordingReader::read_file_bytes(size_t size) {
@@ -114,7 +223,9 @@ void RecordingReader::open_chunk(FieldReader fields) {
   const auto uncompressed_size = fields.read_integer<uint64_t>();
   const auto crc = fields.read_integer<uint32_t>();
   const std::string compression = fields.read_string();
+  if (!compression.empty() && !is_valid_name(compression)) throw MalformedRecord("its compression is no name");
   ByteSpan records = fields.read_bytes(fields.read_integer<uint64_t>());
+  search_offset_ = file_offset_ - fields.get_remaining_bytes().size();
   if (compression == "zstd") {
     records = decompress_records(records, uncompressed_size);
   } else if (!compression.empty()) {
@@ -166,11 +277,13 @@ std::optional<RecordedFrame> RecordingReader::decode_message(FieldReader fields)
   const auto channel_id = fields.read_integer<uint16_t>();
   const auto channel = channels_.find(channel_id);
   if (channel == channels_.end()) {
-    throw MalformedRecord(fmt::format("a message has channel {}, which no earlier record declares", channel_id));
+    record_damage(fmt::format("a message has channel {}, which no earlier record declares", channel_id),
+                  FileIntegrity::kCorrupt);
+    return std::nullopt;
   }
-  if (channel->second.is_layout) {
+  if (channel->second.is_layout && layout_handler_) {
     fields.read_bytes(sizeof(uint32_t) + (2 * sizeof(uint64_t)));  // The sequence number and the times.
-    layout_.assign(fields.get_remaining_bytes().begin(), fields.get_remaining_bytes().end());
+    layout_handler_(std::string(fields.get_remaining_bytes().begin(), fields.get_remaining_bytes().end()));
   }
   if (channel->second.stream_name.empty()) return std::nullopt;
   fields.read_integer<uint32_t>();  // The low half of the sequence number.
@@ -211,7 +324,7 @@ RecordingSummary summarize_recording(RecordingReader& reader) {
     stream.byte_count += get_size(*frame);
     stream.max_layer_count = std::max(stream.max_layer_count, 1 + frame->upper_layers.size());
   }
-  summary.layout = reader.get_layout();
+  summary.integrity = reader.get_integrity();
   return summary;
 }
 

@@ -1,9 +1,11 @@
-// Reads a recording's frames in file order, one chunk in memory at a time, without its summary.
+// Reads a recording's frames in file order, one chunk in memory at a time.
 //
-// A chunk is used only if it is complete and its CRC matches. The first record that is cut off or damaged ends the
-// recording, and get_damage tells why. Channels of other encodings and unknown records are skipped.
+// A chunk is used only if it is complete and its CRC matches. After a damaged record, reading continues at the next
+// chunk header, and the summary section supplies the channels that a lost chunk declared. Channels of other encodings
+// and unknown records are skipped.
 #pragma once
 
+#include <functional>
 #include <istream>
 #include <map>
 #include <optional>
@@ -11,6 +13,14 @@
 #include "tools/recording/mcap_format.h"
 
 namespace viewcast::recording {
+
+// In order of severity.
+enum class FileIntegrity : uint8_t {
+  kIntact,
+  kUnfinished,  // It ends after a complete record, as when the recorder is killed.
+  kTruncated,   // It ends within a record.
+  kCorrupt,
+};
 
 class RecordingReader {
  public:
@@ -20,10 +30,13 @@ class RecordingReader {
   // The frame's views are valid until the next call. Throws InputError for a compression other than zstd, or another
   // format version.
   std::optional<RecordedFrame> read_frame();
-  // After the last frame: empty if the data section was complete.
+  // Describes the first damage. After the last frame, it is empty if the data section was complete.
   [[nodiscard]] const std::string& get_damage() const { return damage_; }
-  // The newest so far, as JSON; empty if there is none.
-  [[nodiscard]] const std::string& get_layout() const { return layout_; }
+  // Rises wherever records are missing.
+  [[nodiscard]] size_t get_damage_count() const { return damage_count_; }
+  [[nodiscard]] FileIntegrity get_integrity() const { return integrity_; }
+  // read_frame calls it with the JSON text of each layout that it passes.
+  void set_layout_handler(std::function<void(std::string_view)> handler) { layout_handler_ = std::move(handler); }
 
  private:
   struct Record {
@@ -38,6 +51,12 @@ class RecordingReader {
     bool is_layout = false;
   };
 
+  std::optional<RecordedFrame> process_record(const Record& record);
+  void record_damage(std::string_view cause, FileIntegrity integrity);
+  void skip_damage(std::string_view cause);
+  void seek_file(uint64_t offset);
+  bool seek_next_chunk();
+  void read_summary_channels();
   Record read_record();
   FieldReader read_file_bytes(size_t size);
   void open_chunk(FieldReader fields);
@@ -53,9 +72,14 @@ class RecordingReader {
   ByteVector decompressed_;
   FieldReader chunk_records_;  // What is left of the open chunk, in one of the two buffers.
   std::map<uint16_t, Channel> channels_;
+  bool follows_chunk_ = false;  // The last record of the file was a chunk or its index.
   bool is_finished_ = false;
   std::string damage_;
-  std::string layout_;
+  size_t damage_count_ = 0;
+  size_t search_count_ = 0;
+  uint64_t search_offset_ = kMagic.size();  // No chunk before it is still unread.
+  FileIntegrity integrity_ = FileIntegrity::kIntact;
+  std::function<void(std::string_view)> layout_handler_;
 };
 
 struct StreamSummary {
@@ -74,7 +98,7 @@ struct TrackSummary {
 struct RecordingSummary {
   std::map<std::string, StreamSummary> streams;
   std::map<std::string, TrackSummary> tracks;
-  std::string layout;
+  FileIntegrity integrity = FileIntegrity::kIntact;
   uint64_t start_time_ns = UINT64_MAX;
   uint64_t first_instant_time_ns = UINT64_MAX;
   double duration_seconds = 0;

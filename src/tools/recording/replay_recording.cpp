@@ -3,18 +3,21 @@
 // The frames of one recorded instant go out on the same tick, so viewers get them as one instant again. The time
 // between two instants is rounded to whole ticks, and is at least one: no frame is skipped, so every stream stays
 // decodable, and a recording of a higher frame rate than the space's plays slower. With audio or data tracks, which
-// keep their recorded times, each instant takes the tick nearest to its own recorded time instead.
+// keep their recorded times, each frame takes the tick nearest to its own recorded time instead, and those of a faster
+// stream go out between the ticks.
 #include <algorithm>
 #include <cmath>
 #include <fstream>
 #include <future>
 #include <thread>
+#include <utility>
 
 #include "core/base/identifiers.h"
 #include "platform/log/log.h"
 #include "tools/recording/recording_commands.h"
 #include "tools/recording/recording_file.h"
 #include "tools/recording/replay_selection.h"
+#include "tools/recording/rewind_policy.h"
 #include "tools/recording/track_replayer.h"
 #include "tools/stream_io/connection_log.h"
 #include "tools/stream_io/frame_layers.h"
@@ -28,6 +31,7 @@ namespace {
 constexpr Duration kLingerTime = 500ms;
 // A longer interval without frames is shortened to this.
 constexpr double kMaxGapSeconds = 10;
+constexpr int kMaxRewindCount = 8;
 
 std::vector<double> get_layer_utilities(const ReplayOptions& options, const RecordingSummary& summary,
                                         StreamId stream) {
@@ -36,6 +40,12 @@ std::vector<double> get_layer_utilities(const ReplayOptions& options, const Reco
     if (parse_stream_name(name) == stream) layer_count = std::max(layer_count, recorded.max_layer_count);
   }
   return options.layer_utilities.size() == layer_count ? options.layer_utilities : make_equal_utilities(layer_count);
+}
+
+auto read_recording(const std::filesystem::path& file, const auto& consume) {
+  std::ifstream input = open_recording(file);
+  RecordingReader reader(input, file);
+  return consume(reader);
 }
 
 class Replayer {
@@ -64,26 +74,21 @@ class Replayer {
     return earliest_time_us + (phase_us < 0 ? phase_us + get_period().count() : phase_us);
   }
 
-  void publish_frames(RecordingReader& reader, const std::optional<ReplayTimeline>& timeline,
+  // `timeline` is null without tracks.
+  void publish_frames(const std::filesystem::path& file, ReplayTimeline* timeline,
                       const std::atomic<bool>& is_stopped) {
-    std::optional<uint64_t> instant_time_ns;
-    while (const auto frame = reader.read_frame()) {
-      if (cameras_.empty() || is_stopped) return;
-      if (frame->track) continue;
-      if (frame->instant_time_ns != instant_time_ns) {
-        const uint64_t previous_ns = std::min(instant_time_ns.value_or(UINT64_MAX), frame->instant_time_ns);
-        timeline ? wait_for_nearest_tick(timeline->to_time_us(frame->instant_time_ns))
-                 : wait_for_interval(static_cast<double>(frame->instant_time_ns - previous_ns) / 1e9);
-        instant_time_ns = frame->instant_time_ns;
-      }
-      const auto stream = parse_stream_name(frame->stream_name);
-      for (Camera& camera : cameras_) {
-        if (camera.stream != stream) continue;
-        if (camera.has_used_tick) wait_for_tick();
-        camera.has_used_tick = true;
-        publish_layers(camera.publisher, *frame, camera.tick_time_us, camera.tick_time_us);
-      }
+    if (cameras_.empty()) return;
+    const RewindPolicy policy = read_recording(file, [](RecordingReader& reader) { return RewindPolicy(reader); });
+    for (int rewind_count = 0;; ++rewind_count) {
+      const auto publish = [&](RecordingReader& reader) {
+        return publish_until_rewind(reader, timeline, rewind_count < kMaxRewindCount ? &policy : nullptr, is_stopped);
+      };
+      if (read_recording(file, publish)) return;
     }
+  }
+
+  [[nodiscard]] Duration get_period() const {
+    return cameras_.empty() ? 1us : from_seconds(1 / cameras_.front().publisher.get_status().frames_per_second);
   }
 
  private:
@@ -93,7 +98,50 @@ class Replayer {
     ConnectionLog connection_log;
     int64_t tick_time_us = 0;
     bool has_used_tick = false;
+    // Of the last frame.
+    int64_t capture_time_us = 0;
+    uint64_t recorded_time_ns = 0;
+    size_t decodable_layer_count = kMaxLayerCount;
   };
+
+  // Returns false if `policy`, which may be null, asks for a rewind.
+  bool publish_until_rewind(RecordingReader& reader, ReplayTimeline* timeline, const RewindPolicy* policy,
+                            const std::atomic<bool>& is_stopped) {
+    std::optional<uint64_t> instant_time_ns;
+    size_t damage_count = 0;
+    for (auto frame = reader.read_frame(); frame && !is_stopped; frame = reader.read_frame()) {
+      if (std::exchange(damage_count, reader.get_damage_count()) != reader.get_damage_count()) {
+        for (Camera& camera : cameras_) camera.decodable_layer_count = 0;
+      }
+      const auto stream = frame->track ? std::nullopt : parse_stream_name(frame->stream_name);
+      for (Camera& camera : cameras_) {
+        if (camera.stream != stream) continue;
+        if (policy != nullptr && take_rewind_request(camera, *frame, *policy)) return false;
+        const int64_t time_us = timeline != nullptr ? wait_for_recorded_time(camera, *timeline, frame->instant_time_ns)
+                                                    : wait_for_instant(camera, instant_time_ns, frame->instant_time_ns);
+        instant_time_ns = frame->instant_time_ns;
+        publish_decodable_layers(camera, *frame, time_us);
+      }
+    }
+    return true;
+  }
+
+  static bool take_rewind_request(Camera& camera, const RecordedFrame& frame, const RewindPolicy& policy) {
+    bool should_rewind = false;
+    for (size_t index = 0; index <= frame.upper_layers.size(); ++index)
+      should_rewind |= camera.publisher.take_keyframe_request(index) && policy.should_rewind(frame, index);
+    return should_rewind;
+  }
+
+  // After a damaged chunk, each layer resumes at its next key frame.
+  static void publish_decodable_layers(Camera& camera, RecordedFrame frame, int64_t time_us) {
+    camera.capture_time_us = time_us;
+    camera.recorded_time_ns = frame.instant_time_ns;
+    if (camera.decodable_layer_count == 0 && !frame.is_keyframe) return;
+    camera.decodable_layer_count =
+        1 + trim_undecodable_layers(frame.upper_layers, std::max<size_t>(camera.decodable_layer_count, 1) - 1);
+    publish_layers(camera.publisher, frame, time_us, time_us);
+  }
 
   void wait_for_tick() {
     for (Camera& camera : cameras_) camera.tick_time_us = camera.publisher.take_tick_us();
@@ -110,13 +158,34 @@ class Replayer {
     }
   }
 
-  [[nodiscard]] Duration get_period() const {
-    return from_seconds(1 / cameras_.front().publisher.get_status().frames_per_second);
+  // Returns the frame's capture time.
+  int64_t wait_for_recorded_time(Camera& camera, ReplayTimeline& timeline, uint64_t recorded_time_ns) {
+    const int64_t period_us = get_period().count();
+    const bool is_rewound = recorded_time_ns <= camera.recorded_time_ns;
+    if (is_rewound) timeline.postpone_until(recorded_time_ns, camera.capture_time_us + (period_us / 2));
+    const bool is_faster =
+        !is_rewound && std::cmp_less((recorded_time_ns - camera.recorded_time_ns) / 1000, period_us * 9 / 10);
+    while (true) {
+      camera.connection_log.record_state(camera.publisher);
+      const int64_t now_us = camera.publisher.get_time_us();
+      if (camera.tick_time_us <= now_us) camera.tick_time_us = camera.publisher.take_tick_us();
+      const int64_t due_time_us = timeline.schedule_time_us(recorded_time_ns, now_us);
+      const int64_t nearest_tick_us =
+          due_time_us - std::llround(std::remainder(due_time_us - camera.tick_time_us, period_us));
+      const bool uses_tick = !is_faster && nearest_tick_us > camera.capture_time_us + (period_us / 2);
+      const int64_t time_us = std::max(uses_tick ? nearest_tick_us : due_time_us, camera.capture_time_us + 1);
+      if (time_us <= now_us) return time_us;
+      camera.publisher.wait_until(std::min(time_us, camera.tick_time_us));
+    }
   }
 
-  void wait_for_nearest_tick(int64_t time_us) {
-    wait_for_tick();
-    while (cameras_.front().tick_time_us + (get_period().count() / 2) < time_us) wait_for_tick();
+  // Returns the frame's capture time.
+  int64_t wait_for_instant(Camera& camera, std::optional<uint64_t> previous_time_ns, uint64_t time_ns) {
+    if (time_ns != previous_time_ns)
+      wait_for_interval(static_cast<double>(time_ns - std::min(previous_time_ns.value_or(UINT64_MAX), time_ns)) / 1e9);
+    if (camera.has_used_tick) wait_for_tick();
+    camera.has_used_tick = true;
+    return camera.tick_time_us;
   }
 
   void wait_for_interval(double interval_seconds) {
@@ -132,40 +201,36 @@ class Replayer {
 void publish_recording(const std::filesystem::path& file, const RecordingSummary& summary, Replayer& replayer,
                        std::span<TrackReplayer> tracks) {
   std::atomic<bool> is_stopped = false;
+  std::optional<ReplayTimeline> timeline;
   std::vector<std::future<void>> tasks;
   const auto start_task = [&](auto publish) {
     tasks.push_back(std::async(std::launch::async, [&, publish] {
       try {
-        std::ifstream input = open_recording(file);
-        RecordingReader reader(input, file);
-        publish(reader);
+        publish();
       } catch (...) {
         is_stopped = true;
         throw;
       }
     }));
   };
-  std::optional<ReplayTimeline> timeline;
   if (!tracks.empty()) {
     const Duration lead((summary.first_instant_time_ns - summary.start_time_ns) / 1000);
-    const ReplayTimeline times{
-        .recorded_start_time_ns = summary.start_time_ns,
-        .start_time_us = replayer.align_start_time_us(tracks.front().get_time_us() + kTrackJoinTime.count(), lead)};
+    timeline.emplace(summary.start_time_ns,
+                     replayer.align_start_time_us(tracks.front().get_time_us() + kTrackJoinTime.count(), lead),
+                     replayer.get_period());
     for (TrackReplayer& track : tracks) {
-      start_task(
-          [&track, &is_stopped, times](RecordingReader& reader) { track.publish_messages(reader, times, is_stopped); });
+      start_task([&] {
+        read_recording(file, [&](RecordingReader& reader) { track.publish_messages(reader, *timeline, is_stopped); });
+      });
     }
-    timeline = times;
   }
-  start_task([&replayer, &is_stopped, timeline](RecordingReader& reader) {
-    replayer.publish_frames(reader, timeline, is_stopped);
-  });
+  start_task([&] { replayer.publish_frames(file, timeline ? &*timeline : nullptr, is_stopped); });
   for (std::future<void>& task : tasks) task.get();
 }
 
 }  // namespace
 
-void replay_recording(const ReplayOptions& given_options) {
+bool replay_recording(const ReplayOptions& given_options) {
   const RecordingSummary summary = summarize_file(given_options.file);
   const ReplayOptions options = select_publishers(given_options, summary);
   Replayer replayer(options, summary);
@@ -178,9 +243,10 @@ void replay_recording(const ReplayOptions& given_options) {
     publish_recording(options.file, summary, replayer, tracks);
   } while (options.is_looping);
   std::this_thread::sleep_for(kLingerTime);
+  return check_integrity(options.file, summary);
 }
 
-std::string describe_recording(const std::filesystem::path& file) {
+bool list_recording(const std::filesystem::path& file) {
   const RecordingSummary summary = summarize_file(file);
   std::string text = fmt::format("duration: {:.1f} s\n", summary.duration_seconds);
   for (const auto& [name, stream] : summary.streams) {
@@ -192,7 +258,8 @@ std::string describe_recording(const std::filesystem::path& file) {
     text += fmt::format("{}: track of format \"{}\", {} messages, {} bytes\n", name, track.declaration.format,
                         track.message_count, track.byte_count);
   }
-  return text;
+  fmt::print("{}", text);
+  return summary.integrity != FileIntegrity::kCorrupt;
 }
 
 }  // namespace viewcast::recording

@@ -1,10 +1,9 @@
 // Subscribes to audio and data tracks, and writes their messages to a recording.
 #pragma once
 
-#include <map>
-
 #include "core/base/units.h"
 #include "tools/recording/recording_writer.h"
+#include "tools/recording/track_completeness.h"
 #include "viewcast/tracks.hpp"
 
 namespace viewcast::recording {
@@ -15,25 +14,15 @@ class TrackRecorder {
   static constexpr Duration kPollInterval = 5ms;
 
   // Without patterns it connects to nothing. Throws InputError.
-  TrackRecorder(const ConnectionOptions& connection, std::vector<std::string> patterns);
+  TrackRecorder(const ConnectionOptions& connection, const std::vector<std::string>& patterns, TimePoint start_time);
 
   // Adding `unix_offset_us` converts the library's clock to Unix time.
   void write_messages(RecordingWriter& writer, int64_t unix_offset_us);
-  // One line for each pattern without a message.
-  [[nodiscard]] std::vector<std::string> find_missing_tracks() const;
-  [[nodiscard]] std::vector<std::string> describe_tracks() const;
+  [[nodiscard]] const TrackCompleteness& get_completeness() const { return completeness_; }
 
  private:
-  struct Track {
-    uint64_t message_count = 0;
-    uint64_t lost_count = 0;
-    uint64_t epoch = 0;
-    uint64_t sequence = 0;
-  };
-
-  std::vector<std::string> patterns_;
   std::optional<TrackClient> client_;
-  std::map<std::string, Track> tracks_;
+  TrackCompleteness completeness_;
 };
 
 }  // namespace viewcast::recording

@@ -11,6 +11,10 @@
 namespace viewcast::recording {
 namespace {
 
+// A recorded burst may exceed the track's rate briefly. A message that is rejected this often ends the replay.
+constexpr int kMaxRejectionCount = 50;
+constexpr Duration kRetryInterval = 20ms;
+
 std::string find_track_name(const ReplayOptions& options, const std::string& name, const RecordingSummary& summary) {
   std::vector<std::string> names;
   for (const std::string& recorded_name : std::views::keys(summary.tracks)) {
@@ -35,19 +39,22 @@ TrackReplayer::TrackReplayer(const ReplayOptions& options, const ReplayCamera& t
                                          make_options(summary.tracks.at(name_).declaration))),
       connection_log_(make_connection(options, track.credential_path)) {}
 
-void TrackReplayer::publish_messages(RecordingReader& reader, const ReplayTimeline& timeline,
+void TrackReplayer::publish_messages(RecordingReader& reader, ReplayTimeline& timeline,
                                      const std::atomic<bool>& is_stopped) {
+  uint64_t recorded_time_ns = 0;
   for (auto message = reader.read_frame(); message && !is_stopped; message = reader.read_frame()) {
     if (!message->track || message->stream_name != name_) continue;
-    last_time_us_ = std::max(last_time_us_, timeline.to_time_us(message->instant_time_ns));
-    const bool is_on_time = get_time_us() < last_time_us_;
-    while (get_time_us() < last_time_us_) {
-      if (is_stopped) return;
-      std::this_thread::sleep_for(std::min(Duration(last_time_us_ - get_time_us()), kStatusInterval));
-    }
-    // The messages that a stall has delayed may exceed the track's rate.
-    if (!publish_or_drop_message(client_, message->payload, last_time_us_) && is_on_time) {
-      throw std::runtime_error(viewcast_get_last_error());
+    recorded_time_ns = std::max(recorded_time_ns, message->instant_time_ns);
+    for (int rejection_count = 0; !is_stopped;) {
+      const int64_t now_us = get_time_us();
+      last_time_us_ = std::max(last_time_us_, timeline.schedule_time_us(recorded_time_ns, now_us));
+      if (now_us < last_time_us_) {
+        std::this_thread::sleep_for(std::min(Duration(last_time_us_ - now_us), kStatusInterval));
+        continue;
+      }
+      if (publish_or_drop_message(client_, message->payload, last_time_us_)) break;
+      if (++rejection_count == kMaxRejectionCount) throw std::runtime_error(viewcast_get_last_error());
+      std::this_thread::sleep_for(kRetryInterval);
     }
     connection_log_.record_state(client_);
   }

@@ -5,19 +5,10 @@
 
 #include "tools/recording/recording_commands.h"
 #include "tools/recording/recording_reader.h"
+#include "tools/recording/replay_timeline.h"
 #include "tools/stream_io/connection_log.h"
 
 namespace viewcast::recording {
-
-// Maps a recording's times to the client library's clock.
-struct ReplayTimeline {
-  uint64_t recorded_start_time_ns = 0;
-  int64_t start_time_us = 0;
-
-  [[nodiscard]] int64_t to_time_us(uint64_t recorded_time_ns) const {
-    return start_time_us + static_cast<int64_t>((recorded_time_ns - recorded_start_time_ns) / 1000);
-  }
-};
 
 class TrackReplayer {
  public:
@@ -27,7 +18,7 @@ class TrackReplayer {
   void wait_for_connection() { connection_log_.wait_for_connection(client_); }
   [[nodiscard]] int64_t get_time_us() const { return client_.get_time_us(); }
   // Returns at the end of the recording, or soon after is_stopped is set. Throws if the gateway refuses the track.
-  void publish_messages(RecordingReader& reader, const ReplayTimeline& timeline, const std::atomic<bool>& is_stopped);
+  void publish_messages(RecordingReader& reader, ReplayTimeline& timeline, const std::atomic<bool>& is_stopped);
 
  private:
   std::string name_;

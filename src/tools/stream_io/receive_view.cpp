@@ -5,6 +5,7 @@
 #include <iterator>
 #include <sstream>
 
+#include "platform/files/sync_file.h"
 #include "platform/log/log.h"
 #include "tools/stream_io/connection_log.h"
 #include "tools/stream_io/stream_commands.h"
@@ -39,6 +40,13 @@ class FrameWriter {
     const std::optional<viewcast_layer> layer = selector_.select_layer(frames);
     if (layer) write_layer(*layer, {});
     return layer.has_value();
+  }
+
+  // Throws the write errors that the kernel deferred.
+  void finish_file() {
+    if (path_.empty()) return;
+    sync_file(file_.get());
+    close_file(std::move(file_));
   }
 
  private:
@@ -160,6 +168,7 @@ void receive_view(const ConnectionOptions& connection, const OutputOptions& opti
     poll(requests.data(), requests.size(), kStatusInterval / 1ms);
     if (requests[1].revents != 0) ranking_reader.read_rankings(viewer);
   }
+  writer.finish_file();
   write_log_line("received {} frames", frame_count);
 }
 

@@ -12,14 +12,23 @@ using testing::ElementsAre;
 class CompletenessMonitorTest : public testing::Test {
  protected:
   CompletenessMonitorTest() {
-    const std::array ranking{"NYC/0", "lon/0"};
-    monitor_.record_event({}, {.type = VIEWCAST_EVENT_VIEW_SENT, .ranking = ranking.data(), .ranking_length = 2});
-    deliver_frame("nyc/0");
+    set_ranking(0s, {"NYC/0", "lon/0"});
+    deliver_frames("nyc/0", 0s, 60s);
   }
 
-  void deliver_frame(const char* stream) {
-    const viewcast_frame frame{.stream = stream};
-    monitor_.record_event({}, {.type = VIEWCAST_EVENT_INSTANT, .frames = &frame, .frame_count = 1});
+  void set_ranking(Duration time, const std::vector<const char*>& ranking,
+                   std::span<const viewcast_site_layout> layout = {}) {
+    monitor_.record_event(
+        TimePoint(time),
+        {.type = VIEWCAST_EVENT_VIEW_SENT, .ranking = ranking.data(), .ranking_length = ranking.size()}, layout);
+  }
+  void deliver_frames(const char* stream, Duration first_time, Duration last_time, Duration period = 100ms,
+                      Duration delay = 0s) {
+    for (Duration time = first_time; time <= last_time; time += period) {
+      const viewcast_frame frame{.stream = stream, .sequence = ++sequence_, .capture_time_us = time.count()};
+      monitor_.record_event(TimePoint(time + delay),
+                            {.type = VIEWCAST_EVENT_INSTANT, .frames = &frame, .frame_count = 1});
+    }
   }
   void set_reason(Duration time, viewcast_reason reason) {
     monitor_.record_event(TimePoint(time), {.type = VIEWCAST_EVENT_STREAM_STATUS,
@@ -29,7 +38,8 @@ class CompletenessMonitorTest : public testing::Test {
   }
   std::vector<std::string> find_missing_streams() { return monitor_.find_missing_streams(TimePoint(60s), 2s); }
 
-  CompletenessMonitor monitor_;
+  CompletenessMonitor monitor_{TimePoint()};
+  uint64_t sequence_ = 0;
 };
 
 TEST_F(CompletenessMonitorTest, AStreamWithoutAFrameIsMissingWithItsReason) {
@@ -38,23 +48,63 @@ TEST_F(CompletenessMonitorTest, AStreamWithoutAFrameIsMissingWithItsReason) {
 }
 
 TEST_F(CompletenessMonitorTest, ConsecutiveRefusalsAreOneGapAlsoAtTheEnd) {
-  deliver_frame("lon/0");
+  deliver_frames("lon/0", 0s, 1s);
   set_reason(1s, VIEWCAST_REASON_UNREACHABLE);
   set_reason(2500ms, VIEWCAST_REASON_BANDWIDTH);
   EXPECT_THAT(find_missing_streams(), ElementsAre("lon/0 has a gap of 59.0 s (bandwidth)"));
   set_reason(4s, VIEWCAST_REASON_NONE);
+  deliver_frames("lon/0", 4s, 60s);
   EXPECT_THAT(find_missing_streams(), ElementsAre("lon/0 has a gap of 3.0 s (bandwidth)"));
 }
 
-TEST_F(CompletenessMonitorTest, AShortRefusalAndAStoppedCameraLeaveTheRecordingComplete) {
-  deliver_frame("lon/0");
+TEST_F(CompletenessMonitorTest, AShortRefusalLeavesTheRecordingComplete) {
+  deliver_frames("lon/0", 0s, 1s);
   set_reason(1s, VIEWCAST_REASON_UNREACHABLE);
+  deliver_frames("lon/0", 2s, 60s);
+  EXPECT_THAT(find_missing_streams(), ElementsAre());
+}
+
+TEST_F(CompletenessMonitorTest, AnOfflineCameraIsAGap) {
+  deliver_frames("lon/0", 0s, 1s);
   set_reason(2s, VIEWCAST_REASON_OFFLINE);
+  EXPECT_THAT(find_missing_streams(), ElementsAre("lon/0 has a gap of 59.0 s (offline)"));
+}
+
+TEST_F(CompletenessMonitorTest, AGapNeedsNoRefusal) {
+  deliver_frames("lon/0", 0s, 3s);
+  deliver_frames("lon/0", 11s, 60s);
+  EXPECT_THAT(find_missing_streams(), ElementsAre("lon/0 has a gap of 8.0 s"));
+}
+
+TEST_F(CompletenessMonitorTest, ALateFirstFrameIsAGap) {
+  deliver_frames("lon/0", 9s, 60s);
+  EXPECT_THAT(find_missing_streams(), ElementsAre("lon/0 has a gap of 8.0 s"));
+}
+
+TEST_F(CompletenessMonitorTest, FramesInTransitAtTheEndAreNoGap) {
+  deliver_frames("lon/0", 0s, 56s, 100ms, 4s);
+  EXPECT_THAT(find_missing_streams(), ElementsAre());
+}
+
+TEST_F(CompletenessMonitorTest, AStreamWhoseSiteLeavesTheLayoutRemainsExpected) {
+  deliver_frames("lon/0", 0s, 4s);
+  set_ranking(4s, {"nyc/0"});
+  EXPECT_THAT(find_missing_streams(), ElementsAre("lon/0 has a gap of 56.0 s"));
+  EXPECT_THAT(monitor_.describe_streams(), ElementsAre("NYC/0: 601 frames", "lon/0: 41 frames"));
+}
+
+TEST_F(CompletenessMonitorTest, AStreamThatTheViewpointRanksOnlyAtTimesHasNoGap) {
+  const viewcast_camera_layout camera{};
+  const std::array layout{viewcast_site_layout{.site_name = "lon", .cameras = &camera, .camera_count = 1}};
+  deliver_frames("lon/0", 0s, 4s);
+  set_ranking(4s, {"nyc/0"}, layout);
+  set_ranking(50s, {"nyc/0", "lon/0"}, layout);
+  deliver_frames("lon/0", 50s, 60s);
   EXPECT_THAT(find_missing_streams(), ElementsAre());
 }
 
 TEST_F(CompletenessMonitorTest, TheIntervalOfASlowCameraIsNoGap) {
-  deliver_frame("lon/0");
+  deliver_frames("lon/0", 0s, 60s, 3s);
   const viewcast_refusal_detail detail{.cause = VIEWCAST_CAUSE_BETWEEN_CAPTURES, .message = ""};
   monitor_.record_event(TimePoint(1s), {.type = VIEWCAST_EVENT_STREAM_STATUS,
                                         .stream = "lon/0",

@@ -11,6 +11,7 @@
 #include "platform/security/authority.h"
 #include "support/loopback_gateway.h"
 #include "support/temporary_directory.h"
+#include "tools/recording/recorded_layout.h"
 #include "tools/recording/recording_reader.h"
 #include "tools/recording/recording_writer.h"
 
@@ -95,6 +96,31 @@ TEST_F(RecordingCommandsTest, LayersAreReplayedAndRecordedAndAnAbsentStreamFails
     }
   }
   EXPECT_EQ(upper_layer_count, 2);
+}
+
+TEST(ExportRecordingTest, KeepsTheLayoutOfASiteThatLeftAndFailsForADamagedChunk) {
+  const TemporaryDirectory directory;
+  ExportOptions options{.file = directory.get_path() / "take.mcap",
+                        .output_directory = directory.get_path() / "intact",
+                        .is_layout_only = true};
+  std::string content;
+  RecordingWriter writer([&](ByteSpan bytes) { content.append(bytes.begin(), bytes.end()); });
+  for (const char* site_name : {"lon", "nyc"}) {
+    writer.write_layout(0, format_layout(std::array{viewcast_site_layout{.site_name = site_name}}));
+    writer.write_frame({.stream_name = "lon/0", .payload = ByteVector(10, 'x')});
+    writer.flush_chunk();
+  }
+  writer.finish_file();
+  std::ofstream(options.file) << content;
+  EXPECT_TRUE(export_recording(options));
+  EXPECT_TRUE(exists(options.output_directory / "lon-cameras.toml"));
+  EXPECT_TRUE(exists(options.output_directory / "nyc-cameras.toml"));
+
+  content[content.find("xxxx")] = 'y';
+  std::ofstream(options.file) << content;
+  options.output_directory = directory.get_path() / "damaged";
+  EXPECT_FALSE(export_recording(options));
+  EXPECT_TRUE(exists(options.output_directory / "nyc-cameras.toml"));
 }
 
 TEST_F(RecordingCommandsTest, ExistingFileIsNotOverwritten) {

@@ -132,6 +132,23 @@ TEST_F(RecordingFileTest, ZeroFilledTailAfterAPowerLossEndsTheRecording) {
   EXPECT_THAT(result.damage, HasSubstr("CRC"));
 }
 
+TEST_F(RecordingFileTest, AFlippedBitCostsAtMostOneChunkAndALossIsAlwaysReported) {
+  for (size_t bit_index = 8 * kMagic.size(); bit_index < 8 * file.size(); ++bit_index) {
+    std::string bytes = file;
+    bytes[bit_index / 8] = static_cast<char>(bytes[bit_index / 8] ^ (1 << (bit_index % 8)));
+    std::istringstream input(bytes);
+    RecordingReader reader(input, "take.mcap");
+    size_t frame_count = 0;
+    for (uint64_t sequence = 0; const auto frame = reader.read_frame(); ++frame_count) {
+      ASSERT_LT(std::exchange(sequence, frame->sequence), frame->sequence) << bit_index;
+      ASSERT_EQ(frame->stream_name, make_frame(frame->payload.size()).stream_name) << bit_index;
+    }
+    if (frame_count == kChunkCount * kFramesPerChunk) continue;
+    ASSERT_EQ(frame_count, (kChunkCount - 1) * kFramesPerChunk) << bit_index;
+    ASSERT_GT(reader.get_integrity(), FileIntegrity::kUnfinished) << bit_index;
+  }
+}
+
 TEST_F(RecordingFileTest, SummaryCountsEachStream) {
   std::istringstream input(file);
   RecordingReader reader(input, "take.mcap");

@@ -1,0 +1,49 @@
+// Finds the requested audio and data tracks that a recording lacks. Times are on the client library's clock.
+//
+// A continuous track, such as audio, has a gap wherever it has no capture. Any other track, such as one of cues, may be
+// silent for long. It has a gap where messages were lost, and at the end if it is no longer available.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "tools/recording/gap_meter.h"
+#include "viewcast/tracks.h"
+
+namespace viewcast::recording {
+
+class TrackCompleteness {
+ public:
+  TrackCompleteness(std::vector<std::string> patterns, TimePoint start_time)
+      : patterns_(std::move(patterns)), start_time_(start_time) {}
+
+  void record_message(TimePoint now, const viewcast_track_message& message);
+  // A connected gateway lists the track as available.
+  void record_availability(TimePoint now, const std::string& name);
+
+  // One line for each pattern without a message, and for each track with a gap above max_gap.
+  [[nodiscard]] std::vector<std::string> find_missing_tracks(TimePoint now, Duration max_gap) const;
+  [[nodiscard]] std::vector<std::string> describe_tracks() const;
+
+ private:
+  struct Track {
+    uint64_t message_count = 0;
+    uint64_t lost_count = 0;
+    uint64_t epoch = 0;
+    uint64_t sequence = 0;
+    TimePoint capture_time;
+    Duration period{};         // As declared.
+    TimePoint run_start_time;  // No interval since has exceeded kMaxContinuousInterval.
+    bool is_continuous = false;
+    GapMeter gaps;
+    Duration longest_loss{};
+    TimePoint available_time;
+    Duration longest_outage{};  // Since the last message.
+  };
+
+  std::vector<std::string> patterns_;
+  TimePoint start_time_;
+  std::map<std::string, Track> tracks_;
+};
+
+}  // namespace viewcast::recording

@@ -1,0 +1,16 @@
+#include "tools/recording/replay_timeline.h"
+
+#include <gtest/gtest.h>
+
+namespace viewcast::recording {
+namespace {
+
+TEST(ReplayTimelineTest, AStallPostponesAllLaterTimesByWholePeriods) {
+  ReplayTimeline timeline(5'000'000'000, 1'000'000, 40ms);
+  EXPECT_EQ(timeline.schedule_time_us(5'100'000'000, 1'150'000), 1'100'000);
+  EXPECT_EQ(timeline.schedule_time_us(5'100'000'000, 2'090'000), 2'100'000);
+  EXPECT_EQ(timeline.schedule_time_us(5'120'000'000, 2'090'000), 2'120'000);
+}
+
+}  // namespace
+}  // namespace viewcast::recording
