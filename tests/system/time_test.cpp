@@ -151,6 +151,27 @@ TEST_F(ReferenceTimeTest, RestartedGatewaysLearnOfAStepFromTheirSiblings) {
   }
 }
 
+TEST_F(ReferenceTimeTest, OnlyGatewayRemembersAStepBeforeOrDuringItsRestart) {
+  set_references(0.5);
+  scenario_.sites[0].gateway_count = 1;
+  for (const double step_time_s : {2.0, 3.5}) {
+    scenario_.events.clear();
+    add_event(step_time_s, {}, scenario::SetClock{.site_index = 0, .offset_ms = 40});
+    restart_gateway(3, 0, scenario::Signal::kKill);
+    std::ranges::sort(scenario_.events, {}, &scenario::Event::time_s);
+    run_with_all_streams(7, 11);
+  }
+}
+
+TEST_F(ReferenceTimeTest, WrongStepThatMatchesTheAsymmetryBreaksNoPromise) {
+  set_delays(0, 140, 60);
+  for (const double step_ms : {-40, 40}) {
+    add_event(step_ms < 0 ? 3 : 7, {}, scenario::SetClock{.site_index = 0, .offset_ms = step_ms});
+    add_event(step_ms < 0 ? 6 : 10, {}, scenario::SetClock{.site_index = 0, .offset_ms = -step_ms});
+  }
+  run_with_all_streams(16, 20);
+}
+
 TEST_F(ReferenceTimeTest, ReferenceThatLiesFromTheStartIsNotUsed) {
   add_event(0, {}, scenario::SetClock{.site_index = 0, .offset_ms = 70});
   set_delays(0, 100, 100, 2);  // Only the link to d is short enough to prove it.

@@ -178,6 +178,35 @@ ReferenceAssessment ClockMesh::assess_reference(const TimeReference& own_referen
   return assessment;
 }
 
+// A site that does not share the step prevents its acceptance, unless packets would expose the disagreement.
+StepEvidence ClockMesh::assess_step(const TimeReference& later, Duration step_size) const {
+  StepEvidence evidence;
+  std::set<SiteId> sites;
+  std::set<SiteId> sharing_sites;
+  std::set<SiteId> compatible_sites;
+  std::set<SiteId> nearer_sites;
+  for (const ClockSession& session : std::views::values(sessions_)) {
+    const ClockReport& report = session.get_report();
+    const auto by_later = session.compare_references(later);
+    if (!by_later) continue;
+    const bool is_shared = std::chrono::abs(report.source_step - step_size) <= later.error && report.source_step != 0us;
+    evidence.is_held_by_peer |= is_shared && report.reference.state == ReferenceState::kStepped &&
+                                2 * report.reference.error < std::chrono::abs(step_size) - later.error;
+    if (session.is_sibling()) continue;
+    const SiteId site = *sites.insert(session.get_site()).first;
+    const TimeInterval by_earlier = *by_later - TimeInterval::from_middle(step_size, 0us);
+    const TimeInterval& causal = session.get_estimate().causal_interval;
+    if (is_shared) sharing_sites.insert(site);
+    if (is_shared || std::chrono::abs(step_size) > 2 * causal.get_error()) compatible_sites.insert(site);
+    if (session.is_plausible(*by_later) && session.compute_distance(*by_later) < session.compute_distance(by_earlier))
+      nearer_sites.insert(site);
+  }
+  evidence.is_alone = sites.empty();
+  evidence.is_shared = !sites.empty() && 2 * sharing_sites.size() >= sites.size() && compatible_sites == sites;
+  evidence.is_later_nearer = 2 * nearer_sites.size() > sites.size();
+  return evidence;
+}
+
 std::vector<const ClockSession*> ClockMesh::list_voters(SiteId receiver_site) const {
   std::vector<const ClockSession*> voters;
   for (const auto& [site, voter] : voters_) {

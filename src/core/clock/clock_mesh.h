@@ -33,9 +33,9 @@ class ClockMesh {
   void correct_clocks(const TimeReference& own_reference);
 
   [[nodiscard]] ReferenceAssessment assess_reference(const TimeReference& own_reference) const;
-  [[nodiscard]] TimeReference translate_reference(PeerId sibling) const {
-    return sessions_.at(sibling).translate_reference();
-  }
+  // `later` is the time of the own source, which has stepped by step_size.
+  [[nodiscard]] StepEvidence assess_step(const TimeReference& later, Duration step_size) const;
+  [[nodiscard]] const ClockSession& get_session(PeerId peer) const { return sessions_.at(peer); }
   // Whether a report to `peer` has enough accurate witnesses of third sites to outvote the direct path.
   [[nodiscard]] bool has_quorum(PeerId peer) const;
   // Fills in the time, the witnesses and the previous delays.

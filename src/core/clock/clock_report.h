@@ -6,6 +6,8 @@
 #include <optional>
 #include <vector>
 
+#include "core/clock/reference_snapshot.h"
+#include "core/wire/codec.h"
 #include "core/wire/time_reference.h"
 
 namespace viewcast {
@@ -57,7 +59,9 @@ struct ClockReport {
   // What earlier sessions knew of the path to the receiver's site.
   std::optional<PathHistory> path_history;
   TimeSourceState source_state = TimeSourceState::kUnknown;
-  bool has_receiver_time_source = false;  // Whether the sender remembers the receiver's site as kPresent.
+  bool has_receiver_time_source = false;      // Whether the sender remembers the receiver's site as kPresent.
+  Duration source_step{};                     // As in ReferenceTracker::get_source_step.
+  std::optional<ReferenceSnapshot> snapshot;  // Only for a sibling.
 
   [[nodiscard]] bool is_valid() const {
     const auto is_valid_witness = [](const ClockWitness& witness) {
@@ -65,13 +69,22 @@ struct ClockReport {
     };
     const PathHistory history = path_history.value_or(PathHistory{});
     return history.latest.is_valid() && history.fastest.is_valid() && reference.is_valid() &&
+           is_valid_clock_value(source_step) && (!snapshot || snapshot->is_valid()) &&
            witnesses.size() <= kMaxWitnessCount && std::ranges::all_of(witnesses, is_valid_witness);
   }
 
   static auto tie_fields(auto& self) {
     return std::tie(self.clock_id, self.reference, self.conflict_count, self.time, self.witnesses, self.path_history,
-                    self.source_state, self.has_receiver_time_source);
+                    self.source_state, self.has_receiver_time_source, self.source_step, self.snapshot);
   }
 };
+
+// Nearly every report between sites has defaults in the last fields. It then ends before them, which the codec allows.
+inline ByteVector encode_clock_report(const ClockReport& report) {
+  constexpr size_t kDefaultTailSize = 2;
+  ByteVector bytes = encode_message(report);
+  if (report.source_step == 0us && !report.snapshot) bytes.resize(bytes.size() - kDefaultTailSize);
+  return bytes;
+}
 
 }  // namespace viewcast

@@ -21,12 +21,18 @@ void ClockSession::record_estimate(const PacketEstimate& estimate) {
   // An estimate in acquisition jumps when it finds its own error, which a bias must not correct a second time.
   const Duration jump = estimate.offset - estimate_.offset;
   const Duration max_drift = from_seconds(to_seconds(estimate.time - estimate_.time) * PeerClock::kMaxSkew);
-  if (!estimate_.is_established && std::chrono::abs(jump) > max_drift + 1ms) {
+  if (estimate.last_step != estimate_.last_step) {
+    // The biases are errors of the path, and outlast the step. Witnesses from before it are void.
+    min_vote_time_ = estimate.time + estimate.offset + (2 * kMaxExchangeTime);
+    parallel_witness_.reset();
+    baseline_.reset();
+  } else if (!estimate_.is_established && std::chrono::abs(jump) > max_drift + 1ms) {
     Duration& bias = inherited_bias_ != 0us ? inherited_bias_ : reference_bias_;
     if (bias != 0us) bias -= jump;
     vote_bias_ = 0us;
   }
   estimate_ = estimate;
+  if (!baseline_ || 2 * estimate.absolute_error < baseline_->absolute_error) baseline_ = estimate;
 }
 
 void ClockSession::record_report(ClockReport report) {
@@ -145,6 +151,38 @@ TimeReference ClockSession::translate_reference() const {
           .error = reference.error + estimate_.absolute_error};
 }
 
+// Two offsets with true bounds also bound the skew between them.
+ReferenceModel ClockSession::translate_model(const ReferenceModel& model) const {
+  const ReferenceModel peer_model = model.extrapolate_to(get_peer_time());
+  ReferenceModel result{.time = estimate_.time,
+                        .offset = peer_model.offset + estimate_.offset,
+                        .error = std::min(kMaxClockError, peer_model.error + estimate_.absolute_error)};
+  if (!baseline_ || estimate_.time <= baseline_->time) return result;
+  const double age_s = to_seconds(estimate_.time - baseline_->time);
+  const float skew = model.skew + static_cast<float>(to_seconds(estimate_.offset - baseline_->offset) / age_s);
+  const float skew_error =
+      model.skew_error + static_cast<float>(to_seconds(estimate_.absolute_error + baseline_->absolute_error) / age_s);
+  if (std::max(std::abs(skew), skew_error) < ReferenceModel::kMaxUnknownSkew)
+    std::tie(result.skew, result.skew_error) = std::pair(skew, skew_error);
+  return result;
+}
+
+ReferenceSnapshot ClockSession::translate_snapshot() const {
+  if (!report_.snapshot) {
+    const TimeReference reference = translate_reference();
+    return {.source = {.time = reference.time, .offset = reference.offset, .error = reference.error},
+            .reading_time = reference.time};
+  }
+  ReferenceSnapshot snapshot = *report_.snapshot;
+  snapshot.source = translate_model(snapshot.source);
+  snapshot.reading_time -= estimate_.offset;
+  if (snapshot.step) {
+    snapshot.step->time -= estimate_.offset;
+    snapshot.step->earlier = translate_model(snapshot.step->earlier);
+  }
+  return snapshot;
+}
+
 std::optional<TimeInterval> ClockSession::compare_references(const TimeReference& own_reference) const {
   const TimeReference& peer_reference = report_.reference;
   if (own_reference.state == ReferenceState::kNone || peer_reference.state == ReferenceState::kNone)
@@ -174,10 +212,13 @@ PeerClockBound ClockSession::make_bound() const {
 }
 
 bool ClockSession::is_plausible(const TimeInterval& references) const {
-  const auto is_near = [&](Duration bias) {
-    return references.overlaps(TimeInterval::from_middle(estimate_.offset + bias, kAsymmetryMargin));
-  };
-  return is_near(inherited_bias_) || is_near(estimate_.delays.get_asymmetry() / 2);
+  return compute_distance(references) <= references.get_error() + kAsymmetryMargin;
+}
+
+Duration ClockSession::compute_distance(const TimeInterval& references) const {
+  const Duration bias = references.get_middle() - estimate_.offset;
+  return std::min(std::chrono::abs(bias - inherited_bias_),
+                  std::chrono::abs(bias - (estimate_.delays.get_asymmetry() / 2)));
 }
 
 }  // namespace viewcast

@@ -58,6 +58,8 @@ class ClockSession {
   [[nodiscard]] std::optional<Duration> recall_offset() const;
   // The peer's reference as a map from the own clock. Only a sibling's offset is exact enough for that.
   [[nodiscard]] TimeReference translate_reference() const;
+  // The same for the peer's snapshot, or for its reference if it sends none.
+  [[nodiscard]] ReferenceSnapshot translate_snapshot() const;
   // What the two references say, whether they are trusted or not.
   [[nodiscard]] std::optional<TimeInterval> compare_references(const TimeReference& own_reference) const;
   // The same, if both are trusted and the packets do not contradict them.
@@ -68,8 +70,11 @@ class ClockSession {
   [[nodiscard]] PeerClockBound make_bound() const;
   // Whether `references` needs no more asymmetry than is known, or than the promises allow without references.
   [[nodiscard]] bool is_plausible(const TimeInterval& references) const;
+  // The distance of `references` from the nearer of the two offsets that is_plausible compares it with.
+  [[nodiscard]] Duration compute_distance(const TimeInterval& references) const;
 
  private:
+  [[nodiscard]] ReferenceModel translate_model(const ReferenceModel& model) const;
   [[nodiscard]] bool has_outvoted_asymmetry() const;
   [[nodiscard]] Duration compute_inherited_error(Duration offset) const;
   void update_vote_bias(Duration offset, const std::optional<TimeInterval>& voted);
@@ -84,6 +89,7 @@ class ClockSession {
   TimePoint min_vote_time_ = kDistantPast;  // On the peer's clock.
   Duration vote_error_{};
   PacketEstimate estimate_;
+  std::optional<PacketEstimate> baseline_;  // An early estimate, against which the skew is measured.
   ClockReport report_;
   // Each is added to the packet estimate. correction_ includes the biases.
   Duration inherited_bias_{};

@@ -40,6 +40,8 @@ constexpr auto kSmallAsymmetryUs = static_cast<double>(kAsymmetryMargin.count())
 // The worst error measured over hours of asymmetric route changes.
 constexpr double kMaxAsymmetryErrorUs = 5500;
 constexpr double kMaxConfirmedUncertaintyUs = 5000;
+// The backlog of a paused machine drains within this time.
+constexpr Duration kMaxStepCandidateAge = 3s;
 
 double to_microseconds(Duration duration) {
   return static_cast<double>(duration.count());
@@ -82,12 +84,14 @@ bool PeerClock::QueueEvidence::has_queue_stood_since_start(const QueueEvidence& 
 }
 
 void PeerClock::record_outbound_packet(TimePoint local_send_time, TimePoint peer_receive_time) {
+  exchange_start_time_ = std::min(exchange_start_time_, local_send_time);
   exchange_.take_minimum(
       {.outbound_us = to_microseconds(peer_receive_time - local_send_time) - predict_offset_us(local_send_time)});
 }
 
 void PeerClock::record_inbound_packet(TimePoint now, TimePoint peer_send_time) {
   exchange_.inbound_us = to_microseconds(now - peer_send_time) + predict_offset_us(now);
+  if (follow_clock_step(now)) return;
   epoch_.take_minimum(exchange_);
   const bool is_causal = std::min(epoch_.outbound_us, epoch_.inbound_us) >= -kCausalityToleranceUs;
   if (is_ready() && !is_causal && !std::isinf(epoch_.outbound_us)) restart_acquisition();
@@ -104,6 +108,7 @@ void PeerClock::record_inbound_packet(TimePoint now, TimePoint peer_send_time) {
     return;
   }
   recent_.take_maximum(base_);
+  last_epoch_ = epoch_;
   epoch_ = {};
   epoch_exchange_count_ = 0;
 }
@@ -118,7 +123,8 @@ Duration PeerClock::get_offset(TimePoint now) const {
 }
 
 Duration PeerClock::get_absolute_error_bound(TimePoint now) const {
-  return from_microseconds(std::max(0.0, get_recent_delays(now).get_maximum_us()));
+  const double step_us = step_candidate_ ? step_candidate_->decrease_us : 0;
+  return from_microseconds(step_us + std::max(0.0, get_recent_delays(now).get_maximum_us()));
 }
 
 Duration PeerClock::get_excess_error_bound(TimePoint now) const {
@@ -142,7 +148,8 @@ PacketEstimate PeerClock::get_packet_estimate(TimePoint now) const {
           .delays = {.outbound = from_microseconds(outbound_window_.get_latest_minimum_us()),
                      .inbound = from_microseconds(inbound_window_.get_latest_minimum_us())},
           .is_established = is_established(now),
-          .least_round_trip = from_microseconds(least_round_trip_us_)};
+          .least_round_trip = from_microseconds(least_round_trip_us_),
+          .last_step = last_step_};
 }
 
 void PeerClock::set_correction(const std::optional<ClockCorrection>& correction) {
@@ -161,7 +168,9 @@ Duration PeerClock::compute_excess_error(TimePoint now) const {
   // Whatever the path has done since an earlier bound, the error has grown only by drift and by the offset's shifts.
   const double held_bound_us = held_error_.bound_us + std::abs(held_error_.shift_us) +
                                (kMaxSkewError * std::abs(to_microseconds(now - held_error_.time)));
-  return from_microseconds(std::clamp(std::min(bound_us, held_bound_us), 0.0, std::max(0.0, recent.get_maximum_us())));
+  const double step_us = step_candidate_ ? step_candidate_->decrease_us : 0;
+  return from_microseconds(step_us +
+                           std::clamp(std::min(bound_us, held_bound_us), 0.0, std::max(0.0, recent.get_maximum_us())));
 }
 
 Duration PeerClock::get_base_round_trip_time() const {
@@ -216,6 +225,79 @@ void PeerClock::record_exchange(TimePoint now) {
   if (!std::isinf(exchange_.outbound_us)) outbound_window_.add_delay(exchange_.outbound_us);
   inbound_window_.add_delay(exchange_.inbound_us);
   exchange_ = {};
+  exchange_start_time_ = kNever;
+}
+
+PeerClock::Delays PeerClock::get_standing_delays() const {
+  const auto select_delay = [](double base_us, double last_us) {
+    return last_us > base_us + kSmallAsymmetryUs ? last_us : base_us;
+  };
+  return {.outbound_us = select_delay(base_.outbound_us, last_epoch_.outbound_us),
+          .inbound_us = select_delay(base_.inbound_us, last_epoch_.inbound_us)};
+}
+
+double PeerClock::compute_sudden_decrease_us(TimePoint now, const Delays& delays) const {
+  const double decrease_us = std::max(base_.outbound_us - delays.outbound_us, base_.inbound_us - delays.inbound_us);
+  const double max_drift_us = (3 * kNoiseUs) + (kMaxSkew * std::abs(to_microseconds(now - reference_time_)));
+  // A base above the least round trip may include a paced queue.
+  const double min_step_us = std::max(max_drift_us, is_path_fastest() ? kMinSparseStepUs : kSmallAsymmetryUs);
+  const bool is_negative = std::min(delays.outbound_us, delays.inbound_us) < -max_drift_us;
+  return decrease_us > (is_negative ? max_drift_us : min_step_us) ? decrease_us : 0;
+}
+
+// The estimate goes on as after a route change meanwhile, and is replaced if the step is confirmed.
+bool PeerClock::follow_clock_step(TimePoint now) {
+  if (!step_candidate_) {
+    if (exchange_count_ <= kConfirmingExchanges || !are_bases_confirmed_) return false;
+    const double decrease_us = compute_sudden_decrease_us(now, exchange_);
+    // The bases follow a route change only at the end of its epoch.
+    if (decrease_us == 0 || compute_sudden_decrease_us(now, epoch_) > 0) return false;
+    step_candidate_ = {
+        .before = std::make_shared<const PeerClock>(*this), .start_time = now, .decrease_us = decrease_us};
+    // If the peer's clock has paused, the packet that reports this left after the pause.
+    const bool is_outbound = exchange_.get_asymmetry_us() < base_.get_asymmetry_us();
+    if (is_outbound) step_candidate_->start_time = exchange_start_time_;
+  }
+  StepCandidate& candidate = *step_candidate_;
+  const PeerClock& before = *candidate.before;
+  const double shift_us = predict_offset_us(now) - before.predict_offset_us(now);
+  const Delays delays = exchange_.get_sum(shift_us, -shift_us);
+  candidate.decrease_us = std::max(candidate.decrease_us, before.compute_sudden_decrease_us(now, delays));
+  if (std::isinf(delays.outbound_us) || exchange_start_time_ < candidate.start_time) return false;
+  candidate.least.take_minimum(delays);
+  const double decrease_us = before.compute_sudden_decrease_us(candidate.start_time, candidate.least);
+  const double tolerance_us = std::min(kNoiseUs + (decrease_us / 25), kMinSparseStepUs);
+  const double round_trip_us = candidate.least.get_round_trip_us();
+  const bool is_shorter = round_trip_us < before.get_standing_delays().get_round_trip_us() - tolerance_us -
+                                              std::min(before.base_uncertainty_.get_maximum_us(), decrease_us / 4);
+  const bool is_longer =
+      round_trip_us > std::max(before.base_.get_round_trip_us(), before.last_epoch_.get_round_trip_us()) + tolerance_us;
+  const bool has_exchanges = ++candidate.exchange_count >= kTrustedExchanges;
+  if (decrease_us == 0 || is_shorter ||
+      (is_longer && has_exchanges && now - candidate.start_time > kMaxStepCandidateAge)) {
+    step_candidate_.reset();
+    return false;
+  }
+  if (is_longer) return false;
+  candidate.match_time = std::min(candidate.match_time, now);
+  if (!has_exchanges || now - candidate.match_time < kDisagreementTime) return false;
+  apply_clock_step(now, StepCandidate(candidate));  // A copy, as the call resets step_candidate_.
+  return true;
+}
+
+void PeerClock::apply_clock_step(TimePoint now, const StepCandidate& candidate) {
+  *this = *candidate.before;
+  const double step_us = candidate.least.get_asymmetry_us() - get_standing_delays().get_asymmetry_us();
+  offset_us_ = predict_offset_us(now) + step_us;
+  reference_time_ = recent_time_ = now;
+  recent_ = candidate.least.get_sum(-step_us, step_us);
+  recent_.take_maximum(base_);
+  epoch_ = period_ = recent_;
+  exchange_ = {};
+  exchange_start_time_ = kNever;
+  held_error_ = {};
+  last_step_ = {.time = candidate.start_time, .size = from_microseconds(step_us)};
+  if (correction_) correction_->offset += last_step_.size;
 }
 
 void PeerClock::restart_acquisition() {

@@ -10,6 +10,9 @@
 // cannot be observed and is taken as 0, again when a queue that has stood since then drains. A negative delay, as after
 // a suspended machine, restarts the estimate.
 //
+// One direction that falls by as much as the other rises, in the same round trip, is a step of a clock, as when a
+// virtual machine is paused. The offset follows it, and the error bound covers it until the round trip is known.
+//
 // Every packet also limits the offset's error: by its whole delay outright, and by its excess over the base if the base
 // is the true delay. The limits age by the drift that the skew may miss. Until several packets have repeated both
 // bases, the estimate stays in acquisition, where any lower delay replaces the offset.
@@ -18,6 +21,7 @@
 #pragma once
 
 #include <limits>
+#include <memory>
 #include <optional>
 
 #include "core/base/units.h"
@@ -38,6 +42,7 @@ struct PacketEstimate {
   PathDelays delays;             // The least of the last few packets, under `offset`.
   bool is_established = false;   // From now on, no change of the path moves the offset.
   Duration least_round_trip{};
+  ClockStep last_step;
 };
 
 // Replaces the packet estimate's offset at `time`, and drifts with its skew.
@@ -77,6 +82,7 @@ class PeerClock {
   // False while a large correction waits for confirmation.
   [[nodiscard]] bool is_settled() const { return disagreement_time_ == kNever; }
   [[nodiscard]] int64_t get_exchange_count() const { return exchange_count_; }
+  [[nodiscard]] const ClockStep& get_last_step() const { return last_step_; }
   // The bound that follows from delays being positive. It is at least the one-way delay.
   [[nodiscard]] Duration get_absolute_error_bound(TimePoint now) const;
   // The bound on what queues, stalls and drift have added to the error that the path's asymmetry causes.
@@ -133,6 +139,23 @@ class PeerClock {
     [[nodiscard]] bool has_queue_stood_since_start(const QueueEvidence& reverse) const;
   };
 
+  // One direction has fallen far below its base, and the other has yet to show whether it rose by as much.
+  struct StepCandidate {
+    std::shared_ptr<const PeerClock> before;  // The delays below are under its offset.
+    TimePoint start_time;
+    double decrease_us = 0;
+    Delays least;  // Of the exchanges that began after start_time.
+    int exchange_count = 0;
+    TimePoint match_time = kNever;  // Since when `least` has had the earlier round trip.
+  };
+
+  // Returns whether exchange_ confirms a step, which the offset has then followed.
+  bool follow_clock_step(TimePoint now);
+  void apply_clock_step(TimePoint now, const StepCandidate& candidate);
+  // The bases, or the last epoch's delays where a longer route or more than a paced queue has raised them.
+  [[nodiscard]] Delays get_standing_delays() const;
+  // How far a direction of `delays` is below its base, if no noise or drained queue explains that. Otherwise 0.
+  [[nodiscard]] double compute_sudden_decrease_us(TimePoint now, const Delays& delays) const;
   [[nodiscard]] double predict_offset_us(TimePoint time) const;
   [[nodiscard]] bool is_acquiring(TimePoint now) const;
   [[nodiscard]] bool is_established(TimePoint now) const;
@@ -164,7 +187,8 @@ class PeerClock {
   double drift_step_us_ = 0;  // The last epoch's. A queue that has drained may have been taken for drift.
 
   Delays base_;
-  Delays epoch_;   // The least of about a second.
+  Delays epoch_;  // The least of about a second.
+  Delays last_epoch_;
   Delays period_;  // The least of several epochs.
   int epoch_exchange_count_ = 0;
   int dense_epoch_count_ = 0;  // Consecutive epochs with several exchanges.
@@ -175,8 +199,12 @@ class PeerClock {
   QueueEvidence outbound_queue_;
   QueueEvidence inbound_queue_;
 
-  Delays exchange_;  // The least since the last inbound packet.
-  Delays recent_;    // The least so far, each aged by the unknown drift until recent_time_.
+  std::optional<StepCandidate> step_candidate_;
+  ClockStep last_step_;
+
+  TimePoint exchange_start_time_ = kNever;  // When the first packet of exchange_ left.
+  Delays exchange_;                         // The least since the last inbound packet.
+  Delays recent_;                           // The least so far, each aged by the unknown drift until recent_time_.
   TimePoint recent_time_;
   DelayWindow outbound_window_;
   DelayWindow inbound_window_;

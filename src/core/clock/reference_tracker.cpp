@@ -1,7 +1,8 @@
 #include "core/clock/reference_tracker.h"
 
 #include <algorithm>
-#include <vector>
+#include <ranges>
+#include <utility>
 
 namespace viewcast {
 namespace {
@@ -11,158 +12,309 @@ constexpr size_t kMaxReadingCount = 32;
 constexpr size_t kMinHoldoverReadingCount = 5;
 // The frequency tolerance of a disciplined oscillator: PHI in RFC 5905.
 constexpr double kMaxWander = 15e-6;
-// Of an oscillator whose rate has not been measured.
-constexpr double kMaxUnknownSkew = 1000e-6;
+constexpr double kMaxUnknownSkew = ReferenceModel::kMaxUnknownSkew;
 constexpr Duration kReadingTimeout = 8 * kReferenceReadingInterval;
+// An idle session notices a pause within this time.
+constexpr Duration kMaxPauseDetectionDelay = 3s;
+// Packets refute a reference that errs by this much on any link that can carry frames.
+constexpr Duration kMinRefutableStep = 900ms;
 
 // The errors of a healthy source vary by less than a factor of 2.
-bool is_much_finer(const TimeReference& reference, Duration other_error) {
-  return reference.is_verifying() && 2 * reference.error < other_error;
+bool is_much_finer(Duration error, Duration other_error) {
+  return error <= kMaxVerifyingReferenceError && 2 * error < other_error;
 }
 
-// Other sites find every time within kAsymmetryMargin of their estimate plausible, so they cannot tell whether a step
-// below twice that was a fault or a correction. The result then contains both times.
-TimeReference cover_small_step(TimeReference earlier, const TimeReference& later) {
-  if (std::chrono::abs(later.offset - earlier.offset) > 2 * kAsymmetryMargin) return earlier;
-  const TimeInterval both{std::min(earlier.offset - earlier.error, later.offset - later.error),
-                          std::max(earlier.offset + earlier.error, later.offset + later.error)};
-  earlier.offset = both.get_middle();
-  earlier.error = both.get_error();
+// Other sites find every time within kAsymmetryMargin of their estimate plausible, so they cannot tell two times apart
+// whose distance is below twice that.
+bool is_small(Duration distance) {
+  return std::chrono::abs(distance) <= 2 * kAsymmetryMargin;
+}
+
+bool is_expired(TimePoint time, TimePoint now) {
+  return now > time + ReferenceTracker::kMaxHoldoverTime;
+}
+
+bool is_same_step(const ClockStep& first, const ClockStep& second) {
+  return std::chrono::abs(first.size - second.size) <= 3ms + (first.size / 10) &&
+         first.time <= second.time + kMaxPauseDetectionDelay && second.time <= first.time + kMaxPauseDetectionDelay;
+}
+
+ReferenceModel cover_both(ReferenceModel first, const ReferenceModel& second) {
+  const TimeInterval both = first.get_interval().compute_hull(second.get_interval());
+  first.offset = both.get_middle();
+  first.error = both.get_error();
+  return first;
+}
+
+ReferenceStep make_step(const ReferenceSnapshot& state, Duration size) {
+  return {.time = state.reading_time, .earlier = state.source, .initial_error = state.source.error, .size = size};
+}
+
+// After the holdover, the time before the step keeps its distance from the source.
+ReferenceModel extrapolate_earlier(const ReferenceSnapshot& state, TimePoint now) {
+  if (!is_expired(state.step->time, now)) return state.step->earlier.extrapolate_to(now);
+  ReferenceModel earlier = state.source.extrapolate_to(now);
+  earlier.offset -= state.step->size;
+  earlier.error = std::max(earlier.error, state.step->initial_error);
   return earlier;
 }
 
-}  // namespace
-
-TimeReference ReferenceTracker::Model::extrapolate_reading(TimePoint now, ReferenceState state) const {
-  const double age_s = to_seconds(now - reading.local_time);
-  return {.state = state,
-          .time = now,
-          .offset = reading.get_offset() + from_seconds(age_s * skew),
-          .skew = static_cast<float>(skew),
-          .error = reading.error + from_seconds(std::abs(age_s) * skew_error)};
-}
-
-bool ReferenceTracker::Model::is_consistent_with(const ReferenceReading& later) const {
-  const TimeReference expected = extrapolate_reading(later.local_time, ReferenceState::kTracking);
-  return std::chrono::abs(later.get_offset() - expected.offset) <= expected.error + later.error;
+// The source's time, and then the one before its step.
+std::vector<ReferenceModel> list_alternatives(const ReferenceSnapshot& state, TimePoint now) {
+  std::vector models{state.source.extrapolate_to(now)};
+  if (state.step) models.push_back(extrapolate_earlier(state, now));
+  return models;
 }
 
 // The median of slopes over a quarter of the readings each. A jump within the error bound changes only a third of them.
-ReferenceTracker::Model ReferenceTracker::fit_model() const {
-  const size_t stride = std::max<size_t>(1, readings_.size() / 4);
+void fit_skew(const std::deque<ReferenceReading>& readings, ReferenceModel& model) {
+  const size_t stride = readings.size() / 4;
   std::vector<double> slopes;
   std::vector<double> error_slopes;
-  for (size_t index = 1; index < readings_.size(); ++index) {
-    error_slopes.push_back(to_seconds(readings_[index].error - readings_[index - 1].error) /
-                           to_seconds(readings_[index].local_time - readings_[index - 1].local_time));
+  for (size_t index = 1; index < readings.size(); ++index) {
+    error_slopes.push_back(to_seconds(readings[index].error - readings[index - 1].error) /
+                           to_seconds(readings[index].local_time - readings[index - 1].local_time));
   }
-  for (size_t index = stride; index < readings_.size(); ++index) {
-    const ReferenceReading& first = readings_[index - stride];
-    const ReferenceReading& last = readings_[index];
+  for (size_t index = stride; index < readings.size(); ++index) {
+    const ReferenceReading& first = readings[index - stride];
+    const ReferenceReading& last = readings[index];
     const double slope =
         to_seconds(last.get_offset() - first.get_offset()) / to_seconds(last.local_time - first.local_time);
     slopes.push_back(std::clamp<double>(slope, -kMaxClockSkew, kMaxClockSkew));
   }
   std::ranges::sort(slopes);
   std::ranges::sort(error_slopes);
-  Model model{.reading = readings_.back(), .skew_error = kMaxUnknownSkew};
-  if (!slopes.empty()) model.skew = slopes[slopes.size() / 2];
-  if (readings_.size() >= kMinHoldoverReadingCount) {
-    model.skew_error = kMaxWander + slopes[slopes.size() - 1 - (slopes.size() / 4)] - slopes[slopes.size() / 4];
-    // The measured skew is the source's own estimate, whose uncertainty it states as the growth of its error.
-    const double stated_error = std::min(error_slopes[error_slopes.size() / 2], kMaxUnknownSkew + std::abs(model.skew));
-    model.skew_error = std::max(model.skew_error, stated_error);
-  }
-  return model;
+  const double skew = slopes[slopes.size() / 2];
+  const double spread = slopes[slopes.size() - 1 - (slopes.size() / 4)] - slopes[slopes.size() / 4];
+  // The measured skew is the source's own estimate, whose uncertainty it states as the growth of its error.
+  const double skew_error = std::max(kMaxWander + spread, error_slopes[error_slopes.size() / 2]);
+  // A source that moves faster than any oscillator drifts says nothing about the oscillator.
+  const bool is_measured = std::abs(skew) <= kMaxUnknownSkew + kMaxWander;
+  model.skew = static_cast<float>(is_measured ? skew : 0);
+  model.skew_error =
+      static_cast<float>(is_measured ? std::min(skew_error, kMaxUnknownSkew + std::abs(skew)) : kMaxUnknownSkew);
 }
 
+}  // namespace
+
 void ReferenceTracker::record_reading(const ReferenceReading& reading) {
-  if (!is_valid_clock_error(2 * reading.error) || (model_ && reading.local_time <= model_->reading.local_time)) return;
-  if (model_ && !model_->is_consistent_with(reading)) {
-    const bool can_hold_over = readings_.size() >= kMinHoldoverReadingCount && reading.local_time >= distrust_end_time_;
-    if (can_hold_over && !model_before_step_) {
-      model_before_step_ = model_;
-      readings_before_step_ = readings_;
-    }
+  if (!is_valid_clock_error(2 * reading.error) || (state_ && reading.local_time <= state_->source.time)) return;
+  ReferenceModel next{.time = reading.local_time, .offset = reading.get_offset(), .error = reading.error};
+  if (!state_) {
+    state_.emplace();
+  } else if (is_expired(state_->reading_time, next.time)) {
     readings_.clear();
-  } else if (model_ &&
-             is_much_finer(model_->extrapolate_reading(reading.local_time, ReferenceState::kHoldover), reading.error)) {
-    return;
+    state_->tracking_start_time.reset();
+  } else {
+    const ReferenceModel expected = state_->source.extrapolate_to(next.time);
+    if (expected.is_consistent_with(next) && is_much_finer(expected.error, next.error)) return;
+    const bool has_stepped = detect_step(next);
+    // Consecutive steps may come from a wrong skew.
+    if (!has_stepped || readings_.size() != 1)
+      std::tie(next.skew, next.skew_error) = std::pair(expected.skew, expected.skew_error);
+    if (has_stepped) readings_.clear();
   }
   readings_.push_back(reading);
-  // Only the source's own return counts, not a holdover error that has grown to cover the step.
-  if (model_before_step_) {
-    const Model without_growth{.reading = model_before_step_->reading, .skew = model_before_step_->skew};
-    const bool has_stepped = readings_.size() == 1;
-    if ((has_stepped ? *model_before_step_ : without_growth).is_consistent_with(reading)) {
-      model_before_step_.reset();
-      // The earlier readings hold over the next step, however soon it comes.
-      if (has_stepped) readings_.insert(readings_.begin(), readings_before_step_.begin(), readings_before_step_.end());
+  if (readings_.size() > kMaxReadingCount) readings_.pop_front();
+  if (readings_.size() >= kMinHoldoverReadingCount) {
+    fit_skew(readings_, next);
+    if (!state_->tracking_start_time) state_->tracking_start_time = next.time;
+    // An inherited step has hardly a skew, so it takes that of the own readings.
+    if (auto& step = state_->step;
+        step && step->time < *state_->tracking_start_time && next.skew_error < step->earlier.skew_error) {
+      std::tie(step->earlier.skew, step->earlier.skew_error) = std::pair(next.skew, next.skew_error);
     }
   }
-  if (readings_.size() > kMaxReadingCount) readings_.pop_front();
-  model_ = fit_model();
-  // An inherited model has no readings, so its skew is that of the first own ones.
-  if (model_before_step_ && readings_before_step_.empty() && model_->skew_error < model_before_step_->skew_error) {
-    model_before_step_->skew = model_->skew;
-    model_before_step_->skew_error = model_->skew_error;
+  state_->source = next;
+  state_->reading_time = next.time;
+}
+
+bool ReferenceTracker::detect_step(const ReferenceModel& next) {
+  std::optional<ReferenceStep>& step = state_->step;
+  const ReferenceModel expected = state_->source.extrapolate_to(next.time);
+  if (expected.is_consistent_with(next)) {
+    if (!step || is_expired(step->time, next.time)) return false;
+    // Only the source's own return counts, not a holdover error that has grown to cover the step.
+    ReferenceModel without_growth = step->earlier.extrapolate_to(next.time);
+    without_growth.error = step->initial_error;
+    if (without_growth.is_consistent_with(next)) step.reset();
+    return false;
   }
+  last_jump_ = {.time = next.time, .size = next.offset - expected.offset};
+  for (SiblingConflict& conflict : std::views::values(sibling_conflicts_)) conflict.distance -= last_jump_.size;
+  // A step onto the time that a sibling has had all along is a correction.
+  const bool is_correction = std::erase_if(sibling_conflicts_, [&](const auto& entry) {
+                               return std::chrono::abs(entry.second.distance) <= entry.second.error + next.error;
+                             }) > 0;
+  if (is_correction || (step && extrapolate_earlier(*state_, next.time).is_consistent_with(next))) {
+    step.reset();
+  } else if (step) {
+    step->size += last_jump_.size;
+  } else if (state_->tracking_start_time && !state_->distrust_end_time) {
+    step = make_step(*state_, last_jump_.size);
+  }
+  exclusion_time_ = kNever;
+  return true;
+}
+
+void ReferenceTracker::detect_pause(const PauseEvidence& evidence) {
+  if (!state_) return;
+  const auto contains_step = [](const std::vector<ClockStep>& steps, const ClockStep& step) {
+    return std::ranges::any_of(steps, [&](const ClockStep& other) { return is_same_step(other, step); });
+  };
+  const bool is_jump_remote = contains_step(evidence.remote_steps, last_jump_);
+  if (evidence.has_local_peer ? contains_step(evidence.local_steps, last_jump_) : is_jump_remote) {
+    last_pause_ = std::exchange(last_jump_, {});
+    if (state_->step) record_pause(last_pause_);
+  } else if (is_jump_remote && state_->step) {
+    state_->step->may_be_pause = true;  // The local peers may run on the paused machine.
+  }
+  // The source has paused too, so it is wrong until its daemon corrects it.
+  for (const ClockStep& step : evidence.remote_steps) {
+    if (is_same_step(step, last_pause_) || !contains_step(evidence.local_steps, step)) continue;
+    if (step.time > last_pause_.time) record_pause(last_pause_ = step);
+  }
+}
+
+void ReferenceTracker::record_pause(const ClockStep& pause) {
+  std::optional<ReferenceStep>& step = state_->step;
+  if (!step) step = make_step(*state_, 0us);
+  step->earlier.offset += pause.size;
+  step->size -= pause.size;
+  if (std::chrono::abs(step->size) <= step->initial_error + state_->source.error) step.reset();
+  sibling_conflicts_.clear();
+}
+
+void ReferenceTracker::record_sibling(uint16_t gateway_index, const ReferenceSnapshot& sibling, bool is_first_report) {
+  const TimePoint now = sibling.source.time;
+  inherit_source(sibling);
+  if (!state_) return;
+  if (is_first_report && sibling.step && state_->tracking_start_time.value_or(kNever) > sibling.step->time)
+    inherit_step(*sibling.step, extrapolate_earlier(sibling, now));
+  sibling_conflicts_.erase(gateway_index);
+  const std::vector own_models = list_alternatives(*state_, now);
+  const std::vector sibling_models = list_alternatives(sibling, now);
+  if (std::ranges::find_first_of(own_models, sibling_models, &ReferenceModel::is_consistent_with) != own_models.end())
+    return;
+  sibling_conflicts_[gateway_index] = {.time = now,
+                                       .distance = sibling_models.back().offset - own_models.front().offset,
+                                       .error = sibling_models.back().error};
+}
+
+void ReferenceTracker::inherit_source(const ReferenceSnapshot& sibling) {
+  const ReferenceModel& next = sibling.source;
+  if (next.error > kMaxVerifyingReferenceError) return;
+  if (!state_) {
+    state_.emplace();
+  } else if (!is_expired(state_->reading_time, next.time)) {
+    // Without own readings, each report may bring a newer reading or a better measured skew.
+    const bool is_update = readings_.empty() && (sibling.reading_time > state_->reading_time + kReadingTimeout ||
+                                                 next.skew_error < state_->source.skew_error);
+    if (!is_update && !is_much_finer(next.error, state_->source.extrapolate_to(next.time).error)) return;
+    // A source that gives readings and disagrees is a conflict, and no step.
+    if (!readings_.empty() && !state_->source.is_consistent_with(next)) return;
+    detect_step(next);
+  }
+  readings_.clear();
+  state_->source = next;
+  state_->reading_time = sibling.reading_time;
+  if (!state_->tracking_start_time && sibling.tracking_start_time) state_->tracking_start_time = next.time;
+}
+
+// `earlier` is the time before `step`, at the present time.
+void ReferenceTracker::inherit_step(const ReferenceStep& step, const ReferenceModel& earlier) {
+  if (state_->step) return;
+  const ReferenceModel own = state_->source.extrapolate_to(earlier.time);
+  const Duration size = own.offset - earlier.offset;
+  if (std::chrono::abs(size) <= own.error + step.initial_error) return;
+  state_->step = step;
+  state_->step->size = size;
 }
 
 void ReferenceTracker::inherit_reference(const TimeReference& sibling) {
-  if (model_before_step_) return;
-  if (is_much_finer(sibling, model_ ? get_reference(sibling.time).error : kMaxClockError)) {
-    model_ = {.reading = {.local_time = sibling.time,
-                          .reference_time = sibling.time.time_since_epoch() + sibling.offset,
-                          .error = sibling.error},
-              .skew_error = kMaxUnknownSkew};
-    readings_.clear();
-  } else if (sibling.state == ReferenceState::kStepped) {
-    inherit_step(sibling, *model_);
-  }
+  ReferenceModel model{.time = sibling.time, .offset = sibling.offset, .error = sibling.error};
+  inherit_source({.source = model, .reading_time = sibling.time});
+  if (!state_ || sibling.state != ReferenceState::kStepped) return;
+  const ReferenceModel own = state_->source.extrapolate_to(sibling.time);
+  // If `sibling` covers both times of a small step, the earlier one is at the end that is farther from the own time.
+  if (std::chrono::abs(sibling.offset - own.offset) <= sibling.error) model.error = std::min(own.error, sibling.error);
+  model.offset += (sibling.error - model.error) * (sibling.offset < own.offset ? -1 : 1);
+  inherit_step({.time = sibling.time, .earlier = model, .initial_error = model.error}, model);
 }
 
-void ReferenceTracker::inherit_step(const TimeReference& stepped, const Model& own_model) {
-  const TimeReference own = own_model.extrapolate_reading(stepped.time, ReferenceState::kTracking);
-  // If `stepped` covers both times of a small step, the earlier one is at the end that is farther from the own time.
-  const bool covers_own_time = std::chrono::abs(stepped.offset - own.offset) <= stepped.error;
-  const Duration error = covers_own_time ? std::min(own.error, stepped.error) : stepped.error;
-  const Duration offset = stepped.offset + ((stepped.error - error) * (stepped.offset < own.offset ? -1 : 1));
-  if (std::chrono::abs(offset - own.offset) <= error + own.error) return;
-  model_before_step_ = {.reading = {.local_time = stepped.time,
-                                    .reference_time = stepped.time.time_since_epoch() + offset,
-                                    .error = error},
-                        .skew = own_model.skew,
-                        .skew_error = own_model.skew_error};
-  readings_before_step_.clear();
+void ReferenceTracker::judge_step(TimePoint now, const Judge& judge_reference, const StepEvidence& evidence) {
+  const ReferenceStep& step = *state_->step;
+  const auto judge_model = [&](const ReferenceModel& model) {
+    return judge_reference(model.make_reference(ReferenceState::kTracking));
+  };
+  const ReferenceVerdict later_verdict = judge_model(state_->source.extrapolate_to(now));
+  const bool is_earlier_excluded =
+      evidence.is_shared || (later_verdict != ReferenceVerdict::kRefuted &&
+                             judge_model(cover_alternatives(now, false)) == ReferenceVerdict::kRefuted);
+  exclusion_time_ = is_earlier_excluded ? std::min(exclusion_time_, now) : kNever;
+  // On an asymmetric route, packets corroborate a wrong step, so that alone excludes nothing.
+  is_later_supported_ = is_earlier_excluded || later_verdict == ReferenceVerdict::kCorroborated || step.may_be_pause ||
+                        is_expired(step.time, now) ||
+                        (evidence.is_alone && std::chrono::abs(step.size) < kMaxClockError);
+  const bool is_confirmed =
+      is_earlier_excluded && now >= exclusion_time_ + kStepConfirmationTime && !evidence.is_held_by_peer;
+  const bool has_lasted =
+      is_expired(step.time, now) &&
+      (evidence.is_later_nearer || (evidence.is_alone && std::chrono::abs(step.size) >= kMinRefutableStep));
+  if (!is_confirmed && !has_lasted) return;
+  if (evidence.is_shared) last_shared_step_ = {.time = now, .size = step.size};
+  state_->step.reset();
 }
 
-void ReferenceTracker::update_trust(TimePoint now,
-                                    const std::function<ReferenceVerdict(const TimeReference&)>& judge_reference) {
-  if (model_before_step_ && now > model_before_step_->reading.local_time + kMaxHoldoverTime) model_before_step_.reset();
-  if (model_ && now > model_->reading.local_time + kMaxHoldoverTime) *this = {};
-  if (!model_) return;
-  ReferenceVerdict verdict = judge_reference(get_reference(now));
-  if (model_before_step_ && verdict != ReferenceVerdict::kCorroborated) {
-    const ReferenceVerdict later_verdict = judge_reference(model_->extrapolate_reading(now, ReferenceState::kTracking));
-    if (verdict == ReferenceVerdict::kRefuted || later_verdict == ReferenceVerdict::kCorroborated) {
-      model_before_step_.reset();
-      verdict = later_verdict;
-    }
+void ReferenceTracker::update_trust(TimePoint now, const Judge& judge_reference, const StepEvidence& evidence) {
+  if (!state_ || is_expired(state_->reading_time, now)) return;
+  if (state_->step) judge_step(now, judge_reference, evidence);
+  std::erase_if(sibling_conflicts_, [now](const auto& entry) { return is_expired(entry.second.time, now); });
+  for (SiblingConflict& conflict : std::views::values(sibling_conflicts_)) {
+    const TimeReference reference = make_sibling_model(now, conflict).make_reference(ReferenceState::kTracking);
+    conflict.is_corroborated = judge_reference(reference) == ReferenceVerdict::kCorroborated;
   }
-  if (verdict == ReferenceVerdict::kRefuted) distrust_end_time_ = now + kDistrustTime;
-  if (verdict == ReferenceVerdict::kCorroborated) distrust_end_time_ = kDistantPast;
+  const ReferenceVerdict verdict =
+      judge_reference(cover_alternatives(now, state_->step.has_value()).make_reference(ReferenceState::kTracking));
+  if (verdict == ReferenceVerdict::kRefuted) state_->distrust_end_time = now + kDistrustTime;
+  if (verdict == ReferenceVerdict::kCorroborated || now >= state_->distrust_end_time) state_->distrust_end_time.reset();
+}
+
+ReferenceModel ReferenceTracker::make_sibling_model(TimePoint now, const SiblingConflict& conflict) const {
+  ReferenceModel model = state_->source.extrapolate_to(now);
+  model.offset += conflict.distance;
+  model.error = conflict.error;
+  return model;
+}
+
+ReferenceModel ReferenceTracker::cover_alternatives(TimePoint now, bool has_large_alternatives) const {
+  const ReferenceModel source = state_->source.extrapolate_to(now);
+  const ReferenceModel own = state_->step ? extrapolate_earlier(*state_, now) : source;
+  ReferenceModel result = own;
+  const auto add_alternative = [&](const ReferenceModel& model, bool is_supported) {
+    if (is_small(model.offset - own.offset) || (has_large_alternatives && is_supported))
+      result = cover_both(result, model);
+  };
+  add_alternative(source, is_later_supported_);
+  for (const SiblingConflict& conflict : std::views::values(sibling_conflicts_))
+    add_alternative(make_sibling_model(now, conflict), conflict.is_corroborated);
+  return result;
 }
 
 TimeReference ReferenceTracker::get_reference(TimePoint now) const {
-  if (!model_) return {};
-  if (now < distrust_end_time_) return model_->extrapolate_reading(now, ReferenceState::kContradicted);
-  if (model_before_step_) {
-    return cover_small_step(model_before_step_->extrapolate_reading(now, ReferenceState::kStepped),
-                            model_->extrapolate_reading(now, ReferenceState::kStepped));
-  }
-  const bool is_recent = now <= model_->reading.local_time + kReadingTimeout;
-  return model_->extrapolate_reading(now, is_recent ? ReferenceState::kTracking : ReferenceState::kHoldover);
+  if (!state_ || is_expired(state_->reading_time, now)) return {};
+  const ReferenceModel model = cover_alternatives(now, true);
+  if (state_->distrust_end_time || model.error > kMaxClockError * 3 / 4)
+    return state_->source.extrapolate_to(now).make_reference(ReferenceState::kContradicted);
+  const bool is_stepped = state_->step || model.error > state_->source.extrapolate_to(now).error + 1us;
+  if (is_stepped) return model.make_reference(ReferenceState::kStepped);
+  const bool is_recent = !readings_.empty() && now <= state_->reading_time + kReadingTimeout;
+  return model.make_reference(is_recent ? ReferenceState::kTracking : ReferenceState::kHoldover);
+}
+
+Duration ReferenceTracker::get_source_step(TimePoint now) const {
+  if (state_ && state_->step) return state_->step->size;
+  return is_expired(last_shared_step_.time, now) ? 0us : last_shared_step_.size;
 }
 
 }  // namespace viewcast

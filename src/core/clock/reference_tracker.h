@@ -1,57 +1,102 @@
 // Turns a host's readings into the gateway's TimeReference, and decides whether to trust it.
 //
-// The oscillator never steps, so two consecutive readings whose intervals are disjoint prove that one is wrong. The
-// earlier one is then extrapolated, until the source returns to it or the packets prefer the later one. After a small
-// step, the error covers both. The same holdover bridges a source that gives no readings, or much coarser ones, as a
-// restarted chronyd does. Its error grows with the drift that the measured skew may miss.
+// Two consecutive readings whose intervals are disjoint are a step: a fault of the source, its correction, or a pause
+// of the gateway's own clock. The earlier time is then held over, and the error covers the later time too if anything
+// supports that. The step ends when the source returns, or when evidence excludes the earlier time. The error also
+// covers a sibling whose reference disagrees.
+//
+// The same holdover bridges a source that gives no readings, or much coarser ones, as a restarted chronyd does. Its
+// error grows with the drift that the measured skew may miss.
 #pragma once
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <optional>
+#include <vector>
 
 #include "core/clock/reference_reading.h"
-#include "core/wire/time_reference.h"
+#include "core/clock/reference_snapshot.h"
 
 namespace viewcast {
 
 // What packets and the other sites' references say about a reference.
 enum class ReferenceVerdict : uint8_t { kUndecided, kCorroborated, kRefuted };
 
+// What the other gateways say about a step of the own source.
+struct StepEvidence {
+  bool is_alone = false;         // No other site with a reference is connected.
+  bool is_shared = false;        // The other sites' sources made the same step, as at a leap second.
+  bool is_held_by_peer = false;  // A gateway that shares the step does not cover the later time yet.
+  bool is_later_nearer = false;  // Most sites' packets fit the later time, and better than the earlier one.
+};
+
+// The latest positive ClockSteps of the gateway's sessions.
+struct PauseEvidence {
+  bool has_local_peer = false;
+  std::vector<ClockStep> local_steps;  // Of clients and siblings.
+  std::vector<ClockStep> remote_steps;
+};
+
 class ReferenceTracker {
  public:
-  // A time daemon corrects a wrong step well within this time, so a step that lasts longer was the correction.
+  using Judge = std::function<ReferenceVerdict(const TimeReference&)>;
+
+  // A time daemon corrects a wrong step well within this time.
   static constexpr Duration kMaxHoldoverTime = 10min;
   // Outlasts the restart of the gateway whose packets refuted the reference.
   static constexpr Duration kDistrustTime = 10s;
+  // For how long evidence must exclude the time before a step. Every gateway answers a report within it.
+  static constexpr Duration kStepConfirmationTime = 1500ms;
 
   // Ignores a reading that is not later than the previous one, or whose error is not in [0, kMaxClockError / 2].
   void record_reading(const ReferenceReading& reading);
-  // Takes over what a sibling knew before this gateway started: a step, or a reference that is much finer than the own
-  // one. `sibling` is trusted, and on the own clock.
+  // Concludes that the own clock has paused if two of three agree: the source, a local peer and a remote one.
+  void detect_pause(const PauseEvidence& evidence);
+  // `sibling` is trusted, and on the own clock. Takes over a source that is much finer than the own one. With
+  // is_first_report, also takes over a step that this gateway has missed.
+  void record_sibling(uint16_t gateway_index, const ReferenceSnapshot& sibling, bool is_first_report);
+  void distrust_sibling(uint16_t gateway_index) { sibling_conflicts_.erase(gateway_index); }
+  // For the first report of a sibling that sends no snapshot, as release 0.3.0. `sibling` is as above.
   void inherit_reference(const TimeReference& sibling);
-  void update_trust(TimePoint now, const std::function<ReferenceVerdict(const TimeReference&)>& judge_reference);
+  void update_trust(TimePoint now, const Judge& judge_reference, const StepEvidence& evidence = {});
+
   // Its error holds at `now`.
   [[nodiscard]] TimeReference get_reference(TimePoint now) const;
+  // The size of the step that is held over, or that was lately accepted as shared. Otherwise 0.
+  [[nodiscard]] Duration get_source_step(TimePoint now) const;
+  [[nodiscard]] const std::optional<ReferenceSnapshot>& get_snapshot() const { return state_; }
+  // `snapshot` is valid, and from an earlier process on the same clock. Call it before the first reading.
+  void restore_snapshot(const ReferenceSnapshot& snapshot) { state_ = snapshot; }
 
  private:
-  struct Model {
-    ReferenceReading reading;
-    double skew = 0;
-    double skew_error = 0;
-
-    [[nodiscard]] TimeReference extrapolate_reading(TimePoint now, ReferenceState state) const;
-    [[nodiscard]] bool is_consistent_with(const ReferenceReading& later) const;
+  struct SiblingConflict {
+    TimePoint time;
+    Duration distance{};  // The sibling's time less the own source's.
+    Duration error{};
+    bool is_corroborated = false;
   };
 
-  [[nodiscard]] Model fit_model() const;
-  void inherit_step(const TimeReference& stepped, const Model& own_model);
+  void inherit_source(const ReferenceSnapshot& sibling);
+  // The functions below require state_.
+  // Returns whether `next`, which is about to replace the source, is a step.
+  bool detect_step(const ReferenceModel& next);
+  void inherit_step(const ReferenceStep& step, const ReferenceModel& earlier);
+  void record_pause(const ClockStep& pause);
+  void judge_step(TimePoint now, const Judge& judge_reference, const StepEvidence& evidence);
+  // Covers the times that no other site can tell from the own one. With has_large_alternatives, also those that other
+  // sites support.
+  [[nodiscard]] ReferenceModel cover_alternatives(TimePoint now, bool has_large_alternatives) const;
+  [[nodiscard]] ReferenceModel make_sibling_model(TimePoint now, const SiblingConflict& conflict) const;
 
-  std::deque<ReferenceReading> readings_;  // The latest since the last step.
-  std::optional<Model> model_;
-  std::optional<Model> model_before_step_;
-  std::deque<ReferenceReading> readings_before_step_;
-  TimePoint distrust_end_time_ = kDistantPast;
+  std::deque<ReferenceReading> readings_;  // The own ones since the last step.
+  std::optional<ReferenceSnapshot> state_;
+  bool is_later_supported_ = false;
+  TimePoint exclusion_time_ = kNever;  // Since when the evidence has excluded the time before the step.
+  ClockStep last_jump_;                // Of the source.
+  ClockStep last_pause_;
+  ClockStep last_shared_step_;
+  std::map<uint16_t, SiblingConflict> sibling_conflicts_;  // They outlast the siblings' sessions.
 };
 
 }  // namespace viewcast

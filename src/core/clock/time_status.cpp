@@ -31,7 +31,8 @@ std::string describe_time_reference(const TimeStatus& status) {
     case ReferenceState::kHoldover:
       return "the time reference gives no readings, so its last one is extrapolated";
     case ReferenceState::kStepped:
-      return "the wall clock stepped by more than its error bound, so its earlier time is extrapolated";
+      return "the wall clock stepped by more than its error bound, or disagrees with another gateway of this site, so "
+             "the other time is extrapolated";
     case ReferenceState::kContradicted:
       return "packet times contradict the time reference, so it is not trusted: check this machine's clock";
     default:

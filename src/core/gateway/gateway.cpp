@@ -281,6 +281,11 @@ void Gateway::set_time_source_state(TimeSourceState state) {
   implementation_->parts_.time.set_source_state(state);
 }
 
+void Gateway::set_reference_store(TimePoint now, ByteSpan stored_snapshot,
+                                  std::function<void(ByteSpan)> store_snapshot) {
+  implementation_->parts_.time.set_store(now, stored_snapshot, std::move(store_snapshot));
+}
+
 void Gateway::record_reference_reading(const ReferenceReading& reading) {
   implementation_->parts_.time.record_reading(reading);
 }

@@ -32,6 +32,9 @@ class Gateway final : public Endpoint {
   // Adopts the layout, addresses, peers, rates and deadline. The site's name, the number
   // of its gateways, gateway_index and frames_per_second must be unchanged. May precede the first advance.
   void update_config(TimePoint now, const GatewayConfig& config);
+  // Keeps the knowledge of clock steps and holdovers across a restart. store_snapshot must not block. stored_snapshot
+  // is what it last got since the machine booted, or empty. Call it before the first reading.
+  void set_reference_store(TimePoint now, ByteSpan stored_snapshot, std::function<void(ByteSpan)> store_snapshot);
   // May precede the first advance.
   void record_reference_reading(const ReferenceReading& reading);
   // A reading implies TimeSourceState::kPresent.

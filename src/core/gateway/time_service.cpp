@@ -11,6 +11,10 @@ constexpr Duration kMaxReportInterval = 4s;
 constexpr Duration kPeerClockInterval = 1s;
 constexpr double kMaxReportUplinkShare = 0.002;
 constexpr double kReportWireSize = 250;  // With its acknowledgment.
+// A holdover's error grows by 0.15 ms in this time.
+constexpr Duration kStoreInterval = 10s;
+// Every session has confirmed a ClockStep within this time.
+constexpr Duration kMaxClockStepAge = 10s;
 
 // What a published reference adds to the error, so that it stays true until its replacement has arrived.
 Duration get_error_slack(const TimeReference& reference) {
@@ -36,6 +40,27 @@ TimeService::TimeService(GatewayContext& context, uint64_t random_bits)
 
 void TimeService::set_source_state(TimeSourceState state) {
   if (std::exchange(source_state_, state) != state) update_timer_.expire_now();
+}
+
+void TimeService::set_store(TimePoint now, ByteSpan stored_snapshot, std::function<void(ByteSpan)> store_snapshot) {
+  store_snapshot_ = std::move(store_snapshot);
+  if (stored_snapshot.empty()) return;
+  const auto snapshot = decode_message<ReferenceSnapshot>(stored_snapshot);
+  if (!snapshot || !snapshot->is_valid() || snapshot->source.time > now) return;
+  tracker_.restore_snapshot(*snapshot);
+  set_source_state(TimeSourceState::kPresent);
+}
+
+void TimeService::update_store(TimePoint now) {
+  const std::optional<ReferenceSnapshot>& snapshot = tracker_.get_snapshot();
+  if (!store_snapshot_ || !snapshot) return;
+  const auto get_key = [](const ReferenceSnapshot& state) {
+    return std::tuple(state.tracking_start_time, state.step.has_value(), state.distrust_end_time.has_value());
+  };
+  if (now < store_time_ + kStoreInterval && get_key(*snapshot) == get_key(stored_snapshot_)) return;
+  store_time_ = now;
+  stored_snapshot_ = *snapshot;
+  store_snapshot_(encode_message(*snapshot));
 }
 
 void TimeService::record_reading(const ReferenceReading& reading) {
@@ -66,12 +91,32 @@ void TimeService::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   if (is_present && sites_with_time_source_.size() < kMaxSiteCount) sites_with_time_source_.insert(site);
   const bool is_remembered = report->has_receiver_time_source || (is_present && site == context_.site);
   if (is_remembered && source_state_ == TimeSourceState::kUnknown) set_source_state(TimeSourceState::kPresent);
-  const bool can_inherit = !std::exchange(recipients_.at(peer).has_reported, true) && site == context_.site &&
-                           has_time_source() && report->reference.is_trusted();
   mesh_.receive_report(now, peer, std::move(*report), clock_.reference);
-  if (!can_inherit) return;
-  tracker_.inherit_reference(mesh_.translate_reference(peer));
-  update_timer_.expire_now();
+  if (site == context_.site && has_time_source()) follow_sibling(peer);
+}
+
+void TimeService::follow_sibling(PeerId sibling) {
+  const ClockSession& session = mesh_.get_session(sibling);
+  const uint16_t gateway_index = context_.peers.at(sibling).identity.index;
+  if (!session.get_report().reference.is_trusted()) return tracker_.distrust_sibling(gateway_index);
+  const bool is_first_report = !std::exchange(recipients_.at(sibling).has_reported, true);
+  if (is_first_report && !session.get_report().snapshot) tracker_.inherit_reference(session.translate_reference());
+  tracker_.record_sibling(gateway_index, session.translate_snapshot(), is_first_report);
+  if (is_first_report) update_timer_.expire_now();
+}
+
+PauseEvidence TimeService::collect_pause_evidence(TimePoint now) const {
+  PauseEvidence evidence;
+  for (const auto& [peer, entry] : context_.peers) {
+    const PeerClock* clock = context_.transport.find_peer_clock(peer);
+    if (clock == nullptr) continue;
+    const bool is_local = entry.kind != PeerKind::kRemoteGateway;
+    evidence.has_local_peer |= is_local;
+    const ClockStep& step = clock->get_last_step();
+    if (step.size > 0us && now < step.time + kMaxClockStepAge)
+      (is_local ? evidence.local_steps : evidence.remote_steps).push_back(step);
+  }
+  return evidence;
 }
 
 void TimeService::advance(TimePoint now) {
@@ -87,11 +132,12 @@ void TimeService::advance(TimePoint now) {
     }
   }
   update_deadline_margins();
-  const TimeReference current = tracker_.get_reference(now);
+  const TimeReference current = get_current_reference(now);
   for (const auto& [peer, recipient] : recipients_) {
     // No promise rests on another gateway's copy of the reference, so it may lag a little.
     const bool is_urgent = recipient.reference.state != current.state || recipient.conflict_count != conflict_count_ ||
-                           recipient.source_state != source_state_;
+                           recipient.source_state != source_state_ ||
+                           recipient.source_step != tracker_.get_source_step(now);
     // The first accurate votes must arrive ahead of the frames, whatever the budget.
     const bool has_first_votes = mesh_.has_quorum(peer) && !recipient.has_votes;
     if (is_urgent || has_first_votes || is_outdated(recipient.reference, current, 8 * get_error_slack(current)) ||
@@ -101,9 +147,25 @@ void TimeService::advance(TimePoint now) {
   }
 }
 
+// Clients extrapolate the result until the next update, with a skew that is uncertain while the source converges.
+TimeReference TimeService::get_current_reference(TimePoint now) const {
+  TimeReference reference = tracker_.get_reference(now);
+  reference.error = std::max(reference.error, tracker_.get_reference(now + kReferenceReadingInterval).error);
+  return reference;
+}
+
 bool TimeService::update_reference(TimePoint now) {
-  tracker_.update_trust(now, [&](const TimeReference& reference) { return mesh_.assess_reference(reference).verdict; });
-  const TimeReference current = tracker_.get_reference(now);
+  const std::optional<ReferenceSnapshot>& snapshot = tracker_.get_snapshot();
+  if (snapshot) tracker_.detect_pause(collect_pause_evidence(now));
+  StepEvidence evidence;
+  if (snapshot && snapshot->step) {
+    evidence = mesh_.assess_step(snapshot->source.extrapolate_to(now).make_reference(ReferenceState::kTracking),
+                                 snapshot->step->size);
+  }
+  tracker_.update_trust(
+      now, [&](const TimeReference& reference) { return mesh_.assess_reference(reference).verdict; }, evidence);
+  update_store(now);
+  const TimeReference current = get_current_reference(now);
   conflict_count_ = mesh_.assess_reference(current).conflict_count;
   if (!is_outdated(clock_.reference, current, 0us) && clock_.source_state == source_state_) return false;
   clock_.source_state = source_state_;
@@ -150,8 +212,10 @@ void TimeService::send_report(TimePoint now, PeerId peer, bool is_urgent) {
   report.reference = recipient.reference = clock_.reference;
   report.conflict_count = recipient.conflict_count = conflict_count_;
   report.source_state = recipient.source_state = source_state_;
+  report.source_step = recipient.source_step = tracker_.get_source_step(now);
+  if (context_.peers.at(peer).kind == PeerKind::kSibling) report.snapshot = tracker_.get_snapshot();
   report.has_receiver_time_source = sites_with_time_source_.contains(context_.peers.at(peer).site);
-  context_.send_state(now, peer, Topic::kTimeReference, report, is_urgent);
+  context_.transport.set_state(now, peer, Topic::kTimeReference, encode_clock_report(report), is_urgent);
 }
 
 // Estimates change most while they are young.

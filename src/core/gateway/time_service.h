@@ -2,6 +2,7 @@
 // clock offsets of their sessions. A standby runs it too. docs/time.md explains the model.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -16,6 +17,8 @@ class TimeService {
   TimeService(GatewayContext& context, uint64_t random_bits);
 
   void set_source_state(TimeSourceState state);
+  // As Gateway::set_reference_store.
+  void set_store(TimePoint now, ByteSpan stored_snapshot, std::function<void(ByteSpan)> store_snapshot);
   void record_reading(const ReferenceReading& reading);
   // For every kind of peer, once it is in the context's table.
   void add_peer(TimePoint now, PeerId peer);
@@ -43,16 +46,21 @@ class TimeService {
     TimePoint report_time;
     TimeReference reference;
     uint32_t conflict_count = 0;
+    Duration source_step{};
     bool has_votes = false;
-    bool has_reported = false;  // Whether it has sent a report itself.
+    bool has_reported = false;  // Whether it is a sibling that has reported a trusted reference.
     TimeSourceState source_state = TimeSourceState::kUnknown;
   };
 
   [[nodiscard]] bool has_time_source() const { return source_state_ == TimeSourceState::kPresent; }
+  [[nodiscard]] TimeReference get_current_reference(TimePoint now) const;
   // Each returns whether it has changed clock_.
   bool update_reference(TimePoint now);
   bool update_peer_clocks(TimePoint now);
   void update_deadline_margins();
+  void follow_sibling(PeerId sibling);
+  [[nodiscard]] PauseEvidence collect_pause_evidence(TimePoint now) const;
+  void update_store(TimePoint now);
   void send_clock(TimePoint now, PeerId client);
   void send_report(TimePoint now, PeerId peer, bool is_urgent);
   [[nodiscard]] Duration get_report_interval(Duration session_age) const;
@@ -69,6 +77,9 @@ class TimeService {
   uint32_t conflict_count_ = 0;
   Duration deadline_margin_ = kAsymmetryMargin;
   std::map<PeerId, Recipient> recipients_;
+  std::function<void(ByteSpan)> store_snapshot_;
+  TimePoint store_time_ = kDistantPast;
+  ReferenceSnapshot stored_snapshot_;
   IntervalTimer update_timer_{kReferenceReadingInterval};
 };
 

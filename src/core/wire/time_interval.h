@@ -18,9 +18,12 @@ struct TimeInterval {
   [[nodiscard]] bool contains(const TimeInterval& other) const {
     return minimum <= other.minimum && other.maximum <= maximum;
   }
+  [[nodiscard]] TimeInterval compute_hull(const TimeInterval& other) const {
+    return {std::min(minimum, other.minimum), std::max(maximum, other.maximum)};
+  }
   // Of two disjoint intervals either may be the true one, so the result then spans both.
   [[nodiscard]] TimeInterval intersect(const TimeInterval& other) const {
-    if (!overlaps(other)) return {std::min(minimum, other.minimum), std::max(maximum, other.maximum)};
+    if (!overlaps(other)) return compute_hull(other);
     return {std::max(minimum, other.minimum), std::min(maximum, other.maximum)};
   }
   TimeInterval operator+(const TimeInterval& other) const { return {minimum + other.minimum, maximum + other.maximum}; }

@@ -4,11 +4,31 @@
 #include <mutex>
 #include <utility>
 
-#include "platform/files/write_file.h"
+#include "platform/files/read_file.h"
+#include "platform/files/sync_file.h"
 #include "platform/log/log.h"
+#include "platform/runtime/address_text.h"
+#include "platform/runtime/process_clock.h"
 
 namespace viewcast {
 namespace {
+
+constexpr size_t kMaxSnapshotFileSize = 4096;
+
+// Names the clock and the source to which a snapshot applies.
+std::string make_snapshot_header(const TimeSourceConfig& config) {
+  return fmt::format("{}{}\n", read_file("/proc/sys/kernel/random/boot_id", kMaxSnapshotFileSize),
+                     config.chrony_address ? format_socket_address(*config.chrony_address)
+                                           : std::to_string(config.wall_clock_error.value_or(0us).count()));
+}
+
+void remove_state_file(const std::filesystem::path& path) {
+  try {
+    if (std::filesystem::exists(path) && std::filesystem::remove(path)) sync_parent_directory(path);
+  } catch (const std::exception& error) {
+    write_log_line("time source: {}", error.what());
+  }
+}
 
 void apply_result(const TimeSourceResult& result, Gateway& gateway) {
   if (result.is_present) gateway.set_time_source_state(TimeSourceState::kPresent);
@@ -17,16 +37,20 @@ void apply_result(const TimeSourceResult& result, Gateway& gateway) {
 
 }  // namespace
 
-TimeSourceReader::TimeSourceReader(const TimeSourceConfig& config, std::filesystem::path marker_path, Gateway& gateway,
-                                   UdpHost& host)
-    : config_(config), marker_path_(std::move(marker_path)) {
-  std::error_code error;
+TimeSourceReader::TimeSourceReader(const TimeSourceConfig& config, const std::filesystem::path& marker_path,
+                                   Gateway& gateway, UdpHost& host)
+    : config_(config) {
+  const auto snapshot_path = std::filesystem::path(marker_path).replace_extension(kReferenceSnapshotExtension);
   if (!config.chrony_address && !config.wall_clock_error) {
     gateway.set_time_source_state(TimeSourceState::kOff);
-    std::filesystem::remove(marker_path_, error);
+    remove_state_file(marker_path);
+    remove_state_file(snapshot_path);
     return;
   }
-  has_chronyd_answered_ = std::filesystem::exists(marker_path_, error);
+  std::error_code error;
+  has_chronyd_answered_ = std::filesystem::exists(marker_path, error);
+  if (config.chrony_address && !has_chronyd_answered_) marker_writer_.emplace(marker_path);
+  connect_snapshot_file(snapshot_path, gateway);
   if (has_chronyd_answered_) gateway.set_time_source_state(TimeSourceState::kPresent);
   apply_result(take_reading(), gateway);
   thread_ = std::jthread([this, &gateway, &host](const std::stop_token& token) {
@@ -35,6 +59,7 @@ TimeSourceReader::TimeSourceReader(const TimeSourceConfig& config, std::filesyst
     std::condition_variable_any stop_condition;
     while (!stop_condition.wait_for(lock, token, kReferenceReadingInterval, [&] { return token.stop_requested(); })) {
       host.post_task([&gateway, result = take_reading()](TimePoint /*now*/) { apply_result(result, gateway); });
+      log_write_errors();
     }
   });
 }
@@ -44,17 +69,33 @@ TimeSourceResult TimeSourceReader::take_reading() {
   if (std::exchange(problem_, result.problem) != result.problem && !result.reading) {
     write_log_line("time source: {}", problem_);
   }
-  if (result.is_present && config_.chrony_address && !std::exchange(has_chronyd_answered_, true)) write_marker();
+  if (result.is_present && marker_writer_ && !std::exchange(has_chronyd_answered_, true))
+    marker_writer_->request_write("This gateway has had a time source.\n");
   return result;
 }
 
-void TimeSourceReader::write_marker() const {
+void TimeSourceReader::connect_snapshot_file(const std::filesystem::path& path, Gateway& gateway) {
+  std::string header;
+  std::string content;
   try {
-    std::filesystem::create_directories(std::filesystem::absolute(marker_path_).parent_path());
-    write_text_file(marker_path_, "This gateway has had a time source.\n");
+    header = make_snapshot_header(config_);
+    if (std::filesystem::exists(path)) content = read_file(path, kMaxSnapshotFileSize);
   } catch (const std::exception& error) {
-    write_log_line("time source: {}", error.what());
+    write_log_line("time source: earlier clock steps are unknown: {}", error.what());
   }
+  if (header.empty()) return;
+  content.erase(0, content.starts_with(header) ? header.size() : content.size());
+  snapshot_writer_.emplace(path);
+  gateway.set_reference_store(read_process_clock(), ByteVector(content.begin(), content.end()),
+                              [this, header](ByteSpan snapshot) {
+                                snapshot_writer_->request_write(header + std::string(snapshot.begin(), snapshot.end()));
+                              });
+}
+
+void TimeSourceReader::log_write_errors() {
+  std::string error = marker_writer_ ? marker_writer_->take_progress().error : "";
+  if (error.empty() && snapshot_writer_) error = snapshot_writer_->take_progress().error;
+  if (!std::exchange(has_write_error_, !error.empty()) && has_write_error_) write_log_line("time source: {}", error);
 }
 
 }  // namespace viewcast

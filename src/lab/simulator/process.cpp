@@ -16,6 +16,7 @@ void Process::start_program(ProgramEnvironment environment) {
   kill_program();
   if (environment.identity.role != Role::kGateway) ++location_.port;
   environment.sink = this;
+  environment.reference_snapshot = &reference_snapshot_;
   is_socket_open_ = true;
   has_signal_ = true;
   program_ = create_program(std::move(environment));

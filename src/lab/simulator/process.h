@@ -71,6 +71,7 @@ class Process final : public DatagramSink {
   uint64_t sent_byte_count_ = 0;
   uint64_t sent_datagram_count_ = 0;
   DatagramBuffer discarded_buffer_;
+  ByteVector reference_snapshot_;
   std::unique_ptr<Program> program_;
 };
 

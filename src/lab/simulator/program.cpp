@@ -24,6 +24,9 @@ class GatewayProgram final : public Program {
                                      resolve_gateway_address),
                  *environment_.security, *environment_.sink, environment_.seed) {
     gateway_.set_frame_observer(environment_.observe_frame);
+    ByteVector& snapshot = *environment_.reference_snapshot;
+    gateway_.set_reference_store(environment_.clock.to_local_time(environment_.workload_host.get_true_time()), snapshot,
+                                 [&snapshot](ByteSpan bytes) { snapshot.assign(bytes.begin(), bytes.end()); });
   }
 
   Endpoint& get_endpoint() override { return gateway_; }

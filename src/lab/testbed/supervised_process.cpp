@@ -3,6 +3,8 @@
 #include <csignal>
 #include <utility>
 
+#include "platform/time_source/time_source.h"
+
 namespace viewcast::testbed {
 
 using scenario::Signal;
@@ -11,9 +13,12 @@ void SupervisedProcess::start() {
   if (child_ || kill_count_ > 0) return;
   silent_socket_.reset();
   if (!std::exchange(keeps_state_, true) && !plan_.state_directory.empty()) {
-    std::filesystem::remove_all(plan_.state_directory);
     std::filesystem::create_directory(plan_.state_directory);
+    for (const auto& entry : std::filesystem::directory_iterator(plan_.state_directory)) {
+      if (!has_started_ || entry.path().extension() != kReferenceSnapshotExtension) std::filesystem::remove_all(entry);
+    }
   }
+  has_started_ = true;
   child_ = std::make_unique<ChildProcess>(plan_.command);
   if (pause_count_ > 0) child_->send_signal(SIGSTOP);
   // Restarts run the launcher's own image, also if a build has replaced its file in the meantime.

@@ -17,7 +17,8 @@ class SupervisedProcess {
   void start();
   // Starts a second process, which this object supervises from now on. Returns the first, if it is running.
   std::unique_ptr<ChildProcess> start_duplicate();
-  // Makes the next start empty the state directory, as the first one does.
+  // Makes the next start empty the state directory, as the first one does. A restart is no reboot, so the
+  // ReferenceSnapshot stays.
   void discard_state() { keeps_state_ = false; }
   void begin_fault(scenario::Signal signal);
   void end_fault(scenario::Signal signal);
@@ -43,6 +44,7 @@ class SupervisedProcess {
   int kill_count_ = 0;
   int pause_count_ = 0;
   bool is_exit_expected_ = false;
+  bool has_started_ = false;
   bool keeps_state_ = false;
   Duration earlier_cpu_time_{};
   Duration child_cpu_time_{};

@@ -9,6 +9,9 @@
 
 namespace viewcast {
 
+// Of the state file in which a gateway keeps its ReferenceSnapshot.
+inline constexpr const char* kReferenceSnapshotExtension = ".reference";
+
 // At most one field is set. With neither, the machine has no reference.
 struct TimeSourceConfig {
   std::optional<SocketAddress> chrony_address;

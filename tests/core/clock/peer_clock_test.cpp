@@ -172,6 +172,19 @@ TEST_F(PeerClockTest, FollowsAClockThatStoppedDuringSuspend) {
   EXPECT_LT(run_exchanges(10), 1);
 }
 
+TEST_F(PeerClockTest, FollowsAClockStepThatLeavesBothDelaysPositive) {
+  outbound_ms_ = inbound_ms_ = 150;
+  run_exchanges(10);
+  for (const double step_s : {0.12, -0.12, 0.012, -0.04}) {
+    offset_s_ += step_s;
+    for (int index = 0; index < 20; ++index) {
+      exchange_packets();
+      ASSERT_LE(get_error_ms(), get_excess_bound_ms() + 1) << step_s;
+    }
+    EXPECT_LT(run_exchanges(20), 1) << step_s;
+  }
+}
+
 TEST_F(PeerClockTest, ErrorBoundCoversTheErrorAndShrinks) {
   outbound_noise_ms_ = inbound_noise_ms_ = 5;
   for (int index = 0; index < 2000; ++index) {

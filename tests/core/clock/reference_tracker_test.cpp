@@ -21,9 +21,10 @@ class ReferenceTrackerTest : public testing::Test {
       now_ += kReferenceReadingInterval;
       if (source_error_)
         tracker_.record_reading({now_, now_.time_since_epoch() + get_true_offset() + *source_error_, source_bound_});
-      tracker_.update_trust(now_, [&](const TimeReference& reference) {
-        return is_true(reference) ? verdict_if_true_ : verdict_if_false_;
-      });
+      tracker_.update_trust(
+          now_,
+          [&](const TimeReference& reference) { return is_true(reference) ? verdict_if_true_ : verdict_if_false_; },
+          evidence_);
     }
   }
 
@@ -33,6 +34,7 @@ class ReferenceTrackerTest : public testing::Test {
   Duration source_bound_ = 2ms;
   ReferenceVerdict verdict_if_true_ = ReferenceVerdict::kUndecided;
   ReferenceVerdict verdict_if_false_ = ReferenceVerdict::kUndecided;
+  StepEvidence evidence_;
 };
 
 TEST_F(ReferenceTrackerTest, JumpWithinTheBoundChangesNeitherStateNorSkew) {
@@ -96,14 +98,73 @@ TEST_F(ReferenceTrackerTest, StepIsBridgedUntilTheSourceReturns) {
   EXPECT_EQ(get_reference().state, ReferenceState::kTracking);
 }
 
-TEST_F(ReferenceTrackerTest, StepThatThePacketsPreferIsACorrection) {
+TEST_F(ReferenceTrackerTest, StepThatThePacketsPreferIsCoveredAtOnceAndAcceptedAfterTheHoldover) {
   verdict_if_true_ = ReferenceVerdict::kCorroborated;
+  evidence_.is_later_nearer = true;
   source_error_ = 30ms;
   run_tracker(10s);
   source_error_ = 0ms;
   run_tracker(kReferenceReadingInterval);
+  EXPECT_TRUE(is_true(get_reference()));
+  run_tracker(ReferenceTracker::kMaxHoldoverTime);
   EXPECT_EQ(get_reference().state, ReferenceState::kTracking);
   EXPECT_TRUE(is_true(get_reference()));
+}
+
+TEST_F(ReferenceTrackerTest, WrongStepThatAnAsymmetricRouteCorroboratesIsOnlyCovered) {
+  verdict_if_false_ = ReferenceVerdict::kCorroborated;
+  run_tracker(10s);
+  source_error_ = 30ms;
+  run_tracker(1min);
+  EXPECT_TRUE(is_true(get_reference()));
+}
+
+TEST_F(ReferenceTrackerTest, StepFromARefutedTimeIsACorrection) {
+  source_error_ = 300ms;
+  run_tracker(10s);
+  source_error_ = 0ms;
+  verdict_if_false_ = ReferenceVerdict::kRefuted;
+  run_tracker(2s);
+  EXPECT_EQ(get_reference().state, ReferenceState::kTracking);
+}
+
+TEST_F(ReferenceTrackerTest, UnconfirmedStepIsNeverAccepted) {
+  verdict_if_true_ = ReferenceVerdict::kCorroborated;
+  run_tracker(10s);
+  for (const Duration step : {9ms, 60ms}) {
+    source_error_ = step;
+    run_tracker(2h);
+    EXPECT_TRUE(is_true(get_reference()));
+    EXPECT_LE(get_reference().error, source_bound_ + (step / 2));
+    source_error_ = 1ms;
+    run_tracker(10s);
+    EXPECT_EQ(get_reference().state, ReferenceState::kTracking);
+  }
+}
+
+TEST_F(ReferenceTrackerTest, TwoReadingsGiveNoSkew) {
+  for (const Duration error : {1500us, -1500us}) {
+    source_error_ = error;
+    run_tracker(kReferenceReadingInterval);
+  }
+  source_error_.reset();
+  run_tracker(10s);
+  EXPECT_TRUE(is_true(get_reference()));
+}
+
+TEST_F(ReferenceTrackerTest, SourceThatMovesFasterThanAnOscillatorGivesNoSkew) {
+  source_bound_ = 16ms;
+  for (source_error_ = -15ms; source_error_ < 15ms; *source_error_ += 1ms) run_tracker(kReferenceReadingInterval);
+  source_error_.reset();
+  run_tracker(5s);
+  EXPECT_TRUE(is_true(get_reference()));
+}
+
+TEST_F(ReferenceTrackerTest, CoarseSteppedSiblingGivesNothingToAGatewayWithoutReadings) {
+  tracker_.inherit_reference(
+      {.state = ReferenceState::kStepped, .time = now_, .offset = get_true_offset() + 1s, .error = 30ms});
+  run_tracker(1s);
+  EXPECT_EQ(get_reference().state, ReferenceState::kTracking);
 }
 
 TEST_F(ReferenceTrackerTest, SilentSourceIsHeldOverWithAGrowingErrorAndThenDropped) {

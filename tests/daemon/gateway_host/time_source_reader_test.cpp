@@ -3,8 +3,10 @@
 #include <gtest/gtest.h>
 
 #include <atomic>
+#include <fstream>
 
 #include "core/gateway/gateway_network.h"
+#include "platform/runtime/process_clock.h"
 #include "support/temporary_directory.h"
 
 namespace viewcast::gateway_test {
@@ -56,6 +58,42 @@ TEST_F(TimeSourceReaderTest, DiskRemembersThatChronydAnsweredUntilTheSourceIsTur
   EXPECT_TRUE(has_time_source_at_start(chrony));
   EXPECT_FALSE(has_time_source_at_start({}));
   EXPECT_FALSE(has_time_source_at_start(chrony));
+}
+
+TEST_F(TimeSourceReaderTest, RestartedGatewayNoticesAStepUnlessTheSourceIsReconfigured) {
+  // The gateway's first readings are an hour ahead of the wall clock if has_earlier_readings.
+  const auto start_gateway = [this](Duration stated_error, bool has_earlier_readings) {
+    GatewayNode node(make_address(0, 0), make_config(0), 1);
+    for (Duration age = 2s; has_earlier_readings && age > 0s; age -= kReferenceReadingInterval) {
+      const ClockSample sample = sample_wall_clock();
+      node.gateway.record_reference_reading({sample.time - age, sample.value - age + 1h, stated_error});
+    }
+    UdpHost host(kLoopback);
+    const TimeSourceReader reader({.wall_clock_error = stated_error}, directory_.get_path() / "gateway.time",
+                                  node.gateway, host);
+    node.gateway.advance(read_process_clock());
+    return node.gateway.get_status(read_process_clock()).time.reference_state;
+  };
+  EXPECT_EQ(start_gateway(2ms, true), ReferenceState::kStepped);
+  EXPECT_EQ(start_gateway(2ms, false), ReferenceState::kStepped);
+  EXPECT_NE(start_gateway(3ms, false), ReferenceState::kStepped);
+}
+
+TEST_F(TimeSourceReaderTest, FailedWriteOfTheMarkerIsRetried) {
+  is_answering_ = true;
+  const std::filesystem::path state_directory = directory_.get_path() / "state";
+  // On a loaded machine, an answer may miss the reader's timeout.
+  for (int attempt_count = 0; !std::filesystem::exists(state_directory / "gateway.time"); ++attempt_count) {
+    ASSERT_LT(attempt_count, 100);
+    std::filesystem::remove_all(state_directory);
+    std::ofstream(state_directory) << "a file in the way";
+    GatewayNode node(make_address(0, 0), make_config(0), 1);
+    UdpHost host(kLoopback);
+    const TimeSourceReader reader({.chrony_address = chronyd_host_.get_local_address()},
+                                  state_directory / "gateway.time", node.gateway, host);
+    std::this_thread::sleep_for(20ms);
+    std::filesystem::remove(state_directory);
+  }
 }
 
 }  // namespace

@@ -1,0 +1,125 @@
+// What a viewer is told about true time after clocks pause or step. Site 0 has two gateways, and two others have one.
+#include <gtest/gtest.h>
+
+#include "core/clock/reference_reading.h"
+#include "core/gateway/gateway_network.h"
+
+namespace viewcast::gateway_test {
+namespace {
+
+class ReferenceStepTest : public testing::Test {
+ protected:
+  static constexpr Duration kEpoch = 1'800'000'000s;
+
+  ReferenceStepTest() {
+    network_.site_delay = 150ms;
+    for (size_t index = 0; index < gateways_.size(); ++index) start_gateway(index);
+    run_for(8s);
+  }
+
+  // With an empty disk.
+  void start_gateway(size_t index) {
+    const size_t site_index = std::max<size_t>(index, 1) - 1;
+    GatewayConfig config = index < 2 ? make_config(0, static_cast<uint16_t>(index), 2) : make_config(site_index);
+    if (site_index > 0) config.peers = {{make_site_name(0), make_config(0, 0, 2).public_addresses}};
+    if (site_index == 0) config.peers = {{make_site_name(1), make_config(1).public_addresses}};
+    gateways_.at(index) = &network_.start_gateway(site_index, config);
+    if (index == 0) viewer_ = &network_.connect_peer(*gateways_[0], {Role::kViewer, make_site_name(0), 0, "wall"});
+  }
+
+  void run_for(Duration duration) {
+    for (; duration > 0us; duration -= kReferenceReadingInterval) {
+      for (size_t index = 0; GatewayNode * node : gateways_) {
+        if (const auto error = source_errors_.at(index++))
+          node->gateway.record_reference_reading({node->get_time(), kEpoch + node->true_time + *error, 1ms});
+      }
+      network_.run_for(kReferenceReadingInterval);
+    }
+  }
+
+  // The first gateway's clock stands still, and its packets are lost.
+  void pause_clock(Duration duration) {
+    const auto is_reachable =
+        std::exchange(network_.is_reachable, [](const SocketAddress& source, const SocketAddress& destination) {
+          return source != make_address(0, 0) && destination != make_address(0, 0);
+        });
+    for (; duration > 0us; duration -= 1ms) {
+      network_.run_for(1ms);
+      gateways_[0]->clock_offset -= 1ms;
+    }
+    network_.is_reachable = is_reachable;
+  }
+
+  // Returns the stated error.
+  Duration expect_true_reference(Duration leap = 0s) {
+    const TimeReference reference =
+        viewer_->find_message<GatewayClock>(Topic::kTimeReference).value_or(GatewayClock{}).reference;
+    const Duration deviation =
+        reference.get_offset(gateways_[0]->get_time()) + gateways_[0]->clock_offset - kEpoch - leap;
+    EXPECT_TRUE(reference.is_trusted());
+    EXPECT_LE(std::abs(deviation.count()), reference.error.count());
+    return reference.error;
+  }
+
+  GatewayNetwork network_;
+  std::array<GatewayNode*, 4> gateways_{};
+  std::array<std::optional<Duration>, 4> source_errors_{0ms, 0ms, 0ms, 0ms};
+  ScriptedPeer* viewer_ = nullptr;
+};
+
+TEST_F(ReferenceStepTest, PauseOfTheMachineIsNoFaultOfTheSource) {
+  for (const Duration pause : {120ms, 15ms, 400ms}) {
+    pause_clock(pause);
+    run_for(3s);
+    EXPECT_LT(expect_true_reference(), 2ms) << pause.count();
+    run_for(10s);
+    EXPECT_LT(expect_true_reference(), 2ms) << pause.count();
+  }
+}
+
+TEST_F(ReferenceStepTest, SourceThatPausesWithTheMachineIsCorrected) {
+  pause_clock(120ms);
+  source_errors_[0] = -120ms;
+  run_for(6s);
+  expect_true_reference();
+  source_errors_[0] = 0ms;
+  run_for(1s);
+  EXPECT_LT(expect_true_reference(), 2ms);
+}
+
+TEST_F(ReferenceStepTest, RebootedGatewayCoversItsSiblingEvenAfterThatStops) {
+  source_errors_[0] = 9ms;
+  start_gateway(0);
+  run_for(3s);
+  expect_true_reference();
+  network_.is_reachable = [](const SocketAddress& source, const SocketAddress&) {
+    return source != make_address(0, 1);
+  };
+  run_for(15s);
+  expect_true_reference();
+  source_errors_[0] = 0ms;
+  run_for(1s);
+  EXPECT_LT(expect_true_reference(), 2ms);
+}
+
+TEST_F(ReferenceStepTest, LeapSecondIsAccepted) {
+  source_errors_.fill(-1s);
+  run_for(4s);
+  EXPECT_LT(expect_true_reference(-1s), 2ms);
+}
+
+TEST_F(ReferenceStepTest, StepThatOneSiteNeitherSharesNorWouldNoticeIsNotAccepted) {
+  source_errors_ = {60ms, 60ms, 60ms, 0ms};
+  run_for(10s);
+  expect_true_reference();
+}
+
+TEST_F(ReferenceStepTest, InheritedHoldoverHasAMeasuredSkew) {
+  source_errors_[0] = source_errors_[1] = std::nullopt;
+  start_gateway(0);
+  run_for(60s);
+  EXPECT_LT(expect_true_reference(), 5ms);
+}
+
+}  // namespace
+}  // namespace viewcast::gateway_test
