@@ -3,7 +3,6 @@
 Expected (monitoring.md): once the status says that it has stopped responding, it is not listed among the watchers.
 """
 
-import signal
 import time
 
 from harness.browser import HTTP_PORT, start_studio
@@ -18,10 +17,11 @@ def check_watchers():
         [VIEWCAST, "viewer", *get_connection_options("a", "viewer-display"), "--stream", "a/0"], "viewer.log"
     )
     wait_for_precondition(lambda: read_status(HTTP_PORT)["watchers"], "a watcher")
-    viewer.send_signal(signal.SIGTERM if IS_CONTROL else signal.SIGKILL)
+    if not IS_CONTROL:
+        viewer.kill()
     time.sleep(7)
     watchers = read_status(HTTP_PORT)["watchers"]
-    return not watchers, "no watcher after 7 s", watchers
+    return bool(watchers) == IS_CONTROL, "only a running viewer as a watcher after 7 s", watchers
 
 
 run_case(check_watchers, expected_failure="intermittent")

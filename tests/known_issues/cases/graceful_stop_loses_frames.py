@@ -35,7 +35,7 @@ def check_losses():
     space.limit_rate("a", 17)
     space.start_sites()
     space.start_cameras("a", layer_sizes=[24_000], size_jitter=0.1)
-    space.set_publish_delay("a", 50)
+    space.set_camera_options("a", publish_delay_us=50_000)
     log = space.open_viewer("b", STREAMS)
     log.require_frames("a/2", 135)
     stop_times = []

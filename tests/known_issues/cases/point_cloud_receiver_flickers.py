@@ -4,23 +4,16 @@ Expected (sdk.md, "Keep drawing its last frame, or it flickers"): every point cl
 """
 
 import itertools
-import os
 import subprocess
 import time
 
 import viewcast
-from harness.case import BUILD_DIRECTORY, IS_CONTROL, SOURCE_DIRECTORY, MissingDependencyError, run_case, start_thread
+from harness.case import IS_CONTROL, run_case, start_thread
+from harness.csharp_program import build_csharp_program
 from harness.loopback_space import create_space, get_credential, start_gateway
 from viewcast import rgbd
 
 GATEWAY = "127.0.0.1:7400"
-PROJECT = f"""<Project Sdk="Microsoft.NET.Sdk">
-  <PropertyGroup>
-    <OutputType>Exe</OutputType><TargetFramework>net8.0</TargetFramework><UseAppHost>false</UseAppHost>
-    <ImplicitUsings>enable</ImplicitUsings>
-  </PropertyGroup>
-  <ItemGroup><ProjectReference Include="{SOURCE_DIRECTORY}/bindings/csharp/Viewcast.Managed.csproj" /></ItemGroup>
-</Project>"""
 PROGRAM = """
 using Viewcast;
 var options = new ViewerOptions { AcceptsPartialFrames = true, SyncScope = SyncScope.Site };
@@ -44,23 +37,13 @@ def publish_images(camera_index, tick_stride):
 
 
 def check_point_counts():
-    if not (BUILD_DIRECTORY / "csharp").exists():
-        raise MissingDependencyError("needs the .NET SDK of `./run csharp`")
-    project_directory = "./renderer"
-    os.makedirs(project_directory)
-    for name, text in (("Renderer.csproj", PROJECT), ("Program.cs", PROGRAM)):
-        with open(f"{project_directory}/{name}", "w") as file:
-            file.write(text)
-    dotnet = f"{SOURCE_DIRECTORY}/scripts/dotnet.sh"
-    options = ["--source", os.getcwd(), "--disable-build-servers", "-p:NuGetAudit=false", "--verbosity", "quiet"]
-    subprocess.run([dotnet, "build", project_directory, "--artifacts-path", "./out", *options], check=True)
+    command = build_csharp_program(PROGRAM)
     create_space(["nyc"])
     start_gateway("nyc", 0, GATEWAY)
     time.sleep(2)
     for arguments in ((0, 1), (1, 1 if IS_CONTROL else 3)):
         start_thread(publish_images, *arguments)
-    program = "./out/bin/Renderer/debug/Renderer.dll"
-    output = subprocess.check_output([dotnet, program, get_credential("nyc", "viewer-display"), GATEWAY], timeout=30)
+    output = subprocess.check_output([*command, get_credential("nyc", "viewer-display"), GATEWAY], timeout=30)
     point_counts = list(map(int, output.split()))
     if len(point_counts) < 15:
         raise RuntimeError(f"only {len(point_counts)} point clouds arrived")

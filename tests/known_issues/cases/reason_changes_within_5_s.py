@@ -24,9 +24,9 @@ def check_reasons():
     wait_for_precondition(lambda: log.statuses.get("a/0", "").startswith("bandwidth"), "a refusal for bandwidth")
     time.sleep(3)
     for index in range(4):
-        space.set_publish_delay("a", 0 if IS_CONTROL and index % 2 else 400)
+        space.set_camera_options("a", publish_delay_us=0 if IS_CONTROL and index % 2 else 400_000)
         time.sleep(3)
-        space.set_publish_delay("a", 0)
+        space.set_camera_options("a", publish_delay_us=0)
         time.sleep(4)
     change_times = [
         second.start_time

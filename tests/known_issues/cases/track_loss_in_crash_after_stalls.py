@@ -4,7 +4,6 @@ crashes.
 Expected (tracks.md): the copies cover the crash, so the subscriber at the other site misses no message.
 """
 
-import signal
 import time
 
 from harness.case import IS_CONTROL, require_condition, run_case
@@ -19,11 +18,8 @@ def check_losses():
     log = space.open_subscriber("b", ["a/music"])
     time.sleep(33)  # Stalls during the start count for up to 30 s.
     active_index = space.find_active_index("a")
-    standby = space.processes[f"a-{1 - active_index}"]
     for _ in range(0 if IS_CONTROL else 2):
-        standby.send_signal(signal.SIGSTOP)
-        time.sleep(0.08)
-        standby.send_signal(signal.SIGCONT)
+        space.pause_process(f"a-{1 - active_index}", 0.08)
         time.sleep(0.42)
     time.sleep(2.5)
     require_condition(log.count_messages("a/music", 1) > 90, "no messages before the crash")

@@ -59,7 +59,8 @@ def wait_for_precondition(condition, description, timeout_s=20):
 def run_command(*arguments, check=True, **options):
     result = subprocess.run(list(map(str, arguments)), capture_output=True, errors="replace", **options)
     require_condition(
-        not check or result.returncode == 0, f"{arguments}: exit code {result.returncode}: {result.stderr}"
+        not check or result.returncode == 0,
+        f"{arguments}: exit code {result.returncode}: {result.stderr or result.stdout}",
     )
     return result
 

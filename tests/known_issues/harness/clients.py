@@ -72,9 +72,9 @@ class ViewerLog:
     def require_frames(self, stream, frame_count=15):
         wait_for_precondition(lambda: len(self.frames[stream]) >= frame_count, f"{frame_count} frames of {stream}", 30)
 
-    def check_recent_delivery(self, streams):
+    def check_recent_delivery(self, streams, layer_count=1):
         """Returns the result of a case that expects 90% of the frames of the last 10 s, at 15 frames a second."""
-        counts = [self.count_frames(stream, 10) for stream in streams]
+        counts = [self.count_frames(stream, 10, layer_count) for stream in streams]
         return min(counts) >= 135, f"135 of 150 frames of each of {streams}", f"{counts}, with {self.statuses}"
 
     def get_longest_gap_s(self, stream, start_time):

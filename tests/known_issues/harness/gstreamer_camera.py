@@ -16,6 +16,18 @@ def require_plugin():
     require_feature("the plugin of `./run gstreamer`", "gst-inspect-1.0", "viewcastsink")
 
 
+def import_gstreamer():
+    """Returns the module Gst, which `./run gstreamer` installs."""
+    require_plugin()
+    import gi
+
+    gi.require_version("Gst", "1.0")
+    from gi.repository import Gst
+
+    Gst.init(None)
+    return Gst
+
+
 def format_connection_properties(credential_name):
     return f"gateways={GATEWAY_ADDRESS} credential={get_credential('a', credential_name)}"
 

@@ -1,11 +1,13 @@
 """Gateways with hand-written files on the loopback interface."""
 
 import math
+import struct
 import sys
 from pathlib import Path
 
 import viewcast
 from harness.case import HARNESS_DIRECTORY, VIEWCAST, run_viewcast, start_process
+from harness.clients import make_camera_command
 
 GATEWAY_ADDRESS = "127.0.0.1:7400"
 TIME_TABLE = "[time]\nwall_clock_error_ms = 1\n"
@@ -59,6 +61,20 @@ def start_single_site(tracks=(), tables=""):
     """Creates a space of the site "a", and returns the process of its gateway at GATEWAY_ADDRESS."""
     create_space(["a"], tracks=tracks)
     return start_gateway("a", 0, GATEWAY_ADDRESS, tables=TIME_TABLE + tables)
+
+
+def start_file_camera(index):
+    """Starts a camera of the site of start_single_site."""
+    command = make_camera_command(get_credential("a", f"camera-{index}"), [GATEWAY_ADDRESS], 2000)
+    return start_process(command, "camera.log")
+
+
+def start_tone_sender():
+    """Publishes a tone of 40 s as the track a/music of start_single_site."""
+    period = b"".join(struct.pack("<h", int(8000 * math.sin(index * math.tau / 60))) * 2 for index in range(60))
+    Path("tone.raw").write_bytes(period * (40 * 48_000 // 60))
+    command = [VIEWCAST, "audio", "send", *get_connection_options("a", "track-music"), "--input", "tone.raw"]
+    return start_process(command, "send.log")
 
 
 def start_delay_proxy(listen_port, target_port, delay_ms):

@@ -1,6 +1,7 @@
 """The processes that WanSpace starts. Usage: python3 -m harness.wan_programs FUNCTION JSON_ARGUMENTS"""
 
 import collections
+import dataclasses
 import heapq
 import itertools
 import json
@@ -18,24 +19,25 @@ from harness.case import start_thread
 from viewcast.tracks import LimitError, TrackClient
 
 
-def publish_frames(
-    gateways,
-    credentials,
-    layer_sizes=(2000,),
-    keyframe_interval=1,
-    keyframe_factor=1,
-    size_jitter=0,
-    frames_per_second=15,
-):
-    """Prints the time and the key-frame requests of each frame. A line on stdin sets the publish delay in ms.
+@dataclasses.dataclass
+class CameraOptions:
+    layer_sizes: tuple = (2000,)
+    keyframe_interval: int = 1  # With 0, only a request causes a key frame.
+    keyframe_factor: float = 1
+    size_jitter: float = 0
+    publish_delay_us: int = 0
+    follows_advice: bool = False
 
-    With a `keyframe_interval` of 0, only a request causes a key frame.
-    """
-    utilities = [(index + 1) / len(layer_sizes) for index in range(len(layer_sizes))]
-    publish_delay_us = 0
+
+def publish_frames(gateways, credentials, frames_per_second=15, **initial_options):
+    """Prints the time and the key-frame requests of each frame. A JSON line on stdin changes CameraOptions."""
+    options = CameraOptions(**initial_options)
+    utilities = [(index + 1) / len(options.layer_sizes) for index in range(len(options.layer_sizes))]
 
     def make_layer(size, is_keyframe):
-        factor = (keyframe_factor if is_keyframe else 1) * random.uniform(1 - size_jitter, 1 + size_jitter)
+        factor = (options.keyframe_factor if is_keyframe else 1) * random.uniform(
+            1 - options.size_jitter, 1 + options.size_jitter
+        )
         return viewcast.Layer(bytes(int(size * factor)), is_keyframe)
 
     def run_camera(credential):
@@ -45,9 +47,9 @@ def publish_frames(
         pipeline, keyframe_phase = collections.deque(), random.randrange(1000)
         for frame_index in itertools.count():
             tick_us = publisher.take_tick_us()
-            while pipeline and pipeline[0][0] + publish_delay_us <= tick_us:
+            while pipeline and pipeline[0][0] + options.publish_delay_us <= tick_us:
                 time_us, (base, *upper_layers) = pipeline.popleft()
-                publisher.wait_until(time_us + publish_delay_us)
+                publisher.wait_until(time_us + options.publish_delay_us)
                 publisher.publish_frame(
                     base.payload,
                     capture_time_us=time_us,
@@ -56,18 +58,22 @@ def publish_frames(
                     upper_layers=upper_layers,
                 )
             publisher.wait_until(tick_us)
-            requests = [publisher.take_keyframe_request(index) for index in range(len(layer_sizes))]
+            requests = [publisher.take_keyframe_request(index) for index in range(len(options.layer_sizes))]
             is_due = frame_index == 0 or (
-                keyframe_interval > 0 and (frame_index + keyframe_phase) % keyframe_interval == 0
+                options.keyframe_interval > 0 and (frame_index + keyframe_phase) % options.keyframe_interval == 0
             )
-            layers = [make_layer(size, is_due or requests[index]) for index, size in enumerate(layer_sizes)]
+            sizes = list(options.layer_sizes)
+            for index in range(len(sizes) if options.follows_advice else 0):
+                advised_size = publisher.get_layer_advice(index).target_bits_per_second / 8 / frames_per_second
+                sizes[index] = min(sizes[index], advised_size or math.inf)
+            layers = [make_layer(size, is_due or requests[index]) for index, size in enumerate(sizes)]
             pipeline.append((tick_us, layers))
             os.write(1, f"{json.dumps([time.monotonic(), requests])}\n".encode())
 
     for credential in credentials:
         start_thread(run_camera, credential)
     for line in sys.stdin:
-        publish_delay_us = 1000 * int(line)
+        options = dataclasses.replace(options, **json.loads(line))
 
 
 def publish_messages(gateways, credential, messages_per_second, message_size=100):

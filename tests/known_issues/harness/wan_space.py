@@ -116,6 +116,11 @@ class WanSpace:
         process.send_signal(signal_number)
         process.wait()
 
+    def pause_process(self, name, duration_s):
+        self.processes[name].send_signal(signal.SIGSTOP)
+        time.sleep(duration_s)
+        self.processes[name].send_signal(signal.SIGCONT)
+
     def list_exited_processes(self):
         return {name: process.returncode for name, process in self.processes.items() if process.poll() is not None}
 
@@ -188,8 +193,8 @@ class WanSpace:
         arguments = {"gateways": self.get_addresses(site), "credentials": credentials, **options}
         self._start_program(f"{site}-cameras", "publish_frames", arguments)
 
-    def set_publish_delay(self, site, delay_ms):
-        self._write_line(f"{site}-cameras", delay_ms)
+    def set_camera_options(self, site, **options):
+        self._write_line(f"{site}-cameras", json.dumps(options))
 
     def list_keyframe_requests(self, site, start_time):
         """Returns a flag for each layer of each frame that the cameras of `site` captured since `start_time`."""

@@ -1,0 +1,9 @@
+# Bug: no notice for stage at picture edge
+
+- **Found by** an independent tester (a model), on 0.3.0.
+- **Trigger.** The viewer page looks at a dancer's head, so the centre of her stage is outside the picture. Her cameras
+  are killed.
+- **How it showed.** The test expected a notice; got ''.
+- **Cause,** by reading. `scene_description.ts` tests only one point of each stage.
+- **Fix.** None yet.
+- **Test.** `tests/known_issues/cases/no_notice_for_stage_at_picture_edge.py`, an expected failure.

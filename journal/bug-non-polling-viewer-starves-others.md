@@ -1,0 +1,12 @@
+# Bug: non polling viewer starves others
+
+- **Found by** an independent tester (a model), on 0.3.0.
+- **Trigger.** Four inter-coded streams use 12 of an uplink's 15 Mbps. A second viewer, inside the source's studio, does
+  not poll.
+- **How it showed.** The test expected 135 of 150 frames of each of ['a/0', 'a/1', 'a/2', 'a/3']; got [151, 151, 151,
+  0], with {'a/3': 'bandwidth/uplink_full', 'a/0': 'granted', 'a/1': 'granted', 'a/2': 'granted'}.
+- **Cause,** by reading. `viewer_core.cpp` expires each unpolled key frame and then requests another;
+  `stream_buffer.cpp` does not consider whether the application takes frames. The gateway's back-off
+  (`keyframe_router.cpp`) leaves about 1 per second.
+- **Fix.** None yet.
+- **Test.** `tests/known_issues/cases/non_polling_viewer_starves_others.py`, an expected failure.
