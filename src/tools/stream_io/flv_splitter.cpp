@@ -3,7 +3,8 @@
 // frame.
 //
 // An encoder that restarts writes a new file header, within a tag if it was killed. Its 13 bytes end with four zeros,
-// and cannot occur in H.264, so they restart the parser wherever they are.
+// and cannot occur in H.264, so they restart the parser wherever they are. A tag whose last bytes may be the start of
+// such a header waits for the next byte that decides it.
 #include <fmt/core.h>
 
 #include <algorithm>
@@ -59,15 +60,16 @@ class FlvSplitter final : public FrameSplitter {
     size_t start = 0;
     for (size_t index = 0; index < chunk.size(); ++index) {
       if (!match_file_header(chunk[index])) continue;
-      if (has_file_header_) read_tags(chunk.subspan(start, index - start));
+      if (has_file_header_) read_tags(chunk.subspan(start, index + 1 - start), kFileHeader.size());
       has_file_header_ = true;
       buffer_.assign(kPreviousSizeSize, 0);
       start = index + 1;
     }
-    if (has_file_header_) read_tags(chunk.subspan(start));
+    if (has_file_header_) read_tags(chunk.subspan(start), matched_size_);
   }
 
   void finish_stream() override {
+    read_tags({}, 0);
     if (buffer_.size() > kPreviousSizeSize) {
       throw InputError(fmt::format("the input ends {} bytes into an FLV tag", buffer_.size() - kPreviousSizeSize));
     }
@@ -87,15 +89,15 @@ class FlvSplitter final : public FrameSplitter {
     return false;
   }
 
-  // The buffer holds one tag at most, and a tag's size has 24 bits.
-  void read_tags(ByteSpan chunk) {
+  // The buffer holds one tag at most, and a tag's size has 24 bits. The last withheld_size bytes are not parsed.
+  void read_tags(ByteSpan chunk, size_t withheld_size) {
     buffer_.insert(buffer_.end(), chunk.begin(), chunk.end());
-    ByteSpan rest = buffer_;
+    withheld_size = std::min(withheld_size, buffer_.size());
+    ByteSpan rest = ByteSpan(buffer_).first(buffer_.size() - withheld_size);
     while (rest.size() >= kTagHeaderSize) {
       ByteSpan header = rest.subspan(kPreviousSizeSize);
       const uint32_t type = take_big_endian(header, 1);
       if (type != kVideoTag && type != kAudioTag && type != kScriptTag) {
-        if (rest.size() < kPreviousSizeSize + kFileHeader.size()) break;
         throw InputError(fmt::format("FLV tag type = {} is not audio, video or script data", type));
       }
       const size_t tag_size = kTagHeaderSize + take_big_endian(header, 3);
@@ -105,7 +107,7 @@ class FlvSplitter final : public FrameSplitter {
       timestamp_ = std::chrono::milliseconds(take_big_endian(header, 1) << 24 | low_bits);
       if (type == kVideoTag) read_video_tag(body);
     }
-    buffer_.erase(buffer_.begin(), buffer_.end() - std::ssize(rest));
+    buffer_.erase(buffer_.begin(), buffer_.end() - static_cast<ptrdiff_t>(rest.size() + withheld_size));
   }
 
   void read_video_tag(ByteSpan body) {

@@ -24,8 +24,9 @@ struct EncodedFrame {
   std::optional<Duration> timestamp;      // On the encoder's timeline.
   std::optional<TimePoint> capture_time;  // On CLOCK_MONOTONIC.
   std::vector<EncodedLayer> upper_layers;
-  bool is_recovery_point = false;  // Intra refresh or an open GOP starts here.
-  bool is_reordered = false;       // The encoder uses B-frames.
+  bool is_recovery_point = false;    // Intra refresh or an open GOP starts here.
+  bool is_reordered = false;         // The encoder uses B-frames.
+  TimePoint estimated_capture_time;  // From its arrival; InputReader sets it.
 
   // Of all layers.
   [[nodiscard]] size_t get_size() const;

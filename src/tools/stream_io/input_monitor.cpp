@@ -17,12 +17,13 @@ constexpr size_t kIntervalCount = 9;
 
 }  // namespace
 
-void InputMonitor::record_frame(const EncodedFrame& frame, uint64_t dropped_frame_count, double frames_per_second) {
-  progress_time_ = read_process_clock();
-  const TimePoint capture_time = frame.capture_time.value_or(capture_time_);
+void InputMonitor::record_capture(TimePoint capture_time) {
   capture_intervals_.push_back(capture_time - std::exchange(capture_time_, capture_time));
   if (capture_intervals_.size() > kIntervalCount) capture_intervals_.pop_front();
+}
 
+void InputMonitor::record_frame(const EncodedFrame& frame, uint64_t dropped_frame_count, double frames_per_second) {
+  progress_time_ = read_process_clock();
   // The interval is judged at its end, because only then is it known whether the encoder makes key frames at all.
   const bool is_keyframe = frame.upper_layers.empty() ? frame.is_keyframe : frame.upper_layers.back().is_keyframe;
   const double interval_s = static_cast<double>(dependent_frame_count_) / frames_per_second;

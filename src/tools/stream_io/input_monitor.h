@@ -11,7 +11,9 @@ namespace viewcast {
 
 class InputMonitor {
  public:
-  // `frame` has a capture time. dropped_frame_count is the total of the FrameBacklog.
+  // Of each frame that was read, also one that is dropped later.
+  void record_capture(TimePoint capture_time);
+  // `frame` was published. dropped_frame_count is the total of the FrameBacklog.
   void record_frame(const EncodedFrame& frame, uint64_t dropped_frame_count, double frames_per_second);
   // Call it regularly, from the first connection on.
   void check_stall();

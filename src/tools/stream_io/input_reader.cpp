@@ -27,10 +27,9 @@ void validate_path(const std::string& path, const InputOptions& options) {
 
 }  // namespace
 
-InputReader::InputReader(const InputOptions& options, WarningHandler on_warning)
+InputReader::InputReader(const InputOptions& options, InputMonitor& monitor)
     : may_block_writer_(!options.is_live && !options.is_free_running),
-      is_free_running_(options.is_free_running),
-      on_warning_(std::move(on_warning)),
+      monitor_(monitor),
       backlog_(options.is_live && !options.is_free_running),
       pairer_(!may_block_writer_),
       estimator_(from_milliseconds(options.capture_delay_ms)) {
@@ -49,8 +48,8 @@ void InputReader::add_source(const std::vector<std::string>& paths, const InputO
 }
 
 void InputReader::queue_frame(TimePoint now, EncodedFrame frame) {
-  if (!is_free_running_ || !frame.capture_time)
-    frame.capture_time = estimator_.estimate_capture_time(now, frame.timestamp);
+  frame.estimated_capture_time = estimator_.estimate_capture_time(now, frame.timestamp);
+  monitor_.record_capture(frame.estimated_capture_time);
   backlog_.add_frame(std::move(frame));
 }
 
@@ -72,6 +71,7 @@ void InputReader::poll_sources(Duration timeout) {
   ppoll(requests.data(), requests.size(), &limit, nullptr);
   for (size_t layer = 0; layer < sources_.size(); ++layer) {
     if (requests[layer].revents != 0) sources_[layer].read_chunk();
+    if (sources_[layer].get_file_descriptor() < 0) pairer_.end_input(layer);
   }
   queue_joined_frames();
 }
@@ -79,7 +79,7 @@ void InputReader::poll_sources(Duration timeout) {
 void InputReader::queue_joined_frames() {
   const TimePoint now(read_api_clock());
   while (auto frame = pairer_.take_frame(now)) {
-    if (!pairer_.get_warning().empty()) on_warning_(pairer_.get_warning());
+    if (!pairer_.get_warning().empty()) monitor_.log_warning(pairer_.get_warning());
     queue_frame(now, *std::move(frame));
   }
   if (may_block_writer_ || (!pairer_.is_full(0) && !pairer_.is_full(1))) return;
@@ -87,11 +87,10 @@ void InputReader::queue_joined_frames() {
       fmt::format("{} has a lower frame rate, or other timestamps", pairer_.is_full(0) ? "--input" : "--preview"));
 }
 
+// A live camera does not wait for the end of its preview, whose writer may never have opened the pipe.
 bool InputReader::is_input_ended() const {
-  for (size_t layer = 0; layer < sources_.size(); ++layer) {
-    if (sources_[layer].get_file_descriptor() < 0 && !pairer_.has_frames(layer)) return true;
-  }
-  return false;
+  return sources_.back().get_file_descriptor() < 0 && !pairer_.has_frames(0) && !pairer_.has_frames(1) &&
+         (!may_block_writer_ || sources_.front().get_file_descriptor() < 0);
 }
 
 }  // namespace viewcast

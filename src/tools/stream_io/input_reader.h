@@ -1,10 +1,11 @@
-// Reads a camera's input, and its preview if it has one, into a FrameBacklog. Each frame there has a capture time,
-// which is estimated from its arrival unless a free-running input states it.
+// Reads a camera's input, and its preview if it has one, into a FrameBacklog. Each frame there has an
+// estimated_capture_time.
 #pragma once
 
 #include <deque>
 
 #include "tools/stream_io/capture_time_estimator.h"
+#include "tools/stream_io/input_monitor.h"
 #include "tools/stream_io/input_source.h"
 #include "tools/stream_io/preview_pairer.h"
 
@@ -26,9 +27,7 @@ struct InputOptions {
 // Throws InputError, naming the file.
 class InputReader {
  public:
-  using WarningHandler = std::function<void(const std::string& message)>;
-
-  InputReader(const InputOptions& options, WarningHandler on_warning);
+  InputReader(const InputOptions& options, InputMonitor& monitor);
 
   // Returns after `timeout`, or earlier if the backlog is full or the input has ended. With returns_on_frame, it also
   // returns when the backlog has a frame.
@@ -44,8 +43,7 @@ class InputReader {
   [[nodiscard]] bool is_input_ended() const;
 
   bool may_block_writer_;
-  bool is_free_running_;
-  WarningHandler on_warning_;
+  InputMonitor& monitor_;
   FrameBacklog backlog_;
   PreviewPairer pairer_;
   CaptureTimeEstimator estimator_;

@@ -12,6 +12,8 @@ namespace {
 
 // FLV rounds each timestamp, and the offset of an encoder with B-frames, to 1 ms.
 constexpr Duration kTimestampTolerance = 2ms;
+// A muxer shifts the pictures of a file with sound by the delay of the audio encoder: 23 ms for AAC at 44.1 kHz.
+constexpr Duration kMaxAudioDelay = 65ms;
 // Stands in for the interval of frames without timestamps.
 constexpr Duration kNominalInterval = 1s;
 // A frame that waits longer for its partner has used half of the default deadline.
@@ -35,6 +37,11 @@ void PreviewPairer::add_frame(TimePoint now, size_t layer, EncodedFrame frame, u
   if (!frame.upper_layers.empty()) throw InputError("--preview needs inputs of one layer each");
   Input& input = inputs_.at(layer);
   const bool is_continued = input.last_position && input.last_position->segment_index == segment_index;
+  if (!is_continued) {
+    const Duration first_timestamp = frame.timestamp.value_or(0us);
+    input.timestamp_offset = first_timestamp <= kMaxAudioDelay ? first_timestamp : 0us;
+  }
+  if (frame.timestamp) *frame.timestamp -= input.timestamp_offset;
   const Duration last_timestamp = is_continued ? input.last_position->timestamp : -kNominalInterval;
   const Duration timestamp = frame.capture_time
                                  ? std::clamp(*frame.capture_time, TimePoint(), kNever).time_since_epoch()
@@ -73,7 +80,7 @@ bool PreviewPairer::is_full(size_t layer) const {
 bool PreviewPairer::has_stalled(TimePoint now, size_t layer) const {
   const TimePoint wait_start_time =
       std::max(inputs_[layer].last_arrival_time, inputs_[1 - layer].frames.front().arrival_time);
-  return is_live_ && (inputs_[layer].is_stalled || now > wait_start_time + kMaxWaitTime);
+  return inputs_[layer].is_ended || (is_live_ && (inputs_[layer].is_stalled || now > wait_start_time + kMaxWaitTime));
 }
 
 bool PreviewPairer::skips_position(size_t layer, const Position& position) const {
@@ -113,9 +120,10 @@ EncodedFrame PreviewPairer::take_unpaired_frame(size_t layer, bool has_partner_s
   if (!has_partner_stalled) count_unpaired_frame();
   inputs_[1 - layer].is_stalled = has_partner_stalled;
   inputs_[1].needs_keyframe |= inputs_[1].is_stalled;
-  warning_ = fmt::format("{} {}, so frames of {} are published alone", kInputNames[1 - layer],
-                         has_partner_stalled ? "has stalled" : "has a lower frame rate or other timestamps",
-                         kInputNames[layer]);
+  const char* stall_text = inputs_[1 - layer].is_ended ? "has ended" : "has stalled";
+  warning_ =
+      fmt::format("{} {}, so frames of {} are published alone", kInputNames[1 - layer],
+                  has_partner_stalled ? stall_text : "has a lower frame rate or other timestamps", kInputNames[layer]);
   taken_position_ = inputs_[layer].frames.front().position;
   EncodedFrame frame = inputs_[layer].take_frame();
   EncodedFrame partner{.timestamp = frame.timestamp, .capture_time = frame.capture_time};

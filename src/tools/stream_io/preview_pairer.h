@@ -1,8 +1,8 @@
 // Joins the frames of two encoders of one camera: the preview becomes layer 0, and the main frame layer 1.
 //
 // Frames pair by timestamp, or in order if they have none. A frame has no partner if the other input has passed its
-// timestamp, will pass it at its present frame rate, or has stalled. Such a frame is still published, and an empty
-// payload takes the place of the missing layer, so that layer's next frame remains decodable. The main layer of a
+// timestamp, will pass it at its present frame rate, or has stalled or ended. Such a frame is still published, and an
+// empty payload takes the place of the missing layer, so that layer's next frame remains decodable. The main layer of a
 // stalled input is omitted instead, so that viewers fall back on the preview.
 #pragma once
 
@@ -21,6 +21,8 @@ class PreviewPairer {
 
   // Throws InputError for a frame with several layers.
   void add_frame(TimePoint now, size_t layer, EncodedFrame frame, uint64_t segment_index);
+  // No frame of the other input waits for this one any more.
+  void end_input(size_t layer) { inputs_.at(layer).is_ended = true; }
   // Call it after add_frame until it is empty. Throws InputError if the inputs cannot be of the same captures.
   std::optional<EncodedFrame> take_frame(TimePoint now);
   // Whether the frames of `layer` that wait for partners have reached a limit of FrameBacklog.
@@ -48,9 +50,11 @@ class PreviewPairer {
     std::deque<WaitingFrame> frames;
     size_t byte_count = 0;
     std::optional<Position> last_position;
+    Duration timestamp_offset{};               // Of the current segment.
     std::array<Duration, 2> last_intervals{};  // Between timestamps.
     TimePoint last_arrival_time = kDistantPast;
     bool is_stalled = false;
+    bool is_ended = false;
     bool needs_keyframe = true;
   };
 

@@ -28,7 +28,7 @@ Publisher create_publisher(const ConnectionOptions& connection, const InputOptio
 class InputPublisher {
  public:
   InputPublisher(const ConnectionOptions& connection, const InputOptions& options)
-      : reader_(options, [this](const std::string& message) { monitor_.log_warning(message); }),
+      : reader_(options, monitor_),
         publisher_(create_publisher(connection, options)),
         connection_log_(connection),
         is_live_(options.is_live),
@@ -64,7 +64,7 @@ class InputPublisher {
     if (!has_connected_) return;
     const TimePoint min_capture_time(Duration(tick_time_us) - from_seconds(kMaxWaitPeriods / frames_per_second));
     while (const auto frame = reader_.get_backlog().take_frame()) {
-      if (!is_live_ || frame->capture_time >= min_capture_time) return publish_frame(*frame, tick_time_us);
+      if (!is_live_ || frame->estimated_capture_time >= min_capture_time) return publish_frame(*frame, tick_time_us);
       publish_frame(*frame, 0);
     }
   }
@@ -77,8 +77,9 @@ class InputPublisher {
 
   // With a tick_time_us of 0, the frame has its own capture time.
   void publish_frame(const EncodedFrame& frame, int64_t tick_time_us) {
-    const int64_t time_us =
-        tick_time_us != 0 ? tick_time_us : frame.capture_time.value_or(TimePoint()).time_since_epoch().count();
+    const int64_t time_us = tick_time_us != 0
+                                ? tick_time_us
+                                : frame.capture_time.value_or(frame.estimated_capture_time).time_since_epoch().count();
     capture_time_us_ = is_free_running_ ? time_us : std::max(time_us, capture_time_us_ + 1);
     try {
       publish_layers(publisher_, frame, capture_time_us_, tick_time_us);

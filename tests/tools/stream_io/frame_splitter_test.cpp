@@ -152,6 +152,23 @@ TEST(FlvSplitterTest, ResumesAtTheHeaderOfAnEncoderThatExitedOrWasKilledWithinAT
   }
 }
 
+TEST(FlvSplitterTest, NeverCompletesACutTagWithTheNextFileHeader) {
+  const ByteVector run = make_flv_stream({kConfigurationTag, kKeyframeTag});
+  for (size_t missing_size = 1; missing_size < 28; ++missing_size) {
+    ByteVector stream(run.data(), run.data() + run.size() - missing_size);
+    stream.insert(stream.end(), run.begin(), run.end());
+    for (const size_t chunk_size : {1, 7, 1000}) {
+      EXPECT_EQ(split_stream(stream, chunk_size, create_flv_splitter), split_stream(run, 1, create_flv_splitter));
+    }
+  }
+}
+
+TEST(FlvSplitterTest, EmitsAFrameThatEndsLikeTheStartOfAFileHeader) {
+  ByteVector tag = kKeyframeTag;
+  tag.back() = 'F';
+  EXPECT_EQ(split_stream(make_flv_stream({kConfigurationTag, tag, tag}), 1, create_flv_splitter).size(), 2);
+}
+
 TEST(FlvSplitterTest, RejectsAnUnknownTagWithoutWaitingForItsBody) {
   ByteVector stream = make_flv_stream({kConfigurationTag});
   stream.insert(stream.end(), 20, 'x');

@@ -1,8 +1,12 @@
 #include <gmock/gmock.h>
 
+#include <fstream>
+
 #include "core/base/error.h"
 #include "core/base/random.h"
+#include "support/temporary_directory.h"
 #include "tools/stream_io/capture_time_estimator.h"
+#include "tools/stream_io/input_reader.h"
 #include "tools/stream_io/preview_pairer.h"
 
 namespace viewcast {
@@ -84,6 +88,70 @@ TEST(PreviewPairerTest, AStalledInputLeavesTheOtherAndReturnsWithItsKeyframe) {
               FieldsAre("PM pm    _m_m_m^M _m _m _m Pm ", HasSubstr("--preview has stalled")));
   EXPECT_THAT(pair_inputs({"Ppppppppp", "Mm     mM"}),
               FieldsAre("PM pm    pppp p p pM ", HasSubstr("--input has stalled")));
+}
+
+TEST(PreviewPairerTest, PairsAnInputWhoseSoundHasShiftedItsTimestamps) {
+  PreviewPairer pairer(true);
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_FALSE(pass_frame(pairer, 0, {{'p'}, true, index * 67ms}, 0));
+    EXPECT_EQ(pass_frame(pairer, 1, {{'M'}, true, 23ms + (index * 67ms)}, 0),
+              (EncodedFrame{{'p'}, true, index * 67ms, {}, {{{'M'}, true}}}));
+  }
+}
+
+TEST(InputReaderTest, EitherInputContinuesAfterTheOtherHasEnded) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() / "frame";
+  std::ofstream(path) << "payload";
+  for (const auto& [main_count, preview_count] : {std::pair<size_t, size_t>(5, 2), {2, 5}}) {
+    InputMonitor monitor;
+    InputReader reader({.paths = std::vector(main_count, path),
+                        .preview_paths = std::vector(preview_count, path),
+                        .format = InputFormat::kFiles},
+                       monitor);
+    int frame_count = 0;
+    while (!reader.is_finished()) {
+      reader.read_for(1s, /*returns_on_frame=*/true);
+      while (reader.get_backlog().take_frame()) ++frame_count;
+    }
+    EXPECT_EQ(frame_count, 5);
+  }
+}
+
+TEST(InputReaderTest, ALiveInputKeepsItsStatedTimesAndItsRateIncludesDroppedFrames) {
+  std::array<int, 2> descriptors{};
+  ASSERT_EQ(pipe(descriptors.data()), 0);
+  const FileDescriptor read_end(descriptors[0]);
+  const FileDescriptor write_end(descriptors[1]);
+  const std::vector headers(12, FrameHeader{.version = 2, .is_keyframe = 1, .capture_time_us = 7});
+  ASSERT_GT(write(write_end.get(), headers.data(), std::span(headers).size_bytes()), 0);
+  InputMonitor monitor;
+  InputReader reader(
+      {.paths = {"/dev/fd/" + std::to_string(read_end.get())}, .format = InputFormat::kFramed, .is_live = true},
+      monitor);
+  reader.read_for(60s, /*returns_on_frame=*/true);
+  EXPECT_GT(reader.get_backlog().get_dropped_frame_count(), 0);
+  EXPECT_TRUE(monitor.is_faster_than(1));
+  EXPECT_EQ(reader.get_backlog().take_frame().value().capture_time, TimePoint(7us));
+}
+
+TEST(CaptureTimeEstimatorTest, FollowsASourceThatPausesOrIsSlowerThanItsTimestamps) {
+  for (const Duration period : {40ms, 44ms, 67ms}) {
+    CaptureTimeEstimator estimator(0ms);
+    for (int index = 0; index < 100; ++index) {
+      const TimePoint arrival_time((index * period) + (index < 50 ? 0ms : 400ms));
+      EXPECT_LT(arrival_time - estimator.estimate_capture_time(arrival_time, index * 40ms), index == 50 ? 460ms : 60ms);
+    }
+  }
+}
+
+TEST(CaptureTimeEstimatorTest, FramesBehindAStalledPipeKeepTheirAge) {
+  CaptureTimeEstimator estimator(0ms);
+  for (int index = 0; index < 50; ++index) {
+    const TimePoint capture_time(index * 40ms);
+    const TimePoint arrival_time = index < 10 ? capture_time : std::max(capture_time, TimePoint(1s + (index * 1ms)));
+    EXPECT_EQ(estimator.estimate_capture_time(arrival_time, index * 40ms), capture_time);
+  }
 }
 
 TEST(CaptureTimeEstimatorTest, TimestampsRemoveTheEncodersJitterAcrossDriftAndARestart) {
