@@ -15,13 +15,17 @@ def encode_record(opcode, fields):
     return struct.pack("<BQ", opcode, len(fields)) + fields
 
 
+def encode_strings(*strings):
+    return b"".join(struct.pack("<I", len(text)) + text for text in strings)
+
+
 def write_recording(path, periods_us, duration_us):
     """Each topic has one key frame, at its start. A payload is its recorded time, as text."""
     content = b"\x89MCAP0\r\n"
     messages = []
     for channel, (topic, period_us) in enumerate(periods_us.items()):
         encoding = b"viewcast.frame.v1" if topic[-1].isdigit() else b"viewcast.track.v1"
-        strings = b"".join(struct.pack("<I", len(text)) + text for text in (topic.encode(), encoding, b""))
+        strings = encode_strings(topic.encode(), encoding, b"")
         content += encode_record(4, struct.pack("<HH", channel, 0) + strings)
         messages += [(time_us, channel, index) for index, time_us in enumerate(range(0, duration_us + 1, period_us))]
     for time_us, channel, index in sorted(messages):
@@ -134,6 +138,21 @@ class ReplayTest(SiteTestCase):
             abs(frame.capture_time_us - message_times_us.get(int(frame.payload), 0)) for frame in self.frames[-20:]
         ]
         self.assertLess(sorted(lags_us)[5], 40_000)
+
+    def test_each_track_message_keeps_its_recorded_format(self):
+        content = b"\x89MCAP0\r\n"
+        for channel, name in enumerate([b"cues.v1", b"cues.v2"]):
+            strings = encode_strings(b"studio/music", b"viewcast.track.v1", encode_strings(b"format", name))
+            content += encode_record(4, struct.pack("<HH", channel, 0) + strings)
+            content += encode_record(5, struct.pack("<HIQQBQQ", channel, 0, channel, channel, 0, channel, 1) + name)
+        (self.site.directory / "take.mcap").write_bytes(content)
+        track = f"--track=studio/music={self.site.get_credential('track-music')}"
+        self.site.start_process([EXECUTABLE, "replay", "take.mcap", "--gateway", self.site.address, track, "--loop"])
+        formats = set()
+        for _ in range(4):
+            message = self.subscriber.wait_for_message(TIMEOUT_S)
+            formats.add((message.format, message.payload))
+        self.assertEqual(formats, {("cues.v1", b"cues.v1"), ("cues.v2", b"cues.v2")})
 
     def test_a_viewer_that_misses_the_only_key_frame_at_the_start_gets_the_take(self):
         late_viewer = self.enterContext(

@@ -92,6 +92,23 @@ class TrackTest(SiteTestCase):
         publisher.publish_message(bytes(8000))
         self.assertRaisesRegex(tracks.LimitError, "exceeds its bits_per_second = 100 ", publisher.publish_message, b"")
 
+    def test_a_rejected_message_leaves_no_gap_in_the_sequence(self):
+        publisher = self.create_client("track-music", bits_per_second=32_000, messages_per_second=100)
+        self.subscriber.set_subscriptions(["studio/music"])
+        wait_until(lambda: publisher.publish_message(b"") or self.subscriber.poll_message(), lambda: "no message")
+        accepted_count = 0
+        while accepted_count < 3:
+            try:
+                publisher.publish_message(bytes(8000))
+                accepted_count += 1
+            except tracks.LimitError:
+                time.sleep(0.02)
+        sequences = []
+        while len(sequences) < accepted_count:
+            if (message := self.subscriber.wait_for_message(TIMEOUT_S)).payload:
+                sequences.append(message.sequence)
+        self.assertEqual(sequences[-1] - sequences[0], 2)
+
     def test_exceeding_the_share_of_the_uplink_is_an_error(self):
         names = ("track-music", "track-copy", "track-dancers")
         publishers = [self.create_client(name, bits_per_second=2_000_000) for name in names]

@@ -19,6 +19,7 @@ void DataPublishers::receive_publication(PeerId peer, ByteSpan bytes) {
     ++context_.rejections.unauthorized_message_count;
   } else {
     publication->start_time = context_.transport.to_local_time(peer, publication->start_time);
+    publication->descriptor.epoch = publication->epoch;
     publishers_.try_emplace(peer, Publisher{.publication = std::move(*publication), .track = track});
   }
 }

@@ -9,6 +9,7 @@ namespace viewcast {
 namespace {
 
 constexpr std::string_view kWildcard = "*";
+constexpr size_t kMaxDescriptorCount = 32;
 
 std::optional<DataTrackId> parse_pattern(std::string_view pattern) {
   const size_t separator = pattern.find('/');
@@ -31,6 +32,29 @@ const char* get_state_name(DataTrackState state) {
   return state == DataTrackState::kOffAir ? "off_air" : "unreachable";
 }
 
+const DataTrackDescriptor* DataSubscriber::Track::find_descriptor(uint32_t epoch) const {
+  const auto descriptor = std::ranges::find(descriptors, std::optional(epoch), &DataTrackDescriptor::epoch);
+  if (descriptor != descriptors.end()) return &*descriptor;
+  return descriptors.front().epoch ? nullptr : &descriptors.front();
+}
+
+void DataSubscriber::Track::add_descriptor(const DataTrackDescriptor& descriptor) {
+  std::erase_if(descriptors, [&](const DataTrackDescriptor& other) { return other.epoch == descriptor.epoch; });
+  descriptors.push_front(descriptor);
+  if (descriptors.size() > kMaxDescriptorCount) descriptors.pop_back();
+}
+
+void DataSubscriber::Track::receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing) {
+  if (find_descriptor(packet.epoch) != nullptr) return buffer.receive_packet(now, std::move(packet), timing);
+  if (pending_packets.size() == DataBuffer::kMaxMessageCount) pending_packets.pop_front();
+  pending_packets.emplace_back(std::move(packet), timing);
+}
+
+void DataSubscriber::Track::discard_messages() {
+  pending_packets.clear();
+  buffer.discard_messages();
+}
+
 void DataSubscriber::add_gateway(PeerId gateway) {
   catalogs_[gateway].reset();
   is_request_stale_ = true;
@@ -42,7 +66,7 @@ void DataSubscriber::remove_gateway(PeerId gateway) {
 }
 
 void DataSubscriber::discard_messages() {
-  for (auto& [id, track] : tracks_) track.buffer.discard_messages();
+  for (auto& [id, track] : tracks_) track.discard_messages();
 }
 
 void DataSubscriber::receive_state(PeerId gateway, Topic topic, ByteSpan value) {
@@ -55,7 +79,7 @@ void DataSubscriber::receive_state(PeerId gateway, Topic topic, ByteSpan value) 
 
 void DataSubscriber::receive_packet(TimePoint now, PeerId gateway, DataPacket packet, const CaptureStamp& local_stamp) {
   const auto track = tracks_.find(packet.track);
-  if (track == tracks_.end()) return;
+  if (track == tracks_.end() || !track->second.is_subscribed) return;
   const FrameInfo info{.track = {.site = packet.track.site},
                        .capture_time = local_stamp.capture_time,
                        .clock_error = std::min(local_stamp.clock_error, kMaxClockError),
@@ -64,7 +88,7 @@ void DataSubscriber::receive_packet(TimePoint now, PeerId gateway, DataPacket pa
                                         .clock_error = packet.clock_error}};
   const CaptureTiming timing =
       make_message_timing(now, site_, info, packet.site_stamp, packet.reference_stamp, references_);
-  track->second.buffer.receive_packet(now, std::move(packet), timing);
+  track->second.receive_packet(now, std::move(packet), timing);
 }
 
 void DataSubscriber::advance(TimePoint now, PeerId active_gateway, Duration deadline) {
@@ -75,20 +99,28 @@ void DataSubscriber::advance(TimePoint now, PeerId active_gateway, Duration dead
   if (active_catalog != catalogs_.end() && active_catalog->second) catalog_ = active_catalog->second;
   update_tracks();
   DataRequest request;
-  for (const auto& [id, track] : tracks_) request.tracks.push_back(id);
+  for (auto& [id, track] : tracks_) {
+    if (track.is_subscribed) request.tracks.push_back(id);
+    for (auto& [packet, timing] : std::exchange(track.pending_packets, {}))
+      track.receive_packet(now, std::move(packet), timing);
+  }
   const ByteVector value = encode_message(request);
   for (const auto& [gateway, catalog] : catalogs_) channel_.send_state(now, gateway, Topic::kDataRequest, value);
 }
 
 void DataSubscriber::update_tracks() {
-  std::erase_if(tracks_, [this](const auto& entry) { return !matches_pattern(entry.first); });
   if (!catalog_) return;
-  for (auto& [id, track] : tracks_) track.is_listed = false;
+  for (auto& [id, track] : tracks_) {
+    track.is_listed = false;
+    track.is_subscribed = matches_pattern(id);
+    if (!track.is_subscribed) track.discard_messages();
+  }
   for (const DataRoute& route : catalog_->routes) {
     const DataTrackId id = route.descriptor.get_id();
     if (!matches_pattern(id)) continue;
-    tracks_[id].descriptor = route.descriptor;
-    tracks_[id].is_listed = true;
+    Track& track = tracks_[id];
+    track.add_descriptor(route.descriptor);
+    track.is_listed = track.is_subscribed = true;
   }
   if (tracks_.size() > kMaxDataTrackCount)
     std::erase_if(tracks_, [](const auto& entry) { return !entry.second.is_listed; });
@@ -126,8 +158,9 @@ std::optional<DataDelivery> DataSubscriber::poll_message(TimePoint now) {
   const auto get_release_time = [this](const auto& entry) { return entry.second.buffer.get_release_time(deadline_); };
   while (get_next_poll_time() <= now) {
     Track& track = std::ranges::min_element(tracks_, {}, get_release_time)->second;
-    if (auto message = track.buffer.take_message(now, deadline_)) {
-      return DataDelivery{.descriptor = track.descriptor, .message = std::move(*message)};
+    auto message = track.buffer.take_message(now, deadline_);
+    if (const DataTrackDescriptor* descriptor = message ? track.find_descriptor(message->epoch) : nullptr) {
+      return DataDelivery{.descriptor = *descriptor, .message = std::move(*message)};
     }
   }
   return std::nullopt;

@@ -1,5 +1,8 @@
 // Subscribes to data tracks, for any transport. It matches the application's patterns against the active gateway's
 // catalog, requests the result from every gateway of the site, and takes packets from any of them.
+//
+// Packets and catalogs travel independently. So a packet of a restarted publisher waits until a catalog has that
+// publisher's descriptor, and earlier descriptors are kept for the messages that are still in transit.
 #pragma once
 
 #include <map>
@@ -42,9 +45,17 @@ class DataSubscriber {
 
  private:
   struct Track {
-    DataTrackDescriptor descriptor;
+    std::deque<DataTrackDescriptor> descriptors;                       // The newest first.
+    std::deque<std::pair<DataPacket, CaptureTiming>> pending_packets;  // Of epochs without a descriptor.
     DataBuffer buffer;
     bool is_listed = false;  // A track stays requested while it is not, so that a failover interrupts nothing.
+    // The buffer of an unsubscribed track is kept, because it rejects the copies of delivered messages.
+    bool is_subscribed = false;
+
+    [[nodiscard]] const DataTrackDescriptor* find_descriptor(uint32_t epoch) const;
+    void add_descriptor(const DataTrackDescriptor& descriptor);
+    void receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing);
+    void discard_messages();
   };
 
   [[nodiscard]] bool matches_pattern(const DataTrackId& track) const;

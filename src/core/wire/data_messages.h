@@ -45,6 +45,8 @@ struct DataTrackDescriptor {
   std::string format;            // Tells applications how to read the payloads, such as "opus". May be empty.
   uint32_t bits_per_second = 0;  // Of payloads.
   uint32_t messages_per_second = 0;
+  // Of the publisher that declared the other fields. Its gateway sets it, and a gateway before 0.4.0 omits it.
+  std::optional<uint32_t> epoch;
 
   [[nodiscard]] DataTrackId get_id() const { return make_data_track_id(site_name, name); }
   // Returns an error message unless every field is within its limits.
@@ -54,7 +56,7 @@ struct DataTrackDescriptor {
 
   bool operator==(const DataTrackDescriptor&) const = default;
   static auto tie_fields(auto& self) {
-    return std::tie(self.site_name, self.name, self.format, self.bits_per_second, self.messages_per_second);
+    return std::tie(self.site_name, self.name, self.format, self.bits_per_second, self.messages_per_second, self.epoch);
   }
 };
 

@@ -28,15 +28,16 @@ const DataGrant* TrackPublisher::find_grant(PeerId gateway) const {
 std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan payload, TimePoint capture_time,
                                                          Duration deadline) {
   const DataTrackDescriptor& descriptor = publication_.descriptor;
-  ++last_sequence_;
   // What a stalled source delivers too late does not count against the rate.
-  if (now > capture_time + deadline) return std::nullopt;
-  if (!charge_data_bytes(bucket_, now, get_data_wire_size(descriptor.name, payload.size()), descriptor.get_wire_rate(),
-                         kMaxDataBurst)) {
+  const bool is_late = now > capture_time + deadline;
+  if (!is_late && !charge_data_bytes(bucket_, now, get_data_wire_size(descriptor.name, payload.size()),
+                                     descriptor.get_wire_rate(), kMaxDataBurst)) {
     return fmt::format("track {}/{} exceeds its bits_per_second = {} and messages_per_second = {}",
                        descriptor.site_name, descriptor.name, descriptor.bits_per_second,
                        descriptor.messages_per_second);
   }
+  ++last_sequence_;
+  if (is_late) return std::nullopt;
   const auto fragment_count = static_cast<uint8_t>(count_data_fragments(payload.size()));
   for (uint8_t index = 0; index < fragment_count; ++index) {
     const ByteSpan fragment = payload.first(std::min(payload.size(), kDataFragmentSize));

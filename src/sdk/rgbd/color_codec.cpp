@@ -11,6 +11,8 @@
 
 // Needs <cstdio> first.
 #include <jpeglib.h>
+// Needs <jpeglib.h> first.
+#include <jerror.h>
 
 #include "core/base/error.h"
 
@@ -33,7 +35,10 @@ class JpegObject : jpeg_error_mgr {
   JpegObject() : jpeg_error_mgr{} {
     info_.err = jpeg_std_error(this);
     error_exit = [](j_common_ptr info) { std::longjmp(static_cast<JpegObject*>(info->err)->jump_buffer_, 1); };
-    output_message = [](j_common_ptr) {};
+    // A negative level is a warning about corrupt data, after which libjpeg would invent pixels.
+    emit_message = [](j_common_ptr info, int level) {
+      if (level < 0 && info->err->msg_code != JWRN_JFIF_MAJOR) info->err->error_exit(info);
+    };
   }
   JpegObject(const JpegObject&) = delete;
   JpegObject& operator=(const JpegObject&) = delete;

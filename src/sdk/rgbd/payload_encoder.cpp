@@ -120,7 +120,9 @@ uint16_t PayloadEncoder::quantize_depths(const viewcast_rgbd_image& image) {
   for (size_t y = 0; y < image.height; ++y) {
     std::memcpy(&depths_[y * image.width], static_cast<const uint8_t*>(image.depths) + (y * stride), row_size);
   }
-  const float unit_micrometers = std::round(std::max(input_unit, options_.depth_step_meters) * 1e6F);
+  // A unit below the input's could not state the largest depths. The factor absorbs the rounding error of a float.
+  const float unit_micrometers =
+      std::max(std::ceil(input_unit * 1e6F * 0.999999F), std::round(options_.depth_step_meters * 1e6F));
   const float scale = input_unit * 1e6F / unit_micrometers;
   const auto max_input = static_cast<uint16_t>(
       std::min({std::round(options_.max_depth_meters / input_unit), (UINT16_MAX + 0.25F) / scale, float{UINT16_MAX}}));

@@ -82,6 +82,7 @@ Payload take_base_layer(ByteSpan& bytes) {
   if (version >= 2) take_fields(bytes, calibration.distortion, header.layer_count);
   check_image_size(header.width, header.height);
   check_calibration(calibration);
+  if (header.depth_unit_micrometers == 0) throw InputError("the payload has a depth unit of 0");
   if (header.layer_count < 1 || header.layer_count > kMaxLayerCount) {
     throw InputError(fmt::format("the payload states {} layers, expected 1 to {}", header.layer_count, kMaxLayerCount));
   }

@@ -12,8 +12,9 @@
 namespace viewcast::audio {
 namespace {
 
-// Random bytes have a residual of 18,900. Music is predictable, and stays far below half of that even when it clips.
-constexpr double kMaxResidual = 7000;
+// Random bytes have a residual of 18,900, and 32-bit samples 13,400. Cymbals and snares that peak at full scale reach
+// 11,000 (journal/bug-audio-send-mutes-cymbals.md).
+constexpr double kMaxResidual = 12'000;
 // A compressed file has short stretches of padding between its noise.
 constexpr int64_t kMuteHoldCount = to_sample_count(100ms);
 // Noise is an error only after this many samples. A microphone's initial pop mutes less than half of them, so it is

@@ -11,7 +11,7 @@ void PlayoutDelay::record_message(Duration now, Duration latency) {
   if (!fixed_delay_) return;
   const auto late_count = std::ranges::count_if(
       arrivals_, [limit = *fixed_delay_](const Arrival& arrival) { return arrival.latency > limit; });
-  exceeds_fixed_delay_ = late_count > (exceeds_fixed_delay_ ? 0 : std::ssize(arrivals_) / 10);
+  exceeds_fixed_delay_ = late_count > (exceeds_fixed_delay_ ? 0 : std::min(std::ssize(arrivals_) / 10, kMaxLateCount));
   if (!exceeds_fixed_delay_) delay_ = *fixed_delay_;
 }
 

@@ -1,8 +1,8 @@
 // Chooses how long after its capture one track is played, from the latencies of its messages in the last kWindow.
 //
 // Without a fixed delay, the delay is the highest of those latencies plus kJitterMargin. It therefore rises at once,
-// and falls kWindow after the last slow message. A fixed delay applies unless over a tenth of the messages miss it. The
-// track is then played as without one, until no message of the window misses it.
+// and falls kWindow after the last slow message. A fixed delay applies unless over a tenth of the messages, or over
+// kMaxLateCount, miss it. The track is then played as without one, until no message of the window misses it.
 #pragma once
 
 #include <deque>
@@ -16,6 +16,7 @@ class PlayoutDelay {
  public:
   static constexpr Duration kWindow = 4s;
   static constexpr Duration kJitterMargin = 20ms;
+  static constexpr ptrdiff_t kMaxLateCount = 5;
 
   explicit PlayoutDelay(std::optional<Duration> fixed_delay) : fixed_delay_(fixed_delay) {}
 

@@ -80,7 +80,7 @@ void add_message(TrackSummary& summary, const TrackDeclaration& track, size_t si
   ++summary.message_count;
   summary.byte_count += size;
   summary.declaration = {
-      .format = track.format,
+      .format = summary.message_count == 1 ? track.format : summary.declaration.format,
       .bits_per_second = std::max(summary.declaration.bits_per_second, track.bits_per_second),
       .messages_per_second = std::max(summary.declaration.messages_per_second, track.messages_per_second)};
 }

@@ -92,7 +92,7 @@ struct StreamSummary {
 struct TrackSummary {
   uint64_t message_count = 0;
   uint64_t byte_count = 0;
-  TrackDeclaration declaration;  // With the highest rates of the track's publishers.
+  TrackDeclaration declaration;  // With the first format and the highest rates of the track's publishers.
 };
 
 struct RecordingSummary {

@@ -21,23 +21,20 @@ class RewindPolicy {
       start_time_ns_ = std::min(start_time_ns_, frame->instant_time_ns);
       if (frame->instant_time_ns - start_time_ns_ > kMaxRewindNs + (2 * kMaxKeyframeWaitNs)) break;
       for (size_t index = 0; index <= frame->upper_layers.size(); ++index) {
-        Layer& layer = layers_[{std::string(frame->stream_name), index}];
-        layer.last_time_ns = frame->instant_time_ns;
         if (index == 0 ? frame->is_keyframe : frame->upper_layers[index - 1].is_keyframe)
-          layer.keyframe_times_ns.insert(frame->instant_time_ns);
+          keyframe_times_ns_[{std::string(frame->stream_name), index}].insert(frame->instant_time_ns);
       }
     }
   }
 
   // For a request that arrives before `frame` is published.
   [[nodiscard]] bool should_rewind(const RecordedFrame& frame, size_t layer_index) const {
-    const auto entry = layers_.find({std::string(frame.stream_name), layer_index});
-    if (entry == layers_.end() || frame.instant_time_ns - start_time_ns_ > kMaxRewindNs) return false;
-    const Layer& layer = entry->second;
-    const auto next_keyframe = layer.keyframe_times_ns.lower_bound(frame.instant_time_ns);
-    if (next_keyframe == layer.keyframe_times_ns.begin()) return false;
-    const uint64_t end_time_ns = next_keyframe == layer.keyframe_times_ns.end() ? layer.last_time_ns : *next_keyframe;
-    return end_time_ns > frame.instant_time_ns + kMaxKeyframeWaitNs;
+    const auto entry = keyframe_times_ns_.find({std::string(frame.stream_name), layer_index});
+    if (entry == keyframe_times_ns_.end() || frame.instant_time_ns - start_time_ns_ > kMaxRewindNs) return false;
+    const std::set<uint64_t>& times_ns = entry->second;
+    const auto next_time = times_ns.lower_bound(frame.instant_time_ns);
+    return next_time != times_ns.begin() &&
+           (next_time == times_ns.end() || *next_time > frame.instant_time_ns + kMaxKeyframeWaitNs);
   }
 
  private:
@@ -45,13 +42,8 @@ class RewindPolicy {
   static constexpr uint64_t kMaxRewindNs = 2'000'000'000;
   static constexpr uint64_t kMaxKeyframeWaitNs = 1'000'000'000;
 
-  struct Layer {
-    std::set<uint64_t> keyframe_times_ns;
-    uint64_t last_time_ns = 0;
-  };
-
   uint64_t start_time_ns_ = UINT64_MAX;
-  std::map<std::pair<std::string, size_t>, Layer> layers_;
+  std::map<std::pair<std::string, size_t>, std::set<uint64_t>> keyframe_times_ns_;  // By stream and layer.
 };
 
 }  // namespace viewcast::recording

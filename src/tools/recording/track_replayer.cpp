@@ -35,15 +35,24 @@ viewcast_track_client_options make_options(const TrackDeclaration& track) {
 
 TrackReplayer::TrackReplayer(const ReplayOptions& options, const ReplayCamera& track, const RecordingSummary& summary)
     : name_(find_track_name(options, track.stream_name, summary)),
-      client_(create_client<TrackClient>(make_connection(options, track.credential_path),
-                                         make_options(summary.tracks.at(name_).declaration))),
-      connection_log_(make_connection(options, track.credential_path)) {}
+      connection_(make_connection(options, track.credential_path)),
+      declaration_(summary.tracks.at(name_).declaration),
+      client_(create_client<TrackClient>(connection_, make_options(declaration_))),
+      connection_log_(connection_) {}
+
+void TrackReplayer::set_format(const std::string& format) {
+  if (std::exchange(declaration_.format, format) == format) return;
+  client_ = create_client<TrackClient>(connection_, make_options(declaration_));
+  wait_for_connection();
+  std::this_thread::sleep_for(kTrackJoinTime);
+}
 
 void TrackReplayer::publish_messages(RecordingReader& reader, ReplayTimeline& timeline,
                                      const std::atomic<bool>& is_stopped) {
   uint64_t recorded_time_ns = 0;
   for (auto message = reader.read_frame(); message && !is_stopped; message = reader.read_frame()) {
     if (!message->track || message->stream_name != name_) continue;
+    set_format(message->track->format);
     recorded_time_ns = std::max(recorded_time_ns, message->instant_time_ns);
     for (int rejection_count = 0; !is_stopped;) {
       const int64_t now_us = get_time_us();

@@ -21,7 +21,12 @@ class TrackReplayer {
   void publish_messages(RecordingReader& reader, ReplayTimeline& timeline, const std::atomic<bool>& is_stopped);
 
  private:
+  // A publisher has one format, so a recorded change of it takes a new client.
+  void set_format(const std::string& format);
+
   std::string name_;
+  ConnectionOptions connection_;
+  TrackDeclaration declaration_;
   TrackClient client_;
   ConnectionLog connection_log_;
   int64_t last_time_us_ = 0;

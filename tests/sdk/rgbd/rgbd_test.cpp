@@ -96,6 +96,31 @@ TEST(RgbdTest, EachLayerMeetsItsTargetSizeByTheThirdFrameWithinTheStatedDepthErr
   expect_error([&] { encoder.set_target_sizes({1, 1, 1, 1}); }, "layer_count = 4");
 }
 
+TEST(RgbdTest, ACorruptJpegOrADepthUnitOfZeroIsAnError) {
+  Image image = make_noisy_image(64, 64);
+  Random random(1);
+  for (uint8_t& color : image.colors) color = static_cast<uint8_t>(random.draw_uniform(0, 255));
+  Encoder encoder({.layer_count = 1});
+  viewcast_rgbd_layers layers = encoder.encode_image(kCamera, image.get_view());
+  ByteVector bytes = join_layers(layers);
+  layers.payloads[0] = bytes.data();
+  std::fill(bytes.end() - 200, bytes.end(), 0xFF);
+  expect_error([&] { Decoder().decode_layers(layers); }, "Corrupt JPEG data");
+  bytes[6] = bytes[7] = 0;
+  expect_error([&] { Decoder().decode_layers(layers); }, "depth unit of 0");
+}
+
+TEST(RgbdTest, KeepsTheLargestDepthOfAUnitThatIsNoWholeMicrometer) {
+  const Image image{.width = 1, .height = 1, .depths = {UINT16_MAX}};
+  viewcast_rgbd_image view = image.get_view();
+  view.depth_unit_meters = 1.0F / 3000;
+  Encoder encoder({.depth_step_meters = view.depth_unit_meters});
+  Decoder decoder;
+  const viewcast_rgbd_point_cloud cloud = decoder.decode_layers(encoder.encode_image(kCamera, view));
+  ASSERT_EQ(cloud.point_count, 1);
+  EXPECT_NEAR(cloud.positions[2], -21.845, 0.001);
+}
+
 TEST(RgbdTest, EveryPrefixHoldsExactlyTheDepthsOnItsLattice) {
   Decoder decoder;
   for (const Image& image :

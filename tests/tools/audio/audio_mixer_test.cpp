@@ -116,6 +116,12 @@ TEST(AudioMixerTest, AFixedDelayOutlastsAShortSpikeAndReturnsAfterALongOne) {
   }
 }
 
+TEST(AudioMixerTest, AQuarterSecondOfLateMessagesIsListed) {
+  AudioMixer mixer(0s, 1, 80ms);
+  measure_delay(mixer, {{200, 30ms}, {12, 130ms}, {10, 30ms}});
+  EXPECT_THAT(mixer.list_late_tracks(), testing::SizeIs(1));
+}
+
 TEST(AudioMixerTest, MalformedPacketsAreSilent) {
   AudioMixer mixer(0s, 2, std::nullopt);
   const std::array<uint8_t, 2> packet{0xFF, 0xFF};

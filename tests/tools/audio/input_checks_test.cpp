@@ -32,6 +32,15 @@ TEST(NoiseGuardTest, PassesSilenceFullScaleTonesClippingAndLoudNoise) {
   EXPECT_EQ(count_muted_packets([&](int) { return random.draw_uniform(-1e4, 1e4); }), 0);
 }
 
+TEST(NoiseGuardTest, PassesCymbalsThatPeakAtFullScale) {
+  Random random(1);
+  const auto get_sample = [&](int index) {
+    const double noise = random.draw_uniform(-1, 1) + random.draw_uniform(-1, 1) + random.draw_uniform(-1, 1);
+    return 32767 * noise / 3 * std::exp(-(index % 12'000) / 20'000.0);
+  };
+  EXPECT_EQ(count_muted_packets(get_sample), 0);
+}
+
 TEST(NoiseGuardTest, RefusesRandomBytesAndOnlyMutesAPop) {
   Random random(1);
   EXPECT_THROW(count_muted_packets([&](int) { return random.draw_uniform(-32768, 32767); }), InputError);

@@ -1,0 +1,79 @@
+#include "core/viewer/data_subscriber.h"
+
+#include <gtest/gtest.h>
+
+#include "core/wire/codec.h"
+
+namespace viewcast {
+namespace {
+
+class DataSubscriberTest : public testing::Test, public GatewayChannel {
+ public:
+  void send_state(TimePoint /*now*/, PeerId /*gateway*/, Topic /*topic*/, ByteSpan /*value*/) override {}
+  void send_event(TimePoint /*now*/, PeerId /*gateway*/, Topic /*topic*/, ByteSpan /*event*/) override {}
+  [[nodiscard]] TimePoint get_last_receive_time(PeerId /*gateway*/) const override { return now_; }
+
+ protected:
+  static constexpr PeerId kGateway{1};
+
+  DataSubscriberTest() {
+    subscriber_.add_gateway(kGateway);
+    set_patterns({"nyc/cues"});
+    receive_catalog("v1", 1);
+  }
+
+  void set_patterns(const std::vector<std::string>& patterns) { EXPECT_FALSE(subscriber_.set_patterns(patterns)); }
+  void receive_catalog(const std::string& format, std::optional<uint32_t> epoch) {
+    const DataCatalog catalog{{{.descriptor = {"nyc", "cues", format, 1, 1, epoch}}}};
+    subscriber_.receive_state(kGateway, Topic::kDataCatalog, encode_message(catalog));
+    subscriber_.advance(now_, kGateway, 300ms);
+  }
+  void receive_message(uint32_t epoch, int sequence) {
+    const TimePoint time(10s + (epoch * 40ms) + (sequence * 1ms));
+    subscriber_.receive_packet(now_, kGateway,
+                               {.track = make_data_track_id("nyc", "cues"),
+                                .epoch = epoch,
+                                .sequence = static_cast<uint64_t>(sequence),
+                                .capture_time = time},
+                               {.capture_time = time});
+  }
+  std::string poll_messages() {
+    std::string text;
+    while (const auto delivery = subscriber_.poll_message(now_))
+      text += delivery->descriptor.format + ":" + std::to_string(delivery->message.sequence) + " ";
+    return text;
+  }
+
+  TimePoint now_{10'100ms};
+  DataSubscriber subscriber_{make_site_id("nyc"), *this};
+};
+
+TEST_F(DataSubscriberTest, ACopyIsNotDeliveredAgainAfterResubscribing) {
+  receive_message(1, 1);
+  EXPECT_EQ(poll_messages(), "v1:1 ");
+  set_patterns({});
+  receive_message(1, 2);
+  EXPECT_EQ(poll_messages(), "");
+  set_patterns({"*/cues"});
+  receive_message(1, 1);
+  receive_message(1, 2);
+  EXPECT_EQ(poll_messages(), "v1:2 ");
+}
+
+TEST_F(DataSubscriberTest, EachMessageHasTheFormatOfItsOwnPublisher) {
+  receive_message(1, 1);
+  receive_message(2, 1);
+  EXPECT_EQ(poll_messages(), "v1:1 ");
+  receive_message(1, 2);
+  receive_catalog("v2", 2);
+  EXPECT_EQ(poll_messages(), "v1:2 v2:1 ");
+}
+
+TEST_F(DataSubscriberTest, TheCatalogOfAnOlderGatewayAppliesToEveryEpoch) {
+  receive_catalog("v2", std::nullopt);
+  receive_message(2, 1);
+  EXPECT_EQ(poll_messages(), "v2:1 ");
+}
+
+}  // namespace
+}  // namespace viewcast
