@@ -17,7 +17,12 @@ internal sealed class NativeHandle : SafeHandle
     public override bool IsInvalid => handle == IntPtr.Zero;
 
     /// <summary>Precedes a call that returns the library's memory, and ends the lease of the previous one.</summary>
-    public Lease RenewLease() => new(this, ++_generation);
+    public Lease RenewLease()
+    {
+        // A span does not keep this handle reachable, so only Dispose may free the memory from now on.
+        if (_generation == 0) GC.SuppressFinalize(this);
+        return new(this, ++_generation);
+    }
 
     /// <summary>Runs a call and copies its result, while no other thread can repeat it or destroy the handle.</summary>
     public T CopyResult<T>(Func<T> callAndCopy)

@@ -35,6 +35,18 @@ static class PointCloudTests
         AssertEqual(1414, cone.ResolutionPixels);
     }
 
+    public static void ASpanOutlivesTheLastReferenceToItsEncoder(Site site)
+    {
+        [System.Runtime.CompilerServices.MethodImpl(System.Runtime.CompilerServices.MethodImplOptions.NoInlining)]
+        static ReadOnlySpan<byte> EncodeWithoutDispose() => new RgbdEncoder()
+            .EncodeImage(Camera, new() { Width = Side, Height = Side, Depths = Depths, Colors = Colors }).GetPayload(0);
+        ReadOnlySpan<byte> payload = EncodeWithoutDispose();
+        byte[] expected = payload.ToArray();
+        GC.Collect();
+        GC.WaitForPendingFinalizers();
+        AssertTrue(payload.SequenceEqual(expected));
+    }
+
     public static void EncodesOnlyTheLayersWithATargetSize(Site site)
     {
         using var encoder = new RgbdEncoder();

@@ -48,10 +48,16 @@ bool apply_answers(SiteState& site, TimePoint now, SiteId parent, std::vector<An
   return has_changed;
 }
 
+bool has_duplicates(std::vector<SiteId> sites) {
+  std::ranges::sort(sites);
+  return std::ranges::adjacent_find(sites) != sites.end();
+}
+
 MessageResult apply_peering(SiteState& site, TimePoint now, SiteId sender, ByteSpan message) {
   std::optional peering = decode_message<PeeringMessage>(message);
   if (!peering || !are_valid(peering->requests) || !are_valid(peering->answers) ||
-      !are_valid(peering->demand_report.values) || peering->requested_catalogs.size() > kMaxTracksPerMessage)
+      !are_valid(peering->demand_report.values) || peering->requested_catalogs.size() > kMaxTracksPerMessage ||
+      has_duplicates(peering->requested_catalogs))
     return MessageResult::kRejected;
   const bool has_new_request = apply_requests(site, sender, std::move(peering->requests));
   const bool has_new_verdict = apply_answers(site, now, sender, std::move(peering->answers));

@@ -16,6 +16,7 @@ void DancerService::receive_packet(const DataPacket& packet) {
     ++context_.rejections.malformed_message_count;
     return;
   }
+  if (sites_.size() == kMaxDataTrackCount && !sites_.contains(packet.track.site)) return;
   Site& site = sites_[packet.track.site];
   if (packet.capture_time > site.capture_time)
     site = {.capture_time = packet.capture_time, .positions = std::move(*positions)};

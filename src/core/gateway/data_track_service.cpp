@@ -16,6 +16,10 @@ constexpr Duration kPredecessorTimeout = 2s;
 constexpr Duration kMaxCaptureLead = 100ms;
 constexpr size_t kMaxEpochCount = 4 * kMaxDataTrackCount;
 
+bool has_valid_names(std::span<const DataTrackId> tracks) {
+  return std::ranges::all_of(tracks, is_valid_name, &DataTrackId::name);
+}
+
 }  // namespace
 
 DataTrackService::DataTrackService(GatewayContext& context, const NeighborTable& neighbors)
@@ -44,11 +48,12 @@ bool DataTrackService::receive_state(PeerId peer, Topic topic, ByteSpan bytes) {
     publishers_.receive_publication(peer, bytes);
   } else if (topic == Topic::kDataRequest) {
     const auto request = decode_message<DataRequest>(bytes);
-    if (!request || request->tracks.size() > kMaxDataTrackCount) return false;
+    if (!request || request->tracks.size() > kMaxDataTrackCount || !has_valid_names(request->tracks)) return false;
     subscribers_[peer] = {request->tracks.begin(), request->tracks.end()};
   } else if (topic == Topic::kDataSubscriptions) {
     auto message = decode_message<DataSubscriptions>(bytes);
     if (!message || message->tracks.size() + message->backup_tracks.size() > kMaxDataTrackCount) return false;
+    if (!has_valid_names(message->tracks) || !has_valid_names(message->backup_tracks)) return false;
     remote_gateways_[peer].subscriptions = std::move(message);
   } else {
     std::optional<DataCatalog> catalog = parse_data_catalog(bytes);

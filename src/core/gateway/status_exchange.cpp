@@ -127,6 +127,10 @@ bool StatusExchange::advance(TimePoint now) {
   for (Site& site : std::views::values(sites_)) {
     if (now > site.expiry_time) site.status.reset();
   }
+  std::erase_if(sites_, [now](const auto& entry) {
+    const Site& site = entry.second;
+    return !site.status && now > site.request_time + site.interval + kReportGracePeriod;
+  });
   return std::ranges::any_of(requesters_, [&](const auto& entry) { return is_answer_due(now, entry.second); });
 }
 

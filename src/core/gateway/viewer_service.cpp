@@ -40,8 +40,11 @@ void ViewerService::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
   if (topic == Topic::kViewRequest) {
     auto request = context_.parse_message<ViewRequest>(bytes);
     if (request) receive_request(now, peer, std::move(*request));
-  } else {
-    viewer.report = context_.parse_message<ViewerReport>(bytes).value_or(viewer.report);
+  } else if (auto report = context_.parse_message<ViewerReport>(bytes)) {
+    std::vector<StreamStatus>& streams = report->unsynchronized_streams;
+    streams.resize(std::min(streams.size(), kMaxRankingLength));
+    streams.shrink_to_fit();
+    viewer.report = std::move(*report);
   }
 }
 

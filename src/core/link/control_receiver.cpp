@@ -29,7 +29,8 @@ std::optional<ByteSpan> ControlReceiver::receive_state(TimePoint now, const Stat
   if (chunk.id.version < state.version) return std::nullopt;
   const bool is_new = chunk.id.version > state.version;
   const size_t max_size = chunk.fragment_count * kStateFragmentSize;
-  bool is_valid = is_valid_fragment(chunk) && (is_new ? get_reassembly_bytes() + max_size <= kMaxReassemblyBytes
+  const size_t max_byte_count = path_.get_role() == Role::kGateway ? kMaxReassemblyBytes : kMaxClientReassemblyBytes;
+  bool is_valid = is_valid_fragment(chunk) && (is_new ? get_reassembly_bytes() + max_size <= max_byte_count
                                                       : chunk.fragment_count == state.has_fragment.size());
   if (is_valid && is_new && chunk.fragment_count == 1) is_valid = store_single_fragment(state, chunk);
   if (!is_valid) {
@@ -41,18 +42,19 @@ std::optional<ByteSpan> ControlReceiver::receive_state(TimePoint now, const Stat
     state.version = chunk.id.version;
     state.missing_count = chunk.fragment_count;
     state.has_fragment.assign(chunk.fragment_count, false);
-    state.value = ByteVector(chunk.fragment_count == 1 ? 0 : max_size);
+    state.fragments.clear();
   }
   if (state.has_fragment[chunk.id.index]) return std::nullopt;
   state.has_fragment[chunk.id.index] = true;
   --state.missing_count;
   if (chunk.fragment_count == 1) return chunk.base_distance == 0 ? chunk.bytes : state.bases.at(state.version);
 
-  const size_t offset = chunk.id.index * kStateFragmentSize;
-  std::ranges::copy(chunk.bytes, state.value.begin() + offset);
-  if (chunk.id.index + 1 == chunk.fragment_count) state.value.resize(offset + chunk.bytes.size());
+  state.fragments[chunk.id.index].assign(chunk.bytes.begin(), chunk.bytes.end());
   if (state.missing_count > 0) return std::nullopt;
-  completed_value_ = std::exchange(state.value, {});
+  completed_value_ = ByteVector();
+  completed_value_.reserve(max_size);
+  for (const auto& [index, bytes] : std::exchange(state.fragments, {}))
+    completed_value_.insert(completed_value_.end(), bytes.begin(), bytes.end());
   return completed_value_;
 }
 
@@ -102,7 +104,9 @@ TimePoint ControlReceiver::write_due_chunks(TimePoint now, ControlWriter& writer
 
 size_t ControlReceiver::get_reassembly_bytes() const {
   size_t byte_count = 0;
-  for (const auto& [topic, state] : states_) byte_count += state.value.size();
+  for (const auto& [topic, state] : states_) {
+    if (!state.fragments.empty()) byte_count += state.has_fragment.size() * kStateFragmentSize;
+  }
   return byte_count;
 }
 

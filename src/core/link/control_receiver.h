@@ -12,6 +12,8 @@ class ControlReceiver {
  public:
   // Over all topics, for values that still lack fragments.
   static constexpr size_t kMaxReassemblyBytes = 4 << 20;
+  // The same for a client, whose largest value is a request for all data tracks, of about 25 kB.
+  static constexpr size_t kMaxClientReassemblyBytes = 128 << 10;
 
   explicit ControlReceiver(PeerPath& path) : path_(path) {}
 
@@ -29,8 +31,8 @@ class ControlReceiver {
     uint64_t version = 0;
     size_t missing_count = 0;
     std::vector<bool> has_fragment;
-    ByteVector value;
-    std::map<uint64_t, ByteVector> bases;  // Recent values of one fragment, by version.
+    std::map<size_t, ByteVector> fragments;  // By index. Only received bytes take memory, whatever size is announced.
+    std::map<uint64_t, ByteVector> bases;    // Recent values of one fragment, by version.
   };
 
   bool store_single_fragment(State& state, const StateChunk& chunk);

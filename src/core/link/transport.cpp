@@ -177,12 +177,12 @@ void Transport::set_probing(PeerId peer, bool is_enabled) {
 }
 
 void Transport::set_state(TimePoint now, PeerId peer, Topic topic, ByteSpan value, bool is_urgent) {
-  VIEWCAST_ASSERT(value.size() <= kMaxStateSize);
+  if (value.size() > kMaxStateSize) return implementation_->statistics.count_drop(DropCause::kMessageOversized);
   if (auto* link = implementation_->find_link(peer)) link->get_control_sender().set_state(now, topic, value, is_urgent);
 }
 
 void Transport::send_event(TimePoint now, PeerId peer, Topic topic, ByteSpan event, bool is_redundant) {
-  VIEWCAST_ASSERT(event.size() <= kMaxEventSize);
+  if (event.size() > kMaxEventSize) return implementation_->statistics.count_drop(DropCause::kMessageOversized);
   if (auto* link = implementation_->find_link(peer))
     link->get_control_sender().send_event(now, topic, event, is_redundant);
 }

@@ -89,7 +89,8 @@ class Transport final : public Endpoint {
   void set_probing(PeerId peer, bool is_enabled);
 
   // Delivers the newest value of `topic` reliably, ahead of frames; a value equal to the last one is not sent. An
-  // urgent value is sent redundantly, so that one lost packet does not cost a round trip.
+  // urgent value is sent redundantly, so that one lost packet does not cost a round trip. Peers influence the sizes
+  // of values and events, so one above kMaxStateSize or kMaxEventSize is dropped and counted.
   void set_state(TimePoint now, PeerId peer, Topic topic, ByteSpan value, bool is_urgent = true);
   // Without is_redundant the event is sent exactly once, for a caller that schedules its own copies.
   void send_event(TimePoint now, PeerId peer, Topic topic, ByteSpan event, bool is_redundant = true);

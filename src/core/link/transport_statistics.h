@@ -29,11 +29,13 @@ enum class DropCause : uint8_t {
   kRepairLate,          // A requested retransmission could not arrive in time.
   kRepairBudget,        // A requested retransmission exceeded the repair budget.
   kEventQueueFull,
+  kMessageOversized,
 };
-inline constexpr std::array<std::string_view, 15> kDropCauseNames = {
-    "send_deadline",      "send_overload",        "send_incomplete",  "send_cancelled",     "send_queue_full",
-    "receive_incomplete", "receive_late",         "receive_rejected", "receive_cache_full", "packet_unauthenticated",
-    "packet_malformed",   "packet_unknown_frame", "repair_late",      "repair_budget",      "event_queue_full"};
+inline constexpr std::array<std::string_view, 16> kDropCauseNames = {
+    "send_deadline",      "send_overload",          "send_incomplete",  "send_cancelled",
+    "send_queue_full",    "receive_incomplete",     "receive_late",     "receive_rejected",
+    "receive_cache_full", "packet_unauthenticated", "packet_malformed", "packet_unknown_frame",
+    "repair_late",        "repair_budget",          "event_queue_full", "message_oversized"};
 
 // Byte counts include IP, UDP and encryption overhead.
 struct TransportStatistics {

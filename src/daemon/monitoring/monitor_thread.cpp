@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <condition_variable>
 
+#include "platform/log/log.h"
 #include "platform/runtime/process_clock.h"
 
 namespace viewcast {
@@ -23,9 +24,16 @@ StatusReading poll_exchange(TimePoint now, const StatusPoll& poll, GatewayStatus
 }
 
 MonitorThread::MonitorThread(StatusReader reader)
-    : reader_(std::move(reader)),
-      idle_interval_(kMinIdleInterval),
-      thread_([this](const std::stop_token& stop_token) { run_monitor(stop_token); }) {}
+    : reader_(std::move(reader)), idle_interval_(kMinIdleInterval), thread_([this](const std::stop_token& stop_token) {
+        while (!stop_token.stop_requested()) {
+          try {
+            run_monitor(stop_token);
+          } catch (const std::exception& error) {
+            write_log_line("warning: the monitor failed, and restarts: {}", error.what());
+            std::this_thread::sleep_for(kPollInterval);
+          }
+        }
+      }) {}
 
 void MonitorThread::run_monitor(const std::stop_token& stop_token) {
   std::condition_variable_any stop_condition;

@@ -18,12 +18,14 @@ class OpenSslAesGcm final : public AesGcm {
   }
 
   void encrypt_packet(const Nonce& nonce, MutableByteSpan packet) override {
+    const OpenSslGuard guard;
     transform_text(nonce, packet, /*is_encrypting=*/true);
     check_openssl(finish_packet(packet));
     transfer_tag(EVP_CTRL_AEAD_GET_TAG, packet);
   }
 
   bool decrypt_packet(const Nonce& nonce, MutableByteSpan packet) override {
+    const OpenSslGuard guard;
     transform_text(nonce, packet, /*is_encrypting=*/false);
     transfer_tag(EVP_CTRL_AEAD_SET_TAG, packet);
     return finish_packet(packet);
@@ -61,7 +63,14 @@ struct GcmFunctions {
 GcmFunctions select_gcm_functions() {
   const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
   if (!manager) throw std::bad_alloc();
-  init_mb_mgr_auto(manager.get(), nullptr);
+  // ipsec-mb reads only CPUID. The built-in function also checks that the kernel has enabled the registers.
+  if (__builtin_cpu_supports("avx512f")) {
+    init_mb_mgr_auto(manager.get(), nullptr);
+  } else if (__builtin_cpu_supports("avx2") && __builtin_cpu_supports("bmi2")) {
+    init_mb_mgr_avx2(manager.get());
+  } else {
+    init_mb_mgr_sse(manager.get());
+  }
   if (const int status = imb_get_errno(manager.get()); status != 0) {
     throw std::runtime_error(std::string("ipsec-mb: ") + imb_get_strerror(status));
   }

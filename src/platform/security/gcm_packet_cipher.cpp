@@ -22,6 +22,7 @@ struct PacketKey {
 };
 
 PacketKey derive_packet_key(const TrafficSecret& secret, uint64_t generation) {
+  const OpenSslGuard guard;
   const std::string label = "viewcast packet key " + std::to_string(generation);
   struct {
     AesGcm::Key key;

@@ -9,6 +9,8 @@
 #include <stdexcept>
 #include <string>
 
+#include "platform/security/openssl_guard.h"
+
 namespace viewcast {
 
 struct OpenSslDeleter {
@@ -26,8 +28,14 @@ struct OpenSslDeleter {
   void operator()(X509_REVOKED* object) const { X509_REVOKED_free(object); }
 };
 
+struct GuardedOpenSslDeleter {
+  void operator()(auto* object) const {
+    if (const OpenSslGuard guard(std::nothrow); guard.is_valid()) OpenSslDeleter()(object);
+  }
+};
+
 template <typename Object>
-using OpenSslPointer = std::unique_ptr<Object, OpenSslDeleter>;
+using OpenSslPointer = std::unique_ptr<Object, GuardedOpenSslDeleter>;
 
 // For calls that no input can make fail: only a lack of memory or a broken installation.
 inline void check_openssl(bool is_successful) {

@@ -132,6 +132,7 @@ viewcast_result viewcast_publisher_get_status(viewcast_publisher* publisher, vie
 }
 
 const char* viewcast_publisher_get_connection_error(viewcast_publisher* publisher) {
+  if (const char* error = publisher->socket_host ? publisher->socket_host->get_thread_error() : nullptr) return error;
   const auto lock = publisher->endpoint.lock_state();
   return publisher->endpoint.is_replaced() ? kReplacedMessage : publisher->endpoint.get_connection_error();
 }

@@ -6,6 +6,7 @@
 #include "platform/files/signal_block.h"
 #include "platform/runtime/process_clock.h"
 #include "platform/security/credential.h"
+#include "platform/security/openssl_guard.h"
 #include "platform/security/tls_security_provider.h"
 
 namespace viewcast {
@@ -28,6 +29,7 @@ std::vector<std::string> read_gateway_addresses(const viewcast_connection_option
 
 std::unique_ptr<SecurityProvider> load_security_provider(const char* credential_path) {
   if (credential_path == nullptr) throw InputError("credential_path is NULL");
+  const OpenSslGuard guard;
   // On Windows, only a path made from char8_t is read as UTF-8.
   const std::string_view path = credential_path;
   return create_tls_security_provider(Credential::load_file(std::u8string(path.begin(), path.end())));
@@ -53,12 +55,26 @@ ClientHost SocketHost::get_client_host() {
 
 void SocketHost::start_thread(Endpoint& endpoint) {
   const SignalBlock signal_block;
-  thread_ = std::thread([this, &endpoint] { socket_.run_endpoint(endpoint); });
+  thread_ = std::thread([this, &endpoint, stop_request = stop_signal_.get_future()] {
+    try {
+      socket_.run_endpoint(endpoint);
+    } catch (const std::exception&) {
+      thread_error_ = "an allocation, a system call or OpenSSL has failed in the client's thread; create a new client";
+      // The end of a thread calls OpenSSL, whose exit handler may be running now.
+      stop_request.wait();
+    }
+  });
+}
+
+void SocketHost::run_turn() {
+  if (const char* error = thread_error_) throw std::runtime_error(error);
+  socket_.run_turn();
 }
 
 void SocketHost::stop_thread() {
   if (!thread_.joinable()) return;
   socket_.request_stop();
+  stop_signal_.set_value();
   thread_.join();
 }
 

@@ -1,6 +1,8 @@
 // Hosts one client on a UDP socket and a background thread.
 #pragma once
 
+#include <atomic>
+#include <future>
 #include <thread>
 
 #include "core/session/security_provider.h"
@@ -23,7 +25,10 @@ class SocketHost {
   // Must be called before the endpoint is destroyed.
   void stop_thread();
   void request_advance() { socket_.request_advance(); }
-  void run_turn() { socket_.run_turn(); }
+  // Throws std::runtime_error if the thread has failed.
+  void run_turn();
+  // Null unless an exception has ended the thread's work, which is permanent.
+  [[nodiscard]] const char* get_thread_error() const { return thread_error_; }
 
  private:
   GatewayResolver resolver_;
@@ -33,6 +38,8 @@ class SocketHost {
 #else
   AsioUdpHost socket_;
 #endif
+  std::atomic<const char*> thread_error_ = nullptr;
+  std::promise<void> stop_signal_;
   std::thread thread_;
 };
 

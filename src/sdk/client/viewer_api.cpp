@@ -157,6 +157,7 @@ viewcast_result viewcast_viewer_get_status(viewcast_viewer* viewer, viewcast_vie
 }
 
 const char* viewcast_viewer_get_connection_error(viewcast_viewer* viewer) {
+  if (const char* error = viewer->socket_host ? viewer->socket_host->get_thread_error() : nullptr) return error;
   const auto lock = viewer->endpoint.lock_state();
   return viewer->endpoint.get_connection_error();
 }

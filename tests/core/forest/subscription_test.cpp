@@ -42,6 +42,12 @@ class SubscriptionTest : public ::testing::Test {
   Subscription& subscription_ = node_.subscription;
 };
 
+TEST_F(SubscriptionTest, APeeringThatRequestsACatalogTwiceIsRejected) {
+  const PeeringMessage message{.requested_catalogs = {SiteId{3}, SiteId{4}, SiteId{3}}};
+  EXPECT_EQ(apply_message(site_, now_, kParent, Topic::kForestPeering, encode_message(message)),
+            MessageResult::kRejected);
+}
+
 TEST_F(SubscriptionTest, ADisplacedTrackIsRejoiningWithItsCauseUntilFramesArriveAgain) {
   EXPECT_EQ(subscription_.get_state(), SubscriptionState::kRequested);
   start_flow();

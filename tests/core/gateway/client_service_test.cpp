@@ -151,6 +151,12 @@ TEST_F(ClientServiceTest, TopicOfALaterVersionIsNeitherUnauthorizedNorMalformed)
   EXPECT_EQ(node.get_drop_count("unauthorized_message") + node.get_drop_count("malformed_message"), 0);
 }
 
+TEST_F(ClientServiceTest, KeepsAtMostOneRankingOfAViewersReport) {
+  viewer.send_state(Topic::kViewerReport, ViewerReport{.unsynchronized_streams = std::vector<StreamStatus>(500)});
+  network.run_for(200ms);
+  EXPECT_EQ(node.get_status().viewers.at(0).unsynchronized_streams.size(), kMaxRankingLength);
+}
+
 TEST_F(ClientServiceTest, RetainedStreamFlowsUntilTheViewDropsIt) {
   viewer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 2, .retained = {stream}});
   publish_frames(3);

@@ -71,6 +71,31 @@ TEST_F(DataTrackServiceTest, DancerPositionsOutlastMalformedPayloadsAndThenExpir
   EXPECT_TRUE(get_sites().empty());
 }
 
+TEST_F(DataTrackServiceTest, TheCatalogStatesThePublishersEpoch) {
+  EXPECT_EQ(viewer_.find_message<DataCatalog>(Topic::kDataCatalog).value().routes.at(0).descriptor.epoch, 0);
+}
+
+TEST_F(DataTrackServiceTest, RejectsALongNameAndDoesNotReassembleAClientsHugeValue) {
+  for (const size_t size : {1000, 500'000}) {
+    viewer_.send_state(Topic::kDataRequest, DataRequest{{{.name = std::string(size, 'a')}}});
+    network_.run_for(2s);
+    EXPECT_EQ(node_.get_drop_count("malformed_message"), 1);
+  }
+  EXPECT_GT(node_.get_drop_count("packet_malformed"), 0);
+}
+
+TEST_F(DataTrackServiceTest, BoundsTheSitesWithDancers) {
+  viewer_.transport.set_state(viewer_.get_time(), viewer_.gateway, Topic::kLayoutRequest, std::array<uint8_t, 1>{1});
+  ScriptedPeer& remote = network_.connect_peer(node_, {.site_name = "site1"});
+  network_.run_for(2s);
+  for (uint32_t index = 1; index <= 2 * kMaxDataTrackCount; ++index) {
+    const DataPacket packet{.track = {SiteId{index}, "dancers"}, .packet_number = 1, .capture_time = remote.get_time()};
+    remote.transport.send_event(remote.get_time(), remote.gateway, Topic::kDataPacket, encode_message(packet));
+    network_.run_for(2ms);
+  }
+  EXPECT_EQ(viewer_.find_message<SpaceDancers>(Topic::kDancerPositions).value().sites.size(), kMaxDataTrackCount);
+}
+
 TEST(DataPacketTest, LargestValidPacketFitsAnEvent) {
   constexpr Duration kLargestTime{-(int64_t{1} << 54) + 1};
   const DataPacket packet{.track = {.name = std::string(kMaxNameLength, 'a')},

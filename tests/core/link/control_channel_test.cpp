@@ -38,6 +38,16 @@ TEST_F(ControlChannelTest, DeliversOnlyTheNewestValueAndOnlyOnce) {
   EXPECT_EQ(receiver.messages[0].bytes, ByteVector{2});
 }
 
+TEST_F(ControlChannelTest, DropsAndCountsAnOversizedValueOrEvent) {
+  connect_pair();
+  set_state(Topic::kForestCatalog, ByteVector(kMaxStateSize + 1));
+  sender.transport.send_event(sender.get_local_time(), sender.get_peer(receiver), Topic::kDataPacket,
+                              ByteVector(kMaxEventSize + 1));
+  run_for(1s);
+  EXPECT_TRUE(receiver.messages.empty());
+  EXPECT_EQ(sender.transport.get_statistics().drop_counts.at(static_cast<size_t>(DropCause::kMessageOversized)), 2);
+}
+
 TEST_F(ControlChannelTest, SpreadsValuesThatAreNotUrgentAndLetsAnUrgentOnePass) {
   TestNode& slow_sender = add_gateway(10);
   connect_nodes(slow_sender, receiver, {.mbps = 100, .delay_ms = 20});

@@ -9,7 +9,9 @@ namespace viewcast {
 namespace {
 
 constexpr size_t kMaxVisitedCopyCount = 40000;  // About a millisecond, during which the gateway sends nothing.
-constexpr int kMaxYieldCount = 3;               // Of the steps by which other copies give way in one exchange.
+// For each of the two passes of shed_overload. The next plan continues to shed what remains.
+constexpr size_t kMaxShedCopyCount = 10 * kMaxVisitedCopyCount;
+constexpr int kMaxYieldCount = 3;  // Of the steps by which other copies give way in one exchange.
 // Sources plan on reports that are one delay old, so several would take the same spare capacity for a small gain. A
 // move therefore costs these shares of the copy's value, and of its rate at the mean price.
 constexpr float kMoveValueShare = 0.03F;
@@ -63,13 +65,19 @@ void TreeSearch::shed_overload() {
     for (SiteIndex site = 0; site < load_.get_site_count(); ++site) {
       const RoutedCopy* copy = copies_[track.index].find_copy(site);
       if (copy == nullptr) continue;
-      const float density = copy->value / track.rate;
-      copies.emplace_back(density, track.index, site);
-      if (track.is_reviewed[site] && density > max_density && find_removal(track, site)) max_density = density;
+      copies.emplace_back(copy->value / track.rate, track.index, site);
     }
   }
   std::ranges::sort(copies);
+  max_visited_copy_count_ = load_.get_visited_copy_count() + kMaxShedCopyCount;
   for (const auto& [density, track_index, site] : copies) {
+    if (!has_work_budget()) break;
+    const RoutedTrack& track = tracks_[track_index];
+    if (track.is_reviewed[site] && density > max_density && find_removal(track, site)) max_density = density;
+  }
+  max_visited_copy_count_ = load_.get_visited_copy_count() + kMaxShedCopyCount;
+  for (const auto& [density, track_index, site] : copies) {
+    if (!has_work_budget()) break;
     RoutedTrack& track = tracks_[track_index];
     const std::optional tree =
         density <= max_density && track.tree.contains(site) ? find_removal(track, site) : std::nullopt;

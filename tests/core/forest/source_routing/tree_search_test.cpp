@@ -63,6 +63,23 @@ TEST_F(TreeSearchTest, SendsDirectlyWhileCapacityIsSpare) {
   EXPECT_EQ(format_tree(0), "000");
 }
 
+TEST_F(TreeSearchTest, ShedsALargeOverloadInPlansOfBoundedWork) {
+  for (int index = 0; index < 400; ++index) {
+    const float value = 1 + (static_cast<float>(index) / 400);
+    RoutedTrack& track = add_track({0, value, value, value});
+    for (SiteIndex site = 1; site < 4; ++site) track.tree.set_parent(site, 0);
+  }
+  for (int count = 0; count < 10; ++count) {
+    SpaceLoad load;
+    load.reset_network(sites_);
+    TreeSearch search(load, tracks_, random_);
+    const size_t initial_count = load.get_visited_copy_count();
+    search.improve_trees();
+    EXPECT_LT(load.get_visited_copy_count() - initial_count, 1'000'000);
+  }
+  EXPECT_LE(std::ranges::count_if(tracks_, [](const RoutedTrack& track) { return track.tree.contains(1); }), 100);
+}
+
 TEST_F(TreeSearchTest, AFullSourceSendsOneCopyOfEachTrack) {
   sites_[0].uplink.rate = 2.6F * kRate;
   add_track({0, 1, 1, 1});
