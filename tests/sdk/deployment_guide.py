@@ -51,6 +51,23 @@ tar -c -C bundles/clients/nyc camera-3 | ssh nyc-gateway-0 'tar -x'
 ssh nyc-gateway-0 'cd camera-3 && viewcast camera $(cat options) --input -' < pattern.h264 2> revoked.log &
 timeout 90 bash -c 'until grep -q revoked revoked.log; do sleep 0.1; done'
 """
+# A guest and a camera are revoked after the backup. Neither the restore nor an older bundle takes that back.
+BACKUP_STEPS = """
+cp -a space backup
+cp -a bundles old_bundles
+viewcast credential issue space viewer nyc/critic --expires 12h
+serial=$(viewcast credential list space | grep nyc/critic | cut -c-16)
+viewcast credential revoke space viewer nyc/critic
+{revocation}
+stored_list=hosts/nyc-gateway-0/var/lib/viewcast/revocations.crl
+timeout 90 bash -c "until cmp -s $stored_list space/revocations.crl; do sleep 0.1; done"
+rm -r space && mv backup space
+{restore}
+viewcast credential list space | grep "$serial  revoked"
+viewcast credential list space | grep "revoked  camera nyc/3"
+tar -c -C old_bundles/gateways/nyc-gateway-0 . | ssh nyc-gateway-0 'sudo viewcast-install-bundle'
+cmp $stored_list space/revocations.crl
+"""
 
 
 @dataclass
@@ -67,13 +84,24 @@ def read_code_blocks(path, language, heading=None):
     return "".join(re.findall(rf"^```{language}\n(.*?)^```", text, re.MULTILINE | re.DOTALL))
 
 
-def make_current_script(addresses):
+def make_setup_script(addresses):
     # Each site lists its gateways twice: on the LAN, and in public.
     hosts = iter(f"{site}-gateway-{index}" for site in SITES for index in (0, 1, 0, 1))
     space = re.sub(r"[\d.]+(?=:7400)", lambda _: addresses[next(hosts)], read_code_blocks("docs/deployment.md", "toml"))
     space = TEST_TABLES + space[space.index("[[sites]]") :]
-    guide = read_code_blocks("docs/deployment.md", "sh") + read_code_blocks("docs/security.md", "sh", "Revoke")
-    return f"cat > space.toml <<'END'\n{space}END\n" + guide + REVOCATION_CHECK + RELOAD_CHECK
+    return f"cat > space.toml <<'END'\n{space}END\n" + read_code_blocks("docs/deployment.md", "sh")
+
+
+def make_current_script(addresses):
+    revocation = read_code_blocks("docs/security.md", "sh", "Revoke")
+    return make_setup_script(addresses) + revocation + REVOCATION_CHECK + RELOAD_CHECK
+
+
+def make_restore_script(addresses):
+    return make_setup_script(addresses) + BACKUP_STEPS.format(
+        revocation=read_code_blocks("docs/security.md", "sh", "Revoke"),
+        restore=read_code_blocks("docs/security.md", "sh", "Restore a backup"),
+    )
 
 
 def make_released_script(addresses):

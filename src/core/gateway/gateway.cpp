@@ -162,6 +162,8 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
         return parts_.time.receive_report(now, peer, message);
       case Topic::kGridPhase:
         return parts_.grid.receive_phase(now, peer, message);
+      case Topic::kDivergentRevocationLists:
+        return parts_.revocations.update_divergent_lists(now, message);
       case Topic::kRevocationList:
         parts_.revocations.update_list(now, message);
         return;

@@ -63,6 +63,7 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
       return kind == PeerKind::kRemoteGateway;
     case Topic::kAirLedgers:
     case Topic::kRevocationList:
+    case Topic::kDivergentRevocationLists:
     case Topic::kTimeReference:
     case Topic::kGridPhase:
     case Topic::kSiteRecord:

@@ -8,16 +8,14 @@
 
 #include "core/base/bytes.h"
 #include "core/base/identifiers.h"
+#include "core/session/revocation_set.h"
 
 namespace viewcast {
 
 inline constexpr size_t kAuthenticationTagSize = 16;
 // Every flight fits one datagram on a path with an MTU of 1,280 bytes.
 inline constexpr size_t kMaxFlightSize = 1150;
-inline constexpr size_t kMaxRevocationListSize = size_t{1} << 20;
-
-// Identifies one issued credential within its space.
-enum class CredentialSerial : uint64_t { kNone = 0 };
+inline constexpr size_t kMaxDivergentListCount = 64;
 
 struct PeerCredential {
   Identity identity;
@@ -65,13 +63,26 @@ class SecurityProvider {
   [[nodiscard]] virtual const Identity& get_identity() const = 0;
   virtual std::unique_ptr<Handshake> create_handshake(HandshakeRole role) = 0;
 
-  // Adopts `signed_list` and returns true if the space's authority signed it and its version is higher than the
-  // current one. The session table then ends the sessions of revoked credentials in its next advance.
-  virtual bool update_revocation_list(ByteSpan signed_list) = 0;
-  // The list to pass on to peers. Empty, with version 0, until the first update.
-  [[nodiscard]] virtual ByteSpan get_revocation_list() const = 0;
-  [[nodiscard]] virtual uint64_t get_revocation_version() const = 0;
-  [[nodiscard]] virtual bool is_revoked(CredentialSerial serial) const = 0;
+  // Returns nullopt unless the space's authority signed `signed_list`. Any thread may call this at any time.
+  [[nodiscard]] virtual std::optional<RevocationList> verify_revocation_list(ByteSpan signed_list) const = 0;
+
+  // Returns true if the authority signed `signed_list` and RevocationSet::add_list() accepted it. The session table
+  // then ends the sessions of revoked credentials in its next advance.
+  bool update_revocation_list(ByteSpan signed_list);
+  // The same for each list of an encoded DivergentRevocationLists.
+  bool update_divergent_lists(ByteSpan message);
+  // The list with the highest version. Empty, with version 0, until the first update.
+  [[nodiscard]] ByteSpan get_revocation_list() const;
+  // The other lists, as far as they fit one message.
+  [[nodiscard]] ByteVector encode_divergent_lists() const;
+  // The number of lists in get_revocation_list() and encode_divergent_lists() together.
+  [[nodiscard]] size_t count_sendable_lists() const;
+  [[nodiscard]] const RevocationSet& get_revocations() const { return revocations_; }
+  [[nodiscard]] uint64_t get_revocation_version() const { return revocations_.get_version(); }
+  [[nodiscard]] bool is_revoked(CredentialSerial serial) const { return revocations_.is_revoked(serial); }
+
+ private:
+  RevocationSet revocations_;
 };
 
 }  // namespace viewcast

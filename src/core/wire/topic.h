@@ -12,6 +12,8 @@ enum class Topic : uint8_t {
   kSpaceTiming = 2,     // state: SpaceTiming
   kRevocationList = 3,  // state: the authority's signed list
   kTimeReference = 4,   // state: TimeReference
+  // state: DivergentRevocationLists, those with serials that kRevocationList lacks
+  kDivergentRevocationLists = 5,
   // Viewer and gateway.
   kViewRequest = 8,     // state: ViewRequest
   kViewStatus = 9,      // state: ViewStatus

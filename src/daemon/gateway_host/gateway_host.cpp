@@ -10,8 +10,9 @@
 #include "core/gateway/gateway_context.h"
 #include "daemon/gateway_host/air_endpoint.h"
 #include "daemon/gateway_host/config_follower.h"
+#include "daemon/gateway_host/credential_check.h"
 #include "daemon/gateway_host/gateway_call.h"
-#include "daemon/gateway_host/revocation_file.h"
+#include "daemon/gateway_host/revocation_worker.h"
 #include "daemon/gateway_host/status_log.h"
 #include "daemon/gateway_host/time_source_reader.h"
 #include "daemon/gateway_web/gateway_web_service.h"
@@ -73,10 +74,8 @@ class HostedGateway final : public Endpoint {
                 SecurityProvider& security, UdpHost& host)
       : host_(host),
         follower_(follower),
-        security_(security),
         gateway_(follower.get_config(), security, host, generate_seed()),
-        revocation_file_(file, path, security,
-                         [this](ByteSpan list) { return gateway_.update_revocation_list(maintenance_time_, list); }),
+        revocation_worker_(file, path, security),
         air_file_(read_process_clock(), get_state_path(file, path, "air"), gateway_.get_air_switch()),
         start_time_(read_process_clock()) {}
 
@@ -88,6 +87,7 @@ class HostedGateway final : public Endpoint {
     if (maintenance_timer_.poll_expiry(now)) run_maintenance(now);
     const TimePoint air_file_time = air_file_.advance(now);
     const TimePoint next_time = std::min(gateway_.advance(now), air_file_time);
+    revocation_worker_.request_storage();
     if (gateway_.is_stopped()) host_.request_stop();
     return std::min(next_time, maintenance_timer_.get_next_time());
   }
@@ -119,24 +119,13 @@ class HostedGateway final : public Endpoint {
     for (const std::string& line : status_log_.describe_changes(status)) write_log(now, line);
     const AirState& air_state = gateway_.get_air_switch().get_state();
     if (std::exchange(logged_air_state_, air_state) != air_state) write_log(now, format_air_state(air_state));
-    try {
-      maintenance_time_ = now;
-      revocation_file_.synchronize_list();
-    } catch (const InputError& error) {
-      write_log(now, error.what());
-    }
-    if (const uint64_t version = security_.get_revocation_version();
-        std::exchange(logged_revocation_version_, version) != version) {
-      write_log(now, fmt::format("revocation list {} is in force", version));
-    }
+    for (const std::string& line : revocation_worker_.apply_lists(now, gateway_)) write_log(now, line);
   }
 
   UdpHost& host_;
   ConfigFollower& follower_;
-  const SecurityProvider& security_;
-  TimePoint maintenance_time_ = read_process_clock();
   Gateway gateway_;
-  RevocationFile revocation_file_;
+  RevocationWorker revocation_worker_;
   AirFile air_file_;
   AirEndpoint air_endpoint_{gateway_, air_file_, host_};
   StatusLog status_log_;
@@ -188,10 +177,10 @@ void block_signals(std::initializer_list<int> signal_numbers) {
 
 void check_gateway(const std::filesystem::path& configuration_file, const std::filesystem::path& running_file) {
   const GatewayFile file = load_gateway_file(configuration_file);
-  const auto security = create_tls_security_provider(load_credential(file, configuration_file));
-  const RevocationFile revocation_file(file, configuration_file, *security,
-                                       [&](ByteSpan list) { return security->update_revocation_list(list); });
-  if (file.http) call_with_file_name(configuration_file, [&] { return load_web_settings(*file.http); });
+  const Credential credential = load_credential(file, configuration_file);
+  WebSettings settings;
+  if (file.http) settings = call_with_file_name(configuration_file, [&] { return load_web_settings(*file.http); });
+  check_credentials(file, configuration_file, credential, settings.viewer_credential);
   if (!running_file.empty()) check_reload(load_gateway_file(running_file), file);
 }
 
@@ -199,7 +188,7 @@ void run_gateway(const GatewayHostOptions& options) {
   block_signals({SIGHUP});
   GatewayFile file = load_gateway_file(options.configuration_file);
   const Credential credential = load_credential(file, options.configuration_file);
-  const std::unique_ptr<SecurityProvider> security = create_tls_security_provider(credential);
+  const std::unique_ptr<SecurityProvider> security = create_tls_security_provider(credential, make_serial_logger());
   UdpHost host({.listen_address = file.listen_address,
                 .busy_turn_interval = kRelayTurnInterval,
                 .dscp = file.dscp,
@@ -231,7 +220,10 @@ void run_gateway(const GatewayHostOptions& options) {
     hosted.write_log(read_process_clock(), "serves " + web_service->get_url());
   }
   follower.set_file_loader([&options, &web_service, serial = credential.get_serial()](const GatewayFile& new_file) {
-    return reload_named_files(new_file, options.configuration_file, serial, web_service);
+    auto apply_files = reload_named_files(new_file, options.configuration_file, serial, web_service);
+    // viewcast-install-bundle creates this file, and restarts the gateway if it remains.
+    unlink(get_state_path(new_file, options.configuration_file, "").replace_filename("reload-pending").c_str());
+    return apply_files;
   });
   const TimeSourceReader time_source_reader(file.time, get_state_path(file, options.configuration_file, "time"),
                                             hosted.get_gateway(), host);

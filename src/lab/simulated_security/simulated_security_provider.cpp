@@ -108,23 +108,15 @@ class SimulatedSecurityProvider final : public SecurityProvider {
     return std::make_unique<SimulatedHandshake>(certificate_, role);
   }
 
-  bool update_revocation_list(ByteSpan signed_list) override {
-    auto list = decode_message<SimulatedRevocationList>(signed_list);
-    if (!list || list->space_id != certificate_.space_id || list->version <= revocations_.version) return false;
-    revocations_ = std::move(*list);
-    encoded_revocations_.assign(signed_list.begin(), signed_list.end());
-    return true;
-  }
-  [[nodiscard]] ByteSpan get_revocation_list() const override { return encoded_revocations_; }
-  [[nodiscard]] uint64_t get_revocation_version() const override { return revocations_.version; }
-  [[nodiscard]] bool is_revoked(CredentialSerial serial) const override {
-    return std::ranges::count(revocations_.serials, serial) > 0;
+  [[nodiscard]] std::optional<RevocationList> verify_revocation_list(ByteSpan signed_list) const override {
+    const auto list = decode_message<SimulatedRevocationList>(signed_list);
+    if (!list || list->space_id != certificate_.space_id) return std::nullopt;
+    return RevocationList{
+        list->version, {list->serials.begin(), list->serials.end()}, {signed_list.begin(), signed_list.end()}};
   }
 
  private:
   SimulatedCertificate certificate_;
-  SimulatedRevocationList revocations_;
-  ByteVector encoded_revocations_;
 };
 
 }  // namespace

@@ -70,4 +70,12 @@ ByteVector Authority::sign_revocation_list(uint64_t version, std::span<const Cre
   return encode_revocation_list(version, serials, *key_material_->certificate, *key_material_->private_key);
 }
 
+std::optional<RevocationList> Authority::verify_revocation_list(ByteSpan signed_list) const {
+  return decode_revocation_list(signed_list, *key_material_->certificate);
+}
+
+bool Authority::has_issued(const Credential& credential) const {
+  return X509_cmp(credential.get_key_material().authority_certificate.get(), key_material_->certificate.get()) == 0;
+}
+
 }  // namespace viewcast

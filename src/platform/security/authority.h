@@ -24,6 +24,9 @@ class Authority {
   [[nodiscard]] Credential issue_credential(const Identity& identity) const;
   // An X.509 CRL in DER form, for SecurityProvider::update_revocation_list. `version` is at least 1.
   [[nodiscard]] ByteVector sign_revocation_list(uint64_t version, std::span<const CredentialSerial> serials) const;
+  // Returns nullopt unless this authority signed `signed_list`.
+  [[nodiscard]] std::optional<RevocationList> verify_revocation_list(ByteSpan signed_list) const;
+  [[nodiscard]] bool has_issued(const Credential& credential) const;
 
  private:
   struct KeyMaterial;

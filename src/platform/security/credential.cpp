@@ -37,6 +37,14 @@ void Credential::save_file(const std::filesystem::path& path) const {
 }
 #endif
 
+bool Credential::has_same_authority(const Credential& other) const {
+  return X509_cmp(key_material_->authority_certificate.get(), other.key_material_->authority_certificate.get()) == 0;
+}
+
+std::string format_serial(CredentialSerial serial) {
+  return fmt::format("{:016X}", static_cast<uint64_t>(serial));
+}
+
 std::string_view format_role(Role role) {
   if (role == Role::kGateway) return "gateway";
   if (role == Role::kTrack) return "track";

@@ -25,6 +25,7 @@ class Credential {
   [[nodiscard]] CredentialSerial get_serial() const { return subject_.serial; }
   [[nodiscard]] const std::string& get_pem_text() const { return pem_text_; }
   [[nodiscard]] const KeyMaterial& get_key_material() const { return *key_material_; }
+  [[nodiscard]] bool has_same_authority(const Credential& other) const;
 
  private:
   Credential() = default;
@@ -42,6 +43,8 @@ std::optional<Identity> parse_identity(Role role, std::string_view member_name);
 std::string format_member_name(const Identity& identity);
 // "gateway nyc/0", "camera nyc/3" or "viewer nyc/headset-1".
 std::string format_identity(const Identity& identity);
+// 16 hexadecimal digits, as `openssl x509 -serial` prints them.
+std::string format_serial(CredentialSerial serial);
 // The time against which credentials expire.
 inline std::chrono::sys_seconds read_wall_time() {
   return std::chrono::floor<std::chrono::seconds>(std::chrono::system_clock::now());

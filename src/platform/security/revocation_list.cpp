@@ -13,14 +13,14 @@ OpenSslPointer<ASN1_INTEGER> make_integer(uint64_t value) {
   return integer;
 }
 
-std::optional<RevocationList> read_verified_list(ByteSpan bytes, uint64_t current_version, EVP_PKEY* authority_key) {
+std::optional<RevocationList> read_verified_list(ByteSpan bytes, EVP_PKEY* authority_key) {
   const uint8_t* cursor = bytes.data();
   const OpenSslPointer<X509_CRL> crl(d2i_X509_CRL(nullptr, &cursor, static_cast<long>(bytes.size())));
   if (!crl || cursor != bytes.data() + bytes.size()) return std::nullopt;
   const OpenSslPointer<ASN1_INTEGER> number(
       static_cast<ASN1_INTEGER*>(X509_CRL_get_ext_d2i(crl.get(), NID_crl_number, nullptr, nullptr)));
   RevocationList list;
-  if (!number || ASN1_INTEGER_get_uint64(&list.version, number.get()) != 1 || list.version <= current_version ||
+  if (!number || ASN1_INTEGER_get_uint64(&list.version, number.get()) != 1 ||
       X509_CRL_verify(crl.get(), authority_key) != 1) {
     return std::nullopt;
   }
@@ -32,6 +32,7 @@ std::optional<RevocationList> read_verified_list(ByteSpan bytes, uint64_t curren
     }
     list.serials.insert(CredentialSerial{serial});
   }
+  list.signed_bytes.assign(bytes.begin(), bytes.end());
   return list;
 }
 
@@ -60,11 +61,9 @@ ByteVector encode_revocation_list(uint64_t version, std::span<const CredentialSe
   return bytes;
 }
 
-std::optional<RevocationList> decode_revocation_list(ByteSpan bytes, uint64_t current_version,
-                                                     const X509& authority_certificate) {
+std::optional<RevocationList> decode_revocation_list(ByteSpan bytes, const X509& authority_certificate) {
   if (bytes.empty() || bytes.size() > kMaxRevocationListSize) return std::nullopt;
-  std::optional<RevocationList> list =
-      read_verified_list(bytes, current_version, X509_get0_pubkey(&authority_certificate));
+  std::optional<RevocationList> list = read_verified_list(bytes, X509_get0_pubkey(&authority_certificate));
   ERR_clear_error();
   return list;
 }

@@ -39,7 +39,8 @@ OpenSslPointer<SSL_CTX> create_tls_context(const Credential::KeyMaterial& materi
 
 class TlsHandshake final : public Handshake {
  public:
-  TlsHandshake(SSL_CTX& context, HandshakeRole role) : connection_(adopt_object(SSL_new(&context))), role_(role) {
+  TlsHandshake(SSL_CTX& context, HandshakeRole role, const CredentialObserver& observer)
+      : connection_(adopt_object(SSL_new(&context))), role_(role), observer_(observer) {
     SSL_set0_rbio(connection_.get(), adopt_object(BIO_new(BIO_s_mem())).release());
     SSL_set0_wbio(connection_.get(), adopt_object(BIO_new(BIO_s_mem())).release());
     if (role == HandshakeRole::kInitiator) {
@@ -60,6 +61,7 @@ class TlsHandshake final : public Handshake {
       const X509* certificate = SSL_get0_peer_certificate(connection_.get());
       if (certificate != nullptr) peer_credential_ = read_member_certificate(*certificate);
       if (!peer_credential_) return std::nullopt;
+      if (observer_) observer_(*peer_credential_);
     }
     return answer;
   }
@@ -92,45 +94,38 @@ class TlsHandshake final : public Handshake {
 
   OpenSslPointer<SSL> connection_;
   HandshakeRole role_;
+  const CredentialObserver& observer_;
   bool has_started_ = false;
   std::optional<PeerCredential> peer_credential_;
 };
 
 class TlsSecurityProvider final : public SecurityProvider {
  public:
-  explicit TlsSecurityProvider(const Credential& credential)
-      : credential_(credential), context_(create_tls_context(credential.get_key_material())) {}
+  TlsSecurityProvider(const Credential& credential, CredentialObserver observer)
+      : credential_(credential),
+        context_(create_tls_context(credential.get_key_material())),
+        observer_(std::move(observer)) {}
 
   [[nodiscard]] const Identity& get_identity() const override { return credential_.get_identity(); }
   std::unique_ptr<Handshake> create_handshake(HandshakeRole role) override {
-    return std::make_unique<TlsHandshake>(*context_, role);
+    return std::make_unique<TlsHandshake>(*context_, role, observer_);
   }
 
-  bool update_revocation_list(ByteSpan signed_list) override {
-    std::optional<RevocationList> list = decode_revocation_list(signed_list, revocations_.version,
-                                                                *credential_.get_key_material().authority_certificate);
-    if (!list) return false;
-    revocations_ = std::move(*list);
-    signed_revocations_.assign(signed_list.begin(), signed_list.end());
-    return true;
-  }
-  [[nodiscard]] ByteSpan get_revocation_list() const override { return signed_revocations_; }
-  [[nodiscard]] uint64_t get_revocation_version() const override { return revocations_.version; }
-  [[nodiscard]] bool is_revoked(CredentialSerial serial) const override {
-    return revocations_.serials.contains(serial);
+  [[nodiscard]] std::optional<RevocationList> verify_revocation_list(ByteSpan signed_list) const override {
+    return decode_revocation_list(signed_list, *credential_.get_key_material().authority_certificate);
   }
 
  private:
   Credential credential_;
   OpenSslPointer<SSL_CTX> context_;
-  RevocationList revocations_;
-  ByteVector signed_revocations_;
+  CredentialObserver observer_;
 };
 
 }  // namespace
 
-std::unique_ptr<SecurityProvider> create_tls_security_provider(const Credential& credential) {
-  return std::make_unique<TlsSecurityProvider>(credential);
+std::unique_ptr<SecurityProvider> create_tls_security_provider(const Credential& credential,
+                                                               CredentialObserver observer) {
+  return std::make_unique<TlsSecurityProvider>(credential, std::move(observer));
 }
 
 }  // namespace viewcast

@@ -119,6 +119,7 @@ void ClientEndpoint::on_peer_disconnected(TimePoint now, PeerId peer) {
 void ClientEndpoint::on_message(TimePoint now, PeerId peer, Topic topic, ByteSpan message) {
   if (!is_gateway(peer)) return;
   if (topic == Topic::kRevocationList) host_.security->update_revocation_list(message);
+  if (topic == Topic::kDivergentRevocationLists) host_.security->update_divergent_lists(message);
   has_unhandled_input_ = true;
   on_gateway_message(now, peer, topic, message);
 }

@@ -60,11 +60,28 @@ ViewerLimits parse_limits(const CLI::Option& sites, const CLI::Option& expires) 
   return limits;
 }
 
+void print_warnings(const SpaceDirectory& space) {
+  for (const std::string& warning : space.format_warnings()) fmt::print(stderr, "warning: {}\n", warning);
+}
+
+void revoke_serials(const std::vector<std::string>& texts, SpaceDirectory& space) {
+  std::set<CredentialSerial> serials;
+  for (const std::string& text : texts) serials.insert(parse_serial(text));
+  std::set<CredentialSerial> unknown_serials = serials;
+  for (const LedgerEntry& entry : space.get_ledger().get_entries()) unknown_serials.erase(entry.credential.serial);
+  space.revoke_serials(serials);
+  for (const CredentialSerial serial : unknown_serials) {
+    fmt::print(stderr, "warning: the ledger lacked serial {}; compare it with the gateway's log\n",
+               format_serial(serial));
+  }
+}
+
 void issue_credentials(const CredentialOptions& options) {
   std::vector<Identity> identities = list_identities(options);
   for (Identity& identity : identities) identity.limits = options.limits;
   SpaceDirectory space = SpaceDirectory::open_space(options.directory);
   space.issue_credentials(identities);
+  print_warnings(space);
   for (const Identity& identity : identities) fmt::print("{}\n", space.get_credential_path(identity).string());
 }
 
@@ -73,9 +90,12 @@ void revoke_credentials(const CredentialOptions& options) {
   if (options.kind == "site") {
     if (options.names.size() != 1) throw InputError("revoke one site at a time");
     space.revoke_site(options.names[0]);
+  } else if (options.kind == "serial") {
+    revoke_serials(options.names, space);
   } else {
     space.revoke_members(list_identities(options));
   }
+  print_warnings(space);
   fmt::print("Revoked. Copy {} beside the gateway file of any running gateway; it spreads from there.\n",
              space.get_revocation_path().string());
 }
@@ -125,9 +145,11 @@ void add_commands(CLI::App& application) {
   CLI::Option* link_url = link->add_option("url")->description("The listener of a gateway of its site")->required();
   link->callback([link_file, link_url] { print_link(link_file->as<std::string>(), link_url->as<std::string>()); });
   for (CLI::App* command : {issue, revoke}) {
+    std::vector<std::string> kinds{"site", "gateway", "camera", "viewer", "track"};
+    if (command == revoke) kinds.emplace_back("serial");
     command->add_option("kind", options->kind, "What the names stand for")
         ->required()
-        ->transform(CLI::IsMember({"site", "gateway", "camera", "viewer", "track"}, CLI::ignore_case));
+        ->transform(CLI::IsMember(kinds, CLI::ignore_case));
     command
         ->add_option("names", options->names,
                      "Such as nyc (site), nyc/0 or nyc/0-9 (gateway, camera), nyc/lobby (viewer), nyc/music (track)")

@@ -72,8 +72,7 @@ Finding check_revocations(const GatewayFile& file, const std::filesystem::path& 
   const std::string remedy = fmt::format(
       "copy revocations.crl from the space's directory, as a binary file, to the directory of {}", file_path.string());
   try {
-    const RevocationFile revocation_file(file, file_path, security,
-                                         [&](ByteSpan list) { return security.update_revocation_list(list); });
+    const RevocationFile revocation_file(file, file_path, security);
   } catch (const InputError& error) {
     return {Severity::kError, "revocations", error.what(), remedy};
   }
@@ -87,7 +86,9 @@ Finding check_revocations(const GatewayFile& file, const std::filesystem::path& 
     return {Severity::kError, "revocations", "this gateway's credential is revoked",
             "issue a new one with: viewcast credential issue"};
   }
-  return {Severity::kOk, "revocations", fmt::format("the list has version {}", security.get_revocation_version())};
+  const std::vector<RevocationList>& lists = security.get_revocations().get_lists();
+  if (lists.size() > 1) return {Severity::kWarning, "revocations", format_divergence(security), kDivergenceRemedy};
+  return {Severity::kOk, "revocations", fmt::format("the list has version {}", lists[0].version)};
 }
 
 std::vector<Finding> check_listen_address(const GatewayFile& file, SecurityProvider& security) {

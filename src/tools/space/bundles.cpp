@@ -29,9 +29,21 @@ std::map<Identity, CredentialSerial> list_valid_credentials(const SpaceDirectory
 
 void issue_missing_credentials(const SpaceFile& space, SpaceDirectory& directory, BundleReport& report) {
   std::map<Identity, CredentialSerial> unlisted = list_valid_credentials(directory);
+  std::map<Identity, ViewerLimits> last_limits;
+  for (const auto& [credential, is_revoked] : directory.get_ledger().get_entries()) {
+    last_limits[credential.identity] = credential.identity.limits;
+  }
   std::vector<Identity> new_members;
-  for (const Identity& member : list_members(space)) {
-    if (unlisted.erase(member) == 0) new_members.push_back(member);
+  for (Identity member : list_members(space)) {
+    // The space file states no limits, so a renewal keeps those of the member's last credential.
+    const auto valid_credential = unlisted.extract(member);
+    member.limits = valid_credential ? valid_credential.key().limits : last_limits[member];
+    if (!valid_credential) new_members.push_back(member);
+    if (!member.limits.expiry_time) continue;
+    report.warnings.push_back(
+        fmt::format("the access of {0} ends at {1}; to lift that limit, run: {2} && viewcast credential issue {3} {0}",
+                    format_identity(member), format_utc_time(*member.limits.expiry_time),
+                    directory.format_revoke_command(member), directory.get_revocation_path().parent_path().string()));
   }
   if (!new_members.empty()) directory.issue_credentials(new_members);
   report.issued_credential_count = new_members.size();
@@ -53,6 +65,7 @@ class BundleBuilder {
         add_gateway(site, static_cast<uint16_t>(index));
       for (const Identity& client : site.clients) add_client(site, client);
     }
+    if (!credential_errors_.empty()) throw InputError(fmt::format("{}", fmt::join(credential_errors_, "\n")));
     return std::move(files_);
   }
 
@@ -86,15 +99,16 @@ class BundleBuilder {
                                              fmt::join(site.file.addresses.site_gateways, " --gateway "));
   }
 
-  [[nodiscard]] std::string read_credential(const Identity& identity) const {
+  std::string read_credential(const Identity& identity) {
     const fs::path path = directory_.get_credential_path(identity);
     if (fs::exists(path)) {
       const Credential credential = Credential::load_file(path);
       if (credential.get_serial() == serials_.at(identity)) return credential.get_pem_text();
     }
-    throw InputError(
+    credential_errors_.insert(
         fmt::format("{}: expected the valid credential of {}; restore the file, or have it replaced after: {}",
                     path.string(), format_identity(identity), directory_.format_revoke_command(identity)));
+    return {};
   }
 
   // The gateways of a site share it, so that a browser can fail over.
@@ -104,6 +118,7 @@ class BundleBuilder {
     if (!fs::exists(path)) {
       std::array<uint8_t, 32> bytes{};
       check_system_call(getentropy(bytes.data(), bytes.size()), "getentropy");
+      create_private_directory(path.parent_path());
       write_private_file(path, fmt::format("{:02x}\n", fmt::join(bytes, "")));
     }
     return read_private_file(path, kMaxTokenFileSize);
@@ -113,21 +128,25 @@ class BundleBuilder {
   const SpaceDirectory& directory_;
   std::map<Identity, CredentialSerial> serials_;
   BundleFiles files_;
+  std::set<std::string> credential_errors_;
 };
 
 }  // namespace
 
 BundleReport write_bundles(const BundleOptions& options) {
   const SpaceFile space = load_space_file(options.space_file);
-  BundleReport report{.is_authority_new = !fs::exists(options.space_directory)};
+  BundleReport report{.is_authority_new = !SpaceDirectory::has_space(options.space_directory)};
   if (report.is_authority_new && BundleDirectory(options.output_directory).has_files()) {
     throw InputError(
         fmt::format("{}: is missing, but {} has bundles of an earlier authority; restore the directory, or "
                     "remove the bundles to start a new space",
                     options.space_directory.string(), options.output_directory.string()));
   }
-  SpaceDirectory directory = report.is_authority_new ? SpaceDirectory::create_space(options.space_directory, "space")
-                                                     : SpaceDirectory::open_space(options.space_directory);
+  SpaceDirectory directory = report.is_authority_new
+                                 ? SpaceDirectory::create_space(options.space_directory, "space")
+                                 : SpaceDirectory::open_space(options.space_directory, options.output_directory);
+  directory.store_recovered_records();
+  report.warnings = directory.format_warnings();
   issue_missing_credentials(space, directory, report);
   const BundleFiles files = BundleBuilder(space, directory).build_files();
   for (const fs::path& bundle : BundleDirectory(options.output_directory).store_files(files)) {

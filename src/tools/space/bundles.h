@@ -24,7 +24,7 @@ struct BundleReport {
 };
 
 // Creates the authority if there is none, and issues a credential to each member that has no valid one. It never
-// replaces or revokes a valid credential, so the same input gives the same bundles. Throws InputError.
+// replaces a valid credential of the ledger, so the same input gives the same bundles. Throws InputError.
 BundleReport write_bundles(const BundleOptions& options);
 
 }  // namespace viewcast

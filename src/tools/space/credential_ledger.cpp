@@ -6,6 +6,7 @@
 #include <map>
 #include <nlohmann/json.hpp>
 #include <set>
+#include <utility>
 
 #include "core/base/error.h"
 #include "platform/files/bounded_json.h"
@@ -33,13 +34,19 @@ LedgerEntry parse_entry(const Json& object) {
   if (!identity) throw InputError(fmt::format("name {} is not valid", object.at("name").dump()));
   identity->limits.site_names = object.value("sites", std::vector<std::string>());
   if (object.contains("expires")) identity->limits.expiry_time = parse_expiry_time(object.at("expires"), {});
-  const auto serial_text = object.at("serial").get<std::string>();
-  uint64_t serial = 0;
-  const char* serial_end = serial_text.data() + serial_text.size();
-  if (serial_text.size() != 16 || std::from_chars(serial_text.data(), serial_end, serial, 16).ptr != serial_end) {
-    throw InputError(fmt::format(R"(serial "{}" is not 16 hexadecimal digits)", serial_text));
-  }
-  return {{std::move(*identity), CredentialSerial{serial}}, object.at("revoked").get<bool>()};
+  const CredentialSerial serial = parse_serial(object.at("serial").get<std::string>());
+  return {{std::move(*identity), serial}, object.at("revoked").get<bool>()};
+}
+
+Json format_entry(const LedgerEntry& entry) {
+  return {{"role", format_role(entry.credential.identity.role)},
+          {"name", format_member_name(entry.credential.identity)},
+          {"serial", format_serial(entry.credential.serial)},
+          {"revoked", entry.is_revoked}};
+}
+
+std::string format_document(const Json& credentials) {
+  return Json{{"version", kFormatVersion}, {"credentials", credentials}}.dump(2) + "\n";
 }
 
 }  // namespace
@@ -65,16 +72,59 @@ CredentialLedger CredentialLedger::parse_json(std::string_view text, std::string
 
 std::string CredentialLedger::format_json() const {
   Json credentials = Json::array();
-  for (const auto& [credential, is_revoked] : entries_) {
-    credentials.push_back({{"role", format_role(credential.identity.role)},
-                           {"name", format_member_name(credential.identity)},
-                           {"serial", format_serial(credential.serial)},
-                           {"revoked", is_revoked}});
-    const ViewerLimits& limits = credential.identity.limits;
+  for (const LedgerEntry& entry : entries_) credentials.push_back(format_entry(entry));
+  return format_document(credentials);
+}
+
+std::string CredentialLedger::format_limits_json() const {
+  Json credentials = Json::array();
+  for (const LedgerEntry& entry : entries_) {
+    const ViewerLimits& limits = entry.credential.identity.limits;
+    if (limits == ViewerLimits{}) continue;
+    credentials.push_back(format_entry(entry));
     if (!limits.site_names.empty()) credentials.back()["sites"] = limits.site_names;
     if (limits.expiry_time) credentials.back()["expires"] = format_utc_time(*limits.expiry_time);
   }
-  return Json{{"version", kFormatVersion}, {"credentials", credentials}}.dump(2) + "\n";
+  return format_document(credentials);
+}
+
+void CredentialLedger::restore_limits(std::span<const PeerCredential> credentials) {
+  std::map<CredentialSerial, ViewerLimits> limits;
+  for (const auto& [identity, serial] : credentials) limits[serial] = identity.limits;
+  for (auto& [credential, is_revoked] : entries_) {
+    if (const auto found = limits.find(credential.serial); found != limits.end())
+      credential.identity.limits = found->second;
+  }
+}
+
+std::vector<PeerCredential> CredentialLedger::merge_records(const std::set<CredentialSerial>& revoked_serials,
+                                                            std::span<const PeerCredential> credentials) {
+  std::set<CredentialSerial> known_serials;
+  std::set<Identity> known_members;
+  std::set<Identity> renewable_members;
+  for (auto& [credential, is_revoked] : entries_) {
+    known_serials.insert(credential.serial);
+    known_members.insert(credential.identity);
+    if (revoked_serials.contains(credential.serial) && !std::exchange(is_revoked, true)) {
+      renewable_members.insert(credential.identity);
+    }
+  }
+  std::vector<PeerCredential> superseded_credentials;
+  for (const PeerCredential& credential : credentials) {
+    if (revoked_serials.contains(credential.serial) || !known_serials.insert(credential.serial).second) continue;
+    const bool is_valid =
+        known_members.insert(credential.identity).second || renewable_members.erase(credential.identity) > 0;
+    entries_.push_back({credential, !is_valid});
+    if (!is_valid) superseded_credentials.push_back(credential);
+  }
+  for (const PeerCredential& credential : credentials) {
+    if (known_serials.insert(credential.serial).second) entries_.push_back({credential, true});
+  }
+  const Identity placeholder{Role::kViewer, "unknown.invalid", 0, "unknown"};
+  for (const CredentialSerial serial : revoked_serials) {
+    if (!known_serials.contains(serial)) entries_.push_back({{placeholder, serial}, true});
+  }
+  return superseded_credentials;
 }
 
 void CredentialLedger::add_credentials(std::span<const PeerCredential> credentials) {
@@ -121,11 +171,16 @@ std::vector<CredentialSerial> CredentialLedger::list_revoked_serials() const {
   for (const LedgerEntry& entry : entries_) {
     if (entry.is_revoked) serials.push_back(entry.credential.serial);
   }
+  std::ranges::sort(serials);  // A restored ledger then signs the same bytes for the same revocations.
   return serials;
 }
 
-std::string format_serial(CredentialSerial serial) {
-  return fmt::format("{:016X}", static_cast<uint64_t>(serial));
+CredentialSerial parse_serial(std::string_view text) {
+  uint64_t serial = 0;
+  if (text.size() != 16 || std::from_chars(text.begin(), text.end(), serial, 16).ptr != text.end()) {
+    throw InputError(fmt::format(R"(serial "{}" is not 16 hexadecimal digits)", text));
+  }
+  return CredentialSerial{serial};
 }
 
 }  // namespace viewcast

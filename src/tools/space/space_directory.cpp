@@ -5,13 +5,16 @@
 #include <sys/file.h>
 
 #include "core/base/error.h"
+#include "platform/files/sync_file.h"
 #include "platform/security/private_file.h"
+#include "tools/space/signed_records.h"
 
 namespace viewcast {
 namespace {
 
 constexpr const char* kAuthorityFileName = "authority.pem";
 constexpr const char* kLedgerFileName = "ledger.json";
+constexpr const char* kLimitsFileName = "limits.json";
 constexpr size_t kMaxFileSize = size_t{32} << 20;
 constexpr uint32_t kMaxRangeSize = 1000;
 
@@ -24,14 +27,24 @@ FileDescriptor lock_directory(const std::filesystem::path& path) {
   return directory;
 }
 
+CredentialLedger read_ledger(const std::filesystem::path& path) {
+  return CredentialLedger::parse_json(read_private_file(path, kMaxFileSize), path.string());
+}
+
 }  // namespace
 
 void create_private_directory(const std::filesystem::path& path) {
-  std::error_code error;
-  if (std::filesystem::create_directories(path, error)) {
-    std::filesystem::permissions(path, std::filesystem::perms::owner_all, error);
+  try {
+    if (create_synced_directories(path)) std::filesystem::permissions(path, std::filesystem::perms::owner_all);
+  } catch (const std::system_error& error) {
+    throw InputError(fmt::format("{}: cannot create the directory: {}", path.string(), error.code().message()));
   }
-  if (error) throw InputError(fmt::format("{}: cannot create the directory: {}", path.string(), error.message()));
+}
+
+bool SpaceDirectory::has_space(const std::filesystem::path& path) {
+  return std::filesystem::exists(path / kAuthorityFileName) ||
+         (std::filesystem::exists(path / kLedgerFileName) &&
+          !read_ledger(path / kLedgerFileName).get_entries().empty());
 }
 
 SpaceDirectory::SpaceDirectory(std::filesystem::path path, FileDescriptor lock, Authority authority,
@@ -42,39 +55,93 @@ SpaceDirectory SpaceDirectory::create_space(const std::filesystem::path& path, s
   Authority authority = Authority::create_space(space_name);
   create_private_directory(path);
   SpaceDirectory space(path, lock_directory(path), std::move(authority), {});
-  for (const char* file_name : {kAuthorityFileName, kLedgerFileName}) {
-    if (std::filesystem::exists(path / file_name)) {
-      throw InputError(
-          fmt::format("{}: already exists; a new space needs a new directory", (path / file_name).string()));
-    }
+  if (has_space(path)) {
+    throw InputError(fmt::format("{}: a space already exists there; a new space needs a new directory", path.string()));
   }
+  // In this order, an interrupted call leaves either no space or one that opens.
+  write_private_file(path / kLedgerFileName, space.ledger_.format_json());
   write_private_file(path / kAuthorityFileName, space.authority_.format_pem());
   space.store_ledger({});
   return space;
 }
 
-SpaceDirectory SpaceDirectory::open_space(const std::filesystem::path& path) {
+SpaceDirectory SpaceDirectory::open_space(const std::filesystem::path& path,
+                                          const std::filesystem::path& bundle_directory) {
   FileDescriptor lock = lock_directory(path);
   const std::string authority_path = path / kAuthorityFileName;
-  const std::string ledger_path = path / kLedgerFileName;
   if (!std::filesystem::exists(authority_path)) {
     throw InputError(
         fmt::format("{}: has no {}; create a space with: viewcast init", path.string(), kAuthorityFileName));
   }
-  return {path, std::move(lock), Authority::parse_pem(read_private_file(authority_path, kMaxFileSize), authority_path),
-          CredentialLedger::parse_json(read_private_file(ledger_path, kMaxFileSize), ledger_path)};
+  SpaceDirectory space(path, std::move(lock),
+                       Authority::parse_pem(read_private_file(authority_path, kMaxFileSize), authority_path),
+                       read_ledger(path / kLedgerFileName));
+  space.recover_records(bundle_directory);
+  return space;
+}
+
+void SpaceDirectory::recover_records(const std::filesystem::path& bundle_directory) {
+  SignedRecords records = find_signed_records(path_, authority_);
+  for (const std::filesystem::path& path : records.invalid_list_paths) {
+    if (path == get_revocation_path()) continue;  // The ledger has its serials.
+    throw InputError(fmt::format(
+        "{}: expected a revocation list that this space's authority signed; replace or remove it", path.string()));
+  }
+  SignedRecords bundled_records = find_signed_records(bundle_directory, authority_);
+  records.revoked_serials.merge(bundled_records.revoked_serials);
+  for (const auto& [serial, credential] : bundled_records.credentials) {
+    if (records.credentials.emplace(serial, credential).second) bundled_credentials_.push_back(credential);
+  }
+  std::vector<PeerCredential> subjects;
+  subjects.reserve(records.credentials.size());
+  for (const auto& [serial, credential] : records.credentials) subjects.push_back({credential.get_identity(), serial});
+  superseded_credentials_ = ledger_.merge_records(records.revoked_serials, subjects);
+  if (std::filesystem::exists(path_ / kLimitsFileName)) {
+    const CredentialLedger limits = read_ledger(path_ / kLimitsFileName);
+    for (const LedgerEntry& entry : limits.get_entries()) subjects.push_back(entry.credential);
+  }
+  ledger_.restore_limits(subjects);
+}
+
+void SpaceDirectory::store_recovered_records() {
+  store_ledger(ledger_);
+  const std::vector<CredentialSerial> serials = ledger_.list_revoked_serials();
+  const std::set revoked_serials(serials.begin(), serials.end());
+  for (const Credential& credential : std::exchange(bundled_credentials_, {})) {
+    if (!revoked_serials.contains(credential.get_serial())) store_credential(credential);
+  }
+}
+
+std::vector<std::string> SpaceDirectory::format_warnings() const {
+  std::vector<std::string> warnings;
+  warnings.reserve(superseded_credentials_.size());
+  for (const auto& [identity, serial] : superseded_credentials_) {
+    warnings.push_back(
+        fmt::format("the ledger lacked credential {} of {}; it is now revoked, because that member was "
+                    "revoked or renewed",
+                    format_serial(serial), format_identity(identity)));
+  }
+  return warnings;
 }
 
 void SpaceDirectory::store_ledger(CredentialLedger ledger) {
-  // Revocations are never undone, so their count orders the lists.
+  // A gateway of release 0.3.0 or earlier keeps only the highest version, so that must be the longest list.
   const std::vector<CredentialSerial> serials = ledger.list_revoked_serials();
   const ByteVector list = authority_.sign_revocation_list(serials.size() + 1, serials);
-  write_private_file(path_ / kLedgerFileName, ledger.format_json());
-  ledger_ = std::move(ledger);
+  // The list is written first, so that it has every credential that the ledger calls revoked.
   write_private_file(get_revocation_path(), {reinterpret_cast<const char*>(list.data()), list.size()});
   std::filesystem::permissions(get_revocation_path(),
                                std::filesystem::perms::group_read | std::filesystem::perms::others_read,
                                std::filesystem::perm_options::add);
+  write_private_file(path_ / kLimitsFileName, ledger.format_limits_json());
+  write_private_file(path_ / kLedgerFileName, ledger.format_json());
+  ledger_ = std::move(ledger);
+}
+
+void SpaceDirectory::store_credential(const Credential& credential) const {
+  const std::filesystem::path path = get_credential_path(credential.get_identity());
+  create_private_directory(path.parent_path());
+  credential.save_file(path);
 }
 
 void SpaceDirectory::issue_credentials(std::span<const Identity> identities) {
@@ -86,19 +153,30 @@ void SpaceDirectory::issue_credentials(std::span<const Identity> identities) {
   }
   CredentialLedger ledger = ledger_;
   ledger.add_credentials(subjects);
-  store_ledger(std::move(ledger));
-  for (const Credential& credential : credentials) {
-    const std::filesystem::path path = get_credential_path(credential.get_identity());
-    create_private_directory(path.parent_path());
-    credential.save_file(path);
+  store_ledger(ledger_);  // The files about to be replaced may be the only record of their credentials.
+  try {
+    for (const Credential& credential : credentials) store_credential(credential);
+    store_ledger(std::move(ledger));
+  } catch (const InputError&) {
+    std::error_code ignored_error;  // open_space() records a file that remains.
+    for (const Identity& identity : identities) std::filesystem::remove(get_credential_path(identity), ignored_error);
+    throw;
   }
+}
+
+void SpaceDirectory::revoke_serials(const std::set<CredentialSerial>& serials) {
+  CredentialLedger ledger = ledger_;
+  ledger.merge_records(serials, {});
+  store_ledger(std::move(ledger));
 }
 
 void SpaceDirectory::revoke_members(std::span<const Identity> identities) {
   CredentialLedger ledger = ledger_;
   for (const Identity& identity : identities) {
     if (ledger.revoke_credentials([&](const Identity& holder) { return holder == identity; }) == 0) {
-      throw InputError(fmt::format("{}: no credential was issued to {}", path_.string(), format_identity(identity)));
+      throw InputError(fmt::format(
+          "{}: no credential was issued to {}; if the ledger is from a backup, revoke the serial that a gateway logged",
+          path_.string(), format_identity(identity)));
     }
   }
   store_ledger(std::move(ledger));

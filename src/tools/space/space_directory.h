@@ -2,11 +2,13 @@
 //
 //   authority.pem                     the authority's key and certificate
 //   ledger.json                       every credential issued
+//   limits.json                       the entries of the ledger that have --sites or --expires, with those
 //   revocations.crl                   the signed revocation list, derived from the ledger
 //   credentials/SITE/ROLE-NAME.pem    the credentials, to be copied to their machines
 //
-// The ledger is written first, so a crash never leaves a credential that cannot be revoked. An open directory is
-// locked against other processes. Every function throws InputError.
+// Opening the directory adds to the ledger every credential and every *.crl file in it that the authority signed. So
+// neither a crash nor an older ledger loses a revocation, or leaves a credential that cannot be revoked. An open
+// directory is locked against other processes. Every function throws InputError.
 #pragma once
 
 #include "platform/files/file_descriptor.h"
@@ -17,16 +19,26 @@ namespace viewcast {
 
 class SpaceDirectory {
  public:
+  // False if `path` has no authority and no record of a credential.
+  static bool has_space(const std::filesystem::path& path);
   // Creates `path` if needed. Never replaces an authority.
   static SpaceDirectory create_space(const std::filesystem::path& path, std::string_view space_name);
-  static SpaceDirectory open_space(const std::filesystem::path& path);
+  // Writes nothing. The files in `bundle_directory` count like those in `path`.
+  static SpaceDirectory open_space(const std::filesystem::path& path,
+                                   const std::filesystem::path& bundle_directory = {});
 
   // Issues all or none.
   void issue_credentials(std::span<const Identity> identities);
   // Both throw, and revoke nothing, if a member or the site never had a credential. Repeating them is harmless.
   void revoke_members(std::span<const Identity> identities);
   void revoke_site(std::string_view site_name);
+  // Also accepts a serial that the ledger lacks.
+  void revoke_serials(const std::set<CredentialSerial>& serials);
+  // Stores what open_space() added, and each valid credential that only `bundle_directory` has.
+  void store_recovered_records();
 
+  // The credentials that open_space() revoked; see CredentialLedger::merge_records().
+  [[nodiscard]] std::vector<std::string> format_warnings() const;
   [[nodiscard]] const CredentialLedger& get_ledger() const { return ledger_; }
   [[nodiscard]] std::filesystem::path get_credential_path(const Identity& identity) const;
   [[nodiscard]] std::filesystem::path get_revocation_path() const { return path_ / "revocations.crl"; }
@@ -34,12 +46,16 @@ class SpaceDirectory {
 
  private:
   SpaceDirectory(std::filesystem::path path, FileDescriptor lock, Authority authority, CredentialLedger ledger);
+  void recover_records(const std::filesystem::path& bundle_directory);
   void store_ledger(CredentialLedger ledger);
+  void store_credential(const Credential& credential) const;
 
   std::filesystem::path path_;
   FileDescriptor lock_;
   Authority authority_;
   CredentialLedger ledger_;
+  std::vector<Credential> bundled_credentials_;  // Those that path_ lacks.
+  std::vector<PeerCredential> superseded_credentials_;
 };
 
 // Does nothing if it exists.

@@ -5,9 +5,7 @@
 #include "core/base/error.h"
 #include "core/gateway/gateway_network.h"
 #include "daemon/config/gateway_file.h"
-#include "daemon/gateway_host/revocation_file.h"
 #include "daemon/gateway_host/status_log.h"
-#include "platform/files/read_file.h"
 #include "platform/security/authority.h"
 #include "platform/security/private_file.h"
 #include "support/temporary_directory.h"
@@ -28,50 +26,6 @@ TEST(GatewayHostTest, CredentialOfAnotherGatewayIsRefused) {
   write_private_file(directory.get_path() / "gateway.toml", format_gateway_file(file));
   EXPECT_THAT([&] { run_gateway({.configuration_file = directory.get_path() / "gateway.toml"}); },
               ThrowsMessage<InputError>(HasSubstr("it was issued to gateway site0/1")));
-}
-
-class RevocationFileTest : public testing::Test {
- protected:
-  static std::string make_list(uint64_t version, uint32_t space_id = 1) {
-    const ByteVector list = make_simulated_revocation_list(version, {}, space_id);
-    return {list.begin(), list.end()};
-  }
-
-  TemporaryDirectory directory;
-  std::filesystem::path path = directory.get_path() / "stored.crl";
-  GatewayNode node{make_address(0, 0), make_config(0), 1};
-  RevocationFile file{
-      {.revocation_file = path}, directory.get_path() / "gateway.toml", *node.security, [this](ByteSpan list) {
-        return node.gateway.update_revocation_list(node.get_time(), list);
-      }};
-};
-
-TEST_F(RevocationFileTest, FileThatAppearsLaterIsLoaded) {
-  file.synchronize_list();
-  EXPECT_FALSE(std::filesystem::exists(path));
-  write_private_file(path, make_list(3));
-  file.synchronize_list();
-  EXPECT_EQ(node.security->get_revocation_version(), 3);
-}
-
-TEST_F(RevocationFileTest, ListFromAPeerIsStored) {
-  node.gateway.update_revocation_list(node.get_time(), make_simulated_revocation_list(5, {}));
-  file.synchronize_list();
-  EXPECT_EQ(read_file(path, 1000), make_list(5));
-  EXPECT_NO_THROW(file.synchronize_list());
-}
-
-TEST_F(RevocationFileTest, ListBesideTheGatewayFileIsLoadedAndStored) {
-  write_private_file(directory.get_path() / "revocations.crl", make_list(4));
-  file.synchronize_list();
-  EXPECT_EQ(read_file(path, 1000), make_list(4));
-}
-
-TEST_F(RevocationFileTest, ForeignListIsReportedOnce) {
-  write_private_file(path, make_list(3, 2));
-  EXPECT_THROW(file.synchronize_list(), InputError);
-  EXPECT_NO_THROW(file.synchronize_list());
-  EXPECT_EQ(node.security->get_revocation_version(), 0);
 }
 
 TEST(StatusLogTest, TimingIsLoggedWithItsRemedy) {

@@ -6,6 +6,7 @@
 #include "daemon/config/gateway_file.h"
 #include "platform/files/read_file.h"
 #include "platform/files/write_file.h"
+#include "platform/security/tls_security_provider.h"
 #include "support/temporary_directory.h"
 #include "tools/space/space_directory.h"
 
@@ -80,8 +81,11 @@ TEST_F(BundlesTest, KeepsACredentialOfAnExistingSpaceUntilItIsRevoked) {
   const std::string credential = read_text(root_ / "space/credentials/nyc/camera-0.pem");
   EXPECT_FALSE(run_bundle().is_authority_new);
   fs::remove(root_ / "space/credentials/nyc/camera-0.pem");
-  EXPECT_THAT([&] { run_bundle(); }, ThrowsMessage<InputError>(HasSubstr("restore the file")));
+  EXPECT_THAT(run_bundle().changed_bundles, IsEmpty());
   EXPECT_EQ(read_text(bundles_ / "clients/nyc/camera-0/credential.pem"), credential);
+  EXPECT_TRUE(fs::remove(root_ / "space/credentials/nyc/camera-0.pem"));
+  fs::remove(bundles_ / "clients/nyc/camera-0/credential.pem");
+  EXPECT_THAT([&] { run_bundle(); }, ThrowsMessage<InputError>(HasSubstr("restore the file")));
   SpaceDirectory::open_space(root_ / "space").revoke_members(camera);
   EXPECT_EQ(run_bundle().issued_credential_count, 1);
   EXPECT_NE(read_text(bundles_ / "clients/nyc/camera-0/credential.pem"), credential);
@@ -130,6 +134,97 @@ TEST_F(BundlesTest, InvalidFileIsRefusedBeforeAnythingIsWritten) {
     EXPECT_THAT([&] { run_bundle(test_case[0], test_case[1]); }, ThrowsMessage<InputError>(HasSubstr(test_case[2])));
   }
   EXPECT_FALSE(fs::exists(root_ / "space") || fs::exists(bundles_));
+}
+
+class RestoredSpaceTest : public BundlesTest {
+ protected:
+  RestoredSpaceTest() {
+    run_bundle();
+    fs::copy(root_ / "space", root_ / "backup", fs::copy_options::recursive);
+  }
+
+  void restore_backup() {
+    fs::remove_all(root_ / "space");
+    fs::copy(root_ / "backup", root_ / "space", fs::copy_options::recursive);
+  }
+  SpaceDirectory open_space() { return SpaceDirectory::open_space(root_ / "space"); }
+  void revoke_headset() { open_space().revoke_members({&headset_, 1}); }
+  Credential load_headset() { return Credential::load_file(bundles_ / "clients/nyc/viewer-headset/credential.pem"); }
+  Credential renew_headset() {
+    revoke_headset();
+    run_bundle();
+    return load_headset();
+  }
+  bool is_revoked_by_bundles(const Credential& credential) {
+    const std::string list = read_text(bundles_ / "gateways/lon-gateway-0/revocations.crl");
+    const auto security = create_tls_security_provider(credential);
+    EXPECT_TRUE(security->update_revocation_list(ByteVector(list.begin(), list.end())));
+    return security->is_revoked(credential.get_serial());
+  }
+
+  Identity headset_{Role::kViewer, "nyc", 0, "headset"};
+};
+
+TEST_F(RestoredSpaceTest, ALaterRevocationAndRenewalAreKept) {
+  const Credential lost = load_headset();
+  const Credential renewed = renew_headset();
+  restore_backup();
+  EXPECT_THAT(run_bundle().changed_bundles, IsEmpty());
+  EXPECT_TRUE(is_revoked_by_bundles(lost));
+  renew_headset();
+  EXPECT_TRUE(is_revoked_by_bundles(renewed));
+}
+
+TEST_F(RestoredSpaceTest, RevokingAMemberEndsACredentialThatIsNewerThanTheBackup) {
+  const Credential lost = renew_headset();
+  restore_backup();
+  revoke_headset();
+  EXPECT_THAT(run_bundle().warnings, ElementsAre(HasSubstr("nyc/headset")));
+  EXPECT_TRUE(is_revoked_by_bundles(lost));
+  EXPECT_FALSE(is_revoked_by_bundles(load_headset()));
+}
+
+TEST_F(RestoredSpaceTest, UnknownSerialsFromAListOrACommandStayRevoked) {
+  const Credential listed = renew_headset();
+  const Credential logged = renew_headset();
+  fs::rename(root_ / "space/revocations.crl", root_ / "backup/gateway.crl");
+  restore_backup();
+  fs::remove_all(bundles_);
+  open_space().revoke_serials({logged.get_serial()});
+  fs::remove(root_ / "space/gateway.crl");
+  write_text_file(root_ / "space/revocations.crl", "");
+  run_bundle();
+  EXPECT_TRUE(is_revoked_by_bundles(listed));
+  EXPECT_TRUE(is_revoked_by_bundles(logged));
+}
+
+TEST_F(RestoredSpaceTest, ARevocationInOnlyTheLedgerOrTheListReachesTheBundles) {
+  for (const char* outdated_name : {"revocations.crl", "ledger.json"}) {
+    const Credential lost = load_headset();
+    const std::string content = read_text(root_ / "space" / outdated_name);
+    revoke_headset();
+    write_text_file(root_ / "space" / outdated_name, content);
+    run_bundle();
+    EXPECT_TRUE(is_revoked_by_bundles(lost)) << outdated_name;
+  }
+}
+
+TEST_F(RestoredSpaceTest, ARenewalKeepsLimitsThatTheLedgerFileOmits) {
+  revoke_headset();
+  headset_.limits = {{"lon"}, std::chrono::sys_seconds(1'000'000'000s)};
+  open_space().issue_credentials({&headset_, 1});
+  fs::remove(open_space().get_credential_path(headset_));
+  EXPECT_EQ(renew_headset().get_identity().limits, headset_.limits);
+  EXPECT_THAT(run_bundle().warnings, ElementsAre(HasSubstr("viewer nyc/headset ends at 2001-")));
+  EXPECT_THAT(read_text(root_ / "space/ledger.json"), testing::Not(testing::ContainsRegex("sites|expires")));
+}
+
+TEST_F(BundlesTest, ARunThatFailedToWriteACredentialCanBeRepeated) {
+  fs::create_directories(root_ / "space/credentials");
+  write_text_file(root_ / "space/credentials/lon", "not a directory");
+  EXPECT_THAT([&] { run_bundle(); }, ThrowsMessage<InputError>(HasSubstr("credentials/lon")));
+  fs::remove(root_ / "space/credentials/lon");
+  EXPECT_EQ(run_bundle().issued_credential_count, 9);
 }
 
 }  // namespace

@@ -1,0 +1,19 @@
+// Finds the credentials and revocation lists of an authority in a space's or bundles' directory.
+#pragma once
+
+#include <map>
+
+#include "platform/security/authority.h"
+
+namespace viewcast {
+
+struct SignedRecords {
+  std::map<CredentialSerial, Credential> credentials;
+  std::set<CredentialSerial> revoked_serials;
+  std::vector<std::filesystem::path> invalid_list_paths;  // At the top level; damaged or foreign.
+};
+
+// Reads each *.pem and *.crl file. `directory` need not exist. Throws InputError if a list is unreadable.
+SignedRecords find_signed_records(const std::filesystem::path& directory, const Authority& authority);
+
+}  // namespace viewcast

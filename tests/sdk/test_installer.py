@@ -1,0 +1,81 @@
+"""viewcast-install-bundle on a relocated machine. The mocks of systemctl and sync only record their arguments."""
+
+import os
+import subprocess
+import tempfile
+import unittest
+from pathlib import Path
+
+from support import EXECUTABLE, SOURCE_DIRECTORY, run_program
+
+SPACE_FILE = """[[sites]]
+name = "nyc"
+gateways = ["127.0.0.1:7400"]
+uplink_mbps = 200
+downlink_mbps = 200
+serves_browsers = true
+"""
+MOCKS = """
+systemctl() { echo "systemctl $1" >>../../calls; [ "$1" != show ] || echo 1; }
+sync() { echo "sync $*" >>../../calls; }
+sleep() { :; }
+"""
+
+
+class InstallerTest(unittest.TestCase):
+    def setUp(self):
+        self.root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.configuration_directory = self.root / "etc/viewcast"
+        self.configuration_directory.mkdir(parents=True)
+        (self.root / "var/lib/viewcast").mkdir(parents=True)
+        (self.root / "space.toml").write_text(SPACE_FILE)
+        run_program(EXECUTABLE, "bundle", "space.toml", cwd=self.root)
+        self.bundle = self.root / "bundles/gateways/nyc-gateway-0"
+        (self.bundle / "gateway.toml").write_text(self.relocate_paths(self.bundle / "gateway.toml"))
+        (self.bundle / "token").write_text("first")
+        self.assertEqual(self.install_bundle().stdout, b"started\n")
+
+    def relocate_paths(self, path):
+        text = path.read_text().replace("/etc/viewcast", str(self.configuration_directory))
+        return text.replace("/var/lib/viewcast", f"{self.root}/var/lib/viewcast")
+
+    def install_bundle(self):
+        archive = subprocess.check_output(["tar", "-c", "-C", self.bundle, "."])
+        script = MOCKS + self.relocate_paths(SOURCE_DIRECTORY / "packaging/viewcast-install-bundle")
+        environment = {**os.environ, "PATH": f"{EXECUTABLE.parent}:{os.environ['PATH']}"}
+        return subprocess.run(["sh", "-c", script], env=environment, input=archive, capture_output=True, check=False)
+
+    def give_revocation(self, *member):
+        run_program(EXECUTABLE, "credential", "revoke", "space", *member, cwd=self.root)
+        content = (self.root / "space/revocations.crl").read_bytes()
+        (self.configuration_directory / "revocations.crl").write_bytes(content)
+        return content
+
+    def test_each_file_is_synchronized_before_and_after_its_rename(self):
+        for name in ("gateway.pem", "token", "revocations.crl", "gateway.toml"):
+            self.assertIn(f"sync {name}.new\nsync .\n", (self.root / "calls").read_text())
+
+    def test_an_unconfirmed_reload_becomes_a_restart(self):
+        self.assertEqual(self.install_bundle().stdout, b"started\n")
+        self.assertIn("systemctl reload\nsystemctl restart\n", (self.root / "calls").read_text())
+
+    def test_only_a_new_token_replaces_the_installed_one(self):
+        token_path = self.configuration_directory / "token"
+        token_path.write_text("manual")
+        for bundled_token, expected in [("first", "manual"), ("second", "second"), ("first", "second")]:
+            (self.bundle / "token").write_text(bundled_token)
+            self.assertEqual(self.install_bundle().returncode, 0)
+            self.assertEqual(token_path.read_text(), expected)
+
+    def test_an_older_bundle_keeps_a_list_that_the_gateway_has_not_stored(self):
+        content = self.give_revocation("serial", "0123456789ABCDEF")
+        self.assertEqual(self.install_bundle().returncode, 0)
+        self.assertIn(content, [path.read_bytes() for path in self.root.glob("var/lib/viewcast/revocations.*.crl")])
+
+    def test_a_bundle_with_a_revoked_credential_is_refused(self):
+        for member, key in [
+            (("viewer", "nyc/browser"), b"viewer_credential"),
+            (("site", "nyc"), b"gateway.credential"),
+        ]:
+            self.give_revocation(*member)
+            self.assertIn(key + b" is revoked", self.install_bundle().stderr)
