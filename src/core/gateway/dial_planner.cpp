@@ -61,9 +61,7 @@ void DialPlanner::advance(TimePoint now) {
 // Addresses in the configuration replace the announced ones.
 DialPlanner::AddressBook DialPlanner::get_address_book() const {
   AddressBook address_book;
-  for (const auto& [site, entry] : directory_.get_entries()) {
-    if (!entry.record.has_left) address_book[site] = &entry.record.addresses;
-  }
+  for (const auto& [site, entry] : directory_.get_entries()) address_book[site] = &entry.record.addresses;
   for (const PeerSiteConfig& peer : context_.config.peers) {
     if (!peer.site_name.empty()) address_book[make_site_id(peer.site_name)] = &peer.addresses;
   }
@@ -147,13 +145,28 @@ void DialPlanner::record_silent_addresses(TimePoint now) {
   }
 }
 
+// The addresses of the sites that have left, except those that the configuration names.
+std::set<SocketAddress> DialPlanner::get_departed_addresses() const {
+  std::set<SocketAddress> addresses;
+  for (const SiteDirectory::Entry& entry : std::views::values(directory_.get_entries())) {
+    if (entry.record.has_left) addresses.insert(entry.record.addresses.begin(), entry.record.addresses.end());
+  }
+  for (const PeerSiteConfig& peer : context_.config.peers) {
+    for (const SocketAddress& address : peer.addresses) addresses.erase(address);
+  }
+  return addresses;
+}
+
 std::vector<DialFailure> DialPlanner::get_failures(TimePoint now) const {
   std::vector<DialFailure> failures;
+  const std::set<SocketAddress> departed_addresses = get_departed_addresses();
   for (const SocketAddress& address : dialed_addresses_) {
+    if (departed_addresses.contains(address)) continue;
     const DialStatus status = context_.transport.get_session_table().get_dial_status(address);
     if (status == DialStatus::kPeerNotTrusted) failures.push_back({address, "its credential is foreign or revoked"});
     if (status == DialStatus::kCredentialRefused) failures.push_back({address, "it refuses this gateway's credential"});
     if (status == DialStatus::kOwnAddress) failures.push_back({address, "it is this gateway's own address"});
+    if (status == DialStatus::kPeerReplaced) failures.push_back({address, "a newer gateway has its credential"});
     const auto silence = silence_start_times_.find(address);
     if (status == DialStatus::kNoResponse && silence != silence_start_times_.end() &&
         now - silence->second >= kResponseTimeout) {

@@ -6,6 +6,7 @@
 // - the kNearestSiteCount nearest sites that it has met, and one further site at a time in order to meet more;
 // - every site in turn while it has fewer links than that, because the subset may hold none of its few links.
 // A standby dials the same subset, and the sites to which the active gateway has links.
+// A site that has stopped is still dialed, because after its restart it may know no running member.
 #pragma once
 
 #include <map>
@@ -37,6 +38,7 @@ class DialPlanner {
   using AddressBook = std::map<SiteId, const std::vector<SocketAddress>*>;
 
   [[nodiscard]] AddressBook get_address_book() const;
+  [[nodiscard]] std::set<SocketAddress> get_departed_addresses() const;
   [[nodiscard]] std::set<SiteId> get_needed_sites(TimePoint now) const;
   void explore_sites(TimePoint now, const AddressBook& address_book);
   void update_sessions(TimePoint now);

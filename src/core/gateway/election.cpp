@@ -24,6 +24,7 @@ void Election::set_sibling_state(TimePoint now, PeerId peer, uint16_t gateway_in
   sibling.state = state;
   const uint64_t reported_term = std::min(std::max(state.highest_term, state.role.term), kMaxReportedTerm);
   state_.highest_term = std::max(state_.highest_term, reported_term);
+  successor_term_ = std::max(successor_term_, std::min(state.role.term, kMaxReportedTerm));
 }
 
 void Election::set_last_receive_time(PeerId peer, TimePoint time) {
@@ -53,7 +54,8 @@ void Election::accept_handover(PeerId peer, uint64_t term) {
 void Election::record_lost_rival(uint64_t term) {
   // A rival wins with an equal term too, if its index is lower.
   if (!state_.role.is_active || term < state_.role.term) return;
-  state_.highest_term = std::max({state_.highest_term, std::min(term, kMaxReportedTerm), state_.role.term + 1});
+  successor_term_ = std::max({successor_term_, std::min(term, kMaxReportedTerm), state_.role.term + 1});
+  state_.highest_term = std::max(state_.highest_term, successor_term_);
 }
 
 TimePoint Election::advance(TimePoint now) {
@@ -129,7 +131,7 @@ bool Election::is_outranked() const {
 
 bool Election::is_takeover_due() const {
   if (state_.is_stopping) return false;
-  if (state_.role.is_active) return state_.role.term < state_.highest_term;
+  if (state_.role.is_active) return state_.role.term < successor_term_;
   if (is_replacement_due_) return true;
   for (const Sibling& sibling : std::views::values(siblings_)) {
     const bool is_better = sibling.state.is_caught_up != state_.is_caught_up ? sibling.state.is_caught_up

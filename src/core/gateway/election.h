@@ -6,7 +6,8 @@
 // actives waste bandwidth and break no promise, while none blanks every viewer.
 //
 // An active gateway may learn that it was replaced only after its successor has failed too. It then renews its claim
-// with a higher term, so that every peer returns to it as in any other takeover.
+// with a higher term, so that every peer returns to it as in any other takeover. A term that a third gateway passes on
+// is no reason to renew: its holder may be alive, and would renew in turn.
 //
 // A sibling's silence is counted only while this process runs. A poll that comes late adds at most kMaxObservedStep,
 // so a process that was descheduled reads its socket several times before it judges.
@@ -95,6 +96,7 @@ class Election {
   std::optional<TimePoint> last_poll_time_;
   TimePoint predecessor_time_ = kDistantPast;
   Duration start_wait_{};
+  uint64_t successor_term_ = 0;  // An active gateway with a lower term renews its claim.
   bool is_handover_offered_ = false;
   bool is_replacement_due_ = false;
 };

@@ -29,7 +29,7 @@ Failover::Failover(GatewayContext& context, NeighborTable& neighbors)
     : context_(context),
       neighbors_(neighbors),
       election_(context.config.gateway_index, context.config.site_gateways.size()),
-      reachability_monitor_(context),
+      reachability_monitor_(context, neighbors),
       clock_sampler_(context, neighbors),
       uplink_sharing_(context),
       path_timer_(kPathReplicaInterval) {
@@ -104,8 +104,7 @@ GatewayRole Failover::advance_election(TimePoint now) {
     for (const PeerId peer : siblings_) announce_state(now, peer);
   }
   update_client_heartbeats();
-  neighbors_.set_unreached_client_kind_count(
-      election_.is_role_contested() ? reachability_monitor_.count_unreached_client_kinds(now) : 0);
+  report_client_reachability(now);
   if (stop_request_time_ && drain_end_time_ == kNever) advance_stop(now);
   return announced_state_.role;
 }
@@ -127,6 +126,13 @@ void Failover::update_client_heartbeats() {
   for (const auto& [peer, entry] : context_.peers) {
     if (entry.is_client()) context_.transport.set_heartbeat_interval(peer, interval);
   }
+}
+
+void Failover::report_client_reachability(TimePoint now) {
+  const std::optional<Reachability>& reachability = reachability_monitor_.get_reachability();
+  if (!election_.is_role_contested() || !reachability) return neighbors_.set_client_reachability(0, std::nullopt);
+  neighbors_.set_client_reachability(reachability_monitor_.count_unreached_client_kinds(now),
+                                     reachability->camera_count + reachability->viewer_count);
 }
 
 void Failover::announce_state(TimePoint now, PeerId peer) {

@@ -56,6 +56,7 @@ class Failover {
   void send_forest_replica(TimePoint now, bool is_final);
   void keep_own_state(TimePoint now);
   void update_client_heartbeats();
+  void report_client_reachability(TimePoint now);
   void advance_stop(TimePoint now);
   [[nodiscard]] bool is_caught_up(TimePoint now) const;
 

@@ -58,7 +58,7 @@ void Membership::remove_peer(PeerId peer) {
 
 void Membership::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes) {
   if (topic == Topic::kSiteRecord) {
-    merge_record(bytes);
+    if (!is_rival_departure(peer, bytes)) merge_record(bytes);
   } else if (topic == Topic::kDirectoryDigest) {
     if (const auto digest = context_.parse_message<DirectoryDigest>(bytes)) digests_[peer] = {.hash = digest->hash};
     is_pull_due_ = true;
@@ -74,6 +74,15 @@ void Membership::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSp
   } else {
     layout_viewers_.erase(peer);
   }
+}
+
+// A stopping gateway that hears no sibling announces that its site leaves, even if that sibling serves the link.
+bool Membership::is_rival_departure(PeerId peer, ByteSpan record_bytes) const {
+  if (partners_.contains(peer)) return false;
+  const auto record = decode_message<SiteRecord>(record_bytes);
+  const SiteId site = context_.peers.at(peer).site;
+  return record && record->has_left &&
+         std::ranges::any_of(partners_, [&](PeerId partner) { return context_.peers.at(partner).site == site; });
 }
 
 void Membership::merge_record(ByteSpan bytes) {

@@ -30,11 +30,18 @@ constexpr Duration kFailedHeartbeatInterval = 100ms;
 constexpr Duration kSupersedeMargin = 150ms;
 // A link in use moves to a rival after two missed heartbeats.
 constexpr Duration kRivalTimeout = kFastHeartbeatInterval * 5 / 2;
+// Two gateways report the arrival or the loss of one client less than this far apart.
+constexpr Duration kClientCountConfirmationTime = 220ms;
 
 // Mirrored messages only save a round trip in a crash, so those beyond this share of the uplink are left out.
 constexpr double kMirrorUplinkShare = 0.005;
 constexpr Duration kMirrorBurstTime = 2s;
 constexpr double kMirrorWireSize = 250;  // A typical delta, with its headers.
+
+bool has_higher_client_count(const PathHealth& health, const PathHealth& other) {
+  return health.unreached_client_kind_count == other.unreached_client_kind_count && other.reached_client_count &&
+         health.reached_client_count > other.reached_client_count;
+}
 
 }  // namespace
 
@@ -68,6 +75,7 @@ void NeighborTable::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
     session.role = context_.parse_message<GatewayRole>(bytes).value_or(session.role);
     session.claim_time = now;
     session.rival_term = 0;
+    session.advantage_start_time = kNever;
     if (neighbor.link.peer != peer) context_.transport.set_heartbeat_interval(peer, kStandbyHeartbeatInterval);
   } else if (const auto health = context_.parse_message<PathHealth>(bytes)) {
     session.peer_health = *health;
@@ -159,8 +167,13 @@ void NeighborTable::watch_rivals(TimePoint now, Neighbor& neighbor) {
     if (receive_time < followed.claim_time || now > receive_time + kIdleTimeout) continue;
     const TimePoint silence_start_time = context_.transport.get_last_receive_time(followed_peer);
     if (receive_time > silence_start_time + (is_fast ? kRivalTimeout : kIdleTimeout)) rival.claim_time = now;
-    const bool reaches_more_clients =
-        rival.peer_health.unreached_client_kind_count < followed.peer_health.unreached_client_kind_count;
+    rival.advantage_start_time = has_higher_client_count(rival.peer_health, followed.peer_health)
+                                     ? std::min(rival.advantage_start_time, now)
+                                     : kNever;
+    const TimePoint confirmation_time = rival.advantage_start_time + kClientCountConfirmationTime;
+    if (now < confirmation_time) neighbor.next_poll_time = std::min(neighbor.next_poll_time, confirmation_time);
+    const bool reaches_more_clients = now >= confirmation_time || rival.peer_health.unreached_client_kind_count <
+                                                                      followed.peer_health.unreached_client_kind_count;
     if (reaches_more_clients && std::exchange(rival.own_health.lost_rival_term, rival.rival_term) != rival.rival_term)
       context_.send_state(now, peer, Topic::kPathHealth, rival.own_health);
     // The pings also keep the rival's own link up, so that it is ready to serve.
@@ -201,7 +214,8 @@ bool NeighborTable::check_path_health(TimePoint now, SiteId site, Neighbor& neig
                           .is_full = !is_below_link_limit && !peer_health.needs_link,
                           .needs_link = peer_health.is_full && has_few_links(),
                           .lost_rival_term = session.rival_term,
-                          .unreached_client_kind_count = unreached_client_kind_count_};
+                          .unreached_client_kind_count = unreached_client_kind_count_,
+                          .reached_client_count = reached_client_count_};
   if (std::exchange(session.own_health, health) != health) context_.send_state(now, peer, Topic::kPathHealth, health);
   return health.is_receiving && !health.is_full && peer_health.is_receiving && !peer_health.is_full;
 }
@@ -339,6 +353,10 @@ PeerId NeighborTable::get_link_peer(SiteId site) const {
 PeerId NeighborTable::find_active_gateway(SiteId site) const {
   const auto entry = neighbors_.find(site);
   return entry == neighbors_.end() ? PeerId::kNone : select_active_gateway(entry->second);
+}
+
+bool NeighborTable::is_gateway_active(PeerId peer) const {
+  return neighbors_.at(context_.peers.at(peer).site).sessions.at(peer).role.is_active;
 }
 
 std::optional<LinkStatus> NeighborTable::get_link_status(TimePoint now, SiteId site) const {

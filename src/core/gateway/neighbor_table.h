@@ -9,8 +9,8 @@
 //
 // Gateways that cannot reach each other are both active, and neither notices the other's crash. The one that the link
 // does not follow is a rival. When the followed gateway falls silent, the link moves to a rival that is still heard,
-// and tells it to renew its claim for all other sites. A rival is told so too when the followed gateway has lost its
-// cameras or its viewers, and the rival has not.
+// and tells it to renew its claim for all other sites. A rival is told so too when it reaches more of its site's
+// cameras and viewers than the followed gateway.
 #pragma once
 
 #include <map>
@@ -48,7 +48,10 @@ class NeighborTable {
   void reset_links(TimePoint now);
   void stop_probing();
   // For PathHealth.
-  void set_unreached_client_kind_count(uint8_t count) { unreached_client_kind_count_ = count; }
+  void set_client_reachability(uint8_t unreached_kind_count, std::optional<uint32_t> reached_count) {
+    unreached_client_kind_count_ = unreached_kind_count;
+    reached_client_count_ = reached_count;
+  }
   void advance(TimePoint now);
 
   void send_forest_state(TimePoint now, SiteId site, Topic topic, ByteSpan value, bool is_urgent);
@@ -63,6 +66,8 @@ class NeighborTable {
   [[nodiscard]] bool has_few_links() const { return link_count_ < kMinLinkCount; }
   // PeerId::kNone if no connected gateway of the site claims to be active.
   [[nodiscard]] PeerId find_active_gateway(SiteId site) const;
+  // Whether the connected remote gateway `peer` claims to be active.
+  [[nodiscard]] bool is_gateway_active(PeerId peer) const;
   // The highest PathHealth::lost_rival_term that another site has reported.
   [[nodiscard]] uint64_t get_lost_rival_term() const { return lost_rival_term_; }
   [[nodiscard]] std::optional<LinkStatus> get_link_status(TimePoint now, SiteId site) const;
@@ -79,6 +84,7 @@ class NeighborTable {
     GatewayRole role;
     TimePoint claim_time;     // When `role` arrived, or outlasted the gateway that was followed in its stead.
     uint64_t rival_term = 0;  // Unless 0, another claim was followed during this one. It is the higher of their terms.
+    TimePoint advantage_start_time = kNever;  // Since when this rival reaches more clients than the followed gateway.
     PathHealth peer_health;
     PathHealth own_health;
     std::map<Topic, ForestEnvelope> forest_messages;
@@ -121,6 +127,7 @@ class NeighborTable {
   size_t link_count_ = 0;
   uint64_t lost_rival_term_ = 0;
   uint8_t unreached_client_kind_count_ = 0;
+  std::optional<uint32_t> reached_client_count_;
   std::optional<uint64_t> predecessor_term_;
   LeakyBucket mirror_budget_;
   IntervalTimer poll_timer_;

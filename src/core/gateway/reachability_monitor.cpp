@@ -42,8 +42,9 @@ void ReachabilityMonitor::Evidence::record_acknowledgement(TimePoint now, TimePo
   if (acknowledged_send_time > send_time) *this = {.send_time = acknowledged_send_time, .acknowledgement_time = now};
 }
 
-ReachabilityMonitor::ReachabilityMonitor(GatewayContext& context)
+ReachabilityMonitor::ReachabilityMonitor(GatewayContext& context, const NeighborTable& neighbors)
     : context_(context),
+      neighbors_(neighbors),
       poll_timer_(kPollInterval),
       site_timer_(kSitePingInterval),
       nearest_search_timer_(kNearestSearchInterval),
@@ -58,6 +59,7 @@ void ReachabilityMonitor::add_peer(TimePoint now, PeerId peer) {
 void ReachabilityMonitor::remove_peer(PeerId peer) {
   clients_.erase(peer);
   std::erase(remote_gateways_, peer);
+  if (peer == nearest_gateway_) nearest_gateway_ = PeerId::kNone;
 }
 
 void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachability>& active_reachability) {
@@ -108,8 +110,19 @@ void ReachabilityMonitor::compare_reachability(TimePoint now, const std::optiona
 
 bool ReachabilityMonitor::has_acknowledged_heartbeat(TimePoint now) const {
   return std::ranges::any_of(remote_gateways_, [&](PeerId peer) {
-    return context_.transport.get_acknowledged_send_time(peer) > std::max(now - kIdleSiteTimeout, isolation_time_);
+    return neighbors_.is_gateway_active(peer) &&
+           context_.transport.get_acknowledged_send_time(peer) > std::max(now - kIdleSiteTimeout, isolation_time_);
   });
+}
+
+// Whether a reply of the remote gateway `peer` counts as reaching its site.
+bool ReachabilityMonitor::is_site_representative(TimePoint now, PeerId peer) const {
+  if (neighbors_.is_gateway_active(peer)) return true;
+  const SiteId site = context_.peers.at(peer).site;
+  if (!context_.is_serving() || context_.site < site) return false;
+  const PeerId active_peer = neighbors_.find_active_gateway(site);
+  return active_peer != PeerId::kNone &&
+         now < context_.transport.get_acknowledged_send_time(active_peer) + kIdleSiteTimeout;
 }
 
 Reachability ReachabilityMonitor::estimate_upper_bound(TimePoint now) const {
@@ -130,13 +143,14 @@ Reachability ReachabilityMonitor::measure_clients(TimePoint now) {
   return reachability;
 }
 
-// Returns whether the client is reached, and pings it shortly before it would not be.
+// Returns whether the client is reached, and pings it so that the reply arrives before it would not be.
 bool ReachabilityMonitor::check_client(TimePoint now, PeerId peer, Client& client) {
   client.evidence.record_acknowledgement(now, context_.transport.get_acknowledged_send_time(peer));
   // A standby needs replies twice as often, so that it is rarely the better one by chance on a lossy path.
   const Duration timeout = is_comparing_ ? kClientTimeout / 2 : kClientTimeout;
   const TimePoint expiry_time = client.evidence.acknowledgement_time + timeout;
-  if (now >= std::max(expiry_time - kClientPingInterval, client.ping_time + kClientPingInterval)) {
+  const Duration round_trip_time = context_.transport.get_path_status(peer).round_trip_time;
+  if (now >= std::max(expiry_time - round_trip_time - kClientPingInterval, client.ping_time + kClientPingInterval)) {
     client.ping_time = now;
     context_.transport.request_acknowledgement(now, peer);
   }
@@ -144,6 +158,8 @@ bool ReachabilityMonitor::check_client(TimePoint now, PeerId peer, Client& clien
 }
 
 void ReachabilityMonitor::ping_nearest_gateway(TimePoint now) {
+  if (nearest_gateway_ != PeerId::kNone && !is_site_representative(now, nearest_gateway_))
+    nearest_search_timer_.expire_now();
   if (nearest_search_timer_.poll_expiry(now)) select_nearest_gateway(now);
   if (nearest_gateway_ == PeerId::kNone) return;
   record_site_acknowledgement(now, context_.transport.get_acknowledged_send_time(nearest_gateway_));
@@ -157,7 +173,9 @@ void ReachabilityMonitor::ping_nearest_gateway(TimePoint now) {
 void ReachabilityMonitor::select_nearest_gateway(TimePoint now) {
   std::pair<Duration, PeerId> nearest(kIdleSiteTimeout, PeerId::kNone);
   for (const PeerId peer : remote_gateways_) {
-    if (now > context_.transport.get_acknowledged_send_time(peer) + kIdleSiteTimeout) continue;
+    if (!is_site_representative(now, peer) ||
+        now > context_.transport.get_acknowledged_send_time(peer) + kIdleSiteTimeout)
+      continue;
     nearest = std::min(nearest, {context_.transport.get_path_status(peer).round_trip_time, peer});
   }
   std::tie(nearest_round_trip_time_, nearest_gateway_) = nearest;
@@ -176,7 +194,8 @@ bool ReachabilityMonitor::check_other_sites(TimePoint now) {
   Transport& transport = context_.transport;
   for (const PeerId peer : remote_gateways_) {
     const TimePoint send_time = transport.get_acknowledged_send_time(peer);
-    if (send_time >= comparison_start_time_) record_site_acknowledgement(now, send_time);
+    if (send_time >= comparison_start_time_ && is_site_representative(now, peer))
+      record_site_acknowledgement(now, send_time);
   }
   if (is_ping_due && (is_comparing_ || !is_reached())) {
     for (const PeerId peer : remote_gateways_) transport.request_acknowledgement(now, peer);

@@ -6,6 +6,10 @@
 // been better without interruption for the confirmation time. Where even the nearest other site is far away, both
 // gateways ping it all the time, so that a comparison does not wait for a round trip.
 //
+// Another site is reached only through its active gateway, since a standby carries no frames. If only the path between
+// two active gateways fails, one takeover repairs it, and two at once might select another failed path. The site with
+// the higher id therefore accepts the replies of the other site's standbys for a few seconds more.
+//
 // A peer that is gone answers neither gateway, and one that returns answers both within the confirmation time. And
 // reachability is totally ordered, so two gateways with different faults do not replace each other in turn.
 #pragma once
@@ -15,6 +19,7 @@
 #include <vector>
 
 #include "core/gateway/gateway_context.h"
+#include "core/gateway/neighbor_table.h"
 
 namespace viewcast {
 
@@ -23,7 +28,7 @@ bool is_better_reachability(const Reachability& reachability, const Reachability
 
 class ReachabilityMonitor {
  public:
-  explicit ReachabilityMonitor(GatewayContext& context);
+  ReachabilityMonitor(GatewayContext& context, const NeighborTable& neighbors);
 
   void add_peer(TimePoint now, PeerId peer);
   void remove_peer(PeerId peer);
@@ -53,6 +58,7 @@ class ReachabilityMonitor {
   void compare_reachability(TimePoint now, const std::optional<Reachability>& active_reachability);
   [[nodiscard]] Reachability estimate_upper_bound(TimePoint now) const;
   [[nodiscard]] bool has_acknowledged_heartbeat(TimePoint now) const;
+  [[nodiscard]] bool is_site_representative(TimePoint now, PeerId peer) const;
   Reachability measure_clients(TimePoint now);
   bool check_client(TimePoint now, PeerId peer, Client& client);
   bool check_other_sites(TimePoint now);
@@ -61,6 +67,7 @@ class ReachabilityMonitor {
   void record_site_acknowledgement(TimePoint now, TimePoint send_time);
 
   GatewayContext& context_;
+  const NeighborTable& neighbors_;
   IntervalTimer poll_timer_;
   IntervalTimer site_timer_;
   IntervalTimer nearest_search_timer_;

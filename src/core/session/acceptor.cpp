@@ -51,7 +51,8 @@ void Acceptor::handle_hello(TimePoint now, const SocketAddress& source, const Si
         .response = encode_signal({.type = SignalType::kResponse,
                                    .handshake_id = hello.handshake_id,
                                    .parameters = local,
-                                   .flight = std::move(*flight)}),
+                                   .flight = std::move(*flight),
+                                   .uptime = context_.get_uptime(now)}),
     };
     entry = pending_handshakes_.emplace(hello.handshake_id, std::move(pending)).first;
   }
@@ -72,8 +73,8 @@ std::unique_ptr<Session> Acceptor::handle_finish(TimePoint now, const SocketAddr
     return nullptr;
   }
   PendingHandshake& pending = entry->second;
-  if ((!pending.session && !authenticate_initiator(pending, source, finish)) ||
-      context_.security.is_revoked(pending.session->credential.serial)) {
+  if ((!pending.session && !authenticate_initiator(now, pending, source, finish)) ||
+      context_.security.is_revoked(pending.session->credential.serial) || context_.is_replaced(now, *pending.session)) {
     ++context_.counters.refused_handshake_count;
     reject_handshake(source, finish.handshake_id, SignalType::kCredentialRefused);
   } else if (is_redundant(pending)) {
@@ -91,7 +92,8 @@ std::unique_ptr<Session> Acceptor::handle_finish(TimePoint now, const SocketAddr
   return nullptr;
 }
 
-bool Acceptor::authenticate_initiator(PendingHandshake& pending, const SocketAddress& source, const Signal& finish) {
+bool Acceptor::authenticate_initiator(TimePoint now, PendingHandshake& pending, const SocketAddress& source,
+                                      const Signal& finish) {
   if (!context_.run_handshake_step(*pending.handshake, finish.flight)) return false;
   std::unique_ptr<PacketCipher> cipher = pending.handshake->create_cipher(
       make_cipher_context(finish.handshake_id, pending.remote, context_.make_parameters(pending.connection)));
@@ -105,6 +107,7 @@ bool Acceptor::authenticate_initiator(PendingHandshake& pending, const SocketAdd
       .credential = pending.handshake->get_peer_credential(),
       .cipher = std::move(cipher),
       .address = source,
+      .process_start_time = get_process_start_time(now, finish),
   });
   pending.handshake.reset();
   return true;

@@ -39,7 +39,8 @@ class Acceptor {
   };
 
   bool admit_handshake(TimePoint now);
-  bool authenticate_initiator(PendingHandshake& pending, const SocketAddress& source, const Signal& finish);
+  bool authenticate_initiator(TimePoint now, PendingHandshake& pending, const SocketAddress& source,
+                              const Signal& finish);
   [[nodiscard]] bool is_redundant(const PendingHandshake& pending) const;
   [[nodiscard]] bool is_preceded_by_own_dial(const PendingHandshake& pending) const;
   void reject_handshake(const SocketAddress& source, HandshakeId handshake_id, SignalType type);

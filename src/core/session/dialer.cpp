@@ -149,7 +149,9 @@ void Dialer::handle_response(TimePoint now, const Signal& response) {
       .credential = attempt.handshake->get_peer_credential(),
       .cipher = attempt.handshake->create_cipher(make_cipher_context(attempt.id, local, remote)),
       .address = dial->address,
+      .process_start_time = get_process_start_time(now, response),
   });
+  if (context_.is_replaced(now, *attempt.session)) return fail_attempt(now, *dial, DialStatus::kPeerReplaced);
   attempt.handshake.reset();
   unconfirmed_dials_.emplace(local.connection_id, dial);
   dial->last_responder = {attempt.session->credential.identity, remote.instance_id};
@@ -164,7 +166,8 @@ void Dialer::handle_response(TimePoint now, const Signal& response) {
                                     .connection_id = remote.connection_id,
                                     .flight = std::move(*flight),
                                     .sealed_message = seal_signal_message(*attempt.session->cipher, SignalType::kFinish,
-                                                                          existing_session_id.take_bytes())});
+                                                                          existing_session_id.take_bytes()),
+                                    .uptime = context_.get_uptime(now)});
   transmit_flight(now, *dial);
 }
 

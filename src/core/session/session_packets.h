@@ -62,10 +62,12 @@ struct Signal {
   std::optional<ConnectionParameters> parameters;    // In kHello, kResponse and kVersionMismatch.
   ByteVector flight;
   ByteVector sealed_message;
+  // In kResponse and kFinish of a gateway. It is unauthenticated, and only orders two holders of one valid credential.
+  std::optional<Duration> uptime;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.type, self.handshake_id, self.connection_id, self.parameters, self.flight,
-                    self.sealed_message);
+    return std::tie(self.type, self.handshake_id, self.connection_id, self.parameters, self.flight, self.sealed_message,
+                    self.uptime);
   }
 };
 

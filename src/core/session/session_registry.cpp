@@ -74,4 +74,23 @@ std::vector<PeerId> SessionRegistry::list_peers() const {
   return peers;
 }
 
+std::optional<TimePoint> get_process_start_time(TimePoint now, const Signal& signal) {
+  constexpr Duration kMaxUptime = std::chrono::years(100);
+  if (!signal.uptime || *signal.uptime < Duration() || *signal.uptime > kMaxUptime) return std::nullopt;
+  return now - *signal.uptime;
+}
+
+std::optional<Duration> SessionContext::get_uptime(TimePoint now) const {
+  if (security.get_identity().role != Role::kGateway) return std::nullopt;
+  return now - std::min(start_time, now);
+}
+
+bool SessionContext::is_replaced(TimePoint now, const Session& session) const {
+  if (session.credential.identity.role != Role::kGateway || !session.process_start_time) return false;
+  const Session* current = registry.find_predecessor(session);
+  return current != nullptr && current->remote.instance_id != session.remote.instance_id &&
+         current->process_start_time > session.process_start_time &&
+         now < current->last_receive_time + config.redial_timeout;
+}
+
 }  // namespace viewcast

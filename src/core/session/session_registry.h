@@ -35,6 +35,7 @@ struct Session {
   PeerCredential credential;
   std::unique_ptr<PacketCipher> cipher;
   SocketAddress address;
+  std::optional<TimePoint> process_start_time;  // Of a gateway that has stated its uptime.
   ReplayWindow replay_window{remote.first_packet_number};
 
   // Set when the session is added to the registry.
@@ -47,6 +48,9 @@ struct Session {
     return remote.instance_id == instance_id && credential.identity == identity;
   }
 };
+
+// When the sender of `signal` started, if it states a valid uptime.
+std::optional<TimePoint> get_process_start_time(TimePoint now, const Signal& signal);
 
 class SessionRegistry {
  public:
@@ -87,7 +91,12 @@ struct SessionContext {
   HandshakeLimiter handshake_limiter;
   MismatchTable mismatches;
   size_t handshake_step_count = 0;  // In the current turn.
+  TimePoint start_time = kNever;    // Of the first turn.
 
+  // For Signal::uptime.
+  [[nodiscard]] std::optional<Duration> get_uptime(TimePoint now) const;
+  // Whether a live gateway with the identity of `session` has started later. It keeps its session.
+  [[nodiscard]] bool is_replaced(TimePoint now, const Session& session) const;
   [[nodiscard]] bool can_run_handshake_step() const { return handshake_step_count < kMaxHandshakeStepsPerTurn; }
   std::optional<ByteVector> run_handshake_step(Handshake& handshake, ByteSpan flight) {
     ++handshake_step_count;

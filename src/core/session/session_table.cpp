@@ -67,6 +67,7 @@ class SessionTable::Implementation {
   }
 
   TimePoint advance(TimePoint now) {
+    context.start_time = std::min(context.start_time, now);
     if (revocation_version_ != context.security.get_revocation_version()) end_revoked_sessions(now);
     while (const auto peer = idle_timers_.take_due_key(now)) {
       const TimePoint expiry_time = get_session(*peer).last_receive_time + context.config.idle_timeout;

@@ -59,6 +59,7 @@ enum class DialStatus : uint8_t {
   kCredentialRefused,  // It claims that ours is.
   kOwnAddress,
   kVersionMismatch,  // list_version_mismatches has the versions.
+  kPeerReplaced,     // A gateway that started later has the same credential.
 };
 
 // Callbacks may call the SessionTable.

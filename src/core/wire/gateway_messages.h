@@ -40,11 +40,12 @@ struct PathHealth {
   // Of cameras and viewers, how many kinds the sender does not reach at all. 0 while it knows that no sibling is
   // active.
   uint8_t unreached_client_kind_count = 0;
+  std::optional<uint32_t> reached_client_count;  // Empty while the sender knows that no sibling is active.
 
   bool operator==(const PathHealth&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.is_receiving, self.is_full, self.needs_link, self.lost_rival_term,
-                    self.unreached_client_kind_count);
+                    self.unreached_client_kind_count, self.reached_client_count);
   }
 };
 
