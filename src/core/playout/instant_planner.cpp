@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/playout/stream_entry.h"
+
 namespace viewcast {
 namespace {
 
@@ -12,7 +14,8 @@ struct Slot {
   bool has_frame = false;  // A decodable one, in the tick.
   bool is_between_captures = false;
   bool is_selected = false;
-  Refusal sync_failure;  // Why a frame is not selected.
+  Refusal sync_failure;   // Why a frame is not selected.
+  Refusal entry_failure;  // Why it cannot be, whichever frames fit the window.
 
   [[nodiscard]] TimePoint get_capture_time() const { return stream->buffer.get_head()->capture_time; }
 };
@@ -31,13 +34,31 @@ std::vector<Slot> collect_slots(const View& view, const Tick& tick, const Synchr
   return slots;
 }
 
+// A frame that is not in capture order makes playout skip the tick. A lower rank causes that only if it can enter
+// afterwards, and the higher ranks can continue.
+void refuse_harmful_entries(std::span<Slot> slots, const DeliveryGate& gate) {
+  const PlayoutFrame* top_frame = nullptr;
+  bool can_higher_ranks_skip = true;
+  for (Slot& slot : slots) {
+    if (!slot.has_frame) continue;
+    const PlayoutFrame& frame = *slot.stream->buffer.get_head();
+    if (gate.is_in_capture_order(frame)) {
+      if (top_frame == nullptr) top_frame = &frame;
+      can_higher_ranks_skip &= !slot.stream->buffer.has_intact_chain();
+    } else if (top_frame != nullptr && (!can_higher_ranks_skip || !can_skip_tick(*slot.stream))) {
+      slot.entry_failure = {RefusalReason::kUnreachable, describe_clock_error(frame.timing, top_frame->timing)};
+    }
+  }
+}
+
 void select_if_synchronized(Slot& slot, std::span<const Slot> slots, const Synchronizer& synchronizer) {
   for (const Slot& other : slots) {
     if (!other.is_selected) continue;
     slot.sync_failure = synchronizer.check_window(*slot.stream, *other.stream);
     if (slot.sync_failure.reason != RefusalReason::kNone) return;
   }
-  slot.is_selected = true;
+  slot.sync_failure = slot.entry_failure;
+  slot.is_selected = slot.entry_failure.reason == RefusalReason::kNone;
 }
 
 // Selects the frame of `anchor`, then the later frames that fit, then the earlier ones, each in rank order. The set
@@ -159,8 +180,9 @@ InstantPlan find_best_plan(const PlanRequest& request, Completion max_completion
     const Completion completion = view.id >= request.min_complete_view_id ? max_completion : Completion::kOptional;
     std::vector<Slot> slots = collect_slots(view, request.tick, synchronizer, streams);
     hold_unsynchronized_streams(slots, request.now);
+    refuse_harmful_entries(slots, gate);
     for (const Slot& anchor : slots) {
-      if (!anchor.has_frame) continue;
+      if (!anchor.has_frame || anchor.entry_failure.reason != RefusalReason::kNone) continue;
       select_frames(slots, anchor, synchronizer);
       if (excludes_top_frame_for_clock_error(slots)) continue;
       InstantPlan plan = build_plan(slots, request.now, completion);

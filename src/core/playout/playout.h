@@ -7,6 +7,7 @@
 
 #include "core/playout/instant_planner.h"
 #include "core/playout/release_timer.h"
+#include "core/playout/stream_entry.h"
 
 namespace viewcast {
 
@@ -78,6 +79,7 @@ class Playout {
   std::vector<PlayoutStream*> live_streams_;
   Synchronizer synchronizer_{settings_};
   ReleaseTimer release_timer_{settings_, views_, synchronizer_};
+  EntryPause entry_pause_{settings_, gate_};
   CaptureTiming instant_timing_{.capture_time = kDistantPast};  // Of the last instant's earliest frame.
   PlayoutStatistics statistics_;
 

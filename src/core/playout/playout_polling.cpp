@@ -92,9 +92,6 @@ bool Playout::can_answer_view(TimePoint now, const InstantPlan& plan) const {
 }
 
 std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now) {
-  const auto is_in_capture_order = [this](const PlayoutStream* stream) {
-    return gate_.is_in_capture_order(*stream->buffer.get_head());
-  };
   while (const auto tick = synchronizer_.find_oldest_tick(live_streams_)) {
     const bool is_awaiting = now < release_timer_.get_completion_time(*tick, live_streams_);
     const bool is_early = is_awaiting && now < release_timer_.get_release_limit(now, *tick, live_streams_);
@@ -108,7 +105,7 @@ std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now) {
     }
     if (plan.delivered.empty()) {
       skip_ticks(tick->end);
-    } else if (!std::ranges::all_of(plan.delivered, is_in_capture_order)) {
+    } else if (entry_pause_.check_tick(*tick, plan.delivered, live_streams_)) {
       skip_ticks(tick->end, FrameDropCause::kUnsynchronized);
     } else {
       return plan;

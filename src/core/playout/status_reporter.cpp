@@ -171,6 +171,11 @@ TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& ref
                             bandwidth_start_time_ > get_record().status_time + kReasonHoldTime;
     return std::max(is_attempt ? bandwidth_start_time_ + kReasonHoldTime : now, get_next_change_time(refusal.reason));
   }
+  // The source's own gateway gets no frames from the camera, so no capacity would help.
+  const bool is_camera_silent =
+      gateway_detail_.cause == RefusalCause::kNoFrames && gateway_detail_.site == gateway_detail_.peer_site;
+  if (standing.reason == RefusalReason::kBandwidth && is_camera_silent)
+    return std::max(now, get_next_change_time(refusal.reason));
   // Phases and clock errors change slowly, and frames that are late or refused show nothing about them.
   Duration extension = standing.reason == RefusalReason::kBandwidth ? kBandwidthHoldExtension : 0s;
   if (standing.reason == RefusalReason::kUnsynchronized) extension = kReasonChangeInterval - kReasonHoldTime;

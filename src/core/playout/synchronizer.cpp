@@ -46,6 +46,12 @@ Duration wrap_phase(Duration phase, Duration period) {
 
 }  // namespace
 
+RefusalDetail describe_clock_error(const CaptureTiming& first, const CaptureTiming& second) {
+  const CaptureSpread spread = measure_spread(first, second);
+  return RefusalDetail::make_clock_error(find_coarser_site(first, second),
+                                         spread.bound - std::chrono::abs(spread.estimate));
+}
+
 StreamId Synchronizer::get_group(StreamId stream) const {
   return settings_.sync_scope == SyncScope::kSite ? StreamId{.site = stream.site} : stream;
 }
@@ -147,11 +153,10 @@ Refusal Synchronizer::check_window(const PlayoutStream& candidate, const Playout
       is_refused_for_phase(candidate) || (is_persistent ? has_either_missed_grid : has_missed_grid && distance > error);
   const Duration phase_distance = std::min(distance % period, period - (distance % period));
   const bool is_unsynchronized = window == kSyncWindow && (is_camera_at_fault || is_reference_at_fault);
-  return {
-      .reason = is_unsynchronized ? RefusalReason::kUnsynchronized : RefusalReason::kUnreachable,
-      .detail = is_unsynchronized && !is_reference_at_fault && phase_distance > std::max(error, tolerance)
-                    ? RefusalDetail::make_phase_gap(frame.stream.site, selected_frame.stream.site, distance)
-                    : RefusalDetail::make_clock_error(find_coarser_site(frame.timing, selected_frame.timing), error)};
+  return {.reason = is_unsynchronized ? RefusalReason::kUnsynchronized : RefusalReason::kUnreachable,
+          .detail = is_unsynchronized && !is_reference_at_fault && phase_distance > std::max(error, tolerance)
+                        ? RefusalDetail::make_phase_gap(frame.stream.site, selected_frame.stream.site, distance)
+                        : describe_clock_error(frame.timing, selected_frame.timing)};
 }
 
 void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStreams delivered,

@@ -23,6 +23,9 @@ struct Tick {
   TimePoint first_arrival_time = kNever;
 };
 
+// Names the site whose clock contributes most to the error between the two capture times.
+RefusalDetail describe_clock_error(const CaptureTiming& first, const CaptureTiming& second);
+
 class Synchronizer {
  public:
   explicit Synchronizer(const PlayoutSettings& settings) : settings_(settings) {}

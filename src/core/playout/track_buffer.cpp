@@ -23,8 +23,11 @@ void TrackBuffer::record_frame(TrackFrame frame, TimePoint position) {
                .capture_time = frame.capture_time,
                .content = {.is_keyframe = frame.content.is_keyframe}};
   }
-  if (frame.capture_time < position) return;
   const auto stored = std::ranges::find(frames_, frame.frame_number, &TrackFrame::frame_number);
+  if (frame.capture_time < position) {
+    if (stored != frames_.end() && !stored->is_complete && frame.is_complete) frames_.erase(stored);
+    return;
+  }
   if (stored != frames_.end()) {
     if (frame.is_complete) *stored = std::move(frame);
     return;

@@ -63,6 +63,13 @@ TEST_F(StatusReporterTest, ABriefAttemptAtAFullParentDoesNotExplainALongSilence)
   EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
 }
 
+TEST_F(StatusReporterTest, ASilentCameraEndsARefusalForBandwidthAtOnce) {
+  schedule_refusal(10ms, StreamState::kNoBandwidth, RefusalDetail::make_uplink_full(source_, BitRate::from_mbps(5)));
+  schedule_refusal(2s, StreamState::kUnreachable, RefusalDetail::make_no_frames(source_, source_, 600ms));
+  run_until(TimePoint(2010ms));
+  EXPECT_THAT(get_refusals(), ElementsAre("A bandwidth", "A unreachable"));
+}
+
 TEST_F(StatusReporterTest, BandwidthIsNotReportedWithoutAFullResource) {
   schedule_refusal(10ms, StreamState::kNoBandwidth, RefusalDetail::make_no_frames(source_, {}, 0s));
   run_until(TimePoint(3s));
