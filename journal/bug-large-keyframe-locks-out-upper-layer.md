@@ -1,10 +1,16 @@
-# Bug: large keyframe locks out upper layer
+# An outdated key-frame size keeps a layer refused
 
-- **Found by** an independent tester (a model), on 0.3.0.
-- **Trigger.** A camera's key frames are too large for the uplink for 3 s, and then small. It makes them only on
-  request.
-- **How it showed.** The test expected 135 of 150 frames of each of ['a/0']; got [0], with {'a/0': 'granted'}.
-- **Cause,** by reading. `track_meter.cpp` forgets the size only at the next key frame, and `keyframe_router.cpp` and
-  `stream_buffer.cpp` (append_keyframe_requests) request none for a refused layer. Nothing ages `burst_size`.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/large_keyframe_locks_out_upper_layer.py`, an expected failure.
+Found by an independent tester (a model). After a few oversized key frames (`large_keyframe_locks_out_upper_layer`), or
+a still scene (`still_scene_locks_out_upper_layer`), a site never got the main layer again.
+`KeyFramesShrinkToFitALongLink` failed for this reason on 11 of 30 seeds.
+
+**Cause.** Only a key frame updates the predicted size, and none was requested for a refused site. A capped key frame
+was also ignored if the rate changed with it.
+
+**Fix.** The source requests a key frame after 1, 2, 4 and then every 8 s while that size alone keeps a site refused. A
+capped key frame counts at either rate. The test now passes on all 30 seeds.
+
+**Cost.** One further key frame every 8 s for a track whose key frames really are too large for a requesting site.
+
+**Test.** `SeededEncoderAdviceTest.KeyFramesShrinkToFitALongLink`,
+`TrackMeterTest.ACappedKeyFrameCountsAlsoIfTheRateChangesAfterIt`.

@@ -70,7 +70,12 @@ TEST_F(EncoderAdviceTest, ALowRankBehindASlowLinkDoesNotBlurTheOtherViewers) {
   EXPECT_LT(get_settled_mbps(0), 1.5);
 }
 
-TEST_F(EncoderAdviceTest, KeyFramesShrinkToFitALongLink) {
+class SeededEncoderAdviceTest : public EncoderAdviceTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(SeedOffsets, SeededEncoderAdviceTest, testing::Range(0, 8));
+
+TEST_P(SeededEncoderAdviceTest, KeyFramesShrinkToFitALongLink) {
+  scenario_.seed += GetParam();
   scenario_.links[0].settings = {.mbps = 16, .delay_ms = 180};
   scenario_.sites[0].rig = {.publish_delay_ms = 55};
   add_viewer(scenario_, 1, {"a/0"});

@@ -100,12 +100,14 @@ void TrackMeter::record_size(const FrameInfo& info, float window_frame_count) {
     // If the rate has changed next to a key frame, the size of that frame may belong to either rate.
     const bool has_rate_changed = frame_size_.is_outlier(size);
     frame_size_.add_sample(size, window_frame_count);
-    if ((std::exchange(keyframe_count_, 0) > 0 && !has_rate_changed) || keyframe_ratio_.get_mean() <= 0) {
-      const float ratio = std::max(static_cast<float>(newest_frame_.size) / frame_size_.get_mean(), 1.F);
-      // The encoder has been capped. While the earlier size keeps a site refused, no second key frame may follow.
+    if (std::exchange(keyframe_count_, 0) > 0 || keyframe_ratio_.get_mean() <= 0) {
+      const float delta_size = has_rate_changed ? std::min(size, frame_size_.get_mean()) : frame_size_.get_mean();
+      const float ratio = std::max(static_cast<float>(newest_frame_.size) / delta_size, 1.F);
+      // The encoder has been capped, at either rate. While the earlier size keeps a site refused, no second key frame
+      // may follow.
       if (2 * ratio < keyframe_ratio_.get_mean() && 2 * newest_frame_.size < descriptor_.burst_size)
         keyframe_ratio_ = {};
-      keyframe_ratio_.add_sample(ratio, window_frame_count);
+      if (!has_rate_changed || keyframe_ratio_.get_mean() <= 0) keyframe_ratio_.add_sample(ratio, window_frame_count);
     }
     ++delta_frame_count_;
     return;

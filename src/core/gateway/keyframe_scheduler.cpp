@@ -30,6 +30,10 @@ constexpr Duration kPacedQueueDelay = 8ms;
 constexpr double kLateFrameCost = 2;
 // The share of one frame's value that a viewer who already shows the track is expected to lose with a key frame.
 constexpr double kKeyframeLossShare = 0.2;
+constexpr Duration kMinSizeProbeInterval = 1s;
+constexpr Duration kMaxSizeProbeInterval = 8s;
+// The planner refuses a key frame that takes more than about this share of its slack, even on an idle path.
+constexpr double kMaxKeyframeSlackShare = 0.8;
 
 }  // namespace
 
@@ -77,11 +81,13 @@ void KeyframeScheduler::record_frame(const FrameInfo& info) {
       track.request_frame_number && info.frame_number - *track.request_frame_number <= kMaxAnswerFrameCount;
   if (!is_requested && track.keyframe_number) track.keyframe_interval = info.frame_number - *track.keyframe_number;
   track.keyframe_number = info.frame_number;
+  track.keyframe_time = info.capture_time;
   track.request_frame_number.reset();
   track.repeat_time = kDistantPast;
 }
 
 void KeyframeScheduler::request_keyframes(TimePoint now, const std::map<TrackId, KeyframeDemand>& demands) {
+  probe_keyframe_sizes(now);
   std::vector<std::pair<TrackId, KeyframeDemand>> candidates;
   std::ranges::copy_if(demands, std::back_inserter(candidates),
                        [this](const auto& entry) { return tracks_.contains(entry.first); });
@@ -112,6 +118,32 @@ void KeyframeScheduler::request_keyframes(TimePoint now, const std::map<TrackId,
     load.queues.apply_addition(queues);
     load.request_forecasts.clear();
     request_from_camera(now, id, demand.is_optional());
+  }
+}
+
+bool KeyframeScheduler::is_refused_for_keyframe_size(TrackId track) const {
+  const TrackDescriptor descriptor = context_.get_descriptor(track);
+  const auto& children = context_.forest->get_children(track);
+  return std::ranges::any_of(context_.forest->list_requested_edges(track), [&](const ChildEdge& edge) {
+    const PeerId peer = neighbors_.get_link_peer(edge.child);
+    if (edge.is_speculative || peer == PeerId::kNone || std::ranges::count(children, edge.child, &ChildEdge::child) > 0)
+      return false;
+    const PathStatus path = context_.transport.get_path_status(peer);
+    const Duration slack = edge.target_delay - descriptor.publish_delay - path.one_way_delay - kPacedQueueDelay;
+    const double max_size = std::min(path.capacity, context_.transport.get_uplink_capacity()).get_byte_count(slack) *
+                            kMaxKeyframeSlackShare / path.wire_overhead;
+    return tracks_.at(track).delta_frame_size < max_size && descriptor.burst_size > max_size;
+  });
+}
+
+void KeyframeScheduler::probe_keyframe_sizes(TimePoint now) {
+  for (auto& [id, track] : tracks_) {
+    const Duration interval = std::max(track.size_probe_interval, kMinSizeProbeInterval);
+    if (now < track.keyframe_time + interval || now > track.newest.capture_time + kTrackTimeout) continue;
+    track.size_probe_interval = is_refused_for_keyframe_size(id) ? std::min(2 * interval, kMaxSizeProbeInterval) : 0us;
+    if (track.size_probe_interval == 0us) continue;
+    track.keyframe_time = now;
+    request_from_camera(now, id, /*is_optional=*/true);
   }
 }
 

@@ -8,6 +8,9 @@
 //
 // The camera is asked once the KeyframeDemand outweighs their sum. A requested key frame restarts the camera's
 // interval, so one that finds a free tick also keeps the periodic ones apart. See journal/key-frame-scheduler.md.
+//
+// A site can be refused a track for the size of its past key frames. Only a new one shows whether that size still
+// holds, so the camera is then asked at growing intervals.
 #pragma once
 
 #include <map>
@@ -36,6 +39,8 @@ class KeyframeScheduler {
     uint32_t keyframe_interval = 0;  // Before the last key frame that was not requested; 0 if there was none.
     std::optional<uint32_t> request_frame_number;  // The newest frame when the camera was asked, until it answers.
     TimePoint repeat_time = kDistantPast;
+    TimePoint keyframe_time = kDistantPast;  // Of the last key frame, or of a later probe of their size.
+    Duration size_probe_interval{};          // 0 unless the size of the key frames keeps a site refused.
 
     // The frames that precede the camera's own next key frame, unless that is unknown or overdue.
     [[nodiscard]] std::optional<uint32_t> count_frames_before_keyframe() const;
@@ -73,6 +78,8 @@ class KeyframeScheduler {
   void append_jobs(const Load& load, const Copy& copy, bool is_requested, std::vector<SendJob>& jobs) const;
   [[nodiscard]] double get_tree_cost(TrackId track) const;
   const Queues& forecast_request(Load& load, TrackId track) const;
+  [[nodiscard]] bool is_refused_for_keyframe_size(TrackId track) const;
+  void probe_keyframe_sizes(TimePoint now);
   void request_from_camera(TimePoint now, TrackId id, bool is_optional);
 
   GatewayContext& context_;

@@ -104,6 +104,13 @@ TEST_F(TrackMeterTest, AStepAfterAKeyFrameKeepsTheRatioOfKeyFrames) {
   EXPECT_NEAR(meter_.get_descriptor().burst_size, 30'000, 1'000);
 }
 
+TEST_F(TrackMeterTest, ACappedKeyFrameCountsAlsoIfTheRateChangesAfterIt) {
+  record_intervals(3, 10);
+  record_frame(8'000);
+  for (int index = 0; index < 5; ++index) record_frame(6'000, false);
+  EXPECT_NEAR(meter_.get_descriptor().burst_size, 8'000, 500);
+}
+
 TEST_F(TrackMeterTest, TheFirstLargeFrameOfEitherKindShowsTheGrowth) {
   record_intervals(3, 10);
   EXPECT_EQ(meter_.estimate_frame_size({.size = 10'500, .is_keyframe = false}).growth_factor, 1);

@@ -30,4 +30,4 @@ def check_layers():
     return log.check_recent_delivery(["a/0"], layer_count=2)
 
 
-run_case(check_layers, expected_failure="intermittent")
+run_case(check_layers)
