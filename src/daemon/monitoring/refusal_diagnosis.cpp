@@ -34,11 +34,13 @@ bool is_slow_transfer(const RefusalDetail& detail) {
   return detail.capacity > BitRate() && detail.delay > detail.delay_limit;
 }
 
-// Returns a frame size that meets delay_limit. Each byte removed saves at least its transfer time at detail.capacity,
-// so a somewhat larger frame may fit too.
+// Returns a frame size that meets delay_limit. Each byte removed saves at least its transfer time at detail.capacity.
+// The predicted delay omits packet headers, queues and the viewer's last hop, so the size leaves room for them.
 double get_fitting_size(const ViewerRefusal& refusal) {
+  constexpr double kUsableShare = 0.85;
   const RefusalDetail& detail = refusal.detail;
-  return refusal.descriptor.burst_size - (to_seconds(detail.delay - detail.delay_limit) * detail.capacity.to_bps() / 8);
+  return kUsableShare *
+         (refusal.descriptor.burst_size - detail.capacity.get_byte_count(detail.delay - detail.delay_limit));
 }
 
 class RefusalDiagnosis {
