@@ -73,18 +73,27 @@ struct ClockReport {
            witnesses.size() <= kMaxWitnessCount && std::ranges::all_of(witnesses, is_valid_witness);
   }
 
-  static auto tie_fields(auto& self) {
+  static auto tie_leading_fields(auto& self) {
     return std::tie(self.clock_id, self.reference, self.conflict_count, self.time, self.witnesses, self.path_history,
-                    self.source_state, self.has_receiver_time_source, self.source_step, self.snapshot);
+                    self.source_state, self.has_receiver_time_source);
+  }
+  static auto tie_fields(auto& self) {
+    return std::tuple_cat(tie_leading_fields(self), std::tie(self.source_step, self.snapshot));
   }
 };
 
-// Nearly every report between sites has defaults in the last fields. It then ends before them, which the codec allows.
+// Nearly every report between sites has defaults from source_step on. It then ends there, which the codec allows.
+struct ShortClockReport {
+  static constexpr bool kIsCompact = true;
+
+  const ClockReport* report = nullptr;
+
+  static auto tie_fields(auto& self) { return ClockReport::tie_leading_fields(*self.report); }
+};
+
 inline ByteVector encode_clock_report(const ClockReport& report) {
-  constexpr size_t kDefaultTailSize = 2;
-  ByteVector bytes = encode_message(report);
-  if (report.source_step == 0us && !report.snapshot) bytes.resize(bytes.size() - kDefaultTailSize);
-  return bytes;
+  const bool is_short = report.source_step == 0us && !report.snapshot;
+  return is_short ? encode_message(ShortClockReport{&report}) : encode_message(report);
 }
 
 }  // namespace viewcast
