@@ -86,14 +86,14 @@ struct ClockReport {
 struct ShortClockReport {
   static constexpr bool kIsCompact = true;
 
-  const ClockReport* report = nullptr;
+  ClockReport report;
 
-  static auto tie_fields(auto& self) { return ClockReport::tie_leading_fields(*self.report); }
+  static auto tie_fields(auto& self) { return ClockReport::tie_leading_fields(self.report); }
 };
 
 inline ByteVector encode_clock_report(const ClockReport& report) {
   const bool is_short = report.source_step == 0us && !report.snapshot;
-  return is_short ? encode_message(ShortClockReport{&report}) : encode_message(report);
+  return is_short ? encode_message(ShortClockReport{report}) : encode_message(report);
 }
 
 }  // namespace viewcast
