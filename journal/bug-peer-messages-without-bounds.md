@@ -1,7 +1,13 @@
 # Peers could abort a gateway or exhaust it
 
 - **Found by:** A reviewer (a model), by reading.
-- **Symptom:** A gateway that repeated a site in `requested_catalogs`, or invented sites with dancers, reached the assertion on the size of a value. Reports and track names of viewers had no limit, one fragment allocated 1 MiB, and the status exchange never forgot a site. An exception in the monitor thread ended the process.
+- **Symptom:** A gateway that repeated a site in `requested_catalogs`, or invented sites with dancers, reached the
+  assertion on the size of a value. Reports and track names of viewers had no limit, one fragment allocated 1 MiB, and
+  the status exchange never forgot a site. An exception in the monitor thread ended the process.
 - **Cause:** Missing checks.
-- **Fix:** An oversized value or event is dropped and counted. Each of those inputs has a limit. Fragments take memory as they arrive, up to 128 KiB for a client. The status exchange forgets a site that it no longer polls, which has no test.
-- **Test:** `ControlChannelTest.DropsAndCountsAnOversizedValueOrEvent`, `SubscriptionTest.APeeringThatRequestsACatalogTwiceIsRejected`, `ClientServiceTest.KeepsAtMostOneRankingOfAViewersReport`, `DataTrackServiceTest` and `MonitorThreadTest`.
+- **Fix:** An oversized value or event is dropped and counted. Each of those inputs has a limit. Fragments take memory
+  as they arrive, up to 128 KiB for a client. The status exchange forgets a site that it no longer polls, which has no
+  test.
+- **Test:** `ControlChannelTest.DropsAndCountsAnOversizedValueOrEvent`,
+  `SubscriptionTest.APeeringThatRequestsACatalogTwiceIsRejected`,
+  `ClientServiceTest.KeepsAtMostOneRankingOfAViewersReport`, `DataTrackServiceTest` and `MonitorThreadTest`.

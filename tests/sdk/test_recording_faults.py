@@ -95,6 +95,12 @@ class OutputFaultTest(SiteTestCase):
                 self.assertGreater(command.process.wait(TIMEOUT_S), 0)
                 self.assertIn("Input/output error", command.read_log())
 
+    def test_an_export_that_starts_after_the_end_fails(self):
+        write_recording(self.path, {"studio/0": 1}, 0)
+        command = self.site.start_process([EXECUTABLE, "export", self.path, "output", "--start-s", "1"])
+        self.assertEqual(command.process.wait(TIMEOUT_S), 1)
+        self.assertIn("have no frame", command.read_log())
+
 
 class ReplayTest(SiteTestCase):
     def setUp(self):

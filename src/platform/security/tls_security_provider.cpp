@@ -16,10 +16,11 @@ int accept_known_extensions(int is_valid, X509_STORE_CTX* store) {
 }
 
 // One group, one signature scheme and one cipher suite: there is never a HelloRetryRequest, and sizes are fixed.
+// A new context has the defaults of the machine's openssl.cnf, so each of these is set explicitly.
 OpenSslPointer<SSL_CTX> create_tls_context(const Credential::KeyMaterial& material) {
   auto owned_context = adopt_object(SSL_CTX_new(TLS_method()));
   SSL_CTX* context = owned_context.get();
-  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
+  SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT | SSL_OP_NO_TLSv1_3);
   SSL_CTX_set_options(context, SSL_OP_NO_TICKET);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   // The peer has the authority's certificate, so it is not sent.
@@ -27,9 +28,11 @@ OpenSslPointer<SSL_CTX> create_tls_context(const Credential::KeyMaterial& materi
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, accept_known_extensions);
   SSL_CTX_set_verify_depth(context, 0);  // No intermediate authority.
   check_openssl(SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) == 1 &&
+                SSL_CTX_set_max_proto_version(context, TLS1_3_VERSION) == 1 &&
                 SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") == 1 &&
                 SSL_CTX_set1_groups_list(context, "X25519") == 1 &&
-                SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 && SSL_CTX_set_num_tickets(context, 0) == 1 &&
+                SSL_CTX_set1_sigalgs_list(context, "ed25519") == 1 &&
+                SSL_CTX_set1_client_sigalgs_list(context, "ed25519") == 1 && SSL_CTX_set_num_tickets(context, 0) == 1 &&
                 X509_VERIFY_PARAM_set_flags(SSL_CTX_get0_param(context), X509_V_FLAG_NO_CHECK_TIME) == 1 &&
                 X509_STORE_add_cert(SSL_CTX_get_cert_store(context), material.authority_certificate.get()) == 1 &&
                 SSL_CTX_use_certificate(context, material.certificate.get()) == 1 &&
@@ -51,6 +54,7 @@ class TlsHandshake final : public Handshake {
   }
 
   std::optional<ByteVector> process_flight(ByteSpan flight) override {
+    const OpenSslGuard guard;
     const bool is_last_flight = std::exchange(has_started_, true);
     if (!advance_connection(flight, is_last_flight)) return std::nullopt;
     BIO* output = SSL_get_wbio(connection_.get());
@@ -69,6 +73,7 @@ class TlsHandshake final : public Handshake {
   [[nodiscard]] const PeerCredential& get_peer_credential() const override { return peer_credential_.value(); }
 
   std::unique_ptr<PacketCipher> create_cipher(ByteSpan context) override {
+    const OpenSslGuard guard;
     // Only a label with this prefix needs no registration; see SSL_export_keying_material(3).
     constexpr std::string_view kLabel = "EXPERIMENTAL-viewcast-session-1";
     std::array<TrafficSecret, 2> secrets{};  // The initiator's, then the responder's.
@@ -88,6 +93,8 @@ class TlsHandshake final : public Handshake {
     check_openssl(flight.empty() ||
                   BIO_write(SSL_get_rbio(connection), flight.data(), static_cast<int>(flight.size())) > 0);
     const int status = SSL_get_error(connection, SSL_do_handshake(connection));
+    // No peer has a part in the first flight.
+    check_openssl(role_ != HandshakeRole::kInitiator || is_last_flight || status == SSL_ERROR_WANT_READ);
     ERR_clear_error();
     return status == (is_last_flight ? SSL_ERROR_NONE : SSL_ERROR_WANT_READ);
   }
@@ -104,14 +111,19 @@ class TlsSecurityProvider final : public SecurityProvider {
   TlsSecurityProvider(const Credential& credential, CredentialObserver observer)
       : credential_(credential),
         context_(create_tls_context(credential.get_key_material())),
-        observer_(std::move(observer)) {}
+        observer_(std::move(observer)) {
+    // Throws at once if a policy of the machine forbids the handshake.
+    TlsHandshake(*context_, HandshakeRole::kInitiator, observer_).process_flight({});
+  }
 
   [[nodiscard]] const Identity& get_identity() const override { return credential_.get_identity(); }
   std::unique_ptr<Handshake> create_handshake(HandshakeRole role) override {
+    const OpenSslGuard guard;
     return std::make_unique<TlsHandshake>(*context_, role, observer_);
   }
 
   [[nodiscard]] std::optional<RevocationList> verify_revocation_list(ByteSpan signed_list) const override {
+    const OpenSslGuard guard;
     return decode_revocation_list(signed_list, *credential_.get_key_material().authority_certificate);
   }
 

@@ -1,4 +1,4 @@
-#include <strings.h>
+#include <fnmatch.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 
@@ -69,8 +69,9 @@ std::string describe_audio_tracks(TrackClient& client) {
 
 bool is_audible(const viewcast_track_message& message, const ReceiveOptions& options) {
   return std::string_view(message.format) == kOpusFormat &&
-         std::ranges::none_of(options.excluded_tracks,
-                              [&](const std::string& name) { return strcasecmp(name.c_str(), message.track) == 0; });
+         std::ranges::none_of(options.excluded_tracks, [&](const std::string& name) {
+           return fnmatch(name.c_str(), message.track, FNM_CASEFOLD) == 0;
+         });
 }
 
 // Both maps hold the delays of late tracks, by name.
@@ -88,6 +89,10 @@ void log_late_tracks(const std::map<std::string, Duration>& previous, const std:
 }  // namespace
 
 void receive_audio(const ReceiveOptions& options) {
+  for (const std::string& pattern : options.excluded_tracks) {
+    if (fnmatch("?*/?*", pattern.c_str(), FNM_PATHNAME) != 0)
+      throw InputError(fmt::format("--exclude \"{}\" is not of the form SITE/NAME", pattern));
+  }
   auto client = create_client<TrackClient>(options.connection, viewcast_track_client_options{});
   set_subscriptions(client, options.tracks);
   SampleWriter writer(options);

@@ -32,7 +32,7 @@ void add_receive_command(CLI::App& group) {
   auto options = std::make_shared<audio::ReceiveOptions>();
   CLI::App* command = add_audio_command(group, "receive", "Write the sum of Opus tracks, in real time", *options);
   command->add_option("--track", options->tracks, "SITE/NAME of each track; either part may be *")->required();
-  command->add_option("--exclude", options->excluded_tracks, "SITE/NAME of tracks to omit, such as the own microphone");
+  command->add_option("--exclude", options->excluded_tracks, "The same for tracks to omit, such as the own microphone");
   command->add_option("--output", options->path, "A file or pipe; - is standard output");
   command->add_option("--delay-ms", options->delay_ms, "From capture to output; by default the least for each track")
       ->check(CLI::Range(1.0, 10'000.0));

@@ -113,12 +113,14 @@ bool write_point_clouds(const ExportOptions& options, uint64_t start_time_ns) {
     }
     writer.add_points(frame->instant_time_ns, cloud);
   }
-  write_log_line("wrote {} PLY files to {}", writer.finish_sequence(), options.output_directory.string());
+  const size_t file_count = writer.finish_sequence();
+  write_log_line("wrote {} PLY files to {}", file_count, options.output_directory.string());
   for (const auto& [stream, failure] : failures) {
     write_log_line("viewcast: {} frames of {} are not depth-plus-colour payloads: {}", failure.first, stream,
                    failure.second);
   }
-  return failures.empty();
+  if (file_count == 0 && failures.empty()) write_log_line("viewcast: the selected streams and times have no frame");
+  return file_count > 0 && failures.empty();
 }
 
 }  // namespace

@@ -55,7 +55,7 @@ struct ExportOptions {
   bool is_layout_only = false;
 };
 
-// Returns false if some frames could not be read or decoded; all others are written in both cases.
+// Returns false if no frame is selected, or some could not be read or decoded; all others are written.
 bool export_recording(const ExportOptions& options);
 
 // Prints one line for each stream and track. Returns false if the file is corrupt.

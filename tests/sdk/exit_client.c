@@ -1,0 +1,21 @@
+/* Exits while its viewer connects, and destroys the viewer after OpenSSL's exit handler has run. */
+#define _DEFAULT_SOURCE
+#include <openssl/ssl.h>
+#include <stdlib.h>
+#include <unistd.h>
+#include <viewcast/viewcast.h>
+
+static viewcast_viewer* viewer;
+
+static void destroy_viewer(void) {
+  usleep(50000);
+  viewcast_viewer_destroy(viewer);
+}
+
+int main(int argument_count, const char** arguments) {
+  if (argument_count != 4 || atexit(destroy_viewer) != 0 || OPENSSL_init_ssl(0, NULL) != 1) return 1;
+  const viewcast_viewer_options options = {.connection = {&arguments[1], 1, arguments[2]}};
+  if (viewcast_viewer_create(&options, &viewer) != VIEWCAST_OK) return 1;
+  usleep(strtoul(arguments[3], NULL, 10));
+  return 0;
+}
