@@ -5,8 +5,12 @@
   one 3 Mbps camera.
 - **How it showed.** The test expected at least 135 of 150 frames at b and at most 22 Mbps in both directions together;
   got 0 frames (unreachable/no_frames) and 36.6 Mbps.
-- **Cause,** by reading. `data_track_service.cpp` sends each packet to each subscriber with no budget, redundantly, and
+- **Cause.** `data_track_service.cpp` sends each packet to each subscriber with no budget, redundantly, and
   from the standby too (4 copies); the bytes are charged to the uplink and go ahead of frames. Only DataSender (site to
   site) has the 10% bucket.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/outside_subscribers_fill_uplink.py`, an expected failure.
+- **Fix.** `DataAllocator` gives outside subscribers what the sites leave of the 10% share, as one copy each and then a
+  second. `DataSender` sends them, so only the serving gateway does, and its successor repeats the newest packets. A
+  subscriber that does not fit sees the track's state `bandwidth`. The bytes now count as control traffic, which frames'
+  admission subtracts.
+- **Cost.** This uplink now serves 4 of the 30 listeners, even while it is otherwise idle.
+- **Test.** `OutsideViewerTest.ListenersGetWhatTheSitesLeaveOfTheShareForTracks`.

@@ -4,7 +4,9 @@
 - **Trigger.** Another studio needs 36% of a studio's uplink, which is less than its half. Six viewers at home then ask
   for more than the rest.
 - **How it showed.** The test expected 291 of 300 frames at each rank; got [277, 274, 266, 254].
-- **Cause,** by reading. `outside_viewer_budget.h` admits up to a full line, and `viewer_forwarder.cpp` sends the "idle
-  capacity" part at normal priority.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/outside_viewers_cost_other_site_frames.py`, an expected failure.
+- **Cause.** Frames and probes for outside viewers were charged to the uplink, but not paced to it. They left in bursts
+  at the LAN's rate, ahead of the frames for other sites.
+- **Fix.** Frames for outside viewers wait in the uplink's queue and obey its pacer, at a hundredth of their priority.
+  Their probes use the uplink's probe budget.
+- **Cost.** An outside viewer's frames leave no faster than the estimated uplink.
+- **Test.** `OutsideViewerTest.FramesArePacedToTheUplink`.

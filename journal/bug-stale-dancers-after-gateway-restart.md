@@ -5,7 +5,7 @@
   machine reboots.
 - **How it showed.** The test expected positions [(0, 0, 0)], ranking ['nyc/0'] and about 30 instants in 2 s; got
   positions [(8.0, 0.0, 0.0)], ranking [] and 0 instants.
-- **Cause,** by reading. Only a gateway's message clears `live_dancers_` (`viewer_core.cpp`), and a new gateway sends
+- **Cause.** Only a gateway's message clears `live_dancers_` (`viewer_core.cpp`), and a new gateway sends
   none until it has itself received a position (`dancer_service.cpp`).
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/stale_dancers_after_gateway_restart.py`, an expected failure.
+- **Fix.** The viewer keeps each gateway's positions, and applies those of the gateway that it follows, or none.
+- **Test.** `ViewerCoreTest.LiveDancersEndWithTheGatewayThatSentThem`.

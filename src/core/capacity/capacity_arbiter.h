@@ -22,7 +22,7 @@ class CapacityArbiter {
   CapacityArbiter(BitRate configured_rate, BitRate rate_limit);
 
   void set_paced_backlog(Duration backlog) { model_.paced_backlog = backlog; }
-  // The limits that competing flows in the uplink put on pacing and on admission.
+  // The limits that competing flows in the uplink or a shared last hop put on pacing and on admission.
   void set_fair_rates(BitRate pacing_limit, BitRate admission_limit) {
     pacing_limit_ = pacing_limit;
     admission_limit_ = admission_limit;
@@ -76,6 +76,7 @@ class CapacityArbiter {
   }
   [[nodiscard]] BitRate get_rate() const { return model_.rate; }
   [[nodiscard]] BitRate get_pacing_rate() const { return std::min(model_.rate, pacing_limit_); }
+  [[nodiscard]] BitRate get_pacing_limit() const { return pacing_limit_; }
   // The rate without the evidence that may still be withdrawn.
   [[nodiscard]] BitRate get_committed_rate() const { return committed_rate_.value_or(model_.rate); }
   // The part of `rate` that admission may fill while frames are backlogged in this process.

@@ -11,6 +11,7 @@
 #include "core/capacity/feedback_reader.h"
 #include "core/capacity/feedback_scheduler.h"
 #include "core/capacity/prober.h"
+#include "core/capacity/shared_hop_limiter.h"
 
 namespace viewcast {
 namespace {
@@ -50,7 +51,10 @@ class CapacityController::Implementation {
       path.link.drops.withdraw_recent_fits(now, path.link.arbiter);
     }
     path.link.arbiter.record_excess_delay(now, excess_delay);
-    if (path.kind == PathKind::kLocal) return CapacityFitter::fit_local_path(now, path);
+    if (path.kind == PathKind::kLocal) {
+      shared_hop_limiter_.update_limits(now, local_paths_);
+      return CapacityFitter::fit_local_path(now, path);
+    }
     update_turn_interval(now, path);
     CapacityArbiter& arbiter = uplink_.arbiter;
     arbiter.record_excess_delay(now, excess_delay);
@@ -75,6 +79,7 @@ class CapacityController::Implementation {
   Uplink uplink_;
   DownlinkEstimator downlink_;
   CapacityFitter fitter_;
+  SharedHopLimiter shared_hop_limiter_;
   Prober prober_;
   ControlMeter sent_control_;
   ControlMeter received_control_;
@@ -119,6 +124,7 @@ void CapacityController::remove_path(PathId path_id) {
   Implementation& self = *implementation_;
   Path& path = self.get_path(path_id);
   self.prober_.remove_path(path);
+  self.shared_hop_limiter_.remove_path(path);
   self.scheduler_.remove_path(path_id);
   std::erase(self.get_paths(path.kind), &path);
   self.paths_[static_cast<size_t>(path_id)].reset();
@@ -130,6 +136,11 @@ void CapacityController::set_peer_site(PathId path_id, SiteId site) {
 
 void CapacityController::set_probing(PathId path_id, bool is_enabled) {
   implementation_->get_path(path_id).probes.set_enabled(is_enabled);
+}
+
+void CapacityController::set_uplink_charging(PathId path_id, bool is_enabled) {
+  Path& path = implementation_->get_path(path_id);
+  if (path.kind == PathKind::kLocal) path.pacer.set_charged_uplink(is_enabled ? &implementation_->uplink_ : nullptr);
 }
 
 void CapacityController::set_low_latency(bool is_enabled) {
@@ -155,9 +166,11 @@ void CapacityController::record_sent_packet(TimePoint now, PathId path_id, uint6
                           .uplink_backlog = is_queued_in_uplink ? self.uplink_.queue.get_backlog(now) : 0us,
                           .is_overshoot = self.prober_.is_probing(path) && self.prober_.is_overshooting()};
   path.log.record_packet(now, packet, self.find_uplink_log(path));
+  if (!is_remote && path.pacer.uses_uplink())
+    append_uplink_train(self.uplink_.log, {.send_time = now, .byte_count = wire_size});
   if (is_mtu_probe) return path.loss.exclude_packet(now);
   if (kind == PacketKind::kControl) {
-    if (is_remote) self.sent_control_.record_packet(now, wire_size, get_uplink_pacing_rate());
+    if (path.pacer.uses_uplink()) self.sent_control_.record_packet(now, wire_size, get_uplink_pacing_rate());
     return;
   }
   if (is_remote && kind == PacketKind::kFrame) self.prober_.record_frame_bytes(wire_size);
@@ -345,11 +358,12 @@ Duration CapacityController::get_clock_error(TimePoint now, PathId path_id) cons
 
 PathEstimate CapacityController::get_path_estimate(PathId path_id) const {
   const Path& path = implementation_->get_path(path_id);
+  const BitRate limit = path.kind == PathKind::kLocal ? path.link.arbiter.get_pacing_limit() : kMaxCapacity;
   return {.one_way_delay = path.delays.get_one_way_delay(),
           .inbound_delay = path.delays.get_inbound_delay(),
           .queue_delay = path.delays.get_queue_delay(),
           .round_trip_time = path.delays.get_round_trip_time(),
-          .capacity = path.link.arbiter.get_committed_rate(),
+          .capacity = std::min(path.link.arbiter.get_committed_rate(), limit),
           .loss_ratio = path.loss.get_loss_ratio(),
           .mean_loss_burst_length = path.loss.get_mean_burst_length()};
 }

@@ -33,6 +33,8 @@ class CapacityController {
   // Lets a new path compare its round trip with that of other paths to the same site.
   void set_peer_site(PathId path, SiteId site);
   void set_probing(PathId path, bool is_enabled);
+  // Paces a kLocal path to the uplink too, and counts its packets there.
+  void set_uplink_charging(PathId path, bool is_enabled);
   // Halves the queue that pacing keeps in the uplink and the links, and with it the late wakeup that the queue covers.
   void set_low_latency(bool is_enabled);
 

@@ -138,6 +138,11 @@ bool has_loss_ratio(std::span<const UplinkTrain> trains, double loss_ratio) {
   return totals.lost_byte_count >= std::max(kMinByteCount / 2, totals.byte_count * loss_ratio);
 }
 
+std::optional<DropFit> fit_overflow(std::span<const UplinkTrain> trains) {
+  const std::optional<DropFit> fit = fit_drops(trains, kMaxCapacity, BitRate{});
+  return fit && fit->is_rate_measured ? fit : std::nullopt;
+}
+
 bool DropDetector::start_examination(TimePoint now, uint64_t lost_byte_count, const CapacityArbiter& arbiter) {
   if (static_cast<double>(lost_byte_count - lost_byte_count_) >= kMinByteCount) {
     lost_byte_count_ = lost_byte_count;

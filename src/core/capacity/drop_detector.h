@@ -24,6 +24,9 @@ struct DropFit {
 // Whether `trains` have lost at least loss_ratio of their bytes, and more than a few packets.
 bool has_loss_ratio(std::span<const UplinkTrain> trains, double loss_ratio);
 
+// Empty unless the losses of `trains` depend on the backlog at a rate that they show.
+std::optional<DropFit> fit_overflow(std::span<const UplinkTrain> trains);
+
 // `trains` are those since get_window_start whose losses have been reported.
 class DropDetector {
  public:

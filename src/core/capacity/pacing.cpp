@@ -85,8 +85,8 @@ Duration PathPacer::charge_packet(TimePoint now, Bottleneck& link, size_t wire_s
     peak_queue_.add_bytes(now, {.rate = get_peak_rate()}, wire_size);
   }
   credit_size_ -= std::min(credit_size_, wire_size);
+  if (uses_uplink()) charged_uplink_->pacer.charge_packet(now, *charged_uplink_, wire_size);
   if (uplink_ == nullptr) return link.queue.get_backlog(now);
-  uplink_->pacer.charge_packet(now, *uplink_, wire_size);
   const TimePoint link_entry_time = now + uplink_->queue.get_backlog(now);
   exit_time_ = std::clamp(exit_time_, link_entry_time - model.burst_time, link_entry_time + VirtualQueue::kMaxBacklog) +
                model.rate.get_transfer_time(static_cast<double>(wire_size));
@@ -96,7 +96,7 @@ Duration PathPacer::charge_packet(TimePoint now, Bottleneck& link, size_t wire_s
 TimePoint PathPacer::get_send_time(TimePoint now, const Bottleneck& link, BacklogExtension extension) const {
   const TimePoint time = std::max({now, link.queue.get_send_time(get_backlog_limit(link)) - extension.link,
                                    get_credit(now) > 0 ? now : peak_queue_.get_send_time(kPeakBacklog)});
-  return uplink_ != nullptr ? uplink_->pacer.get_send_time(time, *uplink_, extension.uplink) : time;
+  return uses_uplink() ? charged_uplink_->pacer.get_send_time(time, *charged_uplink_, extension.uplink) : time;
 }
 
 size_t PathPacer::get_allowance(TimePoint now, const Bottleneck& link, BacklogExtension extension) const {
@@ -107,8 +107,8 @@ size_t PathPacer::get_allowance(TimePoint now, const Bottleneck& link, BacklogEx
     const size_t peak_bytes = peak_queue_.get_free_bytes(now, get_peak_rate(), kPeakBacklog);
     free_bytes = std::min(free_bytes, std::max(peak_bytes, get_credit(now)));
   }
-  if (uplink_ != nullptr)
-    free_bytes = std::min(free_bytes, uplink_->pacer.get_free_bytes(now, *uplink_, extension.uplink));
+  if (uses_uplink())
+    free_bytes = std::min(free_bytes, charged_uplink_->pacer.get_free_bytes(now, *charged_uplink_, extension.uplink));
   return std::max(kTypicalPacketSize, free_bytes);
 }
 

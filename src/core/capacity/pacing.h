@@ -36,8 +36,10 @@ class UplinkPacer {
 class PathPacer {
  public:
   // `uplink` is null for a kLocal path.
-  explicit PathPacer(Uplink* uplink) : uplink_(uplink) {}
+  explicit PathPacer(Uplink* uplink) : uplink_(uplink), charged_uplink_(uplink) {}
 
+  // For a kLocal path whose peer is reached through `uplink`; otherwise null.
+  void set_charged_uplink(Uplink* uplink) { charged_uplink_ = uplink; }
   void set_peak_rate(std::optional<BitRate> rate) { peak_rate_ = rate; }
   // The rate that the path's own traffic needs, whatever its receiver says.
   void set_min_peak_rate(BitRate rate) { min_peak_rate_ = std::max(rate, kMinCapacity); }
@@ -48,6 +50,7 @@ class PathPacer {
 
   [[nodiscard]] TimePoint get_send_time(TimePoint now, const Bottleneck& link, BacklogExtension extension = {}) const;
   [[nodiscard]] size_t get_allowance(TimePoint now, const Bottleneck& link, BacklogExtension extension = {}) const;
+  [[nodiscard]] bool uses_uplink() const { return charged_uplink_ != nullptr; }
   [[nodiscard]] bool is_downlink_policed() const { return uplink_ != nullptr && peak_rate_; }
   [[nodiscard]] BitRate get_rate(const Bottleneck& link) const;
   // The shortest backlog limit of a kRemote path's queues.
@@ -58,6 +61,7 @@ class PathPacer {
   [[nodiscard]] size_t get_credit(TimePoint now) const;
 
   Uplink* uplink_;
+  Uplink* charged_uplink_;  // Equals uplink_ on a kRemote path.
   BitRate min_peak_rate_ = kMinCapacity;
   std::optional<BitRate> peak_rate_;
   VirtualQueue peak_queue_;

@@ -23,8 +23,7 @@ constexpr Duration kInitialBudget = 1500ms;
 constexpr Duration kMaxBudget = 300ms;
 
 BitRate get_path_capacity(const Uplink& uplink, const Path& path) {
-  return std::min(path.link.arbiter.get_rate(),
-                  path.kind == PathKind::kRemote ? uplink.arbiter.get_rate() : kMaxCapacity);
+  return std::min(path.link.arbiter.get_rate(), path.pacer.uses_uplink() ? uplink.arbiter.get_rate() : kMaxCapacity);
 }
 
 bool is_ample(const Uplink& uplink, BitRate capacity) {
@@ -113,7 +112,7 @@ std::optional<ProbeRequest> Prober::poll_probe(TimePoint now, Uplink& uplink, st
   // On a very slow path the paced backlog holds too few packets to show a dispersion.
   const bool is_slow = get_path_capacity(uplink, *path_).get_byte_count(kPacedBacklog) < kMinTrainSize;
   const size_t byte_count = is_slow ? kMinTrainSize : allowance;
-  if (path_->kind == PathKind::kRemote) {
+  if (path_->pacer.uses_uplink()) {
     budget_ -= uplink.arbiter.get_rate().get_transfer_time(static_cast<double>(byte_count));
   }
   return ProbeRequest{.peer = path_->peer, .byte_count = byte_count};
@@ -150,9 +149,12 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
     earliest_time = time;
     path_ = path;
   };
-  for (Path* path : local_paths) consider_path(path, get_link_probe_time(now, uplink, *path, is_uplink_busy, {}));
   const bool is_contested = uplink.arbiter.has_responsive_traffic();
   const bool has_budget = budget_ > 0us && !is_contested && !uplink.drainer.has_drained_recently(now);
+  for (Path* path : local_paths) {
+    if (budget_ > 0us || !path->pacer.uses_uplink())
+      consider_path(path, get_link_probe_time(now, uplink, *path, is_uplink_busy, {}));
+  }
   for (Path* path : uplink.paths)
     consider_path(
         path, has_budget ? get_link_probe_time(now, uplink, *path, is_uplink_busy, get_earlier_rate(*path)) : kNever);

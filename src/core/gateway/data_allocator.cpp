@@ -72,11 +72,33 @@ void DataAllocator::allocate_copies(TimePoint now, BitRate reserved_rate, const 
     if (demand.edge->is_admitted) raise_copy_count(*demand.edge, choose_copy_count(*demand.neighbor));
   }
   for (const Demand& demand : list_demands(&DataSubscriptions::backup_tracks)) raise_copy_count(*demand.edge, 1);
+  idle_rate_ = remaining_rate;
 
   for (Edges& edges : std::views::values(edges_)) {
     std::erase_if(edges, [](const auto& entry) { return entry.second.copy_count == 0; });
   }
   std::erase_if(edges_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+void DataAllocator::allocate_viewer_copies(std::vector<ViewerRequest> requests) {
+  std::ranges::stable_partition(requests, [this](const ViewerRequest& request) {
+    return get_viewer_copy_counts(request.track).contains(request.viewer);
+  });
+  viewer_copy_counts_.clear();
+  BitRate remaining_rate = idle_rate_;
+  for (int copy_count = 1; copy_count <= kMinDataCopyCount; ++copy_count) {
+    for (const ViewerRequest& request : requests) {
+      if (request.wire_rate > remaining_rate) continue;
+      remaining_rate -= request.wire_rate;
+      viewer_copy_counts_[request.track][request.viewer] = copy_count;
+    }
+  }
+}
+
+const DataAllocator::ViewerCopyCounts& DataAllocator::get_viewer_copy_counts(const DataTrackId& track) const {
+  static const ViewerCopyCounts kNoCopies;
+  const auto entry = viewer_copy_counts_.find(track);
+  return entry == viewer_copy_counts_.end() ? kNoCopies : entry->second;
 }
 
 const DataAllocator::Edges& DataAllocator::get_edges(const DataTrackId& track) const {

@@ -2,7 +2,8 @@
 //
 // In order, while the share lasts: kMinDataCopyCount copies for the subscriptions that were admitted before, for new
 // ones, and for those that have just ended, whose site is still joining another parent; further copies on lossy links;
-// and one copy for each backup subscription. Only the first two can make the share count as full.
+// and one copy for each backup subscription. Only the first two can make the share count as full. Viewers outside the
+// studio get what remains: one copy for each subscription, the admitted ones first, and then a second.
 #pragma once
 
 #include "core/gateway/data_router.h"
@@ -21,18 +22,29 @@ class DataAllocator {
     BitRate wire_rate;                        // Of one copy.
   };
   using Edges = std::map<SiteId, Edge>;
+  using ViewerCopyCounts = std::map<PeerId, int>;
+  struct ViewerRequest {
+    PeerId viewer = PeerId::kNone;
+    DataTrackId track;
+    BitRate wire_rate;  // Of one copy.
+  };
 
   void allocate_copies(TimePoint now, BitRate reserved_rate, const DataRouter::Selections& selections,
                        std::span<const DataNeighbor> neighbors);
+  // Call it after allocate_copies.
+  void allocate_viewer_copies(std::vector<ViewerRequest> requests);
 
-  // Each has at least one copy.
+  // In these two, each entry has at least one copy.
+  [[nodiscard]] const ViewerCopyCounts& get_viewer_copy_counts(const DataTrackId& track) const;
   [[nodiscard]] const Edges& get_edges(const DataTrackId& track) const;
   // Whether `child` is admitted to the track, or would be.
   [[nodiscard]] bool can_admit(const DataTrackId& track, BitRate wire_rate, SiteId child) const;
 
  private:
   BitRate unadmitted_rate_;
+  BitRate idle_rate_;  // What all copies for sites leave of the share.
   std::map<DataTrackId, Edges> edges_;
+  std::map<DataTrackId, ViewerCopyCounts> viewer_copy_counts_;
 };
 
 }  // namespace viewcast

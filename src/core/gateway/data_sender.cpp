@@ -55,15 +55,21 @@ TimePoint DataSender::advance(TimePoint now) {
 
 void DataSender::schedule_copies(TimePoint now, const std::shared_ptr<const Packet>& packet) {
   for (const auto& [child, edge] : allocator_.get_edges(packet->track)) {
-    for (int index = 0; index < edge.copy_count; ++index) {
-      const PeerId peer = links_[child].peers.at(index % 2);
-      if (!context_.access->may_send(peer, packet->track.site, std::nullopt, packet->earliest_capture_time)) continue;
-      if (!charge_data_bytes(bucket_, now, packet->wire_size, get_reserved_data_rate(context_.config),
-                             2 * kMaxDataBurst)) {
-        return;
-      }
-      copies_.emplace(now + (index * kCopySpacing), Copy{.packet = packet, .peer = peer});
-    }
+    for (int index = 0; index < edge.copy_count; ++index)
+      schedule_copy(now, packet, links_[child].peers.at(index % 2), index);
+  }
+  if (!context_.is_open_to_clients) return;
+  for (const auto& [viewer, copy_count] : allocator_.get_viewer_copy_counts(packet->track)) {
+    if (!context_.peers.contains(viewer)) continue;
+    for (int index = 0; index < copy_count; ++index) schedule_copy(now, packet, viewer, index);
+  }
+}
+
+void DataSender::schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer,
+                               int copy_index) {
+  if (context_.access->may_send(peer, packet->track.site, std::nullopt, packet->earliest_capture_time) &&
+      charge_data_bytes(bucket_, now, packet->wire_size, get_reserved_data_rate(context_.config), 2 * kMaxDataBurst)) {
+    copies_.emplace(now + (copy_index * kCopySpacing), Copy{.packet = packet, .peer = peer});
   }
 }
 

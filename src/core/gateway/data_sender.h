@@ -1,4 +1,5 @@
-// Sends the packets of data tracks to other sites, ahead of frames and within the uplink's share for them.
+// Sends the packets of data tracks to other sites and to viewers outside the studio, ahead of frames and within the
+// uplink's share for them.
 //
 // The copies of a packet are spaced in time, and alternate between the receiving site's active gateway and its standby.
 // The redundancy against loss therefore also covers the crash of that gateway, which this site would learn of only a
@@ -44,6 +45,7 @@ class DataSender {
   };
 
   void schedule_copies(TimePoint now, const std::shared_ptr<const Packet>& packet);
+  void schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer, int copy_index);
 
   GatewayContext& context_;
   const DataAllocator& allocator_;

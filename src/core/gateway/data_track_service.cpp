@@ -87,6 +87,7 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
   ByteVector bytes = encode_message(packet);
   for (const auto& [subscriber, tracks] : subscribers_) {
     if (context_.is_open_to_clients && tracks.contains(packet.track) && is_client_alive(now, context_, subscriber) &&
+        !context_.access->is_outside(subscriber) &&
         context_.access->may_send(subscriber, packet.track.site, std::nullopt,
                                   packet.capture_time - packet.clock_error)) {
       transport.send_event(now, subscriber, Topic::kDataPacket, bytes);
@@ -147,6 +148,7 @@ void DataTrackService::update_tracks(TimePoint now) {
   const std::vector<DataNeighbor> neighbors = list_neighbors(now, sessions);
   router_.select_routes(local_tracks, neighbors, context_.config.deadline);
   allocator_.allocate_copies(now, get_reserved_data_rate(context_.config), router_.get_selections(), neighbors);
+  allocator_.allocate_viewer_copies(list_outside_requests(now));
   // A packet overtakes the frames in this process, and not those that pacing has queued in the network.
   context_.transport.set_low_latency(
       std::ranges::any_of(std::views::keys(router_.get_selections()), [this](const DataTrackId& track) {
@@ -164,13 +166,34 @@ void DataTrackService::update_tracks(TimePoint now) {
   }
   if (!context_.is_serving() || !context_.is_open_to_clients) return;
   const DataCatalog whole_catalog = make_catalog(context_.site);
-  for (const PeerId peer : std::views::keys(subscribers_)) {
+  for (const auto& [peer, tracks] : subscribers_) {
     DataCatalog catalog = whole_catalog;
     std::erase_if(catalog.routes, [&](const DataRoute& route) {
       return !context_.access->is_permitted(peer, make_site_id(route.descriptor.site_name));
     });
+    for (DataRoute& route : catalog.routes) {
+      const DataTrackId track = route.descriptor.get_id();
+      if (tracks.contains(track) && context_.access->is_outside(peer) &&
+          !allocator_.get_viewer_copy_counts(track).contains(peer)) {
+        route.state = std::max(route.state, DataTrackState::kBandwidth);
+      }
+    }
     context_.send_state(now, peer, Topic::kDataCatalog, catalog);
   }
+}
+
+std::vector<DataAllocator::ViewerRequest> DataTrackService::list_outside_requests(TimePoint now) const {
+  std::vector<DataAllocator::ViewerRequest> requests;
+  for (const auto& [peer, tracks] : subscribers_) {
+    if (!context_.access->is_outside(peer) || !is_client_alive(now, context_, peer)) continue;
+    for (const DataTrackId& track : tracks) {
+      const auto selection = router_.get_selections().find(track);
+      if (selection == router_.get_selections().end() || !context_.access->is_permitted(peer, track.site)) continue;
+      requests.push_back(
+          {.viewer = peer, .track = track, .wire_rate = selection->second.route.descriptor.get_wire_rate()});
+    }
+  }
+  return requests;
 }
 
 std::vector<DataNeighbor> DataTrackService::list_neighbors(TimePoint now, const SiteSessions& sessions) const {

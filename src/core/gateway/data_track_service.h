@@ -2,7 +2,7 @@
 //
 // The serving gateway selects routes and allocates the uplink's share, and sends its routes and subscriptions to every
 // gateway of its neighbours, so a standby has all that it needs to take over. Every gateway passes each new packet to
-// its siblings and to the site's subscribers. A space without tracks exchanges no message.
+// its siblings and to the subscribers in the studio. A space without tracks exchanges no message.
 #pragma once
 
 #include <map>
@@ -51,6 +51,7 @@ class DataTrackService {
   void update_tracks(TimePoint now);
   [[nodiscard]] std::vector<DataNeighbor> list_neighbors(TimePoint now, const SiteSessions& sessions) const;
   [[nodiscard]] std::map<SiteId, DataSubscriptions> make_subscriptions(TimePoint now) const;
+  [[nodiscard]] std::vector<DataAllocator::ViewerRequest> list_outside_requests(TimePoint now) const;
   // For a neighbour, or with this site for its viewers.
   [[nodiscard]] DataCatalog make_catalog(SiteId site) const;
   void send_remote_state(TimePoint now, std::span<const PeerId> peers, Topic topic, ByteSpan value, bool is_empty);

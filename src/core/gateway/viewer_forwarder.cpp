@@ -6,6 +6,12 @@
 #include "core/gateway/access_control.h"
 
 namespace viewcast {
+namespace {
+
+// In an overloaded uplink, a frame for an outside viewer gives way to a frame of any rank for a site.
+constexpr float kOutsidePriorityFactor = 0.01F;
+
+}  // namespace
 
 void ViewerForwarder::set_subscriptions(TimePoint now, PeerId viewer, std::vector<ViewerSubscription> subscriptions) {
   std::vector<ViewerSubscription>& current = subscriptions_[viewer];
@@ -53,8 +59,9 @@ void ViewerForwarder::send_frame(TimePoint now, PeerId viewer, const FramePointe
   const FrameInfo& info = frame->get_info();
   if (!context_.access->may_send(viewer, info)) return;
   const TimePoint deadline = info.capture_time + subscription.deadline;
+  const float priority_factor = context_.access->is_outside(viewer) ? kOutsidePriorityFactor : 1;
   context_.transport.send_frame(now, viewer, frame,
-                                {.priority = subscription.weight,
+                                {.priority = subscription.weight * priority_factor,
                                  .arrival_deadline = deadline,
                                  .arrival_target = deadline,
                                  .descriptor = context_.get_descriptor(info.track)});

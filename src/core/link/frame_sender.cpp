@@ -38,7 +38,7 @@ void FrameSender::add_frame(TimePoint now, const FramePointer& frame, const Send
   } else {
     decode_state_.remove_track(frame->get_info().track);
   }
-  queue_.add_transfer(transfer);
+  get_queue().add_transfer(transfer);
   if (path_.is_local()) path_.request_timer(now);
 }
 
@@ -165,7 +165,7 @@ void FrameSender::retransmit_symbol(TimePoint now, const TransferPointer& transf
   segment.queue_retransmission();
   transfer->starved_size.reset();
   transfer->pending_bytes = get_pending_bytes(*transfer);
-  if (!transfer->is_queued) queue_.add_transfer(transfer);
+  if (!transfer->is_queued) get_queue().add_transfer(transfer);
   if (path_.is_local()) path_.request_timer(now);
 }
 

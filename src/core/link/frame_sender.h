@@ -17,8 +17,12 @@ class FrameSender {
  public:
   static constexpr size_t kMaxRetainedTransferCount = 4096;
 
-  FrameSender(PeerPath& path, MtuProber& mtu_prober, SendQueue& queue)
-      : path_(path), mtu_prober_(mtu_prober), queue_(queue), repair_planner_(path) {}
+  FrameSender(PeerPath& path, MtuProber& mtu_prober, SendQueue& local_queue, SendQueue& uplink_queue)
+      : path_(path),
+        mtu_prober_(mtu_prober),
+        local_queue_(local_queue),
+        uplink_queue_(uplink_queue),
+        repair_planner_(path) {}
 
   void add_frame(TimePoint now, const FramePointer& frame, const SendOptions& options);
   // Sends the transfer's available symbols until `allowance` bytes are reached. Returns the bytes sent.
@@ -44,6 +48,7 @@ class FrameSender {
   TimePoint planned_start_time;
 
  private:
+  [[nodiscard]] SendQueue& get_queue() const { return path_.uses_uplink() ? uplink_queue_ : local_queue_; }
   void create_segments(Transfer& transfer) const;
   void send_symbol(TimePoint now, const TransferPointer& transfer, uint32_t segment_index, uint32_t symbol_index);
   void finish_sources(TimePoint now, Transfer& transfer, OutgoingSegment& segment);
@@ -56,7 +61,8 @@ class FrameSender {
 
   PeerPath& path_;
   MtuProber& mtu_prober_;
-  SendQueue& queue_;
+  SendQueue& local_queue_;
+  SendQueue& uplink_queue_;
   RepairPlanner repair_planner_;
   SentHistory history_;
   PeerDecodeState decode_state_;

@@ -15,15 +15,15 @@ PeerLink::PeerLink(TimePoint now, const Host& host, PeerId peer, Identity identi
       identity_(std::move(identity)),
       path_(now, host.context, peer, kind, identity_.role),
       local_queue_(host.context, PathKind::kLocal),
-      queue_(kind == PathKind::kLocal ? local_queue_ : host.uplink_queue),
-      frame_sender_(path_, mtu_prober_, queue_),
+      uplink_queue_(host.uplink_queue),
+      frame_sender_(path_, mtu_prober_, local_queue_, uplink_queue_),
       frame_receiver_(path_, host.frame_listener) {
   host.context.capacity.set_peer_site(path_.get_id(), identity_.get_site_id());
   path_.request_timer(now);
 }
 
 void PeerLink::close_link() {
-  queue_.cancel_transfers([&](const Transfer& transfer) { return transfer.sender == &frame_sender_; });
+  cancel_transfers([&](const Transfer& transfer) { return transfer.sender == &frame_sender_; });
   path_.close_path();
 }
 
@@ -135,7 +135,7 @@ void PeerLink::send_frame(TimePoint now, const FramePointer& frame, const SendOp
 
 void PeerLink::cancel_track(TrackId track) {
   frame_sender_.get_decode_state().remove_track(track);
-  queue_.cancel_transfers([&](const Transfer& transfer) {
+  cancel_transfers([&](const Transfer& transfer) {
     return transfer.sender == &frame_sender_ && transfer.frame->get_info().track == track &&
            std::ranges::none_of(transfer.segments,
                                 [](const OutgoingSegment& segment) { return segment.first_packet_number.has_value(); });

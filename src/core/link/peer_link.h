@@ -45,6 +45,11 @@ class PeerLink {
   [[nodiscard]] ControlSender& get_control_sender() { return control_sender_; }
 
  private:
+  // A transfer stays in its queue when PeerPath::uses_uplink changes.
+  void cancel_transfers(const std::function<bool(const Transfer&)>& is_cancelled) {
+    local_queue_.cancel_transfers(is_cancelled);
+    uplink_queue_.cancel_transfers(is_cancelled);
+  }
   void receive_control_packet(TimePoint now, ByteSpan packet);
   void receive_chunk(TimePoint now, const ControlChunk& chunk);
   void receive_feedback(TimePoint now, ByteSpan block);
@@ -61,7 +66,7 @@ class PeerLink {
   ControlSender control_sender_{path_};
   ControlReceiver control_receiver_{path_};
   SendQueue local_queue_;
-  SendQueue& queue_;
+  SendQueue& uplink_queue_;
   FrameSender frame_sender_;
   FrameReceiver frame_receiver_;
 };

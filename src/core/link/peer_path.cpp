@@ -48,8 +48,7 @@ void PeerPath::send_packet(TimePoint now, TrafficKind kind, ByteSpan header, Byt
   TransportStatistics& statistics = context_.statistics;
   ++statistics.sent_packet_count;
   statistics.sent_bytes[static_cast<size_t>(kind)] += wire_size;
-  if (is_charged_to_uplink_) context_.capacity.charge_uplink(now, {.byte_count = wire_size});
-  if (!is_local_ || is_charged_to_uplink_) statistics.uplink_bytes[static_cast<size_t>(kind)] += wire_size;
+  if (uses_uplink()) statistics.uplink_bytes[static_cast<size_t>(kind)] += wire_size;
 }
 
 void PeerPath::send_padding(TimePoint now, size_t mtu, bool is_mtu_probe) {

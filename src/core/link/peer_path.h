@@ -64,7 +64,11 @@ class PeerPath {
   [[nodiscard]] PathId get_id() const { return id_; }
   [[nodiscard]] Role get_role() const { return role_; }
   [[nodiscard]] bool is_open() const { return is_open_; }
-  void set_uplink_charging(bool is_enabled) { is_charged_to_uplink_ = is_enabled; }
+  void set_uplink_charging(bool is_enabled) {
+    is_charged_to_uplink_ = is_enabled;
+    context_.capacity.set_uplink_charging(id_, is_enabled);
+  }
+  [[nodiscard]] bool uses_uplink() const { return !is_local_ || is_charged_to_uplink_; }
   [[nodiscard]] bool is_local() const { return is_local_; }
   [[nodiscard]] const PathEstimate& get_estimate() const { return estimate_; }
   // From sending a packet to its arrival.

@@ -62,6 +62,8 @@ Viewpoint StreamPredictor::extrapolate_viewpoint(Duration horizon) const {
 std::vector<PredictedStream> StreamPredictor::predict_streams(TimePoint now, Ranker& ranker,
                                                               std::span<const StreamId> ranking) {
   std::erase_if(predictions_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
+  // An application sets no pose while its viewpoint rests.
+  if (now - samples_.back().time > kMaxSampleGap) samples_.erase(samples_.begin(), samples_.end() - 1);
   std::map<StreamId, float> mean_weights;
   add_mean_weights(ranking, mean_weights);
   bool is_changing = false;

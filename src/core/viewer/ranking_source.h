@@ -40,6 +40,7 @@ class RankingSource {
   [[nodiscard]] std::vector<PredictedStream> get_expected_weights() const {
     return viewpoint_ ? predictor_.get_expected_weights() : std::vector<PredictedStream>();
   }
+  [[nodiscard]] bool has_live_dancers() const { return !live_dancers_.empty(); }
   [[nodiscard]] const SpaceLayout& get_layout() const { return layout_; }
   [[nodiscard]] std::string get_stream_name(StreamId stream) const;
   [[nodiscard]] std::string get_site_name(SiteId site) const;

@@ -7,6 +7,7 @@
 #include "core/playout/playout.h"
 #include "core/viewer/gateway_selector.h"
 #include "core/viewer/missing_layer.h"
+#include "core/viewer/poll_monitor.h"
 #include "core/viewer/ranking_source.h"
 #include "core/viewer/refusal_text.h"
 #include "core/wire/codec.h"
@@ -59,6 +60,7 @@ class ViewerCore::Implementation {
   void acknowledge_views();
   void send_view_request();
   void broadcast_state(Topic topic, ByteSpan value);
+  void drop_expired_frames();
   void request_keyframes(PeerId gateway);
   void send_report(PeerId gateway);
   void explain_missing_layers(std::span<PlayoutFrame> frames) const;
@@ -68,6 +70,7 @@ class ViewerCore::Implementation {
   GatewayReferences references_;
   RankingSource source_;
   Playout playout_;
+  PollMonitor poll_monitor_;
   TimePoint now_ = kDistantPast;
 
   std::map<PeerId, ViewStatus> statuses_;
@@ -79,8 +82,9 @@ class ViewerCore::Implementation {
   bool has_application_layout_ = false;
   // The newest of each gateway. A gateway that becomes active again does not repeat its layout.
   std::map<PeerId, ByteVector> layouts_;
-  PeerId layout_gateway_ = PeerId::kNone;  // Whose entry of layouts_ is in effect.
-  std::map<PeerId, SpaceDancers> unapplied_dancers_;
+  PeerId layout_gateway_ = PeerId::kNone;   // Whose entry of layouts_ is in effect.
+  std::map<PeerId, SpaceDancers> dancers_;  // A gateway that has never had a position sends none.
+  PeerId dancer_gateway_ = PeerId::kNone;   // Whose entry of dancers_ is in effect.
 
   std::map<TrackId, TimePoint> keyframe_request_times_;
   TimePoint report_time_ = kDistantPast;
@@ -100,7 +104,8 @@ void ViewerCore::Implementation::receive_message(PeerId gateway, Topic topic, By
   } else if (topic == Topic::kTimeReference) {
     references_.receive_reference(gateway, message);
   } else if (topic == Topic::kDancerPositions && !has_application_layout_) {
-    unapplied_dancers_[gateway] = decode_message<SpaceDancers>(message).value_or(SpaceDancers{});
+    dancers_[gateway] = decode_message<SpaceDancers>(message).value_or(SpaceDancers{});
+    if (gateway == dancer_gateway_) dancer_gateway_ = PeerId::kNone;
   } else if (topic == Topic::kSpaceLayout && !has_application_layout_) {
     layouts_[gateway].assign(message.begin(), message.end());
     if (gateway == layout_gateway_) layout_gateway_ = PeerId::kNone;
@@ -111,7 +116,7 @@ TimePoint ViewerCore::Implementation::advance() {
   selector_.select_gateway(now_, [this](PeerId peer) { return channel_.get_last_receive_time(peer); });
   follow_active_gateway();
   acknowledge_views();
-  playout_.drop_expired_frames(now_);
+  drop_expired_frames();
   if (std::exchange(is_request_stale_, false)) {
     send_view_request();
     if (needs_layout_)
@@ -160,8 +165,8 @@ void ViewerCore::Implementation::follow_active_gateway() {
   if (active == nullptr) return;
   if (const auto& timing = active->timing)
     playout_.set_timing(timing->deadline, get_frame_period(*timing), timing->sync_scope);
-  if (const auto dancers = unapplied_dancers_.extract(peer)) {
-    source_.set_live_dancers(now_, dancers.mapped());
+  if (std::exchange(dancer_gateway_, peer) != peer && (dancers_.contains(peer) || source_.has_live_dancers())) {
+    source_.set_live_dancers(now_, dancers_[peer]);
     update_view();
   }
   if (peer != layout_gateway_ && layouts_.contains(peer)) {
@@ -223,7 +228,18 @@ void ViewerCore::Implementation::broadcast_state(Topic topic, ByteSpan value) {
   for (const GatewayState& gateway : selector_.get_gateways()) channel_.send_state(now_, gateway.peer, topic, value);
 }
 
+void ViewerCore::Implementation::drop_expired_frames() {
+  const auto get_expired_count = [this] {
+    return playout_.get_statistics().drop_counts[static_cast<size_t>(FrameDropCause::kExpired)];
+  };
+  const uint64_t previous_count = get_expired_count();
+  playout_.drop_expired_frames(now_);
+  if (get_expired_count() > previous_count && now_ - WakeupEstimator::kMaxDelay > playout_.get_next_poll_time(now_))
+    poll_monitor_.record_stall(now_);
+}
+
 void ViewerCore::Implementation::request_keyframes(PeerId gateway) {
+  if (!poll_monitor_.is_polling_steady(now_)) return;
   for (const auto& [stream, weight] : source_.take_imminent_streams()) {
     const KeyframeRequest request{.track = make_track_id(stream, 0), .weight = weight, .is_predicted = true};
     channel_.send_event(now_, gateway, Topic::kKeyframeRequest, encode_message(request));
@@ -280,7 +296,7 @@ void ViewerCore::remove_gateway(TimePoint now, PeerId gateway) {
   self.references_.remove_gateway(gateway);
   self.statuses_.erase(gateway);
   self.layouts_.erase(gateway);
-  self.unapplied_dancers_.erase(gateway);
+  self.dancers_.erase(gateway);
 }
 
 void ViewerCore::receive_message(TimePoint now, PeerId gateway, Topic topic, ByteSpan message) {
@@ -332,7 +348,7 @@ std::optional<std::string> ViewerCore::set_layout(TimePoint now, const SpaceLayo
   if (auto error = self.source_.set_layout(self.clamp_time(now), layout)) return error;
   self.has_application_layout_ = true;
   self.layouts_.clear();
-  self.unapplied_dancers_.clear();
+  self.dancers_.clear();
   self.source_.set_live_dancers(self.now_, {});
   self.update_view();
   return std::nullopt;
@@ -357,6 +373,7 @@ std::optional<ViewerEvent> ViewerCore::poll_event(TimePoint now) {
   Implementation& self = *implementation_;
   const uint64_t oldest_view_id = self.playout_.get_views().get_views().front().id;
   auto event = self.playout_.poll_event(self.clamp_time(now));
+  self.poll_monitor_.record_poll(self.now_);
   if (event && event->type == ViewerEvent::Type::kStreamStatus) self.update_layer_limits();
   // The view in effect determines the retained streams.
   self.is_request_stale_ |= self.playout_.get_views().get_views().front().id != oldest_view_id;
@@ -366,7 +383,8 @@ std::optional<ViewerEvent> ViewerCore::poll_event(TimePoint now) {
 
 bool ViewerCore::has_message_to_send() const {
   const Implementation& self = *implementation_;
-  return self.is_request_stale_ || !self.playout_.list_keyframe_requests(self.now_).empty();
+  return self.is_request_stale_ ||
+         (self.poll_monitor_.is_polling_steady(self.now_) && !self.playout_.list_keyframe_requests(self.now_).empty());
 }
 
 TimePoint ViewerCore::get_next_poll_time(TimePoint now) {

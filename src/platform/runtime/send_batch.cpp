@@ -32,7 +32,7 @@ void append_control_value(msghdr& message, int level, int type, const Value& val
 
 }  // namespace
 
-SendBatch::SendBatch(const UdpSocket& socket, ReplyAddressTable& reply_addresses, UdpHostCounters& counters)
+SendBatch::SendBatch(UdpSocket& socket, ReplyAddressTable& reply_addresses, UdpHostCounters& counters)
     : socket_(socket),
       reply_addresses_(reply_addresses),
       counters_(counters),
@@ -83,7 +83,7 @@ void SendBatch::send_datagrams() {
   for (size_t index = 0; index < train_count_; ++index) prepare_message(trains_[index], messages_[index].msg_hdr);
   bool may_wait = true;
   for (size_t index = 0; index < train_count_;) {
-    const int sent_count = sendmmsg(socket_.get_descriptor(), &messages_[index], train_count_ - index, 0);
+    const int sent_count = sendmmsg(socket_.get_send_descriptor(), &messages_[index], train_count_ - index, 0);
     const int error = errno;
     const std::optional<SocketAddress>& source = trains_[index].source;
     if (sent_count > 0) {
@@ -92,7 +92,7 @@ void SendBatch::send_datagrams() {
         counters_.sent_byte_count += trains_[index].bytes.iov_len;
       }
     } else if (error == EAGAIN && may_wait) {
-      may_wait = wait_until_writable();
+      may_wait = socket_.switch_send_socket() || wait_until_writable();
     } else if (source && (error == EINVAL || error == ENETUNREACH) && !is_local_address(*source)) {
       reply_addresses_.remove_peer(trains_[index].destination);
       prepare_message(trains_[index], messages_[index].msg_hdr);
@@ -113,7 +113,7 @@ void SendBatch::send_segments_separately(const Train& train, msghdr message) {
     const size_t size = std::min(train.segment_size, train.bytes.iov_len - offset);
     iovec segment{static_cast<uint8_t*>(train.bytes.iov_base) + offset, size};
     message.msg_iov = &segment;
-    if (sendmsg(socket_.get_descriptor(), &message, 0) < 0) {
+    if (sendmsg(socket_.get_send_descriptor(), &message, 0) < 0) {
       ++counters_.send_drop_count;
     } else {
       ++counters_.sent_datagram_count;
@@ -123,7 +123,7 @@ void SendBatch::send_segments_separately(const Train& train, msghdr message) {
 }
 
 bool SendBatch::wait_until_writable() const {
-  pollfd request{.fd = socket_.get_descriptor(), .events = POLLOUT};
+  pollfd request{.fd = socket_.get_send_descriptor(), .events = POLLOUT};
   return poll(&request, 1, kFullBufferWaitMs) > 0;
 }
 

@@ -14,7 +14,7 @@ namespace viewcast {
 
 class SendBatch {
  public:
-  SendBatch(const UdpSocket& socket, ReplyAddressTable& reply_addresses, UdpHostCounters& counters);
+  SendBatch(UdpSocket& socket, ReplyAddressTable& reply_addresses, UdpHostCounters& counters);
 
   MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size);
   void send_datagrams();
@@ -39,7 +39,7 @@ class SendBatch {
   void send_segments_separately(const Train& train, msghdr message);
   [[nodiscard]] bool wait_until_writable() const;
 
-  const UdpSocket& socket_;
+  UdpSocket& socket_;
   ReplyAddressTable& reply_addresses_;
   UdpHostCounters& counters_;
   std::unique_ptr<uint8_t[]> buffer_;

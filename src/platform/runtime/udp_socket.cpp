@@ -1,8 +1,11 @@
 #include "platform/runtime/udp_socket.h"
 
 #include <fmt/core.h>
+#include <linux/filter.h>
 #include <netinet/udp.h>
+#include <poll.h>
 
+#include <algorithm>
 #include <climits>
 
 #include "core/base/error.h"
@@ -16,10 +19,29 @@ FileDescriptor open_socket(int family) {
   return FileDescriptor(socket(family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
 
+bool is_writable(int descriptor) {
+  pollfd request{.fd = descriptor, .events = POLLOUT};
+  return poll(&request, 1, 0) > 0;
+}
+
+bool allow_port_reuse(int descriptor) {
+  const int is_enabled = 1;
+  return setsockopt(descriptor, SOL_SOCKET, SO_REUSEPORT, &is_enabled, sizeof(is_enabled)) == 0;
+}
+
+// The program's result is the index, in order of binding, of the socket that receives a datagram; see socket(7).
+bool steer_datagrams_to_first_socket(int descriptor) {
+  sock_filter instruction{.code = BPF_RET | BPF_K, .k = 0};
+  const sock_fprog program{.len = 1, .filter = &instruction};
+  return setsockopt(descriptor, SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &program, sizeof(program)) == 0;
+}
+
 }  // namespace
 
 UdpSocket::UdpSocket(const UdpHostConfig& config)
-    : family_(config.listen_address.is_ipv4() ? AF_INET : AF_INET6), descriptor_(open_socket(family_)) {
+    : config_(config),
+      family_(config.listen_address.is_ipv4() ? AF_INET : AF_INET6),
+      descriptor_(open_socket(family_)) {
   SocketAddress address = config.listen_address;
   if (descriptor_.get() < 0 && errno == EAFNOSUPPORT && address.ip == SocketAddress{}.ip) {  // IPv6 is disabled.
     address = SocketAddress::from_ipv4(0, address.port);
@@ -33,6 +55,39 @@ UdpSocket::UdpSocket(const UdpHostConfig& config)
     const std::string cause = std::generic_category().message(errno);
     throw InputError(fmt::format("cannot listen on UDP address {}: {}", format_socket_address(address), cause));
   }
+  send_descriptor_ = descriptor_.get();
+  max_send_socket_count_ = std::max<size_t>(config.socket_buffer_size / get_buffer_size(SO_SNDBUF), 1) - 1;
+}
+
+UdpSocket::UdpSocket(const UdpHostConfig& config, int family)
+    : config_(config), family_(family), descriptor_(open_socket(family)) {
+  set_options(config);
+}
+
+bool UdpSocket::switch_send_socket() {
+  const auto select_if_writable = [this](const FileDescriptor& descriptor) {
+    if (!is_writable(descriptor.get())) return false;
+    send_descriptor_ = descriptor.get();
+    return true;
+  };
+  if (select_if_writable(descriptor_) || std::ranges::any_of(send_sockets_, select_if_writable)) return true;
+  if (send_sockets_.size() == max_send_socket_count_) return false;
+  if (open_send_socket()) return select_if_writable(send_sockets_.back());
+  max_send_socket_count_ = send_sockets_.size();
+  return false;
+}
+
+// The first socket was bound without SO_REUSEPORT, so a second gateway still cannot take the port.
+bool UdpSocket::open_send_socket() {
+  FileDescriptor descriptor = std::move(UdpSocket(config_, family_).descriptor_);
+  const NativeAddress native = to_native_address(get_local_address(), family_);
+  if (!allow_port_reuse(descriptor_.get()) || !allow_port_reuse(descriptor.get()) ||
+      bind(descriptor.get(), &native.generic, sizeof(native)) != 0 ||
+      !steer_datagrams_to_first_socket(descriptor.get())) {
+    return false;
+  }
+  send_sockets_.push_back(std::move(descriptor));
+  return true;
 }
 
 void UdpSocket::set_options(const UdpHostConfig& config) {
@@ -77,9 +132,13 @@ SocketAddress UdpSocket::get_local_address() const {
 }
 
 size_t UdpSocket::get_receive_buffer_size() const {
+  return get_buffer_size(SO_RCVBUF);
+}
+
+size_t UdpSocket::get_buffer_size(int option) const {
   int doubled_size = 0;  // The kernel reports twice the granted size; see socket(7).
   socklen_t size = sizeof(doubled_size);
-  check_system_call(getsockopt(descriptor_.get(), SOL_SOCKET, SO_RCVBUF, &doubled_size, &size), "getsockopt");
+  check_system_call(getsockopt(descriptor_.get(), SOL_SOCKET, option, &doubled_size, &size), "getsockopt");
   return static_cast<size_t>(doubled_size) / 2;
 }
 

@@ -253,5 +253,30 @@ TEST(LastHopTest, AFastViewerLinkIsNeitherLimitedNorProbed) {
   EXPECT_EQ(network.get_flow(0, 1).probe_byte_count, 0);
 }
 
+TEST(LastHopTest, ViewersThatOverflowOneLinkTogetherDivideIt) {
+  for (const double queue_ms : {5, 10, 20}) {
+    scenario::Scenario scenario = make_mesh(5, 10'000, {.mbps = 10'000, .delay_ms = 0.2});
+    scenario.sites[0].uplink_mbps = 100;  // No kLocal path is paced to it.
+    scenario.sites[0].uplink_queue.queue_ms = queue_ms;
+    TestNetwork network(scenario, {.path_kind = PathKind::kLocal});
+    for (size_t index = 1; index <= 4; ++index) network.get_flow(0, index).demand = 4;
+    network.run_until(3);
+    network.reset_statistics();
+    network.run_until(43);
+    for (size_t index = 1; index <= 4; ++index) {
+      const Flow& flow = network.get_flow(0, index);
+      EXPECT_GE(flow.on_time_frame_count, 0.85 * std::max(40 * 15, flow.frame_count)) << queue_ms;
+    }
+  }
+}
+
+TEST(LastHopTest, RandomLossOfSeveralViewersIsNoSharedLink) {
+  TestNetwork network(make_mesh(5, 10'000, {.mbps = 10'000, .delay_ms = 0.2, .loss_percent = 10}),
+                      {.path_kind = PathKind::kLocal});
+  for (size_t index = 1; index <= 4; ++index) network.get_flow(0, index).demand = 4;
+  network.run_until(1);
+  network.run_until(10, [&] { ASSERT_EQ(network.get_flow(0, 1).admitted_count, 4); });
+}
+
 }  // namespace
 }  // namespace viewcast::testing

@@ -105,5 +105,13 @@ TEST_F(ContributionRankerTest, PredictsOnlyNeighborsAtLowWeightForAViewerAtRest)
   EXPECT_THAT(predictor_.get_expected_weights(), IsEmpty());
 }
 
+TEST_F(ContributionRankerTest, AViewerThatSetsNoFurtherPoseIsAtRest) {
+  predictor_.record_viewpoint(TimePoint(0ms), make_viewpoint(0.1F, 4, 0, 1));
+  predictor_.record_viewpoint(TimePoint(100ms), make_viewpoint(0.1F, 4, 0.3F, 1));
+  const auto predicted = predictor_.predict_streams(TimePoint(700ms), ranker_, std::vector{get_stream("near/2")});
+  EXPECT_THAT(predicted, testing::Not(Contains(Field(&PredictedStream::stream, get_stream("left/0")))));
+  EXPECT_THAT(predictor_.get_expected_weights(), IsEmpty());
+}
+
 }  // namespace
 }  // namespace viewcast

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "core/wire/codec.h"
+#include "core/wire/dancer_messages.h"
 #include "core/wire/frame_envelope.h"
 #include "core/wire/keyframe_request.h"
 #include "core/wire/view_messages.h"
@@ -234,6 +235,46 @@ TEST_F(ViewerCoreTest, RequestsAKeyFrameUntilOneArrives) {
   receive_frame("nyc/1", 7, true);
   EXPECT_THAT(run_for(250ms), Contains("instant 1"));
   EXPECT_EQ(keyframe_requests_.size(), 2);
+}
+
+TEST_F(ViewerCoreTest, RequestsKeyFramesOnlyWhileTheApplicationPollsOftenEnough) {
+  set_ranking({"nyc/1"});
+  acknowledge_everywhere(1);
+  uint32_t sequence = 0;
+  const auto count_requests = [&](Duration duration, Duration poll_interval) {
+    keyframe_requests_.clear();
+    size_t answered_count = 0;
+    for (Duration elapsed = 1ms; elapsed <= duration; elapsed += 1ms, now_ += 1ms) {
+      if (elapsed % 67ms == 0ms) {
+        const size_t request_count = keyframe_requests_.size();
+        receive_frame("nyc/1", ++sequence, std::exchange(answered_count, request_count) < request_count);
+      }
+      core_.advance(now_);
+      const bool is_due = core_.get_next_poll_time(now_) <= now_;
+      while (is_due && elapsed % poll_interval == 0ms && core_.poll_event(now_)) {
+      }
+    }
+    return keyframe_requests_.size();
+  };
+  for (const Duration poll_interval : {Duration(1h), Duration(500ms)}) {
+    count_requests(2s, poll_interval);
+    EXPECT_EQ(count_requests(5s, poll_interval), 0);
+    EXPECT_GT(count_requests(poll_interval == 1h ? 100ms : 600ms, 1ms), 0);
+    count_requests(1s, 1ms);
+  }
+}
+
+TEST_F(ViewerCoreTest, LiveDancersEndWithTheGatewayThatSentThem) {
+  const SpaceLayout layout{{{.site_name = "nyc", .dancer_positions = {{1, 0, 0}}}}};
+  receive_message(kFirst, Topic::kSpaceLayout, layout);
+  receive_message(kFirst, Topic::kDancerPositions, SpaceDancers{{{make_site_id("nyc"), {{9, 0, 0}}}}});
+  run_for(1ms);
+  EXPECT_EQ(core_.get_layout().sites.at(0).dancer_positions, (DancerPositions{{9, 0, 0}}));
+  core_.remove_gateway(now_, kFirst);
+  connect_gateway(PeerId{3}, {.is_active = true, .term = 2});
+  receive_message(PeerId{3}, Topic::kSpaceLayout, layout);
+  run_for(100ms);
+  EXPECT_EQ(core_.get_layout().sites.at(0).dancer_positions, (DancerPositions{{1, 0, 0}}));
 }
 
 TEST_F(ViewerCoreTest, RanksAPoseAsSoonAsTheGatewaysLayoutArrives) {

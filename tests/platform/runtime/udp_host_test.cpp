@@ -2,6 +2,7 @@
 #include "platform/runtime/udp_host.h"
 
 #include <gmock/gmock.h>
+#include <sched.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -15,12 +16,15 @@
 
 namespace {
 bool are_socket_options_refused = false;  // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
+bool has_default_wmem_max = false;        // NOLINT(cppcoreguidelines-avoid-non-const-global-variables)
 }  // namespace
 
 // Replaces the C library's function in this executable.
 // NOLINTNEXTLINE(readability-inconsistent-declaration-parameter-name)
 extern "C" int setsockopt(int descriptor, int level, int option, const void* value, socklen_t size) noexcept {
   constexpr int kUnknownOption = 9999;
+  static constexpr int kDefaultWmemMax = 212'992;
+  if (has_default_wmem_max && level == SOL_SOCKET && option == SO_SNDBUF) value = &kDefaultWmemMax;
   return static_cast<int>(
       syscall(SYS_setsockopt, descriptor, level, are_socket_options_refused ? kUnknownOption : option, value, size));
 }
@@ -65,6 +69,42 @@ class RecordingEndpoint final : public Endpoint {
   size_t expected_count_ = 0;
   TimePoint end_time_;
 };
+
+void run_shell_command(const char* command) {
+  ASSERT_EQ(std::system(command), 0) << command;  // NOLINT(cert-env33-c, concurrency-mt-unsafe)
+}
+
+// The namespace has the interfaces lo, eth0 and eth1. Nothing answers on the last two.
+void run_in_network_namespace(const std::function<void()>& test) {
+  std::thread([&test] {
+    if (unshare(CLONE_NEWNET) != 0) GTEST_SKIP() << "creating a network namespace needs CAP_SYS_ADMIN";
+    run_shell_command(
+        "ip link set lo up && for i in 0 1; do "
+        "ip link add eth$i up type veth peer name port$i && ip link set port$i up; done");
+    test();
+  }).join();
+}
+
+TEST(UdpHostTest, DatagramsThatWaitForUnpluggedNeighborsBlockNoOtherPeer) {
+  run_in_network_namespace([] {
+    run_shell_command("ip address add 10.0.0.1/24 dev eth0");
+    has_default_wmem_max = true;
+    RecordingEndpoint gateway({.listen_address = {.port = 7400}});
+    RecordingEndpoint viewer;
+    for (uint32_t ip = 0x0A000002; ip < 0x0A00000A; ++ip)
+      gateway.send_datagrams(SocketAddress::from_ipv4(ip, 1), std::vector(200, ByteVector(1400)));
+    gateway.send_datagrams(viewer.host.get_local_address(), {{1}});
+    has_default_wmem_max = false;
+    ASSERT_EQ(gateway.host.get_counters().send_drop_count, 0);
+    viewer.run_until_received(1);
+    ASSERT_EQ(viewer.last_source.port, 7400);
+
+    for (int count = 0; count < 20; ++count) RecordingEndpoint().send_datagrams(viewer.last_source, {{2}});
+    gateway.run_until_received(20);
+    EXPECT_EQ(gateway.datagrams.size(), 20);
+    EXPECT_THROW(UdpHost({.listen_address = {.port = 7400}}), InputError);
+  });
+}
 
 TEST(UdpHostTest, TrainsOfMixedSizesKeepTheirBoundariesWithAndWithoutReceiveOffload) {
   std::vector<ByteVector> datagrams;
@@ -122,7 +162,7 @@ TEST(UdpHostTest, WildcardListenerRepliesFromTheAddressThatEachPeerDialed) {
 TEST(UdpHostTest, ReplyAddressThatLeftTheMachineCostsNoDatagram) {
   for (const SocketAddress& wildcard : {SocketAddress{}, SocketAddress::from_ipv4(0, 0)}) {
     RecordingEndpoint peer;
-    const UdpSocket socket({.listen_address = wildcard});
+    UdpSocket socket({.listen_address = wildcard});
     UdpHostCounters counters;
     ReplyAddressTable table;
     table.record_datagram(peer.host.get_local_address(), SocketAddress::from_ipv4(0xC0000201, 0));

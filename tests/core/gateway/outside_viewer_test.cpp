@@ -1,0 +1,89 @@
+// Viewers outside a studio with an uplink of 20 Mbps, which another site needs too.
+#include <gtest/gtest.h>
+
+#include "core/gateway/gateway_network.h"
+#include "core/wire/data_messages.h"
+
+namespace viewcast::gateway_test {
+namespace {
+
+class OutsideViewerTest : public testing::Test {
+ protected:
+  OutsideViewerTest() {
+    GatewayConfig config = make_config(1);
+    config.peers = {{make_site_name(0), {make_address(0, 0)}}};
+    remote_viewer_ = &network_.connect_peer(network_.start_gateway(1, config), {Role::kViewer, "site1"});
+    for (ScriptedPeer*& guest : guests_) {
+      guest = &network_.connect_peer(node_, {Role::kViewer, "site0"}, SocketAddress::from_ipv4(0xCB007105, 0));
+    }
+    network_.run_for(8s);
+  }
+
+  static GatewayConfig make_limited_config() {
+    GatewayConfig config = make_config(0);
+    config.uplink_limit = config.uplink_capacity;
+    return config;
+  }
+
+  GatewayNetwork network_;
+  GatewayNode& node_ = network_.start_gateway(0, make_limited_config());
+  ScriptedPeer* remote_viewer_ = nullptr;
+  std::array<ScriptedPeer*, 30> guests_{};
+};
+
+TEST_F(OutsideViewerTest, ListenersGetWhatTheSitesLeaveOfTheShareForTracks) {
+  const DataTrackDescriptor descriptor{"site0", "music", "", 256'000, 50};
+  const DataTrackId track = descriptor.get_id();
+  ScriptedPeer& publisher = network_.connect_peer(node_, {Role::kTrack, "site0", 0, "music"});
+  publisher.send_state(Topic::kDataPublication, DataPublication{descriptor});
+  for (ScriptedPeer* guest : guests_) guest->send_state(Topic::kDataRequest, DataRequest{{track}});
+  network_.run_for(1s);
+  remote_viewer_->send_state(Topic::kDataRequest, DataRequest{{track}});
+  network_.run_for(1s);
+  for (uint64_t number = 1; number <= 50; ++number) {
+    const DataPacket packet{
+        .track = track, .packet_number = number, .capture_time = publisher.get_time(), .payload = ByteVector(640)};
+    publisher.transport.send_event(publisher.get_time(), publisher.gateway, Topic::kDataPacket, encode_message(packet));
+    network_.run_for(20ms);
+  }
+  network_.run_for(200ms);
+
+  EXPECT_EQ(remote_viewer_->message_counts[Topic::kDataPacket], 50);
+  int served_count = 0;
+  for (ScriptedPeer* guest : guests_) {
+    const DataTrackState state = guest->find_message<DataCatalog>(Topic::kDataCatalog).value().routes.at(0).state;
+    const bool is_served = guest->message_counts[Topic::kDataPacket] > 0;
+    EXPECT_EQ(guest->message_counts[Topic::kDataPacket], is_served ? 50 : 0);
+    EXPECT_EQ(state, is_served ? DataTrackState::kAvailable : DataTrackState::kBandwidth);
+    served_count += is_served ? 1 : 0;
+  }
+  EXPECT_EQ(served_count, static_cast<int>(BitRate::from_mbps(2) / descriptor.get_wire_rate()) - 2);
+}
+
+TEST_F(OutsideViewerTest, FramesArePacedToTheUplink) {
+  const StreamId stream = make_stream(0, 0);
+  ScriptedPeer& camera = network_.connect_peer(node_, {Role::kCamera, "site0"});
+  for (ScriptedPeer* guest : guests_)
+    guest->send_state(Topic::kViewRequest, ViewRequest{.view_id = 1, .ranking = {stream}});
+  const auto take_frame_count = [&] {
+    size_t frame_count = 0;
+    for (ScriptedPeer* guest : guests_) frame_count += std::exchange(guest->frame_counts[stream], 0);
+    return frame_count;
+  };
+  for (int count = 0; count < 30; ++count) {
+    camera.publish_frame(stream);
+    network_.run_for(100ms);
+  }
+  take_frame_count();
+
+  // The 30 copies of 2,000 bytes take 24 ms.
+  camera.publish_frame(stream);
+  network_.run_for(network_.site_delay + 10ms);
+  const size_t early_count = take_frame_count();
+  EXPECT_LE(early_count, 20);
+  network_.run_for(40ms);
+  EXPECT_EQ(early_count + take_frame_count(), guests_.size());
+}
+
+}  // namespace
+}  // namespace viewcast::gateway_test
