@@ -53,7 +53,13 @@ class InstallerTest(unittest.TestCase):
 
     def test_each_file_is_synchronized_before_and_after_its_rename(self):
         for name in ("gateway.pem", "token", "revocations.crl", "gateway.toml"):
-            self.assertIn(f"sync {name}.new\nsync .\n", (self.root / "calls").read_text())
+            self.assertRegex((self.root / "calls").read_text(), rf"sync (\./)?{name}\.new\nsync \.\n")
+
+    def test_every_checked_file_is_installed(self):
+        (self.bundle / "tls").mkdir()
+        (self.bundle / "tls/gateway 0.crt").write_text("certificate")
+        self.assertEqual(self.install_bundle().returncode, 0)
+        self.assertEqual((self.configuration_directory / "tls/gateway 0.crt").read_text(), "certificate")
 
     def test_an_unconfirmed_reload_becomes_a_restart(self):
         self.assertEqual(self.install_bundle().stdout, b"started\n")

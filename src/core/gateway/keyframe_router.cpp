@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/gateway/access_control.h"
+
 namespace viewcast {
 namespace {
 
@@ -172,8 +174,8 @@ bool KeyframeRouter::refresh_waiter(TimePoint now, PeerId peer, Waiter& waiter) 
   // and the scheduler would not know its load. The planner requests one when it admits the site.
   if (entry->second.kind != PeerKind::kViewer)
     return !context_.forest->is_awaiting_admission(waiter.request.track, entry->second.site);
-  if (waiter.request.is_predicted) return true;
   KeyframeRequest& request = waiter.request;
+  if (request.is_predicted) return context_.access->may_send(peer, request.track.site, request.track.camera_index, now);
   const ViewerForwarder::Subscribers& subscribers = viewers_.get_subscribers(request.track.get_stream());
   if (!subscribers.contains(peer)) return false;
   const ViewerSubscription& subscription = subscribers.at(peer);

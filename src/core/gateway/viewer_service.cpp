@@ -5,6 +5,7 @@
 
 #include "core/base/error.h"
 #include "core/gateway/access_control.h"
+#include "core/gateway/guest_bids.h"
 #include "core/gateway/last_hop_admission.h"
 #include "core/gateway/site_demand.h"
 #include "core/gateway/stream_status.h"
@@ -98,6 +99,7 @@ void ViewerService::update_demand(TimePoint now) {
   if (poll_timer_.poll_expiry(now)) poll_viewers(now);
   if (!std::exchange(is_demand_changed_, false)) return;
   std::vector<ViewDemand> views;
+  GuestBids guest_bids;
   for (const auto& [peer, viewer] : viewers_) {
     if (!viewer.request || viewer.is_paused) continue;
     ViewDemand& view = views.emplace_back(make_view_demand(*viewer.request, viewer.last_hop_limits));
@@ -105,6 +107,7 @@ void ViewerService::update_demand(TimePoint now) {
       std::erase_if(*demands,
                     [&](const StreamDemand& demand) { return find_access_refusal(peer, demand.stream).has_value(); });
     }
+    guest_bids.merge_last_view(context_.peers.at(peer).identity, views);
   }
   context_.forest->set_views(now, std::move(views));
 }

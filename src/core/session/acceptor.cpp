@@ -7,11 +7,26 @@ namespace {
 
 constexpr Duration kPendingTimeout = 4s;
 constexpr Duration kHandshakeCost = from_seconds(1 / Acceptor::kMaxHandshakesPerSecond);
+// A source is frequent above 50 Hellos a second, after a burst of 100.
+constexpr Duration kSourceHelloCost = 20ms;
+constexpr Duration kSourceBurstTime = 2s;
+// The part of the burst of handshakes that frequent sources cannot use.
+constexpr size_t kReservedHandshakeCount = 128;
 
 }  // namespace
 
-bool Acceptor::admit_handshake(TimePoint now) {
-  if (rate_limit_.get_backlog(now) >= kHandshakeCost * static_cast<int64_t>(kMaxPendingCount)) {
+bool Acceptor::record_hello(TimePoint now, const SocketAddress& source) {
+  SocketAddress network{.ip = source.ip};
+  if (!source.is_ipv4()) std::fill(network.ip.begin() + 8, network.ip.end(), 0);
+  LeakyBucket& rate = source_rates_.at(std::hash<SocketAddress>{}(network) % source_rates_.size());
+  const Duration backlog = rate.get_backlog(now);
+  if (backlog < 2 * kSourceBurstTime) rate.add_cost(now, kSourceHelloCost);
+  return backlog >= kSourceBurstTime;
+}
+
+bool Acceptor::admit_handshake(TimePoint now, bool is_frequent) {
+  const size_t burst_count = kMaxPendingCount + (is_frequent ? 0 : kReservedHandshakeCount);
+  if (rate_limit_.get_backlog(now) >= kHandshakeCost * static_cast<int64_t>(burst_count)) {
     ++context_.counters.overload_count;
     return false;
   }
@@ -24,16 +39,24 @@ bool Acceptor::admit_handshake(TimePoint now) {
 }
 
 void Acceptor::handle_hello(TimePoint now, const SocketAddress& source, const Signal& hello) {
-  if (!context_.handshake_limiter.is_start_allowed(now, source)) return;
+  const bool is_frequent = record_hello(now, source);
+  if (!context_.handshake_limiter.is_start_allowed(now, source, is_frequent)) return;
   if (!negotiate_protocol(context_.config.protocol, hello.parameters->protocol)) {
     context_.record_mismatch(now, source, hello.parameters->protocol);
     return context_.send_signal(source, {.type = SignalType::kVersionMismatch,
                                          .handshake_id = hello.handshake_id,
                                          .parameters = {{.protocol = context_.config.protocol}}});
   }
+  if (!hello.sealed_message.empty()) {
+    CredentialSerial probed_serial{};
+    MessageReader(hello.sealed_message).read(probed_serial);
+    if (context_.security.is_revoked(probed_serial)) {
+      return context_.send_signal(source, {.type = SignalType::kCredentialRefused, .handshake_id = hello.handshake_id});
+    }
+  }
   auto entry = pending_handshakes_.find(hello.handshake_id);
   if (entry == pending_handshakes_.end()) {
-    if (!admit_handshake(now)) return;
+    if (!admit_handshake(now, is_frequent)) return;
     std::unique_ptr<Handshake> handshake = context_.security.create_handshake(HandshakeRole::kResponder);
     std::optional<ByteVector> flight = context_.run_handshake_step(*handshake, hello.flight);
     if (!flight) {

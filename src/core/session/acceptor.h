@@ -38,7 +38,9 @@ class Acceptor {
     HandshakeId existing_session_id = HandshakeId::kNone;
   };
 
-  bool admit_handshake(TimePoint now);
+  // Returns whether the IPv4 address or IPv6 /64 of `source` sends Hellos frequently.
+  bool record_hello(TimePoint now, const SocketAddress& source);
+  bool admit_handshake(TimePoint now, bool is_frequent);
   bool authenticate_initiator(TimePoint now, PendingHandshake& pending, const SocketAddress& source,
                               const Signal& finish);
   [[nodiscard]] bool is_redundant(const PendingHandshake& pending) const;
@@ -51,6 +53,7 @@ class Acceptor {
   std::map<HandshakeId, PendingHandshake> pending_handshakes_;
   TimerQueue<HandshakeId> timers_;
   LeakyBucket rate_limit_;
+  std::array<LeakyBucket, 1024> source_rates_;  // By a hash of the source.
 };
 
 }  // namespace viewcast

@@ -17,8 +17,9 @@ class HandshakeLimiter {
   [[nodiscard]] bool is_exempt(const SocketAddress& address) const {
     return limit_ && std::ranges::count(limit_->exempt_addresses, address) > 0;
   }
-  [[nodiscard]] bool is_start_allowed(TimePoint now, const SocketAddress& address) const {
-    return !limit_ || is_exempt(address) || bucket_.get_backlog(now) < kBurstTime;
+  // A frequent sender may use the whole rate but only half of the burst, so the other senders go first.
+  [[nodiscard]] bool is_start_allowed(TimePoint now, const SocketAddress& address, bool is_frequent = false) const {
+    return !limit_ || is_exempt(address) || bucket_.get_backlog(now) < (is_frequent ? kBurstTime / 2 : kBurstTime);
   }
   void record_flight(TimePoint now, const SocketAddress& address, size_t wire_size) {
     if (!limit_ || is_exempt(address)) return;

@@ -61,6 +61,7 @@ struct Signal {
   ConnectionId connection_id = ConnectionId::kNone;  // The receiver's; in kUnknownConnection, the unknown one.
   std::optional<ConnectionParameters> parameters;    // In kHello, kResponse and kVersionMismatch.
   ByteVector flight;
+  // In a path probe's kHello, its serial in plain form. The answer is kCredentialRefused if that is revoked.
   ByteVector sealed_message;
   // In kResponse and kFinish of a gateway. It is unauthenticated, and only orders two holders of one valid credential.
   std::optional<Duration> uptime;

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "core/base/error.h"
+#include "platform/security/private_file.h"
 
 namespace viewcast {
 namespace {
@@ -49,6 +50,10 @@ std::optional<Credential> load_viewer_credential(const std::filesystem::path& pa
 }  // namespace
 
 WebSettings load_web_settings(const HttpConfig& config) {
+  constexpr size_t kMaxKeyFileSize = 1 << 20;
+  // Refuses a key that every user can access. load_http_config() reports a missing one.
+  if (std::error_code error; std::filesystem::exists(config.tls_key_file, error))
+    read_private_file(config.tls_key_file, kMaxKeyFileSize);
   return {.server_config = load_http_config(make_server_config(config)),
           .site_urls = normalize_site_urls(config),
           .viewer_credential = load_viewer_credential(config.viewer_credential_file)};

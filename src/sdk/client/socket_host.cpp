@@ -5,9 +5,9 @@
 #include "core/base/error.h"
 #include "platform/files/signal_block.h"
 #include "platform/runtime/process_clock.h"
+#include "platform/security/client_security.h"
 #include "platform/security/credential.h"
 #include "platform/security/openssl_guard.h"
-#include "platform/security/tls_security_provider.h"
 
 namespace viewcast {
 namespace {
@@ -32,7 +32,7 @@ std::unique_ptr<SecurityProvider> load_security_provider(const char* credential_
   const OpenSslGuard guard;
   // On Windows, only a path made from char8_t is read as UTF-8.
   const std::string_view path = credential_path;
-  return create_tls_security_provider(Credential::load_file(std::u8string(path.begin(), path.end())));
+  return load_client_security(std::u8string(path.begin(), path.end()));
 }
 
 }  // namespace

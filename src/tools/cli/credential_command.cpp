@@ -61,7 +61,7 @@ ViewerLimits parse_limits(const CLI::Option& sites, const CLI::Option& expires) 
 }
 
 void print_warnings(const SpaceDirectory& space) {
-  for (const std::string& warning : space.format_warnings()) fmt::print(stderr, "warning: {}\n", warning);
+  for (const std::string& warning : space.get_warnings()) fmt::print(stderr, "warning: {}\n", warning);
 }
 
 void revoke_serials(const std::vector<std::string>& texts, SpaceDirectory& space) {

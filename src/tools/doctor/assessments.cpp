@@ -70,6 +70,10 @@ Finding assess_path(const ProbeTarget& target, const PathReport& report, const S
                         "0.1.0 does not answer",
                         target.address.port)};
   }
+  if (report.is_own_credential_revoked) {
+    return {Severity::kError, subject, "that gateway refuses this gateway's credential, which is revoked",
+            "install a new bundle, or issue a new credential with: viewcast credential issue"};
+  }
   if (!report.credential) {
     return {Severity::kError, subject, "the credential there is not from this space's authority",
             "issue the credentials of both gateways from one space directory"};

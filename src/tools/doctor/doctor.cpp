@@ -8,10 +8,13 @@
 #include <thread>
 
 #include "core/base/error.h"
+#include "daemon/gateway_host/credential_check.h"
 #include "daemon/gateway_host/revocation_file.h"
+#include "daemon/gateway_web/web_settings.h"
 #include "platform/runtime/address_text.h"
 #include "platform/runtime/process_clock.h"
 #include "platform/runtime/udp_host.h"
+#include "platform/security/private_file.h"
 #include "platform/security/tls_security_provider.h"
 #include "tools/doctor/assessments.h"
 #include "tools/doctor/running_gateway.h"
@@ -22,8 +25,9 @@ namespace {
 // Runs a PathProbe on its own socket until it is finished.
 class ProbeRunner final : public Endpoint {
  public:
-  ProbeRunner(const SocketAddress& local_address, std::span<const SocketAddress> addresses, SecurityProvider& security)
-      : host_({.listen_address = local_address}), probe_(addresses, security, host_, generate_seed()) {
+  ProbeRunner(const SocketAddress& local_address, std::span<const SocketAddress> addresses, SecurityProvider& security,
+              CredentialSerial own_serial = CredentialSerial::kNone)
+      : host_({.listen_address = local_address}), probe_(addresses, security, host_, generate_seed(), own_serial) {
     host_.run_endpoint(*this);
   }
   void receive_datagram(TimePoint now, const SocketAddress& source, MutableByteSpan datagram) override {
@@ -91,16 +95,49 @@ Finding check_revocations(const GatewayFile& file, const std::filesystem::path& 
   return {Severity::kOk, "revocations", fmt::format("the list has version {}", lists[0].version)};
 }
 
+Finding check_http(const GatewayFile& file, const HttpConfig& http, const std::filesystem::path& file_path,
+                   const Credential& credential) {
+  try {
+    const WebSettings settings = load_web_settings(http);
+    if (settings.viewer_credential) check_credentials(file, file_path, credential, settings.viewer_credential);
+    return {Severity::kOk, "http", "the settings and their files are valid"};
+  } catch (const InputError& error) {
+    return {Severity::kError, "http", error.what(), "correct the [http] table or the file that it names"};
+  }
+}
+
+// Creates no directory, which would belong to the user of this command.
+Finding check_state_directory(const std::filesystem::path& directory) {
+  std::filesystem::path existing_directory = directory;
+  std::error_code error;
+  while (!std::filesystem::exists(existing_directory, error) && !error)
+    existing_directory = existing_directory.parent_path();
+  const std::filesystem::path probe_path = existing_directory / fmt::format(".viewcast-doctor-{:x}", generate_seed());
+  try {
+    write_private_file(probe_path, "probe");
+    std::filesystem::remove(probe_path, error);
+    return {Severity::kOk, "state directory", directory.string() + " is writable"};
+  } catch (const InputError& write_error) {
+    return {Severity::kError, "state directory", write_error.what(),
+            "the air state and revocations cannot be stored: set gateway.state_directory to a writable directory"};
+  }
+}
+
 std::vector<Finding> check_listen_address(const GatewayFile& file, SecurityProvider& security) {
   const std::string address_text = format_socket_address(file.listen_address);
   try {
     const UdpHost host({.listen_address = file.listen_address});
     return {{Severity::kOk, "listen address", address_text + " is free"}};
   } catch (const InputError& error) {
-    // Linux delivers a datagram for the wildcard address to this machine.
-    const ProbeRunner runner({}, {&file.listen_address, 1}, security);
-    const std::optional<PeerCredential>& listener = runner.get_probe().get_report(file.listen_address).credential;
-    if (listener && listener->identity == security.get_identity()) {
+    const auto is_own_gateway = [&security](const SocketAddress& address) {
+      const ProbeRunner runner({}, {&address, 1}, security);
+      const std::optional<PeerCredential>& listener = runner.get_probe().get_report(address).credential;
+      return listener && listener->identity == security.get_identity();
+    };
+    // Linux delivers a datagram for the wildcard address to loopback, which may have no IPv6 address.
+    const SocketAddress ipv4_loopback = SocketAddress::from_ipv4(0x7F000001, file.listen_address.port);
+    if ((is_wildcard_address(file.listen_address) && is_own_gateway(ipv4_loopback)) ||
+        is_own_gateway(file.listen_address)) {
       std::vector<Finding> findings = check_running_gateway(file);
       findings.insert(findings.begin(),
                       {Severity::kOk, "listen address", "this gateway is running on " + address_text});
@@ -153,7 +190,7 @@ std::vector<SocketAddress> check_address(const std::string& text, const AddressT
 
 // Probes from the gateway's own IP address, so that it meets the same routes and address families.
 void check_paths(const GatewayFile& file, const NameResolver& resolver, SecurityProvider& security,
-                 std::vector<Finding>& findings) {
+                 CredentialSerial own_serial, std::vector<Finding>& findings) {
   const SocketAddress local_address = check_socket(file, findings);
   AddressTracker tracker(resolver);
   resolve_names(file, tracker);
@@ -165,7 +202,7 @@ void check_paths(const GatewayFile& file, const NameResolver& resolver, Security
       targets.emplace_back(target).address = addresses.emplace_back(address);
     }
   }
-  const ProbeRunner runner({.ip = local_address.ip}, addresses, security);
+  const ProbeRunner runner({.ip = local_address.ip}, addresses, security, own_serial);
   std::set<std::string> answering_texts;
   for (const ProbeTarget& target : targets) {
     if (runner.get_probe().get_report(target.address).credential) answering_texts.insert(target.text);
@@ -184,8 +221,9 @@ void check_network(const GatewayFile& file, const std::filesystem::path& file_pa
   const std::unique_ptr<SecurityProvider> security = create_tls_security_provider(credential);
   findings.push_back(assess_identity(credential.get_identity(), file));
   findings.push_back(check_revocations(file, file_path, *security, credential.get_serial()));
+  if (file.http) findings.push_back(check_http(file, *file.http, file_path, credential));
   std::ranges::move(check_listen_address(file, *security), std::back_inserter(findings));
-  check_paths(file, resolver, *security, findings);
+  check_paths(file, resolver, *security, credential.get_serial(), findings);
 }
 
 }  // namespace
@@ -198,6 +236,8 @@ std::vector<Finding> diagnose_gateway(const std::filesystem::path& configuration
     findings.push_back({Severity::kOk, subject, configuration_path.string() + " is valid"});
     findings.push_back(assess_layout(file.gateway.layout));
     findings.push_back(assess_time_reference(read_time_source(file.time)));
+    findings.push_back(
+        check_state_directory(std::filesystem::absolute(get_state_path(file, configuration_path, "")).parent_path()));
     subject = "credential";
     check_network(file, configuration_path, resolver, findings);
   } catch (const InputError& error) {

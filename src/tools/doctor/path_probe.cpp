@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/wire/codec.h"
+
 namespace viewcast {
 namespace {
 
@@ -11,24 +13,29 @@ constexpr Duration kRoundInterval = 500ms;
 }  // namespace
 
 PathProbe::PathProbe(std::span<const SocketAddress> addresses, SecurityProvider& security, DatagramSink& sink,
-                     uint64_t seed)
-    : security_(security), sink_(sink), random_(seed) {
+                     uint64_t seed, CredentialSerial own_serial)
+    : security_(security), sink_(sink), random_(seed), own_serial_(own_serial) {
   for (const SocketAddress& address : addresses) reports_[address] = {};
 }
 
 void PathProbe::send_hello(TimePoint now, const SocketAddress& address, size_t mtu) {
   std::unique_ptr<Handshake> handshake = security_.create_handshake(HandshakeRole::kInitiator);
+  MessageWriter serial;
+  serial.write(own_serial_);
   const Signal hello{.type = SignalType::kHello,
                      .handshake_id = HandshakeId{random_.draw_bits() | 1},
                      .parameters = {{InstanceId{random_.draw_bits()}, ConnectionId{1}}},
-                     .flight = handshake->process_flight({}).value()};
+                     .flight = handshake->process_flight({}).value(),
+                     .sealed_message = serial.take_bytes()};
   send_datagram(sink_, address, encode_signal(hello, mtu - address.get_header_size()));
   sent_hellos_.emplace(hello.handshake_id, SentHello{address, mtu, now, std::move(handshake)});
 }
 
 void PathProbe::receive_datagram(TimePoint now, const SocketAddress& /*source*/, MutableByteSpan datagram) {
   const std::optional<Signal> response = decode_signal(datagram);
-  if (!response || (response->type != SignalType::kResponse && response->type != SignalType::kVersionMismatch)) return;
+  if (!response || (response->type != SignalType::kResponse && response->type != SignalType::kVersionMismatch &&
+                    response->type != SignalType::kCredentialRefused))
+    return;
   const auto node = sent_hellos_.extract(response->handshake_id);
   if (!node) return;
   const SentHello& hello = node.mapped();
@@ -37,6 +44,8 @@ void PathProbe::receive_datagram(TimePoint now, const SocketAddress& /*source*/,
   report.mtu = std::max(report.mtu, hello.mtu);
   if (response->type == SignalType::kVersionMismatch) {
     if (response->parameters) report.other_protocol = response->parameters->protocol;
+  } else if (response->type == SignalType::kCredentialRefused) {
+    report.is_own_credential_revoked = true;
   } else if (hello.handshake->process_flight(response->flight)) {
     report.credential = hello.handshake->get_peer_credential();
   }

@@ -18,11 +18,13 @@ struct PathReport {
   std::optional<PeerCredential> credential;       // Empty if what answered is not of this space.
   size_t mtu = 0;                                 // The largest of kProbedMtus that reached the gateway.
   std::optional<ProtocolSupport> other_protocol;  // Set if the gateway has no protocol version in common with this one.
+  bool is_own_credential_revoked = false;
 };
 
 class PathProbe final : public Endpoint {
  public:
-  PathProbe(std::span<const SocketAddress> addresses, SecurityProvider& security, DatagramSink& sink, uint64_t seed);
+  PathProbe(std::span<const SocketAddress> addresses, SecurityProvider& security, DatagramSink& sink, uint64_t seed,
+            CredentialSerial own_serial = CredentialSerial::kNone);
 
   void receive_datagram(TimePoint now, const SocketAddress& source, MutableByteSpan datagram) override;
   TimePoint advance(TimePoint now) override;
@@ -43,6 +45,7 @@ class PathProbe final : public Endpoint {
   SecurityProvider& security_;
   DatagramSink& sink_;
   Random random_;
+  CredentialSerial own_serial_;
   std::map<SocketAddress, PathReport> reports_;
   std::map<HandshakeId, SentHello> sent_hellos_;
   int round_count_ = 0;

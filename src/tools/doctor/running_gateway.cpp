@@ -24,6 +24,12 @@ std::vector<Finding> assess_status_json(std::string_view status_json, const std:
   std::vector<Finding> findings;
   const auto status = parse_bounded_json(status_json);
   for (const auto& problem : status.at("problems")) {
+    // The status names the other site for a mismatch, which concerns both.
+    if (problem.at("kind") == "settings_mismatch") {
+      findings.push_back({Severity::kWarning, "site " + problem.at("site").get<std::string>(),
+                          problem.at("description"), problem.at("remedy")});
+      continue;
+    }
     // The doctor resolves the addresses itself.
     if (problem.at("site") != site_name || problem.at("kind") == "address") continue;
     findings.push_back({problem.at("kind") == "off_air" ? Severity::kOk : Severity::kWarning, kSubject,

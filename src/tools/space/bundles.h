@@ -1,7 +1,8 @@
 // Turns a space file into a bundle for each machine: a directory with all that the machine needs.
 //
 //   gateways/SITE-gateway-INDEX/   gateway.toml, gateway.pem, revocations.crl; browser.pem and token if it uses them
-//   clients/SITE/ROLE-NAME/        credential.pem, and options: the command-line options that connect it
+//   clients/SITE/ROLE-NAME/        credential.pem, and options: the command-line options that connect it;
+//                                  revocations.crl once a gateway of the site was revoked
 #pragma once
 
 #include <filesystem>

@@ -13,7 +13,7 @@ std::chrono::sys_seconds parse_expiry_time(const std::string& text, std::chrono:
   constexpr size_t kMaxTextLength = 32;
   static const std::regex kDurationPattern(R"((\d{1,5})m|(\d{1,5})h|(\d{1,5})d)", std::regex::icase);
   static const std::regex kTimePattern(
-      R"((2\d{3})-(\d\d)-(\d\d)[T ]([01]\d|2[0-3]):([0-5]\d)(?::([0-5]\d))?(?:Z|([+-])([01]\d):([0-5]\d)))",
+      R"((2\d{3}|3000)-(\d\d)-(\d\d)[T ]([01]\d|2[0-3]):([0-5]\d)(?::([0-5]\d))?(?:Z|([+-])([01]\d):([0-5]\d)))",
       std::regex::icase);
   const std::string bounded_text = text.substr(0, kMaxTextLength);
   std::smatch match;
@@ -26,7 +26,10 @@ std::chrono::sys_seconds parse_expiry_time(const std::string& text, std::chrono:
     const auto offset = (chrono::hours(get_number(8)) + chrono::minutes(get_number(9))) * (match[7] == "-" ? -1 : 1);
     const auto time_of_day =
         chrono::hours(get_number(4)) + chrono::minutes(get_number(5)) + chrono::seconds(get_number(6));
-    if (date.ok()) return chrono::sys_days(date) + time_of_day - offset;
+    // The ledger stores the time in UTC, which an offset can move from the year 2999 to 3000.
+    constexpr chrono::sys_days kEndDate = chrono::year(3000) / 1 / 2;
+    const auto time = chrono::sys_days(date) + time_of_day - offset;
+    if (date.ok() && time < kEndDate) return time;
   }
   throw InputError(fmt::format(
       "expiry {:?}: expected a duration such as 90m, 12h or 7d, or a time with its offset such as 2027-03-01T18:30Z or "

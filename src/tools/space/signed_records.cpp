@@ -31,7 +31,13 @@ SignedRecords find_signed_records(const fs::path& directory, const Authority& au
       if (credential && authority.has_issued(*credential))
         records.credentials.emplace(credential->get_serial(), *credential);
     } else if (path.extension() == ".crl" && entry->is_regular_file()) {
-      const std::string content = read_file(path, kMaxRevocationListSize);
+      std::string content;
+      try {
+        content = read_file(path, kMaxRevocationListSize);
+      } catch (const InputError&) {
+        if (fs::exists(path)) throw;
+        continue;  // A gateway that stores its state here has removed an outdated copy.
+      }
       if (auto list = authority.verify_revocation_list(ByteVector(content.begin(), content.end()))) {
         records.revoked_serials.merge(list->serials);
       } else if (entry.depth() == 0) {

@@ -8,6 +8,7 @@
 #include "platform/files/sync_file.h"
 #include "platform/security/private_file.h"
 #include "tools/space/signed_records.h"
+#include "tools/space/space_file.h"
 
 namespace viewcast {
 namespace {
@@ -95,7 +96,11 @@ void SpaceDirectory::recover_records(const std::filesystem::path& bundle_directo
   std::vector<PeerCredential> subjects;
   subjects.reserve(records.credentials.size());
   for (const auto& [serial, credential] : records.credentials) subjects.push_back({credential.get_identity(), serial});
-  superseded_credentials_ = ledger_.merge_records(records.revoked_serials, subjects);
+  for (const auto& [identity, serial] : ledger_.merge_records(records.revoked_serials, subjects)) {
+    warnings_.push_back(fmt::format(
+        "the ledger lacked credential {} of {}; it is now revoked, because that member was revoked or renewed",
+        format_serial(serial), format_identity(identity)));
+  }
   if (std::filesystem::exists(path_ / kLimitsFileName)) {
     const CredentialLedger limits = read_ledger(path_ / kLimitsFileName);
     for (const LedgerEntry& entry : limits.get_entries()) subjects.push_back(entry.credential);
@@ -112,16 +117,17 @@ void SpaceDirectory::store_recovered_records() {
   }
 }
 
-std::vector<std::string> SpaceDirectory::format_warnings() const {
-  std::vector<std::string> warnings;
-  warnings.reserve(superseded_credentials_.size());
-  for (const auto& [identity, serial] : superseded_credentials_) {
-    warnings.push_back(
-        fmt::format("the ledger lacked credential {} of {}; it is now revoked, because that member was "
-                    "revoked or renewed",
-                    format_serial(serial), format_identity(identity)));
+void SpaceDirectory::withdraw_shared_secrets(const std::string& site_name) {
+  if (const std::filesystem::path path = get_token_path(site_name); std::filesystem::remove(path)) {
+    sync_parent_directory(path);
+    warnings_.push_back(fmt::format("the token of {} works until you write and install new bundles", site_name));
   }
-  return warnings;
+  const Identity browser{Role::kViewer, site_name, 0, kBrowserViewerName};
+  for (const auto& [credential, is_revoked] : ledger_.get_entries()) {
+    if (is_revoked || credential.identity != browser) continue;
+    warnings_.push_back("the gateway also held the browsers' credential, which works until: " +
+                        format_revoke_command(browser));
+  }
 }
 
 void SpaceDirectory::store_ledger(CredentialLedger ledger) {
@@ -180,6 +186,9 @@ void SpaceDirectory::revoke_members(std::span<const Identity> identities) {
     }
   }
   store_ledger(std::move(ledger));
+  for (const Identity& identity : identities) {
+    if (identity.role == Role::kGateway) withdraw_shared_secrets(identity.site_name);
+  }
 }
 
 void SpaceDirectory::revoke_site(std::string_view site_name) {
@@ -188,6 +197,7 @@ void SpaceDirectory::revoke_site(std::string_view site_name) {
     throw InputError(fmt::format(R"({}: no credential was issued at site "{}")", path_.string(), site_name));
   }
   store_ledger(std::move(ledger));
+  withdraw_shared_secrets(std::string(site_name));
 }
 
 std::filesystem::path SpaceDirectory::get_credential_path(const Identity& identity) const {

@@ -30,6 +30,7 @@ class SpaceDirectory {
   // Issues all or none.
   void issue_credentials(std::span<const Identity> identities);
   // Both throw, and revoke nothing, if a member or the site never had a credential. Repeating them is harmless.
+  // Revoking a gateway removes its site's token, so that the next bundles have a new one.
   void revoke_members(std::span<const Identity> identities);
   void revoke_site(std::string_view site_name);
   // Also accepts a serial that the ledger lacks.
@@ -37,17 +38,20 @@ class SpaceDirectory {
   // Stores what open_space() added, and each valid credential that only `bundle_directory` has.
   void store_recovered_records();
 
-  // The credentials that open_space() revoked; see CredentialLedger::merge_records().
-  [[nodiscard]] std::vector<std::string> format_warnings() const;
+  [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
   [[nodiscard]] const CredentialLedger& get_ledger() const { return ledger_; }
   [[nodiscard]] std::filesystem::path get_credential_path(const Identity& identity) const;
   [[nodiscard]] std::filesystem::path get_revocation_path() const { return path_ / "revocations.crl"; }
+  [[nodiscard]] std::filesystem::path get_token_path(std::string_view site_name) const {
+    return path_ / "credentials" / site_name / "token";
+  }
   [[nodiscard]] std::string format_revoke_command(const Identity& identity) const;
 
  private:
   SpaceDirectory(std::filesystem::path path, FileDescriptor lock, Authority authority, CredentialLedger ledger);
   void recover_records(const std::filesystem::path& bundle_directory);
   void store_ledger(CredentialLedger ledger);
+  void withdraw_shared_secrets(const std::string& site_name);
   void store_credential(const Credential& credential) const;
 
   std::filesystem::path path_;
@@ -55,7 +59,7 @@ class SpaceDirectory {
   Authority authority_;
   CredentialLedger ledger_;
   std::vector<Credential> bundled_credentials_;  // Those that path_ lacks.
-  std::vector<PeerCredential> superseded_credentials_;
+  std::vector<std::string> warnings_;
 };
 
 // Does nothing if it exists.

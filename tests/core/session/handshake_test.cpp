@@ -182,6 +182,25 @@ TEST(HandshakeTest, StopDialingEndsRetransmission) {
   EXPECT_EQ(pair.first->table.advance(pair.network.now), kNever);
 }
 
+TEST(HandshakeTest, FloodOfHellosFromOneAddressDelaysNoOtherDial) {
+  for (const bool has_rate_limit : {false, true}) {
+    GatewayPair pair;
+    if (has_rate_limit) pair.first->table.set_handshake_limit(HandshakeLimit{.rate = BitRate::from_mbps(0.1)});
+    uint64_t hello_count = 0;
+    for (int step = 0; step < 400; ++step) {
+      for (int index = 0; index < 20; ++index) {
+        const Signal hello{.handshake_id = HandshakeId{++hello_count},
+                           .parameters = {{.connection_id = ConnectionId{1}}}};
+        pair.network.inject_datagram(
+            {SocketAddress::from_ipv4(0xC0000201, 99), pair.first->address, encode_signal(hello)});
+      }
+      if (step == 310) pair.second->dial_node(*pair.first);
+      pair.network.run_for(1ms);
+    }
+    EXPECT_EQ(pair.second->events, "+") << has_rate_limit;
+  }
+}
+
 TEST(HandshakeTest, BurstOfHellosIsLimitedAndLeavesSessionsAndLaterDialsWorking) {
   GatewayPair pair;
   size_t response_count = 0;

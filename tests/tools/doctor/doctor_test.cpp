@@ -5,9 +5,11 @@
 
 #include <atomic>
 #include <fstream>
+#include <future>
 #include <thread>
 
 #include "core/base/error.h"
+#include "platform/files/read_file.h"
 #include "platform/runtime/address_text.h"
 #include "platform/runtime/process_clock.h"
 #include "platform/runtime/udp_host.h"
@@ -46,6 +48,15 @@ class RunningGateway final : public Endpoint, public SessionListener {
   void on_session_packet(TimePoint /*now*/, PeerId /*peer*/, uint64_t /*packet_number*/,
                          ByteSpan /*plaintext*/) override {}
   [[nodiscard]] SocketAddress get_address() const { return host_.get_local_address(); }
+
+  void give_list(const ByteVector& list) {
+    std::promise<void> completion;
+    host_.post_task([&](TimePoint /*now*/) {
+      security_->update_revocation_list(list);
+      completion.set_value();
+    });
+    completion.get_future().wait();
+  }
 
   std::atomic<int> session_count = 0;
 
@@ -181,6 +192,34 @@ TEST_F(DoctorTest, ReadsTheRevocationListFromEachPathThatTheGatewayReads) {
     EXPECT_THAT(run_doctor(), has_finding(Severity::kError, "revocations", "is revoked")) << file_name;
     std::filesystem::remove(directory_.get_path() / file_name);
   }
+}
+
+TEST_F(DoctorTest, ChecksTheHttpFilesAndTheStateDirectory) {
+  const std::filesystem::path key_path = directory_.get_path() / "tls.key";
+  std::ofstream(key_path) << "key";
+  std::filesystem::permissions(key_path, std::filesystem::perms::all);
+  file_.http = {.listen_address = file_.listen_address, .tls_certificate_file = key_path, .tls_key_file = key_path};
+  file_.state_directory = key_path;
+  own_gateway_.reset();
+  const std::vector<Finding> findings = run_doctor();
+  EXPECT_THAT(findings, has_finding(Severity::kError, "http", "tls.key: mode 0777 gives every user access"));
+  EXPECT_THAT(findings, has_finding(Severity::kError, "state directory", "Not a directory"));
+}
+
+TEST_F(DoctorTest, ShowsASettingsMismatchWithAnotherSite) {
+  const char* status =
+      R"({"problems": [{"kind": "settings_mismatch", "site": "lon", "description": "30 fps", "remedy": ""}]})";
+  EXPECT_THAT(assess_status_json(status, "nyc"), has_finding(Severity::kWarning, "lon", "30 fps"));
+}
+
+TEST_F(DoctorTest, LearnsOfItsOwnRevocationFromAPeer) {
+  RunningGateway peer(load_credential(peer_identity_));
+  space_.revoke_site("nyc");
+  const std::string list = read_file(space_.get_revocation_path(), kMaxRevocationListSize);
+  peer.give_list({list.begin(), list.end()});
+  file_.revocation_file.clear();
+  file_.gateway.peers = {{"lon", {peer.get_address()}}};
+  EXPECT_THAT(run_doctor(), has_finding(Severity::kError, "path", "which is revoked"));
 }
 
 TEST_F(DoctorTest, MissingFilesAreNamed) {

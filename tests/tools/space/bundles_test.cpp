@@ -6,8 +6,10 @@
 #include "daemon/config/gateway_file.h"
 #include "platform/files/read_file.h"
 #include "platform/files/write_file.h"
+#include "platform/security/client_security.h"
 #include "platform/security/tls_security_provider.h"
 #include "support/temporary_directory.h"
+#include "tools/space/expiry_text.h"
 #include "tools/space/space_directory.h"
 
 namespace viewcast {
@@ -217,6 +219,27 @@ TEST_F(RestoredSpaceTest, ARenewalKeepsLimitsThatTheLedgerFileOmits) {
   EXPECT_EQ(renew_headset().get_identity().limits, headset_.limits);
   EXPECT_THAT(run_bundle().warnings, ElementsAre(HasSubstr("viewer nyc/headset ends at 2001-")));
   EXPECT_THAT(read_text(root_ / "space/ledger.json"), testing::Not(testing::ContainsRegex("sites|expires")));
+}
+
+TEST_F(RestoredSpaceTest, TheLatestExpiryLeavesTheLedgerReadable) {
+  revoke_headset();
+  headset_.limits.expiry_time = parse_expiry_time("2999-12-31T23:59-05:00", {});
+  open_space().issue_credentials({&headset_, 1});
+  EXPECT_NO_THROW(revoke_headset());
+  EXPECT_THROW(parse_expiry_time("3000-12-31T23:59-05:00", {}), InputError);
+}
+
+TEST_F(RestoredSpaceTest, ARevokedGatewayLosesTheTokenAndTheTrustOfRestartedClients) {
+  const fs::path bundle = bundles_ / "gateways/nyc-gateway-1";
+  const Credential gateway = Credential::load_file(bundle / "gateway.pem");
+  const std::string token = read_text(bundle / "token");
+  open_space().revoke_members({&gateway.get_identity(), 1});
+  run_bundle();
+  EXPECT_NE(read_text(bundle / "token"), token);
+  const fs::path camera = bundles_ / "clients/nyc/camera-0";
+  EXPECT_TRUE(load_client_security(camera / "credential.pem")->is_revoked(gateway.get_serial()));
+  write_text_file(camera / "revocations.crl", "");
+  EXPECT_THROW(load_client_security(camera / "credential.pem"), InputError);
 }
 
 TEST_F(BundlesTest, ARunThatFailedToWriteACredentialCanBeRepeated) {
