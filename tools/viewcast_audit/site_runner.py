@@ -188,7 +188,11 @@ class SiteRunner(contextlib.ExitStack):
     def _apply_off_air_fault(self, kind: str, active_index: int, end_time_us: int) -> None:
         """After a crash, no disk of the site has the `off` command, so the other sites must supply it."""
         self._old_states = {
-            index: {path: path.read_bytes() for path in self._space.list_state_paths((self._site, index))}
+            index: {
+                path: path.read_bytes()
+                for path in self._space.list_state_paths((self._site, index))
+                if path.suffix != ".crl"
+            }
             for index in plan.GATEWAY_INDEXES
         }
         exit_codes = [self._run_air_command("off", 1 - active_index)]

@@ -54,8 +54,8 @@ class Space:
         return self.directory / "gateways" / f"{gateway[0]}-{gateway[1]}{suffix}"
 
     def list_state_paths(self, gateway: Gateway) -> list[Path]:
-        """The files that the gateway has stored, apart from its revocation list."""
-        return list((self.directory / "gateways").glob("{}-gateway-{}.*".format(*gateway)))
+        """The files that the gateway has stored, apart from gateway.revocations."""
+        return list(self.get_gateway_path(gateway, ".state").glob("*"))
 
     def get_revocations_path(self, has_revocations: bool) -> Path:
         return self.directory / ("space/revocations.crl" if has_revocations else "initial-revocations.crl")
@@ -94,6 +94,7 @@ class Space:
         text = (
             f'[gateway]\nindex = {index}\nlisten = "{self.get_client_addresses(site)[index]}"\n'
             f'credential = "../space/credentials/{site}/gateway-{index}.pem"\nrevocations = "{site}-{index}.crl"\n'
+            f'state_directory = "{site}-{index}.state"\n'
             f'[site]\nname = "{site}"\ngateways = {_format_addresses(siblings)}\n'
             f"public_addresses = {_format_addresses(siblings)}\n"
             f"uplink_mbps = {run_plan.get_uplink_mbps(site)}\ndownlink_mbps = 400\n"
