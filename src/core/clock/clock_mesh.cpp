@@ -64,6 +64,12 @@ void ClockMesh::receive_report(TimePoint now, PeerId peer, ClockReport report, c
   correct_clock(peer, session, own_reference);
 }
 
+void ClockMesh::receive_details(TimePoint now, PeerId peer, const ClockDetails& details) {
+  ClockSession& session = sessions_.at(peer);
+  session.record_details(details);
+  read_clock(now, peer, session);
+}
+
 void ClockMesh::read_clock(TimePoint now, PeerId peer, ClockSession& session) {
   if (const PeerClock* clock = find_clock_(peer)) session.record_estimate(clock->get_packet_estimate(now));
 }
@@ -189,7 +195,8 @@ StepEvidence ClockMesh::assess_step(const TimeReference& later, Duration step_si
     const ClockReport& report = session.get_report();
     const auto by_later = session.compare_references(later);
     if (!by_later) continue;
-    const bool is_shared = std::chrono::abs(report.source_step - step_size) <= later.error && report.source_step != 0us;
+    const Duration peer_step = session.get_details().source_step;
+    const bool is_shared = std::chrono::abs(peer_step - step_size) <= later.error && peer_step != 0us;
     evidence.is_held_by_peer |= is_shared && report.reference.state == ReferenceState::kStepped &&
                                 2 * report.reference.error < std::chrono::abs(step_size) - later.error;
     if (session.is_sibling()) continue;

@@ -7,7 +7,6 @@
 #include <vector>
 
 #include "core/clock/reference_snapshot.h"
-#include "core/wire/codec.h"
 #include "core/wire/time_reference.h"
 
 namespace viewcast {
@@ -59,9 +58,7 @@ struct ClockReport {
   // What earlier sessions knew of the path to the receiver's site.
   std::optional<PathHistory> path_history;
   TimeSourceState source_state = TimeSourceState::kUnknown;
-  bool has_receiver_time_source = false;      // Whether the sender remembers the receiver's site as kPresent.
-  Duration source_step{};                     // As in ReferenceTracker::get_source_step.
-  std::optional<ReferenceSnapshot> snapshot;  // Only for a sibling.
+  bool has_receiver_time_source = false;  // Whether the sender remembers the receiver's site as kPresent.
 
   [[nodiscard]] bool is_valid() const {
     const auto is_valid_witness = [](const ClockWitness& witness) {
@@ -69,31 +66,28 @@ struct ClockReport {
     };
     const PathHistory history = path_history.value_or(PathHistory{});
     return history.latest.is_valid() && history.fastest.is_valid() && reference.is_valid() &&
-           is_valid_clock_value(source_step) && (!snapshot || snapshot->is_valid()) &&
            witnesses.size() <= kMaxWitnessCount && std::ranges::all_of(witnesses, is_valid_witness);
   }
 
-  static auto tie_leading_fields(auto& self) {
+  static auto tie_fields(auto& self) {
     return std::tie(self.clock_id, self.reference, self.conflict_count, self.time, self.witnesses, self.path_history,
                     self.source_state, self.has_receiver_time_source);
   }
-  static auto tie_fields(auto& self) {
-    return std::tuple_cat(tie_leading_fields(self), std::tie(self.source_step, self.snapshot));
-  }
 };
 
-// Nearly every report between sites has defaults from source_step on. It then ends there, which the codec allows.
-struct ShortClockReport {
+// On Topic::kClockDetails, with each ClockReport unless it stays empty. Release 0.3.0 sends none.
+struct ClockDetails {
   static constexpr bool kIsCompact = true;
 
-  ClockReport report;
+  Duration source_step{};                     // As in ReferenceTracker::get_source_step.
+  std::optional<ReferenceSnapshot> snapshot;  // Only for a sibling.
 
-  static auto tie_fields(auto& self) { return ClockReport::tie_leading_fields(self.report); }
+  [[nodiscard]] bool is_empty() const { return source_step == 0us && !snapshot; }
+  [[nodiscard]] bool is_valid() const {
+    return is_valid_clock_value(source_step) && (!snapshot || snapshot->is_valid());
+  }
+
+  static auto tie_fields(auto& self) { return std::tie(self.source_step, self.snapshot); }
 };
-
-inline ByteVector encode_clock_report(const ClockReport& report) {
-  const bool is_short = report.source_step == 0us && !report.snapshot;
-  return is_short ? encode_message(ShortClockReport{report}) : encode_message(report);
-}
 
 }  // namespace viewcast

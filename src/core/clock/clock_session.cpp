@@ -168,12 +168,12 @@ ReferenceModel ClockSession::translate_model(const ReferenceModel& model) const 
 }
 
 ReferenceSnapshot ClockSession::translate_snapshot() const {
-  if (!report_.snapshot) {
+  if (!details_.snapshot) {
     const TimeReference reference = translate_reference();
     return {.source = {.time = reference.time, .offset = reference.offset, .error = reference.error},
             .reading_time = reference.time};
   }
-  ReferenceSnapshot snapshot = *report_.snapshot;
+  ReferenceSnapshot snapshot = *details_.snapshot;
   snapshot.source = translate_model(snapshot.source);
   snapshot.reading_time -= estimate_.offset;
   if (snapshot.step) {

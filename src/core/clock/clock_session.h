@@ -31,6 +31,7 @@ class ClockSession {
 
   void record_estimate(const PacketEstimate& estimate);
   void record_report(ClockReport report);
+  void record_details(const ClockDetails& details) { details_ = details; }
   // Returns nothing if the packet estimate stands.
   std::optional<ClockCorrection> apply_evidence(const OffsetEvidence& evidence);
 
@@ -42,6 +43,7 @@ class ClockSession {
     return report_.source_state == TimeSourceState::kPresent || report_.reference.is_verifying();
   }
   [[nodiscard]] const ClockReport& get_report() const { return report_; }
+  [[nodiscard]] const ClockDetails& get_details() const { return details_; }
   [[nodiscard]] const PacketEstimate& get_estimate() const { return estimate_; }
   [[nodiscard]] const std::optional<PathHistory>& get_path_history() const { return path_history_; }
 
@@ -91,6 +93,7 @@ class ClockSession {
   PacketEstimate estimate_;
   std::optional<PacketEstimate> baseline_;  // An early estimate, against which the skew is measured.
   ClockReport report_;
+  ClockDetails details_;
   // Each is added to the packet estimate. correction_ includes the biases.
   Duration inherited_bias_{};
   Duration vote_bias_{};

@@ -223,7 +223,6 @@ void ReferenceTracker::inherit_source(const ReferenceSnapshot& sibling) {
 
 // `earlier` is the time before `step`, at the present time.
 void ReferenceTracker::inherit_step(const ReferenceStep& step, const ReferenceModel& earlier) {
-  if (state_->step) return;
   const ReferenceModel own = state_->source.extrapolate_to(earlier.time);
   const Duration size = own.offset - earlier.offset;
   if (std::chrono::abs(size) <= own.error + step.initial_error) return;
@@ -234,7 +233,7 @@ void ReferenceTracker::inherit_step(const ReferenceStep& step, const ReferenceMo
 void ReferenceTracker::inherit_reference(const TimeReference& sibling) {
   ReferenceModel model{.time = sibling.time, .offset = sibling.offset, .error = sibling.error};
   inherit_source({.source = model, .reading_time = sibling.time});
-  if (!state_ || sibling.state != ReferenceState::kStepped) return;
+  if (!state_ || state_->tracking_start_time || sibling.state != ReferenceState::kStepped) return;
   const ReferenceModel own = state_->source.extrapolate_to(sibling.time);
   // If `sibling` covers both times of a small step, the earlier one is at the end that is farther from the own time.
   if (std::chrono::abs(sibling.offset - own.offset) <= sibling.error) model.error = std::min(own.error, sibling.error);

@@ -95,14 +95,23 @@ void TimeService::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   if (site == context_.site && has_time_source()) follow_sibling(peer);
 }
 
+void TimeService::receive_details(TimePoint now, PeerId peer, ByteSpan bytes) {
+  const std::optional<ClockDetails> details = context_.parse_message<ClockDetails>(bytes);
+  if (!details || !details->is_valid() || !recipients_.contains(peer)) return;
+  mesh_.receive_details(now, peer, *details);
+  if (context_.peers.at(peer).site == context_.site && has_time_source()) follow_sibling(peer);
+}
+
 void TimeService::follow_sibling(PeerId sibling) {
   const ClockSession& session = mesh_.get_session(sibling);
   const uint16_t gateway_index = context_.peers.at(sibling).identity.index;
   if (!session.get_report().reference.is_trusted()) return tracker_.distrust_sibling(gateway_index);
   const bool is_first_report = !std::exchange(recipients_.at(sibling).has_reported, true);
-  if (is_first_report && !session.get_report().snapshot) tracker_.inherit_reference(session.translate_reference());
-  tracker_.record_sibling(gateway_index, session.translate_snapshot(), is_first_report);
-  if (is_first_report) update_timer_.expire_now();
+  const bool has_snapshot = session.get_details().snapshot.has_value();
+  const bool is_first_snapshot = has_snapshot && !std::exchange(recipients_.at(sibling).has_sent_snapshot, true);
+  if (is_first_report && !has_snapshot) tracker_.inherit_reference(session.translate_reference());
+  tracker_.record_sibling(gateway_index, session.translate_snapshot(), is_first_snapshot);
+  if (is_first_report || is_first_snapshot) update_timer_.expire_now();
 }
 
 PauseEvidence TimeService::collect_pause_evidence(TimePoint now) const {
@@ -212,10 +221,14 @@ void TimeService::send_report(TimePoint now, PeerId peer, bool is_urgent) {
   report.reference = recipient.reference = clock_.reference;
   report.conflict_count = recipient.conflict_count = conflict_count_;
   report.source_state = recipient.source_state = source_state_;
-  report.source_step = recipient.source_step = tracker_.get_source_step(now);
-  if (context_.peers.at(peer).kind == PeerKind::kSibling) report.snapshot = tracker_.get_snapshot();
   report.has_receiver_time_source = sites_with_time_source_.contains(context_.peers.at(peer).site);
-  context_.transport.set_state(now, peer, Topic::kTimeReference, encode_clock_report(report), is_urgent);
+  context_.send_state(now, peer, Topic::kTimeReference, report, is_urgent);
+
+  recipient.source_step = tracker_.get_source_step(now);
+  ClockDetails details{.source_step = recipient.source_step};
+  if (context_.peers.at(peer).kind == PeerKind::kSibling) details.snapshot = tracker_.get_snapshot();
+  if (std::exchange(recipient.has_details, !details.is_empty()) || recipient.has_details)
+    context_.send_state(now, peer, Topic::kClockDetails, details, is_urgent);
 }
 
 // Estimates change most while they are young.

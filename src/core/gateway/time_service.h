@@ -25,6 +25,7 @@ class TimeService {
   void remove_peer(PeerId peer);
   // Takes Topic::kTimeReference from a sibling or a remote gateway.
   void receive_report(TimePoint now, PeerId peer, ByteSpan bytes);
+  void receive_details(TimePoint now, PeerId peer, ByteSpan bytes);
   void advance(TimePoint now);
 
   // Random for each start of the gateway.
@@ -47,6 +48,8 @@ class TimeService {
     TimeReference reference;
     uint32_t conflict_count = 0;
     Duration source_step{};
+    bool has_details = false;
+    bool has_sent_snapshot = false;
     bool has_votes = false;
     bool has_reported = false;  // Whether it is a sibling that has reported a trusted reference.
     TimeSourceState source_state = TimeSourceState::kUnknown;
