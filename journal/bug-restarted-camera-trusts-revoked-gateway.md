@@ -10,3 +10,5 @@ revoked. A client with old files that meets only the revoked gateway has nothing
 files.
 
 **Test.** `RestoredSpaceTest.ARevokedGatewayLosesTheTokenAndTheTrustOfRestartedClients`.
+
+**Open.** Storing the list at the client was not attempted. `camera_with_old_bundle_trusts_revoked_gateway` shows that case.

@@ -97,7 +97,9 @@ void add_status(SpaceRecording& recording, double time_s, std::string_view statu
   recording.site_urls.clear();
   for (const JsonField& url : get_list(status, "site_urls")) recording.site_urls.push_back(url.get_string());
   for (const JsonField& gateway : get_list(status, "gateways")) {
-    if (gateway.find_boolean("is_active") != true) continue;
+    // A standby repeats the figures of its active sibling. Older releases have no active_index.
+    const auto active_index = gateway.find_member("active_index");
+    if (gateway.find_boolean("is_active") != true && (!active_index || active_index->get_value().is_null())) continue;
     recording.deadline_ms = get_measurement(gateway, "deadline_ms");
     recording.fps = gateway.get_member("frames_per_second").get_number(scenario::kFrameRateRange);
     SiteSamples& site = recording.sites[gateway.get_member("site").get_string()];

@@ -193,5 +193,16 @@ TEST(SpaceRecording, RejectsOtherDocumentsAndAnIdleSpace) {
     EXPECT_THROW(add_status(recording, 0, text), InputError);
 }
 
+TEST(StatusReader, AStandbyRepresentsItsSiteWhileASiblingIsActive) {
+  const std::string prefix = R"({"site_urls": [], "gateways": [{"site": "nyc", "is_active": false, "deadline_ms": 300,
+      "frames_per_second": 15, "uplink_mbps": 100, "downlink_mbps": 100, "time": {"reference_state": "none"},
+      "cameras": [], "peers": [], "sites": [], "viewers": [], "active_index": )";
+  SpaceRecording recording;
+  add_status(recording, 0, prefix + "null}]}");
+  EXPECT_FALSE(recording.sites.contains("nyc"));
+  add_status(recording, 1, prefix + "1}]}");
+  EXPECT_TRUE(recording.sites.contains("nyc"));
+}
+
 }  // namespace
 }  // namespace viewcast::planner
