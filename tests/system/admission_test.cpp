@@ -88,6 +88,14 @@ TEST_F(AdmissionTest, AViewerIsNotLeftBlankSoThatOthersGetAFurtherStream) {
   EXPECT_EQ(count_missed_frames("v1", "a/0", 2, 4.5), 0);
 }
 
+TEST_F(AdmissionTest, ALastingBlankOutbidsTheSecondRankOfSixViewers) {
+  scenario_.sites[0].uplink_mbps = get_copies_mbps(2.5);
+  add_viewer(scenario_, 1, {"a/3"});
+  for (int index = 0; index < 6; ++index) add_viewer(scenario_, 1, {"a/0", "a/1"});
+  run_scenario(12);
+  EXPECT_LE(report_.scores.blank_ms.max, 1000);
+}
+
 TEST_F(AdmissionTest, AReducedUplinkLeavesNoDetour) {
   scenario_ = scenario::make_mesh_scenario(4);
   scenario_.sites[0].uplink_mbps = 20;

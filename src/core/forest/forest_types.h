@@ -43,6 +43,7 @@ struct ViewDemand {
   std::vector<StreamDemand> predicted;  // Not sent to the viewer now, but likely to be soon.
   bool accepts_partial_frames = false;
   Duration deadline{};  // 0 for the space's.
+  PeerId viewer = PeerId::kNone;
 };
 
 // What the site's gateway knows about one of its cameras, apart from its frames.

@@ -50,6 +50,10 @@ void LocalDemand::set_views(std::vector<ViewDemand> views) {
       site_.turnover_per_second += added_weight / total_weight / static_cast<float>(to_seconds(kTurnoverTimeConstant));
     for (auto& [track, node] : site_.nodes) node.changes.record_view_change();
   }
+  std::map<PeerId, float> exponents;
+  for (const ViewDemand& view : views)
+    exponents[view.viewer] = site_.is_large_space() ? 0 : blank_cost_exponents_[view.viewer];
+  blank_cost_exponents_ = std::move(exponents);
   weights_ = std::move(weights);
   views_ = std::move(views);
   invalidate_values();
@@ -61,12 +65,40 @@ void LocalDemand::update_consumers(TimePoint now) {
   if (std::exchange(has_changed_, false)) change_time_ = now;
   if (now - change_time_ > kTurnoverTimeConstant) site_.turnover_per_second = 0;
   site_.turnover_per_second *= static_cast<float>(std::exp(-to_seconds(elapsed) / to_seconds(kTurnoverTimeConstant)));
+  update_blank_costs(elapsed);
   if (!std::exchange(are_values_stale_, false)) return;
   for (auto& [track, node] : site_.nodes) {
     node.local_consumers.clear();
     node.routed_consumer = {};
   }
   for (const ViewDemand& view : views_) add_view(view);
+}
+
+// A long blank is worse than several short ones, so its cost doubles while it lasts. The cost falls slowly, because the
+// stream that has ended the blank must keep its bid. With constant views it does not fall, so the trees come to rest.
+void LocalDemand::update_blank_costs(Duration elapsed) {
+  constexpr Duration kRiseInterval = 250ms;  // About the time that a parent takes to answer a bid.
+  constexpr Duration kFallInterval = 3s;
+  // Only an exponent's integer part counts, so that bids change rarely.
+  constexpr float kMaxExponent = 4.99F;
+  constexpr float kMaxExponentWithLocalStream = 1.99F;
+  // A large space may lack the capacity for one stream per viewer, and its sites would only outbid each other.
+  if (site_.is_large_space()) return;
+  const bool are_views_changing = update_time_ - change_time_ <= kTurnoverTimeConstant;
+  for (const ViewDemand& view : views_) {
+    const std::optional stream = find_essential_stream(view);
+    const bool is_blank = stream && is_refusal(site_.nodes.at(make_track_id(*stream, 0)).reported_status.state);
+    if (!is_blank && !are_views_changing) continue;
+    const bool has_local_stream = std::ranges::any_of(
+        view.streams, [this](const StreamDemand& demand) { return demand.stream.site == site_.config.site; });
+    const double step =
+        to_seconds(std::min(elapsed, kRiseInterval)) / to_seconds(is_blank ? kRiseInterval : -kFallInterval);
+    float& exponent = blank_cost_exponents_.at(view.viewer);
+    const float previous_exponent = exponent;
+    exponent = std::clamp(exponent + static_cast<float>(step), 0.F,
+                          has_local_stream ? kMaxExponentWithLocalStream : kMaxExponent);
+    if (std::floor(exponent) != std::floor(previous_exponent)) invalidate_values();
+  }
 }
 
 void LocalDemand::add_view(const ViewDemand& view) {
@@ -87,7 +119,8 @@ void LocalDemand::add_view(const ViewDemand& view) {
       add_consumers(demand.stream, valuation, make_consumer(demand.stream));
       continue;
     }
-    if (demand.stream == essential_stream) valuation.values[0] += kBlankCost;
+    if (demand.stream == essential_stream)
+      valuation.values[0] += std::ldexp(kBlankCost, static_cast<int>(blank_cost_exponents_.at(view.viewer)));
     streams.push_back(demand.stream);
     valuations.push_back(valuation);
   }

@@ -103,6 +103,7 @@ void ViewerService::update_demand(TimePoint now) {
   for (const auto& [peer, viewer] : viewers_) {
     if (!viewer.request || viewer.is_paused) continue;
     ViewDemand& view = views.emplace_back(make_view_demand(*viewer.request, viewer.last_hop_limits));
+    view.viewer = peer;
     for (auto* demands : {&view.streams, &view.predicted}) {
       std::erase_if(*demands,
                     [&](const StreamDemand& demand) { return find_access_refusal(peer, demand.stream).has_value(); });
