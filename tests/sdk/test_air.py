@@ -5,6 +5,8 @@ import os
 import signal
 import socket
 import subprocess
+import time
+import urllib.parse
 
 from support import DEADLINE_MS, EXECUTABLE, SiteTestCase, run_program
 
@@ -22,16 +24,22 @@ class AirTest(SiteTestCase):
         self.site.run_command("credential", "issue", "space", "site", "wings", "--cameras", "1")
         self.site.run_command("credential", "issue", "space", "track", "wings/voice")
 
-    def start_gateway(self, gateway_keys="", site_keys=""):
+    def start_gateway(self, gateway_keys="", site_keys="", peer_address=None):
+        peer_address = peer_address or self.site.address
         (self.site.directory / "wings.toml").write_text(
             '[gateway]\nlisten = "127.0.0.1:0"\ncredential = "space/credentials/wings/gateway-0.pem"\n'
             f'{gateway_keys}[site]\nname = "wings"\nuplink_mbps = 100\ndownlink_mbps = 100\n{site_keys}'
             f'[space]\nframes_per_second = 30\ndeadline_ms = {DEADLINE_MS}\n[time]\nsource = "none"\n'
-            f'[http]\nlisten = "127.0.0.1:0"\n[[peers]]\nname = "studio"\naddresses = ["{self.site.address}"]\n'
+            f'[http]\nlisten = "127.0.0.1:0"\n[[peers]]\nname = "studio"\naddresses = ["{peer_address}"]\n'
         )
         gateway = self.gateway = self.site.start_process([EXECUTABLE, "gateway", "wings.toml"])
         self.url = gateway.wait_for_log(r"serves (\S+)\n")[1]
         return gateway.wait_for_log(r"listens on (\S+)\n")[1]
+
+    def reserve_silent_address(self):
+        silent_socket = self.enterContext(socket.socket(type=socket.SOCK_DGRAM))
+        silent_socket.bind(("127.0.0.1", 0))
+        return f"127.0.0.1:{silent_socket.getsockname()[1]}"
 
     def run_air(self, command, *options):
         arguments = [EXECUTABLE, "air", command, self.url, *options]
@@ -90,6 +98,49 @@ class AirTest(SiteTestCase):
                 path.write_bytes(path.read_bytes()[:-1])
             self.start_gateway()
             self.assertEqual(self.run_air("show"), expected)
+
+    def test_a_damaged_file_is_replaced_by_a_stored_off(self):
+        path = self.site.directory / "wings-gateway-0.air"
+        path.write_bytes(b"")
+        self.start_gateway()
+        wait_until(path.read_bytes, lambda: "the damaged file is not replaced")
+        self.gateway.stop_process()
+        self.start_gateway(peer_address=self.reserve_silent_address())
+        self.assertEqual(self.run_air("show"), OFF_AIR)
+
+    def test_the_state_survives_a_change_of_the_index_and_of_the_spelling_of_the_name(self):
+        peer_address = self.reserve_silent_address()
+        self.start_gateway(peer_address=peer_address)
+        self.assertEqual(self.run_air("off"), OFF_AIR)
+        self.gateway.stop_process()
+        (self.site.directory / "wings-gateway-0.air").rename(self.site.directory / "Wings-gateway-1.air")
+        self.start_gateway()
+        self.assertEqual(self.run_air("show"), OFF_AIR)
+
+    def test_an_on_whose_first_request_is_delayed_does_not_undo_a_later_off(self):
+        self.start_gateway()
+        gateway_url = urllib.parse.urlsplit(self.url)
+        proxy = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        proxy.settimeout(60)
+        arguments = [EXECUTABLE, "air", "on", f"127.0.0.1:{proxy.getsockname()[1]}"]
+        command = self.enterContext(subprocess.Popen(arguments, stderr=subprocess.PIPE, text=True))
+        client = self.enterContext(proxy.accept()[0])
+        proxy.close()
+        client.recv(4096)
+        time.sleep(0.2)
+        self.assertEqual(self.send_request("PUT", "/api/air/off").getresponse().status, 200)
+        with socket.create_connection((gateway_url.hostname, gateway_url.port)) as server:
+            server.sendall(f"GET /api/air HTTP/1.1\r\nHost: {gateway_url.netloc}\r\nConnection: close\r\n\r\n".encode())
+            client.sendall(server.makefile("rb").read())
+        self.assertIn("not applied: an `air off` came", command.communicate()[1])
+        self.assertEqual(command.returncode, 1)
+
+    def test_a_camera_goes_off_the_air_before_it_connects(self):
+        self.start_gateway()
+        exit_code, output = self.run_air("off", "--camera", "3")
+        self.assertEqual(exit_code, 0)
+        self.assertIn("camera 3 is off the air\nno camera with that index has connected yet", output)
+        self.assertEqual(self.run_air("on", "--camera", "3"), ON_AIR)
 
     def test_a_command_fails_if_it_cannot_be_stored(self):
         self.start_gateway('state_directory = "wings.toml/state"\n')

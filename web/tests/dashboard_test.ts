@@ -174,6 +174,40 @@ void describe("the dashboard of 32 sites", () => {
     await waitForText("#watchers", /No report from rehearsal-studio-31.*critic from outside.*camera 0; music/);
   });
 
+  void test("an `on` names the state that it read, and is not sent if an `off` came while it waited", async () => {
+    let offAgeMs = 60_000_000;
+    const tags: (string | undefined)[] = [];
+    await page.route("**/api/air", async (route) => {
+      await new Promise((resolve) => setTimeout(resolve, 200));
+      await route.fulfill({ headers: { ETag: '"a.1"', "Last-Off-Age-Ms": String(offAgeMs) } });
+    });
+    await page.route("**/api/air/on", (route, request) => {
+      tags.push(request.headers()["if-match"]);
+      return route.fulfill();
+    });
+    await page.locator('button[data-key="api/air/on"]').click();
+    await waitForText("#air-result", /was confirmed/);
+    offAgeMs = 50;
+    await page.locator('button[data-key="api/air/on"]').click();
+    await waitForText("#air-result.bad", /not applied/);
+    assert.deepEqual(tags, ['"a.1"']);
+  });
+
+  void test("a selected air state follows the gateway, and an outdated confirmation disappears", async () => {
+    await page.route("**/api/air/on", (route) => route.fulfill());
+    await page.locator('button[data-key="api/air/on"]').click();
+    await waitForText("#air-result", /was confirmed/);
+    await waitForRedraw();
+    await page.locator("#air b").selectText();
+    await page.route("**/api/space", (route) => {
+      const status = makeStatus(++gateway.pollCount);
+      status.gateways[0].is_off_air = true;
+      return route.fulfill({ json: status });
+    });
+    await waitForText("#air b", /its sound off the air/);
+    assert.equal(await page.locator("#air-result").textContent(), "");
+  });
+
   void test("markup in a name stays text", async () => {
     gateway.problems = [makeProblem({ site: "<i>x</i>", description: "<i>y</i>", remedy: "`<i>z</i>`" })];
     await waitForText("#problems", /<i>x<\/i> <i>y<\/i>.*<i>z<\/i>/);

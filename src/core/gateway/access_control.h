@@ -2,32 +2,25 @@
 // may_send.
 //
 // A viewer gets only the sites that its credential names, until that expires. While the own site is off the air, only
-// viewers inside the studio get its sources. A viewer is outside until its address is proved to be inside:
-// - the address is in site.local_networks; or
-// - it is a loopback address or, without that setting, a private one or one beside a gateway's, and the least round
-//   trip is that of a LAN. The round trip reveals a VPN or a tunnel, whose addresses are private too.
+// viewers inside the studio get its sources.
 #pragma once
 
 #include <map>
 
 #include "core/gateway/air_switch.h"
-#include "core/wire/viewer_origin.h"
+#include "core/gateway/start_barrier.h"
+#include "core/gateway/viewer_locator.h"
 
 namespace viewcast {
 
 class AccessControl {
  public:
-  // Wi-Fi takes 1 to 5 ms at best, and a path through two access lines rarely less than this.
-  static constexpr Duration kMaxLanRoundTripTime = 10ms;
-  // A gateway's disk may be old. After a start, outside viewers therefore wait for another site's copy of the air
-  // state, for as long as a site may take to notice the restart and dial again.
-  static constexpr Duration kAirStateTimeout = 5s;
-
-  AccessControl(GatewayContext& context, const AirSwitch& air_switch) : context_(context), air_switch_(air_switch) {}
+  AccessControl(GatewayContext& context, const AirSwitch& air_switch, const StartBarrier& start_barrier)
+      : context_(context), air_switch_(air_switch), start_barrier_(start_barrier), locator_(context) {}
 
   void add_viewer(TimePoint now, PeerId peer);
-  void remove_peer(PeerId peer) { viewers_.erase(peer); }
-  void receive_origin(TimePoint now, PeerId peer, ByteSpan bytes);
+  void remove_peer(PeerId peer);
+  void receive_origin(TimePoint now, PeerId peer, ByteSpan bytes) { locator_.receive_origin(now, peer, bytes); }
   // Until the first call, every credential with an expiry counts as expired.
   void set_wall_time(std::chrono::sys_seconds time) { wall_time_ = time; }
   // Returns whether a viewer's location or permission has changed since the previous call.
@@ -46,29 +39,22 @@ class AccessControl {
     return air_switch_.get_state().is_off_air(camera_index);
   }
   [[nodiscard]] bool is_permitted(PeerId viewer, SiteId source) const;
-  [[nodiscard]] bool is_outside(PeerId viewer) const;
+  [[nodiscard]] bool is_outside(PeerId viewer) const { return locator_.is_outside(viewer); }
 
  private:
   struct Viewer {
     std::vector<SiteId> permitted_sites;  // Empty for all.
-    std::optional<ViewerOrigin> origin;
-    std::optional<std::array<uint8_t, 16>> inside_ip;  // A session that moves to another address is outside again.
-    std::optional<TimePoint> move_time;
     bool is_expired = false;
-    bool was_outside = false;  // At the previous update_viewer.
   };
 
-  void update_viewer(TimePoint now, PeerId peer, Viewer& viewer);
-  [[nodiscard]] Duration get_round_trip_time(TimePoint now, PeerId peer, const Viewer& viewer) const;
-  [[nodiscard]] const SocketAddress& get_address(PeerId peer, const Viewer& viewer) const;
-  [[nodiscard]] bool is_inside(const SocketAddress& address, Duration min_round_trip_time) const;
+  void update_expiry(PeerId peer, Viewer& viewer);
 
   GatewayContext& context_;
   const AirSwitch& air_switch_;
+  const StartBarrier& start_barrier_;
+  ViewerLocator locator_;
   std::map<PeerId, Viewer> viewers_;
   std::chrono::sys_seconds wall_time_ = std::chrono::sys_seconds::max();
-  TimePoint air_state_timeout_time_ = kNever;
-  bool awaits_air_state_ = true;
   bool is_changed_ = false;
   IntervalTimer poll_timer_{50ms};
 };

@@ -11,6 +11,9 @@ namespace {
 // Any `on` in the volatile state has a higher version.
 constexpr AirCommand kInitialOffCommand{.version = 0, .is_off_air = true};
 
+// A camera learns of an `on` within this time. Until then, it may stamp an earlier picture with the current tick.
+constexpr Duration kTallyDelay = 20ms;
+
 bool includes_state(AirState state, const AirState& other) {
   const AirState original_state = state;
   for (const AirCommand& command : other.commands) state.merge_command(command);
@@ -27,9 +30,26 @@ AirSwitch::AirSwitch(GatewayContext& context, const NeighborTable& neighbors, ui
 
 void AirSwitch::add_gateway(TimePoint now, PeerId peer) {
   const uint64_t capabilities = context_.transport.get_session_table().get_protocol(peer).capabilities;
-  gateways_[peer] = {.has_ledgers = (capabilities & kAirLedgerCapability) != 0};
+  gateways_[peer] = {.has_ledgers = (capabilities & kAirLedgerCapability) != 0,
+                     .has_air_guard = (capabilities & kAirGuardCapability) != 0};
+  if (!gateways_.at(peer).has_ledgers) mark_state_known();  // No copy will come from this peer.
   update_state(now);
   send_reports(now, peer);
+}
+
+void AirSwitch::remove_peer(PeerId peer) {
+  if (gateways_.erase(peer) == 0) return;
+  const auto ledger = ledgers_.find(context_.peers.at(peer).site);
+  has_lost_off_air_site_ |=
+      ledger != ledgers_.end() && std::ranges::any_of(ledger->second.issuers, &AirIssuer::has_off_in_force);
+}
+
+void AirSwitch::advance(TimePoint now) {
+  // That site may return with an old disk, and reach this one only through a relay.
+  if (std::exchange(has_lost_off_air_site_, false)) changed_sites_.insert(context_.site);
+  if (!changed_sites_.empty()) update_state(now);
+  std::erase_if(ended_states_,
+                [&](const auto& entry) { return now > entry.second.end_time + (2 * context_.config.deadline); });
 }
 
 void AirSwitch::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes) {
@@ -38,8 +58,9 @@ void AirSwitch::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpa
     const auto message = context_.parse_message<AirLedgers>(bytes);
     if (!message) return;
     const Peer& sender = context_.peers.at(peer);
-    merge_ledgers(*message, sender.kind == PeerKind::kSibling ? std::nullopt : std::optional(sender.site));
-    has_heard_other_site_ = has_heard_other_site_ || sender.kind == PeerKind::kRemoteGateway;
+    merge_ledgers(now, *message);
+    if (sender.kind == PeerKind::kRemoteGateway || !message->is_state_missing) mark_state_known();
+    gateway.start_report = message->start_report;
     const AirLedger& ledger = gateway.ledger.emplace(find_own_ledger(*message));
     if (message->is_stored) gateway.stored_ledger = ledger;
   } else if (auto report = context_.parse_message<AirReport>(bytes)) {
@@ -52,17 +73,23 @@ void AirSwitch::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpa
     if (!includes_state(volatile_state_, report->state)) changed_sites_.insert(context_.site);
     for (const AirCommand& command : commands) volatile_state_.merge_command(command);
     gateway.volatile_report = std::move(*report);
+    // The sender's ledger follows in the same packet, so advance applies both. Between the two, update_state would
+    // copy the ledger's old `off` over a volatile `on`.
+    if (gateway.has_ledgers) return;
   }
   update_state(now);
 }
 
-void AirSwitch::merge_ledgers(const AirLedgers& message, std::optional<SiteId> sender_site) {
+void AirSwitch::merge_ledgers(TimePoint now, const AirLedgers& message) {
   for (const auto& [site, other] : message.sites) {
-    const bool is_concerned = !sender_site || site == *sender_site || site == context_.site;
-    if (!is_concerned || (ledgers_.size() >= kMaxSiteCount && !ledgers_.contains(site))) continue;
+    if (ledgers_.size() >= kMaxSiteCount && !ledgers_.contains(site)) continue;
     AirLedger& ledger = ledgers_[site];
     if (ledger.includes_ledger(other)) continue;
+    AirState previous_state = ledger.combine_states({});
     if (ledger.merge_ledger(other)) {
+      if (site != context_.site && !previous_state.commands.empty()) {
+        ended_states_.emplace(site, EndedState{std::move(previous_state), now});
+      }
       changed_sites_.insert(site);
       has_unsaved_change_ = true;
     } else {
@@ -73,9 +100,12 @@ void AirSwitch::merge_ledgers(const AirLedgers& message, std::optional<SiteId> s
 
 AirReceipt AirSwitch::apply_command(TimePoint now, bool is_off_air, std::optional<uint16_t> camera_index) {
   AirLedger& ledger = ledgers_.at(context_.site);
+  // An `on` for one camera must leave the other sources off the air.
+  const bool must_store_off = is_off_for_missing_state() && !is_off_air && camera_index;
+  if (must_store_off) add_off_command(std::nullopt);
+  if (must_store_off || !camera_index) mark_state_known();
   if (is_off_air) {
-    off_version_ += 2;
-    ledger.add_off_command(issuer_id_, {.version = off_version_, .is_off_air = true, .camera_index = camera_index});
+    add_off_command(camera_index);
   } else {
     ledger.add_on_command(camera_index);
     add_volatile_command({.camera_index = camera_index});
@@ -83,7 +113,46 @@ AirReceipt AirSwitch::apply_command(TimePoint now, bool is_off_air, std::optiona
   changed_sites_.insert(context_.site);
   has_unsaved_change_ = true;
   update_state(now);
-  return {.ledger = ledger, .volatile_state = volatile_state_};
+  return {.ledger = ledger, .volatile_state = volatile_state_, .is_off_air = is_off_air};
+}
+
+void AirSwitch::add_off_command(std::optional<uint16_t> camera_index) {
+  off_version_ += 2;
+  ledgers_.at(context_.site)
+      .add_off_command(issuer_id_, {.version = off_version_, .is_off_air = true, .camera_index = camera_index});
+}
+
+void AirSwitch::mark_state_missing() {
+  is_state_missing_ = std::ranges::any_of(context_.config.peers, [](const PeerSiteConfig& peer) {
+    return !peer.is_sibling && (!peer.site_name.empty() || !peer.addresses.empty());
+  });
+}
+
+void AirSwitch::mark_state_known() {
+  if (!std::exchange(is_state_missing_, false)) return;
+  changed_sites_.insert(context_.site);
+  has_unsaved_change_ = true;
+}
+
+void AirSwitch::set_start_report(TimePoint now, const StartReport& report) {
+  const StartReport previous = std::exchange(start_report_, report);
+  const bool has_heard_peers = previous.awaits_peers != report.awaits_peers;
+  if (!has_heard_peers && previous.awaits_revocations == report.awaits_revocations &&
+      previous.awaits_air_state == report.awaits_air_state) {
+    return;
+  }
+  update_state(now);
+  for (const PeerId peer : std::views::keys(gateways_)) {
+    if (has_heard_peers || context_.peers.at(peer).kind == PeerKind::kSibling) send_reports(now, peer);
+  }
+}
+
+std::vector<std::pair<PeerId, StartReport>> AirSwitch::list_start_reports() const {
+  std::vector<std::pair<PeerId, StartReport>> reports;
+  for (const auto& [peer, gateway] : gateways_) {
+    if (gateway.ledger) reports.emplace_back(peer, gateway.start_report);
+  }
+  return reports;
 }
 
 void AirSwitch::add_volatile_command(AirCommand command) {
@@ -105,19 +174,21 @@ void AirSwitch::update_state(TimePoint now) {
   const bool has_missed_off = ledger.has_off_since(applied_ledger_, /*must_be_ended=*/true);
   applied_ledger_ = ledger;
   const AirState previous_state = std::exchange(state_, ledger.combine_states(volatile_state_));
-  is_changed_ = is_changed_ || state_ != previous_state;
   // A sibling without ledgers follows only the volatile state, which must therefore hold every `off` in force.
   if (state_ != AirLedger().combine_states(volatile_state_) && has_gateway(context_.site, /*has_ledgers=*/false)) {
     for (const AirCommand& command : state_.commands) add_volatile_command(command);
   }
+  if (is_off_for_missing_state()) state_ = {{kInitialOffCommand}};
+  is_changed_ = is_changed_ || state_ != previous_state;
   for (const AirCommand& command : state_.commands) {
-    on_air_times_.try_emplace(command.camera_index, on_air_times_.at(std::nullopt));
+    sources_.try_emplace(command.camera_index, sources_.at(std::nullopt));
   }
-  for (auto& [camera_index, time] : on_air_times_) {
+  for (auto& [camera_index, source] : sources_) {
     if (state_.is_off_air(camera_index)) {
-      if (std::exchange(time, kNever) != kNever) last_off_time_ = now;
-    } else if (time == kNever || has_missed_off) {
-      time = now;
+      if (std::exchange(source.on_air_time, kNever) != kNever) last_off_time_ = now;
+    } else if (source.on_air_time == kNever || has_missed_off) {
+      source.on_air_time = now;
+      ++source.on_air_count;
     }
   }
 
@@ -133,16 +204,16 @@ void AirSwitch::update_state(TimePoint now) {
 
 void AirSwitch::send_reports(TimePoint now, PeerId peer) {
   const SiteId peer_site = context_.peers.at(peer).site;
-  AirLedgers message;
+  AirLedgers message = collect_ledgers_in_force();
+  message.start_report = start_report_;
   if (peer_site == context_.site) {
     context_.send_state(now, peer, Topic::kAirReport, AirReport{volatile_state_, context_.config.starts_off_air});
-    message = collect_ledgers_in_force();
     message.is_stored = stored_ledger_ == ledgers_.at(context_.site);
   } else {
-    for (const SiteId site : {context_.site, peer_site}) {
-      const auto entry = ledgers_.find(site);
-      if (entry != ledgers_.end() && !entry->second.issuers.empty()) message.sites.push_back({site, entry->second});
-    }
+    std::erase_if(message.sites,
+                  [&](const SiteAirLedger& entry) { return entry.site == peer_site || entry.ledger.issuers.empty(); });
+    const auto entry = ledgers_.find(peer_site);
+    if (entry != ledgers_.end() && !entry->second.issuers.empty()) message.sites.push_back({peer_site, entry->second});
   }
   if (gateways_.at(peer).has_ledgers) context_.send_state(now, peer, Topic::kAirLedgers, message);
 }
@@ -151,7 +222,7 @@ void AirSwitch::send_reports(TimePoint now, PeerId peer) {
 AirLedgers AirSwitch::collect_ledgers_in_force() const {
   constexpr size_t kMaxEncodedCommandSize = 64;  // With its issuer and site.
   size_t free_command_count = (kMaxStateSize / kMaxEncodedCommandSize) - (2 * AirLedger::kMaxCommandCount);
-  AirLedgers message{.sites = {{context_.site, ledgers_.at(context_.site)}}};
+  AirLedgers message{.sites = {{context_.site, ledgers_.at(context_.site)}}, .is_state_missing = is_state_missing_};
   for (const auto& [site, ledger] : ledgers_) {
     AirLedger selection = ledger.select_issuers_in_force();
     size_t command_count = 0;
@@ -186,19 +257,27 @@ bool AirSwitch::restore_bytes(TimePoint now, ByteSpan bytes) {
   const auto message = decode_message<AirLedgers>(bytes);
   const bool is_valid = message && !message->sites.empty();
   if (is_valid) {
-    merge_ledgers(*message, std::nullopt);
+    merge_ledgers(now, *message);
     stored_ledger_ = ledgers_.at(context_.site);
     has_unsaved_change_ = false;
+    if (message->is_state_missing) mark_state_missing();
   } else {
-    volatile_state_.merge_command(kInitialOffCommand);
+    apply_command(now, /*is_off_air=*/true, std::nullopt);
   }
   update_state(now);
   return is_valid;
 }
 
 AirConfirmation AirSwitch::get_confirmation(const AirReceipt& receipt) const {
-  AirConfirmation result{.is_stored = stored_ledger_.includes_ledger(receipt.ledger)};
-  for (size_t index = 0; index < context_.config.site_gateways.size(); ++index) {
+  AirConfirmation result{.is_stored = stored_ledger_.includes_ledger(receipt.ledger),
+                         .needs_every_gateway = receipt.is_off_air};
+  // While a gateway is being added, a sibling's index may lie beyond this gateway's site.gateways.
+  size_t gateway_count = context_.config.site_gateways.size();
+  for (const PeerId peer : std::views::keys(gateways_)) {
+    const Peer& gateway = context_.peers.at(peer);
+    if (gateway.kind == PeerKind::kSibling) gateway_count = std::max<size_t>(gateway_count, gateway.identity.index + 1);
+  }
+  for (size_t index = 0; index < gateway_count; ++index) {
     if (index != context_.config.gateway_index) result.unconfirmed_gateways.push_back(static_cast<uint16_t>(index));
   }
   std::map<std::string, bool> site_confirmations;
@@ -207,7 +286,8 @@ AirConfirmation AirSwitch::get_confirmation(const AirReceipt& receipt) const {
     if (gateway.kind == PeerKind::kSibling) {
       const bool is_durable = report.has_ledgers ? report.stored_ledger.includes_ledger(receipt.ledger)
                                                  : report.volatile_report.starts_off_air;
-      if (is_durable && includes_state(report.volatile_report.state, receipt.volatile_state)) {
+      if (is_durable && (report.has_air_guard || !receipt.is_off_air) &&
+          includes_state(report.volatile_report.state, receipt.volatile_state)) {
         std::erase(result.unconfirmed_gateways, gateway.identity.index);
       }
     } else {
@@ -226,7 +306,18 @@ bool AirSwitch::may_leave_site(PeerId peer, std::optional<uint16_t> camera_index
                                TimePoint earliest_capture_time) const {
   const auto gateway = gateways_.find(peer);
   if (gateway != gateways_.end() && gateway->second.has_ledgers && !gateway->second.ledger) return false;
-  return earliest_capture_time >= on_air_times_.at(on_air_times_.contains(camera_index) ? camera_index : std::nullopt);
+  return earliest_capture_time - (camera_index ? kTallyDelay : 0ms) >= get_source(camera_index).on_air_time;
+}
+
+const AirSwitch::Source& AirSwitch::get_source(std::optional<uint16_t> camera_index) const {
+  return sources_.at(sources_.contains(camera_index) ? camera_index : std::nullopt);
+}
+
+bool AirSwitch::was_off_air(SiteId source, std::optional<uint16_t> camera_index, TimePoint capture_time) const {
+  const auto [begin, end] = ended_states_.equal_range(source);
+  return std::any_of(begin, end, [&](const auto& entry) {
+    return capture_time < entry.second.end_time && entry.second.state.is_off_air(camera_index);
+  });
 }
 
 bool AirSwitch::may_enter_site(PeerId peer, SiteId source, std::optional<uint16_t> camera_index) const {

@@ -1,11 +1,12 @@
 // Keeps a site's own frames and messages inside it while they are off the air. docs/privacy.md states the promise.
 //
 // Every gateway holds the AirLedger of its own site and of each site that it has met, and its host stores them. Two
-// gateways of different sites exchange those two sites' ledgers when they connect and after each change; siblings
-// exchange all. Three rules make the promise hold:
+// gateways of different sites exchange those two sites' ledgers when they connect and after each change, together with
+// the `off` commands in force at third sites; siblings exchange all. These rules make the promise hold:
+// - An `off` is confirmed only once every gateway of the site has stored it.
 // - A gateway sends nothing of its own to another gateway before it has merged that gateway's copy.
-// - A gateway discards what a site sends to it while that site's ledger says off the air, which covers a sender that
-//   was paused or cut off from its sibling during the command.
+// - A gateway discards what a site sends to it while that site's ledger says off the air, which limits the harm from a
+//   sender that has not confirmed.
 // - After `air on`, only what was captured later leaves.
 //
 // Beside the ledger, siblings share a volatile AirState that no disk and no other site holds. site.starts_off_air puts
@@ -29,6 +30,7 @@ inline constexpr Duration kAirConfirmationTimeout = 2s;
 struct AirReceipt {
   AirLedger ledger;
   AirState volatile_state;
+  bool is_off_air = false;  // Of the command.
 };
 
 struct AirConfirmation {
@@ -36,10 +38,13 @@ struct AirConfirmation {
   std::vector<uint16_t> unconfirmed_gateways;  // The indexes of siblings.
   std::vector<std::string> unconfirmed_sites;  // Of those with a session to this gateway.
   size_t confirmed_site_count = 0;
+  // A sibling that missed an `off` sends to its own outside viewers, whereas one that missed an `on` leaks nothing and
+  // learns of it from the other sites.
+  bool needs_every_gateway = true;
 
-  // A gateway that reaches no other site cannot tell whether a missing sibling does.
   [[nodiscard]] bool is_confirmed_by_peers() const {
-    return unconfirmed_gateways.empty() || (unconfirmed_sites.empty() && confirmed_site_count > 0);
+    return unconfirmed_gateways.empty() ||
+           (!needs_every_gateway && unconfirmed_sites.empty() && confirmed_site_count > 0);
   }
   [[nodiscard]] bool is_complete() const { return is_stored && is_confirmed_by_peers(); }
 };
@@ -50,7 +55,8 @@ class AirSwitch {
   AirSwitch(GatewayContext& context, const NeighborTable& neighbors, uint64_t issuer_id);
 
   void add_gateway(TimePoint now, PeerId peer);
-  void remove_peer(PeerId peer) { gateways_.erase(peer); }
+  void remove_peer(PeerId peer);
+  void advance(TimePoint now);
   // Takes Topic::kAirReport and Topic::kAirLedgers.
   void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   // Without camera_index, the command is for every camera and for the audio and data tracks.
@@ -59,36 +65,69 @@ class AirSwitch {
   bool take_change() { return std::exchange(is_changed_, false); }
 
   // The host writes each result of take_unsaved_bytes durably, and then passes it to mark_stored. Before the first
-  // advance it passes what it last wrote, if anything, to restore_bytes. Malformed bytes return false, and start the
-  // gateway off the air.
+  // advance it passes each file that it finds to restore_bytes. Malformed bytes return false, and act as an `off`.
   std::optional<ByteVector> take_unsaved_bytes();
   void mark_stored(TimePoint now, ByteSpan bytes);
   bool restore_bytes(TimePoint now, ByteSpan bytes);
+  // The host found no file. If other sites are configured, they may hold an `off`: unless one of them or a sibling
+  // brings the state before the StartBarrier ends, the site is off the air until that happens, or until an `on`.
+  void mark_state_missing();
+  // The restored state is not in the file that the host writes.
+  void request_save() {
+    stored_ledger_ = {};
+    has_unsaved_change_ = true;
+  }
+
+  // StartReports travel with the ledgers, so that a peer's answer implies its copy of the state.
+  void set_start_report(TimePoint now, const StartReport& report);
+  [[nodiscard]] std::vector<std::pair<PeerId, StartReport>> list_start_reports() const;
 
   [[nodiscard]] const AirState& get_state() const { return state_; }
   [[nodiscard]] AirConfirmation get_confirmation(const AirReceipt& receipt) const;
   // When this gateway last learned of a new `off` command. An `on` that was requested earlier must not be applied.
   [[nodiscard]] TimePoint get_last_off_time() const { return last_off_time_; }
-  // Whether another site's gateway has sent its copy of the own site's ledger.
-  [[nodiscard]] bool has_heard_other_site() const { return has_heard_other_site_; }
+  // Whether the site is off the air as mark_state_missing describes.
+  [[nodiscard]] bool is_off_for_missing_state() const { return is_state_missing_ && !start_report_.awaits_air_state; }
 
-  // In these two, an empty camera_index stands for the audio and data tracks.
+  // In these functions, an empty camera_index stands for the audio and data tracks.
+  // How often the source has returned to the air since the start.
+  [[nodiscard]] uint64_t get_on_air_count(std::optional<uint16_t> camera_index) const {
+    return get_source(camera_index).on_air_count;
+  }
   // Whether what the own site captured at earliest_capture_time or later may go to `peer`, which is outside the site.
   [[nodiscard]] bool may_leave_site(PeerId peer, std::optional<uint16_t> camera_index,
                                     TimePoint earliest_capture_time) const;
   // False if `peer` is a gateway of the site `source`, whose ledger says that this is off the air.
   [[nodiscard]] bool may_enter_site(PeerId peer, SiteId source, std::optional<uint16_t> camera_index) const;
+  // Whether the other site `source` may have captured this before an `on` that this gateway has just learned. Such
+  // frames come from the queue of a gateway that was cut off during both commands.
+  [[nodiscard]] bool was_off_air(SiteId source, std::optional<uint16_t> camera_index, TimePoint capture_time) const;
 
  private:
+  struct Source {
+    TimePoint on_air_time = kDistantPast;  // What was captured earlier stays in the site.
+    uint64_t on_air_count = 0;
+  };
+
+  struct EndedState {
+    AirState state;
+    TimePoint end_time;
+  };
+
   // What a connected gateway has reported about the own site.
   struct GatewayReport {
-    bool has_ledgers = true;  // False for release 0.2.0, which has only the volatile state.
+    bool has_ledgers = true;    // False for release 0.2.0, which has only the volatile state.
+    bool has_air_guard = true;  // False up to release 0.3.0, which may serve outside viewers off the air.
     std::optional<AirLedger> ledger;
+    StartReport start_report;  // Valid with `ledger`.
     AirLedger stored_ledger;
     AirReport volatile_report;
   };
 
-  void merge_ledgers(const AirLedgers& message, std::optional<SiteId> sender_site);
+  void merge_ledgers(TimePoint now, const AirLedgers& message);
+  [[nodiscard]] const Source& get_source(std::optional<uint16_t> camera_index) const;
+  void add_off_command(std::optional<uint16_t> camera_index);
+  void mark_state_known();
   void add_volatile_command(AirCommand command);
   [[nodiscard]] bool has_gateway(SiteId site, bool has_ledgers) const;
   // Call it after any change of ledgers_ or volatile_state_.
@@ -105,16 +144,19 @@ class AirSwitch {
   std::map<SiteId, AirLedger> ledgers_;  // Always has the own site.
   std::set<SiteId> changed_sites_;       // Since update_state.
   AirState volatile_state_;
+  std::multimap<SiteId, EndedState> ended_states_;  // Of other sites, until their frames have expired.
   AirLedger stored_ledger_;
-  bool has_heard_other_site_ = false;
+  StartReport start_report_{.awaits_peers = true};
+  bool is_state_missing_ = false;
+  bool has_lost_off_air_site_ = false;  // Since advance.
   bool has_unsaved_change_ = false;
   std::map<PeerId, GatewayReport> gateways_;
 
   // update_state derives these.
   AirLedger applied_ledger_;
   AirState state_;
-  // What was captured earlier stays in the site. A camera without an entry has the time of the empty key.
-  std::map<std::optional<uint16_t>, TimePoint> on_air_times_{{std::nullopt, kDistantPast}};
+  // A camera without an entry has that of the empty key.
+  std::map<std::optional<uint16_t>, Source> sources_{{std::nullopt, Source()}};
   TimePoint last_off_time_ = kDistantPast;
   bool is_changed_ = false;
 };

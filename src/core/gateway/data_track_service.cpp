@@ -93,7 +93,7 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
       transport.send_event(now, subscriber, Topic::kDataPacket, bytes);
     }
   }
-  if (context_.peers.at(peer).kind != PeerKind::kSibling) {
+  if (context_.is_open_to_clients && context_.peers.at(peer).kind != PeerKind::kSibling) {
     for (const PeerId sibling : siblings_)
       transport.send_event(now, sibling, Topic::kDataPacket, bytes, /*is_redundant=*/false);
   }
@@ -176,6 +176,11 @@ void DataTrackService::update_tracks(TimePoint now) {
       if (tracks.contains(track) && context_.access->is_outside(peer) &&
           !allocator_.get_viewer_copy_counts(track).contains(peer)) {
         route.state = std::max(route.state, DataTrackState::kBandwidth);
+      }
+    }
+    if (context_.access->is_off_air(std::nullopt) && context_.access->is_outside(peer)) {
+      for (DataRoute& route : catalog.routes) {
+        if (route.descriptor.get_id().site == context_.site) route.state = DataTrackState::kOffAir;
       }
     }
     context_.send_state(now, peer, Topic::kDataCatalog, catalog);

@@ -22,6 +22,7 @@ inline constexpr size_t kMaxSiteCount = 4096;
 struct PeerSiteConfig {
   std::string site_name;                 // May be empty: the site's credentials then tell its name.
   std::vector<SocketAddress> addresses;  // Of its gateways, as reached from this site.
+  bool is_sibling = false;               // Not in the file: these are further addresses of a sibling's host name.
 };
 
 // What the protocol core needs. The gateways of a site differ only in gateway_index.
@@ -41,7 +42,7 @@ struct GatewayConfig {
 
   // A gateway that starts sends nothing of its own until a command or a running sibling allows it.
   bool starts_off_air = false;
-  // The addresses of the viewers inside the studio. If it is empty, AccessControl derives that.
+  // The addresses of the viewers inside the studio. If it is empty, ViewerLocator derives that.
   std::vector<IpNetwork> local_networks;
 
   Duration deadline = 300ms;
@@ -53,6 +54,10 @@ struct GatewayConfig {
 
   // Not in the file: a sentence, with the remedy, for each address of the file that the host cannot dial at present.
   std::vector<std::string> address_problems;
+  // Not in the file: every address of the site's gateways inside the site, this one's included.
+  std::vector<SocketAddress> lan_addresses;
+  // Not in the file: the secret with which the web bridge of this process states a browser's origin.
+  std::optional<uint64_t> bridge_token;
   // Not in the file: the host sets what its socket was granted. The default is Linux's.
   size_t receive_buffer_size = 212'992;
   // Not in the file: in a space with more other sites than this, the gateway links to about this many.

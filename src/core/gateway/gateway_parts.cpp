@@ -48,6 +48,23 @@ void add_absent_sites(GatewayStatus& status, const GatewayConfig& config, const 
   }
 }
 
+void add_air_state(GatewayStatus& status, const AirSwitch& air_switch) {
+  const AirState& state = air_switch.get_state();
+  status.is_off_air = state.is_off_air(std::nullopt);
+  status.on_air_count = air_switch.get_on_air_count(std::nullopt);
+  // A camera whose state differs from the site's is listed even if it has not connected since the start.
+  for (const AirCommand& command : state.commands) {
+    if (!command.camera_index) continue;
+    const uint16_t index = *command.camera_index;
+    const auto range = std::ranges::equal_range(status.cameras, index, {}, &CameraStatus::camera_index);
+    if (range.empty()) status.cameras.insert(range.begin(), {.camera_index = index});
+  }
+  for (CameraStatus& camera : status.cameras) {
+    camera.is_off_air = state.is_off_air(camera.camera_index);
+    camera.on_air_count = air_switch.get_on_air_count(camera.camera_index);
+  }
+}
+
 bool is_slow_camera(Duration publish_delay, const GatewayStatus& status) {
   return publish_delay > status.deadline / 2 || std::ranges::any_of(status.sites, [&](const SiteStatus& site) {
            return site.link && site.link->one_way_delay < status.deadline &&
@@ -80,9 +97,7 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
                        .downlink_condition = context.transport.get_downlink_condition(),
                        .address_problems = context.config.address_problems};
   add_absent_sites(status, context.config, parts.membership.get_directory());
-  const AirState& air_state = parts.air_switch.get_state();
-  status.is_off_air = air_state.is_off_air(std::nullopt);
-  for (CameraStatus& camera : status.cameras) camera.is_off_air = air_state.is_off_air(camera.camera_index);
+  add_air_state(status, parts.air_switch);
   status.remote_silence = parts.status_exchange.get_remote_silence(now);
   if (!context.is_serving()) return status;
   status.tree_nodes = context.forest->get_tree_nodes();

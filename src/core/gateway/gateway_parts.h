@@ -26,11 +26,12 @@ struct GatewayParts {
       : revocations(context, security),
         neighbors(context, listener),
         air_switch(context, neighbors, process_id),
-        access(context, air_switch),
         failover(context, neighbors),
         time(context, random.draw_bits()),
         grid(context, failover, time),
         membership(context, air_switch.get_state(), random.draw_bits()),
+        start_barrier(context, security, membership.get_directory(), air_switch),
+        access(context, air_switch, start_barrier),
         dial_planner(context, membership.get_directory(), neighbors, failover, random.draw_bits()),
         cameras(context),
         viewer_forwarder(context),
@@ -46,11 +47,12 @@ struct GatewayParts {
   RevocationService revocations;
   NeighborTable neighbors;
   AirSwitch air_switch;
-  AccessControl access;
   Failover failover;
   TimeService time;
   GridService grid;
   Membership membership;
+  StartBarrier start_barrier;
+  AccessControl access;
   DialPlanner dial_planner;
   TrackMonitor monitor;
   CameraService cameras;

@@ -100,11 +100,13 @@ struct CameraStatus {
   bool is_off_air = false;
   Duration outage_duration{};       // Metered: the total time without frames since the first one.
   std::vector<LayerAdvice> advice;  // From layer 0.
+  uint64_t on_air_count = 0;        // As in GatewayStatus.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.camera_index, self.is_connected, self.is_publishing, self.rate, self.grid_offset,
                     self.publish_delay, self.is_off_grid, self.frame_count, self.keyframe_request_count, self.layers,
-                    self.is_slow, self.sensor_period_s, self.is_off_air, self.outage_duration, self.advice);
+                    self.is_slow, self.sensor_period_s, self.is_off_air, self.outage_duration, self.advice,
+                    self.on_air_count);
   }
 };
 
@@ -172,6 +174,7 @@ struct GatewayStatus {
   Duration isolation_duration{};                 // Metered: the total time of is_isolated.
   std::vector<std::string> lost_viewer_names;    // Metered: their sessions timed out, and they have not returned.
   HostLoad host_load;                            // Metered.
+  uint64_t on_air_count = 0;  // How often the whole site has returned to the air since this gateway started.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.site_name, self.gateway_index, self.is_active, self.is_stopping, self.term,
@@ -180,7 +183,7 @@ struct GatewayStatus {
                     self.cameras, self.drops, self.dial_failures, self.version_mismatches, self.time,
                     self.uplink_condition, self.downlink_condition, self.address_problems, self.departed_site_names,
                     self.unknown_site_names, self.report_age, self.is_off_air, self.remote_silence, self.is_isolated,
-                    self.isolation_duration, self.lost_viewer_names, self.host_load);
+                    self.isolation_duration, self.lost_viewer_names, self.host_load, self.on_air_count);
   }
 };
 

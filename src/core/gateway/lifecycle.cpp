@@ -12,8 +12,12 @@ void Lifecycle::advance(TimePoint now) {
     start_time_ = now;
     parts_.grid.start_grid(now);
   }
-  // A peer sends its revocation list before its grid, and the previous call has ended the revoked sessions.
-  if (!context_.is_open_to_clients && parts_.grid.is_confirmed()) open_to_clients(now);
+  // The barrier's result is that of the previous call, after which the Transport has ended the revoked sessions.
+  if (!context_.is_open_to_clients && parts_.grid.is_confirmed() && !parts_.start_barrier.awaits_revocations()) {
+    open_to_clients(now);
+  }
+  parts_.air_switch.advance(now);
+  parts_.start_barrier.advance(now);
   const GatewayRole role = parts_.failover.advance_election(now);
   context_.is_draining = parts_.failover.has_handed_over();
   if (role != context_.role) change_role(now, role);

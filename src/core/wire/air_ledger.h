@@ -61,14 +61,33 @@ struct SiteAirLedger {
   static auto tie_fields(auto& self) { return std::tie(self.site, self.ledger); }
 };
 
+// The sender's progress through its StartBarrier. The defaults stand for release 0.3.0, which sends none.
+struct StartReport {
+  bool awaits_peers = false;          // A sibling or a site that the sender knows has not answered it yet.
+  bool has_heard_every_site = false;  // All of them have answered, and the sender started only seconds ago.
+  bool awaits_revocations = true;
+  bool awaits_air_state = true;
+  uint64_t revocation_version = 0;
+  uint64_t site_count = 0;  // In the sender's directory.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.awaits_peers, self.has_heard_every_site, self.awaits_revocations, self.awaits_air_state,
+                    self.revocation_version, self.site_count);
+  }
+};
+
 // What a gateway sends to another gateway, and stores. Empty ledgers are left out.
 struct AirLedgers {
   static constexpr bool kIsCompact = true;
 
   std::vector<SiteAirLedger> sites;
-  bool is_stored = false;  // To a sibling: the own site's ledger is on the sender's disk.
+  bool is_stored = false;         // To a sibling: the own site's ledger is on the sender's disk.
+  bool is_state_missing = false;  // The sender started with an empty disk, and has not learned its site's state yet.
+  StartReport start_report;
 
-  static auto tie_fields(auto& self) { return std::tie(self.sites, self.is_stored); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.sites, self.is_stored, self.is_state_missing, self.start_report);
+  }
 };
 
 }  // namespace viewcast

@@ -1,16 +1,17 @@
 #pragma once
 
 #include "core/base/socket_address.h"
-#include "core/base/units.h"
 
 namespace viewcast {
 
-// Where the browser behind a session of the web bridge is. The gateway sends each value back once it applies.
+// Where the browser behind a session of the web bridge is. The gateway sends each value back once it applies. Both ends
+// are in one process, so the format may change freely.
 struct ViewerOrigin {
   SocketAddress address;
-  Duration min_round_trip_time = 1h;  // Until it is measured.
+  bool has_lan_evidence = false;
+  uint64_t bridge_token = 0;  // Must equal GatewayConfig::bridge_token.
 
-  static auto tie_fields(auto& self) { return std::tie(self.address, self.min_round_trip_time); }
+  static auto tie_fields(auto& self) { return std::tie(self.address, self.has_lan_evidence, self.bridge_token); }
 };
 
 }  // namespace viewcast

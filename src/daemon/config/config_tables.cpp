@@ -146,6 +146,9 @@ void read_site(const TomlField& table, std::vector<std::string_view> further_key
   for (const TomlField& network : read_optional_array(table, "local_networks", kMaxListLength)) {
     config.local_networks.push_back(parse_field(network, parse_ip_network));
   }
+  // An empty list means that nobody is inside, whereas an empty member means the default. No viewer has the address
+  // "::".
+  if (table.find_field("local_networks") && config.local_networks.empty()) config.local_networks.emplace_back();
   config.uplink_capacity = read_rate(table.get_field("uplink_mbps"));
   config.downlink_capacity = read_rate(table.get_field("downlink_mbps"));
   if (const auto field = table.find_field("uplink_limit_mbps")) config.uplink_limit = read_rate(*field);

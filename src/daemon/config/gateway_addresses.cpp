@@ -85,13 +85,18 @@ GatewayConfig apply_addresses(GatewayConfig config, const AddressTexts& texts, c
       std::ranges::copy(select_addresses(text, local_address), std::back_inserter(addresses));
     }
   }
+  if (!is_wildcard_address(local_address)) config.lan_addresses.push_back(local_address);
   config.site_gateways.resize(texts.site_gateways.size());
   for (size_t index = 0; index < texts.site_gateways.size(); ++index) {
+    std::ranges::copy(select_reachable_addresses(texts.site_gateways[index], tracker, {}).addresses,
+                      std::back_inserter(config.lan_addresses));
     if (index == config.gateway_index) continue;
     const std::vector<SocketAddress> addresses = select_addresses(texts.site_gateways[index], local_address);
     if (!addresses.empty()) config.site_gateways[index] = addresses[0];
     // Addresses without a site name are dialed too, and the credential that answers identifies the sibling.
-    if (addresses.size() > 1) config.peers.push_back({.addresses = {addresses.begin() + 1, addresses.end()}});
+    if (addresses.size() > 1) {
+      config.peers.push_back({.addresses = {addresses.begin() + 1, addresses.end()}, .is_sibling = true});
+    }
   }
   std::vector<std::vector<SocketAddress>> public_addresses;
   public_addresses.reserve(texts.public_addresses.size());

@@ -22,7 +22,13 @@ std::string describe_missing_confirmations(const AirConfirmation& confirmation, 
   if (!confirmation.is_stored) {
     clauses.push_back(fmt::format("NOT stored on its disk ({})", write_error.empty() ? "still writing" : write_error));
   }
-  if (!confirmation.is_confirmed_by_peers()) {
+  if (!confirmation.is_confirmed_by_peers() && confirmation.needs_every_gateway) {
+    clauses.push_back(fmt::format(
+        "NOT confirmed by gateway {} (stopped, unreachable, unable to store it, or older than 0.4.0), which may still "
+        "send. Keep it powered off or stop the cameras and microphones; or start, reconnect or upgrade it, and repeat "
+        "the command",
+        fmt::join(confirmation.unconfirmed_gateways, ", ")));
+  } else if (!confirmation.is_confirmed_by_peers()) {
     clauses.push_back(
         fmt::format("NOT confirmed by gateway {} (stopped, unreachable or unable to store it), and {}",
                     fmt::join(confirmation.unconfirmed_gateways, ", "),
@@ -59,8 +65,11 @@ HttpResponse AirEndpoint::handle_request(const HttpRequest& request) {
   return call_gateway(host_, [this, command](TimePoint now) { return start_command(now, command); });
 }
 
-HttpResponse AirEndpoint::start_command(TimePoint now, const Command& command) {
-  if (std::optional<HttpResponse> rejection = check_command(now, command)) return std::move(*rejection);
+HttpResponse AirEndpoint::start_command(TimePoint now, Command command) {
+  command.is_camera_unknown =
+      command.camera_index &&
+      std::ranges::count(gateway_.get_status(now).cameras, *command.camera_index, &CameraStatus::camera_index) == 0;
+  if (std::optional<HttpResponse> rejection = check_command(command)) return std::move(*rejection);
   const AirReceipt receipt = gateway_.get_air_switch().apply_command(now, command.is_off_air, command.camera_index);
   const auto poll_result = [this, command, receipt, timeout_time = now + kAirConfirmationTimeout](TimePoint time) {
     return poll_command(command, receipt, time >= timeout_time);
@@ -68,12 +77,11 @@ HttpResponse AirEndpoint::start_command(TimePoint now, const Command& command) {
   return {.poll_deferred_response = [this, poll_result] { return call_gateway(host_, poll_result); }};
 }
 
-std::optional<HttpResponse> AirEndpoint::check_command(TimePoint now, const Command& command) {
+std::optional<HttpResponse> AirEndpoint::check_command(const Command& command) {
   const AirSwitch& air_switch = gateway_.get_air_switch();
-  if (command.camera_index &&
-      std::ranges::count(gateway_.get_status(now).cameras, *command.camera_index, &CameraStatus::camera_index) == 0 &&
-      std::ranges::count(air_switch.get_state().commands, command.camera_index, &AirCommand::camera_index) == 0) {
-    return make_text_response(404, fmt::format("this site has no camera {}", *command.camera_index));
+  // A camera without a pose is unknown until it connects, and the operator may want to hide it before that.
+  if (command.is_camera_unknown && (!command.is_off_air || command.camera_index >= kMaxCamerasPerSite)) {
+    return make_text_response(404, fmt::format("this site has no camera {}", command.camera_index.value_or(0)));
   }
   if (command.is_off_air) return std::nullopt;
   if (const Duration age = read_process_clock() - command.arrival_time; age >= kGatewayCallTimeout) {
@@ -99,7 +107,11 @@ std::optional<HttpResponse> AirEndpoint::poll_command(const Command& command, co
     return make_text_response(409, "an `air off` that this gateway had not seen holds: " + format_air_state(state));
   }
   const AirConfirmation confirmation = air_switch.get_confirmation(receipt);
-  if (confirmation.is_complete()) return describe_state();
+  if (confirmation.is_complete()) {
+    HttpResponse response = describe_state();
+    if (command.is_camera_unknown) response.body += "no camera with that index has connected yet; check the index\n";
+    return response;
+  }
   if (!has_timed_out) return std::nullopt;
   return make_text_response(503, describe_missing_confirmations(confirmation, file_.get_write_error()));
 }
@@ -109,6 +121,9 @@ HttpResponse AirEndpoint::describe_state() {
   HttpResponse response = make_text_response(200, format_air_state(air_switch.get_state()));
   response.entity_tag =
       fmt::format(R"("{:x}.{:x}")", instance_id_, air_switch.get_last_off_time().time_since_epoch().count());
+  if (air_switch.get_last_off_time() != kDistantPast) {
+    response.last_off_age_ms = (read_process_clock() - air_switch.get_last_off_time()) / 1ms;
+  }
   return response;
 }
 

@@ -2,7 +2,8 @@
 //
 // An `on` can wait in a socket, a proxy or a paused process while its sender gives up and sends an `off` elsewhere. It
 // is therefore applied only if its sender still waits, and this gateway has learned of no `off` since the request
-// arrived or since the GET that its If-Match header names.
+// arrived or since the GET that its If-Match header names. The GET can wait too, so its response states the age of the
+// last `off`, which the client compares with the age of its own command.
 #pragma once
 
 #include "core/gateway/gateway.h"
@@ -25,11 +26,12 @@ class AirEndpoint {
     std::optional<uint16_t> camera_index;
     TimePoint arrival_time;
     std::string if_match;
+    bool is_camera_unknown = false;  // Set by start_command.
   };
 
   // These run on the gateway's thread.
-  HttpResponse start_command(TimePoint now, const Command& command);
-  std::optional<HttpResponse> check_command(TimePoint now, const Command& command);
+  HttpResponse start_command(TimePoint now, Command command);
+  std::optional<HttpResponse> check_command(const Command& command);
   std::optional<HttpResponse> poll_command(const Command& command, const AirReceipt& receipt, bool has_timed_out);
   HttpResponse describe_state();
 

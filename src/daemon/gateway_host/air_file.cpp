@@ -25,11 +25,45 @@ ByteVector read_checked_bytes(const std::filesystem::path& path) {
   return content.starts_with(format_header(bytes)) ? bytes : ByteVector{};
 }
 
+// The file's name is SITE-gateway-INDEX.air.
+SiteId get_site_of_file(const std::filesystem::path& path) {
+  const std::string name = path.filename().string();
+  return make_site_id(name.substr(0, name.rfind("-gateway-")));
+}
+
+// Throws std::filesystem::filesystem_error unless the directory is readable or absent.
+std::vector<std::filesystem::path> list_files_of_site(const std::filesystem::path& own_path) {
+  const std::filesystem::path directory = std::filesystem::absolute(own_path).parent_path();
+  std::vector<std::filesystem::path> paths;
+  if (!std::filesystem::exists(directory)) return paths;
+  for (const auto& entry : std::filesystem::directory_iterator(directory)) {
+    const std::filesystem::path& path = entry.path();
+    if (path.extension() == own_path.extension() && get_site_of_file(path) == get_site_of_file(own_path)) {
+      paths.push_back(path);
+    }
+  }
+  return paths;
+}
+
 }  // namespace
 
 AirFile::AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch)
     : air_switch_(air_switch), writer_(path) {
-  if (std::error_code error; !std::filesystem::exists(path, error) && !error) return;
+  try {
+    const std::vector<std::filesystem::path> paths = list_files_of_site(path);
+    if (paths.empty()) air_switch_.mark_state_missing();
+    bool is_own_file_current = true;
+    for (const std::filesystem::path& found_path : paths) {
+      is_own_file_current &= restore_file(now, found_path) && found_path.filename() == path.filename();
+    }
+    if (!is_own_file_current) air_switch_.request_save();
+  } catch (const std::filesystem::filesystem_error& error) {
+    air_switch_.restore_bytes(now, {});
+    log_lines_.push_back(fmt::format("{}; the gateway starts off the air", error.what()));
+  }
+}
+
+bool AirFile::restore_file(TimePoint now, const std::filesystem::path& path) {
   ByteVector bytes;
   std::string problem = path.string() + ": the file is damaged";
   try {
@@ -37,7 +71,9 @@ AirFile::AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& ai
   } catch (const InputError& error) {
     problem = error.what();
   }
-  if (!air_switch_.restore_bytes(now, bytes)) log_lines_.push_back(problem + "; the gateway starts off the air");
+  const bool is_valid = air_switch_.restore_bytes(now, bytes);
+  if (!is_valid) log_lines_.push_back(problem + "; the gateway starts off the air");
+  return is_valid;
 }
 
 AirFile::~AirFile() {
@@ -45,6 +81,11 @@ AirFile::~AirFile() {
 }
 
 TimePoint AirFile::advance(TimePoint now) {
+  const bool is_off_for_missing_state = air_switch_.is_off_for_missing_state();
+  if (!std::exchange(was_off_for_missing_state_, is_off_for_missing_state) && is_off_for_missing_state) {
+    log_lines_.emplace_back(
+        "no air state is stored and no other site answers; the site is off the air until one does, or until `air on`");
+  }
   request_write();
   if (!is_write_pending_) return kNever;
   const StateFileWriter::Progress progress = writer_.take_progress();

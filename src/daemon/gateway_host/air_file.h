@@ -11,7 +11,8 @@ namespace viewcast {
 
 class AirFile {
  public:
-  // Restores air_switch from the file, if that exists.
+  // Restores air_switch from `path`, and from the files beside it that the site stored under another gateway index
+  // or another spelling of its name.
   AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch);
   // Finishes the pending writes.
   ~AirFile();
@@ -24,11 +25,13 @@ class AirFile {
   std::vector<std::string> take_log_lines() { return std::exchange(log_lines_, {}); }
 
  private:
+  bool restore_file(TimePoint now, const std::filesystem::path& path);
   void request_write();
 
   AirSwitch& air_switch_;
   StateFileWriter writer_;
   bool is_write_pending_ = false;
+  bool was_off_for_missing_state_ = false;
   std::string write_error_;
   std::vector<std::string> log_lines_;
 };

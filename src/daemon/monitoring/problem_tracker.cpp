@@ -36,6 +36,10 @@ void ProblemTracker::record_problems(TimePoint now, std::vector<Problem> problem
 void ProblemTracker::record_observation(TimePoint now, Problem problem, Duration max_report_age) {
   const auto [position, is_new] = entries_.try_emplace({problem.get_key(), problem.severity});
   Entry& entry = position->second;
+  if (entry.is_confirmed && entry.problem.end_count && problem.end_count > entry.problem.end_count &&
+      problem.gateway_index == entry.problem.gateway_index) {
+    end_if_cleared(now, entry);
+  }
   if (is_new || entry.observation_time < previous_time_) {
     if (!is_new) entry.max_gap = std::max(entry.max_gap, now - entry.observation_time);
     entry.appearance_time = now;

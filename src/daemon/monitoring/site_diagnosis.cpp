@@ -62,23 +62,37 @@ class SiteDiagnosis {
         Problem{kind, severity, gateway_.site_name, std::move(subject), std::move(description), std::move(remedy)});
   }
 
-  // Without camera_index, for the whole site.
-  void add_off_air(std::optional<uint16_t> camera_index) {
-    const std::string subject = camera_index ? fmt::format("camera {}", *camera_index) : "";
+  // An empty subject stands for the whole site.
+  Problem& add_off_air_notice(const std::string& subject, uint64_t on_air_count) {
     Problem& problem =
-        add_problem("off_air", Severity::kNotice, subject, (camera_index ? subject : "the site") + " is off the air",
+        add_problem("off_air", Severity::kNotice, subject, (subject.empty() ? "the site" : subject) + " is off the air",
                     "This is no fault. The site returns with its dashboard's button, or `viewcast air on`.");
     problem.evidence = Evidence::kSetting;
+    problem.gateway_index = gateway_.gateway_index;
+    problem.end_count = on_air_count;
+    return problem;
+  }
+
+  // Without camera_index, for the whole site.
+  void add_off_air(std::optional<uint16_t> camera_index, uint64_t on_air_count) {
+    Problem& problem = add_off_air_notice(camera_index ? fmt::format("camera {}", *camera_index) : "", on_air_count);
     problem.cost = measure_cost(gateways_, [&](const GatewayStatus& viewer_gateway, StreamId stream) {
       return &viewer_gateway != &gateway_ && stream == StreamId{site_, camera_index.value_or(stream.camera_index)};
     });
   }
 
   void check_air_state() {
-    if (gateway_.is_off_air && std::ranges::all_of(gateway_.cameras, &CameraStatus::is_off_air))
-      return add_off_air(std::nullopt);
+    if (gateway_.is_off_air && std::ranges::all_of(gateway_.cameras, &CameraStatus::is_off_air)) {
+      // A camera's count includes the returns of the whole site, unless the camera stayed off meanwhile.
+      uint64_t on_air_count = gateway_.on_air_count;
+      for (const CameraStatus& camera : gateway_.cameras) {
+        on_air_count += camera.on_air_count - std::min(camera.on_air_count, gateway_.on_air_count);
+      }
+      return add_off_air(std::nullopt, on_air_count);
+    }
+    if (gateway_.is_off_air) add_off_air_notice("the sound", gateway_.on_air_count);
     for (const CameraStatus& camera : gateway_.cameras) {
-      if (camera.is_off_air) add_off_air(camera.camera_index);
+      if (camera.is_off_air) add_off_air(camera.camera_index, camera.on_air_count);
     }
   }
 

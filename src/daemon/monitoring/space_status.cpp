@@ -20,6 +20,8 @@ void adopt_site_figures(GatewayStatus& standby, GatewayStatus active) {
   standby.tree_nodes = std::move(active.tree_nodes);
   standby.viewers = std::move(active.viewers);
   standby.cameras = std::move(active.cameras);
+  standby.is_off_air = active.is_off_air;
+  standby.on_air_count = active.on_air_count;
   standby.is_isolated = active.is_isolated;
   standby.isolation_duration = active.isolation_duration;
   standby.lost_viewer_names = std::move(active.lost_viewer_names);

@@ -39,8 +39,8 @@ void BrowserOutbox::push_data_packet(const CaptureStamp& stamp, ByteSpan bytes) 
 
 void BrowserOutbox::receive_acknowledgment(TimePoint now, const BridgeAcknowledgment& acknowledgment) {
   clock_.add_sample(now, acknowledgment.send_time);
-  if (sent_size_ > 0 && acknowledgment.received_size == sent_size_) {
-    min_round_trip_time_ = std::min(min_round_trip_time_, now - last_send_time_);
+  if (const auto message = recent_send_times_.extract(acknowledgment.received_size)) {
+    lan_evidence_.record_round_trip(message.mapped(), now);
   }
   acknowledged_size_ = std::clamp(acknowledgment.received_size, acknowledged_size_, sent_size_);
   while (!frames_in_flight_.empty() && frames_in_flight_.front().first <= acknowledged_size_)
@@ -60,7 +60,10 @@ std::optional<ByteVector> BrowserOutbox::take_message(TimePoint now) {
   if (!message) message = take_frame_message(now);
   if (!message) return std::nullopt;
   sent_size_ += message->size();
-  last_send_time_ = now;
+  recent_send_times_[sent_size_] = now;
+  while (recent_send_times_.begin()->second + LanEvidence::kMaxRoundTripTime < now) {
+    recent_send_times_.erase(recent_send_times_.begin());
+  }
   return message;
 }
 

@@ -9,6 +9,7 @@
 #include <map>
 #include <utility>
 
+#include "core/base/lan_evidence.h"
 #include "core/wire/bridge_messages.h"
 #include "daemon/web_bridge/browser_clock.h"
 
@@ -37,8 +38,7 @@ class BrowserOutbox {
   std::optional<ByteVector> take_message(TimePoint now);
 
   [[nodiscard]] bool is_clock_void() const { return clock_.is_void(); }
-  // From the newest message to its acknowledgment; Duration::max() until there is a sample.
-  [[nodiscard]] Duration get_min_round_trip_time() const { return min_round_trip_time_; }
+  [[nodiscard]] const LanEvidence& get_lan_evidence() const { return lan_evidence_; }
   // Since the last call.
   uint64_t take_dropped_frame_count() { return std::exchange(dropped_frame_count_, 0); }
 
@@ -62,9 +62,10 @@ class BrowserOutbox {
   BrowserClock clock_;
   // sent_size_ after each unacknowledged frame, and its send time. Bounded by kBridgeWindowSize.
   std::deque<std::pair<uint64_t, TimePoint>> frames_in_flight_;
+  // The same for all messages that were sent within LanEvidence::kMaxRoundTripTime of the newest.
+  std::map<uint64_t, TimePoint> recent_send_times_;
+  LanEvidence lan_evidence_;
   uint64_t sent_size_ = 0;
-  TimePoint last_send_time_ = kDistantPast;
-  Duration min_round_trip_time_ = Duration::max();
   uint64_t acknowledged_size_ = 0;
   uint64_t dropped_frame_count_ = 0;
 };

@@ -31,7 +31,7 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
       : config_(config),
         counters_(counters),
         notify_(std::move(notify)),
-        origin_{.address = browser_address},
+        origin_{.address = browser_address, .bridge_token = get_bridge_token()},
         security_(create_tls_security_provider(credential)),
         host_({.listen_address = {.ip = config.gateway_address.ip}}),
         transport_({.deadline = config.deadline,
@@ -77,8 +77,7 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
       if (!acknowledgment) return false;
       const std::scoped_lock lock(mutex_);
       outbox_.receive_acknowledgment(read_process_clock(), *acknowledgment);
-      if (outbox_.get_min_round_trip_time() < origin_.min_round_trip_time) {
-        origin_.min_round_trip_time = outbox_.get_min_round_trip_time();
+      if (!origin_.has_lan_evidence && outbox_.get_lan_evidence().is_valid_at(read_process_clock())) {
         host_.post_task([this](TimePoint now) { send_origin(now); });
       }
       return !outbox_.is_clock_void();
@@ -107,7 +106,9 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
   }
 
   void send_origin(TimePoint now) {
+    if (gateway_ == PeerId::kNone) return;
     const std::scoped_lock lock(mutex_);
+    origin_.has_lan_evidence = outbox_.get_lan_evidence().is_valid_at(now);
     transport_.set_state(now, gateway_, Topic::kViewerOrigin, encode_message(origin_));
   }
 
@@ -143,6 +144,7 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
       if (now > connect_timeout_time_) close_session();
     } else if (transport_.get_last_receive_time(gateway_) > heartbeat_time_ + kMinBrowserHeartbeatInterval) {
       heartbeat_time_ = now;
+      send_origin(now);
       update_outbox([](BrowserOutbox& outbox) { outbox.push_heartbeat(); });
     }
     return next_time;
@@ -222,6 +224,11 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
 };
 
 }  // namespace
+
+uint64_t get_bridge_token() {
+  static const uint64_t kToken = generate_seed();
+  return kToken;
+}
 
 std::unique_ptr<WebSocketHandler> WebBridge::open_session(const Credential& credential,
                                                           const SocketAddress& browser_address,

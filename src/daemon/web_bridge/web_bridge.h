@@ -15,6 +15,9 @@
 
 namespace viewcast {
 
+// For GatewayConfig::bridge_token. It is random, and constant within the process.
+uint64_t get_bridge_token();
+
 struct WebBridgeConfig {
   SocketAddress gateway_address;
   std::vector<std::string> site_urls;  // Told to each browser, which then connects to all of them.

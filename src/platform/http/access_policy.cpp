@@ -25,10 +25,18 @@ AccessPolicy::AccessPolicy(AccessConfig config) : config_(std::move(config)) {
 
 std::optional<HttpResponse> AccessPolicy::check_request(TimePoint now, const std::string& client_address,
                                                         const HttpRequest& request, bool is_public_path) {
+  std::optional<HttpResponse> rejection = check_authorization(request, is_public_path);
+  // Clients without the token cannot use up the operator's requests, nor can polling use up its commands.
+  const bool has_token = !rejection && (config_.token.empty() || (!is_public_path && request.token == config_.token));
   if (client_buckets_.size() >= kMaxTrackedClientCount) client_buckets_.clear();
-  if (!client_buckets_.try_emplace(client_address, kMaxRequestsPerSecond).first->second.take_token(now)) {
+  const std::tuple key(client_address, has_token, has_token && request.is_put);
+  if (!client_buckets_.try_emplace(key, kMaxRequestsPerSecond).first->second.take_token(now)) {
     return make_text_response(429, fmt::format("more than {} requests per second", kMaxRequestsPerSecond));
   }
+  return rejection;
+}
+
+std::optional<HttpResponse> AccessPolicy::check_authorization(const HttpRequest& request, bool is_public_path) const {
   const std::optional<Origin> own_origin = parse_authority(request.host, config_.is_secure);
   if (!own_origin || !config_.host_names.contains(own_origin->host_name)) {
     return make_text_response(403, fmt::format("Host \"{}\" is not in http.allowed_hosts", request.host));

@@ -49,8 +49,11 @@ class AccessPolicy {
                                             const HttpRequest& request, bool is_public_path);
 
  private:
+  [[nodiscard]] std::optional<HttpResponse> check_authorization(const HttpRequest& request, bool is_public_path) const;
+
   AccessConfig config_;
-  std::map<std::string, TokenBucket> client_buckets_;
+  // By the client's address, whether the request has the token, and whether it is a command.
+  std::map<std::tuple<std::string, bool, bool>, TokenBucket> client_buckets_;
 };
 
 // The file holds one token of 16 to 256 letters, digits, '-', '_' or '.'. Throws InputError.

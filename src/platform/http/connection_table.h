@@ -1,7 +1,7 @@
 // Limits a listener's connections without letting one client exclude the others.
 //
 // When the table is full, a new connection replaces the oldest one of the client address that has the most. A WebSocket
-// has passed the access policy, and is never replaced.
+// has passed the access policy, and is replaced only once it is closing.
 #pragma once
 
 #include <functional>

@@ -8,6 +8,7 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/http.hpp>
 #include <boost/beast/ssl.hpp>
+#include <charconv>
 
 namespace viewcast {
 namespace {
@@ -41,10 +42,15 @@ HttpResponse exchange_messages(asio::io_context& context, Stream& stream, const 
   http::response_parser<http::string_body> parser;
   parser.body_limit(kMaxResponseSize);
   complete_operation(context, http::async_read(stream, buffer, parser, asio::use_future));
+  std::optional<int64_t> last_off_age_ms;
+  if (const auto text = parser.get()[kLastOffAgeHeader]; !text.empty()) {
+    std::from_chars(text.begin(), text.end(), last_off_age_ms.emplace(0));
+  }
   return {.status_code = parser.get().result_int(),
           .content_type = std::string(parser.get()[http::field::content_type]),
           .body = std::move(parser.get().body()),
-          .entity_tag = std::string(parser.get()[http::field::etag])};
+          .entity_tag = std::string(parser.get()[http::field::etag]),
+          .last_off_age_ms = last_off_age_ms};
 }
 
 std::string_view get_remedy(const boost::system::error_code& error) {

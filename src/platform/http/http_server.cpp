@@ -173,6 +173,7 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
     response_.set("X-Content-Type-Options", "nosniff");
     response_.set("Content-Security-Policy", kContentSecurityPolicy);
     if (!response.entity_tag.empty()) response_.set(http::field::etag, response.entity_tag);
+    if (response.last_off_age_ms) response_.set(kLastOffAgeHeader, std::to_string(*response.last_off_age_ms));
     if (response.status_code == 401) response_.set(http::field::www_authenticate, "Bearer");
     if (response.status_code == 405) response_.set(http::field::allow, "GET, HEAD, PUT");
     response_.content_length(response.body.size());

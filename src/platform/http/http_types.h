@@ -30,11 +30,14 @@ struct HttpRequest {
   bool is_abandoned = false;  // The client has closed at least its side of the connection.
 };
 
+inline constexpr const char* kLastOffAgeHeader = "Last-Off-Age-Ms";
+
 struct HttpResponse {
   unsigned status_code = 200;
   std::string content_type = "text/plain; charset=utf-8";
   std::string body;
   std::string entity_tag;
+  std::optional<int64_t> last_off_age_ms;  // In kLastOffAgeHeader.
   // If it is set, the server calls it every few milliseconds, and sends the first response that it returns. Other
   // connections are served meanwhile.
   std::function<std::optional<HttpResponse>()> poll_deferred_response;

@@ -8,6 +8,7 @@
 #include <boost/beast/core.hpp>
 #include <boost/beast/websocket.hpp>
 
+#include "platform/http/connection_table.h"
 #include "platform/http/http_server.h"
 
 namespace viewcast {
@@ -36,7 +37,8 @@ template <typename Stream>
 class WebSocketConnection : public std::enable_shared_from_this<WebSocketConnection<Stream>> {
  public:
   // `connection_slot` is held for as long as the connection lives.
-  WebSocketConnection(Stream stream, std::unique_ptr<WebSocketHandler> handler, std::shared_ptr<void> connection_slot)
+  WebSocketConnection(Stream stream, std::unique_ptr<WebSocketHandler> handler,
+                      std::shared_ptr<ConnectionSlot> connection_slot)
       : socket_(std::move(stream)), handler_(std::move(handler)), connection_slot_(std::move(connection_slot)) {}
 
   void accept_upgrade(const boost::beast::http::request<boost::beast::http::empty_body>& request, WriteSignal& signal) {
@@ -101,16 +103,17 @@ class WebSocketConnection : public std::enable_shared_from_this<WebSocketConnect
                         });
   }
 
-  // The closing handshake takes at most kHttpTimeout.
+  // The closing handshake takes at most kHttpTimeout, and meanwhile a new connection may replace this one.
   void close_connection(CloseCode code) {
     handler_.reset();
+    connection_slot_->close_connection = connection_slot_->close_websocket;
     socket_.async_close(
         code, [self = this->shared_from_this()](boost::beast::error_code /*error*/) { self->abort_connection(); });
   }
 
   boost::beast::websocket::stream<Stream, false> socket_;
   std::unique_ptr<WebSocketHandler> handler_;  // Null once the connection is closing.
-  std::shared_ptr<void> connection_slot_;
+  std::shared_ptr<ConnectionSlot> connection_slot_;
   boost::beast::flat_buffer inbound_;
   ByteVector outbound_;
   TokenBucket message_budget_{kMaxWebSocketMessagesPerSecond};

@@ -9,6 +9,21 @@
 namespace viewcast {
 namespace {
 
+// An `off` that reaches the gateway this soon after the start of an `on` is concurrent with it.
+constexpr Duration kConcurrencyWindow = 100ms;
+
+// However late an `on` with the returned tag arrives, it cannot end an `off` that was given after this call began.
+std::string fetch_entity_tag(const StatusQuery& query) {
+  const auto start_time = std::chrono::steady_clock::now();
+  const HttpResponse response = send_listener_request(query, {.path = "/api/air"});
+  const auto elapsed_time = std::chrono::steady_clock::now() - start_time;
+  if (elapsed_time > kConcurrencyWindow && response.last_off_age_ms && *response.last_off_age_ms * 1ms < elapsed_time) {
+    throw std::runtime_error(fmt::format("not applied: an `air off` came while this command waited {} ms for {}",
+                                         elapsed_time / 1ms, query.url));
+  }
+  return response.entity_tag;
+}
+
 void send_air_command(const StatusQuery& query, const std::string& setting, const CLI::Option& camera_option) {
   HttpRequest request{.path = "/api/air/" + setting, .is_put = true};
   if (camera_option.count() > 0) {
@@ -18,8 +33,7 @@ void send_air_command(const StatusQuery& query, const std::string& setting, cons
     }
     request.path += fmt::format("/{}", text);
   }
-  // However late the `on` arrives, it cannot end an `off` that was given after this moment.
-  if (setting == "on") request.if_match = send_listener_request(query, {.path = "/api/air"}).entity_tag;
+  if (setting == "on") request.if_match = fetch_entity_tag(query);
   fmt::print("{}", send_listener_request(query, request).body);
 }
 

@@ -62,7 +62,12 @@ class InputPublisher {
     reader_.read_for(Duration(tick_time_us - publisher_.get_time_us()), /*returns_on_frame=*/false);
     publisher_.wait_until(tick_time_us);
     if (!has_connected_) return;
-    const TimePoint min_capture_time(Duration(tick_time_us) - from_seconds(kMaxWaitPeriods / frames_per_second));
+    const TimePoint tick_time{Duration(tick_time_us)};
+    // A frame that may be from before an `air on` keeps its own time, by which the gateway withholds it.
+    const bool is_off_air = publisher_.get_status().is_off_air;
+    if (std::exchange(was_off_air_at_tick_, is_off_air) && !is_off_air) on_air_time_ = tick_time;
+    const TimePoint min_capture_time =
+        std::max(tick_time - from_seconds(kMaxWaitPeriods / frames_per_second), on_air_time_);
     while (const auto frame = reader_.get_backlog().take_frame()) {
       if (!is_live_ || frame->estimated_capture_time >= min_capture_time) return publish_frame(*frame, tick_time_us);
       publish_frame(*frame, 0);
@@ -102,7 +107,9 @@ class InputPublisher {
   bool is_free_running_;
   bool has_connected_ = false;  // Nothing is published before the first connection.
   bool is_off_air_ = false;
-  int64_t capture_time_us_ = 0;  // Of the last published frame.
+  bool was_off_air_at_tick_ = false;
+  TimePoint on_air_time_ = kDistantPast;  // The first tick after the last `air on`.
+  int64_t capture_time_us_ = 0;           // Of the last published frame.
 };
 
 }  // namespace

@@ -13,6 +13,8 @@ using testing::ElementsAre;
 
 constexpr SocketAddress kPrivateHost = SocketAddress::from_ipv4(0xC0A80105, 0);
 constexpr SocketAddress kPublicHost = SocketAddress::from_ipv4(0xCB007105, 0);
+constexpr SocketAddress kLoopbackHost = SocketAddress::from_ipv4(0x7F000001, 0);
+constexpr uint64_t kBridgeToken = 77;
 constexpr size_t kFrameCount = 15;
 
 class AccessControlTest : public testing::Test {
@@ -79,14 +81,80 @@ TEST_F(AccessControlTest, LocalNetworksReplaceTheDefault) {
   expect_location(connect_viewer(kPrivateHost), /*is_outside=*/true);
 }
 
-TEST_F(AccessControlTest, ABridgedViewerIsWhereItsBrowserIs) {
-  ScriptedPeer& viewer = connect_viewer(node_.address);
-  viewer.send_state(Topic::kViewerOrigin, ViewerOrigin{kPublicHost, 1ms});
-  expect_location(viewer, /*is_outside=*/true);
-  viewer.send_state(Topic::kViewerOrigin, ViewerOrigin{SocketAddress::from_ipv4(0x7F000001, 1), 40ms});
-  expect_location(viewer, /*is_outside=*/true);
-  viewer.send_state(Topic::kViewerOrigin, ViewerOrigin{kPrivateHost, 1ms});
+TEST_F(AccessControlTest, ReloadedLocalNetworksApplyToConnectedViewersAndExcludeLoopback) {
+  network_.site_delay = 2ms;
+  ScriptedPeer& viewer = connect_viewer(kLoopbackHost);
   expect_location(viewer, /*is_outside=*/false);
+  GatewayConfig config = make_config(0);
+  config.local_networks = {IpNetwork::from_ipv4(0xCB007100, 25)};
+  node_.gateway.update_config(node_.get_time(), config);
+  expect_location(viewer, /*is_outside=*/true);
+}
+
+TEST_F(AccessControlTest, AGuestIsOutsideUnlessLocalNetworksCoverIt) {
+  network_.site_delay = 2ms;
+  ScriptedPeer& guest = connect_viewer(kPrivateHost, {.site_names = {"site0", "site1"}});
+  expect_location(guest, /*is_outside=*/true);
+  GatewayConfig config = make_config(0);
+  config.local_networks = {{.ip = kPrivateHost.ip}};
+  node_.gateway.update_config(node_.get_time(), config);
+  expect_location(guest, /*is_outside=*/false);
+}
+
+TEST_F(AccessControlTest, AGatewaysSubnetCoversOnlyItsOwnAddressFamily) {
+  network_.site_delay = 2ms;
+  GatewayConfig config = make_config(0);
+  config.site_gateways = config.lan_addresses = {SocketAddress{}};
+  node_.gateway.update_config(node_.get_time(), config);
+  ScriptedPeer& viewer = connect_viewer(kPublicHost);
+  expect_location(viewer, /*is_outside=*/true);
+  config.lan_addresses = {SocketAddress::from_ipv4(0xCB007101, 1)};
+  node_.gateway.update_config(node_.get_time(), config);
+  expect_location(viewer, /*is_outside=*/false);
+}
+
+TEST_F(AccessControlTest, AViewerStaysInsideOnlyWhileItsRoundTripIsShort) {
+  network_.site_delay = 2ms;
+  ScriptedPeer& viewer = connect_viewer(kPrivateHost);
+  expect_location(viewer, /*is_outside=*/false);
+  EXPECT_EQ(count_frames(viewer, 300)[0], 300);
+  network_.site_delay = 15ms;
+  count_frames(viewer, (LanEvidence::kSampleLifetime / 100ms) + 1);
+  EXPECT_EQ(count_frames(viewer)[0], 0);
+  network_.site_delay = 2ms;
+  expect_location(viewer, /*is_outside=*/false);
+}
+
+TEST(LanEvidenceTest, RoundTripsThatSpanOneClockPauseAreNoEvidence) {
+  LanEvidence evidence;
+  const TimePoint pause_time(100s);
+  for (int index = 0; index < 5; ++index) {
+    evidence.record_round_trip(pause_time - 5ms + (index * 1ms), pause_time + (index * 1ms));
+  }
+  EXPECT_FALSE(evidence.is_valid_at(pause_time + 5ms));
+}
+
+TEST_F(AccessControlTest, ABridgedViewerIsWhereItsBrowserIs) {
+  GatewayConfig config = make_config(0);
+  config.bridge_token = kBridgeToken;
+  node_.gateway.update_config(node_.get_time(), config);
+  ScriptedPeer& viewer = connect_viewer(node_.address);
+  viewer.send_state(Topic::kViewerOrigin, ViewerOrigin{kPublicHost, true, kBridgeToken});
+  expect_location(viewer, /*is_outside=*/true);
+  viewer.send_state(Topic::kViewerOrigin, ViewerOrigin{kLoopbackHost, false, kBridgeToken});
+  expect_location(viewer, /*is_outside=*/true);
+  viewer.send_state(Topic::kViewerOrigin, ViewerOrigin{kPrivateHost, true, kBridgeToken});
+  expect_location(viewer, /*is_outside=*/false);
+}
+
+TEST_F(AccessControlTest, AViewerCannotStateItsOwnOrigin) {
+  GatewayConfig config = make_config(0);
+  config.bridge_token = kBridgeToken;
+  node_.gateway.update_config(node_.get_time(), config);
+  ScriptedPeer& viewer = connect_viewer(kPublicHost);
+  viewer.send_state(Topic::kViewerOrigin, ViewerOrigin{kLoopbackHost, true, kBridgeToken + 1});
+  expect_location(viewer, /*is_outside=*/true);
+  EXPECT_EQ(node_.get_drop_count("unauthorized_message"), 1);
 }
 
 TEST_F(AccessControlTest, AnOutsideViewerWaitsForAnotherSitesCopyOfTheAirStateAfterARestart) {

@@ -22,9 +22,9 @@ class AirCompatibilityTest : public testing::Test {
     network_.run_for(200ms);
   }
 
-  ScriptedPeer& connect_old_gateway(const GatewayNode& node) {
+  ScriptedPeer& connect_old_gateway(const GatewayNode& node, uint64_t capabilities = 0) {
     ScriptedPeer& peer = network_.connect_peer(node, {.site_name = make_site_name(0), .index = 1}, make_address(0, 1),
-                                               {.capabilities = 0});
+                                               {.capabilities = capabilities});
     network_.run_for(500ms);
     return peer;
   }
@@ -49,6 +49,46 @@ TEST_F(AirCompatibilityTest, AReturningOldSiblingLearnsAnOffThatOutranksItsOwnOn
   sibling_state.merge_command(kEarlierOnCommand);
   EXPECT_TRUE(sibling_state.is_off_air(0));
   EXPECT_TRUE(studio_gateway_->gateway.get_air_switch().get_state().is_off_air(0));
+}
+
+TEST_F(AirCompatibilityTest, OnlyASiblingWithTheAirGuardConfirmsAnOff) {
+  AirSwitch& air_switch = studio_gateway_->gateway.get_air_switch();
+  for (const uint64_t capabilities : {uint64_t{0}, kAirLedgerCapability, kAirLedgerCapability | kAirGuardCapability}) {
+    ScriptedPeer& sibling = connect_old_gateway(*studio_gateway_, capabilities);
+    const AirReceipt receipt = air_switch.apply_command(studio_gateway_->get_time(), /*is_off_air=*/true, {});
+    sibling.send_state(Topic::kAirReport, AirReport{.state = receipt.volatile_state, .starts_off_air = true});
+    sibling.send_state(Topic::kAirLedgers,
+                       AirLedgers{.sites = {{make_stream(0, 0).site, receipt.ledger}}, .is_stored = true});
+    network_.run_for(200ms);
+    EXPECT_EQ(air_switch.get_confirmation(receipt).is_confirmed_by_peers(), (capabilities & kAirGuardCapability) != 0);
+    network_.kill_node(sibling);
+  }
+}
+
+TEST(MixedSiteTest, AnOnHoldsWithTwoUpgradedGatewaysAndAnOldOne) {
+  GatewayNetwork network;
+  const std::array nodes{&network.start_gateway(0, make_config(0, 0, 3)),
+                         &network.start_gateway(0, make_config(0, 1, 3))};
+  for (const GatewayNode* node : nodes) {
+    network.connect_peer(*node, {.site_name = make_site_name(0), .index = 2}, make_address(0, 2), {.capabilities = 0});
+  }
+  network.run_for(3s);
+  for (const bool is_off_air : {true, false}) {
+    nodes[0]->gateway.get_air_switch().apply_command(nodes[0]->get_time(), is_off_air, {});
+    network.run_for(500ms);
+    for (const GatewayNode* node : nodes) EXPECT_EQ(node->get_status().is_off_air, is_off_air);
+  }
+}
+
+TEST_F(AirCompatibilityTest, AnotherSiteWithholdsWhatWasCapturedBeforeAnOn) {
+  const AirSwitch& air_switch = remote_gateway_->gateway.get_air_switch();
+  const SiteId studio = make_stream(0, 0).site;
+  apply_command(/*is_off_air=*/true, 0);
+  const TimePoint capture_time = remote_gateway_->get_time();
+  apply_command(/*is_off_air=*/false);
+  EXPECT_TRUE(air_switch.was_off_air(studio, 0, capture_time));
+  EXPECT_FALSE(air_switch.was_off_air(studio, 1, capture_time));
+  EXPECT_FALSE(air_switch.was_off_air(studio, 0, remote_gateway_->get_time()));
 }
 
 TEST_F(AirCompatibilityTest, AnotherSiteDiscardsTheOffAirFramesOfAnOldSiblingThatMissedTheCommand) {

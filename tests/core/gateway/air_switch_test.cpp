@@ -110,6 +110,14 @@ class AirSwitchTest : public testing::TestWithParam<bool> {
            (confirmation_.unconfirmed_sites.empty() && confirmation_.confirmed_site_count > 0);
   }
 
+  // The other site takes the command, which does not make it confirmed.
+  void run_off_without_sibling(size_t gateway_index) {
+    run_command(gateway_index, true, {}, kRemoteSiteTimeout);
+    EXPECT_FALSE(confirmation_.is_complete());
+    EXPECT_THAT(confirmation_.unconfirmed_gateways, ElementsAre(1 - gateway_index));
+    EXPECT_EQ(confirmation_.confirmed_site_count, 1);
+  }
+
   // Returns how many frames of each camera the relay has accepted since the previous call.
   Counts publish_frames(size_t frame_count = kFrameCount) {
     remote_viewer_->frame_counts.clear();
@@ -220,23 +228,40 @@ TEST_P(AirSwitchTest, TheStateSurvivesARollingRestartAndWithoutStartsOffAirARest
   EXPECT_EQ(get_remote_status(0).detail.cause == RefusalCause::kOffAir, GetParam());
 }
 
-TEST_P(AirSwitchTest, ACommandNeedsTheDiskAndEitherEverySiblingOrEveryConnectedSite) {
+TEST_P(AirSwitchTest, AnOffNeedsTheDiskOfEveryGatewayOfTheSite) {
   failed_disk_index_ = 0;
   run_command(0, true, {}, kRemoteSiteTimeout);
   EXPECT_FALSE(confirmation_.is_complete());
-  EXPECT_TRUE(run_command(1, true, {}, kRemoteSiteTimeout));
+  run_command(1, true, {}, kRemoteSiteTimeout);
+  EXPECT_FALSE(confirmation_.is_complete());
   EXPECT_THAT(confirmation_.unconfirmed_gateways, ElementsAre(0));
   failed_disk_index_.reset();
   is_isolated_ = true;
   EXPECT_TRUE(run_command(0, true));
+  is_isolated_ = false;
   is_partitioned_ = true;
-  run_command(0, true, {}, kRemoteSiteTimeout);
-  EXPECT_FALSE(confirmation_.is_complete());
+  run_off_without_sibling(0);
+}
+
+TEST_P(AirSwitchTest, AnOnNeedsTheDiskAndEitherEverySiblingOrEveryConnectedSite) {
+  const auto run_on_command = [this](size_t gateway_index) {
+    run_command(gateway_index, true);
+    run_command(gateway_index, false, {}, kRemoteSiteTimeout);
+    return confirmation_.is_complete();
+  };
+  failed_disk_index_ = 0;
+  EXPECT_FALSE(run_on_command(0));
+  EXPECT_TRUE(run_on_command(1));
+  EXPECT_THAT(confirmation_.unconfirmed_gateways, ElementsAre(0));
+  failed_disk_index_.reset();
+  is_isolated_ = true;
+  EXPECT_TRUE(run_on_command(0));
+  is_partitioned_ = true;
+  EXPECT_FALSE(run_on_command(0));
   EXPECT_THAT(confirmation_.unconfirmed_gateways, ElementsAre(1));
   EXPECT_THAT(confirmation_.unconfirmed_sites, ElementsAre("site1"));
   run_for(11s);
-  run_command(0, true, {}, kRemoteSiteTimeout);
-  EXPECT_FALSE(confirmation_.is_complete());
+  EXPECT_FALSE(run_on_command(0));
   EXPECT_THAT(confirmation_.unconfirmed_sites, ElementsAre());
 }
 
@@ -261,7 +286,7 @@ TEST_P(AirSwitchTest, OffLastsWhileOneDiskOrThePeerHasIt) {
 TEST_P(AirSwitchTest, AnOnCannotEndAnOffThatItsGatewayHasNotSeen) {
   ASSERT_TRUE(run_command(0, true));
   is_partitioned_ = is_inbound_path_cut_ = true;
-  ASSERT_TRUE(run_command(1, true, {}, kRemoteSiteTimeout));
+  run_off_without_sibling(1);
   for (int count = 0; count < 3; ++count) {
     run_command(0, false, {}, kRemoteSiteTimeout);
     EXPECT_FALSE(confirmation_.is_complete());
@@ -275,7 +300,7 @@ TEST_P(AirSwitchTest, ASiteThatHasConfirmedDiscardsTheFramesOfAGatewayThatMissed
   ASSERT_TRUE(run_command(0, false));
   publish_after_settling();
   is_partitioned_ = is_inbound_path_cut_ = true;
-  ASSERT_TRUE(run_command(1, true, {}, kRemoteSiteTimeout));
+  run_off_without_sibling(1);
   const uint64_t byte_count = count_sent_bytes(TrafficKind::kPayload);
   EXPECT_THAT(publish_frames(3), ElementsAre(0, 0));
   EXPECT_GT(count_sent_bytes(TrafficKind::kPayload), byte_count);
@@ -287,6 +312,23 @@ TEST_P(AirSwitchTest, ACameraIsToldWhetherItIsOffTheAir) {
   for (size_t index = 0; index < cameras_.size(); ++index) {
     EXPECT_EQ(cameras_.at(index)->find_message<CameraGrant>(Topic::kCameraGrant).value().is_off_air, index % 2 == 1);
   }
+}
+
+TEST_P(AirSwitchTest, TheStatusListsADisconnectedCameraWhoseStateDiffersFromTheSites) {
+  ASSERT_TRUE(run_command(0, true));
+  ASSERT_TRUE(run_command(0, false, 7));
+  const CameraStatus camera = gateways_[1]->get_status().cameras.back();
+  EXPECT_EQ(camera.camera_index, 7);
+  EXPECT_FALSE(camera.is_off_air);
+}
+
+TEST_P(AirSwitchTest, AFrameStampedBeforeItsCameraCanKnowOfTheOnStaysInTheSite) {
+  ASSERT_TRUE(run_command(0, true));
+  const TimePoint on_time = gateways_[0]->get_time();
+  ASSERT_TRUE(run_command(0, false));
+  const AirSwitch& air_switch = gateways_[0]->gateway.get_air_switch();
+  EXPECT_FALSE(air_switch.may_leave_site(PeerId::kNone, 0, on_time + 5ms));
+  EXPECT_TRUE(air_switch.may_leave_site(PeerId::kNone, 0, on_time + 30ms));
 }
 
 TEST_P(AirSwitchTest, NoFrameLeavesAfterAConfirmationUnderRandomFaults) {

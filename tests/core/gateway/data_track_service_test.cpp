@@ -1,6 +1,7 @@
 // What a gateway accepts from the peers of data tracks. tests/lab/track_workload has the tests of whole spaces.
 #include <gtest/gtest.h>
 
+#include "core/gateway/air_switch.h"
 #include "core/gateway/gateway_network.h"
 #include "core/wire/dancer_messages.h"
 #include "core/wire/data_messages.h"
@@ -52,6 +53,18 @@ TEST_F(DataTrackServiceTest, OnlyTheTracksOwnCredentialPublishesIt) {
     EXPECT_EQ(send_packets(*peer, track_), 0);
   }
   EXPECT_EQ(send_packets(publisher_, track_), 1);
+}
+
+TEST_F(DataTrackServiceTest, OnlyAnOutsideSubscriberIsToldThatATrackIsOffTheAir) {
+  ScriptedPeer& guest = network_.connect_peer(node_, {Role::kViewer, "site0", 0, "guest", {.site_names = {"site0"}}});
+  guest.send_state(Topic::kDataRequest, DataRequest{{track_}});
+  node_.gateway.get_air_switch().apply_command(node_.get_time(), /*is_off_air=*/true, {});
+  network_.run_for(2s);
+  const auto get_state = [](const ScriptedPeer& peer) {
+    return peer.find_message<DataCatalog>(Topic::kDataCatalog).value().routes.at(0).state;
+  };
+  EXPECT_EQ(get_state(guest), DataTrackState::kOffAir);
+  EXPECT_EQ(get_state(viewer_), DataTrackState::kAvailable);
 }
 
 TEST_F(DataTrackServiceTest, DropsWhatExceedsTheDeclaredRate) {

@@ -74,6 +74,12 @@ TEST(GatewayFileTest, TimeTableSelectsOneSource) {
   }
 }
 
+TEST(GatewayFileTest, AnEmptyListOfLocalNetworksIsNotTheDefault) {
+  std::string text = read_manual_example();
+  text.insert(text.find("uplink_mbps"), "local_networks = []\n");
+  EXPECT_EQ(parse_text(format_gateway_file(parse_text(text))).gateway.local_networks, std::vector{IpNetwork{}});
+}
+
 TEST(GatewayFileTest, WrittenFileReadsBack) {
   GatewayFile file = parse_text(read_manual_example());
   file.gateway.uplink_limit = BitRate::from_mbps(0.5);

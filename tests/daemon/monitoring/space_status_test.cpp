@@ -214,6 +214,33 @@ TEST(SpaceStatus, OffTheAirIsAtOnceANoticeAnEventAMetricAndAField) {
   EXPECT_THAT(describe_faults(monitor.get_history().events, Severity::kNotice), expected);
 }
 
+TEST(SpaceStatus, ATimeOnTheAirBetweenTwoSamplesSplitsTheEvent) {
+  SpaceStatus status = make_watched_status(true);
+  SpaceMonitor monitor;
+  for (const uint64_t on_air_count : {0, 0, 1, 1}) {
+    status.time += 1s;
+    status.gateway.cameras[0].on_air_count = on_air_count;
+    monitor.record_status(status);
+  }
+  EXPECT_EQ(std::ranges::count(monitor.get_history().events, "off_air", &Problem::kind), 2);
+  EXPECT_EQ(std::ranges::count(monitor.list_problems(), "off_air", &Problem::kind), 1);
+}
+
+TEST(SpaceStatus, SoundAloneOffTheAirIsANotice) {
+  SpaceStatus status = make_watched_status(false);
+  status.gateway.is_off_air = true;
+  SpaceMonitor monitor;
+  monitor.record_status(status);
+  EXPECT_EQ(std::ranges::count(monitor.list_problems(), "the sound is off the air", &Problem::description), 1);
+}
+
+TEST(SpaceStatus, AStandbyShowsTheAirStateOfOneGateway) {
+  const GatewayStatus active = make_watched_status(true).gateway;
+  const SpaceStatus status = merge_reports({}, {.site_name = active.site_name, .gateway_index = 1}, {active});
+  EXPECT_TRUE(status.gateway.is_off_air);
+  EXPECT_TRUE(status.gateway.cameras.at(0).is_off_air);
+}
+
 TEST(SpaceStatus, KeepsANameWithSpecialCharactersAsText) {
   SpaceStatus status = make_status();
   status.gateway.viewers[0].viewer_name = "a\"\n\x1B[2J\xFF";

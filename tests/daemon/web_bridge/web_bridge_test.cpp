@@ -47,7 +47,8 @@ class WebBridgeTest : public testing::Test {
   UdpHost host_{{.listen_address = SocketAddress::from_ipv4(0x7F000001, 0)}};
   Gateway gateway_{{.layout = {.site_name = "nyc"},
                     .uplink_capacity = BitRate::from_mbps(100),
-                    .downlink_capacity = BitRate::from_mbps(100)},
+                    .downlink_capacity = BitRate::from_mbps(100),
+                    .bridge_token = get_bridge_token()},
                    *security_,
                    host_,
                    1};

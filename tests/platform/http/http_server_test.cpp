@@ -237,6 +237,31 @@ TEST_F(HttpServerTest, WebSocketEndsWithACloseFrameThatGivesTheCause) {
   }
 }
 
+TEST_F(HttpServerTest, ClosingWebSocketsExcludeNoOne) {
+  const HttpServer server({.listen_address = kLoopback, .access = {.token = kToken}}, application_);
+  const std::string request = std::string(kUpgradeRequest) + "Authorization: Bearer " + kToken + "\r\n\r\n";
+  std::vector<RawConnection> connections;
+  while (connections.size() < kMaxHttpConnectionCount) {
+    RawConnection& connection = connections.emplace_back(server);
+    while (connection.exchange_bytes(request).starts_with("HTTP/1.1 429")) connection.exchange_bytes("", "\n");
+    ASSERT_THAT(connection.exchange_bytes({"\x81\x82\0\0\0\0hi", 8}, "\x03\xEB"), StartsWith("\x88"));
+  }
+  EXPECT_EQ(fetch_http_response(server.get_origin(), {.path = "/public"}).status_code, 200);
+}
+
+TEST(AccessPolicy, PollingDoesNotUseUpTheOperatorsRequests) {
+  AccessPolicy policy({.token = kToken});
+  const auto get_status_code = [&](const HttpRequest& request) {
+    return policy.check_request({}, "client", request, false).value_or(HttpResponse{}).status_code;
+  };
+  for (const auto& [request, expected] : {std::pair(HttpRequest{.host = "localhost"}, 401U),
+                                          {{.host = "localhost", .token = kToken}, 200},
+                                          {{.host = "localhost", .token = kToken, .is_put = true}, 200}}) {
+    for (int index = 0; index < 200; ++index) ASSERT_EQ(get_status_code(request), expected);
+    EXPECT_EQ(get_status_code(request), 429);
+  }
+}
+
 TEST(AccessPolicy, LimitsEachClientsRequestRate) {
   AccessPolicy policy({});
   const auto count_accepted = [&](Duration time, const std::string& client) {

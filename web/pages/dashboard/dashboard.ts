@@ -26,6 +26,8 @@ let staleTimer: ReturnType<typeof setTimeout> | undefined;
 let selectedStream: string | undefined;
 let isPointerDown = false;
 let airCommandCount = 0;
+/** Of the displayed confirmation: when it arrived, and the air state of the first poll after that. */
+let airResult: { timeMs: number; state?: string } | undefined;
 
 function renderVerdict(): void {
   const age = spaceStatus ? `. The figures are from ${formatTime(spaceStatus.time_unix_s)}` : "";
@@ -86,8 +88,18 @@ function showFailure(message: string): void {
   renderVerdict();
 }
 
+function expireAirResult(pollTimeMs: number, { gateways: [own] }: SpaceStatus): void {
+  if (!airResult || pollTimeMs < airResult.timeMs) return;
+  const exceptions = own.cameras.filter((camera) => camera.is_off_air !== own.is_off_air);
+  const state = JSON.stringify([own.is_off_air, exceptions.map((camera) => camera.index)]);
+  airResult.state ??= state;
+  if (airResult.state !== state) setText(getElement("air-result"), "");
+}
+
 async function refreshPage(needsHistory: boolean): Promise<void> {
+  const pollTimeMs = performance.now();
   spaceStatus = await source.readDocument<SpaceStatus>("api/space");
+  expireAirResult(pollTimeMs, spaceStatus);
   source.siteUrls = spaceStatus.site_urls;
   if (needsHistory) spaceHistory = await source.readDocument<SpaceHistory>("api/history");
   failure = undefined;
@@ -113,9 +125,13 @@ async function runAirCommand(path: string, label: string): Promise<void> {
   const showResult = (className: string, text: string) => {
     if (commandIndex === airCommandCount) Object.assign(getElement("air-result"), { className, textContent: text });
   };
+  airResult = undefined;
   showResult("warning", `"${label}" is not confirmed yet`);
   await source.sendCommand(path).then(
-    () => showResult("muted", `"${label}" was confirmed at ${formatTime(Date.now() / 1000)}`),
+    () => {
+      showResult("muted", `"${label}" was confirmed at ${formatTime(Date.now() / 1000)}`);
+      if (commandIndex === airCommandCount) airResult = { timeMs: performance.now() };
+    },
     (error: unknown) => showResult("bad", `"${label}" is NOT confirmed: ${getErrorMessage(error)}`),
   );
 }

@@ -5,7 +5,9 @@ function getKey(node: Node): string {
   return `${node.nodeName} ${node instanceof Element ? node.getAttribute("data-key") : ""}`;
 }
 
-function isSelected(node: Node): boolean {
+// The text of a problem or an event holds a running duration, and its item is removed once it is obsolete.
+function isSelectedProblem(node: Node): boolean {
+  if (!node.parentElement?.closest("#problems li, #events li")) return false;
   const selection = getSelection();
   return selection !== null && !selection.isCollapsed && selection.containsNode(node, true);
 }
@@ -17,7 +19,7 @@ function patchNode(node: Node, template: Node): void {
       if (node.getAttribute(name) !== value) node.setAttribute(name, value);
     }
     patchChildren(node, [...template.childNodes]);
-  } else if (!isSelected(node)) {
+  } else if (!isSelectedProblem(node)) {
     node.nodeValue = template.nodeValue;
   }
 }
@@ -42,7 +44,7 @@ function patchChildren(parent: Element, templates: Node[]): void {
 
 /**
  * Makes the children of the element `id` equal to `templates`. Nodes are matched by tag and `data-key`, in order.
- * Selected text keeps its value, and no attribute is removed, so an opened `details` stays open.
+ * A selected problem keeps its text, and no attribute is removed, so an opened `details` stays open.
  */
 export function patchElement(id: string, ...templates: (Node | string)[]): void {
   patchChildren(

@@ -3,6 +3,8 @@ import { makeAuthorizationHeaders } from "../token.js";
 
 const REQUEST_TIMEOUT_MS = 3000;
 const COMMAND_TIMEOUT_MS = 10_000;
+/** An `off` that reaches the gateway this soon after the click on an `on` is concurrent with it. */
+const CONCURRENCY_WINDOW_MS = 100;
 
 export class TokenError extends Error {}
 
@@ -24,20 +26,42 @@ export class StatusSource {
         firstError ??= error;
       }
     }
+    this.#workingUrl = location.origin;
     throw firstError;
   }
 
   /** Rejects unless the command is confirmed. The same-origin policy admits only the gateway that served the page. */
   async sendCommand(path: string): Promise<void> {
+    const headers: Record<string, string> = path.startsWith("api/air/on")
+      ? { "If-Match": await this.#fetchEntityTag() }
+      : {};
+    await this.#sendAirRequest("PUT", path, headers);
+  }
+
+  /** However late an `on` with the returned tag arrives, it cannot end an `off` that was given after this call began. */
+  async #fetchEntityTag(): Promise<string> {
+    const startTimeMs = performance.now();
+    const { headers } = await this.#sendAirRequest("GET", "api/air", {});
+    const elapsedMs = performance.now() - startTimeMs;
+    if (elapsedMs > Math.max(CONCURRENCY_WINDOW_MS, Number(headers.get("Last-Off-Age-Ms") ?? Infinity))) {
+      throw new Error("not applied: an `air off` came while this command waited for the gateway");
+    }
+    return headers.get("ETag") ?? '""';
+  }
+
+  async #sendAirRequest(method: string, path: string, headers: Record<string, string>): Promise<Response> {
     const response = await fetch(path, {
-      method: "PUT",
-      headers: makeAuthorizationHeaders(this.token),
+      method,
+      headers: { ...makeAuthorizationHeaders(this.token), ...headers },
+      cache: "no-store",
       signal: AbortSignal.timeout(COMMAND_TIMEOUT_MS),
     }).catch(() => {
-      const siblingUrl = [this.#workingUrl, ...this.siteUrls].find((url) => url !== location.origin);
-      throw new Error(`${location.origin} does not answer${siblingUrl ? `. Use ${siblingUrl}/dashboard` : ""}`);
+      const warning = path.startsWith("api/air/off") ? ", and the command may still act later" : "";
+      const advice = this.#workingUrl === location.origin ? "" : `. Use ${this.#workingUrl}/dashboard`;
+      throw new Error(`${location.origin} does not answer${warning}${advice}`);
     });
     if (!response.ok) throw new Error((await response.text()).trim());
+    return response;
   }
 
   async #fetchText(path: string): Promise<string> {

@@ -1,0 +1,71 @@
+#include "core/gateway/start_barrier.h"
+
+#include <algorithm>
+
+namespace viewcast {
+
+void StartBarrier::advance(TimePoint now) {
+  start_time_ = std::min(start_time_, now);
+  report_.revocation_version = security_.get_revocation_version();
+  report_.site_count = directory_.get_entries().size();
+  if (report_.awaits_revocations || report_.awaits_air_state) update_waits(now);
+  report_.has_heard_every_site &= now < start_time_ + kAirStateTimeout;
+  air_switch_.set_start_report(now, report_);
+}
+
+void StartBarrier::update_waits(TimePoint now) {
+  std::vector<PeerId> answered_peers;
+  std::vector<PeerId> informed_peers;
+  bool has_heard_other_site = false;
+  bool covers_directory = false;
+  for (const auto& [peer, answer] : air_switch_.list_start_reports()) {
+    if (answer.revocation_version > report_.revocation_version || answer.site_count > report_.site_count) continue;
+    answered_peers.push_back(peer);
+    if (!answer.awaits_peers) informed_peers.push_back(peer);
+    if (context_.peers.at(peer).kind == PeerKind::kSibling) {
+      report_.awaits_revocations &= answer.awaits_revocations;
+      report_.awaits_air_state &= answer.awaits_air_state;
+    } else {
+      has_heard_other_site = true;
+      covers_directory |= answer.has_heard_every_site && answer.site_count == report_.site_count;
+    }
+  }
+  if (covers_known_peers(covers_directory ? answered_peers : informed_peers, covers_directory)) {
+    // A site that knows no other may yet be dialed by one.
+    report_.awaits_revocations &= !has_heard_other_site && !context_.config.public_addresses.empty();
+    report_.awaits_air_state &= !has_heard_other_site;
+  }
+  report_.awaits_revocations &= now < start_time_ + kRevocationTimeout;
+  report_.awaits_air_state &= now < start_time_ + kAirStateTimeout;
+  if (report_.awaits_peers) report_.has_heard_every_site = covers_known_peers(answered_peers);
+  report_.awaits_peers &= report_.awaits_revocations && !report_.has_heard_every_site;
+}
+
+bool StartBarrier::covers_known_peers(const std::vector<PeerId>& peers, bool covers_directory) const {
+  const GatewayConfig& config = context_.config;
+  std::set<SiteId> sites{context_.site};
+  std::set<size_t> gateway_indexes{config.gateway_index};
+  std::set<SocketAddress> addresses;
+  for (const PeerId peer : peers) {
+    const Peer& gateway = context_.peers.at(peer);
+    sites.insert(gateway.site);
+    addresses.insert(context_.transport.get_session_table().get_address(peer));
+    if (gateway.kind == PeerKind::kSibling) gateway_indexes.insert(gateway.identity.index);
+  }
+  if (covers_directory) {
+    for (const auto& [site, entry] : directory_.get_entries()) sites.insert(site);
+  }
+  const auto covers_configured_site = [&](const PeerSiteConfig& peer) {
+    if (!peer.site_name.empty()) return sites.contains(make_site_id(peer.site_name));
+    return peer.is_sibling ||
+           std::ranges::any_of(peer.addresses, [&](const auto& address) { return addresses.contains(address); });
+  };
+  const auto covers_announced_site = [&](const auto& entry) {
+    return entry.second.record.has_left || sites.contains(entry.first);
+  };
+  return gateway_indexes.size() >= config.site_gateways.size() &&
+         std::ranges::all_of(config.peers, covers_configured_site) &&
+         std::ranges::all_of(directory_.get_entries(), covers_announced_site);
+}
+
+}  // namespace viewcast

@@ -1,0 +1,48 @@
+// A starting gateway's disk may be old or empty, so it waits for its peers' revocations and air state. Both waits end
+// - when a sibling that has ended the same wait has answered;
+// - when every known sibling and site has answered, and each of those has heard its own peers;
+// - when every sibling has answered, and another site that started at the same time has heard every known site; or
+// - at their timeouts.
+//
+// The answer is the StartReport that comes with a peer's air ledgers. It counts once this gateway also has the
+// revocations and the sites that it announces, because those arrive in other messages.
+#pragma once
+
+#include "core/gateway/air_switch.h"
+#include "core/gateway/site_directory.h"
+#include "core/session/security_provider.h"
+
+namespace viewcast {
+
+class StartBarrier {
+ public:
+  // A session to another site opens within this time, at a round trip of 360 ms.
+  static constexpr Duration kRevocationTimeout = 1800ms;
+  // A site that only dials out takes this long to notice the restart and dial again.
+  static constexpr Duration kAirStateTimeout = 5s;
+
+  StartBarrier(const GatewayContext& context, const SecurityProvider& security, const SiteDirectory& directory,
+               AirSwitch& air_switch)
+      : context_(context), security_(security), directory_(directory), air_switch_(air_switch) {}
+
+  void advance(TimePoint now);
+
+  // Meanwhile no client and no other site is sent a frame or a track's message.
+  [[nodiscard]] bool awaits_revocations() const { return report_.awaits_revocations; }
+  // Meanwhile outside viewers are sent nothing of the own site.
+  [[nodiscard]] bool awaits_air_state() const { return report_.awaits_air_state; }
+
+ private:
+  void update_waits(TimePoint now);
+  // With covers_directory, every site in the directory counts as if it were among `peers`.
+  [[nodiscard]] bool covers_known_peers(const std::vector<PeerId>& peers, bool covers_directory = false) const;
+
+  const GatewayContext& context_;
+  const SecurityProvider& security_;
+  const SiteDirectory& directory_;
+  AirSwitch& air_switch_;
+  TimePoint start_time_ = kNever;
+  StartReport report_{.awaits_peers = true};
+};
+
+}  // namespace viewcast
