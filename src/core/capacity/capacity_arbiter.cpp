@@ -12,6 +12,8 @@ using Verdict = SearchResult::Verdict;
 constexpr Duration kConfiguredRateBackoff = 10min;
 constexpr double kMinPlausibleShareOfPrior = 0.1;
 constexpr int kMaxInconclusiveProbes = 4;
+// The increase that follows a retry completes within kEvidenceLifetime.
+constexpr Duration kMaxLinkRetryInterval = kEvidenceLifetime - (3 * kLongWindow);
 
 }  // namespace
 
@@ -109,7 +111,12 @@ bool CapacityArbiter::record_delay_fit(TimePoint now, const SearchResult& fit, T
   }
   // Older samples would outweigh those that are to confirm a large change, so even a suspected one discards them.
   const bool is_large = is_suspected && !is_within_step(fit.capacity, model_.rate);
-  if (is_accepted || (is_large && now - evidence_time_ > kLongWindow)) discard_evidence(start_time);
+  const bool is_new_suspicion = is_large && now - evidence_time_ > kLongWindow;
+  if (is_accepted || is_new_suspicion) discard_evidence(start_time);
+  // No window holds two periodic probes, so only a requested probe can confirm what one of them suggests.
+  if (is_new_suspicion && fit.capacity > model_.rate) {
+    inconclusive_probe_count_ = std::min(inconclusive_probe_count_, kMaxInconclusiveProbes - 1);
+  }
   const BitRate old_rate = model_.rate;
   if (is_accepted) {
     inconclusive_probe_count_ = 0;
@@ -165,7 +172,10 @@ bool CapacityArbiter::apply_burst_fit(TimePoint now, const SearchResult& fit) {
 Duration CapacityArbiter::get_retry_interval(TimePoint now) const {
   const bool is_rate_known =
       is_delivery_rate_reproduced_ && is_within_step(model_.rate, delivery_rate_) && model_.rate > configured_rate_ / 2;
-  return is_rate_known ? kEvidenceLifetime : history_.get_retry_interval(now);
+  if (configured_rate_ > BitRate{}) return is_rate_known ? kEvidenceLifetime : history_.get_retry_interval(now);
+  // A link has no configured rate that tells a fault from its normal rate, so the interval grows with the rate's age.
+  const Duration rate_age = is_rate_known ? get_decrease_time() - delivery_rate_start_time_ : 0us;
+  return std::min(std::max(history_.get_retry_interval(now), rate_age / 2), kMaxLinkRetryInterval);
 }
 
 void CapacityArbiter::record_delivery_rate(TimePoint now, BitRate rate, TimePoint drain_time) {
@@ -175,6 +185,9 @@ void CapacityArbiter::record_delivery_rate(TimePoint now, BitRate rate, TimePoin
   // The delivery rate of one overflow is rough. After a failed increase it measures the same line a second time.
   const BitRate earlier_rate = std::exchange(delivery_rate_, rate);
   is_delivery_rate_reproduced_ = is_within_tolerance(rate, earlier_rate);
+  if (!is_within_step(rate, earlier_rate) || now - get_decrease_time() > 2 * kEvidenceLifetime) {
+    delivery_rate_start_time_ = now;
+  }
   if (history_.is_increase_on_trial(now) && is_within_step(rate, earlier_rate)) rate = (rate + earlier_rate) / 2;
   apply_measurement(now, std::min(rate, model_.rate));
   // A refill test defers the change, so without one the queue has overflowed or grown fast.

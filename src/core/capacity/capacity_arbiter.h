@@ -143,6 +143,7 @@ class CapacityArbiter {
   RateHistory history_;
   bool is_delivery_rate_reproduced_ = false;
   BitRate delivery_rate_;                                  // The last argument of record_delivery_rate.
+  TimePoint delivery_rate_start_time_ = kDistantPast;      // Of the series of overloads that measured delivery_rate_.
   TimePoint configured_rate_failure_time_ = kDistantPast;  // Of an increase above configured_rate_.
 
   TimePoint burst_test_end_time_ = kNever;  // kNever until a test starts. In the past once burst_time is known.

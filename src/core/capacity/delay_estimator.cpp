@@ -16,9 +16,15 @@ void update_delay(Duration& reported_delay, Duration delay) {
 
 }  // namespace
 
-void DelayEstimator::record_sample(const DelaySample& sample, const SentTrain& train, bool is_queue_standing) {
+void DelayEstimator::record_sample(const DelaySample& sample, const SentTrain& train, BitRate link_rate,
+                                   bool is_queue_standing) {
   transit_times_.add_value(sample.send_time, sample.transit_time, is_queue_standing);
-  if (train.backlog <= kQueueTolerance && sample.packet_number == train.first_packet_number && sample.is_exact()) {
+  // train.backlog includes the train's first packet, which keeps it above kQueueTolerance on a slow, saturated link.
+  // Such a packet gives a weaker bound, so it only replaces a bound that no window can use.
+  const bool is_bound_stale = sample.send_time - unqueued_send_time_ > kLongWindow;
+  const Duration max_backlog =
+      kQueueTolerance + (is_bound_stale ? link_rate.get_transfer_time(train.packet_size) : 0us);
+  if (train.backlog <= max_backlog && sample.packet_number == train.first_packet_number && sample.is_exact()) {
     unqueued_minimum_.add_value(sample.send_time, sample.transit_time - train.backlog);
     unqueued_send_time_ = sample.send_time;
   }

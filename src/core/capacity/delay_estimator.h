@@ -9,7 +9,7 @@ namespace viewcast {
 
 class DelayEstimator {
  public:
-  void record_sample(const DelaySample& sample, const SentTrain& train, bool is_queue_standing);
+  void record_sample(const DelaySample& sample, const SentTrain& train, BitRate link_rate, bool is_queue_standing);
   void record_round_trip(TimePoint now, Duration outbound_transit_time, Duration inbound_transit_time,
                          Duration clock_offset);
   // An idle session's few samples may all have waited in a queue. Until its frames give better ones, its estimate is at

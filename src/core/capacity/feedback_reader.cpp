@@ -55,7 +55,7 @@ std::optional<Duration> apply_feedback(TimePoint now, const Feedback& feedback, 
     sample->send_delay = send_delays.get_send_delay(sample->send_time);
     const SentTrain& train = path.log.get_trains()[sample->train_index];
     clock.record_outbound_packet(sample->send_time, report.arrival_time);
-    path.delays.record_sample(*sample, train, is_queue_standing);
+    path.delays.record_sample(*sample, train, path.link.arbiter.get_rate(), is_queue_standing);
     const auto offset = static_cast<double>((sample->packet_number - train.first_packet_number) * train.packet_size);
     const Duration predicted_time = path.delays.get_base_transit_time() + sample->send_delay + train.backlog +
                                     path.link.arbiter.get_rate().get_transfer_time(offset);

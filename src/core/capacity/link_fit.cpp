@@ -57,8 +57,16 @@ double LinkFit::measure_least_error(TimePoint now, const UplinkSchedule& schedul
 void LinkFit::search_capacity(TimePoint now, const UplinkSchedule& schedule) {
   const CapacityArbiter& arbiter = path_->link.arbiter;
   if (!arbiter.is_delay_informative()) return;
-  result_ = viewcast::search_capacity([&](const BottleneckModel& model) { return compute_errors(schedule, model); },
-                                      get_degrees_of_freedom(), arbiter.get_model(),
+  const auto compute_least_errors = [&](BottleneckModel model) {
+    std::vector<double> errors_us = compute_errors(schedule, model);
+    if (arbiter.get_model().burst_time < kMaxBurstTime || model.rate <= arbiter.get_rate()) return errors_us;
+    // The search tries higher rates without a bucket of kMaxBurstTime. Even the highest then predicts as long a queue
+    // for a burst as the current model does, so a much faster link shows only in a model that keeps the bucket's bytes.
+    model.burst_time = from_seconds(to_seconds(kMaxBurstTime) * (arbiter.get_rate() / model.rate));
+    std::vector<double> bucket_errors_us = compute_errors(schedule, model);
+    return sum_errors(bucket_errors_us) < sum_errors(errors_us) ? bucket_errors_us : errors_us;
+  };
+  result_ = viewcast::search_capacity(compute_least_errors, get_degrees_of_freedom(), arbiter.get_model(),
                                       is_congested_ ? SearchDirection::kDown : SearchDirection::kBoth);
   has_searched_ = true;
   if (window_length_ < kLongWindow) path_->fits.record_search(now, result_.noise_us);

@@ -32,7 +32,7 @@ class VirtualQueue {
   // The backlog is limited to kMaxBacklog: a real queue would have dropped the excess.
   void add_bytes(TimePoint now, const BottleneckModel& model, size_t byte_count) {
     const double backlog_us = get_backlog_us(now) + burst_us_ - to_microseconds(model.burst_time);
-    if (backlog_us <= to_microseconds(kWakeupInterval) + 1) drain_time_ = now;
+    if (backlog_us <= to_microseconds(kWakeupInterval - model.burst_time) + 1) drain_time_ = now;
     backlog_us_ = std::min(backlog_us + (static_cast<double>(byte_count) * get_microseconds_per_byte(model.rate)),
                            to_microseconds(kMaxBacklog));
     burst_us_ = to_microseconds(model.burst_time);
@@ -48,10 +48,11 @@ class VirtualQueue {
 
   // When the backlog leaves room for a train under backlog_limit. It may be in the past. Under constant load the
   // backlog nearly drains every kTimestampInterval: that costs no throughput, and only a varying queue can be measured.
+  // The token bucket refills then too, because a fit replays the traffic from a full bucket.
   [[nodiscard]] TimePoint get_send_time(Duration backlog_limit) const {
     const Duration backlog = backlog_limit - get_train_duration(backlog_limit);
     const bool is_drain_due = update_time_ - drain_time_ > kTimestampInterval;
-    return update_time_ + Duration{static_cast<int64_t>(backlog_us_)} -
+    return update_time_ + Duration{static_cast<int64_t>(backlog_us_ + (is_drain_due ? burst_us_ : 0))} -
            (is_drain_due ? std::min(backlog, kWakeupInterval) : backlog);
   }
   // The bytes that raise the backlog to backlog_limit.

@@ -150,6 +150,7 @@ void TestNetwork::admit_streams() {
   }
   for (Site& site : sites_) {
     for (auto& [destination, peer] : site.peers) {
+      counts[&peer.flow] = std::max(counts[&peer.flow], peer.flow.min_admitted_count);
       if (peer.flow.admitted_count != counts[&peer.flow]) ++peer.flow.admission_change_count;
       peer.flow.admitted_count = counts[&peer.flow];
     }

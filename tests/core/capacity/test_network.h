@@ -33,7 +33,8 @@ struct NetworkOptions {
 };
 
 struct Flow {
-  int demand = 0;  // Streams.
+  int demand = 0;              // Streams.
+  int min_admitted_count = 0;  // Streams that are sent whatever the estimates are, as a camera's are.
   int admitted_count = 0;
   int admission_change_count = 0;
   bool has_spread_phases = false;  // As relayed streams have. Otherwise all frames leave on the tick.
