@@ -39,7 +39,14 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
                     .receive_buffer_size = host_.get_receive_buffer_size()},
                    *security_, host_, *this) {
     host_.post_task([this](TimePoint now) { transport_.start_dialing(now, config_.gateway_address); });
-    thread_ = std::thread([this] { host_.run_endpoint(*this); });
+    thread_ = std::thread([this] {
+      try {
+        host_.run_endpoint(*this);
+      } catch (const std::exception& error) {
+        write_log_line("warning: closing a browser's session: {}", error.what());
+        close_session();
+      }
+    });
     ++counters_.session_count;
   }
 

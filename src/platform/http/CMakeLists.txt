@@ -3,4 +3,4 @@ find_package(OpenSSL REQUIRED)
 find_package(Threads REQUIRED)
 
 viewcast_add_module(http
-  DEPENDS viewcast_base viewcast_files viewcast_security Boost::headers OpenSSL::SSL Threads::Threads)
+  DEPENDS viewcast_base viewcast_files viewcast_log viewcast_security Boost::headers OpenSSL::SSL Threads::Threads)

@@ -14,6 +14,7 @@
 #include "core/base/error.h"
 #include "platform/http/connection_table.h"
 #include "platform/http/websocket_connection.h"
+#include "platform/log/log.h"
 
 namespace viewcast {
 namespace {
@@ -248,7 +249,7 @@ class HttpServer::Implementation {
     }
     origin_ = make_origin(acceptor_.local_endpoint(), config_->tls_context.has_value());
     accept_connection();
-    thread_ = std::jthread([this] { context_.run(); });
+    thread_ = std::jthread([this] { run_handlers(); });
   }
   ~Implementation() { context_.stop(); }
 
@@ -266,16 +267,28 @@ class HttpServer::Implementation {
   [[nodiscard]] const Origin& get_origin() const { return origin_; }
 
  private:
+  // An exception destroys its handler, and with it the handler's reference to a connection.
+  void run_handlers() {
+    while (!context_.stopped()) {
+      try {
+        context_.run();
+      } catch (const std::exception& error) {
+        write_log_line("warning: a handler of the HTTP server failed: {}", error.what());
+      }
+    }
+  }
+
   void accept_connection() {
     acceptor_.async_accept(client_endpoint_, [this](beast::error_code error, tcp::socket socket) {
       if (error) {  // Such as the limit on open files, which would fail again at once.
         retry_timer_.expires_after(100ms);
         return retry_timer_.async_wait([this](beast::error_code /*error*/) { accept_connection(); });
       }
-      if (const auto slot = state_.connections.acquire_slot(client_endpoint_.address().to_string())) {
+      const asio::ip::address address = client_endpoint_.address();
+      accept_connection();  // First, because the rest may throw.
+      if (const auto slot = state_.connections.acquire_slot(address.to_string())) {
         start_connection(std::move(socket), slot);
       }
-      accept_connection();
     });
   }
 

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 
 #include <fstream>
+#include <future>
 
 #include "core/base/error.h"
 #include "platform/files/file_descriptor.h"
@@ -90,6 +91,17 @@ class HttpServerTest : public testing::Test {
   TemporaryDirectory directory_;
   EchoApplication application_;
 };
+
+TEST_F(HttpServerTest, RunsLaterHandlersAfterOneHasThrown) {
+  std::promise<void> second_call;
+  HttpServer server({.listen_address = kLoopback}, application_);
+  server.replace_config(nullptr, []() -> bool { throw std::bad_alloc(); });
+  server.replace_config(nullptr, [&]() -> bool {
+    second_call.set_value();
+    throw std::bad_alloc();
+  });
+  EXPECT_EQ(second_call.get_future().wait_for(std::chrono::seconds(60)), std::future_status::ready);
+}
 
 TEST_F(HttpServerTest, AcceptsOnlyKnownHostsAndOrigins) {
   const HttpServer server({.listen_address = kLoopback,
