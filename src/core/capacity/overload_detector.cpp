@@ -142,9 +142,10 @@ Duration respond_to_overload(TimePoint now, Path& path, Uplink& uplink, const Sa
     arbiter.discard_evidence(now + backlog);
   } else {
     if (diagnosis.attribution_time > 0us) arbiter.defer_admission_change(now, now + diagnosis.attribution_time);
-    // In a queue that it shares, a path's delivery rate is only its present share.
+    // In a queue that it shares, a path's delivery rate is only its present share. That is still better evidence than
+    // a prior, which would afterwards count as measured.
     const bool is_own_queue = path.kind == PathKind::kLocal || interval.has_even_arrivals() ||
-                              (has_large_deficit(interval) && is_loaded(path, interval));
+                              ((has_large_deficit(interval) || !arbiter.is_measured()) && is_loaded(path, interval));
     const BitRate min_capacity = is_own_queue ? BitRate{} : arbiter.get_rate() / kRateStepRatio;
     arbiter.record_delivery_rate(now, std::max(capacity, min_capacity), now + backlog);
   }
