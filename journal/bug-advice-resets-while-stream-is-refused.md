@@ -5,7 +5,8 @@
   is behind a link of 3 Mbps and 100 ms.
 - **How it showed.** The test expected at least 75 of the 300 frames from 10 s to 30 s; got 0; a requested layer's
   advice fell to 0 (no limit) 39 times.
-- **Cause,** by reading. `demand.cpp` withdraws the layers above a refused one. `advice_model.cpp` then gives 0, and
+- **Cause.** `demand.cpp` withdraws the layers above a refused one. `advice_model.cpp` then gives 0, and
   `encoder_advisor.cpp` applies it at once, while it keeps the layer requested for 2 s.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/advice_resets_while_stream_is_refused.py`, an expected failure.
+- **Fix.** The advisor keeps a site's withdrawn request for a layer while the layer below is refused to that site, and
+  for 2 s after it is granted.
+- **Test.** `AdviceConvergenceTest.TheLayersAboveARefusedOneKeepTheirLimits`.

@@ -5,7 +5,8 @@
   idle 18th joins.
 - **How it showed.** The test expected 30 frames of a/1 in 2 s, within 40 s of the view change; got 0
   (unreachable/no_frames).
-- **Cause,** by reading. The `is_large_space()` clause of `candidates.cpp` forbids every transit whenever the source is
+- **Cause.** The `is_large_space()` clause of `candidates.cpp` forbids every transit whenever the source is
   a neighbour, even if that link is useless.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/eighteenth_site_disables_relaying.py`, an expected failure.
+- **Fix.** An inter-coded upper layer that does not flow may ask a transit whenever its bid affords neither the source
+  nor a holder, in a space of any size.
+- **Test.** `RelayPathsTest.ALargeSpaceRelaysAnInterCodedLayerAroundALateLink`.

@@ -1,4 +1,3 @@
-#include "lab/scenario/scenario_file.h"
 #include "system/system_test.h"
 
 namespace viewcast {
@@ -51,7 +50,7 @@ TEST_F(SourceRoutingTest, ARentedRelayCarriesInterCodedLayers) {
   }
   run_scenario(9);
   EXPECT_GT(get_quality(5, 8), 0.99);
-  apply_overrides({.policy = "auction"}, scenario_);
+  scenario_.sites[4].uplink_mbps = 2;
   run_scenario(9);
   EXPECT_LT(get_quality(5, 8), 0.8);
 }

@@ -13,6 +13,7 @@ class ArrivalMeter {
   void record_frame(TimePoint now, const FrameInfo& info, bool is_typical);
   // Forgets delay and loss, which describe the previous parent.
   void restart();
+  void clear_loss() { loss_ratio_ = 0; }
 
   // From capture to completion. It follows a rise faster than a fall.
   [[nodiscard]] std::optional<Duration> get_delay() const {

@@ -50,8 +50,7 @@ class CandidateSearch {
         if (Candidate* candidate = add_candidate(referral.site, referral.position)) candidate->firm_min_bid.reset();
       }
     }
-    has_direct_candidate_ = !candidates_.empty() || !node_.search.backoffs.empty();
-    if (!node_.demand.is_speculative) {
+    if (is_transit_allowed()) {
       for (const SiteId id : site_.preferred_neighbors) {
         if (id != planned_site) add_transit_candidate(id);
       }
@@ -61,6 +60,17 @@ class CandidateSearch {
   }
 
  private:
+  // A route does not tell whether key frames would cross it in time, so an inter-coded upper layer tries one only if it
+  // does not flow and can afford neither the source nor a holder.
+  [[nodiscard]] bool is_transit_allowed() const {
+    if (node_.demand.is_speculative) return false;
+    if (!node_.waits_for_keyframes()) return true;
+    return node_.subscription.get_state() != SubscriptionState::kFlowing &&
+           std::ranges::none_of(candidates_, [&](const Candidate& candidate) {
+             return candidate.min_bid < get_full_bid(node_, candidate.position);
+           });
+  }
+
   // No advert tells what a site holds that is no neighbour.
   [[nodiscard]] bool may_be_held() const { return !holders_.empty() || site_.routes.size() > site_.neighbors.size(); }
 
@@ -120,18 +130,14 @@ class CandidateSearch {
 
   void add_transit_candidate(SiteId id) {
     const SiteId source = node_.track.site;
-    // A route does not tell whether key frames would cross it in time, so an upper layer tries one only as a last
-    // resort.
-    if (node_.waits_for_keyframes() && site_.find_neighbor(source) != nullptr &&
-        (has_direct_candidate_ || site_.is_large_space()))
-      return;
     const Neighbor& neighbor = site_.neighbors.at(id);
     const auto entry = neighbor.routes.find(source);
     if (entry == neighbor.routes.end() || id == source || find_holder(id) != nullptr || is_child(id)) return;
     const Route& route = entry->second;
     // A site that joins for others moves toward the source, so that such requests cannot go round in a circle.
+    // Delays have hysteresis, so that of the route's own last hop need not be the shorter one.
     const auto own_route = site_.routes.find(source);
-    if (!node_.child_requests.empty() && own_route != site_.routes.end() &&
+    if (!node_.child_requests.empty() && own_route != site_.routes.end() && id != own_route->second.last_hop &&
         route.delay >= own_route->second.route.delay)
       return;
     const Duration delay = node_.descriptor.publish_delay + route.delay;
@@ -189,7 +195,6 @@ class CandidateSearch {
   const TreeNode& node_;
   std::span<const Holder> holders_;
   std::vector<Candidate> candidates_;
-  bool has_direct_candidate_ = false;  // The source or a holder is in time, or has just been tried.
   float first_copy_min_bid_ = 0;  // At the source's uplink, which every route passes while no site holds the track.
 };
 

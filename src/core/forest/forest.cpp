@@ -163,6 +163,8 @@ class Forest::Implementation {
 
   void report_status(TimePoint now, TreeNode& node) {
     TrackStatus status = site_.get_status(node);
+    if (node.descriptor.is_intermittent && node.subscription.get_state() == SubscriptionState::kGranted)
+      status = {.state = StreamState::kFlowing};
     // That a prefetch is refused says nothing about a viewer's request.
     if (status.state == StreamState::kNoBandwidth && node.demand.is_speculative && node.is_pure_relay()) status = {};
     // Viewers do not hold back lower ranks for a new track whose parent was itself refused.

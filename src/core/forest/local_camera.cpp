@@ -7,6 +7,7 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kCameraTimeout = 600ms;
+constexpr Duration kMaxOmissionDuration = 60s;
 
 }  // namespace
 
@@ -29,14 +30,28 @@ void LocalCamera::record_frame(TimePoint now, const FrameInfo& info, const Fores
       info.capture_time <= resumption_time_ && age > report_.publish_delay + (config.frame_period / 4);
   const std::optional publish_delay = is_cached ? std::nullopt : std::optional(age);
   meters_.at(layer).record_frame(info, publish_delay, config.frame_period);
+  if (omission_times_.at(layer) > frame_times_.at(layer) && now - frame_times_.at(layer) <= kMaxOmissionDuration) {
+    max_omission_durations_.at(layer) = std::max(max_omission_durations_.at(layer), now - frame_times_.at(layer));
+  }
   frame_times_.at(layer) = now;
   for (size_t resting_layer = report_.first_resting_layer;
        resting_layer < std::min<size_t>(layer_count_, report_.utilities.size()); ++resting_layer) {
     frame_times_.at(resting_layer) = now;
   }
   layer_count_ = std::clamp<uint8_t>(layer_count_, layer + 1, kMaxLayerCount);
+  if (layer == 0) record_omissions(now, period, config);
+}
+
+// Sites request a withdrawn layer again only after its next frame, too late for that frame. A layer that has returned
+// before therefore stays described for twice its longest omission.
+void LocalCamera::record_omissions(TimePoint now, Duration period, const ForestConfig& config) {
+  for (size_t layer = 1; layer < layer_count_; ++layer) {
+    if (now - std::max(frame_times_.at(layer), resumption_time_) > period * 3 / 2) omission_times_.at(layer) = now;
+  }
   const uint8_t top_layer = layer_count_ - 1;
-  if (now - std::max(frame_times_.at(top_layer), alive_time_) >= get_timeout(top_layer, config)) --layer_count_;
+  if (top_layer >= report_.utilities.size()) max_omission_durations_.at(top_layer) = {};
+  const Duration timeout = std::max(get_timeout(top_layer, config), 2 * max_omission_durations_.at(top_layer));
+  if (now - std::max(frame_times_.at(top_layer), alive_time_) >= timeout) --layer_count_;
 }
 
 std::vector<TrackDescriptor> LocalCamera::describe_layers() const {
@@ -52,6 +67,9 @@ std::vector<TrackDescriptor> LocalCamera::describe_layers() const {
                                       : static_cast<float>(index + 1) / static_cast<float>(layers.size());
     layers[index].utility = utility - std::exchange(lower_utility, utility);
     layers[index].layer_count = static_cast<uint8_t>(layers.size());
+    layers[index].is_intermittent =
+        index > 0 && omission_times_.at(index) != kDistantPast &&
+        frame_times_[0] < omission_times_.at(index) + std::max(kCameraTimeout, 4 * layers[0].period);
   }
   return layers;
 }
@@ -59,6 +77,8 @@ std::vector<TrackDescriptor> LocalCamera::describe_layers() const {
 TrackStatus LocalCamera::get_status(TimePoint now, uint8_t layer, const ForestConfig& config) const {
   const auto has_frames = [&](uint8_t index) { return now - frame_times_.at(index) < get_timeout(index, config); };
   if (has_frames(layer)) return {.state = StreamState::kFlowing};
+  // The camera publishes, and omits this layer.
+  if (has_frames(0)) return {.state = layer < layer_count_ ? StreamState::kFlowing : StreamState::kJoining};
   if (report_.is_connected && report_.late_publish_delay > Duration()) {
     return {StreamState::kUnreachable, RefusalDetail::make_slow_camera(config.site, report_.late_publish_delay,
                                                                        config.deadline - config.frame_period)};

@@ -26,12 +26,15 @@ class LocalCamera {
   static auto tie_fields(auto& self) { return std::tie(self.meters_, self.report_.utilities, self.layer_count_); }
 
  private:
+  void record_omissions(TimePoint now, Duration period, const ForestConfig& config);
   [[nodiscard]] Duration get_timeout(uint8_t layer, const ForestConfig& config) const;
 
   CameraReport report_;
   std::array<TrackMeter, kMaxLayerCount> meters_;
   std::array<TimePoint, kMaxLayerCount> frame_times_{kDistantPast, kDistantPast, kDistantPast, kDistantPast};
-  uint8_t layer_count_ = 0;  // Of the recent frames.
+  std::array<TimePoint, kMaxLayerCount> omission_times_ = frame_times_;  // When each layer was last found omitted.
+  std::array<Duration, kMaxLayerCount> max_omission_durations_{};        // After which each layer has returned.
+  uint8_t layer_count_ = 0;                                              // Of the recent frames.
   TimePoint resumption_time_ = kDistantPast;
   TimePoint alive_time_ = kDistantPast;  // When the camera connected or resumed.
 };

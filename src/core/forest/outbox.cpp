@@ -231,16 +231,17 @@ size_t Outbox::send_advert(TimePoint now, SiteId id, Channel& channel, std::span
 
 // Also closes each channel that has nothing left to tell, after sending it the empty values.
 void Outbox::send_routes(TimePoint now, bool has_lost_route) {
-  for (const SiteId id : site_.preferred_neighbors) open_channel(id);
-  for (const SiteId id : site_.advert_receivers) open_channel(id);
+  for (const auto& [id, neighbor] : site_.neighbors) {
+    if (neighbor.is_preferred || neighbor.receives_routes) open_channel(id);
+  }
   if (now < routes_time_ && !has_lost_route) return;
   size_t sent_size = 0;
   for (auto entry = channels_.begin(); entry != channels_.end();) {
     auto& [id, channel] = *entry;
     const Neighbor& neighbor = site_.neighbors.at(id);
-    const RoutesMessage message = neighbor.receives_adverts ? make_routes_message(site_, now, id) : RoutesMessage();
+    const RoutesMessage message = neighbor.receives_routes ? make_routes_message(site_, now, id) : RoutesMessage();
     sent_size += send_value(now, id, channel, Topic::kForestRoutes, encode_message(message), message.routes.empty());
-    const bool is_idle = !neighbor.is_preferred && !neighbor.receives_adverts && neighbor.requested_catalogs.empty() &&
+    const bool is_idle = !neighbor.is_preferred && !neighbor.receives_routes && neighbor.requested_catalogs.empty() &&
                          channel.sent_peering == PeeringMessage() &&
                          (!channel.is_new_session || channel.peering_time != kDistantPast);
     if (is_idle) sent_size += send_offer(now, id, channel) + send_advert(now, id, channel, {});

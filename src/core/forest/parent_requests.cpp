@@ -106,6 +106,7 @@ ParentRequest make_parent_request(const SiteState& site, RequestIssuer& issuer, 
 }
 
 bool is_stalled(TimePoint now, const TreeNode& node, TimePoint start_time) {
+  if (node.descriptor.is_intermittent) return false;
   const Duration timeout =
       kAnswerTimeout + (3 * node.descriptor.period) + (node.descriptor.is_inter_coded ? kKeyframeTimeout : 0ms);
   return now - std::max(node.subscription.get_meter().get_arrival_time(), start_time) > timeout;
@@ -134,6 +135,7 @@ void settle_requests(const SiteState& site, RequestIssuer& issuer, TimePoint now
       [&](const ParentRequest& request) { resolve_level_conflict(issuer, now, node, request); });
   if (const ParentRequest* replacement = subscription.get_replacement()) settle_move(site, now, node, *replacement);
   if (subscription.is_granted()) node.changes.record_grant(subscription.get_request()->verdict_time);
+  if (node.descriptor.is_intermittent) subscription.clear_loss();
   subscription.set_failed(subscription.is_active() &&
                           (has_failed(site, now, node, *subscription.get_request()) ||
                            (subscription.is_granted() && subscription.get_meter().get_loss_ratio() > kMaxLossRatio)));

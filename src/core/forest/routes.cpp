@@ -114,8 +114,8 @@ void choose_preferred_neighbors(SiteState& site) {
   for (const auto& [delay, id] : delays) {
     Neighbor& neighbor = site.neighbors.at(id);
     neighbor.is_preferred = site.preferred_neighbors.size() < kPreferredNeighborCount;
-    neighbor.receives_adverts = neighbor.requests_adverts.value_or(neighbor.is_preferred) &&
-                                site.advert_receivers.size() < kMaxAdvertReceiverCount;
+    neighbor.receives_routes = neighbor.requests_adverts.value_or(neighbor.is_preferred);
+    neighbor.receives_adverts = neighbor.receives_routes && site.advert_receivers.size() < kMaxAdvertReceiverCount;
     if (neighbor.is_preferred) site.preferred_neighbors.push_back(id);
     if (neighbor.receives_adverts) site.advert_receivers.push_back(id);
     if (neighbor.is_preferred && neighbor.quote) prices.push_back(neighbor.quote->uplink_price.get_value());

@@ -5,7 +5,7 @@
 
 namespace viewcast {
 
-// Prefers the nearest neighbours, and serves adverts to a bounded number of those that prefer this site.
+// Prefers the nearest neighbours, and serves routes to all that prefer this site, and adverts to a bounded number.
 void choose_preferred_neighbors(SiteState& site);
 
 // A distance vector in which withdrawals travel faster than replacements, so that the routes from a lost site end

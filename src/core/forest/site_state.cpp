@@ -13,7 +13,9 @@ TreeNode& SiteState::get_or_add_node(TrackId track) {
 void SiteState::describe_node(TreeNode& node) const {
   const std::span layers = catalog.get_layers(node.track.get_stream());
   const bool is_described = node.track.layer < layers.size();
-  node.descriptor = is_described ? layers[node.track.layer] : TrackDescriptor{.period = config.frame_period};
+  // A subscription lingers after the camera's omission has withdrawn its layer.
+  node.descriptor = is_described ? layers[node.track.layer]
+                                 : TrackDescriptor{.period = config.frame_period, .is_intermittent = !layers.empty()};
   BitRate stream_rate;
   for (const TrackDescriptor& layer : layers) stream_rate += layer.rate;
   node.rate_share = is_described ? static_cast<float>(node.descriptor.rate / stream_rate) : 1;

@@ -52,7 +52,8 @@ struct Neighbor {
 
   BitRate unquoted_rate;  // Requested from the neighbour, and not yet answered. A new quote comes with each answer.
   bool is_preferred = false;
-  bool receives_adverts = false;
+  bool receives_routes = false;       // It prefers this site, and may have no other way to learn a route.
+  bool receives_adverts = false;      // It is among the nearest kMaxAdvertReceiverCount of those.
   TimePoint use_start_time = kNever;  // Since when both sides need fast heartbeats.
 };
 

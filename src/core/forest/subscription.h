@@ -62,6 +62,7 @@ class Subscription {
 
   void apply_answer(TimePoint now, SiteId parent, const Answer& answer);
   void record_frame(TimePoint now, const FrameInfo& info, bool is_typical);
+  void clear_loss() { meter_.clear_loss(); }
   void set_failed(bool has_failed);
   void remove_parent(SiteId parent);
   // What was sent to `parent` may be lost, so its answer gets a whole round trip again.

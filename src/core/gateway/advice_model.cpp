@@ -5,6 +5,7 @@
 #include <map>
 
 #include "core/base/frame_info.h"
+#include "core/wire/track_descriptor.h"
 
 namespace viewcast {
 namespace {
@@ -102,6 +103,15 @@ uint32_t to_frame_size(double byte_count) {
   return static_cast<uint32_t>(std::clamp<double>(byte_count, 0, kMaxFrameSize));
 }
 
+// Below peak_rate / kMissingLayerError, a layer is worse than none. That bounds its rate only while some viewer can
+// receive that much: through a copy, or at the own site if the others keep a lower layer. Otherwise min_share does.
+BitRate get_min_rate(const AdvisedTrack& track, std::span<const CopyLimit> limits, BitRate min_share) {
+  const BitRate rate = track.peak_rate / kMissingLayerError;
+  const bool has_receiver = (track.is_upper_layer && track.local_value > 0) ||
+                            std::ranges::max(limits, {}, &CopyLimit::limit).limit >= rate.to_bps();
+  return has_receiver ? rate : std::min(rate, std::max(min_share, kMinTrackRate));
+}
+
 // Returns 0 for a track without a reachable copy.
 std::vector<BitRate> derive_rates(BitRate uplink_capacity, std::span<const AdvisedTrack> tracks) {
   struct Link {
@@ -132,14 +142,18 @@ std::vector<BitRate> derive_rates(BitRate uplink_capacity, std::span<const Advis
   for (size_t index = 0; index < tracks.size(); ++index) {
     const AdvisedTrack& track = tracks[index];
     std::vector<CopyLimit> limits;
+    BitRate max_capacity;
     for (const RequestedCopy& copy : track.copies) {
       if (!is_reachable(copy)) continue;
+      max_capacity = std::max(max_capacity, std::min(copy.link_capacity, uplink_capacity));
       limits.push_back(
           {copy.value, std::min(links.at(copy.child).shares[index].rate, uplink_shares[index].rate).to_bps()});
     }
-    if (!limits.empty())
-      rates[index] = std::max(BitRate::from_bps(choose_limit(limits, track.local_value, track.peak_rate.to_bps())),
-                              track.peak_rate / kMissingLayerError);
+    if (limits.empty()) continue;
+    // Base layers may leave the other tracks no capacity, and a rate of 0 would mean no limit.
+    const BitRate min_share = max_capacity / (kMissingLayerError * static_cast<double>(tracks.size()));
+    rates[index] = std::max(BitRate::from_bps(choose_limit(limits, track.local_value, track.peak_rate.to_bps())),
+                            get_min_rate(track, limits, min_share));
   }
   return rates;
 }

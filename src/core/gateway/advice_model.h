@@ -32,6 +32,7 @@ struct AdvisedTrack {
   BitRate peak_rate;           // Stands for the rate at which the encoder has its full quality. Positive.
   float local_value = 0;       // To the viewers of the source's own site.
   bool is_base_layer = false;  // Layer 0 of several.
+  bool is_upper_layer = false;
   std::vector<RequestedCopy> copies;
 };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <ranges>
+#include <utility>
 
 namespace viewcast {
 namespace {
@@ -64,6 +65,27 @@ void EncoderAdvisor::advance(TimePoint now) {
   for (auto& [camera_index, advice] : camera_advice) cameras_.set_advice(now, camera_index, std::move(advice));
 }
 
+// Returns the requested edges. A site withdraws its requests for the layers above a refused one. Those still count,
+// since their encoders would otherwise return to the rates that did not fit.
+std::vector<ChildEdge> EncoderAdvisor::update_requests(TimePoint now, TrackId id) {
+  std::vector<ChildEdge> edges = context_.forest->list_requested_edges(id);
+  std::map<SiteId, SiteRequest>& requests = tracks_.at(id).requests;
+  auto previous_requests = std::exchange(requests, {});
+  const std::span children = context_.forest->get_children(id);
+  for (const ChildEdge& edge : edges) {
+    if (!edge.is_speculative)
+      requests[edge.child] = {edge, now, std::ranges::count(children, edge.child, &ChildEdge::child) > 0};
+  }
+  if (id.layer == 0) return edges;
+  for (const auto& [site, lower] : tracks_.at(make_track_id(id.get_stream(), id.layer - 1)).requests) {
+    const auto previous = previous_requests.find(site);
+    if (previous == previous_requests.end() || requests.contains(site)) continue;
+    const TimePoint time = lower.is_granted ? previous->second.time : lower.time;
+    if (now < time + kRequestHoldTime) requests[site] = {edges.emplace_back(std::move(previous->second.edge)), time};
+  }
+  return edges;
+}
+
 AdvisedTrack EncoderAdvisor::describe_track(TimePoint now, TrackId id, const TrackDescriptor& descriptor) {
   Track& state = tracks_.try_emplace(id, Track{.request_time = now}).first->second;
   // A rate must last for two frames: that of a new track is measured from its first key frame.
@@ -73,13 +95,14 @@ AdvisedTrack EncoderAdvisor::describe_track(TimePoint now, TrackId id, const Tra
 
   AdvisedTrack track{.period = descriptor.period,
                      .peak_rate = std::max(state.peak_rate, descriptor.rate),
-                     .is_base_layer = id.layer == 0 && descriptor.layer_count > 1};
+                     .is_base_layer = id.layer == 0 && descriptor.layer_count > 1,
+                     .is_upper_layer = id.layer > 0};
   for (const ViewerSubscription& subscription : std::views::values(viewers_.get_subscribers(id.get_stream()))) {
     if (id.layer >= subscription.layer_count) continue;
     state.request_time = now;
     if (subscription.is_ranked) track.local_value += subscription.weight * descriptor.utility;
   }
-  for (const ChildEdge& edge : context_.forest->list_requested_edges(id)) {
+  for (const ChildEdge& edge : update_requests(now, id)) {
     state.request_time = now;
     const PeerId peer = neighbors_.get_link_peer(edge.child);
     if (edge.is_speculative || peer == PeerId::kNone) continue;

@@ -21,13 +21,20 @@ class EncoderAdvisor {
   void advance(TimePoint now);
 
  private:
+  struct SiteRequest {
+    ChildEdge edge;
+    TimePoint time;  // When the site last made the request, or was refused the layer below.
+    bool is_granted = false;
+  };
   struct Track {
     TimePoint request_time;  // When the track was last requested, or first described.
     BitRate previous_rate;
     BitRate peak_rate;
     LayerAdvice advice;
+    std::map<SiteId, SiteRequest> requests;
   };
 
+  std::vector<ChildEdge> update_requests(TimePoint now, TrackId id);
   AdvisedTrack describe_track(TimePoint now, TrackId id, const TrackDescriptor& descriptor);
 
   GatewayContext& context_;

@@ -17,12 +17,13 @@ struct TrackDescriptor {
   float utility = 1;        // What this layer adds to the layers below it. A stream's utilities sum to 1.
   uint8_t layer_count = 1;  // Of the track's stream.
   bool is_inter_coded = false;
-  Duration publish_delay{};  // From capture until the frame is complete at the source's gateway.
+  Duration publish_delay{};      // From capture until the frame is complete at the source's gateway.
+  bool is_intermittent = false;  // The camera has omitted this layer from a recent frame, so its gaps are no loss.
 
   bool operator==(const TrackDescriptor&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.rate, self.burst_size, self.period, self.utility, self.layer_count, self.is_inter_coded,
-                    self.publish_delay);
+                    self.publish_delay, self.is_intermittent);
   }
 };
 

@@ -14,6 +14,9 @@ constexpr float kMaxRateErrorShare = 0.15F;  // Of the capacity, from changes th
 // A lost copy costs more than its value, since it must join again. Its source thus gains by removing one that cannot
 // fit.
 constexpr float kShedCostFactor = 1.1F;
+// A source values a copy that is shown more than kShedCostFactor does. Once the confirmed rate exceeds the capacity,
+// the factor therefore rises, by 1 at this share of kMaxRateErrorShare.
+constexpr float kCertainOverloadShare = 0.5F;
 
 // What is ahead of a frame.
 constexpr float kOtherSourceShare = 0.3F;    // Of other sources' frames with less slack, whose ticks overlap in part.
@@ -50,7 +53,8 @@ float get_overload_probability(float excess) {
 }
 
 // An overload costs the copies of the least value per byte, until their rates add up to the excess.
-float estimate_shed_value(std::span<const RoutedCopy* const> copies, float excess_rate, float max_rate_error) {
+float estimate_shed_value(std::span<const RoutedCopy* const> copies, float excess_rate, float unconfirmed_rate,
+                          float max_rate_error) {
   float shed_value = 0;
   std::pair<float, size_t> previous(-1, 0);
   for (size_t count = 0; excess_rate > -max_rate_error && count < copies.size(); ++count) {
@@ -59,7 +63,10 @@ float estimate_shed_value(std::span<const RoutedCopy* const> copies, float exces
       const std::pair entry(copies[index]->value / copies[index]->rate, index);
       if (entry > previous) lowest = std::min(lowest, entry);
     }
-    shed_value += copies[lowest.second]->value * get_overload_probability(excess_rate / max_rate_error);
+    const float certainty =
+        std::clamp((excess_rate - unconfirmed_rate) / (kCertainOverloadShare * max_rate_error), 0.F, 1.F);
+    const float cost_factor = (kShedCostFactor * get_overload_probability(excess_rate / max_rate_error)) + certainty;
+    shed_value += copies[lowest.second]->value * cost_factor;
     excess_rate -= copies[lowest.second]->rate;
     previous = lowest;
   }
@@ -73,9 +80,11 @@ float estimate_lost_value(const QueueCapacity& capacity, QueueDiscipline discipl
   if (copies.empty()) return 0;
   const bool is_fifo = discipline == QueueDiscipline::kFifo;
   float rate = capacity.reserved_rate;
+  float unconfirmed_rate = 0;
   float variance = 0;
   for (const RoutedCopy* copy : copies) {
     rate += copy->rate;
+    unconfirmed_rate += copy->unconfirmed_rate;
     const float keyframes_per_ms = !is_fifo && copy->sender == copy->source ? kSourceKeyframesPerMs : kKeyframesPerMs;
     variance += ((is_fifo ? 1 : kRandomFrameShare) * copy->rate * copy->frame_size) +
                 (keyframes_per_ms * copy->keyframe_excess * copy->keyframe_excess);
@@ -84,9 +93,8 @@ float estimate_lost_value(const QueueCapacity& capacity, QueueDiscipline discipl
   const float idle_share = std::max(1 - (rate * ms_per_byte), 0.F) + kMinIdleShare;
   const float inverse_backlog = 1 / (kJitterMs + (variance * ms_per_byte * ms_per_byte / (2 * idle_share)));
 
-  float lost_value =
-      kShedCostFactor * estimate_shed_value(copies, rate - (capacity.rate * (is_fifo ? kMaxFifoUtilization : 1)),
-                                            kMaxRateErrorShare / ms_per_byte);
+  float lost_value = estimate_shed_value(copies, rate - (capacity.rate * (is_fifo ? kMaxFifoUtilization : 1)),
+                                         unconfirmed_rate, kMaxRateErrorShare / ms_per_byte);
   std::array<float, kMaxRoutedSiteCount> source_bytes{};
   std::array<float, kMaxRoutedSiteCount> source_keyframe_bytes{};
   float total_bytes = 0;

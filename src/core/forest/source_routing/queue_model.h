@@ -22,11 +22,12 @@ inline constexpr SiteIndex kMaxRoutedSiteCount = 16;
 struct RoutedCopy {
   float slack_ms = 0;  // What the tightest receiver below the copy has left for queueing and transfer.
   float rate = 0;
-  float frame_size = 0;       // Of an inter-coded track, between its key frames.
-  float keyframe_excess = 0;  // By how many bytes a key frame exceeds frame_size.
-  float value = 0;            // Of all receivers below the copy.
-  float urgent_value = 0;     // The part of `value` that is lost soon after slack_ms.
-  uint16_t track_index = 0;   // Among its source's tracks.
+  float unconfirmed_rate = 0;  // The part of `rate` that only the newest frame suggests.
+  float frame_size = 0;        // Of an inter-coded track, between its key frames.
+  float keyframe_excess = 0;   // By how many bytes a key frame exceeds frame_size.
+  float value = 0;             // Of all receivers below the copy.
+  float urgent_value = 0;      // The part of `value` that is lost soon after slack_ms.
+  uint16_t track_index = 0;    // Among its source's tracks.
   SiteIndex source = 0;
   SiteIndex sender = 0;
   SiteIndex receiver = 0;

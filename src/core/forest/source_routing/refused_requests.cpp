@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/forest/source_routing/shortest_paths.h"
+
 namespace viewcast {
 namespace {
 
@@ -33,14 +35,12 @@ RefusalDetail find_bottleneck(const SpaceModel& model, const RoutedTrack& track,
   return RefusalDetail::make_downlink_full(model.get_site_id(receiver), get_capacity(load.get_site(receiver).downlink));
 }
 
-// From site 0, directly or through one relay.
+// From site 0, through any number of relays.
 float get_min_delay_ms(const SpaceLoad& load, SiteIndex site) {
-  float delay_ms = std::numeric_limits<float>::infinity();
-  for (SiteIndex relay = 0; relay < load.get_site_count(); ++relay) {
-    if (load.has_link(0, relay) && (relay == site || load.has_link(relay, site)))
-      delay_ms = std::min(delay_ms, load.get_site(0).delays_ms[relay] + load.get_site(relay).delays_ms[site]);
-  }
-  return delay_ms;
+  const auto get_delay_ms = [&](SiteIndex sender, SiteIndex receiver) {
+    return load.get_site(sender).delays_ms[receiver];
+  };
+  return find_shortest_paths(load, 0, get_delay_ms).costs[site];
 }
 
 }  // namespace

@@ -11,6 +11,7 @@ namespace viewcast {
 struct RoutedTrack {
   uint16_t index = 0;  // Among its source's tracks.
   float rate = 0;
+  float unconfirmed_rate = 0;
   float frame_size = 0;
   float keyframe_excess = 0;
   bool needs_previous_track = false;  // It is the next layer of the track at index - 1.
@@ -31,7 +32,7 @@ class TreeCopies {
   [[nodiscard]] const RoutedCopy* find_copy(SiteIndex receiver) const {
     return copies_[receiver].rate > 0 ? &copies_[receiver] : nullptr;
   }
-  // The receivers' values, less the costs of their latency and joins, and less get_uplink_cost.
+  // The receivers' values, less the costs of their latency, packet loss and joins, and less get_uplink_cost.
   [[nodiscard]] float get_net_value() const { return value_ - uplink_cost_; }
   // The copies' rates at the prices of their senders' uplinks.
   [[nodiscard]] float get_uplink_cost() const { return uplink_cost_; }
@@ -44,5 +45,9 @@ class TreeCopies {
 
 // From the source's uplink to `site`, which is in `tree`, for the first byte of an urgent frame.
 float get_path_delay_ms(const SpaceLoad& load, const SiteTree& tree, SiteIndex site);
+// The share of a receiver's value that the packet loss on its path costs.
+float get_path_loss_cost(const SpaceLoad& load, const SiteTree& tree, SiteIndex site);
+// The share of a receiver's value that the delay, transfer time and packet loss of one link cost.
+float get_link_cost(const SpaceLoad& load, const RoutedTrack& track, SiteIndex sender, SiteIndex receiver);
 
 }  // namespace viewcast

@@ -23,9 +23,12 @@ struct LinkReport {
   SiteId receiver = SiteId::kNone;
   QueueReport queue;
   uint16_t delay_ms = 0;
-  bool is_silent = false;  // The sender does not hear `receiver`.
+  bool is_silent = false;    // The sender does not hear `receiver`.
+  uint8_t loss_percent = 0;  // Of the packets; 0 while loss repair delivers nearly every frame.
 
-  static auto tie_fields(auto& self) { return std::tie(self.receiver, self.queue, self.delay_ms, self.is_silent); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.receiver, self.queue, self.delay_ms, self.is_silent, self.loss_percent);
+  }
 };
 
 // See RoutedCopy. Site 0 is the sender of the LoadReport, and site i the receiver of its link i - 1.

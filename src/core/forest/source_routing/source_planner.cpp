@@ -102,6 +102,7 @@ void SourcePlanner::update_plan(TimePoint now, SpaceModel& model, const Catalog&
     const TrackDescriptor descriptor = scale_descriptor(*catalog.find_descriptor(id), size.growth_factor);
     RoutedTrack& track = tracks.emplace_back(
         make_routed_track(static_cast<uint16_t>(tracks.size()), descriptor, size.delta_size * size.growth_factor));
+    track.unconfirmed_rate = track.rate * (1 - (1 / size.growth_factor));
     track.needs_previous_track = requests.contains(make_track_id(id.get_stream(), id.layer - 1));
     prepare_track(now, model, id, descriptor, track_requests, track);
   }

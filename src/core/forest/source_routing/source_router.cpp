@@ -22,6 +22,7 @@ constexpr Duration kMinMessageInterval = 30ms;
 constexpr size_t kPacketOverhead = 100;
 constexpr float kPriceGain = 0.08F;  // For each plan.
 constexpr float kPriceShare = 0.55F;
+constexpr double kMinReportedLossRatio = 0.1;
 
 BitRate get_payload_rate(BitRate wire_rate, double wire_overhead) {
   return std::max(wire_rate / wire_overhead, kMinTrackRate);
@@ -49,7 +50,8 @@ LoadReport measure_queues(const SiteState& site, TimePoint now, const std::map<S
     report.links.push_back({id,
                             {get_payload_rate(path.capacity, path.wire_overhead), link_rates[id]},
                             static_cast<uint16_t>(std::clamp<int64_t>(delay.count(), 0, UINT16_MAX)),
-                            is_silent(neighbor, now)});
+                            is_silent(neighbor, now),
+                            static_cast<uint8_t>(path.loss_ratio < kMinReportedLossRatio ? 0 : 100 * path.loss_ratio)});
   }
   // The model's site indexes then hold in the report too.
   std::ranges::stable_partition(report.links, [&](const LinkReport& link) { return reports.contains(link.receiver); });
@@ -197,6 +199,7 @@ TrackStatus SourceRouter::derive_status(TimePoint now, const TreeNode& node, Rec
       return {lacks_bandwidth ? StreamState::kNoBandwidth : StreamState::kUnreachable, refusal.status.detail};
     }
   }
+  if (node.descriptor.is_intermittent) return {StreamState::kFlowing};
   const TimePoint arrival_time = reception.meter.get_arrival_time();
   const Duration silence = now - std::max(arrival_time, reception.refusal_time);
   if (silence > kFrameTimeout + node.descriptor.period) {

@@ -120,6 +120,13 @@ float SpaceLoad::estimate_queue_cost(const RoutedCopy& copy, QueueKind kind) con
          (kind == QueueKind::kUplink ? sites_[copy.sender].uplink_price * copy.rate : 0);
 }
 
+float SpaceLoad::get_spare_rate(SiteIndex sender, SiteIndex receiver, QueueKind kind) const {
+  const Queue& queue = queues_[get_queue_index({.sender = sender, .receiver = receiver}, kind)];
+  float rate = queue.capacity.rate - queue.capacity.reserved_rate;
+  for (const RoutedCopy& copy : queue.copies) rate -= copy.rate;
+  return rate;
+}
+
 float SpaceLoad::estimate_price(SiteIndex sender, SiteIndex receiver, QueueKind kind) const {
   const Queue& queue = queues_[get_queue_index({.sender = sender, .receiver = receiver}, kind)];
   const float step_rate = queue.capacity.rate * kPriceStepShare;

@@ -17,6 +17,7 @@ struct SiteNetwork {
   QueueCapacity downlink;
   PerSite<QueueCapacity> links{};  // By receiver.
   PerSite<float> delays_ms{};
+  PerSite<float> loss_ratios{};
   float uplink_price = 0;  // The value per rate that refused requests would gain from the uplink.
 };
 
@@ -37,6 +38,9 @@ class SpaceLoad {
   [[nodiscard]] float estimate_queue_cost(const RoutedCopy& copy, QueueKind kind) const;
   // The value lost for each further byte per millisecond that is reserved in a queue between the two sites.
   [[nodiscard]] float estimate_price(SiteIndex sender, SiteIndex receiver, QueueKind kind) const;
+
+  // The capacity of a queue between the two sites that no track uses.
+  [[nodiscard]] float get_spare_rate(SiteIndex sender, SiteIndex receiver, QueueKind kind) const;
 
   // By the estimates since reset_network. Their CPU time is proportional to it.
   [[nodiscard]] size_t get_visited_copy_count() const { return visited_copy_count_; }

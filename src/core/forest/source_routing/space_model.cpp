@@ -52,6 +52,7 @@ void SpaceModel::load_reports(SiteId own_site, const std::map<SiteId, LoadReport
       if (!receiver || link.receiver == id || site.uplink.rate <= 0 || has_failed(link, reports)) continue;
       site.links[*receiver] = make_capacity(link.queue);
       site.delays_ms[*receiver] = link.delay_ms;
+      site.loss_ratios[*receiver] = static_cast<float>(link.loss_percent) / 100;
     }
   }
   for (const auto& [id, report] : reports) {

@@ -5,6 +5,8 @@
 #include <ranges>
 #include <utility>
 
+#include "core/forest/source_routing/shortest_paths.h"
+
 namespace viewcast {
 namespace {
 
@@ -19,6 +21,10 @@ constexpr float kMovePriceShare = 0.2F;
 
 SiteTree remove_subtree(const SiteTree& tree, SiteIndex root) {
   return tree.select_paths([&](SiteIndex site) { return !tree.is_in_subtree(site, root); });
+}
+
+float get_budget_ms(const RoutedTrack& track, SiteIndex site) {
+  return track.values[site] > 0 ? track.budgets_ms[site] : std::ranges::max(track.budgets_ms);
 }
 
 // The copies in which two trees of one track differ.
@@ -132,8 +138,7 @@ bool TreeSearch::has_work_budget() const {
 void TreeSearch::consider_paths(const RoutedTrack& track, SiteIndex parent, SiteIndex site, BestStep& best,
                                 BestStep& best_shared) {
   const SiteTree& present = track.tree;
-  const float budget_ms = (track.values[site] > 0 ? track.budgets_ms[site] : std::ranges::max(track.budgets_ms)) -
-                          get_path_delay_ms(load_, present, parent);
+  const float budget_ms = get_budget_ms(track, site) - get_path_delay_ms(load_, present, parent);
   for (SiteIndex relay = 0; relay < load_.get_site_count(); ++relay) {
     const bool is_direct = relay == site;
     if (!load_.has_link(parent, relay) || (!is_direct && (present.contains(relay) || !load_.has_link(relay, site))) ||
@@ -156,6 +161,24 @@ void TreeSearch::consider_paths(const RoutedTrack& track, SiteIndex parent, Site
   }
 }
 
+// Considers the best path to `site`, of any length, whose new edges have spare capacity for the track.
+void TreeSearch::consider_idle_path(const RoutedTrack& track, SiteIndex site, BestStep& best) {
+  SiteTree tree = track.tree;
+  const ShortestPaths paths = find_shortest_paths(load_, tree.get_root(), [&](SiteIndex sender, SiteIndex receiver) {
+    const auto has_capacity = [&](QueueKind kind) {
+      return load_.get_spare_rate(sender, receiver, kind) >= track.rate;
+    };
+    const bool is_present = tree.contains(receiver) && tree.get_parent(receiver) == sender;
+    const bool is_usable = is_present || ((receiver == site || !tree.contains(receiver)) &&
+                                          std::ranges::all_of(kQueueKinds, has_capacity));
+    return is_usable ? get_link_cost(load_, track, sender, receiver) : kUnreachableCost;
+  });
+  if (!paths.tree.contains(site)) return;
+  for (SiteIndex node = site; node != tree.get_root(); node = tree.get_parent(node))
+    tree.set_parent(node, paths.tree.get_parent(node));
+  if (get_path_delay_ms(load_, tree, site) < get_budget_ms(track, site)) consider_tree(track, tree, best);
+}
+
 // Considers each new path to `site`, its swap with its parent, and its removal.
 std::optional<TreeSearch::Step> TreeSearch::find_best_step(const RoutedTrack& track, SiteIndex site, float min_gain) {
   const SiteTree& present = track.tree;
@@ -166,6 +189,8 @@ std::optional<TreeSearch::Step> TreeSearch::find_best_step(const RoutedTrack& tr
       consider_paths(track, parent, site, best, best_shared);
   }
   if (best_shared.tree && (!best.tree || (best.gain <= 0 && best_shared.gain > best.gain))) best = best_shared;
+  const SiteTree& chosen = best.tree && best.gain > 0 ? *best.tree : present;
+  if (!chosen.contains(site) || get_path_loss_cost(load_, chosen, site) > 0) consider_idle_path(track, site, best);
   if (present.contains(site)) {
     if (const SiteIndex parent = present.get_parent(site); parent != present.get_root() &&
                                                            load_.has_link(present.get_parent(parent), site) &&

@@ -45,6 +45,7 @@ class TreeSearch {
   std::optional<SiteTree> find_removal(const RoutedTrack& track, SiteIndex site);
   void consider_paths(const RoutedTrack& track, SiteIndex parent, SiteIndex site, BestStep& best,
                       BestStep& best_shared);
+  void consider_idle_path(const RoutedTrack& track, SiteIndex site, BestStep& best);
   void consider_tree(const RoutedTrack& track, const SiteTree& tree, BestStep& best);
   [[nodiscard]] bool keeps_layer_order(const RoutedTrack& track, const SiteTree& tree) const;
   float apply_step(const Step& step);
