@@ -5,7 +5,9 @@
   two phases.
 - **How it showed.** The test expected gaps of at most 500 ms; got [66, 2166] ms with select_exposure and [66, 2166] ms
   without it.
-- **Cause,** by reading. The period is the median of 63 intervals (`exposure_model.cpp`), so the acceptance range stays
+- **Cause.** The period is the median of 63 intervals (`exposure_model.cpp`), so the acceptance range stays
   that of 30 fps (`capture_aligner.cpp`), however many ticks go without an exposure.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/no_exposure_selected_after_rate_drop.py`, an expected failure.
+- **Fix.** That of [batched exposures](bug-batched-exposures-are-never-selected.md). Up to five exposures are still
+  skipped, because an earlier reaction would take dropped exposures for a new rate, and the cameras of a rig would then
+  disagree.
+- **Test.** `CaptureAlignerTest.FollowsAHalvedRateWithinFiveExposures`.

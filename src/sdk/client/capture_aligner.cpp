@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kFirstTickDelay = 15ms;
 constexpr Duration kMaxTriggerError = 4ms;
 constexpr double kMaxRateExcess = 0.002;
+// In sensor periods. claim_tick's range holds an exposure for every tick up to this interval.
+constexpr double kMaxIntervalRatio = 1.125;
 
 }  // namespace
 
@@ -62,9 +64,12 @@ bool CaptureAligner::claim_tick() {
   // Distinct ticks are at least half a period apart, and steering moves one tick by much less.
   if (tick_time < claimed_tick_time_ + (grid_.get_period() * 2 / 5)) return false;
   if (is_sensor_faster()) {
-    // The range is longer than one sensor period, so that jitter cannot leave a tick without an exposure.
-    const double offset_periods = to_seconds(exposure_time - tick_time) / exposures_.get_period_s();
-    if (offset_periods < -0.5 || offset_periods > 0.625) return false;
+    const double period_s = exposures_.get_period_s();
+    const double dominant_interval_s = to_seconds(exposures_.compute_dominant_interval());
+    const double interval_s = dominant_interval_s > kMaxIntervalRatio * period_s ? dominant_interval_s : period_s;
+    // The range is longer than one interval, so that jitter cannot leave a tick without an exposure.
+    const double offset_periods = to_seconds(exposure_time - tick_time) / interval_s;
+    if (offset_periods < -0.5 || offset_periods > kMaxIntervalRatio - 0.5) return false;
   }
   claimed_tick_time_ = tick_time;
   return true;

@@ -1,9 +1,7 @@
 #include "sdk/client/exposure_model.h"
 
 #include <algorithm>
-#include <array>
 #include <cmath>
-#include <span>
 
 namespace viewcast {
 namespace {
@@ -13,6 +11,8 @@ constexpr size_t kMinSampleCount = 8;
 constexpr size_t kMaxSampleCount = 64;
 // The root mean square, in periods, up to which rounding numbers nearly every exposure correctly.
 constexpr double kMaxJitter = 0.1;
+// At 30 fps, four dropped exposures within this time count as a lower rate.
+constexpr Duration kDominantIntervalWindow = 420ms;
 
 }  // namespace
 
@@ -25,10 +25,28 @@ void ExposureModel::record_exposure(TimePoint time) {
   fit_line();
 }
 
+std::vector<Duration> ExposureModel::list_intervals() const {
+  std::vector<Duration> intervals;
+  for (size_t count = times_.size(); count > 1; --count) intervals.push_back(times_[count - 1] - times_[count - 2]);
+  return intervals;
+}
+
+// The median of the recent intervals, each weighted by its length.
+Duration ExposureModel::compute_dominant_interval() const {
+  std::vector<Duration> intervals = list_intervals();
+  if (intervals.size() < 2) return {};
+  intervals.erase(std::ranges::max_element(intervals));
+  Duration total{};
+  auto end = intervals.begin();
+  while (end != intervals.end() && total < kDominantIntervalWindow) total += *end++;
+  std::sort(intervals.begin(), end);
+  auto median = intervals.begin();
+  for (Duration sum = *median; sum < total / 2; sum += *median) ++median;
+  return *median;
+}
+
 double ExposureModel::compute_median_interval_s() const {
-  std::array<Duration, kMaxSampleCount> storage{};
-  const auto intervals = std::span(storage).first(times_.size() - 1);
-  for (size_t index = 0; index < intervals.size(); ++index) intervals[index] = times_[index + 1] - times_[index];
+  std::vector<Duration> intervals = list_intervals();
   const auto median = intervals.begin() + (std::ssize(intervals) / 2);
   std::ranges::nth_element(intervals, median);
   return to_seconds(*median);

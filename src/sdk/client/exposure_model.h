@@ -4,6 +4,7 @@
 #pragma once
 
 #include <deque>
+#include <vector>
 
 #include "core/base/units.h"
 
@@ -19,12 +20,17 @@ class ExposureModel {
 
   // 0 while it is unknown.
   [[nodiscard]] double get_period_s() const { return period_s_; }
+  // The interval in which the sensor has recently spent most of its time. It exceeds the period after a drop of the
+  // rate, and if the exposures have the times of batches. A single pause does not count.
+  [[nodiscard]] Duration compute_dominant_interval() const;
   // Whether the exposures keep a phase.
   [[nodiscard]] bool is_regular() const { return is_regular_; }
   // Of the last exposure; without its jitter if is_regular.
   [[nodiscard]] TimePoint get_exposure_time() const { return exposure_time_; }
 
  private:
+  // The newest first.
+  [[nodiscard]] std::vector<Duration> list_intervals() const;
   [[nodiscard]] double compute_median_interval_s() const;
   void fit_line();
 
