@@ -37,6 +37,11 @@ class RankOrderCheck final : public ViewerObserver {
       }
       if (!state_.is_granted(frame.stream))
         state_.report_violation("rank_order.not_granted", "{} is not granted", name);
+      const bool is_duplicate = &*std::ranges::find(instant.frames, frame.stream, &ResolvedFrame::stream) != &frame;
+      if (position < lowest_held && !is_duplicate) {
+        state_.report_violation("rank_order.order", "{} follows the lower-ranked {}", name,
+                                state_.get_name(*lowest_held));
+      }
       lowest_held = std::max(lowest_held, position);
       Stream& stream = streams_[frame.stream];
       stream.delivery_time = state_.now;

@@ -15,6 +15,7 @@ namespace viewcast::history {
 namespace {
 
 constexpr const char* kUnfinishedFileName = "unfinished";
+constexpr const char* kEndsFileName = "history_ends.jsonl";
 
 namespace fs = std::filesystem;
 using Json = nlohmann::json;
@@ -241,6 +242,36 @@ void read_records(const fs::path& path, Record (*parse_line)(std::string_view), 
   }
 }
 
+struct HistoryEnd {
+  std::string viewer_name;
+  Duration time{};
+};
+
+HistoryEnd parse_end_line(std::string_view line) {
+  const Json object = parse_object(line);
+  return {get_text(object, "viewer"), Duration(get_integer(object, "time_us"))};
+}
+
+using ViewerHistories = decltype(RunHistory::viewers);
+
+ViewerHistories read_viewer_histories(const fs::path& run_directory) {
+  ViewerHistories viewers;
+  for (const fs::path& path : list_history_files(run_directory / "viewers")) {
+    read_records(path, parse_viewer_line, viewers[path.stem().string()]);
+  }
+  return viewers;
+}
+
+void finish_run(const fs::path& run_directory, const ViewerHistories& viewers) {
+  std::string text;
+  for (const auto& [name, events] : viewers) {
+    if (events.empty()) continue;
+    text += fmt::format(R"({{"viewer":{},"time_us":{}}})", quote_text(name), events.back().time.count()) + '\n';
+  }
+  write_text_file(run_directory / kEndsFileName, text);
+  fs::remove(run_directory / kUnfinishedFileName);
+}
+
 }  // namespace
 
 std::string format_line(const CapturedFrame& frame) {
@@ -303,11 +334,12 @@ void prepare_run_directory(const fs::path& run_directory) {
       throw InputError(fmt::format("{}: cannot create the directory: {}", directory.string(), error.message()));
     for (const fs::path& path : list_history_files(directory)) fs::remove(path);
   }
+  fs::remove(run_directory / kEndsFileName);
 }
 
 void set_run_unfinished(const fs::path& run_directory, bool is_unfinished) {
   if (is_unfinished) return write_text_file(run_directory / kUnfinishedFileName, "");
-  fs::remove(run_directory / kUnfinishedFileName);
+  finish_run(run_directory, read_viewer_histories(run_directory));
 }
 
 void write_run_history(const fs::path& run_directory, const RunHistory& history) {
@@ -320,7 +352,7 @@ void write_run_history(const fs::path& run_directory, const RunHistory& history)
     for (const ViewerEvent& event : events) text += format_line(event);
     write_text_file(get_viewer_path(run_directory, name), text);
   }
-  set_run_unfinished(run_directory, false);
+  finish_run(run_directory, history.viewers);
 }
 
 RunHistory read_run_history(const fs::path& run_directory) {
@@ -331,10 +363,21 @@ RunHistory read_run_history(const fs::path& run_directory) {
   for (const fs::path& path : list_history_files(run_directory / "cameras")) {
     read_records(path, parse_camera_line, history.frames);
   }
-  for (const fs::path& path : list_history_files(run_directory / "viewers")) {
-    read_records(path, parse_viewer_line, history.viewers[path.stem().string()]);
-  }
+  history.viewers = read_viewer_histories(run_directory);
   return history;
+}
+
+void verify_history_ends(const fs::path& run_directory, const RunHistory& history) {
+  if (!fs::exists(run_directory / kEndsFileName)) return;
+  std::vector<HistoryEnd> ends;
+  read_records(run_directory / kEndsFileName, parse_end_line, ends);
+  for (const auto& [name, end_time] : ends) {
+    const auto viewer = history.viewers.find(name);
+    if (viewer != history.viewers.end() && !viewer->second.empty() && viewer->second.back().time >= end_time) continue;
+    throw InputError(
+        fmt::format("{}: the history is truncated, so the run has no result; its last event had time_us = {}",
+                    get_viewer_path(run_directory, name).string(), end_time.count()));
+  }
 }
 
 }  // namespace viewcast::history

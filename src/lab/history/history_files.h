@@ -24,6 +24,7 @@ std::filesystem::path get_viewer_path(const std::filesystem::path& run_directory
 void prepare_run_directory(const std::filesystem::path& run_directory);
 
 // While a run is marked unfinished, read_run_history refuses its directory. write_run_history clears the mark.
+// Clearing it records the time at which each viewer's history ends.
 void set_run_unfinished(const std::filesystem::path& run_directory, bool is_unfinished);
 
 // Replaces the histories in `run_directory`. Does not write scenario.json.
@@ -31,5 +32,9 @@ void write_run_history(const std::filesystem::path& run_directory, const RunHist
 
 // Throws InputError naming the file and the line. Ignores a last line that was cut off when its writer was killed.
 RunHistory read_run_history(const std::filesystem::path& run_directory);
+
+// Throws InputError if a viewer's history ends earlier than when the run finished. Runs before 0.4.0 have no such
+// record.
+void verify_history_ends(const std::filesystem::path& run_directory, const RunHistory& history);
 
 }  // namespace viewcast::history

@@ -18,9 +18,12 @@ struct CheckArguments {
 void run_check(const CheckArguments& arguments) {
   const std::filesystem::path directory = arguments.run_directory;
   const scenario::Scenario scenario = scenario::load_scenario(directory / "scenario.json");
-  const checker::Report report = checker::check_run(scenario, history::read_run_history(directory),
+  const history::RunHistory history = history::read_run_history(directory);
+  const checker::Report report = checker::check_run(scenario, history,
                                                     {.clock_tolerance = from_milliseconds(arguments.clock_tolerance_ms),
                                                      .is_network_exact = arguments.is_network_exact});
+  // A part of a run can show a violation, but not that there is none.
+  if (report.violation_counts.empty()) history::verify_history_ends(directory, history);
   fmt::print("{}", arguments.prints_json ? checker::format_report_json(report) : checker::format_report_text(report));
   if (!report.violation_counts.empty()) throw CLI::RuntimeError(1);
 }

@@ -19,4 +19,4 @@ def check_case():
     return (exit_code == 0) == IS_CONTROL, "exit code 0" if IS_CONTROL else "a failure", f"{exit_code}: {verdict}"
 
 
-run_case(check_case, expected_failure="deterministic")
+run_case(check_case)

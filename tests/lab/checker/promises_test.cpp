@@ -56,6 +56,11 @@ TEST_F(PromisesTest, FindsUnrankedStream) {
   EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.unranked"));
 }
 
+TEST_F(PromisesTest, FindsFramesOutOfRankOrder) {
+  std::ranges::reverse(get_instant(50).frames);
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.order"));
+}
+
 TEST_F(PromisesTest, FindsFrameOfRefusedStream) {
   refuse_stream(5s, "b/1", "bandwidth");
   EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.not_granted"));

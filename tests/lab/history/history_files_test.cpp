@@ -49,6 +49,17 @@ TEST_F(HistoryFilesTest, AnUnfinishedRunIsRefusedUntilItsHistoryIsWritten) {
   EXPECT_NO_THROW(read_viewer_text(line_));
 }
 
+TEST_F(HistoryFilesTest, AHistoryThatLostItsEndAfterTheRunIsRefused) {
+  const std::filesystem::path& path = directory_.get_path();
+  const auto verify_ends = [&] { verify_history_ends(path, read_run_history(path)); };
+  for (const std::string& text : {line_, std::string()}) {
+    write_run_history(path, {.viewers = {{"v", {{5us, ViewAcked{1}}, {6us, ViewAcked{2}}}}}});
+    EXPECT_NO_THROW(verify_ends());
+    std::ofstream(get_viewer_path(path, "v")) << text;
+    EXPECT_THAT(verify_ends, ThrowsMessage<InputError>(HasSubstr("v.jsonl: the history is truncated")));
+  }
+}
+
 TEST_F(HistoryFilesTest, AcceptsByteOrderMarkCarriageReturnsAndBlankLines) {
   EXPECT_EQ(read_viewer_text("\xEF\xBB\xBF" + line_ + "\r\n\r\n" + line_).viewers["v"].size(), 2);
 }
