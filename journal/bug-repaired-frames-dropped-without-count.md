@@ -4,7 +4,8 @@
 - **Trigger.** An intra-coded camera's link to its gateway is down for OUTAGE_MS, well within the deadline of
   DEADLINE_MS.
 - **How it showed.** The test expected no loss, or counted drops; got 9 lost, 0 counted.
-- **Cause,** by reading. A new frame overtakes the repairs, and `frame_queue.cpp` calls each lower sequence a duplicate,
+- **Cause.** A new frame overtakes the repairs, and `frame_queue.cpp` calls each lower sequence a duplicate,
   which `stream_buffer.cpp` does not count.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/repaired_frames_dropped_without_count.py`, an expected failure.
+- **Fix.** The queue remembers the last 256 arrivals, so it tells a copy from an overtaken frame. The latter is counted
+  as overtaken or late. It is still dropped, because instants are in order.
+- **Test.** `PlayoutTest.CountsEachFrameOnceThatArrivesAfterALaterOneWasDelivered`.

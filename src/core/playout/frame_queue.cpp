@@ -13,6 +13,14 @@ bool FrameQueue::is_duplicate(const PlayoutFrame& frame) const {
   });
 }
 
+bool FrameQueue::record_arrival(const PlayoutFrame& frame) {
+  const FramePosition position{.epoch = frame.epoch, .sequence = frame.sequence};
+  if (std::ranges::find(arrivals_, position) != arrivals_.end()) return false;
+  if (arrivals_.size() == kMaxFrameCount) arrivals_.pop_back();
+  arrivals_.push_front(position);
+  return true;
+}
+
 void FrameQueue::insert_frame(TimePoint now, PlayoutFrame frame) {
   VIEWCAST_ASSERT(!is_full() && !is_duplicate(frame));
   // Within an epoch the sequence is exact, whereas two paths may translate capture times differently.

@@ -18,6 +18,8 @@ class FrameQueue {
 
   // Whether the frame is queued, or not later than the last one delivered.
   [[nodiscard]] bool is_duplicate(const PlayoutFrame& frame) const;
+  // Returns false for a copy of one of the last kMaxFrameCount frames of this function.
+  bool record_arrival(const PlayoutFrame& frame);
   [[nodiscard]] bool is_full() const { return frames_.size() == kMaxFrameCount; }
   // The queue must not be full, and `frame` not a duplicate.
   void insert_frame(TimePoint now, PlayoutFrame frame);
@@ -35,9 +37,12 @@ class FrameQueue {
   struct FramePosition {
     uint64_t epoch = 0;
     uint64_t sequence = 0;
+
+    bool operator==(const FramePosition&) const = default;
   };
 
   std::deque<QueuedFrame> frames_;
+  std::deque<FramePosition> arrivals_;  // The newest first.
   std::optional<FramePosition> delivered_;
 };
 

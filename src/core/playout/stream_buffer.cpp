@@ -94,11 +94,14 @@ void StreamBuffer::record_frame_start(const FrameInfo& info, TimePoint position)
 std::optional<FrameDropCause> StreamBuffer::receive_layer(TimePoint now, uint8_t layer, PlayoutFrame frame,
                                                           TimePoint position) {
   const size_t required_count = count_required_layers(frame.published_layer_count);
-  if (layer < required_count && queue_.is_duplicate(frame)) return std::nullopt;
+  const bool is_late = now > frame.get_expiry_time(settings_.deadline);
+  const FrameDropCause skip_cause = is_late ? FrameDropCause::kLate : FrameDropCause::kOvertaken;
+  const bool is_new_frame = layer + 1U == required_count && queue_.record_arrival(frame);
+  if (layer < required_count && queue_.is_duplicate(frame))
+    return is_new_frame ? std::optional(skip_cause) : std::nullopt;
   published_layer_count_ = frame.published_layer_count;
   reference_correction_ = frame.capture_time - frame.timing.viewer_stamp.capture_time;
   clock_error_ = frame.capture_time - frame.timing.earliest_time;
-  const bool is_late = now > frame.get_expiry_time(settings_.deadline);
   const bool is_skipped = is_late || is_excluded_ || frame.capture_time < position;
   if (!is_late) tracks_[layer].record_arrival(now, frame.capture_time);
   tracks_[layer].record_frame(
@@ -110,7 +113,7 @@ std::optional<FrameDropCause> StreamBuffer::receive_layer(TimePoint now, uint8_t
   if (is_skipped && layer + 1U == required_count) {
     consumed_capture_time_ = std::max(consumed_capture_time_, frame.capture_time);
     if (queue_.is_successor(frame)) std::ranges::for_each(tracks_, &TrackBuffer::break_chain);
-    return is_late ? FrameDropCause::kLate : FrameDropCause::kOvertaken;
+    return skip_cause;
   }
   if (is_skipped || layer >= required_count || !assemble_frame(frame)) return std::nullopt;
   const bool was_full = queue_.is_full();

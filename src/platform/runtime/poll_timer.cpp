@@ -4,6 +4,7 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <thread>
 
 #include "platform/runtime/process_clock.h"
@@ -35,8 +36,12 @@ void PollTimer::set_time(TimePoint time) {
 
 bool PollTimer::wait_until_readable(Duration timeout) const {
   pollfd descriptor{.fd = timer_.get(), .events = POLLIN};
-  const timespec limit = to_timespec(timeout);
-  return ppoll(&descriptor, 1, timeout < 0us ? nullptr : &limit, nullptr) > 0;
+  const auto start_time = std::chrono::steady_clock::now();
+  for (Duration elapsed{};; elapsed = std::chrono::floor<Duration>(std::chrono::steady_clock::now() - start_time)) {
+    const timespec limit = to_timespec(std::max(timeout, elapsed) - elapsed);
+    const int ready_count = ppoll(&descriptor, 1, timeout < 0us ? nullptr : &limit, nullptr);
+    if (ready_count >= 0 || errno != EINTR) return ready_count > 0;
+  }
 }
 
 void sleep_precisely(Duration duration) {

@@ -64,5 +64,16 @@ TEST_F(OwnDeadlineTest, DropsLaterFramesAndNamesEachCause) {
   EXPECT_EQ(get_last_detail('Q').cause, RefusalCause::kClockError);
 }
 
+TEST_F(PlayoutTest, CountsEachFrameOnceThatArrivesAfterALaterOneWasDelivered) {
+  request_view(0ms, "A");
+  send_frames("A", {.end_tick = 12});
+  for (const Duration latency : {270ms, 280ms})
+    send_frames("A", {.first_tick = 12, .end_tick = 14, .latency = latency});
+  send_frames("A", {.first_tick = 14, .end_tick = 30});
+  run_until(get_tick_time(31));
+  EXPECT_EQ(get_drop_count(FrameDropCause::kOvertaken), 2);
+  EXPECT_THAT(get_refusals(), testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace viewcast
