@@ -4,7 +4,8 @@
 - **Trigger.** A subscriber waits for `*/*`. A program at the same site creates a track client and publishes one cue at
   once, which succeeds.
 - **How it showed.** The test expected 10 cues; got 7.
-- **Cause,** by reading. The subscriber requests a track only after the catalog lists it (`data_subscriber.cpp`), and
+- **Cause.** The subscriber requests a track only after the catalog lists it (`data_subscriber.cpp`), and
   the gateway keeps no message.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/first_track_message_lost_at_own_site.py`, an expected failure.
+- **Fix.** A subscriber's request holds its patterns, so the gateway sends a new track from its first packet on. The
+  subscriber keeps those packets until the catalog lists the track. Other sites still join after three one-way delays.
+- **Test.** `DataTracksTest.TheOwnSiteGetsTheFirstMessagesOfANewOrResumedPublisher`.

@@ -5,7 +5,8 @@
   own track.
 - **How it showed.** The test expected deliveries at another site, or LimitError; got 387 successful calls, 0 LimitError
   and the deliveries {'nyc': 0, 'ber': 0}.
-- **Cause,** by reading. Admission counts only the site's own tracks (`data_publishers.cpp`), while the allocator keeps
+- **Cause.** Admission counts only the site's own tracks (`data_publishers.cpp`), while the allocator keeps
   older relayed edges first (`data_allocator.cpp`).
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/own_track_starved_by_relayed_track.py`, an expected failure.
+- **Fix.** The allocator serves one subscription of each local track before all others, which is what the admission
+  assumes. Cost: the displaced site changes its parent, and loses messages meanwhile unless it has a backup route.
+- **Test.** `DataTracksTest.ASitesOwnTrackDisplacesARelayedOne`.

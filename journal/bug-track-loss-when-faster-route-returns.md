@@ -5,6 +5,9 @@
   killed and restarted.
 - **How it showed.** The test expected no lost message in 3 restarts; got 23 (time in ms: count): {1662738: 7, 1672682:
   8, 1682669: 8}.
-- **Cause,** by reading. A fixed 30 ms reorder timeout (`data_buffer.h`, `data_buffer.cpp`).
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/track_loss_when_faster_route_returns.py`, an expected failure.
+- **Cause.** A fixed 30 ms reorder timeout (`data_buffer.h`, `data_buffer.cpp`).
+- **Fix.** A message that follows a gap waits until the missing one would have arrived on the backup route, whose delay
+  the catalog now states, or with the latency of the last delivered message, and 30 ms longer. Waiting until the
+  deadline was rejected: each real loss would then stall audio for up to 10 s. Cost: after a real loss, later messages
+  wait for the routes' difference.
+- **Test.** `DataTracksTest.LosesNothingWhenTheFasterRouteReturns`.

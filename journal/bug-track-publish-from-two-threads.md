@@ -5,6 +5,6 @@
   within its rates.
 - **How it showed.** The test expected no error; got 47 in 2993 calls: ['capture_time_us = 1658631837 is not later than
   that of the previous frame, 1658631935'].
-- **Cause,** by reading. The clock is read and the message published in two calls without a lock (`tracks.py`).
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/track_publish_from_two_threads.py`, an expected failure.
+- **Cause.** The clock is read and the message published in two calls without a lock (`tracks.py`).
+- **Fix.** The binding reads the clock and publishes under one lock.
+- **Test.** `test_another_thread_cannot_overtake_a_default_capture_time`.

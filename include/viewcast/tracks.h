@@ -27,7 +27,7 @@ typedef struct viewcast_track_client_options {
 
 typedef enum viewcast_track_state {
   VIEWCAST_TRACK_AVAILABLE = 0,
-  VIEWCAST_TRACK_BANDWIDTH = 1,   /* Every route passes an uplink whose share for tracks is full. */
+  VIEWCAST_TRACK_BANDWIDTH = 1,   /* Every route passes an uplink or downlink whose share for tracks is full. */
   VIEWCAST_TRACK_UNREACHABLE = 2, /* No route meets the deadline. */
   VIEWCAST_TRACK_OFF_AIR = 3      /* Its site sends nothing to other sites. */
 } viewcast_track_state;
@@ -77,8 +77,8 @@ VIEWCAST_API viewcast_result viewcast_track_client_get_space_clock(viewcast_trac
 /* Sends a message at once, or when a gateway answers before its deadline. capture_time_us must not be earlier than that
  * of the previous message, nor in the future.
  *
- * Fails with VIEWCAST_ERROR_LIMIT, and drops the message, while the track is more than 400 ms ahead of its declared
- * rates or the gateway has no room for it. A later call may succeed. */
+ * Fails with VIEWCAST_ERROR_LIMIT, and drops the message, while the track is more than 400 ms ahead of either declared
+ * rate or the gateway has no room for it. A later call may succeed. */
 VIEWCAST_API viewcast_result viewcast_track_client_publish_message(viewcast_track_client* client, const void* payload,
                                                                    size_t payload_size, int64_t capture_time_us);
 

@@ -4,6 +4,7 @@ import array
 import cmath
 import math
 import subprocess
+import threading
 import time
 
 from support import EXECUTABLE, SiteTestCase, run_program
@@ -91,6 +92,35 @@ class TrackTest(SiteTestCase):
         publisher = self.create_client("track-music", bits_per_second=100, messages_per_second=1)
         publisher.publish_message(bytes(8000))
         self.assertRaisesRegex(tracks.LimitError, "exceeds its bits_per_second = 100 ", publisher.publish_message, b"")
+
+    def test_each_declared_rate_is_enforced_by_itself(self):
+        for name, rates, size in [("music", (2_000_000, 1), 0), ("copy", (100, 500), 100)]:
+            publisher = self.create_client(f"track-{name}", bits_per_second=rates[0], messages_per_second=rates[1])
+            with self.subTest(name), self.assertRaises(tracks.LimitError):
+                for _ in range(20):
+                    publisher.publish_message(bytes(size))
+
+    def test_a_replaced_publisher_says_so(self):
+        older = self.create_client("track-music")
+        wait_until(lambda: older.get_connection_error() is None, older.get_connection_error)
+        self.create_client("track-music")
+        wait_until(lambda: "replaced" in str(older.get_connection_error()), older.get_connection_error)
+
+    def test_another_thread_cannot_overtake_a_default_capture_time(self):
+        publisher = self.create_client("track-music")
+        thread = threading.Thread(target=publisher.publish_message, args=[b"second"])
+
+        def get_time_before_other_thread():
+            del publisher.get_time_us
+            time_us = publisher.get_time_us() - 1
+            thread.start()
+            thread.join(0.2)
+            return time_us
+
+        publisher.get_time_us = get_time_before_other_thread
+        publisher.publish_message(b"first")
+        thread.join(TIMEOUT_S)
+        self.assertFalse(thread.is_alive())
 
     def test_a_rejected_message_leaves_no_gap_in_the_sequence(self):
         publisher = self.create_client("track-music", bits_per_second=32_000, messages_per_second=100)

@@ -20,6 +20,20 @@ TEST_F(ClientFaultsTest, ARestartedCameraIsReportedOfflineAndThenFlowsAtOnce) {
   EXPECT_EQ(count_missed_frames("v0", "a/0", 1, 5.5), 0);
 }
 
+TEST_F(ClientFaultsTest, FramesFromBeforeTheFirstConnectionLastUntilTheDeadlineOfTheSpace) {
+  scenario_.deadline_ms = 5000;
+  scenario_.sites[0].gateway_count = 1;
+  add_event(1, 1.1, scenario::CameraFault{"a/1"});
+  add_event(2, 1.5, scenario::CutGateway{.gateway_index = 0, .peers = scenario::CutGateway::Peers::kCameras});
+  start_scenario(7);
+  const auto count_received_frames = [this](Duration time) {
+    simulation_->run_until(time);
+    return simulation_->get_gateway_status(0, *simulation_->find_active_gateway(0)).cameras.at(1).frame_count;
+  };
+  const auto earlier_count = count_received_frames(2s);
+  EXPECT_GE(count_received_frames(6100ms) - earlier_count, (4 * 15) - 2);
+}
+
 TEST_F(ClientFaultsTest, DeliveryResumesAtTheLiveEdgeAfterAPauseOrRestart) {
   for (const auto signal : std::initializer_list<std::optional<Signal>>{{}, Signal::kStop, Signal::kKill}) {
     scenario_.events = {{2, 2, ViewerFault{0, signal}}};

@@ -134,6 +134,8 @@ class TrackClient(Client):
         )
         # A call invalidates the previous message or list, which another thread may be copying.
         self._result_lock = threading.Lock()
+        # Default capture times must reach the library in the order in which they were read.
+        self._publish_lock = threading.RLock()
 
     def get_time_us(self) -> int:
         return _get_time_us(self._get_handle())
@@ -147,9 +149,10 @@ class TrackClient(Client):
     def publish_message(self, payload: bytes | bytearray | memoryview, *, capture_time_us: int | None = None) -> None:
         """The default capture time is the current time."""
         data = bytes(memoryview(payload))
-        time_us = self.get_time_us() if capture_time_us is None else capture_time_us
-        _native.check_integer("capture_time_us", time_us, 1 << 63)
-        result = _publish_message(self._get_handle(), data, len(data), time_us)
+        with self._publish_lock:
+            time_us = self.get_time_us() if capture_time_us is None else capture_time_us
+            _native.check_integer("capture_time_us", time_us, 1 << 63)
+            result = _publish_message(self._get_handle(), data, len(data), time_us)
         if result == _ERROR_LIMIT:
             raise LimitError(_native.get_last_error().decode(errors="replace"))
         _native.check_result(result)

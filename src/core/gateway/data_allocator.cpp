@@ -17,6 +17,8 @@ constexpr int kMaxCopyCount = 4;
 struct Demand {
   DataAllocator::Edge* edge = nullptr;
   const DataNeighbor* neighbor = nullptr;
+  const DataTrackId* track = nullptr;
+  bool is_reserved = false;  // As the first subscription of a local track.
 };
 
 // On an otherwise idle link the copies are consecutive packets, so a burst that takes one may take the next.
@@ -41,7 +43,7 @@ void DataAllocator::allocate_copies(TimePoint now, BitRate reserved_rate, const 
       if (neighbor.subscriptions == nullptr) continue;
       for (const DataTrackId& track : neighbor.subscriptions->*tracks) {
         if (!selections.contains(track)) continue;
-        demands.push_back({.edge = &edges_[track][neighbor.site], .neighbor = &neighbor});
+        demands.push_back({.edge = &edges_[track][neighbor.site], .neighbor = &neighbor, .track = &track});
         demands.back().edge->wire_rate = selections.at(track).route.descriptor.get_wire_rate();
       }
     }
@@ -58,6 +60,12 @@ void DataAllocator::allocate_copies(TimePoint now, BitRate reserved_rate, const 
 
   std::vector<Demand> demands = list_demands(&DataSubscriptions::tracks);
   std::ranges::stable_partition(demands, [](const Demand& demand) { return demand.edge->is_admitted; });
+  unsubscribed_local_tracks_.clear();
+  for (const auto& [track, selection] : selections) {
+    if (selection.parent == SiteId::kNone) unsubscribed_local_tracks_.insert(track);
+  }
+  for (Demand& demand : demands) demand.is_reserved = unsubscribed_local_tracks_.erase(*demand.track) > 0;
+  std::ranges::stable_partition(demands, &Demand::is_reserved);
   auto all_edges = edges_ | std::views::values | std::views::join | std::views::values;
   for (Edge& edge : all_edges) edge = {.admission_time = edge.admission_time, .wire_rate = edge.wire_rate};
   for (const Demand& demand : demands) {
@@ -108,7 +116,7 @@ const DataAllocator::Edges& DataAllocator::get_edges(const DataTrackId& track) c
 }
 
 bool DataAllocator::can_admit(const DataTrackId& track, BitRate wire_rate, SiteId child) const {
-  if (wire_rate * kMinDataCopyCount <= unadmitted_rate_) return true;
+  if (wire_rate * kMinDataCopyCount <= unadmitted_rate_ || unsubscribed_local_tracks_.contains(track)) return true;
   const Edges& edges = get_edges(track);
   return edges.contains(child) && edges.at(child).is_admitted;
 }

@@ -1,6 +1,7 @@
 // Divides the uplink's share for data tracks among the sites that subscribe here, as copies of each packet.
 //
-// In order, while the share lasts: kMinDataCopyCount copies for the subscriptions that were admitted before, for new
+// In order, while the share lasts: kMinDataCopyCount copies for one subscription of each of the site's own tracks,
+// which DataPublishers has admitted on that condition, for the subscriptions that were admitted before, for new
 // ones, and for those that have just ended, whose site is still joining another parent; further copies on lossy links;
 // and one copy for each backup subscription. Only the first two can make the share count as full. Viewers outside the
 // studio get what remains: one copy for each subscription, the admitted ones first, and then a second.
@@ -44,6 +45,7 @@ class DataAllocator {
   BitRate unadmitted_rate_;
   BitRate idle_rate_;  // What all copies for sites leave of the share.
   std::map<DataTrackId, Edges> edges_;
+  std::set<DataTrackId> unsubscribed_local_tracks_;
   std::map<DataTrackId, ViewerCopyCounts> viewer_copy_counts_;
 };
 

@@ -20,7 +20,8 @@ void DataPublishers::receive_publication(PeerId peer, ByteSpan bytes) {
   } else {
     publication->start_time = context_.transport.to_local_time(peer, publication->start_time);
     publication->descriptor.epoch = publication->epoch;
-    publishers_.try_emplace(peer, Publisher{.publication = std::move(*publication), .track = track});
+    publishers_.try_emplace(
+        peer, Publisher{.publication = *publication, .track = track, .priority_time = publication->start_time});
   }
 }
 
@@ -33,6 +34,7 @@ std::vector<DataTrackDescriptor> DataPublishers::admit_tracks(TimePoint now, siz
   std::map<DataTrackId, PeerId> newest_peers;
   for (const PeerId peer : peers) newest_peers[publishers_.at(peer).track] = peer;
   for (auto& [peer, publisher] : publishers_) publisher.is_admitted = false;
+  std::ranges::stable_sort(peers, {}, [this](PeerId peer) { return publishers_.at(peer).priority_time; });
 
   std::vector<DataTrackDescriptor> tracks;
   for (const PeerId peer : peers) {
@@ -43,9 +45,18 @@ std::vector<DataTrackDescriptor> DataPublishers::admit_tracks(TimePoint now, siz
                       : find_admission_error(publisher.publication.descriptor, tracks, remote_track_count);
     publisher.is_admitted = grant.error.empty();
     if (publisher.is_admitted) tracks.push_back(publisher.publication.descriptor);
-    context_.send_state(now, peer, Topic::kDataGrant, grant);
+    send_grant(now, peer, std::move(grant));
+  }
+  for (auto& [peer, publisher] : publishers_) {
+    if (!publisher.is_admitted && context_.is_open_to_clients) publisher.priority_time = now;
   }
   return tracks;
+}
+
+void DataPublishers::send_grant(TimePoint now, PeerId peer, DataGrant grant) {
+  grant.deadline = context_.config.deadline;
+  grant.receipt = publishers_.at(peer).receipt;
+  context_.send_state(now, peer, Topic::kDataGrant, grant);
 }
 
 std::string DataPublishers::find_admission_error(const DataTrackDescriptor& descriptor,
@@ -70,6 +81,13 @@ std::string DataPublishers::find_admission_error(const DataTrackDescriptor& desc
       reserved_rate.to_bps() / 1e3, descriptor.bits_per_second, descriptor.messages_per_second);
 }
 
+bool DataPublishers::acknowledge_duplicate(TimePoint now, PeerId peer, const DataPacket& packet) {
+  const auto entry = publishers_.find(peer);
+  if (entry == publishers_.end() || !entry->second.receipt.has_number(packet.packet_number)) return false;
+  if (entry->second.is_admitted) send_grant(now, peer);
+  return true;
+}
+
 bool DataPublishers::accept_packet(TimePoint now, PeerId peer, const DataPacket& packet) {
   const auto entry = publishers_.find(peer);
   if (entry == publishers_.end()) return false;
@@ -80,8 +98,14 @@ bool DataPublishers::accept_packet(TimePoint now, PeerId peer, const DataPacket&
   const BitRate rate = publisher.publication.descriptor.get_wire_rate();
   // The limit applies to the start of a message, as it does in the publisher.
   const size_t earlier_size = get_data_wire_size(packet.track.name, packet.fragment_index * kDataFragmentSize);
-  return charge_data_bytes(publisher.bucket, now, get_data_wire_size(packet.track.name, packet.payload.size()), rate,
-                           (2 * kMaxDataBurst) + rate.get_transfer_time(static_cast<double>(earlier_size)));
+  const Duration max_burst =
+      get_max_gateway_data_burst(context_.config.deadline) + rate.get_transfer_time(static_cast<double>(earlier_size));
+  const size_t wire_size = get_data_wire_size(packet.track.name, packet.payload.size());
+  if (!charge_data_bytes(publisher.bucket, now, wire_size, rate, max_burst)) return false;
+  const bool changes_gaps = packet.packet_number != publisher.receipt.next_number;
+  publisher.receipt.record_number(packet.packet_number);
+  if (changes_gaps) send_grant(now, peer);
+  return true;
 }
 
 }  // namespace viewcast

@@ -1,7 +1,8 @@
 // The site's publishers of data tracks: which of them are admitted, and whether each keeps to its declared rate.
 //
 // Of the publishers with one credential, the newest counts. Tracks are admitted oldest first, while the uplink's share
-// could carry all of them to one other site. Every gateway of the site decides this by itself, with the same result.
+// could carry all of them to one other site. A track that was refused or silent counts as new, so it displaces no
+// other. Every gateway of the site decides this by itself, with the same result.
 #pragma once
 
 #include <map>
@@ -25,7 +26,9 @@ class DataPublishers {
   void remove_peer(PeerId peer) { publishers_.erase(peer); }
   // Answers every publisher, and returns the admitted tracks.
   std::vector<DataTrackDescriptor> admit_tracks(TimePoint now, size_t remote_track_count);
-  // Whether the packet is of the peer's own admitted track, and within its rate.
+  // Acknowledges a packet that the peer has sent before, and returns whether this is one.
+  bool acknowledge_duplicate(TimePoint now, PeerId peer, const DataPacket& packet);
+  // Whether the packet is of the peer's own admitted track, and within its rate. It must not be a duplicate.
   bool accept_packet(TimePoint now, PeerId peer, const DataPacket& packet);
 
  private:
@@ -33,9 +36,12 @@ class DataPublishers {
     DataPublication publication;  // Its start_time is on this gateway's clock.
     DataTrackId track;
     bool is_admitted = false;
+    TimePoint priority_time;  // Its start, or the last time at which it was not admitted.
+    DataReceipt receipt;
     LeakyBucket bucket;
   };
 
+  void send_grant(TimePoint now, PeerId peer, DataGrant grant = {});
   [[nodiscard]] std::string find_admission_error(const DataTrackDescriptor& descriptor,
                                                  std::span<const DataTrackDescriptor> admitted_tracks,
                                                  size_t remote_track_count) const;

@@ -2,7 +2,7 @@
 //
 // A site advertises its fastest route of each track to every neighbour, with the sites on it, so no route has a loop.
 // It also selects a backup route that shares no relay with the first, which covers the failure of a relay or a link
-// while the routes converge.
+// while the routes converge. If every neighbour's fastest route shares one, a neighbour's own backup route serves.
 #pragma once
 
 #include <map>
@@ -31,6 +31,8 @@ class DataRouter {
     DataRoute route;
     SiteId parent = SiteId::kNone;  // kNone for a track of this site.
     SiteId backup_parent = SiteId::kNone;
+    // The backup route continues that of backup_parent, which may then be the same site as `parent`.
+    bool is_backup_indirect = false;
   };
   using Selections = std::map<DataTrackId, Selection>;
 
@@ -47,11 +49,16 @@ class DataRouter {
     const DataRoute* route = nullptr;  // As the parent advertises it.
     DataTrackState state = DataTrackState::kAvailable;
     Duration delay{};
+    bool is_indirect = false;  // It continues the parent's backup route.
+
+    [[nodiscard]] const std::vector<SiteId>& get_path() const { return is_indirect ? route->backup_path : route->path; }
   };
 
   [[nodiscard]] std::map<DataTrackId, std::vector<Candidate>> list_candidates(std::span<const DataNeighbor> neighbors,
                                                                               Duration deadline) const;
+  static Candidate find_best_candidate(std::span<const Candidate> candidates, SiteId incumbent);
   static Selection select_route(std::vector<Candidate> candidates, const Selection& previous);
+  static void select_backup_route(std::vector<Candidate> candidates, const Selection& previous, Selection& selection);
 
   SiteId site_;
   Selections selections_;

@@ -2,14 +2,14 @@
 
 #include "core/gateway/access_control.h"
 #include "core/gateway/data_publishers.h"
-#include "core/gateway/election.h"
+#include "core/gateway/election_timeout.h"
 
 namespace viewcast {
 namespace {
 
 constexpr Duration kCopySpacing = 3ms;
 // Covers the time between the active gateway's crash and the takeover.
-constexpr Duration kRetentionTime = 2 * Election::kActiveTimeout;
+constexpr Duration kRetentionTime = 2 * ElectionTimeout::kMaxTimeout;
 constexpr size_t kMaxRetainedPacketCount = 4096;
 // Two of a standby's heartbeats.
 constexpr Duration kStandbyTimeout = 2600ms;
@@ -36,16 +36,19 @@ void DataSender::send_packet(TimePoint now, const DataPacket& packet, ByteVector
       std::make_shared<Packet>(Packet{.track = packet.track,
                                       .earliest_capture_time = packet.capture_time - packet.clock_error,
                                       .receive_time = now,
+                                      .expiry_time = packet.capture_time + context_.config.deadline,
                                       .wire_size = get_data_wire_size(packet.track.name, packet.payload.size()),
                                       .bytes = std::move(bytes)}));
 }
 
 TimePoint DataSender::advance(TimePoint now) {
-  while (!packets_.empty() && now > packets_.front()->receive_time + kRetentionTime) packets_.pop_front();
   if (context_.is_serving()) {
-    for (const auto& packet : packets_) schedule_copies(now, packet);
+    for (const auto& packet : packets_) {
+      if (now <= packet->expiry_time) schedule_copies(now, packet);
+    }
     packets_.clear();
   }
+  while (!packets_.empty() && now > packets_.front()->receive_time + kRetentionTime) packets_.pop_front();
   for (; !copies_.empty() && copies_.begin()->first <= now; copies_.erase(copies_.begin())) {
     const Copy& copy = copies_.begin()->second;
     context_.transport.send_event(now, copy.peer, Topic::kDataPacket, copy.packet->bytes, /*is_redundant=*/false);
@@ -68,7 +71,8 @@ void DataSender::schedule_copies(TimePoint now, const std::shared_ptr<const Pack
 void DataSender::schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer,
                                int copy_index) {
   if (context_.access->may_send(peer, packet->track.site, std::nullopt, packet->earliest_capture_time) &&
-      charge_data_bytes(bucket_, now, packet->wire_size, get_reserved_data_rate(context_.config), 2 * kMaxDataBurst)) {
+      charge_data_bytes(bucket_, now, packet->wire_size, get_reserved_data_rate(context_.config),
+                        get_max_gateway_data_burst(context_.config.deadline))) {
     copies_.emplace(now + (copy_index * kCopySpacing), Copy{.packet = packet, .peer = peer});
   }
 }

@@ -32,6 +32,7 @@ class DataSender {
     DataTrackId track;
     TimePoint earliest_capture_time;
     TimePoint receive_time;
+    TimePoint expiry_time;
     size_t wire_size = 0;
     ByteVector bytes;
   };

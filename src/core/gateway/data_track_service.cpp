@@ -20,6 +20,10 @@ bool has_valid_names(std::span<const DataTrackId> tracks) {
   return std::ranges::all_of(tracks, is_valid_name, &DataTrackId::name);
 }
 
+bool is_valid_pattern(const DataTrackId& pattern) {
+  return pattern.name == kDataWildcard || is_valid_name(pattern.name);
+}
+
 }  // namespace
 
 DataTrackService::DataTrackService(GatewayContext& context, const NeighborTable& neighbors)
@@ -49,11 +53,17 @@ bool DataTrackService::receive_state(PeerId peer, Topic topic, ByteSpan bytes) {
   } else if (topic == Topic::kDataRequest) {
     const auto request = decode_message<DataRequest>(bytes);
     if (!request || request->tracks.size() > kMaxDataTrackCount || !has_valid_names(request->tracks)) return false;
+    if (request->patterns.size() > kMaxDataTrackCount || !std::ranges::all_of(request->patterns, is_valid_pattern))
+      return false;
     subscribers_[peer] = {request->tracks.begin(), request->tracks.end()};
+    patterns_[peer] = {request->patterns.begin(), request->patterns.end()};
+    apply_patterns(peer);
   } else if (topic == Topic::kDataSubscriptions) {
     auto message = decode_message<DataSubscriptions>(bytes);
     if (!message || message->tracks.size() + message->backup_tracks.size() > kMaxDataTrackCount) return false;
     if (!has_valid_names(message->tracks) || !has_valid_names(message->backup_tracks)) return false;
+    if (message->dual_route_tracks.size() > kMaxDataTrackCount || !has_valid_names(message->dual_route_tracks))
+      return false;
     remote_gateways_[peer].subscriptions = std::move(message);
   } else {
     std::optional<DataCatalog> catalog = parse_data_catalog(bytes);
@@ -69,9 +79,23 @@ void DataTrackService::remove_peer(PeerId peer) {
   dancers_.remove_peer(peer);
   remote_gateways_.erase(peer);
   subscribers_.erase(peer);
+  patterns_.erase(peer);
+}
+
+void DataTrackService::apply_patterns(PeerId peer, const DataTrackId& track) {
+  std::set<DataTrackId>& tracks = subscribers_.at(peer);
+  if (tracks.size() < kMaxDataTrackCount && matches_data_pattern(patterns_.at(peer), track) &&
+      context_.access->is_permitted(peer, track.site)) {
+    tracks.insert(track);
+  }
+}
+
+void DataTrackService::apply_patterns(PeerId peer) {
+  for (const DataTrackId& track : std::views::keys(router_.get_selections())) apply_patterns(peer, track);
 }
 
 void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket packet) {
+  if (publishers_.acknowledge_duplicate(now, peer, packet)) return;
   if (!authorize_packet(now, peer, packet)) {
     ++context_.rejections.unauthorized_message_count;
     return;
@@ -109,7 +133,11 @@ bool DataTrackService::authorize_packet(TimePoint now, PeerId peer, const DataPa
 
 bool DataTrackService::record_packet(TimePoint now, const DataPacket& packet) {
   const std::pair key(packet.track, packet.epoch);
-  if (epochs_.size() == kMaxEpochCount && !epochs_.contains(key)) return false;
+  if (!epochs_.contains(key)) {
+    if (epochs_.size() == kMaxEpochCount) return false;
+    // A sibling's packet may precede the track's admission here.
+    for (const PeerId peer : std::views::keys(patterns_)) apply_patterns(peer, packet.track);
+  }
   Epoch& epoch = epochs_[key];
   if (!epoch.window.is_acceptable(packet.packet_number)) return false;
   epoch.window.record_number(packet.packet_number);
@@ -147,6 +175,7 @@ void DataTrackService::update_tracks(TimePoint now) {
 
   const std::vector<DataNeighbor> neighbors = list_neighbors(now, sessions);
   router_.select_routes(local_tracks, neighbors, context_.config.deadline);
+  for (const PeerId peer : std::views::keys(patterns_)) apply_patterns(peer);
   allocator_.allocate_copies(now, get_reserved_data_rate(context_.config), router_.get_selections(), neighbors);
   allocator_.allocate_viewer_copies(list_outside_requests(now));
   // A packet overtakes the frames in this process, and not those that pacing has queued in the network.
@@ -154,7 +183,7 @@ void DataTrackService::update_tracks(TimePoint now) {
       std::ranges::any_of(std::views::keys(router_.get_selections()), [this](const DataTrackId& track) {
         return track.name != kDancerTrackName && !allocator_.get_edges(track).empty();
       }));
-  std::map<SiteId, DataSubscriptions> subscriptions = make_subscriptions(now);
+  std::map<SiteId, DataSubscriptions> subscriptions = make_subscriptions(now, neighbors);
   for (const auto& [site, peers] : sessions) {
     const PeerId link_peer = neighbors_.get_link_peer(site);
     if (link_peer != PeerId::kNone) sender_.set_link(now, site, link_peer, peers);
@@ -225,8 +254,10 @@ std::vector<DataNeighbor> DataTrackService::list_neighbors(TimePoint now, const 
   return neighbors;
 }
 
-// Only a site's own subscribers get a backup route. Two relays could otherwise keep each other subscribed forever.
-std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoint now) const {
+// A backup route serves only subscribers of this site or of a neighbour. Two relays could otherwise keep each other
+// subscribed forever.
+std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoint now,
+                                                                         std::span<const DataNeighbor> neighbors) {
   std::set<DataTrackId> requested_tracks;
   for (const auto& [peer, tracks] : subscribers_) {
     if (!is_client_alive(now, context_, peer)) continue;
@@ -234,9 +265,20 @@ std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoi
       if (context_.access->is_permitted(peer, track.site)) requested_tracks.insert(track);
     }
   }
+  std::set<DataTrackId> dual_route_tracks;
+  for (const DataNeighbor& neighbor : neighbors) {
+    if (neighbor.subscriptions == nullptr) continue;
+    for (const DataTrackId& track : neighbor.subscriptions->dual_route_tracks) {
+      if (allocator_.get_edges(track).contains(neighbor.site)) dual_route_tracks.insert(track);
+    }
+  }
+  downlink_.admit_tracks(context_.config.downlink_capacity, router_.get_selections(), [&](const DataTrackId& track) {
+    if (requested_tracks.contains(track) || dancers_.needs_track(track)) return DataDownlink::Demand::kLocal;
+    return allocator_.get_edges(track).empty() ? DataDownlink::Demand::kNone : DataDownlink::Demand::kRelay;
+  });
   std::map<SiteId, DataSubscriptions> subscriptions;
   for (const auto& [track, selection] : router_.get_selections()) {
-    if (selection.parent == SiteId::kNone || selection.route.state != DataTrackState::kAvailable) continue;
+    if (!downlink_.is_admitted(track)) continue;
     const auto edges = std::views::values(allocator_.get_edges(track));
     const bool is_requested = requested_tracks.contains(track);
     if (is_requested || dancers_.needs_track(track) || std::ranges::any_of(edges, &DataAllocator::Edge::is_admitted)) {
@@ -244,9 +286,11 @@ std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoi
     } else if (!edges.empty()) {
       subscriptions[selection.parent].backup_tracks.push_back(track);
     }
-    if (is_requested && selection.backup_parent != SiteId::kNone) {
-      subscriptions[selection.backup_parent].backup_tracks.push_back(track);
-    }
+    const bool needs_backup = is_requested || (dual_route_tracks.contains(track) && !selection.is_backup_indirect);
+    if (!needs_backup || selection.backup_parent == SiteId::kNone) continue;
+    DataSubscriptions& backup = subscriptions[selection.backup_parent];
+    if (selection.backup_parent != selection.parent) backup.backup_tracks.push_back(track);
+    if (selection.is_backup_indirect) backup.dual_route_tracks.push_back(track);
   }
   return subscriptions;
 }
@@ -254,8 +298,13 @@ std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoi
 DataCatalog DataTrackService::make_catalog(SiteId site) const {
   DataCatalog catalog;
   for (const auto& [track, selection] : router_.get_selections()) {
-    if (std::ranges::count(selection.route.path, site) > 0) continue;
+    const std::vector<SiteId>& backup_path = selection.route.backup_path;
+    const bool offers_backup = !backup_path.empty() && std::ranges::count(backup_path, site) == 0;
+    if (std::ranges::count(selection.route.path, site) > 0 && !offers_backup) continue;
     DataRoute& route = catalog.routes.emplace_back(selection.route);
+    if (track.site != context_.site && !downlink_.can_admit(track, route.descriptor.get_wire_rate())) {
+      route.state = std::max(route.state, DataTrackState::kBandwidth);
+    }
     if (site == context_.site) continue;
     if (track.site == context_.site && context_.access->is_off_air(std::nullopt)) route.state = DataTrackState::kOffAir;
     if (!allocator_.can_admit(track, route.descriptor.get_wire_rate(), site)) {

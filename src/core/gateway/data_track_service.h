@@ -9,6 +9,7 @@
 #include <set>
 
 #include "core/gateway/dancer_service.h"
+#include "core/gateway/data_downlink.h"
 #include "core/gateway/data_publishers.h"
 #include "core/gateway/data_sender.h"
 #include "core/gateway/neighbor_table.h"
@@ -48,9 +49,15 @@ class DataTrackService {
   // Returns false for a duplicate.
   bool record_packet(TimePoint now, const DataPacket& packet);
 
+  // Subscribes `peer` to the track if one of its patterns matches, before it learns of the track from the catalog.
+  void apply_patterns(PeerId peer, const DataTrackId& track);
+  void apply_patterns(PeerId peer);
+
   void update_tracks(TimePoint now);
   [[nodiscard]] std::vector<DataNeighbor> list_neighbors(TimePoint now, const SiteSessions& sessions) const;
-  [[nodiscard]] std::map<SiteId, DataSubscriptions> make_subscriptions(TimePoint now) const;
+  // Also updates downlink_.
+  [[nodiscard]] std::map<SiteId, DataSubscriptions> make_subscriptions(TimePoint now,
+                                                                       std::span<const DataNeighbor> neighbors);
   [[nodiscard]] std::vector<DataAllocator::ViewerRequest> list_outside_requests(TimePoint now) const;
   // For a neighbour, or with this site for its viewers.
   [[nodiscard]] DataCatalog make_catalog(SiteId site) const;
@@ -61,11 +68,13 @@ class DataTrackService {
   DataPublishers publishers_;
   DataRouter router_;
   DataAllocator allocator_;
+  DataDownlink downlink_;
   DataSender sender_;
   DancerService dancers_;
 
   std::map<PeerId, RemoteGateway> remote_gateways_;
   std::map<PeerId, std::set<DataTrackId>> subscribers_;
+  std::map<PeerId, std::set<DataTrackId>> patterns_;
   std::vector<PeerId> siblings_;
   std::map<std::pair<DataTrackId, uint32_t>, Epoch> epochs_;
   bool is_in_use_ = false;  // Since the first message about a track.

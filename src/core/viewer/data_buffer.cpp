@@ -43,7 +43,9 @@ TimePoint DataBuffer::get_release_time(Duration deadline) const {
   const DataMessage& message = entry->message;
   const bool follows_gap =
       last_message_ && last_message_->epoch == message.epoch && last_message_->sequence + 1 != message.sequence;
-  return std::min(entry->completion_time + (follows_gap ? kReorderTimeout : 0ms),
+  const TimePoint copy_time =
+      std::max(entry->completion_time + backup_lag_, message.timing.capture_time + last_latency_);
+  return std::min(follows_gap ? copy_time + kReorderTimeout : entry->completion_time,
                   message.timing.earliest_time + deadline - kWakeupMargin);
 }
 
@@ -59,6 +61,7 @@ std::optional<DataMessage> DataBuffer::take_message(TimePoint now, Duration dead
       message.timing.capture_time = std::max(message.timing.capture_time, last_message_->timing.capture_time);
     }
     last_message_ = message;
+    last_latency_ = entry.completion_time - message.timing.capture_time;
     if (now > message.timing.earliest_time + deadline) continue;
     for (const auto& [index, bytes] : entry.fragments)
       message.payload.insert(message.payload.end(), bytes.begin(), bytes.end());

@@ -1,7 +1,8 @@
 // Turns the packets of one data track into whole messages, in order, without duplicates and within the deadline.
 //
-// A message is released as soon as it is complete, unless one before it is missing. It then waits kReorderTimeout for a
-// later copy of that one, which is dropped if it arrives afterwards.
+// A message is released as soon as it is complete, unless one before it is missing. It then waits until a copy of that
+// one would have arrived on the backup route or on the route of the last message, and kReorderTimeout longer. A copy
+// that arrives afterwards is dropped.
 #pragma once
 
 #include <deque>
@@ -26,6 +27,8 @@ class DataBuffer {
   static constexpr size_t kMaxMessageCount = 512;
 
   void receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing);
+  // How much longer the backup route takes than the fastest.
+  void set_backup_lag(Duration lag) { backup_lag_ = std::max(lag, 0us); }
   // When take_message is next due, or kNever.
   [[nodiscard]] TimePoint get_release_time(Duration deadline) const;
   std::optional<DataMessage> take_message(TimePoint now, Duration deadline);
@@ -43,6 +46,8 @@ class DataBuffer {
 
   std::deque<Entry> entries_;                // In capture order.
   std::optional<DataMessage> last_message_;  // The newest that was taken or dropped, without its payload.
+  Duration last_latency_{};                  // Of last_message_, from its capture to its completion.
+  Duration backup_lag_{};
 };
 
 }  // namespace viewcast

@@ -8,7 +8,6 @@
 namespace viewcast {
 namespace {
 
-constexpr std::string_view kWildcard = "*";
 constexpr size_t kMaxDescriptorCount = 32;
 
 std::optional<DataTrackId> parse_pattern(std::string_view pattern) {
@@ -17,10 +16,10 @@ std::optional<DataTrackId> parse_pattern(std::string_view pattern) {
   const std::string_view site_name = pattern.substr(0, separator);
   const std::string_view track_name = pattern.substr(separator + 1);
   for (const std::string_view name : {site_name, track_name}) {
-    if (name != kWildcard && !is_valid_name(name)) return std::nullopt;
+    if (name != kDataWildcard && !is_valid_name(name)) return std::nullopt;
   }
   DataTrackId id = make_data_track_id(site_name, track_name);
-  if (site_name == kWildcard) id.site = SiteId::kNone;
+  if (site_name == kDataWildcard) id.site = SiteId::kNone;
   return id;
 }
 
@@ -35,7 +34,7 @@ const char* get_state_name(DataTrackState state) {
 const DataTrackDescriptor* DataSubscriber::Track::find_descriptor(uint32_t epoch) const {
   const auto descriptor = std::ranges::find(descriptors, std::optional(epoch), &DataTrackDescriptor::epoch);
   if (descriptor != descriptors.end()) return &*descriptor;
-  return descriptors.front().epoch ? nullptr : &descriptors.front();
+  return descriptors.empty() || descriptors.front().epoch ? nullptr : &descriptors.front();
 }
 
 void DataSubscriber::Track::add_descriptor(const DataTrackDescriptor& descriptor) {
@@ -78,6 +77,8 @@ void DataSubscriber::receive_state(PeerId gateway, Topic topic, ByteSpan value) 
 }
 
 void DataSubscriber::receive_packet(TimePoint now, PeerId gateway, DataPacket packet, const CaptureStamp& local_stamp) {
+  if (tracks_.size() < kMaxDataTrackCount && matches_data_pattern(patterns_, packet.track))
+    tracks_[packet.track].is_subscribed = true;
   const auto track = tracks_.find(packet.track);
   if (track == tracks_.end() || !track->second.is_subscribed) return;
   const FrameInfo info{.track = {.site = packet.track.site},
@@ -98,7 +99,7 @@ void DataSubscriber::advance(TimePoint now, PeerId active_gateway, Duration dead
   const auto active_catalog = catalogs_.find(active_gateway);
   if (active_catalog != catalogs_.end() && active_catalog->second) catalog_ = active_catalog->second;
   update_tracks();
-  DataRequest request;
+  DataRequest request{.patterns = {patterns_.begin(), patterns_.end()}};
   for (auto& [id, track] : tracks_) {
     if (track.is_subscribed) request.tracks.push_back(id);
     for (auto& [packet, timing] : std::exchange(track.pending_packets, {}))
@@ -109,28 +110,22 @@ void DataSubscriber::advance(TimePoint now, PeerId active_gateway, Duration dead
 }
 
 void DataSubscriber::update_tracks() {
-  if (!catalog_) return;
   for (auto& [id, track] : tracks_) {
     track.is_listed = false;
-    track.is_subscribed = matches_pattern(id);
+    track.is_subscribed = matches_data_pattern(patterns_, id);
     if (!track.is_subscribed) track.discard_messages();
   }
+  if (!catalog_) return;
   for (const DataRoute& route : catalog_->routes) {
     const DataTrackId id = route.descriptor.get_id();
-    if (!matches_pattern(id)) continue;
+    if (!matches_data_pattern(patterns_, id)) continue;
     Track& track = tracks_[id];
     track.add_descriptor(route.descriptor);
+    track.buffer.set_backup_lag(route.backup_delay - route.delay);
     track.is_listed = track.is_subscribed = true;
   }
   if (tracks_.size() > kMaxDataTrackCount)
     std::erase_if(tracks_, [](const auto& entry) { return !entry.second.is_listed; });
-}
-
-bool DataSubscriber::matches_pattern(const DataTrackId& track) const {
-  return std::ranges::any_of(patterns_, [&track](const DataTrackId& pattern) {
-    return (pattern.site == SiteId::kNone || pattern.site == track.site) &&
-           (pattern.name == kWildcard || pattern.name == track.name);
-  });
 }
 
 std::optional<std::string> DataSubscriber::set_patterns(std::span<const std::string> patterns) {
@@ -138,15 +133,15 @@ std::optional<std::string> DataSubscriber::set_patterns(std::span<const std::str
     return "tracks has " + std::to_string(patterns.size()) + " entries; the limit is " +
            std::to_string(kMaxDataTrackCount);
   }
-  std::vector<DataTrackId> parsed_patterns;
-  for (const std::string& pattern : patterns) {
+  std::set<DataTrackId> parsed_patterns;
+  for (size_t index = 0; index < patterns.size(); ++index) {
+    const std::string& pattern = patterns[index];
     std::optional<DataTrackId> id = parse_pattern(pattern);
     if (!id) {
-      return "tracks[" + std::to_string(parsed_patterns.size()) + "] = \"" +
-             pattern.substr(0, (2 * kMaxNameLength) + 1) +
+      return "tracks[" + std::to_string(index) + "] = \"" + pattern.substr(0, (2 * kMaxNameLength) + 1) +
              "\" is not of the form SITE/NAME, where either part may be *";
     }
-    parsed_patterns.push_back(std::move(*id));
+    parsed_patterns.insert(std::move(*id));
   }
   patterns_ = std::move(parsed_patterns);
   update_tracks();

@@ -1,7 +1,7 @@
 // Subscribes to data tracks, for any transport. It matches the application's patterns against the active gateway's
 // catalog, requests the result from every gateway of the site, and takes packets from any of them.
 //
-// Packets and catalogs travel independently. So a packet of a restarted publisher waits until a catalog has that
+// Packets and catalogs travel independently. So a packet of a new publisher waits until a catalog has that
 // publisher's descriptor, and earlier descriptors are kept for the messages that are still in transit.
 #pragma once
 
@@ -58,7 +58,6 @@ class DataSubscriber {
     void discard_messages();
   };
 
-  [[nodiscard]] bool matches_pattern(const DataTrackId& track) const;
   void update_tracks();
 
   SiteId site_;
@@ -68,7 +67,7 @@ class DataSubscriber {
   std::optional<DataCatalog> catalog_;
   PeerId active_gateway_ = PeerId::kNone;
   Duration deadline_{};
-  std::vector<DataTrackId> patterns_;  // SiteId::kNone and the name "*" match all.
+  std::set<DataTrackId> patterns_;  // As in DataRequest.
   std::map<DataTrackId, Track> tracks_;
   bool is_request_stale_ = false;
 };

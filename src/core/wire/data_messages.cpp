@@ -1,5 +1,8 @@
 #include "core/wire/data_messages.h"
 
+#include <algorithm>
+#include <utility>
+
 #include "core/wire/codec.h"
 
 namespace viewcast {
@@ -21,6 +24,12 @@ DataTrackId make_data_track_id(std::string_view site_name, std::string_view trac
     if (letter >= 'A' && letter <= 'Z') letter = static_cast<char>(letter - 'A' + 'a');
   }
   return id;
+}
+
+bool matches_data_pattern(const std::set<DataTrackId>& patterns, const DataTrackId& track) {
+  return std::ranges::any_of(std::array{track.site, SiteId::kNone}, [&](SiteId site) {
+    return patterns.contains({site, track.name}) || patterns.contains({site, std::string(kDataWildcard)});
+  });
 }
 
 std::optional<std::string> DataTrackDescriptor::find_error() const {
@@ -65,11 +74,30 @@ std::optional<DataPacket> parse_data_packet(ByteSpan bytes) {
   return packet;
 }
 
+bool DataReceipt::has_number(uint64_t number) const {
+  return number < next_number &&
+         std::ranges::none_of(
+             gaps, [number](const Gap& gap) { return number >= gap.first_number && number < gap.end_number; });
+}
+
+void DataReceipt::record_number(uint64_t number) {
+  if (number >= next_number) {
+    gaps.push_back({next_number, number});
+    next_number = number + 1;
+  } else {
+    const auto gap = std::ranges::upper_bound(gaps, number, {}, &Gap::end_number);
+    gaps.insert(gap, Gap{std::exchange(gap->first_number, number + 1), number});
+  }
+  std::erase_if(gaps, [](const Gap& gap) { return gap.first_number == gap.end_number; });
+  if (gaps.size() > kMaxGapCount) gaps.erase(gaps.begin());
+}
+
 std::optional<DataCatalog> parse_data_catalog(ByteSpan bytes) {
   std::optional<DataCatalog> catalog = decode_message<DataCatalog>(bytes);
   if (!catalog || catalog->routes.size() > kMaxDataTrackCount) return std::nullopt;
   for (DataRoute& route : catalog->routes) {
-    if (route.descriptor.find_error() || !is_valid_clock_error(route.delay) || route.path.size() > kMaxDataHopCount) {
+    if (route.descriptor.find_error() || !is_valid_clock_error(route.delay) || route.path.size() > kMaxDataHopCount ||
+        !is_valid_clock_error(route.backup_delay) || route.backup_path.size() > kMaxDataHopCount) {
       return std::nullopt;
     }
     if (route.state > DataTrackState::kOffAir) route.state = DataTrackState::kUnreachable;

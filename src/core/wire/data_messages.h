@@ -4,6 +4,7 @@
 
 #include <array>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,11 @@ struct DataTrackId {
 // Ignores letter case.
 DataTrackId make_data_track_id(std::string_view site_name, std::string_view track_name);
 
+inline constexpr std::string_view kDataWildcard = "*";
+
+// `patterns` are as in DataRequest.
+bool matches_data_pattern(const std::set<DataTrackId>& patterns, const DataTrackId& track);
+
 struct DataTrackDescriptor {
   std::string site_name;
   std::string name;
@@ -66,8 +72,12 @@ constexpr size_t count_data_fragments(size_t payload_size) {
   return payload_size == 0 ? 1 : (payload_size + kDataFragmentSize - 1) / kDataFragmentSize;
 }
 
-// A publisher may be this far ahead of its declared rate. Gateways allow twice as much, for the jitter on the way.
+// A publisher may be this far ahead of its declared rates.
 inline constexpr Duration kMaxDataBurst = 400ms;
+// Gateways also allow for the jitter on the way, and for a backlog that is still within the deadline.
+constexpr Duration get_max_gateway_data_burst(Duration deadline) {
+  return kMaxDataBurst + std::max(kMaxDataBurst, deadline);
+}
 
 // Returns false, and charges nothing, while `bucket` holds more than max_burst.
 bool charge_data_bytes(LeakyBucket& bucket, TimePoint now, size_t wire_size, BitRate rate, Duration max_burst);
@@ -113,17 +123,41 @@ struct DataPublication {
   static auto tie_fields(auto& self) { return std::tie(self.descriptor, self.epoch, self.start_time); }
 };
 
+// Which packet numbers of a publisher a gateway has received.
+struct DataReceipt {
+  // Past this, the lowest gap counts as received.
+  static constexpr size_t kMaxGapCount = 16;
+
+  struct Gap {
+    uint64_t first_number = 0;
+    uint64_t end_number = 0;  // Exclusive.
+
+    static auto tie_fields(auto& self) { return std::tie(self.first_number, self.end_number); }
+  };
+
+  uint64_t next_number = 1;  // Follows the highest one.
+  std::vector<Gap> gaps;     // In ascending order.
+
+  [[nodiscard]] bool has_number(uint64_t number) const;
+  // has_number must be false.
+  void record_number(uint64_t number);
+  static auto tie_fields(auto& self) { return std::tie(self.next_number, self.gaps); }
+};
+
 struct DataGrant {
   bool is_replaced = false;  // A newer publisher has the credential.
   std::string error;         // Empty if the track is admitted.
+  // A gateway before 0.4.0 omits these two.
+  std::optional<Duration> deadline;
+  std::optional<DataReceipt> receipt;
 
-  static auto tie_fields(auto& self) { return std::tie(self.is_replaced, self.error); }
+  static auto tie_fields(auto& self) { return std::tie(self.is_replaced, self.error, self.deadline, self.receipt); }
 };
 
 // Best first. An unknown value counts as kUnreachable.
 enum class DataTrackState : uint8_t {
   kAvailable,
-  kBandwidth,    // Every route passes an uplink whose share for data tracks is full.
+  kBandwidth,    // Every route passes a link whose share for data tracks is full.
   kUnreachable,  // No route meets the deadline.
   kOffAir,
 };
@@ -132,10 +166,14 @@ enum class DataTrackState : uint8_t {
 struct DataRoute {
   DataTrackDescriptor descriptor;
   DataTrackState state = DataTrackState::kAvailable;
-  Duration delay{};          // From the source's gateway to the sender.
-  std::vector<SiteId> path;  // The sites before the sender, the source first.
+  Duration delay{};                 // From the source's gateway to the sender.
+  std::vector<SiteId> path;         // The sites before the sender, the source first.
+  Duration backup_delay{};          // Of the sender's backup route; 0 without one.
+  std::vector<SiteId> backup_path;  // Empty unless the sender offers that route: see DataSubscriptions.
 
-  static auto tie_fields(auto& self) { return std::tie(self.descriptor, self.state, self.delay, self.path); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.descriptor, self.state, self.delay, self.path, self.backup_delay, self.backup_path);
+  }
 };
 
 struct DataCatalog {
@@ -154,15 +192,19 @@ struct DataSubscriptions {
 
   std::vector<DataTrackId> tracks;
   std::vector<DataTrackId> backup_tracks;  // One copy of each, if the receiver has room.
+  // Of the tracks above, those that the receiver is to get on its own backup route too.
+  std::vector<DataTrackId> dual_route_tracks;
 
-  static auto tie_fields(auto& self) { return std::tie(self.tracks, self.backup_tracks); }
+  static auto tie_fields(auto& self) { return std::tie(self.tracks, self.backup_tracks, self.dual_route_tracks); }
 };
 
 // Also asks for the DataCatalog.
 struct DataRequest {
   std::vector<DataTrackId> tracks;
+  // A new track that matches one is sent from its first message on. SiteId::kNone and kDataWildcard match all.
+  std::vector<DataTrackId> patterns;
 
-  static auto tie_fields(auto& self) { return std::tie(self.tracks); }
+  static auto tie_fields(auto& self) { return std::tie(self.tracks, self.patterns); }
 };
 
 }  // namespace viewcast

@@ -25,6 +25,10 @@ class PublisherProgram final : public Program, Endpoint {
   Duration advance(Duration now) override {
     if (now < source_.start_time) return source_.start_time;
     if (now >= source_.end_time) return now + 1h;
+    if (now >= source_.pause_start_time && now < source_.pause_end_time) {
+      capture_time_ = source_.pause_end_time;
+      if (!source_.runs_during_pause) return capture_time_;
+    }
     if (!endpoint_) create_endpoint(now);
     if (now >= capture_time_) publish_message(now);
     const TimePoint next_time = advance(environment_.clock.to_local_time(now));

@@ -17,6 +17,10 @@ struct TrackSource {
   uint32_t messages_per_second = 50;
   Duration start_time = -3s;  // Of its process. The first message is published at time 0 or later.
   Duration end_time = Duration::max();
+  // It publishes nothing between these two times, and is suspended unless runs_during_pause.
+  Duration pause_start_time{};
+  Duration pause_end_time{};
+  bool runs_during_pause = false;
   std::optional<ByteVector> constant_payload;  // Otherwise each is a function of its sequence.
 };
 

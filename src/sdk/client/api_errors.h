@@ -9,6 +9,8 @@
 
 namespace viewcast {
 
+inline constexpr const char* kReplacedMessage = "a newer publisher with the same credential has replaced this one";
+
 viewcast_result report_error(viewcast_result result, const char* message) noexcept;
 
 // Runs `call`, which returns nothing or a result. An InputError becomes `input_error`.

@@ -11,6 +11,9 @@
 
 namespace viewcast {
 
+// How long a publisher keeps its input until a gateway has stated the deadline: the highest space.deadline_ms.
+inline constexpr Duration kInitialRetentionTime = 10s;
+
 class ClientEndpoint : public Endpoint, protected TransportListener {
  public:
   // Throws InputError if the host's credential is not of `role`.

@@ -26,8 +26,6 @@ struct viewcast_publisher {  // NOLINT(readability-identifier-naming): a type of
 
 namespace {
 
-constexpr const char* kReplacedMessage = "a newer publisher with the same credential has replaced this one";
-
 // Runs `submit` on the locked endpoint, unless the publisher has been replaced, and sends what results from it.
 template <typename Submit>
 viewcast_result submit_capture(viewcast_publisher* publisher, Submit submit) {

@@ -34,6 +34,7 @@ PublisherEndpoint::PublisherEndpoint(const ClientHost& host, const viewcast_publ
   const uint64_t random_bits = Random(~host.seed).draw_bits();
   envelope_.epoch = static_cast<uint32_t>(random_bits >> 32);
   first_frame_number_ = static_cast<uint32_t>(random_bits);
+  get_transport().set_deadline(kInitialRetentionTime);
 }
 
 TimePoint PublisherEndpoint::take_tick() {
@@ -226,7 +227,8 @@ TimePoint PublisherEndpoint::send_camera_state(TimePoint now) {
 
 void PublisherEndpoint::send_new_frames(TimePoint now, const GatewayState& active) {
   Transport& transport = get_transport();
-  if (active.timing && active.timing->deadline != deadline_) {
+  if (active.timing) {
+    if (active.timing->deadline > deadline_) sent_capture_time_ = kDistantPast;
     deadline_ = active.timing->deadline;
     transport.set_deadline(deadline_);
   }
@@ -243,6 +245,7 @@ void PublisherEndpoint::send_new_frames(TimePoint now, const GatewayState& activ
     for (const FramePointer& frame : transport.get_cached_frames(make_track_id(stream_, layer))) {
       if (frame->get_info().capture_time <= sent_capture_time_) continue;
       const TimePoint deadline = frame->get_info().capture_time + deadline_;
+      if (deadline < now) continue;
       transport.send_frame(now, destination_, frame,
                            {.arrival_deadline = deadline, .arrival_target = deadline, .descriptor = descriptor});
     }

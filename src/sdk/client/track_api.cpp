@@ -172,6 +172,7 @@ int viewcast_track_client_get_file_descriptor(viewcast_track_client* client) {
 const char* viewcast_track_client_get_connection_error(viewcast_track_client* client) {
   if (const char* error = client->socket_host.get_thread_error()) return error;
   const auto lock = client->endpoint.lock_state();
+  if (client->endpoint.is_replaced()) return kReplacedMessage;
   if (client->endpoint.is_connected()) return nullptr;
   const char* error = client->endpoint.get_connection_error();
   return error != nullptr ? error : "no active gateway answers";

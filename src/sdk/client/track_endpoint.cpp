@@ -5,6 +5,7 @@
 #include "core/base/error.h"
 #include "core/base/random.h"
 #include "core/session/security_provider.h"
+#include "sdk/client/api_errors.h"
 #include "sdk/client/publisher_validation.h"
 
 namespace viewcast {
@@ -48,9 +49,7 @@ std::optional<TrackEndpoint::PublishError> TrackEndpoint::publish_message(ByteSp
     validate_capture_time(capture_time_us, last_capture_time_us_, get_api_time_us());
   }
   last_capture_time_us_ = capture_time_us;
-  if (is_replaced_) {
-    return PublishError{VIEWCAST_ERROR_REPLACED, "a newer publisher with the same credential has replaced this one"};
-  }
+  if (is_replaced_) return PublishError{VIEWCAST_ERROR_REPLACED, kReplacedMessage};
   const DataGrant* grant = find_active_grant();
   const std::optional<std::string> error =
       grant != nullptr && !grant->error.empty()
@@ -120,7 +119,7 @@ TimePoint TrackEndpoint::advance_client(TimePoint now) {
     is_replaced_ = true;
     leave_gateways(now);
   } else {
-    publisher_->send_packets(now, deadline_);
+    return publisher_->send_packets(now, deadline_);
   }
   return kNever;
 }

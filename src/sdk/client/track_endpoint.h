@@ -32,6 +32,7 @@ class TrackEndpoint final : public ClientEndpoint, private GatewayChannel {
   [[nodiscard]] std::optional<ReferenceStamp> read_space_clock(TimePoint now) const;
   // Whether the active gateway is responsive, and has answered a publisher's declaration.
   [[nodiscard]] bool is_connected() const;
+  [[nodiscard]] bool is_replaced() const { return is_replaced_; }
 
  private:
   void on_gateway_connected(TimePoint now, PeerId gateway, uint16_t gateway_index) override;

@@ -2,13 +2,28 @@
 
 #include <fmt/core.h>
 
+#include <ranges>
+
 #include "core/base/error.h"
 #include "core/wire/codec.h"
+#include "sdk/client/client_endpoint.h"
 
 namespace viewcast {
+namespace {
+
+// Beyond the round trip. A track of over 25 messages a second repeats nothing while it has no loss.
+constexpr Duration kResendDelay = 40ms;
+// A backlog leaves in bursts that fit the event queue of each hop.
+constexpr size_t kMaxBurstPacketCount = 32;
+constexpr Duration kBurstInterval = 1ms;
+
+}  // namespace
 
 TrackPublisher::TrackPublisher(DataPublication publication, Transport& transport, const PublisherClock& clock)
-    : publication_(std::move(publication)), transport_(transport), clock_(clock) {
+    : publication_(std::move(publication)),
+      transport_(transport),
+      clock_(clock),
+      retention_time_(kInitialRetentionTime) {
   if (const auto error = publication_.descriptor.find_error()) throw InputError(*error);
 }
 
@@ -17,27 +32,34 @@ void TrackPublisher::add_gateway(TimePoint now, PeerId gateway) {
 }
 
 void TrackPublisher::receive_grant(PeerId gateway, ByteSpan value) {
-  if (auto grant = decode_message<DataGrant>(value)) grants_[gateway] = std::move(*grant);
+  auto grant = decode_message<DataGrant>(value);
+  if (!grant || (grant->deadline && (*grant->deadline <= 0us || *grant->deadline > 1min))) return;
+  retention_time_ = grant->deadline;
+  gateways_[gateway].grant = std::move(*grant);
 }
 
 const DataGrant* TrackPublisher::find_grant(PeerId gateway) const {
-  const auto entry = grants_.find(gateway);
-  return entry == grants_.end() ? nullptr : &entry->second;
+  const auto entry = gateways_.find(gateway);
+  return entry == gateways_.end() ? nullptr : &entry->second.grant;
 }
 
 std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan payload, TimePoint capture_time,
                                                          Duration deadline) {
   const DataTrackDescriptor& descriptor = publication_.descriptor;
   // What a stalled source delivers too late does not count against the rate.
-  const bool is_late = now > capture_time + deadline;
-  if (!is_late && !charge_data_bytes(bucket_, now, get_data_wire_size(descriptor.name, payload.size()),
-                                     descriptor.get_wire_rate(), kMaxDataBurst)) {
-    return fmt::format("track {}/{} exceeds its bits_per_second = {} and messages_per_second = {}",
+  if (now > capture_time + get_retention_time(deadline)) {
+    ++last_sequence_;
+    return std::nullopt;
+  }
+  if (message_bucket_.get_backlog(now) > kMaxDataBurst ||
+      !charge_data_bytes(payload_bucket_, now, payload.size(), BitRate::from_bps(descriptor.bits_per_second),
+                         kMaxDataBurst)) {
+    return fmt::format("track {}/{} exceeds its bits_per_second = {} or its messages_per_second = {}",
                        descriptor.site_name, descriptor.name, descriptor.bits_per_second,
                        descriptor.messages_per_second);
   }
+  message_bucket_.add_cost(now, Duration(1s) / descriptor.messages_per_second);
   ++last_sequence_;
-  if (is_late) return std::nullopt;
   const auto fragment_count = static_cast<uint8_t>(count_data_fragments(payload.size()));
   for (uint8_t index = 0; index < fragment_count; ++index) {
     const ByteSpan fragment = payload.first(std::min(payload.size(), kDataFragmentSize));
@@ -54,21 +76,59 @@ std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan
   return std::nullopt;
 }
 
-void TrackPublisher::send_packets(TimePoint now, Duration deadline) {
-  while (!packets_.empty() && now > packets_.front().capture_time + deadline) packets_.pop_front();
-  std::vector<PeerId> gateways;
-  for (const auto& [gateway, grant] : grants_) {
-    if (grant.error.empty()) gateways.push_back(gateway);
-  }
-  for (; !packets_.empty() && !gateways.empty(); packets_.pop_front()) {
+TimePoint TrackPublisher::send_packets(TimePoint now, Duration deadline) {
+  const TimePoint oldest_time = now - get_retention_time(deadline);
+  while (!packets_.empty() && packets_.front().capture_time < oldest_time) packets_.pop_front();
+  while (!sent_packets_.empty() && sent_packets_.begin()->second.capture_time < oldest_time)
+    sent_packets_.erase(sent_packets_.begin());
+  auto gateways = gateways_ | std::views::filter([](const auto& entry) { return entry.second.grant.error.empty(); });
+  if (gateways.empty()) return kNever;
+  TimePoint next_time = send_new_packets(now);
+  for (auto& [peer, gateway] : gateways) next_time = std::min(next_time, resend_packets(now, peer, gateway));
+  return next_time;
+}
+
+TimePoint TrackPublisher::send_new_packets(TimePoint now) {
+  for (size_t count = 0; !packets_.empty(); packets_.pop_front(), ++count) {
+    if (count == kMaxBurstPacketCount) return now + kBurstInterval;
     DataPacket& packet = packets_.front();
     FrameEnvelope stamps;
     clock_.stamp_capture(now, packet.capture_time, stamps);
     packet.reference_stamp = stamps.reference_stamp;
     if (stamps.has_time_source) packet.site_stamp = stamps.site_stamp;
-    const ByteVector bytes = encode_message(packet);
-    for (const PeerId gateway : gateways) transport_.send_event(now, gateway, Topic::kDataPacket, bytes);
+    const SentPacket& sent = sent_packets_[packet.packet_number] = {packet.capture_time, encode_message(packet)};
+    for (auto& [peer, gateway] : gateways_) {
+      if (!gateway.grant.error.empty()) continue;
+      transport_.send_event(now, peer, Topic::kDataPacket, sent.bytes);
+      gateway.newest_packet_send_time = now;
+    }
   }
+  return kNever;
+}
+
+TimePoint TrackPublisher::resend_packets(TimePoint now, PeerId peer, Gateway& gateway) {
+  if (!gateway.grant.receipt || sent_packets_.empty()) return kNever;
+  const DataReceipt& receipt = *gateway.grant.receipt;
+  const Duration timeout = transport_.get_path_status(peer).round_trip_time + kResendDelay;
+  if (now >= gateway.repair_round_time + timeout) gateway.next_repair_number = 0;
+  if (gateway.next_repair_number == 0) gateway.repair_round_time = now;
+  size_t count = 0;
+  for (const DataReceipt::Gap& gap : receipt.gaps) {
+    auto packet = sent_packets_.lower_bound(std::max(gap.first_number, gateway.next_repair_number));
+    for (; packet != sent_packets_.end() && packet->first < gap.end_number; ++packet, ++count) {
+      if (count == kMaxBurstPacketCount) return now + kBurstInterval;
+      transport_.send_event(now, peer, Topic::kDataPacket, packet->second.bytes, /*is_redundant=*/false);
+      gateway.next_repair_number = packet->first + 1;
+    }
+  }
+  const TimePoint repair_time = gateway.next_repair_number != 0 ? gateway.repair_round_time + timeout : kNever;
+  const auto& [newest_number, newest_packet] = *sent_packets_.rbegin();
+  if (newest_number < receipt.next_number) return repair_time;
+  if (now >= gateway.newest_packet_send_time + timeout) {
+    transport_.send_event(now, peer, Topic::kDataPacket, newest_packet.bytes, /*is_redundant=*/false);
+    gateway.newest_packet_send_time = now;
+  }
+  return std::min(repair_time, gateway.newest_packet_send_time + timeout);
 }
 
 }  // namespace viewcast

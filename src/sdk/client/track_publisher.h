@@ -1,5 +1,8 @@
 // Publishes one data track: keeps it to its declared rate, cuts its messages into packets, and sends each to every
 // gateway of the site that has admitted the track.
+//
+// A packet is kept until its deadline, and is resent to a gateway that reports it missing. A gateway notices a loss
+// only from a later packet, so the newest one is repeated until it is acknowledged.
 #pragma once
 
 #include <deque>
@@ -16,7 +19,7 @@ class TrackPublisher {
   TrackPublisher(DataPublication publication, Transport& transport, const PublisherClock& clock);
 
   void add_gateway(TimePoint now, PeerId gateway);
-  void remove_gateway(PeerId gateway) { grants_.erase(gateway); }
+  void remove_gateway(PeerId gateway) { gateways_.erase(gateway); }
   void receive_grant(PeerId gateway, ByteSpan value);
   // Null until the gateway has answered.
   [[nodiscard]] const DataGrant* find_grant(PeerId gateway) const;
@@ -24,17 +27,40 @@ class TrackPublisher {
   // Returns an error message, and drops the message, if it is over the track's rate.
   [[nodiscard]] std::optional<std::string> queue_message(TimePoint now, ByteSpan payload, TimePoint capture_time,
                                                          Duration deadline);
-  void send_packets(TimePoint now, Duration deadline);
+  // Returns the time of the next call.
+  TimePoint send_packets(TimePoint now, Duration deadline);
 
  private:
+  struct Gateway {
+    DataGrant grant;
+    // Each missing packet is resent once in a round.
+    TimePoint repair_round_time = kDistantPast;
+    uint64_t next_repair_number = 0;
+    TimePoint newest_packet_send_time = kDistantPast;
+  };
+  struct SentPacket {
+    TimePoint capture_time;
+    ByteVector bytes;
+  };
+
+  // `deadline` is a default until the gateway's ticks are confirmed, so that of a grant takes precedence.
+  [[nodiscard]] Duration get_retention_time(Duration deadline) const { return retention_time_.value_or(deadline); }
+  // These two return the time of their next call.
+  TimePoint send_new_packets(TimePoint now);
+  TimePoint resend_packets(TimePoint now, PeerId peer, Gateway& gateway);
+
   DataPublication publication_;
   Transport& transport_;
   const PublisherClock& clock_;
-  std::map<PeerId, DataGrant> grants_;
+  std::map<PeerId, Gateway> gateways_;
+  std::optional<Duration> retention_time_;
   uint64_t last_sequence_ = 0;
   uint64_t last_packet_number_ = 0;
-  LeakyBucket bucket_;
-  std::deque<DataPacket> packets_;  // Bounded by the rate and the deadline.
+  LeakyBucket payload_bucket_;
+  LeakyBucket message_bucket_;
+  // These two are bounded by the rate and the deadline.
+  std::deque<DataPacket> packets_;
+  std::map<uint64_t, SentPacket> sent_packets_;  // By packet number.
 };
 
 }  // namespace viewcast

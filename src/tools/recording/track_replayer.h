@@ -10,6 +10,9 @@
 
 namespace viewcast::recording {
 
+// A publisher of 0.3.0 could exceed one of its declared rates, so each is at least the recording's mean.
+TrackDeclaration make_replay_declaration(const TrackSummary& track, const RecordingSummary& summary);
+
 class TrackReplayer {
  public:
   // Throws InputError if the recording has no such track, or the credential cannot be used.

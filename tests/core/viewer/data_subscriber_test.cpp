@@ -60,6 +60,17 @@ TEST_F(DataSubscriberTest, ACopyIsNotDeliveredAgainAfterResubscribing) {
   EXPECT_EQ(poll_messages(), "v1:2 ");
 }
 
+TEST_F(DataSubscriberTest, AwaitsAMessageThatAFasterRouteHasOvertaken) {
+  receive_message(1, 1);
+  EXPECT_EQ(poll_messages(), "v1:1 ");
+  receive_message(1, 50);
+  now_ += 45ms;
+  EXPECT_EQ(poll_messages(), "");
+  receive_message(1, 49);
+  now_ += 35ms;
+  EXPECT_EQ(poll_messages(), "v1:49 v1:50 ");
+}
+
 TEST_F(DataSubscriberTest, EachMessageHasTheFormatOfItsOwnPublisher) {
   receive_message(1, 1);
   receive_message(2, 1);

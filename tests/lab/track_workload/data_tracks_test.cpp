@@ -38,6 +38,15 @@ class DataTracksTest : public SystemTest {
     EXPECT_EQ(score.latencies.size(), score.published_count) << "at site " << subscriber.site_index;
   }
 
+  void expect_lossless_run(double duration_s, size_t subscriber_site_index, Duration start_time = 1s,
+                           const TrackSource& source = {}) {
+    start_workload(duration_s);
+    const auto& publisher = workload_->add_publisher(source);
+    const auto& subscriber = workload_->add_subscriber(subscriber_site_index);
+    finish_scenario();
+    expect_every_message(publisher, subscriber, start_time);
+  }
+
   // Of the site's active gateway, from now until end_time.
   BitRate measure_control_rate(size_t site_index, Duration end_time) {
     const auto get_byte_count = [&] {
@@ -121,6 +130,78 @@ TEST_F(DataTracksTest, BackupRouteCoversTheCrashOfARelayWithoutStandby) {
   EXPECT_LE(to_milliseconds(score_track(publisher, subscriber, 10s).latencies.at(0)), 125);
 }
 
+TEST_F(DataTracksTest, LosesNothingWhenTheFasterRouteReturns) {
+  make_sites(3);
+  scenario_.links[1].settings.delay_ms = 240;
+  scenario_.sites[1].gateway_count = 1;
+  add_event(2, 5, scenario::GatewayFault{.site_index = 1, .gateway_index = 0});
+  expect_lossless_run(11, 2);
+}
+
+TEST_F(DataTracksTest, ASlowBackupRouteRepairsTheLossesOfTheFastest) {
+  make_sites(3);
+  scenario_.links[1].settings.delay_ms = 230;
+  add_link_change(2, &scenario::LinkSettings::loss_percent, 50, 2);
+  expect_lossless_run(8, 2);
+}
+
+// The far relay's own fastest route passes the near one.
+TEST_F(DataTracksTest, ASecondRelayCoversTheCrashOfTheOneBesideIt) {
+  make_sites(4);
+  for (scenario::Site& site : scenario_.sites) site.gateway_count = 1;
+  for (const size_t index : {0, 3}) scenario_.sites[index].is_behind_nat = true;
+  const std::map<std::array<size_t, 2>, double> delays_ms{{{0, 1}, 50}, {{0, 2}, 70}, {{0, 3}, 400},
+                                                          {{1, 2}, 10}, {{1, 3}, 50}, {{2, 3}, 70}};
+  for (scenario::Link& link : scenario_.links) link.settings.delay_ms = delays_ms.at(link.site_indexes);
+  add_event(4, {}, scenario::GatewayFault{.site_index = 1, .gateway_index = 0});
+  expect_lossless_run(11, 3, 3s);
+}
+
+TEST_F(DataTracksTest, LosesNothingInAStallOfTheOnlyGatewayWithinTheDeadline) {
+  make_sites(2);
+  scenario_.sites[0].gateway_count = 1;
+  scenario_.sites[0].host = {.turn_ms = 0.1};  // Datagrams then have their arrival times.
+  add_event(2, 0.2, scenario::GatewayFault{.site_index = 0, .gateway_index = 0, .signal = scenario::Signal::kStop});
+  expect_lossless_run(4, 1);
+}
+
+TEST_F(DataTracksTest, LosesNothingInACrashAfterStallsHaveRaisedTheTakeoverTimeout) {
+  make_sites(2);
+  for (const double time_s : {1.0, 1.5})
+    add_event(time_s, 0.08, scenario::GatewayFault{.gateway_index = 1, .signal = scenario::Signal::kStop});
+  add_event(4, {}, scenario::GatewayFault{.gateway_index = 0});
+  expect_lossless_run(6, 1);
+}
+
+TEST_F(DataTracksTest, ThePublisherRepairsAnOutageWithinTheDeadline) {
+  for (const auto& [deadline_ms, outage_s] : {std::pair(300, 0.175), std::pair(2000, 1.5)}) {
+    // With the earlier end, no later message reveals the loss.
+    for (const double pause_start_s : {2.1, 9.0}) {
+      SCOPED_TRACE(testing::Message() << deadline_ms << " ms, pause at " << pause_start_s << " s");
+      make_sites(2);
+      scenario_.deadline_ms = deadline_ms;
+      scenario_.sites[0].gateway_count = 1;
+      add_event(2, outage_s, scenario::CutGateway{.gateway_index = 0});
+      expect_lossless_run(6, 1, 1s,
+                          {.messages_per_second = 500,
+                           .pause_start_time = from_seconds(pause_start_s),
+                           .pause_end_time = 1h,
+                           .runs_during_pause = true});
+    }
+  }
+}
+
+TEST_F(DataTracksTest, TheOwnSiteGetsTheFirstMessagesOfANewOrResumedPublisher) {
+  make_sites(2);
+  start_workload(7);
+  const auto& publisher = workload_->add_publisher(
+      {.messages_per_second = 500, .start_time = 1s, .pause_start_time = 2s, .pause_end_time = 5050ms});
+  const auto& subscriber = workload_->add_subscriber(0);
+  finish_scenario();
+
+  expect_every_message(publisher, subscriber);
+}
+
 TEST_F(DataTracksTest, TwoActiveGatewaysDeliverEachMessageOnce) {
   make_sites(2);
   for (const size_t site_index : {0, 1}) add_event(2, 2, scenario::PartitionGateways{site_index});
@@ -200,6 +281,22 @@ TEST_F(DataTracksTest, TellsASubscriberThatNoUplinkHasRoom) {
               testing::UnorderedElementsAre(DataTrackState::kAvailable, DataTrackState::kBandwidth));
 }
 
+TEST_F(DataTracksTest, SubscribesOnlyToTheTracksThatTheDownlinkHolds) {
+  make_sites(2);
+  scenario_.sites[0].uplink_mbps = 400;
+  scenario_.links[0].settings.mbps = 400;
+  scenario_.sites[1].downlink_mbps = 9;
+  start_workload(5);
+  const auto& older = workload_->add_publisher({.payload_size = 4000});
+  const auto& newer = workload_->add_publisher({.name = "music", .payload_size = 4000, .start_time = 1s});
+  workload_->add_publisher({.name = "drums", .payload_size = 4000, .start_time = 1s});
+  const auto& subscriber = workload_->add_subscriber(1);
+  finish_scenario();
+
+  expect_every_message(older, subscriber);
+  EXPECT_EQ(subscriber.routes.at(workload_->get_track_id(newer)).state, DataTrackState::kBandwidth);
+}
+
 TEST_F(DataTracksTest, RefusesTheNewerTrackOverTheShareUntilTheOlderEnds) {
   make_sites(2);
   scenario_.sites[0].uplink_mbps = 3;
@@ -213,6 +310,35 @@ TEST_F(DataTracksTest, RefusesTheNewerTrackOverTheShareUntilTheOlderEnds) {
   EXPECT_THAT(newer.last_error, HasSubstr("track a/music needs 255 kbit/s with headers and copies, and 45 of the 300"));
   expect_every_message(newer, subscriber, 6s);
   EXPECT_FALSE(subscriber.routes.contains(workload_->get_track_id(older)));
+}
+
+TEST_F(DataTracksTest, ATrackThatReturnsFromAStallDisplacesNoAdmittedOne) {
+  make_sites(2);
+  scenario_.sites[0].uplink_mbps = 3;
+  start_workload(9);
+  const auto& older = workload_->add_publisher({.pause_start_time = 1s, .pause_end_time = 6s});
+  const auto& newer = workload_->add_publisher({.name = "music", .start_time = 4s});
+  const auto& subscriber = workload_->add_subscriber(1);
+  finish_scenario();
+
+  EXPECT_THAT(older.last_error, HasSubstr("track a/voice needs"));
+  EXPECT_EQ(newer.last_error, "");
+  expect_every_message(newer, subscriber, 5s);
+}
+
+TEST_F(DataTracksTest, ASitesOwnTrackDisplacesARelayedOne) {
+  make_sites(3);
+  scenario_.sites[1].uplink_mbps = 3;
+  start_workload(7);
+  const auto& relayed = workload_->add_publisher({});
+  const auto& own = workload_->add_publisher({.site_index = 1, .start_time = 2s});
+  const std::array subscribers{&workload_->add_subscriber(0), &workload_->add_subscriber(2)};
+  finish_scenario();
+
+  for (const SubscriberRecord* subscriber : subscribers) {
+    expect_every_message(own, *subscriber, 4s);
+    expect_every_message(relayed, *subscriber);
+  }
 }
 
 TEST_F(DataTracksTest, NewerPublisherReplacesTheOlder) {

@@ -1,0 +1,35 @@
+#include "core/gateway/data_downlink.h"
+
+#include "core/gateway/data_allocator.h"
+
+namespace viewcast {
+namespace {
+
+// For kMinDataCopyCount copies. The rest holds the backup route's copy, or those that a lossy link adds.
+constexpr double kDownlinkShare = 0.5;
+
+}  // namespace
+
+void DataDownlink::admit_tracks(BitRate capacity, const DataRouter::Selections& selections,
+                                const std::function<Demand(const DataTrackId&)>& get_demand) {
+  std::set<std::tuple<Demand, bool, DataTrackId>> requests;
+  for (const auto& [track, selection] : selections) {
+    if (selection.parent == SiteId::kNone || selection.route.state != DataTrackState::kAvailable) continue;
+    const Demand demand = get_demand(track);
+    if (demand != Demand::kNone) requests.emplace(demand, !is_admitted(track), track);
+  }
+  tracks_.clear();
+  free_rate_ = capacity * kDownlinkShare;
+  for (const auto& [demand, is_new, track] : requests) {
+    const BitRate wire_rate = selections.at(track).route.descriptor.get_wire_rate();
+    if (!can_admit(track, wire_rate)) continue;
+    free_rate_ -= wire_rate * kMinDataCopyCount;
+    tracks_.insert(track);
+  }
+}
+
+bool DataDownlink::can_admit(const DataTrackId& track, BitRate wire_rate) const {
+  return is_admitted(track) || wire_rate * kMinDataCopyCount <= free_rate_;
+}
+
+}  // namespace viewcast

@@ -1,0 +1,30 @@
+// Limits the data tracks that a site subscribes to, to the downlink's share for them.
+//
+// Tracks for the site itself precede those that it only relays. Within each kind, an admitted track stays admitted.
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "core/gateway/data_router.h"
+
+namespace viewcast {
+
+class DataDownlink {
+ public:
+  // The highest priority first.
+  enum class Demand : uint8_t { kLocal, kRelay, kNone };
+
+  void admit_tracks(BitRate capacity, const DataRouter::Selections& selections,
+                    const std::function<Demand(const DataTrackId&)>& get_demand);
+
+  [[nodiscard]] bool is_admitted(const DataTrackId& track) const { return tracks_.contains(track); }
+  // Whether a remote track is admitted, or would be. `wire_rate` is that of one copy.
+  [[nodiscard]] bool can_admit(const DataTrackId& track, BitRate wire_rate) const;
+
+ private:
+  std::set<DataTrackId> tracks_;
+  BitRate free_rate_;
+};
+
+}  // namespace viewcast
