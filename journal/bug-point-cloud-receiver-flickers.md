@@ -5,6 +5,6 @@
   camera.
 - **How it showed.** The test expected 200 points in all 61 point clouds; got that in 20: [100, 100, 200, 100, 100, 200,
   100, 100, 200].
-- **Cause,** by reading. Each instant replaces all points (`PointCloudReceiver.cs`).
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/point_cloud_receiver_flickers.py`, an expected failure.
+- **Cause.** Each instant replaces all points (`PointCloudReceiver.cs`).
+- **Fix.** The receiver keeps a stream's points while that stream is between captures.
+- **Test.** `tests/known_issues/cases/point_cloud_receiver_flickers.py`.

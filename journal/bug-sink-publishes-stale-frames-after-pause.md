@@ -5,7 +5,7 @@
   processing stage precedes the encoder.
 - **How it showed.** The test expected no frame older than the deadline; got 3 of 130; (true age ms, stated age ms,
   is_deadline_verified) = [(3029, 29, True), (3011, 11, True), (3025, 25, True)].
-- **Cause,** by reading. `publisher_session.cpp` takes the age from the running time, which stands still in PAUSED.
+- **Cause.** `publisher_session.cpp` takes the age from the running time, which stands still in PAUSED.
   set_playing does not record the running time of the resumption, before which pictures are stale.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/sink_publishes_stale_frames_after_pause.py`, an expected failure.
+- **Fix.** A picture whose running time precedes the resumption is skipped.
+- **Test.** `tests/known_issues/cases/sink_publishes_stale_frames_after_pause.py`.

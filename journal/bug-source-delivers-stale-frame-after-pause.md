@@ -4,7 +4,7 @@
 - **Trigger.** An application sets a viewcastsrc pipeline to PAUSED for 2 s, and to PLAYING again.
 - **How it showed.** The test expected no frame older than the deadline; got 3 of 98; (age ms, age by PTS ms) = [(1980,
   0), (1947, 0), (1981, 0)].
-- **Cause,** by reading. `source_element.cpp` still polls a frame in PAUSED; evidently GstBaseSrc holds it until PLAYING
+- **Cause.** `source_element.cpp` still polls a frame in PAUSED; evidently GstBaseSrc holds it until PLAYING
   and stamps it then.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/source_delivers_stale_frame_after_pause.py`, an expected failure.
+- **Fix.** The element polls only while it is playing.
+- **Test.** `tests/known_issues/cases/source_delivers_stale_frame_after_pause.py`.

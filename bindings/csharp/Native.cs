@@ -235,6 +235,8 @@ internal static unsafe partial class Native
     internal static extern Result viewcast_viewer_set_layer_limit(
         NativeHandle viewer, byte* stream, nuint max_layer_count);
     [DllImport(ClientLibrary)]
+    internal static extern Result viewcast_viewer_request_keyframe(NativeHandle viewer, byte* stream, nuint layer_index);
+    [DllImport(ClientLibrary)]
     internal static extern Result viewcast_viewer_poll(NativeHandle viewer, viewcast_event* @event);
     [DllImport(ClientLibrary)]
     internal static extern Result viewcast_viewer_wait(NativeHandle viewer, long timeout_us);

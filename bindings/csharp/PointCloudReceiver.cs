@@ -20,13 +20,19 @@ public sealed class PointCloudReceiver : IDisposable
     private static readonly TimeSpan StopCheckInterval = TimeSpan.FromMilliseconds(50);
     // Without an instant for this long the picture is cleared, so that a dancer who has left does not stay frozen.
     private const long StaleTimeoutUs = 2_000_000;
+    // More than the library keeps while no instant arrives.
+    private const int MaxViewCount = 256;
 
     private readonly Viewer _viewer;
     private readonly RgbdDecoder _decoder = new();
     private readonly ConcurrentDictionary<string, string> _refusals = new();
+    private readonly HashSet<string> _streamsBetweenCaptures = new();
+    // From the view in effect to the latest one.
+    private readonly List<(ulong Id, HashSet<string> Streams)> _views = new() { (0, new HashSet<string>()) };
     private readonly object _swapLock = new();
     private readonly Thread _thread;
     private PointBuffer _decoding = new(), _latest = new(), _taken = new();
+    private PointBuffer _previous = new(); // Of the last instant: _latest or _taken.
     private bool _hasNewPoints;
     private long _clearTimeUs = long.MaxValue;
     private long _undecodableFrameCount;
@@ -91,20 +97,43 @@ public sealed class PointCloudReceiver : IDisposable
         {
             case ViewerEventType.Instant:
                 for (int index = 0; index < viewerEvent.FrameCount; ++index) DecodeFrame(viewerEvent.GetFrame(index));
+                if (_views[0].Id < viewerEvent.ViewId) SetEffectiveView(viewerEvent.ViewId);
+                foreach (string stream in _streamsBetweenCaptures) _decoding.AppendStream(_previous, stream);
                 SwapBuffers(_viewer.TimeUs + StaleTimeoutUs);
                 break;
-            case ViewerEventType.StreamStatus when viewerEvent.IsGranted:
-                _refusals.TryRemove(viewerEvent.Stream!, out _);
+            case ViewerEventType.StreamStatus when viewerEvent.Cause == RefusalCause.BetweenCaptures:
+                _streamsBetweenCaptures.Add(viewerEvent.Stream!);
                 break;
-            case ViewerEventType.StreamStatus when viewerEvent.Detail?.Cause != RefusalCause.BetweenCaptures:
-                _refusals[viewerEvent.Stream!] = viewerEvent.Detail?.Message ?? viewerEvent.Reason.GetName();
+            case ViewerEventType.StreamStatus:
+                _streamsBetweenCaptures.Remove(viewerEvent.Stream!);
+                if (viewerEvent.IsGranted) _refusals.TryRemove(viewerEvent.Stream!, out _);
+                else _refusals[viewerEvent.Stream!] = viewerEvent.Detail?.Message ?? viewerEvent.Reason.GetName();
                 break;
-            case ViewerEventType.ViewSent when !_refusals.IsEmpty:
-                var unranked = new HashSet<string>(_refusals.Keys);
-                for (int rank = 0; rank < viewerEvent.RankingLength; ++rank)
-                    unranked.Remove(viewerEvent.GetRankedStream(rank));
-                foreach (string stream in unranked) _refusals.TryRemove(stream, out _);
+            case ViewerEventType.ViewSent:
+                var streams = new HashSet<string>();
+                for (int rank = 0; rank < viewerEvent.RankingLength; ++rank) streams.Add(viewerEvent.GetRankedStream(rank));
+                if (_views.Count == MaxViewCount) _views.RemoveAt(1);
+                _views.Add((viewerEvent.ViewId, streams));
+                ExpireStatuses();
                 break;
+        }
+    }
+
+    private void SetEffectiveView(ulong viewId)
+    {
+        while (_views.Count > 1 && _views[0].Id < viewId) _views.RemoveAt(0);
+        ExpireStatuses();
+    }
+
+    // A status lasts until neither the view in effect nor the latest view has its stream.
+    private void ExpireStatuses()
+    {
+        bool IsUnranked(string stream) =>
+            !_views[0].Streams.Contains(stream) && !_views[_views.Count - 1].Streams.Contains(stream);
+        _streamsBetweenCaptures.RemoveWhere(IsUnranked);
+        foreach (string stream in _refusals.Keys)
+        {
+            if (IsUnranked(stream)) _refusals.TryRemove(stream, out _);
         }
     }
 
@@ -112,7 +141,7 @@ public sealed class PointCloudReceiver : IDisposable
     {
         try
         {
-            _decoding.AppendCloud(_decoder.DecodeFrame(frame));
+            _decoding.AppendCloud(frame.Stream, _decoder.DecodeFrame(frame));
         }
         catch (ViewcastException error) when (error.Result == Result.ErrorInvalidArgument)
         {
@@ -122,8 +151,9 @@ public sealed class PointCloudReceiver : IDisposable
 
     private void SwapBuffers(long clearTimeUs)
     {
+        _previous = _decoding;
         lock (_swapLock) (_latest, _decoding, _hasNewPoints) = (_decoding, _latest, true);
-        _decoding.Count = 0;
+        _decoding.Clear();
         _clearTimeUs = clearTimeUs;
     }
 
@@ -132,13 +162,25 @@ public sealed class PointCloudReceiver : IDisposable
         public PointVertex[] Vertices = Array.Empty<PointVertex>();
         public int Count;
 
-        public void AppendCloud(PointCloud cloud)
+        private readonly Dictionary<string, (int Start, int Length)> _streamRanges = new();
+
+        public void Clear()
+        {
+            Count = 0;
+            _streamRanges.Clear();
+        }
+
+        public void AppendStream(PointBuffer source, string stream)
+        {
+            if (!source._streamRanges.TryGetValue(stream, out (int Start, int Length) range)) return;
+            source.Vertices.AsSpan(range.Start, range.Length).CopyTo(AppendRange(stream, range.Length));
+        }
+
+        public void AppendCloud(string stream, PointCloud cloud)
         {
             ReadOnlySpan<Vector3> positions = cloud.Positions;
             ReadOnlySpan<byte> colors = cloud.Colors;
-            int newCount = Count + positions.Length;
-            if (newCount > Vertices.Length) Array.Resize(ref Vertices, newCount + newCount / 2);
-            Span<PointVertex> vertices = Vertices.AsSpan(Count, positions.Length);
+            Span<PointVertex> vertices = AppendRange(stream, positions.Length);
             for (int index = 0; index < vertices.Length; ++index)
             {
                 ref PointVertex vertex = ref vertices[index];
@@ -149,7 +191,14 @@ public sealed class PointCloudReceiver : IDisposable
                 vertex.Blue = colors[3 * index + 2];
                 vertex.Alpha = byte.MaxValue;
             }
-            Count = newCount;
+        }
+
+        private Span<PointVertex> AppendRange(string stream, int length)
+        {
+            _streamRanges[stream] = (Count, length);
+            Count += length;
+            if (Count > Vertices.Length) Array.Resize(ref Vertices, Count + Count / 2);
+            return Vertices.AsSpan(Count - length, length);
         }
     }
 }

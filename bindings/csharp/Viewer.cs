@@ -67,6 +67,12 @@ public sealed unsafe class Viewer : IDisposable
         CheckResult(viewcast_viewer_set_layer_limit(_handle, arena.EncodeText(stream), (nuint)maxLayerCount));
     }
 
+    public void RequestKeyframe(string stream, int layerIndex)
+    {
+        using var arena = new NativeArena();
+        CheckResult(viewcast_viewer_request_keyframe(_handle, arena.EncodeText(stream), (nuint)layerIndex));
+    }
+
     public void SetLayout(params SiteLayout[] sites)
     {
         using var arena = new NativeArena();

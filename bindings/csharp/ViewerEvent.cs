@@ -16,6 +16,7 @@ public readonly unsafe ref struct ViewerEvent
     public RefusalReason Reason => _event.reason;
     public int FrameCount => (int)_event.frame_count;
     public RefusalDetail? Detail => _lease.CheckPointer(_event.detail) == null ? null : new RefusalDetail(_event.detail);
+    internal RefusalCause Cause => _lease.CheckPointer(_event.detail) == null ? RefusalCause.None : _event.detail->cause;
     public long WorstCaseSpreadUs => _event.worst_case_spread_us;
     public bool IsDeadlineVerified => _event.is_deadline_verified != 0;
     public bool IsWindowVerified => _event.is_window_verified != 0;

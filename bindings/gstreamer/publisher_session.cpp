@@ -48,7 +48,7 @@ EncodedLayer copy_layer(GstPad* pad, GstBuffer* buffer) {
   if (layer.is_keyframe) {
     const Owned<GstCaps> caps(gst_pad_get_current_caps(pad));
     check_caps(caps.get());
-    check_keyframe(caps.get(), layer.payload);
+    layer.is_keyframe = check_keyframe(caps.get(), layer.payload);
   }
   return layer;
 }
@@ -100,6 +100,9 @@ void PublisherSession::stop_streaming() {
 void PublisherSession::set_playing(bool is_playing) {
   const Lock lock(mutex_);
   is_playing_ = is_playing;
+  // The running time stands still in a pause, so it understates the age of a picture from before.
+  if (is_playing && picture_time_us_)
+    resume_running_time_ = static_cast<int64_t>(gst_element_get_current_running_time(element_));
   play_time_us_ = publisher_.get_time_us();
   state_changed_.notify_all();
 }
@@ -140,6 +143,11 @@ bool PublisherSession::wait_for_picture(Lock& lock, int64_t running_time) {
     const int64_t age_ns = static_cast<int64_t>(clock_time) - running_time;
     if (age_ns < 0) {
       state_changed_.wait_for(lock, std::chrono::nanoseconds(-age_ns));
+      continue;
+    }
+    picture_time_us_ = now_us;
+    if (running_time < resume_running_time_) {
+      assembler_.add_picture(now_us, running_time, capture_time_us_, 0);
       continue;
     }
     capture_time_us_ = std::max(now_us - (age_ns / 1000) - capture_delay_us_, capture_time_us_ + 1);
@@ -206,8 +214,10 @@ void PublisherSession::check_layer(size_t layer_index) {
   const int timeout_ms = properties_.get_integer("stall-timeout-ms");
   Lock lock(mutex_);
   const int64_t now_us = publisher_.get_time_us();
-  const int64_t stall_time_us =
-      is_playing_ ? std::min(assembler_.get_stall_time_us(now_us, layer_index), now_us - play_time_us_) : 0;
+  int64_t stall_time_us = assembler_.get_stall_time_us(now_us, layer_index);
+  if (layer_index == 0 && !GST_PAD_IS_EOS(layers_[0].pad.get()))
+    stall_time_us = std::max(stall_time_us, now_us - picture_time_us_.value_or(now_us));
+  stall_time_us = is_playing_ ? std::min(stall_time_us, now_us - play_time_us_) : 0;
   const bool is_missing = assembler_.get_miss_count(layer_index) > kMaxMissCount;
   lock.unlock();
   Layer& layer = layers_[layer_index];

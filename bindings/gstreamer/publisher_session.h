@@ -68,8 +68,10 @@ class PublisherSession : public std::enable_shared_from_this<PublisherSession> {
   std::mutex mutex_;  // Guards the members below.
   std::condition_variable state_changed_;
   FrameAssembler assembler_;
-  int64_t capture_time_us_ = 0;  // Of the newest picture.
-  int64_t play_time_us_ = 0;     // When is_playing_ last changed.
+  int64_t capture_time_us_ = 0;             // Of the newest picture.
+  int64_t play_time_us_ = 0;                // When is_playing_ last changed.
+  std::optional<int64_t> picture_time_us_;  // When the newest picture arrived.
+  int64_t resume_running_time_ = 0;         // Earlier pictures are from before the last pause.
   bool is_playing_ = false;
   bool is_stopped_ = false;
 };

@@ -25,12 +25,16 @@ class ViewerSession {
     apply_view();
   }
 
-  // Returns null if no frame was selected within kPollInterval.
-  GstBuffer* receive_buffer() {
+  void wait_for_event() {
     apply_view();
     reporter_.record_state(element_, viewer_.get_connection_error());
     viewer_.wait_for(kPollInterval);
+  }
+
+  // Returns null if no frame was selected.
+  GstBuffer* poll_buffer() {
     while (const auto event = viewer_.poll_event()) {
+      selector_.record_event(*event);
       const bool is_between_captures =
           event->detail != nullptr && event->detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES;
       if (event->type == VIEWCAST_EVENT_STREAM_STATUS && !event->is_granted && !is_between_captures &&
@@ -38,10 +42,14 @@ class ViewerSession {
         const char* cause = event->detail != nullptr ? event->detail->message : viewcast_get_reason_name(event->reason);
         post_message(element_, GST_MESSAGE_WARNING, std::string(event->stream) + " is refused: " + cause);
       }
-      for (const viewcast_frame& frame : std::span(event->frames, event->frame_count)) {
-        const auto layer = selector_.select_layer({&frame, 1});
-        if (layer) return layer->payload_size == 0 ? nullptr : create_buffer(*layer, frame.capture_time_us);
-      }
+      const std::span frames(event->frames, event->frame_count);
+      std::optional<viewcast_layer> layer;
+      const auto frame = std::ranges::find_if(frames, [&](const viewcast_frame& candidate) {
+        layer = selector_.select_layer({&candidate, 1});
+        return layer.has_value();
+      });
+      selector_.request_keyframes(viewer_, frames);
+      if (layer) return layer->payload_size == 0 ? nullptr : create_buffer(*layer, frame->capture_time_us);
     }
     return nullptr;
   }
@@ -105,7 +113,11 @@ gboolean set_flushing(GstBaseSrc* source) {
 
 GstFlowReturn create_buffer(GstPushSrc* source, GstBuffer** buffer) try {
   while (!get_source(source).is_flushing) {
-    *buffer = get_source(source).session->receive_buffer();
+    get_source(source).session->wait_for_event();
+    // GstBaseSrc would hold a frame that was polled during a pause, and push it after its deadline.
+    if (const GstFlowReturn result = gst_base_src_wait_playing(GST_BASE_SRC(source)); result != GST_FLOW_OK)
+      return result;
+    *buffer = get_source(source).session->poll_buffer();
     if (*buffer != nullptr) return GST_FLOW_OK;
   }
   return GST_FLOW_FLUSHING;

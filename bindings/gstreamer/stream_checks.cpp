@@ -1,5 +1,8 @@
 #include "stream_checks.h"
 
+#include <algorithm>
+#include <array>
+
 #include "nal_unit_types.h"
 
 namespace viewcast::gstreamer {
@@ -11,20 +14,24 @@ void check_caps(const GstCaps* caps) {
                            Owned<gchar>(gst_caps_to_string(caps)).get() + "; expected " + kSupportedCaps);
 }
 
-void check_keyframe(const GstCaps* caps, std::span<const uint8_t> payload) {
+bool check_keyframe(const GstCaps* caps, std::span<const uint8_t> payload) {
   constexpr size_t kH264IdrSlice = 5;
   constexpr size_t kH264Sps = 7;
   constexpr size_t kH265Sps = 33;
   const std::string_view media_type = gst_structure_get_name(gst_caps_get_structure(caps, 0));
   const bool is_h264 = media_type == "video/x-h264";
-  if (!is_h264 && media_type != "video/x-h265") return;
+  if (!is_h264 && media_type != "video/x-h265") return true;
   const NalUnitTypes nal_types = find_nal_unit_types(payload, is_h264);
   if (is_h264 && !nal_types[kH264IdrSlice]) {
+    // A start code, nal_unit_type 6 (SEI) and payloadType 6.
+    constexpr std::array<uint8_t, 5> kRecoveryPoint{0, 0, 1, 6, 6};
+    if (std::ranges::search(payload, kRecoveryPoint).empty()) return false;
     throw std::runtime_error("a key frame is no IDR picture; turn off the encoder's intra refresh and open GOPs");
   }
   if (!nal_types[is_h264 ? kH264Sps : kH265Sps]) {
     throw std::runtime_error("a key frame lacks its parameter sets; add the codec's parser with config-interval=-1");
   }
+  return true;
 }
 
 }  // namespace viewcast::gstreamer

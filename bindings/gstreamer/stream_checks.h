@@ -8,7 +8,8 @@
 namespace viewcast::gstreamer {
 
 void check_caps(const GstCaps* caps);
-// A viewer must be able to start at the key frame `payload`.
-void check_keyframe(const GstCaps* caps, std::span<const uint8_t> payload);
+// Returns whether a viewer can start at `payload`, which is flagged as a key frame. h264parse also flags the plain I
+// picture of a scene change.
+bool check_keyframe(const GstCaps* caps, std::span<const uint8_t> payload);
 
 }  // namespace viewcast::gstreamer

@@ -355,6 +355,11 @@ VIEWCAST_API viewcast_result viewcast_viewer_get_layout(viewcast_viewer* viewer,
 VIEWCAST_API viewcast_result viewcast_viewer_set_layer_limit(viewcast_viewer* viewer, const char* stream,
                                                              size_t max_layer_count);
 
+/* Asks a ranked stream's camera for a key frame of one layer, until one is delivered. Only an application that has not
+ * decoded every delivered frame needs it, as when one decoder changes streams. Does nothing for an unranked stream. */
+VIEWCAST_API viewcast_result viewcast_viewer_request_keyframe(viewcast_viewer* viewer, const char* stream,
+                                                              size_t layer_index);
+
 /* Returns VIEWCAST_OK and the next event, or VIEWCAST_NO_EVENT. Frame deadlines are checked in this call. Poll until
  * VIEWCAST_NO_EVENT whenever the file descriptor is readable: an instant may be released just before its deadline. */
 VIEWCAST_API viewcast_result viewcast_viewer_poll(viewcast_viewer* viewer, viewcast_event* event);

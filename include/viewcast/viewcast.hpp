@@ -135,6 +135,9 @@ class Viewer {
   void set_layer_limit(const std::string& stream, size_t max_layer_count) {
     detail::check_result(viewcast_viewer_set_layer_limit(get_handle(), stream.c_str(), max_layer_count));
   }
+  void request_keyframe(const std::string& stream, size_t layer_index) {
+    detail::check_result(viewcast_viewer_request_keyframe(get_handle(), stream.c_str(), layer_index));
+  }
   // The event's pointers are valid until the next call.
   std::optional<viewcast_event> poll_event() {
     viewcast_event event{};

@@ -66,6 +66,7 @@ viewer_set_pose = _declare_function("viewer_set_pose", c_int, c_void_p, c_void_p
 viewer_set_layout = _declare_function("viewer_set_layout", c_int, c_void_p, c_void_p, c_size_t)
 viewer_get_layout = _declare_function("viewer_get_layout", c_int, c_void_p, c_void_p, c_void_p)
 viewer_set_layer_limit = _declare_function("viewer_set_layer_limit", c_int, c_void_p, c_char_p, c_size_t)
+viewer_request_keyframe = _declare_function("viewer_request_keyframe", c_int, c_void_p, c_char_p, c_size_t)
 viewer_poll = _declare_function("viewer_poll", c_int, c_void_p, c_void_p)
 viewer_wait = _declare_function("viewer_wait", c_int, c_void_p, c_int64, library=_blocking_library)
 viewer_get_file_descriptor = _declare_function("viewer_get_file_descriptor", c_int, c_void_p)

@@ -95,6 +95,12 @@ class Viewer(Client):
         count = _native.check_integer("max_layer_count", max_layer_count, 1 << 32)
         _native.check_result(_native.viewer_set_layer_limit(self._get_handle(), name, count))
 
+    def request_keyframe(self, stream: str, layer_index: int = 0) -> None:
+        """Asks a ranked stream's camera for a key frame, for a decoder that has skipped delivered frames."""
+        name = _native.encode_string("stream", stream)
+        index = _native.check_integer("layer_index", layer_index, 1 << 32)
+        _native.check_result(_native.viewer_request_keyframe(self._get_handle(), name, index))
+
     def poll_event(self) -> Event | None:
         """Returns the next event without waiting."""
         handle = self._get_handle()

@@ -62,6 +62,11 @@ void Playout::set_layer_limits(TimePoint now, std::span<const uint8_t> layer_lim
   is_poll_time_stale_ = true;
 }
 
+void Playout::request_keyframe(TrackId track) {
+  const auto entry = streams_.find(track.get_stream());
+  if (entry != streams_.end() && entry->second.buffer.is_ranked()) entry->second.buffer.request_keyframe(track.layer);
+}
+
 void Playout::acknowledge_view(uint64_t view_id) {
   if (view_id <= views_.get_acknowledged_id()) return;
   gate_.acknowledge_view(view_id);

@@ -29,6 +29,7 @@ class Playout {
   void add_view(TimePoint now, std::vector<StreamId> ranking);
   // One limit from 1 to kMaxLayerCount for each stream of the latest view.
   void set_layer_limits(TimePoint now, std::span<const uint8_t> layer_limits);
+  void request_keyframe(TrackId track);
   void acknowledge_view(uint64_t view_id);
   void set_gateway_status(TimePoint now, const StreamStatus& status);
   void record_frame_start(const FrameInfo& info);

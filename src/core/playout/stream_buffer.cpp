@@ -309,7 +309,7 @@ void StreamBuffer::append_keyframe_requests(TimePoint now, std::vector<KeyframeR
     const bool has_frames = is_track_flowing(now, track);
     // While the layers below flow, a silent track has not lost its path: its sender withholds undecodable frames.
     const bool is_reachable = has_frames || is_joining(now) || is_track_flowing(now, get_base_track());
-    if (is_reachable && track.awaits_keyframe() && !track.has_keyframe()) {
+    if (is_reachable && track.needs_keyframe() && !track.has_keyframe()) {
       requests.push_back(
           {.track = make_track_id(stream_, layer),
            .newest_frame_number = has_frames ? std::optional(track.get_newest_frame_number()) : std::nullopt});

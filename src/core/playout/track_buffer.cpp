@@ -60,6 +60,7 @@ void TrackBuffer::record_delivery(uint32_t frame_number, bool is_keyframe) {
   VIEWCAST_ASSERT(is_decodable(frame_number, is_keyframe));
   chain_.add_frame(frame_number, is_keyframe);
   is_chain_intact_ = true;
+  is_keyframe_requested_ &= !is_keyframe;
   std::erase_if(frames_, [frame_number](const TrackFrame& frame) { return frame.frame_number == frame_number; });
 }
 

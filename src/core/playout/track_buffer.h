@@ -66,6 +66,11 @@ class TrackBuffer {
   [[nodiscard]] bool has_intact_chain() const { return is_chain_intact_ && has_dependent_frames(); }
   // Whether only a key frame can be delivered next, and not every frame is one.
   [[nodiscard]] bool awaits_keyframe() const { return !is_chain_intact_ && has_dependent_frames(); }
+  // The application has asked for one. That lasts until one is delivered.
+  void request_keyframe() { is_keyframe_requested_ = true; }
+  [[nodiscard]] bool needs_keyframe() const {
+    return awaits_keyframe() || (is_keyframe_requested_ && has_dependent_frames());
+  }
   [[nodiscard]] bool has_keyframe() const;
   // A dependent frame can arrive before the descriptor that announces it.
   [[nodiscard]] bool has_dependent_frames() const { return descriptor_.is_inter_coded || !newest_.content.is_keyframe; }
@@ -82,6 +87,7 @@ class TrackBuffer {
   Duration latency_{};
   DecodeChain chain_;
   bool is_chain_intact_ = false;
+  bool is_keyframe_requested_ = false;
 };
 
 }  // namespace viewcast

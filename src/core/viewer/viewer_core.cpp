@@ -364,6 +364,15 @@ std::optional<std::string> ViewerCore::set_layer_limit(TimePoint now, std::strin
   return error;
 }
 
+std::optional<std::string> ViewerCore::request_keyframe(std::string_view stream_name, size_t layer_index) {
+  const auto stream = parse_stream_name(stream_name);
+  if (!stream) return "stream is not of the form SITE/INDEX";
+  if (layer_index >= kMaxLayerCount)
+    return "layer_index = " + std::to_string(layer_index) + " is not below " + std::to_string(kMaxLayerCount);
+  implementation_->playout_.request_keyframe(make_track_id(*stream, static_cast<uint8_t>(layer_index)));
+  return std::nullopt;
+}
+
 void ViewerCore::request_layout() {
   implementation_->needs_layout_ = true;
   implementation_->is_request_stale_ = true;

@@ -69,6 +69,8 @@ class ViewerCore {
   // Requires accepts_partial_frames.
   [[nodiscard]] std::optional<std::string> set_layer_limit(TimePoint now, std::string_view stream_name,
                                                            size_t max_layer_count);
+  // Requests a key frame of one layer of a ranked stream until one is delivered.
+  [[nodiscard]] std::optional<std::string> request_keyframe(std::string_view stream_name, size_t layer_index);
 
   // Asks the gateways for their layout, as set_viewpoint also does.
   void request_layout();

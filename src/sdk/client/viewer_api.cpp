@@ -117,6 +117,12 @@ viewcast_result viewcast_viewer_set_layer_limit(viewcast_viewer* viewer, const c
   });
 }
 
+viewcast_result viewcast_viewer_request_keyframe(viewcast_viewer* viewer, const char* stream, size_t layer_index) {
+  return change_view(viewer, [&](ViewerCore& core, TimePoint /*now*/) {
+    return core.request_keyframe(&require_argument(stream, "stream"), layer_index);
+  });
+}
+
 viewcast_result viewcast_viewer_poll(viewcast_viewer* viewer, viewcast_event* event) {
   return guard_call([&] {
     ViewerEndpoint& endpoint = require_argument(viewer, "viewer").endpoint;

@@ -30,15 +30,19 @@ class FrameWriter {
     if (isatty(file_.get()) != 0) throw InputError(fmt::format("--output {} is a terminal; redirect it", path));
   }
 
-  // Returns whether the instant had a frame to write.
-  bool write_instant(std::span<const viewcast_frame> frames) {
+  // Returns whether `event` had a frame to write.
+  bool write_event(Viewer& viewer, const viewcast_event& event) {
+    selector_.record_event(event);
+    const std::span frames(event.frames, event.frame_count);
     if (format_ == OutputFormat::kLayered) {
       const viewcast_frame* frame = selector_.select_frame(frames);
       if (frame != nullptr) write_all_layers(*frame);
+      selector_.request_keyframes(viewer, frames, layer_count_);
       return frame != nullptr;
     }
     const std::optional<viewcast_layer> layer = selector_.select_layer(frames);
     if (layer) write_layer(*layer, {});
+    selector_.request_keyframes(viewer, frames);
     return layer.has_value();
   }
 
@@ -152,7 +156,7 @@ void receive_view(const ConnectionOptions& connection, const OutputOptions& opti
   while (frame_count != options.max_frame_count) {
     if (const std::optional<viewcast_event> event = viewer.poll_event()) {
       view_log.record_event(*event);
-      if (writer.write_instant({event->frames, event->frame_count})) {
+      if (writer.write_event(viewer, *event)) {
         last_frame_time = read_process_clock();
         ++frame_count;
       }

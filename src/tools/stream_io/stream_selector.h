@@ -1,11 +1,14 @@
 // Chooses one layer of one frame of each instant, so that a single decoder can decode the result.
 //
 // The choice is the highest layer of the best-ranked frame that is a key frame or follows the previous choice in its
-// track. The output therefore changes streams and layers, and resumes after a gap, only at key frames.
+// track. The output therefore changes streams and layers, and resumes after a gap, only at key frames. It stays with a
+// slower camera between that camera's captures.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "tools/stream_io/frame_layers.h"
 
@@ -13,6 +16,26 @@ namespace viewcast {
 
 class StreamSelector {
  public:
+  // Call it for every event of the viewer.
+  void record_event(const viewcast_event& event) {
+    if (event.type == VIEWCAST_EVENT_VIEW_SENT) ranking_.assign(event.ranking, event.ranking + event.ranking_length);
+    if (event.type == VIEWCAST_EVENT_STREAM_STATUS && event.stream == stream_)
+      is_between_captures_ = event.detail != nullptr && event.detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES;
+  }
+
+  // Call it after each choice among `frames`. The library holds every stream's chain, so by itself it requests no key
+  // frame for the layers of the best frame that this output could not take. The output holds layer_count layers of its
+  // chosen frame, or by default those up to the chosen one.
+  void request_keyframes(auto& viewer, std::span<const viewcast_frame> frames,
+                         std::optional<size_t> layer_count = {}) const {
+    if (frames.empty() || is_outranked(frames.front())) return;
+    const viewcast_frame& frame = frames.front();
+    const bool is_chosen = frame.stream == stream_ && frame.epoch == epoch_ && frame.sequence == sequence_;
+    for (size_t index = is_chosen ? layer_count.value_or(layer_index_ + 1) : 0; index <= frame.upper_layer_count;
+         ++index)
+      viewer.request_keyframe(frame.stream, index);
+  }
+
   // `frames` are in rank order.
   std::optional<viewcast_layer> select_layer(std::span<const viewcast_frame> frames) {
     for (const viewcast_frame& frame : frames) {
@@ -36,10 +59,16 @@ class StreamSelector {
   [[nodiscard]] bool is_continuous() const { return is_continuous_; }
 
  private:
+  // Whether the chosen stream is only between its captures, and ranks above that of `frame`.
+  [[nodiscard]] bool is_outranked(const viewcast_frame& frame) const {
+    return is_between_captures_ && std::ranges::find(ranking_, stream_) < std::ranges::find(ranking_, frame.stream);
+  }
+
   bool accept_layer(const viewcast_frame& frame, size_t layer_index, bool is_keyframe) {
     const bool is_successor = frame.stream == stream_ && layer_index == layer_index_ && frame.epoch == epoch_ &&
                               frame.sequence == sequence_ + 1;
-    if (!is_keyframe && !is_successor) return false;
+    if ((!is_keyframe && !is_successor) || is_outranked(frame)) return false;
+    is_between_captures_ = false;
     stream_ = frame.stream;
     layer_index_ = layer_index;
     epoch_ = frame.epoch;
@@ -48,7 +77,9 @@ class StreamSelector {
     return true;
   }
 
+  std::vector<std::string> ranking_;
   std::string stream_;
+  bool is_between_captures_ = false;  // Of stream_.
   size_t layer_index_ = 0;
   uint64_t epoch_ = 0;
   uint64_t sequence_ = 0;

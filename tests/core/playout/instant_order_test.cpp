@@ -67,6 +67,17 @@ TEST_F(CoarseEntryTest, TopRankEntersWithItsNextKeyFrame) {
   EXPECT_THAT(select_deliveries('P'), SizeIs(90 - 24));
 }
 
+TEST_F(PlayoutTest, ApplicationsKeyFrameRequestLastsUntilOneIsDelivered) {
+  request_view(0ms, "A");
+  send_frames("A", {.end_tick = 30, .keyframe_interval = 20});
+  for (const auto& [tick, expected_count] : {std::pair(10, 0), {15, 1}, {25, 0}}) {
+    run_until(get_tick_time(tick));
+    EXPECT_THAT(get_playout().list_keyframe_requests(get_tick_time(tick)), SizeIs(expected_count));
+    if (tick == 10) get_playout().request_keyframe(make_track_id(get_stream('A'), 0));
+  }
+  EXPECT_THAT(select_deliveries('A'), SizeIs(25));
+}
+
 TEST_F(PlayoutTest, FrameThatWasDroppedOnArrivalDelaysNoInstant) {
   request_view(0ms, "xP");
   send_frames("x", {.end_tick = 60, .latency = 1ms});

@@ -54,4 +54,4 @@ def check_point_counts():
     )
 
 
-run_case(check_point_counts, expected_failure="intermittent")
+run_case(check_point_counts)

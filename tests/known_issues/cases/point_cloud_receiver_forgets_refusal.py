@@ -50,4 +50,4 @@ def check_refusals():
     )
 
 
-run_case(check_refusals, expected_failure="intermittent")
+run_case(check_refusals)

@@ -28,4 +28,4 @@ def check_case():
     return exit_code is None and frame_count > 120, "about 150 frames, pipeline running", got
 
 
-run_case(check_case, expected_failure="intermittent")
+run_case(check_case)

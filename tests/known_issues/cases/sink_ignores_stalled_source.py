@@ -26,4 +26,4 @@ def check_case():
     return has_failed != IS_CONTROL, expected, "an error" if has_failed else "no error, and the pipeline still runs"
 
 
-run_case(check_case, expected_failure="intermittent")
+run_case(check_case)

@@ -77,4 +77,4 @@ def check_pause():
     )
 
 
-run_case(check_pause, expected_failure="intermittent")
+run_case(check_pause)

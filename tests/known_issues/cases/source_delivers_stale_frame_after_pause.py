@@ -45,4 +45,4 @@ def check_pause():
     return not late, "no frame older than the deadline", f"{len(late)} of {len(ages)}; (age ms, age by PTS ms) = {late}"
 
 
-run_case(check_pause, expected_failure="intermittent")
+run_case(check_pause)

@@ -44,4 +44,4 @@ def check_case():
     return widths.count(384) >= 150, "at least 150 of the 225 main pictures of a/1 in the next 15 s", got
 
 
-run_case(check_case, expected_failure="intermittent")
+run_case(check_case)

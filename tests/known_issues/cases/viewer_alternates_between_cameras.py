@@ -50,4 +50,4 @@ def check_case():
     )
 
 
-run_case(check_case, expected_failure="intermittent")
+run_case(check_case)

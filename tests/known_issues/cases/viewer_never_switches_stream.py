@@ -54,4 +54,4 @@ def check_case():
     return output.count(b"1") >= 150, "at least 150 of the 225 frames of a/1 in the next 15 s", got
 
 
-run_case(check_case, expected_failure="intermittent")
+run_case(check_case)
