@@ -6,5 +6,6 @@
 - **How it showed.** The test expected 135 of 150 frames in each direction; got {'b/0': 0, 'a/0': 0}.
 - **Cause,** by reading. Clients keep has_time_source (`time_reference.cpp`) and require a proof (`capture_timing.cpp`),
   but no gateway lists packet bounds for a gateway that is off (`time_service.cpp`, `clock_mesh.cpp`).
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/gateway_with_source_none_isolates_site.py`, an expected failure.
+- **Fix.** Both ends of such a gateway's sessions give their viewers the packet bounds, and a site keeps its time source
+  while another of its gateways reports one.
+- **Test.** `TimeSourceOffTest.BothEndsOfASessionStillStateWhatPacketsProve`.

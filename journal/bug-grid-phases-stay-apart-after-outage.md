@@ -6,5 +6,6 @@
   {'a/0': 'granted', 'b/0': 'granted', 'c/0': 'unreachable/clock_error'}.
 - **Cause,** by reading. `capture_grid.cpp` steers by the mean of wrapped offsets, for which evenly spaced phases are a
   stable equilibrium; merge_phase adopts nothing from the same grid id.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/grid_phases_stay_apart_after_outage.py`, an expected failure.
+- **Fix.** A gateway whose distant neighbours have cancelled for 1 s wraps their offsets around the circular mean, which
+  all gateways share. Doing so always cost quality in a regression schedule with asymmetric routes and mixed references.
+- **Test.** `CaptureGridTest.EvenlySpacedPhasesConverge`.

@@ -7,5 +7,6 @@
   'unreachable/clock_error'}.
 - **Cause,** by reading. `clock_mesh.cpp` gives bounds only for direct sessions. time.md implies this under "Packets",
   but not in its table.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/relayed_site_without_readings.py`, an expected failure.
+- **Fix.** A gateway passes on up to 32 of its bounds on third gateways, and the receiver adds its own bound on the
+  relay. That starts 5 s after the session, and reaches across one relay.
+- **Test.** `TimeTest.PacketsOfARelayProveASiteWithoutADirectLink`.

@@ -210,10 +210,56 @@ TEST_F(TimeTest, PacketsProveTheTopSiteWhereReferencesProveNothing) {
   EXPECT_TRUE(get_last_timing("v3").is_deadline_verified);
 }
 
+TEST_F(TimeTest, PacketsOfARelayProveASiteWithoutADirectLink) {
+  set_references(2000);
+  std::erase_if(scenario_.links,
+                [](const scenario::Link& link) { return link.site_indexes[0] + link.site_indexes[1] == 1; });
+  scenario_.viewers.clear();
+  add_viewer(scenario_, 0, {"b/0"});
+  run_scenario(14);
+  EXPECT_LE(count_missed_frames("v0", "b/0", 8, 13), 2);
+  EXPECT_TRUE(get_last_timing("v0").is_deadline_verified);
+}
+
 TEST_F(TimeTest, CoarseReferencesKeepThePromisesForTriggeredCameras) {
   set_references(7);
   set_delays(0, 180, 80);
   run_with_all_streams(3, 10);
+}
+
+TEST_F(TimeTest, VotesWithinThePromisedAsymmetryDoNotSpoilASymmetricRoute) {
+  add_evenly_phased_rigs();
+  for (const size_t voter : {1U, 2U}) {
+    for (const std::array<size_t, 2> sites : {std::array<size_t, 2>{3, voter}, {voter, 0}})
+      add_event(0, {}, scenario::SetLink{sites, make_link_change(&LinkSettings::delay_ms, 69.0), true});
+  }
+  scenario_.viewers.clear();
+  add_viewer(scenario_, 0, {"d/0", "a/0"});
+  add_viewer(scenario_, 3, {"a/0", "d/0"});
+  for (const double phase_ms : {0, 16}) {
+    scenario_.sites[3].rig = scenario::Rig{.phase_ms = phase_ms, .publish_delay_ms = 60};
+    run_scenario(10);
+    EXPECT_LE(count_missed_frames("v0", "d/0", 4, 9), 2);
+  }
+}
+
+// A link that gets shorter plays the queue, which is constant and loses nothing. No viewer watches while it stands.
+TEST_F(TimeTest, QueueThatStoodSinceTheStartLeavesNoLastingError) {
+  set_delays(0, 60, 160);
+  set_delays(8, 60, 60);
+  for (scenario::Viewer& viewer : scenario_.viewers) viewer.rankings.front().time_s = 20;
+  run_scenario(30);
+  EXPECT_LE(count_missed_frames("v0", "b/0", 23, 29), 2);
+}
+
+TEST_F(TimeTest, SiteThatStartsDuringADownloadKeepsThePromisesAndRecovers) {
+  scenario_.queue_ms = 250;
+  scenario_.sites[0].downlink_mbps = 50;
+  for (const int gateway_index : {0, 1}) add_event(0, 14, scenario::GatewayFault{.gateway_index = gateway_index});
+  add_event(1, 29, scenario::TcpTransfer{.site_index = 0, .is_download = true});
+  // In a session's first second, the queue may not have varied yet.
+  for (scenario::Viewer& viewer : scenario_.viewers) viewer.rankings.front().time_s = 17;
+  run_with_all_streams(36, 44);
 }
 
 // An uplink that is overestimated from the start keeps a full queue, half of which every session takes for clock

@@ -2,6 +2,10 @@
 
 #include <algorithm>
 #include <cmath>
+#include <complex>
+#include <numbers>
+#include <numeric>
+#include <vector>
 
 namespace viewcast {
 namespace {
@@ -15,6 +19,9 @@ constexpr Duration kMinCreationTimeStep = 100ms;
 // With kSteerInterval, a time constant of 1 s: stable with the 0.5 s by which a neighbour's phase may be outdated.
 constexpr int kSteerGainDivisor = 4;
 constexpr Duration kMaxSteerStep = 2ms;
+constexpr Duration kMinStallTime = 1s;
+// Long enough to steer by half of the default period.
+constexpr Duration kCircularSteeringTime = 5s;
 
 Duration get_age(TimePoint now, const GridPhase& phase) {
   return std::clamp(now - phase.creation_time, Duration{0}, kMaxAge);
@@ -41,18 +48,33 @@ bool CaptureGrid::merge_phase(TimePoint now, const GridPhase& phase) {
 }
 
 Duration CaptureGrid::steer_phase(TimePoint now, std::span<const GridPhase> neighbor_phases) {
-  Duration offset_sum{};
+  const Duration period = from_seconds(1.0 / static_cast<double>(phase_.frames_per_second));
+  const auto to_angle = [period](Duration offset) {
+    return 2 * std::numbers::pi * to_seconds(offset) / to_seconds(period);
+  };
+  std::vector<Duration> offsets;
+  std::complex<double> resultant = 1;
   Duration max_distance{};
-  int offset_count = 0;
   for (const GridPhase& phase : neighbor_phases) {
     const Duration offset = get_tick_offset(phase.tick_time);
     max_distance = std::max(max_distance, std::chrono::abs(offset));
     if (phase.grid_id != phase_.grid_id) continue;
-    offset_sum += offset;
-    ++offset_count;
+    offsets.push_back(offset);
+    resultant += std::polar(1.0, to_angle(offset));
   }
-  if (offset_count > 0) {
-    const Duration step = offset_sum / (offset_count * kSteerGainDivisor);
+  // Offsets that each holder wraps around its own phase cancel if the phases are spread around the period. The circular
+  // mean is the same for all holders, so those that have come to rest apart wrap the offsets around that.
+  Duration offset_sum = std::reduce(offsets.begin(), offsets.end());
+  Duration wrap_sum{};
+  for (const Duration offset : offsets)
+    wrap_sum += period * std::lround((to_angle(offset) - std::arg(resultant)) / (2 * std::numbers::pi));
+  const bool is_stalled =
+      max_distance > period / 4 && std::chrono::abs(offset_sum) < std::ssize(offsets) * kMaxSteerStep;
+  stall_time_ = is_stalled ? std::min(stall_time_, now) : kNever;
+  if (is_stalled && now >= stall_time_ + kMinStallTime) circular_end_time_ = now + kCircularSteeringTime;
+  if (now < circular_end_time_) offset_sum -= wrap_sum;
+  if (!offsets.empty()) {
+    const Duration step = offset_sum / (std::ssize(offsets) * kSteerGainDivisor);
     phase_.tick_time = get_phase(now).tick_time + std::clamp(step, -kMaxSteerStep, kMaxSteerStep);
   }
   return max_distance;

@@ -33,6 +33,8 @@ class CaptureGrid {
 
  private:
   GridPhase phase_;
+  TimePoint stall_time_ = kNever;  // Since when the offsets of distant neighbours have cancelled.
+  TimePoint circular_end_time_ = kDistantPast;
 };
 
 }  // namespace viewcast

@@ -35,6 +35,16 @@ bool lacks_time_source(const ClockSession& session) {
   return is_remote_with_report(session) && !session.has_time_source();
 }
 
+// `third` is a relay's bound on a third gateway, and `relay` the own bound on that relay.
+PeerClockBound chain_bounds(PeerClockBound third, const PeerClockBound& relay) {
+  const TimeInterval own_time =
+      relay.translate_stamp({.capture_time = third.peer_time + third.offset, .clock_error = third.error});
+  third.offset = own_time.get_middle() - third.peer_time.time_since_epoch();
+  third.skew += relay.skew;
+  third.error = own_time.get_error();
+  return third;
+}
+
 Duration get_trusted_error(const TimeReference& reference) {
   return reference.is_trusted() ? reference.error : kMaxClockError;
 }
@@ -108,6 +118,11 @@ void ClockMesh::correct_clock(PeerId peer, ClockSession& session, const TimeRefe
   clock->set_timing_proved(have_peers_time_sources_ && session.compare_trusted_references(own_reference));
 
   if (!session.get_estimate().is_established || session.get_path_history()) return;
+  if (session.has_standing_queue()) return;
+  if (session.may_have_drained_queue()) {
+    known_paths_.erase(session.get_site());  // A new session would recall the offset without its error.
+    return;
+  }
   const PathDelays delays = session.get_corrected_delays();
   KnownPath& path =
       known_paths_.try_emplace(session.get_site(), KnownPath{.history = {.fastest = delays}}).first->second;
@@ -280,13 +295,50 @@ TimeStatus ClockMesh::get_status(const TimeReference& own_reference, bool has_ti
 
 std::vector<PeerClockBound> ClockMesh::list_peer_clocks(const TimeReference& own_reference) const {
   std::vector<PeerClockBound> bounds;
+  std::map<uint32_t, PeerClockBound> relayed_bounds;
   for (const ClockSession& session : std::views::values(sessions_)) {
-    if (!is_remote_with_report(session) || !session.has_time_source()) continue;
+    if (!is_remote_with_report(session)) continue;
+    for (const PeerClockBound& third : session.get_details().relayed_clocks) {
+      if (peers_by_clock_id_.contains(third.clock_id)) continue;
+      const PeerClockBound bound = chain_bounds(third, session.make_bound());
+      if (!bound.is_valid()) continue;
+      PeerClockBound& best = relayed_bounds.try_emplace(bound.clock_id, bound).first->second;
+      if (bound.error < best.error) best = bound;
+    }
+    if (!session.may_need_proof()) continue;
     const auto references = session.compare_trusted_references(own_reference);
     if (!references || !session.get_estimate().causal_interval.contains(*references))
       bounds.push_back(session.make_bound());
   }
+  std::ranges::copy(std::views::values(relayed_bounds), std::back_inserter(bounds));
   return bounds;
+}
+
+// Once its sessions have opened, the receiver's witnesses name some of the sites that it reaches itself.
+std::vector<PeerClockBound> ClockMesh::list_relayed_clocks(const ClockSession& receiver) const {
+  if (receiver.is_sibling() || !receiver.has_time_source() || are_peers_precise_ ||
+      !receiver.get_estimate().is_established)
+    return {};
+  std::set<SiteId> reached_sites{site_, receiver.get_site()};
+  for (const ClockWitness& witness : receiver.get_report().witnesses) {
+    const auto entry = peers_by_clock_id_.find(witness.clock_id);
+    if (entry != peers_by_clock_id_.end()) reached_sites.insert(sessions_.at(entry->second).get_site());
+  }
+  std::vector<PeerClockBound> bounds;
+  for (const ClockSession& third : std::views::values(sessions_)) {
+    const bool are_verifying =
+        receiver.get_report().reference.is_verifying() && third.get_report().reference.is_verifying();
+    if (third.has_time_source() && !are_verifying && !reached_sites.contains(third.get_site()) &&
+        bounds.size() < ClockReport::kMaxWitnessCount)
+      bounds.push_back(third.make_bound());
+  }
+  return bounds;
+}
+
+bool ClockMesh::has_other_time_source(SiteId site, PeerId peer) const {
+  return std::ranges::any_of(sessions_, [&](const auto& entry) {
+    return entry.first != peer && entry.second.get_site() == site && entry.second.has_time_source();
+  });
 }
 
 std::optional<Duration> ClockMesh::estimate_reference_correction(const TimeReference& own_reference) const {

@@ -42,8 +42,12 @@ class ClockMesh {
   // Fills in the time, the witnesses and the previous delays.
   [[nodiscard]] ClockReport make_report(TimePoint now, PeerId peer) const;
   [[nodiscard]] TimeStatus get_status(const TimeReference& own_reference, bool has_time_source) const;
-  // Of the gateways with a time source whose packets prove more than the references.
+  // Whether a gateway of `site` other than `peer` reports a time source.
+  [[nodiscard]] bool has_other_time_source(SiteId site, PeerId peer) const;
+  // Of the gateways whose packets prove more than the references, and of those that only a third site reaches.
   [[nodiscard]] std::vector<PeerClockBound> list_peer_clocks(const TimeReference& own_reference) const;
+  // As in ClockDetails.
+  [[nodiscard]] std::vector<PeerClockBound> list_relayed_clocks(const ClockSession& receiver) const;
   // As in GatewayClock. Empty without a session to a site with a verifying reference.
   [[nodiscard]] std::optional<Duration> estimate_reference_correction(const TimeReference& own_reference) const;
   // For each site, the most by which a viewer takes a capture to be earlier than FrameInfo's time and error say.

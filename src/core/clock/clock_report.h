@@ -81,13 +81,17 @@ struct ClockDetails {
 
   Duration source_step{};                     // As in ReferenceTracker::get_source_step.
   std::optional<ReferenceSnapshot> snapshot;  // Only for a sibling.
+  // The sender's bounds on third gateways that the receiver may not reach, and whose references prove too little.
+  std::vector<PeerClockBound> relayed_clocks;
 
-  [[nodiscard]] bool is_empty() const { return source_step == 0us && !snapshot; }
+  [[nodiscard]] bool is_empty() const { return source_step == 0us && !snapshot && relayed_clocks.empty(); }
   [[nodiscard]] bool is_valid() const {
-    return is_valid_clock_value(source_step) && (!snapshot || snapshot->is_valid());
+    return is_valid_clock_value(source_step) && (!snapshot || snapshot->is_valid()) &&
+           relayed_clocks.size() <= ClockReport::kMaxWitnessCount &&
+           std::ranges::all_of(relayed_clocks, &PeerClockBound::is_valid);
   }
 
-  static auto tie_fields(auto& self) { return std::tie(self.source_step, self.snapshot); }
+  static auto tie_fields(auto& self) { return std::tie(self.source_step, self.snapshot, self.relayed_clocks); }
 };
 
 }  // namespace viewcast

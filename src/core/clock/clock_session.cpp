@@ -7,6 +7,10 @@ namespace {
 constexpr Duration kRoundTripTolerance = 10ms;
 // An idle session exchanges a packet in each direction within this time.
 constexpr Duration kMaxExchangeTime = 2500ms;
+// What queues add to the middle of a vote, however wide its bound is.
+constexpr Duration kMaxVoteAllowance = 3ms;
+// Votes also correct the drift that an idle or loaded session has missed.
+constexpr Duration kMaxDriftCorrection = 1ms;
 
 ClockWitness extrapolate_witness(ClockWitness witness, Duration age) {
   const double skew_error = witness.is_established ? PeerClock::kMaxSkewError : PeerClock::kMaxSkew;
@@ -67,7 +71,8 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
   if (references) reference_bias_ = references->confine_estimate(offset) - offset;
 
   update_vote_bias(offset, report_.time >= min_vote_time_ ? evidence.voted : std::nullopt);
-  offset += vote_bias_;
+  const Duration vote_shift = references || has_outvoted_asymmetry() ? 0us : compute_vote_shift();
+  offset += has_outvoted_asymmetry() ? vote_bias_ : vote_shift;
   const bool is_from_references = references && evidence.is_space_precise;
   if (references) offset = is_from_references ? references->get_middle() : references->confine_estimate(offset);
   offset = std::clamp(offset, estimate_.causal_interval.minimum, estimate_.causal_interval.maximum);
@@ -75,13 +80,21 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
   correction_ = offset - estimate_.offset;
   if (evidence.parallel) {
     parallel_witness_ = evidence.parallel;
+    least_parallel_error_ = std::min(evidence.parallel->error, least_parallel_error_.value_or(kMaxClockError));
     parallel_witness_time_ = estimate_.time;
   }
   const Duration max_error = compute_inherited_error(offset);
   const bool has_lower_error = parallel_witness_ && max_error < estimate_.excess_error;
-  if (correction_ == 0us && !is_from_references && !evidence.inherited && !has_lower_error) return std::nullopt;
-  return ClockCorrection{
-      .time = estimate_.time, .offset = offset, .is_from_references = is_from_references, .max_error = max_error};
+  Duration alternative_error = std::chrono::abs(vote_shift);
+  const bool is_confirmed = references || (evidence.voted && evidence.voted->get_error() < kAsymmetryMargin);
+  if (!is_confirmed) alternative_error += compute_queue_error(correction_);
+  if (correction_ == 0us && alternative_error == 0us && !is_from_references && !evidence.inherited && !has_lower_error)
+    return std::nullopt;
+  return ClockCorrection{.time = estimate_.time,
+                         .offset = offset,
+                         .is_from_references = is_from_references,
+                         .max_error = max_error,
+                         .alternative_error = alternative_error};
 }
 
 // A session whose route changes during acquisition cannot confirm its base delays, so its own bound stays wide. The
@@ -92,17 +105,51 @@ Duration ClockSession::compute_inherited_error(Duration offset) const {
   return std::chrono::abs(offset - witness.offset) + witness.error;
 }
 
-// An outvoted asymmetry stands until a vote excludes it, so that a voter's failover does not bring it back.
+// A distinct vote stands until another excludes it or is finer, so that a voter's failover brings no asymmetry back.
 void ClockSession::update_vote_bias(Duration offset, const std::optional<TimeInterval>& voted) {
-  const bool is_excluded = voted && voted->confine_estimate(offset + vote_bias_) != offset + vote_bias_;
-  if (has_outvoted_asymmetry() && !is_excluded) return;
-  vote_bias_ = voted ? voted->confine_estimate(offset) - offset : 0us;
-  vote_error_ = voted ? voted->get_error() : 0us;
+  if (!voted) {
+    if (!is_vote_distinct()) vote_bias_ = vote_error_ = 0us;
+    return;
+  }
+  const bool is_excluded = voted->confine_estimate(offset + vote_bias_) != offset + vote_bias_;
+  if (is_vote_distinct() && !is_excluded && voted->get_error() >= vote_error_) return;
+  vote_bias_ = voted->confine_estimate(offset) - offset;
+  vote_error_ = std::chrono::abs(voted->get_error());
 }
 
 // A wide vote comes from sessions that have met queues, and may itself be wrong.
+bool ClockSession::is_vote_distinct() const {
+  return std::chrono::abs(vote_bias_) > kAsymmetryMargin + vote_error_;
+}
+
+// A vote and the direct path close a loop of three links, each of which may err by kAsymmetryMargin within the
+// promises. A vote that confirms a drained queue agrees with the direct path as it is now.
 bool ClockSession::has_outvoted_asymmetry() const {
-  return std::chrono::abs(vote_bias_) > (2 * kAsymmetryMargin) + std::chrono::abs(vote_error_);
+  const Duration queue_bias = estimate_.drained_queue_bias;
+  if (queue_bias != 0us && std::chrono::abs(vote_bias_ - queue_bias) <= kMaxVoteAllowance) return true;
+  return std::chrono::abs(vote_bias_) > (3 * kAsymmetryMargin) + std::min(vote_error_, kMaxVoteAllowance);
+}
+
+// The least shift toward the vote that, with an equal error and the viewer's margin, covers both the vote and every
+// offset that the direct path allows.
+Duration ClockSession::compute_vote_shift() const {
+  const Duration distance = std::chrono::abs(vote_bias_);
+  const Duration covering_shift = (distance + std::min(vote_error_, kMaxVoteAllowance) - kAsymmetryMargin) / 2;
+  const Duration shift = std::max(covering_shift, std::min(distance, kMaxDriftCorrection));
+  return vote_bias_ < 0us ? -shift : shift;
+}
+
+Duration ClockSession::compute_drained_queue_error(Duration correction) const {
+  const Duration bias = estimate_.drained_queue_bias;
+  // A parallel session that had this error could never exclude the new session's own estimate.
+  const Duration inherited = std::chrono::abs(inherited_bias_);
+  const bool is_inherited = inherited > kAsymmetryMargin && least_parallel_error_ > inherited;
+  return std::max(std::min(std::chrono::abs(bias), std::chrono::abs(bias - correction)),
+                  is_inherited ? inherited : 0us);
+}
+
+Duration ClockSession::compute_queue_error(Duration correction) const {
+  return std::max(compute_drained_queue_error(correction), has_standing_queue() ? estimate_.standing_queue_error : 0us);
 }
 
 PathDelays ClockSession::get_corrected_delays() const {
@@ -110,13 +157,15 @@ PathDelays ClockSession::get_corrected_delays() const {
 }
 
 ClockWitness ClockSession::make_witness(TimePoint now) const {
-  return extrapolate_witness({.clock_id = report_.clock_id,
-                              .offset = estimate_.offset + inherited_bias_ + reference_bias_,
-                              .skew_ppm = static_cast<int16_t>(std::lround(estimate_.skew * 1e6)),
-                              .error = is_sibling_ ? estimate_.absolute_error : estimate_.excess_error,
-                              .is_established = estimate_.is_established,
-                              .has_inherited = has_inherited_},
-                             now - estimate_.time);
+  return extrapolate_witness(
+      {.clock_id = report_.clock_id,
+       .offset = estimate_.offset + inherited_bias_ + reference_bias_,
+       .skew_ppm = static_cast<int16_t>(std::lround(estimate_.skew * 1e6)),
+       .error = is_sibling_ ? estimate_.absolute_error
+                            : estimate_.excess_error + compute_queue_error(inherited_bias_ + reference_bias_),
+       .is_established = estimate_.is_established && !has_standing_queue(),
+       .has_inherited = has_inherited_},
+      now - estimate_.time);
 }
 
 ClockWitness ClockSession::make_parallel_witness(TimePoint now) const {
@@ -136,6 +185,7 @@ std::optional<Duration> ClockSession::recall_offset() const {
   if (delays.get_round_trip() > estimate_.least_round_trip + kRoundTripTolerance) return std::nullopt;
   for (const PathDelays& previous : {path_history_->latest, path_history_->fastest}) {
     if (std::chrono::abs(delays.get_round_trip() - previous.get_round_trip()) > kRoundTripTolerance) continue;
+    if (std::min(previous.outbound, previous.inbound) < 0us) continue;  // Packets have refuted its offset.
     // A small asymmetry is likelier a queue than a route.
     const bool is_asymmetric = std::chrono::abs(previous.get_asymmetry()) > 2 * kAsymmetryMargin;
     return estimate_.offset + ((delays.get_asymmetry() - (is_asymmetric ? previous.get_asymmetry() : 0us)) / 2);

@@ -4,6 +4,9 @@
 // correct it, each overriding the one before: an older session between the same sites, the majority of the paths
 // through third sites, and the two gateways' references. What they have shown is kept as a bias when
 // they end, since the packet estimate holds its error through later route changes.
+//
+// Votes override the direct path only if no links within the promised asymmetry explain them. Otherwise the error
+// covers both.
 #pragma once
 
 #include <optional>
@@ -42,6 +45,10 @@ class ClockSession {
   [[nodiscard]] bool has_time_source() const {
     return report_.source_state == TimeSourceState::kPresent || report_.reference.is_verifying();
   }
+  // A gateway whose source is off may have a sibling with one.
+  [[nodiscard]] bool may_need_proof() const {
+    return has_time_source() || report_.source_state == TimeSourceState::kOff;
+  }
   [[nodiscard]] const ClockReport& get_report() const { return report_; }
   [[nodiscard]] const ClockDetails& get_details() const { return details_; }
   [[nodiscard]] const PacketEstimate& get_estimate() const { return estimate_; }
@@ -50,6 +57,10 @@ class ClockSession {
   // The functions below describe the time of the last estimate.
   [[nodiscard]] Duration get_corrected_offset() const { return estimate_.offset + correction_; }
   [[nodiscard]] PathDelays get_corrected_delays() const;
+  [[nodiscard]] bool may_have_drained_queue() const {
+    return compute_drained_queue_error(correction_) > kAsymmetryMargin;
+  }
+  [[nodiscard]] bool has_standing_queue() const { return !has_inherited_ && estimate_.standing_queue_error > 0us; }
   // Leaves out the vote, so that votes never feed back into each other.
   [[nodiscard]] ClockWitness make_witness(TimePoint now) const;
   // For another session between the same two sites, which must also inherit an outvoted asymmetry.
@@ -77,7 +88,13 @@ class ClockSession {
 
  private:
   [[nodiscard]] ReferenceModel translate_model(const ReferenceModel& model) const;
+  [[nodiscard]] bool is_vote_distinct() const;
   [[nodiscard]] bool has_outvoted_asymmetry() const;
+  [[nodiscard]] Duration compute_vote_shift() const;
+  // The error of the packet estimate plus `correction`, if the session opened through a queue that has drained.
+  [[nodiscard]] Duration compute_drained_queue_error(Duration correction) const;
+  // The same for a queue that has drained or still stands.
+  [[nodiscard]] Duration compute_queue_error(Duration correction) const;
   [[nodiscard]] Duration compute_inherited_error(Duration offset) const;
   void update_vote_bias(Duration offset, const std::optional<TimeInterval>& voted);
   [[nodiscard]] TimePoint get_peer_time() const { return estimate_.time + estimate_.offset; }
@@ -89,6 +106,7 @@ class ClockSession {
   std::optional<ClockWitness> parallel_witness_;  // The last OffsetEvidence::parallel, at parallel_witness_time_.
   TimePoint parallel_witness_time_;
   TimePoint min_vote_time_ = kDistantPast;  // On the peer's clock.
+  std::optional<Duration> least_parallel_error_;
   Duration vote_error_{};
   PacketEstimate estimate_;
   std::optional<PacketEstimate> baseline_;  // An early estimate, against which the skew is measured.

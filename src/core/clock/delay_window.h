@@ -27,6 +27,11 @@ class DelayWindow {
     return minimum_us;
   }
 
+  // The least of all delays. Infinite until the window is full.
+  [[nodiscard]] double get_minimum_us() const {
+    return total_count_ < delays_us_.size() ? std::numeric_limits<double>::infinity() : std::ranges::min(delays_us_);
+  }
+
   // By how much `base_us` may exceed the delay without queues and stalls. Infinite with fewer than two delays.
   [[nodiscard]] double compute_uncertainty_us(double base_us) const {
     if (total_count_ < 2) return std::numeric_limits<double>::infinity();

@@ -26,6 +26,8 @@ constexpr double kCausalityToleranceUs = 5000;
 constexpr int kDenseEpochExchanges = 4;
 constexpr int kMinDenseEpochs = 6;
 constexpr int kMinSteadyEpochs = 3;
+// The two directions of a route change within this time of each other, or the first changes back.
+constexpr Duration kMinShortenedTime = 6s;
 // Above the random loss of a usable route. Fewer losses may reach that ratio by chance.
 constexpr double kMinOverflowLossRatio = 0.03;
 constexpr int64_t kMinOverflowLostCount = 3;
@@ -42,6 +44,7 @@ constexpr double kMaxAsymmetryErrorUs = 5500;
 constexpr double kMaxConfirmedUncertaintyUs = 5000;
 // The backlog of a paused machine drains within this time.
 constexpr Duration kMaxStepCandidateAge = 3s;
+constexpr Duration kMaxQueueRestTime = 2s;
 
 double to_microseconds(Duration duration) {
   return static_cast<double>(duration.count());
@@ -79,8 +82,8 @@ void PeerClock::QueueEvidence::record_epoch(bool is_at_base, bool is_dense) {
 }
 
 bool PeerClock::QueueEvidence::has_queue_stood_since_start(const QueueEvidence& reverse) const {
-  return steady_epoch_count < kMinSteadyEpochs &&
-         (varying_epoch_count == kEpochsPerPeriod || (may_overflow(reverse) && lost_count >= kMinOverflowLostCount));
+  return steady_epoch_count < kMinSteadyEpochs && (is_queue_standing || varying_epoch_count == kEpochsPerPeriod ||
+                                                   (may_overflow(reverse) && lost_count >= kMinOverflowLostCount));
 }
 
 void PeerClock::record_outbound_packet(TimePoint local_send_time, TimePoint peer_receive_time) {
@@ -100,6 +103,7 @@ void PeerClock::record_inbound_packet(TimePoint now, TimePoint peer_send_time) {
   if (!is_ready()) start_time_ = now;
   ++exchange_count_;
   ++epoch_exchange_count_;
+  update_standing_queues(now);
   if (is_acquiring(now) || is_acquisition_refuted(now)) {
     acquire_offset(now);
   } else if (now - reference_time_ >= kEpochLength) {
@@ -131,7 +135,8 @@ Duration PeerClock::get_excess_error_bound(TimePoint now) const {
   if (!correction_) return compute_excess_error(now);
   if (correction_->is_from_references) return 0us;
   const Duration drift = from_seconds(kMaxSkew * std::abs(to_seconds(now - correction_->time)));
-  return std::min(correction_->max_error + drift, std::max(error_at_correction_, compute_excess_error(now)));
+  return correction_->alternative_error +
+         std::min(correction_->max_error + drift, std::max(error_at_correction_, compute_excess_error(now)));
 }
 
 PacketEstimate PeerClock::get_packet_estimate(TimePoint now) const {
@@ -149,7 +154,11 @@ PacketEstimate PeerClock::get_packet_estimate(TimePoint now) const {
                      .inbound = from_microseconds(inbound_window_.get_latest_minimum_us())},
           .is_established = is_established(now),
           .least_round_trip = from_microseconds(least_round_trip_us_),
-          .last_step = last_step_};
+          .last_step = last_step_,
+          .drained_queue_bias = from_microseconds(has_stayed_shorter_ ? compute_drained_queue_bias_us(base_) : 0),
+          .standing_queue_error = outbound_queue_.is_queue_standing || inbound_queue_.is_queue_standing
+                                      ? from_microseconds(std::max(0.0, base_.get_round_trip_us()) / 2)
+                                      : 0us};
 }
 
 void PeerClock::set_correction(const std::optional<ClockCorrection>& correction) {
@@ -169,8 +178,27 @@ Duration PeerClock::compute_excess_error(TimePoint now) const {
   const double held_bound_us = held_error_.bound_us + std::abs(held_error_.shift_us) +
                                (kMaxSkewError * std::abs(to_microseconds(now - held_error_.time)));
   const double step_us = step_candidate_ ? step_candidate_->decrease_us : 0;
-  return from_microseconds(step_us +
-                           std::clamp(std::min(bound_us, held_bound_us), 0.0, std::max(0.0, recent.get_maximum_us())));
+  return from_microseconds(step_us + std::clamp(std::min({bound_us, held_bound_us, compute_longer_route_bound_us(now)}),
+                                                0.0, std::max(0.0, recent.get_maximum_us())));
+}
+
+// Until the bases have followed a route that is longer in both directions, the bound that a new session would have.
+double PeerClock::compute_longer_route_bound_us(TimePoint now) const {
+  constexpr double kNoBound = std::numeric_limits<double>::infinity();
+  if (epoch_round_trip_us_ < base_.get_round_trip_us() + (2 * kSmallAsymmetryUs)) return kNoBound;
+  const Delays least{.outbound_us = outbound_window_.get_minimum_us(), .inbound_us = inbound_window_.get_minimum_us()};
+  if (std::isinf(least.get_maximum_us())) return kNoBound;
+  const double uncertainty_us = std::max(outbound_window_.compute_uncertainty_us(least.outbound_us),
+                                         inbound_window_.compute_uncertainty_us(least.inbound_us));
+  return std::abs(least.get_asymmetry_us()) + uncertainty_us +
+         (kMaxSkewError * std::abs(to_microseconds(now - reference_time_)));
+}
+
+// A constant queue that drains without loss has the same packet times as a direction that gets shorter.
+double PeerClock::compute_drained_queue_bias_us(const Delays& delays) const {
+  const double limit_us = std::max(0.0, acquired_round_trip_us_ - delays.get_round_trip_us()) / 2;
+  const double bias_us = std::clamp(delays.get_asymmetry_us(), -limit_us, limit_us);
+  return std::abs(bias_us) > kSmallAsymmetryUs ? bias_us : 0;
 }
 
 Duration PeerClock::get_base_round_trip_time() const {
@@ -239,6 +267,7 @@ PeerClock::Delays PeerClock::get_standing_delays() const {
 double PeerClock::compute_sudden_decrease_us(TimePoint now, const Delays& delays) const {
   const double decrease_us = std::max(base_.outbound_us - delays.outbound_us, base_.inbound_us - delays.inbound_us);
   const double max_drift_us = (3 * kNoiseUs) + (kMaxSkew * std::abs(to_microseconds(now - reference_time_)));
+  if (std::min(base_.outbound_us - delays.outbound_us, base_.inbound_us - delays.inbound_us) > max_drift_us) return 0;
   // A base above the least round trip may include a paced queue.
   const double min_step_us = std::max(max_drift_us, is_path_fastest() ? kMinSparseStepUs : kSmallAsymmetryUs);
   const bool is_negative = std::min(delays.outbound_us, delays.inbound_us) < -max_drift_us;
@@ -300,6 +329,28 @@ void PeerClock::apply_clock_step(TimePoint now, const StepCandidate& candidate) 
   if (correction_) correction_->offset += last_step_.size;
 }
 
+// A TCP transfer's queue varies by only a third of its length, so the scatter of the delays does not bound it.
+void PeerClock::update_standing_queues(TimePoint now) {
+  if (exchange_count_ <= kConfirmingExchanges) return;
+  const double excess_difference_us = (outbound_window_.get_latest_minimum_us() - base_.outbound_us) -
+                                      (inbound_window_.get_latest_minimum_us() - base_.inbound_us);
+  const auto update_queue = [&](QueueEvidence& queue, double excess_us, const DelayWindow& window, double base_us) {
+    if (excess_us > 2 * kSmallAsymmetryUs && queue.steady_epoch_count < kMinSteadyEpochs) {
+      if (!queue.has_early_queue) queue.queue_start_time = now;
+      queue.has_early_queue |= !is_established(now);
+      queue.is_queue_standing = queue.has_early_queue;
+      queue.queue_time = now;
+    } else if (queue.is_queue_standing) {
+      // A long queue rests at its least length for a while before it grows again.
+      const Duration hold_time = std::min(3 * (queue.queue_time - queue.queue_start_time), kMaxQueueRestTime);
+      queue.is_queue_standing =
+          now < queue.queue_time + hold_time || window.compute_uncertainty_us(base_us) > kMaxConfirmedUncertaintyUs;
+    }
+  };
+  update_queue(outbound_queue_, excess_difference_us, outbound_window_, base_.outbound_us);
+  update_queue(inbound_queue_, -excess_difference_us, inbound_window_, base_.inbound_us);
+}
+
 void PeerClock::restart_acquisition() {
   correction_.reset();
   held_error_ = {};
@@ -346,7 +397,7 @@ void PeerClock::acquire_offset(TimePoint now) {
   }
   disagreement_time_ = kNever;
   shift_offset_and_bases(now, base_.get_asymmetry_us());
-  least_round_trip_us_ = base_.get_round_trip_us();
+  least_round_trip_us_ = acquired_round_trip_us_ = base_.get_round_trip_us();
   path_asymmetry_us_ = 0;
   period_ = {};
   period_epoch_count_ = 0;
@@ -373,6 +424,9 @@ void PeerClock::track_offset(TimePoint now) {
   reduce_asymmetry(now);
   raise_base_delays();
   base_uncertainty_.take_minimum(compute_base_uncertainty());
+  const bool is_shortened = compute_drained_queue_bias_us(has_stayed_shorter_ ? base_ : epoch_) != 0;
+  shortening_time_ = is_shortened ? std::min(shortening_time_, now) : kNever;
+  has_stayed_shorter_ = is_shortened && now - shortening_time_ >= kMinShortenedTime;
   if (!is_established(now)) return;
   epoch_round_trip_us_ = epoch_.get_round_trip_us();
   update_held_error(now);

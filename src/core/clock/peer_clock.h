@@ -43,6 +43,10 @@ struct PacketEstimate {
   bool is_established = false;   // From now on, no change of the path moves the offset.
   Duration least_round_trip{};
   ClockStep last_step;
+  // If one direction has stayed shorter than at the start: what to add to `offset` if that was the end of a queue.
+  Duration drained_queue_bias{};
+  // While one direction has a queue that may never have been empty: the most by which that has shifted `offset`.
+  Duration standing_queue_error{};
 };
 
 // Replaces the packet estimate's offset at `time`, and drifts with its skew.
@@ -52,6 +56,7 @@ struct ClockCorrection {
   // The errors of such offsets cancel along a route, apart from those of its two ends, so the hop adds none.
   bool is_from_references = false;
   Duration max_error = kMaxClockError;  // The excess error bound of `offset` that a parallel session has proved.
+  Duration alternative_error{};         // Adds to that bound, and covers the offsets that no evidence excludes.
 };
 
 class PeerClock {
@@ -127,6 +132,10 @@ class PeerClock {
     int varying_epoch_count = 0;
     int64_t packet_count = 0;
     int64_t lost_count = 0;
+    bool has_early_queue = false;  // The delay stood far above the base before the estimate was established.
+    bool is_queue_standing = false;
+    TimePoint queue_start_time;
+    TimePoint queue_time;  // When the delay last stood far above the base.
 
     void record_losses(int64_t new_packet_count, int64_t new_lost_count) {
       packet_count += new_packet_count;
@@ -154,7 +163,7 @@ class PeerClock {
   void apply_clock_step(TimePoint now, const StepCandidate& candidate);
   // The bases, or the last epoch's delays where a longer route or more than a paced queue has raised them.
   [[nodiscard]] Delays get_standing_delays() const;
-  // How far a direction of `delays` is below its base, if no noise or drained queue explains that. Otherwise 0.
+  // How far only one direction of `delays` is below its base, if no noise or drained queue explains that. Otherwise 0.
   [[nodiscard]] double compute_sudden_decrease_us(TimePoint now, const Delays& delays) const;
   [[nodiscard]] double predict_offset_us(TimePoint time) const;
   [[nodiscard]] bool is_acquiring(TimePoint now) const;
@@ -162,11 +171,14 @@ class PeerClock {
   [[nodiscard]] bool is_acquisition_refuted(TimePoint now) const;
   [[nodiscard]] bool is_path_fastest() const;
   [[nodiscard]] Duration compute_excess_error(TimePoint now) const;
+  [[nodiscard]] double compute_longer_route_bound_us(TimePoint now) const;
+  [[nodiscard]] double compute_drained_queue_bias_us(const Delays& delays) const;
   [[nodiscard]] Delays get_recent_delays(TimePoint now) const;
   [[nodiscard]] Delays compute_base_uncertainty() const;
   [[nodiscard]] double get_base_decrease_us() const;
   void record_exchange(TimePoint now);
   void restart_acquisition();
+  void update_standing_queues(TimePoint now);
   void shift_offset(TimePoint now, double shift_us);
   void shift_offset_and_bases(TimePoint now, double shift_us);
   void acquire_offset(TimePoint now);
@@ -194,6 +206,9 @@ class PeerClock {
   int dense_epoch_count_ = 0;  // Consecutive epochs with several exchanges.
   int period_epoch_count_ = 0;
   double least_round_trip_us_ = 0;
+  double acquired_round_trip_us_ = 0;
+  TimePoint shortening_time_ = kNever;  // Since when one direction has been far shorter than at the acquisition.
+  bool has_stayed_shorter_ = false;
   double epoch_round_trip_us_ = 0;
   double path_asymmetry_us_ = 0;
   QueueEvidence outbound_queue_;

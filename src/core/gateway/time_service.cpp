@@ -11,14 +11,22 @@ constexpr Duration kMaxReportInterval = 4s;
 constexpr Duration kPeerClockInterval = 1s;
 constexpr double kMaxReportUplinkShare = 0.002;
 constexpr double kReportWireSize = 250;  // With its acknowledgment.
+constexpr double kBoundWireSize = 25;
 // A holdover's error grows by 0.15 ms in this time.
 constexpr Duration kStoreInterval = 10s;
 // Every session has confirmed a ClockStep within this time.
 constexpr Duration kMaxClockStepAge = 10s;
 
-// What a published reference adds to the error, so that it stays true until its replacement has arrived.
+// What a published reference adds to the error, so that it stays true until its replacement has arrived. It is least
+// where two such errors barely fit the sync window.
 Duration get_error_slack(const TimeReference& reference) {
-  return std::max<Duration>(50us, reference.error / 40);
+  const bool is_tight = reference.error > 14ms && reference.error < 16'500us;
+  return is_tight ? 50us : std::max<Duration>(50us, reference.error / 40);
+}
+
+// No promise rests on another gateway's copy of the reference, so it may lag by this much.
+Duration get_report_tolerance(const TimeReference& reference) {
+  return std::max<Duration>(400us, reference.error / 5);
 }
 
 // Whether `published` has used half of its slack and `tolerance`, or has become needlessly wide.
@@ -87,7 +95,8 @@ void TimeService::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   if (!report || !report->is_valid() || !recipients_.contains(peer)) return;
   const SiteId site = context_.peers.at(peer).site;
   const bool is_present = report->source_state == TimeSourceState::kPresent;
-  if (report->source_state == TimeSourceState::kOff) sites_with_time_source_.erase(site);
+  if (report->source_state == TimeSourceState::kOff && !mesh_.has_other_time_source(site, peer))
+    sites_with_time_source_.erase(site);
   if (is_present && sites_with_time_source_.size() < kMaxSiteCount) sites_with_time_source_.insert(site);
   const bool is_remembered = report->has_receiver_time_source || (is_present && site == context_.site);
   if (is_remembered && source_state_ == TimeSourceState::kUnknown) set_source_state(TimeSourceState::kPresent);
@@ -143,14 +152,13 @@ void TimeService::advance(TimePoint now) {
   update_deadline_margins();
   const TimeReference current = get_current_reference(now);
   for (const auto& [peer, recipient] : recipients_) {
-    // No promise rests on another gateway's copy of the reference, so it may lag a little.
     const bool is_urgent = recipient.reference.state != current.state || recipient.conflict_count != conflict_count_ ||
                            recipient.source_state != source_state_ ||
                            recipient.source_step != tracker_.get_source_step(now);
     // The first accurate votes must arrive ahead of the frames, whatever the budget.
     const bool has_first_votes = mesh_.has_quorum(peer) && !recipient.has_votes;
-    if (is_urgent || has_first_votes || is_outdated(recipient.reference, current, 8 * get_error_slack(current)) ||
-        now >= recipient.report_time + get_report_interval(now - recipient.start_time)) {
+    if (is_urgent || has_first_votes || is_outdated(recipient.reference, current, get_report_tolerance(current)) ||
+        now >= recipient.report_time + get_report_interval(now, recipient)) {
       send_report(now, peer, is_urgent);
     }
   }
@@ -184,7 +192,9 @@ bool TimeService::update_reference(TimePoint now) {
 }
 
 bool TimeService::update_peer_clocks(TimePoint now) {
-  if (!has_time_source()) return false;
+  // The clients of a gateway whose source is off still need proofs if a sibling has a source.
+  const bool needs_bounds = source_state_ == TimeSourceState::kOff && !sites_with_time_source_.empty();
+  if (!has_time_source() && !needs_bounds && clock_.sites_with_time_source.empty()) return false;
   std::vector<PeerClockBound> bounds = mesh_.list_peer_clocks(clock_.reference);
   if (std::ranges::equal(sites_with_time_source_, clock_.sites_with_time_source) &&
       std::ranges::equal(bounds, clock_.peer_clocks, {}, &PeerClockBound::clock_id, &PeerClockBound::clock_id) &&
@@ -225,17 +235,22 @@ void TimeService::send_report(TimePoint now, PeerId peer, bool is_urgent) {
   context_.send_state(now, peer, Topic::kTimeReference, report, is_urgent);
 
   recipient.source_step = tracker_.get_source_step(now);
-  ClockDetails details{.source_step = recipient.source_step};
+  ClockDetails details{.source_step = recipient.source_step,
+                       .relayed_clocks = mesh_.list_relayed_clocks(mesh_.get_session(peer))};
+  recipient.relayed_clock_count = details.relayed_clocks.size();
   if (context_.peers.at(peer).kind == PeerKind::kSibling) details.snapshot = tracker_.get_snapshot();
   if (std::exchange(recipient.has_details, !details.is_empty()) || recipient.has_details)
     context_.send_state(now, peer, Topic::kClockDetails, details, is_urgent);
 }
 
 // Estimates change most while they are young.
-Duration TimeService::get_report_interval(Duration session_age) const {
+Duration TimeService::get_report_interval(TimePoint now, const Recipient& recipient) const {
+  const Duration session_age = now - recipient.start_time;
   const BitRate budget = context_.config.uplink_capacity * kMaxReportUplinkShare;
   return std::max(std::min(session_age / 4, kMaxReportInterval),
-                  budget.get_transfer_time(kReportWireSize * static_cast<double>(recipients_.size())));
+                  budget.get_transfer_time(
+                      (kReportWireSize + (kBoundWireSize * static_cast<double>(recipient.relayed_clock_count))) *
+                      static_cast<double>(recipients_.size())));
 }
 
 }  // namespace viewcast

@@ -50,6 +50,7 @@ class TimeService {
     Duration source_step{};
     bool has_details = false;
     bool has_sent_snapshot = false;
+    size_t relayed_clock_count = 0;
     bool has_votes = false;
     bool has_reported = false;  // Whether it is a sibling that has reported a trusted reference.
     TimeSourceState source_state = TimeSourceState::kUnknown;
@@ -66,7 +67,7 @@ class TimeService {
   void update_store(TimePoint now);
   void send_clock(TimePoint now, PeerId client);
   void send_report(TimePoint now, PeerId peer, bool is_urgent);
-  [[nodiscard]] Duration get_report_interval(Duration session_age) const;
+  [[nodiscard]] Duration get_report_interval(TimePoint now, const Recipient& recipient) const;
 
   GatewayContext& context_;
   uint32_t clock_id_;

@@ -1,15 +1,12 @@
 #include "core/playout/capture_timing.h"
 
 #include <algorithm>
-#include <cmath>
 
 namespace viewcast {
 namespace {
 
 // Per hop inside a site: rounding, and 200 ppm of unknown skew over the default deadline.
 constexpr Duration kLocalHopMargin = 62us;
-// The most by which the grid offsets of two frames on the grid can differ.
-constexpr Duration kMaxPhaseDifference = 8ms;
 
 // What a frame's clock errors leave out.
 Duration get_margin(const CaptureTiming& timing) {
@@ -32,7 +29,6 @@ CaptureTiming estimate_timing(SiteId viewer_site, const FrameInfo& info, const F
                        .site_stamp = envelope.site_stamp,
                        .gateway_stamp = info.sender_stamp,
                        .viewer_stamp = {.capture_time = info.capture_time, .clock_error = info.clock_error}};
-  if (envelope.grid_state != GridState::kUnaligned) timing.grid_offset = envelope.grid_offset;
   if (const auto& stamp = envelope.reference_stamp) {
     timing.reference_interval =
         TimeInterval::from_middle(stamp->capture_time, stamp->reference_error + stamp->hop_error + kLocalHopMargin);
@@ -112,11 +108,6 @@ std::optional<TimeInterval> prove_difference(const CaptureTiming& first, const C
   return by_references.intersect(difference.value_or(by_references));
 }
 
-bool are_in_phase(const CaptureTiming& first, const CaptureTiming& second) {
-  return first.grid_offset && second.grid_offset &&
-         std::chrono::abs(*first.grid_offset - *second.grid_offset) <= kMaxPhaseDifference;
-}
-
 CaptureSpread estimate_spread(const CaptureTiming& first, const CaptureTiming& second) {
   const auto stamp = is_same_clock(first.gateway_stamp, second.gateway_stamp) ? &CaptureTiming::gateway_stamp
                                                                               : &CaptureTiming::viewer_stamp;
@@ -124,12 +115,7 @@ CaptureSpread estimate_spread(const CaptureTiming& first, const CaptureTiming& s
   const Duration distance = std::chrono::abs(hops.get_middle());
   const Duration margin = get_margin(first) + get_margin(second);
   const Duration worst_case = distance + hops.get_error() + margin;
-  // Frames in phase are out of sync only if their sites' grids are 25 ms apart, so the worst cases of the errors and of
-  // the asymmetry are not assumed on top of each other. See journal/clock-error-bound.md.
-  const Duration in_phase_bound = distance + from_seconds(std::hypot(to_seconds(hops.get_error()), to_seconds(margin)));
-  return {.estimate = hops.get_middle(),
-          .bound = are_in_phase(first, second) ? in_phase_bound : worst_case,
-          .worst_case = worst_case};
+  return {.estimate = hops.get_middle(), .bound = worst_case, .worst_case = worst_case};
 }
 
 }  // namespace

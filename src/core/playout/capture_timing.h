@@ -31,7 +31,6 @@ struct CaptureTiming {
   CaptureStamp viewer_stamp;   // The same on the viewer's clock.
   TimeInterval gateway_interval;
   std::optional<TimeInterval> reference_interval;
-  std::optional<Duration> grid_offset;
 };
 
 // For a frame that is complete at `now`. The clock errors in `info` must be valid, and info.sender_stamp.clock_id must

@@ -53,5 +53,26 @@ TEST(CaptureGridTest, HoldersOfOneGridConvergeInSmallStepsAcrossTheWrap) {
   EXPECT_NEAR(to_milliseconds(first.get_tick_offset(TimePoint(0ms))), 13.3, 0.2);
 }
 
+TEST(CaptureGridTest, EvenlySpacedPhasesConverge) {
+  for (const int grid_count : {3, 5, 8}) {
+    std::vector<CaptureGrid> grids;
+    grids.reserve(static_cast<size_t>(grid_count));
+    for (int index = 0; index < grid_count; ++index)
+      grids.emplace_back(TimePoint(66'667us * index / grid_count), kFramesPerSecond, 1);
+    TimePoint now(1s);
+    for (; now < TimePoint(8s); now += CaptureGrid::kSteerInterval) {
+      for (CaptureGrid& grid : grids) {
+        std::vector<GridPhase> phases;
+        for (const CaptureGrid& other : grids) {
+          if (&other != &grid) phases.push_back(other.get_phase(now));
+        }
+        grid.steer_phase(now, phases);
+      }
+    }
+    for (const CaptureGrid& grid : grids)
+      EXPECT_LT(std::chrono::abs(grids[0].get_tick_offset(grid.get_phase(now).tick_time)), 1ms) << grid_count;
+  }
+}
+
 }  // namespace
 }  // namespace viewcast

@@ -187,19 +187,19 @@ TEST_F(PlayoutTest, DoesNotJoinNeighbouringTicksThatAClockErrorMakesLookSimultan
   EXPECT_THAT(get_refusals(), ElementsAre("B unreachable"));
 }
 
-TEST_F(PlayoutTest, AddsAllWorstCasesOnlyForAFrameOutOfPhase) {
+TEST_F(PlayoutTest, AddsAllWorstCasesAlsoForFramesInPhase) {
   request_view(0ms, "ABC");
   send_frames("A", {.end_tick = 10, .error_bound = 4ms});
-  send_frames("B", {.end_tick = 10, .clock_error = 5ms, .error_bound = 4ms});
-  send_frames("C", {.end_tick = 10, .phase = 8001us, .error_bound = 4ms});
+  send_frames("B", {.end_tick = 10, .clock_error = 4ms, .error_bound = 4ms});
+  send_frames("C", {.end_tick = 10, .clock_error = 5ms, .error_bound = 4ms});
   run_until(get_tick_time(12));
   EXPECT_THAT(get_instants(1, 10), Each("AB"));
 }
 
 TEST_F(PlayoutTest, DeliversAFrameWhoseCameraWokeUpTo8MsLate) {
   request_view(0ms, "AB");
-  send_frames("A", {.end_tick = 10, .error_bound = 4ms});
-  send_frames("B", {.end_tick = 10, .phase = 8ms, .error_bound = 4ms});
+  send_frames("A", {.end_tick = 10, .error_bound = 2ms});
+  send_frames("B", {.end_tick = 10, .phase = 8ms, .error_bound = 2ms});
   run_until(get_tick_time(12));
   EXPECT_THAT(get_instants(1, 10), Each("AB"));
 }
