@@ -8,4 +8,5 @@
   the gateway keeps no message.
 - **Fix.** A subscriber's request holds its patterns, so the gateway sends a new track from its first packet on. The
   subscriber keeps those packets until the catalog lists the track. Other sites still join after three one-way delays.
-- **Test.** `DataTracksTest.TheOwnSiteGetsTheFirstMessagesOfANewOrResumedPublisher`.
+- **Test.** `DataTrackServiceTest.APatternSubscribesToANewTrackWithoutAnotherRequest` and
+  `DataTracksTest.TheOwnSiteGetsTheFirstMessagesOfANewOrResumedPublisher`.

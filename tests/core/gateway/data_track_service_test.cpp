@@ -67,6 +67,15 @@ TEST_F(DataTrackServiceTest, OnlyAnOutsideSubscriberIsToldThatATrackIsOffTheAir)
   EXPECT_EQ(get_state(viewer_), DataTrackState::kAvailable);
 }
 
+TEST_F(DataTrackServiceTest, APatternSubscribesToANewTrackWithoutAnotherRequest) {
+  viewer_.send_state(Topic::kDataRequest, DataRequest{.patterns = {{.name = "music"}}});
+  ScriptedPeer& publisher = connect_client(Role::kTrack, "music");
+  publisher.send_state(Topic::kDataPublication, DataPublication{{"site0", "music", "", 64'000, 10}});
+  network_.run_for(200ms);
+  EXPECT_EQ(send_packets(publisher, other_track_), 1);
+  EXPECT_EQ(send_packets(publisher_, track_), 0);
+}
+
 TEST_F(DataTrackServiceTest, DropsWhatExceedsTheDeclaredRate) {
   const size_t packet_count = send_packets(publisher_, track_, ByteVector(800), 100);
   EXPECT_GE(packet_count, 8);
