@@ -13,7 +13,7 @@ A constant queue that drains without loss equals a direction that gets shorter. 
 **Cost.** Instants hold few sites during the download, and for good after such a shortening, which earlier cost nothing if it was a route.
 **Open.** The first second of the queue, a rest of over 2 s, and about 12 s after a constant one drains. Covering sooner would cost streams at every route flap.
 
-On real processes, instants are still out of sync during the download, though no longer after it. Holding the error for 4 s
-of rest did not cure that, and cost lasting quality in a regression schedule.
+On real processes, instants are still out of sync during the download, and in the one run of the final code one viewer stayed so
+for 25 s after it; the cause is not found. Holding the error for 4 s of rest left none after the download (one run), but cost lasting quality in a regression schedule.
 
 **Tests.** `TimeTest.SiteThatStartsDuringADownloadKeepsThePromisesAndRecovers` and `.QueueThatStoodSinceTheStartLeavesNoLastingError`.
