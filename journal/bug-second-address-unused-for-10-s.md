@@ -5,7 +5,8 @@
   the other works.
 - **How it showed.** The test expected a gap of under 4 s; got 10.0 s, with the statuses ['GRANTED', 'UNREACHABLE
   NO_FRAMES', 'UNREACHABLE SITE_DOWN'].
-- **Cause,** by reading. A handshake at the working address is rejected as `kAlreadyConnected` (`acceptor.cpp`;
+- **Cause.** A handshake at the working address is rejected as `kAlreadyConnected` (`acceptor.cpp`;
   `dialer.cpp`), and the session is not moved.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/second_address_unused_for_10_s.py`, an expected failure.
+- **Fix.** When a dialed address answers for a session that has been silent for `redial_timeout`, the dialer moves the
+  session there, and the peer follows its next packet.
+- **Test.** `PathFailureTest.ASilentSessionMovesToTheAddressThatAnswers`.

@@ -5,7 +5,11 @@
   untranslated flows.
 - **How it showed.** The test expected frames within 60 s of the router's restart; got {'gateway': 0, 'outside viewer':
   0}; doctor: ['ok path to 10.1.0.10:7400: gateway a/0, round trip 2.4 ms, MTU at least 1500 bytes'].
-- **Cause,** by reading. Hellos leave from one port every 0.5 s without end (`dialer.cpp`), which renews the bad entry.
+- **Cause.** Hellos leave from one port every 0.5 s without end (`dialer.cpp`), which renews the bad entry.
   `doctor` uses a new port.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/stale_nat_entry_blocks_reconnection.py`, an expected failure.
+- **Fix.** An unanswered Hello is repeated every 4 s from a fallback socket with a new port. A session that starts there
+  stays there.
+- **Cost.** A few more sockets while a peer is down. The Windows library's host has no fallback socket, so the bug
+  remains there.
+- **Test.** `PathFailureTest.AStaleMappingIsAvoidedFromAnotherPort` and
+  `UdpHostTest.EachFallbackSocketExchangesDatagramsFromANewPort`.

@@ -20,6 +20,12 @@ class DatagramSink {
 
   // How long after the `now` of the previous advance its last datagram left.
   [[nodiscard]] virtual Duration get_send_delay() const { return {}; }
+
+  // Returns the SocketAddress::socket_id of a socket with a recently chosen source port, for which no NAT can have an
+  // old mapping, or 0 if there is none. The socket stays open while datagrams arrive on it.
+  virtual uint16_t open_fallback_socket(TimePoint /*now*/) { return 0; }
+  // `address` has answered a dial, so it may not need replies from a fixed source address.
+  virtual void record_dial_response(const SocketAddress& /*address*/) {}
 };
 
 // One protocol participant on one UDP socket. `now` never decreases from one call to the next.

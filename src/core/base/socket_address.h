@@ -13,6 +13,8 @@ namespace viewcast {
 struct SocketAddress {
   std::array<uint8_t, 16> ip{};
   uint16_t port = 0;
+  // The local socket that reaches the address: 0, or a result of DatagramSink::open_fallback_socket. Never encoded.
+  uint16_t socket_id = 0;
 
   // `address` is in host byte order: 0x7F000001 is 127.0.0.1.
   static constexpr SocketAddress from_ipv4(uint32_t address, uint16_t port) {

@@ -8,7 +8,7 @@
 namespace viewcast {
 namespace {
 
-// In an overloaded uplink, a frame for an outside viewer gives way to a frame of any rank for a site.
+// In the uplink, a frame for an outside viewer follows the same tick's frames of any rank for sites.
 constexpr float kOutsidePriorityFactor = 0.01F;
 
 }  // namespace

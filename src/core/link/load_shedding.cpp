@@ -94,8 +94,10 @@ Demotion choose_demotion(TimePoint now, std::optional<BitRate> uplink_rate, std:
     }
     const double loss =
         get_expected_value(*transfer, transfer->service_class) - get_expected_value(*transfer, demotion.service_class);
-    const std::pair cost(-transfer->frame->get_info().track.layer,
-                         loss / to_seconds(std::min(freed_time, conflict.excess + kArrivalMargin) + 1us));
+    // Outside viewers give way before sites, and higher layers before lower ones.
+    const std::pair cost(
+        -transfer->frame->get_info().track.layer - (transfer->is_for_outside_viewer ? kMaxLayerCount : 0),
+        loss / to_seconds(std::min(freed_time, conflict.excess + kArrivalMargin) + 1us));
     if (best.transfer == nullptr || cost < best_cost) std::tie(best, best_cost) = std::pair(demotion, cost);
   }
   return best;

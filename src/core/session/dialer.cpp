@@ -1,6 +1,7 @@
 #include "core/session/dialer.h"
 
 #include "core/base/error.h"
+#include "core/base/ip_network.h"
 #include "core/wire/codec.h"
 
 namespace viewcast {
@@ -12,6 +13,7 @@ constexpr Duration kConfirmationTimeout = 3s;
 // A gateway that dials many others is also dialed by as many, whose flights must fit its downlink together.
 constexpr Duration kIntervalPerDial = 8ms;
 constexpr Duration kMaxRetransmissionInterval = 1s;
+constexpr Duration kFallbackInterval = 4s;
 
 // Shorter than a long path's round trip: a redundant flight costs under 1 kB, a lost one without it a round trip.
 Duration get_retransmission_interval(Duration elapsed) {
@@ -80,6 +82,7 @@ void Dialer::start_attempt(TimePoint now, Dial& dial) {
   Attempt& attempt = dial.attempt.emplace(Attempt{
       .id = HandshakeId{context_.random.draw_bits() | (uint64_t{1} << 63)},
       .flight_start_time = now,
+      .fallback_time = now + kFallbackInterval,
       .connection = ConnectionIdLease(context_.registry, context_.random),
       .handshake = context_.security.create_handshake(HandshakeRole::kInitiator),
   });
@@ -96,7 +99,9 @@ void Dialer::start_attempt(TimePoint now, Dial& dial) {
 void Dialer::transmit_flight(TimePoint now, Dial& dial) {
   Duration interval = get_retransmission_interval(now - dial.attempt->flight_start_time);
   if (dial.attempt->session || context_.handshake_limiter.is_start_allowed(now, dial.address)) {
-    context_.send_handshake(now, dial.address, dial.attempt->datagram);
+    const Attempt& attempt = *dial.attempt;
+    context_.send_handshake(now, attempt.session ? attempt.session->address : dial.address, attempt.datagram);
+    if (!attempt.session && now >= attempt.fallback_time) send_fallback_hello(now, dial);
     interval = std::clamp(kIntervalPerDial * std::ssize(dials_), interval, kMaxRetransmissionInterval);
   } else {
     // No flight has left, so the dial only waits for its turn at the limiter.
@@ -105,6 +110,31 @@ void Dialer::transmit_flight(TimePoint now, Dial& dial) {
   // The jitter spreads the retransmissions of dials that started together.
   const double interval_s = to_seconds(interval);
   timers_.set_timer(dial.address, now + from_seconds(interval_s * context_.random.draw_uniform(0.8, 1.0)));
+}
+
+bool Dialer::send_fallback_hello(TimePoint now, Dial& dial) {
+  dial.attempt->fallback_time = now + kFallbackInterval;
+  SocketAddress address = dial.address;
+  if (!is_loopback_address(address)) address.socket_id = context_.sink.open_fallback_socket(now);
+  if (address.socket_id != 0) context_.send_handshake(now, address, dial.attempt->datagram);
+  return address.socket_id != 0;
+}
+
+bool Dialer::verify_responder(TimePoint now, Dial& dial, InstanceId responder, bool is_from_fallback_socket) {
+  for (auto entry = dials_.lower_bound({.ip = dial.address.ip});
+       entry != dials_.end() && entry->first.ip == dial.address.ip; ++entry) {
+    Dial& other = entry->second;
+    const Session* session = other.attempt && other.attempt->session ? other.attempt->session.get()
+                                                                     : context_.registry.find_session(other.peer);
+    if (&other == &dial || session == nullptr || session->remote.instance_id != responder) continue;
+    if (!is_from_fallback_socket) return !send_fallback_hello(now, dial);
+    if (other.is_responder_verified) continue;
+    other.peer = PeerId::kNone;
+    other.last_responder.reset();
+    fail_attempt(now, other, DialStatus::kNoResponse);
+  }
+  dial.is_responder_verified = is_from_fallback_socket;
+  return true;
 }
 
 void Dialer::end_attempt(Dial& dial) {
@@ -126,7 +156,7 @@ Dialer::Dial* Dialer::find_dial(HandshakeId handshake_id) const {
   return entry == dials_by_handshake_.end() ? nullptr : entry->second;
 }
 
-void Dialer::handle_response(TimePoint now, const Signal& response) {
+void Dialer::handle_response(TimePoint now, const SocketAddress& source, const Signal& response) {
   Dial* dial = find_dial(response.handshake_id);
   if (dial == nullptr || dial->attempt->session) return;  // An answer to a redundant Hello.
   if (!negotiate_protocol(context_.config.protocol, response.parameters->protocol)) {
@@ -134,6 +164,7 @@ void Dialer::handle_response(TimePoint now, const Signal& response) {
     return fail_attempt(now, *dial, DialStatus::kVersionMismatch);
   }
   if (response.type != SignalType::kResponse) return;
+  if (!verify_responder(now, *dial, response.parameters->instance_id, source.socket_id != 0)) return;
   Attempt& attempt = *dial->attempt;
   std::optional<ByteVector> flight = context_.run_handshake_step(*attempt.handshake, response.flight);
   if (!flight || context_.security.is_revoked(attempt.handshake->get_peer_credential().serial)) {
@@ -148,16 +179,22 @@ void Dialer::handle_response(TimePoint now, const Signal& response) {
       .remote = remote,
       .credential = attempt.handshake->get_peer_credential(),
       .cipher = attempt.handshake->create_cipher(make_cipher_context(attempt.id, local, remote)),
-      .address = dial->address,
+      .address = {.ip = dial->address.ip, .port = dial->address.port, .socket_id = source.socket_id},
       .process_start_time = get_process_start_time(now, response),
   });
   if (context_.is_replaced(now, *attempt.session)) return fail_attempt(now, *dial, DialStatus::kPeerReplaced);
+  context_.sink.record_dial_response(attempt.session->address);
   attempt.handshake.reset();
   unconfirmed_dials_.emplace(local.connection_id, dial);
   dial->last_responder = {attempt.session->credential.identity, remote.instance_id};
 
-  const Session* existing = context_.registry.find_session(dial->last_responder->first, remote.instance_id);
-  if (existing != nullptr) dial->peer = existing->peer;
+  Session* existing = context_.registry.find_session(dial->last_responder->first, remote.instance_id);
+  if (existing != nullptr) {
+    dial->peer = existing->peer;
+    // The peer will keep its session, and follows the next packet to this working path.
+    if (now - existing->last_receive_time >= context_.config.redial_timeout)
+      existing->address = attempt.session->address;
+  }
   MessageWriter existing_session_id;
   existing_session_id.write(existing != nullptr ? existing->handshake_id : HandshakeId::kNone);
   attempt.flight_start_time = now;
@@ -180,7 +217,7 @@ void Dialer::handle_rejection(TimePoint now, const Signal& rejection) {
 }
 
 void Dialer::handle_unknown_connection(TimePoint now, const SocketAddress& source, ConnectionId connection_id) {
-  const auto entry = dials_.find(source);
+  const auto entry = dials_.find({.ip = source.ip, .port = source.port});
   if (entry == dials_.end() || entry->second.attempt) return;
   const Session* session = context_.registry.find_session(entry->second.peer);
   if (session == nullptr || session->remote.connection_id != connection_id) return;

@@ -3,6 +3,9 @@
 // A dial is bound to the session with the process at its address, whichever side initiated that session. While there
 // is none, or it is silent, the dial runs an attempt: Hello until a Response arrives, then Finish until the responder
 // confirms. Only the initiator retransmits. The old session stays until a new one is confirmed.
+//
+// Traffic keeps a NAT's mapping alive even if the mapping is wrong. So a Hello that stays unanswered, or that reaches
+// the process of another port of the same IP address, is repeated from a fallback socket.
 #pragma once
 
 #include "core/session/session_registry.h"
@@ -22,7 +25,7 @@ class Dialer {
   void run_timers(TimePoint now);
   [[nodiscard]] TimePoint get_next_time() const { return timers_.get_next_time(); }
 
-  void handle_response(TimePoint now, const Signal& response);
+  void handle_response(TimePoint now, const SocketAddress& source, const Signal& response);
   // For kCredentialRefused, kAlreadyConnected and kUnknownHandshake.
   void handle_rejection(TimePoint now, const Signal& rejection);
   void handle_unknown_connection(TimePoint now, const SocketAddress& source, ConnectionId connection_id);
@@ -42,7 +45,8 @@ class Dialer {
   struct Attempt {
     HandshakeId id;
     TimePoint flight_start_time;
-    ByteVector datagram;  // The Hello or the Finish.
+    TimePoint fallback_time;  // Of the next Hello from a fallback socket.
+    ByteVector datagram;      // The Hello or the Finish.
     // Until the Response.
     std::optional<ConnectionIdLease> connection;
     std::unique_ptr<Handshake> handshake;
@@ -55,13 +59,18 @@ class Dialer {
     PeerId peer = PeerId::kNone;
     std::optional<std::pair<Identity, InstanceId>> last_responder;
     TimePoint earliest_attempt_time = kDistantPast;
-    bool is_session_suspect = false;  // The peer claimed not to know the session.
+    bool is_session_suspect = false;     // The peer claimed not to know the session.
+    bool is_responder_verified = false;  // The last Response arrived on a fallback socket.
     std::optional<Attempt> attempt;
   };
 
   void run_timer(TimePoint now, Dial& dial);
   void start_attempt(TimePoint now, Dial& dial);
   void transmit_flight(TimePoint now, Dial& dial);
+  // Returns false if there is no fallback socket for the address.
+  bool send_fallback_hello(TimePoint now, Dial& dial);
+  // Returns false if a wrong mapping may have led the Hello to `responder`.
+  bool verify_responder(TimePoint now, Dial& dial, InstanceId responder, bool is_from_fallback_socket);
   void end_attempt(Dial& dial);
   void fail_attempt(TimePoint now, Dial& dial, DialStatus failure);
   [[nodiscard]] Dial* find_dial(HandshakeId handshake_id) const;

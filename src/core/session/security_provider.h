@@ -61,6 +61,7 @@ class SecurityProvider {
   virtual ~SecurityProvider() = default;
 
   [[nodiscard]] virtual const Identity& get_identity() const = 0;
+  [[nodiscard]] virtual CredentialSerial get_serial() const = 0;
   virtual std::unique_ptr<Handshake> create_handshake(HandshakeRole role) = 0;
 
   // Returns nullopt unless the space's authority signed `signed_list`. Any thread may call this at any time.

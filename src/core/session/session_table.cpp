@@ -166,7 +166,7 @@ class SessionTable::Implementation {
         return acceptor_.handle_hello(now, source, signal);
       case SignalType::kResponse:
       case SignalType::kVersionMismatch:
-        return dialer.handle_response(now, signal);
+        return dialer.handle_response(now, source, signal);
       case SignalType::kFinish:
         if (std::unique_ptr<Session> session = acceptor_.handle_finish(now, source, signal)) {
           context.send_sealed_signal(*session, SignalType::kConfirm);
@@ -299,6 +299,10 @@ NegotiatedProtocol SessionTable::get_protocol(PeerId peer) const {
 
 std::vector<VersionMismatch> SessionTable::list_version_mismatches() const {
   return implementation_->context.mismatches.list_mismatches();
+}
+
+const SecurityProvider& SessionTable::get_security() const {
+  return implementation_->context.security;
 }
 
 const SessionCounters& SessionTable::get_counters() const {

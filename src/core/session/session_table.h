@@ -102,6 +102,7 @@ class SessionTable final : public Endpoint {
 
   // Of the last 10 s, whichever side dialed.
   [[nodiscard]] std::vector<VersionMismatch> list_version_mismatches() const;
+  [[nodiscard]] const SecurityProvider& get_security() const;
   [[nodiscard]] const SessionCounters& get_counters() const;
 
  private:

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "platform/runtime/udp_socket.h"
+
 namespace viewcast {
 namespace {
 
@@ -22,6 +24,21 @@ std::vector<SocketAddress> interleave_addresses(const std::vector<std::vector<So
     }
   }
   return addresses;
+}
+
+// Debian's /etc/hosts maps the machine's own name to this address.
+constexpr SocketAddress kOwnNameAddress = SocketAddress::from_ipv4(0x7F000101, 0);
+// Of TEST-NET-1, which only a default route covers. Nothing is sent to it.
+constexpr SocketAddress kInternetAddress = SocketAddress::from_ipv4(0xC0000201, 1);
+
+// Replaces kOwnNameAddress with the address from which this machine reaches the Internet, and returns that.
+std::optional<SocketAddress> replace_own_name_address(std::vector<SocketAddress>& addresses,
+                                                      const SocketAddress& local_address) {
+  const auto address = std::ranges::find(addresses, kOwnNameAddress.ip, &SocketAddress::ip);
+  if (address == addresses.end() || is_loopback_address(local_address)) return std::nullopt;
+  address->ip =
+      is_wildcard_address(local_address) ? find_route_source(kInternetAddress).value_or(*address).ip : local_address.ip;
+  return *address;
 }
 
 }  // namespace
@@ -101,7 +118,15 @@ GatewayConfig apply_addresses(GatewayConfig config, const AddressTexts& texts, c
   std::vector<std::vector<SocketAddress>> public_addresses;
   public_addresses.reserve(texts.public_addresses.size());
   // Other sites send to these, from either family.
-  for (const std::string& text : texts.public_addresses) public_addresses.push_back(select_addresses(text, {}));
+  for (const std::string& text : texts.public_addresses) {
+    std::vector<SocketAddress>& addresses = public_addresses.emplace_back(select_addresses(text, {}));
+    if (parse_socket_address(text)) continue;
+    if (const auto address = replace_own_name_address(addresses, local_address)) {
+      config.address_problems.push_back(fmt::format(
+          R"(public address "{}" is loopback on this machine, so {} is announced; remove the name from /etc/hosts)",
+          text, format_socket_address(*address)));
+    }
+  }
   config.public_addresses = interleave_addresses(public_addresses);
   // Without peers and public addresses, a gateway would not wait for the revocation list of the other sites.
   if (config.public_addresses.empty() && !texts.public_addresses.empty()) config.peers.emplace_back();

@@ -104,6 +104,7 @@ class SimulatedSecurityProvider final : public SecurityProvider {
   explicit SimulatedSecurityProvider(SimulatedCertificate certificate) : certificate_(std::move(certificate)) {}
 
   [[nodiscard]] const Identity& get_identity() const override { return certificate_.identity; }
+  [[nodiscard]] CredentialSerial get_serial() const override { return get_simulated_serial(get_identity()); }
   std::unique_ptr<Handshake> create_handshake(HandshakeRole role) override {
     return std::make_unique<SimulatedHandshake>(certificate_, role);
   }

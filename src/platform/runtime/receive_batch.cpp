@@ -60,7 +60,7 @@ ReceiveBatch::MessageMetadata ReceiveBatch::read_metadata(mmsghdr& message, std:
   return metadata;
 }
 
-bool ReceiveBatch::deliver_datagrams(Endpoint& endpoint, TimePoint& endpoint_time) {
+bool ReceiveBatch::deliver_datagrams(Endpoint& endpoint, TimePoint& endpoint_time, uint16_t socket_id) {
   const int message_count = recvmmsg(socket_.get_descriptor(), messages_.data(), kMessageCount, 0, nullptr);
   if (message_count <= 0) return false;
   // In this order, a preemption between the two makes datagrams look later than they were, never earlier.
@@ -72,10 +72,13 @@ bool ReceiveBatch::deliver_datagrams(Endpoint& endpoint, TimePoint& endpoint_tim
   if (message_count != kMessageCount) drained_wall_offset_ = wall_offset;
   for (size_t index = 0; index < static_cast<size_t>(message_count); ++index) {
     const MessageMetadata metadata = read_metadata(messages_[index], wall_time);
-    const SocketAddress source = from_native_address(storage_[index].source);
+    const NativeAddress& native_source = storage_[index].source;
+    SocketAddress source = from_native_address(native_source);
+    source.socket_id = socket_id;
+    const uint32_t scope_id = source.is_ipv4() ? 0 : native_source.ipv6.sin6_scope_id;
     const MutableByteSpan train(&buffer_[index * kMessageBufferSize], messages_[index].msg_len);
     reset_message(index);
-    if (metadata.local_address) reply_addresses_.record_datagram(source, *metadata.local_address);
+    if (metadata.local_address) reply_addresses_.record_datagram(source, *metadata.local_address, scope_id);
     endpoint_time = std::max(endpoint_time, now - metadata.age);
     counters_.received_byte_count += train.size();
     for (size_t offset = 0; offset < train.size(); offset += metadata.segment_size) {

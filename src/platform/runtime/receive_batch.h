@@ -15,7 +15,7 @@ class ReceiveBatch {
 
   // Passes one batch to `endpoint`. Each datagram gets the kernel's time of arrival, but no earlier than
   // `endpoint_time`, which is advanced to it. Returns true if more datagrams may be waiting.
-  bool deliver_datagrams(Endpoint& endpoint, TimePoint& endpoint_time);
+  bool deliver_datagrams(Endpoint& endpoint, TimePoint& endpoint_time, uint16_t socket_id = 0);
 
  private:
   static constexpr size_t kMessageCount = 32;

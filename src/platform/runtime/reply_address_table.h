@@ -19,10 +19,21 @@ class ReplyAddressTable {
   static constexpr Duration kGenerationTime = 2s;  // Twice the longest heartbeat interval.
   static constexpr size_t kMaxPeerCount = 32'768;
 
-  void record_datagram(const SocketAddress& peer, const SocketAddress& local_address) {
+  struct Entry {
+    std::optional<SocketAddress>
+        local_address;      // Once empty, the routing table chooses for as long as the entry lasts.
+    uint32_t scope_id = 0;  // The interface of a link-local peer.
+  };
+
+  void record_datagram(const SocketAddress& peer, const SocketAddress& local_address, uint32_t scope_id = 0) {
     if (current_.contains(peer)) return;
-    previous_.erase(peer);
-    if (current_.size() + previous_.size() < kMaxPeerCount) current_.emplace(peer, local_address);
+    Entry entry{.local_address = local_address, .scope_id = scope_id};
+    if (const auto node = previous_.extract(peer); node && !node.mapped().local_address) entry.local_address.reset();
+    if (current_.size() + previous_.size() < kMaxPeerCount) current_.emplace(peer, entry);
+  }
+
+  void release_local_address(const SocketAddress& peer) {
+    if (const auto entry = current_.find(peer); entry != current_.end()) entry->second.local_address.reset();
   }
 
   void remove_peer(const SocketAddress& peer) {
@@ -37,14 +48,18 @@ class ReplyAddressTable {
   }
 
   [[nodiscard]] std::optional<SocketAddress> find_local_address(const SocketAddress& peer) const {
+    return get_entry(peer).local_address;
+  }
+
+  [[nodiscard]] Entry get_entry(const SocketAddress& peer) const {
     for (const Generation* generation : {&current_, &previous_}) {
       if (const auto entry = generation->find(peer); entry != generation->end()) return entry->second;
     }
-    return std::nullopt;
+    return {};
   }
 
  private:
-  using Generation = std::unordered_map<SocketAddress, SocketAddress>;
+  using Generation = std::unordered_map<SocketAddress, Entry>;
 
   Generation current_;
   Generation previous_;

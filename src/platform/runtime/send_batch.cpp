@@ -66,7 +66,9 @@ void SendBatch::prepare_message(Train& train, msghdr& message) const {
              .msg_iov = &train.bytes,
              .msg_iovlen = 1,
              .msg_control = train.control.data()};
-  train.source = reply_addresses_.find_local_address(train.destination);
+  const ReplyAddressTable::Entry reply = reply_addresses_.get_entry(train.destination);
+  if (reply.scope_id != 0) train.native_destination.ipv6.sin6_scope_id = reply.scope_id;
+  train.source = reply.local_address;
   if (train.source) {
     const NativeAddress source = to_native_address(*train.source, socket_.get_family());
     if (socket_.get_family() == AF_INET) {

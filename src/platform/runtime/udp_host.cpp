@@ -11,6 +11,7 @@
 #include <mutex>
 #include <thread>
 
+#include "platform/runtime/fallback_sockets.h"
 #include "platform/runtime/idle_meter.h"
 #include "platform/runtime/poll_timer.h"
 #include "platform/runtime/process_clock.h"
@@ -32,6 +33,7 @@ class UdpHost::Implementation {
  public:
   explicit Implementation(const UdpHostConfig& config)
       : socket(config),
+        fallback_sockets(config, counters),
         turn_limiter_(config.busy_turn_interval, socket.get_receive_buffer_size()),
         idle_sample_time_(config.busy_turn_interval > 0us ? kDistantPast : kNever),
         wakeup_(check_system_call(eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC), "eventfd")) {}
@@ -42,11 +44,12 @@ class UdpHost::Implementation {
     next_time_ = kDistantPast;
     bool should_stop = false;
     while (!should_stop) {
-      std::array<pollfd, 4> requests = {{{.fd = socket.get_descriptor(), .events = POLLIN},
+      std::array<pollfd, 5> requests = {{{.fd = socket.get_descriptor(), .events = POLLIN},
                                          {.fd = wakeup_.get(), .events = POLLIN},
                                          {.fd = signals_.get(), .events = POLLIN},
+                                         {.fd = fallback_sockets.get_descriptor(), .events = POLLIN},
                                          {.fd = timer_.get_file_descriptor(), .events = POLLIN}}};
-      if (!wait_for_turn_limit(std::span(requests).first(3))) {
+      if (!wait_for_turn_limit(std::span(requests).first(4))) {
         timer_.set_time(next_time_);
         idle_endpoint_ = &endpoint;
         lock.unlock();
@@ -57,7 +60,8 @@ class UdpHost::Implementation {
       const TimePoint turn_time = read_process_clock();
       const uint64_t previous_byte_count = counters.received_byte_count;
       reply_addresses.expire_entries(turn_time);
-      if (requests[0].revents != 0) receive_datagrams(endpoint);
+      if (requests[0].revents != 0 || requests[3].revents != 0) receive_datagrams(endpoint);
+      fallback_sockets.close_idle_sockets(turn_time);
       if (turn_time >= idle_sample_time_) {
         idle_sample_time_ = turn_time + kIdleSampleInterval;
         turn_limiter_.record_idle_share(idle_meter_.measure_idle_share());
@@ -109,6 +113,7 @@ class UdpHost::Implementation {
   UdpHostCounters counters;
   ReplyAddressTable reply_addresses;
   SendBatch send_batch{socket, reply_addresses, counters};
+  FallbackSockets fallback_sockets;
   Duration send_delay{};
   std::atomic<bool> is_stop_requested = false;
 
@@ -135,13 +140,18 @@ class UdpHost::Implementation {
   void advance_endpoint(Endpoint& endpoint) {
     next_time_ = endpoint.advance(update_time());
     send_batch.send_datagrams();
+    fallback_sockets.send_datagrams();
     send_delay = read_process_clock() - endpoint_time_;
   }
 
   void receive_datagrams(Endpoint& endpoint) {
-    if (!receive_batch_.deliver_datagrams(endpoint, endpoint_time_)) return;
+    const auto deliver_batches = [&] {
+      const bool may_have_more = receive_batch_.deliver_datagrams(endpoint, endpoint_time_);
+      return fallback_sockets.deliver_datagrams(endpoint, endpoint_time_) || may_have_more;
+    };
+    if (!deliver_batches()) return;
     const TimePoint end_time = read_process_clock() + kMaxReceiveTime;
-    while (receive_batch_.deliver_datagrams(endpoint, endpoint_time_) && read_process_clock() < end_time) {
+    while (deliver_batches() && read_process_clock() < end_time) {
     }
   }
 
@@ -189,7 +199,20 @@ UdpHost::UdpHost(const UdpHostConfig& config) : implementation_(std::make_unique
 UdpHost::~UdpHost() = default;
 
 MutableByteSpan UdpHost::allocate_datagram(const SocketAddress& destination, size_t size) {
-  return implementation_->send_batch.allocate_datagram(destination, size);
+  SendBatch* fallback_batch = implementation_->fallback_sockets.find_send_batch(destination.socket_id);
+  return (fallback_batch != nullptr ? *fallback_batch : implementation_->send_batch)
+      .allocate_datagram(destination, size);
+}
+
+uint16_t UdpHost::open_fallback_socket(TimePoint now) {
+  return implementation_->fallback_sockets.open_socket(now);
+}
+
+// If the Hello left from another source than the route's, the peer's firewall may admit only that one.
+void UdpHost::record_dial_response(const SocketAddress& address) {
+  ReplyAddressTable& table = implementation_->reply_addresses;
+  const std::optional<SocketAddress> source = table.find_local_address(address);
+  if (source && source == find_route_source(address)) table.release_local_address(address);
 }
 
 Duration UdpHost::get_send_delay() const {

@@ -54,6 +54,8 @@ class UdpHost final : public DatagramSink {
 
   MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size) override;
   [[nodiscard]] Duration get_send_delay() const override;
+  uint16_t open_fallback_socket(TimePoint now) override;
+  void record_dial_response(const SocketAddress& address) override;
 
   // After request_stop, runs the waiting tasks, calls advance, sends its datagrams and returns. May be called again.
   void run_endpoint(Endpoint& endpoint);

@@ -38,6 +38,16 @@ bool steer_datagrams_to_first_socket(int descriptor) {
 
 }  // namespace
 
+std::optional<SocketAddress> find_route_source(const SocketAddress& destination) {
+  const int family = destination.is_ipv4() ? AF_INET : AF_INET6;
+  const FileDescriptor probe = open_socket(family);
+  NativeAddress native = to_native_address(destination, family);
+  socklen_t size = sizeof(native);
+  if (connect(probe.get(), &native.generic, size) != 0 || getsockname(probe.get(), &native.generic, &size) != 0)
+    return std::nullopt;
+  return SocketAddress{.ip = from_native_address(native).ip};
+}
+
 UdpSocket::UdpSocket(const UdpHostConfig& config)
     : config_(config),
       family_(config.listen_address.is_ipv4() ? AF_INET : AF_INET6),

@@ -6,6 +6,9 @@
 
 namespace viewcast {
 
+// The source address, with port 0, that the routing table chooses for `destination`. Sends nothing.
+std::optional<SocketAddress> find_route_source(const SocketAddress& destination);
+
 class UdpSocket {
  public:
   explicit UdpSocket(const UdpHostConfig& config);

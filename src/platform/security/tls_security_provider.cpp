@@ -117,6 +117,7 @@ class TlsSecurityProvider final : public SecurityProvider {
   }
 
   [[nodiscard]] const Identity& get_identity() const override { return credential_.get_identity(); }
+  [[nodiscard]] CredentialSerial get_serial() const override { return credential_.get_serial(); }
   std::unique_ptr<Handshake> create_handshake(HandshakeRole role) override {
     const OpenSslGuard guard;
     return std::make_unique<TlsHandshake>(*context_, role, observer_);

@@ -37,6 +37,8 @@ class SessionNetwork {
     MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size) override {
       return network_.outbox_.emplace_back(Datagram{address, destination, ByteVector(size)}).bytes;
     }
+    // The network's filter must translate the socket_id, as a NAT would the port.
+    uint16_t open_fallback_socket(TimePoint /*now*/) override { return fallback_socket_id; }
     void on_session_connected(TimePoint /*now*/, PeerId peer, const Identity& identity) override {
       peers.emplace(peer, identity);
       events += '+';
@@ -61,6 +63,7 @@ class SessionNetwork {
     std::unique_ptr<SecurityProvider> security;
     SessionTable table;
     bool is_running = true;
+    uint16_t fallback_socket_id = 0;
     std::map<PeerId, Identity> peers;
     std::string events;  // '+' for each connection and '-' for each disconnection.
     std::vector<std::pair<uint64_t, std::string>> packets;

@@ -7,6 +7,7 @@
 #include <sys/syscall.h>
 
 #include <csignal>
+#include <set>
 #include <thread>
 
 #include "core/base/error.h"
@@ -104,6 +105,57 @@ TEST(UdpHostTest, DatagramsThatWaitForUnpluggedNeighborsBlockNoOtherPeer) {
     EXPECT_EQ(gateway.datagrams.size(), 20);
     EXPECT_THROW(UdpHost({.listen_address = {.port = 7400}}), InputError);
   });
+}
+
+TEST(UdpHostTest, ALinkLocalPeerIsAnsweredOnItsOwnInterface) {
+  run_in_network_namespace([] {
+    run_shell_command(
+        "ip address add fe80::1/64 dev eth1 nodad && ip address add fe80::2/64 dev port1 nodad && "
+        "ip route add fe80::1 dev port1 table 7 && ip route add fe80::2 dev eth0 table 7 && "
+        "ip -6 rule add priority 2 table local && ip -6 rule delete priority 0 && ip -6 rule add priority 1 iif lo "
+        "table 7");
+    RecordingEndpoint gateway({.listen_address = {.port = 7400}, .should_reply_from_dialed_address = true});
+    RecordingEndpoint viewer(UdpHostConfig{});
+    viewer.send_datagrams(parse_socket_address("[fe80::1]:7400").value(), {{1}});
+    gateway.run_until_received(1);
+    gateway.send_datagrams(gateway.last_source, {{2}});
+    viewer.run_until_received(1);
+    EXPECT_EQ(viewer.datagrams.size(), 1);
+  });
+}
+
+TEST(UdpHostTest, TheSourceTowardADialedPeerFollowsTheRoute) {
+  run_in_network_namespace([] {
+    const auto peer_address = SocketAddress::from_ipv4(0x7F000009, 7400);
+    RecordingEndpoint gateway({.should_reply_from_dialed_address = true});
+    RecordingEndpoint peer({.listen_address = peer_address});
+    run_shell_command("ip route add local 127.0.0.9 dev lo src 127.0.0.1");
+    gateway.send_datagrams(peer_address, {{1}});
+    peer.run_until_received(1);
+    peer.send_datagrams(peer.last_source, {{2}});
+    gateway.run_until_received(1);
+    gateway.host.record_dial_response(peer_address);
+    run_shell_command("ip address add 127.0.0.2 dev lo && ip route replace local 127.0.0.9 dev lo src 127.0.0.2");
+    gateway.send_datagrams(peer_address, {{3}});
+    peer.run_until_received(2);
+    EXPECT_EQ(peer.last_source.ip.back(), 2);
+  });
+}
+
+TEST(UdpHostTest, EachFallbackSocketExchangesDatagramsFromANewPort) {
+  RecordingEndpoint client;
+  RecordingEndpoint server;
+  std::set<uint16_t> ports{client.host.get_local_address().port};
+  for (size_t count = 1; count <= 2; ++count) {
+    SocketAddress address = server.host.get_local_address();
+    address.socket_id = client.host.open_fallback_socket(read_process_clock() + (static_cast<int>(count) * 1min));
+    client.send_datagrams(address, {{1}});
+    server.run_until_received(count);
+    EXPECT_TRUE(ports.insert(server.last_source.port).second);
+    server.send_datagrams(server.last_source, {{2}});
+    client.run_until_received(count);
+    EXPECT_EQ(client.last_source, address);
+  }
 }
 
 TEST(UdpHostTest, TrainsOfMixedSizesKeepTheirBoundariesWithAndWithoutReceiveOffload) {
