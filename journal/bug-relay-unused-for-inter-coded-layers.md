@@ -10,5 +10,6 @@
   does not serve such a viewer (`local_demand.cpp`), so nothing does.
 - **Fix.** An inter-coded upper layer that does not flow may ask a transit whenever its bid affords neither the source
   nor a holder, in a space of any size. The same cause kept a rented relay unused behind a full uplink.
+- **Open.** With several streams, [that relay can still stay unused](bug-relay-unused-behind-full-uplink.md).
 - **Test.** `RelayPathsTest.AViewerOfWholeFramesBypassesAFullLink` and
   `RelayPathsTest.ARentedRelayServesViewersOfWholeFrames`.

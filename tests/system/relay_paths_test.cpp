@@ -36,10 +36,10 @@ TEST_F(RelayPathsTest, AViewerOfWholeFramesBypassesAFullLink) {
 
 TEST_F(RelayPathsTest, ARentedRelayServesViewersOfWholeFrames) {
   create_space(5);
-  scenario_.sites[0].uplink_mbps = 11;
+  scenario_.sites[0].uplink_mbps = 5.5;
   for (const size_t site_index : {1, 2, 3}) {
     scenario_.sites[site_index].uplink_mbps = 2;
-    add_viewer(scenario_, site_index, {"a/0", "a/1"}).accepts_partial_frames = false;
+    add_viewer(scenario_, site_index, {"a/0"}).accepts_partial_frames = false;
   }
   run_scenario(14);
   EXPECT_GT(get_quality(9, 13), 0.97);

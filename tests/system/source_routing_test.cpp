@@ -64,7 +64,9 @@ TEST_F(SourceRoutingTest, AChangeOfParentLosesNoFrame) {
   scenario_.links[1].settings.mbps = 5;  // From a to c.
   start_scenario(10);
   EXPECT_EQ(get_parent_at(3900ms, 1), make_site_id("a"));
-  EXPECT_EQ(get_parent_at(7s, 1), make_site_id("c"));
+  EXPECT_EQ(get_parent_at(3900ms, 2), make_site_id("a"));
+  // Either site may move, so that its link from a can carry a/1.
+  EXPECT_NE(get_parent_at(7s, 1) == make_site_id("c"), get_parent_at(7s, 2) == make_site_id("b"));
   finish_scenario();
   EXPECT_GT(get_quality(7, 9), 0.99);
   EXPECT_EQ(report_.scores.layer_drops_per_viewer_minute, 0);
@@ -161,9 +163,11 @@ TEST_F(SourceRoutingTest, OneTickOfLargeFramesBreaksNoChain) {
   add_viewer(scenario_, 1, {"a/0", "a/1", "a/2", "a/3"});
   set_rate_factors(5, 2.5);
   set_rate_factors(5 + (1 / scenario_.stream.fps), 1);
-  run_scenario(7);
-  for (const char* stream : {"a/0", "a/1", "a/2", "a/3"})
-    EXPECT_EQ(count_blurred_instants("v0", stream, 4), 0) << stream;
+  for (scenario_.seed = 1; scenario_.seed <= 10; ++scenario_.seed) {
+    run_scenario(7);
+    for (const char* stream : {"a/0", "a/1", "a/2", "a/3"})
+      EXPECT_EQ(count_blurred_instants("v0", stream, 4), 0) << stream << ", seed " << scenario_.seed;
+  }
 }
 
 // A key frame takes 100 ms of the uplink, and the link 165 ms.

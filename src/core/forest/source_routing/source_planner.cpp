@@ -118,6 +118,10 @@ void SourcePlanner::update_plan(TimePoint now, SpaceModel& model, const Catalog&
     const RoutedTrack& track = tracks[index++];
     PlannedTree tree = make_planned_tree(model, id, track.tree, track_requests);
     if (has_grown && trees_.contains(id)) add_evicted_edges(model, trees_.at(id), track, tree);
+    for (const PlannedEdge& edge : tree.evicted_edges) {
+      if (const auto entry = refusals_.find({id, edge.child}); entry != refusals_.end() && edge.has_keyframe)
+        entry->second.is_provisional = now - entry->second.start_time < 2 * catalog.find_descriptor(id)->period;
+    }
     if (tree.edges.empty() && tree.evicted_edges.empty()) continue;
     trees[id] = std::move(tree);
     trees[id].cost = search.get_copies(track).get_uplink_cost();
@@ -240,7 +244,8 @@ const PlannedEdge* SourcePlanner::find_edge(TrackId track, SiteId child) const {
 std::vector<LayerRefusal> SourcePlanner::list_refusals(SiteId receiver) const {
   std::vector<LayerRefusal> refusals;
   for (const auto& [key, refusal] : refusals_) {
-    if (key.second == receiver) refusals.push_back({key.first.camera_index, key.first.layer, refusal.status});
+    if (key.second == receiver && !refusal.is_provisional)
+      refusals.push_back({key.first.camera_index, key.first.layer, refusal.status});
   }
   return refusals;
 }

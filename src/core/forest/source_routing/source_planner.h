@@ -45,6 +45,8 @@ class SourcePlanner {
     TrackStatus status;
     TimePoint start_time;
     TimePoint explanation_time = kDistantPast;
+    // The site is evicted but still sent its frames. If it were told, its viewers would not wait for them.
+    bool is_provisional = false;
   };
   using Refusals = std::map<std::pair<TrackId, SiteId>, Refusal>;
 
