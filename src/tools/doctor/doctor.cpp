@@ -228,11 +228,18 @@ void check_network(const GatewayFile& file, const std::filesystem::path& file_pa
 
 }  // namespace
 
-std::vector<Finding> diagnose_gateway(const std::filesystem::path& configuration_path, const NameResolver& resolver) {
+std::vector<Finding> diagnose_gateway(const std::filesystem::path& configuration_path, const NameResolver& resolver,
+                                      const ServicePaths& service) {
   std::vector<Finding> findings;
   std::string subject = "configuration";
   try {
-    const GatewayFile file = load_gateway_file(configuration_path);
+    GatewayFile file = load_gateway_file(configuration_path);
+    // systemd sets STATE_DIRECTORY for the service, but not for this command.
+    if (std::error_code error; file.state_directory.empty() && secure_getenv("STATE_DIRECTORY") == nullptr &&
+                               std::filesystem::equivalent(configuration_path, service.configuration_file, error) &&
+                               std::filesystem::exists(service.state_directory, error)) {
+      file.state_directory = service.state_directory;
+    }
     findings.push_back({Severity::kOk, subject, configuration_path.string() + " is valid"});
     findings.push_back(assess_layout(file.gateway.layout));
     findings.push_back(assess_time_reference(read_time_source(file.time)));

@@ -19,9 +19,16 @@ struct Finding {
   std::string remedy;  // Empty if severity is kOk.
 };
 
+// Those of viewcast-gateway.service.
+struct ServicePaths {
+  std::filesystem::path configuration_file = "/etc/viewcast/gateway.toml";
+  std::filesystem::path state_directory = "/var/lib/viewcast";
+};
+
 // Takes up to about 2.5 s, and 10 s more if a name server does not answer.
 std::vector<Finding> diagnose_gateway(const std::filesystem::path& configuration_path,
-                                      const NameResolver& resolver = resolve_socket_addresses);
+                                      const NameResolver& resolver = resolve_socket_addresses,
+                                      const ServicePaths& service = {});
 std::string format_finding(const Finding& finding);
 
 }  // namespace viewcast

@@ -87,14 +87,17 @@ class DoctorTest : public testing::Test {
   Credential load_credential(const Identity& identity) {
     return Credential::load_file(space_.get_credential_path(identity));
   }
-  std::vector<Finding> run_doctor() {
+  std::vector<Finding> run_doctor(const ServicePaths& service = {}) {
     const std::filesystem::path path = directory_.get_path() / "gateway.toml";
     if (!file_.gateway.peers.empty()) file_.addresses = format_addresses(file_.gateway);
     std::ofstream(path) << format_gateway_file(file_);
-    return diagnose_gateway(path, [records = records_](std::string_view text) {
-      if (text != "lon.test:7400") throw InputError(std::string(text) + " is unknown");
-      return records;
-    });
+    return diagnose_gateway(
+        path,
+        [records = records_](std::string_view text) {
+          if (text != "lon.test:7400") throw InputError(std::string(text) + " is unknown");
+          return records;
+        },
+        service);
   }
 
   TemporaryDirectory directory_;
@@ -204,6 +207,15 @@ TEST_F(DoctorTest, ChecksTheHttpFilesAndTheStateDirectory) {
   const std::vector<Finding> findings = run_doctor();
   EXPECT_THAT(findings, has_finding(Severity::kError, "http", "tls.key: mode 0777 gives every user access"));
   EXPECT_THAT(findings, has_finding(Severity::kError, "state directory", "Not a directory"));
+}
+
+TEST_F(DoctorTest, ChecksTheStateDirectoryOfTheServiceOnlyForItsFile) {
+  const TemporaryDirectory state;
+  const auto has_service_directory = has_finding(Severity::kOk, "state directory", state.get_path().string());
+  own_gateway_.reset();
+  EXPECT_THAT(run_doctor({directory_.get_path() / "gateway.toml", state.get_path()}), has_service_directory);
+  EXPECT_THAT(run_doctor({directory_.get_path() / "other.toml", state.get_path()}),
+              testing::Not(has_service_directory));
 }
 
 TEST_F(DoctorTest, ShowsASettingsMismatchWithAnotherSite) {
