@@ -73,6 +73,19 @@ class InstallerTest(unittest.TestCase):
             self.assertEqual(self.install_bundle().returncode, 0)
             self.assertEqual(token_path.read_text(), expected)
 
+    def test_a_token_that_release_0_3_0_installed_stays_withdrawn(self):
+        (self.configuration_directory / "installed-hashes").unlink()
+        os.utime(self.configuration_directory / "token", (0, 0))
+        for bundled_token in ("second", "first"):
+            (self.bundle / "token").write_text(bundled_token)
+            self.assertEqual(self.install_bundle().returncode, 0)
+            self.assertEqual((self.configuration_directory / "token").read_text(), "second")
+
+    def test_symbolic_links_do_not_prevent_an_installation(self):
+        (self.configuration_directory / "old.crt").symlink_to("missing")
+        (self.configuration_directory / "linked").symlink_to("../../space")
+        self.assertEqual(self.install_bundle().returncode, 0)
+
     def test_an_older_bundle_keeps_a_list_that_the_gateway_has_not_stored(self):
         content = self.give_revocation("serial", "0123456789ABCDEF")
         self.assertEqual(self.install_bundle().returncode, 0)

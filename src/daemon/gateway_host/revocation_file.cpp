@@ -1,7 +1,6 @@
 #include "daemon/gateway_host/revocation_file.h"
 
 #include <fmt/format.h>
-#include <openssl/sha.h>
 #include <sys/stat.h>
 
 #include <regex>
@@ -10,6 +9,7 @@
 #include "core/base/error.h"
 #include "daemon/gateway_host/state_file_writer.h"
 #include "platform/files/read_file.h"
+#include "platform/security/content_hash.h"
 
 namespace viewcast {
 namespace {
@@ -18,12 +18,6 @@ namespace fs = std::filesystem;
 
 // The operator may be copying a newer list to gateway.revocations, which a repair would replace.
 constexpr size_t kRepairPollCount = 10;
-
-std::string format_hash(ByteSpan bytes) {
-  std::array<uint8_t, SHA256_DIGEST_LENGTH> digest{};
-  SHA256(bytes.data(), bytes.size(), digest.data());
-  return fmt::format("{:02x}", fmt::join(std::span(digest).first(8), ""));
-}
 
 struct StateFileName {
   std::string site_name;  // Empty for a copy by the installer.

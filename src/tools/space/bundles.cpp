@@ -1,7 +1,6 @@
 #include "tools/space/bundles.h"
 
 #include <fmt/format.h>
-#include <unistd.h>
 
 #include "core/base/error.h"
 #include "daemon/config/layout_check.h"
@@ -18,6 +17,11 @@ namespace fs = std::filesystem;
 
 // The only directory to which the systemd service can write.
 constexpr const char* kInstalledRevocationPath = "/var/lib/viewcast/revocations.crl";
+constexpr size_t kMaxTokenFileSize = 4096;
+
+fs::path get_gateway_bundle_path(std::string_view site_name, uint16_t index) {
+  return fmt::format("gateways/{}-gateway-{}", site_name, index);
+}
 
 std::map<Identity, CredentialSerial> list_valid_credentials(const SpaceDirectory& directory) {
   std::map<Identity, CredentialSerial> serials;
@@ -54,6 +58,29 @@ void issue_missing_credentials(const SpaceFile& space, SpaceDirectory& directory
   }
 }
 
+// By site name.
+std::map<std::string, std::string> read_bundled_tokens(const SpaceFile& space, const fs::path& output_directory) {
+  std::map<std::string, std::string> tokens;
+  for (const SiteDescription& site : space.sites) {
+    const std::string& site_name = site.file.gateway.layout.site_name;
+    const fs::path path = output_directory / get_gateway_bundle_path(site_name, 0) / "token";
+    if (fs::exists(path)) tokens[site_name] = read_file(path, kMaxTokenFileSize);
+  }
+  return tokens;
+}
+
+// A token that an earlier run replaced is from a backup.
+void recover_tokens(const std::map<std::string, std::string>& bundled_tokens, const SpaceHistory& history,
+                    const SpaceDirectory& directory) {
+  for (const auto& [site_name, bundled_token] : bundled_tokens) {
+    const fs::path path = directory.get_token_path(site_name);
+    if (!fs::exists(path) || !history.has_replaced_token(site_name, read_private_file(path, kMaxTokenFileSize)))
+      continue;
+    fs::remove(path);
+    if (!history.has_replaced_token(site_name, bundled_token)) write_private_file(path, bundled_token);
+  }
+}
+
 class BundleBuilder {
  public:
   BundleBuilder(const SpaceFile& space, const SpaceDirectory& directory)
@@ -80,7 +107,7 @@ class BundleBuilder {
  private:
   void add_gateway(const SiteDescription& site, uint16_t index) {
     const Identity identity{Role::kGateway, site.file.gateway.layout.site_name, index};
-    const fs::path bundle = fmt::format("gateways/{}-gateway-{}", identity.site_name, index);
+    const fs::path bundle = get_gateway_bundle_path(identity.site_name, index);
     const auto add_file = [&](const char* name, std::string content) {
       files_[bundle / name] = std::move(content);
       return name;
@@ -123,13 +150,10 @@ class BundleBuilder {
 
   // The gateways of a site share it, so that a browser can fail over.
   [[nodiscard]] std::string read_or_create_token(const Identity& gateway) const {
-    constexpr size_t kMaxTokenFileSize = 4096;
     const fs::path path = directory_.get_token_path(gateway.site_name);
     if (!fs::exists(path)) {
-      std::array<uint8_t, 32> bytes{};
-      check_system_call(getentropy(bytes.data(), bytes.size()), "getentropy");
       create_private_directory(path.parent_path());
-      write_private_file(path, fmt::format("{:02x}\n", fmt::join(bytes, "")));
+      write_private_file(path, generate_random_text() + "\n");
     }
     return read_private_file(path, kMaxTokenFileSize);
   }
@@ -159,11 +183,21 @@ BundleReport write_bundles(const BundleOptions& options) {
                                  : SpaceDirectory::open_space(options.space_directory, options.output_directory);
   directory.store_recovered_records();
   report.warnings = directory.get_warnings();
+  SpaceHistory history = SpaceHistory::load_file(options.output_directory);
+  const std::map<std::string, std::string> bundled_tokens = read_bundled_tokens(space, options.output_directory);
+  recover_tokens(bundled_tokens, history, directory);
   issue_missing_credentials(space, directory, report);
   const BundleFiles files = BundleBuilder(space, directory).build_files();
+  for (const auto& [site_name, token] : bundled_tokens) {
+    const auto file = files.find(get_gateway_bundle_path(site_name, 0) / "token");
+    if (file != files.end() && file->second != token) history.add_replaced_token(site_name, token);
+  }
+  history.store_file(options.output_directory);
   for (const fs::path& bundle : BundleDirectory(options.output_directory).store_files(files)) {
     report.changed_bundles.push_back(options.output_directory / bundle);
   }
+  history.merge_history(directory.get_history());
+  history.store_file(options.output_directory);
   for (const SiteDescription& site : space.sites) {
     const SiteLayout& layout = site.file.gateway.layout;
     if (const auto problem = find_layout_problem(layout)) {

@@ -100,20 +100,16 @@ void CredentialLedger::restore_limits(std::span<const PeerCredential> credential
 std::vector<PeerCredential> CredentialLedger::merge_records(const std::set<CredentialSerial>& revoked_serials,
                                                             std::span<const PeerCredential> credentials) {
   std::set<CredentialSerial> known_serials;
-  std::set<Identity> known_members;
-  std::set<Identity> renewable_members;
+  std::set<Identity> valid_members;
   for (auto& [credential, is_revoked] : entries_) {
     known_serials.insert(credential.serial);
-    known_members.insert(credential.identity);
-    if (revoked_serials.contains(credential.serial) && !std::exchange(is_revoked, true)) {
-      renewable_members.insert(credential.identity);
-    }
+    is_revoked |= revoked_serials.contains(credential.serial);
+    if (!is_revoked) valid_members.insert(credential.identity);
   }
   std::vector<PeerCredential> superseded_credentials;
   for (const PeerCredential& credential : credentials) {
     if (revoked_serials.contains(credential.serial) || !known_serials.insert(credential.serial).second) continue;
-    const bool is_valid =
-        known_members.insert(credential.identity).second || renewable_members.erase(credential.identity) > 0;
+    const bool is_valid = valid_members.insert(credential.identity).second;
     entries_.push_back({credential, !is_valid});
     if (!is_valid) superseded_credentials.push_back(credential);
   }

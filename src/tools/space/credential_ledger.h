@@ -32,8 +32,7 @@ class CredentialLedger {
   // Returns the number of matching entries, those already revoked included.
   size_t revoke_credentials(const std::function<bool(const Identity&)>& is_matching);
   // Adds what the authority signed after this ledger was backed up. A serial without a credential gets a placeholder
-  // member. A new credential is valid only if its member is new, or `revoked_serials` ends that member's valid
-  // credential. Otherwise the operator has since revoked or renewed the member, and it is revoked: returns those.
+  // member. A new credential is revoked if its member has another valid one: returns those.
   std::vector<PeerCredential> merge_records(const std::set<CredentialSerial>& revoked_serials,
                                             std::span<const PeerCredential> credentials);
 

@@ -2,6 +2,7 @@
 
 #include "core/base/error.h"
 #include "platform/files/read_file.h"
+#include "platform/security/content_hash.h"
 
 namespace viewcast {
 namespace {
@@ -41,7 +42,8 @@ SignedRecords find_signed_records(const fs::path& directory, const Authority& au
       if (auto list = authority.verify_revocation_list(ByteVector(content.begin(), content.end()))) {
         records.revoked_serials.merge(list->serials);
       } else if (entry.depth() == 0) {
-        records.invalid_list_paths.push_back(path);
+        const bool is_intact = path.stem().extension() == "." + format_hash(content);
+        (is_intact ? records.foreign_list_paths : records.invalid_list_paths).push_back(path);
       }
     }
   }

@@ -11,6 +11,8 @@ struct SignedRecords {
   std::map<CredentialSerial, Credential> credentials;
   std::set<CredentialSerial> revoked_serials;
   std::vector<std::filesystem::path> invalid_list_paths;  // At the top level; damaged or foreign.
+  // At the top level; a gateway's copies that are intact, and thus from another authority.
+  std::vector<std::filesystem::path> foreign_list_paths;
 };
 
 // Reads each *.pem and *.crl file. `directory` need not exist. Throws InputError if a list is unreadable.

@@ -88,6 +88,10 @@ void SpaceDirectory::recover_records(const std::filesystem::path& bundle_directo
     throw InputError(fmt::format(
         "{}: expected a revocation list that this space's authority signed; replace or remove it", path.string()));
   }
+  for (const std::filesystem::path& path : records.foreign_list_paths) {
+    warnings_.push_back(fmt::format("{}: ignored, because another authority signed it; remove it", path.string()));
+  }
+  history_ = SpaceHistory::load_file(path_);
   SignedRecords bundled_records = find_signed_records(bundle_directory, authority_);
   records.revoked_serials.merge(bundled_records.revoked_serials);
   for (const auto& [serial, credential] : bundled_records.credentials) {
@@ -96,7 +100,20 @@ void SpaceDirectory::recover_records(const std::filesystem::path& bundle_directo
   std::vector<PeerCredential> subjects;
   subjects.reserve(records.credentials.size());
   for (const auto& [serial, credential] : records.credentials) subjects.push_back({credential.get_identity(), serial});
-  for (const auto& [identity, serial] : ledger_.merge_records(records.revoked_serials, subjects)) {
+  // A revoke command that is newer than the bundles also ends their credentials that the ledger lacked.
+  const SpaceHistory bundled_history = SpaceHistory::load_file(bundle_directory);
+  std::set<CredentialSerial> known_serials = records.revoked_serials;
+  for (const LedgerEntry& entry : ledger_.get_entries()) known_serials.insert(entry.credential.serial);
+  std::vector<PeerCredential> superseded_credentials;
+  for (const Credential& credential : bundled_credentials_) {
+    if (known_serials.contains(credential.get_serial())) continue;
+    if (!history_.has_revocation_since(bundled_history, credential.get_identity())) continue;
+    records.revoked_serials.insert(credential.get_serial());
+    superseded_credentials.push_back({credential.get_identity(), credential.get_serial()});
+  }
+  std::ranges::move(ledger_.merge_records(records.revoked_serials, subjects),
+                    std::back_inserter(superseded_credentials));
+  for (const auto& [identity, serial] : superseded_credentials) {
     warnings_.push_back(fmt::format(
         "the ledger lacked credential {} of {}; it is now revoked, because that member was revoked or renewed",
         format_serial(serial), format_identity(identity)));
@@ -117,16 +134,17 @@ void SpaceDirectory::store_recovered_records() {
   }
 }
 
-void SpaceDirectory::withdraw_shared_secrets(const std::string& site_name) {
+void SpaceDirectory::withdraw_shared_secrets(const std::string& site_name, const CredentialLedger& ledger) {
   if (const std::filesystem::path path = get_token_path(site_name); std::filesystem::remove(path)) {
     sync_parent_directory(path);
     warnings_.push_back(fmt::format("the token of {} works until you write and install new bundles", site_name));
   }
   const Identity browser{Role::kViewer, site_name, 0, kBrowserViewerName};
-  for (const auto& [credential, is_revoked] : ledger_.get_entries()) {
-    if (is_revoked || credential.identity != browser) continue;
-    warnings_.push_back("the gateway also held the browsers' credential, which works until: " +
-                        format_revoke_command(browser));
+  const std::string warning =
+      "the gateway also held the browsers' credential, which works until: " + format_revoke_command(browser);
+  std::erase(warnings_, warning);
+  for (const auto& [credential, is_revoked] : ledger.get_entries()) {
+    if (!is_revoked && credential.identity == browser) warnings_.push_back(warning);
   }
 }
 
@@ -139,9 +157,17 @@ void SpaceDirectory::store_ledger(CredentialLedger ledger) {
   std::filesystem::permissions(get_revocation_path(),
                                std::filesystem::perms::group_read | std::filesystem::perms::others_read,
                                std::filesystem::perm_options::add);
+  // Before the ledger is written, so that the next command completes an interrupted withdrawal.
+  for (const auto& [credential, is_revoked] : ledger.get_entries()) {
+    if (is_revoked && credential.identity.role == Role::kGateway &&
+        !std::ranges::binary_search(stored_revoked_serials_, credential.serial)) {
+      withdraw_shared_secrets(credential.identity.site_name, ledger);
+    }
+  }
   write_private_file(path_ / kLimitsFileName, ledger.format_limits_json());
   write_private_file(path_ / kLedgerFileName, ledger.format_json());
   ledger_ = std::move(ledger);
+  stored_revoked_serials_ = serials;
 }
 
 void SpaceDirectory::store_credential(const Credential& credential) const {
@@ -185,9 +211,11 @@ void SpaceDirectory::revoke_members(std::span<const Identity> identities) {
           path_.string(), format_identity(identity)));
     }
   }
+  for (const Identity& identity : identities) history_.add_member_revocation(identity);
+  history_.store_file(path_);
   store_ledger(std::move(ledger));
   for (const Identity& identity : identities) {
-    if (identity.role == Role::kGateway) withdraw_shared_secrets(identity.site_name);
+    if (identity.role == Role::kGateway) withdraw_shared_secrets(identity.site_name, ledger_);
   }
 }
 
@@ -196,8 +224,10 @@ void SpaceDirectory::revoke_site(std::string_view site_name) {
   if (ledger.revoke_credentials([&](const Identity& holder) { return holder.site_name == site_name; }) == 0) {
     throw InputError(fmt::format(R"({}: no credential was issued at site "{}")", path_.string(), site_name));
   }
+  history_.add_site_revocation(site_name);
+  history_.store_file(path_);
   store_ledger(std::move(ledger));
-  withdraw_shared_secrets(std::string(site_name));
+  withdraw_shared_secrets(std::string(site_name), ledger_);
 }
 
 std::filesystem::path SpaceDirectory::get_credential_path(const Identity& identity) const {

@@ -3,6 +3,7 @@
 //   authority.pem                     the authority's key and certificate
 //   ledger.json                       every credential issued
 //   limits.json                       the entries of the ledger that have --sites or --expires, with those
+//   history.txt                       the revoke commands; see space_history.h
 //   revocations.crl                   the signed revocation list, derived from the ledger
 //   credentials/SITE/ROLE-NAME.pem    the credentials, to be copied to their machines
 //
@@ -14,6 +15,7 @@
 #include "platform/files/file_descriptor.h"
 #include "platform/security/authority.h"
 #include "tools/space/credential_ledger.h"
+#include "tools/space/space_history.h"
 
 namespace viewcast {
 
@@ -30,7 +32,7 @@ class SpaceDirectory {
   // Issues all or none.
   void issue_credentials(std::span<const Identity> identities);
   // Both throw, and revoke nothing, if a member or the site never had a credential. Repeating them is harmless.
-  // Revoking a gateway removes its site's token, so that the next bundles have a new one.
+  // Every revocation of a gateway, also by serial or from a recovered list, removes its site's token.
   void revoke_members(std::span<const Identity> identities);
   void revoke_site(std::string_view site_name);
   // Also accepts a serial that the ledger lacks.
@@ -39,6 +41,7 @@ class SpaceDirectory {
   void store_recovered_records();
 
   [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
+  [[nodiscard]] const SpaceHistory& get_history() const { return history_; }
   [[nodiscard]] const CredentialLedger& get_ledger() const { return ledger_; }
   [[nodiscard]] std::filesystem::path get_credential_path(const Identity& identity) const;
   [[nodiscard]] std::filesystem::path get_revocation_path() const { return path_ / "revocations.crl"; }
@@ -51,13 +54,15 @@ class SpaceDirectory {
   SpaceDirectory(std::filesystem::path path, FileDescriptor lock, Authority authority, CredentialLedger ledger);
   void recover_records(const std::filesystem::path& bundle_directory);
   void store_ledger(CredentialLedger ledger);
-  void withdraw_shared_secrets(const std::string& site_name);
+  void withdraw_shared_secrets(const std::string& site_name, const CredentialLedger& ledger);
   void store_credential(const Credential& credential) const;
 
   std::filesystem::path path_;
   FileDescriptor lock_;
   Authority authority_;
   CredentialLedger ledger_;
+  std::vector<CredentialSerial> stored_revoked_serials_ = ledger_.list_revoked_serials();  // Those in ledger.json.
+  SpaceHistory history_;
   std::vector<Credential> bundled_credentials_;  // Those that path_ lacks.
   std::vector<std::string> warnings_;
 };

@@ -7,6 +7,7 @@
 #include "platform/files/read_file.h"
 #include "platform/files/write_file.h"
 #include "platform/security/client_security.h"
+#include "platform/security/content_hash.h"
 #include "platform/security/tls_security_provider.h"
 #include "support/temporary_directory.h"
 #include "tools/space/expiry_text.h"
@@ -142,6 +143,11 @@ class RestoredSpaceTest : public BundlesTest {
  protected:
   RestoredSpaceTest() {
     run_bundle();
+    create_backup();
+  }
+
+  void create_backup() {
+    fs::remove_all(root_ / "backup");
     fs::copy(root_ / "space", root_ / "backup", fs::copy_options::recursive);
   }
 
@@ -164,6 +170,9 @@ class RestoredSpaceTest : public BundlesTest {
     return security->is_revoked(credential.get_serial());
   }
 
+  std::string read_token() { return read_text(bundles_ / "gateways/nyc-gateway-1/token"); }
+  Credential load_gateway() { return Credential::load_file(bundles_ / "gateways/nyc-gateway-1/gateway.pem"); }
+
   Identity headset_{Role::kViewer, "nyc", 0, "headset"};
 };
 
@@ -184,6 +193,61 @@ TEST_F(RestoredSpaceTest, RevokingAMemberEndsACredentialThatIsNewerThanTheBackup
   EXPECT_THAT(run_bundle().warnings, ElementsAre(HasSubstr("nyc/headset")));
   EXPECT_TRUE(is_revoked_by_bundles(lost));
   EXPECT_FALSE(is_revoked_by_bundles(load_headset()));
+}
+
+TEST_F(RestoredSpaceTest, ARenewalOfARevocationInTheBackupIsValidUntilTheNextRevocation) {
+  revoke_headset();
+  create_backup();
+  run_bundle();
+  const Credential renewed = load_headset();
+  restore_backup();
+  EXPECT_THAT(run_bundle().changed_bundles, IsEmpty());
+  EXPECT_FALSE(is_revoked_by_bundles(renewed));
+  restore_backup();
+  renew_headset();
+  EXPECT_TRUE(is_revoked_by_bundles(renewed));
+}
+
+TEST_F(RestoredSpaceTest, RevokingASiteEndsAMemberThatIsNewerThanTheBackup) {
+  run_bundle("camera_count = 2", "camera_count = 3");
+  const Credential camera = Credential::load_file(bundles_ / "clients/nyc/camera-2/credential.pem");
+  restore_backup();
+  open_space().revoke_site("nyc");
+  run_bundle();
+  EXPECT_TRUE(is_revoked_by_bundles(camera));
+}
+
+TEST_F(RestoredSpaceTest, TheTokenOfAGatewayRevokedBySerialNeverReturns) {
+  const std::string token = read_token();
+  open_space().revoke_serials({load_gateway().get_serial()});
+  run_bundle();
+  EXPECT_NE(read_token(), token);
+  restore_backup();
+  run_bundle();
+  EXPECT_NE(read_token(), token);
+  fs::rename(root_ / "space/revocations.crl", root_ / "backup/gateway.crl");
+  restore_backup();
+  fs::remove_all(bundles_);
+  run_bundle();
+  EXPECT_NE(read_token(), token);
+}
+
+TEST_F(RestoredSpaceTest, ATokenThatIsNewerThanTheBackupIsKept) {
+  fs::remove(open_space().get_token_path("nyc"));
+  run_bundle();
+  const std::string token = read_token();
+  restore_backup();
+  run_bundle();
+  EXPECT_EQ(read_token(), token);
+}
+
+TEST_F(RestoredSpaceTest, AnIntactListOfAnEarlierAuthorityIsIgnored) {
+  const std::string list = read_text(SpaceDirectory::create_space(root_ / "earlier", "space").get_revocation_path());
+  const fs::path path = root_ / "space" / ("nyc-gateway-0." + format_hash(list) + ".crl");
+  write_text_file(path, list);
+  EXPECT_THAT(run_bundle().warnings, ElementsAre(HasSubstr("another authority")));
+  write_text_file(path, list.substr(1));
+  EXPECT_THROW(run_bundle(), InputError);
 }
 
 TEST_F(RestoredSpaceTest, UnknownSerialsFromAListOrACommandStayRevoked) {

@@ -1,0 +1,77 @@
+#include "tools/space/space_history.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <sstream>
+
+#include "platform/files/file_descriptor.h"
+#include "platform/files/read_file.h"
+#include "platform/security/content_hash.h"
+#include "platform/security/private_file.h"
+
+namespace viewcast {
+namespace {
+
+constexpr const char* kFileName = "history.txt";
+constexpr size_t kMaxFileSize = size_t{32} << 20;
+
+std::string format_member_prefix(const Identity& member) {
+  return fmt::format("revoke {} ", format_identity(member));
+}
+
+std::string format_site_prefix(std::string_view site_name) {
+  return fmt::format("revoke site {} ", site_name);
+}
+
+std::string format_token_line(std::string_view site_name, std::string_view token) {
+  return fmt::format("token {} {}", site_name, format_hash(token));
+}
+
+}  // namespace
+
+std::string generate_random_text() {
+  std::array<uint8_t, 32> bytes{};
+  check_system_call(getentropy(bytes.data(), bytes.size()), "getentropy");
+  return fmt::format("{:02x}", fmt::join(bytes, ""));
+}
+
+SpaceHistory SpaceHistory::load_file(const std::filesystem::path& directory) {
+  SpaceHistory history;
+  if (directory.empty() || !std::filesystem::exists(directory / kFileName)) return history;
+  std::istringstream stream(read_file(directory / kFileName, kMaxFileSize));
+  for (std::string line; std::getline(stream, line);) history.lines_.insert(line.substr(0, line.find('\r')));
+  return history;
+}
+
+void SpaceHistory::store_file(const std::filesystem::path& directory) const {
+  if (lines_ == load_file(directory).lines_) return;
+  write_private_file(directory / kFileName, fmt::format("{}\n", fmt::join(lines_, "\n")));
+}
+
+void SpaceHistory::add_member_revocation(const Identity& member) {
+  lines_.insert(format_member_prefix(member) + generate_random_text());
+}
+
+void SpaceHistory::add_site_revocation(std::string_view site_name) {
+  lines_.insert(format_site_prefix(site_name) + generate_random_text());
+}
+
+bool SpaceHistory::has_revocation_since(const SpaceHistory& other, const Identity& member) const {
+  for (const std::string& prefix : {format_member_prefix(member), format_site_prefix(member.site_name)}) {
+    for (auto line = lines_.lower_bound(prefix); line != lines_.end() && line->starts_with(prefix); ++line) {
+      if (!other.lines_.contains(*line)) return true;
+    }
+  }
+  return false;
+}
+
+void SpaceHistory::add_replaced_token(std::string_view site_name, std::string_view token) {
+  lines_.insert(format_token_line(site_name, token));
+}
+
+bool SpaceHistory::has_replaced_token(std::string_view site_name, std::string_view token) const {
+  return lines_.contains(format_token_line(site_name, token));
+}
+
+}  // namespace viewcast
