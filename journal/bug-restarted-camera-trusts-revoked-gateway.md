@@ -6,9 +6,9 @@ revoked one.
 **Cause.** Clients held lists only in memory, and their bundles had none.
 
 **Fix.** A client loads `revocations.crl` beside its credential. Its bundle has that file once a gateway of its site was
-revoked. A client with old files that meets only the revoked gateway has nothing to learn from: the library writes no
-files.
+revoked. A client also stores each list that it receives beside its credential, from a thread of its own that retries
+every second. That costs one thread per client in a space with revocations, and closing a client waits for a pending write.
+A client that was stopped during the revocation, or cannot write that directory, still needs its new bundle.
 
-**Test.** `RestoredSpaceTest.ARevokedGatewayLosesTheTokenAndTheTrustOfRestartedClients`.
-
-**Open.** Storing the list at the client was not attempted. `camera_with_old_bundle_trusts_revoked_gateway` shows that case.
+**Tests.** `RestoredSpaceTest.ARevokedGatewayLosesTheTokenAndTheTrustOfRestartedClients`, `ClientSecurityTest` and
+`camera_with_old_bundle_trusts_revoked_gateway`.

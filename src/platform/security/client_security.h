@@ -4,7 +4,8 @@
 
 namespace viewcast {
 
-// Also applies revocations.crl beside the credential, if that exists. Throws InputError.
+// Also applies revocations.crl beside the credential, if that exists, and keeps every list in a
+// ClientRevocationStore. Throws InputError.
 std::unique_ptr<SecurityProvider> load_client_security(const std::filesystem::path& credential_path);
 
 }  // namespace viewcast

@@ -42,4 +42,4 @@ def check_case():
     return not has_frame, "no frame through the revoked gateway", "a frame" if has_frame else "none"
 
 
-run_case(check_case, expected_failure="intermittent")
+run_case(check_case)
