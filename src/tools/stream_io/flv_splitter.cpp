@@ -47,12 +47,31 @@ uint32_t take_big_endian(ByteSpan& bytes, size_t size) {
   return value;
 }
 
+// The usual delay of the audio encoder, if the tag states the codec and the sample rate.
+std::optional<Duration> read_audio_delay(ByteSpan body) {
+  constexpr int kMp3Codec = 2;
+  constexpr int kAacCodec = 10;
+  constexpr int kMp3DelaySampleCount = 1105;
+  constexpr int kAacDelaySampleCount = 1024;
+  constexpr std::array kMp3SampleRates = {5512, 11025, 22050, 44100};
+  constexpr std::array kAacSampleRates = {96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000};
+  if (body.size() < 4) return std::nullopt;
+  const int codec = body[0] >> 4;
+  if (codec == kMp3Codec) return Duration(1s) * kMp3DelaySampleCount / kMp3SampleRates[body[0] >> 2 & 3];
+  // The samplingFrequencyIndex of an AudioSpecificConfig.
+  const size_t rate_index = (body[2] & 7U) << 1 | body[3] >> 7;
+  if (codec != kAacCodec || body[1] != kConfigurationPacket || rate_index >= kAacSampleRates.size())
+    return std::nullopt;
+  return Duration(1s) * kAacDelaySampleCount / kAacSampleRates[rate_index];
+}
+
 class FlvSplitter final : public FrameSplitter {
  public:
   explicit FlvSplitter(FrameHandler on_frame)
       : h264_(create_h264_splitter([this, handler = std::move(on_frame)](EncodedFrame frame) {
           frame.timestamp = timestamp_;
           frame.is_reordered = is_reordered_;
+          frame.audio_delay = audio_delay_;
           handler(std::move(frame));
         })) {}
 
@@ -62,6 +81,7 @@ class FlvSplitter final : public FrameSplitter {
       if (!match_file_header(chunk[index])) continue;
       if (has_file_header_) read_tags(chunk.subspan(start, index + 1 - start), kFileHeader.size());
       has_file_header_ = true;
+      audio_delay_ = {};
       buffer_.assign(kPreviousSizeSize, 0);
       start = index + 1;
     }
@@ -106,6 +126,7 @@ class FlvSplitter final : public FrameSplitter {
       const uint32_t low_bits = take_big_endian(header, 3);
       timestamp_ = std::chrono::milliseconds(take_big_endian(header, 1) << 24 | low_bits);
       if (type == kVideoTag) read_video_tag(body);
+      if (type == kAudioTag) audio_delay_ = read_audio_delay(body).value_or(audio_delay_);
     }
     buffer_.erase(buffer_.begin(), buffer_.end() - static_cast<ptrdiff_t>(rest.size() + withheld_size));
   }
@@ -146,6 +167,7 @@ class FlvSplitter final : public FrameSplitter {
   std::unique_ptr<FrameSplitter> h264_;
   ByteVector buffer_;
   Duration timestamp_{};
+  Duration audio_delay_{};
   size_t length_size_ = 4;
   size_t matched_size_ = 0;  // Of kFileHeader, by the last bytes.
   bool has_file_header_ = false;

@@ -27,6 +27,7 @@ struct EncodedFrame {
   bool is_recovery_point = false;    // Intra refresh or an open GOP starts here.
   bool is_reordered = false;         // The encoder uses B-frames.
   TimePoint estimated_capture_time;  // From its arrival; InputReader sets it.
+  Duration audio_delay{};            // Of the encoder of the file's sound, if it has any.
 
   // Of all layers.
   [[nodiscard]] size_t get_size() const;

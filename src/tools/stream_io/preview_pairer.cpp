@@ -20,6 +20,15 @@ constexpr Duration kNominalInterval = 1s;
 constexpr Duration kMaxWaitTime = 150ms;
 constexpr std::array kInputNames = {"--preview", "--input"};
 
+// Any further offset of the first timestamp means that the input lacks its first frames.
+Duration get_audio_offset(const EncodedFrame& first_frame) {
+  const Duration timestamp = first_frame.timestamp.value_or(0us);
+  if (timestamp > kMaxAudioDelay) return 0us;
+  // Some AAC encoders have twice the usual delay.
+  if (abs(timestamp - (2 * first_frame.audio_delay)) < 1ms) return timestamp;
+  return std::min<Duration>(timestamp, std::chrono::round<std::chrono::milliseconds>(first_frame.audio_delay));
+}
+
 }  // namespace
 
 bool PreviewPairer::Position::precedes(const Position& other) const {
@@ -37,10 +46,7 @@ void PreviewPairer::add_frame(TimePoint now, size_t layer, EncodedFrame frame, u
   if (!frame.upper_layers.empty()) throw InputError("--preview needs inputs of one layer each");
   Input& input = inputs_.at(layer);
   const bool is_continued = input.last_position && input.last_position->segment_index == segment_index;
-  if (!is_continued) {
-    const Duration first_timestamp = frame.timestamp.value_or(0us);
-    input.timestamp_offset = first_timestamp <= kMaxAudioDelay ? first_timestamp : 0us;
-  }
+  if (!is_continued) input.timestamp_offset = get_audio_offset(frame);
   if (frame.timestamp) *frame.timestamp -= input.timestamp_offset;
   const Duration last_timestamp = is_continued ? input.last_position->timestamp : -kNominalInterval;
   const Duration timestamp = frame.capture_time

@@ -138,6 +138,18 @@ TEST(FlvSplitterTest, EmitsAFrameWithItsLastByte) {
               ElementsAre(EncodedFrame{join_nal_units({kSps, kPps, {0x65, 0x88}, kSecondIdrSlice}), true, 0ms}));
 }
 
+TEST(FlvSplitterTest, DerivesTheAudioDelayFromTheCodecAndSampleRate) {
+  const std::vector<std::pair<ByteVector, Duration>> cases = {{{0xAF, 0, 0x12, 0x10}, 23'219us},     // AAC, 44.1 kHz
+                                                              {{0xAF, 0, 0x11, 0x90}, 21'333us},     // AAC, 48 kHz
+                                                              {{0x2F, 0xFF, 0xFB, 0x90}, 25'056us},  // MP3
+                                                              {{0x3F, 0, 0, 0}, 0us}};               // PCM
+  for (const auto& [audio_tag, expected_delay] : cases) {
+    ByteVector stream = make_flv_stream({audio_tag, kConfigurationTag, kKeyframeTag});
+    stream.at(13) = 8;  // The type of the first tag.
+    EXPECT_EQ(split_stream(stream, 1, create_flv_splitter).at(0).audio_delay, expected_delay);
+  }
+}
+
 TEST(FlvSplitterTest, ResumesAtTheHeaderOfAnEncoderThatExitedOrWasKilledWithinATag) {
   const ByteVector second_run = make_flv_stream({kConfigurationTag, kKeyframeTag});
   const ByteVector first_run = make_flv_stream({kConfigurationTag, kKeyframeTag, ByteVector(200, 0x27)});

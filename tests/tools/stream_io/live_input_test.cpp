@@ -94,8 +94,22 @@ TEST(PreviewPairerTest, PairsAnInputWhoseSoundHasShiftedItsTimestamps) {
   PreviewPairer pairer(true);
   for (int index = 0; index < 3; ++index) {
     EXPECT_FALSE(pass_frame(pairer, 0, {{'p'}, true, index * 67ms}, 0));
-    EXPECT_EQ(pass_frame(pairer, 1, {{'M'}, true, 23ms + (index * 67ms)}, 0),
-              (EncodedFrame{{'p'}, true, index * 67ms, {}, {{{'M'}, true}}}));
+    EXPECT_EQ(
+        pass_frame(pairer, 1,
+                   {.payload = {'M'}, .is_keyframe = true, .timestamp = 23ms + (index * 67ms), .audio_delay = 23ms}, 0),
+        (EncodedFrame{{'p'}, true, index * 67ms, {}, {{{'M'}, true}}}));
+  }
+}
+
+TEST(PreviewPairerTest, AMissingFirstFrameDoesNotShiftThePairs) {
+  for (const Duration audio_delay : {0ms, 23ms}) {
+    PreviewPairer pairer(false);
+    pairer.add_frame({}, 0, {{'a'}, true, 0ms}, 0);
+    pairer.add_frame({}, 0, {{'b'}, true, 33ms}, 0);
+    pairer.add_frame(
+        {}, 1, {.payload = {'B'}, .is_keyframe = true, .timestamp = 33ms + audio_delay, .audio_delay = audio_delay}, 0);
+    EXPECT_TRUE(pairer.take_frame({}));
+    EXPECT_EQ(pairer.take_frame({}), (EncodedFrame{{'b'}, true, 33ms, {}, {{{'B'}, true}}}));
   }
 }
 
@@ -151,6 +165,26 @@ TEST(CaptureTimeEstimatorTest, FramesBehindAStalledPipeKeepTheirAge) {
     const TimePoint capture_time(index * 40ms);
     const TimePoint arrival_time = index < 10 ? capture_time : std::max(capture_time, TimePoint(1s + (index * 1ms)));
     EXPECT_EQ(estimator.estimate_capture_time(arrival_time, index * 40ms), capture_time);
+  }
+}
+
+TEST(CaptureTimeEstimatorTest, FramesOfAnEncoderThatCatchesUpSlowlyKeepTheirAge) {
+  for (const Duration gain : {3ms, 13ms, 25ms}) {
+    CaptureTimeEstimator estimator(0ms);
+    for (int index = 0; index < 400; ++index) {
+      const TimePoint capture_time(index * 40ms);
+      const Duration lag = index < 10 ? 0us : std::max(0us, 1s - ((index - 10) * gain));
+      ASSERT_EQ(estimator.estimate_capture_time(capture_time + lag, index * 40ms), capture_time) << index;
+    }
+  }
+}
+
+TEST(CaptureTimeEstimatorTest, FollowsASourceThatCatchesUpOnlyInPart) {
+  CaptureTimeEstimator estimator(0ms);
+  for (int index = 0; index < 50; ++index) {
+    const TimePoint arrival_time(index < 10 ? index * 40ms : 2s + (std::max(index, 20) * 40ms));
+    const Duration age = arrival_time - estimator.estimate_capture_time(arrival_time, index * 40ms);
+    EXPECT_EQ(age > 0ms, index >= 10 && index <= 26) << index;
   }
 }
 
