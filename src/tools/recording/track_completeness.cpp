@@ -9,15 +9,32 @@
 namespace viewcast::recording {
 namespace {
 
-// A track is continuous once its messages have followed each other this closely for kMinContinuousDuration.
+// A track is continuous once a run of messages has followed each other this closely. A burst of cues is shorter.
 constexpr Duration kMaxContinuousInterval = 300ms;
-constexpr Duration kMinContinuousDuration = 1s;
+constexpr Duration kMinContinuousDuration = 2s;
+constexpr uint64_t kMinContinuousMessageCount = 50;
+
+bool matches_name(const std::string& pattern, const std::string& name) {
+  return fnmatch(pattern.c_str(), name.c_str(), FNM_CASEFOLD) == 0;
+}
 
 }  // namespace
 
+TrackCompleteness::Track& TrackCompleteness::find_or_add_track(TimePoint now, const std::string& name,
+                                                               std::string_view format) {
+  Track& track = tracks_.try_emplace(name, Track{.discovery_time = now, .available_time = now}).first->second;
+  track.is_continuous |= format == "opus";
+  return track;
+}
+
 void TrackCompleteness::record_message(TimePoint now, const viewcast_track_message& message) {
   const TimePoint capture_time{Duration(message.capture_time_us)};
-  Track& track = tracks_[message.track];
+  Track& track = find_or_add_track(now, message.track, message.format);
+  record_availability(now, message.track);
+  const Duration unlisted_duration = track.discovery_time - start_time_ - GapMeter::kJoinTime;
+  if (track.message_count == 0 || track.epoch != message.epoch) {
+    track.longest_loss = std::max(track.longest_loss, track.longest_outage);
+  }
   track.period = Duration(1s) / std::max<int64_t>(message.messages_per_second, 1);
   if (track.message_count++ == 0) {
     // A wildcard also matches tracks that start later. Those lack only the messages before this one.
@@ -26,22 +43,35 @@ void TrackCompleteness::record_message(TimePoint now, const viewcast_track_messa
     const double age_seconds = std::min(to_seconds(track.period) * static_cast<double>(message.sequence),
                                         to_seconds(capture_time - start_time_));
     track.gaps.start_interval(is_named ? start_time_ : capture_time - from_seconds(age_seconds));
-    track.run_start_time = capture_time;
+    if (is_named && message.sequence > 1) track.longest_loss = std::max(track.longest_loss, unlisted_duration);
   } else {
     const Duration interval = capture_time - track.capture_time;
     if (track.epoch == message.epoch) track.lost_count += message.sequence - track.sequence - 1;
     const uint64_t expected_sequence = track.epoch == message.epoch ? track.sequence + 1 : 1;
     if (message.sequence != expected_sequence) track.longest_loss = std::max(track.longest_loss, interval);
-    if (interval > kMaxContinuousInterval) track.run_start_time = capture_time;
+    if (interval > kMaxContinuousInterval) track.run_message_count = 0;
+    if (track.message_count == 2) {
+      // The declared rate is only a maximum, so the first interval dates the messages before the first.
+      const double missed_seconds = to_seconds(interval) * static_cast<double>(track.sequence - 1);
+      track.longest_loss = std::max(
+          track.longest_loss, from_seconds(std::min(std::max(missed_seconds, 0.0), to_seconds(unlisted_duration))));
+    }
   }
-  track.is_continuous |=
-      std::string_view(message.format) == "opus" || capture_time - track.run_start_time >= kMinContinuousDuration;
+  if (track.run_message_count++ == 0) track.run_start_time = capture_time;
+  track.is_continuous |= track.run_message_count >= kMinContinuousMessageCount &&
+                         capture_time - track.run_start_time >= kMinContinuousDuration;
   track.gaps.record_capture(now, capture_time);
   track.epoch = message.epoch;
   track.sequence = message.sequence;
   track.capture_time = capture_time;
   track.available_time = now;
   track.longest_outage = {};
+}
+
+void TrackCompleteness::record_listing(TimePoint now, const viewcast_track_info& info) {
+  if (std::ranges::any_of(patterns_, [&](const std::string& pattern) { return matches_name(pattern, info.track); })) {
+    find_or_add_track(now, info.track, info.format);
+  }
 }
 
 void TrackCompleteness::record_availability(TimePoint now, const std::string& name) {
@@ -55,15 +85,21 @@ std::vector<std::string> TrackCompleteness::find_missing_tracks(TimePoint now, D
   std::vector<std::string> lines;
   for (const std::string& pattern : patterns_) {
     const auto matches_pattern = [&](const auto& entry) {
-      return fnmatch(pattern.c_str(), entry.first.c_str(), FNM_CASEFOLD) == 0;
+      return entry.second.message_count > 0 && matches_name(pattern, entry.first);
     };
     if (std::ranges::none_of(tracks_, matches_pattern))
       lines.push_back(fmt::format("track {} has no message", pattern));
   }
   for (const auto& [name, track] : tracks_) {
-    const Duration gap = track.is_continuous
-                             ? track.gaps.get_longest_gap(now).duration
-                             : std::max({track.longest_loss, track.longest_outage, now - track.available_time});
+    const Duration outage = std::max(track.longest_outage, now - track.available_time);
+    if (track.message_count == 0) {
+      const std::string line = fmt::format("track {} has no message", name);
+      const bool is_missing = (track.is_continuous ? now - track.discovery_time : outage) > max_gap;
+      if (is_missing && std::ranges::count(lines, line) == 0) lines.push_back(line);
+      continue;
+    }
+    const Duration gap =
+        std::max(track.longest_loss, track.is_continuous ? track.gaps.get_longest_gap(now).duration : outage);
     if (gap > std::max(max_gap, track.period * 3 / 2))
       lines.push_back(fmt::format("track {} has a gap of {:.1f} s", name, to_seconds(gap)));
   }

@@ -1,7 +1,8 @@
 // Finds the requested audio and data tracks that a recording lacks. Times are on the client library's clock.
 //
 // A continuous track, such as audio, has a gap wherever it has no capture. Any other track, such as one of cues, may be
-// silent for long. It has a gap where messages were lost, and at the end if it is no longer available.
+// silent for long. It has a gap where messages were lost, and where it was unavailable, unless the sequence
+// numbers around the outage exclude a loss.
 #pragma once
 
 #include <map>
@@ -18,6 +19,8 @@ class TrackCompleteness {
       : patterns_(std::move(patterns)), start_time_(start_time) {}
 
   void record_message(TimePoint now, const viewcast_track_message& message);
+  // A connected gateway lists the track, in any state.
+  void record_listing(TimePoint now, const viewcast_track_info& info);
   // A connected gateway lists the track as available.
   void record_availability(TimePoint now, const std::string& name);
 
@@ -34,12 +37,16 @@ class TrackCompleteness {
     TimePoint capture_time;
     Duration period{};         // As declared.
     TimePoint run_start_time;  // No interval since has exceeded kMaxContinuousInterval.
+    uint64_t run_message_count = 0;
     bool is_continuous = false;
     GapMeter gaps;
     Duration longest_loss{};
+    TimePoint discovery_time;  // Of its first listing or message.
     TimePoint available_time;
     Duration longest_outage{};  // Since the last message.
   };
+
+  Track& find_or_add_track(TimePoint now, const std::string& name, std::string_view format);
 
   std::vector<std::string> patterns_;
   TimePoint start_time_;

@@ -13,6 +13,7 @@ class TrackCompletenessTest : public testing::Test {
     for (Duration time = first_time; time <= last_time; time += period) {
       completeness_.record_message(TimePoint(time), {.track = "lon/music",
                                                      .format = "",
+                                                     .epoch = epoch_,
                                                      .sequence = ++sequence_,
                                                      .capture_time_us = time.count(),
                                                      .messages_per_second = 50});
@@ -21,6 +22,7 @@ class TrackCompletenessTest : public testing::Test {
   std::vector<std::string> find_missing_tracks() { return completeness_.find_missing_tracks(TimePoint(60s), 2s); }
 
   TrackCompleteness completeness_{{"lon/*"}, TimePoint()};
+  uint64_t epoch_ = 0;
   uint64_t sequence_ = 0;
 };
 
@@ -47,6 +49,38 @@ TEST_F(TrackCompletenessTest, ASparseTrackHasAGapOnlyWithALossOrAFinalOutage) {
   ++sequence_;
   deliver_messages(60s, 60s);
   EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 10.0 s"));
+}
+
+TEST_F(TrackCompletenessTest, ABurstOfCuesDoesNotMakeATrackContinuous) {
+  deliver_messages(0s, 3s, 250ms);
+  deliver_messages(60s, 60s);
+  EXPECT_THAT(find_missing_tracks(), ElementsAre());
+}
+
+TEST_F(TrackCompletenessTest, AnOutageBeforeTheFirstCueIsAGap) {
+  for (const char* pattern : {"lon/music", "lon/*"}) {
+    completeness_ = {{pattern}, TimePoint()};
+    sequence_ = 10;
+    deliver_messages(8s, 60s, 1s);
+    EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 7.0 s"));
+  }
+}
+
+TEST_F(TrackCompletenessTest, AnOutageBeforeARestartIsAGap) {
+  deliver_messages(0s, 3s, 1s);
+  ++epoch_;
+  sequence_ = 0;
+  deliver_messages(11s, 60s, 1s);
+  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 8.0 s"));
+}
+
+TEST_F(TrackCompletenessTest, AWildcardLacksAListedTrackThatIsUnavailable) {
+  deliver_messages(0s, 60s);
+  for (const char* name : {"lon/unreachable", "lon/idle", "nyc/unmatched"}) {
+    completeness_.record_listing(TimePoint(), {.track = name, .format = ""});
+  }
+  for (Duration time = 0s; time <= 60s; time += 1s) completeness_.record_availability(TimePoint(time), "lon/idle");
+  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/unreachable has no message"));
 }
 
 }  // namespace
