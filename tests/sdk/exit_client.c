@@ -1,5 +1,6 @@
 /* Exits while its viewer connects, and destroys the viewer after OpenSSL's exit handler has run. */
 #define _DEFAULT_SOURCE
+#include <glob.h>
 #include <openssl/ssl.h>
 #include <stdlib.h>
 #include <unistd.h>
@@ -7,9 +8,19 @@
 
 static viewcast_viewer* viewer;
 
+static size_t get_thread_count(void) {
+  glob_t paths;
+  if (glob("/proc/self/task/*", 0, NULL, &paths) != 0) return 0;
+  const size_t count = paths.gl_pathc;
+  globfree(&paths);
+  return count;
+}
+
 static void destroy_viewer(void) {
   usleep(50000);
   viewcast_viewer_destroy(viewer);
+  /* The end of the viewer's thread would call OpenSSL. */
+  if (get_thread_count() < 2) _exit(2);
 }
 
 int main(int argument_count, const char** arguments) {

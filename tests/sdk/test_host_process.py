@@ -18,10 +18,18 @@ class HostProcessTest(SiteTestCase):
         options = ["--stream", "studio/0", "--frame-count", "1", "--timeout-s", "60", "--output", "-"]
         self.assertEqual(run_program(*wrapper, EXECUTABLE, "viewer", *connection, *options).stdout, "payload")
 
-    def test_a_program_exits_at_any_point_of_the_handshake(self):
-        program = self.site.directory / "exit_client"
+    def build_program(self, name):
+        program = self.site.directory / name
         options = [f"-I{SOURCE_DIRECTORY}/include", f"-L{os.environ['LD_LIBRARY_PATH']}", "-lviewcast", "-lssl"]
-        run_program("cc", SOURCE_DIRECTORY / "tests/sdk/exit_client.c", *options, "-o", program)
+        run_program("cc", SOURCE_DIRECTORY / f"tests/sdk/{name}.c", *options, "-lcrypto", "-o", program)
+        return program
+
+    def test_a_program_exits_while_its_first_viewer_initializes_openssl(self):
+        program = self.build_program("exit_during_initialization")
+        run_program(program, self.site.address, self.site.get_credential("viewer-lobby"))
+
+    def test_a_program_exits_at_any_point_of_the_handshake(self):
+        program = self.build_program("exit_client")
         for delay_us in range(0, 4000, 100):
             run_program(program, self.site.address, self.site.get_credential("viewer-lobby"), str(delay_us))
 

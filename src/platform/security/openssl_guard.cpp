@@ -7,27 +7,30 @@
 #include <stdexcept>
 #include <thread>
 
-#include "core/base/units.h"
-
 namespace viewcast {
 namespace {
-
-// A guard's thread no longer exists in a forked child, or when Windows unloads the library.
-constexpr Duration kExitTimeout = 2s;
 
 std::atomic<int> guard_count = 0;
 std::atomic<bool> is_exiting = false;
 
 void wait_for_guards() {
-  is_exiting = true;
-  for (Duration time{}; guard_count > 0 && time < kExitTimeout; time += 10ms) std::this_thread::sleep_for(10ms);
+  if (is_exiting.exchange(true)) return;
+  for (Duration time{}; guard_count > 0 && time < OpenSslGuard::kExitTimeout; time += 10ms)
+    std::this_thread::sleep_for(10ms);
 }
 
+// Covers a first guard that begins during the exit: this library is finalized before OpenSSL.
+[[maybe_unused]] const bool kIsRegisteredAtLoad = std::atexit(wait_for_guards) == 0;
+
 bool acquire_guard() {
-  // Exit handlers run in the reverse order of their registration.
-  [[maybe_unused]] static const bool is_registered =
-      OPENSSL_init_ssl(0, nullptr) == 1 && std::atexit(wait_for_guards) == 0;
   ++guard_count;
+  if (is_exiting) return false;
+  // Exit handlers run in the reverse order of their registration. Any nonzero option registers OpenSSL's, and this one
+  // does almost nothing else, so the slow initialization follows both registrations.
+  [[maybe_unused]] static const bool is_registered =
+      OPENSSL_init_crypto(OPENSSL_INIT_ASYNC, nullptr) == 1 && std::atexit(wait_for_guards) == 0;
+  if (is_exiting) return false;
+  [[maybe_unused]] static const bool is_initialized = OPENSSL_init_ssl(0, nullptr) == 1;
   return !is_exiting;
 }
 
@@ -40,7 +43,12 @@ OpenSslGuard::OpenSslGuard() : OpenSslGuard(std::nothrow) {
 OpenSslGuard::OpenSslGuard(std::nothrow_t /*tag*/) noexcept : is_valid_(acquire_guard()) {}
 
 OpenSslGuard::~OpenSslGuard() {
+  if (is_exiting) free_thread_state();
   --guard_count;
+}
+
+void OpenSslGuard::free_thread_state() const {
+  if (is_valid_) OPENSSL_thread_stop();
 }
 
 }  // namespace viewcast

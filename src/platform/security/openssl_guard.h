@@ -7,10 +7,15 @@
 
 #include <new>
 
+#include "core/base/units.h"
+
 namespace viewcast {
 
 class OpenSslGuard {
  public:
+  // A guard's thread no longer exists in a forked child, or when Windows unloads the library.
+  static constexpr Duration kExitTimeout = 2s;
+
   // Throws std::runtime_error if the process is exiting.
   OpenSslGuard();
   explicit OpenSslGuard(std::nothrow_t /*tag*/) noexcept;
@@ -20,6 +25,8 @@ class OpenSslGuard {
 
   // Whether OpenSSL may be called.
   [[nodiscard]] bool is_valid() const { return is_valid_; }
+  // Otherwise the end of the calling thread frees that state, without a guard.
+  void free_thread_state() const;
 
  private:
   bool is_valid_;

@@ -32,7 +32,9 @@ std::unique_ptr<SecurityProvider> load_security_provider(const char* credential_
   const OpenSslGuard guard;
   // On Windows, only a path made from char8_t is read as UTF-8.
   const std::string_view path = credential_path;
-  return load_client_security(std::u8string(path.begin(), path.end()));
+  auto security = load_client_security(std::u8string(path.begin(), path.end()));
+  guard.free_thread_state();
+  return security;
 }
 
 }  // namespace
@@ -55,15 +57,20 @@ ClientHost SocketHost::get_client_host() {
 
 void SocketHost::start_thread(Endpoint& endpoint) {
   const SignalBlock signal_block;
-  thread_ = std::thread([this, &endpoint, stop_request = stop_signal_.get_future()] {
-    try {
-      socket_.run_endpoint(endpoint);
-    } catch (const std::exception&) {
-      thread_error_ = "an allocation, a system call or OpenSSL has failed in the client's thread; create a new client";
-      // The end of a thread calls OpenSSL, whose exit handler may be running now.
-      stop_request.wait();
-    }
-  });
+  std::promise<void> loop_end;
+  loop_end_ = loop_end.get_future();
+  thread_ =
+      std::thread([this, &endpoint, loop_end = std::move(loop_end), may_end = stop_signal_.get_future()]() mutable {
+        try {
+          socket_.run_endpoint(endpoint);
+        } catch (const std::exception&) {
+          thread_error_ =
+              "an allocation, a system call or OpenSSL has failed in the client's thread; create a new client";
+        }
+        loop_end.set_value();
+        if (may_end.get()) return;
+        while (true) std::this_thread::sleep_for(3600s);
+      });
 }
 
 void SocketHost::run_turn() {
@@ -74,8 +81,12 @@ void SocketHost::run_turn() {
 void SocketHost::stop_thread() {
   if (!thread_.joinable()) return;
   socket_.request_stop();
-  stop_signal_.set_value();
-  thread_.join();
+  // The end of a thread calls OpenSSL, so it needs a guard. Without one, the thread sleeps until the process ends.
+  const OpenSslGuard guard(std::nothrow);
+  stop_signal_.set_value(guard.is_valid());
+  if (guard.is_valid()) return thread_.join();
+  loop_end_.wait_for(OpenSslGuard::kExitTimeout);
+  thread_.detach();
 }
 
 }  // namespace viewcast

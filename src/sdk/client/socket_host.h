@@ -39,7 +39,8 @@ class SocketHost {
   AsioUdpHost socket_;
 #endif
   std::atomic<const char*> thread_error_ = nullptr;
-  std::promise<void> stop_signal_;
+  std::future<void> loop_end_;
+  std::promise<bool> stop_signal_;  // Whether the thread may end.
   std::thread thread_;
 };
 
