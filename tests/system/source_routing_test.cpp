@@ -175,7 +175,6 @@ TEST_F(SourceRoutingTest, AKeyFrameThatBarelyFitsTheDeadlineIsAdmitted) {
   create_space(2);
   scenario_.stream.layers[1].keyframe_interval = 30;
   scenario_.stream.layers[1].keyframe_size_ratio = 21;
-  scenario_.stream.size_jitter = 0;  // A key frame that is 7% larger cannot meet the deadline.
   scenario_.sites[0].uplink_mbps = 25;
   scenario_.links[0].settings.delay_ms = 165;
   add_viewer(scenario_, 1, {"a/0", "a/1", "a/2", "a/3"});

@@ -74,6 +74,7 @@ class ViewerCore::Implementation {
   TimePoint now_ = kDistantPast;
 
   std::map<PeerId, ViewStatus> statuses_;
+  bool is_site_down_ = true;
   PeerId followed_gateway_ = PeerId::kNone;
   bool are_stream_states_stale_ = false;
   bool is_request_stale_ = false;
@@ -157,6 +158,11 @@ void ViewerCore::Implementation::follow_active_gateway() {
   const GatewayState* active = selector_.get_active_gateway();
   if (active != nullptr && now_ - active->last_receive_time > kStatusTimeout) active = nullptr;
   const PeerId peer = active == nullptr ? PeerId::kNone : active->peer;
+  // A starting gateway answers before it states a role.
+  const bool is_site_down = std::ranges::none_of(selector_.get_gateways(), [this](const GatewayState& gateway) {
+    return now_ - gateway.last_receive_time <= kStatusTimeout;
+  });
+  are_stream_states_stale_ |= std::exchange(is_site_down_, is_site_down) != is_site_down;
   if (peer != followed_gateway_ || are_stream_states_stale_) {
     followed_gateway_ = peer;
     are_stream_states_stale_ = false;
@@ -177,7 +183,7 @@ void ViewerCore::Implementation::follow_active_gateway() {
 }
 
 void ViewerCore::Implementation::apply_stream_states(const ViewStatus* status) {
-  const RefusalDetail no_gateway = RefusalDetail::make_site_down(get_options().local_site);
+  const RefusalDetail no_gateway = is_site_down_ ? RefusalDetail::make_site_down(get_options().local_site) : RefusalDetail();
   for (const StreamId stream : playout_.list_live_streams()) {
     if (status == nullptr) {
       playout_.set_gateway_status(now_, {.stream = stream, .detail = no_gateway});
