@@ -14,3 +14,8 @@ capped key frame counts at either rate. The test now passes on all 30 seeds.
 
 **Test.** `SeededEncoderAdviceTest.KeyFramesShrinkToFitALongLink`,
 `TrackMeterTest.ACappedKeyFrameCountsAlsoIfTheRateChangesAfterIt`.
+
+`AKeyFrameThatBarelyFitsTheDeadlineIsAdmitted` required every frame although its key frames have 283 to 346 kB. One of
+334 kB arrives in time and one of 336 kB does not, so it passed only if none of three draws was that large. It now
+requires every frame without size jitter, and with jitter every frame whose key frame can arrive. On other seeds the
+planner can still admit ranks 2 and 3 in place of rank 1, which is open.

@@ -178,8 +178,22 @@ TEST_F(SourceRoutingTest, AKeyFrameThatBarelyFitsTheDeadlineIsAdmitted) {
   scenario_.sites[0].uplink_mbps = 25;
   scenario_.links[0].settings.delay_ms = 165;
   add_viewer(scenario_, 1, {"a/0", "a/1", "a/2", "a/3"});
-  run_scenario(16);
-  EXPECT_EQ(count_blurred_instants("v0", "a/0", 10), 0);
+  // With its headers this takes 111 ms. The link, the first hop and the rest of the tick take the other 177 ms until
+  // the viewer's release.
+  constexpr uint32_t kMaxTimelySize = 335'000;
+  for (const double size_jitter : {0.0, 0.1}) {
+    scenario_.stream.size_jitter = size_jitter;
+    run_scenario(16);
+    int64_t undeliverable_count = 0;
+    bool is_keyframe_too_large = false;
+    for (const history::CapturedFrame& frame : simulation_->collect_history().frames) {
+      if (frame.stream != "a/0") continue;
+      if (frame.get_layer(1).is_keyframe) is_keyframe_too_large = frame.get_layer(1).size > kMaxTimelySize;
+      if (is_keyframe_too_large && frame.capture_time >= 9700ms) ++undeliverable_count;
+    }
+    EXPECT_LE(undeliverable_count, size_jitter > 0 ? 6 : 0);
+    EXPECT_LE(count_blurred_instants("v0", "a/0", 10), undeliverable_count) << size_jitter;
+  }
 }
 
 }  // namespace

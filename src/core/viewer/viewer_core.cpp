@@ -183,7 +183,8 @@ void ViewerCore::Implementation::follow_active_gateway() {
 }
 
 void ViewerCore::Implementation::apply_stream_states(const ViewStatus* status) {
-  const RefusalDetail no_gateway = is_site_down_ ? RefusalDetail::make_site_down(get_options().local_site) : RefusalDetail();
+  const RefusalDetail no_gateway =
+      is_site_down_ ? RefusalDetail::make_site_down(get_options().local_site) : RefusalDetail();
   for (const StreamId stream : playout_.list_live_streams()) {
     if (status == nullptr) {
       playout_.set_gateway_status(now_, {.stream = stream, .detail = no_gateway});
