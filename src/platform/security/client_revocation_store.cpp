@@ -17,7 +17,7 @@ constexpr std::chrono::seconds kRetryInterval{1};
 
 fs::path make_list_path(fs::path credential_path, ByteSpan list) {
   const OpenSslGuard guard;
-  return credential_path += "." + format_hash(list) + kExtension;
+  return credential_path += fmt::format(".{}{}", format_hash(list), kExtension);
 }
 
 }  // namespace

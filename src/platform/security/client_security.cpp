@@ -38,11 +38,13 @@ std::unique_ptr<SecurityProvider> load_client_security(const std::filesystem::pa
       create_tls_security_provider(Credential::load_file(credential_path)), credential_path);
   const std::filesystem::path list_path = credential_path.parent_path() / "revocations.crl";
   if (std::error_code error; !std::filesystem::exists(list_path, error) && !error) return security;
-  const std::string list = read_file(list_path, kMaxRevocationListSize);
-  if (!security->update_revocation_list(ByteVector(list.begin(), list.end()))) {
+  const std::string content = read_file(list_path, kMaxRevocationListSize);
+  const ByteVector list(content.begin(), content.end());
+  if (!security->verify_revocation_list(list)) {
     throw InputError(list_path.string() +
                      ": expected a revocation list from the authority of the credential beside it");
   }
+  security->update_revocation_list(list);
   return security;
 }
 

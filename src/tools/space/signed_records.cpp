@@ -42,7 +42,7 @@ SignedRecords find_signed_records(const fs::path& directory, const Authority& au
       if (auto list = authority.verify_revocation_list(ByteVector(content.begin(), content.end()))) {
         records.revoked_serials.merge(list->serials);
       } else if (entry.depth() == 0) {
-        const bool is_intact = path.stem().extension() == "." + format_hash(content);
+        const bool is_intact = path.stem().extension() == fmt::format(".{}", format_hash(content));
         (is_intact ? records.foreign_list_paths : records.invalid_list_paths).push_back(path);
       }
     }

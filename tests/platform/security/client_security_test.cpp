@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "core/base/error.h"
+#include "platform/files/write_file.h"
 #include "platform/security/authority.h"
 #include "support/temporary_directory.h"
 
@@ -49,6 +50,14 @@ TEST_F(ClientSecurityTest, ListsOfConcurrentClientsSurviveARestartUntilOneContai
   EXPECT_TRUE(load_client_security(path_)->is_revoked(kSecondSerial));
   receive_list(*load_client_security(path_), {kFirstSerial, kSecondSerial});
   EXPECT_EQ(list_stored_files().size(), 1);
+}
+
+TEST_F(ClientSecurityTest, ABundledListThatAStoredOneContainsIsAccepted) {
+  const ByteVector list = authority_.sign_revocation_list(2, {&kFirstSerial, 1});
+  write_text_file(path_.parent_path() / "revocations.crl", std::string(list.begin(), list.end()));
+  load_client_security(path_);
+  receive_list(*load_client_security(path_), {kFirstSerial, kSecondSerial});
+  EXPECT_TRUE(load_client_security(path_)->is_revoked(kSecondSerial));
 }
 
 TEST_F(ClientSecurityTest, AForeignStoredListIsIgnoredAndADamagedOneIsRefused) {
