@@ -108,6 +108,15 @@ class AirTest(SiteTestCase):
         self.start_gateway(peer_address=self.reserve_silent_address())
         self.assertEqual(self.run_air("show"), OFF_AIR)
 
+    def test_a_damaged_file_of_another_index_acts_as_one_stored_off(self):
+        (self.site.directory / "wings-gateway-1.air").write_bytes(b"")
+        self.start_gateway()
+        for command, expected in [("show", OFF_AIR), ("on", ON_AIR)]:
+            self.assertEqual(self.run_air(command), expected)
+            self.gateway.stop_process()
+            self.start_gateway()
+            self.assertEqual(self.run_air("show"), expected)
+
     def test_the_state_survives_a_change_of_the_index_and_of_the_spelling_of_the_name(self):
         peer_address = self.reserve_silent_address()
         self.start_gateway(peer_address=peer_address)

@@ -16,6 +16,7 @@ class LanEvidence {
   // Wi-Fi takes 1 to 5 ms at best, and a path through two access lines rarely less than this.
   static constexpr Duration kMaxRoundTripTime = 10ms;
   static constexpr Duration kSampleLifetime = 10s;
+  static constexpr size_t kSampleCount = 3;
 
   // Returns whether the sample counts: it is short enough, and began after the previous one that counted had ended.
   bool record_round_trip(TimePoint send_time, TimePoint now) {
@@ -28,7 +29,7 @@ class LanEvidence {
   [[nodiscard]] bool is_valid_at(TimePoint time) const { return time < sample_times_.front() + kSampleLifetime; }
 
  private:
-  std::array<TimePoint, 3> sample_times_{kDistantPast, kDistantPast, kDistantPast};  // Oldest first.
+  std::array<TimePoint, kSampleCount> sample_times_{kDistantPast, kDistantPast, kDistantPast};  // Oldest first.
 };
 
 }  // namespace viewcast

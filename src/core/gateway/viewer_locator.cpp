@@ -79,10 +79,12 @@ void ViewerLocator::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
     viewer.evidence = {};
     probe_send_times_.erase(peer);
   }
+  const bool is_guest =
+      context_.peers.at(peer).identity.limits != ViewerLimits{} || (viewer.origin && viewer.origin->is_guest);
   Location location = Location::kOutside;
   if (!config.local_networks.empty()) {
     if (is_in_networks(address, config.local_networks)) location = Location::kInside;
-  } else if (context_.peers.at(peer).identity.limits == ViewerLimits{} && is_lan_address(address, config)) {
+  } else if (!is_guest && is_lan_address(address, config)) {
     if (now < viewer.undecided_end_time) location = Location::kUndecided;
     if (viewer.origin ? viewer.origin->has_lan_evidence : viewer.evidence.is_valid_at(now)) {
       location = Location::kInside;

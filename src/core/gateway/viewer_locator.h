@@ -1,7 +1,7 @@
 // Decides from current evidence which viewers are inside the studio. In doubt, a viewer is outside.
 //
 // With site.local_networks, the viewer's address alone decides. Without it, a viewer needs all of:
-// - a credential without a guest's limits;
+// - a credential without a guest's limits, which did not come in a guest's link;
 // - a loopback or private address, or one in the subnet of a gateway;
 // - LanEvidence from that address. The round trip reveals a VPN or a tunnel, whose addresses are private too.
 #pragma once

@@ -16,6 +16,10 @@ std::string format_header(ByteSpan bytes) {
   return fmt::format("viewcast air state 1\n{:016x}\n", XXH64(bytes.data(), bytes.size(), 0));
 }
 
+std::string format_content(ByteSpan bytes) {
+  return format_header(bytes).append(bytes.begin(), bytes.end());
+}
+
 // Returns no bytes if the checksum differs. Throws InputError.
 ByteVector read_checked_bytes(const std::filesystem::path& path) {
   const size_t header_size = format_header({}).size();
@@ -53,9 +57,14 @@ AirFile::AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& ai
     const std::vector<std::filesystem::path> paths = list_files_of_site(path);
     if (paths.empty()) air_switch_.mark_state_missing();
     bool is_own_file_current = true;
+    std::vector<std::filesystem::path> damaged_paths;
     for (const std::filesystem::path& found_path : paths) {
-      is_own_file_current &= restore_file(now, found_path) && found_path.filename() == path.filename();
+      const bool is_valid = restore_file(now, found_path);
+      const bool is_own = found_path.filename() == path.filename();
+      is_own_file_current &= is_valid && is_own;
+      if (!is_valid && !is_own) damaged_paths.push_back(found_path);
     }
+    if (!damaged_paths.empty()) rename_damaged_files(damaged_paths, path);
     if (!is_own_file_current) air_switch_.request_save();
   } catch (const std::filesystem::filesystem_error& error) {
     air_switch_.restore_bytes(now, {});
@@ -74,6 +83,20 @@ bool AirFile::restore_file(TimePoint now, const std::filesystem::path& path) {
   const bool is_valid = air_switch_.restore_bytes(now, bytes);
   if (!is_valid) log_lines_.push_back(problem + "; the gateway starts off the air");
   return is_valid;
+}
+
+// Nothing rewrites damaged_paths, so each start would issue a new `off`. The `off` is stored in own_path first.
+void AirFile::rename_damaged_files(std::span<const std::filesystem::path> damaged_paths,
+                                   const std::filesystem::path& own_path) {
+  air_switch_.request_save();
+  const auto bytes = air_switch_.take_unsaved_bytes();
+  if (!bytes || !write_state_file(own_path, format_content(*bytes)).empty()) return;
+  for (const std::filesystem::path& path : damaged_paths) {
+    std::error_code error;
+    std::filesystem::rename(path, path.string() + ".damaged", error);
+    log_lines_.push_back(error ? fmt::format("{}: cannot rename: {}; remove it", path.string(), error.message())
+                               : fmt::format("{0}: renamed to {0}.damaged", path.string()));
+  }
 }
 
 AirFile::~AirFile() {
@@ -104,7 +127,7 @@ TimePoint AirFile::advance(TimePoint now) {
 void AirFile::request_write() {
   const auto bytes = air_switch_.take_unsaved_bytes();
   if (!bytes) return;
-  writer_.request_write(format_header(*bytes).append(bytes->begin(), bytes->end()));
+  writer_.request_write(format_content(*bytes));
   is_write_pending_ = true;
 }
 

@@ -26,6 +26,8 @@ class AirFile {
 
  private:
   bool restore_file(TimePoint now, const std::filesystem::path& path);
+  void rename_damaged_files(std::span<const std::filesystem::path> damaged_paths,
+                            const std::filesystem::path& own_path);
   void request_write();
 
   AirSwitch& air_switch_;

@@ -128,7 +128,8 @@ std::unique_ptr<WebSocketHandler> GatewayWebService::open_websocket(const HttpRe
   if (request.path != kViewerSocketPath) return nullptr;
   const auto admission = admit_browser(request);
   const auto* credential = std::get_if<Credential>(&admission);
-  return credential != nullptr ? bridge_.open_session(*credential, request.client_address, std::move(notify)) : nullptr;
+  if (credential == nullptr) return nullptr;
+  return bridge_.open_session(*credential, request.client_address, std::move(notify), is_guest_token(request.token));
 }
 
 }  // namespace viewcast

@@ -40,11 +40,21 @@ void BrowserOutbox::push_data_packet(const CaptureStamp& stamp, ByteSpan bytes) 
 void BrowserOutbox::receive_acknowledgment(TimePoint now, const BridgeAcknowledgment& acknowledgment) {
   clock_.add_sample(now, acknowledgment.send_time);
   if (const auto message = recent_send_times_.extract(acknowledgment.received_size)) {
-    lan_evidence_.record_round_trip(message.mapped(), now);
+    if (lan_evidence_.record_round_trip(message.mapped(), now)) ++near_acknowledgment_count_;
   }
   acknowledged_size_ = std::clamp(acknowledgment.received_size, acknowledged_size_, sent_size_);
   while (!frames_in_flight_.empty() && frames_in_flight_.front().first <= acknowledged_size_)
     frames_in_flight_.pop_front();
+}
+
+bool BrowserOutbox::start_due_ping(TimePoint now) {
+  constexpr Duration kPingInterval = 50ms;
+  if (near_acknowledgment_count_ < LanEvidence::kSampleCount || now < ping_time_ + kPingInterval ||
+      lan_evidence_.is_valid_at(now + (LanEvidence::kSampleLifetime / 2))) {
+    return false;
+  }
+  ping_time_ = now;
+  return true;
 }
 
 std::optional<ByteVector> BrowserOutbox::take_message(TimePoint now) {

@@ -33,6 +33,11 @@ class BrowserOutbox {
   // Best first. Other streams come last.
   void set_ranking(std::vector<StreamId> ranking) { ranking_ = std::move(ranking); }
   void receive_acknowledgment(TimePoint now, const BridgeAcknowledgment& acknowledgment);
+  // A busy page acknowledges late, whereas the browser answers a WebSocket ping at once. A proxy may answer it too, so
+  // pings only renew the LanEvidence of a page whose script has been near. Returns whether to send a ping now.
+  bool start_due_ping(TimePoint now);
+  // For the answer to the newest ping.
+  void receive_pong(TimePoint now) { lan_evidence_.record_round_trip(ping_time_, now); }
 
   // Returns no frame before the first acknowledgment, which sets the clock.
   std::optional<ByteVector> take_message(TimePoint now);
@@ -65,6 +70,8 @@ class BrowserOutbox {
   // The same for all messages that were sent within LanEvidence::kMaxRoundTripTime of the newest.
   std::map<uint64_t, TimePoint> recent_send_times_;
   LanEvidence lan_evidence_;
+  uint64_t near_acknowledgment_count_ = 0;
+  TimePoint ping_time_ = kDistantPast;
   uint64_t sent_size_ = 0;
   uint64_t acknowledged_size_ = 0;
   uint64_t dropped_frame_count_ = 0;

@@ -27,11 +27,11 @@ constexpr Duration kConnectTimeout = 5s;
 class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener {
  public:
   BridgeSession(const WebBridgeConfig& config, WebBridgeCounters& counters, const Credential& credential,
-                const SocketAddress& browser_address, WebSocketNotifier notify)
+                const SocketAddress& browser_address, WebSocketNotifier notify, bool is_guest)
       : config_(config),
         counters_(counters),
         notify_(std::move(notify)),
-        origin_{.address = browser_address, .bridge_token = get_bridge_token()},
+        origin_{.address = browser_address, .bridge_token = get_bridge_token(), .is_guest = is_guest},
         security_(create_tls_security_provider(credential)),
         host_({.listen_address = {.ip = config.gateway_address.ip}}),
         transport_({.deadline = config.deadline,
@@ -72,6 +72,19 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
     std::optional<ByteVector> message = outbox_.take_message(read_process_clock());
     counters_.dropped_frame_count += outbox_.take_dropped_frame_count();
     return message;
+  }
+
+  std::optional<std::string> take_ping() override {
+    const std::scoped_lock lock(mutex_);
+    if (!outbox_.start_due_ping(read_process_clock())) return std::nullopt;
+    ping_payload_ = std::to_string(generate_seed());  // Unpredictable, so that no pong can be sent early.
+    return ping_payload_;
+  }
+
+  void receive_pong(std::string_view payload) override {
+    if (ping_payload_ != payload) return;
+    const std::scoped_lock lock(mutex_);
+    outbox_.receive_pong(read_process_clock());
   }
 
   [[nodiscard]] bool is_closed() const override { return is_closed_; }
@@ -215,6 +228,7 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
   std::atomic<bool> is_closed_ = false;
   std::atomic<bool> is_hello_queued_ = false;  // The hello must be the first message.
   std::atomic<size_t> pending_task_count_ = 0;
+  std::optional<std::string> ping_payload_;  // Of the newest ping.
   std::mutex mutex_;
   BrowserOutbox outbox_;
   ViewerOrigin origin_;
@@ -239,9 +253,9 @@ uint64_t get_bridge_token() {
 
 std::unique_ptr<WebSocketHandler> WebBridge::open_session(const Credential& credential,
                                                           const SocketAddress& browser_address,
-                                                          WebSocketNotifier notify) {
+                                                          WebSocketNotifier notify, bool is_guest) {
   if (counters_.session_count >= kMaxSessionCount) return nullptr;
-  return std::make_unique<BridgeSession>(config_, counters_, credential, browser_address, std::move(notify));
+  return std::make_unique<BridgeSession>(config_, counters_, credential, browser_address, std::move(notify), is_guest);
 }
 
 }  // namespace viewcast

@@ -39,7 +39,7 @@ class WebBridge {
 
   // The browser at browser_address views with `credential`. Returns null if kMaxSessionCount sessions are open.
   std::unique_ptr<WebSocketHandler> open_session(const Credential& credential, const SocketAddress& browser_address,
-                                                 WebSocketNotifier notify);
+                                                 WebSocketNotifier notify, bool is_guest = false);
   [[nodiscard]] const WebBridgeCounters& get_counters() const { return counters_; }
 
  private:

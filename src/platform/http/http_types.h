@@ -54,6 +54,9 @@ class WebSocketHandler {
   virtual void receive_message(ByteSpan message) = 0;
   // Asked whenever the socket can take a message, so messages queue in the handler and not in the server.
   virtual std::optional<ByteVector> take_message() = 0;
+  // Asked before take_message. The result is the payload of a ping, of at most 125 bytes.
+  virtual std::optional<std::string> take_ping() { return std::nullopt; }
+  virtual void receive_pong(std::string_view /*payload*/) {}
   // Once true, the server closes the connection.
   [[nodiscard]] virtual bool is_closed() const = 0;
 };

@@ -55,6 +55,11 @@ class WebSocketConnection : public std::enable_shared_from_this<WebSocketConnect
         response.set(beast::http::field::sec_websocket_protocol, "viewcast");
       }));
     }
+    socket_.control_callback([this](beast::websocket::frame_type type, beast::string_view payload) {
+      if (handler_ && type == beast::websocket::frame_type::pong) {
+        handler_->receive_pong({payload.data(), payload.size()});
+      }
+    });
     socket_.binary(true);
     socket_.auto_fragment(false);
     socket_.read_message_max(kMaxWebSocketMessageSize);
@@ -91,16 +96,20 @@ class WebSocketConnection : public std::enable_shared_from_this<WebSocketConnect
     if (!handler_) return;
     if (handler_->is_closed()) return close_connection(CloseCode::going_away);
     if (!is_writable_) return;
+    auto finish_write = [this, self = this->shared_from_this()](boost::beast::error_code error, size_t /*size*/ = 0) {
+      if (error) return abort_connection();
+      is_writable_ = true;
+      write_message();
+    };
+    if (const std::optional<std::string> payload = handler_->take_ping()) {
+      is_writable_ = false;
+      return socket_.async_ping({payload->data(), payload->size()}, std::move(finish_write));
+    }
     std::optional<ByteVector> message = handler_->take_message();
     if (!message) return;
     outbound_ = std::move(*message);
     is_writable_ = false;
-    socket_.async_write(boost::asio::buffer(outbound_),
-                        [this, self = this->shared_from_this()](boost::beast::error_code error, size_t /*size*/) {
-                          if (error) return abort_connection();
-                          is_writable_ = true;
-                          write_message();
-                        });
+    socket_.async_write(boost::asio::buffer(outbound_), std::move(finish_write));
   }
 
   // The closing handshake takes at most kHttpTimeout, and meanwhile a new connection may replace this one.

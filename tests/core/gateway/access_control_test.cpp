@@ -145,6 +145,8 @@ TEST_F(AccessControlTest, ABridgedViewerIsWhereItsBrowserIs) {
   expect_location(viewer, /*is_outside=*/true);
   viewer.send_state(Topic::kViewerOrigin, ViewerOrigin{kPrivateHost, true, kBridgeToken});
   expect_location(viewer, /*is_outside=*/false);
+  viewer.send_state(Topic::kViewerOrigin, ViewerOrigin{kPrivateHost, true, kBridgeToken, /*is_guest=*/true});
+  expect_location(viewer, /*is_outside=*/true);
 }
 
 TEST_F(AccessControlTest, AViewerCannotStateItsOwnOrigin) {

@@ -137,6 +137,23 @@ TEST(BrowserClock, NeverMakesAFrameLookYoungerUnderDriftAndJitter) {
   }
 }
 
+TEST(BrowserPing, RenewsLanEvidenceOnlyIfThePagesScriptHasBeenNear) {
+  for (const bool is_near : {false, true}) {
+    BrowserOutbox outbox;
+    BridgeAcknowledgment acknowledgment;
+    for (Duration elapsed{}; elapsed < 30s; elapsed += 100ms) {
+      const TimePoint now(elapsed);
+      if (outbox.start_due_ping(now)) outbox.receive_pong(now + 1ms);
+      outbox.push_heartbeat();
+      acknowledgment.received_size += outbox.take_message(now).value().size();
+      acknowledgment.send_time = now + (is_near && elapsed < 1s ? 2ms : 50ms);
+      outbox.receive_acknowledgment(acknowledgment.send_time, acknowledgment);
+      if (elapsed < 1s) continue;
+      ASSERT_EQ(outbox.get_lan_evidence().is_valid_at(now), is_near);
+    }
+  }
+}
+
 TEST(BrowserClock, SurvivesADelaySpikeAndIsVoidAfterASuspend) {
   for (const Duration lag_duration : {1s, 3s}) {
     BrowserClock clock;
