@@ -10,3 +10,5 @@
   Their probes use the uplink's probe budget.
 - **Cost.** An outside viewer's frames leave no faster than the estimated uplink.
 - **Test.** `OutsideViewerTest.FramesArePacedToTheUplink`.
+- **Second cause.** Pacing alone left 291 of 300 frames at rank 4, because an outside viewer's layer 0 displaced a
+  site's layer 1. Outside viewers' frames now give way first, whatever their layer. That part has no test of its own.

@@ -94,7 +94,7 @@ void DataAllocator::allocate_viewer_copies(std::vector<ViewerRequest> requests) 
   });
   viewer_copy_counts_.clear();
   BitRate remaining_rate = idle_rate_;
-  for (int copy_count = 1; copy_count <= kMinDataCopyCount; ++copy_count) {
+  for (int copy_count = 1; copy_count <= kMaxCopyCount; ++copy_count) {
     for (const ViewerRequest& request : requests) {
       if (request.wire_rate > remaining_rate) continue;
       remaining_rate -= request.wire_rate;

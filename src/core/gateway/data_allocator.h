@@ -4,7 +4,7 @@
 // which DataPublishers has admitted on that condition, for the subscriptions that were admitted before, for new
 // ones, and for those that have just ended, whose site is still joining another parent; further copies on lossy links;
 // and one copy for each backup subscription. Only the first two can make the share count as full. Viewers outside the
-// studio get what remains: one copy for each subscription, the admitted ones first, and then a second.
+// studio get what remains: one copy for each subscription, the admitted ones first, and then up to three more.
 #pragma once
 
 #include "core/gateway/data_router.h"

@@ -1,6 +1,7 @@
 // Viewers outside a studio with an uplink of 20 Mbps, which another site needs too.
 #include <gtest/gtest.h>
 
+#include "core/gateway/data_allocator.h"
 #include "core/gateway/gateway_network.h"
 #include "core/wire/data_messages.h"
 
@@ -83,6 +84,14 @@ TEST_F(OutsideViewerTest, FramesArePacedToTheUplink) {
   EXPECT_LE(early_count, 20);
   network_.run_for(40ms);
   EXPECT_EQ(early_count + take_frame_count(), guests_.size());
+}
+
+TEST(OutsideListenerTest, AnIdleShareGivesFourCopiesAgainstLoss) {
+  const DataTrackId track = make_data_track_id("site0", "music");
+  DataAllocator allocator;
+  allocator.allocate_copies(TimePoint(), BitRate::from_mbps(20), {}, {});
+  allocator.allocate_viewer_copies({{.viewer = PeerId{1}, .track = track, .wire_rate = BitRate::from_mbps(0.3)}});
+  EXPECT_EQ(allocator.get_viewer_copy_counts(track).at(PeerId{1}), 4);
 }
 
 }  // namespace
