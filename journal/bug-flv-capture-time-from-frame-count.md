@@ -8,3 +8,5 @@
   dropped. The first frame after a long pause is still late: it cannot be told from one behind a stalled pipe. An
   overloaded encoder with true timestamps now gets times near its arrivals.
 - **Test:** `CaptureTimeEstimatorTest.FollowsASourceThatPausesOrIsSlowerThanItsTimestamps`.
+
+**Expected failure for the open part:** `live_audio_lost_after_source_gap` in `tests/known_issues`.

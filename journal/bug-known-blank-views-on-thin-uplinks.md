@@ -22,3 +22,6 @@ ones for seconds there.
 **Open.** Large spaces keep the fixed cost (blank-cost.md), so a flash crowd can still leave a viewer without a stream.
 
 **Test.** `AdmissionTest.ALastingBlankOutbidsTheSecondRankOfSixViewers`, which is restored.
+
+**Expected failure for the open part:** `flash_crowd_leaves_viewers_blank` and
+`viewer_of_local_stream_gets_no_remote_one` in `tests/known_issues`.

@@ -12,3 +12,5 @@ hop.
 with the reason `keyframe`.
 
 **Test.** `SpaceMonitor.NamesAKeyFrameThatIsTooLargeWithASizeThatFits`, which had passed by the timing of its sample.
+
+**Expected failure for the open part:** `granted_keyframes_never_arrive` in `tests/known_issues`.

@@ -6,3 +6,5 @@
 - **Fix:** Every listed match is expected. Without a message, it is missing if it is audio or was unavailable for over
   `--max-gap-s`. A track that the gateway never lists cannot be known; name it to require it.
 - **Test:** `TrackCompletenessTest.AWildcardLacksAListedTrackThatIsUnavailable`.
+
+**Expected failure for the open part:** `wildcard_recording_misses_unlisted_track` in `tests/known_issues`.

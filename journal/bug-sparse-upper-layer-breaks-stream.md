@@ -10,3 +10,5 @@
 - **Cost.** Its capacity stays reserved meanwhile. The frame of the first return can still be late, since holding every
   ended layer would keep a stream refused after its camera has dropped the layer that did not fit.
 - **Test.** `OmittedLayerTest.ASparseLayerStaysGrantedBetweenItsFrames`.
+
+**Expected failure for the open part:** `returning_layer_loses_first_frame` in `tests/known_issues`.

@@ -17,3 +17,5 @@ On real processes, instants are still out of sync during the download, and in th
 for 25 s after it; the cause is not found. Holding the error for 4 s of rest left none after the download (one run), but cost lasting quality in a regression schedule.
 
 **Tests.** `TimeTest.SiteThatStartsDuringADownloadKeepsThePromisesAndRecovers` and `.QueueThatStoodSinceTheStartLeavesNoLastingError`.
+
+**Expected failure for the open part:** `start_during_download` in `tests/known_issues`.

@@ -18,3 +18,6 @@ exceeds the 33 ms window.
 entry then costs the higher ranks one frame and one key frame.
 
 **Test.** `FastEntryTest.NewTopRankEntersAndLowerRanksDoNotBreakItsChain` shows the fixed part.
+
+**Expected failure for the open part:** `inter_coded_stream_never_enters_at_60_fps` and
+`slower_camera_never_enters_at_60_fps` in `tests/known_issues`.

@@ -79,6 +79,9 @@ class WanSpace:
         entry = self.sites[site]
         return [f"10.{network}.{entry['number']}.{index + 1}:7400" for index in range(entry["gateway_count"])]
 
+    def get_connection_options(self, kind, site, name):
+        return ["--gateway", self.get_addresses(site)[0], "--credential", self.get_credential(kind, site, name)]
+
     def get_http_port(self, site, index):
         return 8000 + self.sites[site]["number"] * 10 + index
 

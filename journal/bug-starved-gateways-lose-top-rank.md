@@ -1,0 +1,8 @@
+# Starved gateways lose frames of the top rank (open)
+
+- **Found by:** A developer (a model), on two loaded cores.
+- **Symptom:** Quality fell, standbys replaced live gateways, and recoveries were missed. With turns, wakeups and
+  batches of 20 ms, the simulator delivers 62 to 88% of the top rank. The test shows only this loss.
+- **Cause:** Not found. Once a turn takes 20 ms, every periodic job is due in each.
+- **Fix:** None. false-takeovers.md has the attempts.
+- **Expected failure:** `starved_gateways_lose_top_rank` in `tests/known_issues`.
