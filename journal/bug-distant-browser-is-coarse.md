@@ -5,5 +5,6 @@
 - **How it showed.** The test expected 3 layers in 135 of 150 frames of the top stream; got 0.
 - **Cause,** by reading. `browser_outbox.cpp` allows a fixed 75 ms for a frame, whatever the round trip. The camera gets
   the blame.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/distant_browser_is_coarse.py`, an expected failure.
+- **Fix.** The limits exclude the session's shortest round trip. Chromium then got all layers in 150 of 150 frames. A
+  route that lengthens during a session still counts as a queue.
+- **Test.** `BrowserOutbox.ADistantLinkKeepsEveryLayer`.

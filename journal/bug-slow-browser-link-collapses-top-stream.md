@@ -5,5 +5,7 @@
 - **How it showed.** The test expected 120 of 150 frames of the top stream; got 63.
 - **Cause,** by reading. `browser_outbox.cpp` has no rate estimate, and sends frames that will arrive late. The reason
   given is `unreachable`, not `bandwidth`.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/slow_browser_link_collapses_top_stream.py`, an expected failure.
+- **Fix.** While acknowledgments show a queue, `BrowserWindow` limits it to 75 ms at the acknowledged rate, and frames
+  that would be late are dropped. Chromium then got 149 of 150 frames. The reason given for the dropped streams and
+  layers is unchanged, and does not name the browser's link.
+- **Test.** `BrowserOutbox.ASlowLinkKeepsTheFrameRateOfTheTopStream`.

@@ -43,6 +43,7 @@ void BrowserOutbox::receive_acknowledgment(TimePoint now, const BridgeAcknowledg
     if (lan_evidence_.record_round_trip(message.mapped(), now)) ++near_acknowledgment_count_;
   }
   acknowledged_size_ = std::clamp(acknowledgment.received_size, acknowledged_size_, sent_size_);
+  window_.record_acknowledgment(now, acknowledged_size_);
   while (!frames_in_flight_.empty() && frames_in_flight_.front().first <= acknowledged_size_)
     frames_in_flight_.pop_front();
 }
@@ -58,8 +59,12 @@ bool BrowserOutbox::start_due_ping(TimePoint now) {
 }
 
 std::optional<ByteVector> BrowserOutbox::take_message(TimePoint now) {
+  // Behind a full window, a frame that would arrive late takes the capacity of one that would not. BrowserClock adds
+  // the return path to a frame's age.
+  const Duration transit_time =
+      window_.has_capacity(now, 0) ? Duration() : window_.get_round_trip_time() + BrowserWindow::kMaxQueueDelay;
   dropped_frame_count_ += std::erase_if(frames_, [&](const QueuedFrame& frame) {
-    if (frame.expiry_time > now) return false;
+    if (frame.expiry_time > now + transit_time) return false;
     queued_size_ -= frame.bytes.size();
     return true;
   });
@@ -70,6 +75,7 @@ std::optional<ByteVector> BrowserOutbox::take_message(TimePoint now) {
   if (!message) message = take_frame_message(now);
   if (!message) return std::nullopt;
   sent_size_ += message->size();
+  window_.record_message(now, sent_size_);
   recent_send_times_[sent_size_] = now;
   while (recent_send_times_.begin()->second + LanEvidence::kMaxRoundTripTime < now) {
     recent_send_times_.erase(recent_send_times_.begin());
@@ -92,7 +98,10 @@ std::optional<ByteVector> BrowserOutbox::take_frame_message(TimePoint now) {
   });
   if (frame == frames_.end() || !clock_.has_estimate()) return std::nullopt;
   const Duration max_delay = frame->info.track.layer == 0 ? kMaxAcknowledgmentDelay : kMaxAcknowledgmentDelay / 2;
-  if (!frames_in_flight_.empty() && now - frames_in_flight_.front().second > max_delay) return std::nullopt;
+  if (!frames_in_flight_.empty() && now - frames_in_flight_.front().second > max_delay + window_.get_round_trip_time())
+    return std::nullopt;
+  // Layer 0 may exceed the window by one frame, so that upper layers never exclude it.
+  if (!window_.has_capacity(now, frame->info.track.layer == 0 ? 0 : frame->bytes.size())) return std::nullopt;
   BridgeFrame header{frame->info};
   header.info.capture_time = clock_.to_browser_time(now, frame->info.capture_time);
   ByteVector message = encode_bridge_message(BridgeMessageType::kFrame, encode_message(header), frame->bytes);

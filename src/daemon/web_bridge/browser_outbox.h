@@ -12,6 +12,7 @@
 #include "core/base/lan_evidence.h"
 #include "core/wire/bridge_messages.h"
 #include "daemon/web_bridge/browser_clock.h"
+#include "daemon/web_bridge/browser_window.h"
 
 namespace viewcast {
 
@@ -20,7 +21,7 @@ class BrowserOutbox {
   static constexpr size_t kMaxQueuedSize = 4 * size_t{kMaxFrameSize};
   static constexpr size_t kMaxQueuedFrameCount = 1024;
   // While a frame is unacknowledged for longer, further frames would only age in the browser's queue. Upper layers
-  // stop at half of it, so that a page that lags loses resolution first.
+  // stop at half of it, so that a page that lags loses resolution first. Both exclude the link's round trip.
   static constexpr Duration kMaxAcknowledgmentDelay = 150ms;
 
   void push_hello(const BridgeHello& hello);
@@ -65,6 +66,7 @@ class BrowserOutbox {
   size_t queued_size_ = 0;
   std::vector<StreamId> ranking_;
   BrowserClock clock_;
+  BrowserWindow window_;
   // sent_size_ after each unacknowledged frame, and its send time. Bounded by kBridgeWindowSize.
   std::deque<std::pair<uint64_t, TimePoint>> frames_in_flight_;
   // The same for all messages that were sent within LanEvidence::kMaxRoundTripTime of the newest.

@@ -103,6 +103,51 @@ TEST_F(BrowserOutboxTest, ALaggingPageAndAFullQueueLoseUpperLayersFirst) {
   EXPECT_EQ(outbox_.take_dropped_frame_count(), 1);
 }
 
+// Sends six streams of 15 fps and 5 Mbps in all for 13 s. Returns, by layer, how many of the top stream's last 150
+// frames arrive in time.
+std::array<int, 3> count_timely_frames(double link_mbps, Duration one_way_delay) {
+  constexpr std::array<size_t, 3> kLayerSizes{2000, 2000, 3000};
+  BrowserOutbox outbox;
+  outbox.set_ranking({make_stream(0), make_stream(1), make_stream(2), make_stream(3), make_stream(4)});
+  std::map<TimePoint, uint64_t> acknowledgments{{kStart, 0}};
+  TimePoint idle_time = kStart;
+  TimePoint acknowledgment_time = kStart;
+  uint64_t received_size = 0;
+  std::array<int, 3> counts{};
+  for (uint32_t time_ms = 0; time_ms < 14000; ++time_ms) {
+    const TimePoint now = kStart + time_ms * 1ms;
+    for (uint16_t index = 0; time_ms % 66 == 0 && time_ms / 66 < 200 && index < 18; ++index) {
+      outbox.push_frame({make_track_id(make_stream(index / 3), index % 3), time_ms / 66, now},
+                        ByteVector(kLayerSizes.at(index % 3)), now + 200ms);
+    }
+    for (; !acknowledgments.empty() && acknowledgments.begin()->first <= now;
+         acknowledgments.erase(acknowledgments.begin()))
+      outbox.receive_acknowledgment(now, {now, acknowledgments.begin()->second});
+    while (const auto bytes = outbox.take_message(now)) {
+      idle_time = std::max(idle_time, now) + from_seconds(8e-6 * static_cast<double>(bytes->size()) / link_mbps);
+      received_size += bytes->size();
+      if (idle_time >= acknowledgment_time + 20ms) {
+        acknowledgment_time = idle_time;
+        acknowledgments[idle_time + (2 * one_way_delay)] = received_size;
+      }
+      const FrameInfo info = decode_message<BridgeFrame>(parse_bridge_message(*bytes)->header)->info;
+      if (info.track.camera_index == 0 && info.frame_number >= 50 &&
+          idle_time + (2 * one_way_delay) <= kStart + info.frame_number * 66ms + 200ms)
+        ++counts.at(info.track.layer);
+    }
+  }
+  return counts;
+}
+
+TEST(BrowserOutbox, ASlowLinkKeepsTheFrameRateOfTheTopStream) {
+  for (const double link_mbps : {0.6, 1.2, 2.0, 4.0})
+    EXPECT_EQ(count_timely_frames(link_mbps, 5ms)[0], 150) << link_mbps;
+}
+
+TEST(BrowserOutbox, ADistantLinkKeepsEveryLayer) {
+  EXPECT_THAT(count_timely_frames(100, 60ms), ElementsAre(150, 150, 150));
+}
+
 TEST(BrowserOutbox, SendsTheHelloButNoFrameBeforeItKnowsTheBrowsersClock) {
   BrowserOutbox outbox;
   outbox.push_hello({});

@@ -1,0 +1,50 @@
+#include "daemon/web_bridge/browser_window.h"
+
+#include <algorithm>
+
+namespace viewcast {
+namespace {
+
+constexpr Duration kRateWindow = 1s;
+constexpr Duration kCongestionTimeout = 1s;
+// A single stall of the page delays fewer acknowledgments.
+constexpr size_t kMinLateAcknowledgmentCount = 3;
+
+}  // namespace
+
+void BrowserWindow::record_message(TimePoint now, uint64_t sent_size) {
+  messages_.push_back({now, sent_size});
+}
+
+void BrowserWindow::record_acknowledgment(TimePoint now, uint64_t acknowledged_size) {
+  acknowledgments_.push_back({now, acknowledged_size});
+  if (acknowledgments_.size() > 1 && acknowledgments_[acknowledgments_.size() - 2].size == acknowledged_size)
+    acknowledgments_.pop_back();
+  while (acknowledgments_.size() > 2 && acknowledgments_.front().time < now - kRateWindow) acknowledgments_.pop_front();
+  // The browser acknowledges when it reads a message, so the newest acknowledged one gives the round trip.
+  std::optional<Duration> round_trip_time;
+  for (; !messages_.empty() && messages_.front().size <= acknowledged_size; messages_.pop_front())
+    round_trip_time = now - messages_.front().time;
+  if (!round_trip_time) return;
+  min_round_trip_time_ = std::min(*round_trip_time, min_round_trip_time_.value_or(*round_trip_time));
+  const Duration queue_delay = *round_trip_time - get_round_trip_time();
+  if (now > queue_time_ + kCongestionTimeout) late_acknowledgment_count_ = 0;
+  if (queue_delay > kMaxQueueDelay / 2) queue_time_ = now;
+  if (queue_delay > kMaxQueueDelay) ++late_acknowledgment_count_;
+}
+
+bool BrowserWindow::is_congested(TimePoint now) const {
+  return late_acknowledgment_count_ >= kMinLateAcknowledgmentCount && now <= queue_time_ + kCongestionTimeout;
+}
+
+bool BrowserWindow::has_capacity(TimePoint now, size_t size) const {
+  if (messages_.empty() || !is_congested(now)) return true;
+  const Sample& first = acknowledgments_.front();
+  const Sample& last = acknowledgments_.back();
+  const double bytes_per_second =
+      static_cast<double>(last.size - first.size) / to_seconds(std::max(last.time - first.time, kMaxQueueDelay));
+  return static_cast<double>(messages_.back().size - last.size + size) <=
+         bytes_per_second * to_seconds(get_round_trip_time() + kMaxQueueDelay);
+}
+
+}  // namespace viewcast

@@ -1,0 +1,40 @@
+// Limits the unacknowledged bytes to a browser whose link is slow, so that frames queue in the BrowserOutbox, which
+// sends them by priority, and not in the network.
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "core/base/units.h"
+
+namespace viewcast {
+
+class BrowserWindow {
+ public:
+  // The sizes count all bytes of the session. `sent_size` includes the message.
+  void record_message(TimePoint now, uint64_t sent_size);
+  void record_acknowledgment(TimePoint now, uint64_t acknowledged_size);
+
+  // The shortest of the session, or 0 before the first sample.
+  [[nodiscard]] Duration get_round_trip_time() const { return min_round_trip_time_.value_or(Duration()); }
+  // Whether acknowledgments keep showing a queue.
+  [[nodiscard]] bool is_congested(TimePoint now) const;
+  // Whether `size` more bytes fit. Always true with nothing in flight.
+  [[nodiscard]] bool has_capacity(TimePoint now, size_t size) const;
+
+  static constexpr Duration kMaxQueueDelay = 75ms;
+
+ private:
+  struct Sample {
+    TimePoint time;
+    uint64_t size = 0;
+  };
+
+  std::deque<Sample> messages_;  // Unacknowledged.
+  std::deque<Sample> acknowledgments_;
+  std::optional<Duration> min_round_trip_time_;
+  TimePoint queue_time_ = kDistantPast;  // Of the last acknowledgment that showed a queue.
+  size_t late_acknowledgment_count_ = 0;
+};
+
+}  // namespace viewcast
