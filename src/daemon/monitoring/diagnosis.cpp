@@ -51,7 +51,7 @@ std::vector<Problem> diagnose_absent_sites(const GatewayStatus& own, const std::
   if (reachable.size() == 1 && own.sites.size() > 1) {
     add_site("site_isolated", Severity::kCritical, own.site_name,
              fmt::format("it is cut off from all {} other sites", own.sites.size()),
-             "Check this site's router and Internet connection.");
+             "Check this site's router and Internet connection. If they work, check the other sites.");
     return problems;
   }
   for (const SiteStatus& site : own.sites) {

@@ -73,6 +73,11 @@ void ProblemTracker::discard_observations(const std::function<bool(const Problem
   });
 }
 
+void ProblemTracker::confirm_observations(const std::string& kind) {
+  for (Entry& entry : std::views::values(entries_))
+    entry.is_confirmed |= entry.problem.kind == kind && entry.observation_time == previous_time_;
+}
+
 void ProblemTracker::add_event(Problem event) {
   if (events_.size() == kMaxEventCount) {
     events_.erase(std::ranges::min_element(
@@ -102,12 +107,23 @@ std::vector<Problem> ProblemTracker::list_problems() const {
     if (!entry.is_confirmed) continue;
     // The entries of one key follow each other by rising severity.
     if (!problems.empty() && problems.back().get_key() == entry.problem.get_key()) problems.pop_back();
-    problems.push_back(entry.problem);
+    Problem& problem = problems.emplace_back(entry.problem);
+    if (previous_time_ <= entry.observation_time + kMinClearDelay) continue;
+    problem.description.insert(0, "recovered for now: ");
+    problem.cost = {};
   }
   std::ranges::stable_sort(problems, {}, &Problem::start_time);
   std::ranges::stable_sort(problems, std::greater(), [](const Problem& problem) {
     return std::pair(problem.severity, problem.cost.lost_share_sum);
   });
+  return problems;
+}
+
+std::vector<Problem> ProblemTracker::list_observed_problems() const {
+  std::vector<Problem> problems;
+  for (const Entry& entry : std::views::values(entries_)) {
+    if (entry.is_confirmed && entry.observation_time >= previous_time_) problems.push_back(entry.problem);
+  }
   return problems;
 }
 

@@ -22,13 +22,18 @@ class ProblemTracker {
   void record_problems(TimePoint now, std::vector<Problem> problems, Duration max_report_age);
   // Forgets the selected problems, unless they are confirmed.
   void discard_observations(const std::function<bool(const Problem&)>& is_selected);
+  // Confirms the problems of `kind` that the last call of record_problems observed.
+  void confirm_observations(const std::string& kind);
   // `event` has ended. A full log drops the oldest of its least severe events.
   void add_event(Problem event);
   // Continues from another tracker's list_events.
   void load_events(TimePoint now, std::vector<Problem> events);
 
-  // The most severe first, then the costliest, then the oldest.
+  // The most severe first, then the costliest, then the oldest. A recurring problem that has been absent for
+  // a few seconds says so, and has no cost.
   [[nodiscard]] std::vector<Problem> list_problems() const;
+  // The confirmed problems that the last call of record_problems observed.
+  [[nodiscard]] std::vector<Problem> list_observed_problems() const;
   // The current problems and the log, newest first. Each is described as it was at its highest cost.
   [[nodiscard]] std::vector<Problem> list_events() const;
 

@@ -127,7 +127,8 @@ class RefusalDiagnosis {
     switch (detail.cause) {
       case RefusalCause::kUplinkFull:
         return make_problem("uplink_full", "uplink",
-                            "Stop other uploads there, lower the cameras' rates, or buy a faster uplink.");
+                            "Raise the site's uplink_limit_mbps if it has one. Otherwise stop other uploads there, "
+                            "lower the cameras' rates, or buy a faster uplink.");
       case RefusalCause::kDownlinkFull:
         return make_problem("downlink_full", "downlink",
                             "Stop other downloads there, view fewer streams, or buy a faster downlink.");

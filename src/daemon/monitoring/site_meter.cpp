@@ -64,10 +64,13 @@ void SiteMeter::record_viewers(TimePoint now, const std::vector<ViewerStatus>& v
 }
 
 void SiteMeter::record_cameras(TimePoint now, Duration elapsed, const GatewayStatus& status) {
+  // A sibling that does not respond may be active too. A camera that says that it publishes may then send to that one.
+  const bool has_silent_sibling = !std::ranges::all_of(status.siblings, &SiblingStatus::is_alive);
   for (const CameraStatus& entry : status.cameras) {
     Camera& camera = cameras_[entry.camera_index];
     if (std::exchange(camera.frame_count, entry.frame_count) != entry.frame_count) camera.frame_time = now;
     if (!status.is_active) camera.frame_time = kNever;
+    if (has_silent_sibling && entry.is_publishing) continue;
     const Duration period = entry.layers.empty() ? Duration() : entry.layers.front().period;
     if (now - (2 * period) > camera.frame_time) camera.outage_duration += elapsed;
   }

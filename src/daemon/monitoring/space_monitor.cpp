@@ -44,6 +44,10 @@ void keep_newest_samples(SiteSeries& series, size_t count) {
                        series.samples.end() - static_cast<ptrdiff_t>(std::min(count, series.samples.size())));
 }
 
+bool has_isolation(const std::vector<Problem>& problems) {
+  return std::ranges::count(problems, "site_isolated", &Problem::kind) > 0;
+}
+
 }  // namespace
 
 void SpaceMonitor::record_status(SpaceStatus status) {
@@ -56,9 +60,12 @@ void SpaceMonitor::record_status(SpaceStatus status) {
   auto [problems, link_events] = link_monitor_.record_status(status);
   for (Problem& event : link_events) tracker_.add_event(std::move(event));
   std::ranges::move(diagnose_space(status, stopped_streams), std::back_inserter(problems));
-  remove_isolation_symptoms(status.time, problems);
+  remove_isolation_symptoms(status, problems);
   if (status.active_index) remove_closed_sites(status.time, problems);
+  const bool was_isolated = has_isolation(list_problems());
   tracker_.record_problems(status.time, std::move(problems), max_report_age);
+  // A site that is still absent when the isolation ends has been so for longer than kConfirmationDelay.
+  if (was_isolated && !has_isolation(list_problems())) tracker_.confirm_observations("site_down");
   record_takeovers(status);
   record_samples(status);
 }
@@ -77,19 +84,27 @@ std::set<StreamId> SpaceMonitor::mark_outages(SpaceStatus& status, TimePoint sta
 }
 
 // The links of a site that is cut off fail and return one by one, and meanwhile they, or the sites at their other ends,
-// appear to be at fault.
-void SpaceMonitor::remove_isolation_symptoms(TimePoint now, std::vector<Problem>& problems) {
+// appear to be at fault. A site whose outage was confirmed before stays down.
+void SpaceMonitor::remove_isolation_symptoms(const SpaceStatus& status, std::vector<Problem>& problems) {
+  const bool is_isolated = has_isolation(problems);
+  std::set<Problem::Key> outage_keys;
+  for (const Problem& outage : tracker_.list_observed_problems()) {
+    if (outage.kind != "site_down") continue;
+    outage_keys.insert(outage.get_key());
+    if (is_isolated && std::ranges::count(status.gateway.sites, outage.site_name, &SiteStatus::site_name) > 0)
+      problems.push_back(outage);
+  }
   for (const Problem& outage : tracker_.list_problems()) {
     if (outage.kind != "site_down") continue;
     std::erase_if(problems, [&](const Problem& problem) {
       return problem.kind == "no_path" && problem.site_name == outage.site_name;
     });
   }
-  if (std::ranges::count(problems, "site_isolated", &Problem::kind) > 0) isolation_time_ = now;
-  if (now > isolation_time_ + ProblemTracker::kConfirmationDelay) return;
-  const auto is_symptom = [](const Problem& problem) {
+  if (is_isolated) isolation_time_ = status.time;
+  if (status.time > isolation_time_ + ProblemTracker::kConfirmationDelay) return;
+  const auto is_symptom = [&](const Problem& problem) {
     constexpr std::array kKinds{"site_down", "no_report", "no_path", "link_down", "stream_missing"};
-    return std::ranges::count(kKinds, problem.kind) > 0;
+    return std::ranges::count(kKinds, problem.kind) > 0 && !outage_keys.contains(problem.get_key());
   };
   std::erase_if(problems, is_symptom);
   tracker_.discard_observations(is_symptom);

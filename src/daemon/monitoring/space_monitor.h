@@ -64,7 +64,7 @@ class SpaceMonitor {
  private:
   // Returns the streams whose cameras have stopped at some time since start_time.
   std::set<StreamId> mark_outages(SpaceStatus& status, TimePoint start_time);
-  void remove_isolation_symptoms(TimePoint now, std::vector<Problem>& problems);
+  void remove_isolation_symptoms(const SpaceStatus& status, std::vector<Problem>& problems);
   void record_takeovers(const SpaceStatus& status);
   void record_samples(const SpaceStatus& status);
   void remove_closed_sites(TimePoint now, std::vector<Problem>& problems);

@@ -6,6 +6,7 @@ namespace viewcast {
 namespace {
 
 std::vector<uint16_t> list_watched_cameras(const ViewerStatus& viewer, SiteId source) {
+  if (viewer.is_paused) return {};  // It is sent no frames, but still its tracks.
   std::vector<uint16_t> indexes;
   for (const StreamStatus& entry : viewer.streams) {
     if (entry.stream.site == source && !is_refusal(entry.state)) indexes.push_back(entry.stream.camera_index);

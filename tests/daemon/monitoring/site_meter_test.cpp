@@ -61,6 +61,18 @@ TEST(SiteMeter, CountsAViewerAsLostOnlyIfItWasSilentBeforeItsSessionEnded) {
   EXPECT_THAT(status.lost_viewer_names, ElementsAre("killed"));
 }
 
+TEST(SiteMeter, CountsNoOutageForACameraThatMayPublishToASilentSibling) {
+  SiteMeter meter;
+  GatewayStatus status{.is_active = true, .siblings = {{.gateway_index = 1}}, .cameras = {{.frame_count = 1}}};
+  TimePoint now;
+  for (const bool is_publishing : {true, false}) {
+    status.cameras[0].is_publishing = is_publishing;
+    for (int count = 0; count < 5; ++count) meter.record_status(now += 1s, status);
+    meter.add_measurements(status);
+    EXPECT_EQ(status.cameras[0].outage_duration, is_publishing ? 0s : 5s);
+  }
+}
+
 TEST(SiteMeter, CountsAStreamThatNeverFinishesJoiningAsLost) {
   ViewerStatus viewer = make_viewer(0);
   viewer.streams = {{.state = StreamState::kJoining}};

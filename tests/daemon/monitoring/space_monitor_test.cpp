@@ -5,6 +5,7 @@
 
 #include "daemon/monitoring/diagnosis.h"
 #include "daemon/monitoring/monitored_run.h"
+#include "daemon/monitoring/watchers.h"
 
 namespace viewcast {
 namespace {
@@ -97,6 +98,40 @@ TEST(SpaceMonitor, KeepsOneHourAndThenForgetsAStoppedSite) {
   EXPECT_EQ(monitor.get_history().series.at(0).samples.size(), SpaceHistory::kMaxSampleCount);
   EXPECT_THAT(describe_faults(monitor.list_problems()), IsEmpty());
   EXPECT_THAT(describe_faults(monitor.get_history().events), ElementsAre(HasSubstr("site_stopped b:")));
+}
+
+TEST(SpaceMonitor, ListsAFaultThroughoutTheOverlappingOutagesOfBothOtherSites) {
+  SpaceMonitor monitor;
+  for (Duration time{}; time < 40s; time += 1001ms) {
+    GatewayStatus gateway{
+        .site_name = "a", .is_active = true, .sites = {{make_site_id("b"), "b"}, {make_site_id("c"), "c"}}};
+    if (time > 25s) gateway.sites[0].link.emplace();
+    if (time < 10s) gateway.sites[1].link.emplace();
+    monitor.record_status(merge_reports(TimePoint(time), gateway, {}));
+    if (time < 4s) continue;
+    EXPECT_THAT(describe_faults(monitor.list_problems()),
+                Contains(ContainsRegex(time < 25s ? "^site_down b" : "^site_isolated a|^site_down c")))
+        << to_seconds(time);
+  }
+}
+
+TEST(ProblemTracker, ARecurringProblemHasNoCostWhileItIsAbsent) {
+  ProblemTracker tracker;
+  const Problem outage{.kind = "camera_offline", .cost = {2, 1}, .evidence = Evidence::kOutage};
+  for (Duration time{}; time < 60s; time += 1s)
+    tracker.record_problems(TimePoint(time), std::vector(time % 24s < 2s ? 1 : 0, outage), 0s);
+  EXPECT_EQ(tracker.list_problems().at(0).cost.viewer_count, 0);
+  EXPECT_THAT(tracker.list_problems().at(0).description, HasSubstr("recovered"));
+  EXPECT_EQ(tracker.list_events().at(0).cost.viewer_count, 2);
+}
+
+TEST(Watchers, OmitAViewerThatHasStoppedResponding) {
+  SpaceStatus status{.gateway = {.site_name = "a"}};
+  ViewerStatus& viewer = status.gateway.viewers.emplace_back();
+  viewer.streams = {{.stream = {make_site_id("a"), 0}, .state = StreamState::kFlowing}};
+  EXPECT_EQ(list_watchers(status).size(), 1);
+  viewer.is_paused = true;
+  EXPECT_THAT(list_watchers(status), IsEmpty());
 }
 
 TEST(ProblemTracker, WaitsForASecondReportAndKeepsCriticalEventsInAFullLog) {
