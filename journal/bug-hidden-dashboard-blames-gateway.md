@@ -5,5 +5,5 @@
 - **How it showed.** The test expected no blame on the gateway; got Waiting for the gateway. The figures are from
   16:58:03 · viewcast dashboard.
 - **Cause,** by reading. `dashboard.ts` stops polling while the tab is hidden, but leaves its staleness timer running.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/hidden_dashboard_blames_gateway.py`, an expected failure.
+- **Fix.** A hidden tab says that it is paused.
+- **Test.** `tests/known_issues/cases/hidden_dashboard_blames_gateway.py`.

@@ -5,5 +5,5 @@
 - **How it showed.** The test expected no claim of a disconnection; got 'typo is disconnected.'.
 - **Cause,** by reading. `notices.ts` has one text for every name that the layout lacks, also for a site that a guest
   may not see.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/mistyped_stage_called_disconnected.py`, an expected failure.
+- **Fix.** The page says that there is no such stage, and lists the possible causes.
+- **Test.** `web/tests/scripted_viewer_test.ts`.

@@ -5,5 +5,5 @@
   are killed.
 - **How it showed.** The test expected a notice; got ''.
 - **Cause,** by reading. `scene_description.ts` tests only one point of each stage.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/no_notice_for_stage_at_picture_edge.py`, an expected failure.
+- **Fix.** A stage is in view if any part of a box of a dancer's size at its centre is.
+- **Test.** `web/tests/scripted_viewer_test.ts`.

@@ -5,5 +5,6 @@
 - **How it showed.** The test expected a problem in every status; got a status without one.
 - **Cause,** by reading. `diagnosis.cpp` replaces the `site_down` problems by `site_isolated`, and they end before that
   one is confirmed (`space_monitor.cpp`).
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/no_problem_while_sites_are_down.py`, an expected failure.
+- **Fix.** A confirmed `site_down` lasts through the isolation, and a site that is still absent when the isolation ends
+  is confirmed at once.
+- **Test.** `SpaceMonitor.ListsAFaultThroughoutTheOverlappingOutagesOfBothOtherSites`.

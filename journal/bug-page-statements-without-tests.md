@@ -10,4 +10,6 @@
   - A wall display refers to the Details panel, which it lacks (`notices.ts`).
   - After an uplink fell from 20 to 2 Mbps, an event said "the uplink is full, with 3.0 of 19.9 Mbps in use"
     (`problem_tracker.cpp`). Two runs with an emulated line did not reproduce this.
-- **Fix.** None yet.
+- **Fix.** The session limit, the reflection and "verified" are fixed, with tests in
+  `web/tests/scripted_viewer_test.ts`. The wall display's text names the address instead. The expired guest, the example
+  and the event are open.

@@ -5,5 +5,5 @@
 - **How it showed.** The test expected no payload error; got 'a has its cameras off. Camera a/0 cannot be shown: the
   payload does not start with "VCDC"'.
 - **Cause,** by reading. Only the next instant replaces `decodeErrors` in `viewer.ts`.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/payload_error_outlasts_its_camera.py`, an expected failure.
+- **Fix.** The page shows the error only while the stream is ranked and not refused.
+- **Test.** `web/tests/scripted_viewer_test.ts`.

@@ -5,5 +5,5 @@
 - **How it showed.** The test expected no current cost; got ['1 viewer loses 100% of its view'].
 - **Cause,** by reading. `problem_tracker.cpp` keeps a recurring problem for twice its longest gap, with the cost of its
   last observation.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/recovered_camera_reported_failing.py`, an expected failure.
+- **Fix.** After 3 s without an observation, a recurring problem reads "recovered for now" and has no cost.
+- **Test.** `ProblemTracker.ARecurringProblemHasNoCostWhileItIsAbsent`.

@@ -5,5 +5,5 @@
 - **How it showed.** The test expected 30, or a notice; got 24 and ''.
 - **Cause,** by reading. `viewer.ts` assigns the parameter to a range input, which clamps it to 24 and turns text into
   13.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/stream_count_parameter_silently_changed.py`, an expected failure.
+- **Fix.** The page names the valid range and the count in effect.
+- **Test.** `web/tests/scripted_viewer_test.ts`.

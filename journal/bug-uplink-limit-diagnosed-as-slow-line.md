@@ -7,5 +7,5 @@
   cameras' rates, or buy a faster uplink."]; plan: ['upgrade nyc from 1.981/200 to 101.98/300 Mbps up/down: +28
   points'].
 - **Cause,** by reading. The status lacks the limit (`refusal_diagnosis.cpp`, `status_reader.cpp`).
-- **Fix.** None yet.
+- **Fix.** Partial: the status's remedy names `uplink_limit_mbps` first. `plan` still recommends a line.
 - **Test.** `tests/known_issues/cases/uplink_limit_diagnosed_as_slow_line.py`, an expected failure.

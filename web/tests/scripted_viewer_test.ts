@@ -208,6 +208,62 @@ void describe("the viewer page with mock workers", () => {
     await page.getByText("lon is left out").waitFor();
   });
 
+  void test("without a gateway, no timing is verified, and the gateway's session limit is named", async () => {
+    await page.route("**/api/viewer", (route) => route.fulfill({ status: 503, body: "48 browser sessions are open" }));
+    await loadPage("?stage=lon&panels=details");
+    await setStatus(SITES);
+    await showFrame();
+    await page.getByText("verified", { exact: true }).waitFor();
+    await page.evaluate(() => mocks.status && "status" in mocks.status && mocks.status.status.gateways.pop());
+    await page.getByText("no active gateway").waitFor();
+    assert.doesNotMatch(await page.locator("#statistics").innerText(), /verified/);
+    await page.getByText("No access: 48 browser sessions are open").waitFor();
+  });
+
+  void test("a point below the floor has no reflection above it", async () => {
+    await loadPage("?panels=none&view=0,9,1,0,9,0");
+    const renderPoint = async (height: number) => {
+      await page.evaluate((y) => {
+        const cloud = { positions: Float32Array.of(0, y, 0), colors: Uint8Array.of(255, 0, 0), pointSpacing: 0.05 };
+        mocks.decode.onmessage?.({ data: { clouds: new Map([["lon/0", cloud]]), errors: new Map() } });
+      }, height);
+      await waitForRendering();
+      const { width, height: pageHeight } = await page.evaluate(() => ({ width: innerWidth, height: innerHeight }));
+      return page.screenshot({
+        clip: { x: width / 2 - 2, y: pageHeight / 2 - 2, width: 4, height: 4 },
+        style: "#notice { display: none }",
+      });
+    };
+    const background = await renderPoint(50);
+    assert.notDeepEqual(await renderPoint(9), background);
+    assert.deepEqual(await renderPoint(-9), background);
+  });
+
+  void test("an unknown stage and a stream count out of range are named as such", async () => {
+    await loadPage("?stage=typo&streams=30");
+    await setStatus(SITES);
+    await page.getByText('There is no stage "typo"').waitFor();
+    await page.getByText('"streams=30" is not a whole number from 1 to 24, so this view has 24.').waitFor();
+  });
+
+  void test("a stopped camera loses its payload error, and is named when only the dancer's head is in view", async () => {
+    await loadPage("?view=0,1.8,-5.2,0,1.8,-6");
+    await setStatus(SITES);
+    await showFrame();
+    await page.evaluate(() =>
+      mocks.decode.onmessage?.({ data: { clouds: new Map(), errors: new Map([["lon/0", "bad payload"]]) } }),
+    );
+    await page.getByText("Camera lon/0 cannot be shown").waitFor();
+    await sendEvent({
+      type: "stream_status",
+      stream: "lon/0",
+      state: "refused",
+      reason: "offline",
+      detail: makeDetail("camera_offline", "offline"),
+    });
+    await page.getByText("lon has its cameras off.", { exact: true }).waitFor();
+  });
+
   void test("a wall made from a studio's button keeps its pose when studios join", async () => {
     await loadPage("?panels=details");
     await setStatus([LONDON]);

@@ -20,4 +20,4 @@ def check_title():
     return "Waiting for the gateway" not in title, "no blame on the gateway", title
 
 
-run_case(check_title, expected_failure="intermittent")
+run_case(check_title)

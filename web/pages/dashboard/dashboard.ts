@@ -112,7 +112,8 @@ async function refreshPage(needsHistory: boolean): Promise<void> {
 
 async function pollGateway(pollIndex: number): Promise<void> {
   try {
-    if (!document.hidden) await refreshPage(pollIndex % POLLS_PER_HISTORY === 0 || failure !== undefined);
+    if (document.hidden) showFailure("Paused while the tab is hidden");
+    else await refreshPage(pollIndex % POLLS_PER_HISTORY === 0 || failure !== undefined);
   } catch (error) {
     getElement("token-form").hidden = !(error instanceof TokenError);
     showFailure(error instanceof TokenError ? error.message : `No gateway answers (${getErrorMessage(error)})`);

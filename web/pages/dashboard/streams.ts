@@ -25,17 +25,19 @@ export function createStreamButtons(trees: Tree[], selectedStream: string | unde
 }
 
 function createViewerItems(status: SpaceStatus, stream: string, site: string): HTMLElement[] {
-  return (status.gateways.find((gateway) => gateway.site === site)?.viewers ?? []).flatMap(({ name, ranking }) => {
-    const index = ranking.findIndex((entry) => entry.stream === stream);
-    const entry = ranking[index];
-    if (!entry) return [];
-    const state = createElement(
-      "span",
-      { class: getRankedStreamClass(entry) },
-      describeRankedStream(entry) || "flowing",
-    );
-    return createElement("li", { "data-key": `viewer ${name}` }, `viewer ${name}, rank ${index + 1}: `, state);
-  });
+  return (status.gateways.find((gateway) => gateway.site === site)?.viewers ?? []).flatMap(
+    ({ name, ranking, is_paused }) => {
+      const index = ranking.findIndex((entry) => entry.stream === stream);
+      const entry = ranking[index];
+      if (!entry) return [];
+      const state = createElement(
+        "span",
+        { class: is_paused ? "muted" : getRankedStreamClass(entry) },
+        is_paused ? "paused" : describeRankedStream(entry) || "flowing",
+      );
+      return createElement("li", { "data-key": `viewer ${name}` }, `viewer ${name}, rank ${index + 1}: `, state);
+    },
+  );
 }
 
 /** A site whose parent is missing becomes a further root, and so does a cycle between reports of different moments. */

@@ -48,7 +48,7 @@ async function fetchTokenRejection(): Promise<string | undefined> {
     headers: makeAuthorizationHeaders(loadToken()),
     signal: AbortSignal.timeout(TOKEN_CHECK_INTERVAL_MS),
   });
-  return response.status === 401 ? `No access: ${(await response.text()).trim()}` : undefined;
+  return [401, 503].includes(response.status) ? `No access: ${(await response.text()).trim()}` : undefined;
 }
 
 export class Connection {

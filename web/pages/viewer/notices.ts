@@ -30,7 +30,7 @@ export function describeMissingSite(
   const states = view.getStreamStates();
   const rankedStates = site.cameras.flatMap(({ stream }) => states.get(stream) ?? []);
   if (rankedStates.length === 0 && states.size >= maxStreamCount)
-    return `${name} is left out: other studios take all of this view's streams. Raise "Streams" under Details.`;
+    return `${name} is left out: other studios take all of this view's streams. Raise "streams=${maxStreamCount}" in the address.`;
   if (rankedStates.some(({ state }) => state === "granted")) return undefined;
   const refusals = rankedStates.filter((status) => status.state === "refused");
   const refusal =

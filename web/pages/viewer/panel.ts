@@ -60,7 +60,7 @@ export function renderPanel(view: ViewState, status: ViewerStatus, pointCount: n
       `of ${status.deadlineMs} ms deadline`,
       latencyMs === undefined ? "none" : `${latencyMs.toFixed(0)} ms`,
     ),
-    ...(view.timing ? createTimingStatistics(view.timing) : []),
+    ...(view.timing && active ? createTimingStatistics(view.timing) : []),
     createStatistic("Mbps", mbps.toFixed(1)),
     createStatistic("points", pointCount.toLocaleString("en")),
     createStatistic(

@@ -17,7 +17,7 @@ const VERTEX_SHADER = `
     gl_PointSize = max(1.5, 1.5 * pointSpacing * pixelsPerRadian / -viewPosition.z);
     splatColor = vec4(pointColor, isReflection ? 0.26 * (1.0 - position.y / 0.8) : 1.0);
     // A clipped point costs a software renderer much less than a discarded one.
-    if (splatColor.a <= 0.0) gl_Position = vec4(2.0, 2.0, 2.0, 1.0);
+    if (splatColor.a <= 0.0 || (isReflection && position.y < 0.0)) gl_Position = vec4(2.0, 2.0, 2.0, 1.0);
   }`;
 const FRAGMENT_SHADER = `
   uniform vec3 floorColor;

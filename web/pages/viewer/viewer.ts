@@ -37,6 +37,7 @@ const cone = new RankingCone();
 const notice = new DelayedText("notice", MAX_FAILOVER_MS);
 const coarseNotice = new DelayedText("coarse-notice", MAX_LAYER_JOIN_MS);
 let tokenRejection: string | undefined;
+let isStreamCountEdited = false;
 let view = new ViewState();
 let decodeErrors = new Map<string, unknown>();
 // A site that has left keeps its stage, so that the viewpoint does not move.
@@ -51,18 +52,26 @@ function getViewpoint(): Viewpoint {
   };
 }
 
+function describeStreamCountChange(): string[] {
+  const { min, max, value } = streamCountInput;
+  const parameter = getParameter("streams") ?? value;
+  if (Number(parameter) === Number(value) || isStreamCountEdited) return [];
+  return [`"streams=${parameter}" is not a whole number from ${min} to ${max}, so this view has ${value}.`];
+}
+
 function describeProblems(layout: SiteLayout[], status: ViewerStatus, navigation: Navigation): string {
   if (!status.gateways.some(({ isActive }) => isActive))
     return tokenRejection ?? "This screen is not connected. Reconnecting.";
   if (layout.length === 0) return "Connecting";
   if (shownSites.length === 0) return "No studio has cameras yet.";
-  const names = [
-    navigation.getUnknownStageName() ?? [],
-    listSitesInView(camera, shownSites).map(({ name }) => name),
-  ].flat();
+  const unknownName = navigation.getUnknownStageName();
+  const names = listSitesInView(camera, shownSites).map(({ name }) => name);
   return [
+    ...(unknownName ? [`There is no stage "${unknownName}": it is offline, mistyped or not open to this screen.`] : []),
     ...names.flatMap((name) => describeMissingSite(name, layout, view, streamCountInput.valueAsNumber) ?? []),
+    ...describeStreamCountChange(),
     ...[...decodeErrors]
+      .filter(([stream]) => view.getStreamStates().has(stream) && view.getRefusalReason(stream) === undefined)
       .slice(0, 1)
       .map(([stream, error]) => `Camera ${stream} cannot be shown: ${getErrorMessage(error)}`),
   ].join(" ");
@@ -200,6 +209,7 @@ function setUpPanels(navigation: Navigation): void {
   showDetails(getParameter("panels") === "details");
   getElement("show-details").onclick = () => showDetails(getElement("details").hidden);
   getElement("dashboard-link").hidden = isGuestToken(loadToken());
+  streamCountInput.oninput = () => (isStreamCountEdited = true);
   streamCountInput.onchange = () => setParameters({ streams: streamCountInput.value });
   getElement("wall").onclick = () => {
     navigation.holdPose();
