@@ -64,8 +64,13 @@ AirRun plan_requests(const scenario::Scenario& schedule) {
   return run;
 }
 
-// Returns the confirmed `off` that holds for the camera at capture_time, or null.
-const AirRequest* find_off_in_force(const AirRun& run, uint16_t camera_index, Duration capture_time) {
+// Returns the `off` that holds for the camera at capture_time, or null. It is confirmed, or every site with a link to
+// the studio has acknowledged it, so that a sibling that missed it has no path to another site's viewer.
+const AirRequest* find_off_in_force(const scenario::Scenario& schedule, const AirRun& run, uint16_t camera_index,
+                                    Duration capture_time) {
+  const size_t linked_site_count = std::ranges::count_if(schedule.links, [&](const scenario::Link& link) {
+    return std::ranges::count(link.site_indexes, run.studio_index) > 0;
+  });
   const AirRequest* result = nullptr;
   for (const AirRequest& request : run.requests) {
     if (!request.is_applied || request.time > capture_time ||
@@ -73,7 +78,9 @@ const AirRequest* find_off_in_force(const AirRun& run, uint16_t camera_index, Du
       continue;
     if (!request.is_off_air) {
       result = nullptr;
-    } else if (request.confirmation_time.value_or(Duration::max()) < capture_time) {
+    } else if (request.confirmation_time.value_or(Duration::max()) < capture_time ||
+               (request.confirmed_site_count == linked_site_count &&
+                request.site_confirmation_time.value_or(Duration::max()) < capture_time)) {
       result = &request;
     }
   }
@@ -86,7 +93,7 @@ std::optional<std::string> find_leak(const scenario::Scenario& schedule, const A
   for (const history::CapturedFrame& frame : history.frames) {
     if (schedule.find_source_site(frame.stream) != run.studio_index) continue;
     const uint16_t camera_index = parse_stream_name(frame.stream).value_or(StreamId{}).camera_index;
-    if (const AirRequest* request = find_off_in_force(run, camera_index, frame.capture_time)) {
+    if (const AirRequest* request = find_off_in_force(schedule, run, camera_index, frame.capture_time)) {
       private_frames[frame.digest] =
           fmt::format("{} of {:.3f} s, after the air off of {:.3f} s at gateway {}", frame.stream,
                       to_seconds(frame.capture_time), to_seconds(request->time), request->gateway_index);
@@ -116,7 +123,8 @@ GatewayStatus get_studio_status(const simulator::Simulation& simulation, const A
 std::optional<std::string> find_forgotten_off(const simulator::Simulation& simulation, const AirRun& run) {
   const GatewayStatus status = get_studio_status(simulation, run);
   for (const CameraStatus& camera : status.cameras) {
-    const AirRequest* request = find_off_in_force(run, camera.camera_index, simulation.get_time());
+    const AirRequest* request =
+        find_off_in_force(simulation.get_scenario(), run, camera.camera_index, simulation.get_time());
     if (request == nullptr || camera.is_off_air) continue;
     return fmt::format("{}/{} is on the air despite the air off of {:.3f} s", status.site_name, camera.camera_index,
                        to_seconds(request->time));

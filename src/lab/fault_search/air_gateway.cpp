@@ -64,8 +64,13 @@ class AirGateway final : public simulator::Program {
         request->is_applied = true;
       }
       if (now > request->time + kAirConfirmationTimeout) continue;
-      request->confirmation = air_switch.get_confirmation(receipt);
-      if (request->confirmation.is_complete()) request->confirmation_time = now;
+      const AirConfirmation confirmation = air_switch.get_confirmation(receipt);
+      if (confirmation.is_complete()) request->confirmation_time = now;
+      if (confirmation.is_stored && confirmation.unconfirmed_sites.empty() &&
+          confirmation.confirmed_site_count > request->confirmed_site_count) {
+        request->site_confirmation_time = now;
+        request->confirmed_site_count = confirmation.confirmed_site_count;
+      }
     }
   }
 

@@ -18,7 +18,9 @@ struct AirRequest {
   // The results.
   bool is_applied = false;
   std::optional<Duration> confirmation_time;
-  AirConfirmation confirmation;
+  // When the gateway had stored it and all of its connected sites had it, whether or not its siblings had.
+  std::optional<Duration> site_confirmation_time;
+  size_t confirmed_site_count = 0;  // At that time.
 };
 
 // What outlives the gateways' processes. The simulation must have one thread.

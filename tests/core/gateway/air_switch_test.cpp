@@ -350,7 +350,9 @@ TEST_P(AirSwitchTest, NoFrameLeavesAfterAConfirmationUnderRandomFaults) {
       const bool is_off_air = action % 2 == 0;
       const auto camera = action >= 6 ? std::optional(static_cast<uint16_t>(random.draw_index(2))) : std::nullopt;
       totals[0] += run_command(gateway_index, is_off_air, camera, kRemoteSiteTimeout) && is_off_air ? 1 : 0;
-      const bool is_confirmed = confirmation_.is_complete();
+      // The relay's acknowledgement binds the relay, even if the sibling has missed the command.
+      const bool is_confirmed =
+          confirmation_.is_complete() || (confirmation_.is_stored && confirmation_.confirmed_site_count > 0);
       for (const uint16_t index : {camera.value_or(0), camera.value_or(1)}) {
         is_private.at(index) = is_off_air && (is_confirmed || is_private.at(index));
       }
