@@ -241,6 +241,10 @@ void Forest::set_site_capacity(BitRate uplink_capacity, BitRate downlink_capacit
   site.downlink_capacity = downlink_capacity;
 }
 
+void Forest::set_uplink_offered(bool is_offered) {
+  implementation_->site_.is_uplink_offered = is_offered;
+}
+
 void Forest::set_clock_margins(Duration margin, const std::map<SiteId, Duration>& source_margins) {
   implementation_->site_.source_clock_margins = source_margins;
   implementation_->site_.clock_margin = margin;

@@ -24,6 +24,8 @@ class Forest {
   // Call these two about every 20 ms for paths that carry frames, and at least every 500 ms for the others.
   void set_site_capacity(BitRate uplink_capacity, BitRate downlink_capacity);
   void set_neighbor_path(TimePoint now, SiteId neighbor, const NeighborPath& path);
+  // False while the gateway sends no frames, so that no other site chooses it as a relay.
+  void set_uplink_offered(bool is_offered);
   // What a viewer takes off a remote frame's deadline for clock error, beyond FrameInfo::clock_error. `margin` holds
   // for the sources that source_margins lacks.
   void set_clock_margins(Duration margin, const std::map<SiteId, Duration>& source_margins);

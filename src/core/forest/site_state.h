@@ -94,6 +94,7 @@ struct SiteState {
 
   Duration clock_margin = 10500us;
   std::map<SiteId, Duration> source_clock_margins;  // They replace clock_margin.
+  bool is_uplink_offered = true;
   BitRate uplink_capacity;
   BitRate downlink_capacity;
   Resource uplink;

@@ -14,6 +14,7 @@ namespace {
 Verdict get_upstream_verdict(const SiteState& site, const TreeNode& node) {
   const StreamState state = site.get_status(node).state;
   if (is_refusal(state)) return Verdict::kRefused;
+  if (!site.is_uplink_offered && !site.is_source(node)) return Verdict::kPending;
   return state == StreamState::kFlowing || node.subscription.is_granted() ? Verdict::kGranted : Verdict::kPending;
 }
 

@@ -280,6 +280,7 @@ AirConfirmation AirSwitch::get_confirmation(const AirReceipt& receipt) const {
   for (size_t index = 0; index < gateway_count; ++index) {
     if (index != context_.config.gateway_index) result.unconfirmed_gateways.push_back(static_cast<uint16_t>(index));
   }
+  if (is_replaced_) result.unconfirmed_gateways.push_back(context_.config.gateway_index);
   std::map<std::string, bool> site_confirmations;
   for (const auto& [peer, report] : gateways_) {
     const Peer& gateway = context_.peers.at(peer);

@@ -78,6 +78,9 @@ class AirSwitch {
     has_unsaved_change_ = true;
   }
 
+  // A replaced gateway has no session to the newer process with its index, which therefore never confirms.
+  void set_replaced(bool is_replaced) { is_replaced_ = is_replaced; }
+
   // StartReports travel with the ledgers, so that a peer's answer implies its copy of the state.
   void set_start_report(TimePoint now, const StartReport& report);
   [[nodiscard]] std::vector<std::pair<PeerId, StartReport>> list_start_reports() const;
@@ -148,6 +151,7 @@ class AirSwitch {
   AirLedger stored_ledger_;
   StartReport start_report_{.awaits_peers = true};
   bool is_state_missing_ = false;
+  bool is_replaced_ = false;
   bool has_lost_off_air_site_ = false;  // Since advance.
   bool has_unsaved_change_ = false;
   std::map<PeerId, GatewayReport> gateways_;

@@ -187,7 +187,12 @@ void DataTrackService::update_tracks(TimePoint now) {
   for (const auto& [site, peers] : sessions) {
     const PeerId link_peer = neighbors_.get_link_peer(site);
     if (link_peer != PeerId::kNone) sender_.set_link(now, site, link_peer, peers);
-    const DataCatalog catalog = link_peer != PeerId::kNone ? make_catalog(site) : DataCatalog{};
+    DataCatalog catalog = link_peer != PeerId::kNone ? make_catalog(site) : DataCatalog{};
+    // A closed gateway forwards no packet, so it offers no relayed route.
+    if (!context_.is_open_to_clients) {
+      std::erase_if(catalog.routes,
+                    [this](const DataRoute& route) { return route.descriptor.get_id().site != context_.site; });
+    }
     send_remote_state(now, peers, Topic::kDataRoutes, encode_message(catalog), catalog.routes.empty());
     const DataSubscriptions& message = subscriptions[site];
     send_remote_state(now, peers, Topic::kDataSubscriptions, encode_message(message),

@@ -160,11 +160,17 @@ std::set<SocketAddress> DialPlanner::get_departed_addresses() const {
 std::vector<DialFailure> DialPlanner::get_failures(TimePoint now) const {
   std::vector<DialFailure> failures;
   const std::set<SocketAddress> departed_addresses = get_departed_addresses();
+  const bool is_replaced = !context_.is_open_to_clients &&
+                           context_.transport.get_session_table().get_counters().replacement_notice_count > 0;
   for (const SocketAddress& address : dialed_addresses_) {
     if (departed_addresses.contains(address)) continue;
     const DialStatus status = context_.transport.get_session_table().get_dial_status(address);
     if (status == DialStatus::kPeerNotTrusted) failures.push_back({address, "its credential is foreign or revoked"});
-    if (status == DialStatus::kCredentialRefused) failures.push_back({address, "it refuses this gateway's credential"});
+    if (status == DialStatus::kCredentialRefused) {
+      failures.push_back({address, is_replaced
+                                       ? "a newer gateway has replaced this one, which serves no client; stop it"
+                                       : "it refuses this gateway's credential"});
+    }
     if (status == DialStatus::kOwnAddress) failures.push_back({address, "it is this gateway's own address"});
     if (status == DialStatus::kPeerReplaced) failures.push_back({address, "a newer gateway has its credential"});
     const auto silence = silence_start_times_.find(address);

@@ -18,6 +18,7 @@ void Lifecycle::advance(TimePoint now) {
   }
   parts_.air_switch.advance(now);
   parts_.start_barrier.advance(now);
+  if (context_.is_open_to_clients && parts_.start_barrier.is_replaced()) close_to_clients(now);
   const GatewayRole role = parts_.failover.advance_election(now);
   context_.is_draining = parts_.failover.has_handed_over();
   if (role != context_.role) change_role(now, role);
@@ -32,6 +33,16 @@ void Lifecycle::open_to_clients(TimePoint now) {
     if (entry.is_client()) send_role(now, peer);
   }
   parts_.viewers.reset_service(now);
+}
+
+// The clients reconnect, get no role, and therefore follow the site's other gateways.
+void Lifecycle::close_to_clients(TimePoint now) {
+  std::vector<PeerId> clients;
+  for (const auto& [peer, entry] : context_.peers) {
+    if (entry.is_client()) clients.push_back(peer);
+  }
+  for (const PeerId peer : clients) context_.transport.disconnect_peer(now, peer);
+  context_.is_open_to_clients = false;
 }
 
 void Lifecycle::send_role(TimePoint now, PeerId peer) {

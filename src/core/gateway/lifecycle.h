@@ -1,6 +1,6 @@
-// The phases of a gateway's process: closed to clients until it has met the space; standby or active as the election
-// decides; draining; stopped. This is the only writer of the context's role, forest, is_draining and
-// is_open_to_clients, and it tells the parts and the peers of each change.
+// The phases of a gateway's process: closed to clients until it has met the space, and while it is replaced; standby or
+// active as the election decides; draining; stopped. This is the only writer of the context's role, forest, is_draining
+// and is_open_to_clients, and it tells the parts and the peers of each change.
 #pragma once
 
 #include <optional>
@@ -26,6 +26,7 @@ class Lifecycle {
 
  private:
   void open_to_clients(TimePoint now);
+  void close_to_clients(TimePoint now);
   void change_role(TimePoint now, const GatewayRole& role);
   void start_forest(TimePoint now);
   void stop_gateway(TimePoint now);

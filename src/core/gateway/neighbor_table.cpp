@@ -120,6 +120,7 @@ void NeighborTable::stop_probing() {
 
 void NeighborTable::advance(TimePoint now) {
   if (!context_.is_serving() || !poll_timer_.poll_expiry(now)) return;
+  context_.forest->set_uplink_offered(context_.is_open_to_clients);
   context_.forest->set_site_capacity(context_.transport.get_uplink_capacity() * (1 - context_.outside_viewer_share),
                                      context_.transport.get_downlink_capacity());
   for (auto& [site, neighbor] : neighbors_) {

@@ -11,6 +11,22 @@ void StartBarrier::advance(TimePoint now) {
   if (report_.awaits_revocations || report_.awaits_air_state) update_waits(now);
   report_.has_heard_every_site &= now < start_time_ + kAirStateTimeout;
   air_switch_.set_start_report(now, report_);
+  update_replacement();
+  air_switch_.set_replaced(is_replaced());
+}
+
+void StartBarrier::update_replacement() {
+  const uint64_t notice_count = context_.transport.get_session_table().get_counters().replacement_notice_count;
+  if (std::exchange(replacement_notice_count_, notice_count) != notice_count) {
+    last_peer_before_notice_ = PeerId::kNone;
+    for (const auto& [peer, entry] : context_.peers)
+      last_peer_before_notice_ = std::max(*last_peer_before_notice_, peer);
+  }
+  if (!is_replaced()) return;
+  const auto is_current = [&](const auto& answer) {
+    return answer.first > last_peer_before_notice_ && answer.second.revocation_version <= report_.revocation_version;
+  };
+  if (std::ranges::any_of(air_switch_.list_start_reports(), is_current)) last_peer_before_notice_.reset();
 }
 
 void StartBarrier::update_waits(TimePoint now) {
@@ -18,6 +34,7 @@ void StartBarrier::update_waits(TimePoint now) {
   std::vector<PeerId> informed_peers;
   bool has_heard_other_site = false;
   bool covers_directory = false;
+  bool has_sibling_without_report = false;
   for (const auto& [peer, answer] : air_switch_.list_start_reports()) {
     if (answer.revocation_version > report_.revocation_version || answer.site_count > report_.site_count) continue;
     answered_peers.push_back(peer);
@@ -25,6 +42,8 @@ void StartBarrier::update_waits(TimePoint now) {
     if (context_.peers.at(peer).kind == PeerKind::kSibling) {
       report_.awaits_revocations &= answer.awaits_revocations;
       report_.awaits_air_state &= answer.awaits_air_state;
+      has_sibling_without_report |=
+          (context_.transport.get_session_table().get_protocol(peer).capabilities & kAirGuardCapability) == 0;
     } else {
       has_heard_other_site = true;
       covers_directory |= answer.has_heard_every_site && answer.site_count == report_.site_count;
@@ -37,6 +56,9 @@ void StartBarrier::update_waits(TimePoint now) {
   }
   report_.awaits_revocations &= now < start_time_ + kRevocationTimeout;
   report_.awaits_air_state &= now < start_time_ + kAirStateTimeout;
+  if (has_sibling_without_report && has_heard_other_site && !context_.role.is_active) {
+    report_.awaits_air_state &= report_.awaits_revocations;
+  }
   if (report_.awaits_peers) report_.has_heard_every_site = covers_known_peers(answered_peers);
   report_.awaits_peers &= report_.awaits_revocations && !report_.has_heard_every_site;
 }

@@ -4,8 +4,14 @@
 // - when every sibling has answered, and another site that started at the same time has heard every known site; or
 // - at their timeouts.
 //
+// A sibling on release 0.3.0 reports no waits, and serves outside viewers once one other site has answered. Its standby
+// then waits only until kRevocationTimeout, so that it is ready for the handover of a rolling upgrade.
+//
 // The answer is the StartReport that comes with a peer's air ledgers. It counts once this gateway also has the
 // revocations and the sites that it announces, because those arrive in other messages.
+//
+// The peers refuse a gateway that a newer process has replaced, so it misses their commands. After each notice of that,
+// it waits again, without a timeout, until a gateway has accepted a new session and has answered.
 #pragma once
 
 #include "core/gateway/air_switch.h"
@@ -28,12 +34,14 @@ class StartBarrier {
   void advance(TimePoint now);
 
   // Meanwhile no client and no other site is sent a frame or a track's message.
-  [[nodiscard]] bool awaits_revocations() const { return report_.awaits_revocations; }
+  [[nodiscard]] bool awaits_revocations() const { return report_.awaits_revocations || is_replaced(); }
+  [[nodiscard]] bool is_replaced() const { return last_peer_before_notice_.has_value(); }
   // Meanwhile outside viewers are sent nothing of the own site.
   [[nodiscard]] bool awaits_air_state() const { return report_.awaits_air_state; }
 
  private:
   void update_waits(TimePoint now);
+  void update_replacement();
   // With covers_directory, every site in the directory counts as if it were among `peers`.
   [[nodiscard]] bool covers_known_peers(const std::vector<PeerId>& peers, bool covers_directory = false) const;
 
@@ -42,6 +50,8 @@ class StartBarrier {
   const SiteDirectory& directory_;
   AirSwitch& air_switch_;
   TimePoint start_time_ = kNever;
+  uint64_t replacement_notice_count_ = 0;
+  std::optional<PeerId> last_peer_before_notice_;
   StartReport report_{.awaits_peers = true};
 };
 

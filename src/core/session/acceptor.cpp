@@ -97,8 +97,12 @@ std::unique_ptr<Session> Acceptor::handle_finish(TimePoint now, const SocketAddr
   }
   PendingHandshake& pending = entry->second;
   if ((!pending.session && !authenticate_initiator(now, pending, source, finish)) ||
-      context_.security.is_revoked(pending.session->credential.serial) || context_.is_replaced(now, *pending.session)) {
+      context_.security.is_revoked(pending.session->credential.serial)) {
     ++context_.counters.refused_handshake_count;
+    reject_handshake(source, finish.handshake_id, SignalType::kCredentialRefused);
+  } else if (context_.is_replaced(now, *pending.session)) {
+    ++context_.counters.refused_handshake_count;
+    context_.send_replacement_notice(*pending.session);
     reject_handshake(source, finish.handshake_id, SignalType::kCredentialRefused);
   } else if (is_redundant(pending)) {
     reject_handshake(source, finish.handshake_id, SignalType::kAlreadyConnected);
@@ -122,7 +126,8 @@ bool Acceptor::authenticate_initiator(TimePoint now, PendingHandshake& pending, 
       make_cipher_context(finish.handshake_id, pending.remote, context_.make_parameters(pending.connection)));
   const std::optional<ByteVector> message = open_signal_message(*cipher, finish);
   if (!message) return false;
-  MessageReader(*message).read(pending.existing_session_id);
+  MessageReader reader(*message);
+  reader.read(pending.existing_session_id);
   pending.session = std::make_unique<Session>(Session{
       .local_connection = std::move(pending.connection),
       .handshake_id = finish.handshake_id,
@@ -133,7 +138,8 @@ bool Acceptor::authenticate_initiator(TimePoint now, PendingHandshake& pending, 
       .process_start_time = get_process_start_time(now, finish),
   });
   pending.handshake.reset();
-  return true;
+  // An initiator that sends a notice opens no session.
+  return !context_.record_replacement_notice(*pending.session, ByteSpan(*message).last(reader.get_remaining_size()));
 }
 
 // True if the initiator still has the current session, or began this handshake before that session existed.

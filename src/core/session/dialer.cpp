@@ -182,7 +182,7 @@ void Dialer::handle_response(TimePoint now, const SocketAddress& source, const S
       .address = {.ip = dial->address.ip, .port = dial->address.port, .socket_id = source.socket_id},
       .process_start_time = get_process_start_time(now, response),
   });
-  if (context_.is_replaced(now, *attempt.session)) return fail_attempt(now, *dial, DialStatus::kPeerReplaced);
+  const bool is_replaced = context_.is_replaced(now, *attempt.session);
   context_.sink.record_dial_response(attempt.session->address);
   attempt.handshake.reset();
   unconfirmed_dials_.emplace(local.connection_id, dial);
@@ -197,6 +197,7 @@ void Dialer::handle_response(TimePoint now, const SocketAddress& source, const S
   }
   MessageWriter existing_session_id;
   existing_session_id.write(existing != nullptr ? existing->handshake_id : HandshakeId::kNone);
+  if (is_replaced) existing_session_id.write(kReplacementNotice);
   attempt.flight_start_time = now;
   attempt.datagram = encode_signal({.type = SignalType::kFinish,
                                     .handshake_id = attempt.id,
@@ -206,6 +207,7 @@ void Dialer::handle_response(TimePoint now, const SocketAddress& source, const S
                                                                           existing_session_id.take_bytes()),
                                     .uptime = context_.get_uptime(now)});
   transmit_flight(now, *dial);
+  if (is_replaced) fail_attempt(now, *dial, DialStatus::kPeerReplaced);
 }
 
 void Dialer::handle_rejection(TimePoint now, const Signal& rejection) {

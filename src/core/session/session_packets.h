@@ -22,6 +22,10 @@ inline constexpr size_t kMinHelloSize = 400;
 inline constexpr size_t kMaxHelloSize = 1500;
 inline constexpr uint64_t kMaxFirstPacketNumber = (uint64_t{1} << 62) - 1;
 
+// In a kClose, or at the end of a kFinish: the sender has a session with a newer gateway that has the receiver's
+// credential.
+inline constexpr uint8_t kReplacementNotice = 1;
+
 enum class ConnectionId : uint16_t { kNone = 0 };
 // Chosen by the initiator. It also names the session that the handshake creates.
 enum class HandshakeId : uint64_t { kNone = 0 };

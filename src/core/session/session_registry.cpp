@@ -85,11 +85,22 @@ std::optional<Duration> SessionContext::get_uptime(TimePoint now) const {
   return now - std::min(start_time, now);
 }
 
+void SessionContext::send_replacement_notice(Session& session) {
+  send_sealed_signal(session, SignalType::kClose, std::array{kReplacementNotice});
+}
+
+bool SessionContext::record_replacement_notice(const Session& session, ByteSpan message) {
+  if (message.empty() || message.front() != kReplacementNotice || session.credential.identity.role != Role::kGateway ||
+      security.is_revoked(session.credential.serial)) {
+    return false;
+  }
+  ++counters.replacement_notice_count;
+  return true;
+}
+
 bool SessionContext::is_replaced(TimePoint now, const Session& session) const {
-  if (session.credential.identity.role != Role::kGateway || !session.process_start_time) return false;
   const Session* current = registry.find_predecessor(session);
-  return current != nullptr && current->remote.instance_id != session.remote.instance_id &&
-         current->process_start_time > session.process_start_time &&
+  return current != nullptr && current->is_newer_gateway(session) &&
          now < current->last_receive_time + config.redial_timeout;
 }
 

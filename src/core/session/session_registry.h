@@ -47,6 +47,11 @@ struct Session {
   [[nodiscard]] bool is_same_process(const Identity& identity, InstanceId instance_id) const {
     return remote.instance_id == instance_id && credential.identity == identity;
   }
+  // Whether this is another process than the gateway `other`, and has started later.
+  [[nodiscard]] bool is_newer_gateway(const Session& other) const {
+    return other.credential.identity.role == Role::kGateway && remote.instance_id != other.remote.instance_id &&
+           other.process_start_time && process_start_time > other.process_start_time;
+  }
 };
 
 // When the sender of `signal` started, if it states a valid uptime.
@@ -123,11 +128,15 @@ struct SessionContext {
   void send_signal(const SocketAddress& destination, const Signal& signal) {
     send_datagram(sink, destination, encode_signal(signal));
   }
+  // Closes `session`, and tells its process that a newer gateway has its credential.
+  void send_replacement_notice(Session& session);
+  // `message` is the content of a kClose from `session`, or the rest of its kFinish. Returns whether that is a notice.
+  bool record_replacement_notice(const Session& session, ByteSpan message);
   // Sends kConfirm or kClose.
-  void send_sealed_signal(Session& session, SignalType type) {
+  void send_sealed_signal(Session& session, SignalType type, ByteSpan message = {}) {
     send_signal(session.address, {.type = type,
                                   .connection_id = session.remote.connection_id,
-                                  .sealed_message = seal_signal_message(*session.cipher, type)});
+                                  .sealed_message = seal_signal_message(*session.cipher, type, message)});
   }
 };
 

@@ -189,8 +189,11 @@ class SessionTable::Implementation {
     Session* session = find_receiving_session(signal.connection_id);
     if (session == nullptr) {
       ++context.counters.unknown_connection_count;
-    } else if (!open_signal_message(*session->cipher, signal)) {
+    } else if (const std::optional<ByteVector> message = open_signal_message(*session->cipher, signal); !message) {
       ++context.counters.unauthenticated_count;
+    } else if (signal.type == SignalType::kClose && context.record_replacement_notice(*session, *message)) {
+      // An unconfirmed session ends at the kCredentialRefused that follows.
+      if (session->peer != PeerId::kNone) end_session(now, session->peer, /*should_notify_peer=*/false);
     } else if (session->peer == PeerId::kNone) {
       std::unique_ptr<Session> confirmed = dialer.take_confirmed_session(now, signal.connection_id);
       if (signal.type == SignalType::kConfirm) add_session(now, std::move(confirmed));
@@ -207,7 +210,10 @@ class SessionTable::Implementation {
       context.send_sealed_signal(*new_session, SignalType::kClose);
       return PeerId::kNone;
     }
-    if (const Session* predecessor = context.registry.find_predecessor(*new_session)) {
+    if (Session* predecessor = context.registry.find_predecessor(*new_session)) {
+      if (predecessor->address != new_session->address && new_session->is_newer_gateway(*predecessor)) {
+        context.send_replacement_notice(*predecessor);
+      }
       end_session(now, predecessor->peer, /*should_notify_peer=*/false);
     }
     Session& session = context.registry.add_session(std::move(new_session));

@@ -136,8 +136,8 @@ struct ScriptedPeer final : Node, TransportListener {
 class GatewayNetwork {
  public:
   // Replaces any process at that gateway's address.
-  GatewayNode& start_gateway(size_t site_index, const GatewayConfig& config) {
-    return add_node<GatewayNode>(make_address(site_index, config.gateway_index), config);
+  GatewayNode& start_gateway(size_t site_index, const GatewayConfig& config, std::optional<size_t> node_index = {}) {
+    return add_node<GatewayNode>(make_address(site_index, node_index.value_or(config.gateway_index)), config);
   }
 
   // The peer is on the gateway's LAN, whatever its identity.

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/forest/source_routing/routing_messages.h"
 #include "core/gateway/gateway_network.h"
 
 namespace viewcast::gateway_test {
@@ -28,7 +29,12 @@ class StartBarrierTest : public testing::Test {
     camera_ = &network_.connect_peer(*studio_, {Role::kCamera, "site0"});
     inside_viewer_ = &network_.connect_peer(*studio_, {Role::kViewer, "site0", 0, "wall"});
     guest_ = &network_.connect_peer(*studio_, {Role::kViewer, "site0", 0, "guest", {.site_names = {"site0"}}});
+    request_views();
+  }
+
+  void request_views() {
     for (ScriptedPeer* viewer : {inside_viewer_, guest_}) {
+      viewer->frame_counts.clear();
       viewer->send_state(Topic::kViewRequest, ViewRequest{.view_id = 1, .ranking = {make_stream(0, 0)}});
     }
   }
@@ -66,6 +72,70 @@ TEST_F(StartBarrierTest, LastsUntilItsTimeoutsIfOneOfTwoSitesAnswers) {
   EXPECT_TRUE(guest_->frame_counts.empty());
   publish_frames(1s);
   EXPECT_FALSE(guest_->frame_counts.empty());
+}
+
+TEST_F(StartBarrierTest, TheStandbyOfAnOldSiblingServesOutsideViewersAfterAnEarlyTakeover) {
+  silent_site_indexes_ = {2};
+  config_.gateway_index = 1;
+  config_.site_gateways = config_.public_addresses = make_config(0, 1, 2).site_gateways;
+  start_studio();
+  ScriptedPeer& sibling =
+      network_.connect_peer(*studio_, {.site_name = "site0"}, studio_->address, {.capabilities = kAirLedgerCapability});
+  sibling.transport.set_heartbeat_interval(sibling.gateway, 10ms);
+  sibling.send_state(Topic::kSiblingState, SiblingState{.role = {.is_active = true, .term = 5}, .highest_term = 5});
+  sibling.send_state(Topic::kAirLedgers, AirLedgers{});
+  publish_frames(2s);
+  ASSERT_FALSE(studio_->gateway.is_active());
+  network_.kill_node(sibling);
+  publish_frames(1s);
+  EXPECT_FALSE(guest_->frame_counts.empty());
+}
+
+TEST_F(StartBarrierTest, OffersItsUplinkToOtherSitesOnlyAfterItHasEnded) {
+  silent_site_indexes_ = {2};
+  // Gateways exchange LoadReports only in a space with an inter-coded upper layer.
+  ScriptedPeer& camera = network_.connect_peer(network_.start_gateway(1, make_config(1)), {Role::kCamera, "site1"});
+  const auto publish_for_1500_ms = [&] {
+    for (int index = 0; index < 30; ++index) {
+      camera.publish_layers(make_stream(1, 0), {index == 0, index == 0});
+      network_.run_for(50ms);
+    }
+  };
+  for (int count = 0; count < 2; ++count) publish_for_1500_ms();
+  start_studio();
+  ScriptedPeer& neighbor = network_.connect_peer(*studio_, {.site_name = "site3"});
+  neighbor.transport.set_heartbeat_interval(neighbor.gateway, 50ms);
+  neighbor.send_state(Topic::kGatewayRole, GatewayRole{.is_active = true, .term = 1});
+  const auto get_offered_rate = [&] {
+    const ForestEnvelope envelope = neighbor.find_message<ForestEnvelope>(Topic::kLoadReport).value();
+    return decode_message<LoadReport>(envelope.message).value().uplink.capacity;
+  };
+  publish_for_1500_ms();
+  EXPECT_LT(get_offered_rate().to_mbps(), 0.02);
+  publish_for_1500_ms();
+  EXPECT_GT(get_offered_rate().to_mbps(), 1);
+}
+
+TEST_F(StartBarrierTest, AReplacedGatewayServesNobodyUntilItHasThePeersStateAgain) {
+  start_studio();
+  publish_frames(2s);
+  ASSERT_FALSE(guest_->frame_counts.empty());
+  GatewayNode& successor = network_.start_gateway(0, config_, /*node_index=*/5);
+  network_.run_for(500ms);
+  successor.gateway.get_air_switch().apply_command(successor.get_time(), /*is_off_air=*/true, {});
+  const auto watch_frames = [&] {
+    network_.run_for(8s);
+    request_views();
+    publish_frames(2s);
+  };
+  watch_frames();
+  EXPECT_TRUE(inside_viewer_->frame_counts.empty());
+  EXPECT_TRUE(guest_->frame_counts.empty());
+  EXPECT_FALSE(studio_->gateway.get_air_switch().get_confirmation({.is_off_air = true}).is_confirmed_by_peers());
+  network_.kill_node(successor);
+  watch_frames();
+  EXPECT_FALSE(inside_viewer_->frame_counts.empty());
+  EXPECT_TRUE(guest_->frame_counts.empty());
 }
 
 TEST_F(StartBarrierTest, ASiteWithoutPeersWaitsForItsSibling) {

@@ -24,6 +24,8 @@ TEST_P(GatewayReplacementTest, NewerGatewayKeepsTheSessionWhileItRuns) {
   }
   EXPECT_EQ(observer.events, is_newer_first ? "+" : "+-+");
   EXPECT_EQ(observer.table.get_address(observer.get_first_peer()), newer.address);
+  EXPECT_GT(older.table.get_counters().replacement_notice_count, 1);
+  EXPECT_EQ(newer.table.get_counters().replacement_notice_count, 0);
   newer.is_running = false;
   network.run_for(5s);
   EXPECT_EQ(observer.table.get_address(observer.get_first_peer()), older.address);

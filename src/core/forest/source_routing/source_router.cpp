@@ -56,7 +56,7 @@ LoadReport measure_queues(const SiteState& site, TimePoint now, const std::map<S
   // The model's site indexes then hold in the report too.
   std::ranges::stable_partition(report.links, [&](const LinkReport& link) { return reports.contains(link.receiver); });
   const double wire_overhead = std::max(overhead_sum / static_cast<double>(site.neighbors.size()), 1.0);
-  report.uplink.capacity = get_payload_rate(site.uplink_capacity, wire_overhead);
+  report.uplink.capacity = get_payload_rate(site.is_uplink_offered ? site.uplink_capacity : BitRate(), wire_overhead);
   report.downlink.capacity = get_payload_rate(site.downlink_capacity, wire_overhead);
   return report;
 }
