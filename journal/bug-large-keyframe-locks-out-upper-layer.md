@@ -19,3 +19,7 @@ capped key frame counts at either rate. The test now passes on all 30 seeds.
 334 kB arrives in time and one of 336 kB does not, so it passed only if none of three draws was that large. It now
 requires every frame without size jitter, and with jitter every frame whose key frame can arrive. On other seeds the
 planner can still admit ranks 2 and 3 in place of rank 1, which is open.
+
+The first fix asked all cameras at once. A second tester showed that this cost another site up to 84% of a main layer
+(`keyframe_probes_break_other_site`). Probes now go to one camera at a time, and only if the forecast makes no frame
+late, so a busy source may not probe. `SourceRoutingTest.ASiteThatIsRefusedForItsKeyFramesCostsAnotherNoFrame` shows it.

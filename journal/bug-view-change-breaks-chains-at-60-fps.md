@@ -1,4 +1,4 @@
-# Inter-coded streams of several sites at 60 frames per second (partly open)
+# Inter-coded streams of several sites at 60 frames per second
 
 Found by an independent tester (a model). With 10 ms references, a view change left the three ranks with 3 to 54% of
 their frames.
@@ -6,18 +6,16 @@ their frames.
 **Cause.** The clock error between two sites, 20 ms, exceeds the period. An entering stream therefore needs a skipped
 tick, which breaks the other chains, whose return skips another.
 
-**Fix.** The top rank now gets all 1,200 frames (bug-slower-camera-breaks-fast-stream.md). The other sites' inter-coded
-streams are refused with `clock_error`, so the bug is open for them.
+**Fix.** The viewer times its key-frame requests so that all cameras answer at one tick, and skips the ticks just before
+it. A first attempt skips nothing, and shows whether the cameras answer. All three ranks now get 1,200 of 1,200 frames.
 
-**Failed attempt.** Admitting a frame that is later by its estimate let all three in. `RandomInputTest` then found an
-instant whose earliest capture was 3.4 ms before that of its predecessor, so the attempt was withdrawn. No proof exists
-without a skipped tick: the entering frame may be 20 ms earlier than estimated, and taking its next frame instead
-exceeds the 33 ms window.
+**Failed attempts.** Admitting a frame that is later by its estimate gave, in `RandomInputTest`, an instant whose
+earliest capture was 3.4 ms before that of its predecessor. Only refusing the lower ranks protected the top one, but a
+second tester showed that two equally distant sites, whose key frames had coincided in 0.3.0, then never shared a view
+(`added_60_fps_stream_never_enters`).
 
-**Left to try.** Request the key frames of all ranked streams for one common tick, and skip the tick before it. Each
-entry then costs the higher ranks one frame and one key frame.
+**Cost.** Each entry costs the running streams two key frames and about two frames.
 
-**Test.** `FastEntryTest.NewTopRankEntersAndLowerRanksDoNotBreakItsChain` shows the fixed part.
+**Open.** With such clock errors, a lower rank stays refused if it is a slower camera, or if a camera ignores requests.
 
-**Expected failure for the open part:** `inter_coded_stream_never_enters_at_60_fps` and
-`slower_camera_never_enters_at_60_fps` in `tests/known_issues`.
+**Test.** `FastStreamsTest`, `FastEntryTest.NewTopRankEntersAndLowerRanksDoNotBreakItsChain`.

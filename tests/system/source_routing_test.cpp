@@ -171,6 +171,21 @@ TEST_F(SourceRoutingTest, OneTickOfLargeFramesBreaksNoChain) {
 }
 
 // A key frame takes 100 ms of the uplink, and the link 165 ms.
+TEST_F(SourceRoutingTest, ASiteThatIsRefusedForItsKeyFramesCostsAnotherNoFrame) {
+  create_space(3);
+  scenario_.stream.mbps = 2.3;
+  scenario_.stream.layers[1].mbps = 2;
+  scenario_.stream.layers[1].keyframe_size_ratio = 24;
+  scenario_.sites[0].uplink_mbps = 20;
+  for (scenario::Link& link : scenario_.links) link.settings.delay_ms = link.site_indexes[1] == 2 ? 180 : 20;
+  add_viewer(scenario_, 1, {"a/0", "a/1", "a/2", "a/3"});
+  add_viewer(scenario_, 2, {}).rankings.push_back({12, {"a/0", "a/1", "a/2", "a/3"}});
+  scenario_.warmup_s = 12;
+  run_scenario(25);
+  EXPECT_EQ(count_blurred_instants("v0", "a/0", 12), 0);
+  EXPECT_EQ(report_.scores.layer_drops_per_viewer_minute, 0);
+}
+
 TEST_F(SourceRoutingTest, AKeyFrameThatBarelyFitsTheDeadlineIsAdmitted) {
   create_space(2);
   scenario_.stream.layers[1].keyframe_interval = 30;

@@ -87,13 +87,13 @@ void KeyframeScheduler::record_frame(const FrameInfo& info) {
 }
 
 void KeyframeScheduler::request_keyframes(TimePoint now, const std::map<TrackId, KeyframeDemand>& demands) {
-  probe_keyframe_sizes(now);
   std::vector<std::pair<TrackId, KeyframeDemand>> candidates;
   std::ranges::copy_if(demands, std::back_inserter(candidates),
                        [this](const auto& entry) { return tracks_.contains(entry.first); });
   std::ranges::stable_sort(candidates, std::greater(),
                            [](const auto& entry) { return entry.second.get_expected_loss(); });
   if (load_ && now >= load_->time + kForecastLifetime) load_.reset();
+  if (now >= next_probe_time_) probe_keyframe_sizes(now);
   for (const auto& [id, demand] : candidates) {
     const Track& track = tracks_.at(id);
     if (track.request_frame_number) {
@@ -143,7 +143,13 @@ void KeyframeScheduler::probe_keyframe_sizes(TimePoint now) {
     track.size_probe_interval = is_refused_for_keyframe_size(id) ? std::min(2 * interval, kMaxSizeProbeInterval) : 0us;
     if (track.size_probe_interval == 0us) continue;
     track.keyframe_time = now;
-    request_from_camera(now, id, /*is_optional=*/true);
+    next_probe_time_ = now + (kForecastFrameCount * context_.frame_period);
+    Load& load = load_ ? *load_ : load_.emplace(measure_load(now));
+    const Queues& queues = forecast_request(load, id);
+    if (queues.get_late_byte_count() > load.queues.get_late_byte_count()) return;
+    load.queues.apply_addition(queues);
+    load.request_forecasts.clear();
+    return request_from_camera(now, id, /*is_optional=*/true);
   }
 }
 

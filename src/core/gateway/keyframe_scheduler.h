@@ -10,7 +10,7 @@
 // interval, so one that finds a free tick also keeps the periodic ones apart. See journal/key-frame-scheduler.md.
 //
 // A site can be refused a track for the size of its past key frames. Only a new one shows whether that size still
-// holds, so the camera is then asked at growing intervals.
+// holds, so one camera at a time is then asked, at growing intervals, if the forecast has room for it.
 #pragma once
 
 #include <map>
@@ -87,6 +87,7 @@ class KeyframeScheduler {
   CameraService& cameras_;
   std::map<TrackId, Track> tracks_;
   std::optional<Load> load_;
+  TimePoint next_probe_time_ = kDistantPast;
   TimePoint next_forecast_time_ = kDistantPast;
 };
 

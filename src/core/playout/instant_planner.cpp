@@ -13,6 +13,7 @@ struct Slot {
   PlayoutStream* stream = nullptr;
   bool has_frame = false;  // A decodable one, in the tick.
   bool is_between_captures = false;
+  bool fits_window = false;
   bool is_selected = false;
   Refusal sync_failure;   // Why a frame is not selected.
   Refusal entry_failure;  // Why it cannot be, whichever frames fit the window.
@@ -57,6 +58,7 @@ void select_if_synchronized(Slot& slot, std::span<const Slot> slots, const Synch
     slot.sync_failure = synchronizer.check_window(*slot.stream, *other.stream);
     if (slot.sync_failure.reason != RefusalReason::kNone) return;
   }
+  slot.fits_window = true;
   slot.sync_failure = slot.entry_failure;
   slot.is_selected = slot.entry_failure.reason == RefusalReason::kNone;
 }
@@ -65,7 +67,7 @@ void select_if_synchronized(Slot& slot, std::span<const Slot> slots, const Synch
 // with the most weight has an earliest frame, so one anchor yields it.
 void select_frames(std::span<Slot> slots, const Slot& anchor, const Synchronizer& synchronizer) {
   for (Slot& slot : slots) {
-    slot.is_selected = &slot == &anchor;
+    slot.is_selected = slot.fits_window = &slot == &anchor;
     slot.sync_failure = {};
   }
   for (const bool is_earlier : {false, true}) {
@@ -129,6 +131,10 @@ void plan_missing_stream(const Slot& slot, bool is_covered, TimePoint now, Compl
   }
   const StatusChange refusal{.stream = slot.stream, .status = find_refusal(slot, now, completion)};
   if (slot.sync_failure.reason != RefusalReason::kNone) plan.unsynchronized.push_back(refusal);
+  const StreamBuffer& buffer = slot.stream->buffer;
+  if (slot.fits_window && !slot.is_selected && slot.entry_failure.detail.delay <= kSyncWindow &&
+      !buffer.is_slower_than_ticks())
+    plan.blocked.push_back(slot.stream);
   if (reporter.is_refused()) {
     if (reporter.is_reason_superseded(now, refusal.status.reason)) plan.status_changes.push_back(refusal);
     return;

@@ -35,6 +35,7 @@ struct InstantPlan {
   Tick tick;
   std::vector<PlayoutStream*> delivered;     // In rank order. Empty if nothing can be delivered.
   std::vector<PlayoutStream*> absent;        // These use their allowance.
+  std::vector<PlayoutStream*> blocked;       // A short pause before their key frame would have let these enter.
   std::vector<StatusChange> unsynchronized;  // These have a frame outside the sync window.
   std::vector<StatusChange> status_changes;  // To be reported before the instant.
   double weight = 0;

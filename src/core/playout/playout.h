@@ -6,6 +6,7 @@
 #pragma once
 
 #include "core/playout/instant_planner.h"
+#include "core/playout/keyframe_aligner.h"
 #include "core/playout/release_timer.h"
 #include "core/playout/stream_entry.h"
 
@@ -46,6 +47,10 @@ class Playout {
 
   [[nodiscard]] std::vector<StreamStatus> list_unsynchronized_streams() const;
   [[nodiscard]] std::vector<KeyframeRequest> list_keyframe_requests(TimePoint now) const;
+  // When that list next grows without any input.
+  [[nodiscard]] TimePoint get_next_request_time(TimePoint now) const {
+    return keyframe_aligner_.get_next_request_time(now);
+  }
   [[nodiscard]] const ViewHistory& get_views() const { return gate_.get_views(); }
   [[nodiscard]] const PlayoutSettings& get_settings() const { return settings_; }
   // The streams of every view from the one in effect to the latest.
@@ -81,6 +86,7 @@ class Playout {
   Synchronizer synchronizer_{settings_};
   ReleaseTimer release_timer_{settings_, views_, synchronizer_};
   EntryPause entry_pause_{settings_, gate_};
+  KeyframeAligner keyframe_aligner_{settings_};
   CaptureTiming instant_timing_{.capture_time = kDistantPast};  // Of the last instant's earliest frame.
   PlayoutStatistics statistics_;
 

@@ -105,7 +105,8 @@ std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now) {
     }
     if (plan.delivered.empty()) {
       skip_ticks(tick->end);
-    } else if (entry_pause_.check_tick(*tick, plan.delivered, live_streams_)) {
+    } else if (keyframe_aligner_.check_plan(now, plan, live_streams_) ||
+               entry_pause_.check_tick(*tick, plan.delivered, live_streams_)) {
       skip_ticks(tick->end, FrameDropCause::kUnsynchronized);
     } else {
       return plan;

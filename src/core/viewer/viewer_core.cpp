@@ -130,7 +130,8 @@ TimePoint ViewerCore::Implementation::advance() {
   const ViewHistory& views = playout_.get_views();
   const bool is_acknowledgement_pending =
       views.get_acknowledged_id() < views.get_latest_view().id && !statuses_.empty();
-  return now_ + (is_acknowledgement_pending ? kBusyTimerInterval : kIdleTimerInterval);
+  return std::min(now_ + (is_acknowledgement_pending ? kBusyTimerInterval : kIdleTimerInterval),
+                  playout_.get_next_request_time(now_));
 }
 
 void ViewerCore::Implementation::update_view() {

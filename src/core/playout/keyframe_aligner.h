@@ -1,0 +1,41 @@
+// Lets the inter-coded streams of several sites share instants although their clock errors exceed the period.
+//
+// A stream then enters only after a pause (stream_entry.h), and no chain survives one. All chains must therefore start
+// at one tick. Each stream's request is sent so that it reaches its camera half a period before that tick, and the
+// ticks just before it are skipped. An attempt costs the running streams about two frames, so attempts are limited.
+// A camera may ignore requests, so ticks are skipped only if every camera has answered the previous attempt on time.
+#pragma once
+
+#include <set>
+
+#include "core/base/leaky_bucket.h"
+#include "core/playout/instant_planner.h"
+
+namespace viewcast {
+
+class KeyframeAligner {
+ public:
+  explicit KeyframeAligner(const PlayoutSettings& settings) : settings_(settings) {}
+
+  // Returns whether the tick of `plan` is skipped. May start an attempt.
+  bool check_plan(TimePoint now, const InstantPlan& plan, PlayoutStreams live_streams);
+  // Other requests would use up the camera's limit, and delay the aligned one.
+  [[nodiscard]] bool is_request_allowed(TimePoint now, StreamId stream) const;
+  [[nodiscard]] TimePoint get_next_request_time(TimePoint now) const;
+
+ private:
+  void start_attempt(TimePoint now, const Tick& tick, PlayoutStreams live_streams);
+
+  const PlayoutSettings& settings_;
+  std::set<StreamId> blocked_streams_;  // These wait for the next attempt.
+  TimePoint plan_time_ = kDistantPast;
+  LeakyBucket attempt_limit_;
+  // Of the last attempt.
+  std::map<StreamId, TimePoint> request_times_;
+  TimePoint camera_arrival_time_ = kNever;  // Of the requests. kNever once the attempt has ended.
+  std::set<StreamId> answering_streams_;
+  bool is_pausing_ = false;
+  StreamId top_stream_;  // The highest rank with a request.
+};
+
+}  // namespace viewcast

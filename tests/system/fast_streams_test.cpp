@@ -1,0 +1,27 @@
+#include "system/system_test.h"
+
+namespace viewcast {
+namespace {
+
+// 60 frames per second without time sources, so that the clock error between two sites exceeds the period.
+class FastStreamsTest : public SystemTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FastStreamsTest, testing::Range(1, 9));
+
+TEST_P(FastStreamsTest, InterCodedStreamsOfDistantSitesJoinARunningOne) {
+  scenario_ = scenario::make_mesh_scenario(4);
+  scenario_.seed = GetParam();
+  scenario_.stream.fps = 60;
+  scenario_.stream.keyframe_interval = 3000;
+  scenario_.stream.keyframe_size_ratio = 2;
+  for (scenario::Site& site : scenario_.sites) site.camera_count = 1;
+  for (scenario::Link& link : scenario_.links)
+    link.settings.delay_ms = 30 + ((9.0 + GetParam()) * static_cast<double>(link.site_indexes[0]));
+  add_viewer(scenario_, 3, {"a/0"}).rankings.push_back({3, {"a/0", "b/0", "c/0"}});
+  run_scenario(9);
+  for (const char* stream : {"a/0", "b/0", "c/0"}) EXPECT_EQ(count_missed_frames("v0", stream, 5, 8.5), 0) << stream;
+  EXPECT_LE(count_missed_frames("v0", "a/0", 2, 5), 10);
+}
+
+}  // namespace
+}  // namespace viewcast
