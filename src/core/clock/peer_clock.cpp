@@ -276,22 +276,30 @@ double PeerClock::compute_sudden_decrease_us(TimePoint now, const Delays& delays
 
 // The estimate goes on as after a route change meanwhile, and is replaced if the step is confirmed.
 bool PeerClock::follow_clock_step(TimePoint now) {
+  // If the peer's clock has paused, the packet that reports this left after the pause.
+  const auto get_start_time = [&](const Delays& delays, const Delays& base) {
+    return delays.get_asymmetry_us() < base.get_asymmetry_us() ? exchange_start_time_ : now;
+  };
   if (!step_candidate_) {
     if (exchange_count_ <= kConfirmingExchanges || !are_bases_confirmed_) return false;
     const double decrease_us = compute_sudden_decrease_us(now, exchange_);
     // The bases follow a route change only at the end of its epoch.
     if (decrease_us == 0 || compute_sudden_decrease_us(now, epoch_) > 0) return false;
-    step_candidate_ = {
-        .before = std::make_shared<const PeerClock>(*this), .start_time = now, .decrease_us = decrease_us};
-    // If the peer's clock has paused, the packet that reports this left after the pause.
-    const bool is_outbound = exchange_.get_asymmetry_us() < base_.get_asymmetry_us();
-    if (is_outbound) step_candidate_->start_time = exchange_start_time_;
+    step_candidate_ = {.before = std::make_shared<const PeerClock>(*this),
+                       .start_time = get_start_time(exchange_, base_),
+                       .decrease_us = decrease_us};
   }
   StepCandidate& candidate = *step_candidate_;
   const PeerClock& before = *candidate.before;
   const double shift_us = predict_offset_us(now) - before.predict_offset_us(now);
   const Delays delays = exchange_.get_sum(shift_us, -shift_us);
   candidate.decrease_us = std::max(candidate.decrease_us, before.compute_sudden_decrease_us(now, delays));
+  // The least delays from both sides of a second step would add up to a shorter round trip.
+  if (candidate.decrease_us > candidate.initial_decrease_us + kMinDenseStepUs) {
+    candidate = {.before = candidate.before,
+                 .start_time = std::max(candidate.start_time, get_start_time(delays, before.base_)),
+                 .decrease_us = candidate.decrease_us};
+  }
   if (std::isinf(delays.outbound_us) || exchange_start_time_ < candidate.start_time) return false;
   candidate.least.take_minimum(delays);
   const double decrease_us = before.compute_sudden_decrease_us(candidate.start_time, candidate.least);

@@ -153,6 +153,7 @@ class PeerClock {
     std::shared_ptr<const PeerClock> before;  // The delays below are under its offset.
     TimePoint start_time;
     double decrease_us = 0;
+    double initial_decrease_us = decrease_us;
     Delays least;  // Of the exchanges that began after start_time.
     int exchange_count = 0;
     TimePoint match_time = kNever;  // Since when `least` has had the earlier round trip.

@@ -72,6 +72,20 @@ struct ReferenceSnapshot {
   [[nodiscard]] bool is_valid() const {
     return source.is_valid() && is_valid_clock_value(reading_time.time_since_epoch()) && (!step || step->is_valid());
   }
+  // Converts the snapshot to a clock that reads clock_offset more.
+  void shift_clock(Duration clock_offset) {
+    const auto shift_model = [clock_offset](ReferenceModel& model) {
+      model.time += clock_offset;
+      model.offset -= clock_offset;
+    };
+    shift_model(source);
+    reading_time += clock_offset;
+    if (tracking_start_time) *tracking_start_time += clock_offset;
+    if (distrust_end_time) *distrust_end_time += clock_offset;
+    if (!step) return;
+    step->time += clock_offset;
+    shift_model(step->earlier);
+  }
 
   static auto tie_fields(auto& self) {
     return std::tie(self.source, self.reading_time, self.tracking_start_time, self.step, self.distrust_end_time);

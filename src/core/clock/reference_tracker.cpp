@@ -97,6 +97,13 @@ void fit_skew(const std::deque<ReferenceReading>& readings, ReferenceModel& mode
 
 }  // namespace
 
+ClockStep add_clock_steps(const ClockStep& first, const ClockStep& second) {
+  if (second.time > first.time + kMaxPauseDetectionDelay) return second;
+  const bool is_cancelled = is_same_step({.time = first.time, .size = std::max(first.size, second.size)},
+                                         {.time = second.time, .size = -std::min(first.size, second.size)});
+  return {.time = std::max(first.time, second.time), .size = is_cancelled ? 0us : first.size + second.size};
+}
+
 void ReferenceTracker::record_reading(const ReferenceReading& reading) {
   if (!is_valid_clock_error(2 * reading.error) || (state_ && reading.local_time <= state_->source.time)) return;
   ReferenceModel next{.time = reading.local_time, .offset = reading.get_offset(), .error = reading.error};
@@ -140,40 +147,61 @@ bool ReferenceTracker::detect_step(const ReferenceModel& next) {
     if (without_growth.is_consistent_with(next)) step.reset();
     return false;
   }
-  last_jump_ = {.time = next.time, .size = next.offset - expected.offset};
-  for (SiblingConflict& conflict : std::views::values(sibling_conflicts_)) conflict.distance -= last_jump_.size;
+  const Duration jump = next.offset - expected.offset;
+  last_jump_ = add_clock_steps(last_jump_.size > 0us ? last_jump_ : ClockStep{}, {.time = next.time, .size = jump});
+  for (SiblingConflict& conflict : std::views::values(sibling_conflicts_)) conflict.distance -= jump;
   // A step onto the time that a sibling has had all along is a correction.
   const bool is_correction = std::erase_if(sibling_conflicts_, [&](const auto& entry) {
                                return std::chrono::abs(entry.second.distance) <= entry.second.error + next.error;
                              }) > 0;
-  if (is_correction || (step && extrapolate_earlier(*state_, next.time).is_consistent_with(next))) {
+  const bool has_returned = step && extrapolate_earlier(*state_, next.time).is_consistent_with(next);
+  if (has_returned) last_jump_ = {};
+  if (is_correction || has_returned) {
     step.reset();
   } else if (step) {
-    step->size += last_jump_.size;
+    step->size += jump;
   } else if (state_->tracking_start_time && !state_->distrust_end_time) {
-    step = make_step(*state_, last_jump_.size);
+    step = make_step(*state_, jump);
   }
   exclusion_time_ = kNever;
   return true;
 }
 
-void ReferenceTracker::detect_pause(const PauseEvidence& evidence) {
-  if (!state_) return;
-  const auto contains_step = [](const std::vector<ClockStep>& steps, const ClockStep& step) {
-    return std::ranges::any_of(steps, [&](const ClockStep& other) { return is_same_step(other, step); });
+std::optional<ClockStep> ReferenceTracker::detect_pause(const PauseEvidence& evidence) {
+  if (!state_) return std::nullopt;
+  // A session in acquisition notices no step.
+  const auto has_local_peer = [&](const ClockStep& step) {
+    return evidence.local_start_time <= step.time - kMaxPauseDetectionDelay;
+  };
+  const auto find_step = [](const std::vector<ClockStep>& steps, const ClockStep& step) {
+    return std::ranges::find_if(steps, [&](const ClockStep& other) { return is_same_step(other, step); });
+  };
+  const auto contains_step = [&](const auto& steps, const ClockStep& step) {
+    return find_step(steps, step) != steps.end();
   };
   const bool is_jump_remote = contains_step(evidence.remote_steps, last_jump_);
-  if (evidence.has_local_peer ? contains_step(evidence.local_steps, last_jump_) : is_jump_remote) {
-    last_pause_ = std::exchange(last_jump_, {});
-    if (state_->step) record_pause(last_pause_);
-  } else if (is_jump_remote && state_->step) {
-    state_->step->may_be_pause = true;  // The local peers may run on the paused machine.
+  if (contains_step(evidence.local_steps, last_jump_) || (is_jump_remote && !has_local_peer(last_jump_))) {
+    if (state_->step) record_pause(last_jump_);
+    return std::exchange(last_jump_, {});
   }
-  // The source has paused too, so it is wrong until its daemon corrects it.
+  // The local peers may run on the paused machine.
+  if (is_jump_remote && state_->step) state_->step->may_be_pause = true;
+  // Unless it has jumped, the source has paused too, so it is wrong until its daemon corrects it.
   for (const ClockStep& step : evidence.remote_steps) {
-    if (is_same_step(step, last_pause_) || !contains_step(evidence.local_steps, step)) continue;
-    if (step.time > last_pause_.time) record_pause(last_pause_ = step);
+    const auto local_step = find_step(evidence.local_steps, step);
+    const bool is_confirmed = local_step != evidence.local_steps.end();
+    if (!is_confirmed && has_local_peer(step)) continue;
+    record_pause(step);
+    // Jitter affects the measurement of the pause.
+    if (is_confirmed && state_->step) state_->step->earlier.error += std::chrono::abs(local_step->size - step.size);
+    if (step.time <= last_jump_.time + kMaxPauseDetectionDelay && last_jump_.size > step.size) {
+      last_jump_.size -= step.size;
+    } else if (!is_confirmed && state_->step) {
+      state_->step->may_be_pause = true;  // Opposite changes of a route's two directions give the same packet times.
+    }
+    return step;
   }
+  return std::nullopt;
 }
 
 void ReferenceTracker::record_pause(const ClockStep& pause) {
@@ -202,7 +230,7 @@ void ReferenceTracker::record_sibling(uint16_t gateway_index, const ReferenceSna
 }
 
 void ReferenceTracker::inherit_source(const ReferenceSnapshot& sibling) {
-  const ReferenceModel& next = sibling.source;
+  ReferenceModel next = sibling.source;
   if (next.error > kMaxVerifyingReferenceError) return;
   if (!state_) {
     state_.emplace();
@@ -213,7 +241,12 @@ void ReferenceTracker::inherit_source(const ReferenceSnapshot& sibling) {
     if (!is_update && !is_much_finer(next.error, state_->source.extrapolate_to(next.time).error)) return;
     // A source that gives readings and disagrees is a conflict, and no step.
     if (!readings_.empty() && !state_->source.is_consistent_with(next)) return;
-    detect_step(next);
+    // A new session has not yet measured the skew between the two machines.
+    const ReferenceModel& own = state_->source;
+    if (!detect_step(next) && 2 * own.skew_error < next.skew_error &&
+        std::abs(own.skew - next.skew) <= own.skew_error + next.skew_error) {
+      std::tie(next.skew, next.skew_error) = std::pair(own.skew, own.skew_error);
+    }
   }
   readings_.clear();
   state_->source = next;

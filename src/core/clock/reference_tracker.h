@@ -31,12 +31,16 @@ struct StepEvidence {
   bool is_later_nearer = false;  // Most sites' packets fit the later time, and better than the earlier one.
 };
 
-// The latest positive ClockSteps of the gateway's sessions.
+// For each session, the sum of its recent ClockSteps less the pauses already detected, if that is positive.
 struct PauseEvidence {
-  bool has_local_peer = false;
-  std::vector<ClockStep> local_steps;  // Of clients and siblings.
+  TimePoint local_start_time = kNever;  // Of the oldest session with a client or sibling.
+  std::vector<ClockStep> local_steps;   // Of clients and siblings.
   std::vector<ClockStep> remote_steps;
 };
+
+// Their sum, which is 0 if they cancel within the error of measurement. `second` alone if `first` is too old to be of
+// the same pause.
+ClockStep add_clock_steps(const ClockStep& first, const ClockStep& second);
 
 class ReferenceTracker {
  public:
@@ -52,7 +56,8 @@ class ReferenceTracker {
   // Ignores a reading that is not later than the previous one, or whose error is not in [0, kMaxClockError / 2].
   void record_reading(const ReferenceReading& reading);
   // Concludes that the own clock has paused if two of three agree: the source, a local peer and a remote one.
-  void detect_pause(const PauseEvidence& evidence);
+  // Without a local peer, a remote one alone widens the error. Returns the pause, which later evidence must not repeat.
+  std::optional<ClockStep> detect_pause(const PauseEvidence& evidence);
   // `sibling` is trusted, and on the own clock. Takes over a source that is much finer than the own one. With
   // is_first_report, also takes over a step that this gateway has missed.
   void record_sibling(uint16_t gateway_index, const ReferenceSnapshot& sibling, bool is_first_report);
@@ -93,8 +98,7 @@ class ReferenceTracker {
   std::optional<ReferenceSnapshot> state_;
   bool is_later_supported_ = false;
   TimePoint exclusion_time_ = kNever;  // Since when the evidence has excluded the time before the step.
-  ClockStep last_jump_;                // Of the source.
-  ClockStep last_pause_;
+  ClockStep last_jump_;                // The sum of the source's recent jumps that no pause explains.
   ClockStep last_shared_step_;
   std::map<uint16_t, SiblingConflict> sibling_conflicts_;  // They outlast the siblings' sessions.
 };

@@ -63,7 +63,8 @@ void TimeService::update_store(TimePoint now) {
   const std::optional<ReferenceSnapshot>& snapshot = tracker_.get_snapshot();
   if (!store_snapshot_ || !snapshot) return;
   const auto get_key = [](const ReferenceSnapshot& state) {
-    return std::tuple(state.tracking_start_time, state.step.has_value(), state.distrust_end_time.has_value());
+    return std::tuple(state.tracking_start_time, state.step.has_value(), state.step ? state.step->size : 0us,
+                      state.distrust_end_time.has_value());
   };
   if (now < store_time_ + kStoreInterval && get_key(*snapshot) == get_key(stored_snapshot_)) return;
   store_time_ = now;
@@ -79,6 +80,7 @@ void TimeService::record_reading(const ReferenceReading& reading) {
 
 void TimeService::add_peer(TimePoint now, PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
+  session_steps_[peer].start_time = now;
   if (entry.is_client()) return send_clock(now, peer);
   mesh_.add_peer(now, peer, entry.site);
   recipients_[peer].start_time = now;
@@ -88,6 +90,7 @@ void TimeService::add_peer(TimePoint now, PeerId peer) {
 void TimeService::remove_peer(PeerId peer) {
   mesh_.remove_peer(peer);
   recipients_.erase(peer);
+  session_steps_.erase(peer);
 }
 
 void TimeService::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
@@ -123,18 +126,31 @@ void TimeService::follow_sibling(PeerId sibling) {
   if (is_first_report || is_first_snapshot) update_timer_.expire_now();
 }
 
-PauseEvidence TimeService::collect_pause_evidence(TimePoint now) const {
+PauseEvidence TimeService::collect_pause_evidence(TimePoint now) {
   PauseEvidence evidence;
-  for (const auto& [peer, entry] : context_.peers) {
+  for (auto& [peer, steps] : session_steps_) {
     const PeerClock* clock = context_.transport.find_peer_clock(peer);
     if (clock == nullptr) continue;
-    const bool is_local = entry.kind != PeerKind::kRemoteGateway;
-    evidence.has_local_peer |= is_local;
+    const bool is_local = context_.peers.at(peer).kind != PeerKind::kRemoteGateway;
+    if (is_local) evidence.local_start_time = std::min(evidence.local_start_time, steps.start_time);
+    if (now >= steps.unexplained.time + kMaxClockStepAge) steps.unexplained = {};
     const ClockStep& step = clock->get_last_step();
-    if (step.size > 0us && now < step.time + kMaxClockStepAge)
-      (is_local ? evidence.local_steps : evidence.remote_steps).push_back(step);
+    if (std::exchange(steps.last_step, step) != step && step.size > 0us)
+      steps.unexplained = add_clock_steps(steps.unexplained, step);
+    if (steps.unexplained.size > 0us)
+      (is_local ? evidence.local_steps : evidence.remote_steps).push_back(steps.unexplained);
   }
   return evidence;
+}
+
+void TimeService::detect_pause(TimePoint now) {
+  const std::optional<ClockStep> pause = tracker_.detect_pause(collect_pause_evidence(now));
+  if (!pause) return;
+  // The sum of a session that has yet to confirm `pause` is negative until it does.
+  for (auto& [peer, steps] : session_steps_) {
+    if (steps.start_time < pause->time)
+      steps.unexplained = add_clock_steps(steps.unexplained, {.time = pause->time, .size = -pause->size});
+  }
 }
 
 void TimeService::advance(TimePoint now) {
@@ -173,7 +189,7 @@ TimeReference TimeService::get_current_reference(TimePoint now) const {
 
 bool TimeService::update_reference(TimePoint now) {
   const std::optional<ReferenceSnapshot>& snapshot = tracker_.get_snapshot();
-  if (snapshot) tracker_.detect_pause(collect_pause_evidence(now));
+  detect_pause(now);
   StepEvidence evidence;
   if (snapshot && snapshot->step) {
     evidence = mesh_.assess_step(snapshot->source.extrapolate_to(now).make_reference(ReferenceState::kTracking),

@@ -56,6 +56,13 @@ class TimeService {
     TimeSourceState source_state = TimeSourceState::kUnknown;
   };
 
+  // What one session has shown of pauses of the own clock.
+  struct SessionSteps {
+    TimePoint start_time;
+    ClockStep last_step;
+    ClockStep unexplained;  // The sum of its recent steps, less the detected pauses.
+  };
+
   [[nodiscard]] bool has_time_source() const { return source_state_ == TimeSourceState::kPresent; }
   [[nodiscard]] TimeReference get_current_reference(TimePoint now) const;
   // Each returns whether it has changed clock_.
@@ -63,7 +70,8 @@ class TimeService {
   bool update_peer_clocks(TimePoint now);
   void update_deadline_margins();
   void follow_sibling(PeerId sibling);
-  [[nodiscard]] PauseEvidence collect_pause_evidence(TimePoint now) const;
+  PauseEvidence collect_pause_evidence(TimePoint now);
+  void detect_pause(TimePoint now);
   void update_store(TimePoint now);
   void send_clock(TimePoint now, PeerId client);
   void send_report(TimePoint now, PeerId peer, bool is_urgent);
@@ -81,6 +89,7 @@ class TimeService {
   uint32_t conflict_count_ = 0;
   Duration deadline_margin_ = kAsymmetryMargin;
   std::map<PeerId, Recipient> recipients_;
+  std::map<PeerId, SessionSteps> session_steps_;
   std::function<void(ByteSpan)> store_snapshot_;
   TimePoint store_time_ = kDistantPast;
   ReferenceSnapshot stored_snapshot_;

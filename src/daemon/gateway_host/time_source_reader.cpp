@@ -1,9 +1,13 @@
 #include "daemon/gateway_host/time_source_reader.h"
 
 #include <condition_variable>
+#include <ctime>
+#include <fstream>
 #include <mutex>
 #include <utility>
 
+#include "core/clock/reference_snapshot.h"
+#include "core/wire/codec.h"
 #include "platform/files/read_file.h"
 #include "platform/files/sync_file.h"
 #include "platform/log/log.h"
@@ -20,6 +24,34 @@ std::string make_snapshot_header(const TimeSourceConfig& config) {
   return fmt::format("{}{}\n", read_file("/proc/sys/kernel/random/boot_id", kMaxSnapshotFileSize),
                      config.chrony_address ? format_socket_address(*config.chrony_address)
                                            : std::to_string(config.wall_clock_error.value_or(0us).count()));
+}
+
+// By how much a time namespace, as of a container, puts the process clock ahead of the machine's.
+Duration read_time_namespace_offset() {
+  std::ifstream file("/proc/self/timens_offsets");  // Absent if the kernel has no time namespaces.
+  const auto read_offset = [&file] {
+    std::string clock_name;
+    int64_t seconds = 0;
+    int64_t nanoseconds = 0;
+    file >> clock_name >> seconds >> nanoseconds;
+    return std::chrono::seconds(seconds) + Duration(nanoseconds / 1000);
+  };
+  const Duration monotonic_offset = read_offset();
+  const Duration boot_offset = read_offset();
+  if (boot_offset >= monotonic_offset) return boot_offset;
+  // The process clock adds CLOCK_BOOTTIME less CLOCK_MONOTONIC only if that is positive.
+  timespec time{};
+  clock_gettime(CLOCK_BOOTTIME, &time);
+  const Duration boot_time = std::chrono::seconds(time.tv_sec) + Duration(time.tv_nsec / 1000);
+  return boot_offset + std::max<Duration>(0us, read_host_monotonic_clock() - boot_time);
+}
+
+// Empty if `bytes` is no valid snapshot.
+ByteVector shift_snapshot(ByteSpan bytes, Duration clock_offset) {
+  std::optional<ReferenceSnapshot> snapshot = bytes.empty() ? std::nullopt : decode_message<ReferenceSnapshot>(bytes);
+  if (!snapshot || !snapshot->is_valid()) return {};
+  snapshot->shift_clock(clock_offset);
+  return encode_message(*snapshot);
 }
 
 void remove_state_file(const std::filesystem::path& path) {
@@ -86,9 +118,13 @@ void TimeSourceReader::connect_snapshot_file(const std::filesystem::path& path, 
   if (header.empty()) return;
   content.erase(0, content.starts_with(header) ? header.size() : content.size());
   snapshot_writer_.emplace(path);
-  gateway.set_reference_store(read_process_clock(), ByteVector(content.begin(), content.end()),
-                              [this, header](ByteSpan snapshot) {
-                                snapshot_writer_->request_write(header + std::string(snapshot.begin(), snapshot.end()));
+  // The file's times are on the machine's clock.
+  const Duration clock_offset = read_time_namespace_offset();
+  gateway.set_reference_store(read_process_clock(),
+                              shift_snapshot(ByteVector(content.begin(), content.end()), clock_offset),
+                              [this, header, clock_offset](ByteSpan snapshot) {
+                                const ByteVector bytes = shift_snapshot(snapshot, -clock_offset);
+                                snapshot_writer_->request_write(header + std::string(bytes.begin(), bytes.end()));
                               });
 }
 

@@ -185,6 +185,18 @@ TEST_F(PeerClockTest, FollowsAClockStepThatLeavesBothDelaysPositive) {
   }
 }
 
+TEST_F(PeerClockTest, FollowsASecondClockStepBeforeTheFirstIsConfirmed) {
+  outbound_ms_ = inbound_ms_ = 150;
+  run_exchanges(10);
+  for (const double step_s : {0.06, -0.06}) {
+    offset_s_ += step_s;
+    run_exchanges(0.38);
+    offset_s_ += step_s;
+    run_exchanges(3);
+    EXPECT_LT(run_exchanges(20), 1) << step_s;
+  }
+}
+
 TEST_F(PeerClockTest, ErrorBoundCoversTheErrorAndShrinks) {
   outbound_noise_ms_ = inbound_noise_ms_ = 5;
   for (int index = 0; index < 2000; ++index) {

@@ -47,6 +47,19 @@ TEST_F(ReferenceTrackerTest, JumpWithinTheBoundChangesNeitherStateNorSkew) {
   }
 }
 
+TEST_F(ReferenceTrackerTest, RestoredSkewOutlastsASiblingsReportWithoutOne) {
+  run_tracker(10s);
+  source_error_.reset();
+  const ReferenceSnapshot snapshot = tracker_.get_snapshot().value_or(ReferenceSnapshot{});
+  tracker_ = {};
+  tracker_.restore_snapshot(snapshot);
+  run_tracker(5s);
+  tracker_.inherit_reference(get_reference());
+  run_tracker(60s);
+  EXPECT_LT(get_reference().error, 4ms);
+  EXPECT_TRUE(is_true(get_reference()));
+}
+
 TEST_F(ReferenceTrackerTest, HoldsOverUntilARestartedSourceHasConverged) {
   run_tracker(10s);
   source_bound_ = 1s;

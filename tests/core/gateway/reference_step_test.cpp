@@ -37,15 +37,16 @@ class ReferenceStepTest : public testing::Test {
     }
   }
 
-  // The first gateway's clock stands still, and its packets are lost.
-  void pause_clock(Duration duration) {
+  // The gateway's clock stands still, and its packets are lost.
+  void pause_clock(Duration duration, size_t index = 0) {
+    const SocketAddress address = index == 0 ? make_address(0, 0) : make_address(index - 1, 0);
     const auto is_reachable =
-        std::exchange(network_.is_reachable, [](const SocketAddress& source, const SocketAddress& destination) {
-          return source != make_address(0, 0) && destination != make_address(0, 0);
+        std::exchange(network_.is_reachable, [address](const SocketAddress& source, const SocketAddress& destination) {
+          return source != address && destination != address;
         });
     for (; duration > 0us; duration -= 1ms) {
       network_.run_for(1ms);
-      gateways_[0]->clock_offset -= 1ms;
+      gateways_.at(index)->clock_offset -= 1ms;
     }
     network_.is_reachable = is_reachable;
   }
@@ -85,6 +86,39 @@ TEST_F(ReferenceStepTest, SourceThatPausesWithTheMachineIsCorrected) {
   source_errors_[0] = 0ms;
   run_for(1s);
   EXPECT_LT(expect_true_reference(), 2ms);
+}
+
+TEST_F(ReferenceStepTest, TwoPausesAddUp) {
+  for (const bool is_source_paused : {true, false}) {
+    for (const Duration interval : {250ms, 500ms, 1000ms, 2000ms, 4000ms}) {
+      SCOPED_TRACE(testing::Message() << is_source_paused << " " << interval.count());
+      for (const Duration total_pause : {60ms, 120ms}) {
+        pause_clock(60ms);
+        if (is_source_paused) source_errors_[0] = -total_pause;
+        run_for(interval);
+      }
+      run_for(4s);
+      expect_true_reference();
+      source_errors_[0] = 0ms;
+      run_for(12s);
+      ASSERT_LT(expect_true_reference(), 2ms);
+    }
+  }
+}
+
+TEST_F(ReferenceStepTest, PauseWithoutLocalPeersIsCovered) {
+  GatewayNode& node = *gateways_[2];
+  pause_clock(120ms, 2);
+  source_errors_[2] = -120ms;
+  run_for(5s);
+  ScriptedPeer& viewer = network_.connect_peer(node, {Role::kViewer, make_site_name(1), 0, "wall"});
+  run_for(2s);
+  const TimeReference reference =
+      viewer.find_message<GatewayClock>(Topic::kTimeReference).value_or(GatewayClock{}).reference;
+  EXPECT_LE(std::chrono::abs(reference.get_offset(node.get_time()) + node.clock_offset - kEpoch), reference.error);
+  source_errors_[2] = 0ms;
+  run_for(1s);
+  EXPECT_EQ(node.get_status().time.reference_state, ReferenceState::kTracking);
 }
 
 TEST_F(ReferenceStepTest, RebootedGatewayCoversItsSiblingEvenAfterThatStops) {
