@@ -13,3 +13,6 @@ Developers (models) found these. None is fixed.
 - **Firefox waits 8 s** behind a frozen gateway at the same IP address, because it connects to one host at a time.
 - **An application can crash** if it exits between OpenSSL's registration of its exit handler and the library's
   (bug-crash-at-exit-during-create.md). This comes from reading.
+- **The credential of a guest's link without limits** counts as a studio viewer's in a native client.
+- **A replaced gateway** that has been told so still shows "active" in `/healthz` and "on the air" in `air show`.
+- **A browser on a slow link** is not told that the link causes its missing streams or layers.

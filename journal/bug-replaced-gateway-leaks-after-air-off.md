@@ -13,3 +13,5 @@ An `air off` at that process is not confirmed.
 **Not possible.** An older process that reaches no other gateway cannot be told from a stopped one.
 
 **Test.** `StartBarrierTest.AReplacedGatewayServesNobodyUntilItHasThePeersStateAgain`, `GatewayReplacementTest`.
+
+**Expected failure for the open part:** `isolated_replaced_gateway_leaks` in `tests/known_issues`.

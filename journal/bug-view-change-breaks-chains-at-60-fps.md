@@ -19,3 +19,5 @@ second tester showed that two equally distant sites, whose key frames had coinci
 **Open.** With such clock errors, a lower rank stays refused if it is a slower camera, or if a camera ignores requests.
 
 **Test.** `FastStreamsTest`, `FastEntryTest.NewTopRankEntersAndLowerRanksDoNotBreakItsChain`.
+In `tests/known_issues`, `inter_coded_stream_never_enters_at_60_fps` failed before the fix, and
+`slower_camera_never_enters_at_60_fps` is an expected failure.

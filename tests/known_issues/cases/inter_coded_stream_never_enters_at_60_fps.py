@@ -15,4 +15,4 @@ def check_delivery():
     return min(shares) >= 0.9, "90% of the frames of both remote streams", shares
 
 
-run_case(check_delivery, expected_failure="deterministic")
+run_case(check_delivery)
