@@ -216,9 +216,11 @@ TEST_F(TimeTest, PacketsOfARelayProveASiteWithoutADirectLink) {
                 [](const scenario::Link& link) { return link.site_indexes[0] + link.site_indexes[1] == 1; });
   scenario_.viewers.clear();
   add_viewer(scenario_, 0, {"b/0"});
-  run_scenario(14);
-  EXPECT_LE(count_missed_frames("v0", "b/0", 8, 13), 2);
-  EXPECT_TRUE(get_last_timing("v0").is_deadline_verified);
+  for (int index = 0; index < 4; ++index, ++scenario_.seed) {
+    run_scenario(14);
+    EXPECT_LE(count_missed_frames("v0", "b/0", 8, 13), 2);
+    EXPECT_TRUE(get_last_timing("v0").is_deadline_verified);
+  }
 }
 
 TEST_F(TimeTest, CoarseReferencesKeepThePromisesForTriggeredCameras) {

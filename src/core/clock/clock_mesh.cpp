@@ -293,8 +293,7 @@ TimeStatus ClockMesh::get_status(const TimeReference& own_reference, bool has_ti
   return status;
 }
 
-std::vector<PeerClockBound> ClockMesh::list_peer_clocks(const TimeReference& own_reference) const {
-  std::vector<PeerClockBound> bounds;
+std::vector<PeerClockBound> ClockMesh::list_relayed_bounds() const {
   std::map<uint32_t, PeerClockBound> relayed_bounds;
   for (const ClockSession& session : std::views::values(sessions_)) {
     if (!is_remote_with_report(session)) continue;
@@ -305,12 +304,20 @@ std::vector<PeerClockBound> ClockMesh::list_peer_clocks(const TimeReference& own
       PeerClockBound& best = relayed_bounds.try_emplace(bound.clock_id, bound).first->second;
       if (bound.error < best.error) best = bound;
     }
-    if (!session.may_need_proof()) continue;
+  }
+  const auto bounds = std::views::values(relayed_bounds);
+  return {bounds.begin(), bounds.end()};
+}
+
+std::vector<PeerClockBound> ClockMesh::list_peer_clocks(const TimeReference& own_reference) const {
+  std::vector<PeerClockBound> bounds;
+  for (const ClockSession& session : std::views::values(sessions_)) {
+    if (!is_remote_with_report(session) || !session.may_need_proof()) continue;
     const auto references = session.compare_trusted_references(own_reference);
     if (!references || !session.get_estimate().causal_interval.contains(*references))
       bounds.push_back(session.make_bound());
   }
-  std::ranges::copy(std::views::values(relayed_bounds), std::back_inserter(bounds));
+  std::ranges::copy(list_relayed_bounds(), std::back_inserter(bounds));
   return bounds;
 }
 

@@ -46,6 +46,8 @@ class ClockMesh {
   [[nodiscard]] bool has_other_time_source(SiteId site, PeerId peer) const;
   // Of the gateways whose packets prove more than the references, and of those that only a third site reaches.
   [[nodiscard]] std::vector<PeerClockBound> list_peer_clocks(const TimeReference& own_reference) const;
+  // Those of them that a relay has proved, for gateways without a session.
+  [[nodiscard]] std::vector<PeerClockBound> list_relayed_bounds() const;
   // As in ClockDetails.
   [[nodiscard]] std::vector<PeerClockBound> list_relayed_clocks(const ClockSession& receiver) const;
   // As in GatewayClock. Empty without a session to a site with a verifying reference.

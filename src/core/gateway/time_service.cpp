@@ -230,6 +230,11 @@ void TimeService::update_deadline_margins() {
   for (const auto& [site, margin] : deadline_margins_) margins.push_back(margin);
   std::ranges::sort(margins);
   deadline_margin_ = margins.empty() ? kAsymmetryMargin : margins[margins.size() / 2];
+  // It applies to the sites without a session. If a relay's packets prove their times, the error spans two links.
+  for (const PeerClockBound& bound : mesh_.list_relayed_bounds())
+    deadline_margin_ =
+        std::max(deadline_margin_,
+                 std::min(bound.error, clock_.reference.is_trusted() ? clock_.reference.error : kMaxClockError));
 }
 
 void TimeService::send_clock(TimePoint now, PeerId client) {

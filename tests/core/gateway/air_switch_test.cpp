@@ -4,6 +4,8 @@
 
 #include <gmock/gmock.h>
 
+#include <ranges>
+
 #include "core/base/random.h"
 #include "core/gateway/gateway_network.h"
 #include "core/wire/camera_messages.h"
@@ -92,8 +94,8 @@ class AirSwitchTest : public testing::TestWithParam<bool> {
   // Returns whether the command is confirmed. After kSiblingTimeout, only confirmation by remote sites counts.
   bool run_command(size_t gateway_index, bool is_off_air, std::optional<uint16_t> camera_index = {},
                    Duration timeout = kSiblingTimeout) {
-    const auto camera_flags =
-        std::span(is_off_air_at_both_gateways_).subspan(camera_index.value_or(0), camera_index ? 1 : 2);
+    const auto camera_flags = std::span<bool>(is_off_air_at_both_gateways_) |
+                              std::views::drop(camera_index.value_or(0)) | std::views::take(camera_index ? 1 : 2);
     if (!is_off_air) std::ranges::fill(camera_flags, false);
     GatewayNode& node = *gateways_.at(gateway_index);
     AirSwitch& air_switch = node.gateway.get_air_switch();
