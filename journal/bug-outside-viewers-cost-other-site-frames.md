@@ -11,4 +11,5 @@
 - **Cost.** An outside viewer's frames leave no faster than the estimated uplink.
 - **Test.** `OutsideViewerTest.FramesArePacedToTheUplink`.
 - **Second cause.** Pacing alone left 291 of 300 frames at rank 4, because an outside viewer's layer 0 displaced a
-  site's layer 1. Outside viewers' frames now give way first, whatever their layer. That part has no test of its own.
+  site's layer 1. Outside viewers' frames now give way first, except for
+  [layer 0 within their share](bug-outside-viewer-loses-layer-0-share.md). That part has no test of its own.

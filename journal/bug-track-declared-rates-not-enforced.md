@@ -6,5 +6,5 @@
   bit/s.
 - **Cause.** One bucket holds the sum of both rates (`track_publisher.cpp`; `data_messages.cpp`).
 - **Fix.** The publisher has one bucket for each declared rate. Cost: a program that exceeded one rate now gets
-  `VIEWCAST_ERROR_LIMIT`. `replay` raises the declared rates of such a program's recording to their means.
+  `VIEWCAST_ERROR_LIMIT`. `replay` raises the declared rates of such a program's recording as needed.
 - **Test.** `test_each_declared_rate_is_enforced_by_itself`.

@@ -39,10 +39,10 @@ class TrackTest(SiteTestCase):
     def get_connection(self, credential):
         return ["--gateway", self.site.address, "--credential", self.site.get_credential(credential)]
 
-    def start_tone(self):
+    def start_tone(self, *options):
         period = [round(AMPLITUDE * math.sin(2 * math.pi * index / 120)) for index in range(120)]
         (self.site.directory / "tone").write_bytes(array.array("h", period).tobytes() * 400 * TIMEOUT_S)
-        arguments = [*self.get_connection("track-music"), "--input", "tone", "--channels", "1"]
+        arguments = [*self.get_connection("track-music"), "--input", "tone", "--channels", "1", *options]
         return self.site.start_process([EXECUTABLE, "audio", "send", *arguments])
 
     def wait_for_tone(self, *arguments):
@@ -99,6 +99,16 @@ class TrackTest(SiteTestCase):
             with self.subTest(name), self.assertRaises(tracks.LimitError):
                 for _ in range(20):
                     publisher.publish_message(bytes(size))
+
+    def test_audio_declares_the_rate_of_its_rounded_packets(self):
+        self.subscriber.set_subscriptions(["studio/music"])
+        self.start_tone("--kbps", "20", "--packet-ms", "5")
+        message = self.subscriber.wait_for_message(TIMEOUT_S)
+        self.assertEqual(len(message.payload), 13)
+        arguments = ["record", "take.mcap", "--track", "studio/music", "--duration-s", "2"]
+        self.site.start_process([EXECUTABLE, *arguments, *self.get_connection("viewer-lobby")]).process.wait(TIMEOUT_S)
+        recording = (self.site.directory / "take.mcap").read_bytes()
+        self.assertRegex(recording, b"bits_per_second....%d" % (8 * 13 * 201))
 
     def test_a_replaced_publisher_says_so(self):
         older = self.create_client("track-music")

@@ -12,7 +12,9 @@ namespace viewcast {
 class LocalCamera {
  public:
   void set_report(TimePoint now, const CameraReport& report);
-  void record_frame(TimePoint now, const FrameInfo& info, const ForestConfig& config);
+  // Without may_hold_omitted_layers, an omitted layer is withdrawn after the camera timeout, even if it has returned
+  // before.
+  void record_frame(TimePoint now, const FrameInfo& info, const ForestConfig& config, bool may_hold_omitted_layers);
   // After a takeover, the camera counts as connecting, and sends its cached frames again.
   void resume_at(TimePoint now) { alive_time_ = resumption_time_ = now; }
 

@@ -22,8 +22,14 @@ void DataRouter::select_routes(std::span<const DataTrackDescriptor> local_tracks
   for (const DataTrackDescriptor& descriptor : local_tracks) selections[descriptor.get_id()].route = {descriptor};
   for (auto& [track, candidates] : list_candidates(neighbors, deadline)) {
     if (selections.size() == kMaxDataTrackCount) break;
-    if (std::ranges::all_of(candidates, &Candidate::is_indirect)) continue;
-    selections[track] = select_route(std::move(candidates), selections_[track]);
+    const Selection& previous = selections_[track];
+    if (std::ranges::all_of(candidates, &Candidate::is_indirect)) {
+      // An indirect route that already carries the track stays until its parent advertises it as the fastest.
+      const SiteId incumbent = previous.is_indirect ? previous.parent : previous.backup_parent;
+      std::erase_if(candidates, [incumbent](const Candidate& candidate) { return candidate.parent != incumbent; });
+      if (candidates.empty()) continue;
+    }
+    selections[track] = select_route(std::move(candidates), previous);
   }
   selections_ = std::move(selections);
 }
@@ -74,7 +80,8 @@ DataRouter::Candidate DataRouter::find_best_candidate(std::span<const Candidate>
 DataRouter::Selection DataRouter::select_route(std::vector<Candidate> candidates, const Selection& previous) {
   const Candidate best = find_best_candidate(candidates, previous.parent);
   Selection selection{.route = {best.route->descriptor, best.state, best.delay, best.get_path()},
-                      .parent = best.parent};
+                      .parent = best.parent,
+                      .is_indirect = best.is_indirect};
   DataRoute& route = selection.route;
   route.path.push_back(best.parent);
   if (route.path == previous.route.path) route.delay = apply_hysteresis(route.delay, previous.route.delay);

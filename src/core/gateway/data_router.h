@@ -33,6 +33,7 @@ class DataRouter {
     SiteId backup_parent = SiteId::kNone;
     // The backup route continues that of backup_parent, which may then be the same site as `parent`.
     bool is_backup_indirect = false;
+    bool is_indirect = false;  // The route continues the backup route of `parent`, since no other remains.
   };
   using Selections = std::map<DataTrackId, Selection>;
 

@@ -59,12 +59,22 @@ void ViewerForwarder::send_frame(TimePoint now, PeerId viewer, const FramePointe
   const FrameInfo& info = frame->get_info();
   if (!context_.access->may_send(viewer, info)) return;
   const TimePoint deadline = info.capture_time + subscription.deadline;
-  const float priority_factor = context_.access->is_outside(viewer) ? kOutsidePriorityFactor : 1;
+  const bool is_outside = context_.access->is_outside(viewer);
+  const float priority_factor = is_outside ? kOutsidePriorityFactor : 1;
   context_.transport.send_frame(now, viewer, frame,
                                 {.priority = subscription.weight * priority_factor,
                                  .arrival_deadline = deadline,
                                  .arrival_target = deadline,
-                                 .descriptor = context_.get_descriptor(info.track)});
+                                 .descriptor = context_.get_descriptor(info.track),
+                                 .exceeds_outside_share = is_outside && !charge_outside_share(now, info)});
+}
+
+bool ViewerForwarder::charge_outside_share(TimePoint now, const FrameInfo& info) {
+  const BitRate rate = context_.outside_viewer_rate;
+  if (info.track.layer > 0 || rate <= BitRate() || outside_bucket_.get_backlog(now) > context_.config.deadline)
+    return false;
+  outside_bucket_.add_cost(now, rate.get_transfer_time(info.size));
+  return true;
 }
 
 const ViewerForwarder::Subscribers& ViewerForwarder::get_subscribers(StreamId stream) const {

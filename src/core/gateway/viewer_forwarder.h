@@ -6,6 +6,7 @@
 #include <unordered_map>
 #include <vector>
 
+#include "core/base/leaky_bucket.h"
 #include "core/gateway/gateway_context.h"
 
 namespace viewcast {
@@ -37,8 +38,11 @@ class ViewerForwarder {
  private:
   void apply_subscription(TimePoint now, PeerId viewer, const ViewerSubscription& subscription);
   void send_frame(TimePoint now, PeerId viewer, const FramePointer& frame, const ViewerSubscription& subscription);
+  // Returns false, and charges nothing, for an upper layer or while the outside viewers' share is used up.
+  bool charge_outside_share(TimePoint now, const FrameInfo& info);
 
   GatewayContext& context_;
+  LeakyBucket outside_bucket_;
   std::map<PeerId, std::vector<ViewerSubscription>> subscriptions_;
   std::unordered_map<StreamId, Subscribers> subscribers_;  // Of the subscriptions with a layer.
 };

@@ -127,6 +127,7 @@ void ViewerService::poll_viewers(TimePoint now) {
     });
     outside_budget_.emplace(context_.transport.get_uplink_capacity() / wire_overhead, context_.forest->get_tree_nodes(),
                             other_site_count, previous_base_rate);
+    context_.outside_viewer_rate = outside_budget_->entitled_rate;
   }
   for (auto& [peer, viewer] : viewers_) {
     if (viewer.request) poll_viewer(now, peer, viewer, *viewer.request);

@@ -38,7 +38,6 @@ void FrameSender::add_frame(TimePoint now, const FramePointer& frame, const Send
   } else {
     decode_state_.remove_track(frame->get_info().track);
   }
-  transfer->is_for_outside_viewer = path_.is_local() && path_.uses_uplink();
   get_queue().add_transfer(transfer);
   if (path_.is_local()) path_.request_timer(now);
 }

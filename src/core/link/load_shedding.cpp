@@ -94,9 +94,9 @@ Demotion choose_demotion(TimePoint now, std::optional<BitRate> uplink_rate, std:
     }
     const double loss =
         get_expected_value(*transfer, transfer->service_class) - get_expected_value(*transfer, demotion.service_class);
-    // Outside viewers give way before sites, and higher layers before lower ones.
+    // Frames beyond the outside viewers' share give way first, and higher layers before lower ones.
     const std::pair cost(
-        -transfer->frame->get_info().track.layer - (transfer->is_for_outside_viewer ? kMaxLayerCount : 0),
+        -transfer->frame->get_info().track.layer - (options.exceeds_outside_share ? kMaxLayerCount : 0),
         loss / to_seconds(std::min(freed_time, conflict.excess + kArrivalMargin) + 1us));
     if (best.transfer == nullptr || cost < best_cost) std::tie(best, best_cost) = std::pair(demotion, cost);
   }

@@ -34,7 +34,6 @@ struct Transfer {
   SendKey send_key;
   uint64_t sequence = 0;         // The order of entry into the queue, which breaks ties.
   uint32_t keyframe_number = 0;  // Of the key frame that begins the frame's chain; 0 if that is unknown.
-  bool is_for_outside_viewer = false;
   bool precedes_others = false;
   bool is_queued = false;
   bool is_sent = false;  // Every source symbol has left once.
@@ -43,9 +42,9 @@ struct Transfer {
   std::vector<OutgoingSegment> segments;  // Empty until the first symbol leaves.
   size_t pending_bytes = 0;               // Of the pending symbols, on the wire.
 
-  // Layer 0 of a stream that has upper layers. That of an outside viewer must not precede the frames of sites.
+  // Layer 0 of a stream that has upper layers. Beyond the outside viewers' share, it has no precedence.
   [[nodiscard]] bool is_base_layer() const {
-    return frame->get_info().track.layer == 0 && options.descriptor.layer_count > 1 && !is_for_outside_viewer;
+    return frame->get_info().track.layer == 0 && options.descriptor.layer_count > 1 && !options.exceeds_outside_share;
   }
   // A track's descriptor may lag its first delta frames.
   [[nodiscard]] bool is_inter_coded() const {

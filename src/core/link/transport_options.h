@@ -54,6 +54,8 @@ struct SendOptions {
   bool has_inter_coded_upper_layer = false;
   // Tells the peer where to forward the frame. At most kMaxRouteSize bytes.
   ByteVector route;
+  // For a viewer outside the studio, and not within such viewers' share of the uplink. It is dropped before any other.
+  bool exceeds_outside_share = false;
 };
 
 }  // namespace viewcast

@@ -51,14 +51,11 @@ std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan
     ++last_sequence_;
     return std::nullopt;
   }
-  if (message_bucket_.get_backlog(now) > kMaxDataBurst ||
-      !charge_data_bytes(payload_bucket_, now, payload.size(), BitRate::from_bps(descriptor.bits_per_second),
-                         kMaxDataBurst)) {
+  if (!rate_limiter_.charge_message(now, descriptor, payload.size())) {
     return fmt::format("track {}/{} exceeds its bits_per_second = {} or its messages_per_second = {}",
                        descriptor.site_name, descriptor.name, descriptor.bits_per_second,
                        descriptor.messages_per_second);
   }
-  message_bucket_.add_cost(now, Duration(1s) / descriptor.messages_per_second);
   ++last_sequence_;
   const auto fragment_count = static_cast<uint8_t>(count_data_fragments(payload.size()));
   for (uint8_t index = 0; index < fragment_count; ++index) {

@@ -10,6 +10,7 @@
 
 #include "core/wire/data_messages.h"
 #include "sdk/client/publisher_clock.h"
+#include "sdk/client/track_rate_limiter.h"
 
 namespace viewcast {
 
@@ -56,8 +57,7 @@ class TrackPublisher {
   std::optional<Duration> retention_time_;
   uint64_t last_sequence_ = 0;
   uint64_t last_packet_number_ = 0;
-  LeakyBucket payload_bucket_;
-  LeakyBucket message_bucket_;
+  TrackRateLimiter rate_limiter_;
   // These two are bounded by the rate and the deadline.
   std::deque<DataPacket> packets_;
   std::map<uint64_t, SentPacket> sent_packets_;  // By packet number.

@@ -25,9 +25,10 @@ constexpr Duration kMaxLiveBacklog = 2s;
 // The declared rates allow one more packet a second, for a sound card whose clock is fast.
 viewcast_track_client_options make_track_options(const SendOptions& options) {
   const int packets_per_second = (1000 / options.packet_duration_ms) + 1;
+  // Opus rounds a packet to whole bytes.
+  const int packet_size = ((options.kilobits_per_second * options.packet_duration_ms) + 7) / 8;
   return {.format = kOpusFormat,
-          .bits_per_second =
-              static_cast<uint32_t>(options.kilobits_per_second * options.packet_duration_ms * packets_per_second),
+          .bits_per_second = static_cast<uint32_t>(8 * packet_size * packets_per_second),
           .messages_per_second = static_cast<uint32_t>(packets_per_second)};
 }
 

@@ -10,6 +10,7 @@
 
 #include "core/base/error.h"
 #include "core/base/identifiers.h"
+#include "core/wire/data_messages.h"
 #include "viewcast/viewcast.h"
 
 namespace viewcast::recording {
@@ -76,16 +77,27 @@ bool is_track_name(std::string_view name) {
          is_valid_name(name.substr(separator + 1));
 }
 
-void add_message(TrackSummary& summary, const TrackDeclaration& track, size_t size) {
-  ++summary.message_count;
-  summary.byte_count += size;
-  summary.declaration = {
-      .format = summary.message_count == 1 ? track.format : summary.declaration.format,
-      .bits_per_second = std::max(summary.declaration.bits_per_second, track.bits_per_second),
-      .messages_per_second = std::max(summary.declaration.messages_per_second, track.messages_per_second)};
+}  // namespace
+
+void RequiredRate::add_message(double elapsed_s, double cost, uint32_t declared_rate) {
+  rate = std::max<double>(rate, declared_rate);
+  backlog = std::max(backlog - (rate * elapsed_s), 0.0);
+  rate = std::max(rate, backlog / to_seconds(kMaxDataBurst));
+  backlog += cost;
 }
 
-}  // namespace
+void TrackSummary::add_message(const TrackDeclaration& track, uint64_t time_ns, size_t size) {
+  ++message_count;
+  byte_count += size;
+  declaration = {.format = message_count == 1 ? track.format : declaration.format,
+                 .bits_per_second = std::max(declaration.bits_per_second, track.bits_per_second),
+                 .messages_per_second = std::max(declaration.messages_per_second, track.messages_per_second)};
+  const uint64_t elapsed_ns = std::max(time_ns, last_time_ns) - last_time_ns;
+  last_time_ns += elapsed_ns;
+  const double elapsed_s = static_cast<double>(elapsed_ns) / 1e9;
+  message_rate.add_message(elapsed_s, 1, declaration.messages_per_second);
+  bit_rate.add_message(elapsed_s, 8 * static_cast<double>(size), declaration.bits_per_second);
+}
 
 RecordingReader::RecordingReader(std::istream& input, std::string file_name)
     : input_(input), file_name_(std::move(file_name)) {
@@ -314,7 +326,8 @@ RecordingSummary summarize_recording(RecordingReader& reader) {
     end_time_ns = std::max(end_time_ns, frame->instant_time_ns);
     summary.duration_seconds = static_cast<double>(end_time_ns - summary.start_time_ns) / 1e9;
     if (frame->track) {
-      add_message(summary.tracks[std::string(frame->stream_name)], *frame->track, frame->payload.size());
+      summary.tracks[std::string(frame->stream_name)].add_message(*frame->track, frame->instant_time_ns,
+                                                                  frame->payload.size());
       continue;
     }
     summary.first_instant_time_ns = std::min(summary.first_instant_time_ns, frame->instant_time_ns);

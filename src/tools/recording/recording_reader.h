@@ -89,10 +89,23 @@ struct StreamSummary {
   size_t max_layer_count = 1;
 };
 
+// A rate, in messages or bits per second, at which a publisher accepts every message so far.
+struct RequiredRate {
+  void add_message(double elapsed_s, double cost, uint32_t declared_rate);
+
+  double rate = 0;
+  double backlog = 0;
+};
+
 struct TrackSummary {
   uint64_t message_count = 0;
   uint64_t byte_count = 0;
   TrackDeclaration declaration;  // With the first format and the highest rates of the track's publishers.
+  uint64_t last_time_ns = 0;
+  RequiredRate message_rate;
+  RequiredRate bit_rate;
+
+  void add_message(const TrackDeclaration& track, uint64_t time_ns, size_t size);
 };
 
 struct RecordingSummary {

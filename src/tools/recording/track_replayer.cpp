@@ -35,22 +35,19 @@ viewcast_track_client_options make_options(const TrackDeclaration& track) {
 
 }  // namespace
 
-TrackDeclaration make_replay_declaration(const TrackSummary& track, const RecordingSummary& summary) {
-  const double duration_s = summary.duration_seconds + to_seconds(kMaxDataBurst);
-  const auto raise_rate = [duration_s](uint32_t& rate, double total, uint32_t max_rate) {
-    rate = std::max(rate, static_cast<uint32_t>(std::clamp<double>(std::ceil(total / duration_s), 0, max_rate)));
+TrackDeclaration make_replay_declaration(const TrackSummary& track) {
+  const auto round_rate = [](double rate, uint32_t max_rate) {
+    return static_cast<uint32_t>(std::min<double>(std::ceil(rate), max_rate));
   };
-  TrackDeclaration declaration = track.declaration;
-  raise_rate(declaration.messages_per_second, static_cast<double>(track.message_count) - 1, kMaxDataMessagesPerSecond);
-  raise_rate(declaration.bits_per_second, 8 * (static_cast<double>(track.byte_count) - kMaxDataMessageSize),
-             kMaxDataBitsPerSecond);
-  return declaration;
+  return {.format = track.declaration.format,
+          .bits_per_second = round_rate(track.bit_rate.rate, kMaxDataBitsPerSecond),
+          .messages_per_second = round_rate(track.message_rate.rate, kMaxDataMessagesPerSecond)};
 }
 
 TrackReplayer::TrackReplayer(const ReplayOptions& options, const ReplayCamera& track, const RecordingSummary& summary)
     : name_(find_track_name(options, track.stream_name, summary)),
       connection_(make_connection(options, track.credential_path)),
-      declaration_(make_replay_declaration(summary.tracks.at(name_), summary)),
+      declaration_(make_replay_declaration(summary.tracks.at(name_))),
       client_(create_client<TrackClient>(connection_, make_options(declaration_))),
       connection_log_(connection_) {}
 

@@ -10,8 +10,8 @@
 
 namespace viewcast::recording {
 
-// A publisher of 0.3.0 could exceed one of its declared rates, so each is at least the recording's mean.
-TrackDeclaration make_replay_declaration(const TrackSummary& track, const RecordingSummary& summary);
+// A publisher of 0.3.0 could exceed one of its declared rates, so each is raised to what the messages need.
+TrackDeclaration make_replay_declaration(const TrackSummary& track);
 
 class TrackReplayer {
  public:

@@ -86,6 +86,39 @@ TEST_F(OutsideViewerTest, FramesArePacedToTheUplink) {
   EXPECT_EQ(early_count + take_frame_count(), guests_.size());
 }
 
+TEST_F(OutsideViewerTest, Layer0WithinTheShareOutlastsTheUpperLayersOfSites) {
+  const StreamId stream = make_stream(0, 0);
+  ScriptedPeer& camera = network_.connect_peer(node_, {Role::kCamera, "site0"});
+  ScriptedPeer& guest = *guests_[0];
+  ViewRequest request{.view_id = 1, .ranking = {stream}};
+  request.accepts_partial_frames = true;
+  remote_viewer_->send_state(Topic::kViewRequest, request);
+  request.layer_limits = {1};
+  request.deadline = 150ms;
+  guest.send_state(Topic::kViewRequest, request);
+  const auto publish_frames = [&](int frame_count, uint32_t upper_layer_size) {
+    for (int count = 0; count < frame_count; ++count, ++camera.next_frame_number) {
+      const TimePoint now = camera.get_time();
+      for (const uint8_t layer : {0, 1}) {
+        const FrameInfo info{make_track_id(stream, layer), camera.next_frame_number, now,
+                             layer == 0 ? 40'000 : upper_layer_size};
+        camera.transport.send_frame(now, camera.gateway, camera.transport.create_frame(info, {}, ByteVector(info.size)),
+                                    {1, now + 300ms, now + 300ms});
+      }
+      network_.run_for(67ms);
+    }
+  };
+  publish_frames(90, 100'000);
+  network_.run_for(300ms);
+  guest.layer_frame_counts = {};
+  for (int count = 0; count < 5; ++count) {
+    publish_frames(6, 300'000);  // 36 Mbps.
+    publish_frames(24, 60'000);
+  }
+  network_.run_for(300ms);
+  EXPECT_EQ(guest.layer_frame_counts[0], 150);
+}
+
 TEST(OutsideListenerTest, AnIdleShareGivesFourCopiesAgainstLoss) {
   const DataTrackId track = make_data_track_id("site0", "music");
   DataAllocator allocator;
