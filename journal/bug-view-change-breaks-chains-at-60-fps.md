@@ -21,3 +21,7 @@ second tester showed that two equally distant sites, whose key frames had coinci
 **Test.** `FastStreamsTest`, `FastEntryTest.NewTopRankEntersAndLowerRanksDoNotBreakItsChain`.
 In `tests/known_issues`, `inter_coded_stream_never_enters_at_60_fps` failed before the fix, and
 `slower_camera_never_enters_at_60_fps` is an expected failure.
+
+A third tester found that a stream with an intra-coded preview still never entered, and the first case failed 2 of 3
+runs on a loaded machine. Optional layers now count as chains, and each answer's tick corrects the next request. The
+case then passed 5 of 5 runs.

@@ -11,14 +11,9 @@ constexpr int kMaxBurstCount = 6;
 // The interval at which a viewer repeats a track's request. An earlier one could not be sent in time.
 constexpr Duration kRequestLead = 100ms;
 
-bool starts_chain(const PlayoutFrame& frame) {
+bool starts_chains(const StreamBuffer& buffer) {
+  const PlayoutFrame frame = buffer.assemble_head();
   return frame.is_keyframe && std::ranges::all_of(frame.upper_layers, &FrameLayer::is_keyframe);
-}
-
-// From the viewer to the camera.
-Duration estimate_request_delay(const StreamBuffer& buffer) {
-  const TrackBuffer& track = buffer.get_base_track();
-  return std::max(track.get_latency() - track.get_descriptor().publish_delay, 0us);
 }
 
 }  // namespace
@@ -44,13 +39,26 @@ bool KeyframeAligner::check_plan(TimePoint now, const InstantPlan& plan, Playout
     return false;
   }
   for (const PlayoutStream* stream : live_streams) {
-    if (stream->buffer.has_frame_before(plan.tick.end) && starts_chain(*stream->buffer.get_head()))
-      answering_streams_.insert(get_id(stream));
+    const StreamId id = get_id(stream);
+    const bool has_answered =
+        request_times_.contains(id) && stream->buffer.has_frame_before(plan.tick.end) && starts_chains(stream->buffer);
+    // The tick is known only to a whole period, so half of the distance is corrected.
+    if (has_answered && answering_streams_.insert(id).second)
+      delay_corrections_[id] =
+          std::clamp(delay_corrections_[id] + ((age - (settings_.tick_period / 2)) / 2), -kSyncWindow, kSyncWindow);
   }
   is_pausing_ &= std::ranges::none_of(plan.delivered, [&](const PlayoutStream* stream) {
-    return get_id(stream) == top_stream_ && starts_chain(*stream->buffer.get_head());
+    return get_id(stream) == top_stream_ && starts_chains(stream->buffer);
   });
   return is_pausing_;
+}
+
+// From the viewer to the camera's choice of a key frame.
+Duration KeyframeAligner::estimate_request_delay(const StreamBuffer& buffer) const {
+  const TrackBuffer& track = buffer.get_base_track();
+  const auto correction = delay_corrections_.find(buffer.get_stream());
+  return std::max(track.get_latency() - track.get_descriptor().publish_delay, 0us) +
+         (correction == delay_corrections_.end() ? 0us : correction->second);
 }
 
 void KeyframeAligner::start_attempt(TimePoint now, const Tick& tick, PlayoutStreams live_streams) {
@@ -65,6 +73,7 @@ void KeyframeAligner::start_attempt(TimePoint now, const Tick& tick, PlayoutStre
     max_delay = std::max(max_delay, estimate_request_delay(buffer));
   }
   blocked_streams_.clear();
+  std::erase_if(delay_corrections_, [this](const auto& entry) { return !request_times_.contains(entry.first); });
   request_times_.clear();
   if (buffers.empty()) return;
   attempt_limit_.add_cost(now, kAttemptInterval);
@@ -82,10 +91,10 @@ void KeyframeAligner::start_attempt(TimePoint now, const Tick& tick, PlayoutStre
 }
 
 bool KeyframeAligner::is_request_allowed(TimePoint now, StreamId stream) const {
-  // Without instants, nothing blocks a stream.
-  if (blocked_streams_.contains(stream) && now < plan_time_ + kAbsenceHoldTime) return false;
   const auto entry = request_times_.find(stream);
-  return entry == request_times_.end() || now >= entry->second;
+  if (entry != request_times_.end() && now < entry->second + kSyncWindow) return now >= entry->second;
+  // Without instants, nothing blocks a stream.
+  return !blocked_streams_.contains(stream) || now >= plan_time_ + kAbsenceHoldTime;
 }
 
 TimePoint KeyframeAligner::get_next_request_time(TimePoint now) const {

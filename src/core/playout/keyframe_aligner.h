@@ -24,11 +24,13 @@ class KeyframeAligner {
   [[nodiscard]] TimePoint get_next_request_time(TimePoint now) const;
 
  private:
+  [[nodiscard]] Duration estimate_request_delay(const StreamBuffer& buffer) const;
   void start_attempt(TimePoint now, const Tick& tick, PlayoutStreams live_streams);
 
   const PlayoutSettings& settings_;
   std::set<StreamId> blocked_streams_;  // These wait for the next attempt.
   TimePoint plan_time_ = kDistantPast;
+  std::map<StreamId, Duration> delay_corrections_;  // Learned from the ticks of earlier answers.
   LeakyBucket attempt_limit_;
   // Of the last attempt.
   std::map<StreamId, TimePoint> request_times_;
