@@ -9,3 +9,7 @@
   announce. Records never expire, and restarted gateways pull them again.
 - **Fix.** None yet.
 - **Test.** `tests/known_issues/cases/removed_site_stays_in_space.py`, an expected failure.
+- **Attempt.** [This patch](bug-removed-site-stays-in-space.patch) passes this case and `dead_site_stays_in_layout`. Its
+  larger site record shifts simulated timing, and schedule 346 then fails `liveness.quality`, so it is not applied. There,
+  two rigs are 20.7 ms apart, and their clock error rises from 11.4 to 13.8 ms at 2.6 s and decays over 10 s. The
+  gateways' sessions and votes do not cause that; the session of the camera that was replaced at 1.2 s is the next suspect.
