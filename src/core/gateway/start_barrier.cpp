@@ -10,8 +10,11 @@ void StartBarrier::advance(TimePoint now) {
   report_.site_count = directory_.get_entries().size();
   if (report_.awaits_revocations || report_.awaits_air_state) update_waits(now);
   report_.has_heard_every_site &= now < start_time_ + kAirStateTimeout;
-  air_switch_.set_start_report(now, report_);
   update_replacement();
+  // A replaced gateway's state may be stale, so it reports the waits of a starting one.
+  const StartReport waiting_report{
+      .awaits_peers = true, .revocation_version = report_.revocation_version, .site_count = report_.site_count};
+  air_switch_.set_start_report(now, is_replaced() ? waiting_report : report_);
   air_switch_.set_replaced(is_replaced());
 }
 
@@ -24,7 +27,8 @@ void StartBarrier::update_replacement() {
   }
   if (!is_replaced()) return;
   const auto is_current = [&](const auto& answer) {
-    return answer.first > last_peer_before_notice_ && answer.second.revocation_version <= report_.revocation_version;
+    return answer.first > last_peer_before_notice_ && !answer.second.awaits_peers &&
+           answer.second.revocation_version <= report_.revocation_version;
   };
   if (std::ranges::any_of(air_switch_.list_start_reports(), is_current)) last_peer_before_notice_.reset();
 }

@@ -11,7 +11,7 @@
 // revocations and the sites that it announces, because those arrive in other messages.
 //
 // The peers refuse a gateway that a newer process has replaced, so it misses their commands. After each notice of that,
-// it waits again, without a timeout, until a gateway has accepted a new session and has answered.
+// it waits again, without a timeout, for the answer in a new session of a gateway that does not itself await its peers.
 #pragma once
 
 #include "core/gateway/air_switch.h"

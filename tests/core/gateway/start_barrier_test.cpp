@@ -138,6 +138,28 @@ TEST_F(StartBarrierTest, AReplacedGatewayServesNobodyUntilItHasThePeersStateAgai
   EXPECT_TRUE(guest_->frame_counts.empty());
 }
 
+TEST_F(StartBarrierTest, ReplacedGatewaysDoNotReopenEachOther) {
+  start_studio();
+  ScriptedPeer& observer = network_.connect_peer(*studio_, {.site_name = "site3"});
+  observer.transport.set_heartbeat_interval(observer.gateway, 50ms);
+  publish_frames(6s);
+  ASSERT_FALSE(guest_->frame_counts.empty());
+  network_.start_gateway(0, config_, /*node_index=*/5);
+  network_.run_for(2s);
+  silent_site_indexes_ = {1, 2};  // No further notice closes the gateway again.
+  network_.run_for(8s);
+  const StartReport replaced_report = observer.find_message<AirLedgers>(Topic::kAirLedgers).value().start_report;
+  ScriptedPeer& peer = network_.connect_peer(*studio_, {.site_name = "site4"});
+  peer.transport.set_heartbeat_interval(peer.gateway, 50ms);
+  for (const bool is_peer_replaced : {true, false}) {
+    peer.send_state(Topic::kAirLedgers, AirLedgers{.start_report = is_peer_replaced ? replaced_report : StartReport{}});
+    network_.run_for(1s);
+    request_views();
+    publish_frames(2s);
+    EXPECT_EQ(guest_->frame_counts.empty(), is_peer_replaced);
+  }
+}
+
 TEST_F(StartBarrierTest, ASiteWithoutPeersWaitsForItsSibling) {
   config_ = make_config(0, 0, 2);
   config_.public_addresses.clear();
