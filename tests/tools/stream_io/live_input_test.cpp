@@ -159,6 +159,28 @@ TEST(CaptureTimeEstimatorTest, FollowsASourceThatPausesOrIsSlowerThanItsTimestam
   }
 }
 
+TEST(CaptureTimeEstimatorTest, FollowsASourceThatIsFasterThanItsTimestampsAcrossPauses) {
+  for (const Duration period : {16ms, 33ms, 37ms}) {
+    CaptureTimeEstimator estimator(0ms);
+    TimePoint arrival_time;
+    for (int index = 0; index < 200; ++index) {
+      const bool has_paused = index == 100 || index == 110;
+      arrival_time += has_paused ? 2s : period;
+      const Duration age = arrival_time - estimator.estimate_capture_time(arrival_time, index * 40ms);
+      ASSERT_EQ(age > 0ms, has_paused) << index;
+    }
+  }
+}
+
+TEST(CaptureTimeEstimatorTest, StalledFramesOfASourceThatIsFasterThanItsTimestampsKeepTheirAge) {
+  CaptureTimeEstimator estimator(0ms);
+  for (int index = 0; index < 300; ++index) {
+    const TimePoint capture_time(index * 33ms);
+    const Duration lag = index < 100 ? 0ms : std::max(0ms, 1s - ((index - 100) * 10ms));
+    ASSERT_LT(abs(estimator.estimate_capture_time(capture_time + lag, index * 40ms) - capture_time), 10ms) << index;
+  }
+}
+
 TEST(CaptureTimeEstimatorTest, FramesBehindAStalledPipeKeepTheirAge) {
   CaptureTimeEstimator estimator(0ms);
   for (int index = 0; index < 50; ++index) {
