@@ -25,3 +25,6 @@ In `tests/known_issues`, `inter_coded_stream_never_enters_at_60_fps` failed befo
 A third tester found that a stream with an intra-coded preview still never entered, and the first case failed 2 of 3
 runs on a loaded machine. Optional layers now count as chains, and each answer's tick corrects the next request. The
 case then passed 5 of 5 runs.
+
+**Also open.** With 20 ms of asymmetry on a route, a lower rank gets no frame on 4 of 16 simulator seeds. The cause is
+not traced. `asymmetric_route_blocks_entry_at_60_fps` is its expected failure.

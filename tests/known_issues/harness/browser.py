@@ -4,7 +4,6 @@ import json
 import os
 import shutil
 import subprocess
-import time
 
 from harness.case import (
     BUILD_DIRECTORY,
@@ -30,13 +29,6 @@ from harness.loopback_space import (
 
 HTTP_PORT = 8400
 STUDIO_URL = f"http://127.0.0.1:{HTTP_PORT}"
-# Ranks `streams`, and records the layer count of each frame of the first one.
-RECORDING_VIEWER = """async (streams) => {
-  const { Viewer } = await import("/viewcast.js");
-  globalThis.layerCounts = [];
-  const onEvent = ({ frames }) => frames?.[0].stream === streams[0] && layerCounts.push(frames[0].layers.length);
-  (await Viewer.connect({ urls: [location.origin], acceptsPartialFrames: true, onEvent })).setRanking(streams);
-}"""
 
 
 def start_studio(camera_count=2, image_height=120, deadline_ms=2000):
@@ -75,18 +67,3 @@ class Page:
         line = self._driver.stdout.readline()
         require_condition(line, f"page.{name}{arguments} failed")
         return json.loads(line)
-
-    def wait_for_figure(self):
-        self.call_method("waitForSelector", '[aria-label="Stages in view: a"]')
-
-    def read_notice(self):
-        return self.call_method("textContent", "#notice")
-
-    def start_recording_viewer(self, streams):
-        self.call_method("evaluate", f"({RECORDING_VIEWER})({json.dumps(streams)})")
-        wait_for_precondition(lambda: self.record_layer_counts(1), f"frames of {streams[0]} in the browser")
-
-    def record_layer_counts(self, duration_s):
-        self.call_method("evaluate", "layerCounts.length = 0")
-        time.sleep(duration_s)
-        return self.call_method("evaluate", "layerCounts")

@@ -103,13 +103,3 @@ class SubscriberLog:
     def _record_messages(self):
         for message in self.client:
             self.messages[message.track].append((time.monotonic(), message.epoch, message.sequence))
-
-    def count_messages(self, track, duration_s):
-        start_time = time.monotonic() - duration_s
-        return sum(message[0] >= start_time for message in self.messages[track][:])
-
-    def count_losses(self, track, start_time):
-        pairs = itertools.pairwise(self.messages[track][:])
-        return sum(
-            second[2] - first[2] - 1 for first, second in pairs if second[0] >= start_time and first[1] == second[1]
-        )

@@ -1,12 +1,10 @@
 """Gateways with hand-written files on the loopback interface."""
 
 import math
-import struct
-import sys
 from pathlib import Path
 
 import viewcast
-from harness.case import HARNESS_DIRECTORY, VIEWCAST, run_viewcast, start_process
+from harness.case import VIEWCAST, run_viewcast, start_process
 from harness.clients import make_camera_command
 
 GATEWAY_ADDRESS = "127.0.0.1:7400"
@@ -67,16 +65,3 @@ def start_file_camera(index):
     """Starts a camera of the site of start_single_site."""
     command = make_camera_command(get_credential("a", f"camera-{index}"), [GATEWAY_ADDRESS], 2000)
     return start_process(command, "camera.log")
-
-
-def start_tone_sender():
-    """Publishes a tone of 40 s as the track a/music of start_single_site."""
-    period = b"".join(struct.pack("<h", int(8000 * math.sin(index * math.tau / 60))) * 2 for index in range(60))
-    Path("tone.raw").write_bytes(period * (40 * 48_000 // 60))
-    command = [VIEWCAST, "audio", "send", *get_connection_options("a", "track-music"), "--input", "tone.raw"]
-    return start_process(command, "send.log")
-
-
-def start_delay_proxy(listen_port, target_port, delay_ms):
-    command = [sys.executable, HARNESS_DIRECTORY / "delay_proxy.py", listen_port, target_port, delay_ms]
-    return start_process(command, "proxy.log")

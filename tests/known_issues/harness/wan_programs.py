@@ -16,7 +16,6 @@ import time
 
 import viewcast
 from harness.case import start_thread
-from viewcast.tracks import LimitError, TrackClient
 
 
 @dataclasses.dataclass
@@ -74,19 +73,6 @@ def publish_frames(gateways, credentials, frames_per_second=15, **initial_option
         start_thread(run_camera, credential)
     for line in sys.stdin:
         options = dataclasses.replace(options, **json.loads(line))
-
-
-def publish_messages(gateways, credential, messages_per_second, message_size=100):
-    bits_per_second = messages_per_second * message_size * 8
-    client = TrackClient(gateways, credential, bits_per_second=bits_per_second, messages_per_second=messages_per_second)
-    send_time = time.monotonic()
-    while True:
-        send_time = max(send_time + 1 / messages_per_second, time.monotonic() - 0.1)
-        time.sleep(max(0, send_time - time.monotonic()))
-        try:
-            client.publish_message(bytes(message_size))
-        except LimitError as error:
-            print(error, flush=True)
 
 
 def forward_packets(tun):

@@ -119,14 +119,6 @@ class WanSpace:
         process.send_signal(signal_number)
         process.wait()
 
-    def pause_process(self, name, duration_s):
-        self.processes[name].send_signal(signal.SIGSTOP)
-        time.sleep(duration_s)
-        self.processes[name].send_signal(signal.SIGCONT)
-
-    def list_exited_processes(self):
-        return {name: process.returncode for name, process in self.processes.items() if process.poll() is not None}
-
     def read_page(self, site, index, path):
         opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
         with opener.open(f"http://127.0.0.1:{self.get_http_port(site, index)}{path}", timeout=3) as response:
@@ -134,22 +126,6 @@ class WanSpace:
 
     def list_problem_kinds(self, site, index=0):
         return [problem["kind"] for problem in json.loads(self.read_page(site, index, "/api/space"))["problems"]]
-
-    def forward_http_port(self, site):
-        """Returns a loopback URL whose connections reach gateway 0 of `site` over its link to the site None."""
-        require_feature("nftables", "nft", "list", "ruleset")
-        Path("/proc/sys/net/ipv4/conf/wan/route_localnet").write_text("1")
-        port = self.get_http_port(site, 0)
-        rules = {
-            "output": f"ip daddr 127.0.0.1 tcp dport {port} dnat to 10.2.{self.sites[site]['number']}.1",
-            "postrouting": f"oifname wan tcp dport {port} snat to 10.1.0.1",
-            "prerouting": f"iifname wan tcp dport {port} dnat to 127.0.0.1",
-        }
-        chains = "".join(
-            f"chain {hook} {{ type nat hook {hook} priority 0; {rule}; }};" for hook, rule in rules.items()
-        )
-        run_command("nft", f"table ip forwarding {{ {chains} }}")
-        return f"http://127.0.0.1:{port}"
 
     def is_active(self, site, index):
         try:
@@ -203,11 +179,6 @@ class WanSpace:
         """Returns a flag for each layer of each frame that the cameras of `site` captured since `start_time`."""
         records = map(json.loads, Path(f"{site}-cameras.log").read_text().split("\n")[:-1])
         return [requests for capture_time, requests in records if capture_time >= start_time]
-
-    def start_track(self, site, name, **options):
-        """`options` are those of publish_messages."""
-        connection = {"gateways": self.get_addresses(site), "credential": self.get_credential("track", site, name)}
-        self._start_program(f"{site}-{name}", "publish_messages", connection | options)
 
     def open_viewer(self, site, ranking=None, gateways=None, **options):
         credential = self.get_credential("viewer", site, "display")
