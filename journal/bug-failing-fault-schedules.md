@@ -7,5 +7,7 @@
   overstate their synchronization or deliver a late frame.
 - **Cause.** Not traced for each file. Stale capacity estimates, and probably the auction's hysteresis, keep the quality
   low ([fault search](fault-search.md)).
-- **Fix.** None yet.
+- **Fix.** The three with false times are fixed. After the fixes of 0.4.0, 17 of these 48 files fail, and 29 of the 10,000
+  seeds from 91000000. Two of those, 91000562 and 91003766, name `last_hop_full` for a viewer without a shaped last
+  hop; the sharing of a full last hop is the suspect.
 - **Test.** `tests/known_issues/schedules/`, expected failures.

@@ -1,0 +1,14 @@
+# What the fixes of 0.4.0 cost
+
+Three alternating runs of e491e8a (0.3.0) and c07a8fb on an idle virtual machine with 32 cores. The scenarios ran on the
+testbed at the full rate, one file each, without a violation. Each cell has the median, and the worst run in parentheses.
+
+| | 0.3.0 | c07a8fb |
+| --- | --- | --- |
+| `studio_day`, `view_quality` | 0.634 (0.632) | 0.634 (0.631) |
+| `studio_day`, `view_coverage` | 0.995 (0.994) | 0.995 (0.994) |
+| `gateway_crash`, longest blank in ms | 407 (475) | 423 (474) |
+| `relay_viewcast --variant remote`, Gbit per CPU-second, fan-out 1 | 5.0 (4.4) | 5.4 (5.2) |
+| The same, fan-out 4 | 8.6 (8.0) | 10.6 (7.6) |
+
+The ranges overlap in every row. The costs of single fixes are in their `bug-*` files.
