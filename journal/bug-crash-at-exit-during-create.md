@@ -11,5 +11,7 @@
   of a client's thread calls OpenSSL too. It now happens under a guard, or never (`exit_client.c`).
   1 of 6,000 remained until the creating thread also freed its OpenSSL state under a guard; then 0 of 8,400. These two
   causes come from reading, not from a backtrace.
-- **Test:** `tests/sdk/test_host_process.py`, with `exit_during_initialization.c`.
-- **Remaining:** The two registrations are not atomic, so an exit between them is unguarded.
+- **Third cause:** The two registrations are not atomic, so an exit between them was unguarded. The wait is now also
+  registered with `OPENSSL_atexit`, before OpenSSL registers anything, and a failed initialization invalidates the guard.
+  The C library's handler stays, because OpenSSL already fails some calls while it runs its own handlers.
+- **Tests:** `tests/sdk/test_host_process.py`, with `exit_during_initialization.c` and `exit_during_registration.c`.

@@ -28,6 +28,10 @@ class HostProcessTest(SiteTestCase):
         program = self.build_program("exit_during_initialization")
         run_program(program, self.site.address, self.site.get_credential("viewer-lobby"))
 
+    def test_a_program_exits_just_as_openssl_has_registered_its_exit_handler(self):
+        program = self.build_program("exit_during_registration")
+        run_program(program, self.site.address, self.site.get_credential("viewer-lobby"))
+
     def test_a_program_exits_at_any_point_of_the_handshake(self):
         program = self.build_program("exit_client")
         for delay_us in range(0, 4000, 100):

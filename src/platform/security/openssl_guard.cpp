@@ -26,18 +26,20 @@ bool acquire_guard() {
   ++guard_count;
   if (is_exiting) return false;
   // Exit handlers run in the reverse order of their registration. Any nonzero option registers OpenSSL's, and this one
-  // does almost nothing else, so the slow initialization follows both registrations.
-  [[maybe_unused]] static const bool is_registered =
-      OPENSSL_init_crypto(OPENSSL_INIT_ASYNC, nullptr) == 1 && std::atexit(wait_for_guards) == 0;
-  if (is_exiting) return false;
-  [[maybe_unused]] static const bool is_initialized = OPENSSL_init_ssl(0, nullptr) == 1;
-  return !is_exiting;
+  // does almost nothing else, so the slow initialization follows both registrations. If the process exits between the
+  // two, OpenSSL's handler calls wait_for_guards before it frees anything, and fails every initialization meanwhile.
+  static const bool is_registered = OPENSSL_atexit(wait_for_guards) == 1 &&
+                                    OPENSSL_init_crypto(OPENSSL_INIT_ASYNC, nullptr) == 1 &&
+                                    std::atexit(wait_for_guards) == 0;
+  if (!is_registered || is_exiting) return false;
+  static const bool is_initialized = OPENSSL_init_ssl(0, nullptr) == 1;
+  return is_initialized && !is_exiting;
 }
 
 }  // namespace
 
 OpenSslGuard::OpenSslGuard() : OpenSslGuard(std::nothrow) {
-  if (!is_valid_) throw std::runtime_error("OpenSSL is unavailable, because the process is exiting");
+  if (!is_valid_) throw std::runtime_error("OpenSSL is unavailable, because the process is exiting or its initialization failed");
 }
 
 OpenSslGuard::OpenSslGuard(std::nothrow_t /*tag*/) noexcept : is_valid_(acquire_guard()) {}
