@@ -6,7 +6,9 @@ an expired guest who was added to `viewers` got the expired credential without a
 
 **Cause.** The space file has no limits, and `bundle` ignored those in the ledger.
 
-**Fix.** A renewal keeps the last credential's limits. `bundle` never widens access by itself: for a member with an
-expiry it prints the commands that lift it.
+**Fix.** A renewal keeps the last credential's limits. The first fix only printed the commands that lift an expiry, and
+still bundled a useless credential. Now a listed viewer whose credential has expired gets a new one with the same sites
+and no expiry, and the old one is revoked. Whoever holds only the old one gains nothing.
 
-**Test.** `RestoredSpaceTest.ARenewalKeepsLimitsThatTheLedgerFileOmits`.
+**Tests.** `RestoredSpaceTest.ARenewalKeepsLimitsThatTheLedgerFileOmits` and
+`RestoredSpaceTest.AListedViewerWhoseCredentialHasExpiredGetsOneWithoutExpiry`.

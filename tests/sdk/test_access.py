@@ -1,5 +1,6 @@
 """Access that ends on a real gateway: rotated tokens and certificates, and guests' limits, expiry and links."""
 
+import base64
 import collections
 import datetime
 import http.client
@@ -113,6 +114,40 @@ class AccessTest(unittest.TestCase):
         self.assertEqual(self.get_http_status("/api/air/on", token, "PUT"), 403)
         self.assertEqual(self.get_http_status("/api/viewer", token[:-8]), 401)
         self.site.run_command("credential", "revoke", "space", "viewer", "studio/guest")
+        self.wait_for_close(connection)
+        self.assertEqual(self.get_http_status("/api/viewer", token), 401)
+
+    def test_the_credential_in_any_link_is_a_guests_and_ends_with_its_member(self):
+        token = self.issue_guest_token("visitor")
+        content = base64.urlsafe_b64decode(token.removeprefix("guest."))
+        key = bytes.fromhex("302e020100300506032b657004220420") + content[:32]  # PKCS #8, as in RFC 8410.
+        certificate = content[32 : 36 + int.from_bytes(content[34:36])]
+        member_text = Path(self.site.get_credential("viewer-visitor")).read_text()
+        path = self.key_directory / "extracted.pem"
+        path.touch(mode=0o600)
+        path.write_text(
+            ssl.DER_cert_to_PEM_cert(key).replace("CERTIFICATE", "PRIVATE KEY")
+            + ssl.DER_cert_to_PEM_cert(certificate)
+            + member_text[member_text.rindex("-----BEGIN CERTIFICATE") :]
+        )
+        connection = self.open_viewer_socket(token)
+        url, options = f"https://127.0.0.1:{self.port}", ("--token-file", self.key_directory / "token_file")
+        self.site.run_command("air", "off", url, *options, "--ca-file", self.key_directory / "tls_certificate")
+        camera = self.enterContext(viewcast.Publisher([self.site.address], self.site.get_credential("camera-0")))
+        viewer = self.enterContext(viewcast.Viewer([self.site.address], path))
+        viewer.set_ranking(["studio/0"])
+        causes = []
+
+        def is_refused():
+            camera.publish_frame(b"hidden", capture_time_us=camera.get_time_us(), is_keyframe=True)
+            for event in iter(viewer.poll_event, None):
+                self.assertNotIsInstance(event, viewcast.Instant)
+                if isinstance(event, viewcast.StreamStatus) and event.detail:
+                    causes.append(event.detail.cause)
+            return viewcast.Cause.OFF_AIR in causes
+
+        wait_until(is_refused, lambda: causes)
+        self.site.run_command("credential", "revoke", "space", "viewer", "studio/visitor")
         self.wait_for_close(connection)
         self.assertEqual(self.get_http_status("/api/viewer", token), 401)
 

@@ -51,14 +51,14 @@ std::string Authority::format_pem() const {
   return format_pem_bundle(*key_material_->private_key, {key_material_->certificate.get()});
 }
 
-Credential Authority::issue_credential(const Identity& identity) const {
+Credential Authority::issue_credential(const Identity& identity, std::optional<CredentialSerial> serial) const {
   check_name("site name", identity.site_name);
   if (identity.role == Role::kViewer) check_name("viewer name", identity.viewer_name);
   if (identity.role == Role::kTrack) check_name("track name", identity.viewer_name);
   check_limits(identity);
   const OpenSslPointer<EVP_PKEY> private_key = generate_signing_key();
   const OpenSslPointer<X509> certificate =
-      create_member_certificate(identity, *private_key, *key_material_->certificate, *key_material_->private_key);
+      create_member_certificate(identity, *private_key, *key_material_->certificate, *key_material_->private_key, serial);
   return Credential::parse_pem(format_pem_bundle(*private_key, {certificate.get(), key_material_->certificate.get()}),
                                format_identity(identity));
 }

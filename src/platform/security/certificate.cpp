@@ -45,13 +45,16 @@ void add_extension(X509& certificate, const X509& issuer, int extension_id, cons
   check_openssl(X509_add_ext(&certificate, extension.get(), -1) == 1);
 }
 
-OpenSslPointer<X509> create_unsigned_certificate(EVP_PKEY& key) {
-  uint64_t serial = 0;
-  check_openssl(RAND_bytes(reinterpret_cast<uint8_t*>(&serial), sizeof(serial)) == 1);
-  serial = (serial >> 2) | (uint64_t{1} << 62);  // Always 8 bytes in DER, so that flights have fixed sizes.
+CredentialSerial generate_serial() {
+  uint64_t bits = 0;
+  check_openssl(RAND_bytes(reinterpret_cast<uint8_t*>(&bits), sizeof(bits)) == 1);
+  return CredentialSerial{(bits >> 2) | (uint64_t{1} << 62)};  // Always 8 bytes in DER, so flights have fixed sizes.
+}
+
+OpenSslPointer<X509> create_unsigned_certificate(EVP_PKEY& key, CredentialSerial serial) {
   auto certificate = adopt_object(X509_new());
   check_openssl(X509_set_version(certificate.get(), X509_VERSION_3) == 1 &&
-                ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), serial) == 1 &&
+                ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate.get()), static_cast<uint64_t>(serial)) == 1 &&
                 X509_set1_notBefore(certificate.get(), make_validity_start().get()) == 1 &&
                 X509_set1_notAfter(certificate.get(), make_time(kNoExpiry).get()) == 1 &&
                 X509_set_pubkey(certificate.get(), &key) == 1);
@@ -117,7 +120,7 @@ OpenSslPointer<ASN1_TIME> make_validity_start() {
 }
 
 OpenSslPointer<X509> create_authority_certificate(std::string_view space_name, EVP_PKEY& authority_key) {
-  auto certificate = create_unsigned_certificate(authority_key);
+  auto certificate = create_unsigned_certificate(authority_key, generate_serial());
   add_subject_field(*certificate, NID_commonName, space_name);
   add_extension(*certificate, *certificate, NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
   add_extension(*certificate, *certificate, NID_key_usage, "critical,keyCertSign,cRLSign");
@@ -127,8 +130,8 @@ OpenSslPointer<X509> create_authority_certificate(std::string_view space_name, E
 }
 
 OpenSslPointer<X509> create_member_certificate(const Identity& identity, EVP_PKEY& member_key,
-                                               const X509& authority_certificate, EVP_PKEY& authority_key) {
-  auto certificate = create_unsigned_certificate(member_key);
+                                               const X509& authority_certificate, EVP_PKEY& authority_key, std::optional<CredentialSerial> serial) {
+  auto certificate = create_unsigned_certificate(member_key, serial.value_or(generate_serial()));
   add_subject_field(*certificate, NID_organizationName, identity.site_name);
   add_subject_field(*certificate, NID_organizationalUnitName, format_role(identity.role));
   add_subject_field(*certificate, NID_commonName,

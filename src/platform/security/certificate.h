@@ -22,8 +22,10 @@ struct Credential::KeyMaterial {
 
 OpenSslPointer<EVP_PKEY> generate_signing_key();
 OpenSslPointer<X509> create_authority_certificate(std::string_view space_name, EVP_PKEY& authority_key);
+// Without `serial`, the certificate has a random one.
 OpenSslPointer<X509> create_member_certificate(const Identity& identity, EVP_PKEY& member_key,
-                                               const X509& authority_certificate, EVP_PKEY& authority_key);
+                                               const X509& authority_certificate, EVP_PKEY& authority_key,
+                                               std::optional<CredentialSerial> serial = {});
 // The start of the validity of every certificate and revocation list.
 OpenSslPointer<ASN1_TIME> make_validity_start();
 

@@ -113,6 +113,20 @@ void list_credentials(const CredentialOptions& options) {
   }
 }
 
+// A link reveals its credential, and one without limits would count as a studio's own in a native client.
+Credential make_guest_credential(const Credential& viewer, const std::filesystem::path& credential_path) {
+  if (viewer.get_identity().limits != ViewerLimits{}) return viewer;
+  const std::filesystem::path space_path =
+      std::filesystem::canonical(credential_path).parent_path().parent_path().parent_path();
+  if (!SpaceDirectory::has_space(space_path)) {
+    throw InputError(fmt::format(
+        "{}: the link for a credential without --sites or --expires needs the space's authority; name the file in "
+        "SPACE/credentials/{}/",
+        credential_path.string(), viewer.get_identity().site_name));
+  }
+  return SpaceDirectory::open_space(space_path).derive_guest_credential(viewer);
+}
+
 void print_link(const std::string& credential_path, const std::string& url) {
   const Credential credential = Credential::load_file(credential_path);
   if (credential.get_identity().role != Role::kViewer) {
@@ -121,7 +135,7 @@ void print_link(const std::string& credential_path, const std::string& url) {
   }
   const std::optional<Origin> origin = parse_origin(url);
   if (!origin) throw InputError(fmt::format("URL \"{}\" is not http://HOST:PORT or https://HOST:PORT", url));
-  fmt::print("{}/#token={}\n", origin->format_url(), format_guest_token(credential));
+  fmt::print("{}/#token={}\n", origin->format_url(), format_guest_token(make_guest_credential(credential, credential_path)));
 }
 
 void add_commands(CLI::App& application) {

@@ -38,17 +38,28 @@ void issue_missing_credentials(const SpaceFile& space, SpaceDirectory& directory
     last_limits[credential.identity] = credential.identity.limits;
   }
   std::vector<Identity> new_members;
+  std::vector<Identity> expired_members;
   for (Identity member : list_members(space)) {
     // The space file states no limits, so a renewal keeps those of the member's last credential.
     const auto valid_credential = unlisted.extract(member);
     member.limits = valid_credential ? valid_credential.key().limits : last_limits[member];
-    if (!valid_credential) new_members.push_back(member);
+    const bool is_expired = member.limits.is_expired(read_wall_time());
+    if (is_expired) {
+      member.limits.expiry_time.reset();
+      if (valid_credential) expired_members.push_back(member);
+      report.warnings.push_back(
+          fmt::format("the credential of {} has expired; since the space file lists it, its bundle has a new one that "
+                      "does not expire",
+                      format_identity(member)));
+    }
+    if (!valid_credential || is_expired) new_members.push_back(member);
     if (!member.limits.expiry_time) continue;
     report.warnings.push_back(
         fmt::format("the access of {0} ends at {1}; to lift that limit, run: {2} && viewcast credential issue {3} {0}",
                     format_identity(member), format_utc_time(*member.limits.expiry_time),
                     directory.format_revoke_command(member), directory.get_revocation_path().parent_path().string()));
   }
+  if (!expired_members.empty()) directory.revoke_members(expired_members);
   if (!new_members.empty()) directory.issue_credentials(new_members);
   report.issued_credential_count = new_members.size();
   for (const auto& [identity, serial] : unlisted) {
@@ -78,6 +89,21 @@ void recover_tokens(const std::map<std::string, std::string>& bundled_tokens, co
       continue;
     fs::remove(path);
     if (!history.has_replaced_token(site_name, bundled_token)) write_private_file(path, bundled_token);
+  }
+}
+
+// Without bundles, nothing shows whether a token from a backup has been replaced since.
+void remove_unconfirmed_tokens(const SpaceFile& space, const std::map<std::string, std::string>& bundled_tokens,
+                               const SpaceDirectory& directory, BundleReport& report) {
+  for (const SiteDescription& site : space.sites) {
+    const std::string& site_name = site.file.gateway.layout.site_name;
+    const fs::path path = directory.get_token_path(site_name);
+    if (bundled_tokens.contains(site_name) || !fs::exists(path) || directory.has_confirmed_token(site_name)) continue;
+    fs::remove(path);
+    report.warnings.push_back(
+        fmt::format("site {} has a new token, because {} may be from a backup and no bundle confirms it; install the "
+                    "bundles of all its gateways",
+                    site_name, path.string()));
   }
 }
 
@@ -186,8 +212,13 @@ BundleReport write_bundles(const BundleOptions& options) {
   SpaceHistory history = SpaceHistory::load_file(options.output_directory);
   const std::map<std::string, std::string> bundled_tokens = read_bundled_tokens(space, options.output_directory);
   recover_tokens(bundled_tokens, history, directory);
+  remove_unconfirmed_tokens(space, bundled_tokens, directory, report);
   issue_missing_credentials(space, directory, report);
   const BundleFiles files = BundleBuilder(space, directory).build_files();
+  for (const SiteDescription& site : space.sites) {
+    const std::string& site_name = site.file.gateway.layout.site_name;
+    if (fs::exists(directory.get_token_path(site_name))) directory.confirm_token(site_name);
+  }
   for (const auto& [site_name, token] : bundled_tokens) {
     const auto file = files.find(get_gateway_bundle_path(site_name, 0) / "token");
     if (file != files.end() && file->second != token) history.add_replaced_token(site_name, token);

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include "core/base/error.h"
+#include "platform/files/birth_time.h"
 #include "platform/files/sync_file.h"
 #include "platform/security/private_file.h"
 #include "tools/space/signed_records.h"
@@ -194,6 +195,26 @@ void SpaceDirectory::issue_credentials(std::span<const Identity> identities) {
     for (const Identity& identity : identities) std::filesystem::remove(get_credential_path(identity), ignored_error);
     throw;
   }
+}
+
+Credential SpaceDirectory::derive_guest_credential(const Credential& viewer) const {
+  Identity guest = viewer.get_identity();
+  if (!authority_.has_issued(viewer)) {
+    throw InputError(fmt::format("{}: another space issued the credential of {}", path_.string(), format_identity(guest)));
+  }
+  // A gateway recognizes a guest by its limits, and this one restricts nothing.
+  constexpr std::chrono::sys_days kDistantDate = std::chrono::year(3000) / 1 / 1;
+  guest.limits.expiry_time = guest.limits.expiry_time.value_or(kDistantDate);
+  return authority_.issue_credential(guest, viewer.get_serial());
+}
+
+void SpaceDirectory::confirm_token(std::string_view site_name) {
+  history_.add_token_file(site_name, read_birth_time_ns(get_token_path(site_name)));
+  history_.store_file(path_);
+}
+
+bool SpaceDirectory::has_confirmed_token(std::string_view site_name) const {
+  return history_.has_token_file(site_name, read_birth_time_ns(get_token_path(site_name)));
 }
 
 void SpaceDirectory::revoke_serials(const std::set<CredentialSerial>& serials) {

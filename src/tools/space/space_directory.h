@@ -3,7 +3,7 @@
 //   authority.pem                     the authority's key and certificate
 //   ledger.json                       every credential issued
 //   limits.json                       the entries of the ledger that have --sites or --expires, with those
-//   history.txt                       the revoke commands; see space_history.h
+//   history.txt                       the revoke commands and the confirmed tokens; see space_history.h
 //   revocations.crl                   the signed revocation list, derived from the ledger
 //   credentials/SITE/ROLE-NAME.pem    the credentials, to be copied to their machines
 //
@@ -39,6 +39,13 @@ class SpaceDirectory {
   void revoke_serials(const std::set<CredentialSerial>& serials);
   // Stores what open_space() added, and each valid credential that only `bundle_directory` has.
   void store_recovered_records();
+
+  // A credential with a new key that every gateway treats as a guest's. It has the name and the serial of `viewer`, so
+  // it needs no entry in the ledger. Throws if another authority issued `viewer`.
+  [[nodiscard]] Credential derive_guest_credential(const Credential& viewer) const;
+  // A site's token is confirmed for as long as it stays in the same file. A restored backup has a copy of that file.
+  void confirm_token(std::string_view site_name);
+  [[nodiscard]] bool has_confirmed_token(std::string_view site_name) const;
 
   [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
   [[nodiscard]] const SpaceHistory& get_history() const { return history_; }

@@ -28,6 +28,10 @@ std::string format_token_line(std::string_view site_name, std::string_view token
   return fmt::format("token {} {}", site_name, format_hash(token));
 }
 
+std::string format_token_file_line(std::string_view site_name, int64_t birth_time_ns) {
+  return fmt::format("token-file {} {}", site_name, birth_time_ns);
+}
+
 }  // namespace
 
 std::string generate_random_text() {
@@ -72,6 +76,14 @@ void SpaceHistory::add_replaced_token(std::string_view site_name, std::string_vi
 
 bool SpaceHistory::has_replaced_token(std::string_view site_name, std::string_view token) const {
   return lines_.contains(format_token_line(site_name, token));
+}
+
+void SpaceHistory::add_token_file(std::string_view site_name, int64_t birth_time_ns) {
+  lines_.insert(format_token_file_line(site_name, birth_time_ns));
+}
+
+bool SpaceHistory::has_token_file(std::string_view site_name, int64_t birth_time_ns) const {
+  return lines_.contains(format_token_file_line(site_name, birth_time_ns));
 }
 
 }  // namespace viewcast

@@ -1,5 +1,5 @@
-// Operations that no signed record shows, one per line of history.txt. The space's directory has the revoke commands.
-// The bundles' directory has those that its bundles reflect, and the tokens that were replaced. After a restore, the
+// Operations that no signed record shows, one per line of history.txt. The space's directory has the revoke commands,
+// and the birth times of its token files. The bundles' directory has those that its bundles reflect, and the tokens that were replaced. After a restore, the
 // difference shows which of the two directories is newer.
 #pragma once
 
@@ -23,6 +23,9 @@ class SpaceHistory {
 
   void add_replaced_token(std::string_view site_name, std::string_view token);
   [[nodiscard]] bool has_replaced_token(std::string_view site_name, std::string_view token) const;
+
+  void add_token_file(std::string_view site_name, int64_t birth_time_ns);
+  [[nodiscard]] bool has_token_file(std::string_view site_name, int64_t birth_time_ns) const;
 
   void merge_history(const SpaceHistory& other) { lines_.insert(other.lines_.begin(), other.lines_.end()); }
 

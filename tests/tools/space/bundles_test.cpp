@@ -277,12 +277,48 @@ TEST_F(RestoredSpaceTest, ARevocationInOnlyTheLedgerOrTheListReachesTheBundles) 
 
 TEST_F(RestoredSpaceTest, ARenewalKeepsLimitsThatTheLedgerFileOmits) {
   revoke_headset();
-  headset_.limits = {{"lon"}, std::chrono::sys_seconds(1'000'000'000s)};
+  headset_.limits = {{"lon"}, parse_expiry_time("2901-01-01T00:00Z", {})};
   open_space().issue_credentials({&headset_, 1});
   fs::remove(open_space().get_credential_path(headset_));
   EXPECT_EQ(renew_headset().get_identity().limits, headset_.limits);
-  EXPECT_THAT(run_bundle().warnings, ElementsAre(HasSubstr("viewer nyc/headset ends at 2001-")));
+  EXPECT_THAT(run_bundle().warnings, ElementsAre(HasSubstr("viewer nyc/headset ends at 2901-")));
   EXPECT_THAT(read_text(root_ / "space/ledger.json"), testing::Not(testing::ContainsRegex("sites|expires")));
+}
+
+TEST_F(RestoredSpaceTest, AListedViewerWhoseCredentialHasExpiredGetsOneWithoutExpiry) {
+  for (const bool is_revoked : {false, true}) {
+    revoke_headset();
+    headset_.limits = {{"lon"}, std::chrono::sys_seconds(1'000'000'000s)};
+    open_space().issue_credentials({&headset_, 1});
+    const Credential expired = Credential::load_file(open_space().get_credential_path(headset_));
+    if (is_revoked) revoke_headset();
+    EXPECT_THAT(run_bundle().warnings, ElementsAre(HasSubstr("viewer nyc/headset")));
+    EXPECT_EQ(load_headset().get_identity().limits, ViewerLimits{.site_names = {"lon"}});
+    EXPECT_TRUE(is_revoked_by_bundles(expired));
+    EXPECT_FALSE(is_revoked_by_bundles(load_headset()));
+    EXPECT_THAT(run_bundle().changed_bundles, IsEmpty());
+  }
+}
+
+TEST_F(RestoredSpaceTest, AReplacedTokenDoesNotReturnIfTheBundlesAreLostToo) {
+  const std::string replaced_token = read_token();
+  fs::remove(open_space().get_token_path("nyc"));
+  run_bundle();
+  restore_backup();
+  fs::remove_all(bundles_);
+  EXPECT_THAT(run_bundle().warnings, ElementsAre(HasSubstr("new token")));
+  EXPECT_NE(read_token(), replaced_token);
+}
+
+TEST_F(RestoredSpaceTest, ATokenThatWasNotRestoredOrThatBundlesConfirmedOutlastsTheBundles) {
+  const std::string token = read_token();
+  for (const bool is_restored : {false, true}) {
+    if (is_restored) restore_backup();
+    run_bundle();
+    fs::remove_all(bundles_);
+    EXPECT_THAT(run_bundle().warnings, IsEmpty());
+    EXPECT_EQ(read_token(), token);
+  }
 }
 
 TEST_F(RestoredSpaceTest, TheLatestExpiryLeavesTheLedgerReadable) {
