@@ -57,8 +57,8 @@ Credential Authority::issue_credential(const Identity& identity, std::optional<C
   if (identity.role == Role::kTrack) check_name("track name", identity.viewer_name);
   check_limits(identity);
   const OpenSslPointer<EVP_PKEY> private_key = generate_signing_key();
-  const OpenSslPointer<X509> certificate =
-      create_member_certificate(identity, *private_key, *key_material_->certificate, *key_material_->private_key, serial);
+  const OpenSslPointer<X509> certificate = create_member_certificate(
+      identity, *private_key, *key_material_->certificate, *key_material_->private_key, serial);
   return Credential::parse_pem(format_pem_bundle(*private_key, {certificate.get(), key_material_->certificate.get()}),
                                format_identity(identity));
 }

@@ -22,7 +22,8 @@ class Authority {
 
   // Throws InputError if a name in `identity` is not valid, or its limits are too long or not a viewer's.
   // With the `serial` of an existing credential, one revocation ends both.
-  [[nodiscard]] Credential issue_credential(const Identity& identity, std::optional<CredentialSerial> serial = {}) const;
+  [[nodiscard]] Credential issue_credential(const Identity& identity,
+                                            std::optional<CredentialSerial> serial = {}) const;
   // An X.509 CRL in DER form, for SecurityProvider::update_revocation_list. `version` is at least 1.
   [[nodiscard]] ByteVector sign_revocation_list(uint64_t version, std::span<const CredentialSerial> serials) const;
   // Returns nullopt unless this authority signed `signed_list`.

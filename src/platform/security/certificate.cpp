@@ -130,7 +130,8 @@ OpenSslPointer<X509> create_authority_certificate(std::string_view space_name, E
 }
 
 OpenSslPointer<X509> create_member_certificate(const Identity& identity, EVP_PKEY& member_key,
-                                               const X509& authority_certificate, EVP_PKEY& authority_key, std::optional<CredentialSerial> serial) {
+                                               const X509& authority_certificate, EVP_PKEY& authority_key,
+                                               std::optional<CredentialSerial> serial) {
   auto certificate = create_unsigned_certificate(member_key, serial.value_or(generate_serial()));
   add_subject_field(*certificate, NID_organizationName, identity.site_name);
   add_subject_field(*certificate, NID_organizationalUnitName, format_role(identity.role));

@@ -39,7 +39,8 @@ bool acquire_guard() {
 }  // namespace
 
 OpenSslGuard::OpenSslGuard() : OpenSslGuard(std::nothrow) {
-  if (!is_valid_) throw std::runtime_error("OpenSSL is unavailable, because the process is exiting or its initialization failed");
+  if (!is_valid_)
+    throw std::runtime_error("OpenSSL is unavailable, because the process is exiting or its initialization failed");
 }
 
 OpenSslGuard::OpenSslGuard(std::nothrow_t /*tag*/) noexcept : is_valid_(acquire_guard()) {}

@@ -135,7 +135,8 @@ void print_link(const std::string& credential_path, const std::string& url) {
   }
   const std::optional<Origin> origin = parse_origin(url);
   if (!origin) throw InputError(fmt::format("URL \"{}\" is not http://HOST:PORT or https://HOST:PORT", url));
-  fmt::print("{}/#token={}\n", origin->format_url(), format_guest_token(make_guest_credential(credential, credential_path)));
+  fmt::print("{}/#token={}\n", origin->format_url(),
+             format_guest_token(make_guest_credential(credential, credential_path)));
 }
 
 void add_commands(CLI::App& application) {

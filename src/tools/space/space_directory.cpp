@@ -200,7 +200,8 @@ void SpaceDirectory::issue_credentials(std::span<const Identity> identities) {
 Credential SpaceDirectory::derive_guest_credential(const Credential& viewer) const {
   Identity guest = viewer.get_identity();
   if (!authority_.has_issued(viewer)) {
-    throw InputError(fmt::format("{}: another space issued the credential of {}", path_.string(), format_identity(guest)));
+    throw InputError(
+        fmt::format("{}: another space issued the credential of {}", path_.string(), format_identity(guest)));
   }
   // A gateway recognizes a guest by its limits, and this one restricts nothing.
   constexpr std::chrono::sys_days kDistantDate = std::chrono::year(3000) / 1 / 1;

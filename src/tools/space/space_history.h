@@ -1,6 +1,6 @@
 // Operations that no signed record shows, one per line of history.txt. The space's directory has the revoke commands,
-// and the birth times of its token files. The bundles' directory has those that its bundles reflect, and the tokens that were replaced. After a restore, the
-// difference shows which of the two directories is newer.
+// and the birth times of its token files. The bundles' directory has those that its bundles reflect, and the tokens
+// that were replaced. After a restore, the difference shows which of the two directories is newer.
 #pragma once
 
 #include <set>
