@@ -6,7 +6,7 @@
 
 namespace viewcast {
 
-// In nanoseconds since 1970. Returns 0 if the file system has no birth times. Throws InputError.
+// In nanoseconds since 1970. Returns 0 if it is unavailable, as on a file system without birth times.
 int64_t read_birth_time_ns(const std::filesystem::path& path);
 
 }  // namespace viewcast
