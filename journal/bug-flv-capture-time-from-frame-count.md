@@ -9,4 +9,4 @@
   overloaded encoder with true timestamps now gets times near its arrivals.
 - **Test:** `CaptureTimeEstimatorTest.FollowsASourceThatPausesOrIsSlowerThanItsTimestamps`.
 
-**Expected failure for the open part:** `live_audio_lost_after_source_gap` in `tests/known_issues`.
+The audio's remaining loss is in [bug-live-audio-lost-after-source-gap.md](bug-live-audio-lost-after-source-gap.md).

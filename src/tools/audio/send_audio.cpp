@@ -1,11 +1,13 @@
+#include <poll.h>
+
 #include <cstring>
 #include <thread>
 
 #include "tools/audio/audio_commands.h"
 #include "tools/audio/input_checks.h"
 #include "tools/audio/opus_codec.h"
+#include "tools/audio/sample_clock.h"
 #include "tools/audio/sample_file.h"
-#include "tools/stream_io/capture_time_estimator.h"
 #include "tools/stream_io/connection_log.h"
 #include "tools/stream_io/stream_commands.h"
 #include "tools/stream_io/track_calls.h"
@@ -15,8 +17,8 @@ namespace {
 
 // Empties a Linux pipe, so that the last sample of a read is the newest one that the source has written.
 constexpr size_t kReadSize = 65'536;
-// The count of samples is no timestamp across a gap in the capture, so the estimate must soon forget earlier reads.
-constexpr size_t kEstimatorReadCount = 8;
+// A Linux pipe blocks its writer when every page is more than half full.
+constexpr size_t kMinFullPipeSize = kReadSize / 2;
 // A file that was not read for this long continues from the present, instead of catching up.
 constexpr Duration kMaxFileBacklog = 200ms;
 // A live source may deliver this much at once, as after its start. The part over the track's rate is dropped.
@@ -49,6 +51,7 @@ class AudioSender {
       std::this_thread::sleep_for(kTrackJoinTime);
     }
     while (read_chunk()) {
+      if (options_.is_live) estimate_buffer_time();
       while (buffer_.size() >= to_sample_count(period_) * get_sample_size()) send_packet();
     }
     if (!buffer_.empty()) send_packet();
@@ -68,18 +71,28 @@ class AudioSender {
       throw InputError(fmt::format("{}: cannot read: {}", options_.path, std::generic_category().message(errno)));
     buffer_.resize(previous_size + size);
     read_size_ += size;
-    if (options_.is_live && size > 0) estimate_buffer_time();
+    if (options_.is_live && size > 0) {
+      const Duration now(client_.get_time_us());
+      rate_monitor_.record_arrival(now, static_cast<int64_t>(read_size_ / get_sample_size()));
+      clock_.record_read(TimePoint(now), get_duration(read_size_), std::cmp_greater(size, kMinFullPipeSize));
+    }
     return size > 0;
   }
 
+  [[nodiscard]] Duration get_duration(size_t size) const {
+    return std::chrono::round<Duration>(SampleDuration(size / get_sample_size()));
+  }
+
+  // Reads on while the clock holds the samples.
   void estimate_buffer_time() {
-    const auto to_duration = [this](size_t size) {
-      return std::chrono::round<Duration>(SampleDuration(size / get_sample_size()));
-    };
-    const Duration now(client_.get_time_us());
-    rate_monitor_.record_arrival(now, static_cast<int64_t>(read_size_ / get_sample_size()));
-    const TimePoint end_time = estimator_.estimate_capture_time(TimePoint(now), to_duration(read_size_));
-    buffer_time_ = end_time.time_since_epoch() - to_duration(buffer_.size());
+    while (const auto end_time = clock_.get_hold_end_time()) {
+      const auto timeout =
+          std::chrono::ceil<std::chrono::milliseconds>(*end_time - TimePoint(Duration(client_.get_time_us())));
+      pollfd request{.fd = file_.get(), .events = POLLIN};
+      if (poll(&request, 1, static_cast<int>(std::max(timeout, 0ms).count())) <= 0 || !read_chunk())
+        clock_.finish_hold();
+    }
+    buffer_time_ = clock_.get_end_time().time_since_epoch() - get_duration(buffer_.size());
   }
 
   void wait_for_packet_end() {
@@ -117,7 +130,7 @@ class AudioSender {
   AudioEncoder encoder_;
   NoiseGuard noise_guard_;
   SampleRateMonitor rate_monitor_;
-  CaptureTimeEstimator estimator_{0s, kEstimatorReadCount};
+  SampleClock clock_;
   ByteVector buffer_;                                       // Read and not yet sent.
   Duration buffer_time_ = kDistantPast.time_since_epoch();  // When the first sample of buffer_ was due at the input.
   Duration capture_time_{};                                 // Of the last packet.

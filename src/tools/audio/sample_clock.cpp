@@ -1,0 +1,43 @@
+#include "tools/audio/sample_clock.h"
+
+namespace viewcast::audio {
+namespace {
+
+// A smaller lag may be jitter, and leaves the samples within a deadline.
+constexpr Duration kMinPauseDuration = 100ms;
+// A source catches up while its lag falls by kMinCatchUpDuration in every kHoldDuration.
+constexpr Duration kMinCatchUpDuration = 8ms;
+constexpr Duration kHoldDuration = 40ms;
+
+}  // namespace
+
+void SampleClock::record_read(TimePoint now, Duration read_duration, bool was_pipe_full) {
+  const bool was_late = read_time_ - end_time_ > kMinPauseDuration;
+  read_time_ = now;
+  read_duration_ = read_duration;
+  if (hold_) {
+    const Duration lag = now - origin_ - read_duration;
+    if (lag > hold_->lag - kMinCatchUpDuration) return;
+    if (lag > kMinPauseDuration && now < hold_->start_time + kHoldDuration) {
+      hold_ = {.start_time = hold_->start_time, .catch_up_time = now, .lag = lag};
+      return;
+    }
+    hold_.reset();
+  }
+  end_time_ = estimator_.estimate_capture_time(now, read_duration);
+  origin_ = end_time_ - read_duration;
+  if (now - end_time_ > kMinPauseDuration && !was_late && !was_pipe_full)
+    hold_ = {.start_time = now, .catch_up_time = now, .lag = now - end_time_};
+}
+
+void SampleClock::finish_hold() {
+  hold_.reset();
+  estimator_ = CaptureTimeEstimator(0s, kEstimatorReadCount);
+  end_time_ = estimator_.estimate_capture_time(read_time_, read_duration_);
+}
+
+std::optional<TimePoint> SampleClock::get_hold_end_time() const {
+  return hold_ ? std::optional(hold_->catch_up_time + kHoldDuration) : std::nullopt;
+}
+
+}  // namespace viewcast::audio
