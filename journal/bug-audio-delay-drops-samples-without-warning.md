@@ -6,4 +6,12 @@
 - **Fix:** At most 5 may. They are still dropped, so that one spike does not put a studio out of step for 4 s.
 - **Test:** `AudioMixerTest.AQuarterSecondOfLateMessagesIsListed`.
 
-**Expected failure for the open part:** `audio_lost_in_delay_spikes` in `tests/known_issues`.
+## Recurring spikes
+
+- **Symptom:** Spikes every 4.5 s each caused silence, and each return to the delay skipped samples.
+- **Cause:** The delay forgot a spike after 4 s, and tolerated 5 late messages again.
+- **Fix:** From the second spike within 30 s, the delay covers the highest latency of 30 s, also without `--delay-ms`.
+- **Test:** `AudioMixerTest.RecurringSpikesKeepTheDelayRaisedUntilTheyEnd`. With real processes, the second spike
+  paused the track for 85 ms, and the later ones did not.
+- **Cost:** Such a track plays later for 30 s. An isolated spike still costs samples: a return without skipping would
+  need a stretch of 0.5% for 17 s, with the studio out of step meanwhile.

@@ -7,5 +7,7 @@
   27, 28, 27, 24, 19, 15, 9, 4, -1, -5, -10, -15] ms.
 - **Cause,** by reading. The stretch of 0.1% in `pipe_regulator.cpp` only equals the drift, so no queue forms and the 30
   ms budget is never renewed.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/audio_receive_fast_sound_card.py`, an expected failure.
+- **Fix.** The stretch is 0.4%, so three quarters of the budget form a queue.
+- **Test.** `PipeRegulatorTest.ACardAtTheStatedLimitOfItsRateNeitherDrainsNorLags`.
+- **Remaining,** in the model. A player with periods of 125 ms, aplay's default, empties the pipe at every read like a
+  reader without a clock, so its budget is not renewed. The manual's `-B 40000` avoids that.

@@ -12,7 +12,8 @@ namespace {
 constexpr int64_t kMaxQueue = to_sample_count(280ms);
 // The queue is measured between writes, so it is uncertain by a part of their interval.
 constexpr int64_t kQueueTolerance = to_sample_count(3ms);
-constexpr int64_t kSamplesPerSlew = 1000;
+// On a card that is 0.1% fast, three quarters of the insertion budget then form a queue, which renews the budget.
+constexpr int64_t kSamplesPerSlew = 250;
 
 }  // namespace
 

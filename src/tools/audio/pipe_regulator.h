@@ -3,7 +3,7 @@
 // Samples are written in real time, so a stall of the reader, or a slow card, would leave them queued in the pipe for
 // ever, and a fast card would drain the reader's buffer. The regulator keeps the smallest queue of each kWindow at
 // kTargetQueue, which also keeps the reader's own buffer full. It drops a large excess at once, and corrects a small
-// error by stretching the samples by at most 0.1%.
+// error by stretching the samples by at most 0.4%.
 //
 // A reader without a clock, such as an encoder, always empties the pipe. So the regulator adds samples only within a
 // budget, which is renewed by each window in which the pipe was never empty.

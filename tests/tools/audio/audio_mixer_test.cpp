@@ -122,6 +122,30 @@ TEST(AudioMixerTest, AQuarterSecondOfLateMessagesIsListed) {
   EXPECT_THAT(mixer.list_late_tracks(), testing::SizeIs(1));
 }
 
+TEST(AudioMixerTest, RecurringSpikesKeepTheDelayRaisedUntilTheyEnd) {
+  for (const std::optional<Duration> fixed_delay : {std::optional<Duration>(80ms), std::optional<Duration>()}) {
+    for (const int spike_message_count : {1, 12}) {
+      AudioMixer mixer(0s, 1, fixed_delay);
+      ToneTrack track;
+      Duration now{};
+      for (int index = 0; index < 3500; ++index) {
+        const bool is_spike = index < 1800 && index % 300 >= 300 - spike_message_count;
+        now = std::max(now, (index * kPeriod) + (is_spike ? 140ms : 30ms));
+        track.add_message(mixer, now);
+        const std::vector<int16_t> samples = mixer.take_samples(now);
+        // The second spike has passed.
+        for (size_t start = 0; index > 620 && start + 240 <= samples.size(); start += 240) {
+          ASSERT_GT(std::ranges::max(std::span(samples).subspan(start, 240)), kAmplitude / 4) << "at message " << index;
+        }
+        if (index == 1800) EXPECT_EQ(mixer.list_late_tracks().size(), fixed_delay ? 1 : 0);
+      }
+      EXPECT_THAT(mixer.list_late_tracks(), testing::IsEmpty());
+      mixer.take_samples(now + 80ms);
+      EXPECT_EQ(std::ranges::max(mixer.take_samples(now + 1s)), 0) << "the delay has not returned";
+    }
+  }
+}
+
 TEST(AudioMixerTest, MalformedPacketsAreSilent) {
   AudioMixer mixer(0s, 2, std::nullopt);
   const std::array<uint8_t, 2> packet{0xFF, 0xFF};

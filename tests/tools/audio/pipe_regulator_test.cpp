@@ -64,6 +64,17 @@ TEST(PipeRegulatorTest, LatencyStaysConstantWithoutUnderrunsOnAFastOrSlowCard) {
   }
 }
 
+TEST(PipeRegulatorTest, ACardAtTheStatedLimitOfItsRateNeitherDrainsNorLags) {
+  for (const double drift : {-1000e-6, 1000e-6}) {
+    Player player{.drift = drift};
+    for (int minute = 0; minute < 10; ++minute) {
+      player.run_for(1min);
+      ASSERT_NEAR(player.get_latency_ms(), 57.5, 6) << drift;
+    }
+    EXPECT_EQ(player.underrun_count, 0) << drift;
+  }
+}
+
 TEST(PipeRegulatorTest, LatencyReturnsWithinTwoSecondsOfAStall) {
   for (const Duration stall : {100ms, 300ms, 700ms, 5000ms}) {
     Player player;
