@@ -6,6 +6,9 @@
 // Many encoders derive timestamps from the frame count, so a pause or a slow source moves the origin. Frames then stay
 // late, whereas those behind a stalled pipe or encoder catch up, and keep their age meanwhile. The origin of a source
 // that is faster than its timestamps always falls, so only a fall beyond that drift counts as catching up.
+//
+// An encoder whose lag grows looks like such a source that slows down. So a source that has kept to its timestamps, and
+// then falls behind without a pause, keeps its origin for the length of the window.
 #pragma once
 
 #include <algorithm>
@@ -31,9 +34,11 @@ class CaptureTimeEstimator {
       stall_.reset();
       steady_frames_.clear();
       drift_ratio_ = 0;
+      lag_frame_budget_ = 0;
     }
     const TimePoint origin = arrival_time - timestamp.value_or(0us);
-    if (!origins_.empty() && origin > origins_.back() - get_catch_up_threshold(interval, 2)) {
+    update_lag_budget(origin);
+    if (lag_frame_budget_ == 0 && !origins_.empty() && origin > origins_.back() - get_catch_up_threshold(interval, 2)) {
       const TimePoint min_origin = std::min(origin, origins_.back()) - kMaxJitter;
       std::erase_if(origins_, [min_origin](TimePoint earlier_origin) { return earlier_origin < min_origin; });
     }
@@ -52,6 +57,8 @@ class CaptureTimeEstimator {
   // Frames catch up if their delay falls by their interval over this divisor.
   static constexpr int kCatchUpDivisor = 16;
   static constexpr size_t kMinDriftFrameCount = 32;
+  // Of a source that keeps to its timestamps, between the halves of the window.
+  static constexpr Duration kMaxOriginChange = 5ms;
 
   struct Stall {
     TimePoint previous_origin;
@@ -85,6 +92,22 @@ class CaptureTimeEstimator {
     drift_ratio_ = std::max(0.0, std::min(get_ratio(steady_frames_.front(), middle), get_ratio(middle, frame)));
   }
 
+  void update_lag_budget(TimePoint origin) {
+    if (lag_frame_budget_ > 0) --lag_frame_budget_;
+    if (origins_.size() < kMinDriftFrameCount) return;
+    const auto middle = origins_.begin() + (std::ssize(origins_) / 2);
+    const TimePoint older_origin = *std::min_element(origins_.begin(), middle);
+    const TimePoint newer_origin = *std::min_element(middle, origins_.end());
+    const TimePoint max_timely_origin = std::min(older_origin, newer_origin) + kMaxJitter;
+    const TimePoint earlier_origin = origins_.end()[-2];
+    const Duration step = origins_.back() - earlier_origin;
+    if (origin <= max_timely_origin) {
+      if (abs(newer_origin - older_origin) <= kMaxOriginChange) lag_frame_budget_ = window_frame_count_;
+    } else if (earlier_origin <= max_timely_origin && step > kMaxJitter && origin - origins_.back() < step / 4) {
+      lag_frame_budget_ = 0;  // A single step is a pause or a stall.
+    }
+  }
+
   // Returns the origin before the last stall if the frame catches up with it, and otherwise kNever.
   TimePoint update_stall(TimePoint origin, Duration interval) {
     if (stall_) stall_->previous_origin -= get_drift(interval);
@@ -94,7 +117,8 @@ class CaptureTimeEstimator {
           std::min(stall_->max_origin - get_catch_up_threshold(interval, kCatchUpDivisor), origin + (kMaxJitter / 2));
       if (origin <= stall_->max_origin) return stall_->previous_origin;
     }
-    if (origin > origins_.back() + kMaxJitter) stall_ = {std::ranges::min(origins_), origin};
+    const TimePoint min_origin = std::ranges::min(origins_);
+    if (origin > (lag_frame_budget_ > 0 ? min_origin : origins_.back()) + kMaxJitter) stall_ = {min_origin, origin};
     return kNever;
   }
 
@@ -104,6 +128,7 @@ class CaptureTimeEstimator {
   std::optional<Stall> stall_;
   std::deque<FrameTiming> steady_frames_;  // Since the last stall or pause.
   double drift_ratio_ = 0;                 // The origin's fall per unit of timestamp.
+  size_t lag_frame_budget_ = 0;            // For this many frames, a later origin is the encoder's lag.
   std::optional<Duration> last_timestamp_;
   TimePoint last_time_ = kDistantPast;
 };

@@ -138,7 +138,8 @@ class FlvSplitter final : public FrameSplitter {
     }
     const uint32_t packet_type = take_big_endian(body, 1);
     is_reordered_ = take_big_endian(body, 3) != 0;  // The composition time.
-    if (packet_type == kConfigurationPacket) read_configuration(body);
+    // A muxer that does not yet know the parameter sets writes an empty record.
+    if (packet_type == kConfigurationPacket && !body.empty()) read_configuration(body);
     if (packet_type != kPicturePacket) return;
     while (!body.empty()) append_sized_nal_unit(body, length_size_);
     append_nal_unit(kDelimiter);

@@ -33,6 +33,8 @@ class InputReader {
   // returns when the backlog has a frame.
   void read_for(Duration timeout, bool returns_on_frame);
   [[nodiscard]] bool is_finished() const { return is_input_ended() && backlog_.is_empty(); }
+  // Whether the last frame's header stated its capture time.
+  [[nodiscard]] bool has_stated_times() const { return has_stated_times_; }
   [[nodiscard]] FrameBacklog& get_backlog() { return backlog_; }
 
  private:
@@ -43,6 +45,7 @@ class InputReader {
   [[nodiscard]] bool is_input_ended() const;
 
   bool may_block_writer_;
+  bool has_stated_times_ = false;
   InputMonitor& monitor_;
   FrameBacklog backlog_;
   PreviewPairer pairer_;

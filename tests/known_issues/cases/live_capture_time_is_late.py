@@ -33,4 +33,4 @@ def check_case():
     return error_ms < 10, "capture times within 10 ms of the exposures", f"{error_ms:.0f} ms"
 
 
-run_case(check_case, expected_failure="deterministic")
+run_case(check_case)

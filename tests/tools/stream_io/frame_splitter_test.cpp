@@ -181,6 +181,11 @@ TEST(FlvSplitterTest, EmitsAFrameThatEndsLikeTheStartOfAFileHeader) {
   EXPECT_EQ(split_stream(make_flv_stream({kConfigurationTag, tag, tag}), 1, create_flv_splitter).size(), 2);
 }
 
+TEST(FlvSplitterTest, IgnoresAnEmptySequenceHeader) {
+  const ByteVector stream = make_flv_stream({{0x17, 0, 0, 0, 0}, kConfigurationTag, kKeyframeTag});
+  EXPECT_EQ(split_stream(stream, 1, create_flv_splitter).size(), 1);
+}
+
 TEST(FlvSplitterTest, RejectsAnUnknownTagWithoutWaitingForItsBody) {
   ByteVector stream = make_flv_stream({kConfigurationTag});
   stream.insert(stream.end(), 20, 'x');

@@ -201,6 +201,34 @@ TEST(CaptureTimeEstimatorTest, FramesOfAnEncoderThatCatchesUpSlowlyKeepTheirAge)
   }
 }
 
+TEST(CaptureTimeEstimatorTest, FramesOfAnEncoderThatFallsBehindAndRecoversKeepTheirAge) {
+  for (const Duration loss : {5ms, 20ms, 67ms}) {
+    CaptureTimeEstimator estimator(0ms);
+    for (int index = 0; index < 300; ++index) {
+      const TimePoint capture_time(index * 67ms);
+      const Duration lag = std::max(0us, std::min((index - 100) * loss, (50 * loss) - ((index - 150) * 30ms)));
+      ASSERT_EQ(estimator.estimate_capture_time(capture_time + lag, index * 67ms), capture_time) << index;
+    }
+  }
+}
+
+TEST(CaptureTimeEstimatorTest, FollowsASourceThatSlowsDownAfterOneWindow) {
+  CaptureTimeEstimator estimator(0ms);
+  for (int index = 0; index < 400; ++index) {
+    const TimePoint arrival_time((index * 40ms) + (std::max(0, index - 100) * 10ms));
+    const Duration age = arrival_time - estimator.estimate_capture_time(arrival_time, index * 40ms);
+    if (index > 170) ASSERT_LT(age, 60ms) << index;
+  }
+}
+
+TEST(CaptureTimeEstimatorTest, FollowsASourceThatSkipsSingleFrames) {
+  CaptureTimeEstimator estimator(0ms);
+  for (int index = 0; index < 400; ++index) {
+    const TimePoint arrival_time((index + (index / 50)) * 40ms);
+    ASSERT_LE(arrival_time - estimator.estimate_capture_time(arrival_time, index * 40ms), index % 50 == 0 ? 40ms : 0ms);
+  }
+}
+
 TEST(CaptureTimeEstimatorTest, FollowsASourceThatCatchesUpOnlyInPart) {
   CaptureTimeEstimator estimator(0ms);
   for (int index = 0; index < 50; ++index) {

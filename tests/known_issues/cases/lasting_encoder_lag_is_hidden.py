@@ -1,4 +1,4 @@
-"""An FLV encoder with true timestamps falls 20 ms further behind with each frame for `camera --free-running`.
+"""An FLV encoder with true timestamps falls 0.5 s behind for `camera --free-running`, and stays there.
 
 Expected: no delivered frame has a capture time much later than its exposure.
 """
@@ -28,9 +28,9 @@ def check_case():
     camera.stdin.write(b"FLV\x01\x01\x00\x00\x00\x09" + bytes(4))
     start_time_us = viewer.get_time_us()
     errors_ms = []
-    for index in range(90):
+    for index in range(140):
         exposure_time_us = start_time_us + index * 67_000
-        lag_us = 0 if IS_CONTROL else max(0, index - 50) * 20_000
+        lag_us = 0 if IS_CONTROL else min(max(0, index - 50) * 20_000, 500_000)
         time.sleep(max(0, exposure_time_us + lag_us - viewer.get_time_us()) / 1e6)
         camera.stdin.write(encode_tag(index * 67, exposure_time_us))
         for event in iter(viewer.poll_event, None):
