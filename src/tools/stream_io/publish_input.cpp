@@ -43,7 +43,8 @@ class InputPublisher {
         write_log_line("the camera is {} the air", is_off_air_ ? "off" : "on");
       }
       // Ticks cannot carry a live input that is faster, because an inter-coded frame cannot be left out.
-      if (is_free_running_ || (is_live_ && (reader_.has_stated_times() || monitor_.is_faster_than(status.frames_per_second)))) {
+      if (is_free_running_ ||
+          (is_live_ && (reader_.has_stated_times() || monitor_.is_faster_than(status.frames_per_second)))) {
         publish_on_arrival();
       } else {
         publish_on_tick(status.frames_per_second);
@@ -69,7 +70,8 @@ class InputPublisher {
     const TimePoint min_capture_time =
         std::max(tick_time - from_seconds(kMaxWaitPeriods / frames_per_second), on_air_time_);
     while (const auto frame = reader_.get_backlog().take_frame()) {
-      if (!is_live_ || (!frame->capture_time && frame->estimated_capture_time >= min_capture_time)) return publish_frame(*frame, tick_time_us);
+      if (!is_live_ || (!frame->capture_time && frame->estimated_capture_time >= min_capture_time))
+        return publish_frame(*frame, tick_time_us);
       publish_frame(*frame, 0);
     }
   }
