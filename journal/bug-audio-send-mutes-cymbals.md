@@ -9,3 +9,4 @@
   12,392 in every 20 ms packet. Synthetic white noise above -8.7 dBFS RMS is still muted: it has the statistics of those
   formats.
 - **Test:** `NoiseGuardTest.PassesCymbalsThatPeakAtFullScale`.
+- **Expected failure for the open part:** `audio_send_mutes_loud_noise`.

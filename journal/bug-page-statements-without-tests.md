@@ -13,3 +13,5 @@
 - **Fix.** The session limit, the reflection and "verified" are fixed, with tests in
   `web/tests/scripted_viewer_test.ts`. The wall display's text names the address instead. The expired guest, the example
   and the event are open.
+- **Expected failures.** `expired_guest_reads_reconnecting` and `example_shows_stale_age`. The example says
+  "Reconnecting" when no gateway answers; its age goes stale when the cameras stop while a gateway runs.

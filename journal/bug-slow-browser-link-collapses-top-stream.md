@@ -9,3 +9,5 @@
   that would be late are dropped. Chromium then got 149 of 150 frames. The reason given for the dropped streams and
   layers is unchanged, and does not name the browser's link.
 - **Test.** `BrowserOutbox.ASlowLinkKeepsTheFrameRateOfTheTopStream`.
+- **Expected failure for the open part:** `browser_reason_omits_slow_link`. At 1 Mbps, every missing layer has the cause
+  `no_frames`.

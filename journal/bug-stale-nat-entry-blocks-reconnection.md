@@ -13,3 +13,4 @@
   remains there.
 - **Test.** `PathFailureTest.AStaleMappingIsAvoidedFromAnotherPort` and
   `UdpHostTest.EachFallbackSocketExchangesDatagramsFromANewPort`.
+- **Expected failure for the open part:** `windows_client_keeps_stale_nat_entry`, under Wine.

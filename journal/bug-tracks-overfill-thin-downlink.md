@@ -8,3 +8,5 @@
   are listed as `bandwidth`. Cost: a track that would just fit the downlink is refused. A link that is slower than both
   sites' settings is still not budgeted.
 - **Test.** `DataTracksTest.SubscribesOnlyToTheTracksThatTheDownlinkHolds`.
+- **Expected failure for the open part:** `track_overfills_slow_link`. On a link of 2 Mbps, a track of 1.6 Mbps is
+  `available` while 14 to 180 of 500 messages arrive, and a stream of 0.24 Mbps gets no frame and is `unreachable`.

@@ -1,4 +1,4 @@
-"""Headless Chromium, and a studio that serves the pages."""
+"""A headless browser, and a studio that serves the pages."""
 
 import json
 import os
@@ -31,13 +31,16 @@ HTTP_PORT = 8400
 STUDIO_URL = f"http://127.0.0.1:{HTTP_PORT}"
 
 
+def format_http_table(port=HTTP_PORT):
+    return f'[http]\nlisten = "127.0.0.1:{port}"\nviewer_credential = "{get_credential("a", "viewer-display")}"\n'
+
+
 def start_studio(camera_count=2, image_height=120, deadline_ms=2000):
     """Starts the site "a", whose cameras film a figure from a ring. Returns the cameras' processes."""
     create_space(["a"], camera_count)
-    http_table = (
-        f'[http]\nlisten = "127.0.0.1:{HTTP_PORT}"\nviewer_credential = "{get_credential("a", "viewer-display")}"\n'
+    tables = (
+        f"{TIME_TABLE}{format_http_table()}[space]\ndeadline_ms = {deadline_ms}\n{format_camera_ring(camera_count)}"
     )
-    tables = f"{TIME_TABLE}{http_table}[space]\ndeadline_ms = {deadline_ms}\n{format_camera_ring(camera_count)}"
     start_gateway("a", 0, GATEWAY_ADDRESS, tables=tables)
     wait_for_precondition(lambda: run_viewcast("status", STUDIO_URL, "--json", check=False).stdout, "the gateway")
     figure_options = ["--figure", "--layout", "a-0.toml", "--image-height", image_height]
@@ -50,11 +53,11 @@ def start_studio(camera_count=2, image_height=120, deadline_ms=2000):
 
 
 class Page:
-    def __init__(self, url):
+    def __init__(self, url, browser_program="chromium"):
         if not (BUILD_DIRECTORY / "web/assets").exists():
             raise MissingDependencyError("needs a build with VIEWCAST_BUILD_WEB")
-        require_programs("node", "chromium")
-        command = ["node", HARNESS_DIRECTORY / "page_driver.cjs", shutil.which("chromium")]
+        require_programs("node", browser_program)
+        command = ["node", HARNESS_DIRECTORY / "page_driver.cjs", shutil.which(browser_program)]
         environment = os.environ | {"NODE_PATH": f"{SOURCE_DIRECTORY}/web/node_modules"}
         self._driver = subprocess.Popen(
             command, env=environment, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True

@@ -55,3 +55,13 @@ class Simulation:
 
     def list_statuses(self, stream):
         return [status for status in self.list_events("stream_status") if status["stream"] == stream]
+
+    def get_longest_gap_s(self, stream, start_time_s, end_time_s):
+        frame_times_s = [
+            instant["time_us"] / 1e6
+            for instant in self.list_events("instant")
+            if any(frame["stream"] == stream for frame in instant["frames"])
+        ]
+        inner_times_s = [time_s for time_s in frame_times_s if start_time_s < time_s < end_time_s]
+        pairs = itertools.pairwise([start_time_s, *inner_times_s, end_time_s])
+        return round(max(second - first for first, second in pairs), 2)
