@@ -6,3 +6,4 @@
 - **Fix:** That takes 50 messages and 2 s. A longer burst cannot be told from a continuous source that stalls, and still
   counts as one.
 - **Test:** `TrackCompletenessTest.ABurstOfCuesDoesNotMakeATrackContinuous`.
+- **Expected failure for the open part:** `record_fails_after_long_cue_burst`.

@@ -12,3 +12,5 @@ A client that was stopped during the revocation, or cannot write that directory,
 
 **Tests.** `RestoredSpaceTest.ARevokedGatewayLosesTheTokenAndTheTrustOfRestartedClients`, `ClientSecurityTest` and
 `camera_with_old_bundle_trusts_revoked_gateway`.
+
+**Expected failure for the open part:** `stopped_camera_trusts_revoked_gateway`.
