@@ -5,5 +5,5 @@
   removed.
 - **How it showed.** The test expected dancers near [(-0.4, -1.8), (1.0, -4.5)]; got [(-0.4, -1.7)].
 - **Cause,** by reading. Every point gets the area of the cloud's mean depth (`dancer_locator.cpp`).
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/far_dancer_is_not_located.py`, an expected failure.
+- **Fix.** Each point gets the area of its own depth.
+- **Test.** `tests/known_issues/cases/far_dancer_is_not_located.py`.

@@ -1,5 +1,6 @@
 #include "sdk/rgbd/dancer_locator.h"
 
+#include <Eigen/Geometry>
 #include <algorithm>
 #include <cmath>
 
@@ -18,13 +19,22 @@ constexpr double kMinAreaSquareMeters = 0.15;
 
 }  // namespace
 
-void DancerLocator::add_points(const viewcast_rgbd_point_cloud& cloud) {
+void DancerLocator::add_points(const viewcast_rgbd_point_cloud& cloud, const Calibration& calibration) {
   ++camera_count_;
-  const double area = std::pow(static_cast<double>(cloud.point_spacing_meters), 2);
+  if (cloud.point_count == 0) return;
+  const Eigen::Vector3f forward =
+      Eigen::Quaternionf(calibration.orientation.data()).normalized() * -Eigen::Vector3f::UnitZ();
+  const auto points = Eigen::Matrix3Xf::Map(cloud.positions, 3, static_cast<Eigen::Index>(cloud.point_count));
+  const Eigen::VectorXd depths =
+      ((points.colwise() - Eigen::Vector3f(calibration.position.data())).transpose() * forward).cast<double>();
+  // The spacing of points grows with their depth, and the cloud states it for the mean depth.
+  const double spacing_ratio = static_cast<double>(cloud.point_spacing_meters) / depths.mean();
+  if (!std::isfinite(spacing_ratio)) return;
   for (size_t index = 0; index < cloud.point_count; ++index) {
     const Eigen::Vector3d point = Eigen::Vector3f::Map(cloud.positions + (3 * index)).cast<double>();
     const double height = point.y() - static_cast<double>(floor_height_meters_);
     if (height < kMinHeightMeters || height > kMaxHeightMeters || !(point.norm() < kMaxCoordinateMeters)) continue;
+    const double area = std::pow(spacing_ratio * depths[static_cast<Eigen::Index>(index)], 2);
     const CellIndex cell(std::lround(point.x() / kCellSizeMeters), std::lround(point.z() / kCellSizeMeters));
     cells_.try_emplace(cell, Eigen::Vector3d::Zero()).first->second += area * Eigen::Vector3d(1, point.x(), point.z());
   }

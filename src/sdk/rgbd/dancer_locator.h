@@ -8,6 +8,7 @@
 #include <Eigen/Core>
 #include <map>
 
+#include "sdk/rgbd/payload_format.h"
 #include "viewcast/rgbd.h"
 
 namespace viewcast::rgbd {
@@ -17,7 +18,7 @@ class DancerLocator {
   explicit DancerLocator(float floor_height_meters) : floor_height_meters_(floor_height_meters) {}
 
   // Of one camera.
-  void add_points(const viewcast_rgbd_point_cloud& cloud);
+  void add_points(const viewcast_rgbd_point_cloud& cloud, const Calibration& calibration);
   viewcast_rgbd_dancers take_dancers();
 
  private:

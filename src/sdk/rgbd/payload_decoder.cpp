@@ -17,6 +17,7 @@ const viewcast_rgbd_point_cloud& PayloadDecoder::decode_layers(std::span<const B
   }
   decode_colors(payload, image_);
   unproject_pixels(payload.header, payload.layers.size());
+  calibration_ = payload.header.calibration;
   return cloud_;
 }
 

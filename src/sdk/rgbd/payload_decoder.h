@@ -11,6 +11,8 @@ class PayloadDecoder {
  public:
   // The result is valid until the next call. Throws InputError.
   const viewcast_rgbd_point_cloud& decode_layers(std::span<const ByteSpan> buffers);
+  // Of the last result, in the shared space.
+  [[nodiscard]] const Calibration& get_calibration() const { return calibration_; }
 
  private:
   void unproject_pixels(const PayloadHeader& header, size_t layer_count);
@@ -20,6 +22,7 @@ class PayloadDecoder {
   RgbImage image_;
   std::vector<float> positions_;
   ByteVector colors_;
+  Calibration calibration_;
   viewcast_rgbd_point_cloud cloud_{};
 };
 

@@ -15,6 +15,7 @@ namespace {
 // What the header's 16 bits of micrometres can state.
 constexpr float kMinDepthUnitMeters = 1e-6F;
 constexpr float kMaxDepthUnitMeters = 0.065F;
+constexpr int kMaxPassCount = 5;
 
 // A value of 0 selects the default.
 template <typename Number>
@@ -66,9 +67,11 @@ std::vector<ByteVector> PayloadEncoder::encode_image(const viewcast_rgbd_camera&
   colors.pixels += (crop.top * colors.stride) + (crop.left * get_pixel_size(colors.format));
 
   std::vector<ByteVector> layers = encode_layers(header, colors);
-  if (record_sizes(layers)) {
+  // The second pass may overshoot. Further ones are worth their time only for a layer that is too large.
+  for (int pass_count = 1; record_sizes(layers) && pass_count < kMaxPassCount; ++pass_count) {
+    const auto controllers = std::span(controllers_).first(layers.size());
+    if (pass_count > 1 && std::ranges::none_of(controllers, &RateController::was_far_too_large)) break;
     layers = encode_layers(header, colors);
-    record_sizes(layers);
   }
   return layers;
 }

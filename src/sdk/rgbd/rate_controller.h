@@ -19,6 +19,8 @@ class RateController {
   // closer to the target.
   bool record_size(size_t size);
   [[nodiscard]] double get_coarseness() const { return coarseness_; }
+  // Whether the last size was far above the target, and a coarser coding exists.
+  [[nodiscard]] bool was_far_too_large() const;
 
  private:
   void update_coarseness();

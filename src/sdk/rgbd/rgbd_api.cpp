@@ -119,7 +119,8 @@ viewcast_result viewcast_rgbd_locate_dancers(const viewcast_rgbd_layers* frames,
     for (const viewcast_rgbd_layers& frame : std::span(frames, frame_count)) {
       require_pointers("a frame's layer 0", frame.payloads[0]);
       const viewcast::ByteSpan layer(static_cast<const uint8_t*>(frame.payloads[0]), frame.payload_sizes[0]);
-      locator.add_points(decoder.decode_layers({&layer, 1}));
+      const viewcast_rgbd_point_cloud& cloud = decoder.decode_layers({&layer, 1});
+      locator.add_points(cloud, decoder.get_calibration());
     }
     *dancers = locator.take_dancers();
   });

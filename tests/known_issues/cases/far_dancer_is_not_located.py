@@ -38,4 +38,4 @@ def check_dancers():
     return len(located) == len(positions), f"dancers near {positions}", f"{located}"
 
 
-run_case(check_dancers, expected_failure="deterministic")
+run_case(check_dancers)

@@ -1,7 +1,8 @@
 """The RGB-D encoder has constant target sizes for a steady 640x576 scene with 3 mm of depth noise. Each target is
 reachable.
 
-Expected (rgbd.h): after a second, layer 2 is coded coarsely enough to stay near its target size.
+Expected (rgbd.h): after a second, layer 2 is coded coarsely enough to stay near its target size. Nor does a
+change of the target make a frame far too large.
 """
 
 import array
@@ -42,11 +43,17 @@ def check_sizes():
         sizes = measure_sizes(images, target_size)
         mean_ratios[target_size], max_ratios[target_size] = sum(sizes) / 60 / target_size, max(sizes) / target_size
         print(f"target {target_size}: mean {sum(sizes) // 60}, minimum {min(sizes)}, maximum {max(sizes)}")
+    encoder = rgbd.Encoder()
+    for index in range(360):
+        if index % 6 == 0:
+            target_size = round((8000 if IS_CONTROL else 2600) * 10 ** random.random())
+            encoder.set_target_sizes([0, 4000, target_size])
+        max_ratios[-index] = len(encoder.encode_image(CAMERA, *images[index % 12])[2]) / target_size
     return (
-        max(mean_ratios.values()) <= 1.25 and max(max_ratios.values()) <= 2,
-        "at most 1.25 times the target over 60 frames, and 2 times in one frame",
+        max(mean_ratios.values()) <= 1.25 and max(max_ratios.values()) <= 1.5,
+        "at most 1.25 times the target over 60 frames, and 1.5 times in one frame",
         f"{max(mean_ratios.values()):.2f} and {max(max_ratios.values()):.2f} times",
     )
 
 
-run_case(check_sizes, expected_failure="deterministic")
+run_case(check_sizes)
