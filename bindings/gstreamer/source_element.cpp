@@ -4,6 +4,7 @@
 #include <atomic>
 #include <utility>
 
+#include "codec_detection.h"
 #include "element_support.h"
 #include "tools/stream_io/stream_selector.h"
 
@@ -49,7 +50,10 @@ class ViewerSession {
         return layer.has_value();
       });
       selector_.request_keyframes(viewer_, frames);
-      if (layer) return layer->payload_size == 0 ? nullptr : create_buffer(*layer, frame->capture_time_us);
+      if (!layer) continue;
+      if (layer->payload_size == 0) return nullptr;
+      if (layer->is_keyframe || !has_caps_) update_caps(*layer);
+      return create_buffer(*layer, frame->capture_time_us);
     }
     return nullptr;
   }
@@ -65,6 +69,25 @@ class ViewerSession {
     viewer_.set_ranking(streams);
   }
 
+  // A payload of an unknown format gets the first caps that the next element accepts.
+  void update_caps(const viewcast_layer& layer) {
+    const char* media_type = detect_media_type({static_cast<const uint8_t*>(layer.payload), layer.payload_size});
+    if (has_caps_ && (media_type == nullptr || media_type == media_type_)) return;
+    Owned<GstCaps> filter(gst_caps_from_string(kSupportedCaps));
+    if (media_type != nullptr) {
+      const Owned<GstCaps> codec_caps(gst_caps_new_empty_simple(media_type));
+      filter.reset(gst_caps_intersect(filter.get(), codec_caps.get()));
+    }
+    Owned<GstCaps> caps(gst_pad_peer_query_caps(GST_BASE_SRC_PAD(element_), filter.get()));
+    if (gst_caps_is_empty(caps.get()) != FALSE) {
+      throw std::runtime_error(std::string("the stream is ") + Owned<gchar>(gst_caps_to_string(filter.get())).get() +
+                               ", which the next element does not accept");
+    }
+    caps.reset(gst_caps_fixate(caps.release()));
+    has_caps_ = gst_base_src_set_caps(GST_BASE_SRC(element_), caps.get()) != FALSE;
+    media_type_ = media_type != nullptr ? media_type : "";
+  }
+
   [[nodiscard]] GstBuffer* create_buffer(const viewcast_layer& layer, int64_t capture_time_us) const {
     GstBuffer* buffer = gst_buffer_new_memdup(layer.payload, layer.payload_size);
     if (!layer.is_keyframe) GST_BUFFER_FLAG_SET(buffer, GST_BUFFER_FLAG_DELTA_UNIT);
@@ -78,6 +101,8 @@ class ViewerSession {
   Viewer viewer_;
   StreamSelector selector_;
   WarningReporter reporter_;
+  bool has_caps_ = false;
+  std::string media_type_;                           // As detected.
   std::optional<std::pair<std::string, int>> view_;  // The applied values of "streams" and "max-layers".
   Owned<GstCaps> timestamp_caps_{gst_caps_new_empty_simple("timestamp/x-viewcast-capture")};
 };
@@ -144,6 +169,7 @@ void initialize_class(gpointer type_class, gpointer /*data*/) {
   GstBaseSrcClass* source_class = GST_BASE_SRC_CLASS(type_class);
   source_class->start = start_source;
   source_class->stop = stop_source;
+  source_class->negotiate = [](GstBaseSrc* /*source*/) -> gboolean { return TRUE; };  // Key frames set the caps.
   source_class->unlock = set_flushing<true>;
   source_class->unlock_stop = set_flushing<false>;
   GST_PUSH_SRC_CLASS(type_class)->create = create_buffer;

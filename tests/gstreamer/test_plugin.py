@@ -145,6 +145,25 @@ class PluginTest(SiteTestCase):
     def test_av1_is_exact_through_layer_switches_and_a_failover(self) -> None:
         self.check_codec(AV1)
 
+    def test_the_source_states_the_codec_of_each_camera_in_turn(self) -> None:
+        for encoder, media_type in [(VP9, "x-vp9"), (X265, "x-h265"), (AV1, "x-av1"), (X264, "x-h264")]:
+            camera = self.start_pipeline(f"{SOURCE} ! {encoder} ! viewcastsink")
+            if encoder == VP9:
+                viewer = self.start_pipeline("viewcastsrc streams=studio/0 ! fakesink name=display")
+                pad = viewer.bin.get_by_name("display").get_static_pad("sink")
+            wait_until(
+                lambda pad=pad, name=f"video/{media_type}": (
+                    (caps := pad.get_current_caps()) and caps.get_structure(0).has_name(name)
+                ),
+                viewer.read_log,
+            )
+            camera.bin.set_state(Gst.State.NULL)
+
+    def test_a_parser_of_another_codec_is_an_error(self) -> None:
+        self.start_pipeline(f"{SOURCE} ! {VP9} ! viewcastsink")
+        viewer = self.start_pipeline("viewcastsrc streams=studio/0 ! h264parse ! fakesink")
+        viewer.wait_for_log("error: the stream is video/x-vp9")
+
     def test_only_the_exposures_for_ticks_are_encoded_and_they_keep_their_capture_times(self) -> None:
         source = SOURCE.replace("30/1", "60/1").replace("is-live=true", "")
         camera = self.start_pipeline(f"{source} ! {X264} ! viewcastsink capture-delay-ms=8")
