@@ -2,6 +2,7 @@
 #include "core/view/body_model.h"
 
 #include <algorithm>
+#include <limits>
 #include <numbers>
 
 namespace viewcast::body_model {
@@ -15,6 +16,11 @@ constexpr double kReachMeters = 0.5;
 constexpr float kFullIncidenceCosine = 0.3F;
 // Beyond this distance a camera's value falls in proportion to its resolution on the surface.
 constexpr float kFullResolutionMeters = 4;
+// A dancer this close to the eye wears the headset. The generic body does not model the wearer's arms and head, so its
+// samples are weighted as if they were at kWearerDistanceMeters.
+constexpr float kWearerRadiusMeters = 0.25F;
+constexpr float kMaxWearerEyeHeightMeters = 2.1F;
+constexpr float kWearerDistanceMeters = 32;
 constexpr float kOccluderRadiusMeters = 0.5F;
 constexpr float kOccluderOpacity = 0.6F;
 
@@ -139,9 +145,13 @@ void compute_view_weights(const Dancer& dancer, const Vector& position, const Ve
   const auto edge_slope =
       static_cast<float>(1 / (std::cos(std::max(0.0, outer_radians - (2 * kEdgeRadians))) - outer_cosine));
   const float sample_area = 1 / static_cast<float>(dancer.end_index - dancer.begin_index);
+  const bool is_wearer =
+      std::hypot(eye.x, eye.z) < kWearerRadiusMeters && eye.y > 0 && eye.y < kMaxWearerEyeHeightMeters;
+  const float max_inverse_distance = is_wearer ? 1 / kWearerDistanceMeters : std::numeric_limits<float>::max();
   for (size_t index = dancer.begin_index; index < dancer.end_index; ++index) {
     const LineOfSight line = trace_sample(samples, index, eye);
-    weights[index] = sample_area * line.incidence_cosine * line.inverse_distance * line.inverse_distance *
+    const float inverse_distance = std::min(line.inverse_distance, max_inverse_distance);
+    weights[index] = sample_area * line.incidence_cosine * inverse_distance * inverse_distance *
                      clamp_to_unit_interval((line.direction.compute_dot_product(back) - outer_cosine) * edge_slope);
   }
 }

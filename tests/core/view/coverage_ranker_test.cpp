@@ -62,6 +62,22 @@ TEST(CoverageRankerTest, PrefersAnotherSideToANearDuplicate) {
   EXPECT_THAT(rank_once({make_site("a", {20, 22, -45})}, make_viewpoint(0, 2)), Contains(get_stream("a/2")));
 }
 
+TEST(CoverageRankerTest, TheWearersOwnBodyRanksBelowAPartner) {
+  const std::vector<float> azimuths{0, 45, 90, 135, 180, 225, 270, 315};
+  const std::vector sites{make_site("own", azimuths), make_site("partner", azimuths, -2.5F)};
+  for (const float offset : {0.0F, 0.1F, -0.1F}) {
+    for (const float height : {1.5F, 1.7F}) {
+      const Viewpoint viewpoint{
+          {offset, height, 0}, make_camera(0, 90).orientation, 110 * kRadiansPerDegree, /*max_stream_count=*/6};
+      const std::vector<StreamId> ranking = rank_once(sites, viewpoint);
+      EXPECT_LE(std::ranges::count(ranking, make_site_id("own"), &StreamId::site), 1) << offset << " " << height;
+      EXPECT_EQ(ranking.at(0).site, make_site_id("partner"));
+    }
+  }
+  const Viewpoint downward{{-0.1F, 1.6F, 0}, {-0.7071F, 0, 0, 0.7071F}, 90 * kRadiansPerDegree, 6};
+  EXPECT_THAT(rank_once(sites, downward), Contains(testing::Field(&StreamId::site, make_site_id("own"))));
+}
+
 TEST(CoverageRankerTest, GivesEachVisibleSiteAStreamBeforeAnyGetsTwo) {
   Viewpoint viewpoint = make_viewpoint(0, 2);
   EXPECT_THAT(rank_once({make_site("a", {0, 10, 350}), make_site("b", {330}, 2.5F)}, viewpoint),
