@@ -5,5 +5,6 @@
 - **How it showed.** The test expected one name; got ['A/0', 'a/0'].
 - **Cause,** by reading. `ranking_source.cpp` lets the names of a ViewStatus (`viewer_core.cpp`) overwrite those of the
   application.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/stream_name_changes_case.py`, an expected failure.
+- **Fix.** A stream keeps the spelling of the application's ranking. A pose ranks in the layout's spelling. `record`
+  still writes the layout's, by which `replay` finds credentials.
+- **Test.** `ViewerCoreTest.NamesAStreamAsTheRankingSpellsIt`.

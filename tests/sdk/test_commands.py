@@ -191,6 +191,14 @@ class CommandTest(SiteTestCase):
         self.assertEqual(recorder.process.wait(TIMEOUT_S), 1)
         self.assertIn("take.mcap is incomplete: studio/1 has no frame", recorder.read_log())
 
+    def test_a_recording_spells_a_site_as_the_space_does(self):
+        (self.site.directory / "frame").write_bytes(b"payload")
+        self.site.start_client("camera", "camera-0", "--input", "frame", "--format", "files", "--loop")
+        recorder = self.site.start_client("record", "viewer-lobby", "take.mcap", "--stream", "STUDIO/0")
+        path = self.site.directory / "take.mcap"
+        wait_until(lambda: path.exists() and b"payload" in path.read_bytes(), recorder.read_log)
+        self.assertIn(b"studio/0", path.read_bytes())
+
     def test_output_that_cannot_be_written_exits_with_code_1(self):
         for redirection in (">/dev/full", ">&-"):
             command = self.site.start_process(["sh", "-c", f'exec "$0" --version {redirection}', EXECUTABLE])

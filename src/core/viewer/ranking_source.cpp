@@ -82,7 +82,15 @@ std::optional<std::string> RankingSource::set_stream_names(std::span<const std::
     }
     ranking.push_back(*stream);
   }
-  for (const std::string_view name : stream_names) record_site_name(name.substr(0, name.find('/')));
+  if (site_spellings_.size() > kMaxSiteNameCount) {
+    std::erase_if(site_spellings_,
+                  [this](const auto& entry) { return std::ranges::count(ranking_, entry.first) == 0; });
+  }
+  for (size_t index = 0; index < ranking.size(); ++index) {
+    const std::string site_name = stream_names[index].substr(0, stream_names[index].find('/'));
+    record_site_name(site_name);
+    site_spellings_[ranking[index]] = site_name;
+  }
   ranking_ = std::move(ranking);
   ranker_->set_current_ranking(ranking_);
   predicted_.clear();
@@ -100,6 +108,10 @@ std::optional<std::string> RankingSource::set_viewpoint(TimePoint now, Viewpoint
   if (viewpoint.max_stream_count == 0 || viewpoint.max_stream_count > kMaxRankingLength) {
     return "viewpoint max_stream_count = " + std::to_string(viewpoint.max_stream_count) + " is not in [1, " +
            std::to_string(kMaxRankingLength) + "]";
+  }
+  if (!viewpoint_) {
+    site_spellings_.clear();
+    for (const SiteLayout& site : layout_.sites) record_site_name(site.site_name);
   }
   viewpoint_ = viewpoint;
   predictor_.record_viewpoint(now, viewpoint);
@@ -160,7 +172,9 @@ std::optional<std::string> RankingSource::set_layer_limit(std::string_view strea
 }
 
 std::string RankingSource::get_stream_name(StreamId stream) const {
-  return get_site_name(stream.site) + "/" + std::to_string(stream.camera_index);
+  const auto spelling = site_spellings_.find(stream);
+  return (spelling != site_spellings_.end() ? spelling->second : get_site_name(stream.site)) + "/" +
+         std::to_string(stream.camera_index);
 }
 
 std::string RankingSource::get_site_name(SiteId site) const {

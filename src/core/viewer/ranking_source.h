@@ -20,7 +20,7 @@ class RankingSource {
   static constexpr size_t kMaxLayoutCameraCount = 65'536;
   static constexpr size_t kMaxDancerCountPerSite = 256;
   static constexpr size_t kMaxLayerLimitCount = kMaxLayoutCameraCount;
-  // Past this, the older half of the names that the layout omits is forgotten.
+  // Past this, the older half of the names that the layout omits is forgotten, as are the spellings of old rankings.
   static constexpr size_t kMaxSiteNameCount = 4 * kMaxLayoutSiteCount;
 
   explicit RankingSource(std::unique_ptr<Ranker> ranker) : ranker_(std::move(ranker)) {}
@@ -70,6 +70,7 @@ class RankingSource {
   std::map<StreamId, uint8_t> layer_limits_;
   LayerLimiter layer_limiter_;
   std::map<SiteId, SiteName> site_names_;
+  std::map<StreamId, std::string> site_spellings_;  // As in the application's rankings, since site names ignore case.
   uint64_t name_update_count_ = 0;
 };
 

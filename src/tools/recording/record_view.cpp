@@ -1,5 +1,6 @@
 // Writes each instant that a viewer receives, with a chunk at least once a second.
 #include <algorithm>
+#include <map>
 
 #include "platform/log/log.h"
 #include "tools/recording/completeness_monitor.h"
@@ -26,8 +27,30 @@ void request_view(Viewer& viewer, const RecordOptions& options) {
   }
 }
 
+// Events spell a site as the ranking does. The file has the layout's spelling, by which `replay` finds credentials.
+class TopicNames {
+ public:
+  explicit TopicNames(Viewer& viewer) : viewer_(viewer) {}
+
+  const std::string& get_topic(const std::string& stream_name) {
+    const auto [entry, is_new] = topics_.try_emplace(stream_name, stream_name);
+    if (!is_new) return entry->second;
+    const size_t separator = stream_name.find('/');
+    for (const viewcast_site_layout& site : viewer_.get_layout()) {
+      if (make_site_id(site.site_name) == make_site_id(stream_name.substr(0, separator)))
+        entry->second = site.site_name + stream_name.substr(separator);
+    }
+    return entry->second;
+  }
+
+ private:
+  Viewer& viewer_;
+  std::map<std::string, std::string> topics_;
+};
+
 // Adding `unix_offset_us` converts the library's clock to Unix time.
-void write_instant(RecordingWriter& writer, std::span<const viewcast_frame> frames, int64_t unix_offset_us) {
+void write_instant(RecordingWriter& writer, TopicNames& topics, std::span<const viewcast_frame> frames,
+                   int64_t unix_offset_us) {
   const auto to_unix_ns = [&](int64_t time_us) { return static_cast<uint64_t>(time_us + unix_offset_us) * 1000; };
   for (const viewcast_frame& frame : frames) {
     std::vector<RecordedLayer> upper_layers;
@@ -35,7 +58,7 @@ void write_instant(RecordingWriter& writer, std::span<const viewcast_frame> fram
       upper_layers.push_back({layer.is_keyframe, {static_cast<const uint8_t*>(layer.payload), layer.payload_size}});
     }
     writer.write_frame(
-        {.stream_name = frame.stream,
+        {.stream_name = topics.get_topic(frame.stream),
          .instant_time_ns = to_unix_ns(std::ranges::min(frames, {}, &viewcast_frame::capture_time_us).capture_time_us),
          .capture_time_ns = to_unix_ns(frame.capture_time_us),
          .epoch = frame.epoch,
@@ -71,6 +94,7 @@ bool record_view(const RecordOptions& options, const std::function<bool(uint64_t
       (std::chrono::system_clock::now().time_since_epoch() / Duration(1)) - viewer.get_time_us();
   int64_t flush_time_us = viewer.get_time_us() + kChunkInterval.count();
   ViewLog view_log;
+  TopicNames topics(viewer);
   CompletenessMonitor monitor(get_time());
   std::string last_fixed_layout;
   write_changed_layout(writer, viewer, unix_offset_us, last_fixed_layout);
@@ -83,7 +107,7 @@ bool record_view(const RecordOptions& options, const std::function<bool(uint64_t
       monitor.record_event(
           get_time(), *event,
           event->type == VIEWCAST_EVENT_VIEW_SENT ? viewer.get_layout() : std::vector<viewcast_site_layout>());
-      write_instant(writer, {event->frames, event->frame_count}, unix_offset_us);
+      write_instant(writer, topics, {event->frames, event->frame_count}, unix_offset_us);
     }
     if (viewer.get_time_us() >= flush_time_us) {
       flush_time_us = viewer.get_time_us() + kChunkInterval.count();

@@ -341,5 +341,15 @@ TEST_F(ViewerCoreTest, NamesTheSitesOfARefusalFromTheRankingAndTheStatus) {
   EXPECT_EQ(core_.format_refusal_detail({}), "");
 }
 
+TEST_F(ViewerCoreTest, NamesAStreamAsTheRankingSpellsIt) {
+  set_ranking({"NYC/0", "Nyc/1"});
+  receive_message(kFirst, Topic::kViewStatus, ViewStatus{.view_id = 1, .site_names = {"nyc"}});
+  ASSERT_EQ(core_.set_layout(now_, {{{.site_name = "nyc"}}}), std::nullopt);
+  set_ranking({"Nyc/1", "nyC/2"});
+  for (const char* name : {"NYC/0", "Nyc/1", "nyC/2"}) EXPECT_EQ(core_.get_stream_name(get_stream(name)), name);
+  ASSERT_EQ(core_.set_viewpoint(now_, {.fov_radians = 1, .max_stream_count = 1}), std::nullopt);
+  EXPECT_EQ(core_.get_stream_name(get_stream("Nyc/1")), "nyc/1");
+}
+
 }  // namespace
 }  // namespace viewcast
