@@ -24,13 +24,21 @@ class KeyframeLimiter {
     is_requested_ = true;
   }
 
+  [[nodiscard]] bool has_credit() const { return credit_ >= kRefillFrameCount; }
+  [[nodiscard]] bool is_request_due() const { return is_requested_ && blocked_frame_count_ == 0 && has_credit(); }
+
   // Whether the next frame should be a key frame.
   bool take_request() {
-    if (!is_requested_ || blocked_frame_count_ > 0 || credit_ < kRefillFrameCount) return false;
+    if (!is_request_due()) return false;
+    charge_request();
+    return true;
+  }
+
+  // The encoder is asked for a key frame.
+  void charge_request() {
     blocked_frame_count_ = kMaxEncoderDelayFrameCount;
     is_requested_ = false;
-    credit_ -= kRefillFrameCount;
-    return true;
+    credit_ = std::max(credit_ - kRefillFrameCount, 0);
   }
 
   void record_frame(uint32_t frame_number, bool is_keyframe) {

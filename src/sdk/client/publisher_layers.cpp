@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "core/base/error.h"
 
@@ -23,8 +24,16 @@ void PublisherLayers::record_request(const KeyframeRequest& request) {
 
 bool PublisherLayers::take_request(size_t layer_index) {
   if (layer_index >= limiters_.size()) return false;
-  if (limiters_.size() > 1 && joint_limiter_.take_request()) untaken_joint_requests_.set();
-  const bool is_requested = limiters_[layer_index].take_request() || untaken_joint_requests_[layer_index];
+  // A joint request uses the credit of every layer. The layers' own requests wait for it, since it satisfies them too.
+  const bool is_joint_due = limiters_.size() > 1 && joint_limiter_.is_request_due();
+  if (is_joint_due &&
+      std::ranges::all_of(limiters_ | std::views::take(previous_layer_count_), &KeyframeLimiter::has_credit)) {
+    joint_limiter_.charge_request();
+    std::ranges::for_each(limiters_, &KeyframeLimiter::charge_request);
+    untaken_joint_requests_.set();
+  }
+  const bool is_requested =
+      untaken_joint_requests_[layer_index] || (!is_joint_due && limiters_[layer_index].take_request());
   untaken_joint_requests_.reset(layer_index);
   return is_requested;
 }
