@@ -7,8 +7,6 @@
   that frame.
 - **Fix.** A layer that has returned within 60 s stays described for twice its longest omission, as an
   [intermittent](bug-false-offline-when-layer-is-omitted.md) one.
-- **Cost.** Its capacity stays reserved meanwhile. The frame of the first return can still be late, since holding every
-  ended layer would keep a stream refused after its camera has dropped the layer that did not fit.
+- **Cost.** Its capacity stays reserved meanwhile. Holding every ended layer would keep a stream refused after its
+  camera has dropped the layer that did not fit, so the first return has [its own fix](bug-returning-layer-loses-first-frame.md).
 - **Test.** `OmittedLayerTest.ASparseLayerStaysGrantedBetweenItsFrames`.
-
-**Expected failure for the open part:** `returning_layer_loses_first_frame` in `tests/known_issues`.

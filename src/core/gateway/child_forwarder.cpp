@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace viewcast {
 
@@ -17,6 +18,32 @@ void ChildForwarder::forward_frame(TimePoint now, const FramePointer& frame) {
   }
   for (const ChildEdge& edge : context_.forest->get_granted_children(frame->get_info().track))
     send_frame(now, frame, edge);
+  if (frame->get_info().track.layer == 0) return record_undescribed_layers(now, frame->get_info().track.get_stream());
+  forward_new_layer(now, frame);
+}
+
+void ChildForwarder::record_undescribed_layers(TimePoint now, StreamId stream) {
+  const size_t layer_count = context_.forest->get_layers(stream).size();
+  if (layer_count == 0 || layer_count >= kMaxLayerCount) return;
+  if (!new_layer_end_times_.contains(stream)) {
+    std::erase_if(new_layer_end_times_, [now](const auto& entry) { return now >= entry.second.back(); });
+    new_layer_end_times_[stream].fill(kDistantPast);
+  }
+  NewLayerEndTimes& end_times = new_layer_end_times_.at(stream);
+  // The description and the request each take at most the deadline.
+  for (size_t layer = layer_count; layer < end_times.size(); ++layer)
+    end_times.at(layer) =
+        now + (2 * context_.config.deadline) + context_.get_descriptor(make_track_id(stream, 0)).period;
+}
+
+void ChildForwarder::forward_new_layer(TimePoint now, const FramePointer& frame) {
+  const TrackId track = frame->get_info().track;
+  const auto entry = new_layer_end_times_.find(track.get_stream());
+  if (entry == new_layer_end_times_.end() || track.layer >= kMaxLayerCount || now >= entry->second.at(track.layer))
+    return;
+  for (ChildEdge edge : context_.forest->get_granted_children(make_track_id(track.get_stream(), 0))) {
+    if (!std::exchange(edge.is_speculative, true)) send_frame(now, frame, edge);
+  }
 }
 
 void ChildForwarder::start_edge(TimePoint now, TrackId track, const ChildEdge& edge, Duration max_cached_age) {

@@ -1,7 +1,12 @@
 // Sends frames along the Forest's edges to other sites. A frame is passed on from its first packet.
+//
+// A site requests a layer only once its source describes it, which is a round trip too late for the layer's first
+// frames. These therefore follow the edges of layer 0, with spare capacity.
 #pragma once
 
+#include <array>
 #include <deque>
+#include <map>
 
 #include "core/gateway/gateway_context.h"
 #include "core/gateway/neighbor_table.h"
@@ -31,12 +36,18 @@ class ChildForwarder {
     ChildEdge edge;
   };
 
+  // Until when each layer of a stream counts as new.
+  using NewLayerEndTimes = std::array<TimePoint, kMaxLayerCount>;
+
+  void record_undescribed_layers(TimePoint now, StreamId stream);
+  void forward_new_layer(TimePoint now, const FramePointer& frame);
   void send_frame(TimePoint now, const FramePointer& frame, const ChildEdge& edge);
   [[nodiscard]] bool is_forwarded_here(const Frame& frame) const;
 
   GatewayContext& context_;
   const NeighborTable& neighbors_;
   std::deque<RoutedFrame> routed_frames_;  // Those of the last deadline, for resend_frames.
+  std::map<StreamId, NewLayerEndTimes> new_layer_end_times_;
   TimePoint forwarding_start_time_ = kDistantPast;
 };
 
