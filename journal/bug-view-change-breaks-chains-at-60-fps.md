@@ -26,5 +26,25 @@ A third tester found that a stream with an intra-coded preview still never enter
 runs on a loaded machine. Optional layers now count as chains, and each answer's tick corrects the next request. The
 case then passed 5 of 5 runs.
 
-**Also open.** With 20 ms of asymmetry on a route, a lower rank gets no frame on 4 of 16 simulator seeds. The cause is
-not traced. `asymmetric_route_blocks_entry_at_60_fps` is its expected failure.
+## Asymmetric routes
+
+With 20 ms of asymmetry on a route, a lower rank got no frame on 4 of 16 simulator seeds.
+
+**Cause.** The viewer took the frames' latency for the delay of its request. An answer over 33 ms early was not
+recognized, so it corrected nothing. Other answers were corrected by half their error, and forgotten when the stream missed
+one attempt. The six attempts of the burst then ran out.
+
+**Fix.** Answers count within 100 ms, and each camera keeps its measured request delay while its stream is live. An error
+is corrected in full. If errors alternate in sign, the request arrives near a capture, and moves by half a period less.
+100 of 100 seeds now pass.
+
+**Test.** `asymmetric_route_blocks_entry_at_60_fps`, which runs in the simulator.
+
+## Why a slower camera cannot enter
+
+Let the error between the two sites be e = 20 ms, and the period p = 16.7 ms. The slower camera is absent from the last
+instant, so its frame must be provably later than that instant: its offset from the tick must exceed e - p. It must also
+fit the window, so the offset is at most 33 ms - e. Cameras that follow the grid have an offset of 0, which fails the first
+condition. The only other proof is a skipped tick before each of its frames, and the inter-coded higher rank would then
+need 15 key frames a second. The viewer therefore cannot deliver both and keep instants in order, and `clock_error` is
+true. Moving the slower camera's captures by 8 ms would work, but needs a tick for each camera, and was not tried.

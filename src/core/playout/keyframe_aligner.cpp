@@ -10,6 +10,12 @@ constexpr Duration kAttemptInterval = 5s;
 constexpr int kMaxBurstCount = 6;
 // The interval at which a viewer repeats a track's request. An earlier one could not be sent in time.
 constexpr Duration kRequestLead = 100ms;
+// A key frame that is further from the intended tick is no answer.
+constexpr Duration kMaxAnswerError = 100ms;
+
+StreamId get_id(const PlayoutStream* stream) {
+  return stream->buffer.get_stream();
+}
 
 bool starts_chains(const StreamBuffer& buffer) {
   const PlayoutFrame frame = buffer.assemble_head();
@@ -19,7 +25,6 @@ bool starts_chains(const StreamBuffer& buffer) {
 }  // namespace
 
 bool KeyframeAligner::check_plan(TimePoint now, const InstantPlan& plan, PlayoutStreams live_streams) {
-  const auto get_id = [](const PlayoutStream* stream) { return stream->buffer.get_stream(); };
   plan_time_ = now;
   for (const PlayoutStream* stream : plan.blocked) blocked_streams_.insert(get_id(stream));
   std::erase_if(blocked_streams_, [&](StreamId id) {
@@ -33,35 +38,47 @@ bool KeyframeAligner::check_plan(TimePoint now, const InstantPlan& plan, Playout
     return false;
   }
   const Duration age = plan.tick.start - camera_arrival_time_;
-  if (age <= -kSyncWindow) return false;
-  if (age > kSyncWindow) {
-    camera_arrival_time_ = kNever;
-    return false;
-  }
-  for (const PlayoutStream* stream : live_streams) {
-    const StreamId id = get_id(stream);
-    const bool has_answered =
-        request_times_.contains(id) && stream->buffer.has_frame_before(plan.tick.end) && starts_chains(stream->buffer);
-    // The tick is known only to a whole period, so half of the distance is corrected.
-    if (has_answered && answering_streams_.insert(id).second)
-      delay_corrections_[id] =
-          std::clamp(delay_corrections_[id] + ((age - (settings_.tick_period / 2)) / 2), -kSyncWindow, kSyncWindow);
-  }
+  record_answers(plan.tick, live_streams);
+  if (age > (unanswered_streams_.empty() ? kSyncWindow : kMaxAnswerError)) camera_arrival_time_ = kNever;
+  if (age <= -kSyncWindow || age > kSyncWindow) return false;
   is_pausing_ &= std::ranges::none_of(plan.delivered, [&](const PlayoutStream* stream) {
     return get_id(stream) == top_stream_ && starts_chains(stream->buffer);
   });
   return is_pausing_;
 }
 
-// From the viewer to the camera's choice of a key frame.
+void KeyframeAligner::record_answers(const Tick& tick, PlayoutStreams live_streams) {
+  const Duration period = settings_.tick_period;
+  const Duration error = tick.start - camera_arrival_time_ - (period / 2);
+  if (error < -kMaxAnswerError) return;
+  for (const PlayoutStream* stream : live_streams) {
+    const StreamBuffer& buffer = stream->buffer;
+    const StreamId id = buffer.get_stream();
+    if (!buffer.has_frame_before(tick.end) || !starts_chains(buffer) || unanswered_streams_.erase(id) == 0) continue;
+    Camera& camera = cameras_[id];
+    camera.has_answered = std::chrono::abs(error + (period / 2)) <= kSyncWindow;
+    camera.request_delay = camera_arrival_time_ - request_times_.at(id);
+    if (std::chrono::abs(error) < period / 2) continue;
+    // Answers on both sides of the tick show a request that arrives near a capture, where jitter decides.
+    const bool is_alternating = camera.last_error != 0us && (error > 0us) != (camera.last_error > 0us);
+    camera.request_delay += error - (is_alternating ? (error > 0us ? period : -period) / 2 : 0us);
+    camera.last_error = error;
+  }
+}
+
 Duration KeyframeAligner::estimate_request_delay(const StreamBuffer& buffer) const {
+  const auto camera = cameras_.find(buffer.get_stream());
+  if (camera != cameras_.end()) return std::clamp(camera->second.request_delay, -kSyncWindow, settings_.deadline);
   const TrackBuffer& track = buffer.get_base_track();
-  const auto correction = delay_corrections_.find(buffer.get_stream());
-  return std::max(track.get_latency() - track.get_descriptor().publish_delay, 0us) +
-         (correction == delay_corrections_.end() ? 0us : correction->second);
+  return std::max(track.get_latency() - track.get_descriptor().publish_delay, 0us);
 }
 
 void KeyframeAligner::start_attempt(TimePoint now, const Tick& tick, PlayoutStreams live_streams) {
+  // The path of a camera that has not answered may have changed.
+  std::erase_if(cameras_, [&](const auto& entry) {
+    return unanswered_streams_.contains(entry.first) || std::ranges::count(live_streams, entry.first, get_id) == 0;
+  });
+  unanswered_streams_.clear();
   std::vector<StreamBuffer*> buffers;
   Duration max_delay{};
   for (PlayoutStream* stream : live_streams) {
@@ -73,7 +90,6 @@ void KeyframeAligner::start_attempt(TimePoint now, const Tick& tick, PlayoutStre
     max_delay = std::max(max_delay, estimate_request_delay(buffer));
   }
   blocked_streams_.clear();
-  std::erase_if(delay_corrections_, [this](const auto& entry) { return !request_times_.contains(entry.first); });
   request_times_.clear();
   if (buffers.empty()) return;
   attempt_limit_.add_cost(now, kAttemptInterval);
@@ -81,10 +97,12 @@ void KeyframeAligner::start_attempt(TimePoint now, const Tick& tick, PlayoutStre
   camera_arrival_time_ =
       tick.start + ((((now + kRequestLead + max_delay - tick.start) / period) + 1) * period) + (period / 2);
   top_stream_ = std::ranges::max(buffers, {}, &StreamBuffer::get_weight)->get_stream();
-  is_pausing_ = std::ranges::all_of(
-      buffers, [this](const StreamBuffer* buffer) { return answering_streams_.contains(buffer->get_stream()); });
-  answering_streams_.clear();
+  is_pausing_ = std::ranges::all_of(buffers, [this](const StreamBuffer* buffer) {
+    const auto camera = cameras_.find(buffer->get_stream());
+    return camera != cameras_.end() && camera->second.has_answered;
+  });
   for (StreamBuffer* buffer : buffers) {
+    unanswered_streams_.insert(buffer->get_stream());
     request_times_[buffer->get_stream()] = camera_arrival_time_ - estimate_request_delay(*buffer);
     for (uint8_t layer = 0; layer < kMaxLayerCount; ++layer) buffer->request_keyframe(layer);
   }

@@ -3,7 +3,8 @@
 // A stream then enters only after a pause (stream_entry.h), and no chain survives one. All chains must therefore start
 // at one tick. Each stream's request is sent so that it reaches its camera half a period before that tick, and the
 // ticks just before it are skipped. An attempt costs the running streams about two frames, so attempts are limited.
-// A camera may ignore requests, so ticks are skipped only if every camera has answered the previous attempt on time.
+// A camera may ignore requests, so ticks are skipped only if every camera has answered its previous request near that
+// tick. A request's path may differ from that of the frames, so each answer corrects the next request's time.
 #pragma once
 
 #include <set>
@@ -24,18 +25,25 @@ class KeyframeAligner {
   [[nodiscard]] TimePoint get_next_request_time(TimePoint now) const;
 
  private:
+  struct Camera {
+    Duration request_delay{};  // From the viewer to the camera's choice of a key frame.
+    Duration last_error{};     // By how much its last mistimed answer was late.
+    bool has_answered = false;
+  };
+
+  void record_answers(const Tick& tick, PlayoutStreams live_streams);
   [[nodiscard]] Duration estimate_request_delay(const StreamBuffer& buffer) const;
   void start_attempt(TimePoint now, const Tick& tick, PlayoutStreams live_streams);
 
   const PlayoutSettings& settings_;
   std::set<StreamId> blocked_streams_;  // These wait for the next attempt.
   TimePoint plan_time_ = kDistantPast;
-  std::map<StreamId, Duration> delay_corrections_;  // Learned from the ticks of earlier answers.
+  std::map<StreamId, Camera> cameras_;  // Those that have answered some request.
   LeakyBucket attempt_limit_;
   // Of the last attempt.
   std::map<StreamId, TimePoint> request_times_;
   TimePoint camera_arrival_time_ = kNever;  // Of the requests. kNever once the attempt has ended.
-  std::set<StreamId> answering_streams_;
+  std::set<StreamId> unanswered_streams_;
   bool is_pausing_ = false;
   StreamId top_stream_;  // The highest rank with a request.
 };

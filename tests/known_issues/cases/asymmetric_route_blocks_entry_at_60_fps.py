@@ -18,4 +18,4 @@ def check_delivery():
     return not failures, "90% of both streams on each seed", failures
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)
