@@ -1,4 +1,4 @@
-# The recommended key-frame size does not arrive (partly open)
+# The recommended key-frame size does not arrive
 
 Found by a developer (a model). Status said that key frames of 227 kB would fit a path of 20 Mbps and 180 ms. In the
 simulator, 200 kB arrive, and 215 kB give no frame.
@@ -8,9 +8,4 @@ hop.
 
 **Fix.** The recommendation is 85% of that size.
 
-**Open.** A stream whose key frames lie in the last tenth below admission's limit is still granted, and its viewer waits
-with the reason `keyframe`.
-
 **Test.** `SpaceMonitor.NamesAKeyFrameThatIsTooLargeWithASizeThatFits`, which had passed by the timing of its sample.
-
-**Expected failure for the open part:** `granted_keyframes_never_arrive` in `tests/known_issues`.

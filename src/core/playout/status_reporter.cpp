@@ -73,6 +73,7 @@ Refusal StatusReporter::diagnose_absence(TimePoint now) const {
   if (is_refusal(get_gateway_state()) || buffer_.is_excluded()) return diagnose_path(now);
   if (buffer_.is_flowing(now)) {
     if (sync_failure_.reason != RefusalReason::kNone) return sync_failure_;
+    if (buffer_.has_late_keyframes(now)) return diagnose_path(now);
     if (buffer_.awaits_keyframe()) return {.reason = RefusalReason::kKeyframe};
   }
   return buffer_.is_ranked() && !buffer_.is_joining(now) ? diagnose_path(now) : Refusal{};
@@ -107,8 +108,9 @@ RefusalDetail StatusReporter::diagnose_delay(TimePoint now) const {
   if (buffer_.is_excluded()) return RefusalDetail::make_slow_camera(site, publish_delay, {});
   if (publish_delay > settings_.deadline)
     return RefusalDetail::make_slow_camera(site, publish_delay, settings_.deadline);
+  const Duration hold_time = buffer_.has_late_keyframes(now) ? TrackBuffer::kLateKeyframeLifetime : kReasonHoldTime;
   if (const auto& [arrival_time, age, clock_error] = last_late_frame_;
-      now < arrival_time + kReasonHoldTime + buffer_.get_timeout_extension()) {
+      now < arrival_time + hold_time + buffer_.get_timeout_extension()) {
     if (age + kMaxUsualClockError <= settings_.deadline) return RefusalDetail::make_clock_error(site, clock_error);
     const Duration max_age = settings_.deadline - clock_error;
     const Duration path_delay = age - publish_delay;

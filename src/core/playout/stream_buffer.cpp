@@ -103,13 +103,13 @@ std::optional<FrameDropCause> StreamBuffer::receive_layer(TimePoint now, uint8_t
   reference_correction_ = frame.capture_time - frame.timing.viewer_stamp.capture_time;
   clock_error_ = frame.capture_time - frame.timing.earliest_time;
   const bool is_skipped = is_late || is_excluded_ || frame.capture_time < position;
-  if (!is_late) tracks_[layer].record_arrival(now, frame.capture_time);
   tracks_[layer].record_frame(
       {.frame_number = frame.frame_number,
        .capture_time = frame.capture_time,
        .is_complete = true,
        .content = {.is_keyframe = frame.is_keyframe, .payload = frame.payload, .owner = frame.owner}},
       is_skipped ? kNever : position);
+  if (!is_late) tracks_[layer].record_arrival(now, frame.capture_time, frame.is_keyframe);
   if (is_skipped && layer + 1U == required_count) {
     consumed_capture_time_ = std::max(consumed_capture_time_, frame.capture_time);
     if (queue_.is_successor(frame)) std::ranges::for_each(tracks_, &TrackBuffer::break_chain);
@@ -217,6 +217,11 @@ bool StreamBuffer::is_between_captures(TimePoint window_end) const {
 
 bool StreamBuffer::awaits_keyframe() const {
   return std::ranges::any_of(get_required_tracks(), &TrackBuffer::awaits_keyframe);
+}
+
+bool StreamBuffer::has_late_keyframes(TimePoint now) const {
+  return std::ranges::any_of(get_required_tracks(),
+                             [now](const TrackBuffer& track) { return track.has_late_keyframes(now); });
 }
 
 bool StreamBuffer::has_intact_chain() const {

@@ -86,8 +86,9 @@ class StreamBuffer {
   [[nodiscard]] bool is_joining(TimePoint now) const;
   // Whether the stream has joined, is slower than the ticks, and has captured no further frame before window_end.
   [[nodiscard]] bool is_between_captures(TimePoint window_end) const;
-  // Whether a required layer does.
+  // In the next two, whether a required layer does.
   [[nodiscard]] bool awaits_keyframe() const;
+  [[nodiscard]] bool has_late_keyframes(TimePoint now) const;
   [[nodiscard]] bool has_intact_chain() const;
   // That of the slowest layer that flows; 0 if none does.
   [[nodiscard]] Duration get_latency(TimePoint now) const;

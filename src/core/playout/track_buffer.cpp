@@ -5,6 +5,12 @@
 #include "core/base/error.h"
 
 namespace viewcast {
+namespace {
+
+// One late key frame may be chance, and the newest may still arrive in time.
+constexpr int kMinLateKeyframeCount = 3;
+
+}  // namespace
 
 void TrackBuffer::set_gateway_state(TimePoint now, StreamState state) {
   if (is_refusal(gateway_state_) && !is_refusal(state)) record_request(now);
@@ -18,6 +24,13 @@ void TrackBuffer::record_frame(TrackFrame frame, TimePoint position) {
   }
   const bool is_older =
       newest_.capture_time != kDistantPast && newest_.frame_number - frame.frame_number - 1 < kMaxFramesInFlight;
+  // A cached frame is late for no fault of the path.
+  if (frame.content.is_keyframe && frame.frame_number != keyframe_number_ && frame.capture_time >= request_time_) {
+    if (frame.capture_time >= keyframe_capture_time_ + kLateKeyframeLifetime) late_keyframe_count_ = 0;
+    late_keyframe_count_ = std::min(late_keyframe_count_ + 1, kMinLateKeyframeCount);
+    keyframe_number_ = frame.frame_number;
+    keyframe_capture_time_ = frame.capture_time;
+  }
   if (!is_older) {
     newest_ = {.frame_number = frame.frame_number,
                .capture_time = frame.capture_time,
@@ -36,11 +49,17 @@ void TrackBuffer::record_frame(TrackFrame frame, TimePoint position) {
   frames_.push_back(std::move(frame));
 }
 
-void TrackBuffer::record_arrival(TimePoint now, TimePoint capture_time) {
+void TrackBuffer::record_arrival(TimePoint now, TimePoint capture_time, bool is_keyframe) {
   constexpr int kSmoothingFrameCount = 16;
+  if (is_keyframe) late_keyframe_count_ = 0;
   arrival_time_ = now;
   if (capture_time < request_time_) return;  // The age of a cached frame is not the path's latency.
   latency_ += (now - capture_time - latency_) / (latency_ == 0us ? 1 : kSmoothingFrameCount);
+}
+
+bool TrackBuffer::has_late_keyframes(TimePoint now) const {
+  return awaits_keyframe() && late_keyframe_count_ == kMinLateKeyframeCount &&
+         now < keyframe_capture_time_ + kLateKeyframeLifetime;
 }
 
 const TrackFrame* TrackBuffer::find_frame(uint32_t frame_number) const {

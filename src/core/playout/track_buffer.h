@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "core/playout/playout_types.h"
 #include "core/wire/decode_chain.h"
@@ -24,6 +25,8 @@ class TrackBuffer {
   // Past this, the frame that was inserted first is dropped.
   static constexpr size_t kMaxFrameCount = 256;
   static constexpr size_t kMaxIntervalCount = 16;
+  // Gateways repeat the request of a viewer that keeps losing key frames within this time.
+  static constexpr Duration kLateKeyframeLifetime = 5s;
 
   TrackBuffer() { intervals_.fill(Duration::max()); }
 
@@ -38,7 +41,7 @@ class TrackBuffer {
   // A frame has begun to arrive or is complete. It is stored unless it was captured before `position`.
   void record_frame(TrackFrame frame, TimePoint position);
   // A frame is complete within its deadline.
-  void record_arrival(TimePoint now, TimePoint capture_time);
+  void record_arrival(TimePoint now, TimePoint capture_time, bool is_keyframe);
   [[nodiscard]] TimePoint get_arrival_time() const { return arrival_time_; }
   // The smoothed time from capture to arrival; 0 before the first frame.
   [[nodiscard]] Duration get_latency() const { return latency_; }
@@ -72,6 +75,8 @@ class TrackBuffer {
     return awaits_keyframe() || (is_keyframe_requested_ && has_dependent_frames());
   }
   [[nodiscard]] bool has_keyframe() const;
+  // Whether the track awaits a key frame, and the last few that began to arrive were not complete in time.
+  [[nodiscard]] bool has_late_keyframes(TimePoint now) const;
   // A dependent frame can arrive before the descriptor that announces it.
   [[nodiscard]] bool has_dependent_frames() const { return descriptor_.is_inter_coded || !newest_.content.is_keyframe; }
 
@@ -88,6 +93,10 @@ class TrackBuffer {
   DecodeChain chain_;
   bool is_chain_intact_ = false;
   bool is_keyframe_requested_ = false;
+  int late_keyframe_count_ = 0;  // Since the last one that was in time. It includes one that is still arriving.
+  // Of the last one counted.
+  std::optional<uint32_t> keyframe_number_;
+  TimePoint keyframe_capture_time_ = kDistantPast;
 };
 
 }  // namespace viewcast

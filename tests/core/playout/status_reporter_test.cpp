@@ -38,6 +38,18 @@ TEST_F(StatusReporterTest, MarginalReasonsReplaceEachOtherAtMostEveryFiveSeconds
     EXPECT_GE(statuses[index].time - statuses[index - 1].time, 5s);
 }
 
+TEST_F(StatusReporterTest, KeyFramesThatAreAlwaysLateAreReportedAsLateFrames) {
+  constexpr int kInterval = 30;
+  describe_stream(1ms, 'A', {{.is_inter_coded = true}});
+  for (int tick = 0; tick < 10 * kInterval; tick += kInterval) {
+    send_frames("A", {.first_tick = tick, .end_tick = tick + 1, .latency = 310ms, .keyframe_interval = kInterval});
+    send_frames("A", {.first_tick = tick + 1, .end_tick = tick + kInterval, .keyframe_interval = kInterval});
+  }
+  run_until(get_tick_time(10 * kInterval));
+  EXPECT_THAT(get_refusals(), ElementsAre("A keyframe", "A unreachable"));
+  EXPECT_EQ(get_last_detail('A').cause, RefusalCause::kLateFrames);
+}
+
 TEST_F(StatusReporterTest, AnOutageReplacesANewReasonAtOnce) {
   schedule_long_path(10ms);
   schedule_full_uplink(100ms);

@@ -17,4 +17,4 @@ def check_delivery():
     return share >= 0.9 or reason not in (None, "keyframe"), "frames or a refusal", f"a share of {share}, and {reason}"
 
 
-run_case(check_delivery, expected_failure="deterministic")
+run_case(check_delivery)
