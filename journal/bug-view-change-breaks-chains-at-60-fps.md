@@ -36,7 +36,8 @@ one attempt. The six attempts of the burst then ran out.
 
 **Fix.** Answers count within 100 ms, and each camera keeps its measured request delay while its stream is live. An error
 is corrected in full. If errors alternate in sign, the request arrives near a capture, and moves by half a period less.
-100 of 100 seeds now pass.
+100 of 100 seeds now pass. The wider search showed a second mistake: a frame with only its intra-coded preview counted as
+an answer. An answer now needs every inter-coded layer that is not refused.
 
 **Test.** `asymmetric_route_blocks_entry_at_60_fps`, which runs in the simulator.
 

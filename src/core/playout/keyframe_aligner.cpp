@@ -19,7 +19,8 @@ StreamId get_id(const PlayoutStream* stream) {
 
 bool starts_chains(const StreamBuffer& buffer) {
   const PlayoutFrame frame = buffer.assemble_head();
-  return frame.is_keyframe && std::ranges::all_of(frame.upper_layers, &FrameLayer::is_keyframe);
+  return frame.get_layer_count() >= buffer.count_chain_layers() && frame.is_keyframe &&
+         std::ranges::all_of(frame.upper_layers, &FrameLayer::is_keyframe);
 }
 
 }  // namespace
@@ -85,7 +86,7 @@ void KeyframeAligner::start_attempt(TimePoint now, const Tick& tick, PlayoutStre
     StreamBuffer& buffer = stream->buffer;
     const bool takes_part =
         !stream->reporter.get_record().is_interrupted() || blocked_streams_.contains(buffer.get_stream());
-    if (!buffer.is_ranked() || !buffer.is_inter_coded() || !buffer.is_flowing(now) || !takes_part) continue;
+    if (!buffer.is_ranked() || buffer.count_chain_layers() == 0 || !buffer.is_flowing(now) || !takes_part) continue;
     buffers.push_back(&buffer);
     max_delay = std::max(max_delay, estimate_request_delay(buffer));
   }

@@ -68,6 +68,15 @@ bool StreamBuffer::is_inter_coded() const {
   return std::ranges::any_of(get_used_tracks(), &TrackDescriptor::is_inter_coded, &TrackBuffer::get_descriptor);
 }
 
+size_t StreamBuffer::count_chain_layers() const {
+  const std::span tracks = get_used_tracks();
+  size_t layer_count = 0;
+  for (size_t layer = 0; layer < tracks.size() && !is_refusal(tracks[layer].get_gateway_state()); ++layer) {
+    if (tracks[layer].get_descriptor().is_inter_coded) layer_count = layer + 1;
+  }
+  return layer_count;
+}
+
 size_t StreamBuffer::count_required_layers(size_t published_layer_count) const {
   return settings_.options.accepts_partial_frames ? 1 : published_layer_count;
 }

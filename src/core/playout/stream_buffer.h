@@ -61,6 +61,8 @@ class StreamBuffer {
   [[nodiscard]] double get_utility(size_t layer_count) const;
   // Whether the descriptor of a required or optional layer says so.
   [[nodiscard]] bool is_inter_coded() const;
+  // The layers up to the last inter-coded one that the viewer uses and is not refused; 0 if there is none.
+  [[nodiscard]] size_t count_chain_layers() const;
 
   // In both, a frame captured before `position` is not stored.
   void record_frame_start(const FrameInfo& info, TimePoint position);
