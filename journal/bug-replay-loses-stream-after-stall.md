@@ -1,0 +1,10 @@
+# Bug: replay loses a stream after a stall
+
+- **Found by** an independent tester (a model). 0.3.0 has it too.
+- **Trigger.** `replay` publishes a take without tracks, and is paused once for 0.5 s. The take's only key frame is its
+  first, as with the manual's encoder settings.
+- **How it showed.** A viewer got 50 of 180 frames, none after the pause. `replay` exited with 0. With a track in the
+  take, pauses of 0.5 and 3 s lost nothing.
+- **Likely cause.** `wait_for_instant` in `replay_recording.cpp` returns the tick that was taken before the stall. That
+  frame is past its deadline and is dropped, and every later one depends on it.
+- **Not fixed.** The case is `replay_loses_stream_after_stall`.
