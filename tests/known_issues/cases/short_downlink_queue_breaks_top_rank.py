@@ -14,7 +14,7 @@ STREAMS = [f"{site}/{index}" for index in range(2) for site in "abc"]
 
 def limit_downlink(site_number, rate_mbps, queue_ms):
     """All paths have the same delay, so a queue before the emulator is equivalent to one after it."""
-    require_feature("the htb qdisc", "tc", *"qdisc add dev wan root handle 1: htb".split())
+    require_feature("the htb qdisc", "tc", "qdisc", "add", "dev", "wan", "root", "handle", "1:", "htb")
     for command in (
         "class add dev wan parent 1: classid 1:3 htb rate 1gbit quantum 1500",
         f"qdisc add dev wan parent 1:3 tbf rate {rate_mbps}mbit burst 3000 latency {queue_ms}ms",
