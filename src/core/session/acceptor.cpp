@@ -10,22 +10,48 @@ constexpr Duration kHandshakeCost = from_seconds(1 / Acceptor::kMaxHandshakesPer
 // A source is frequent above 50 Hellos a second, after a burst of 100.
 constexpr Duration kSourceHelloCost = 20ms;
 constexpr Duration kSourceBurstTime = 2s;
-// The part of the burst of handshakes that frequent sources cannot use.
-constexpr size_t kReservedHandshakeCount = 128;
+// A network, and all unknown sources together, are frequent above the same rate, after a burst of 1,000.
+constexpr Duration kNetworkBurstTime = 20s;
+// The part of the burst of handshakes that each HandshakePriority has beyond the next lower one.
+constexpr size_t kReservedHandshakeCount = 64;
+// When it is reached, the sources are forgotten until their next sessions.
+constexpr size_t kMaxKnownSourceCount = 16'384;
+
+// Keeps the given number of leading bytes of the IP address, and no port.
+SocketAddress truncate_address(const SocketAddress& address, int ipv4_size, int ipv6_size) {
+  SocketAddress prefix{.ip = address.ip};
+  std::fill(address.is_ipv4() ? prefix.ip.end() - 4 + ipv4_size : prefix.ip.begin() + ipv6_size, prefix.ip.end(), 0);
+  return prefix;
+}
+
+SocketAddress get_source_prefix(const SocketAddress& address) {
+  return truncate_address(address, 4, 8);
+}
+
+// Returns whether the Hellos that `rate` counts are frequent.
+bool count_hello(TimePoint now, LeakyBucket& rate, Duration burst_time) {
+  const Duration backlog = rate.get_backlog(now);
+  if (backlog < 2 * burst_time) rate.add_cost(now, kSourceHelloCost);
+  return backlog >= burst_time;
+}
 
 }  // namespace
 
-bool Acceptor::record_hello(TimePoint now, const SocketAddress& source) {
-  SocketAddress network{.ip = source.ip};
-  if (!source.is_ipv4()) std::fill(network.ip.begin() + 8, network.ip.end(), 0);
-  LeakyBucket& rate = source_rates_.at(std::hash<SocketAddress>{}(network) % source_rates_.size());
-  const Duration backlog = rate.get_backlog(now);
-  if (backlog < 2 * kSourceBurstTime) rate.add_cost(now, kSourceHelloCost);
-  return backlog >= kSourceBurstTime;
+HandshakePriority Acceptor::record_hello(TimePoint now, const SocketAddress& source) {
+  const auto select_bucket = [](auto& buckets, const SocketAddress& prefix) -> LeakyBucket& {
+    return buckets.at(std::hash<SocketAddress>{}(prefix) % buckets.size());
+  };
+  const SocketAddress prefix = get_source_prefix(source);
+  if (count_hello(now, select_bucket(source_rates_, prefix), kSourceBurstTime)) return HandshakePriority::kFlooding;
+  if (known_sources_.contains(prefix)) return HandshakePriority::kNormal;
+  if (count_hello(now, select_bucket(network_rates_, truncate_address(source, 2, 4)), kNetworkBurstTime)) {
+    return HandshakePriority::kFlooding;
+  }
+  return count_hello(now, unknown_rate_, kNetworkBurstTime) ? HandshakePriority::kUnknown : HandshakePriority::kNormal;
 }
 
-bool Acceptor::admit_handshake(TimePoint now, bool is_frequent) {
-  const size_t burst_count = kMaxPendingCount + (is_frequent ? 0 : kReservedHandshakeCount);
+bool Acceptor::admit_handshake(TimePoint now, HandshakePriority priority) {
+  const size_t burst_count = kMaxPendingCount + (static_cast<size_t>(priority) * kReservedHandshakeCount);
   if (rate_limit_.get_backlog(now) >= kHandshakeCost * static_cast<int64_t>(burst_count)) {
     ++context_.counters.overload_count;
     return false;
@@ -39,8 +65,8 @@ bool Acceptor::admit_handshake(TimePoint now, bool is_frequent) {
 }
 
 void Acceptor::handle_hello(TimePoint now, const SocketAddress& source, const Signal& hello) {
-  const bool is_frequent = record_hello(now, source);
-  if (!context_.handshake_limiter.is_start_allowed(now, source, is_frequent)) return;
+  const HandshakePriority priority = record_hello(now, source);
+  if (!context_.handshake_limiter.is_start_allowed(now, source, priority)) return;
   if (!negotiate_protocol(context_.config.protocol, hello.parameters->protocol)) {
     context_.record_mismatch(now, source, hello.parameters->protocol);
     return context_.send_signal(source, {.type = SignalType::kVersionMismatch,
@@ -56,7 +82,7 @@ void Acceptor::handle_hello(TimePoint now, const SocketAddress& source, const Si
   }
   auto entry = pending_handshakes_.find(hello.handshake_id);
   if (entry == pending_handshakes_.end()) {
-    if (!admit_handshake(now, is_frequent)) return;
+    if (!admit_handshake(now, priority)) return;
     std::unique_ptr<Handshake> handshake = context_.security.create_handshake(HandshakeRole::kResponder);
     std::optional<ByteVector> flight = context_.run_handshake_step(*handshake, hello.flight);
     if (!flight) {
@@ -114,6 +140,8 @@ std::unique_ptr<Session> Acceptor::handle_finish(TimePoint now, const SocketAddr
   } else {
     std::unique_ptr<Session> session = std::move(pending.session);
     erase_handshake(finish.handshake_id);
+    if (known_sources_.size() >= kMaxKnownSourceCount) known_sources_.clear();
+    known_sources_.insert(get_source_prefix(source));
     return session;
   }
   return nullptr;

@@ -4,6 +4,8 @@
 // handshake initiated by the lower instance id wins.
 #pragma once
 
+#include <set>
+
 #include "core/base/leaky_bucket.h"
 #include "core/session/dialer.h"
 
@@ -38,9 +40,8 @@ class Acceptor {
     HandshakeId existing_session_id = HandshakeId::kNone;
   };
 
-  // Returns whether the IPv4 address or IPv6 /64 of `source` sends Hellos frequently.
-  bool record_hello(TimePoint now, const SocketAddress& source);
-  bool admit_handshake(TimePoint now, bool is_frequent);
+  HandshakePriority record_hello(TimePoint now, const SocketAddress& source);
+  bool admit_handshake(TimePoint now, HandshakePriority priority);
   bool authenticate_initiator(TimePoint now, PendingHandshake& pending, const SocketAddress& source,
                               const Signal& finish);
   [[nodiscard]] bool is_redundant(const PendingHandshake& pending) const;
@@ -53,7 +54,11 @@ class Acceptor {
   std::map<HandshakeId, PendingHandshake> pending_handshakes_;
   TimerQueue<HandshakeId> timers_;
   LeakyBucket rate_limit_;
-  std::array<LeakyBucket, 1024> source_rates_;  // By a hash of the source.
+  // A source is an IPv4 address or an IPv6 /64, and a network is a /16 or a /32.
+  std::array<LeakyBucket, 1024> source_rates_;   // By a hash of the source.
+  std::array<LeakyBucket, 1024> network_rates_;  // Of the unknown sources, by a hash of the network.
+  LeakyBucket unknown_rate_;                     // Of all unknown sources.
+  std::set<SocketAddress> known_sources_;        // Those that have opened a session.
 };
 
 }  // namespace viewcast

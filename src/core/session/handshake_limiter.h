@@ -4,11 +4,19 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 
 #include "core/base/leaky_bucket.h"
 #include "core/session/session_table.h"
 
 namespace viewcast {
+
+// Each priority may use the whole rate, but a lower one less of the burst, so the higher ones go first.
+enum class HandshakePriority : uint8_t {
+  kFlooding,  // Its address or network sends Hellos frequently.
+  kUnknown,   // It has never authenticated, and such senders together send Hellos frequently.
+  kNormal,
+};
 
 class HandshakeLimiter {
  public:
@@ -17,9 +25,10 @@ class HandshakeLimiter {
   [[nodiscard]] bool is_exempt(const SocketAddress& address) const {
     return limit_ && std::ranges::count(limit_->exempt_addresses, address) > 0;
   }
-  // A frequent sender may use the whole rate but only half of the burst, so the other senders go first.
-  [[nodiscard]] bool is_start_allowed(TimePoint now, const SocketAddress& address, bool is_frequent = false) const {
-    return !limit_ || is_exempt(address) || bucket_.get_backlog(now) < (is_frequent ? kBurstTime / 2 : kBurstTime);
+  [[nodiscard]] bool is_start_allowed(TimePoint now, const SocketAddress& address,
+                                      HandshakePriority priority = HandshakePriority::kNormal) const {
+    constexpr std::array kBurstTimes{kBurstTime / 10, kBurstTime * 11 / 20, kBurstTime};
+    return !limit_ || is_exempt(address) || bucket_.get_backlog(now) < kBurstTimes.at(static_cast<size_t>(priority));
   }
   void record_flight(TimePoint now, const SocketAddress& address, size_t wire_size) {
     if (!limit_ || is_exempt(address)) return;

@@ -201,6 +201,46 @@ TEST(HandshakeTest, FloodOfHellosFromOneAddressDelaysNoOtherDial) {
   }
 }
 
+// 20,000 Hellos a second, from addresses that are `address_step` apart. `dial` is called during the flood.
+void run_distributed_flood(GatewayPair& pair, uint32_t address_step, const std::function<void()>& dial) {
+  pair.first->table.set_handshake_limit(HandshakeLimit{.rate = BitRate::from_mbps(0.2)});
+  uint32_t hello_count = 0;
+  for (int step = 0; step < 600; ++step) {
+    for (int index = 0; index < 20; ++index) {
+      const Signal hello{.handshake_id = HandshakeId{++hello_count},
+                         .parameters = {{.connection_id = ConnectionId{1}}}};
+      const SocketAddress source = SocketAddress::from_ipv4(0xC6120000 + (hello_count * address_step), 99);
+      pair.network.inject_datagram({source, pair.first->address, encode_signal(hello)});
+    }
+    if (step == 310) dial();
+    pair.network.run_for(1ms);
+  }
+}
+
+TEST(HandshakeTest, FloodOfHellosFromOneNetworkDelaysNoDialFromAnother) {
+  GatewayPair pair;
+  run_distributed_flood(pair, 1, [&] { pair.second->dial_node(*pair.first); });
+  EXPECT_EQ(pair.second->events, "+");
+}
+
+TEST(HandshakeTest, FloodOfHellosFromManyNetworksDelaysNoOwnDial) {
+  GatewayPair pair;
+  run_distributed_flood(pair, 0x10001, [&] { pair.first->dial_node(*pair.second); });
+  EXPECT_EQ(pair.second->events, "+");
+}
+
+TEST(HandshakeTest, FloodOfHellosFromManyNetworksDelaysNoReturningMember) {
+  GatewayPair pair;
+  pair.second->dial_node(*pair.first);
+  pair.network.run_for(1s);
+  pair.second->table.stop_dialing(pair.first->address);
+  pair.second->table.disconnect_peer(pair.network.now, pair.second->get_first_peer());
+  pair.network.run_for(1s);
+  ASSERT_EQ(pair.second->events, "+-");
+  run_distributed_flood(pair, 0x10001, [&] { pair.second->dial_node(*pair.first); });
+  EXPECT_EQ(pair.second->events, "+-+");
+}
+
 TEST(HandshakeTest, BurstOfHellosIsLimitedAndLeavesSessionsAndLaterDialsWorking) {
   GatewayPair pair;
   size_t response_count = 0;

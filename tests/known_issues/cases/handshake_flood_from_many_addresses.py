@@ -1,6 +1,7 @@
-"""A Hello is replayed from 4,096 loopback addresses, or in the control from one, to a gateway with a 2 Mbps uplink.
+"""A Hello is replayed from 4,096 loopback addresses in 128 networks, or in the control from one address, to a gateway
+with a 2 Mbps uplink.
 
-Expected: the gateway answers the Hellos of one more address.
+Expected: the gateway answers the Hellos of one more address, which it has not met.
 """
 
 import contextlib
@@ -25,7 +26,7 @@ def open_socket(ip, timeout_s):
 
 def replay_hello(hello):
     for index in itertools.cycle(range(1 if IS_CONTROL else 4096)):
-        with open_socket(f"127.1.{index // 256}.{index % 256}", 1) as sender:
+        with open_socket(f"127.{1 + index % 128}.{index // 128}.1", 1) as sender:
             sender.sendto(hello, GATEWAY_ADDRESS)
         time.sleep(0.0002)
 
