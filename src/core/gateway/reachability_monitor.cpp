@@ -52,12 +52,19 @@ ReachabilityMonitor::ReachabilityMonitor(GatewayContext& context, const Neighbor
 
 void ReachabilityMonitor::add_peer(TimePoint now, PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
-  if (entry.is_client()) clients_[peer] = {.is_camera = entry.kind == PeerKind::kCamera, .connect_time = now};
+  if (entry.is_client()) {
+    clients_[peer] = {.is_camera = entry.kind == PeerKind::kCamera,
+                      .is_guest = entry.identity.limits != ViewerLimits{},
+                      .connect_time = now};
+  }
+  const uint64_t capabilities = context_.transport.get_session_table().get_protocol(peer).capabilities;
+  if (entry.kind == PeerKind::kSibling && (capabilities & kAirGuardCapability) == 0) old_siblings_.push_back(peer);
   if (entry.kind == PeerKind::kRemoteGateway) remote_gateways_.push_back(peer);
 }
 
 void ReachabilityMonitor::remove_peer(PeerId peer) {
   clients_.erase(peer);
+  std::erase(old_siblings_, peer);
   std::erase(remote_gateways_, peer);
   if (peer == nearest_gateway_) nearest_gateway_ = PeerId::kNone;
 }
@@ -129,7 +136,8 @@ Reachability ReachabilityMonitor::estimate_upper_bound(TimePoint now) const {
   Reachability bound{.reaches_other_sites = !remote_gateways_.empty()};
   for (const auto& [peer, client] : clients_) {
     const bool is_heard = now - context_.transport.get_last_receive_time(peer) < kClientHeartbeatInterval * 5 / 2;
-    if (is_heard && now >= client.connect_time + kMaxConnectionSkew) count_client(bound, client.is_camera);
+    if (is_counted(client) && is_heard && now >= client.connect_time + kMaxConnectionSkew)
+      count_client(bound, client.is_camera);
   }
   return bound;
 }
@@ -137,7 +145,7 @@ Reachability ReachabilityMonitor::estimate_upper_bound(TimePoint now) const {
 Reachability ReachabilityMonitor::measure_clients(TimePoint now) {
   Reachability reachability;
   for (auto& [peer, client] : clients_) {
-    if (is_comparing_ && now < client.connect_time + kMaxConnectionSkew) continue;
+    if (!is_counted(client) || (is_comparing_ && now < client.connect_time + kMaxConnectionSkew)) continue;
     if (check_client(now, peer, client)) count_client(reachability, client.is_camera);
   }
   return reachability;

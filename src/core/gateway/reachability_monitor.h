@@ -10,6 +10,9 @@
 // two active gateways fails, one takeover repairs it, and two at once might select another failed path. The site with
 // the higher id therefore accepts the replies of the other site's standbys for a few seconds more.
 //
+// Guests do not count, because one could force takeovers by choosing its gateway. A sibling on release 0.3.0 counts
+// them, so beside one this gateway does too.
+//
 // A peer that is gone answers neither gateway, and one that returns answers both within the confirmation time. And
 // reachability is totally ordered, so two gateways with different faults do not replace each other in turn.
 #pragma once
@@ -50,6 +53,7 @@ class ReachabilityMonitor {
   };
   struct Client {
     bool is_camera = false;
+    bool is_guest = false;
     TimePoint connect_time;
     Evidence evidence;
     TimePoint ping_time = kDistantPast;
@@ -59,6 +63,7 @@ class ReachabilityMonitor {
   [[nodiscard]] Reachability estimate_upper_bound(TimePoint now) const;
   [[nodiscard]] bool has_acknowledged_heartbeat(TimePoint now) const;
   [[nodiscard]] bool is_site_representative(TimePoint now, PeerId peer) const;
+  [[nodiscard]] bool is_counted(const Client& client) const { return !client.is_guest || !old_siblings_.empty(); }
   Reachability measure_clients(TimePoint now);
   bool check_client(TimePoint now, PeerId peer, Client& client);
   bool check_other_sites(TimePoint now);
@@ -76,6 +81,7 @@ class ReachabilityMonitor {
   Duration nearest_round_trip_time_{};
   TimePoint comparison_start_time_ = kDistantPast;
   std::map<PeerId, Client> clients_;
+  std::vector<PeerId> old_siblings_;
   std::vector<PeerId> remote_gateways_;
   Evidence site_evidence_;  // Over all of remote_gateways_.
   std::optional<Reachability> reachability_;

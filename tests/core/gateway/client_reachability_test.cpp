@@ -1,4 +1,5 @@
 // A gateway loses its paths to cameras or viewers, while its sibling and the other sites still reach it.
+#include "core/gateway/gateway_network.h"
 #include "core/gateway/reachability_monitor.h"
 #include "core/gateway/simulated_run.h"
 
@@ -79,6 +80,38 @@ TEST(ClientReachabilityTest, ClientsThatLeaveAndReturnCauseNoTakeover) {
   SimulatedRun run(scenario);
   run.simulation.run_to_end();
   EXPECT_EQ(count_takeovers(run), 0);
+}
+
+TEST(ClientReachabilityTest, OnlyMembersThatConnectToTheStandbyAloneCauseATakeover) {
+  for (const bool is_guest : {true, false}) {
+    GatewayNetwork network;
+    const GatewayNode& first = network.start_gateway(0, make_config(0, 0, 2));
+    const GatewayNode& second = network.start_gateway(0, make_config(0, 1, 2));
+    network.run_for(3s);
+    ASSERT_TRUE(first.gateway.is_active());
+    Identity viewer{Role::kViewer, "site0", 0, "visitor"};
+    if (is_guest) viewer.limits.site_names = {"site0"};
+    for (int count = 0; count < 4; ++count) {
+      ScriptedPeer& peer = network.connect_peer(second, viewer);
+      peer.transport.set_heartbeat_interval(peer.gateway, kClientHeartbeatInterval);
+    }
+    network.run_for(5s);
+    EXPECT_EQ(second.gateway.is_active(), !is_guest);
+  }
+}
+
+TEST(ClientReachabilityTest, GuestsAreAnnouncedOnlyToASiblingOfARelease030WhichCountsItsOwn) {
+  for (const uint64_t capabilities : {kAirLedgerCapability, ProtocolSupport().capabilities}) {
+    GatewayNetwork network;
+    const GatewayNode& active = network.start_gateway(0, make_config(0, 0, 2));
+    network.run_for(3s);
+    network.connect_peer(active, {Role::kViewer, "site0", 0, "guest", {.site_names = {"site0"}}});
+    const ScriptedPeer& sibling = network.connect_peer(active, {.site_name = "site0", .index = 1}, active.address,
+                                                       {.capabilities = capabilities});
+    network.run_for(1s);
+    const SiblingState state = sibling.find_message<SiblingState>(Topic::kSiblingState).value();
+    EXPECT_EQ(state.reachability.value().viewer_count, capabilities == kAirLedgerCapability ? 1 : 0);
+  }
 }
 
 TEST(ClientReachabilityTest, LossyOrSlowLastHopCausesNoTakeover) {
