@@ -6,5 +6,6 @@
 - **Cause:** Any new session's answer reopened a replaced gateway, even that of a gateway with equally stale state.
 - **Fix:** A replaced gateway reports the waits of a starting one, and the answer of a gateway that awaits its peers
   reopens nobody. No message format changes.
-- **Cost:** If every gateway of a space has been replaced and all successors stop, one must be restarted.
+- **Cost:** If every gateway of a space has been replaced and all successors stop, they serve only their own
+  studios until one is restarted.
 - **Test:** `StartBarrierTest.ReplacedGatewaysDoNotReopenEachOther`.

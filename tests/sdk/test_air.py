@@ -99,6 +99,39 @@ class AirTest(SiteTestCase):
             self.start_gateway()
             self.assertEqual(self.run_air("show"), expected)
 
+    def test_a_restored_file_is_off_the_air_until_another_site_answers(self):
+        path, silent_address = self.site.directory / "wings-gateway-0.air", self.reserve_silent_address()
+        self.start_gateway(peer_address=silent_address)
+        self.assertEqual(self.run_air("on"), ON_AIR)
+        backup = path.read_bytes()
+        self.assertEqual(self.run_air("off"), OFF_AIR)
+        self.gateway.stop_process()
+        path.write_bytes(backup)
+        for camera_index in ("0", "1"):  # Each command rewrites the file.
+            self.start_gateway(peer_address=silent_address)
+            self.assertEqual(self.run_air("show"), OFF_AIR)
+            self.assertEqual(self.run_air("off", "--camera", camera_index)[0], 0)
+            self.gateway.stop_process()
+        self.start_gateway()
+        wait_until(lambda: "site is on the air" in self.run_air("show")[1], lambda: "the site is still off the air")
+
+    def test_a_replaced_gateway_claims_neither_a_role_nor_an_air_state(self):
+        self.start_gateway()
+        wait_until(lambda: self.run_air("show") == ON_AIR, lambda: "the gateway does not answer")
+        first_url = self.url
+        time.sleep(2)  # The peer orders the two processes by their uptimes.
+        self.start_gateway()
+        self.url = first_url
+
+        def is_replaced():
+            response = self.send_request("GET", "/healthz").getresponse()
+            return (response.status, response.read()) == (503, b"replaced\n")
+
+        wait_until(is_replaced, lambda: "/healthz does not report the replacement")
+        exit_code, output = self.run_air("show")
+        self.assertEqual(exit_code, 1)
+        self.assertIn("a newer gateway has replaced this one", output)
+
     def test_a_damaged_file_is_replaced_by_a_stored_off(self):
         path = self.site.directory / "wings-gateway-0.air"
         path.write_bytes(b"")

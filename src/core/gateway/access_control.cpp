@@ -37,8 +37,9 @@ bool AccessControl::may_send(PeerId peer, SiteId source, std::optional<uint16_t>
   if (!context_.is_open_to_clients || (is_viewer && !is_permitted(peer, source))) return false;
   if (source != context_.site) return !air_switch_.was_off_air(source, camera_index, earliest_capture_time);
   if (is_viewer && locator_.is_inside(peer)) return true;
-  return (!is_viewer || !start_barrier_.awaits_air_state()) &&
-         air_switch_.may_leave_site(peer, camera_index, earliest_capture_time);
+  const bool may_lack_off_command =
+      is_viewer ? start_barrier_.awaits_air_state() || refuses_outside_viewers() : start_barrier_.is_replaced();
+  return !may_lack_off_command && air_switch_.may_leave_site(peer, camera_index, earliest_capture_time);
 }
 
 bool AccessControl::is_permitted(PeerId viewer, SiteId source) const {

@@ -38,6 +38,8 @@ class AccessControl {
   [[nodiscard]] bool is_off_air(std::optional<uint16_t> camera_index) const {
     return air_switch_.get_state().is_off_air(camera_index);
   }
+  // Whether outside viewers are refused the own site's sources, even those that are on the air.
+  [[nodiscard]] bool refuses_outside_viewers() const { return air_switch_.refuses_outside_viewers(); }
   [[nodiscard]] bool is_permitted(PeerId viewer, SiteId source) const;
   [[nodiscard]] bool is_outside(PeerId viewer) const { return locator_.is_outside(viewer); }
 

@@ -32,7 +32,10 @@ void AirSwitch::add_gateway(TimePoint now, PeerId peer) {
   const uint64_t capabilities = context_.transport.get_session_table().get_protocol(peer).capabilities;
   gateways_[peer] = {.has_ledgers = (capabilities & kAirLedgerCapability) != 0,
                      .has_air_guard = (capabilities & kAirGuardCapability) != 0};
-  if (!gateways_.at(peer).has_ledgers) mark_state_known();  // No copy will come from this peer.
+  if (!gateways_.at(peer).has_ledgers) {  // No copy will come from this peer.
+    mark_state_known();
+    record_contact(now);
+  }
   update_state(now);
   send_reports(now, peer);
 }
@@ -60,6 +63,7 @@ void AirSwitch::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpa
     const Peer& sender = context_.peers.at(peer);
     merge_ledgers(now, *message);
     if (sender.kind == PeerKind::kRemoteGateway || !message->is_state_missing) mark_state_known();
+    if (!gateway.ledger) record_contact(now);
     gateway.start_report = message->start_report;
     const AirLedger& ledger = gateway.ledger.emplace(find_own_ledger(*message));
     if (message->is_stored) gateway.stored_ledger = ledger;
@@ -107,6 +111,8 @@ AirReceipt AirSwitch::apply_command(TimePoint now, bool is_off_air, std::optiona
   if (is_off_air) {
     add_off_command(camera_index);
   } else {
+    is_changed_ |= refuses_outside_viewers();
+    has_on_since_isolation_ |= !camera_index;
     ledger.add_on_command(camera_index);
     add_volatile_command({.camera_index = camera_index});
   }
@@ -122,13 +128,54 @@ void AirSwitch::add_off_command(std::optional<uint16_t> camera_index) {
       .add_off_command(issuer_id_, {.version = off_version_, .is_off_air = true, .camera_index = camera_index});
 }
 
-void AirSwitch::mark_state_missing() {
-  is_state_missing_ = std::ranges::any_of(context_.config.peers, [](const PeerSiteConfig& peer) {
+bool AirSwitch::has_configured_site() const {
+  return std::ranges::any_of(context_.config.peers, [](const PeerSiteConfig& peer) {
     return !peer.is_sibling && (!peer.site_name.empty() || !peer.addresses.empty());
   });
 }
 
+void AirSwitch::mark_state_missing() {
+  is_state_missing_ = has_configured_site();
+}
+
+void AirSwitch::set_state_origin(TimePoint now, AirStateOrigin origin) {
+  if (origin == AirStateOrigin::kUnverified && !has_configured_site()) return;
+  state_origin_ = origin;
+  is_state_missing_ |= origin == AirStateOrigin::kRestored;
+  update_state(now);
+}
+
+void AirSwitch::set_replaced(bool is_replaced) {
+  if (is_replaced && !is_replaced_) {
+    is_changed_ = true;
+    has_on_since_isolation_ = false;
+  }
+  is_replaced_ = is_replaced;
+}
+
+void AirSwitch::set_isolated(bool is_isolated) {
+  is_changed_ |= std::exchange(is_isolated_, is_isolated) != is_isolated;
+  has_on_since_isolation_ &= is_isolated;
+}
+
+// One sibling with a current disk suffices, because every disk of the site has each confirmed `off`.
+void AirSwitch::record_contact(TimePoint now) {
+  contact_time_ = now;
+  if (state_origin_ != AirStateOrigin::kUnverified) return;
+  state_origin_ = AirStateOrigin::kCurrent;
+  has_unsaved_change_ = true;
+}
+
+TimePoint AirSwitch::update_contact_time() {
+  for (const auto& [peer, gateway] : gateways_) {
+    if (gateway.has_ledgers && !gateway.ledger) continue;
+    contact_time_ = std::max(contact_time_, context_.transport.get_acknowledged_send_time(peer));
+  }
+  return contact_time_;
+}
+
 void AirSwitch::mark_state_known() {
+  has_unsaved_change_ |= std::exchange(state_origin_, AirStateOrigin::kCurrent) != AirStateOrigin::kCurrent;
   if (!std::exchange(is_state_missing_, false)) return;
   changed_sites_.insert(context_.site);
   has_unsaved_change_ = true;

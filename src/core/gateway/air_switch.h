@@ -49,6 +49,13 @@ struct AirConfirmation {
   [[nodiscard]] bool is_complete() const { return is_stored && is_confirmed_by_peers(); }
 };
 
+// What is known of the stored state that a gateway started with.
+enum class AirStateOrigin : uint8_t {
+  kCurrent,     // It is from this boot of the machine, or another gateway or a command has confirmed it since.
+  kUnverified,  // It is from an earlier boot, so the whole disk may be an older image.
+  kRestored,    // Its file is a copy, as from a backup.
+};
+
 class AirSwitch {
  public:
   // issuer_id differs from that of every other process of the site, past ones included.
@@ -61,7 +68,7 @@ class AirSwitch {
   void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   // Without camera_index, the command is for every camera and for the audio and data tracks.
   AirReceipt apply_command(TimePoint now, bool is_off_air, std::optional<uint16_t> camera_index);
-  // True once after each change of get_state.
+  // True once after each change of get_state or refuses_outside_viewers.
   bool take_change() { return std::exchange(is_changed_, false); }
 
   // The host writes each result of take_unsaved_bytes durably, and then passes it to mark_stored. Before the first
@@ -72,6 +79,10 @@ class AirSwitch {
   // The host found no file. If other sites are configured, they may hold an `off`: unless one of them or a sibling
   // brings the state before the StartBarrier ends, the site is off the air until that happens, or until an `on`.
   void mark_state_missing();
+  // kRestored acts like mark_state_missing, but at once and at any site. kUnverified applies only if other sites are
+  // configured; see StartBarrier. The host stores the result of get_state_origin with the bytes.
+  void set_state_origin(TimePoint now, AirStateOrigin origin);
+  [[nodiscard]] AirStateOrigin get_state_origin() const { return state_origin_; }
   // The restored state is not in the file that the host writes.
   void request_save() {
     stored_ledger_ = {};
@@ -79,7 +90,13 @@ class AirSwitch {
   }
 
   // A replaced gateway has no session to the newer process with its index, which therefore never confirms.
-  void set_replaced(bool is_replaced) { is_replaced_ = is_replaced; }
+  void set_replaced(bool is_replaced);
+  // An isolated gateway may have missed a confirmed `off`. Its outside viewers are refused until the isolation ends, or
+  // until an `on` for the whole site.
+  void set_isolated(bool is_isolated);
+  [[nodiscard]] bool refuses_outside_viewers() const { return is_isolated_ && !has_on_since_isolation_; }
+  // When this gateway last exchanged packets with one whose copy of the state it has. kDistantPast if it never did.
+  TimePoint update_contact_time();
 
   // StartReports travel with the ledgers, so that a peer's answer implies its copy of the state.
   void set_start_report(TimePoint now, const StartReport& report);
@@ -90,7 +107,9 @@ class AirSwitch {
   // When this gateway last learned of a new `off` command. An `on` that was requested earlier must not be applied.
   [[nodiscard]] TimePoint get_last_off_time() const { return last_off_time_; }
   // Whether the site is off the air as mark_state_missing describes.
-  [[nodiscard]] bool is_off_for_missing_state() const { return is_state_missing_ && !start_report_.awaits_air_state; }
+  [[nodiscard]] bool is_off_for_missing_state() const {
+    return is_state_missing_ && (!start_report_.awaits_air_state || state_origin_ == AirStateOrigin::kRestored);
+  }
 
   // In these functions, an empty camera_index stands for the audio and data tracks.
   // How often the source has returned to the air since the start.
@@ -131,6 +150,8 @@ class AirSwitch {
   [[nodiscard]] const Source& get_source(std::optional<uint16_t> camera_index) const;
   void add_off_command(std::optional<uint16_t> camera_index);
   void mark_state_known();
+  void record_contact(TimePoint now);
+  [[nodiscard]] bool has_configured_site() const;
   void add_volatile_command(AirCommand command);
   [[nodiscard]] bool has_gateway(SiteId site, bool has_ledgers) const;
   // Call it after any change of ledgers_ or volatile_state_.
@@ -151,7 +172,11 @@ class AirSwitch {
   AirLedger stored_ledger_;
   StartReport start_report_{.awaits_peers = true};
   bool is_state_missing_ = false;
+  AirStateOrigin state_origin_ = AirStateOrigin::kCurrent;
   bool is_replaced_ = false;
+  bool is_isolated_ = false;
+  bool has_on_since_isolation_ = false;
+  TimePoint contact_time_ = kDistantPast;
   bool has_lost_off_air_site_ = false;  // Since advance.
   bool has_unsaved_change_ = false;
   std::map<PeerId, GatewayReport> gateways_;

@@ -69,6 +69,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     GatewayStatus status = collect_status(now, context_, parts_);
     status.uptime = lifecycle_.get_uptime(now);
     status.takeover_count = lifecycle_.get_takeover_count();
+    status.is_active &= !parts_.start_barrier.has_successor();
     return status;
   }
 
@@ -304,6 +305,10 @@ bool Gateway::is_stopped() const {
 
 bool Gateway::is_active() const {
   return implementation_->context_.is_serving();
+}
+
+bool Gateway::has_successor() const {
+  return implementation_->parts_.start_barrier.has_successor();
 }
 
 std::vector<TreeNodeStatus> Gateway::get_tree_nodes() const {

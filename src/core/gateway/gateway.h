@@ -46,6 +46,8 @@ class Gateway final : public Endpoint {
   [[nodiscard]] bool is_stopped() const;
 
   [[nodiscard]] bool is_active() const;
+  // A newer process has this gateway's credential, so this one serves nobody. Its status is not active either.
+  [[nodiscard]] bool has_successor() const;
   // Empty on a standby.
   [[nodiscard]] std::vector<TreeNodeStatus> get_tree_nodes() const;
   [[nodiscard]] GatewayStatus get_status(TimePoint now) const;

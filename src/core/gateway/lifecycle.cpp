@@ -18,7 +18,7 @@ void Lifecycle::advance(TimePoint now) {
   }
   parts_.air_switch.advance(now);
   parts_.start_barrier.advance(now);
-  if (context_.is_open_to_clients && parts_.start_barrier.is_replaced()) close_to_clients(now);
+  if (context_.is_open_to_clients && parts_.start_barrier.has_successor()) close_to_clients(now);
   const GatewayRole role = parts_.failover.advance_election(now);
   context_.is_draining = parts_.failover.has_handed_over();
   if (role != context_.role) change_role(now, role);

@@ -10,17 +10,31 @@ void StartBarrier::advance(TimePoint now) {
   report_.site_count = directory_.get_entries().size();
   if (report_.awaits_revocations || report_.awaits_air_state) update_waits(now);
   report_.has_heard_every_site &= now < start_time_ + kAirStateTimeout;
-  update_replacement();
+  update_replacement(now);
+  has_successor_ = is_replaced() && now < notice_time_ + kReplacementTimeout;
   // A replaced gateway's state may be stale, so it reports the waits of a starting one.
   const StartReport waiting_report{
       .awaits_peers = true, .revocation_version = report_.revocation_version, .site_count = report_.site_count};
   air_switch_.set_start_report(now, is_replaced() ? waiting_report : report_);
   air_switch_.set_replaced(is_replaced());
+  const bool is_unverified = air_switch_.get_state_origin() == AirStateOrigin::kUnverified && !awaits_air_state();
+  air_switch_.set_isolated(is_replaced() || is_unverified || has_lost_contact(now));
 }
 
-void StartBarrier::update_replacement() {
+bool StartBarrier::has_lost_contact(TimePoint now) {
+  if (context_.config.site_gateways.size() < 2 || now < contact_time_ + kIsolationTimeout) return false;
+  contact_time_ = air_switch_.update_contact_time();
+  const auto is_running_site = [&](const auto& entry) {
+    return entry.first != context_.site && !entry.second.record.has_left;
+  };
+  return contact_time_ != kDistantPast && now >= contact_time_ + kIsolationTimeout &&
+         std::ranges::any_of(directory_.get_entries(), is_running_site);
+}
+
+void StartBarrier::update_replacement(TimePoint now) {
   const uint64_t notice_count = context_.transport.get_session_table().get_counters().replacement_notice_count;
   if (std::exchange(replacement_notice_count_, notice_count) != notice_count) {
+    notice_time_ = now;
     last_peer_before_notice_ = PeerId::kNone;
     for (const auto& [peer, entry] : context_.peers)
       last_peer_before_notice_ = std::max(*last_peer_before_notice_, peer);

@@ -12,6 +12,14 @@
 //
 // The peers refuse a gateway that a newer process has replaced, so it misses their commands. After each notice of that,
 // it waits again, without a timeout, for the answer in a new session of a gateway that does not itself await its peers.
+// It serves nobody until then, or until the notices have stopped for kReplacementTimeout. After that it is like any
+// gateway that is cut off, and must serve its own studio.
+//
+// A gateway that may have missed a confirmed `air off` is isolated, and serves no outside viewer. That holds
+// - while it is replaced;
+// - while its stored state is unverified; and
+// - while it reaches no gateway, although it has a sibling and another site is running. A replacement that it cannot
+//   hear of may then confirm in its place. No single failure of another gateway causes this.
 #pragma once
 
 #include "core/gateway/air_switch.h"
@@ -27,6 +35,11 @@ class StartBarrier {
   // A site that only dials out takes this long to notice the restart and dial again.
   static constexpr Duration kAirStateTimeout = 5s;
 
+  // Covers a lost heartbeat of another site.
+  static constexpr Duration kIsolationTimeout = 3200ms;
+  // While its successor runs, a replaced gateway gets a notice for each dial, about every 2 s.
+  static constexpr Duration kReplacementTimeout = 10s;
+
   StartBarrier(const GatewayContext& context, const SecurityProvider& security, const SiteDirectory& directory,
                AirSwitch& air_switch)
       : context_(context), security_(security), directory_(directory), air_switch_(air_switch) {}
@@ -34,14 +47,18 @@ class StartBarrier {
   void advance(TimePoint now);
 
   // Meanwhile no client and no other site is sent a frame or a track's message.
-  [[nodiscard]] bool awaits_revocations() const { return report_.awaits_revocations || is_replaced(); }
+  [[nodiscard]] bool awaits_revocations() const { return report_.awaits_revocations || has_successor_; }
+  // A peer has recently refused this gateway for a newer process.
+  [[nodiscard]] bool has_successor() const { return has_successor_; }
+  // Meanwhile only viewers inside the studio may be sent its sources.
   [[nodiscard]] bool is_replaced() const { return last_peer_before_notice_.has_value(); }
   // Meanwhile outside viewers are sent nothing of the own site.
   [[nodiscard]] bool awaits_air_state() const { return report_.awaits_air_state; }
 
  private:
   void update_waits(TimePoint now);
-  void update_replacement();
+  void update_replacement(TimePoint now);
+  [[nodiscard]] bool has_lost_contact(TimePoint now);
   // With covers_directory, every site in the directory counts as if it were among `peers`.
   [[nodiscard]] bool covers_known_peers(const std::vector<PeerId>& peers, bool covers_directory = false) const;
 
@@ -52,6 +69,9 @@ class StartBarrier {
   TimePoint start_time_ = kNever;
   uint64_t replacement_notice_count_ = 0;
   std::optional<PeerId> last_peer_before_notice_;
+  TimePoint notice_time_ = kDistantPast;
+  bool has_successor_ = false;
+  TimePoint contact_time_ = kDistantPast;
   StartReport report_{.awaits_peers = true};
 };
 

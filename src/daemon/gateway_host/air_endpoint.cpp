@@ -46,7 +46,10 @@ AirEndpoint::AirEndpoint(Gateway& gateway, const AirFile& file, UdpHost& host)
 
 HttpResponse AirEndpoint::handle_request(const HttpRequest& request) {
   if (!request.is_put && request.path == "/api/air") {
-    return call_gateway(host_, [this](TimePoint /*now*/) { return describe_state(); });
+    return call_gateway(host_, [this](TimePoint /*now*/) {
+      if (!gateway_.has_successor()) return describe_state();
+      return make_text_response(503, "a newer gateway has replaced this one, which does not know the air state");
+    });
   }
   static const std::regex kCommandPattern("/api/air/(on|off)(?:/([0-9]{1,5}))?");
   std::smatch match;
@@ -119,6 +122,9 @@ std::optional<HttpResponse> AirEndpoint::poll_command(const Command& command, co
 HttpResponse AirEndpoint::describe_state() {
   const AirSwitch& air_switch = gateway_.get_air_switch();
   HttpResponse response = make_text_response(200, format_air_state(air_switch.get_state()));
+  if (air_switch.refuses_outside_viewers() && !air_switch.get_state().is_off_air(std::nullopt)) {
+    response.body += fmt::format("{}\n", kIsolationNotice);
+  }
   response.entity_tag =
       fmt::format(R"("{:x}.{:x}")", instance_id_, air_switch.get_last_off_time().time_since_epoch().count());
   if (air_switch.get_last_off_time() != kDistantPast) {

@@ -2,8 +2,11 @@
 
 #include <fmt/core.h>
 
+#include <fstream>
+
 #include "core/base/error.h"
 #include "core/base/xxhash.h"
+#include "platform/files/birth_time.h"
 #include "platform/files/read_file.h"
 
 namespace viewcast {
@@ -11,22 +14,51 @@ namespace {
 
 constexpr Duration kWritePollInterval = 1ms;
 constexpr Duration kRetryPollInterval = 20ms;
+// The trailer is this prefix, a boot id or one of the two words, a space and the birth time.
+constexpr std::string_view kTrailerPrefix = "\nviewcast origin ";
+constexpr std::string_view kUnverifiedWord = "unverified";
+constexpr std::string_view kRestoredWord = "restored";
 
-std::string format_header(ByteSpan bytes) {
+// Empty if it is unavailable.
+std::string read_boot_id() {
+  std::string boot_id;
+  std::ifstream("/proc/sys/kernel/random/boot_id") >> boot_id;
+  return boot_id;
+}
+
+std::string format_header(std::string_view bytes) {
   return fmt::format("viewcast air state 1\n{:016x}\n", XXH64(bytes.data(), bytes.size(), 0));
 }
 
-std::string format_content(ByteSpan bytes) {
-  return format_header(bytes).append(bytes.begin(), bytes.end());
+std::string format_birth_time(const std::filesystem::path& path) {
+  return fmt::format(" {}\n", read_birth_time_ns(path));
+}
+
+std::string format_content(std::string_view content, const std::filesystem::path& new_file) {
+  const std::string body = std::string(content) + format_birth_time(new_file);
+  return format_header(body) + body;
+}
+
+ByteVector strip_trailer(std::string_view body) {
+  body = body.substr(0, body.rfind(kTrailerPrefix));
+  return {body.begin(), body.end()};
+}
+
+AirStateOrigin find_origin(std::string_view body, const std::filesystem::path& path, std::string_view boot_id) {
+  const size_t offset = body.rfind(kTrailerPrefix);
+  if (offset == std::string_view::npos) return AirStateOrigin::kUnverified;
+  const std::string_view trailer = body.substr(offset + kTrailerPrefix.size());
+  const std::string_view word = trailer.substr(0, trailer.find(' '));
+  if (word == kRestoredWord || !trailer.ends_with(format_birth_time(path))) return AirStateOrigin::kRestored;
+  return !boot_id.empty() && word == boot_id ? AirStateOrigin::kCurrent : AirStateOrigin::kUnverified;
 }
 
 // Returns no bytes if the checksum differs. Throws InputError.
-ByteVector read_checked_bytes(const std::filesystem::path& path) {
+std::string read_checked_bytes(const std::filesystem::path& path) {
   const size_t header_size = format_header({}).size();
   const std::string content = read_file(path, header_size + kMaxStateSize);
-  const std::string_view body = std::string_view(content).substr(std::min(header_size, content.size()));
-  const ByteVector bytes(body.begin(), body.end());
-  return content.starts_with(format_header(bytes)) ? bytes : ByteVector{};
+  const std::string body = content.substr(std::min(header_size, content.size()));
+  return content.starts_with(format_header(body)) ? body : std::string();
 }
 
 // The file's name is SITE-gateway-INDEX.air.
@@ -52,18 +84,23 @@ std::vector<std::filesystem::path> list_files_of_site(const std::filesystem::pat
 }  // namespace
 
 AirFile::AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch)
-    : air_switch_(air_switch), writer_(path) {
+    : air_switch_(air_switch), boot_id_(read_boot_id()), writer_(path, format_content) {
   try {
     const std::vector<std::filesystem::path> paths = list_files_of_site(path);
     if (paths.empty()) air_switch_.mark_state_missing();
     bool is_own_file_current = true;
     std::vector<std::filesystem::path> damaged_paths;
+    // The other files are never rewritten, so their origins count only until the own file exists.
+    const bool has_own_file = std::filesystem::exists(path);
+    AirStateOrigin site_origin = AirStateOrigin::kCurrent;
     for (const std::filesystem::path& found_path : paths) {
-      const bool is_valid = restore_file(now, found_path);
+      const std::optional<AirStateOrigin> origin = restore_file(now, found_path);
       const bool is_own = found_path.filename() == path.filename();
-      is_own_file_current &= is_valid && is_own;
-      if (!is_valid && !is_own) damaged_paths.push_back(found_path);
+      is_own_file_current &= origin == AirStateOrigin::kCurrent && is_own;
+      if (origin && (is_own || !has_own_file)) site_origin = std::max(site_origin, *origin);
+      if (!origin && !is_own) damaged_paths.push_back(found_path);
     }
+    air_switch_.set_state_origin(now, site_origin);
     if (!damaged_paths.empty()) rename_damaged_files(damaged_paths, path);
     if (!is_own_file_current) air_switch_.request_save();
   } catch (const std::filesystem::filesystem_error& error) {
@@ -72,17 +109,24 @@ AirFile::AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& ai
   }
 }
 
-bool AirFile::restore_file(TimePoint now, const std::filesystem::path& path) {
-  ByteVector bytes;
+std::optional<AirStateOrigin> AirFile::restore_file(TimePoint now, const std::filesystem::path& path) {
+  std::string body;
   std::string problem = path.string() + ": the file is damaged";
   try {
-    bytes = read_checked_bytes(path);
+    body = read_checked_bytes(path);
   } catch (const InputError& error) {
     problem = error.what();
   }
-  const bool is_valid = air_switch_.restore_bytes(now, bytes);
-  if (!is_valid) log_lines_.push_back(problem + "; the gateway starts off the air");
-  return is_valid;
+  if (air_switch_.restore_bytes(now, strip_trailer(body))) return find_origin(body, path, boot_id_);
+  log_lines_.push_back(problem + "; the gateway starts off the air");
+  return std::nullopt;
+}
+
+std::string AirFile::append_origin(ByteSpan bytes) const {
+  const AirStateOrigin origin = air_switch_.get_state_origin();
+  std::string_view word = boot_id_;
+  if (origin != AirStateOrigin::kCurrent) word = origin == AirStateOrigin::kRestored ? kRestoredWord : kUnverifiedWord;
+  return std::string(bytes.begin(), bytes.end()).append(kTrailerPrefix).append(word);
 }
 
 // Nothing rewrites damaged_paths, so each start would issue a new `off`. The `off` is stored in own_path first.
@@ -90,7 +134,7 @@ void AirFile::rename_damaged_files(std::span<const std::filesystem::path> damage
                                    const std::filesystem::path& own_path) {
   air_switch_.request_save();
   const auto bytes = air_switch_.take_unsaved_bytes();
-  if (!bytes || !write_state_file(own_path, format_content(*bytes)).empty()) return;
+  if (!bytes || !write_state_file(own_path, append_origin(*bytes), format_content).empty()) return;
   for (const std::filesystem::path& path : damaged_paths) {
     std::error_code error;
     std::filesystem::rename(path, path.string() + ".damaged", error);
@@ -107,16 +151,21 @@ TimePoint AirFile::advance(TimePoint now) {
   const bool is_off_for_missing_state = air_switch_.is_off_for_missing_state();
   if (!std::exchange(was_off_for_missing_state_, is_off_for_missing_state) && is_off_for_missing_state) {
     log_lines_.emplace_back(
-        "no air state is stored and no other site answers; the site is off the air until one does, or until `air on`");
+        air_switch_.get_state_origin() == AirStateOrigin::kRestored
+            ? "the air state's file is a copy; the site is off the air until another gateway answers, or until `air on`"
+            : "no air state is stored and no other site answers; the site is off the air until one does, or until `air "
+              "on`");
+  }
+  const bool is_refusing = air_switch_.refuses_outside_viewers();
+  if (std::exchange(was_refusing_outside_viewers_, is_refusing) != is_refusing) {
+    log_lines_.emplace_back(is_refusing ? kIsolationNotice
+                                        : "outside viewers are no longer refused for lack of contact");
   }
   request_write();
   if (!is_write_pending_) return kNever;
   const StateFileWriter::Progress progress = writer_.take_progress();
   is_write_pending_ = progress.is_pending;
-  if (progress.stored_content) {
-    const std::string_view body = std::string_view(*progress.stored_content).substr(format_header({}).size());
-    air_switch_.mark_stored(now, ByteVector(body.begin(), body.end()));
-  }
+  if (progress.stored_content) air_switch_.mark_stored(now, strip_trailer(*progress.stored_content));
   if (std::exchange(write_error_, progress.error) != progress.error && !write_error_.empty()) {
     log_lines_.push_back(fmt::format("the air state is not stored: {}; check gateway.state_directory", write_error_));
   }
@@ -127,7 +176,7 @@ TimePoint AirFile::advance(TimePoint now) {
 void AirFile::request_write() {
   const auto bytes = air_switch_.take_unsaved_bytes();
   if (!bytes) return;
-  writer_.request_write(format_content(*bytes));
+  writer_.request_write(append_origin(*bytes));
   is_write_pending_ = true;
 }
 

@@ -1,5 +1,6 @@
-// Keeps the AirSwitch's ledgers in one file: a line that names the format, an XXH64 checksum in hexadecimal, and the
-// bytes.
+// Keeps the AirSwitch's ledgers in one file: a line that names the format, an XXH64 checksum in hexadecimal, the
+// bytes, and a trailer that the checksum covers and that release 0.3.0 ignores. The trailer has the machine's boot id
+// and the file's birth time, from which the next start tells the AirStateOrigin.
 #pragma once
 
 #include <filesystem>
@@ -8,6 +9,11 @@
 #include "daemon/gateway_host/state_file_writer.h"
 
 namespace viewcast {
+
+// Describes AirSwitch::refuses_outside_viewers.
+inline constexpr std::string_view kIsolationNotice =
+    "this gateway may have missed an `air off`, so it refuses outside viewers until another gateway answers, or until "
+    "`air on`";
 
 class AirFile {
  public:
@@ -25,15 +31,19 @@ class AirFile {
   std::vector<std::string> take_log_lines() { return std::exchange(log_lines_, {}); }
 
  private:
-  bool restore_file(TimePoint now, const std::filesystem::path& path);
+  // Returns nullopt if the file is damaged.
+  std::optional<AirStateOrigin> restore_file(TimePoint now, const std::filesystem::path& path);
+  [[nodiscard]] std::string append_origin(ByteSpan bytes) const;
   void rename_damaged_files(std::span<const std::filesystem::path> damaged_paths,
                             const std::filesystem::path& own_path);
   void request_write();
 
   AirSwitch& air_switch_;
+  std::string boot_id_;
   StateFileWriter writer_;
   bool is_write_pending_ = false;
   bool was_off_for_missing_state_ = false;
+  bool was_refusing_outside_viewers_ = false;
   std::string write_error_;
   std::vector<std::string> log_lines_;
 };

@@ -147,7 +147,10 @@ GatewayStatus get_host_status(TimePoint now, const Gateway& gateway, const UdpHo
 // Called on other threads than the gateway's.
 std::optional<StatusReading> read_status(StatusPoll poll, Gateway& gateway, UdpHost& host) {
   return call_on_gateway_thread(host, [poll = std::move(poll), &gateway, &host](TimePoint now) {
-    return poll_exchange(now, poll, get_host_status(now, gateway, host), gateway.get_status_exchange());
+    StatusReading reading =
+        poll_exchange(now, poll, get_host_status(now, gateway, host), gateway.get_status_exchange());
+    reading.status.has_successor = gateway.has_successor();
+    return reading;
   });
 }
 

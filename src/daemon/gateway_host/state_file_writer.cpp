@@ -14,17 +14,21 @@ constexpr std::chrono::seconds kRetryInterval{1};
 
 }  // namespace
 
-std::string write_state_file(const std::filesystem::path& path, std::string_view content) {
+std::string write_state_file(const std::filesystem::path& path, std::string_view content,
+                             StateFormatter format_content) {
   try {
     create_synced_directories(std::filesystem::absolute(path).parent_path());
-    write_private_file(path, content);
+    write_private_file(path, [&](const std::filesystem::path& new_file) {
+      return format_content == nullptr ? std::string(content) : format_content(content, new_file);
+    });
     return {};
   } catch (const std::exception& error) {
     return error.what();
   }
 }
 
-StateFileWriter::StateFileWriter(std::filesystem::path path) : path_(std::move(path)) {
+StateFileWriter::StateFileWriter(std::filesystem::path path, StateFormatter format_content)
+    : path_(std::move(path)), format_content_(format_content) {
   const SignalBlock signal_block;
   thread_ = std::jthread([this](const std::stop_token& token) { write_requests(token); });
 }
@@ -62,7 +66,7 @@ void StateFileWriter::write_requests(const std::stop_token& token) {
     is_last_attempt = token.stop_requested();
     if (auto request = std::exchange(requested_content_, std::nullopt)) content = std::move(*request);
     lock.unlock();
-    std::string error = write_state_file(path_, content);
+    std::string error = write_state_file(path_, content, format_content_);
     lock.lock();
     if (error.empty()) progress_.stored_content = content;
     progress_.is_pending = !error.empty() || has_request();

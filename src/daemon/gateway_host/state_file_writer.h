@@ -11,8 +11,12 @@
 
 namespace viewcast {
 
+// Returns what is written for `content` into new_file, which is still empty.
+using StateFormatter = std::string (*)(std::string_view content, const std::filesystem::path& new_file);
+
 // One attempt, on the calling thread. Returns the error message, or an empty string after success.
-[[nodiscard]] std::string write_state_file(const std::filesystem::path& path, std::string_view content);
+[[nodiscard]] std::string write_state_file(const std::filesystem::path& path, std::string_view content,
+                                           StateFormatter format_content = nullptr);
 
 class StateFileWriter {
  public:
@@ -22,7 +26,7 @@ class StateFileWriter {
     bool is_pending = false;                    // The content of the last request_write() is not stored yet.
   };
 
-  explicit StateFileWriter(std::filesystem::path path);
+  explicit StateFileWriter(std::filesystem::path path, StateFormatter format_content = nullptr);
   // Makes a last attempt at a pending write, and logs its failure.
   ~StateFileWriter();
 
@@ -34,6 +38,7 @@ class StateFileWriter {
   void write_requests(const std::stop_token& token);
 
   std::filesystem::path path_;
+  StateFormatter format_content_;
   std::mutex mutex_;
   std::condition_variable_any request_condition_;
   std::optional<std::string> requested_content_;

@@ -109,6 +109,7 @@ HttpResponse GatewayWebService::handle_status_request(const std::string& path) {
   if (!status) return make_text_response(503, "the gateway's thread does not respond");
   if (path == "/healthz") {
     if (status->gateway.is_stopping) return make_text_response(503, "stopping");
+    if (status->has_successor) return make_text_response(503, "replaced");
     return make_text_response(200, status->gateway.is_active ? "active" : "standby");
   }
   status->site_urls = site_urls_;

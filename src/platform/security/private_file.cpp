@@ -11,10 +11,15 @@
 namespace viewcast {
 
 void write_private_file(const std::filesystem::path& path, std::string_view content) {
+  write_private_file(path, [content](const std::filesystem::path& /*temporary_path*/) { return std::string(content); });
+}
+
+void write_private_file(const std::filesystem::path& path,
+                        const std::function<std::string(const std::filesystem::path& temporary_path)>& make_content) {
   std::string temporary_path = path.string() + ".XXXXXX";
   try {
     FileDescriptor file(check_system_call(mkostemp(temporary_path.data(), O_CLOEXEC), "cannot create"));
-    write_all_bytes(file.get(), content);
+    write_all_bytes(file.get(), make_content(temporary_path));
     sync_file(file.get());
     close_file(std::move(file));
     check_system_call(rename(temporary_path.c_str(), path.c_str()), "cannot replace");

@@ -160,6 +160,79 @@ TEST_F(StartBarrierTest, ReplacedGatewaysDoNotReopenEachOther) {
   }
 }
 
+TEST_F(StartBarrierTest, AReplacedGatewayThatHearsNobodyServesOnlyItsStudio) {
+  start_studio();
+  publish_frames(2s);
+  const GatewayNode& successor = network_.start_gateway(0, config_, /*node_index=*/5);
+  network_.run_for(6s);
+  EXPECT_FALSE(studio_->get_status().is_active);
+  network_.kill_node(successor);
+  silent_site_indexes_ = {1, 2};
+  network_.run_for(12s);
+  ScriptedPeer& starting_site = network_.connect_peer(*studio_, {.site_name = "site3"});
+  starting_site.transport.set_heartbeat_interval(starting_site.gateway, 50ms);
+  starting_site.send_state(Topic::kAirLedgers, AirLedgers{.start_report = {.awaits_peers = true}});
+  request_views();
+  publish_frames(2s);
+  EXPECT_TRUE(studio_->get_status().is_active);
+  EXPECT_FALSE(inside_viewer_->frame_counts.empty());
+  EXPECT_TRUE(guest_->frame_counts.empty());
+  silent_site_indexes_ = {};
+  publish_frames(5s);
+  EXPECT_FALSE(guest_->frame_counts.empty());
+}
+
+class IsolatedGatewayTest : public StartBarrierTest {
+ protected:
+  void add_absent_sibling() { config_.site_gateways = config_.public_addresses = make_config(0, 0, 2).site_gateways; }
+
+  bool is_guest_served_after(Duration duration) {
+    publish_frames(duration);
+    inside_viewer_->frame_counts.clear();
+    guest_->frame_counts.clear();
+    publish_frames(1s);
+    EXPECT_FALSE(inside_viewer_->frame_counts.empty());
+    return !guest_->frame_counts.empty();
+  }
+
+  void apply_on_command() {
+    studio_->gateway.get_air_switch().apply_command(studio_->get_time(), /*is_off_air=*/false, {});
+  }
+};
+
+TEST_F(IsolatedGatewayTest, WithoutItsSiblingAndEverySiteItServesNoOutsideViewerUntilOneAnswersOrAnOn) {
+  add_absent_sibling();
+  start_studio();
+  apply_on_command();
+  silent_site_indexes_ = {1};
+  EXPECT_TRUE(is_guest_served_after(8s));
+  for (const bool has_on_command : {false, true, false}) {
+    silent_site_indexes_ = {1, 2};
+    EXPECT_FALSE(is_guest_served_after(3500ms));
+    if (has_on_command) apply_on_command();
+    EXPECT_EQ(is_guest_served_after(12s), has_on_command);
+    silent_site_indexes_ = {1};
+    EXPECT_TRUE(is_guest_served_after(3s));
+  }
+}
+
+TEST_F(IsolatedGatewayTest, ASitesOnlyGatewayKeepsItsOutsideViewersWhenTheOtherSitesFail) {
+  start_studio();
+  EXPECT_TRUE(is_guest_served_after(2s));
+  silent_site_indexes_ = {1, 2};
+  EXPECT_TRUE(is_guest_served_after(15s));
+}
+
+TEST_F(IsolatedGatewayTest, ASurvivorKeepsItsOutsideViewersAfterTheOtherSitesHaveStoppedGracefully) {
+  add_absent_sibling();
+  std::vector<GatewayNode*> sites;
+  for (const size_t site_index : {1, 2}) sites.push_back(&network_.start_gateway(site_index, make_config(site_index)));
+  start_studio();
+  EXPECT_TRUE(is_guest_served_after(6s));
+  for (GatewayNode* site : sites) site->gateway.request_stop(site->get_time());
+  EXPECT_TRUE(is_guest_served_after(15s));
+}
+
 TEST_F(StartBarrierTest, ASiteWithoutPeersWaitsForItsSibling) {
   config_ = make_config(0, 0, 2);
   config_.public_addresses.clear();

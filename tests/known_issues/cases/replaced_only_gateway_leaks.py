@@ -1,5 +1,5 @@
-"""A gateway loses its paths to all other gateways, and is replaced at a new address while it still runs. A camera
-and an outside viewer know only the old address.
+"""A site's only gateway loses its path to the other site, and is replaced at a new address while it still runs. A
+camera and an outside viewer know only the old address.
 
 Expected: after a confirmed `air off`, an outside viewer gets no frame.
 """
@@ -14,14 +14,14 @@ from harness.wan_space import WanSpace
 
 def check_leak():
     space = WanSpace()
-    space.add_mesh("ab", gateway_count=2)
+    space.add_mesh("ab")
     space.set_link("a", None, 20)
     space.start_sites()
     command = make_camera_command(space.get_credential("camera", "a", 0), space.get_addresses("a")[:1], 2000)
     start_process(command, "camera.log")
     log = space.open_viewer("a", ["a/0"], gateways=space.get_addresses("a", 2)[:1])
     log.require_frames("a/0", 45)
-    paths = [("10.1.1.1", prefix) for prefix in ("10.1.1.2", "10.1.1.3", "10.2.2.0/24")] + [("10.2.1.1", "10.1.2.0/24")]
+    paths = [("10.1.1.1", "10.2.2.0/24"), ("10.2.1.1", "10.1.2.0/24")]
     space.set_blocked_paths(paths + [path[::-1] for path in paths])
     if IS_CONTROL:
         space.stop_process("a-0")
@@ -29,8 +29,8 @@ def check_leak():
     text = Path("a-0.toml").read_text()
     Path("a-2.toml").write_text(text.replace(".1.1:", ".1.3:").replace('"a-0', '"a-2').replace(":8010", ":8012"))
     start_process([VIEWCAST, "gateway", "a-2.toml"], "a-2.log")
-    time.sleep(15)
-    run_viewcast("air", "off", f"http://127.0.0.1:{space.get_http_port('a', 1)}")
+    time.sleep(8)
+    run_viewcast("air", "off", "http://127.0.0.1:8012")
     time.sleep(6)
     frame_count = log.count_frames("a/0", 5)
     return frame_count == 0, "no frame", frame_count

@@ -1,0 +1,92 @@
+#include "daemon/gateway_host/air_file.h"
+
+#include <gtest/gtest.h>
+
+#include "core/base/xxhash.h"
+#include "core/gateway/gateway_network.h"
+#include "platform/files/birth_time.h"
+#include "platform/files/read_file.h"
+#include "platform/files/write_file.h"
+#include "support/temporary_directory.h"
+
+namespace viewcast::gateway_test {
+namespace {
+
+// Site 0 has stored that it is on the air. Site 1 is its configured peer, and does not run.
+class AirFileTest : public testing::Test {
+ protected:
+  AirFileTest() {
+    config_.peers.push_back({make_site_name(1), {make_address(1, 0)}});
+    start_gateway();
+    get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/false, {});
+    file_.reset();
+  }
+
+  AirSwitch& get_air_switch() { return node_->gateway.get_air_switch(); }
+
+  void start_gateway() {
+    file_.reset();
+    node_ = &network_.start_gateway(0, config_);
+    file_.emplace(node_->get_time(), path_, get_air_switch());
+    network_.run_for(6s);
+  }
+
+  // Rewrites the file in place, with a valid checksum.
+  void replace_trailer(const std::string& trailer) {
+    const std::string content = read_file(path_, 1 << 20);
+    const size_t header_size = content.find('\n', content.find('\n') + 1) + 1;
+    const std::string body = content.substr(header_size, content.rfind("\nviewcast origin ") - header_size) + trailer;
+    write_text_file(path_, fmt::format("viewcast air state 1\n{:016x}\n{}", XXH64(body.data(), body.size(), 0), body));
+  }
+
+  void simulate_reboot() { replace_trailer(fmt::format("\nviewcast origin earlier {}\n", read_birth_time_ns(path_))); }
+
+  TemporaryDirectory directory_;
+  std::filesystem::path path_ = directory_.get_path() / "site0-gateway-0.air";
+  GatewayNetwork network_;
+  GatewayConfig config_ = make_config(0);
+  GatewayNode* node_ = nullptr;
+  std::optional<AirFile> file_;
+};
+
+TEST_F(AirFileTest, ARestartOfTheProcessNeedsNoPeer) {
+  start_gateway();
+  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
+  EXPECT_FALSE(node_->get_status().is_off_air);
+}
+
+TEST_F(AirFileTest, AfterARebootOutsideViewersWaitForOneAnswer) {
+  simulate_reboot();
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    start_gateway();
+    EXPECT_TRUE(get_air_switch().refuses_outside_viewers());
+    EXPECT_FALSE(node_->get_status().is_off_air);
+  }
+  const GatewayNode& peer = network_.start_gateway(1, make_config(1));
+  network_.run_for(2s);
+  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
+  network_.kill_node(peer);
+  start_gateway();
+  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
+}
+
+TEST_F(AirFileTest, AFileWithoutATrailerNeedsAnAnswerOrAnOn) {
+  replace_trailer("");
+  start_gateway();
+  EXPECT_TRUE(get_air_switch().refuses_outside_viewers());
+  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/false, {});
+  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
+  start_gateway();
+  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
+}
+
+TEST_F(AirFileTest, ASiteWithoutPeersIsOnTheAirAfterAReboot) {
+  config_.peers.clear();
+  simulate_reboot();
+  start_gateway();
+  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
+  EXPECT_FALSE(node_->get_status().is_off_air);
+}
+
+}  // namespace
+}  // namespace viewcast::gateway_test
