@@ -1,4 +1,4 @@
-"""A viewer's top rank is a healthy camera of 5 fps in a space of 15 fps, and it gets every frame of both its streams."""
+"""A viewer's top rank is a healthy camera of 5 fps in a space of 15 fps, and it gets every frame of both streams."""
 
 import time
 
