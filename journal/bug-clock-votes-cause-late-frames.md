@@ -14,8 +14,12 @@ moves part of the way and the error grows as much, so both are covered. Distinct
 Plain sums alone lost a quarter of two streams while delays drifted. So after a route gets longer in both directions, a session now
 takes the bound that a new one would have, and a fall of both directions is no step candidate.
 
-**Cost.** One link with 30 or 60 ms of asymmetry now costs lower ranks: 35 to 66% of ranks 3 to 6 arrived with 30 ms, against all before
-(real processes, one run each). Ignoring votes below 7 ms altogether made `policed_uplink_recovers` miss its recovery by 74 ms; up to 1 ms is
+**A regression of that fix.** One link with 30 or 60 ms of asymmetry cost lower ranks: 35 to 66% of ranks 3 to 6 arrived with 30 ms. The error
+covered every offset that the direct link allows, though the vote's two links exclude those over 21 ms from the vote. The offset now moves
+to 10.5 ms from the vote, and the error grows only by the vote's own. All six ranks then arrived with 20, 30 and 60 ms (real processes,
+one run each). The test is `TimeTest.LinkWithModerateAsymmetryKeepsEveryStream`.
+
+**Cost.** Ignoring votes below 7 ms altogether made `policed_uplink_recovers` miss its recovery by 74 ms; up to 1 ms is
 therefore still applied, and added to the error. That schedule has little margin.
 
 **Tests.** `TimeTest.VotesWithinThePromisedAsymmetryDoNotSpoilASymmetricRoute`, the regression schedule

@@ -1,12 +1,19 @@
 # Late frames on an asymmetric route without a time source
 
-**Found by** independent testers (models): routes of 180 and 60 ms deliver late frames, marked as unverified, and still do after
-the shorter direction has grown to 180 ms.
+**Found by** independent testers (models): routes of 180 and 60 ms delivered late frames, marked as unverified, and still did after
+the shorter direction had grown to 180 ms.
 
 **Cause.** An offset x with delays (a, b) gives the same timestamps as no offset with (a + x, b - x). The healing has the same timestamps as
-a symmetric route of which one direction gets longer, or gains a standing queue.
+a symmetric route of which one direction gets longer, and the estimate assumed the latter.
 
-**Fix.** None is possible for the standing asymmetry. Covering the healing would refuse streams after every one-way detour and in every
-long download, which `RouteChangeTest.RestartedGatewaysInheritTheOffsetFromTheirSiblings` forbids, so it was not built.
+**Fix.** None is possible for the standing asymmetry. After a route change that leaves the directions over 21 ms apart, the error covers
+both explanations, unless references or votes exclude one. The change must be abrupt and then rest for 4 s, which a transfer's queue does
+not. A restarted gateway inherits the doubt with the offset, and it ends when the route changes back.
 
-**Test.** `tests/known_issues/cases/late_frames_after_asymmetric_route_heals.py`, an expected failure.
+**Cost.** Without a time source, a lasting one-way detour on all of a site's links leaves viewers one side of it: the top-ranked one. A
+direction that gets shorter for good (180 and 180 ms, then 180 and 80 ms) already cost that, and 0.3.0's full delivery there cannot return.
+Its packets are those of routes of 130 and 230 ms that heal to 130 and 130 ms, on which the promises apply.
+
+**Open.** The 6 to 10 s until the route has rested, a gradual healing, and a restart of the site's gateways within those seconds.
+
+**Tests.** `TimeTest.RouteThatHealsLeavesNoLastingError`, and `late_frames_after_asymmetric_route_heals` in `tests/known_issues`.

@@ -1,12 +1,19 @@
-# A pause that all of a site's processes share gives false verified times (open)
+# A pause that all of a site's processes shared gave false verified times
 
-**Found by** a developer (a model), by reading, and then shown on real processes: the space clock is wrong by the pause until the
-source corrects it.
+**Found by** a developer (a model), by reading, and then shown on real processes: the space clock was wrong by the pause until the
+source corrected it.
 
-**Cause.** The source and the local peers agree with the gateway's clock, and outvote the remote sessions, whose packet times are
-those of opposite changes of a route's two directions.
+**Cause.** The source and the local peers agreed with the gateway's clock, and outvoted the remote sessions. But a peer that shows no
+step may have paused too, so it excludes nothing.
 
-**Not fixed, and not attempted.** Covering both explanations would refuse streams for good after such a route change. The gateway
-would have to know which local peers share its machine.
+**Fix.** If the sessions to most sites show the step in both directions, the error covers both times. After 3 s without a local
+confirmation, that becomes a step, which lasts until the source corrects it.
 
-**Test.** The expected failure `machine_pause_shared_by_clients`.
+**Failed attempt.** Covering the pause at the first shorter inbound delay would close the remaining window of one round trip. Those
+packets equal the ones of inbound routes that get shorter, so every such change cost frames with time sources: 29 of 300 in
+`RouteChangeTest.DirectionsThatGetShorterOneAfterTheOtherHaveNoEffect`, which allows 9. The first round trip after a shared pause
+therefore stays wrong.
+
+**Cost.** Exactly opposite and simultaneous changes of both directions on most of a site's routes cost lower ranks.
+
+**Tests.** `ReferenceStepTest.PauseThatTheClientsShareIsCovered`, and `machine_pause_shared_by_clients` in `tests/known_issues`.

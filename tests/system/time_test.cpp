@@ -254,6 +254,29 @@ TEST_F(TimeTest, QueueThatStoodSinceTheStartLeavesNoLastingError) {
   EXPECT_LE(count_missed_frames("v0", "b/0", 23, 29), 2);
 }
 
+// No viewer watches while the route is asymmetric.
+TEST_F(TimeTest, RouteThatHealsLeavesNoLastingError) {
+  for (const int gateway_count : {2, 1}) {
+    scenario_.events.clear();
+    scenario_.sites[0].gateway_count = gateway_count;
+    set_delays(0, 140, 40);
+    set_delays(8, 140, 140);
+    for (int index = 0; index < gateway_count; ++index)
+      restart_gateway(22 + (7 * index), index, scenario::Signal::kKill);
+    for (scenario::Viewer& viewer : scenario_.viewers) viewer.rankings.front().time_s = 19;
+    run_scenario(43);
+    EXPECT_LE(count_missed_frames("v0", "b/0", 35, 42), 2);
+  }
+}
+
+TEST_F(TimeTest, LinkWithModerateAsymmetryKeepsEveryStream) {
+  for (const double outbound_ms : {70, 100}) {
+    scenario_.events.clear();
+    set_delays(0, outbound_ms, 40, 1);
+    run_with_all_streams(8, 20);
+  }
+}
+
 TEST_F(TimeTest, SiteThatStartsDuringADownloadKeepsThePromisesAndRecovers) {
   scenario_.queue_ms = 250;
   scenario_.sites[0].downlink_mbps = 50;

@@ -32,9 +32,9 @@ class SiteRoundTrips {
   }
 
  private:
-  // A longer round trip replaces one that no session confirms any more. Without sessions, an entry outlasts a restart.
+  // A longer round trip replaces one that no session confirms any more. Without sessions, an entry outlasts a reboot.
   static constexpr Duration kReplacementAge = 3s;
-  static constexpr Duration kLifetime = 10s;
+  static constexpr Duration kLifetime = 10min;
   static constexpr Duration kTolerance = 2ms;
   // Both uplinks' paced backlogs stay below it.
   static constexpr Duration kMaxInflation = 22ms;

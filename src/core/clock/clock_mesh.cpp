@@ -12,6 +12,8 @@ constexpr size_t kVoterCount = 6;
 constexpr Duration kInheritanceTolerance = 5ms;
 // Covers the reboot of a site's only gateway.
 constexpr Duration kPathRetentionTime = 10min;
+// A gateway whose clock has paused reports that within this time.
+constexpr Duration kMaxPauseReportDelay = 10s;
 
 // The direct path has a vote too. It is the median of all votes unless it lies outside the result.
 std::optional<TimeInterval> find_majority_interval(std::vector<TimeInterval>& votes) {
@@ -68,6 +70,8 @@ void ClockMesh::receive_report(TimePoint now, PeerId peer, ClockReport report, c
   ClockSession& session = sessions_.at(peer);
   peers_by_clock_id_.erase(session.get_report().clock_id);
   peers_by_clock_id_[report.clock_id] = peer;
+  if (report.source_state == TimeSourceState::kOff && !has_other_time_source(session.get_site(), peer))
+    known_references_.erase(session.get_site());
   session.record_report(std::move(report));
   are_peers_precise_ &= !lacks_precise_reference(session);
   read_clock(now, peer, session);
@@ -89,7 +93,9 @@ void ClockMesh::read_clocks(TimePoint now) {
   are_peers_precise_ = std::ranges::none_of(std::views::values(sessions_), lacks_precise_reference);
   have_peers_time_sources_ = std::ranges::none_of(std::views::values(sessions_), lacks_time_source);
   select_voters();
-  std::erase_if(known_paths_, [now](const auto& entry) { return now > entry.second.time + kPathRetentionTime; });
+  const auto is_expired = [now](const auto& entry) { return now > entry.second.time + kPathRetentionTime; };
+  std::erase_if(known_paths_, is_expired);
+  std::erase_if(known_references_, is_expired);
 }
 
 // The best session to each of the sites with the lowest ids. One site more is kept, as one may be a report's receiver.
@@ -116,6 +122,7 @@ void ClockMesh::correct_clock(PeerId peer, ClockSession& session, const TimeRefe
   evidence.is_space_precise = are_peers_precise_ && own_reference.is_precise();
   clock->set_correction(session.apply_evidence(evidence));
   clock->set_timing_proved(have_peers_time_sources_ && session.compare_trusted_references(own_reference));
+  remember_reference(session, own_reference);
 
   if (!session.get_estimate().is_established || session.get_path_history()) return;
   if (session.has_standing_queue()) return;
@@ -128,8 +135,55 @@ void ClockMesh::correct_clock(PeerId peer, ClockSession& session, const TimeRefe
       known_paths_.try_emplace(session.get_site(), KnownPath{.history = {.fastest = delays}}).first->second;
   path.time = session.get_estimate().time;
   path.history.latest = delays;
+  path.history.may_have_healed = session.may_have_healed();
   clock->mark_path_remembered();
   if (delays.get_round_trip() < path.history.fastest.get_round_trip()) path.history.fastest = delays;
+}
+
+void ClockMesh::remember_reference(const ClockSession& session, const TimeReference& own_reference) {
+  const PacketEstimate& estimate = session.get_estimate();
+  if (!estimate.is_established || estimate.has_step_candidate ||
+      estimate.time < estimate.last_step.time + kMaxPauseReportDelay)
+    return;
+  const std::optional<ReferenceDelays> delays = session.measure_reference_delays(own_reference);
+  if (!delays || !delays->is_valid()) return;
+  const TimeReference& peer_reference = session.get_report().reference;
+  const bool are_verifying = own_reference.is_verifying() && peer_reference.is_verifying();
+  has_compared_reference_ |= are_verifying;
+  const auto entry = known_references_.find(session.get_site());
+  if (entry == known_references_.end()) {
+    if (are_verifying) known_references_[session.get_site()] = {.delays = *delays, .time = estimate.time};
+    return;
+  }
+  // The middle of a reference that covers two times is neither of them.
+  KnownReference& known = entry->second;
+  const bool is_stepped =
+      own_reference.state == ReferenceState::kStepped || peer_reference.state == ReferenceState::kStepped;
+  if (are_verifying && !is_stepped) known.delays = *delays;
+  known.time = estimate.time;
+}
+
+std::optional<ReferenceDelays> ClockMesh::find_earlier_delays(const ClockSession& receiver) const {
+  const auto entry = known_references_.find(receiver.get_site());
+  const TimeReference& reference = receiver.get_report().reference;
+  const bool has_compared = receiver.get_estimate().is_established &&
+                            (reference.is_verifying() || reference.state == ReferenceState::kStepped);
+  return entry == known_references_.end() || has_compared ? std::nullopt : std::optional(entry->second.delays);
+}
+
+std::optional<TimeInterval> ClockMesh::recall_reference_shift(const TimeReference& own_reference) const {
+  if (has_compared_reference_) return std::nullopt;
+  std::optional<TimeInterval> result;
+  std::set<SiteId> agreeing_sites;
+  std::set<SiteId> disagreeing_sites;
+  for (const ClockSession& session : std::views::values(sessions_)) {
+    const std::optional<TimeInterval> shift = session.recall_reference_shift(own_reference);
+    if (!shift || session.is_sibling()) continue;
+    const bool is_agreeing = shift->overlaps(TimeInterval::from_middle(0us, own_reference.error));
+    (is_agreeing ? agreeing_sites : disagreeing_sites).insert(session.get_site());
+    if (!is_agreeing) result = shift->intersect(result.value_or(*shift));
+  }
+  return disagreeing_sites.size() > agreeing_sites.size() ? result : std::nullopt;
 }
 
 // Each witness closes a triangle. If it belongs to the site of either end, one side is inside a site and exact, and the

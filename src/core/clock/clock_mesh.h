@@ -36,6 +36,11 @@ class ClockMesh {
   [[nodiscard]] ReferenceAssessment assess_reference(const TimeReference& own_reference) const;
   // `later` is the time of the own source, which has stepped by step_size.
   [[nodiscard]] StepEvidence assess_step(const TimeReference& later, Duration step_size) const;
+  // What to add to own_reference, if more sites remember another reference of this site than remember this one.
+  // Empty after the first established session with a verifying reference at both ends.
+  [[nodiscard]] std::optional<TimeInterval> recall_reference_shift(const TimeReference& own_reference) const;
+  // As in ClockDetails.
+  [[nodiscard]] std::optional<ReferenceDelays> find_earlier_delays(const ClockSession& receiver) const;
   [[nodiscard]] const ClockSession& get_session(PeerId peer) const { return sessions_.at(peer); }
   // Whether a report to `peer` has enough accurate witnesses of third sites to outvote the direct path.
   [[nodiscard]] bool has_quorum(PeerId peer) const;
@@ -64,6 +69,12 @@ class ClockMesh {
     TimePoint time;
   };
 
+  struct KnownReference {
+    ReferenceDelays delays;
+    TimePoint time;
+  };
+
+  void remember_reference(const ClockSession& session, const TimeReference& own_reference);
   void read_clock(TimePoint now, PeerId peer, ClockSession& session);
   void correct_clock(PeerId peer, ClockSession& session, const TimeReference& own_reference);
   void select_voters();
@@ -75,7 +86,9 @@ class ClockMesh {
   std::map<PeerId, ClockSession> sessions_;
   std::unordered_map<uint32_t, PeerId> peers_by_clock_id_;
   std::map<SiteId, PeerId> voters_;
-  std::map<SiteId, KnownPath> known_paths_;  // They outlast their sessions.
+  std::map<SiteId, KnownPath> known_paths_;            // They outlast their sessions.
+  std::map<SiteId, KnownReference> known_references_;  // So do these.
+  bool has_compared_reference_ = false;  // Since then, this process has itself noticed every step and pause.
   bool are_peers_precise_ = true;
   bool have_peers_time_sources_ = true;
 };

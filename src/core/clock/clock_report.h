@@ -28,8 +28,20 @@ struct PathDelays {
 struct PathHistory {
   PathDelays latest;
   PathDelays fastest;
+  bool may_have_healed = false;  // The asymmetry of `latest` may be the error of a route that was asymmetric at first.
 
-  static auto tie_fields(auto& self) { return std::tie(self.latest, self.fastest); }
+  static auto tie_fields(auto& self) { return std::tie(self.latest, self.fastest, self.may_have_healed); }
+};
+
+// The least one-way delays of a path by the references of its two ends. A shift of one reference changes the two by
+// opposite amounts.
+struct ReferenceDelays {
+  PathDelays delays;
+  Duration error{};  // The sum of the two references' errors.
+
+  [[nodiscard]] bool is_valid() const { return delays.is_valid() && is_valid_clock_error(error); }
+
+  static auto tie_fields(auto& self) { return std::tie(self.delays, self.error); }
 };
 
 // The sender's offset to a third gateway. With its own offset to that gateway, the receiver derives the sender's.
@@ -83,15 +95,21 @@ struct ClockDetails {
   std::optional<ReferenceSnapshot> snapshot;  // Only for a sibling.
   // The sender's bounds on third gateways that the receiver may not reach, and whose references prove too little.
   std::vector<PeerClockBound> relayed_clocks;
+  // What earlier sessions measured on the path to the receiver's site, until the receiver has compared its reference.
+  std::optional<ReferenceDelays> earlier_delays;
 
-  [[nodiscard]] bool is_empty() const { return source_step == 0us && !snapshot && relayed_clocks.empty(); }
+  [[nodiscard]] bool is_empty() const {
+    return source_step == 0us && !snapshot && relayed_clocks.empty() && !earlier_delays;
+  }
   [[nodiscard]] bool is_valid() const {
     return is_valid_clock_value(source_step) && (!snapshot || snapshot->is_valid()) &&
-           relayed_clocks.size() <= ClockReport::kMaxWitnessCount &&
+           (!earlier_delays || earlier_delays->is_valid()) && relayed_clocks.size() <= ClockReport::kMaxWitnessCount &&
            std::ranges::all_of(relayed_clocks, &PeerClockBound::is_valid);
   }
 
-  static auto tie_fields(auto& self) { return std::tie(self.source_step, self.snapshot, self.relayed_clocks); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.source_step, self.snapshot, self.relayed_clocks, self.earlier_delays);
+  }
 };
 
 }  // namespace viewcast

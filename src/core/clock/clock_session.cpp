@@ -11,6 +11,8 @@ constexpr Duration kMaxExchangeTime = 2500ms;
 constexpr Duration kMaxVoteAllowance = 3ms;
 // Votes also correct the drift that an idle or loaded session has missed.
 constexpr Duration kMaxDriftCorrection = 1ms;
+// By how much two sessions' base delays on one route differ, with the lag of a reported reference.
+constexpr Duration kBaseDelayTolerance = 2ms;
 
 ClockWitness extrapolate_witness(ClockWitness witness, Duration age) {
   const double skew_error = witness.is_established ? PeerClock::kMaxSkewError : PeerClock::kMaxSkew;
@@ -42,7 +44,8 @@ void ClockSession::record_estimate(const PacketEstimate& estimate) {
 void ClockSession::record_report(ClockReport report) {
   if (report.path_history && !path_history_ && !has_inherited_) {
     path_history_ = {.latest = report.path_history->latest.reverse_directions(),
-                     .fastest = report.path_history->fastest.reverse_directions()};
+                     .fastest = report.path_history->fastest.reverse_directions(),
+                     .may_have_healed = report.path_history->may_have_healed};
   }
   report_ = std::move(report);
 }
@@ -56,6 +59,7 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
     vote_bias_ = 0us;
   }
   has_inherited_ |= evidence.inherited.has_value();
+  has_recalled_healed_route_ |= evidence.is_recalled && path_history_ && path_history_->may_have_healed;
   // The history may predate a route change that the parallel session has seen.
   if (evidence.inherited && !evidence.is_recalled && path_history_) {
     const Duration bias = evidence.inherited->get_middle() - estimate_.offset;
@@ -71,8 +75,8 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
   if (references) reference_bias_ = references->confine_estimate(offset) - offset;
 
   update_vote_bias(offset, report_.time >= min_vote_time_ ? evidence.voted : std::nullopt);
-  const Duration vote_shift = references || has_outvoted_asymmetry() ? 0us : compute_vote_shift();
-  offset += has_outvoted_asymmetry() ? vote_bias_ : vote_shift;
+  const VoteShift vote_shift = references || has_outvoted_asymmetry() ? VoteShift{} : compute_vote_shift();
+  offset += has_outvoted_asymmetry() ? vote_bias_ : vote_shift.offset;
   const bool is_from_references = references && evidence.is_space_precise;
   if (references) offset = is_from_references ? references->get_middle() : references->confine_estimate(offset);
   offset = std::clamp(offset, estimate_.causal_interval.minimum, estimate_.causal_interval.maximum);
@@ -85,7 +89,7 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
   }
   const Duration max_error = compute_inherited_error(offset);
   const bool has_lower_error = parallel_witness_ && max_error < estimate_.excess_error;
-  Duration alternative_error = std::chrono::abs(vote_shift);
+  Duration alternative_error = vote_shift.error;
   const bool is_confirmed = references || (evidence.voted && evidence.voted->get_error() < kAsymmetryMargin);
   if (!is_confirmed) alternative_error += compute_queue_error(correction_);
   if (correction_ == 0us && alternative_error == 0us && !is_from_references && !evidence.inherited && !has_lower_error)
@@ -123,33 +127,45 @@ bool ClockSession::is_vote_distinct() const {
 }
 
 // A vote and the direct path close a loop of three links, each of which may err by kAsymmetryMargin within the
-// promises. A vote that confirms a drained queue agrees with the direct path as it is now.
+// promises. A vote that confirms a drained queue or a healed route agrees with the direct path as it is now.
 bool ClockSession::has_outvoted_asymmetry() const {
-  const Duration queue_bias = estimate_.drained_queue_bias;
-  if (queue_bias != 0us && std::chrono::abs(vote_bias_ - queue_bias) <= kMaxVoteAllowance) return true;
+  for (const Duration bias : {estimate_.drained_queue_bias, estimate_.healed_route_bias}) {
+    if (bias != 0us && std::chrono::abs(vote_bias_ - bias) <= kMaxVoteAllowance) return true;
+  }
   return std::chrono::abs(vote_bias_) > (3 * kAsymmetryMargin) + std::min(vote_error_, kMaxVoteAllowance);
 }
 
-// The least shift toward the vote that, with an equal error and the viewer's margin, covers both the vote and every
-// offset that the direct path allows.
-Duration ClockSession::compute_vote_shift() const {
+// If the vote's two links keep the promised asymmetry, the offset is within two margins of the vote. The viewer's
+// margin around an offset that is one margin short of the vote covers those offsets, and the vote itself.
+ClockSession::VoteShift ClockSession::compute_vote_shift() const {
   const Duration distance = std::chrono::abs(vote_bias_);
-  const Duration covering_shift = (distance + std::min(vote_error_, kMaxVoteAllowance) - kAsymmetryMargin) / 2;
+  const Duration allowance = std::min(vote_error_, kMaxVoteAllowance);
+  const Duration free_shift = std::max(0us, distance - allowance - kAsymmetryMargin);
+  const Duration covering_shift = (free_shift + distance + allowance - kAsymmetryMargin) / 2;
   const Duration shift = std::max(covering_shift, std::min(distance, kMaxDriftCorrection));
-  return vote_bias_ < 0us ? -shift : shift;
+  return {.offset = vote_bias_ < 0us ? -shift : shift, .error = shift - free_shift};
 }
 
 Duration ClockSession::compute_drained_queue_error(Duration correction) const {
   const Duration bias = estimate_.drained_queue_bias;
-  // A parallel session that had this error could never exclude the new session's own estimate.
+  return std::min(std::chrono::abs(bias), std::chrono::abs(bias - correction));
+}
+
+Duration ClockSession::compute_healed_route_error(Duration correction) const {
+  const Duration bias = estimate_.healed_route_bias;
+  const Duration own_error = std::min(std::chrono::abs(bias), std::chrono::abs(bias - correction));
+  // A session that had this error could never exclude the new session's own estimate. It ends when the route has
+  // changed back.
   const Duration inherited = std::chrono::abs(inherited_bias_);
-  const bool is_inherited = inherited > kAsymmetryMargin && least_parallel_error_ > inherited;
-  return std::max(std::min(std::chrono::abs(bias), std::chrono::abs(bias - correction)),
-                  is_inherited ? inherited : 0us);
+  const Duration asymmetry = std::chrono::abs((estimate_.base_delays.get_asymmetry() / 2) - inherited_bias_);
+  const bool is_inherited = std::min(inherited, asymmetry) > kAsymmetryMargin &&
+                            (has_recalled_healed_route_ || least_parallel_error_ > inherited);
+  return std::max(own_error, is_inherited ? inherited : 0us);
 }
 
 Duration ClockSession::compute_queue_error(Duration correction) const {
-  return std::max(compute_drained_queue_error(correction), has_standing_queue() ? estimate_.standing_queue_error : 0us);
+  return std::max({compute_drained_queue_error(correction), compute_healed_route_error(correction),
+                   has_standing_queue() ? estimate_.standing_queue_error : 0us});
 }
 
 PathDelays ClockSession::get_corrected_delays() const {
@@ -246,6 +262,29 @@ std::optional<TimeInterval> ClockSession::compare_trusted_references(const TimeR
   if (!own_reference.is_trusted() || !report_.reference.is_trusted()) return std::nullopt;
   const std::optional<TimeInterval> references = compare_references(own_reference);
   return references && references->overlaps(estimate_.causal_interval) ? references : std::nullopt;
+}
+
+std::optional<ReferenceDelays> ClockSession::measure_reference_delays(const TimeReference& own_reference) const {
+  const std::optional<TimeInterval> references = compare_trusted_references(own_reference);
+  if (!references) return std::nullopt;
+  const Duration bias = references->get_middle() - estimate_.offset;
+  return ReferenceDelays{
+      .delays = {.outbound = estimate_.base_delays.outbound - bias, .inbound = estimate_.base_delays.inbound + bias},
+      .error = references->get_error()};
+}
+
+std::optional<TimeInterval> ClockSession::recall_reference_shift(const TimeReference& own_reference) const {
+  if (!details_.earlier_delays) return std::nullopt;
+  const std::optional<ReferenceDelays> current = measure_reference_delays(own_reference);
+  if (!current) return std::nullopt;
+  const PathDelays earlier = details_.earlier_delays->delays.reverse_directions();
+  const Duration by_outbound = current->delays.outbound - earlier.outbound;
+  const Duration by_inbound = earlier.inbound - current->delays.inbound;
+  const Duration round_trip_change = std::chrono::abs(by_outbound - by_inbound);
+  if (round_trip_change > kRoundTripTolerance) return std::nullopt;
+  return TimeInterval::from_middle(
+      (by_outbound + by_inbound) / 2,
+      (round_trip_change / 2) + details_.earlier_delays->error + report_.reference.error + kBaseDelayTolerance);
 }
 
 TimeInterval ClockSession::prove_offset(const TimeReference& own_reference) const {

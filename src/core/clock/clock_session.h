@@ -5,8 +5,8 @@
 // through third sites, and the two gateways' references. What they have shown is kept as a bias when
 // they end, since the packet estimate holds its error through later route changes.
 //
-// Votes override the direct path only if no links within the promised asymmetry explain them. Otherwise the error
-// covers both.
+// Votes override the direct path only if no links within the promised asymmetry explain them. Otherwise the offset
+// moves toward them until its margin reaches them.
 #pragma once
 
 #include <optional>
@@ -60,6 +60,7 @@ class ClockSession {
   [[nodiscard]] bool may_have_drained_queue() const {
     return compute_drained_queue_error(correction_) > kAsymmetryMargin;
   }
+  [[nodiscard]] bool may_have_healed() const { return compute_healed_route_error(correction_) > kAsymmetryMargin; }
   [[nodiscard]] bool has_standing_queue() const { return !has_inherited_ && estimate_.standing_queue_error > 0us; }
   // Leaves out the vote, so that votes never feed back into each other.
   [[nodiscard]] ClockWitness make_witness(TimePoint now) const;
@@ -77,6 +78,10 @@ class ClockSession {
   [[nodiscard]] std::optional<TimeInterval> compare_references(const TimeReference& own_reference) const;
   // The same, if both are trusted and the packets do not contradict them.
   [[nodiscard]] std::optional<TimeInterval> compare_trusted_references(const TimeReference& own_reference) const;
+  // Empty unless both references are trusted, and the packets do not contradict them.
+  [[nodiscard]] std::optional<ReferenceDelays> measure_reference_delays(const TimeReference& own_reference) const;
+  // What to add to own_reference to restore the peer's ClockDetails::earlier_delays. Empty if the round trip differs.
+  [[nodiscard]] std::optional<TimeInterval> recall_reference_shift(const TimeReference& own_reference) const;
   // What the references and the packets together prove.
   [[nodiscard]] TimeInterval prove_offset(const TimeReference& own_reference) const;
   // What the packets alone prove.
@@ -87,13 +92,20 @@ class ClockSession {
   [[nodiscard]] Duration compute_distance(const TimeInterval& references) const;
 
  private:
+  struct VoteShift {
+    Duration offset{};
+    Duration error{};
+  };
+
   [[nodiscard]] ReferenceModel translate_model(const ReferenceModel& model) const;
   [[nodiscard]] bool is_vote_distinct() const;
   [[nodiscard]] bool has_outvoted_asymmetry() const;
-  [[nodiscard]] Duration compute_vote_shift() const;
+  [[nodiscard]] VoteShift compute_vote_shift() const;
   // The error of the packet estimate plus `correction`, if the session opened through a queue that has drained.
   [[nodiscard]] Duration compute_drained_queue_error(Duration correction) const;
-  // The same for a queue that has drained or still stands.
+  // The same if it opened on an asymmetric route that has healed, or has inherited the offset of a session that did.
+  [[nodiscard]] Duration compute_healed_route_error(Duration correction) const;
+  // The largest of these two and that of a queue that still stands.
   [[nodiscard]] Duration compute_queue_error(Duration correction) const;
   [[nodiscard]] Duration compute_inherited_error(Duration offset) const;
   void update_vote_bias(Duration offset, const std::optional<TimeInterval>& voted);
@@ -103,6 +115,7 @@ class ClockSession {
   bool is_sibling_;
   std::optional<PathHistory> path_history_;  // Of earlier sessions, until this one is established and has inherited.
   bool has_inherited_ = false;
+  bool has_recalled_healed_route_ = false;        // PathHistory::may_have_healed of the history that it has inherited.
   std::optional<ClockWitness> parallel_witness_;  // The last OffsetEvidence::parallel, at parallel_witness_time_.
   TimePoint parallel_witness_time_;
   TimePoint min_vote_time_ = kDistantPast;  // On the peer's clock.

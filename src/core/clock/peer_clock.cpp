@@ -28,6 +28,9 @@ constexpr int kMinDenseEpochs = 6;
 constexpr int kMinSteadyEpochs = 3;
 // The two directions of a route change within this time of each other, or the first changes back.
 constexpr Duration kMinShortenedTime = 6s;
+// After its first full epoch, a route has to rest for this long, which a shorter detour than 5 s does not.
+constexpr Duration kMinRouteRestTime = 4s;
+constexpr int kMaxRouteChangeEpochs = 2;  // One for each direction.
 // Above the random loss of a usable route. Fewer losses may reach that ratio by chance.
 constexpr double kMinOverflowLossRatio = 0.03;
 constexpr int64_t kMinOverflowLostCount = 3;
@@ -86,6 +89,19 @@ bool PeerClock::QueueEvidence::has_queue_stood_since_start(const QueueEvidence& 
                                                    (may_overflow(reverse) && lost_count >= kMinOverflowLostCount));
 }
 
+void PeerClock::RouteAsymmetry::record_epoch(TimePoint now, const Delays& delays) {
+  if (std::abs(delays.get_asymmetry_us()) <= kSmallAsymmetryUs) {
+    *this = {};
+  } else if (std::abs(delays.get_maximum_us() - level_us) > kMinDenseStepUs) {
+    level_us = delays.get_maximum_us();
+    level_time = now;
+    change_count = std::min(change_count + 1, kEpochsPerPeriod);
+  } else if (change_count <= kMaxRouteChangeEpochs && now >= level_time + kMinRouteRestTime) {
+    change_count = 0;
+    bias_us = delays.get_asymmetry_us();
+  }
+}
+
 void PeerClock::record_outbound_packet(TimePoint local_send_time, TimePoint peer_receive_time) {
   exchange_start_time_ = std::min(exchange_start_time_, local_send_time);
   exchange_.take_minimum(
@@ -126,6 +142,15 @@ Duration PeerClock::get_offset(TimePoint now) const {
   return correction_->offset + from_microseconds(skew_ * to_microseconds(now - correction_->time));
 }
 
+std::optional<ClockStep> PeerClock::get_suspected_step() const {
+  if (!step_candidate_) return std::nullopt;
+  const StepCandidate& candidate = *step_candidate_;
+  const double inflation_us = candidate.before->base_.get_round_trip_us() - candidate.before->least_round_trip_us_;
+  if (candidate.match_time == kNever && candidate.decrease_us < inflation_us + kMinSparseStepUs) return std::nullopt;
+  return ClockStep{.time = candidate.start_time,
+                   .size = from_microseconds(candidate.is_inbound ? candidate.decrease_us : -candidate.decrease_us)};
+}
+
 Duration PeerClock::get_absolute_error_bound(TimePoint now) const {
   const double step_us = step_candidate_ ? step_candidate_->decrease_us : 0;
   return from_microseconds(step_us + std::max(0.0, get_recent_delays(now).get_maximum_us()));
@@ -144,21 +169,26 @@ PacketEstimate PeerClock::get_packet_estimate(TimePoint now) const {
   const Delays recent = get_recent_delays(now);
   // The least delays are older than the last drift step, and may share its error.
   const auto to_limit = [](double delay_us) { return from_microseconds(std::max(0.0, delay_us) + (4 * kNoiseUs)); };
-  return {.time = now,
-          .offset = offset,
-          .skew = skew_,
-          .absolute_error = get_absolute_error_bound(now),
-          .excess_error = compute_excess_error(now),
-          .causal_interval = {offset - to_limit(recent.inbound_us), offset + to_limit(recent.outbound_us)},
-          .delays = {.outbound = from_microseconds(outbound_window_.get_latest_minimum_us()),
-                     .inbound = from_microseconds(inbound_window_.get_latest_minimum_us())},
-          .is_established = is_established(now),
-          .least_round_trip = from_microseconds(least_round_trip_us_),
-          .last_step = last_step_,
-          .drained_queue_bias = from_microseconds(has_stayed_shorter_ ? compute_drained_queue_bias_us(base_) : 0),
-          .standing_queue_error = outbound_queue_.is_queue_standing || inbound_queue_.is_queue_standing
-                                      ? from_microseconds(std::max(0.0, base_.get_round_trip_us()) / 2)
-                                      : 0us};
+  const bool is_shortened = shortening_time_ != kNever && !has_stayed_shorter_;  // It has a delay of its own.
+  return {
+      .time = now,
+      .offset = offset,
+      .skew = skew_,
+      .absolute_error = get_absolute_error_bound(now),
+      .excess_error = compute_excess_error(now),
+      .causal_interval = {offset - to_limit(recent.inbound_us), offset + to_limit(recent.outbound_us)},
+      .delays = {.outbound = from_microseconds(outbound_window_.get_latest_minimum_us()),
+                 .inbound = from_microseconds(inbound_window_.get_latest_minimum_us())},
+      .base_delays = {.outbound = from_microseconds(base_.outbound_us), .inbound = from_microseconds(base_.inbound_us)},
+      .is_established = is_established(now),
+      .least_round_trip = from_microseconds(least_round_trip_us_),
+      .last_step = last_step_,
+      .has_step_candidate = step_candidate_.has_value(),
+      .drained_queue_bias = from_microseconds(has_stayed_shorter_ ? compute_drained_queue_bias_us(base_) : 0),
+      .healed_route_bias = from_microseconds(is_shortened ? 0 : route_asymmetry_.bias_us),
+      .standing_queue_error = outbound_queue_.is_queue_standing || inbound_queue_.is_queue_standing
+                                  ? from_microseconds(std::max(0.0, base_.get_round_trip_us()) / 2)
+                                  : 0us};
 }
 
 void PeerClock::set_correction(const std::optional<ClockCorrection>& correction) {
@@ -287,6 +317,7 @@ bool PeerClock::follow_clock_step(TimePoint now) {
     if (decrease_us == 0 || compute_sudden_decrease_us(now, epoch_) > 0) return false;
     step_candidate_ = {.before = std::make_shared<const PeerClock>(*this),
                        .start_time = get_start_time(exchange_, base_),
+                       .is_inbound = exchange_.get_asymmetry_us() > base_.get_asymmetry_us(),
                        .decrease_us = decrease_us};
   }
   StepCandidate& candidate = *step_candidate_;
@@ -298,6 +329,7 @@ bool PeerClock::follow_clock_step(TimePoint now) {
   if (candidate.decrease_us > candidate.initial_decrease_us + kMinDenseStepUs) {
     candidate = {.before = candidate.before,
                  .start_time = std::max(candidate.start_time, get_start_time(delays, before.base_)),
+                 .is_inbound = delays.get_asymmetry_us() > before.base_.get_asymmetry_us(),
                  .decrease_us = candidate.decrease_us};
   }
   if (std::isinf(delays.outbound_us) || exchange_start_time_ < candidate.start_time) return false;
@@ -368,6 +400,7 @@ void PeerClock::restart_acquisition() {
   recent_ = epoch_;
   outbound_window_ = inbound_window_ = {};
   outbound_queue_ = inbound_queue_ = {};
+  route_asymmetry_ = {};
 }
 
 // For drift, which does not change what earlier packets have shown of the path.
@@ -407,6 +440,7 @@ void PeerClock::acquire_offset(TimePoint now) {
   shift_offset_and_bases(now, base_.get_asymmetry_us());
   least_round_trip_us_ = acquired_round_trip_us_ = base_.get_round_trip_us();
   path_asymmetry_us_ = 0;
+  route_asymmetry_ = {};
   period_ = {};
   period_epoch_count_ = 0;
 }
@@ -432,6 +466,7 @@ void PeerClock::track_offset(TimePoint now) {
   reduce_asymmetry(now);
   raise_base_delays();
   base_uncertainty_.take_minimum(compute_base_uncertainty());
+  route_asymmetry_.record_epoch(now, epoch_);
   const bool is_shortened = compute_drained_queue_bias_us(has_stayed_shorter_ ? base_ : epoch_) != 0;
   shortening_time_ = is_shortened ? std::min(shortening_time_, now) : kNever;
   has_stayed_shorter_ = is_shortened && now - shortening_time_ >= kMinShortenedTime;

@@ -8,7 +8,8 @@
 // the offset. What small changes leave of a difference between the bases is taken for error and removed slowly, so
 // errors cannot accumulate; a large step in one direction is remembered as path asymmetry. The asymmetry at the start
 // cannot be observed and is taken as 0, again when a queue that has stood since then drains. A negative delay, as after
-// a suspended machine, restarts the estimate.
+// a suspended machine, restarts the estimate. A route that has become asymmetric has the packet times of one that was
+// asymmetric at the start and has healed, so the estimate reports both offsets.
 //
 // One direction that falls by as much as the other rises, in the same round trip, is a step of a clock, as when a
 // virtual machine is paused. The offset follows it, and the error bound covers it until the round trip is known.
@@ -40,11 +41,15 @@ struct PacketEstimate {
   Duration excess_error{};
   TimeInterval causal_interval;  // The offsets under which no packet arrived before it was sent.
   PathDelays delays;             // The least of the last few packets, under `offset`.
+  PathDelays base_delays;        // Under `offset`.
   bool is_established = false;   // From now on, no change of the path moves the offset.
   Duration least_round_trip{};
   ClockStep last_step;
+  bool has_step_candidate = false;
   // If one direction has stayed shorter than at the start: what to add to `offset` if that was the end of a queue.
   Duration drained_queue_bias{};
+  // If a route change has left the directions unequal: what to add to `offset` if it has made them equal instead.
+  Duration healed_route_bias{};
   // While one direction has a queue that may never have been empty: the most by which that has shifted `offset`.
   Duration standing_queue_error{};
 };
@@ -88,6 +93,13 @@ class PeerClock {
   [[nodiscard]] bool is_settled() const { return disagreement_time_ == kNever; }
   [[nodiscard]] int64_t get_exchange_count() const { return exchange_count_; }
   [[nodiscard]] const ClockStep& get_last_step() const { return last_step_; }
+  // The step that waits for confirmation, unless a return to an earlier round trip explains its packets so far.
+  [[nodiscard]] std::optional<ClockStep> get_suspected_step() const;
+  // Whether the other direction has risen by as much. Until then, a route that gets shorter gives the same packet
+  // times.
+  [[nodiscard]] bool is_suspected_step_matched() const {
+    return step_candidate_ && step_candidate_->match_time != kNever;
+  }
   // The bound that follows from delays being positive. It is at least the one-way delay.
   [[nodiscard]] Duration get_absolute_error_bound(TimePoint now) const;
   // The bound on what queues, stalls and drift have added to the error that the path's asymmetry causes.
@@ -148,10 +160,21 @@ class PeerClock {
     [[nodiscard]] bool has_queue_stood_since_start(const QueueEvidence& reverse) const;
   };
 
+  // A route's delay changes at once and then rests. A transfer's queue also rests, but grows to that length gradually.
+  struct RouteAsymmetry {
+    double level_us = 0;   // Of the longer direction.
+    int change_count = 0;  // Of level_us, since it last rested or the directions were equal.
+    TimePoint level_time;
+    double bias_us = 0;  // As PacketEstimate::healed_route_bias.
+
+    void record_epoch(TimePoint now, const Delays& delays);
+  };
+
   // One direction has fallen far below its base, and the other has yet to show whether it rose by as much.
   struct StepCandidate {
     std::shared_ptr<const PeerClock> before;  // The delays below are under its offset.
     TimePoint start_time;
+    bool is_inbound = false;  // Which direction has fallen.
     double decrease_us = 0;
     double initial_decrease_us = decrease_us;
     Delays least;  // Of the exchanges that began after start_time.
@@ -212,6 +235,7 @@ class PeerClock {
   bool has_stayed_shorter_ = false;
   double epoch_round_trip_us_ = 0;
   double path_asymmetry_us_ = 0;
+  RouteAsymmetry route_asymmetry_;
   QueueEvidence outbound_queue_;
   QueueEvidence inbound_queue_;
 

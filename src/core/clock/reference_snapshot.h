@@ -47,9 +47,10 @@ struct ReferenceModel {
 struct ReferenceStep {
   TimePoint time;  // Of the last reading before it.
   ReferenceModel earlier;
-  Duration initial_error{};   // Of `earlier`, at `time`.
-  Duration size{};            // The sum of the source's jumps since `earlier`.
-  bool may_be_pause = false;  // Packets fit a pause of the gateway's clock of the same size.
+  Duration initial_error{};  // Of `earlier`, at `time`.
+  Duration size{};           // The sum of the source's jumps since `earlier`.
+  // Packets show a shift of this size, as after a pause of the gateway's clock or opposite changes of a route.
+  bool may_be_pause = false;
 
   [[nodiscard]] bool is_valid() const {
     return is_valid_clock_value(time.time_since_epoch()) && earlier.is_valid() && is_valid_clock_error(initial_error) &&

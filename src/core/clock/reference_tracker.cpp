@@ -159,7 +159,11 @@ bool ReferenceTracker::detect_step(const ReferenceModel& next) {
   if (is_correction || has_returned) {
     step.reset();
   } else if (step) {
-    step->size += jump;
+    // The source's time until now remains an alternative.
+    const ReferenceModel both = cover_both(extrapolate_earlier(*state_, next.time), expected);
+    const bool is_retained = step->may_be_pause && !both.is_consistent_with(next);
+    step->size = is_retained ? next.offset - both.offset : step->size + jump;
+    if (is_retained) std::tie(step->earlier, step->initial_error) = std::pair(both, both.error);
   } else if (state_->tracking_start_time && !state_->distrust_end_time) {
     step = make_step(*state_, jump);
   }
@@ -167,7 +171,7 @@ bool ReferenceTracker::detect_step(const ReferenceModel& next) {
   return true;
 }
 
-std::optional<ClockStep> ReferenceTracker::detect_pause(const PauseEvidence& evidence) {
+std::optional<ClockStep> ReferenceTracker::detect_pause(TimePoint now, const PauseEvidence& evidence) {
   if (!state_) return std::nullopt;
   // A session in acquisition notices no step.
   const auto has_local_peer = [&](const ClockStep& step) {
@@ -190,7 +194,9 @@ std::optional<ClockStep> ReferenceTracker::detect_pause(const PauseEvidence& evi
   for (const ClockStep& step : evidence.remote_steps) {
     const auto local_step = find_step(evidence.local_steps, step);
     const bool is_confirmed = local_step != evidence.local_steps.end();
-    if (!is_confirmed && has_local_peer(step)) continue;
+    // Local peers that have not stepped by now may share the pause. suspect_pause covers it while they have time to.
+    const bool may_be_shared = evidence.is_site_majority && now > step.time + kMaxPauseDetectionDelay;
+    if (!is_confirmed && has_local_peer(step) && !may_be_shared) continue;
     record_pause(step);
     // Jitter affects the measurement of the pause.
     if (is_confirmed && state_->step) state_->step->earlier.error += std::chrono::abs(local_step->size - step.size);
@@ -202,6 +208,29 @@ std::optional<ClockStep> ReferenceTracker::detect_pause(const PauseEvidence& evi
     return step;
   }
   return std::nullopt;
+}
+
+void ReferenceTracker::suspect_pause(TimePoint now, const PauseEvidence& evidence) {
+  const Duration jump = now <= last_jump_.time + kMaxPauseDetectionDelay ? std::max(0us, last_jump_.size) : 0us;
+  const bool has_local_step = !evidence.local_steps.empty();
+  suspected_pause_ = has_local_step ? jump : 0us;
+  if (!has_local_step && jump == 0us && !evidence.is_site_majority) return;
+  for (const ClockStep& step : evidence.remote_steps) suspected_pause_ = std::max(suspected_pause_, step.size);
+}
+
+void ReferenceTracker::record_recalled_shift(TimePoint now, const TimeInterval& shift) {
+  if (!state_) return;
+  const ReferenceModel source = state_->source.extrapolate_to(now);
+  ReferenceModel recalled = source;
+  recalled.offset = get_reference(now).offset + shift.get_middle();
+  recalled.error = shift.get_error();
+  if (state_->step) recalled = cover_both(recalled, extrapolate_earlier(*state_, now));
+  const ReferenceStep step{.time = state_->reading_time,
+                           .earlier = recalled,
+                           .initial_error = recalled.error,
+                           .size = source.offset - recalled.offset,
+                           .may_be_pause = true};
+  if (step.is_valid()) state_->step = step;
 }
 
 void ReferenceTracker::record_pause(const ClockStep& pause) {
@@ -335,7 +364,9 @@ ReferenceModel ReferenceTracker::cover_alternatives(TimePoint now, bool has_larg
 
 TimeReference ReferenceTracker::get_reference(TimePoint now) const {
   if (!state_ || is_expired(state_->reading_time, now)) return {};
-  const ReferenceModel model = cover_alternatives(now, true);
+  ReferenceModel model = cover_alternatives(now, true);
+  model.offset += suspected_pause_ / 2;
+  model.error += suspected_pause_ / 2;
   if (state_->distrust_end_time || model.error > kMaxClockError * 3 / 4)
     return state_->source.extrapolate_to(now).make_reference(ReferenceState::kContradicted);
   const bool is_stepped = state_->step || model.error > state_->source.extrapolate_to(now).error + 1us;

@@ -36,6 +36,7 @@ struct PauseEvidence {
   TimePoint local_start_time = kNever;  // Of the oldest session with a client or sibling.
   std::vector<ClockStep> local_steps;   // Of clients and siblings.
   std::vector<ClockStep> remote_steps;
+  bool is_site_majority = false;  // Whether most sites that could show a pause show it in both directions.
 };
 
 // Their sum, which is 0 if they cancel within the error of measurement. `second` alone if `first` is too old to be of
@@ -56,8 +57,13 @@ class ReferenceTracker {
   // Ignores a reading that is not later than the previous one, or whose error is not in [0, kMaxClockError / 2].
   void record_reading(const ReferenceReading& reading);
   // Concludes that the own clock has paused if two of three agree: the source, a local peer and a remote one.
-  // Without a local peer, a remote one alone widens the error. Returns the pause, which later evidence must not repeat.
-  std::optional<ClockStep> detect_pause(const PauseEvidence& evidence);
+  // Most sites alone widen the error, and so does one without a local peer. Returns the pause, which later evidence
+  // must not repeat.
+  std::optional<ClockStep> detect_pause(TimePoint now, const PauseEvidence& evidence);
+  // `evidence` includes unconfirmed steps. Until the next call, the error covers the pause that they suggest.
+  void suspect_pause(TimePoint now, const PauseEvidence& evidence);
+  // Other sites remember this site's reference time as get_reference(now) plus `shift`. The error then covers both.
+  void record_recalled_shift(TimePoint now, const TimeInterval& shift);
   // `sibling` is trusted, and on the own clock. Takes over a source that is much finer than the own one. With
   // is_first_report, also takes over a step that this gateway has missed.
   void record_sibling(uint16_t gateway_index, const ReferenceSnapshot& sibling, bool is_first_report);
@@ -100,6 +106,7 @@ class ReferenceTracker {
   TimePoint exclusion_time_ = kNever;  // Since when the evidence has excluded the time before the step.
   ClockStep last_jump_;                // The sum of the source's recent jumps that no pause explains.
   ClockStep last_shared_step_;
+  Duration suspected_pause_{};
   std::map<uint16_t, SiblingConflict> sibling_conflicts_;  // They outlast the siblings' sessions.
 };
 

@@ -1,6 +1,7 @@
 #include "core/gateway/time_service.h"
 
 #include <algorithm>
+#include <ranges>
 
 namespace viewcast {
 namespace {
@@ -111,6 +112,10 @@ void TimeService::receive_details(TimePoint now, PeerId peer, ByteSpan bytes) {
   const std::optional<ClockDetails> details = context_.parse_message<ClockDetails>(bytes);
   if (!details || !details->is_valid() || !recipients_.contains(peer)) return;
   mesh_.receive_details(now, peer, *details);
+  // The reference must cover a recalled shift ahead of the first frames.
+  if (mesh_.get_session(peer).recall_reference_shift(clock_.reference) &&
+      !std::exchange(recipients_.at(peer).has_recalled_reference, true))
+    update_timer_.expire_now();
   if (context_.peers.at(peer).site == context_.site && has_time_source()) follow_sibling(peer);
 }
 
@@ -126,34 +131,65 @@ void TimeService::follow_sibling(PeerId sibling) {
   if (is_first_report || is_first_snapshot) update_timer_.expire_now();
 }
 
-PauseEvidence TimeService::collect_pause_evidence(TimePoint now) {
-  PauseEvidence evidence;
+void TimeService::update_session_steps(TimePoint now) {
   for (auto& [peer, steps] : session_steps_) {
     const PeerClock* clock = context_.transport.find_peer_clock(peer);
     if (clock == nullptr) continue;
-    const bool is_local = context_.peers.at(peer).kind != PeerKind::kRemoteGateway;
-    if (is_local) evidence.local_start_time = std::min(evidence.local_start_time, steps.start_time);
     if (now >= steps.unexplained.time + kMaxClockStepAge) steps.unexplained = {};
     const ClockStep& step = clock->get_last_step();
     if (std::exchange(steps.last_step, step) != step && step.size > 0us)
       steps.unexplained = add_clock_steps(steps.unexplained, step);
-    if (steps.unexplained.size > 0us)
-      (is_local ? evidence.local_steps : evidence.remote_steps).push_back(steps.unexplained);
   }
+}
+
+PauseEvidence TimeService::collect_pause_evidence(TimePoint now, bool includes_suspected_steps) const {
+  PauseEvidence evidence;
+  std::set<SiteId> sites;
+  std::set<SiteId> stepped_sites;
+  for (const auto& [peer, steps] : session_steps_) {
+    const PeerClock* clock = context_.transport.find_peer_clock(peer);
+    if (clock == nullptr) continue;
+    const Peer& entry = context_.peers.at(peer);
+    const bool is_local = entry.kind != PeerKind::kRemoteGateway;
+    if (is_local) evidence.local_start_time = std::min(evidence.local_start_time, steps.start_time);
+    ClockStep step = steps.unexplained;
+    if (const auto suspected = clock->get_suspected_step(); includes_suspected_steps && suspected)
+      step = add_clock_steps(step, {.time = suspected->time, .size = std::max(0us, suspected->size)});
+    if (step.size > 0us) (is_local ? evidence.local_steps : evidence.remote_steps).push_back(step);
+    if (is_local) continue;
+    if (step.size > 0us && (steps.unexplained.size > 0us || clock->is_suspected_step_matched()))
+      stepped_sites.insert(entry.site);
+    if (step.size > 0us || now >= steps.start_time + kMaxClockStepAge) sites.insert(entry.site);
+  }
+  evidence.is_site_majority = 2 * stepped_sites.size() > sites.size();
   return evidence;
 }
 
 void TimeService::detect_pause(TimePoint now) {
-  const std::optional<ClockStep> pause = tracker_.detect_pause(collect_pause_evidence(now));
-  if (!pause) return;
-  // The sum of a session that has yet to confirm `pause` is negative until it does.
-  for (auto& [peer, steps] : session_steps_) {
-    if (steps.start_time < pause->time)
-      steps.unexplained = add_clock_steps(steps.unexplained, {.time = pause->time, .size = -pause->size});
+  update_session_steps(now);
+  if (const std::optional<ClockStep> pause = tracker_.detect_pause(now, collect_pause_evidence(now, false))) {
+    // The sum of a session that has yet to confirm `pause` is negative until it does.
+    for (auto& [peer, steps] : session_steps_) {
+      if (steps.start_time < pause->time)
+        steps.unexplained = add_clock_steps(steps.unexplained, {.time = pause->time, .size = -pause->size});
+    }
   }
+  tracker_.suspect_pause(now, collect_pause_evidence(now, true));
+}
+
+bool TimeService::poll_suspected_steps(TimePoint now) {
+  if (!has_time_source() || !suspected_step_timer_.poll_expiry(now)) return false;
+  size_t count = 0;
+  for (const PeerId peer : std::views::keys(recipients_)) {
+    const PeerClock* clock = context_.transport.find_peer_clock(peer);
+    if (clock != nullptr && clock->get_suspected_step().value_or(ClockStep{}).size > 0us)
+      count += clock->is_suspected_step_matched() ? 2 : 1;
+  }
+  return std::exchange(suspected_step_count_, count) != count;
 }
 
 void TimeService::advance(TimePoint now) {
+  if (poll_suspected_steps(now)) update_timer_.expire_now();
   if (!update_timer_.poll_expiry(now)) return;
   mesh_.read_clocks(now);
   const bool has_new_reference = update_reference(now);
@@ -190,6 +226,8 @@ TimeReference TimeService::get_current_reference(TimePoint now) const {
 bool TimeService::update_reference(TimePoint now) {
   const std::optional<ReferenceSnapshot>& snapshot = tracker_.get_snapshot();
   detect_pause(now);
+  if (const auto shift = mesh_.recall_reference_shift(tracker_.get_reference(now)))
+    tracker_.record_recalled_shift(now, *shift);
   StepEvidence evidence;
   if (snapshot && snapshot->step) {
     evidence = mesh_.assess_step(snapshot->source.extrapolate_to(now).make_reference(ReferenceState::kTracking),
@@ -257,7 +295,8 @@ void TimeService::send_report(TimePoint now, PeerId peer, bool is_urgent) {
 
   recipient.source_step = tracker_.get_source_step(now);
   ClockDetails details{.source_step = recipient.source_step,
-                       .relayed_clocks = mesh_.list_relayed_clocks(mesh_.get_session(peer))};
+                       .relayed_clocks = mesh_.list_relayed_clocks(mesh_.get_session(peer)),
+                       .earlier_delays = mesh_.find_earlier_delays(mesh_.get_session(peer))};
   recipient.relayed_clock_count = details.relayed_clocks.size();
   if (context_.peers.at(peer).kind == PeerKind::kSibling) details.snapshot = tracker_.get_snapshot();
   if (std::exchange(recipient.has_details, !details.is_empty()) || recipient.has_details)

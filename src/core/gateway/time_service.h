@@ -50,6 +50,7 @@ class TimeService {
     Duration source_step{};
     bool has_details = false;
     bool has_sent_snapshot = false;
+    bool has_recalled_reference = false;
     size_t relayed_clock_count = 0;
     bool has_votes = false;
     bool has_reported = false;  // Whether it is a sibling that has reported a trusted reference.
@@ -70,7 +71,10 @@ class TimeService {
   bool update_peer_clocks(TimePoint now);
   void update_deadline_margins();
   void follow_sibling(PeerId sibling);
-  PauseEvidence collect_pause_evidence(TimePoint now);
+  void update_session_steps(TimePoint now);
+  [[nodiscard]] PauseEvidence collect_pause_evidence(TimePoint now, bool includes_suspected_steps) const;
+  // Whether a suspected step has appeared, matched or ended in a session with a gateway.
+  bool poll_suspected_steps(TimePoint now);
   void detect_pause(TimePoint now);
   void update_store(TimePoint now);
   void send_clock(TimePoint now, PeerId client);
@@ -94,6 +98,8 @@ class TimeService {
   TimePoint store_time_ = kDistantPast;
   ReferenceSnapshot stored_snapshot_;
   IntervalTimer update_timer_{kReferenceReadingInterval};
+  IntervalTimer suspected_step_timer_{20ms};
+  size_t suspected_step_count_ = 0;
 };
 
 }  // namespace viewcast

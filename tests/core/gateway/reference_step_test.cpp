@@ -1,6 +1,7 @@
 // What a viewer is told about true time after clocks pause or step. Site 0 has two gateways, and two others have one.
 #include <gtest/gtest.h>
 
+#include "core/clock/peer_clock.h"
 #include "core/clock/reference_reading.h"
 #include "core/gateway/gateway_network.h"
 
@@ -37,8 +38,8 @@ class ReferenceStepTest : public testing::Test {
     }
   }
 
-  // The gateway's clock stands still, and its packets are lost.
-  void pause_clock(Duration duration, size_t index = 0) {
+  // The clocks of the gateway and of `client` stand still, and the gateway's packets are lost.
+  void pause_clock(Duration duration, size_t index = 0, Node* client = nullptr) {
     const SocketAddress address = index == 0 ? make_address(0, 0) : make_address(index - 1, 0);
     const auto is_reachable =
         std::exchange(network_.is_reachable, [address](const SocketAddress& source, const SocketAddress& destination) {
@@ -47,8 +48,25 @@ class ReferenceStepTest : public testing::Test {
     for (; duration > 0us; duration -= 1ms) {
       network_.run_for(1ms);
       gateways_.at(index)->clock_offset -= 1ms;
+      if (client != nullptr) client->clock_offset -= 1ms;
     }
     network_.is_reachable = is_reachable;
+  }
+
+  // Site 1 has one gateway.
+  ScriptedPeer& connect_viewer_at_site_1() {
+    return network_.connect_peer(*gateways_[2], {Role::kViewer, make_site_name(1), 0, "wall"});
+  }
+
+  // Returns the stated error.
+  Duration expect_true_reference_at_site_1(const ScriptedPeer& viewer) {
+    const GatewayNode& node = *gateways_[2];
+    const TimeReference reference =
+        viewer.find_message<GatewayClock>(Topic::kTimeReference).value_or(GatewayClock{}).reference;
+    EXPECT_TRUE(reference.is_trusted());
+    EXPECT_LE(std::abs((reference.get_offset(node.get_time()) + node.clock_offset - kEpoch).count()),
+              reference.error.count());
+    return reference.error;
   }
 
   // Returns the stated error.
@@ -119,6 +137,86 @@ TEST_F(ReferenceStepTest, PauseWithoutLocalPeersIsCovered) {
   source_errors_[2] = 0ms;
   run_for(1s);
   EXPECT_EQ(node.get_status().time.reference_state, ReferenceState::kTracking);
+}
+
+TEST_F(ReferenceStepTest, PauseThatTheClientsShareIsCovered) {
+  ScriptedPeer& viewer = connect_viewer_at_site_1();
+  run_for(5s);
+  pause_clock(120ms, 2, &viewer);
+  source_errors_[2] = -120ms;
+  run_for(15s);
+  expect_true_reference_at_site_1(viewer);
+  source_errors_[2] = 0ms;
+  run_for(1s);
+  EXPECT_LT(expect_true_reference_at_site_1(viewer), 2ms);
+}
+
+// The viewer's own error bound covers a step of its session for at least 400 ms.
+TEST_F(ReferenceStepTest, PauseIsCoveredBeforeTheClientsFollowIt) {
+  for (const bool is_source_paused : {true, false}) {
+    pause_clock(120ms);
+    if (is_source_paused) source_errors_[0] = -120ms;
+    for (int index = 0; index < 20; ++index) {
+      for (int step = 0; step < 5; ++step) {
+        viewer_->transport.request_acknowledgement(viewer_->get_time(), viewer_->gateway);
+        network_.run_for(10ms);
+      }
+      run_for(kReferenceReadingInterval);
+      SCOPED_TRACE(testing::Message() << is_source_paused << " " << index);
+      const PeerClock& clock = *viewer_->transport.find_peer_clock(viewer_->gateway);
+      if (clock.get_absolute_error_bound(viewer_->get_time()) < 60ms) expect_true_reference();
+    }
+    source_errors_[0] = 0ms;
+    run_for(12s);
+    EXPECT_LT(expect_true_reference(), 2ms);
+  }
+}
+
+TEST_F(ReferenceStepTest, OtherSitesRecallAStepForAGatewayWithAnEmptyDisk) {
+  for (const Duration step : {60ms, -15ms}) {
+    source_errors_[2] = step;
+    run_for(3s);
+    for (int restart_count = 0; restart_count < 2; ++restart_count) {
+      start_gateway(2);
+      run_for(10s);
+      expect_true_reference_at_site_1(connect_viewer_at_site_1());
+    }
+    source_errors_[2] = 0ms;
+    run_for(2s);
+    EXPECT_LT(expect_true_reference_at_site_1(connect_viewer_at_site_1()), 2ms);
+  }
+}
+
+TEST_F(ReferenceStepTest, OtherSitesRecallAPauseJustBeforeARestart) {
+  for (const Duration delay : {250ms, 1000ms, 2000ms}) {
+    SCOPED_TRACE(delay.count());
+    pause_clock(120ms, 2);
+    source_errors_[2] = -120ms;
+    run_for(delay);
+    start_gateway(2);
+    run_for(12s);
+    expect_true_reference_at_site_1(connect_viewer_at_site_1());
+    source_errors_[2] = 0ms;
+    run_for(12s);
+  }
+}
+
+TEST_F(ReferenceStepTest, RestartOnAnotherRouteRecallsNoStep) {
+  for (const Duration delay : {150ms, 100ms, 104ms, 150ms}) {
+    network_.site_delay = delay;
+    start_gateway(2);
+    run_for(15s);
+    EXPECT_LT(expect_true_reference_at_site_1(connect_viewer_at_site_1()), 2ms) << delay.count();
+  }
+}
+
+TEST_F(ReferenceStepTest, StepAfterAPossiblePauseLeavesTheTimeBetweenThemCovered) {
+  pause_clock(60ms, 2);
+  source_errors_[2] = -60ms;
+  run_for(8s);
+  source_errors_[2] = 40ms;
+  run_for(2s);
+  EXPECT_GE(expect_true_reference_at_site_1(connect_viewer_at_site_1()), 50ms);
 }
 
 TEST_F(ReferenceStepTest, RebootedGatewayCoversItsSiblingEvenAfterThatStops) {

@@ -3,31 +3,20 @@
 Expected (promise 1): b gets no frame of a, since each is older than the deadline of 300 ms.
 """
 
-import time
-
-from harness.case import IS_CONTROL, run_case
-from harness.wan_space import WanSpace
-
-
-class AsymmetricSpace(WanSpace):
-    def set_delay(self, source, destination, delay_ms):
-        self._write_line("wan", "path", self.sites[source]["number"], self.sites[destination]["number"], delay_ms, 0)
+from harness.case import IS_CONTROL, require_condition, run_case
+from harness.simulation import Simulation, add_event, add_viewer, make_mesh_scenario
 
 
 def check_deadline():
-    space = AsymmetricSpace()
-    space.add_mesh("ab", delay_ms=320, time_keys='source = "none"')
-    space.set_delay("b", "a", 320 if IS_CONTROL else 120)
-    space.start_sites()
-    for site in "ab":
-        space.start_cameras(site)
-    space.open_viewer("b", ["b/0"]).require_frames("b/0")
-    log = space.open_viewer("b", ["a/0"])
-    time.sleep(8)
-    space.set_delay("b", "a", 320)
-    time.sleep(10)
-    late_count = log.count_frames("a/0", 3)
+    scenario = make_mesh_scenario("ab", 18, delay_ms=320)
+    scenario["warmup_s"] = 0
+    add_viewer(scenario, "b", {0: ["a/0"]})
+    add_event(scenario, 0, "set_link", sites=["b", "a"], delay_ms=320 if IS_CONTROL else 120, one_way=True)
+    add_event(scenario, 8, "set_link", sites=["b", "a"], delay_ms=320, one_way=True)
+    times_us = [instant["time_us"] for instant in Simulation(scenario).list_events("instant")]
+    require_condition(IS_CONTROL or times_us, "the asymmetric route delivered no frame")
+    late_count = sum(time_us > 15e6 for time_us in times_us)
     return late_count == 0, "no late frame 7 s after the route healed", late_count
 
 
-run_case(check_deadline, expected_failure="intermittent")
+run_case(check_deadline)

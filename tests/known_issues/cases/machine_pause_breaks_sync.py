@@ -51,4 +51,4 @@ def check_spreads():
     return violation_count == 0, "no instant over 33 ms", f"{violation_count}, of up to {max(spreads_ms):.0f} ms"
 
 
-run_case(check_spreads, expected_failure="intermittent")
+run_case(check_spreads)

@@ -21,4 +21,4 @@ def check_restart():
     return space.check_space_clock()
 
 
-run_case(check_restart, expected_failure="intermittent")
+run_case(check_restart)

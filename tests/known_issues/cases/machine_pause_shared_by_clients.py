@@ -21,4 +21,4 @@ def check_pause():
     return space.check_space_clock()
 
 
-run_case(check_pause, expected_failure="intermittent")
+run_case(check_pause)

@@ -20,4 +20,4 @@ def check_promises():
     return not any(counts), "no late or unsynchronized instant", f"{counts} by seed"
 
 
-run_case(check_promises, expected_failure="intermittent")
+run_case(check_promises)
