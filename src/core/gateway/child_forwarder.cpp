@@ -10,6 +10,7 @@ namespace viewcast {
 
 void ChildForwarder::forward_frame(TimePoint now, const FramePointer& frame) {
   if (!context_.forest || !is_forwarded_here(*frame)) return;
+  if (std::exchange(are_chains_broken_, false)) await_keyframes(now);
   while (!routed_frames_.empty() && now - routed_frames_.front().send_time > context_.config.deadline)
     routed_frames_.pop_front();
   for (ChildEdge& edge : context_.forest->route_frame(now, frame->get_info(), frame->get_route())) {
@@ -56,6 +57,14 @@ void ChildForwarder::start_edge(TimePoint now, TrackId track, const ChildEdge& e
 void ChildForwarder::stop_edge(TrackId track, SiteId child) {
   const PeerId peer = neighbors_.get_link_peer(child);
   if (peer != PeerId::kNone) context_.transport.cancel_track(peer, track);
+}
+
+void ChildForwarder::await_keyframes(TimePoint now) {
+  for (const TreeNodeStatus& node : context_.forest->get_tree_nodes()) {
+    if (node.track.site != context_.site) continue;
+    for (const SiteId child : node.children)
+      context_.transport.await_keyframe(now, neighbors_.get_link_peer(child), node.track);
+  }
 }
 
 void ChildForwarder::resend_frames(TimePoint now, SiteId child, TimePoint resend_time) {

@@ -20,6 +20,8 @@ class ChildForwarder {
   // Frames captured before `time` were forwarded by this gateway's predecessor. Cameras and parents resend them for
   // the sake of this site's viewers.
   void set_forwarding_start(TimePoint time) { forwarding_start_time_ = time; }
+  // The predecessor's last frames reached no child. A child's own request for a key frame would take a round trip.
+  void set_chains_broken(bool are_chains_broken) { are_chains_broken_ = are_chains_broken; }
 
   void forward_frame(TimePoint now, const FramePointer& frame);
   void start_edge(TimePoint now, TrackId track, const ChildEdge& edge, Duration max_cached_age);
@@ -39,6 +41,7 @@ class ChildForwarder {
   // Until when each layer of a stream counts as new.
   using NewLayerEndTimes = std::array<TimePoint, kMaxLayerCount>;
 
+  void await_keyframes(TimePoint now);
   void record_undescribed_layers(TimePoint now, StreamId stream);
   void forward_new_layer(TimePoint now, const FramePointer& frame);
   void send_frame(TimePoint now, const FramePointer& frame, const ChildEdge& edge);
@@ -49,6 +52,7 @@ class ChildForwarder {
   std::deque<RoutedFrame> routed_frames_;  // Those of the last deadline, for resend_frames.
   std::map<StreamId, NewLayerEndTimes> new_layer_end_times_;
   TimePoint forwarding_start_time_ = kDistantPast;
+  bool are_chains_broken_ = false;  // Until the first frame, by when the Forest has its edges.
 };
 
 }  // namespace viewcast

@@ -64,6 +64,7 @@ TimePoint Election::advance(TimePoint now) {
   for (const Sibling& sibling : std::views::values(siblings_)) {
     if (!sibling.is_serving()) continue;
     predecessor_time_ = std::max(predecessor_time_, sibling.last_receive_time);
+    was_predecessor_isolated_ = sibling.state.reachability && !sibling.state.reachability->reaches_other_sites;
     interval = std::min(interval, sibling.active_timeout - sibling.silence);
     start_wait_ = kStartTimeout;
     is_handover_offered_ = false;

@@ -79,6 +79,8 @@ class Election {
   [[nodiscard]] std::optional<Reachability> get_active_reachability() const;
   // When another gateway was last known to be active, or kDistantPast.
   [[nodiscard]] TimePoint get_predecessor_time() const { return predecessor_time_; }
+  // Whether that gateway reached no other site.
+  [[nodiscard]] bool was_predecessor_isolated() const { return was_predecessor_isolated_; }
 
  private:
   void observe_silence(TimePoint now);
@@ -97,6 +99,7 @@ class Election {
   TimePoint predecessor_time_ = kDistantPast;
   Duration start_wait_{};
   uint64_t successor_term_ = 0;  // An active gateway with a lower term renews its claim.
+  bool was_predecessor_isolated_ = false;
   bool is_handover_offered_ = false;
   bool is_replacement_due_ = false;
 };

@@ -46,6 +46,7 @@ class Failover {
   // True once, when the site's last gateway starts to drain.
   bool take_site_departure() { return std::exchange(is_site_leaving_, false); }
   [[nodiscard]] TimePoint get_predecessor_time() const { return election_.get_predecessor_time(); }
+  [[nodiscard]] bool was_predecessor_isolated() const { return election_.was_predecessor_isolated(); }
   [[nodiscard]] bool is_sibling_active(PeerId peer) const;
   // The sites to which the active sibling has working paths.
   [[nodiscard]] const std::vector<ReplicatedPath>& get_replicated_paths() const { return path_replica_.paths; }

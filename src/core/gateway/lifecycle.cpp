@@ -80,6 +80,7 @@ void Lifecycle::start_forest(TimePoint now) {
     if (context_.role.is_handover && !is_refusal(node.state)) continued_tracks.insert(node.track);
   }
   parts_.monitor.continue_chains(std::move(continued_tracks));
+  parts_.children.set_chains_broken(parts_.failover.was_predecessor_isolated());
   parts_.cameras.report_cameras(now);
   const TimePoint predecessor_time = parts_.failover.get_predecessor_time();
   if (predecessor_time != kDistantPast) ++takeover_count_;

@@ -23,6 +23,18 @@ uint64_t count_takeovers(const SimulatedRun& run) {
   return run.get_status(0, 0).takeover_count + run.get_status(0, 1).takeover_count;
 }
 
+TEST(SiteCutTest, SuccessorOfAnIsolatedGatewayAsksItsCamerasForKeyFrames) {
+  scenario::Scenario scenario = make_duet_scenario(180);
+  scenario.stream.keyframe_interval = 150;
+  scenario.events.push_back({4, 3, CutGateway{0, 0, Peers::kOtherSites, Direction::kOutgoing}});
+  SimulatedRun run(scenario);
+  run.simulation.run_to_end();
+  const std::map<Duration, Duration> deliveries = run.get_deliveries("v1", "a/0");
+  const auto first_after_cut = deliveries.lower_bound(4100ms);
+  ASSERT_NE(first_after_cut, deliveries.end());
+  EXPECT_LE(first_after_cut->second - std::prev(first_after_cut)->second, 1s);
+}
+
 class ClientCutTest : public testing::TestWithParam<std::tuple<Peers, Direction>> {};
 
 INSTANTIATE_TEST_SUITE_P(Cuts, ClientCutTest,

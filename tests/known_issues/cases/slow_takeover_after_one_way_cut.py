@@ -1,34 +1,23 @@
 """The active gateway's packets to the only other site, 180 ms away, are lost, 10 times. Those in the other direction
 arrive.
 
-Expected: the viewers' inter-coded streams resume within 1 s.
+Expected: the viewers' inter-coded streams resume within 1 s of each cut.
 """
 
-import time
-
 from harness.case import IS_CONTROL, run_case
-from harness.wan_space import WanSpace
+from harness.simulation import Simulation, add_event, add_viewer, make_mesh_scenario
 
 
-def check_gaps():
-    space = WanSpace()
-    space.add_mesh("ab", delay_ms=40 if IS_CONTROL else 180, gateway_count=2)
-    space.start_sites()
-    for site in "ab":
-        space.start_cameras(site, layer_sizes=[5000], keyframe_interval=60)
-    logs = {"b/0": space.open_viewer("a", ["b/0"]), "a/0": space.open_viewer("b", ["a/0"])}
-    for stream, log in logs.items():
-        log.require_frames(stream, 75)
-    gaps_s = []
-    for _ in range(10):
-        space.set_blocked_paths([(f"10.2.1.{space.find_active_index('a') + 1}", "10.1.2.0/24")])
-        cut_time = time.monotonic()
-        time.sleep(2)
-        space.set_blocked_paths([])
-        time.sleep(1.5)
-        gaps_s.append(max(log.get_longest_gap_s(stream, cut_time) for stream, log in logs.items()))
-        time.sleep(1.5)
-    return max(gaps_s) <= 1, "gaps of at most 1 s", gaps_s
+def check_recoveries():
+    scenario = make_mesh_scenario("ab", 60, delay_ms=40 if IS_CONTROL else 180)
+    scenario["stream"].update(mbps=0.6, keyframe_interval=60, keyframe_size_ratio=3)
+    add_viewer(scenario, "a", {0: ["b/0"]})
+    add_viewer(scenario, "b", {0: ["a/0"]})
+    cut = {"site": "a", "peers": "sites", "direction": "outgoing", "duration_s": 2}
+    for index in range(10):
+        add_event(scenario, 8 + 5.013 * index, "cut_gateway", gateway=index % 2, **cut)
+    slow_count = Simulation(scenario).count_violations("view_change.recovery")
+    return slow_count == 0, "no slow recovery", slow_count
 
 
-run_case(check_gaps, expected_failure="intermittent")
+run_case(check_recoveries, expected_failure="deterministic")
