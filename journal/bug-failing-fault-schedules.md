@@ -11,3 +11,10 @@
   seeds from 91000000. Two of those, 91000562 and 91003766, name `last_hop_full` for a viewer without a shaped last
   hop; the sharing of a full last hop is the suspect.
 - **Test.** `tests/known_issues/schedules/`, expected failures.
+
+## The schedules `view_change.recovery_*`
+
+Four of the seven still fail, and none is fixed. In 91006971 the site's only running gateway has just started, and serves no
+client for 1.8 s while it waits for its paused sibling's revocations. In 91002732 a viewer on Wi-Fi gets nothing until 5 s after
+its gateway's start, which matches the wait for the air state; the fault at another site only starts the timer. In 47009806 and 91005776 a
+downlink collapses within 0.2 s of the fault, and the key frames wait for the new capacity estimate.

@@ -7,5 +7,15 @@
   [0, 0, 0, 0, 9, 0, 0, 3, 0, 3, 3, 3].
 - **Cause,** by reading. Both gateways send during the handover, and pace their links separately. [Earlier
   attempts](graceful-stop.md) reduced the loss; reserving headroom cost quality.
-- **Fix.** None yet.
+- **In the simulator,** 288 stops of that scenario lose 84 frames, and the same windows without stops 16. Ranks 1 to 3 lose
+  none. The lost frames are each tick's last, which arrive within 3 ms of their deadline without any stop. A stop takes that
+  slack in three ways: the successor's clock error is up to 2 ms larger for 2 s, it keeps 4 ms more in the uplink's queue
+  until it has confirmed the rate, and the restarted gateway's handshakes use the uplink.
+- **Fix.** None. Failed attempts, in frames lost at the stops:
+  - The successor takes the uplink's rate for confirmed: 92.
+  - The standby pings until its clock error is within 0.2 ms of the active gateway's, and not 1 ms: 69, within the noise. With
+    the first change too: 83.
+  - A frame that lacks only the arrival margin does not give way to later ones: 271, and rank 4 lost 10% without any stop.
+
+  The handshakes must cross the uplink, so a stream without slack can keep every frame only if admission leaves headroom.
 - **Test.** `tests/known_issues/cases/graceful_stop_loses_frames.py`, an expected failure.
