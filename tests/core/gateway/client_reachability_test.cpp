@@ -25,14 +25,19 @@ uint64_t count_takeovers(const SimulatedRun& run) {
 
 TEST(SiteCutTest, SuccessorOfAnIsolatedGatewayAsksItsCamerasForKeyFrames) {
   scenario::Scenario scenario = make_duet_scenario(180);
-  scenario.stream.keyframe_interval = 150;
-  scenario.events.push_back({4, 3, CutGateway{0, 0, Peers::kOtherSites, Direction::kOutgoing}});
+  scenario.duration_s = 30;
+  scenario.stream.keyframe_interval = 600;
+  for (int index = 0; index < 5; ++index)
+    scenario.events.push_back(
+        {4 + (5.013 * index), 2, CutGateway{0, index % 2, Peers::kOtherSites, Direction::kOutgoing}});
   SimulatedRun run(scenario);
   run.simulation.run_to_end();
-  const std::map<Duration, Duration> deliveries = run.get_deliveries("v1", "a/0");
-  const auto first_after_cut = deliveries.lower_bound(4100ms);
-  ASSERT_NE(first_after_cut, deliveries.end());
-  EXPECT_LE(first_after_cut->second - std::prev(first_after_cut)->second, 1s);
+  Duration previous_time = 3s;
+  for (const auto& [capture_time, delivery_time] : run.get_deliveries("v1", "a/0")) {
+    EXPECT_LE(delivery_time - previous_time, 1s) << to_seconds(capture_time);
+    previous_time = delivery_time;
+  }
+  EXPECT_GT(previous_time, 29s);
 }
 
 class ClientCutTest : public testing::TestWithParam<std::tuple<Peers, Direction>> {};
