@@ -58,6 +58,9 @@ internal static unsafe partial class Native
     internal static extern Result viewcast_track_client_list_tracks(
         NativeHandle client, viewcast_track_info*** tracks, nuint* track_count);
     [DllImport(ClientLibrary)]
+    internal static extern Result viewcast_track_client_list_unreachable_sites(
+        NativeHandle client, byte*** site_names, nuint* site_count);
+    [DllImport(ClientLibrary)]
     internal static extern byte* viewcast_get_track_state_name(TrackState state);
     [DllImport(ClientLibrary)]
     internal static extern Result viewcast_track_client_poll(NativeHandle client, viewcast_track_message** message);

@@ -56,6 +56,17 @@ public sealed unsafe class TrackClient : IDisposable
         return list;
     });
 
+    /// <summary>Null until a gateway has listed the tracks.</summary>
+    public string[]? ListUnreachableSites() => _handle.CopyResult(() =>
+    {
+        byte** names;
+        nuint siteCount;
+        if (!CheckResult(viewcast_track_client_list_unreachable_sites(_handle, &names, &siteCount))) return null;
+        var list = new string[siteCount];
+        for (int index = 0; index < list.Length; ++index) list[index] = DecodeText(names[index])!;
+        return list;
+    });
+
     /// <summary>The message and its payload are valid until the next call of this method or Dispose.</summary>
     public bool TryPoll(out TrackMessage message)
     {

@@ -92,6 +92,12 @@ VIEWCAST_API viewcast_result viewcast_track_client_set_subscriptions(viewcast_tr
 VIEWCAST_API viewcast_result viewcast_track_client_list_tracks(viewcast_track_client* client,
                                                                const viewcast_track_info* const** tracks,
                                                                size_t* track_count);
+/* As viewcast_track_client_list_tracks, for the names of the sites that the gateway knows of and cannot reach, so that
+ * it lists none of their tracks. A site that has left the space is not among them. An empty name stands for configured
+ * peers whose names the gateway has not learned. */
+VIEWCAST_API viewcast_result viewcast_track_client_list_unreachable_sites(viewcast_track_client* client,
+                                                                          const char* const** site_names,
+                                                                          size_t* site_count);
 /* "available", "bandwidth", "unreachable" or "off_air". */
 VIEWCAST_API const char* viewcast_get_track_state_name(viewcast_track_state state);
 

@@ -46,6 +46,14 @@ class TrackClient {
     for (size_t index = 0; index < track_count; ++index) result[index] = *tracks[index];
     return result;
   }
+  std::optional<std::vector<std::string>> list_unreachable_sites() {
+    const char* const* names = nullptr;
+    size_t site_count = 0;
+    if (!detail::check_result(viewcast_track_client_list_unreachable_sites(get_handle(), &names, &site_count))) {
+      return std::nullopt;
+    }
+    return std::vector<std::string>(names, names + site_count);
+  }
   // Null if there is none. The message is valid until the next call.
   const viewcast_track_message* poll_message() {
     const viewcast_track_message* message = nullptr;

@@ -69,6 +69,7 @@ class TrackTest(SiteTestCase):
         self.assertLessEqual(abs(message.capture_time_us - capture_time_us), message.capture_time_error_us)
         expected = tracks.TrackInfo("studio/music", "json", 1_000_000, 50, "available", 0)
         self.assertEqual(self.subscriber.list_tracks(), [expected])
+        self.assertEqual(self.subscriber.list_unreachable_sites(), [])
         self.assertIsNone(self.subscriber.get_space_clock())
         self.assertIn(
             "studio/music: available", run_program(EXECUTABLE, "tracks", *self.get_connection("viewer-lobby")).stdout

@@ -28,6 +28,7 @@ _get_time_us = _declare_function("track_client_get_time_us", c_int64, c_void_p)
 _get_space_clock = _declare_function("track_client_get_space_clock", c_int, c_void_p, c_void_p, c_void_p)
 _publish_message = _declare_function("track_client_publish_message", c_int, c_void_p, c_char_p, c_size_t, c_int64)
 _set_subscriptions = _declare_function("track_client_set_subscriptions", c_int, c_void_p, c_void_p, c_size_t)
+_list_unreachable_sites = _declare_function("track_client_list_unreachable_sites", c_int, c_void_p, c_void_p, c_void_p)
 _list_tracks = _declare_function("track_client_list_tracks", c_int, c_void_p, c_void_p, c_void_p)
 _get_state_name = _declare_function("get_track_state_name", c_char_p, c_int)
 _poll = _declare_function("track_client_poll", c_int, c_void_p, c_void_p)
@@ -169,6 +170,14 @@ class TrackClient(Client):
             if not _native.check_result(_list_tracks(handle, byref(pointers), byref(count))):
                 return None
             return [_copy_info(pointer.contents) for pointer in pointers[: count.value]]
+
+    def list_unreachable_sites(self) -> list[str] | None:
+        """Returns None until a gateway has listed the tracks."""
+        handle, names, count = self._get_handle(), POINTER(c_char_p)(), c_size_t()
+        with self._result_lock:
+            if not _native.check_result(_list_unreachable_sites(handle, byref(names), byref(count))):
+                return None
+            return [name.decode() for name in names[: count.value]]
 
     def poll_message(self) -> TrackMessage | None:
         handle, pointer = self._get_handle(), POINTER(_Message)()

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "core/gateway/access_control.h"
+#include "core/session/session_table.h"
 
 namespace viewcast {
 namespace {
@@ -26,9 +27,11 @@ bool is_valid_pattern(const DataTrackId& pattern) {
 
 }  // namespace
 
-DataTrackService::DataTrackService(GatewayContext& context, const NeighborTable& neighbors)
+DataTrackService::DataTrackService(GatewayContext& context, const NeighborTable& neighbors,
+                                   const SiteDirectory& directory)
     : context_(context),
       neighbors_(neighbors),
+      directory_(directory),
       publishers_(context),
       router_(context.site),
       sender_(context, allocator_),
@@ -200,8 +203,14 @@ void DataTrackService::update_tracks(TimePoint now) {
   }
   if (!context_.is_serving() || !context_.is_open_to_clients) return;
   const DataCatalog whole_catalog = make_catalog(context_.site);
+  if (subscribers_.empty()) return;
+  const std::map<SiteId, std::string> unreachable_sites = list_unreachable_sites();
   for (const auto& [peer, tracks] : subscribers_) {
     DataCatalog catalog = whole_catalog;
+    for (const auto& [site, name] : unreachable_sites) {
+      if (context_.access->is_permitted(peer, site) && catalog.unreachable_site_names.size() < kMaxUnreachableSiteCount)
+        catalog.unreachable_site_names.push_back(name);
+    }
     std::erase_if(catalog.routes, [&](const DataRoute& route) {
       return !context_.access->is_permitted(peer, make_site_id(route.descriptor.site_name));
     });
@@ -319,6 +328,33 @@ DataCatalog DataTrackService::make_catalog(SiteId site) const {
     }
   }
   return catalog;
+}
+
+std::map<SiteId, std::string> DataTrackService::list_unreachable_sites() const {
+  std::map<SiteId, std::string> names;
+  const auto add_site = [&](const std::string& name) {
+    const SiteId site = make_site_id(name);
+    if (is_valid_name(name) && site != context_.site && neighbors_.get_link_peer(site) == PeerId::kNone &&
+        context_.forest->get_route_delay(site) == 0us)
+      names.emplace(site, name);
+  };
+  const auto has_known_site = [this](const SocketAddress& address) {
+    const DialStatus status = context_.transport.get_session_table().get_dial_status(address);
+    return status == DialStatus::kConnected || status == DialStatus::kOwnAddress ||
+           std::ranges::any_of(std::views::values(directory_.get_entries()), [&](const SiteDirectory::Entry& entry) {
+             return std::ranges::count(entry.record.addresses, address) > 0;
+           });
+  };
+  for (const SiteDirectory::Entry& entry : std::views::values(directory_.get_entries())) {
+    if (!entry.record.has_left) add_site(entry.record.layout.site_name);
+  }
+  for (const PeerSiteConfig& peer : context_.config.peers) {
+    if (!directory_.get_entries().contains(make_site_id(peer.site_name))) add_site(peer.site_name);
+    if (peer.site_name.empty() && !peer.is_sibling && std::ranges::none_of(peer.addresses, has_known_site))
+      names.emplace(SiteId::kNone, "");
+  }
+  for (const DataTrackId& track : std::views::keys(router_.get_selections())) names.erase(track.site);
+  return names;
 }
 
 void DataTrackService::send_remote_state(TimePoint now, std::span<const PeerId> peers, Topic topic, ByteSpan value,

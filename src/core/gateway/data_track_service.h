@@ -13,13 +13,14 @@
 #include "core/gateway/data_publishers.h"
 #include "core/gateway/data_sender.h"
 #include "core/gateway/neighbor_table.h"
+#include "core/gateway/site_directory.h"
 #include "core/session/replay_window.h"
 
 namespace viewcast {
 
 class DataTrackService {
  public:
-  DataTrackService(GatewayContext& context, const NeighborTable& neighbors);
+  DataTrackService(GatewayContext& context, const NeighborTable& neighbors, const SiteDirectory& directory);
 
   // Takes the topics for which is_data_topic holds, and Topic::kLayoutRequest.
   void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
@@ -61,10 +62,13 @@ class DataTrackService {
   [[nodiscard]] std::vector<DataAllocator::ViewerRequest> list_outside_requests(TimePoint now) const;
   // For a neighbour, or with this site for its viewers.
   [[nodiscard]] DataCatalog make_catalog(SiteId site) const;
+  // Of the configured peers and the sites of the directory that have not left. The Forest must exist.
+  [[nodiscard]] std::map<SiteId, std::string> list_unreachable_sites() const;
   void send_remote_state(TimePoint now, std::span<const PeerId> peers, Topic topic, ByteSpan value, bool is_empty);
 
   GatewayContext& context_;
   const NeighborTable& neighbors_;
+  const SiteDirectory& directory_;
   DataPublishers publishers_;
   DataRouter router_;
   DataAllocator allocator_;

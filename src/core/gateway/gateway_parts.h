@@ -40,7 +40,7 @@ struct GatewayParts {
         viewers(context, membership.get_directory(), monitor, viewer_forwarder),
         children(context, neighbors),
         status_exchange(context, neighbors),
-        data_tracks(context, neighbors) {
+        data_tracks(context, neighbors, membership.get_directory()) {
     context.access = &access;
   }
 

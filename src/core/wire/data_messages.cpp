@@ -95,6 +95,9 @@ void DataReceipt::record_number(uint64_t number) {
 std::optional<DataCatalog> parse_data_catalog(ByteSpan bytes) {
   std::optional<DataCatalog> catalog = decode_message<DataCatalog>(bytes);
   if (!catalog || catalog->routes.size() > kMaxDataTrackCount) return std::nullopt;
+  const std::vector<std::string>& site_names = catalog->unreachable_site_names;
+  const auto is_invalid = [](const std::string& name) { return !name.empty() && !is_valid_name(name); };
+  if (site_names.size() > kMaxUnreachableSiteCount || std::ranges::any_of(site_names, is_invalid)) return std::nullopt;
   for (DataRoute& route : catalog->routes) {
     if (route.descriptor.find_error() || !is_valid_clock_error(route.delay) || route.path.size() > kMaxDataHopCount ||
         !is_valid_clock_error(route.backup_delay) || route.backup_path.size() > kMaxDataHopCount) {

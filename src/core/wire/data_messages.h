@@ -16,6 +16,7 @@ namespace viewcast {
 
 inline constexpr size_t kMaxDataTrackCount = 256;  // In a space.
 inline constexpr size_t kMaxDataTracksPerSite = 16;
+inline constexpr size_t kMaxUnreachableSiteCount = 256;
 inline constexpr size_t kMaxDataHopCount = 6;
 inline constexpr size_t kMaxDataMessageSize = 8192;
 // With the largest header, a packet fits one event.
@@ -180,8 +181,11 @@ struct DataCatalog {
   static constexpr bool kIsCompact = true;
 
   std::vector<DataRoute> routes;
+  // To a viewer: the sites whose tracks the gateway cannot know, at most kMaxUnreachableSiteCount. An empty name
+  // stands for the configured peers without one. A gateway before 0.4.0 omits the field.
+  std::vector<std::string> unreachable_site_names;
 
-  static auto tie_fields(auto& self) { return std::tie(self.routes); }
+  static auto tie_fields(auto& self) { return std::tie(self.routes, self.unreachable_site_names); }
 };
 
 // Empty if the catalog is malformed or breaks a limit.

@@ -37,6 +37,8 @@ struct viewcast_track_client {  // NOLINT(readability-identifier-naming): a type
   viewcast_track_message message{};
   std::deque<std::pair<TrackStrings, viewcast_track_info>> tracks;
   std::vector<const viewcast_track_info*> track_pointers;
+  std::vector<std::string> site_names;
+  std::vector<const char*> site_name_pointers;
 };
 
 viewcast_result viewcast_track_client_create_with_size(const viewcast_track_client_options* options,
@@ -121,6 +123,20 @@ viewcast_result viewcast_track_client_list_tracks(viewcast_track_client* client,
     }
     require_argument(tracks, "tracks") = client->track_pointers.data();
     require_argument(track_count, "track_count") = client->track_pointers.size();
+    return catalog ? VIEWCAST_OK : VIEWCAST_NO_EVENT;
+  });
+}
+
+viewcast_result viewcast_track_client_list_unreachable_sites(viewcast_track_client* client,
+                                                             const char* const** site_names, size_t* site_count) {
+  return guard_call([&] {
+    const auto lock = require_argument(client, "client").endpoint.lock_state();
+    const std::optional<DataCatalog>& catalog = client->endpoint.get_subscriber().get_catalog();
+    client->site_names = catalog ? catalog->unreachable_site_names : std::vector<std::string>();
+    client->site_name_pointers.clear();
+    for (const std::string& name : client->site_names) client->site_name_pointers.push_back(name.c_str());
+    require_argument(site_names, "site_names") = client->site_name_pointers.data();
+    require_argument(site_count, "site_count") = client->site_name_pointers.size();
     return catalog ? VIEWCAST_OK : VIEWCAST_NO_EVENT;
   });
 }

@@ -81,6 +81,15 @@ void TrackCompleteness::record_availability(TimePoint now, const std::string& na
   track.longest_outage = std::max(track.longest_outage, now - std::exchange(track.available_time, now));
 }
 
+void TrackCompleteness::record_unreachable_sites(TimePoint now, const std::vector<std::string>& site_names) {
+  std::erase_if(site_outage_start_times_,
+                [&](const auto& entry) { return std::ranges::count(site_names, entry.first) == 0; });
+  for (const std::string& name : site_names) {
+    Duration& longest_outage = longest_site_outages_[name];
+    longest_outage = std::max(longest_outage, now - site_outage_start_times_.try_emplace(name, now).first->second);
+  }
+}
+
 std::vector<std::string> TrackCompleteness::find_missing_tracks(TimePoint now, Duration max_gap) const {
   std::vector<std::string> lines;
   for (const std::string& pattern : patterns_) {
@@ -89,6 +98,13 @@ std::vector<std::string> TrackCompleteness::find_missing_tracks(TimePoint now, D
     };
     if (std::ranges::none_of(tracks_, matches_pattern))
       lines.push_back(fmt::format("track {} has no message", pattern));
+    if (pattern.find('*') == std::string::npos) continue;
+    for (const auto& [site_name, outage] : longest_site_outages_) {
+      if (outage <= max_gap || !matches_name(pattern.substr(0, pattern.find('/')), site_name)) continue;
+      const std::string subject = site_name.empty() ? "a configured peer" : "site " + site_name;
+      lines.push_back(fmt::format("{} was unreachable for {:.1f} s, and may have had a track {}", subject,
+                                  to_seconds(outage), pattern));
+    }
   }
   for (const auto& [name, track] : tracks_) {
     const Duration outage = std::max(track.longest_outage, now - track.available_time);

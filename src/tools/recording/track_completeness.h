@@ -23,8 +23,11 @@ class TrackCompleteness {
   void record_listing(TimePoint now, const viewcast_track_info& info);
   // A connected gateway lists the track as available.
   void record_availability(TimePoint now, const std::string& name);
+  // A connected gateway can reach every site but these.
+  void record_unreachable_sites(TimePoint now, const std::vector<std::string>& site_names);
 
-  // One line for each pattern without a message, and for each track with a gap above max_gap.
+  // One line for each pattern without a message, for each track with a gap above max_gap, and for each site that a
+  // wildcard covers and that was unreachable for longer.
   [[nodiscard]] std::vector<std::string> find_missing_tracks(TimePoint now, Duration max_gap) const;
   [[nodiscard]] std::vector<std::string> describe_tracks() const;
 
@@ -51,6 +54,8 @@ class TrackCompleteness {
   std::vector<std::string> patterns_;
   TimePoint start_time_;
   std::map<std::string, Track> tracks_;
+  std::map<std::string, TimePoint> site_outage_start_times_;  // Of the sites that are unreachable.
+  std::map<std::string, Duration> longest_site_outages_;
 };
 
 }  // namespace viewcast::recording

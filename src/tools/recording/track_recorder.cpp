@@ -29,6 +29,8 @@ void TrackRecorder::write_messages(RecordingWriter& writer, int64_t unix_offset_
     completeness_.record_message(get_time(), *message);
   }
   if (client_->get_connection_error() != nullptr) return;
+  completeness_.record_unreachable_sites(get_time(),
+                                         client_->list_unreachable_sites().value_or(std::vector<std::string>()));
   for (const viewcast_track_info& track : client_->list_tracks().value_or(std::vector<viewcast_track_info>())) {
     completeness_.record_listing(get_time(), track);
     if (track.state == VIEWCAST_TRACK_AVAILABLE) completeness_.record_availability(get_time(), track.track);

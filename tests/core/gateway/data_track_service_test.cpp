@@ -133,5 +133,53 @@ TEST(DataPacketTest, LargestValidPacketFitsAnEvent) {
   EXPECT_LE(encode_message(packet).size(), kMaxEventSize);
 }
 
+TEST(DataTrackCatalogTest, NamesTheSitesThatNoRouteReaches) {
+  GatewayNetwork network;
+  GatewayConfig config = make_config(0);
+  config.peers = {{"site1", {make_address(1, 0)}}, {"site2", {make_address(2, 0)}}};
+  const GatewayNode& node = network.start_gateway(0, config);
+  config.layout.site_name = "site1";
+  config.site_gateways = config.public_addresses = {make_address(1, 0)};
+  config.peers = {{"site2", {make_address(2, 0)}}};
+  network.start_gateway(1, config);
+  network.is_reachable = [](const SocketAddress& source, const SocketAddress& destination) {
+    const auto is_cut = [](const SocketAddress& first, const SocketAddress& second) {
+      return first == make_address(0, 0) && second == make_address(2, 0);
+    };
+    return !is_cut(source, destination) && !is_cut(destination, source);
+  };
+  ScriptedPeer& viewer = network.connect_peer(node, {Role::kViewer, "site0", 0, "recorder"});
+  ScriptedPeer& guest = network.connect_peer(node, {Role::kViewer, "site0", 0, "guest", {.site_names = {"site0"}}});
+  for (ScriptedPeer* peer : {&viewer, &guest}) peer->send_state(Topic::kDataRequest, DataRequest{});
+  const auto list_sites = [&](const ScriptedPeer& peer) {
+    network.run_for(10s);
+    return peer.find_message<DataCatalog>(Topic::kDataCatalog).value().unreachable_site_names;
+  };
+  EXPECT_EQ(list_sites(viewer), std::vector<std::string>{"site2"});
+  EXPECT_TRUE(list_sites(guest).empty());
+  const GatewayNode& relayed_node = network.start_gateway(2, make_config(2));
+  EXPECT_TRUE(list_sites(viewer).empty());
+  network.kill_node(relayed_node);
+  EXPECT_EQ(list_sites(viewer), std::vector<std::string>{"site2"});
+}
+
+TEST(DataTrackCatalogTest, APeerWithoutANameIsUnreachableUntilItAnswers) {
+  GatewayNetwork network;
+  GatewayConfig config = make_config(0);
+  config.peers = {{.addresses = {make_address(1, 0)}}};
+  ScriptedPeer& viewer =
+      network.connect_peer(network.start_gateway(0, config), {Role::kViewer, "site0", 0, "recorder"});
+  viewer.send_state(Topic::kDataRequest, DataRequest{});
+  const auto list_sites = [&] {
+    network.run_for(10s);
+    return viewer.find_message<DataCatalog>(Topic::kDataCatalog).value().unreachable_site_names;
+  };
+  EXPECT_EQ(list_sites(), std::vector<std::string>{""});
+  config = make_config(1);
+  config.public_addresses.clear();
+  network.start_gateway(1, config);
+  EXPECT_TRUE(list_sites().empty());
+}
+
 }  // namespace
 }  // namespace viewcast::gateway_test

@@ -34,4 +34,4 @@ def check_exit_code():
     return has_track == (exit_code == 0), "a/music or exit code 1", f"has_track = {has_track}, exit code {exit_code}"
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

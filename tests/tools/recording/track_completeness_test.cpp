@@ -83,5 +83,21 @@ TEST_F(TrackCompletenessTest, AWildcardLacksAListedTrackThatIsUnavailable) {
   EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/unreachable has no message"));
 }
 
+TEST(TrackCompletenessSiteTest, OnlyAWildcardLacksTheTracksOfAnUnreachableSite) {
+  for (const auto& [pattern, is_incomplete] :
+       {std::pair("*/music", true), {"NYC/*", true}, {"lon/*", false}, {"lon/music", false}}) {
+    TrackCompleteness completeness({pattern}, TimePoint());
+    for (const Duration time : {0s, 1s, 2s, 3s, 4s, 5s}) {
+      std::vector<std::string> site_names{"nyc"};
+      if (time != 2s) site_names.emplace_back("syd");
+      completeness.record_unreachable_sites(TimePoint(time), site_names);
+    }
+    completeness.record_unreachable_sites(TimePoint(6s), {});
+    const std::vector<std::string> lines = completeness.find_missing_tracks(TimePoint(6s), 2s);
+    EXPECT_THAT(lines, testing::Contains(testing::StartsWith("site ")).Times(is_incomplete ? 1 : 0)) << pattern;
+    if (is_incomplete) EXPECT_THAT(lines.back(), testing::StartsWith("site nyc was unreachable for 5.0 s"));
+  }
+}
+
 }  // namespace
 }  // namespace viewcast::recording
