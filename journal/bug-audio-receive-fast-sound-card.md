@@ -11,3 +11,5 @@
 - **Test.** `PipeRegulatorTest.ACardAtTheStatedLimitOfItsRateNeitherDrainsNorLags`.
 - **Remaining,** in the model. A player with periods of 125 ms, aplay's default, empties the pipe at every read like a
   reader without a clock, so its budget is not renewed. The manual's `-B 40000` avoids that.
+  `PipeRegulatorTest.ExpectedFailureAFastCardWithLongPeriodsDrains` shows it. Renewing the budget at any queue was
+  rejected without a trial: an encoder that stalls regularly would get 0.4% too many samples.

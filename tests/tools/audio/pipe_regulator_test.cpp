@@ -75,6 +75,13 @@ TEST(PipeRegulatorTest, ACardAtTheStatedLimitOfItsRateNeitherDrainsNorLags) {
   }
 }
 
+// A known issue: expect no underrun once it is fixed.
+TEST(PipeRegulatorTest, ExpectedFailureAFastCardWithLongPeriodsDrains) {
+  Player player{.drift = 1000e-6, .period = to_sample_count(125ms)};
+  player.run_for(10min);
+  EXPECT_GT(player.underrun_count, 0);
+}
+
 TEST(PipeRegulatorTest, LatencyReturnsWithinTwoSecondsOfAStall) {
   for (const Duration stall : {100ms, 300ms, 700ms, 5000ms}) {
     Player player;
