@@ -10,4 +10,15 @@ unknown credential of a member that the operator has since revoked or renewed is
 left, the authority cannot know the serial: gateways log serials, and `credential revoke` accepts one. Revoking by name
 and date was rejected, because certificates have no date of issue.
 
-**Test.** `RestoredSpaceTest.*`.
+**Second fix.** Revoking by name still exited with 0 and missed such a credential. Now a serial states a generation, and
+a list can name all credentials of one generation of a member or site, by a hash in the place of a serial
+(`serial_groups.h`). No file or message changes, and every earlier credential is of generation 0. Serials derived from the
+name and a counter were rejected: after an unnoticed restore, a new credential would share the lost one's serial.
+
+**Cost.** Release 0.3.0 issues generation 0, which stays revoked for that member. So groups are only used in a space that
+was restored, which shows in the birth time of `authority.pem` or in a list with revocations that the ledger lacks.
+
+**Open.** A process on 0.3.0 ignores groups. A restored disk image, or a backup from 0.3.0, that lacks no revocation cannot
+be told from the original.
+
+**Tests.** `RestoredSpaceTest.*`, and `test_revoking_a_name_after_a_restore_ends_a_credential_that_the_backup_lacks`.

@@ -5,6 +5,7 @@ import collections
 import datetime
 import http.client
 import secrets
+import shutil
 import signal
 import socket
 import ssl
@@ -150,6 +151,20 @@ class AccessTest(unittest.TestCase):
         self.site.run_command("credential", "revoke", "space", "viewer", "studio/visitor")
         self.wait_for_close(connection)
         self.assertEqual(self.get_http_status("/api/viewer", token), 401)
+
+    def test_revoking_a_name_after_a_restore_ends_a_credential_that_the_backup_lacks(self):
+        space, backup = self.site.directory / "space", self.site.directory / "backup"
+        self.issue_guest_token("critic", "--expires", "1d")
+        self.site.run_command("credential", "revoke", "space", "viewer", "studio/critic")
+        shutil.copytree(space, backup)
+        lost_token = self.issue_guest_token("critic", "--expires", "1d")
+        connection = self.open_viewer_socket(lost_token)
+        space.rename(self.site.directory / "lost")
+        backup.rename(space)
+        self.site.run_command("credential", "revoke", "space", "viewer", "studio/critic")
+        self.wait_for_close(connection)
+        self.assertEqual(self.get_http_status("/api/viewer", lost_token), 401)
+        self.open_viewer_socket(self.issue_guest_token("critic", "--expires", "1d"))
 
     def test_a_limited_viewer_gets_no_frame_of_another_site_or_after_its_expiry(self):
         self.site.run_command("credential", "issue", "space", "site", "wings")

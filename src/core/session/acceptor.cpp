@@ -123,7 +123,7 @@ std::unique_ptr<Session> Acceptor::handle_finish(TimePoint now, const SocketAddr
   }
   PendingHandshake& pending = entry->second;
   if ((!pending.session && !authenticate_initiator(now, pending, source, finish)) ||
-      context_.security.is_revoked(pending.session->credential.serial)) {
+      context_.security.is_revoked(pending.session->credential)) {
     ++context_.counters.refused_handshake_count;
     reject_handshake(source, finish.handshake_id, SignalType::kCredentialRefused);
   } else if (context_.is_replaced(now, *pending.session)) {

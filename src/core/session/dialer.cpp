@@ -167,7 +167,7 @@ void Dialer::handle_response(TimePoint now, const SocketAddress& source, const S
   if (!verify_responder(now, *dial, response.parameters->instance_id, source.socket_id != 0)) return;
   Attempt& attempt = *dial->attempt;
   std::optional<ByteVector> flight = context_.run_handshake_step(*attempt.handshake, response.flight);
-  if (!flight || context_.security.is_revoked(attempt.handshake->get_peer_credential().serial)) {
+  if (!flight || context_.security.is_revoked(attempt.handshake->get_peer_credential())) {
     ++context_.counters.refused_handshake_count;
     return fail_attempt(now, *dial, DialStatus::kPeerNotTrusted);
   }

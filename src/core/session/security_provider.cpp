@@ -1,5 +1,6 @@
 #include "core/session/security_provider.h"
 
+#include "core/session/serial_groups.h"
 #include "core/wire/codec.h"
 
 namespace viewcast {
@@ -8,6 +9,11 @@ bool SecurityProvider::update_revocation_list(ByteSpan signed_list) {
   if (revocations_.has_list(signed_list)) return false;
   std::optional<RevocationList> list = verify_revocation_list(signed_list);
   return list && revocations_.add_list(std::move(*list));
+}
+
+bool SecurityProvider::is_revoked(const PeerCredential& credential) const {
+  return std::ranges::any_of(list_revoking_serials(credential.identity, credential.serial),
+                             [this](CredentialSerial serial) { return is_revoked(serial); });
 }
 
 ByteSpan SecurityProvider::get_revocation_list() const {

@@ -80,6 +80,8 @@ class SecurityProvider {
   [[nodiscard]] size_t count_sendable_lists() const;
   [[nodiscard]] const RevocationSet& get_revocations() const { return revocations_; }
   [[nodiscard]] uint64_t get_revocation_version() const { return revocations_.get_version(); }
+  [[nodiscard]] bool is_revoked(const PeerCredential& credential) const;
+  // Misses a credential of which only a group is revoked; see serial_groups.h.
   [[nodiscard]] bool is_revoked(CredentialSerial serial) const { return revocations_.is_revoked(serial); }
 
  private:

@@ -91,7 +91,7 @@ void SessionContext::send_replacement_notice(Session& session) {
 
 bool SessionContext::record_replacement_notice(const Session& session, ByteSpan message) {
   if (message.empty() || message.front() != kReplacementNotice || session.credential.identity.role != Role::kGateway ||
-      security.is_revoked(session.credential.serial)) {
+      security.is_revoked(session.credential)) {
     return false;
   }
   ++counters.replacement_notice_count;

@@ -204,7 +204,7 @@ class SessionTable::Implementation {
 
   // Returns PeerId::kNone if the session was refused.
   PeerId add_session(TimePoint now, std::unique_ptr<Session> new_session) {
-    const bool is_revoked = context.security.is_revoked(new_session->credential.serial);
+    const bool is_revoked = context.security.is_revoked(new_session->credential);
     if (is_revoked || !context.has_capacity_for(*new_session)) {
       ++(is_revoked ? context.counters.refused_handshake_count : context.counters.overload_count);
       context.send_sealed_signal(*new_session, SignalType::kClose);
@@ -232,7 +232,7 @@ class SessionTable::Implementation {
     revocation_version_ = context.security.get_revocation_version();
     for (const PeerId peer : context.registry.list_peers()) {
       const Session* session = context.registry.find_session(peer);
-      if (session != nullptr && context.security.is_revoked(session->credential.serial)) {
+      if (session != nullptr && context.security.is_revoked(session->credential)) {
         end_session(now, peer, /*should_notify_peer=*/true);
       }
     }

@@ -13,9 +13,11 @@ void check_credentials(const GatewayFile& file, const std::filesystem::path& fil
   const auto reject_key = [&](std::string_view key, std::string_view cause) {
     throw InputError(fmt::format("{}: {} {}", file_path.string(), key, cause));
   };
-  if (security->is_revoked(credential.get_serial())) reject_key("gateway.credential", "is revoked");
+  if (security->is_revoked({credential.get_identity(), credential.get_serial()}))
+    reject_key("gateway.credential", "is revoked");
   if (!viewer_credential) return;
-  if (security->is_revoked(viewer_credential->get_serial())) reject_key("http.viewer_credential", "is revoked");
+  if (security->is_revoked({viewer_credential->get_identity(), viewer_credential->get_serial()}))
+    reject_key("http.viewer_credential", "is revoked");
   if (!viewer_credential->has_same_authority(credential) ||
       viewer_credential->get_identity().get_site_id() != credential.get_identity().get_site_id()) {
     reject_key("http.viewer_credential", "belongs to another site or space");

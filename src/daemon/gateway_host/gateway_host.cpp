@@ -215,9 +215,9 @@ void run_gateway(const GatewayHostOptions& options) {
           load_web_settings(*file.http), credential, host.get_local_address(), file.gateway.deadline,
           [&](StatusPoll poll) { return read_status(std::move(poll), hosted.get_gateway(), host); },
           [&](const HttpRequest& request) { return hosted.get_air_endpoint().handle_request(request); },
-          [&](CredentialSerial serial) {
+          [&](const PeerCredential& viewer) {
             return call_on_gateway_thread(
-                       host, [&security, serial](TimePoint /*now*/) { return security->is_revoked(serial); }) == true;
+                       host, [&security, viewer](TimePoint /*now*/) { return security->is_revoked(viewer); }) == true;
           });
     });
     hosted.write_log(read_process_clock(), "serves " + web_service->get_url());

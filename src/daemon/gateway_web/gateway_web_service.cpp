@@ -75,7 +75,7 @@ std::variant<Credential, HttpResponse> GatewayWebService::admit_browser(const Ht
     return make_text_response(
         401, fmt::format("the access of {} expired at {}", format_identity(identity), format_utc_time(*expiry_time)));
   }
-  if (is_revoked_(credential->get_serial())) {
+  if (is_revoked_({identity, credential->get_serial()})) {
     return make_text_response(401, fmt::format("the access of {} is revoked", format_identity(identity)));
   }
   // Guests cannot exclude the studio's own browsers.

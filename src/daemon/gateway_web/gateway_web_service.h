@@ -15,7 +15,7 @@ namespace viewcast {
 class GatewayWebService final : HttpApplication {
  public:
   using RequestHandler = std::function<HttpResponse(const HttpRequest& request)>;
-  using RevocationCheck = std::function<bool(CredentialSerial serial)>;
+  using RevocationCheck = std::function<bool(const PeerCredential& credential)>;
 
   // `gateway_address` is the gateway's bound UDP address. Throws InputError if the listener cannot be bound.
   GatewayWebService(WebSettings settings, Credential gateway_credential, const SocketAddress& gateway_address,

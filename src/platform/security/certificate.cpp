@@ -45,12 +45,6 @@ void add_extension(X509& certificate, const X509& issuer, int extension_id, cons
   check_openssl(X509_add_ext(&certificate, extension.get(), -1) == 1);
 }
 
-CredentialSerial generate_serial() {
-  uint64_t bits = 0;
-  check_openssl(RAND_bytes(reinterpret_cast<uint8_t*>(&bits), sizeof(bits)) == 1);
-  return CredentialSerial{(bits >> 2) | (uint64_t{1} << 62)};  // Always 8 bytes in DER, so flights have fixed sizes.
-}
-
 OpenSslPointer<X509> create_unsigned_certificate(EVP_PKEY& key, CredentialSerial serial) {
   auto certificate = adopt_object(X509_new());
   check_openssl(X509_set_version(certificate.get(), X509_VERSION_3) == 1 &&
@@ -110,6 +104,12 @@ int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* 
 }
 
 }  // namespace
+
+CredentialSerial generate_serial() {
+  uint64_t bits = 0;
+  check_openssl(RAND_bytes(reinterpret_cast<uint8_t*>(&bits), sizeof(bits)) == 1);
+  return CredentialSerial{(bits >> 2) | (uint64_t{1} << 62)};  // Always 8 bytes in DER, so flights have fixed sizes.
+}
 
 OpenSslPointer<EVP_PKEY> generate_signing_key() {
   return adopt_object(EVP_PKEY_Q_keygen(nullptr, nullptr, "ED25519"));

@@ -20,6 +20,7 @@ struct Credential::KeyMaterial {
   OpenSslPointer<X509> authority_certificate;
 };
 
+CredentialSerial generate_serial();
 OpenSslPointer<EVP_PKEY> generate_signing_key();
 OpenSslPointer<X509> create_authority_certificate(std::string_view space_name, EVP_PKEY& authority_key);
 // Without `serial`, the certificate has a random one.

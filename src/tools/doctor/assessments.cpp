@@ -85,7 +85,7 @@ Finding assess_path(const ProbeTarget& target, const PathReport& report, const S
   const auto report_problem = [&](Severity severity, std::string remedy) {
     return Finding{severity, subject, observation, std::move(remedy)};
   };
-  if (security.is_revoked(report.credential->serial)) {
+  if (security.is_revoked(*report.credential)) {
     return report_problem(Severity::kError, "its credential is revoked: give it a new one, or remove the address");
   }
   if (!is_expected_gateway(identity, target.site_name, target.index)) {

@@ -86,7 +86,7 @@ Finding check_revocations(const GatewayFile& file, const std::filesystem::path& 
     }
     return {Severity::kWarning, "revocations", "no valid revocation list was found", remedy};
   }
-  if (security.is_revoked(own_serial)) {
+  if (security.is_revoked({security.get_identity(), own_serial})) {
     return {Severity::kError, "revocations", "this gateway's credential is revoked",
             "issue a new one with: viewcast credential issue"};
   }

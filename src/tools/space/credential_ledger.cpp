@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "core/base/error.h"
+#include "core/session/serial_groups.h"
 #include "platform/files/bounded_json.h"
 #include "tools/space/expiry_text.h"
 
@@ -101,15 +102,21 @@ std::vector<PeerCredential> CredentialLedger::merge_records(const std::set<Crede
                                                             std::span<const PeerCredential> credentials) {
   std::set<CredentialSerial> known_serials;
   std::set<Identity> valid_members;
+  std::set<CredentialSerial> listed_serials = revoked_serials;
+  for (const CredentialSerial serial : list_revoked_serials()) listed_serials.insert(serial);
+  const auto is_listed = [&](const PeerCredential& credential) {
+    return std::ranges::any_of(list_revoking_serials(credential.identity, credential.serial),
+                               [&](CredentialSerial serial) { return listed_serials.contains(serial); });
+  };
   for (auto& [credential, is_revoked] : entries_) {
     known_serials.insert(credential.serial);
-    is_revoked |= revoked_serials.contains(credential.serial);
+    is_revoked |= is_listed(credential);
     if (!is_revoked) valid_members.insert(credential.identity);
   }
   std::vector<PeerCredential> superseded_credentials;
   for (const PeerCredential& credential : credentials) {
     if (revoked_serials.contains(credential.serial) || !known_serials.insert(credential.serial).second) continue;
-    const bool is_valid = valid_members.insert(credential.identity).second;
+    const bool is_valid = !is_listed(credential) && valid_members.insert(credential.identity).second;
     entries_.push_back({credential, !is_valid});
     if (!is_valid) superseded_credentials.push_back(credential);
   }
@@ -121,6 +128,21 @@ std::vector<PeerCredential> CredentialLedger::merge_records(const std::set<Crede
     if (!known_serials.contains(serial)) entries_.push_back({{placeholder, serial}, true});
   }
   return superseded_credentials;
+}
+
+uint16_t CredentialLedger::find_open_generation(const Identity& member) const {
+  std::set<CredentialSerial> groups;
+  for (const LedgerEntry& entry : entries_) {
+    if (is_group_serial(entry.credential.serial)) groups.insert(entry.credential.serial);
+  }
+  for (uint16_t generation = 0; generation <= kMaxSerialGeneration; ++generation) {
+    if (!groups.contains(make_member_group_serial(member, generation)) &&
+        !groups.contains(make_site_group_serial(member.get_site_id(), generation))) {
+      return generation;
+    }
+  }
+  throw InputError(
+      fmt::format("{} was revoked over {} times; use another name", format_identity(member), kMaxSerialGeneration));
 }
 
 void CredentialLedger::add_credentials(std::span<const PeerCredential> credentials) {

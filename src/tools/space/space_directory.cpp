@@ -5,8 +5,10 @@
 #include <sys/file.h>
 
 #include "core/base/error.h"
+#include "core/session/serial_groups.h"
 #include "platform/files/birth_time.h"
 #include "platform/files/sync_file.h"
+#include "platform/security/certificate.h"
 #include "platform/security/private_file.h"
 #include "tools/space/signed_records.h"
 #include "tools/space/space_file.h"
@@ -63,6 +65,7 @@ SpaceDirectory SpaceDirectory::create_space(const std::filesystem::path& path, s
   // In this order, an interrupted call leaves either no space or one that opens.
   write_private_file(path / kLedgerFileName, space.ledger_.format_json());
   write_private_file(path / kAuthorityFileName, space.authority_.format_pem());
+  space.history_.add_authority_file(read_birth_time_ns(path / kAuthorityFileName));
   space.store_ledger({});
   return space;
 }
@@ -93,8 +96,11 @@ void SpaceDirectory::recover_records(const std::filesystem::path& bundle_directo
     warnings_.push_back(fmt::format("{}: ignored, because another authority signed it; remove it", path.string()));
   }
   history_ = SpaceHistory::load_file(path_);
+  history_.add_authority_file(read_birth_time_ns(path_ / kAuthorityFileName));
   SignedRecords bundled_records = find_signed_records(bundle_directory, authority_);
   records.revoked_serials.merge(bundled_records.revoked_serials);
+  // This also shows a restore that kept the birth time, as of a disk image.
+  if (!std::ranges::includes(stored_revoked_serials_, records.revoked_serials)) history_.add_restore();
   for (const auto& [serial, credential] : bundled_records.credentials) {
     if (records.credentials.emplace(serial, credential).second) bundled_credentials_.push_back(credential);
   }
@@ -165,6 +171,7 @@ void SpaceDirectory::store_ledger(CredentialLedger ledger) {
       withdraw_shared_secrets(credential.identity.site_name, ledger);
     }
   }
+  history_.store_file(path_);
   write_private_file(path_ / kLimitsFileName, ledger.format_limits_json());
   write_private_file(path_ / kLedgerFileName, ledger.format_json());
   ledger_ = std::move(ledger);
@@ -181,7 +188,8 @@ void SpaceDirectory::issue_credentials(std::span<const Identity> identities) {
   std::vector<Credential> credentials;
   std::vector<PeerCredential> subjects;
   for (const Identity& identity : identities) {
-    const Credential& credential = credentials.emplace_back(authority_.issue_credential(identity));
+    const CredentialSerial serial = set_serial_generation(generate_serial(), ledger_.find_open_generation(identity));
+    const Credential& credential = credentials.emplace_back(authority_.issue_credential(identity, serial));
     subjects.push_back({credential.get_identity(), credential.get_serial()});
   }
   CredentialLedger ledger = ledger_;
@@ -233,6 +241,13 @@ void SpaceDirectory::revoke_members(std::span<const Identity> identities) {
           path_.string(), format_identity(identity)));
     }
   }
+  if (history_.has_restore()) {
+    std::set<CredentialSerial> groups;
+    for (const Identity& member : identities) {
+      groups.insert(make_member_group_serial(member, ledger.find_open_generation(member)));
+    }
+    ledger.merge_records(groups, {});
+  }
   for (const Identity& identity : identities) history_.add_member_revocation(identity);
   history_.store_file(path_);
   store_ledger(std::move(ledger));
@@ -245,6 +260,18 @@ void SpaceDirectory::revoke_site(std::string_view site_name) {
   CredentialLedger ledger = ledger_;
   if (ledger.revoke_credentials([&](const Identity& holder) { return holder.site_name == site_name; }) == 0) {
     throw InputError(fmt::format(R"({}: no credential was issued at site "{}")", path_.string(), site_name));
+  }
+  if (history_.has_restore()) {
+    uint16_t last_generation = 0;
+    for (const auto& [credential, is_revoked] : ledger.get_entries()) {
+      if (credential.identity.site_name != site_name) continue;
+      last_generation = std::max(last_generation, ledger.find_open_generation(credential.identity));
+    }
+    std::set<CredentialSerial> groups;
+    for (uint16_t generation = 0; generation <= last_generation; ++generation) {
+      groups.insert(make_site_group_serial(make_site_id(site_name), generation));
+    }
+    ledger.merge_records(groups, {});
   }
   history_.add_site_revocation(site_name);
   history_.store_file(path_);

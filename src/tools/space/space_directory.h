@@ -32,6 +32,7 @@ class SpaceDirectory {
   // Issues all or none.
   void issue_credentials(std::span<const Identity> identities);
   // Both throw, and revoke nothing, if a member or the site never had a credential. Repeating them is harmless.
+  // In a space that was ever restored, they also end the credentials that the ledger lacks; see serial_groups.h.
   // Every revocation of a gateway, also by serial or from a recovered list, removes its site's token.
   void revoke_members(std::span<const Identity> identities);
   void revoke_site(std::string_view site_name);

@@ -14,6 +14,7 @@ namespace viewcast {
 namespace {
 
 constexpr const char* kFileName = "history.txt";
+constexpr const char* kRestoreLine = "restored";
 constexpr size_t kMaxFileSize = size_t{32} << 20;
 
 std::string format_member_prefix(const Identity& member) {
@@ -76,6 +77,25 @@ void SpaceHistory::add_replaced_token(std::string_view site_name, std::string_vi
 
 bool SpaceHistory::has_replaced_token(std::string_view site_name, std::string_view token) const {
   return lines_.contains(format_token_line(site_name, token));
+}
+
+void SpaceHistory::add_authority_file(int64_t birth_time_ns) {
+  const std::string prefix = "authority-file ";
+  const std::string line = prefix + std::to_string(birth_time_ns);
+  const auto recorded_line = lines_.lower_bound(prefix);
+  if (recorded_line == lines_.end() || !recorded_line->starts_with(prefix)) {
+    lines_.insert(line);
+  } else if (*recorded_line != line) {
+    add_restore();
+  }
+}
+
+void SpaceHistory::add_restore() {
+  lines_.insert(kRestoreLine);
+}
+
+bool SpaceHistory::has_restore() const {
+  return lines_.contains(kRestoreLine);
 }
 
 void SpaceHistory::add_token_file(std::string_view site_name, int64_t birth_time_ns) {

@@ -1,6 +1,6 @@
 // Operations that no signed record shows, one per line of history.txt. The space's directory has the revoke commands,
-// and the birth times of its token files. The bundles' directory has those that its bundles reflect, and the tokens
-// that were replaced. After a restore, the difference shows which of the two directories is newer.
+// and the birth times of its token files and its authority. The bundles' directory has those that its bundles reflect,
+// and the tokens that were replaced. After a restore, the difference shows which of the two directories is newer.
 #pragma once
 
 #include <set>
@@ -26,6 +26,11 @@ class SpaceHistory {
 
   void add_token_file(std::string_view site_name, int64_t birth_time_ns);
   [[nodiscard]] bool has_token_file(std::string_view site_name, int64_t birth_time_ns) const;
+
+  // The first recorded birth time is that of the original authority.pem. Any other one shows a restore.
+  void add_authority_file(int64_t birth_time_ns);
+  void add_restore();
+  [[nodiscard]] bool has_restore() const;
 
   void merge_history(const SpaceHistory& other) { lines_.insert(other.lines_.begin(), other.lines_.end()); }
 

@@ -167,7 +167,7 @@ class RestoredSpaceTest : public BundlesTest {
     const std::string list = read_text(bundles_ / "gateways/lon-gateway-0/revocations.crl");
     const auto security = create_tls_security_provider(credential);
     EXPECT_TRUE(security->update_revocation_list(ByteVector(list.begin(), list.end())));
-    return security->is_revoked(credential.get_serial());
+    return security->is_revoked({credential.get_identity(), credential.get_serial()});
   }
 
   std::string read_token() { return read_text(bundles_ / "gateways/nyc-gateway-1/token"); }
@@ -215,6 +215,42 @@ TEST_F(RestoredSpaceTest, RevokingASiteEndsAMemberThatIsNewerThanTheBackup) {
   open_space().revoke_site("nyc");
   run_bundle();
   EXPECT_TRUE(is_revoked_by_bundles(camera));
+}
+
+TEST_F(RestoredSpaceTest, RevokingAMemberEndsACredentialOfWhichNoCopyIsLeft) {
+  const Credential camera = Credential::load_file(bundles_ / "clients/nyc/camera-0/credential.pem");
+  for (int restore_count = 0; restore_count < 2; ++restore_count) {
+    const Credential lost = renew_headset();
+    fs::copy_file(root_ / "space/revocations.crl", root_ / "backup/gateway.crl", fs::copy_options::overwrite_existing);
+    restore_backup();
+    fs::remove_all(bundles_);
+    run_bundle();
+    const Credential renewed = renew_headset();
+    EXPECT_TRUE(is_revoked_by_bundles(lost));
+    EXPECT_FALSE(is_revoked_by_bundles(renewed));
+    EXPECT_FALSE(is_revoked_by_bundles(camera));
+  }
+}
+
+TEST_F(RestoredSpaceTest, RevokingASiteEndsAMemberOfWhichNoRecordIsLeft) {
+  const Identity guest{Role::kViewer, "nyc", 0, "guest"};
+  open_space().issue_credentials({&guest, 1});
+  const Credential lost = Credential::load_file(open_space().get_credential_path(guest));
+  restore_backup();
+  const Credential later_generation = renew_headset();
+  open_space().revoke_site("nyc");
+  run_bundle();
+  EXPECT_TRUE(is_revoked_by_bundles(lost));
+  EXPECT_TRUE(is_revoked_by_bundles(later_generation));
+  EXPECT_FALSE(is_revoked_by_bundles(load_headset()));
+  EXPECT_FALSE(is_revoked_by_bundles(load_gateway()));
+  EXPECT_FALSE(is_revoked_by_bundles(Credential::load_file(bundles_ / "gateways/lon-gateway-0/gateway.pem")));
+}
+
+TEST_F(RestoredSpaceTest, ASpaceThatWasNotRestoredListsOnlyItsCredentials) {
+  const Credential lost = load_headset();
+  renew_headset();
+  EXPECT_THAT(open_space().get_ledger().list_revoked_serials(), ElementsAre(lost.get_serial()));
 }
 
 TEST_F(RestoredSpaceTest, TheTokenOfAGatewayRevokedBySerialNeverReturns) {
