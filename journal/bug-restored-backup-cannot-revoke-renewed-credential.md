@@ -19,6 +19,6 @@ name and a counter were rejected: after an unnoticed restore, a new credential w
 was restored, which shows in the birth time of `authority.pem` or in a list with revocations that the ledger lacks.
 
 **Open.** A process on 0.3.0 ignores groups. A restored disk image, or a backup from 0.3.0, that lacks no revocation cannot
-be told from the original.
+be told from the original (expected failure `disk_image_hides_renewed_credential`).
 
 **Tests.** `RestoredSpaceTest.*`, and `test_revoking_a_name_after_a_restore_ends_a_credential_that_the_backup_lacks`.
