@@ -14,6 +14,9 @@ not. A restarted gateway inherits the doubt with the offset, and it ends when th
 direction that gets shorter for good (180 and 180 ms, then 180 and 80 ms) already cost that, and 0.3.0's full delivery there cannot return.
 Its packets are those of routes of 130 and 230 ms that heal to 130 and 130 ms, on which the promises apply.
 
+With three sites, schedule 93101340 lost a stream after a detour of one link. One third site now excludes a healing that would leave the
+loop of three links beyond the promised asymmetry.
+
 **Open.** The 6 to 10 s until the route has rested, a gradual healing, and a restart of the site's gateways within those seconds.
 
 **Tests.** `TimeTest.RouteThatHealsLeavesNoLastingError`, and `late_frames_after_asymmetric_route_heals` in `tests/known_issues`.

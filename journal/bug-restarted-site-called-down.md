@@ -4,5 +4,9 @@
 - **Symptom:** A site without a time source restarts as its round trip grows. Its stream returns after 5.6 s instead of
   0.3 s.
 - **Cause:** The site takes the longer round trip for a queue, and defers the session for up to 5 s.
-- **Fix:** None. takeover-sequences.md and peer-clock.md have the attempts.
+- **Fix:** None. takeover-sequences.md and peer-clock.md have earlier attempts. A later one connected at once, and sent half of
+  the round trip's growth to the restarted side as error for 5 s. The stream returned after 0.6 s, but one of six restarts during a
+  download then had 267 late or unsynchronized instants, and `ASessionThatOpensThroughAStandingQueueWaitsUntilItDrains` requires the
+  wait. That error is now [sent for 30 s](bug-start-during-download.md). Dropping the wait was not tried again with it; a peer of
+  release 0.3.0, or one that loses the message, would have no error.
 - **Expected failure:** `restarted_site_called_down` in `tests/known_issues`.

@@ -9,4 +9,8 @@
 - **Fix.** None. Using the packet estimate between sites where a reference is missing delivered every studio, but
   `DeliveryGateTest.ArbitraryProposalsKeepEveryPromise` then found an instant of 100.6 ms against the promised 99.7. That
   was removed. Setting `time.source = "none"` gets the same delivery, with instants marked as unverified.
+- **Why no complete fix exists.** The scope also promises that an instant spans at most one period plus 33 ms, and sites with a time source
+  deliver only what is proved. Without readings, packets bound the offset between two sites only to their one-way delay. Beyond 100 ms at
+  15 fps, one of the two promises must fail, and refusing keeps the answers right. Below that, the bound of the two sites' own session would
+  suffice, but viewers get only their own gateway's bounds. Relaying every pair's bound was not built.
 - **Test.** `tests/known_issues/cases/site_scope_needs_reference.py`, an expected failure.

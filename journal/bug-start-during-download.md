@@ -20,5 +20,23 @@ now keep it for 10 minutes, so the new session waits until its queue has varied.
 that returns over a route that is 22 ms longer. A site that no other remembers has only its own packets, and those of a steady queue
 equal those of a standing asymmetry.
 
-**Tests.** `TimeTest.SiteThatStartsDuringADownloadKeepsThePromisesAndRecovers` and `.QueueThatStoodSinceTheStartLeavesNoLastingError`, and
+**The lasting error on real processes** had three causes, found with traces. After a loss, the queue rested for over 2 s at a new least
+length. It could also rest for a session's whole first 5 s, or grow by less than 21 ms in them. And a session that had corrected itself
+inherited the error again from a parallel one that had not.
+
+A long queue now ends only after 3 s at an unchanged base. A second above 13 ms counts as a queue. A session whose round trip exceeds the
+remembered one covers half of the difference at both ends for up to 30 s, and follows a drain in that time. A session that has seen its
+queue drain inherits from no session that had agreed with it.
+
+| 96 simulated restarts during a download: 3 or 4 sites, 20 to 100 Mbps, queues of 150 or 250 ms | Runs with a violation | Violations |
+| --- | --- | --- |
+| Before | 92 | 21,084 |
+| Round trips remembered for 10 minutes | 19 | 6,273 |
+| Plus the rest of 3 s | 7 | 2,728 |
+| Plus the threshold of 13 ms | 6 | 1,536 |
+| Plus the 30 s, and no inheritance after a drain | 0 | 0 |
+
+These runs guided the changes.
+
+**Tests.** `TimeTest.SiteThatRestartsBehindARestingQueueKeepsThePromises`, `.SiteThatStartsDuringADownloadKeepsThePromisesAndRecovers` and `.QueueThatStoodSinceTheStartLeavesNoLastingError`, and
 `start_during_download` in `tests/known_issues`.

@@ -269,6 +269,20 @@ TEST_F(TimeTest, RouteThatHealsLeavesNoLastingError) {
   }
 }
 
+TEST_F(TimeTest, OppositeChangesOfOneLinkAreNoPause) {
+  set_delays(0, 70, 70, 1);
+  set_delays(12, 125, 15, 1);
+  run_with_all_streams(22, 28);
+}
+
+// Other sites remember the round trip without the queue, which may rest for longer than a session's acquisition.
+TEST_F(TimeTest, SiteThatRestartsBehindARestingQueueKeepsThePromises) {
+  for (const int gateway_index : {0, 1}) add_event(3, 12, scenario::GatewayFault{.gateway_index = gateway_index});
+  set_delays(5, 50, 150);
+  set_delays(30, 50, 50);
+  run_with_all_streams(36, 42);
+}
+
 TEST_F(TimeTest, LinkWithModerateAsymmetryKeepsEveryStream) {
   for (const double outbound_ms : {70, 100}) {
     scenario_.events.clear();

@@ -9,6 +9,8 @@ namespace {
 
 constexpr Duration kMaxLocalRoundTripTime = 9ms;
 constexpr Duration kMaxReadinessDelay = 5s;
+// A transfer's queue varies within this time, and the PeerClock then notices it itself.
+constexpr Duration kMaxInflationTime = 30s;
 constexpr int64_t kSlowLocalExchanges = 6;
 
 }  // namespace
@@ -20,12 +22,15 @@ void PathClock::update_readiness(TimePoint now, SiteRoundTrips& site_round_trips
     // A long round trip is more likely a stalled process than a slow path.
     is_ready_ |= clock_.is_settled() && round_trip_time <= kMaxLocalRoundTripTime;
     is_ready_ |= clock_.get_exchange_count() >= kSlowLocalExchanges;
-  } else if (!is_ready_) {
-    is_ready_ = now - start_time_ > kMaxReadinessDelay ||
-                (clock_.is_settled() && !site_round_trips.is_inflated(now, site_, round_trip_time));
+    return;
+  }
+  const bool may_be_inflated = !is_ready_ || (clock_.get_inflation() > 0us && now - start_time_ < kMaxInflationTime);
+  clock_.set_inflation(may_be_inflated ? site_round_trips.compute_inflation(now, site_, round_trip_time) : 0us);
+  if (!is_ready_) {
+    is_ready_ = now - start_time_ > kMaxReadinessDelay || (clock_.is_settled() && clock_.get_inflation() == 0us);
   } else if (clock_.is_timing_proved()) {
     site_round_trips.remove_site(site_);  // The next session need not wait.
-  } else if (site_ != SiteId::kNone) {
+  } else if (site_ != SiteId::kNone && clock_.get_inflation() == 0us) {
     site_round_trips.record_round_trip(now, site_, round_trip_time, clock_.is_path_remembered());
   }
 }

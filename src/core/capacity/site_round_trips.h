@@ -2,7 +2,7 @@
 //
 // A new session cannot tell a standing queue in one direction from clock offset. An older session to the same site,
 // such as that to its other gateway, knows the round trip without the queue. A longer one that the older session
-// had last needs no wait either: the new session inherits its asymmetry (ClockSession::recall_offset).
+// had last is no queue either: the new session inherits its asymmetry (ClockSession::recall_offset).
 #pragma once
 
 #include <map>
@@ -24,11 +24,14 @@ class SiteRoundTrips {
 
   void remove_site(SiteId site) { entries_.erase(site); }
 
-  [[nodiscard]] bool is_inflated(TimePoint now, SiteId site, Duration round_trip_time) {
+  // How much of round_trip_time may be a queue that no paced uplink explains. 0 if none.
+  [[nodiscard]] Duration compute_inflation(TimePoint now, SiteId site, Duration round_trip_time) {
     std::erase_if(entries_, [&](const auto& entry) { return now - entry.second.time > kLifetime; });
     const auto entry = entries_.find(site);
-    return entry != entries_.end() && round_trip_time > entry->second.round_trip_time + kMaxInflation &&
-           std::chrono::abs(round_trip_time - entry->second.latest_round_trip_time) > 2 * kTolerance;
+    if (entry == entries_.end()) return 0us;
+    const Duration inflation = round_trip_time - entry->second.round_trip_time;
+    const bool is_recalled = std::chrono::abs(round_trip_time - entry->second.latest_round_trip_time) <= 2 * kTolerance;
+    return inflation > kMaxInflation && !is_recalled ? inflation : 0us;
   }
 
  private:

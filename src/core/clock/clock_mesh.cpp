@@ -78,10 +78,13 @@ void ClockMesh::receive_report(TimePoint now, PeerId peer, ClockReport report, c
   correct_clock(peer, session, own_reference);
 }
 
-void ClockMesh::receive_details(TimePoint now, PeerId peer, const ClockDetails& details) {
+void ClockMesh::receive_details(TimePoint now, PeerId peer, const ClockDetails& details,
+                                const TimeReference& own_reference) {
   ClockSession& session = sessions_.at(peer);
   session.record_details(details);
+  if (PeerClock* clock = find_clock_(peer)) clock->set_peer_inflation(details.inflation);
   read_clock(now, peer, session);
+  if (details.disputed_step > 0us || details.inflation > 0us) correct_clock(peer, session, own_reference);
 }
 
 void ClockMesh::read_clock(TimePoint now, PeerId peer, ClockSession& session) {
@@ -212,7 +215,8 @@ OffsetEvidence ClockMesh::collect_evidence(const ClockSession& session) const {
     const ClockWitness& parallel_side = third.is_sibling() ? peer_side : own_side;
     // In a rolling restart, the older session may itself be young.
     const bool knows_more = parallel_side.is_established || (parallel_side.has_inherited && !session.has_inherited());
-    if (!knows_more || estimate.is_established || error >= least_error) continue;
+    if (!knows_more || session.has_refuted_older_sessions() || estimate.is_established || error >= least_error)
+      continue;
     least_error = error;
     evidence.inherited = TimeInterval::from_middle(offset, local_side.error + kInheritanceTolerance);
     if (parallel_side.is_established)
@@ -222,6 +226,7 @@ OffsetEvidence ClockMesh::collect_evidence(const ClockSession& session) const {
     evidence.inherited = TimeInterval::from_middle(*offset, kInheritanceTolerance);
     evidence.is_recalled = true;
   }
+  if (votes.size() == 1) evidence.sole_vote = votes.front();
   evidence.voted = find_majority_interval(votes);
   return evidence;
 }

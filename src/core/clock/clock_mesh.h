@@ -28,7 +28,8 @@ class ClockMesh {
   void remove_peer(PeerId peer);
   // Corrects the peer's clock at once, ahead of its first frame. `report` must be valid.
   void receive_report(TimePoint now, PeerId peer, ClockReport report, const TimeReference& own_reference);
-  void receive_details(TimePoint now, PeerId peer, const ClockDetails& details);
+  void receive_details(TimePoint now, PeerId peer, const ClockDetails& details, const TimeReference& own_reference);
+  void set_disputed_step(PeerId peer, Duration size) { sessions_.at(peer).set_disputed_step(size); }
   // Reads every packet estimate. The functions below use the last ones read.
   void read_clocks(TimePoint now);
   void correct_clocks(const TimeReference& own_reference);

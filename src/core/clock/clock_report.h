@@ -97,18 +97,25 @@ struct ClockDetails {
   std::vector<PeerClockBound> relayed_clocks;
   // What earlier sessions measured on the path to the receiver's site, until the receiver has compared its reference.
   std::optional<ReferenceDelays> earlier_delays;
+  // The session has followed a pause of the sender's clock by this much, which its other sessions do not show. The two
+  // directions of the route may have changed by opposite amounts instead.
+  Duration disputed_step{};
+  Duration inflation{};  // As in PeerClock::set_inflation. A restarted receiver knows no earlier round trip.
 
   [[nodiscard]] bool is_empty() const {
-    return source_step == 0us && !snapshot && relayed_clocks.empty() && !earlier_delays;
+    return source_step == 0us && !snapshot && relayed_clocks.empty() && !earlier_delays && disputed_step == 0us &&
+           inflation == 0us;
   }
   [[nodiscard]] bool is_valid() const {
     return is_valid_clock_value(source_step) && (!snapshot || snapshot->is_valid()) &&
-           (!earlier_delays || earlier_delays->is_valid()) && relayed_clocks.size() <= ClockReport::kMaxWitnessCount &&
+           (!earlier_delays || earlier_delays->is_valid()) && is_valid_clock_error(disputed_step) &&
+           is_valid_clock_error(inflation) && relayed_clocks.size() <= ClockReport::kMaxWitnessCount &&
            std::ranges::all_of(relayed_clocks, &PeerClockBound::is_valid);
   }
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.source_step, self.snapshot, self.relayed_clocks, self.earlier_delays);
+    return std::tie(self.source_step, self.snapshot, self.relayed_clocks, self.earlier_delays, self.disputed_step,
+                    self.inflation);
   }
 };
 

@@ -27,6 +27,14 @@ void ClockSession::record_estimate(const PacketEstimate& estimate) {
   // An estimate in acquisition jumps when it finds its own error, which a bias must not correct a second time.
   const Duration jump = estimate.offset - estimate_.offset;
   const Duration max_drift = from_seconds(to_seconds(estimate.time - estimate_.time) * PeerClock::kMaxSkew);
+  has_seen_queue_ |= estimate.standing_queue_error > 0us;
+  if (has_seen_queue_ && estimate.least_round_trip < estimate_.least_round_trip - (2 * kAsymmetryMargin) &&
+      !estimate.is_established && std::chrono::abs(inherited_bias_) <= kAsymmetryMargin) {
+    has_refuted_older_sessions_ = true;
+    has_inherited_ = false;
+    parallel_witness_.reset();
+    inherited_bias_ = 0us;
+  }
   if (estimate.last_step != estimate_.last_step) {
     // The biases are errors of the path, and outlast the step. Witnesses from before it are void.
     min_vote_time_ = estimate.time + estimate.offset + (2 * kMaxExchangeTime);
@@ -90,8 +98,7 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
   const Duration max_error = compute_inherited_error(offset);
   const bool has_lower_error = parallel_witness_ && max_error < estimate_.excess_error;
   Duration alternative_error = vote_shift.error;
-  const bool is_confirmed = references || (evidence.voted && evidence.voted->get_error() < kAsymmetryMargin);
-  if (!is_confirmed) alternative_error += compute_queue_error(correction_);
+  if (!references && !is_confirmed(offset, evidence)) alternative_error += compute_queue_error(correction_);
   if (correction_ == 0us && alternative_error == 0us && !is_from_references && !evidence.inherited && !has_lower_error)
     return std::nullopt;
   return ClockCorrection{.time = estimate_.time,
@@ -99,6 +106,16 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
                          .is_from_references = is_from_references,
                          .max_error = max_error,
                          .alternative_error = alternative_error};
+}
+
+// One vote excludes an offset with which the loop of three links would exceed the promised asymmetry.
+bool ClockSession::is_confirmed(Duration offset, const OffsetEvidence& evidence) const {
+  if (report_.time < min_vote_time_) return false;
+  if (evidence.voted) return evidence.voted->get_error() < kAsymmetryMargin;
+  if (!evidence.sole_vote || has_standing_queue()) return false;
+  const Duration vote_error =
+      std::chrono::abs(evidence.sole_vote->get_middle() - offset) + evidence.sole_vote->get_error();
+  return vote_error < 2 * kAsymmetryMargin && compute_queue_error(correction_) > (3 * kAsymmetryMargin) + vote_error;
 }
 
 // A session whose route changes during acquisition cannot confirm its base delays, so its own bound stays wide. The
@@ -164,8 +181,8 @@ Duration ClockSession::compute_healed_route_error(Duration correction) const {
 }
 
 Duration ClockSession::compute_queue_error(Duration correction) const {
-  return std::max({compute_drained_queue_error(correction), compute_healed_route_error(correction),
-                   has_standing_queue() ? estimate_.standing_queue_error : 0us});
+  return std::max({compute_drained_queue_error(correction), compute_healed_route_error(correction), disputed_step_,
+                   details_.disputed_step, has_standing_queue() ? estimate_.standing_queue_error : 0us});
 }
 
 PathDelays ClockSession::get_corrected_delays() const {

@@ -22,6 +22,7 @@ struct OffsetEvidence {
   bool is_recalled = false;  // Whether `inherited` is from the path's history, and not from a parallel session.
   std::optional<ClockWitness> parallel;  // The peer's clock by an established session between the same two sites.
   std::optional<TimeInterval> voted;
+  std::optional<TimeInterval> sole_vote;  // If only one third site has a vote, which makes no majority.
   TimeReference own_reference;
   // Every site has a precise reference. The offset is then the references' difference, which is the same on any route.
   bool is_space_precise = false;
@@ -35,12 +36,15 @@ class ClockSession {
   void record_estimate(const PacketEstimate& estimate);
   void record_report(ClockReport report);
   void record_details(const ClockDetails& details) { details_ = details; }
+  // As in ClockDetails, of the own clock.
+  void set_disputed_step(Duration size) { disputed_step_ = size; }
   // Returns nothing if the packet estimate stands.
   std::optional<ClockCorrection> apply_evidence(const OffsetEvidence& evidence);
 
   [[nodiscard]] SiteId get_site() const { return site_; }
   [[nodiscard]] bool is_sibling() const { return is_sibling_; }
   [[nodiscard]] bool has_inherited() const { return has_inherited_; }
+  [[nodiscard]] bool has_refuted_older_sessions() const { return has_refuted_older_sessions_; }
   [[nodiscard]] bool has_report() const { return report_.clock_id != 0; }
   [[nodiscard]] bool has_time_source() const {
     return report_.source_state == TimeSourceState::kPresent || report_.reference.is_verifying();
@@ -105,8 +109,10 @@ class ClockSession {
   [[nodiscard]] Duration compute_drained_queue_error(Duration correction) const;
   // The same if it opened on an asymmetric route that has healed, or has inherited the offset of a session that did.
   [[nodiscard]] Duration compute_healed_route_error(Duration correction) const;
-  // The largest of these two and that of a queue that still stands.
+  // The largest of these two, that of a queue that still stands, and a disputed step.
   [[nodiscard]] Duration compute_queue_error(Duration correction) const;
+  // Whether the votes leave only `offset` of the two offsets that compute_queue_error spans.
+  [[nodiscard]] bool is_confirmed(Duration offset, const OffsetEvidence& evidence) const;
   [[nodiscard]] Duration compute_inherited_error(Duration offset) const;
   void update_vote_bias(Duration offset, const std::optional<TimeInterval>& voted);
   [[nodiscard]] TimePoint get_peer_time() const { return estimate_.time + estimate_.offset; }
@@ -115,12 +121,16 @@ class ClockSession {
   bool is_sibling_;
   std::optional<PathHistory> path_history_;  // Of earlier sessions, until this one is established and has inherited.
   bool has_inherited_ = false;
+  bool has_seen_queue_ = false;
+  // That queue has drained, and no older session had known of it, so their offsets have its error.
+  bool has_refuted_older_sessions_ = false;
   bool has_recalled_healed_route_ = false;        // PathHistory::may_have_healed of the history that it has inherited.
   std::optional<ClockWitness> parallel_witness_;  // The last OffsetEvidence::parallel, at parallel_witness_time_.
   TimePoint parallel_witness_time_;
   TimePoint min_vote_time_ = kDistantPast;  // On the peer's clock.
   std::optional<Duration> least_parallel_error_;
   Duration vote_error_{};
+  Duration disputed_step_{};
   PacketEstimate estimate_;
   std::optional<PacketEstimate> baseline_;  // An early estimate, against which the skew is measured.
   ClockReport report_;

@@ -48,6 +48,9 @@ constexpr double kMaxConfirmedUncertaintyUs = 5000;
 // The backlog of a paused machine drains within this time.
 constexpr Duration kMaxStepCandidateAge = 3s;
 constexpr Duration kMaxQueueRestTime = 2s;
+// The same for a queue that has stood for kMaxQueueRestTime, and for how long a drained one may miss its base.
+constexpr Duration kMaxTransferRestTime = 3s;
+constexpr Duration kMaxBaseGap = 500ms;
 
 double to_microseconds(Duration duration) {
   return static_cast<double>(duration.count());
@@ -82,6 +85,19 @@ void PeerClock::QueueEvidence::record_epoch(bool is_at_base, bool is_dense) {
   if (steady_epoch_count == kMinSteadyEpochs) return;
   steady_epoch_count = is_at_base ? steady_epoch_count + 1 : 0;
   if (!is_at_base && is_dense) varying_epoch_count = std::min(varying_epoch_count + 1, kEpochsPerPeriod);
+}
+
+// A long queue rests near its least length for a while before it grows again. Unlike a route, it wanders meanwhile.
+bool PeerClock::QueueEvidence::update_rest(TimePoint now, double excess_us, double base_round_trip_us) {
+  const Duration queue_duration = queue_time - queue_start_time;
+  if (queue_duration < kMaxQueueRestTime) return now < queue_time + std::min(3 * queue_duration, kMaxQueueRestTime);
+  if (excess_us < kMinDenseStepUs) base_time = now;
+  if (rest_start_time <= queue_time || now > base_time + kMaxBaseGap ||
+      base_round_trip_us < rest_round_trip_us - kMinDenseStepUs) {
+    rest_start_time = now;
+    rest_round_trip_us = base_round_trip_us;
+  }
+  return now < rest_start_time + kMaxTransferRestTime;
 }
 
 bool PeerClock::QueueEvidence::has_queue_stood_since_start(const QueueEvidence& reverse) const {
@@ -188,7 +204,8 @@ PacketEstimate PeerClock::get_packet_estimate(TimePoint now) const {
       .healed_route_bias = from_microseconds(is_shortened ? 0 : route_asymmetry_.bias_us),
       .standing_queue_error = outbound_queue_.is_queue_standing || inbound_queue_.is_queue_standing
                                   ? from_microseconds(std::max(0.0, base_.get_round_trip_us()) / 2)
-                                  : 0us};
+                                  : std::max(inflation_, peer_inflation_) / 2,
+      .inflation = inflation_};
 }
 
 void PeerClock::set_correction(const std::optional<ClockCorrection>& correction) {
@@ -253,7 +270,7 @@ bool PeerClock::is_established(TimePoint now) const {
 bool PeerClock::is_acquisition_refuted(TimePoint now) const {
   const QueueEvidence& queue = epoch_.get_asymmetry_us() < 0 ? outbound_queue_ : inbound_queue_;
   const QueueEvidence& reverse = epoch_.get_asymmetry_us() < 0 ? inbound_queue_ : outbound_queue_;
-  return (now - start_time_ < kReacquisitionTime || queue.has_queue_stood_since_start(reverse)) &&
+  return (now - start_time_ < kReacquisitionTime || is_inflated() || queue.has_queue_stood_since_start(reverse)) &&
          std::abs(epoch_.get_asymmetry_us()) > kMinDenseStepUs &&
          epoch_.get_round_trip_us() < least_round_trip_us_ - kMinDenseStepUs;
 }
@@ -372,19 +389,23 @@ void PeerClock::apply_clock_step(TimePoint now, const StepCandidate& candidate) 
 // A TCP transfer's queue varies by only a third of its length, so the scatter of the delays does not bound it.
 void PeerClock::update_standing_queues(TimePoint now) {
   if (exchange_count_ <= kConfirmingExchanges) return;
+  if (is_inflated()) outbound_queue_.steady_epoch_count = inbound_queue_.steady_epoch_count = 0;
   const double excess_difference_us = (outbound_window_.get_latest_minimum_us() - base_.outbound_us) -
                                       (inbound_window_.get_latest_minimum_us() - base_.inbound_us);
   const auto update_queue = [&](QueueEvidence& queue, double excess_us, const DelayWindow& window, double base_us) {
-    if (excess_us > 2 * kSmallAsymmetryUs && queue.steady_epoch_count < kMinSteadyEpochs) {
+    // A slow transfer takes longer than the acquisition to grow that far, but stays above any paced backlog meanwhile.
+    const bool is_above_backlog = excess_us > kSmallAsymmetryUs + kMinDenseStepUs;
+    queue.excess_start_time = is_above_backlog ? std::min(queue.excess_start_time, now) : kNever;
+    const bool is_growing = is_above_backlog && now - queue.excess_start_time >= kEpochLength;
+    if ((is_growing || excess_us > 2 * kSmallAsymmetryUs) && queue.steady_epoch_count < kMinSteadyEpochs) {
       if (!queue.has_early_queue) queue.queue_start_time = now;
-      queue.has_early_queue |= !is_established(now);
+      queue.has_early_queue |= !is_established(now) || is_inflated();
       queue.is_queue_standing = queue.has_early_queue;
       queue.queue_time = now;
     } else if (queue.is_queue_standing) {
-      // A long queue rests at its least length for a while before it grows again.
-      const Duration hold_time = std::min(3 * (queue.queue_time - queue.queue_start_time), kMaxQueueRestTime);
       queue.is_queue_standing =
-          now < queue.queue_time + hold_time || window.compute_uncertainty_us(base_us) > kMaxConfirmedUncertaintyUs;
+          queue.update_rest(now, window.get_latest_minimum_us() - base_us, base_.get_round_trip_us()) ||
+          window.compute_uncertainty_us(base_us) > kMaxConfirmedUncertaintyUs;
     }
   };
   update_queue(outbound_queue_, excess_difference_us, outbound_window_, base_.outbound_us);

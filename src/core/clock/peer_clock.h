@@ -52,6 +52,7 @@ struct PacketEstimate {
   Duration healed_route_bias{};
   // While one direction has a queue that may never have been empty: the most by which that has shifted `offset`.
   Duration standing_queue_error{};
+  Duration inflation{};  // As in PeerClock::set_inflation.
 };
 
 // Replaces the packet estimate's offset at `time`, and drifts with its skew.
@@ -108,6 +109,11 @@ class PeerClock {
   [[nodiscard]] PacketEstimate get_packet_estimate(TimePoint now) const;
   // Applies to to_local_time, get_offset and get_excess_error_bound until the next call.
   void set_correction(const std::optional<ClockCorrection>& correction);
+  // By how much a new session's round trip exceeds that of earlier ones, as this end and the peer know them. Meanwhile,
+  // a steady delay does not exclude a queue in one direction.
+  void set_inflation(Duration inflation) { inflation_ = inflation; }
+  void set_peer_inflation(Duration inflation) { peer_inflation_ = inflation; }
+  [[nodiscard]] Duration get_inflation() const { return inflation_; }
   // Whether every site has a time source, so that no promise rests on this estimate.
   void set_timing_proved(bool is_proved) { is_timing_proved_ = is_proved; }
   [[nodiscard]] bool is_timing_proved() const { return is_timing_proved_; }
@@ -147,7 +153,11 @@ class PeerClock {
     bool has_early_queue = false;  // The delay stood far above the base before the estimate was established.
     bool is_queue_standing = false;
     TimePoint queue_start_time;
-    TimePoint queue_time;  // When the delay last stood far above the base.
+    TimePoint queue_time;                  // When the delay last stood far above the base.
+    TimePoint base_time;                   // When it was last at the base.
+    TimePoint excess_start_time = kNever;  // Since when it has exceeded the base by more than a paced backlog.
+    TimePoint rest_start_time;
+    double rest_round_trip_us = 0;  // Of the bases, at rest_start_time.
 
     void record_losses(int64_t new_packet_count, int64_t new_lost_count) {
       packet_count += new_packet_count;
@@ -157,6 +167,8 @@ class PeerClock {
     // `reverse` is of the other direction.
     [[nodiscard]] bool may_overflow(const QueueEvidence& reverse) const;
     void record_epoch(bool is_at_base, bool is_dense);
+    // Whether the delay may still include a queue that has lately stood far above the base.
+    bool update_rest(TimePoint now, double excess_us, double base_round_trip_us);
     [[nodiscard]] bool has_queue_stood_since_start(const QueueEvidence& reverse) const;
   };
 
@@ -194,6 +206,7 @@ class PeerClock {
   [[nodiscard]] bool is_established(TimePoint now) const;
   [[nodiscard]] bool is_acquisition_refuted(TimePoint now) const;
   [[nodiscard]] bool is_path_fastest() const;
+  [[nodiscard]] bool is_inflated() const { return inflation_ > 0us || peer_inflation_ > 0us; }
   [[nodiscard]] Duration compute_excess_error(TimePoint now) const;
   [[nodiscard]] double compute_longer_route_bound_us(TimePoint now) const;
   [[nodiscard]] double compute_drained_queue_bias_us(const Delays& delays) const;
@@ -254,6 +267,8 @@ class PeerClock {
 
   std::optional<ClockCorrection> correction_;
   Duration error_at_correction_{};
+  Duration inflation_{};
+  Duration peer_inflation_{};
   bool is_path_remembered_ = false;
   bool is_timing_proved_ = false;
 };

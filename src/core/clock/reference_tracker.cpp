@@ -18,6 +18,7 @@ constexpr Duration kReadingTimeout = 8 * kReferenceReadingInterval;
 constexpr Duration kMaxPauseDetectionDelay = 3s;
 // Packets refute a reference that errs by this much on any link that can carry frames.
 constexpr Duration kMinRefutableStep = 900ms;
+constexpr Duration kMinOverlappingStep = 5ms;
 
 // The errors of a healthy source vary by less than a factor of 2.
 bool is_much_finer(Duration error, Duration other_error) {
@@ -28,6 +29,13 @@ bool is_much_finer(Duration error, Duration other_error) {
 // whose distance is below twice that.
 bool is_small(Duration distance) {
   return std::chrono::abs(distance) <= 2 * kAsymmetryMargin;
+}
+
+// A source's successive errors are alike, so a jump by more than one of them is no more likely within its bound than
+// out of it. The smallest jumps count only if the two intervals are disjoint.
+bool is_continuous(const ReferenceModel& previous, const ReferenceModel& next) {
+  return previous.is_consistent_with(next) &&
+         std::chrono::abs(next.offset - previous.offset) <= std::max({previous.error, next.error, kMinOverlappingStep});
 }
 
 bool is_expired(TimePoint time, TimePoint now) {
@@ -115,7 +123,7 @@ void ReferenceTracker::record_reading(const ReferenceReading& reading) {
   } else {
     const ReferenceModel expected = state_->source.extrapolate_to(next.time);
     if (expected.is_consistent_with(next) && is_much_finer(expected.error, next.error)) return;
-    const bool has_stepped = detect_step(next);
+    const bool has_stepped = detect_step(next, !readings_.empty());
     // Consecutive steps may come from a wrong skew.
     if (!has_stepped || readings_.size() != 1)
       std::tie(next.skew, next.skew_error) = std::pair(expected.skew, expected.skew_error);
@@ -136,15 +144,15 @@ void ReferenceTracker::record_reading(const ReferenceReading& reading) {
   state_->reading_time = next.time;
 }
 
-bool ReferenceTracker::detect_step(const ReferenceModel& next) {
+bool ReferenceTracker::detect_step(const ReferenceModel& next, bool is_same_source) {
   std::optional<ReferenceStep>& step = state_->step;
   const ReferenceModel expected = state_->source.extrapolate_to(next.time);
-  if (expected.is_consistent_with(next)) {
+  if (is_same_source ? is_continuous(expected, next) : expected.is_consistent_with(next)) {
     if (!step || is_expired(step->time, next.time)) return false;
     // Only the source's own return counts, not a holdover error that has grown to cover the step.
     ReferenceModel without_growth = step->earlier.extrapolate_to(next.time);
     without_growth.error = step->initial_error;
-    if (without_growth.is_consistent_with(next)) step.reset();
+    if (is_continuous(without_growth, next)) step.reset();
     return false;
   }
   const Duration jump = next.offset - expected.offset;
@@ -272,7 +280,7 @@ void ReferenceTracker::inherit_source(const ReferenceSnapshot& sibling) {
     if (!readings_.empty() && !state_->source.is_consistent_with(next)) return;
     // A new session has not yet measured the skew between the two machines.
     const ReferenceModel& own = state_->source;
-    if (!detect_step(next) && 2 * own.skew_error < next.skew_error &&
+    if (!detect_step(next, false) && 2 * own.skew_error < next.skew_error &&
         std::abs(own.skew - next.skew) <= own.skew_error + next.skew_error) {
       std::tie(next.skew, next.skew_error) = std::pair(own.skew, own.skew_error);
     }

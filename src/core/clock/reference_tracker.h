@@ -1,9 +1,9 @@
 // Turns a host's readings into the gateway's TimeReference, and decides whether to trust it.
 //
-// Two consecutive readings whose intervals are disjoint are a step: a fault of the source, its correction, or a pause
-// of the gateway's own clock. The earlier time is then held over, and the error covers the later time too if anything
-// supports that. The step ends when the source returns, or when evidence excludes the earlier time. The error also
-// covers a sibling whose reference disagrees.
+// Two consecutive readings that differ by more than their errors allow are a step: a fault of the source, its
+// correction, or a pause of the gateway's own clock. The earlier time is then held over, and the error covers the later
+// time too if anything supports that. The step ends when the source returns, or when evidence excludes the earlier
+// time. The error also covers a sibling whose reference disagrees.
 //
 // The same holdover bridges a source that gives no readings, or much coarser ones, as a restarted chronyd does. Its
 // error grows with the drift that the measured skew may miss.
@@ -91,7 +91,7 @@ class ReferenceTracker {
   void inherit_source(const ReferenceSnapshot& sibling);
   // The functions below require state_.
   // Returns whether `next`, which is about to replace the source, is a step.
-  bool detect_step(const ReferenceModel& next);
+  bool detect_step(const ReferenceModel& next, bool is_same_source);
   void inherit_step(const ReferenceStep& step, const ReferenceModel& earlier);
   void record_pause(const ClockStep& pause);
   void judge_step(TimePoint now, const Judge& judge_reference, const StepEvidence& evidence);

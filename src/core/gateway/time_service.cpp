@@ -111,7 +111,7 @@ void TimeService::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
 void TimeService::receive_details(TimePoint now, PeerId peer, ByteSpan bytes) {
   const std::optional<ClockDetails> details = context_.parse_message<ClockDetails>(bytes);
   if (!details || !details->is_valid() || !recipients_.contains(peer)) return;
-  mesh_.receive_details(now, peer, *details);
+  mesh_.receive_details(now, peer, *details, clock_.reference);
   // The reference must cover a recalled shift ahead of the first frames.
   if (mesh_.get_session(peer).recall_reference_shift(clock_.reference) &&
       !std::exchange(recipients_.at(peer).has_recalled_reference, true))
@@ -137,8 +137,9 @@ void TimeService::update_session_steps(TimePoint now) {
     if (clock == nullptr) continue;
     if (now >= steps.unexplained.time + kMaxClockStepAge) steps.unexplained = {};
     const ClockStep& step = clock->get_last_step();
-    if (std::exchange(steps.last_step, step) != step && step.size > 0us)
-      steps.unexplained = add_clock_steps(steps.unexplained, step);
+    if (std::exchange(steps.last_step, step) == step) continue;
+    steps.uncorroborated += step.size;
+    if (step.size > 0us) steps.unexplained = add_clock_steps(steps.unexplained, step);
   }
 }
 
@@ -165,8 +166,28 @@ PauseEvidence TimeService::collect_pause_evidence(TimePoint now, bool includes_s
   return evidence;
 }
 
+// A session that has yet to confirm a pause which the others have shown takes part in it when it does.
+void TimeService::update_disputed_steps(TimePoint now, const PauseEvidence& evidence) {
+  if (evidence.is_site_majority || (!evidence.local_steps.empty() && !evidence.remote_steps.empty()))
+    corroboration_time_ = now;
+  for (const PeerId peer : std::views::keys(recipients_)) {
+    const PeerClock* clock = context_.transport.find_peer_clock(peer);
+    if (clock == nullptr || context_.peers.at(peer).kind != PeerKind::kRemoteGateway) continue;
+    SessionSteps& steps = session_steps_.at(peer);
+    const bool is_corroborated = now < corroboration_time_ + kMaxClockStepAge;
+    if (is_corroborated) steps.uncorroborated = 0us;
+    // The peer must know of it before its own session follows the step.
+    const bool is_pending = !is_corroborated && clock->is_suspected_step_matched();
+    const Duration size =
+        steps.uncorroborated + (is_pending ? clock->get_suspected_step().value_or(ClockStep{}).size : 0us);
+    steps.disputed = size > kAsymmetryMargin ? std::min(size, kMaxClockError) : 0us;
+    mesh_.set_disputed_step(peer, steps.disputed);
+  }
+}
+
 void TimeService::detect_pause(TimePoint now) {
   update_session_steps(now);
+  update_disputed_steps(now, collect_pause_evidence(now, true));
   if (const std::optional<ClockStep> pause = tracker_.detect_pause(now, collect_pause_evidence(now, false))) {
     // The sum of a session that has yet to confirm `pause` is negative until it does.
     for (auto& [peer, steps] : session_steps_) {
@@ -178,7 +199,7 @@ void TimeService::detect_pause(TimePoint now) {
 }
 
 bool TimeService::poll_suspected_steps(TimePoint now) {
-  if (!has_time_source() || !suspected_step_timer_.poll_expiry(now)) return false;
+  if (!suspected_step_timer_.poll_expiry(now)) return false;
   size_t count = 0;
   for (const PeerId peer : std::views::keys(recipients_)) {
     const PeerClock* clock = context_.transport.find_peer_clock(peer);
@@ -206,7 +227,9 @@ void TimeService::advance(TimePoint now) {
   for (const auto& [peer, recipient] : recipients_) {
     const bool is_urgent = recipient.reference.state != current.state || recipient.conflict_count != conflict_count_ ||
                            recipient.source_state != source_state_ ||
-                           recipient.source_step != tracker_.get_source_step(now);
+                           recipient.source_step != tracker_.get_source_step(now) ||
+                           recipient.disputed_step != session_steps_.at(peer).disputed ||
+                           recipient.is_inflated != (mesh_.get_session(peer).get_estimate().inflation > 0us);
     // The first accurate votes must arrive ahead of the frames, whatever the budget.
     const bool has_first_votes = mesh_.has_quorum(peer) && !recipient.has_votes;
     if (is_urgent || has_first_votes || is_outdated(recipient.reference, current, get_report_tolerance(current)) ||
@@ -296,7 +319,11 @@ void TimeService::send_report(TimePoint now, PeerId peer, bool is_urgent) {
   recipient.source_step = tracker_.get_source_step(now);
   ClockDetails details{.source_step = recipient.source_step,
                        .relayed_clocks = mesh_.list_relayed_clocks(mesh_.get_session(peer)),
-                       .earlier_delays = mesh_.find_earlier_delays(mesh_.get_session(peer))};
+                       .earlier_delays = mesh_.find_earlier_delays(mesh_.get_session(peer)),
+                       .disputed_step = session_steps_.at(peer).disputed,
+                       .inflation = std::min(mesh_.get_session(peer).get_estimate().inflation, kMaxClockError)};
+  recipient.is_inflated = details.inflation > 0us;
+  recipient.disputed_step = details.disputed_step;
   recipient.relayed_clock_count = details.relayed_clocks.size();
   if (context_.peers.at(peer).kind == PeerKind::kSibling) details.snapshot = tracker_.get_snapshot();
   if (std::exchange(recipient.has_details, !details.is_empty()) || recipient.has_details)

@@ -48,6 +48,8 @@ class TimeService {
     TimeReference reference;
     uint32_t conflict_count = 0;
     Duration source_step{};
+    Duration disputed_step{};
+    bool is_inflated = false;
     bool has_details = false;
     bool has_sent_snapshot = false;
     bool has_recalled_reference = false;
@@ -61,7 +63,9 @@ class TimeService {
   struct SessionSteps {
     TimePoint start_time;
     ClockStep last_step;
-    ClockStep unexplained;  // The sum of its recent steps, less the detected pauses.
+    ClockStep unexplained;      // The sum of its recent steps, less the detected pauses.
+    Duration uncorroborated{};  // The signed sum of its steps since other sessions last showed a pause too.
+    Duration disputed{};        // As in ClockDetails.
   };
 
   [[nodiscard]] bool has_time_source() const { return source_state_ == TimeSourceState::kPresent; }
@@ -73,6 +77,8 @@ class TimeService {
   void follow_sibling(PeerId sibling);
   void update_session_steps(TimePoint now);
   [[nodiscard]] PauseEvidence collect_pause_evidence(TimePoint now, bool includes_suspected_steps) const;
+  // `evidence` includes the suspected steps.
+  void update_disputed_steps(TimePoint now, const PauseEvidence& evidence);
   // Whether a suspected step has appeared, matched or ended in a session with a gateway.
   bool poll_suspected_steps(TimePoint now);
   void detect_pause(TimePoint now);
@@ -94,6 +100,7 @@ class TimeService {
   Duration deadline_margin_ = kAsymmetryMargin;
   std::map<PeerId, Recipient> recipients_;
   std::map<PeerId, SessionSteps> session_steps_;
+  TimePoint corroboration_time_ = kDistantPast;  // When several sessions last showed a pause.
   std::function<void(ByteSpan)> store_snapshot_;
   TimePoint store_time_ = kDistantPast;
   ReferenceSnapshot stored_snapshot_;

@@ -47,6 +47,18 @@ TEST_F(ReferenceTrackerTest, JumpWithinTheBoundChangesNeitherStateNorSkew) {
   }
 }
 
+TEST_F(ReferenceTrackerTest, StepBeyondACoarseBoundIsCoveredThoughTheReadingsOverlap) {
+  source_bound_ = 12ms;
+  source_error_ = 0ms;
+  run_tracker(10s);
+  source_error_ = 15ms;
+  run_tracker(60s);
+  EXPECT_TRUE(is_true(get_reference()));
+  source_error_ = 0ms;
+  run_tracker(1s);
+  EXPECT_EQ(get_reference().state, ReferenceState::kTracking);
+}
+
 TEST_F(ReferenceTrackerTest, RestoredSkewOutlastsASiblingsReportWithoutOne) {
   run_tracker(10s);
   source_error_.reset();
