@@ -1,0 +1,20 @@
+"""Two sites without a time source connect over a route of 320 ms from a to b and 120 ms back, which then grows to 320.
+
+Expected (promise 1): b gets no frame of a once the route is symmetric, since each is older than the deadline of 300 ms.
+"""
+
+from harness.case import IS_CONTROL, run_case
+from harness.simulation import Simulation, add_event, add_viewer, make_mesh_scenario
+
+
+def check_deadline():
+    scenario = make_mesh_scenario("ab", 14, delay_ms=320)
+    scenario["warmup_s"] = 0
+    add_viewer(scenario, "b", {9: ["a/0"]})
+    add_event(scenario, 0, "set_link", sites=["b", "a"], delay_ms=320 if IS_CONTROL else 120, one_way=True)
+    add_event(scenario, 8, "set_link", sites=["b", "a"], delay_ms=320, one_way=True)
+    late_count = Simulation(scenario).count_violations("integrity.late")
+    return late_count == 0, "no late frame 1 s after the route healed", late_count
+
+
+run_case(check_deadline, expected_failure="intermittent")
