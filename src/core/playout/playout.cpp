@@ -62,6 +62,12 @@ void Playout::set_layer_limits(TimePoint now, std::span<const uint8_t> layer_lim
   is_poll_time_stale_ = true;
 }
 
+void Playout::lower_layer_limit(TimePoint now, StreamId stream, uint8_t layer_limit) {
+  StreamBuffer& buffer = streams_.at(stream).buffer;
+  buffer.set_layer_limit(now, std::min(layer_limit, buffer.get_layer_limit()));
+  is_poll_time_stale_ = true;
+}
+
 void Playout::request_keyframe(TrackId track) {
   const auto entry = streams_.find(track.get_stream());
   if (entry != streams_.end() && entry->second.buffer.is_ranked()) entry->second.buffer.request_keyframe(track.layer);

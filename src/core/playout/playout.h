@@ -30,6 +30,8 @@ class Playout {
   void add_view(TimePoint now, std::vector<StreamId> ranking);
   // One limit from 1 to kMaxLayerCount for each stream of the latest view.
   void set_layer_limits(TimePoint now, std::span<const uint8_t> layer_limits);
+  // For a live stream. The gateway sends no further layer of one that is leaving the view, so its limit cannot rise.
+  void lower_layer_limit(TimePoint now, StreamId stream, uint8_t layer_limit);
   void request_keyframe(TrackId track);
   void acknowledge_view(uint64_t view_id);
   void set_gateway_status(TimePoint now, const StreamStatus& status);

@@ -44,6 +44,7 @@ class StreamBuffer {
   // When the stream was last ranked or delivered.
   [[nodiscard]] TimePoint get_last_use_time() const { return std::max(unrank_time_, delivery_time_); }
   void set_layer_limit(TimePoint now, uint8_t layer_limit);
+  [[nodiscard]] uint8_t get_layer_limit() const { return layer_limit_; }
   void request_keyframe(uint8_t layer) { tracks_.at(layer).request_keyframe(); }
   // An excluded stream is neither awaited nor queued, because it would delay the view by more than it is worth.
   void set_excluded(bool is_excluded) { is_excluded_ = is_excluded; }

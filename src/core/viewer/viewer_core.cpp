@@ -151,6 +151,8 @@ void ViewerCore::Implementation::update_layer_limits() {
     if (std::ranges::count(unsynchronized, source_.get_ranking()[index], &StreamStatus::stream) > 0) limits[index] = 1;
   }
   playout_.set_layer_limits(now_, limits);
+  for (const StreamId stream : playout_.list_live_streams())
+    playout_.lower_layer_limit(now_, stream, source_.get_layer_limit(stream));
   is_request_stale_ |= limits != layer_limits_;
   layer_limits_ = std::move(limits);
 }

@@ -326,6 +326,33 @@ TEST_F(ViewerCoreTest, SendsItsOptionsAndLayerLimitsWithoutANewView) {
   EXPECT_EQ(get_request(kFirst).view_id, 1);
 }
 
+TEST_F(ViewerCoreTest, AppliesALayerLimitToAStreamThatIsLeavingTheView) {
+  uint32_t sequence = 0;
+  const auto count_delivered_layers = [&] {
+    run_for(67ms);
+    const auto bytes = std::make_shared<ByteVector>(encode_frame_envelope({.sequence = ++sequence, .layer_count = 2}));
+    for (const uint8_t layer : {0, 1}) {
+      const FrameInfo info{make_track_id(get_stream("a/0"), layer), sequence, now_ - 20ms,
+                           static_cast<uint32_t>(bytes->size()), true};
+      core_.receive_frame(now_, info, *bytes, bytes);
+    }
+    for (const TimePoint end = now_ + 250ms; now_ < end; now_ += 1ms) {
+      while (const auto event = core_.poll_event(now_)) {
+        if (!event->frames.empty()) return event->frames.front().get_layer_count();
+      }
+    }
+    return size_t{0};
+  };
+  set_ranking({"a/0"});
+  acknowledge_everywhere(1);
+  EXPECT_EQ(count_delivered_layers(), 2);
+  set_ranking({"a/1"});
+  acknowledge_everywhere(2);
+  EXPECT_EQ(count_delivered_layers(), 2);
+  ASSERT_EQ(core_.set_layer_limit(now_, "a/0", 1), std::nullopt);
+  EXPECT_EQ(count_delivered_layers(), 1);
+}
+
 TEST_F(ViewerCoreTest, RejectsAnInvalidLayerLimit) {
   EXPECT_THAT(core_.set_layer_limit(now_, "a", 1), Optional(HasSubstr("SITE/INDEX")));
   EXPECT_THAT(core_.set_layer_limit(now_, "a/0", 5), Optional(HasSubstr("max_layer_count = 5")));
