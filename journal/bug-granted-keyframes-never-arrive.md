@@ -7,7 +7,10 @@
   20 ms, so each key frame was late, while the other frames were in time. The viewer took that for a wait. With a
   last hop of 6 Mbps, key frames of 95 kB did the same.
 - **Fix.** A viewer counts the key frames that began to arrive since the last timely one. From the third, the reason is
-  `unreachable`, with `late_frames` if one was complete.
+  `unreachable`, with `late_frames` if one was complete. A gateway that knows the last hop's rate drops such key frames
+  before their first packet, so it refuses the stream itself, with `last_hop_full` and the predicted delay.
 - **Cost.** None measured. The stream still does not arrive, since the path cannot carry its key frames in time.
-- **Test.** `StatusReporterTest.KeyFramesThatAreAlwaysLateAreReportedAsLateFrames`, and `granted_keyframes_never_arrive`
+- **Open.** In some simulated runs the estimate of a slow last hop never falls, and the cause is then only `no_frames`.
+- **Test.** `KeyframeTest.LastHopThatIsTooSlowForKeyFramesIsNamedUntilItRecovers`,
+  `StatusReporterTest.KeyFramesThatAreAlwaysLateAreReportedAsLateFrames`, and `granted_keyframes_never_arrive`
   in `tests/known_issues`.

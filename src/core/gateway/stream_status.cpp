@@ -21,6 +21,23 @@ std::optional<TrackStatus> find_excess_delay(SiteId source, const SiteLayer& lay
                      RefusalDetail::make_excess_delay(source, viewer.site, publish_delay, layer.route_delay, deadline)};
 }
 
+// The refusal if the fastest route and the transfer of a key frame over the last hop exceed the viewer's deadline. The
+// gateway then drops every key frame, although the track's rate may fit.
+std::optional<TrackStatus> find_slow_last_hop(const SiteLayer& layer, const ViewerConstraints& viewer) {
+  if (layer.descriptor == nullptr || !layer.descriptor->is_inter_coded || viewer.last_hop_capacity <= BitRate())
+    return std::nullopt;
+  const Duration path_delay = layer.descriptor->publish_delay + layer.route_delay;
+  const Duration transfer_time = viewer.last_hop_capacity.get_transfer_time(layer.descriptor->burst_size);
+  const Duration delay = path_delay + transfer_time;
+  const Duration deadline = viewer.deadline.value_or(viewer.space_deadline);
+  // A hop that carries a key frame in a quarter of a period is ample, so the distance is the cause.
+  if (delay <= deadline || path_delay > deadline || transfer_time < layer.descriptor->period / 4) return std::nullopt;
+  return TrackStatus{StreamState::kNoBandwidth,
+                     RefusalDetail::make_slow_transfer(
+                         RefusalDetail::make_last_hop_full(viewer.site, round_rate(viewer.last_hop_capacity)),
+                         std::chrono::ceil<ReportedDelay>(delay), deadline)};
+}
+
 TrackStatus restrict_to_viewer(TrackId track, const SiteLayer& layer, const ViewerConstraints& viewer) {
   const std::optional excess_delay = find_excess_delay(track.site, layer, viewer);
   const bool lacks_bandwidth = layer.status.state == StreamState::kNoBandwidth ||
@@ -33,7 +50,7 @@ TrackStatus restrict_to_viewer(TrackId track, const SiteLayer& layer, const View
     return excess_delay.value_or(TrackStatus{
         StreamState::kUnreachable, RefusalDetail::make_late_frames(track.site, viewer.site, delay, *viewer.deadline)});
   }
-  if (track.layer < viewer.last_hop_limit) return layer.status;
+  if (track.layer < viewer.last_hop_limit) return find_slow_last_hop(layer, viewer).value_or(layer.status);
   return {StreamState::kNoBandwidth,
           RefusalDetail::make_last_hop_full(viewer.site, round_rate(viewer.last_hop_capacity))};
 }

@@ -18,6 +18,11 @@ constexpr Duration kPollInterval = 50ms;
 constexpr Duration kPauseTimeout = 3s;
 constexpr Duration kSiteSilenceTimeout = 500ms;
 
+bool is_near_rate(BitRate rate, BitRate other) {
+  constexpr double kMaxRatio = 1.1;
+  return std::max(rate, other) <= std::min(rate, other) * kMaxRatio;
+}
+
 }  // namespace
 
 ViewerService::ViewerService(GatewayContext& context, const SiteDirectory& directory, const TrackMonitor& monitor,
@@ -145,6 +150,9 @@ void ViewerService::poll_viewer(TimePoint now, PeerId peer, Viewer& viewer, View
   if (get_shorter_deadline(request) ||
       std::ranges::count(viewer.statuses, StreamState::kUnreachable, &StreamStatus::state) > 0)
     changed_viewers_.insert(peer);
+  // Nor does any tell that the last hop has become too slow for key frames, or fast enough.
+  if (!is_near_rate(context_.transport.get_path_status(peer).capacity, viewer.last_hop_capacity))
+    changed_viewers_.insert(peer);
   const bool is_paused = now > context_.transport.get_last_receive_time(peer) + kPauseTimeout;
   if (std::exchange(viewer.is_paused, is_paused) == is_paused) return;
   changed_viewers_.insert(peer);
@@ -193,6 +201,7 @@ void ViewerService::update_viewers(TimePoint now) {
 void ViewerService::update_viewer(TimePoint now, PeerId peer, Viewer& viewer, const ViewRequest& request) {
   VIEWCAST_ASSERT(viewer.last_hop_limits.size() == viewer.streams.size());
   const BitRate capacity = context_.transport.get_path_status(peer).capacity;
+  viewer.last_hop_capacity = capacity;
   ViewStatus view{.view_id = request.view_id};
   for (size_t index = 0; context_.forest && index < viewer.streams.size(); ++index) {
     const StreamId stream = viewer.streams[index];

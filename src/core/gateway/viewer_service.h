@@ -45,6 +45,7 @@ class ViewerService {
     std::vector<StreamId> streams;         // The ranking, then the retained streams.
     std::vector<uint8_t> last_hop_limits;  // For each of `streams`, the first layer that does not fit.
     std::vector<StreamStatus> statuses;    // As last sent.
+    BitRate last_hop_capacity;             // Which `statuses` assume.
     ViewerReport report;
     uint64_t refusal_count = 0;
     bool is_paused = false;

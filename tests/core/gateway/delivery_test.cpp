@@ -32,6 +32,22 @@ TEST(KeyframeTest, StreamRecoversWithin500MillisecondsOfAnOutageBehindARelay) {
   EXPECT_EQ(run.count_missed_frames("v2", "a/0", 5s, 7s), 0);
 }
 
+TEST(KeyframeTest, LastHopThatIsTooSlowForKeyFramesIsNamedUntilItRecovers) {
+  Scenario scenario = scenario::make_mesh_scenario(2, 180);
+  scenario.duration_s = 40;
+  scenario.stream = {.mbps = 4, .keyframe_interval = 30, .keyframe_size_ratio = 5};
+  for (scenario::Site& site : scenario.sites) site.uplink_mbps = site.downlink_mbps = 20;
+  scenario.links.front().settings.mbps = 20;
+  scenario::add_viewer(scenario, 1, {"a/0"}).last_hop = {.mbps = 6, .delay_ms = 1};
+  scenario.events.push_back(
+      {15, std::nullopt, scenario::SetLastHop{0, scenario::make_link_change(&scenario::LinkSettings::mbps, 50)}});
+  SimulatedRun run(scenario);
+  run.simulation.run_until(14s);
+  EXPECT_EQ(run.get_status(1, 0).viewers.at(0).streams.at(0).detail.cause, RefusalCause::kLastHopFull);
+  run.finish_run();
+  EXPECT_EQ(run.count_missed_frames(30s, 39s), 0);
+}
+
 TEST(ViewerServiceTest, DepartedViewerReleasesItsStreams) {
   Scenario scenario = scenario::make_mesh_scenario(2);
   scenario.duration_s = 20;

@@ -44,6 +44,23 @@ TEST_F(StreamStatusTest, FullLastHopIsNamedUnlessTheSiteIsRefusedToo) {
   EXPECT_EQ(get_status().detail.cause, RefusalCause::kSiteDown);
 }
 
+TEST_F(StreamStatusTest, LastHopThatIsTooSlowForKeyFramesIsNamed) {
+  descriptor.is_inter_coded = true;
+  descriptor.burst_size = 125'000;
+  viewer.space_deadline = 300ms;
+  viewer.last_hop_capacity = BitRate::from_mbps(10);
+  layers[0].route_delay = 170ms;
+  EXPECT_EQ(get_status().state, StreamState::kFlowing);
+  layers[0].route_delay = 190ms;
+  EXPECT_EQ(get_status().state, StreamState::kNoBandwidth);
+  EXPECT_EQ(get_status().detail.cause, RefusalCause::kLastHopFull);
+  EXPECT_EQ(get_status().detail.delay, 310ms);
+  descriptor.period = 67ms;
+  viewer.last_hop_capacity = BitRate::from_mbps(100);
+  layers[0].route_delay = 275ms;
+  EXPECT_EQ(get_status().state, StreamState::kFlowing);
+}
+
 TEST_F(StreamStatusTest, PathBeyondTheViewersOwnDeadlineOutweighsAFullUplink) {
   layers[0].status = {StreamState::kNoBandwidth, RefusalDetail::make_uplink_full(kSource, BitRate::from_mbps(80))};
   layers[0].route_delay = 130ms;
