@@ -1,0 +1,37 @@
+"""`space/` was once copied, as to a new computer. After a backup, a viewer is issued and revoked. The backup is
+restored, and the viewer is issued again before the gateways' lists are copied into it.
+
+Expected: the gateway accepts the new credential, which nobody revoked. The control omits the first copy.
+"""
+
+import os
+import shutil
+from pathlib import Path
+
+from harness.bundled_space import format_site, write_bundles
+from harness.case import IS_CONTROL, run_case, run_viewcast
+
+
+def replace_space(source):
+    shutil.rmtree("space")
+    os.rename(source, "space")
+
+
+def check_credential():
+    write_bundles(format_site("nyc", [7400]))
+    if not IS_CONTROL:
+        replace_space(shutil.copytree("space", "copy"))
+    shutil.copytree("space", "backup")
+    run_viewcast("credential", "issue", "space", "viewer", "nyc/critic")
+    run_viewcast("credential", "revoke", "space", "viewer", "nyc/critic")
+    path = Path("bundles/gateways/nyc-gateway-0/gateway.toml")
+    shutil.copy("space/revocations.crl", path.parent)
+    replace_space("backup")
+    credential = Path(run_viewcast("credential", "issue", "space", "viewer", "nyc/critic").stdout.strip()).absolute()
+    # A gateway's check refuses a revoked credential for its browsers.
+    path.write_text(path.read_text().replace("[http]\n", f'[http]\nviewer_credential = "{credential}"\n'))
+    result = run_viewcast("gateway", path, "--check", check=False)
+    return result.returncode == 0, "exit code 0", f"{result.returncode} {result.stderr.strip()}"
+
+
+run_case(check_credential, expected_failure="intermittent")
