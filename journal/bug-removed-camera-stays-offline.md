@@ -4,6 +4,7 @@
 - **Trigger.** A camera that has published is revoked and removed from the space file, and the gateway reloads its
   bundle.
 - **How it showed.** The test expected no camera_offline; got ['camera 1 is not connected'].
-- **Cause,** by reading. `camera_service.cpp` removes only cameras that had a pose.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/removed_camera_stays_offline.py`, an expected failure.
+- **Cause.** `camera_service.cpp` removes only cameras that had a pose.
+- **Fix.** A gateway forgets a disconnected camera without a pose once the credential of its last session is revoked.
+- **Test.** `CameraSessionsTest.ForgetsARevokedCameraThatHasNoPose`, and
+  `tests/known_issues/cases/removed_camera_stays_offline.py`.

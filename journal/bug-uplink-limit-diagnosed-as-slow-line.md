@@ -6,6 +6,8 @@
 - **How it showed.** The test expected no advice to buy a line; got status: ["Stop other uploads there, lower the
   cameras' rates, or buy a faster uplink."]; plan: ['upgrade nyc from 1.981/200 to 101.98/300 Mbps up/down: +28
   points'].
-- **Cause,** by reading. The status lacks the limit (`refusal_diagnosis.cpp`, `status_reader.cpp`).
-- **Fix.** Partial: the status's remedy names `uplink_limit_mbps` first. `plan` still recommends a line.
-- **Test.** `tests/known_issues/cases/uplink_limit_diagnosed_as_slow_line.py`, an expected failure.
+- **Cause.** The status lacks the limit (`refusal_diagnosis.cpp`, `status_reader.cpp`).
+- **Fix.** The status has the limit. While it sets the capacity, the remedy and `plan`'s option are to raise it. An
+  upgrade that would exceed a limit names it.
+- **Test.** `tests/known_issues/cases/uplink_limit_diagnosed_as_slow_line.py`, and
+  `Upgrades.NameAnUplinkLimitThatTheyNeedRaised`.

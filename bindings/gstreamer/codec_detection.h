@@ -16,7 +16,8 @@ inline const char* detect_media_type(std::span<const uint8_t> keyframe) {
     // H.265 begins with a VPS, an SPS, a delimiter or an SEI unit, of layer 0 and temporal id 0. Those bytes begin no
     // key frame of H.264.
     constexpr std::array<uint8_t, 4> kH265Headers{32 << 1, 33 << 1, 35 << 1, 39 << 1};
-    const bool is_h265 = std::ranges::count(kH265Headers, keyframe[zero_count + 1]) > 0 && keyframe[zero_count + 2] == 1;
+    const bool is_h265 =
+        std::ranges::count(kH265Headers, keyframe[zero_count + 1]) > 0 && keyframe[zero_count + 2] == 1;
     return is_h265 ? "video/x-h265" : "video/x-h264";
   }
   // The frame marker, and the sync code. Profile 3 has one more bit before that code.

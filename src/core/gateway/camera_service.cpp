@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "core/gateway/access_control.h"
+#include "core/session/session_table.h"
 #include "core/wire/time_reference.h"
 
 namespace viewcast {
@@ -49,7 +50,9 @@ void CameraService::update_layout() {
 }
 
 void CameraService::add_camera(TimePoint now, PeerId peer) {
-  cameras_[get_camera_index(peer)].sessions.try_emplace(peer);
+  Camera& camera = cameras_[get_camera_index(peer)];
+  camera.sessions.try_emplace(peer);
+  camera.credential = context_.transport.get_session_table().get_credential(peer);
   report_camera(now, get_camera_index(peer));
 }
 
@@ -78,6 +81,16 @@ void CameraService::advance(TimePoint now) {
   if (!renewal_timer_.poll_expiry(now)) return;
   read_time_ = std::min(now, std::min(read_time_, now) + (2 * kRenewalInterval));
   report_cameras(now);
+  remove_revoked_cameras();
+}
+
+void CameraService::remove_revoked_cameras() {
+  const SecurityProvider& security = context_.transport.get_session_table().get_security();
+  std::erase_if(cameras_, [&](const auto& entry) {
+    const auto& [camera_index, camera] = entry;
+    return camera.sessions.empty() && camera.credential && security.is_revoked(*camera.credential) &&
+           std::ranges::count(context_.config.layout.cameras, camera_index, &CameraLayout::camera_index) == 0;
+  });
 }
 
 void CameraService::report_camera(TimePoint now, uint16_t camera_index) {

@@ -12,6 +12,7 @@
 
 #include "core/gateway/gateway_context.h"
 #include "core/gateway/gateway_status.h"
+#include "core/session/security_provider.h"
 #include "core/wire/camera_messages.h"
 #include "core/wire/grid_messages.h"
 #include "core/wire/keyframe_request.h"
@@ -50,7 +51,8 @@ class CameraService {
  private:
   using Session = std::pair<const PeerId, CameraState>;
   struct Camera {
-    bool is_in_layout = false;  // Of the present configuration, or of an earlier one.
+    bool is_in_layout = false;                 // Of the present configuration, or of an earlier one.
+    std::optional<PeerCredential> credential;  // Of the newest session.
     // A restarted camera has a second session until its first one times out.
     std::map<PeerId, CameraState> sessions;
     // CameraState::start_time of the last frame's publisher, which identifies it across its sessions.
@@ -62,6 +64,8 @@ class CameraService {
     CameraStatus status;
   };
 
+  // A camera without a pose is expected until its credential is revoked.
+  void remove_revoked_cameras();
   [[nodiscard]] uint16_t get_camera_index(PeerId peer) const;
   [[nodiscard]] bool is_heard(PeerId peer) const;
   [[nodiscard]] bool is_publishing(const Session& session) const;

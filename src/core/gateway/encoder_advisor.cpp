@@ -19,6 +19,9 @@ constexpr double kTypicalWireOverhead = 1.05;
 constexpr double kMaxRelayedShare = 0.5;
 // A smaller change is within an encoder's own error.
 constexpr double kMinRelativeChange = 0.1;
+// The rate of an encoder that keeps to its advice, relative to target_rate. max_frame_size may hold it lower.
+constexpr double kMinFollowingRatio = 0.5;
+constexpr double kMaxFollowingRatio = 1.25;
 
 bool is_significant_change(double value, double previous) {
   return std::abs(value - previous) > kMinRelativeChange * previous;
@@ -65,6 +68,16 @@ void EncoderAdvisor::advance(TimePoint now) {
   for (auto& [camera_index, advice] : camera_advice) cameras_.set_advice(now, camera_index, std::move(advice));
 }
 
+BitRate EncoderAdvisor::get_unadvised_rate(TrackId id) const {
+  const auto entry = tracks_.find(id);
+  if (entry == tracks_.end()) return {};
+  const Track& track = entry->second;
+  const BitRate target_rate = track.advice.target_rate;
+  const bool is_following =
+      track.previous_rate > target_rate * kMinFollowingRatio && track.previous_rate < target_rate * kMaxFollowingRatio;
+  return is_following && track.highest_rate > target_rate * kMaxFollowingRatio ? track.highest_rate : BitRate();
+}
+
 // Returns the requested edges. A site withdraws its requests for the layers above a refused one. Those still count,
 // since their encoders would otherwise return to the rates that did not fit.
 std::vector<ChildEdge> EncoderAdvisor::update_requests(TimePoint now, TrackId id) {
@@ -92,6 +105,7 @@ AdvisedTrack EncoderAdvisor::describe_track(TimePoint now, TrackId id, const Tra
   const BitRate rate = std::min(std::exchange(state.previous_rate, descriptor.rate), descriptor.rate);
   const double decay = std::exp(-to_seconds(context_.frame_period) / to_seconds(kPeakRateTimeConstant));
   state.peak_rate = std::max(state.peak_rate * decay, rate);
+  state.highest_rate = std::max(state.highest_rate, rate);
 
   AdvisedTrack track{.period = descriptor.period,
                      .peak_rate = std::max(state.peak_rate, descriptor.rate),

@@ -19,6 +19,8 @@ class EncoderAdvisor {
 
   // Call it after the Forest advances.
   void advance(TimePoint now);
+  // The highest rate that the track has had, if it now keeps to a lower advice. Otherwise 0.
+  [[nodiscard]] BitRate get_unadvised_rate(TrackId id) const;
 
  private:
   struct SiteRequest {
@@ -30,6 +32,7 @@ class EncoderAdvisor {
     TimePoint request_time;  // When the track was last requested, or first described.
     BitRate previous_rate;
     BitRate peak_rate;
+    BitRate highest_rate;  // peak_rate without its decay.
     LayerAdvice advice;
     std::map<SiteId, SiteRequest> requests;
   };

@@ -95,7 +95,8 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
                        .time = parts.time.get_status(),
                        .uplink_condition = context.transport.get_uplink_condition(),
                        .downlink_condition = context.transport.get_downlink_condition(),
-                       .address_problems = context.config.address_problems};
+                       .address_problems = context.config.address_problems,
+                       .uplink_limit = context.config.uplink_limit.value_or(BitRate())};
   add_absent_sites(status, context.config, parts.membership.get_directory());
   add_air_state(status, parts.air_switch);
   status.remote_silence = parts.status_exchange.get_remote_silence(now);
@@ -104,8 +105,11 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
   for (CameraStatus& camera : status.cameras) {
     camera.is_slow = camera.is_connected && is_slow_camera(camera.publish_delay, status);
     if (!camera.is_publishing) continue;
-    for (const TrackDescriptor& layer : context.forest->get_layers({context.site, camera.camera_index})) {
+    TrackId track{context.site, camera.camera_index};
+    for (const TrackDescriptor& layer : context.forest->get_layers(track.get_stream())) {
       camera.rate += camera.layers.emplace_back(layer).rate;
+      camera.unadvised_rates.push_back(parts.advisor.get_unadvised_rate(track));
+      ++track.layer;
     }
   }
   return status;

@@ -15,6 +15,7 @@
 #include "core/wire/camera_messages.h"
 #include "core/wire/client_messages.h"
 #include "core/wire/data_messages.h"
+#include "core/wire/grid_messages.h"
 #include "core/wire/line_condition.h"
 #include "core/wire/view_messages.h"
 
@@ -76,11 +77,15 @@ struct ViewerStatus {
   float lost_share = 0;                  // Metered: the share of the granted quality that the viewer did not deliver.
   bool is_outside = false;               // It connects from outside the studio.
   std::vector<DataTrackId> data_tracks;  // Its subscriptions.
+  SyncScope sync_scope = SyncScope::kSpace;
+  Duration deadline{};  // Its own; 0 for the space's.
+  bool needs_whole_frames = false;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.viewer_name, self.address, self.view_id, self.streams, self.quality, self.latency,
                     self.capacity, self.refusal_count, self.is_paused, self.unsynchronized_streams, self.layer_limits,
-                    self.lost_share, self.is_outside, self.data_tracks);
+                    self.lost_share, self.is_outside, self.data_tracks, self.sync_scope, self.deadline,
+                    self.needs_whole_frames);
   }
 };
 
@@ -101,12 +106,14 @@ struct CameraStatus {
   Duration outage_duration{};       // Metered: the total time without frames since the first one.
   std::vector<LayerAdvice> advice;  // From layer 0.
   uint64_t on_air_count = 0;        // As in GatewayStatus.
+  // From layer 0: the rate that the layer had before it followed its advice. 0 if the advice does not limit it.
+  std::vector<BitRate> unadvised_rates;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.camera_index, self.is_connected, self.is_publishing, self.rate, self.grid_offset,
                     self.publish_delay, self.is_off_grid, self.frame_count, self.keyframe_request_count, self.layers,
                     self.is_slow, self.sensor_period_s, self.is_off_air, self.outage_duration, self.advice,
-                    self.on_air_count);
+                    self.on_air_count, self.unadvised_rates);
   }
 };
 
@@ -175,6 +182,7 @@ struct GatewayStatus {
   std::vector<std::string> lost_viewer_names;    // Metered: their sessions timed out, and they have not returned.
   HostLoad host_load;                            // Metered.
   uint64_t on_air_count = 0;  // How often the whole site has returned to the air since this gateway started.
+  BitRate uplink_limit;       // As in GatewayConfig; 0 without one.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.site_name, self.gateway_index, self.is_active, self.is_stopping, self.term,
@@ -183,8 +191,14 @@ struct GatewayStatus {
                     self.cameras, self.drops, self.dial_failures, self.version_mismatches, self.time,
                     self.uplink_condition, self.downlink_condition, self.address_problems, self.departed_site_names,
                     self.unknown_site_names, self.report_age, self.is_off_air, self.remote_silence, self.is_isolated,
-                    self.isolation_duration, self.lost_viewer_names, self.host_load, self.on_air_count);
+                    self.isolation_duration, self.lost_viewer_names, self.host_load, self.on_air_count,
+                    self.uplink_limit);
   }
 };
+
+// Whether the operator's limit, and not the line, sets the capacity. The estimate of a full line dips by a tenth.
+inline bool is_at_uplink_limit(BitRate capacity, BitRate limit) {
+  return limit > BitRate() && capacity >= limit * 0.9;
+}
 
 }  // namespace viewcast

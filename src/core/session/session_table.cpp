@@ -298,6 +298,10 @@ const SocketAddress& SessionTable::get_address(PeerId peer) const {
   return implementation_->get_session(peer).address;
 }
 
+const PeerCredential& SessionTable::get_credential(PeerId peer) const {
+  return implementation_->get_session(peer).credential;
+}
+
 NegotiatedProtocol SessionTable::get_protocol(PeerId peer) const {
   return *negotiate_protocol(implementation_->context.config.protocol,
                              implementation_->get_session(peer).remote.protocol);

@@ -99,6 +99,7 @@ class SessionTable final : public Endpoint {
   [[nodiscard]] uint64_t get_next_packet_number(PeerId peer) const;
   // The source of the authenticated packet with the highest number.
   [[nodiscard]] const SocketAddress& get_address(PeerId peer) const;
+  [[nodiscard]] const PeerCredential& get_credential(PeerId peer) const;
   [[nodiscard]] NegotiatedProtocol get_protocol(PeerId peer) const;
 
   // Of the last 10 s, whichever side dialed.

@@ -109,6 +109,11 @@ void CoverageRanker::set_current_ranking(std::span<const StreamId> ranking) {
   current_ranking_.assign(ranking.begin(), ranking.end());
 }
 
+bool CoverageRanker::set_offline_streams(std::span<const StreamId> streams) {
+  offline_streams_ = {streams.begin(), streams.end()};
+  return true;
+}
+
 std::vector<CoverageRanker::VisibleSite> CoverageRanker::weigh_visible_sites(const Viewpoint& viewpoint) const {
   const Vector position = Vector::from_array(viewpoint.position);
   const Vector direction = Quaternion::from_array(viewpoint.orientation).rotate_vector(geometry::kForward);
@@ -138,8 +143,11 @@ std::vector<CoverageRanker::VisibleSite> CoverageRanker::weigh_visible_sites(con
 
 std::vector<CoverageRanker::Candidate> CoverageRanker::list_candidates(std::vector<VisibleSite>& visible_sites) const {
   std::vector<Candidate> candidates;
+  const auto is_offline = [this](const Camera& camera) { return offline_streams_.contains(camera.stream); };
   for (VisibleSite& visible_site : visible_sites) {
+    const bool is_site_offline = std::ranges::all_of(visible_site.site->cameras, is_offline);
     for (const Camera& camera : visible_site.site->cameras) {
+      if (!is_site_offline && is_offline(camera)) continue;
       Candidate candidate{.camera = &camera, .visible_site = &visible_site};
       const auto current = std::ranges::find(current_ranking_, camera.stream);
       if (current != current_ranking_.end()) candidate.current_rank = current - current_ranking_.begin();

@@ -10,6 +10,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "core/view/body_model.h"
 #include "core/view/ranker.h"
@@ -26,6 +27,8 @@ class CoverageRanker final : public Ranker {
   void set_layout(const SpaceLayout& layout) override;
   void update_site(const SiteLayout& site) override;
   void set_current_ranking(std::span<const StreamId> ranking) override;
+  // A site whose cameras are all offline is ranked as usual, so that the viewer is told why it is missing.
+  bool set_offline_streams(std::span<const StreamId> streams) override;
   std::vector<StreamId> rank_streams(const Viewpoint& viewpoint) override;
 
  private:
@@ -60,6 +63,7 @@ class CoverageRanker final : public Ranker {
 
   std::vector<Site> sites_;
   std::vector<StreamId> current_ranking_;
+  std::set<StreamId> offline_streams_;
 };
 
 }  // namespace viewcast

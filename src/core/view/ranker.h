@@ -34,6 +34,8 @@ class Ranker {
   virtual void update_site(const SiteLayout& site) = 0;
   // The ranking that the viewer has requested. A ranker may prefer its streams, since each change costs a join.
   virtual void set_current_ranking(std::span<const StreamId> /*ranking*/) {}
+  // Streams whose cameras send nothing. Returns whether the ranker avoids them.
+  virtual bool set_offline_streams(std::span<const StreamId> /*streams*/) { return false; }
   // At most viewpoint.max_stream_count distinct streams, best first.
   virtual std::vector<StreamId> rank_streams(const Viewpoint& viewpoint) = 0;
 };

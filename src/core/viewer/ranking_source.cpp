@@ -95,6 +95,9 @@ std::optional<std::string> RankingSource::set_stream_names(std::span<const std::
   ranker_->set_current_ranking(ranking_);
   predicted_.clear();
   viewpoint_.reset();
+  offline_streams_ = {};
+  avoided_streams_.clear();
+  ranker_->set_offline_streams({});
   return std::nullopt;
 }
 
@@ -140,6 +143,17 @@ void RankingSource::set_live_dancers(TimePoint now, const SpaceDancers& dancers)
   }
   for (const SiteLayout* site : apply_live_dancers()) ranker_->update_site(*site);
   rank_viewpoint(now);
+}
+
+bool RankingSource::record_statuses(TimePoint now, std::span<const StreamStatus> statuses) {
+  if (!viewpoint_ || !offline_streams_.record_statuses(now, statuses)) return false;
+  std::vector<StreamId> streams = offline_streams_.list_streams();
+  if (!ranker_->set_offline_streams(streams)) return false;
+  // Hysteresis would let the substitute of a stream that has returned keep its rank.
+  if (!std::ranges::includes(streams, avoided_streams_)) ranker_->set_current_ranking({});
+  avoided_streams_ = std::move(streams);
+  rank_viewpoint(now);
+  return true;
 }
 
 std::vector<const SiteLayout*> RankingSource::apply_live_dancers() {

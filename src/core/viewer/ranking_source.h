@@ -9,6 +9,7 @@
 
 #include "core/view/layer_limiter.h"
 #include "core/view/stream_predictor.h"
+#include "core/viewer/offline_streams.h"
 #include "core/wire/dancer_messages.h"
 #include "core/wire/view_messages.h"
 
@@ -32,6 +33,8 @@ class RankingSource {
   std::optional<std::string> set_layer_limit(std::string_view stream_name, size_t max_layer_count);
   // Overrides the dancers of this layout and of later ones. Ignores a site with too many.
   void set_live_dancers(TimePoint now, const SpaceDancers& dancers);
+  // Lets a viewpoint's ranking avoid offline streams. Returns whether get_avoided_streams has changed.
+  bool record_statuses(TimePoint now, std::span<const StreamStatus> statuses);
   // Ignores an invalid name.
   void record_site_name(std::string_view name);
 
@@ -40,6 +43,8 @@ class RankingSource {
   [[nodiscard]] std::vector<PredictedStream> get_expected_weights() const {
     return viewpoint_ ? predictor_.get_expected_weights() : std::vector<PredictedStream>();
   }
+  // The viewer must keep asking for their status.
+  [[nodiscard]] const std::vector<StreamId>& get_avoided_streams() const { return avoided_streams_; }
   [[nodiscard]] bool has_live_dancers() const { return !live_dancers_.empty(); }
   [[nodiscard]] const SpaceLayout& get_layout() const { return layout_; }
   [[nodiscard]] std::string get_stream_name(StreamId stream) const;
@@ -67,6 +72,8 @@ class RankingSource {
   std::optional<Viewpoint> viewpoint_;
   std::vector<StreamId> ranking_;
   std::vector<PredictedStream> predicted_;
+  OfflineStreams offline_streams_;
+  std::vector<StreamId> avoided_streams_;
   std::map<StreamId, uint8_t> layer_limits_;
   LayerLimiter layer_limiter_;
   std::map<SiteId, SiteName> site_names_;

@@ -172,6 +172,7 @@ void ViewerCore::Implementation::follow_active_gateway() {
     apply_stream_states(active == nullptr ? nullptr : &statuses_[peer]);
   }
   if (active == nullptr) return;
+  if (source_.record_statuses(now_, statuses_[peer].streams)) update_view();
   if (const auto& timing = active->timing)
     playout_.set_timing(timing->deadline, get_frame_period(*timing), timing->sync_scope);
   if (std::exchange(dancer_gateway_, peer) != peer && (dancers_.contains(peer) || source_.has_live_dancers())) {
@@ -231,6 +232,11 @@ void ViewerCore::Implementation::send_view_request() {
   for (const StreamId stream : playout_.get_views().get_effective_ranking()) {
     if (std::ranges::find(latest.ranking, stream) == latest.ranking.end()) request.retained.push_back(stream);
   }
+  for (const StreamId stream : source_.get_avoided_streams()) {
+    const bool is_listed =
+        std::ranges::count(latest.ranking, stream) + std::ranges::count(request.retained, stream) > 0;
+    if (!is_listed && request.retained.size() < kMaxRankingLength) request.retained.push_back(stream);
+  }
   broadcast_state(Topic::kViewRequest, encode_message(request));
 }
 
@@ -265,7 +271,8 @@ void ViewerCore::Implementation::request_keyframes(PeerId gateway) {
 void ViewerCore::Implementation::send_report(PeerId gateway) {
   const PlayoutStatistics& statistics = playout_.get_statistics();
   const auto instant_count = static_cast<int64_t>(statistics.instant_count - reported_statistics_.instant_count);
-  ViewerReport report{.unsynchronized_streams = playout_.list_unsynchronized_streams()};
+  ViewerReport report{.unsynchronized_streams = playout_.list_unsynchronized_streams(),
+                      .sync_scope = get_options().sync_scope};
   if (instant_count > 0) {
     const double tick_count = to_seconds(now_ - report_time_) / to_seconds(playout_.get_settings().tick_period);
     const double quality_sum = statistics.delivered_quality_sum - reported_statistics_.delivered_quality_sum;

@@ -6,6 +6,7 @@
 
 #include "core/base/identifiers.h"
 #include "core/base/units.h"
+#include "core/wire/grid_messages.h"
 #include "core/wire/refusal_detail.h"
 #include "core/wire/stream_state.h"
 #include "core/wire/track_descriptor.h"
@@ -80,8 +81,11 @@ struct ViewerReport {
   float quality = 0;
   Duration latency{};
   std::vector<StreamStatus> unsynchronized_streams;  // Those that the viewer refuses for that reason.
+  std::optional<SyncScope> sync_scope;               // Empty for the space's.
 
-  static auto tie_fields(auto& self) { return std::tie(self.quality, self.latency, self.unsynchronized_streams); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.quality, self.latency, self.unsynchronized_streams, self.sync_scope);
+  }
 };
 
 }  // namespace viewcast

@@ -91,6 +91,17 @@ class RefusalDiagnosis {
     std::map<const ViewerStatus*, float> lost_shares;
   };
 
+  [[nodiscard]] const char* get_uplink_remedy(SiteId site) const {
+    const bool is_limited = std::ranges::any_of(gateways_, [site](const GatewayStatus* gateway) {
+      return make_site_id(gateway->site_name) == site &&
+             is_at_uplink_limit(gateway->uplink_capacity, gateway->uplink_limit);
+    });
+    // A site that has not reported, or runs release 0.3.0, may have a limit too.
+    return is_limited ? "Raise the site's uplink_limit_mbps, or lower the cameras' rates."
+                      : "Raise the site's uplink_limit_mbps if it has one. Otherwise stop other uploads there, "
+                        "lower the cameras' rates, or buy a faster uplink.";
+  }
+
   void add_refusal(const ViewerRefusal& refusal, Severity severity) {
     if (is_intended_refusal(refusal.detail.cause)) return;
     // A gateway that has missed three heartbeats of every site is being cut off, which is a problem of its own.
@@ -126,9 +137,7 @@ class RefusalDiagnosis {
     const std::string camera = fmt::format("camera {}", refusal.track.camera_index);
     switch (detail.cause) {
       case RefusalCause::kUplinkFull:
-        return make_problem("uplink_full", "uplink",
-                            "Raise the site's uplink_limit_mbps if it has one. Otherwise stop other uploads there, "
-                            "lower the cameras' rates, or buy a faster uplink.");
+        return make_problem("uplink_full", "uplink", get_uplink_remedy(detail.site));
       case RefusalCause::kDownlinkFull:
         return make_problem("downlink_full", "downlink",
                             "Stop other downloads there, view fewer streams, or buy a faster downlink.");

@@ -26,6 +26,10 @@ double round_to_thousandths(double value) {
   return std::round(value * 1e3) / 1e3;
 }
 
+Json convert_optional_rate(BitRate rate) {
+  return rate > BitRate() ? Json(round_to_thousandths(rate.to_mbps())) : Json();
+}
+
 template <typename Range, typename Convert>
 Json convert_elements(const Range& elements, Convert convert) {
   Json array = Json::array();
@@ -168,6 +172,7 @@ class StatusConverter {
             {"deadline_ms", to_milliseconds(gateway.deadline)},
             {"frames_per_second", round_to_thousandths(gateway.frames_per_second)},
             {"uplink_mbps", round_to_thousandths(gateway.uplink_capacity.to_mbps())},
+            {"uplink_limit_mbps", convert_optional_rate(gateway.uplink_limit)},
             {"downlink_mbps", round_to_thousandths(gateway.downlink_capacity.to_mbps())},
             {"uplink_use_mbps", round_to_thousandths(usage.get_uplink_rate().to_mbps())},
             {"downlink_use_mbps", round_to_thousandths(usage.get_downlink_rate().to_mbps())},
@@ -230,6 +235,7 @@ class StatusConverter {
          convert_elements(status.layers, [](const LayerStatus& layer) { return get_track_state_name(layer.state); })},
         {"is_refused", refusal != nullptr}};
     const auto layers = get_requested_layers(viewer, index);
+    if (layers.size() < status.layers.size()) entry["layer_limit"] = layers.size();
     const auto missing_layer =
         std::ranges::find_if(layers, [](const LayerStatus& layer) { return layer.state != StreamState::kFlowing; });
     if (refusal != nullptr) {
@@ -254,10 +260,16 @@ class StatusConverter {
             {"use_mbps", round_to_thousandths(usage.get_last_hop_rate(viewer).to_mbps())},
             {"refusal_count", viewer.refusal_count},
             {"is_paused", viewer.is_paused},
+            {"sync_scope", viewer.sync_scope == SyncScope::kSite ? "site" : "space"},
+            {"deadline_ms", viewer.deadline > 0us ? Json(to_milliseconds(viewer.deadline)) : Json()},
+            {"accepts_partial_frames", !viewer.needs_whole_frames},
             {"ranking", std::move(ranking)}};
   }
 
   static Json convert_camera(const GatewayStatus& gateway, const CameraStatus& camera) {
+    Json layers = convert_elements(camera.layers, convert_descriptor);
+    for (size_t index = 0; index < std::min(layers.size(), camera.unadvised_rates.size()); ++index)
+      layers[index]["unadvised_rate_mbps"] = convert_optional_rate(camera.unadvised_rates[index]);
     return {
         {"index", camera.camera_index},
         {"is_connected", camera.is_connected},
@@ -272,7 +284,7 @@ class StatusConverter {
         {"keyframe_request_count", camera.keyframe_request_count},
         {"is_slow", camera.is_slow},
         {"sensor_fps", camera.sensor_period_s > 0 ? Json(round_to_thousandths(1.0 / camera.sensor_period_s)) : Json()},
-        {"layers", convert_elements(camera.layers, convert_descriptor)}};
+        {"layers", std::move(layers)}};
   }
 
   static Json convert_descriptor(const TrackDescriptor& descriptor) {

@@ -26,7 +26,7 @@ struct PlanArguments {
   bool prints_json = false;
 };
 
-scenario::Scenario record_scenario(const StatusQuery& query, double duration_s) {
+scenario::Scenario record_scenario(const StatusQuery& query, double duration_s, planner::UpgradeOptions& upgrades) {
   const auto fetch_status = [&query](const std::string& url) {
     StatusQuery gateway_query = query;
     gateway_query.url = url;
@@ -43,6 +43,9 @@ scenario::Scenario record_scenario(const StatusQuery& query, double duration_s) 
   const planner::SpaceRecording recording =
       planner::record_space({fetch_status, get_time_s}, query.url, duration_s, warnings);
   scenario::Scenario scenario = convert_to_scenario(recording, warnings);
+  for (const auto& [name, site] : recording.sites) {
+    if (site.uplink_limit_mbps) upgrades.uplink_limits_mbps[name] = *site.uplink_limit_mbps;
+  }
   for (const std::string& warning : warnings) fmt::print(stderr, "viewcast: {}\n", warning);
   return scenario;
 }
@@ -54,8 +57,8 @@ void print_progress(size_t finished_count, size_t run_count) {
 void run_plan(PlanArguments arguments) {
   arguments.query.url = arguments.source;
   const bool is_url = arguments.source.find("://") != std::string::npos;
-  scenario::Scenario scenario =
-      is_url ? record_scenario(arguments.query, arguments.record_s) : scenario::load_scenario(arguments.source);
+  scenario::Scenario scenario = is_url ? record_scenario(arguments.query, arguments.record_s, arguments.upgrades)
+                                       : scenario::load_scenario(arguments.source);
   if (!arguments.scenario_output_file.empty())
     write_text_file(arguments.scenario_output_file, format_scenario(scenario));
   apply_overrides(arguments.overrides, scenario);

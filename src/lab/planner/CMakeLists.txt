@@ -2,6 +2,6 @@ find_package(Boost 1.74 REQUIRED)
 find_package(nlohmann_json REQUIRED)
 
 viewcast_add_module(planner
-  DEPENDS viewcast_base viewcast_checker viewcast_files viewcast_scenario viewcast_simulator Boost::headers
-          nlohmann_json::nlohmann_json
+  DEPENDS viewcast_base viewcast_checker viewcast_files viewcast_gateway viewcast_scenario viewcast_simulator
+          Boost::headers nlohmann_json::nlohmann_json
   TEST_DEPENDS viewcast_monitoring)

@@ -80,16 +80,20 @@ void add_link_direction(std::array<size_t, 2> site_indexes, const LinkSamples& s
 
 scenario::Viewer make_viewer(const ViewerSamples& samples, const std::set<std::string>& published_streams,
                              std::set<std::string>& omissions) {
-  scenario::Viewer viewer{.rankings = samples.rankings};
+  scenario::Viewer viewer{.rankings = samples.rankings,
+                          .deadline_ms = samples.deadline_ms,
+                          .sync_scope = samples.sync_scope,
+                          .accepts_partial_frames = samples.accepts_partial_frames};
   for (scenario::RankingEntry& entry : viewer.rankings) {
     if (entry.time_s > 0) entry.time_s += kWarmupS;
     std::erase_if(entry.streams, [&](const std::string& stream) {
       if (published_streams.contains(stream)) return false;
+      entry.layer_limits.erase(stream);
       omissions.insert(fmt::format("stream {:?} is left out, because no gateway reported it as publishing", stream));
       return true;
     });
   }
-  const auto repetitions = std::ranges::unique(viewer.rankings, {}, &scenario::RankingEntry::streams);
+  const auto repetitions = std::ranges::unique(viewer.rankings, is_same_view);
   viewer.rankings.erase(repetitions.begin(), repetitions.end());
   if (viewer.rankings.front().streams.empty()) viewer.rankings.erase(viewer.rankings.begin());
   if (!samples.full_last_hop_mbps.empty()) viewer.last_hop = {.mbps = compute_median(samples.full_last_hop_mbps)};
@@ -119,7 +123,12 @@ scenario::Scenario convert_to_scenario(const SpaceRecording& recording, std::vec
       scenario::Viewer viewer = make_viewer(samples, published_streams, omissions);
       viewer.name = fmt::format("viewer-{}", scenario.viewers.size());
       viewer.site_index = site_index;
+      if (viewer.deadline_ms > recording.deadline_ms) viewer.deadline_ms.reset();
       if (!viewer.rankings.empty()) scenario.viewers.push_back(std::move(viewer));
+    }
+    if (site.has_advised_rates) {
+      warnings.push_back(fmt::format(
+          "cameras of site {:?} follow their advice, and are simulated at the highest rates that they have had", name));
     }
     ++site_index;
   }

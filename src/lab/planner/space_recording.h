@@ -13,6 +13,10 @@
 
 namespace viewcast::planner {
 
+inline bool is_same_view(const scenario::RankingEntry& first, const scenario::RankingEntry& second) {
+  return first.streams == second.streams && first.layer_limits == second.layer_limits;
+}
+
 struct LinkSamples {
   std::vector<double> capacities_mbps;
   std::vector<double> delays_ms;
@@ -22,11 +26,16 @@ struct LinkSamples {
 struct ViewerSamples {
   std::vector<scenario::RankingEntry> rankings;  // One entry per change.
   std::vector<double> full_last_hop_mbps;        // The last hop's capacity, while it was the cause of a refusal.
+  scenario::SyncScope sync_scope = scenario::SyncScope::kSpace;
+  std::optional<double> deadline_ms;
+  bool accepts_partial_frames = true;
 };
 
 struct SiteSamples {
   std::vector<double> uplinks_mbps;
   std::vector<double> downlinks_mbps;
+  std::optional<double> uplink_limit_mbps;
+  bool has_advised_rates = false;  // A camera's rates are those from before it followed its advice.
   std::map<int, std::vector<double>> camera_rates_mbps;  // By camera index, while it published.
   std::map<int, std::vector<double>> publish_delays_ms;  // By camera index, while it published.
   std::vector<double> reference_errors_ms;               // While the time reference was tracking.

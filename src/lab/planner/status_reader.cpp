@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "core/base/identifiers.h"
 #include "lab/planner/space_recording.h"
 #include "lab/scenario/file_format.h"
 #include "platform/files/json_field.h"
@@ -24,6 +25,18 @@ double get_measurement(const JsonField& object, std::string_view key) {
   return object.get_member(key).get_number(kMeasurementRange);
 }
 
+// Older releases omit the key, and newer ones give null for an unknown value.
+std::optional<double> find_measurement(const JsonField& object, std::string_view key) {
+  const auto field = object.find_member(key);
+  return field && !field->get_value().is_null() ? std::optional(field->get_number(kMeasurementRange)) : std::nullopt;
+}
+
+// What the layer would add to its rate if its advice allowed that.
+double get_withheld_mbps(const JsonField& layer) {
+  return std::max(0.0,
+                  find_measurement(layer, "unadvised_rate_mbps").value_or(0) - get_measurement(layer, "rate_mbps"));
+}
+
 std::vector<scenario::LayerSettings> read_layers(const JsonField& camera, double fps) {
   std::vector<scenario::LayerSettings> layers;
   double utility = 0;
@@ -36,6 +49,7 @@ std::vector<scenario::LayerSettings> read_layers(const JsonField& camera, double
       layer.keyframe_size_ratio =
           std::clamp(get_measurement(object, "burst_bytes") / (layer.mbps * 1e6 / 8 / fps), 1.0, 100.0);
     }
+    layer.mbps += get_withheld_mbps(object);
     layers.push_back(layer);
   }
   for (scenario::LayerSettings& layer : layers) layer.utility /= utility;
@@ -47,7 +61,10 @@ void read_cameras(const JsonField& gateway, SiteSamples& site, SpaceRecording& r
     const double mbps = get_measurement(camera, "rate_mbps");
     if (camera.find_boolean("is_publishing") != true || mbps == 0) continue;
     const int index = camera.get_member("index").get_integer(kCameraIndexRange);
-    site.camera_rates_mbps[index].push_back(mbps);
+    double withheld_mbps = 0;
+    for (const JsonField& layer : get_list(camera, "layers")) withheld_mbps += get_withheld_mbps(layer);
+    site.has_advised_rates |= withheld_mbps > 0;
+    site.camera_rates_mbps[index].push_back(mbps + withheld_mbps);
     const double delay_ms = camera.get_member("publish_delay_ms").get_number({-1e12, 1e12});
     site.publish_delays_ms[index].push_back(std::max(delay_ms, 0.0));
     std::vector<scenario::LayerSettings> layers = read_layers(camera, recording.fps);
@@ -67,13 +84,19 @@ void read_links(const JsonField& gateway, SiteSamples& site) {
 }
 
 void read_viewers(const JsonField& gateway, double time_s, SiteSamples& site) {
-  std::map<std::string, std::vector<std::string>> rankings;
+  std::map<std::string, scenario::RankingEntry> rankings;
   for (const JsonField& viewer : get_list(gateway, "viewers")) {
     const std::string key = viewer.get_member("name").get_string() + " " + viewer.get_member("address").get_string();
     ViewerSamples& samples = site.viewers[key];
-    std::vector<std::string> ranking;
+    const auto sync_scope = viewer.find_member("sync_scope");
+    if (sync_scope && sync_scope->get_string() == "site") samples.sync_scope = scenario::SyncScope::kSite;
+    samples.deadline_ms = find_measurement(viewer, "deadline_ms");
+    samples.accepts_partial_frames = viewer.find_boolean("accepts_partial_frames").value_or(true);
+    scenario::RankingEntry ranking;
     for (const JsonField& entry : get_list(viewer, "ranking")) {
-      ranking.push_back(entry.get_member("stream").get_string());
+      ranking.streams.push_back(entry.get_member("stream").get_string());
+      if (const auto limit = entry.find_integer("layer_limit", {1, kMaxLayerCount}))
+        ranking.layer_limits[ranking.streams.back()] = *limit;
       const auto detail = entry.find_member("detail");
       if (detail && detail->get_member("cause").get_string() == "last_hop_full")
         samples.full_last_hop_mbps.push_back(get_measurement(viewer, "capacity_mbps"));
@@ -82,8 +105,10 @@ void read_viewers(const JsonField& gateway, double time_s, SiteSamples& site) {
   }
   // A viewer that has left gets an empty ranking.
   for (auto& [key, samples] : site.viewers) {
-    if (samples.rankings.empty() || samples.rankings.back().streams != rankings[key])
-      samples.rankings.push_back({time_s, rankings[key]});
+    scenario::RankingEntry& ranking = rankings[key];
+    ranking.time_s = time_s;
+    if (samples.rankings.empty() || !is_same_view(samples.rankings.back(), ranking))
+      samples.rankings.push_back(ranking);
   }
 }
 
@@ -104,6 +129,7 @@ void add_status(SpaceRecording& recording, double time_s, std::string_view statu
     recording.fps = gateway.get_member("frames_per_second").get_number(scenario::kFrameRateRange);
     SiteSamples& site = recording.sites[gateway.get_member("site").get_string()];
     site.uplinks_mbps.push_back(get_measurement(gateway, "uplink_mbps"));
+    site.uplink_limit_mbps = find_measurement(gateway, "uplink_limit_mbps");
     site.downlinks_mbps.push_back(get_measurement(gateway, "downlink_mbps"));
     if (const JsonField time = gateway.get_member("time");
         time.get_member("reference_state").get_string() == "tracking") {

@@ -7,6 +7,7 @@
 
 #include "core/base/error.h"
 #include "core/base/identifiers.h"
+#include "core/gateway/gateway_status.h"
 
 namespace viewcast::planner {
 namespace {
@@ -53,7 +54,22 @@ size_t find_central_site(const scenario::Scenario& scenario) {
   return std::ranges::min_element(costs) - costs.begin();
 }
 
-Upgrade upgrade_site(scenario::Scenario scenario, size_t site_index, double added_mbps) {
+// A line that is faster than the operator's limit gains nothing by itself.
+std::string describe_upgrade(const scenario::Site& site, const UpgradeOptions& options) {
+  const double uplink_mbps = site.uplink_mbps + options.added_mbps;
+  std::string text =
+      fmt::format("upgrade {} from {:.5g}/{:.5g} to {:.5g}/{:.5g} Mbps up/down", site.name, site.uplink_mbps,
+                  site.downlink_mbps, uplink_mbps, site.downlink_mbps + options.added_mbps);
+  const auto limit = options.uplink_limits_mbps.find(site.name);
+  if (limit == options.uplink_limits_mbps.end() || limit->second >= uplink_mbps) return text;
+  if (!is_at_uplink_limit(BitRate::from_mbps(site.uplink_mbps), BitRate::from_mbps(limit->second)))
+    return fmt::format("{}, and raise its uplink_limit_mbps of {:g}", text, limit->second);
+  return fmt::format("raise uplink_limit_mbps of {} from {:g} to {:.0f}, on a line of {:.0f}/{:.0f} Mbps up/down",
+                     site.name, limit->second, uplink_mbps, uplink_mbps, site.downlink_mbps + options.added_mbps);
+}
+
+Upgrade upgrade_site(scenario::Scenario scenario, size_t site_index, const UpgradeOptions& options) {
+  const double added_mbps = options.added_mbps;
   scenario::Site site = scenario.sites[site_index];  // Before the upgrade, after the events at time 0.
   scenario.sites[site_index].uplink_mbps += added_mbps;
   scenario.sites[site_index].downlink_mbps += added_mbps;
@@ -67,10 +83,7 @@ Upgrade upgrade_site(scenario::Scenario scenario, size_t site_index, double adde
     if (change->uplink_mbps) *change->uplink_mbps += added_mbps;
     if (change->downlink_mbps) *change->downlink_mbps += added_mbps;
   }
-  return {"upgrade", site.name,
-          fmt::format("upgrade {} from {:.5g}/{:.5g} to {:.5g}/{:.5g} Mbps up/down", site.name, site.uplink_mbps,
-                      site.downlink_mbps, site.uplink_mbps + added_mbps, site.downlink_mbps + added_mbps),
-          std::move(scenario)};
+  return {"upgrade", site.name, describe_upgrade(site, options), std::move(scenario)};
 }
 
 // The relay reaches other sites over routes like those of the site near it. Every event that changes or cuts those
@@ -115,7 +128,7 @@ std::vector<Upgrade> list_upgrades(const scenario::Scenario& scenario, const Upg
   std::vector<Upgrade> upgrades;
   for (size_t site_index = 0; site_index < scenario.sites.size(); ++site_index) {
     if (site_indexes.empty() || std::ranges::count(site_indexes, site_index) > 0)
-      upgrades.push_back(upgrade_site(scenario, site_index, options.added_mbps));
+      upgrades.push_back(upgrade_site(scenario, site_index, options));
   }
   for (const size_t site_index : relay_site_indexes)
     upgrades.push_back(add_relay(scenario, site_index, options.relay_mbps));

@@ -1,6 +1,7 @@
 // The purchases that `viewcast plan` compares, each as a changed copy of the scenario.
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@ struct UpgradeOptions {
   double relay_mbps = 1000;
   std::vector<std::string> site_names;        // The sites to upgrade. Empty for all.
   std::vector<std::string> relay_site_names;  // The sites near which to try a relay. Empty for the most central one.
+  std::map<std::string, double> uplink_limits_mbps;  // Of the sites that have an uplink_limit_mbps.
 };
 
 struct Upgrade {

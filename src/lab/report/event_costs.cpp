@@ -84,10 +84,20 @@ std::vector<Incident> find_incidents(const scenario::Scenario& scenario, std::sp
   return incidents;
 }
 
+// Whether `later` has no drop of its own, but may be why the quality does not return when `earlier` ends.
+bool may_prolong_drop(const Incident& earlier, const Incident& later, std::span<const double> qualities) {
+  const size_t recovery_second = static_cast<size_t>(earlier.end_time_s) + kMinWindowSecondCount;
+  if (!earlier.has_drop() || earlier.end_time_s == 0 || later.has_drop() || recovery_second >= qualities.size())
+    return false;
+  return later.start_second < recovery_second && (later.end_time_s == 0 || later.end_time_s > earlier.end_time_s) &&
+         qualities[recovery_second] < get_recovered_quality(qualities, earlier.start_second);
+}
+
 // When the earlier of two overlapping faults ends first, the quality cannot tell which of them has recovered.
-void merge_overlapping_drops(std::vector<Incident>& incidents) {
+void merge_overlapping_drops(std::vector<Incident>& incidents, std::span<const double> qualities) {
   for (auto later = incidents.begin(); later != incidents.end();) {
     const auto earlier = std::find_if(incidents.begin(), later, [&](const Incident& other) {
+      if (may_prolong_drop(other, *later, qualities)) return true;
       return other.has_drop() && later->has_drop() && other.end_time_s > static_cast<double>(later->start_second) &&
              other.end_time_s < later->end_time_s;
     });
@@ -143,7 +153,7 @@ std::vector<EventGroup> compute_event_costs(const scenario::Scenario& scenario,
                                             std::span<const double> quality_by_second,
                                             std::span<const double> view_changes_by_second) {
   std::vector<Incident> incidents = find_incidents(scenario, quality_by_second);
-  merge_overlapping_drops(incidents);
+  merge_overlapping_drops(incidents, quality_by_second);
   std::vector<double> qualities(quality_by_second.begin(), quality_by_second.end());
   std::vector<EventGroup> groups(incidents.size());
   for (size_t index = incidents.size(); index-- > 0;) {

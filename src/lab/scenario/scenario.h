@@ -4,6 +4,7 @@
 
 #include <array>
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -113,6 +114,7 @@ struct Link {
 struct RankingEntry {
   double time_s = 0;
   std::vector<std::string> streams;
+  std::map<std::string, int> layer_limits;  // The most layers that the viewer takes of some of `streams`.
 };
 
 struct KeyPose {

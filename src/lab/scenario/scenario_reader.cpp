@@ -145,9 +145,12 @@ std::vector<Link> read_links(const JsonField& root, const Scenario& scenario) {
 
 RankingEntry read_ranking_entry(const JsonField& object, const Scenario& scenario) {
   RankingEntry entry{.time_s = object.get_member("time_s").get_number(kTimeRangeS)};
+  const auto limits = object.find_member("layer_limits");
   for (const JsonField& field : object.get_member("streams").get_elements(0, kMaxRankingLength)) {
     std::string stream = read_stream_name(field, scenario);
     if (std::ranges::count(entry.streams, stream) > 0) field.reject_value("a stream that is ranked only once");
+    if (const auto limit = limits ? limits->find_integer(stream, {1, kMaxLayerCount}) : std::nullopt)
+      entry.layer_limits[stream] = *limit;
     entry.streams.push_back(std::move(stream));
   }
   return entry;
@@ -189,6 +192,9 @@ Viewer read_viewer(const JsonField& object, const Scenario& scenario, std::set<S
   viewer.deadline_ms = object.find_number("deadline_ms", {1, scenario.deadline_ms});
   viewer.sync_scope = find_enumerator<SyncScope>(object, "sync_scope", kSyncScopeNames).value_or(viewer.sync_scope);
   viewer.accepts_partial_frames = object.find_boolean("partial_frames").value_or(true);
+  const auto has_limits = [](const RankingEntry& entry) { return !entry.layer_limits.empty(); };
+  if (!viewer.accepts_partial_frames && std::ranges::any_of(viewer.rankings, has_limits))
+    object.get_member("partial_frames").reject_value("true, since a ranking has layer_limits");
   return viewer;
 }
 

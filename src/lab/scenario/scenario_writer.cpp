@@ -217,6 +217,7 @@ Json format_viewer(const Scenario& scenario, const Viewer& viewer) {
   }
   for (const RankingEntry& entry : viewer.rankings) {
     object["rankings"].push_back({{"time_s", entry.time_s}, {"streams", entry.streams}});
+    if (!entry.layer_limits.empty()) object["rankings"].back()["layer_limits"] = entry.layer_limits;
   }
   for (const KeyPose& pose : viewer.poses) {
     object["poses"].push_back({{"time_s", pose.time_s}, {"position", pose.position}, {"look_at", pose.look_at}});

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <numbers>
 #include <span>
+#include <utility>
 
 #include "lab/scenario/geometry.h"
 #include "lab/workload/check_result.h"
@@ -86,8 +87,12 @@ Duration SyntheticViewer::send_ranking(Duration now) {
   while (get_entry_time(next_ranking_index_) <= now) ++next_ranking_index_;
   if (next_ranking_index_ > first_due_index) {
     std::vector<const char*> streams;
-    for (const std::string& stream : settings_.rankings[next_ranking_index_ - 1].streams) {
+    const scenario::RankingEntry& entry = settings_.rankings[next_ranking_index_ - 1];
+    for (const std::string& stream : entry.streams) {
       streams.push_back(stream.c_str());
+      const int limit = entry.layer_limits.contains(stream) ? entry.layer_limits.at(stream) : 0;
+      if (std::exchange(layer_limits_[stream], limit) != limit)
+        check_result(viewcast_viewer_set_layer_limit(viewer_, stream.c_str(), limit));
     }
     send_time_ = host_.get_true_time();
     check_result(viewcast_viewer_set_ranking(viewer_, streams.data(), streams.size()));

@@ -44,6 +44,7 @@ class SyntheticViewer {
   // Keeps view_id rising in the history of a viewer that restarts.
   uint64_t view_id_offset_;
   size_t next_ranking_index_ = 0;
+  std::map<std::string, int> layer_limits_;  // By stream; 0 for none.
   int64_t next_pose_index_ = 0;
   std::optional<Duration> send_time_;  // Set while the events that follow a request are polled.
   Duration last_record_time_ = Duration::min();

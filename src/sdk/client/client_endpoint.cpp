@@ -38,6 +38,7 @@ void ClientEndpoint::receive_datagram(TimePoint now, const SocketAddress& source
 TimePoint ClientEndpoint::advance(TimePoint now) {
   const auto lock = lock_state();
   const TimePoint dial_time = update_dials(now);
+  if (is_leave_requested_ && get_identity().role == Role::kViewer) leave_gateways(now);
   has_unhandled_input_ = false;
   const TimePoint client_time = advance_client(now);
   const TimePoint transport_time = transport_.advance(now);

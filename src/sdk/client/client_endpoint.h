@@ -4,6 +4,7 @@
 // the mutex; the caller of the latter holds it. Only the former send.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 
 #include "core/link/transport.h"
@@ -28,6 +29,10 @@ class ClientEndpoint : public Endpoint, protected TransportListener {
   // Between the protocol's clock and the C API's.
   [[nodiscard]] int64_t to_api_time_us(TimePoint time) const { return host_.to_api_time(time).count(); }
   [[nodiscard]] TimePoint from_api_time_us(int64_t time_us) const { return host_.from_api_time(Duration(time_us)); }
+
+  // Makes the next advance of a viewer's endpoint end its sessions, so that the gateways do not report it as lost. A
+  // publisher's sessions time out instead, since its gateways may still have to repair what it has sent.
+  void request_leave() { is_leave_requested_ = true; }
 
   // Null while a gateway has a session. The caller holds the mutex.
   [[nodiscard]] const char* get_connection_error() const;
@@ -63,6 +68,7 @@ class ClientEndpoint : public Endpoint, protected TransportListener {
   bool has_met_other_peer_ = false;
   bool is_dialing_ = false;
   bool has_unhandled_input_ = false;
+  std::atomic<bool> is_leave_requested_ = false;
 };
 
 }  // namespace viewcast

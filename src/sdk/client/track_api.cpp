@@ -57,7 +57,9 @@ viewcast_result viewcast_track_client_create_with_size(const viewcast_track_clie
 
 void viewcast_track_client_destroy(viewcast_track_client* client) {
   const std::unique_ptr<viewcast_track_client> owner(client);
-  if (owner) owner->socket_host.stop_thread();
+  if (!owner) return;
+  owner->endpoint.request_leave();
+  owner->socket_host.stop_thread();
 }
 
 int64_t viewcast_track_client_get_time_us(viewcast_track_client* client) {

@@ -79,6 +79,19 @@ TEST_F(CameraSessionsTest, ReportsTheDelayOfACameraWhoseFramesAreAllLate) {
   EXPECT_EQ(status.publish_delay, 350ms);
 }
 
+TEST_F(CameraSessionsTest, ForgetsARevokedCameraThatHasNoPose) {
+  const Identity identity{.role = Role::kCamera, .site_name = "site0", .index = 9};
+  network.connect_peer(node, identity);
+  const auto count_cameras = [&] {
+    network.run_for(1s);
+    return std::ranges::count(node.get_status().cameras, identity.index, &CameraStatus::camera_index);
+  };
+  EXPECT_EQ(count_cameras(), 1);
+  const std::array serials = {get_simulated_serial(identity)};
+  node.gateway.update_revocation_list(node.get_time(), make_simulated_revocation_list(1, serials));
+  EXPECT_EQ(count_cameras(), 0);
+}
+
 TEST_F(CameraSessionsTest, CountsInvalidUtilitiesAsMalformed) {
   const std::vector<std::vector<float>> cases{{0.5F}, {0, 1}, {0.6F, 0.4F, 1}, {0.1F, 0.2F, 0.3F, 0.4F, 1}};
   for (const std::vector<float>& utilities : cases) connect_camera(1s, {.layer_utilities = utilities});

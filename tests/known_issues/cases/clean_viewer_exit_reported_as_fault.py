@@ -23,4 +23,4 @@ def check_problems():
     return "viewer_silent" not in kinds, "no viewer_silent", kinds
 
 
-run_case(check_problems, expected_failure="intermittent")
+run_case(check_problems)

@@ -31,4 +31,4 @@ def check_problems():
     return not warnings, "no camera_offline", warnings
 
 
-run_case(check_problems, expected_failure="intermittent")
+run_case(check_problems)

@@ -25,4 +25,4 @@ def check_report():
     return not any("no drop" in text for text in texts), "a drop in quality", texts
 
 
-run_case(check_report, expected_failure="intermittent")
+run_case(check_report)

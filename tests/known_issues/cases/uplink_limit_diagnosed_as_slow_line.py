@@ -37,4 +37,4 @@ def check_diagnosis():
     return is_status_correct and is_plan_correct, "no advice to buy a line", f"status: {remedies}; plan: {gains}"
 
 
-run_case(check_diagnosis, expected_failure="intermittent")
+run_case(check_diagnosis)

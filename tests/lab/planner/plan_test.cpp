@@ -176,6 +176,47 @@ TEST(SpaceRecording, ReproducesTheLinesViewsAndBestUpgradeOfTheSpace) {
   EXPECT_GT(plan.options[0].gain.mean, 0.03) << format_plan_text(plan);
 }
 
+double compute_recorded_gain(const scenario::Scenario& original) {
+  std::vector<std::string> warnings;
+  const scenario::Scenario recorded = convert_to_scenario(record_simulation(original, 2), warnings);
+  const Plan plan = make_plan(recorded, {list_upgrades(recorded, {}).front()}, {.seed_count = 2, .thread_count = 2});
+  EXPECT_EQ(plan.baseline.violating_run_count, 0);
+  return plan.options[0].gain.mean;
+}
+
+// Its only viewer ranks 8 Mbps behind an uplink of 3 Mbps, of which layer 0 takes 0.6.
+scenario::Scenario make_layered_scenario() {
+  scenario::Scenario scenario = make_thin_uplink_scenario();
+  scenario.stream = {.mbps = 2, .layers = {{0.15, 0.5}, {1.85, 1}}};
+  scenario.links[0].settings.mbps = 1000;
+  scenario.viewers.erase(scenario.viewers.begin());
+  return scenario;
+}
+
+TEST(SpaceRecording, PromisesNoGainForLayersThatTheViewerExcludes) {
+  scenario::Scenario scenario = make_layered_scenario();
+  EXPECT_GT(compute_recorded_gain(scenario), 0.1);
+  scenario::RankingEntry& ranking = scenario.viewers[0].rankings[0];
+  for (const std::string& stream : ranking.streams) ranking.layer_limits[stream] = 1;
+  EXPECT_LT(compute_recorded_gain(scenario), 0.02);
+}
+
+TEST(SpaceRecording, FindsTheGainForCamerasThatFollowTheirAdvice) {
+  scenario::Scenario scenario = make_layered_scenario();
+  scenario.stream.follows_advice = true;
+  scenario.viewers[0].rankings[0].time_s = 0.5;
+  EXPECT_GT(compute_recorded_gain(scenario), 0.1);
+}
+
+TEST(Upgrades, NameAnUplinkLimitThatTheyNeedRaised) {
+  const auto describe_upgrade = [](double limit_mbps) {
+    return list_upgrades(make_thin_uplink_scenario(), {.uplink_limits_mbps = {{"a", limit_mbps}}})[0].description;
+  };
+  EXPECT_THAT(describe_upgrade(3), testing::StartsWith("raise uplink_limit_mbps of a from 3 to 103"));
+  EXPECT_EQ(describe_upgrade(50), "upgrade a from 3/20 to 103/120 Mbps up/down, and raise its uplink_limit_mbps of 50");
+  EXPECT_EQ(describe_upgrade(500), "upgrade a from 3/20 to 103/120 Mbps up/down");
+}
+
 TEST(SpaceRecording, WarnsOfASiteThatSentNoStatus) {
   scenario::Scenario original = make_thin_uplink_scenario();
   original.viewers[0].rankings = {{0, {"b/0", "a/0"}}};

@@ -90,6 +90,18 @@ TEST(EventCosts, FaultsThatOverlapInPartShareTheirCost) {
   EXPECT_NEAR(groups[0].cost.value_or(EventCost{}).lost_quality, 0.16, 1e-9);
 }
 
+TEST(EventCosts, AFaultThatStartsAsAnotherEndsSharesItsCostIfTheQualityStaysLow) {
+  const scenario::Scenario scenario{
+      .duration_s = 12,
+      .warmup_s = 2,
+      .events = {{3, 2, scenario::CameraFault{.stream = "a/0"}}, {5, 4, scenario::CameraFault{.stream = "a/1"}}}};
+  const auto groups =
+      compute_event_costs(scenario, std::vector<double>{1, 1, 1, 0.8, 0.8, 0.8, 0.8, 0.8, 0.8, 1, 1, 1});
+  ASSERT_EQ(groups.size(), 1);
+  EXPECT_EQ(groups[0].descriptions.size(), 2);
+  EXPECT_EQ(compute_event_costs(scenario, std::vector<double>{1, 1, 1, 0.8, 0.8, 1, 1, 1, 1, 1, 1, 1}).size(), 2);
+}
+
 TEST(EventCosts, ADropDuringABurstOfViewChangesIsOnlyAnUpperBound) {
   const scenario::Scenario scenario{.duration_s = 6, .warmup_s = 1, .events = {{3, 1, scenario::CameraFault{"a/0"}}}};
   const auto format_table = [&](const std::vector<double>& view_change_counts) {
