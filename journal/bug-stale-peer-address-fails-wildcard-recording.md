@@ -1,0 +1,10 @@
+# A stale peer address fails every wildcard recording
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** `record --track '*/music'` had every track of a fully connected space, and exited with 1: "a configured
+  peer was unreachable". The message does not name the address. A site without `public_addresses` that has stopped
+  gracefully has the same effect on a gateway that lists it without a name.
+- **Likely cause:** `DataTrackService::list_unreachable_sites` counts a `[[peers]]` entry without a name as an unknown
+  site unless one of its addresses is connected or announced.
+- **Fix:** Not fixed.
+- **Test:** `stale_peer_address_fails_wildcard_recording` in `tests/known_issues`.

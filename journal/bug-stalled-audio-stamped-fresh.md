@@ -1,0 +1,10 @@
+# `audio send --live` dates the samples behind a stall as new
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** A source that writes 125 ms at a time stalled for 1 s, and caught up at twice real time. Its samples got
+  capture times up to 0.99 s too late, and were delivered past their deadline. 35 later messages were dropped without a
+  gap in the sequence.
+- **Likely cause:** `SampleClock::finish_hold` discards the estimator unless the next write comes within 40 ms. It came
+  with the [fix for pauses](bug-live-audio-lost-after-source-gap.md). In 0.3.0 the error was 0.56 s.
+- **Fix:** Not fixed.
+- **Test:** `stalled_audio_stamped_fresh` in `tests/known_issues`.
