@@ -51,7 +51,8 @@ tar -c -C bundles/clients/nyc camera-3 | ssh nyc-gateway-0 'tar -x'
 ssh nyc-gateway-0 'cd camera-3 && viewcast camera $(cat options) --input -' < pattern.h264 2> revoked.log &
 timeout 90 bash -c 'until grep -q revoked revoked.log; do sleep 0.1; done'
 """
-# A guest and a camera are revoked after the backup. Neither the restore nor an older bundle takes that back.
+# A guest and two cameras are revoked after the backup, and the revocation of nyc/8 reaches no gateway. After the
+# restore steps, every gateway has all three, and an older bundle takes none back.
 BACKUP_STEPS = """
 cp -a space backup
 cp -a bundles old_bundles
@@ -61,8 +62,13 @@ viewcast credential revoke space viewer nyc/critic
 {revocation}
 stored_list=hosts/nyc-gateway-0/var/lib/viewcast/revocations.crl
 timeout 90 bash -c "until cmp -s $stored_list space/revocations.crl; do sleep 0.1; done"
+camera_serial=$(viewcast credential list space | grep "camera nyc/8" | cut -c-16)
+viewcast credential revoke space camera nyc/8
 rm -r space && mv backup space
 {restore}
+viewcast credential list space | grep "$camera_serial  revoked"
+for list in hosts/*/etc/viewcast/revocations.crl; do cmp $list space/revocations.crl; done
+timeout 90 bash -c "until cmp -s $stored_list space/revocations.crl; do sleep 0.1; done"
 viewcast credential list space | grep "$serial  revoked"
 viewcast credential list space | grep "revoked  camera nyc/3"
 tar -c -C old_bundles/gateways/nyc-gateway-0 . | ssh nyc-gateway-0 'sudo viewcast-install-bundle'

@@ -39,8 +39,8 @@ class InstallerTest(unittest.TestCase):
         text = path.read_text().replace("/etc/viewcast", str(self.configuration_directory))
         return text.replace("/var/lib/viewcast", f"{self.root}/var/lib/viewcast")
 
-    def install_bundle(self):
-        archive = subprocess.check_output(["tar", "-c", "-C", self.bundle, "."])
+    def install_bundle(self, bundle=None):
+        archive = subprocess.check_output(["tar", "-c", "-C", bundle or self.bundle, "."])
         script = MOCKS + self.relocate_paths(SOURCE_DIRECTORY / "packaging/viewcast-install-bundle")
         environment = {**os.environ, "PATH": f"{EXECUTABLE.parent}:{os.environ['PATH']}"}
         return subprocess.run(["sh", "-c", script], env=environment, input=archive, capture_output=True, check=False)
@@ -80,6 +80,40 @@ class InstallerTest(unittest.TestCase):
             (self.bundle / "token").write_text(bundled_token)
             self.assertEqual(self.install_bundle().returncode, 0)
             self.assertEqual((self.configuration_directory / "token").read_text(), "second")
+
+    def install_other_gateway(self, site_name):
+        """Installs a bundle of another space, with the token "other"."""
+        directory = Path(tempfile.mkdtemp(dir=self.root))
+        (directory / "space.toml").write_text(SPACE_FILE.replace("nyc", site_name))
+        run_program(EXECUTABLE, "bundle", "space.toml", cwd=directory)
+        bundle = directory / f"bundles/gateways/{site_name}-gateway-0"
+        (bundle / "gateway.toml").write_text(self.relocate_paths(bundle / "gateway.toml"))
+        (bundle / "token").write_text("other")
+        self.assertEqual(self.install_bundle(bundle).stderr, b"")
+        self.assertEqual((self.configuration_directory / "token").read_text(), "other")
+
+    def test_no_file_of_another_gateway_is_kept(self):
+        for site_name, has_hashes in [("lon", True), ("nyc", True), ("lon", False)]:
+            self.install_other_gateway(site_name)
+            if not has_hashes:
+                (self.configuration_directory / "installed-hashes").unlink()
+            self.assertEqual(self.install_bundle().returncode, 0)
+            for name in ("token", "browser.pem"):
+                self.assertEqual((self.configuration_directory / name).read_text(), (self.bundle / name).read_text())
+
+    def test_a_withdrawn_token_is_refused_after_a_bundle_of_another_gateway(self):
+        (self.configuration_directory / "token").write_text("manual")
+        self.install_other_gateway("lon")
+        result = self.install_bundle()
+        self.assertEqual(result.returncode, 2)
+        self.assertIn(b"token was replaced", result.stderr)
+        self.assertIn("lon", (self.configuration_directory / "gateway.toml").read_text())
+
+    def test_a_kept_file_is_checked(self):
+        (self.configuration_directory / "browser.pem").write_text("damaged")
+        result = self.install_bundle()
+        self.assertEqual(result.returncode, 2)
+        self.assertIn(b"browser.pem", result.stderr)
 
     def test_symbolic_links_do_not_prevent_an_installation(self):
         (self.configuration_directory / "old.crt").symlink_to("missing")

@@ -21,9 +21,9 @@ std::vector<std::string> normalize_site_urls(const HttpConfig& config) {
   return urls;
 }
 
-HttpServerConfig make_server_config(const HttpConfig& config) {
-  AccessConfig access{.token = config.token_file.empty() ? "" : load_token_file(config.token_file),
-                      .guest_path = std::string(kViewerSocketPath)};
+// Without the token.
+AccessConfig make_access_config(const HttpConfig& config) {
+  AccessConfig access{.guest_path = std::string(kViewerSocketPath)};
   for (const std::string& host : config.allowed_hosts) {
     const std::optional<Origin> origin = parse_authority(host, false);
     if (!origin) throw InputError(fmt::format("http.allowed_hosts: \"{}\" is not a host name or IP address", host));
@@ -34,6 +34,12 @@ HttpServerConfig make_server_config(const HttpConfig& config) {
   }
   for (const std::string& url : config.allowed_origins)
     access.origins.push_back(require_origin("http.allowed_origins", url));
+  return access;
+}
+
+HttpServerConfig make_server_config(const HttpConfig& config) {
+  AccessConfig access = make_access_config(config);
+  if (!config.token_file.empty()) access.token = load_token_file(config.token_file);
   return {config.listen_address, config.tls_certificate_file, config.tls_key_file, std::move(access)};
 }
 
@@ -48,6 +54,10 @@ std::optional<Credential> load_viewer_credential(const std::filesystem::path& pa
 }
 
 }  // namespace
+
+void check_hosts_and_urls(const HttpConfig& config) {
+  make_access_config(config);
+}
 
 WebSettings load_web_settings(const HttpConfig& config) {
   constexpr size_t kMaxKeyFileSize = 1 << 20;

@@ -16,7 +16,8 @@ struct WebSettings {
   std::optional<Credential> viewer_credential;  // Of the browsers that are not guests.
 };
 
-// Throws InputError, naming the key of `config` and its value.
+// Both throw InputError, naming the key of `config` and its value. check_hosts_and_urls reads no file.
+void check_hosts_and_urls(const HttpConfig& config);
 WebSettings load_web_settings(const HttpConfig& config);
 
 }  // namespace viewcast

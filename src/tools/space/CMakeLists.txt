@@ -1,5 +1,5 @@
 find_package(nlohmann_json REQUIRED)
 
 viewcast_add_module(space
-  DEPENDS viewcast_base viewcast_config viewcast_files viewcast_http viewcast_runtime viewcast_security viewcast_session
-          nlohmann_json::nlohmann_json)
+  DEPENDS viewcast_base viewcast_config viewcast_files viewcast_gateway_web viewcast_http viewcast_runtime
+          viewcast_security viewcast_session nlohmann_json::nlohmann_json)

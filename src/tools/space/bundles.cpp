@@ -92,13 +92,22 @@ void recover_tokens(const std::map<std::string, std::string>& bundled_tokens, co
   }
 }
 
-// Without bundles, nothing shows whether a token from a backup has been replaced since.
-void remove_unconfirmed_tokens(const SpaceFile& space, const std::map<std::string, std::string>& bundled_tokens,
+// False if the site's token may be from a backup. Release 0.3.0 recorded no replaced tokens, so one that differs from
+// the bundled token must be newer than that, and not just a copy that a restore has made since.
+bool is_token_current(const std::string& site_name, const SpaceDirectory& directory, const fs::path& output_directory) {
+  const fs::path path = directory.get_token_path(site_name);
+  const fs::path bundled_path = output_directory / get_gateway_bundle_path(site_name, 0) / "token";
+  if (!fs::exists(bundled_path)) return directory.has_confirmed_token(site_name);
+  if (read_file(bundled_path, kMaxTokenFileSize) == read_private_file(path, kMaxTokenFileSize)) return true;
+  return fs::last_write_time(path) >= fs::last_write_time(bundled_path) && !directory.is_copied_since(bundled_path);
+}
+
+void remove_unconfirmed_tokens(const SpaceFile& space, const fs::path& output_directory,
                                const SpaceDirectory& directory, BundleReport& report) {
   for (const SiteDescription& site : space.sites) {
     const std::string& site_name = site.file.gateway.layout.site_name;
     const fs::path path = directory.get_token_path(site_name);
-    if (bundled_tokens.contains(site_name) || !fs::exists(path) || directory.has_confirmed_token(site_name)) continue;
+    if (!fs::exists(path) || is_token_current(site_name, directory, output_directory)) continue;
     fs::remove(path);
     report.warnings.push_back(
         fmt::format("site {} has a new token, because {} may be from a backup and no bundle confirms it; install the "
@@ -212,7 +221,7 @@ BundleReport write_bundles(const BundleOptions& options) {
   SpaceHistory history = SpaceHistory::load_file(options.output_directory);
   const std::map<std::string, std::string> bundled_tokens = read_bundled_tokens(space, options.output_directory);
   recover_tokens(bundled_tokens, history, directory);
-  remove_unconfirmed_tokens(space, bundled_tokens, directory, report);
+  remove_unconfirmed_tokens(space, options.output_directory, directory, report);
   issue_missing_credentials(space, directory, report);
   const BundleFiles files = BundleBuilder(space, directory).build_files();
   for (const SiteDescription& site : space.sites) {

@@ -146,6 +146,9 @@ void SpaceDirectory::withdraw_shared_secrets(const std::string& site_name, const
     sync_parent_directory(path);
     warnings_.push_back(fmt::format("the token of {} works until you write and install new bundles", site_name));
   }
+  const std::string token_warning =
+      fmt::format("if {} has an http.token_file that no bundle supplies, replace that token on its gateways", site_name);
+  if (std::ranges::count(warnings_, token_warning) == 0) warnings_.push_back(token_warning);
   const Identity browser{Role::kViewer, site_name, 0, kBrowserViewerName};
   const std::string warning =
       "the gateway also held the browsers' credential, which works until: " + format_revoke_command(browser);
@@ -219,11 +222,19 @@ Credential SpaceDirectory::derive_guest_credential(const Credential& viewer) con
 
 void SpaceDirectory::confirm_token(std::string_view site_name) {
   history_.add_token_file(site_name, read_birth_time_ns(get_token_path(site_name)));
+  history_.add_bundled_copy(read_birth_time_ns(path_ / kAuthorityFileName));
   history_.store_file(path_);
 }
 
 bool SpaceDirectory::has_confirmed_token(std::string_view site_name) const {
   return history_.has_token_file(site_name, read_birth_time_ns(get_token_path(site_name)));
+}
+
+bool SpaceDirectory::is_copied_since(const std::filesystem::path& file) const {
+  const int64_t birth_time_ns = read_birth_time_ns(path_ / kAuthorityFileName);
+  const auto write_time = std::chrono::file_clock::to_sys(std::filesystem::last_write_time(file));
+  return std::chrono::nanoseconds(birth_time_ns) > write_time.time_since_epoch() &&
+         !history_.has_bundled_copy(birth_time_ns);
 }
 
 void SpaceDirectory::revoke_serials(const std::set<CredentialSerial>& serials) {

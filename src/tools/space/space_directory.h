@@ -47,6 +47,8 @@ class SpaceDirectory {
   // A site's token is confirmed for as long as it stays in the same file. A restored backup has a copy of that file.
   void confirm_token(std::string_view site_name);
   [[nodiscard]] bool has_confirmed_token(std::string_view site_name) const;
+  // Whether this directory was copied or restored after the last write to `file`, and has confirmed no token since.
+  [[nodiscard]] bool is_copied_since(const std::filesystem::path& file) const;
 
   [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
   [[nodiscard]] const SpaceHistory& get_history() const { return history_; }

@@ -7,6 +7,7 @@
 
 #include "core/base/error.h"
 #include "daemon/config/config_tables.h"
+#include "daemon/gateway_web/web_settings.h"
 #include "platform/files/read_file.h"
 #include "platform/http/access_policy.h"
 #include "platform/runtime/address_text.h"
@@ -35,6 +36,10 @@ void read_machine_tables(const TomlField& table, GatewayFile& file) {
     if (!is_loopback_address(http.listen_address) && (http.tls_certificate_file.empty() || http.tls_key_file.empty())) {
       field->get_field("listen").reject_value("an address that is not loopback needs tls_certificate and tls_key");
     }
+    if (!http.tls_certificate_file.empty() && http.tls_key_file.empty()) {
+      field->get_field("tls_certificate").reject_value("needs tls_key");
+    }
+    check_hosts_and_urls(http);
   }
 }
 

@@ -33,6 +33,10 @@ std::string format_token_file_line(std::string_view site_name, int64_t birth_tim
   return fmt::format("token-file {} {}", site_name, birth_time_ns);
 }
 
+std::string format_bundled_copy_line(int64_t birth_time_ns) {
+  return fmt::format("bundled-copy {}", birth_time_ns);
+}
+
 }  // namespace
 
 std::string generate_random_text() {
@@ -88,6 +92,14 @@ void SpaceHistory::add_authority_file(int64_t birth_time_ns) {
   } else if (*recorded_line != line) {
     add_restore();
   }
+}
+
+void SpaceHistory::add_bundled_copy(int64_t birth_time_ns) {
+  lines_.insert(format_bundled_copy_line(birth_time_ns));
+}
+
+bool SpaceHistory::has_bundled_copy(int64_t birth_time_ns) const {
+  return lines_.contains(format_bundled_copy_line(birth_time_ns));
 }
 
 void SpaceHistory::add_restore() {

@@ -29,6 +29,9 @@ class SpaceHistory {
 
   // The first recorded birth time is that of the original authority.pem. Any other one shows a restore.
   void add_authority_file(int64_t birth_time_ns);
+  // Records that `bundle` has checked the tokens of the copy whose authority.pem has that birth time.
+  void add_bundled_copy(int64_t birth_time_ns);
+  [[nodiscard]] bool has_bundled_copy(int64_t birth_time_ns) const;
   void add_restore();
   [[nodiscard]] bool has_restore() const;
 

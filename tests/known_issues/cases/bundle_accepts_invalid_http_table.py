@@ -20,4 +20,4 @@ def check_gateway_file():
     return result.returncode == 0, "a valid gateway file", f"exit code {result.returncode}: {result.stderr}"
 
 
-run_case(check_gateway_file, expected_failure="deterministic")
+run_case(check_gateway_file)

@@ -73,4 +73,4 @@ def check_installed_token():
     return is_correct, "that only nyc's token works, and valid files", f"the exit codes {actual} {check.stderr}"
 
 
-run_case(check_installed_token, expected_failure="deterministic")
+run_case(check_installed_token)

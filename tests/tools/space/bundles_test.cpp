@@ -8,6 +8,7 @@
 #include "platform/files/write_file.h"
 #include "platform/security/client_security.h"
 #include "platform/security/content_hash.h"
+#include "platform/security/private_file.h"
 #include "platform/security/tls_security_provider.h"
 #include "support/temporary_directory.h"
 #include "tools/space/expiry_text.h"
@@ -132,6 +133,10 @@ TEST_F(BundlesTest, InvalidFileIsRefusedBeforeAnythingIsWritten) {
       {"time = {", "cameras_file = 'empty.toml'\ntime = {", "has no [[cameras]] table"},
       {"dscp = 34", "cameras_file = 'empty.toml'", "keep one of the two"},
       {"tls_key", "#", "needs tls_certificate and tls_key"},
+      {"tls_key", "allowed_origins = ['stage.example']\ntls_key", R"(http.allowed_origins: "stage.example" is not)"},
+      {"tls_key", "site_urls = ['ftp://stage.example']\ntls_key", R"(http.site_urls: "ftp://stage.example" is not)"},
+      {"time = {", "http = {listen = '127.0.0.1:7480', tls_certificate = 'a.crt'}\ntime = {", "needs tls_key"},
+      {"tls_key", "allowed_hosts = ['a/b']\ntls_key", R"(http.allowed_hosts: "a/b" is not)"},
   };
   for (const auto& test_case : cases) {
     EXPECT_THAT([&] { run_bundle(test_case[0], test_case[1]); }, ThrowsMessage<InputError>(HasSubstr(test_case[2])));
@@ -275,6 +280,44 @@ TEST_F(RestoredSpaceTest, ATokenThatIsNewerThanTheBackupIsKept) {
   restore_backup();
   run_bundle();
   EXPECT_EQ(read_token(), token);
+}
+
+TEST_F(RestoredSpaceTest, ATokenThatRelease030ReplacedDoesNotReturn) {
+  const fs::path path = open_space().get_token_path("nyc");
+  const std::string withdrawn_token = read_token();
+  for (const bool is_in_place : {true, false}) {
+    fs::remove(path);
+    run_bundle();
+    fs::remove(bundles_ / "history.txt");
+    fs::last_write_time(bundles_ / "gateways/nyc-gateway-0/token", fs::file_time_type::clock::now() - 1h);
+    if (is_in_place) {
+      write_text_file(path, withdrawn_token);
+      fs::last_write_time(path, fs::file_time_type::clock::now() - 2h);
+    } else {
+      restore_backup();
+    }
+    EXPECT_THAT(run_bundle().warnings, ElementsAre(HasSubstr("new token")));
+    EXPECT_NE(read_token(), withdrawn_token);
+    EXPECT_THAT(run_bundle().changed_bundles, IsEmpty());
+  }
+}
+
+TEST_F(RestoredSpaceTest, ATokenThatTheOperatorWroteIsBundled) {
+  for (const bool is_restored : {false, true}) {
+    if (is_restored) restore_backup();
+    run_bundle();
+    const std::string token = generate_random_text();
+    write_private_file(open_space().get_token_path("nyc"), token);
+    EXPECT_THAT(run_bundle().warnings, IsEmpty());
+    EXPECT_EQ(read_token(), token);
+  }
+}
+
+TEST_F(RestoredSpaceTest, RevokingAGatewayWarnsOfATokenThatNoBundleHas) {
+  SpaceDirectory space = open_space();
+  const Identity gateway{Role::kGateway, "lon", 0};
+  space.revoke_members({&gateway, 1});
+  EXPECT_THAT(space.get_warnings(), ElementsAre(HasSubstr("http.token_file")));
 }
 
 TEST_F(RestoredSpaceTest, AnIntactListOfAnEarlierAuthorityIsIgnored) {
