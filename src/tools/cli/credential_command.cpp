@@ -97,9 +97,10 @@ void revoke_credentials(const CredentialOptions& options) {
     space.revoke_members(list_identities(options));
   }
   print_warnings(space);
-  fmt::print("Revoked. Copy {} beside the gateway file of any running gateway; it spreads from there.\n"
-             "Existing bundles lack this revocation until you run `viewcast bundle` again.\n",
-             space.get_revocation_path().string());
+  fmt::print(
+      "Revoked. Copy {} beside the gateway file of any running gateway; it spreads from there.\n"
+      "Existing bundles lack this revocation until you run `viewcast bundle` again.\n",
+      space.get_revocation_path().string());
 }
 
 void list_credentials(const CredentialOptions& options) {

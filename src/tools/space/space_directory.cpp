@@ -146,8 +146,8 @@ void SpaceDirectory::withdraw_shared_secrets(const std::string& site_name, const
     sync_parent_directory(path);
     warnings_.push_back(fmt::format("the token of {} works until you write and install new bundles", site_name));
   }
-  const std::string token_warning =
-      fmt::format("if {} has an http.token_file that no bundle supplies, replace that token on its gateways", site_name);
+  const std::string token_warning = fmt::format(
+      "if {} has an http.token_file that no bundle supplies, replace that token on its gateways", site_name);
   if (std::ranges::count(warnings_, token_warning) == 0) warnings_.push_back(token_warning);
   const Identity browser{Role::kViewer, site_name, 0, kBrowserViewerName};
   const std::string warning =
