@@ -99,6 +99,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
       case PeerKind::kSibling:
         return parts_.membership.add_partner(now, peer);
       case PeerKind::kRemoteGateway:
+        parts_.membership.add_remote_gateway(peer);
         return parts_.neighbors.add_session(now, peer);
       case PeerKind::kCamera:
         return parts_.cameras.add_camera(now, peer);

@@ -40,6 +40,11 @@ Membership::Membership(GatewayContext& context, const AirState& air_state, uint6
       published_digest_(directory_.get_digest()),
       publish_timer_(kPublishInterval) {}
 
+void Membership::add_remote_gateway(PeerId peer) {
+  const PeerCredential& credential = context_.transport.get_session_table().get_credential(peer);
+  gateway_credentials_[context_.peers.at(peer).site][credential.identity.index] = credential;
+}
+
 void Membership::add_partner(TimePoint now, PeerId peer) {
   partners_.insert(peer);
   send_directory_state(now, peer);
@@ -113,7 +118,19 @@ void Membership::leave_space(TimePoint now) {
   publish_directory(now);
 }
 
+// A site that still has a valid gateway announces its record again. Forgetting its credentials ends that exchange.
+void Membership::remove_revoked_sites() {
+  const SecurityProvider& security = context_.transport.get_session_table().get_security();
+  std::erase_if(gateway_credentials_, [&](const auto& entry) {
+    const auto is_revoked = [&](const PeerCredential& credential) { return security.is_revoked(credential); };
+    const bool is_removed = std::ranges::all_of(std::views::values(entry.second), is_revoked);
+    if (is_removed) directory_.mark_site_revoked(entry.first);
+    return is_removed;
+  });
+}
+
 void Membership::advance(TimePoint now) {
+  if (revocation_timer_.poll_expiry(now)) remove_revoked_sites();
   if (is_pull_due_ && now >= pull_.timeout_time) pull_records(now);
   if (directory_.get_digest().hash != published_digest_.hash && publish_timer_.poll_expiry(now)) publish_directory(now);
   if (is_layout_due_ && context_.is_serving()) send_layouts(now);

@@ -11,6 +11,7 @@
 #include "core/base/random.h"
 #include "core/gateway/gateway_context.h"
 #include "core/gateway/site_directory.h"
+#include "core/session/security_provider.h"
 
 namespace viewcast {
 
@@ -18,6 +19,7 @@ class Membership {
  public:
   Membership(GatewayContext& context, const AirState& air_state, uint64_t seed);
 
+  void add_remote_gateway(PeerId peer);
   // A partner is a sibling, or the peer of a link that is up.
   void add_partner(TimePoint now, PeerId peer);
   void remove_partner(PeerId peer);
@@ -46,6 +48,8 @@ class Membership {
   void merge_record(ByteSpan bytes);
   void receive_response(PeerId peer, const DirectoryResponse& response);
   void mark_absorbed(uint64_t hash);
+  // Announces the departure of each site whose known gateways are all revoked, since it cannot do so itself.
+  void remove_revoked_sites();
   void pull_records(TimePoint now);
   void publish_directory(TimePoint now);
   void send_directory_state(TimePoint now, PeerId peer);
@@ -61,6 +65,9 @@ class Membership {
   bool is_pull_due_ = false;
   DirectoryDigest published_digest_;
   IntervalTimer publish_timer_;
+  IntervalTimer revocation_timer_{1s};
+  // The credential of the last session with each remote gateway, by site and gateway index.
+  std::map<SiteId, std::map<uint16_t, PeerCredential>> gateway_credentials_;
   // Each viewer that asked for the layout, and whether it has the current one.
   std::map<PeerId, bool> layout_viewers_;
   bool is_layout_due_ = false;

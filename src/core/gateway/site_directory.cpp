@@ -77,6 +77,15 @@ void SiteDirectory::mark_own_site_left() {
   announce_own_record(std::move(record), get_own_record().version);
 }
 
+void SiteDirectory::mark_site_revoked(SiteId site) {
+  const auto entry = entries_.find(site);
+  if (entry == entries_.end() || entry->second.record.is_revoked) return;
+  SiteRecord record = entry->second.record;
+  record.has_left = record.is_revoked = true;
+  ++record.version;
+  store_entry(make_entry(record, encode_message(record)));
+}
+
 void SiteDirectory::announce_own_record(SiteRecord record, uint32_t previous_version) {
   record.version = previous_version + 1;
   store_entry(make_entry(record, encode_message(record)));

@@ -49,7 +49,7 @@ struct PathHealth {
   }
 };
 
-// What a site announces about itself. Only that site raises the version.
+// What a site announces about itself. Only that site raises the version, unless it is revoked.
 struct SiteRecord {
   static constexpr bool kIsCompact = true;
 
@@ -60,10 +60,11 @@ struct SiteRecord {
   float frames_per_second = 0;
   Duration deadline{};
   AirState air_state;
+  bool is_revoked = false;  // Another site has set has_left.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.version, self.has_left, self.layout, self.addresses, self.frames_per_second, self.deadline,
-                    self.air_state);
+                    self.air_state, self.is_revoked);
   }
 };
 

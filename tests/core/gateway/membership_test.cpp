@@ -129,6 +129,36 @@ TEST_F(MembershipTest, RevocationSpreadsAndEndsTheSitesLinks) {
   EXPECT_THAT(get_site_names(2, true), UnorderedElementsAre("site1"));
 }
 
+TEST_F(MembershipTest, ACrashedSiteLeavesTheSpaceWhenItIsRevoked) {
+  start_chain(3);
+  network.run_for(2s);
+  network.kill_node(*nodes[2]);
+  network.run_for(15s);
+  ASSERT_THAT(get_site_names(0, false), UnorderedElementsAre("site1", "site2"));
+  const std::array serials = {get_simulated_serial({.site_name = "site2"})};
+  nodes[0]->gateway.update_revocation_list(nodes[0]->get_time(), make_simulated_revocation_list(1, serials));
+  network.run_for(15s);
+  EXPECT_THAT(get_site_names(0, false), UnorderedElementsAre("site1"));
+  EXPECT_THAT(get_site_names(1, false), UnorderedElementsAre("site0"));
+  EXPECT_THAT(nodes[0]->get_status().departed_site_names, testing::IsEmpty());
+}
+
+TEST_F(MembershipTest, SiteWithOneRevokedGatewayStaysInTheSpace) {
+  start_site(0, 0);
+  for (const uint16_t index : {0, 1}) {
+    GatewayConfig config = make_config(1, index, 2);
+    config.peers = {{.addresses = {make_address(0, 0)}}};
+    network.start_gateway(1, config);
+    network.run_for(3s);
+  }
+  const std::array serials = {get_simulated_serial({.site_name = "site1"})};
+  nodes[0]->gateway.update_revocation_list(nodes[0]->get_time(), make_simulated_revocation_list(1, serials));
+  for (int count = 0; count < 200; ++count) {
+    network.run_for(100ms);
+    ASSERT_THAT(get_site_names(0, false), UnorderedElementsAre("site1"));
+  }
+}
+
 TEST_F(MembershipTest, SiteThatRestartsWithoutItsRevocationListServesNoRevokedClient) {
   const Identity revoked_camera_identity{.role = Role::kCamera, .site_name = "site1", .index = 1};
   const Identity revoked_viewer_identity{.role = Role::kViewer, .site_name = "site1", .viewer_name = "revoked"};
