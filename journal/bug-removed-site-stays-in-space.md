@@ -5,11 +5,17 @@
   gateways restart in turn.
 - **How it showed.** The test expected no critical problem, ranking ['lon/0']; got ["site_down sao: Check the site's
   power and Internet connection, then `systemctl status viewcast-gateway` there."], ranking ['sao/0'].
-- **Cause,** by reading. Only the site itself sets `has_left` (`site_directory.cpp`), which a revoked site cannot
+- **Cause.** Only the site itself sets `has_left` (`site_directory.cpp`), which a revoked site cannot
   announce. Records never expire, and restarted gateways pull them again.
-- **Fix.** None yet.
-- **Test.** `tests/known_issues/cases/removed_site_stays_in_space.py`, an expected failure.
-- **Attempt.** [This patch](bug-removed-site-stays-in-space.patch) passes this case and `dead_site_stays_in_layout`. Its
-  larger site record shifts simulated timing, and schedule 346 then fails `liveness.quality`, so it is not applied. There,
-  two rigs are 20.7 ms apart, and their clock error rises from 11.4 to 13.8 ms at 2.6 s and decays over 10 s. The
-  gateways' sessions and votes do not cause that; the session of the camera that was replaced at 1.2 s is the next suspect.
+- **Fix.** Each gateway remembers the credentials of the remote gateways with which it has had sessions. When all of a
+  site's are revoked, it announces that site's departure. This also removes a site that runs 0.3.0.
+- **Test.** `MembershipTest.ACrashedSiteLeavesTheSpaceWhenItIsRevoked`, `SiteWithOneRevokedGatewayStaysInTheSpace`, and
+  `tests/known_issues/cases/removed_site_stays_in_space.py`.
+- **Still open.** If every gateway that knew the site restarts before the revocation, its record stays until all
+  gateways stop at once: `site_revoked_after_restart_stays.py`. [An earlier
+  patch](bug-removed-site-stays-in-space.patch) covers that by a serial in each site record, but not for records of
+  0.3.0, and runs with real TLS no longer replay. Its 8 bytes also shift simulated timing, which exposes four other
+  bugs: schedule 346 (`liveness.quality`; a clock error rises from 11.4 to 13.8 ms),
+  `KeyFramesOfOneAndAHalfPeriodsDoNotOverlapOnTheUplink` (fixed in the patch), `OppositeChangesOfOneLinkAreNoPause` and
+  `RestartedGatewaysInheritTheOffsetFromTheirSiblings`. A marker for the site in the revocation list would need no
+  memory; it is not built.

@@ -58,4 +58,4 @@ def check_case():
     return is_correct, "the ranking new/0 and new/1 within 60 s", f"{log.ranking} with {log.statuses}"
 
 
-run_case(check_case, expected_failure="intermittent")
+run_case(check_case)

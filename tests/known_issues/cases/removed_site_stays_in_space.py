@@ -58,4 +58,4 @@ def check_removal():
     )
 
 
-run_case(check_removal, expected_failure="intermittent")
+run_case(check_removal)
