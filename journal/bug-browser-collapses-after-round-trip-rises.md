@@ -7,4 +7,9 @@
 - **Likely cause.** `BrowserWindow` keeps the shortest round trip of the session, so `is_congested` never ends. The
   window is then below the bandwidth-delay product, and shrinks with the rate that it measures, to one frame per round
   trip.
-- **Not fixed.** The case is `browser_collapses_after_round_trip_rises`.
+- **Fix.** Two consecutive acknowledgments that cover no frame show an idle link. The round trip then becomes the shortest
+  of the last 0.5 s. A window that is too small makes the link idle, so it corrects itself.
+- **Rejected.** A plain windowed minimum would absorb the standing queue of a slow link. Fixed measurement intervals that
+  end at an idle link needed two such moments, and lost 15 frames in the model instead of 6.
+- **Test.** `BrowserOutbox.ARoundTripThatRisesKeepsEveryLayer`. Chromium got 150 of 150 frames of each stream.
+- **Cost.** Frames are missing for up to 4 s after the change.

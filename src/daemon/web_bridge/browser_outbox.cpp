@@ -43,9 +43,10 @@ void BrowserOutbox::receive_acknowledgment(TimePoint now, const BridgeAcknowledg
     if (lan_evidence_.record_round_trip(message.mapped(), now)) ++near_acknowledgment_count_;
   }
   acknowledged_size_ = std::clamp(acknowledgment.received_size, acknowledged_size_, sent_size_);
-  window_.record_acknowledgment(now, acknowledged_size_);
+  const size_t previous_frame_count = frames_in_flight_.size();
   while (!frames_in_flight_.empty() && frames_in_flight_.front().first <= acknowledged_size_)
     frames_in_flight_.pop_front();
+  window_.record_acknowledgment(now, acknowledged_size_, frames_in_flight_.size() < previous_frame_count);
 }
 
 bool BrowserOutbox::start_due_ping(TimePoint now) {

@@ -9,6 +9,9 @@ constexpr Duration kRateWindow = 1s;
 constexpr Duration kCongestionTimeout = 1s;
 // A single stall of the page delays fewer acknowledgments.
 constexpr size_t kMinLateAcknowledgmentCount = 3;
+constexpr Duration kRoundTripWindow = 500ms;
+// The first acknowledgment without a frame may be of a message that waited while the page processed one.
+constexpr size_t kMinIdleAcknowledgmentCount = 2;
 
 }  // namespace
 
@@ -16,7 +19,7 @@ void BrowserWindow::record_message(TimePoint now, uint64_t sent_size) {
   messages_.push_back({now, sent_size});
 }
 
-void BrowserWindow::record_acknowledgment(TimePoint now, uint64_t acknowledged_size) {
+void BrowserWindow::record_acknowledgment(TimePoint now, uint64_t acknowledged_size, bool includes_frame) {
   acknowledgments_.push_back({now, acknowledged_size});
   if (acknowledgments_.size() > 1 && acknowledgments_[acknowledgments_.size() - 2].size == acknowledged_size)
     acknowledgments_.pop_back();
@@ -26,11 +29,20 @@ void BrowserWindow::record_acknowledgment(TimePoint now, uint64_t acknowledged_s
   for (; !messages_.empty() && messages_.front().size <= acknowledged_size; messages_.pop_front())
     round_trip_time = now - messages_.front().time;
   if (!round_trip_time) return;
-  min_round_trip_time_ = std::min(*round_trip_time, min_round_trip_time_.value_or(*round_trip_time));
+  update_round_trip_time(now, *round_trip_time, includes_frame);
   const Duration queue_delay = *round_trip_time - get_round_trip_time();
   if (now > queue_time_ + kCongestionTimeout) late_acknowledgment_count_ = 0;
   if (queue_delay > kMaxQueueDelay / 2) queue_time_ = now;
   if (queue_delay > kMaxQueueDelay) ++late_acknowledgment_count_;
+}
+
+void BrowserWindow::update_round_trip_time(TimePoint now, Duration sample, bool includes_frame) {
+  auto& samples = recent_round_trip_times_;
+  std::erase_if(samples, [&](const auto& entry) { return entry.second >= sample || entry.first < now - kRoundTripWindow; });
+  samples.emplace_back(now, sample);
+  frameless_acknowledgment_count_ = includes_frame ? 0 : frameless_acknowledgment_count_ + 1;
+  const bool is_idle = frameless_acknowledgment_count_ >= kMinIdleAcknowledgmentCount;
+  min_round_trip_time_ = is_idle ? samples.front().second : std::min(sample, min_round_trip_time_.value_or(sample));
 }
 
 bool BrowserWindow::is_congested(TimePoint now) const {

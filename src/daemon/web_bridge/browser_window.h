@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <optional>
+#include <utility>
 
 #include "core/base/units.h"
 
@@ -13,9 +14,10 @@ class BrowserWindow {
  public:
   // The sizes count all bytes of the session. `sent_size` includes the message.
   void record_message(TimePoint now, uint64_t sent_size);
-  void record_acknowledgment(TimePoint now, uint64_t acknowledged_size);
+  void record_acknowledgment(TimePoint now, uint64_t acknowledged_size, bool includes_frame);
 
-  // The shortest of the session, or 0 before the first sample.
+  // The shortest since shortly before the link was last idle, or 0 before the first sample. So a longer route raises
+  // the result, and a queue of frames does not.
   [[nodiscard]] Duration get_round_trip_time() const { return min_round_trip_time_.value_or(Duration()); }
   // Whether acknowledgments keep showing a queue.
   [[nodiscard]] bool is_congested(TimePoint now) const;
@@ -30,9 +32,13 @@ class BrowserWindow {
     uint64_t size = 0;
   };
 
+  void update_round_trip_time(TimePoint now, Duration sample, bool includes_frame);
+
   std::deque<Sample> messages_;  // Unacknowledged.
   std::deque<Sample> acknowledgments_;
   std::optional<Duration> min_round_trip_time_;
+  std::deque<std::pair<TimePoint, Duration>> recent_round_trip_times_;  // In rising order of both.
+  size_t frameless_acknowledgment_count_ = 0;  // Consecutive.
   TimePoint queue_time_ = kDistantPast;  // Of the last acknowledgment that showed a queue.
   size_t late_acknowledgment_count_ = 0;
 };

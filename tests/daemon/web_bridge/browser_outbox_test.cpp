@@ -104,8 +104,9 @@ TEST_F(BrowserOutboxTest, ALaggingPageAndAFullQueueLoseUpperLayersFirst) {
 }
 
 // Sends six streams of 15 fps and 5 Mbps in all for 13 s. Returns, by layer, how many of the top stream's last 150
-// frames arrive in time.
-std::array<int, 3> count_timely_frames(double link_mbps, Duration one_way_delay) {
+// frames arrive in time. With `initial_delay`, that is the one-way delay of the first 0.5 s, and heartbeats are sent.
+std::array<int, 3> count_timely_frames(double link_mbps, Duration final_delay,
+                                       std::optional<Duration> initial_delay = std::nullopt) {
   constexpr std::array<size_t, 3> kLayerSizes{2000, 2000, 3000};
   BrowserOutbox outbox;
   outbox.set_ranking({make_stream(0), make_stream(1), make_stream(2), make_stream(3), make_stream(4)});
@@ -116,6 +117,8 @@ std::array<int, 3> count_timely_frames(double link_mbps, Duration one_way_delay)
   std::array<int, 3> counts{};
   for (uint32_t time_ms = 0; time_ms < 14000; ++time_ms) {
     const TimePoint now = kStart + time_ms * 1ms;
+    const Duration one_way_delay = time_ms < 500 ? initial_delay.value_or(final_delay) : final_delay;
+    if (initial_delay && time_ms % 50 == 0) outbox.push_heartbeat();
     for (uint16_t index = 0; time_ms % 66 == 0 && time_ms / 66 < 200 && index < 18; ++index) {
       outbox.push_frame({make_track_id(make_stream(index / 3), index % 3), time_ms / 66, now},
                         ByteVector(kLayerSizes.at(index % 3)), now + 200ms);
@@ -130,6 +133,7 @@ std::array<int, 3> count_timely_frames(double link_mbps, Duration one_way_delay)
         acknowledgment_time = idle_time;
         acknowledgments[idle_time + (2 * one_way_delay)] = received_size;
       }
+      if (parse_bridge_message(*bytes)->type != BridgeMessageType::kFrame) continue;
       const FrameInfo info = decode_message<BridgeFrame>(parse_bridge_message(*bytes)->header)->info;
       if (info.track.camera_index == 0 && info.frame_number >= 50 &&
           idle_time + (2 * one_way_delay) <= kStart + info.frame_number * 66ms + 200ms)
@@ -146,6 +150,16 @@ TEST(BrowserOutbox, ASlowLinkKeepsTheFrameRateOfTheTopStream) {
 
 TEST(BrowserOutbox, ADistantLinkKeepsEveryLayer) {
   EXPECT_THAT(count_timely_frames(100, 60ms), ElementsAre(150, 150, 150));
+}
+
+TEST(BrowserOutbox, ARoundTripThatRisesKeepsEveryLayer) {
+  for (const Duration delay : {40ms, 50ms, 70ms, 90ms})
+    EXPECT_THAT(count_timely_frames(100, delay, 5ms), testing::Each(testing::Ge(140))) << delay.count();
+}
+
+TEST(BrowserOutbox, TheQueueOfASlowLinkDoesNotCountAsItsRoundTrip) {
+  for (const double link_mbps : {0.6, 1.2, 2.0, 4.0})
+    EXPECT_EQ(count_timely_frames(link_mbps, 5ms, 5ms)[0], 150) << link_mbps;
 }
 
 TEST(BrowserOutbox, SendsTheHelloButNoFrameBeforeItKnowsTheBrowsersClock) {
