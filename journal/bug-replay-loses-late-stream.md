@@ -8,4 +8,9 @@
 - **Likely cause.** An instant does not wait for a refused stream, so that stream's first frame races with the other
   frames of its tick. A live camera then gets a key-frame request. `RewindPolicy` answers one only in the first 2 s of
   the take, and not of the stream.
-- **Not fixed.** The case is `replay_loses_late_stream`.
+- **Fix.** `StreamOpening` retains the first 0.6 s of a stream that starts or resumes after a gap. On a key-frame request
+  they are published again, while the other streams and the tracks wait.
+- **Rejected.** Restarting only that stream would leave it behind the others. Rewinding all streams would break the
+  others' chains.
+- **Test.** `StreamOpeningTest`, and the case `replay_loses_late_stream`.
+- **Cost.** The others pause for up to 0.6 s, at most three times. A viewer that had those frames sees them twice.

@@ -7,4 +7,6 @@
   take, pauses of 0.5 and 3 s lost nothing.
 - **Likely cause.** `wait_for_instant` in `replay_recording.cpp` returns the tick that was taken before the stall. That
   frame is past its deadline and is dropped, and every later one depends on it.
-- **Not fixed.** The case is `replay_loses_stream_after_stall`.
+- **Fix.** A tick that is over 50 ms old is replaced by the next one.
+- **Test.** `ReplayTest.test_a_stall_longer_than_the_deadline_does_not_end_a_take_without_tracks`. The tester's case got
+  180 of 180 frames.

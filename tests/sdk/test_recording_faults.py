@@ -4,7 +4,7 @@ import signal
 import struct
 import time
 
-from support import EXECUTABLE, SOURCE_DIRECTORY, SiteTestCase, run_program
+from support import DEADLINE_MS, EXECUTABLE, SOURCE_DIRECTORY, SiteTestCase, run_program
 
 import viewcast
 from viewcast import tracks
@@ -144,6 +144,14 @@ class ReplayTest(SiteTestCase):
             abs(frame.capture_time_us - message_times_us.get(int(frame.payload), 0)) for frame in self.frames[-20:]
         ]
         self.assertLess(sorted(lags_us)[5], 40_000)
+
+    def test_a_stall_longer_than_the_deadline_does_not_end_a_take_without_tracks(self):
+        self.start_replay({"studio/0": 33_333})
+        self.wait_for_position(2_400_000)  # Until 2 s, a rewind would repair the loss.
+        self.replay.process.send_signal(signal.SIGSTOP)
+        time.sleep(DEADLINE_MS / 1000 + 0.5)
+        self.replay.process.send_signal(signal.SIGCONT)
+        self.wait_for_position(4_000_000)
 
     def test_each_track_message_keeps_its_recorded_format(self):
         content = b"\x89MCAP0\r\n"

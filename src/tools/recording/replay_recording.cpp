@@ -18,6 +18,7 @@
 #include "tools/recording/recording_file.h"
 #include "tools/recording/replay_selection.h"
 #include "tools/recording/rewind_policy.h"
+#include "tools/recording/stream_opening.h"
 #include "tools/recording/track_replayer.h"
 #include "tools/stream_io/connection_log.h"
 #include "tools/stream_io/frame_layers.h"
@@ -32,6 +33,7 @@ constexpr Duration kLingerTime = 500ms;
 // A longer interval without frames is shortened to this.
 constexpr double kMaxGapSeconds = 10;
 constexpr int kMaxRewindCount = 8;
+constexpr Duration kMaxTickAge = 50ms;
 
 std::vector<double> get_layer_utilities(const ReplayOptions& options, const RecordingSummary& summary,
                                         StreamId stream) {
@@ -102,6 +104,7 @@ class Replayer {
     int64_t capture_time_us = 0;
     uint64_t recorded_time_ns = 0;
     size_t decodable_layer_count = kMaxLayerCount;
+    StreamOpening opening{0};
   };
 
   // Returns false if `policy`, which may be null, asks for a rewind.
@@ -116,20 +119,39 @@ class Replayer {
       const auto stream = frame->track ? std::nullopt : parse_stream_name(frame->stream_name);
       for (Camera& camera : cameras_) {
         if (camera.stream != stream) continue;
-        if (policy != nullptr && take_rewind_request(camera, *frame, *policy)) return false;
-        const int64_t time_us = timeline != nullptr ? wait_for_recorded_time(camera, *timeline, frame->instant_time_ns)
-                                                    : wait_for_instant(camera, instant_time_ns, frame->instant_time_ns);
-        instant_time_ns = frame->instant_time_ns;
-        publish_decodable_layers(camera, *frame, time_us);
+        if (take_rewind_request(camera, *frame, policy)) return false;
+        if (frame->instant_time_ns != instant_time_ns) start_instant(frame->instant_time_ns, timeline, instant_time_ns);
+        publish_when_due(camera, *frame, timeline, instant_time_ns);
+        camera.opening.add_frame(*frame);
       }
     }
     return true;
   }
 
-  static bool take_rewind_request(Camera& camera, const RecordedFrame& frame, const RewindPolicy& policy) {
+  // Repeats the openings that viewers have missed. The other streams wait meanwhile, so later instants stay whole.
+  void start_instant(uint64_t time_ns, ReplayTimeline* timeline, std::optional<uint64_t>& previous_time_ns) {
+    for (Camera& camera : cameras_) {
+      if (!previous_time_ns) camera.opening = StreamOpening(time_ns);
+      for (const RecordedFrame& frame : camera.opening.take_repeated_frames(time_ns))
+        publish_when_due(camera, frame, timeline, previous_time_ns);
+    }
+  }
+
+  void publish_when_due(Camera& camera, const RecordedFrame& frame, ReplayTimeline* timeline,
+                        std::optional<uint64_t>& previous_time_ns) {
+    const int64_t time_us = timeline != nullptr ? wait_for_recorded_time(camera, *timeline, frame.instant_time_ns)
+                                                : wait_for_instant(camera, previous_time_ns, frame.instant_time_ns);
+    previous_time_ns = frame.instant_time_ns;
+    publish_decodable_layers(camera, frame, time_us);
+  }
+
+  static bool take_rewind_request(Camera& camera, const RecordedFrame& frame, const RewindPolicy* policy) {
     bool should_rewind = false;
-    for (size_t index = 0; index <= frame.upper_layers.size(); ++index)
-      should_rewind |= camera.publisher.take_keyframe_request(index) && policy.should_rewind(frame, index);
+    for (size_t index = 0; index <= frame.upper_layers.size(); ++index) {
+      if (!camera.publisher.take_keyframe_request(index)) continue;
+      camera.opening.record_request(index);
+      should_rewind |= policy != nullptr && policy->should_rewind(frame, index);
+    }
     return should_rewind;
   }
 
@@ -183,7 +205,9 @@ class Replayer {
   int64_t wait_for_instant(Camera& camera, std::optional<uint64_t> previous_time_ns, uint64_t time_ns) {
     if (time_ns != previous_time_ns)
       wait_for_interval(static_cast<double>(time_ns - std::min(previous_time_ns.value_or(UINT64_MAX), time_ns)) / 1e9);
-    if (camera.has_used_tick) wait_for_tick();
+    // After a stall, a frame on the earlier tick would miss its deadline.
+    while (camera.has_used_tick || Duration(camera.publisher.get_time_us() - camera.tick_time_us) > kMaxTickAge)
+      wait_for_tick();
     camera.has_used_tick = true;
     return camera.tick_time_us;
   }

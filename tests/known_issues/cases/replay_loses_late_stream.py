@@ -47,4 +47,4 @@ def check_replay():
     return is_correct, f"{expected_counts} frames at each viewer", f"{frame_counts}, and the exit code {exit_code}"
 
 
-run_case(check_replay, expected_failure="intermittent")
+run_case(check_replay)
