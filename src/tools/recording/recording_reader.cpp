@@ -235,7 +235,9 @@ void RecordingReader::open_chunk(FieldReader fields) {
   const auto uncompressed_size = fields.read_integer<uint64_t>();
   const auto crc = fields.read_integer<uint32_t>();
   const std::string compression = fields.read_string();
-  if (!compression.empty() && !is_valid_name(compression)) throw MalformedRecord("its compression is no name");
+  // MCAP defines these three values, and no CRC covers the field.
+  if (!compression.empty() && compression != "zstd" && compression != "lz4")
+    throw MalformedRecord(fmt::format("its compression \"{}\" is unknown", make_printable(compression)));
   ByteSpan records = fields.read_bytes(fields.read_integer<uint64_t>());
   search_offset_ = file_offset_ - fields.get_remaining_bytes().size();
   if (compression == "zstd") {

@@ -27,7 +27,7 @@ class RecordingReader {
   // Throws InputError if `input`, which must outlive the reader, does not start as an MCAP file.
   RecordingReader(std::istream& input, std::string file_name);
 
-  // The frame's views are valid until the next call. Throws InputError for a compression other than zstd, or another
+  // The frame's views are valid until the next call. Throws InputError for a chunk with lz4 compression, or another
   // format version.
   std::optional<RecordedFrame> read_frame();
   // Describes the first damage. After the last frame, it is empty if the data section was complete.

@@ -149,6 +149,25 @@ TEST_F(RecordingFileTest, AFlippedBitCostsAtMostOneChunkAndALossIsAlwaysReported
   }
 }
 
+TEST_F(RecordingFileTest, AFlippedBitInTheCompressionNameCostsOneChunk) {
+  const std::string sample = read_sample("mcap_core_zstd.mcap");
+  const size_t name_offset = sample.find("zstd");
+  const auto count_frames = [&](size_t byte_index, int mask) {
+    std::string bytes = sample;
+    bytes[name_offset + byte_index] = static_cast<char>(bytes[name_offset + byte_index] ^ mask);
+    std::istringstream input(bytes);
+    RecordingReader reader(input, "take.mcap");
+    size_t frame_count = 0;
+    while (reader.read_frame()) ++frame_count;
+    EXPECT_EQ(reader.get_integrity(), FileIntegrity::kCorrupt);
+    return frame_count;
+  };
+  const size_t expected_count = count_frames(12, 1);  // Damages the magic number of the chunk's zstd frame.
+  ASSERT_GT(expected_count, 0);
+  for (size_t bit_index = 0; bit_index < 32; ++bit_index)
+    EXPECT_EQ(count_frames(bit_index / 8, 1 << (bit_index % 8)), expected_count) << bit_index;
+}
+
 TEST_F(RecordingFileTest, SummaryCountsEachStream) {
   std::istringstream input(file);
   RecordingReader reader(input, "take.mcap");
