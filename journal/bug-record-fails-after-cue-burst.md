@@ -3,7 +3,15 @@
 - **Found by:** An independent tester (a model).
 - **Symptom:** After 6 cues 0.25 s apart, a pause of 5 s was a gap, and `record` exited with 1.
 - **Cause:** 1 s of close messages marked a track as continuous.
-- **Fix:** That takes 50 messages and 2 s. A longer burst cannot be told from a continuous source that stalls, and still
-  counts as one.
+- **Fix:** That takes 50 messages and 2 s.
 - **Test:** `TrackCompletenessTest.ABurstOfCuesDoesNotMakeATrackContinuous`.
-- **Expected failure for the open part:** `record_fails_after_long_cue_burst`.
+
+## A longer burst
+
+- **Symptom:** 80 cues in 4 s, a pause and one more cue also failed the take.
+- **Fix:** A track is sparse if a single message follows a pause and its runs fill under half of its time. A source that
+  stalls resumes with a run. Losses and outages still count.
+- **Test:** `TrackCompletenessTest.ASingleCueOutweighsALongBurstUnlessRunsFillHalfOfTheTake`, and the case
+  `record_fails_after_long_cue_burst`.
+- **Cost:** A continuous source that stays connected and sends only single messages for most of a take passes.
+- **Remaining:** A track of nothing but bursts has the same messages as a source that stalls, and counts as one.
