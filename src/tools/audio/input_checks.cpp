@@ -15,6 +15,8 @@ namespace {
 // Random bytes have a residual of 18,900, and 32-bit samples 13,400. Cymbals and snares that peak at full scale reach
 // 11,000 (journal/bug-audio-send-mutes-cymbals.md).
 constexpr double kMaxResidual = 12'000;
+// Those formats also cover the whole range of a sample: 8% of random values exceed this magnitude.
+constexpr int kMinNoisePeak = 30'000;
 // A compressed file has short stretches of padding between its noise.
 constexpr int64_t kMuteHoldCount = to_sample_count(100ms);
 // Noise is an error only after this many samples. A microphone's initial pop mutes less than half of them, so it is
@@ -80,7 +82,8 @@ bool NoiseGuard::mute_noise(std::span<int16_t> packet) {
   if (sample_count_ == 0 && has_container_signature(packet)) reject_input("begins with the header of a container");
   const int64_t start_index = sample_count_;
   sample_count_ += std::ssize(packet) / channel_count_;
-  for (int channel = 0; channel < channel_count_; ++channel) {
+  const bool has_peak = std::ranges::any_of(packet, [](int sample) { return std::abs(sample) > kMinNoisePeak; });
+  for (int channel = 0; has_peak && channel < channel_count_; ++channel) {
     if (measure_residual(packet, channel, channel_count_) > kMaxResidual)
       mute_end_index_ = sample_count_ + kMuteHoldCount;
   }

@@ -14,12 +14,12 @@ constexpr Duration kHoldDuration = 40ms;
 void SampleClock::record_read(TimePoint now, Duration read_duration, bool was_pipe_full) {
   const bool was_late = read_time_ - end_time_ > kMinPauseDuration;
   read_time_ = now;
-  read_duration_ = read_duration;
+  const Duration chunk_duration = read_duration - std::exchange(read_duration_, read_duration);
   if (hold_) {
     const Duration lag = now - origin_ - read_duration;
     if (lag > hold_->lag - kMinCatchUpDuration) return;
     if (lag > kMinPauseDuration && now < hold_->start_time + kHoldDuration) {
-      hold_ = {.start_time = hold_->start_time, .catch_up_time = now, .lag = lag};
+      hold_ = {.start_time = hold_->start_time, .catch_up_time = now, .lag = lag, .write_duration = hold_->write_duration + chunk_duration};
       return;
     }
     hold_.reset();
@@ -27,7 +27,7 @@ void SampleClock::record_read(TimePoint now, Duration read_duration, bool was_pi
   end_time_ = estimator_.estimate_capture_time(now, read_duration);
   origin_ = end_time_ - read_duration;
   if (now - end_time_ > kMinPauseDuration && !was_late && !was_pipe_full)
-    hold_ = {.start_time = now, .catch_up_time = now, .lag = now - end_time_};
+    hold_ = {.start_time = now, .catch_up_time = now, .lag = now - end_time_, .write_duration = chunk_duration};
 }
 
 void SampleClock::finish_hold() {
@@ -37,7 +37,9 @@ void SampleClock::finish_hold() {
 }
 
 std::optional<TimePoint> SampleClock::get_hold_end_time() const {
-  return hold_ ? std::optional(hold_->catch_up_time + kHoldDuration) : std::nullopt;
+  if (!hold_) return std::nullopt;
+  // Only an early next write shows that a source with long writes catches up.
+  return hold_->catch_up_time + std::max(kHoldDuration, hold_->write_duration * 7 / 8);
 }
 
 }  // namespace viewcast::audio

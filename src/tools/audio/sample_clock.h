@@ -31,6 +31,7 @@ class SampleClock {
     TimePoint start_time;
     TimePoint catch_up_time;  // Of the last read that lowered the lag.
     Duration lag;             // Of that read.
+    Duration write_duration;  // Of the samples up to that read.
   };
 
   CaptureTimeEstimator estimator_{0s, kEstimatorReadCount};

@@ -26,4 +26,4 @@ def check_exit_code():
     return is_correct, "exit code 0 without muting", f"exit code {result.returncode}: {result.stderr}"
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

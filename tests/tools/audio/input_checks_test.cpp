@@ -41,6 +41,11 @@ TEST(NoiseGuardTest, PassesCymbalsThatPeakAtFullScale) {
   EXPECT_EQ(count_muted_packets(get_sample), 0);
 }
 
+TEST(NoiseGuardTest, PassesWhiteNoiseThatStaysBelowFullScale) {
+  Random random(1);
+  EXPECT_EQ(count_muted_packets([&](int) { return random.draw_uniform(-29'000, 29'000); }), 0);
+}
+
 TEST(NoiseGuardTest, RefusesRandomBytesAndOnlyMutesAPop) {
   Random random(1);
   EXPECT_THROW(count_muted_packets([&](int) { return random.draw_uniform(-32768, 32767); }), InputError);

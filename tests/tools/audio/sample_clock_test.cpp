@@ -47,6 +47,16 @@ TEST(SampleClockTest, SamplesOfAStalledSourceKeepTheirAge) {
   }
 }
 
+TEST(SampleClockTest, LongChunksOfAStalledSourceKeepTheirAge) {
+  for (const Duration read_interval : {42ms, 62ms, 100ms}) {
+    const auto get_time = [&](int index) -> Duration {
+      return index < 20 ? index * 125ms : std::max<Duration>(index * 125ms, 3500ms + ((index - 20) * read_interval));
+    };
+    const std::vector<Duration> end_times = date_chunks(125ms, get_time);
+    for (int index = 0; index < 100; ++index) ASSERT_EQ(end_times.at(index), index * 125ms) << index;
+  }
+}
+
 TEST(SampleClockTest, SamplesOfAFullPipeKeepTheirAge) {
   const auto get_time = [](int index) { return (index * 340ms) + (index < 50 ? 0s : 5s); };
   EXPECT_EQ(date_chunks(340ms, get_time, /*is_pipe_full=*/true).at(50), 50 * 340ms);
