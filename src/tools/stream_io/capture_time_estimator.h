@@ -99,12 +99,12 @@ class CaptureTimeEstimator {
     const TimePoint older_origin = *std::min_element(origins_.begin(), middle);
     const TimePoint newer_origin = *std::min_element(middle, origins_.end());
     const TimePoint max_timely_origin = std::min(older_origin, newer_origin) + kMaxJitter;
-    const TimePoint earlier_origin = origins_.end()[-2];
-    const Duration step = origins_.back() - earlier_origin;
+    const Duration step = origins_.back() - origins_.end()[-2];
+    const Duration lag = origins_.back() - max_timely_origin;
     if (origin <= max_timely_origin) {
       if (abs(newer_origin - older_origin) <= kMaxOriginChange) lag_frame_budget_ = window_frame_count_;
-    } else if (earlier_origin <= max_timely_origin && step > kMaxJitter && origin - origins_.back() < step / 4) {
-      lag_frame_budget_ = 0;  // A single step is a pause or a stall.
+    } else if (step > std::max(kMaxJitter, lag / 5) && origin - origins_.back() < step / 4) {
+      lag_frame_budget_ = 0;  // A lag that rose in a few steps and then stays is a pause or a stall.
     }
   }
 
