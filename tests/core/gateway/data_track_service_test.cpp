@@ -181,5 +181,19 @@ TEST(DataTrackCatalogTest, APeerWithoutANameIsUnreachableUntilItAnswers) {
   EXPECT_TRUE(list_sites().empty());
 }
 
+TEST(DataTrackCatalogTest, AStaleAddressOfAConnectedSiteIsNoUnreachableSite) {
+  GatewayNetwork network;
+  GatewayConfig config = make_config(0);
+  config.peers = {{.addresses = {make_address(2, 0)}}};
+  ScriptedPeer& viewer =
+      network.connect_peer(network.start_gateway(0, config), {Role::kViewer, "site0", 0, "recorder"});
+  viewer.send_state(Topic::kDataRequest, DataRequest{});
+  config = make_config(1);
+  config.peers = {{.addresses = {make_address(0, 0)}}};
+  network.start_gateway(1, config);
+  network.run_for(10s);
+  EXPECT_TRUE(viewer.find_message<DataCatalog>(Topic::kDataCatalog).value().unreachable_site_names.empty());
+}
+
 }  // namespace
 }  // namespace viewcast::gateway_test
