@@ -5,4 +5,5 @@
 - **How it showed.** `PointCloudReceiver.Refusals` still held that stream's message 5 s later, although nothing was ranked.
 - **Likely cause.** Only an instant calls `SetEffectiveView`, and an empty view has none. The previous view therefore
   counts as in effect until a later one delivers.
-- **Not fixed.** The case is `point_cloud_receiver_keeps_unranked_refusal`.
+- **Fix.** An empty view takes effect when it is sent, as in `ViewHistory`.
+- **Test.** The case `point_cloud_receiver_keeps_unranked_refusal`.

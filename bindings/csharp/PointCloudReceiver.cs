@@ -112,6 +112,7 @@ public sealed class PointCloudReceiver : IDisposable
             case ViewerEventType.ViewSent:
                 var streams = new HashSet<string>();
                 for (int rank = 0; rank < viewerEvent.RankingLength; ++rank) streams.Add(viewerEvent.GetRankedStream(rank));
+                if (streams.Count == 0) _views.Clear(); // An empty view takes effect at once, and has no instant.
                 if (_views.Count == MaxViewCount) _views.RemoveAt(1);
                 _views.Add((viewerEvent.ViewId, streams));
                 ExpireStatuses();

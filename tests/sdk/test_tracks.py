@@ -52,6 +52,11 @@ class TrackTest(SiteTestCase):
         receiver = self.site.start_process([EXECUTABLE, "audio", "receive", *arguments])
         wait_until(lambda: abs(measure_amplitude(path, 400) - AMPLITUDE) < AMPLITUDE / 10, receiver.read_log)
 
+    def test_closing_ends_the_iteration(self):
+        messages = iter(self.subscriber)
+        threading.Timer(0.1, self.subscriber.close).start()
+        self.assertEqual(list(messages), [])
+
     def test_messages_of_every_size_arrive_in_order_with_their_capture_times(self):
         publisher = self.create_client("track-music", payload_format="json", bits_per_second=1_000_000)
         self.subscriber.set_subscriptions(["*/MUSIC"])

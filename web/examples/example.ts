@@ -6,6 +6,7 @@ const GATEWAY_URL = location.origin;
 
 const output = document.getElementById("output") as HTMLElement;
 const log = document.getElementById("log") as HTMLElement;
+let lastInstantTimeMs = -Infinity;
 
 function printMessage(message: unknown): void {
   log.textContent = `${String(message)}\n${log.textContent}`.slice(0, 2000);
@@ -27,6 +28,7 @@ async function describeFrame(frame: Frame): Promise<string> {
 
 function handleEvent(event: ViewerEvent): void {
   if (event.type === "instant") {
+    lastInstantTimeMs = performance.now();
     Promise.all(event.frames.map(describeFrame)).then((lines) => (output.textContent = lines.join("\n")), printMessage);
   } else if ("reason" in event) {
     printMessage(`${"stream" in event ? event.stream : "The view"} is refused: ${event.detail?.text ?? event.reason}`);
@@ -41,6 +43,7 @@ function lookAtStage(viewer: Viewer): void {
     output.textContent = gateways.length === 0 ? "Reconnecting" : "No studio has cameras yet";
     return;
   }
+  if (performance.now() - lastInstantTimeMs > 2000) output.textContent = "No frames";
   const [x, y, z] = site.stage;
   // This orientation looks along -Z.
   viewer.setViewpoint({ position: [x, y + 1.6, z + 3], orientation: [0, 0, 0, 1], fovRadians: 1.5, maxStreamCount: 4 });

@@ -3,10 +3,12 @@
 import ctypes
 import os
 import weakref
-from collections.abc import Callable, Sequence
-from typing import Any, Self
+from collections.abc import Callable, Iterator, Sequence
+from typing import Any, Self, TypeVar
 
 from . import _native, _structs
+
+Item = TypeVar("Item")
 
 
 def get_version() -> str:
@@ -52,6 +54,14 @@ class Client:
         if self._handle is None:
             raise ValueError(f"the {type(self).__name__} is closed")
         return self._handle
+
+    def _iterate_until_closed(self, wait_for_item: Callable[[], Item | None]) -> Iterator[Item]:
+        try:
+            while (item := wait_for_item()) is not None:
+                yield item
+        except ValueError:
+            if self._handle is not None:
+                raise
 
     def _read_status(self, get_status: Callable[..., int], status: ctypes.Structure) -> dict[str, Any]:
         _native.check_result(get_status(self._get_handle(), ctypes.byref(status)))

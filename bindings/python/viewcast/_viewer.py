@@ -117,12 +117,7 @@ class Viewer(Client):
 
     def __iter__(self) -> Iterator[Event]:
         """Waits for each event in turn, until the viewer is closed."""
-        try:
-            while (event := self.wait_for_event()) is not None:
-                yield event
-        except ValueError:
-            if self._handle is not None:
-                raise
+        return self._iterate_until_closed(self.wait_for_event)
 
     def fileno(self) -> int:
         """A descriptor for selectors or asyncio. When it is readable, call poll_event until it returns None."""

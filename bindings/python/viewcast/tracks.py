@@ -192,7 +192,8 @@ class TrackClient(Client):
         return message
 
     def __iter__(self) -> Iterator[TrackMessage]:
-        return iter(self.wait_for_message, None)
+        """Waits for each message in turn, until the client is closed."""
+        return self._iterate_until_closed(self.wait_for_message)
 
     def fileno(self) -> int:
         """A descriptor that is readable while poll_message is due."""

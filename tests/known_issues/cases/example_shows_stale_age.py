@@ -26,4 +26,4 @@ def check_age():
     return is_current, "no age that stays constant for 5 s", repr(read_output())
 
 
-run_case(check_age, expected_failure="intermittent")
+run_case(check_age)

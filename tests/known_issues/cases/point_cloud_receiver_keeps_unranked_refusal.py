@@ -35,4 +35,4 @@ def check_refusals():
     return final_count == 0, "no entry in Refusals after 5 s", final_count
 
 
-run_case(check_refusals, expected_failure="intermittent")
+run_case(check_refusals)
