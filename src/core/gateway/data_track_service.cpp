@@ -357,7 +357,8 @@ std::map<SiteId, std::string> DataTrackService::list_unreachable_sites() const {
   const bool has_unknown_site = peer_count > std::ssize(directory_.get_entries()) - 1;
   for (const PeerSiteConfig& peer : context_.config.peers) {
     if (!directory_.get_entries().contains(make_site_id(peer.site_name))) add_site(peer.site_name);
-    if (has_unknown_site && peer.site_name.empty() && !peer.is_sibling && std::ranges::none_of(peer.addresses, has_known_site))
+    if (has_unknown_site && peer.site_name.empty() && !peer.is_sibling &&
+        std::ranges::none_of(peer.addresses, has_known_site))
       names.emplace(SiteId::kNone, "");
   }
   for (const DataTrackId& track : std::views::keys(router_.get_selections())) names.erase(track.site);

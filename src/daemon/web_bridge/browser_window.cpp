@@ -38,7 +38,8 @@ void BrowserWindow::record_acknowledgment(TimePoint now, uint64_t acknowledged_s
 
 void BrowserWindow::update_round_trip_time(TimePoint now, Duration sample, bool includes_frame) {
   auto& samples = recent_round_trip_times_;
-  std::erase_if(samples, [&](const auto& entry) { return entry.second >= sample || entry.first < now - kRoundTripWindow; });
+  std::erase_if(samples,
+                [&](const auto& entry) { return entry.second >= sample || entry.first < now - kRoundTripWindow; });
   samples.emplace_back(now, sample);
   frameless_acknowledgment_count_ = includes_frame ? 0 : frameless_acknowledgment_count_ + 1;
   const bool is_idle = frameless_acknowledgment_count_ >= kMinIdleAcknowledgmentCount;

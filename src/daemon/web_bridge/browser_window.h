@@ -38,7 +38,7 @@ class BrowserWindow {
   std::deque<Sample> acknowledgments_;
   std::optional<Duration> min_round_trip_time_;
   std::deque<std::pair<TimePoint, Duration>> recent_round_trip_times_;  // In rising order of both.
-  size_t frameless_acknowledgment_count_ = 0;  // Consecutive.
+  size_t frameless_acknowledgment_count_ = 0;                           // Consecutive.
   TimePoint queue_time_ = kDistantPast;  // Of the last acknowledgment that showed a queue.
   size_t late_acknowledgment_count_ = 0;
 };

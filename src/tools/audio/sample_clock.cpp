@@ -19,7 +19,10 @@ void SampleClock::record_read(TimePoint now, Duration read_duration, bool was_pi
     const Duration lag = now - origin_ - read_duration;
     if (lag > hold_->lag - kMinCatchUpDuration) return;
     if (lag > kMinPauseDuration && now < hold_->start_time + kHoldDuration) {
-      hold_ = {.start_time = hold_->start_time, .catch_up_time = now, .lag = lag, .write_duration = hold_->write_duration + chunk_duration};
+      hold_ = {.start_time = hold_->start_time,
+               .catch_up_time = now,
+               .lag = lag,
+               .write_duration = hold_->write_duration + chunk_duration};
       return;
     }
     hold_.reset();

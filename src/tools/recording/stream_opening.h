@@ -1,7 +1,7 @@
 // Retains the first frames of a stream that starts or resumes within a take, so that a replay can publish them again.
 //
-// An instant does not wait for a stream that was silent, so a waiting viewer may miss that stream's first frame. It then
-// requests a key frame, and the take may have no other.
+// An instant does not wait for a stream that was silent, so a waiting viewer may miss that stream's first frame. It
+// then requests a key frame, and the take may have no other.
 #pragma once
 
 #include <deque>

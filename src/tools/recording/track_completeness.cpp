@@ -23,9 +23,8 @@ bool matches_name(const std::string& pattern, const std::string& name) {
 // A source that stalls resumes with another run. Single messages on a mostly silent track are cues, so its long run
 // was a burst of them.
 bool TrackCompleteness::is_continuous(TimePoint now, const Track& track) {
-  const bool has_cue =
-      track.has_single_message_run || (track.run_message_count == 1 && track.message_count > 1 &&
-                                       now - track.capture_time > kMaxContinuousInterval);
+  const bool has_cue = track.has_single_message_run || (track.run_message_count == 1 && track.message_count > 1 &&
+                                                        now - track.capture_time > kMaxContinuousInterval);
   return track.is_audio ||
          (track.has_long_run && !(has_cue && 2 * track.total_run_duration < now - track.discovery_time));
 }
@@ -74,7 +73,7 @@ void TrackCompleteness::record_message(TimePoint now, const viewcast_track_messa
   }
   if (track.run_message_count++ == 0) track.run_start_time = capture_time;
   track.has_long_run |= track.run_message_count >= kMinContinuousMessageCount &&
-                         capture_time - track.run_start_time >= kMinContinuousDuration;
+                        capture_time - track.run_start_time >= kMinContinuousDuration;
   track.gaps.record_capture(now, capture_time);
   track.epoch = message.epoch;
   track.sequence = message.sequence;

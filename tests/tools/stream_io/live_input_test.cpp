@@ -226,7 +226,8 @@ TEST(CaptureTimeEstimatorTest, FollowsAPauseBesideALateFrame) {
        {std::pair(40ms, 1000ms), {67ms, 100ms}, {1000ms, 300ms}, {400ms, 110ms}, {1000ms, 1000ms}}) {
     CaptureTimeEstimator estimator(0ms);
     for (int index = 0; index < 200; ++index) {
-      const TimePoint arrival_time((index * 67ms) + (index < 100 ? 0ms : first_step) + (index < 101 ? 0ms : second_step));
+      const TimePoint arrival_time((index * 67ms) + (index < 100 ? 0ms : first_step) +
+                                   (index < 101 ? 0ms : second_step));
       const Duration age = arrival_time - estimator.estimate_capture_time(arrival_time, index * 67ms);
       if (index > 101) ASSERT_EQ(age, 0ms) << first_step.count() << ", " << index;
     }
