@@ -13,6 +13,8 @@ constexpr Duration kMaxOmissionDuration = 60s;
 
 void LocalCamera::set_report(TimePoint now, const CameraReport& report) {
   if (report.is_connected && !report_.is_connected) alive_time_ = now;
+  if (!report.is_connected && report_.is_connected) disconnection_time_ = now;
+  has_stopped_ = !report.is_publishing && (has_stopped_ || report_.is_publishing);
   std::vector<float> utilities = report.utilities.empty() ? report_.utilities : report.utilities;
   report_ = report;
   report_.utilities = std::move(utilities);
@@ -77,13 +79,18 @@ std::vector<TrackDescriptor> LocalCamera::describe_layers() const {
 }
 
 TrackStatus LocalCamera::get_status(TimePoint now, uint8_t layer, const ForestConfig& config) const {
+  // A long period extends the timeout for frames, but not that of a camera that is known to have stopped.
+  if (has_stopped_ && now >= config.first_offline_time &&
+      now >= std::max({disconnection_time_, alive_time_, std::ranges::max(frame_times_)}) + kCameraTimeout)
+    return {StreamState::kOffline, RefusalDetail::make_camera_offline(config.site)};
   const auto has_frames = [&](uint8_t index) { return now - frame_times_.at(index) < get_timeout(index, config); };
   if (has_frames(layer)) return {.state = StreamState::kFlowing};
   // The camera publishes, and omits this layer.
   if (has_frames(0)) return {.state = layer < layer_count_ ? StreamState::kFlowing : StreamState::kJoining};
   if (report_.is_connected && report_.late_publish_delay > Duration()) {
-    return {StreamState::kUnreachable, RefusalDetail::make_slow_camera(config.site, report_.late_publish_delay,
-                                                                       config.deadline - config.frame_period)};
+    return {StreamState::kUnreachable,
+            RefusalDetail::make_slow_camera(config.site, report_.late_publish_delay,
+                                            get_publish_delay_limit(config.deadline, config.frame_period))};
   }
   const bool is_starting =
       now - alive_time_ < get_timeout(layer, config) || (!report_.is_connected && now < config.first_offline_time);

@@ -1,6 +1,7 @@
 // A camera of this site, as the root of its trees: its descriptors, and whether it publishes.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <vector>
 
@@ -8,6 +9,11 @@
 #include "core/forest/track_meter.h"
 
 namespace viewcast {
+
+// The publish delay above which missing frames are attributed to the camera. The rest of the deadline is for transfer.
+inline Duration get_publish_delay_limit(Duration deadline, Duration frame_period) {
+  return deadline - std::min(frame_period, deadline / 2);
+}
 
 class LocalCamera {
  public:
@@ -39,6 +45,8 @@ class LocalCamera {
   uint8_t layer_count_ = 0;                                              // Of the recent frames.
   TimePoint resumption_time_ = kDistantPast;
   TimePoint alive_time_ = kDistantPast;  // When the camera connected or resumed.
+  TimePoint disconnection_time_ = kDistantPast;
+  bool has_stopped_ = false;  // It has published, and has since ended that or its session.
 };
 
 }  // namespace viewcast

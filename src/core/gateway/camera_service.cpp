@@ -4,6 +4,7 @@
 #include <functional>
 #include <ranges>
 
+#include "core/forest/local_camera.h"
 #include "core/gateway/access_control.h"
 #include "core/session/session_table.h"
 #include "core/wire/time_reference.h"
@@ -105,6 +106,7 @@ void CameraService::report_camera(TimePoint now, uint16_t camera_index) {
                                     .layer_advice = advice,
                                     .is_off_air = context_.access->is_off_air(camera_index)});
   }
+  if (!context_.is_serving() || camera.sessions.empty()) camera.wait_start_time = now;
   if (!context_.is_serving()) return;
   CameraReport report;
   if (const Session* session = find_current_session(camera)) {
@@ -114,9 +116,10 @@ void CameraService::report_camera(TimePoint now, uint16_t camera_index) {
               .utilities = state.layer_utilities,
               .publish_delay = state.publish_delay};
     // A camera also drops a frame that is published in time but cannot arrive in time.
-    const bool is_late = state.publish_delay >= context_.config.deadline ||
-                         (state.publish_delay > context_.config.deadline - context_.frame_period &&
-                          now > camera.last_frame_time + context_.frame_period + kPublishingTimeout);
+    const bool is_late =
+        state.publish_delay >= context_.config.deadline ||
+        (state.publish_delay > get_publish_delay_limit(context_.config.deadline, context_.frame_period) &&
+         now > std::max(camera.last_frame_time, camera.wait_start_time) + context_.frame_period + kPublishingTimeout);
     if (report.is_publishing && is_late) report.late_publish_delay = state.publish_delay;
     report.is_publishing = report.is_publishing || (state.is_capturing && is_heard(session->first));
   }

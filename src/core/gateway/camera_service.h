@@ -60,6 +60,7 @@ class CameraService {
     TimePoint last_capture_time = kDistantPast;
     TimePoint predecessor_end_time = kDistantPast;
     TimePoint last_frame_time = kDistantPast;
+    TimePoint wait_start_time = kDistantPast;  // Until then, the gateway was not serving or the camera had no session.
     Duration previous_grid_offset{};
     CameraStatus status;
   };

@@ -38,6 +38,25 @@ class CameraSessionsTest : public testing::Test {
   GatewayNode& node = network.start_gateway(0, make_config(0));
 };
 
+TEST(SlowSpaceCameraTest, IsNotSlowMerelyBecauseTheGatewayAwaitsItsFirstFrame) {
+  GatewayNetwork network;
+  GatewayConfig config = make_config(0);
+  config.frames_per_second = 0.25F;
+  GatewayNode& node = network.start_gateway(0, config);
+  ScriptedPeer& camera = network.connect_peer(node, {.role = Role::kCamera, .site_name = "site0"});
+  camera.transport.set_heartbeat_interval(camera.gateway, kClientHeartbeatInterval);
+  ScriptedPeer& viewer = network.connect_peer(node, {.role = Role::kViewer, .site_name = "site0"});
+  viewer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 1, .ranking = {make_stream(0, 0)}});
+  const auto get_cause = [&](Duration publish_delay, Duration duration) {
+    camera.send_state(Topic::kCameraState, CameraState{.is_publishing = true, .publish_delay = publish_delay});
+    network.run_for(duration);
+    return viewer.find_message<ViewStatus>(Topic::kViewStatus).value().streams.at(0).detail.cause;
+  };
+  EXPECT_NE(get_cause(200ms, 3s), RefusalCause::kSlowCamera);
+  EXPECT_NE(get_cause(5ms, 4s), RefusalCause::kSlowCamera);
+  EXPECT_EQ(get_cause(290ms, 1s), RefusalCause::kSlowCamera);
+}
+
 TEST_F(CameraSessionsTest, RejectsTheFramesOfAReplacedPublisher) {
   ScriptedPeer& older = connect_camera(1h);
   EXPECT_TRUE(publish_frame(older));
