@@ -5,9 +5,14 @@
   Cameras of 6 and 10 fps cause it at some phases of the ticks.
 - **How it showed.** The faster stream got 8 to 31 of 150 frames, and was refused as `unreachable` with `clock_error`,
   although the references were within 1 ms. With the ranks exchanged it got every frame.
-- **Likely cause.** `Synchronizer::record_instant` centres the next tick on the last instant, also if that held only the
-  slower camera's frame from between two ticks. The faster stream's neighbouring frames are then skipped or miss the
-  window, which breaks its chain again before each key frame helps. `check_window` calls a frame on the grid that misses
-  the window a clock error.
-- **Fix.** Not fixed.
-- **Test.** `slow_top_rank_starves_faster_stream`.
+- **Cause.** A tick gave one instant. Where the slower camera's frame lay too far from the faster stream's, the faster
+  one lost its frame and its chain. The next tick was also centred on the slower camera's frame, which skipped further
+  frames.
+- **Fix.** Such a tick is split into two instants if the slower camera outranks the faster ones. Ticks follow the faster
+  streams. A lower-ranked slower camera loses that frame and keeps the cause `phase_gap` until its next one; it had
+  `no_frames`. The real-process case got 150 of 150 frames.
+- **Failed attempt.** Leaving the tick in place after a first instant of the faster stream gave the slower frame an
+  instant just 2 ms before the faster stream's next, which was then not provably later.
+- **Test.** `FreeRunningSlowerCameraTest`, at 6, 10, 12 and 14 fps and four phases, which failed before the fix. It
+  replaces the real-process case, which also passes with the fix.
+- **Cost.** More instants than ticks, of which some hold only the slower camera.

@@ -6,7 +6,9 @@ Found by an independent tester (a model). Release 0.3.0 has it too.
 `slow_camera`, as docs/playout.md allows, and gets none of its frames. The status has `is_refused` false and no
 `camera_slow`. It blames the viewer's Wi-Fi with `viewer_losing_frames`.
 
-**Likely cause.** `Playout::list_unsynchronized_streams` reports only refusals with the reason `unsynchronized` to the
-gateway, so `find_refusal` misses the viewer's others. A camera's `is_slow` needs half of the deadline.
-
-**Not fixed.** Test: `status_hides_camera_refused_as_slow`.
+- **Cause.** A viewer reported to its gateway only the refusals with the reason `unsynchronized`.
+- **Fix.** It also reports those for a slow camera or a clock error, in the same field, which gateways of 0.3.0 read
+  too.
+- **Test.** `ViewerCoreTest.ReportsACameraThatItRefusesAsSlow`, which failed before the fix. It replaces the
+  real-process case, which also passes with the fix.
+- **Cost.** The fix is in the viewer, so viewers of 0.3.0 still hide the refusal.

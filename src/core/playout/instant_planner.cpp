@@ -27,7 +27,7 @@ std::vector<Slot> collect_slots(const View& view, const Tick& tick, const Synchr
   slots.reserve(view.ranking.size());
   for (const StreamId stream_id : view.ranking) {
     PlayoutStream& stream = streams.find(stream_id)->second;
-    const TimePoint window_end = synchronizer.get_window_end(tick.end, stream.buffer);
+    const TimePoint window_end = synchronizer.get_window_end(tick, stream.buffer);
     slots.push_back({.stream = &stream,
                      .has_frame = stream.buffer.has_frame_before(window_end) && stream.buffer.is_head_decodable(),
                      .is_between_captures = stream.buffer.is_between_captures(window_end)});

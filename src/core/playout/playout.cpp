@@ -161,6 +161,17 @@ std::vector<StreamStatus> Playout::list_unsynchronized_streams() const {
   return statuses;
 }
 
+std::vector<StreamStatus> Playout::list_reported_refusals() const {
+  std::vector<StreamStatus> statuses = list_unsynchronized_streams();
+  for (const PlayoutStream* stream : live_streams_) {
+    const auto [reason, detail] = stream->reporter.get_refusal();
+    if (reason == RefusalReason::kUnreachable &&
+        (detail.cause == RefusalCause::kSlowCamera || detail.cause == RefusalCause::kClockError))
+      statuses.push_back({.stream = stream->buffer.get_stream(), .state = StreamState::kUnreachable, .detail = detail});
+  }
+  return statuses;
+}
+
 std::vector<StreamId> Playout::list_live_streams() const {
   std::vector<StreamId> streams;
   for (const View& view : views_.get_views()) streams.insert(streams.end(), view.ranking.begin(), view.ranking.end());

@@ -7,6 +7,7 @@
 
 #include "core/playout/instant_planner.h"
 #include "core/playout/keyframe_aligner.h"
+#include "core/playout/quality_meter.h"
 #include "core/playout/release_timer.h"
 #include "core/playout/stream_entry.h"
 
@@ -48,6 +49,9 @@ class Playout {
   TimePoint get_next_poll_time(TimePoint now);
 
   [[nodiscard]] std::vector<StreamStatus> list_unsynchronized_streams() const;
+  // Those, and the streams that are refused for a slow camera or a clock error, of which the gateway may not know.
+  [[nodiscard]] std::vector<StreamStatus> list_reported_refusals() const;
+  double take_quality(TimePoint now, TimePoint start_time) { return quality_meter_.take_quality(now, start_time); }
   [[nodiscard]] std::vector<KeyframeRequest> list_keyframe_requests(TimePoint now) const;
   // When that list next grows without any input.
   [[nodiscard]] TimePoint get_next_request_time(TimePoint now) const {
@@ -91,6 +95,7 @@ class Playout {
   KeyframeAligner keyframe_aligner_{settings_};
   CaptureTiming instant_timing_{.capture_time = kDistantPast};  // Of the last instant's earliest frame.
   PlayoutStatistics statistics_;
+  QualityMeter quality_meter_{settings_};
 
   // The plan whose status changes are being reported. Planning again after each could undo the one before. Any change
   // to the views, the queues or the timing discards it.

@@ -151,8 +151,9 @@ std::optional<ViewerEvent> Playout::deliver_instant(TimePoint now, InstantPlan p
   }
   std::vector<PlayoutStream*> unsynchronized;
   for (PlayoutStream* stream : live_streams_) {
-    const TimePoint window_end = synchronizer_.get_window_end(plan.tick.end, stream->buffer);
-    if (stream->buffer.is_between_captures(window_end)) continue;
+    const TimePoint window_end = synchronizer_.get_window_end(plan.tick, stream->buffer);
+    // What a slower camera's last frame has shown stands until its next one.
+    if (stream->buffer.is_slower_than_ticks() && !stream->buffer.can_have_captured(window_end)) continue;
     const auto failure = std::ranges::find(plan.unsynchronized, stream, &StatusChange::stream);
     if (failure != plan.unsynchronized.end()) {
       unsynchronized.push_back(stream);
@@ -185,15 +186,9 @@ void Playout::record_instant(TimePoint now, const InstantPlan& plan, std::span<c
     const TimePoint next_view_time = next_view == nullptr ? kNever : next_view->send_time;
     recovered_time_ = std::max(recovered_time_, std::min(instant_timing_.earliest_time, next_view_time));
   }
-  double total_weight = 0;
-  for (const PlayoutStream* stream : live_streams_) total_weight += stream->buffer.get_weight();
   ++statistics_.instant_count;
   statistics_.delivered_frame_count += frames.size();
-  for (size_t index = 0; index < frames.size(); ++index) {
-    const StreamBuffer& buffer = plan.delivered[index]->buffer;
-    statistics_.delivered_quality_sum +=
-        buffer.get_weight() * buffer.get_utility(frames[index].get_layer_count()) / total_weight;
-  }
+  quality_meter_.record_instant(now, frames, plan.delivered, live_streams_);
   statistics_.latency_sum += now - capture_time;
 }
 

@@ -37,7 +37,7 @@ struct PlayoutSettings {
   // Whether `period` is longer than the space's, or than shortest_period.
   // The jitter of one camera can shorten the ticks a little, which must not make all others count as slower.
   [[nodiscard]] bool is_slower(Duration period, Duration shortest_period) const {
-    constexpr double kMinRateRatio = 1.5;
+    constexpr double kMinRateRatio = 1.15;  // Below that of 30 and 25 frames per second.
     return period > std::min(space_period * kPeriodTolerance, shortest_period * kMinRateRatio);
   }
 };

@@ -92,8 +92,7 @@ enum class FrameDropCause : uint8_t {
 struct PlayoutStatistics {
   uint64_t instant_count = 0;
   uint64_t delivered_frame_count = 0;
-  double delivered_quality_sum = 0;  // Over instants: the share of the latest ranking's weight that each held.
-  Duration latency_sum{};            // Over instants.
+  Duration latency_sum{};  // Over instants.
   // Frames that playout chose, and the DeliveryGate withheld. Each one is a bug that cost quality.
   uint64_t withheld_frame_count = 0;
   std::array<uint64_t, static_cast<size_t>(FrameDropCause::kMalformed) + 1> drop_counts{};

@@ -8,7 +8,10 @@ namespace {
 // How much later than its turn an instant may be released. A stream that starts to trail by 150 ms is still awaited,
 // and at 15 frames per second the gap stays within the absence allowance. Each further tick may add as much again.
 constexpr Duration kMaxStragglerStall = 170ms;
-// The same while a stream joins, or an inter-coded chain depends on a frame that is arriving.
+// Between a slower camera's captures, instants have at most this much less latency than its frames, so that the wait
+// for its next frame stays within kMaxStragglerStall.
+constexpr Duration kMaxCaptureStall = kMaxStragglerStall / 2;
+// kMaxStragglerStall while a stream joins, or an inter-coded chain depends on a frame that is arriving.
 constexpr Duration kMaxJoinStall = 330ms;
 // A key frame of which no packet has arrived needs at least this long. Waiting for it any further only risks a late
 // wake-up, which costs an inter-coded track every frame up to a key frame.
@@ -43,7 +46,9 @@ TimePoint ReleaseTimer::get_completion_time(const Tick& tick, PlayoutStreams str
     if (synchronizer_.has_frame(tick, buffer)) {
       time = std::max({time, buffer.get_predecessor_wait_limit(), get_layer_wait_limit(buffer, is_switch)});
     } else {
-      time = std::max(time, buffer.get_wait_limit(synchronizer_.get_window_end(tick.end, buffer)));
+      time = std::max(time, buffer.get_wait_limit(synchronizer_.get_window_end(tick, buffer)));
+      const Duration hold_time = buffer.get_next_capture_latency(tick.first_arrival_time) - kMaxCaptureStall;
+      if (hold_time > 0us) time = std::max(time, tick.start + hold_time);
     }
   }
   return time;
@@ -64,7 +69,7 @@ TimePoint ReleaseTimer::get_release_limit(TimePoint now, const Tick& tick, Playo
   double awaited_less_held_weight = 0;
   for (const PlayoutStream* stream : streams) {
     const StreamBuffer& buffer = stream->buffer;
-    const TimePoint window_end = synchronizer_.get_window_end(tick.end, buffer);
+    const TimePoint window_end = synchronizer_.get_window_end(tick, buffer);
     if (buffer.has_frame_before(window_end)) {
       awaited_less_held_weight -= buffer.get_weight();
       has_intact_chain = has_intact_chain || buffer.has_intact_chain();
@@ -89,7 +94,7 @@ std::optional<TimePoint> ReleaseTimer::find_best_expiry_time(const Tick& tick, P
   std::vector<TickValue> values;
   for (const PlayoutStream* stream : streams) {
     const StreamBuffer& buffer = stream->buffer;
-    const TickValue value = buffer.get_tick_value(synchronizer_.get_window_end(tick.end, buffer));
+    const TickValue value = buffer.get_tick_value(synchronizer_.get_window_end(tick, buffer));
     if (value.expiry_time == kNever || stream->reporter.get_sync_failure_count() > 0) continue;
     values.push_back(
         {value.expiry_time, value.complete_value * buffer.get_weight(), value.arriving_value * buffer.get_weight()});

@@ -44,7 +44,10 @@ void StatusReporter::set_gateway_status(TimePoint now, const StreamStatus& statu
 
 void StatusReporter::record_late_frame(TimePoint now, const CaptureTiming& timing) {
   last_late_frame_ = {
-      .arrival_time = now, .age = now - timing.capture_time, .clock_error = timing.capture_time - timing.earliest_time};
+      .arrival_time = now,
+      .age = now - timing.capture_time,
+      .clock_error = timing.capture_time - timing.earliest_time,
+      .last_hop_error = std::max(0us, timing.viewer_stamp.clock_error - timing.gateway_stamp.clock_error)};
 }
 
 void StatusReporter::record_missed_instant(TimePoint now, const CaptureTiming& instant_timing) {
@@ -109,9 +112,11 @@ RefusalDetail StatusReporter::diagnose_delay(TimePoint now) const {
   if (publish_delay > settings_.deadline)
     return RefusalDetail::make_slow_camera(site, publish_delay, settings_.deadline);
   const Duration hold_time = buffer_.has_late_keyframes(now) ? TrackBuffer::kLateKeyframeLifetime : kReasonHoldTime;
-  if (const auto& [arrival_time, age, clock_error] = last_late_frame_;
+  if (const auto& [arrival_time, age, clock_error, last_hop_error] = last_late_frame_;
       now < arrival_time + hold_time + buffer_.get_timeout_extension()) {
-    if (age + kMaxUsualClockError <= settings_.deadline) return RefusalDetail::make_clock_error(site, clock_error);
+    // No time reference reduces last_hop_error, so it counts as delay.
+    if (age + last_hop_error + kMaxUsualClockError <= settings_.deadline)
+      return RefusalDetail::make_clock_error(site, clock_error - last_hop_error);
     const Duration max_age = settings_.deadline - clock_error;
     const Duration path_delay = age - publish_delay;
     return publish_delay > path_delay

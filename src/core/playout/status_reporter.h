@@ -80,6 +80,7 @@ class StatusReporter {
     TimePoint arrival_time = kDistantPast;
     Duration age{};
     Duration clock_error{};
+    Duration last_hop_error{};  // The part of clock_error that the round trip to the viewer's gateway causes.
   };
   LateFrame last_late_frame_;
   Refusal sync_failure_;

@@ -210,7 +210,6 @@ bool StreamBuffer::is_joining(TimePoint now) const {
          now < rank_time_ + kJoinTimeout + viewcast::get_timeout_extension(settings_.tick_period);
 }
 
-// Whether a frame that is neither delivered nor dropped may have been captured before window_end.
 bool StreamBuffer::can_have_captured(TimePoint window_end) const {
   if (has_frame_before(window_end) || get_base_track().has_frame_before(window_end)) return true;
   if (get_head() != nullptr && queue_.is_successor(*get_head())) return false;
@@ -243,6 +242,16 @@ Duration StreamBuffer::get_latency(TimePoint now) const {
   Duration latency{};
   for (const TrackBuffer& track : get_used_tracks()) {
     if (is_track_flowing(now, track)) latency = std::max(latency, track.get_latency());
+  }
+  return latency;
+}
+
+Duration StreamBuffer::get_next_capture_latency(TimePoint now) const {
+  if (!is_slower_than_ticks() || is_excluded_ || is_refusal(get_base_track().get_gateway_state())) return 0us;
+  Duration latency{};
+  for (const TrackBuffer& track : get_used_tracks()) {
+    // At a low rate, the smoothed latency follows an increase only after many seconds.
+    if (is_track_flowing(now, track)) latency = std::max({latency, track.get_latency(), track.get_last_latency()});
   }
   return latency;
 }

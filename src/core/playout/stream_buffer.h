@@ -87,6 +87,8 @@ class StreamBuffer {
   [[nodiscard]] bool is_flowing(TimePoint now) const;
   // Whether the stream is new in the latest view, and its live frames have not had the time to arrive.
   [[nodiscard]] bool is_joining(TimePoint now) const;
+  // Whether a frame that is neither delivered nor dropped may have been captured before window_end.
+  [[nodiscard]] bool can_have_captured(TimePoint window_end) const;
   // Whether the stream has joined, is slower than the ticks, and has captured no further frame before window_end.
   [[nodiscard]] bool is_between_captures(TimePoint window_end) const;
   // In the next two, whether a required layer does.
@@ -95,6 +97,8 @@ class StreamBuffer {
   [[nodiscard]] bool has_intact_chain() const;
   // That of the slowest layer that flows; 0 if none does.
   [[nodiscard]] Duration get_latency(TimePoint now) const;
+  // The latency to expect of a slower camera's next frame; 0 for any other stream, or if that frame is not awaited.
+  [[nodiscard]] Duration get_next_capture_latency(TimePoint now) const;
 
   // Until when it is worth waiting for a frame captured in the tick before window_end, which is not queued.
   [[nodiscard]] TimePoint get_wait_limit(TimePoint window_end) const;
@@ -114,7 +118,6 @@ class StreamBuffer {
   [[nodiscard]] bool is_track_flowing(TimePoint now, const TrackBuffer& track) const;
   // Until when the track's next frame is expected, though no part of it has arrived.
   [[nodiscard]] TimePoint get_expectation_limit(const TrackBuffer& track) const;
-  [[nodiscard]] bool can_have_captured(TimePoint window_end) const;
   // Gives `frame` its required layers. Returns false if one is incomplete.
   bool assemble_frame(PlayoutFrame& frame) const;
 

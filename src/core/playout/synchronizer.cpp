@@ -68,7 +68,7 @@ TimePoint Synchronizer::get_window_end(TimePoint tick_end, const StreamBuffer& b
          (buffer.is_slower_than_ticks() ? 0us : settings_.tick_period / kGroupOverlapDivisor);
 }
 
-TimePoint Synchronizer::get_position(const StreamBuffer& buffer) const {
+TimePoint Synchronizer::get_window_start(const StreamBuffer& buffer) const {
   const GroupPhase* phase = find_phase(buffer);
   const Duration period = settings_.tick_period;
   const TimePoint center = position_ + (period / 2) + (phase == nullptr ? 0us : phase->offset);
@@ -79,6 +79,11 @@ TimePoint Synchronizer::get_position(const StreamBuffer& buffer) const {
   // A new site's first frame may lie between the last tick and the next, whose centre has moved.
   const bool is_per_site = settings_.sync_scope == SyncScope::kSite;
   return std::max(position, is_per_site ? std::min(position_, last_tick_end_) : position_);
+}
+
+TimePoint Synchronizer::get_position(const StreamBuffer& buffer) const {
+  if (!split_time_) return get_window_start(buffer);
+  return buffer.is_slower_than_ticks() ? *split_time_ : std::max(*split_time_, get_window_start(buffer));
 }
 
 std::optional<Tick> Synchronizer::find_oldest_tick(PlayoutStreams streams) const {
@@ -93,7 +98,9 @@ std::optional<Tick> Synchronizer::find_oldest_tick(PlayoutStreams streams) const
   const bool has_phase = oldest_time < instant_time_ + period + kPhaseLifetime;
   const int64_t skipped_tick_count = std::max(oldest_time - position_, 0us) / period;
   Tick tick{.end = has_phase ? position_ + (period * (skipped_tick_count + 1)) : oldest_time + (period / 2)};
+  tick.split_time = find_split_time(tick, streams);
   for (const PlayoutStream* stream : streams) {
+    tick.has_faster_stream |= stream->buffer.is_ranked() && !stream->buffer.is_slower_than_ticks();
     if (!has_frame(tick, stream->buffer)) continue;
     const QueuedFrame& head = *stream->buffer.get_head();
     tick.start = std::min(tick.start, head.capture_time);
@@ -106,6 +113,41 @@ std::optional<Tick> Synchronizer::find_oldest_tick(PlayoutStreams streams) const
   VIEWCAST_ASSERT(tick.start != kNever);
   if (tick.useful_expiry_time == kNever) tick.useful_expiry_time = tick.expiry_time;
   return tick;
+}
+
+TimePoint Synchronizer::find_split_time(const Tick& tick, PlayoutStreams streams) const {
+  std::vector<const PlayoutStream*> slower_streams;
+  for (const PlayoutStream* stream : streams) {
+    const StreamBuffer& buffer = stream->buffer;
+    if (has_frame(tick, buffer) && buffer.is_between_captures(buffer.get_head()->capture_time))
+      slower_streams.push_back(stream);
+  }
+  if (slower_streams.empty()) return kNever;
+  std::vector<const PlayoutStream*> faster_streams;
+  for (const PlayoutStream* stream : streams) {
+    const StreamBuffer& buffer = stream->buffer;
+    if (!buffer.is_ranked() || buffer.is_slower_than_ticks()) continue;
+    const bool is_deliverable = has_frame(tick, buffer) && buffer.is_head_decodable();
+    if (is_deliverable) faster_streams.push_back(stream);
+    if (!is_deliverable && stream->reporter.is_refused()) continue;
+    // An instant without this stream may hold only higher ranks.
+    std::erase_if(slower_streams,
+                  [&](const PlayoutStream* slower) { return slower->buffer.get_weight() < buffer.get_weight(); });
+  }
+  const auto get_capture_time = [](const PlayoutStream* stream) { return stream->buffer.get_head()->capture_time; };
+  for (const PlayoutStream* slower : slower_streams) {
+    const auto fits_window = [&](const PlayoutStream* faster) {
+      return check_window(*faster, *slower).reason == RefusalReason::kNone;
+    };
+    if (!slower->buffer.is_head_decodable() || std::ranges::all_of(faster_streams, fits_window)) continue;
+    const auto [first, last] = std::ranges::minmax(faster_streams, {}, get_capture_time);
+    for (const auto& [earlier, later] : {std::pair(slower, first), std::pair(last, slower)}) {
+      const Duration gap = get_capture_time(later) - get_capture_time(earlier);
+      const CaptureSpread spread = measure_spread(earlier->buffer.get_head()->timing, later->buffer.get_head()->timing);
+      if (gap > 0us && spread.is_ascending()) return get_capture_time(later) - (gap / 2);
+    }
+  }
+  return kNever;
 }
 
 // The bound on two frames' distance is the gap that is certain plus twice the error, and the cause names the larger
@@ -147,7 +189,9 @@ Refusal Synchronizer::check_window(const PlayoutStream& candidate, const Playout
             RefusalDetail::make_no_frames(frame.stream.site, settings_.options.local_site, distance)};
   }
 
-  const bool is_persistent = candidate.reporter.get_sync_failure_count() >= kMaxTransientFailureCount;
+  // A slower camera is off the grid only with some of its frames, so its failures are not consecutive.
+  const bool is_persistent = candidate.reporter.get_sync_failure_count() >= kMaxTransientFailureCount ||
+                             (selected.buffer.is_slower_than_ticks() && distance > error);
   // A stream keeps its reason when the tick moves between two rigs, so that each is on the grid while their gap stays.
   const bool is_camera_at_fault =
       is_refused_for_phase(candidate) || (is_persistent ? has_either_missed_grid : has_missed_grid && distance > error);
@@ -174,15 +218,26 @@ void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStream
     };
     if (!std::ranges::all_of(delivered, fits_window)) stream->reporter.record_window_miss(now);
   }
+  split_time_ = tick.split_time == kNever ? std::nullopt : std::optional(tick.split_time);
+  const Duration period = settings_.tick_period;
+  const bool is_per_site = settings_.sync_scope == SyncScope::kSite;
+  // The phase of a slower camera can differ with each frame, so the ticks follow the other streams.
+  const auto is_slower = [](const PlayoutStream* stream) { return stream->buffer.is_slower_than_ticks(); };
+  const bool are_all_slower = std::ranges::all_of(delivered, is_slower);
+  if (are_all_slower && split_time_) return;  // The tick continues with the faster streams.
   for (const PlayoutStream* stream : delivered) {
+    if (!is_per_site && !are_all_slower && is_slower(stream)) continue;
     const PlayoutFrame& frame = *stream->buffer.get_head();
     range.add_time(frame.capture_time);
     group_ranges[get_group(frame.stream)].add_time(frame.capture_time);
   }
-  const Duration period = settings_.tick_period;
-  const bool is_per_site = settings_.sync_scope == SyncScope::kSite;
   const auto shift = is_per_site ? std::nullopt : find_better_phase(range.get_center(), delivered, unsynchronized);
-  position_ = std::max(position_, range.get_center() + shift.value_or(0us) + (period / 2));
+  TimePoint next_start = range.get_center() + shift.value_or(0us) + (period / 2);
+  if (are_all_slower && tick.has_faster_stream) {
+    next_start = std::min(next_start, tick.end);  // A faster stream may have captured just after the tick.
+    group_ranges.clear();
+  }
+  position_ = std::max(position_, next_start);
   last_tick_end_ = tick.end;
 
   std::erase_if(phases_, [&](const auto& entry) {
@@ -193,7 +248,7 @@ void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStream
   for (const auto& [group, group_range] : group_ranges) {
     phases_[group] = {.offset = group_range.get_center() + (period / 2) - position_, .delivery_time = now};
   }
-  if (is_per_site) move_boundary_to_largest_gap();
+  if (is_per_site && !phases_.empty()) move_boundary_to_largest_gap();
 }
 
 // The planner chooses among the frames of one tick, so it misses a set that lies on both sides of the tick's boundary.

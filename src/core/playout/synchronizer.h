@@ -7,6 +7,9 @@
 // A *group* of the last instant has its own window, which is centred on its own phase and a little wider than a period,
 // so a rig that switches to its other exposures, half a period away, loses no frame. With SyncScope::kSpace a group is
 // one stream. With SyncScope::kSite it is one site, and a tick starts after the largest gap between the sites' phases.
+//
+// A camera that is slower than the ticks may capture too far from the others' frames to share an instant with them. If
+// it outranks them, its tick is *split* into two instants, so that it costs them no frame.
 #pragma once
 
 #include "core/playout/playout_stream.h"
@@ -21,6 +24,8 @@ struct Tick {
   // The same without the streams that did not fit the last instant, unless the tick has no others.
   TimePoint useful_expiry_time = kNever;
   TimePoint first_arrival_time = kNever;
+  TimePoint split_time = kNever;   // The frames from this capture time on are left for the next instant.
+  bool has_faster_stream = false;  // Whether a ranked stream is not slower than the ticks.
 };
 
 // Names the site whose clock contributes most to the error between the two capture times.
@@ -32,8 +37,11 @@ class Synchronizer {
 
   [[nodiscard]] std::optional<Tick> find_oldest_tick(PlayoutStreams streams) const;
   [[nodiscard]] TimePoint get_window_end(TimePoint tick_end, const StreamBuffer& buffer) const;
+  [[nodiscard]] TimePoint get_window_end(const Tick& tick, const StreamBuffer& buffer) const {
+    return std::min(get_window_end(tick.end, buffer), tick.split_time);
+  }
   [[nodiscard]] bool has_frame(const Tick& tick, const StreamBuffer& buffer) const {
-    return buffer.has_frame_before(get_window_end(tick.end, buffer));
+    return buffer.has_frame_before(get_window_end(tick, buffer));
   }
   // The stream's frames that were captured before this are overtaken.
   [[nodiscard]] TimePoint get_position(const StreamBuffer& buffer) const;
@@ -44,7 +52,10 @@ class Synchronizer {
   // Call it before the oldest frames of `delivered` leave their queues. Those of `unsynchronized` did not fit.
   void record_instant(TimePoint now, const Tick& tick, PlayoutStreams delivered, PlayoutStreams unsynchronized);
   // The ticks before `end` have no instant.
-  void skip_ticks(TimePoint end) { last_tick_end_ = position_ = std::max(position_, end); }
+  void skip_ticks(TimePoint end) {
+    last_tick_end_ = position_ = std::max(position_, end);
+    split_time_.reset();
+  }
 
  private:
   struct GroupPhase {
@@ -54,6 +65,9 @@ class Synchronizer {
 
   [[nodiscard]] StreamId get_group(StreamId stream) const;
   [[nodiscard]] const GroupPhase* find_phase(const StreamBuffer& buffer) const;
+  [[nodiscard]] TimePoint get_window_start(const StreamBuffer& buffer) const;
+  // Returns kNever if `tick` needs no split.
+  [[nodiscard]] TimePoint find_split_time(const Tick& tick, PlayoutStreams streams) const;
   // The centre of a set of the streams' phases that fits the window and outweighs `delivered`, from that of
   // `delivered`.
   [[nodiscard]] std::optional<Duration> find_better_phase(TimePoint center, PlayoutStreams delivered,
@@ -63,6 +77,7 @@ class Synchronizer {
   const PlayoutSettings& settings_;
   TimePoint position_ = kDistantPast;  // The start of the next tick.
   TimePoint last_tick_end_ = kDistantPast;
+  std::optional<TimePoint> split_time_;  // Of the last instant's tick.
   std::map<StreamId, GroupPhase> phases_;
   TimePoint instant_time_ = kDistantPast;
 };

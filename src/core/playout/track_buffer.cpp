@@ -54,7 +54,8 @@ void TrackBuffer::record_arrival(TimePoint now, TimePoint capture_time, bool is_
   if (is_keyframe) late_keyframe_count_ = 0;
   arrival_time_ = now;
   if (capture_time < request_time_) return;  // The age of a cached frame is not the path's latency.
-  latency_ += (now - capture_time - latency_) / (latency_ == 0us ? 1 : kSmoothingFrameCount);
+  last_latency_ = now - capture_time;
+  latency_ += (last_latency_ - latency_) / (latency_ == 0us ? 1 : kSmoothingFrameCount);
 }
 
 bool TrackBuffer::has_late_keyframes(TimePoint now) const {

@@ -45,6 +45,8 @@ class TrackBuffer {
   [[nodiscard]] TimePoint get_arrival_time() const { return arrival_time_; }
   // The smoothed time from capture to arrival; 0 before the first frame.
   [[nodiscard]] Duration get_latency() const { return latency_; }
+  // The same without smoothing.
+  [[nodiscard]] Duration get_last_latency() const { return last_latency_; }
   // Of all recorded frames; kDistantPast before the first.
   [[nodiscard]] TimePoint get_newest_capture_time() const { return newest_.capture_time; }
   [[nodiscard]] uint32_t get_newest_frame_number() const { return newest_.frame_number; }
@@ -90,6 +92,7 @@ class TrackBuffer {
   std::array<Duration, kMaxIntervalCount> intervals_{};
   TimePoint arrival_time_ = kDistantPast;
   Duration latency_{};
+  Duration last_latency_{};
   DecodeChain chain_;
   bool is_chain_intact_ = false;
   bool is_keyframe_requested_ = false;

@@ -271,13 +271,10 @@ void ViewerCore::Implementation::request_keyframes(PeerId gateway) {
 void ViewerCore::Implementation::send_report(PeerId gateway) {
   const PlayoutStatistics& statistics = playout_.get_statistics();
   const auto instant_count = static_cast<int64_t>(statistics.instant_count - reported_statistics_.instant_count);
-  ViewerReport report{.unsynchronized_streams = playout_.list_unsynchronized_streams(),
+  ViewerReport report{.quality = static_cast<float>(playout_.take_quality(now_, report_time_)),
+                      .unsynchronized_streams = playout_.list_reported_refusals(),
                       .sync_scope = get_options().sync_scope};
   if (instant_count > 0) {
-    const double tick_count = to_seconds(now_ - report_time_) / to_seconds(playout_.get_settings().tick_period);
-    const double quality_sum = statistics.delivered_quality_sum - reported_statistics_.delivered_quality_sum;
-    // An interval holds a whole number of instants, so one tick more or less is not a loss.
-    report.quality = static_cast<float>(quality_sum / std::max(static_cast<double>(instant_count), tick_count - 1));
     report.latency = (statistics.latency_sum - reported_statistics_.latency_sum) / instant_count;
   }
   channel_.send_state(now_, gateway, Topic::kViewerReport, encode_message(report));

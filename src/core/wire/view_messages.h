@@ -80,8 +80,9 @@ struct ViewStatus {
 struct ViewerReport {
   float quality = 0;
   Duration latency{};
-  std::vector<StreamStatus> unsynchronized_streams;  // Those that the viewer refuses for that reason.
-  std::optional<SyncScope> sync_scope;               // Empty for the space's.
+  std::vector<StreamStatus>
+      unsynchronized_streams;           // The viewer's own refusals: for that reason, a slow camera or a clock error.
+  std::optional<SyncScope> sync_scope;  // Empty for the space's.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.quality, self.latency, self.unsynchronized_streams, self.sync_scope);

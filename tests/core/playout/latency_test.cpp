@@ -64,6 +64,17 @@ TEST_F(OwnDeadlineTest, DropsLaterFramesAndNamesEachCause) {
   EXPECT_EQ(get_last_detail('Q').cause, RefusalCause::kClockError);
 }
 
+TEST_F(PlayoutTest, NamesNoSitesClockForTheErrorOfALongLastHop) {
+  request_view(0ms, "P");
+  send_frames("P", {.end_tick = 40, .latency = 180ms, .error_bound = 132ms, .last_hop_error_bound = 130ms});
+  run_until(get_tick_time(40));
+  EXPECT_THAT(get_refusals(), ElementsAre("P unreachable"));
+  const RefusalDetail detail = get_last_detail('P');
+  EXPECT_EQ(detail.cause, RefusalCause::kLateFrames);
+  EXPECT_EQ(detail.delay, 180ms);
+  EXPECT_LT(detail.delay_limit, 170ms);
+}
+
 TEST_F(PlayoutTest, CountsEachFrameOnceThatArrivesAfterALaterOneWasDelivered) {
   request_view(0ms, "A");
   send_frames("A", {.end_tick = 12});

@@ -107,6 +107,41 @@ TEST_F(ViewerCoreTest, RequestsOnlyLayer0OfAnUnsynchronizedStream) {
   }
 }
 
+TEST_F(ViewerCoreTest, ReportsTheFullQualityOfASlowerCameraUntilItsFramesAreLost) {
+  set_ranking({"nyc/0"});
+  acknowledge_everywhere(1);
+  const auto get_quality = [this] {
+    return decode_message<ViewerReport>(states_[{kFirst, Topic::kViewerReport}]).value().quality;
+  };
+  uint32_t sequence = 0;
+  for (const Duration period : {200ms, 3000ms}) {
+    const StreamStatus status{.stream = get_stream("nyc/0"),
+                              .state = StreamState::kFlowing,
+                              .layers = {{StreamState::kFlowing, {.period = period}}}};
+    receive_message(kFirst, Topic::kViewStatus, ViewStatus{.view_id = 1, .streams = {status}});
+    for (int index = 0; index < 12; ++index) {
+      receive_frame("nyc/0", ++sequence, true);
+      run_for(period);
+    }
+    EXPECT_NEAR(get_quality(), 1, 0.01);
+  }
+  run_for(2s);
+  EXPECT_EQ(get_quality(), 0);
+}
+
+TEST_F(ViewerCoreTest, ReportsACameraThatItRefusesAsSlow) {
+  set_ranking({"nyc/0"});
+  acknowledge_everywhere(1);
+  const StreamStatus status{.stream = get_stream("nyc/0"),
+                            .state = StreamState::kFlowing,
+                            .layers = {{StreamState::kFlowing, {.publish_delay = 270ms}}}};
+  receive_message(kFirst, Topic::kViewStatus, ViewStatus{.view_id = 1, .streams = {status}});
+  run_for(2s);
+  const ViewerReport report = decode_message<ViewerReport>(states_[{kFirst, Topic::kViewerReport}]).value();
+  ASSERT_EQ(report.unsynchronized_streams.size(), 1);
+  EXPECT_EQ(report.unsynchronized_streams[0].detail.cause, RefusalCause::kSlowCamera);
+}
+
 TEST_F(ViewerCoreTest, TakesTheSyncScopeOfTheSpace) {
   set_ranking({"nyc/0", "lon/0"});
   acknowledge_everywhere(1);

@@ -1,0 +1,116 @@
+// Cameras with a lower frame rate than the instants, beside faster ones.
+#include <set>
+
+#include "core/playout/playout_test.h"
+
+namespace viewcast {
+namespace {
+
+using testing::Each;
+using testing::ElementsAre;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class SlowerCameraTest : public PlayoutTest {
+ protected:
+  // The distinct causes of the stream's refusals, as far as they have one.
+  [[nodiscard]] std::set<std::string> list_causes(char letter) const {
+    std::set<std::string> causes;
+    for (const TimedEvent& timed : select_events(Type::kStreamStatus)) {
+      if (timed.event.stream == get_stream(letter) && timed.event.detail.cause != RefusalCause::kNone)
+        causes.insert(get_cause_name(timed.event.detail.cause));
+    }
+    return causes;
+  }
+};
+
+TEST_F(SlowerCameraTest, DeliversEveryFrameOfOneThatTrailsByMostOfTheDeadline) {
+  request_view(0ms, "AB");
+  describe_stream(1ms, 'A', {{.period = 466669us}});
+  send_frames("A", {.end_tick = 20, .latency = 250ms, .period = 466669us});
+  send_frames("B", {.end_tick = 140, .latency = 5ms});
+  run_until(get_tick_time(140));
+  EXPECT_THAT(select_deliveries('A'), SizeIs(20));
+  EXPECT_GE(select_deliveries('B').size(), 137);
+  EXPECT_LE(get_longest_gap(), 160ms);
+  EXPECT_THAT(list_causes('A'), ElementsAre("between_captures"));
+  EXPECT_THAT(list_causes('B'), IsEmpty());
+}
+
+TEST_F(SlowerCameraTest, LosesOneFrameOfOneThatBeginsToTrail) {
+  request_view(0ms, "AB");
+  describe_stream(1ms, 'A', {{.period = 1000005us}});
+  send_frames("A", {.end_tick = 4, .latency = 5ms, .period = 1000005us});
+  send_frames("A", {.first_tick = 4, .end_tick = 10, .latency = 250ms, .period = 1000005us});
+  send_frames("B", {.end_tick = 150, .latency = 5ms});
+  run_until(get_tick_time(150));
+  EXPECT_THAT(select_deliveries('A'), SizeIs(9));
+}
+
+TEST_F(SlowerCameraTest, CatchesUpWhenOneThatTrailsStops) {
+  request_view(0ms, "AB");
+  describe_stream(1ms, 'A', {{.period = 466669us}});
+  send_frames("A", {.end_tick = 4, .latency = 250ms, .period = 466669us});
+  send_frames("B", {.end_tick = 70, .latency = 5ms});
+  run_until(get_tick_time(70));
+  EXPECT_EQ(get_last_latency('B'), 5ms);
+}
+
+TEST_F(SlowerCameraTest, IsOnlyBetweenCapturesAtASlightlyLowerRate) {
+  request_view(0ms, "AB");
+  describe_stream(1ms, 'A', {{.period = 40ms, .is_inter_coded = true}});
+  describe_stream(1ms, 'B', {{.period = 33333us, .is_inter_coded = true}});
+  send_frames("A", {.end_tick = 250, .phase = 1ms, .keyframe_interval = 250, .clock_id = 5, .period = 40ms});
+  send_frames("B", {.end_tick = 300, .keyframe_interval = 300, .clock_id = 5, .period = 33333us});
+  run_until(TimePoint(10s));
+  EXPECT_GE(select_deliveries('A').size(), 248);
+  EXPECT_GE(select_deliveries('B').size(), 298);
+  EXPECT_THAT(list_causes('A'), ElementsAre("between_captures"));
+}
+
+// The parameters are the slower camera's frames per second, its phase in milliseconds, and its latency likewise.
+class FreeRunningSlowerCameraTest : public SlowerCameraTest,
+                                    public testing::WithParamInterface<std::tuple<int, int, int>> {
+ protected:
+  void run_cameras(std::string_view ranking, int first_keyframe_tick) {
+    const auto [rate, phase_ms, latency_ms] = GetParam();
+    const Duration period = Duration(1s) / rate;
+    request_view(0ms, ranking);
+    describe_stream(1ms, 'P', {{.period = period}});
+    describe_stream(1ms, 'A', {{.is_inter_coded = true}});
+    send_frames("P", {.end_tick = 11 * rate,
+                      .latency = latency_ms * 1ms,
+                      .phase = phase_ms * 1ms,
+                      .has_reference = true,
+                      .period = period});
+    send_frames("A", {.first_tick = first_keyframe_tick,
+                      .end_tick = 165,
+                      .keyframe_interval = first_keyframe_tick,
+                      .has_reference = true});
+    run_until(TimePoint(10500ms));
+  }
+};
+
+TEST_P(FreeRunningSlowerCameraTest, BreaksNoChainOfALowerRank) {
+  run_cameras("PA", 7);
+  EXPECT_GE(select_deliveries('P').size(), 10 * std::get<0>(GetParam()));
+  const std::vector<TimedEvent> deliveries = select_deliveries('A');
+  ASSERT_GE(deliveries.size(), 145);
+  EXPECT_EQ(deliveries.back().event.frames[0].sequence, 6 + deliveries.size());
+  EXPECT_THAT(list_causes('P'), ElementsAre("between_captures"));
+  EXPECT_THAT(list_causes('A'), IsEmpty());
+  EXPECT_EQ(get_playout().get_statistics().withheld_frame_count, 0);
+}
+
+TEST_P(FreeRunningSlowerCameraTest, IsRefusedForItsPhaseAtALowerRank) {
+  run_cameras("AP", 1);
+  EXPECT_GE(select_deliveries('A').size(), 153);
+  EXPECT_THAT(list_causes('P'), Each(testing::AnyOf("between_captures", "phase_gap")));
+}
+
+INSTANTIATE_TEST_SUITE_P(RatesAndPhases, FreeRunningSlowerCameraTest,
+                         testing::Combine(testing::Values(6, 10, 12, 14), testing::Values(1, 15, 31, 36),
+                                          testing::Values(20, 120)));
+
+}  // namespace
+}  // namespace viewcast
