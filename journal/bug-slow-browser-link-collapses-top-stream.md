@@ -6,8 +6,14 @@
 - **Cause,** by reading. `browser_outbox.cpp` has no rate estimate, and sends frames that will arrive late. The reason
   given is `unreachable`, not `bandwidth`.
 - **Fix.** While acknowledgments show a queue, `BrowserWindow` limits it to 75 ms at the acknowledged rate, and frames
-  that would be late are dropped. Chromium then got 149 of 150 frames. The reason given for the dropped streams and
-  layers is unchanged, and does not name the browser's link.
+  that would be late are dropped. Chromium then got 149 of 150 frames.
 - **Test.** `BrowserOutbox.ASlowLinkKeepsTheFrameRateOfTheTopStream`.
-- **Expected failure for the open part:** `browser_reason_omits_slow_link`. At 1 Mbps, every missing layer has the cause
-  `no_frames`.
+
+## The reason blamed the camera
+
+- **Symptom.** At 1 Mbps, every missing layer had the cause `no_frames`.
+- **Cause.** The gateway's status does not know what the bridge drops.
+- **Fix.** `BrowserDropTracker` adds `last_hop_full` to the status of a track that congestion has cost a frame in the last
+  2 s. Chromium then gave that cause in 448 of 448 reports. No message changed.
+- **Test.** `BrowserOutboxTest.NamesACongestedLinkInTheStatusOfDroppedLayersUntilTheDropsEnd`.
+- **Cost.** A page that reads too slowly looks the same as a slow link, and gets the same cause.

@@ -5,10 +5,12 @@
 namespace viewcast {
 
 void BrowserOutbox::push_hello(const BridgeHello& hello) {
+  drop_tracker_.set_site_name(hello.site_name);
   push_control(BridgeMessageType::kHello, {}, kBridgeVersions, encode_message(hello));
 }
 
 void BrowserOutbox::push_state(Topic topic, ByteSpan value) {
+  if (topic == Topic::kViewStatus) drop_tracker_.set_view_status(decode_message<ViewStatus>(value));
   push_control(BridgeMessageType::kState, topic, encode_message(BridgeTopic{topic}), value);
 }
 
@@ -66,9 +68,14 @@ std::optional<ByteVector> BrowserOutbox::take_message(TimePoint now) {
       window_.has_capacity(now, 0) ? Duration() : window_.get_round_trip_time() + BrowserWindow::kMaxQueueDelay;
   dropped_frame_count_ += std::erase_if(frames_, [&](const QueuedFrame& frame) {
     if (frame.expiry_time > now + transit_time) return false;
+    if (window_.is_congested(now)) drop_tracker_.record_drop(now, frame.info.track);
     queued_size_ -= frame.bytes.size();
     return true;
   });
+  if (const auto status = drop_tracker_.take_view_status(now)) {
+    push_control(BridgeMessageType::kState, Topic::kViewStatus, encode_message(BridgeTopic{Topic::kViewStatus}),
+                 encode_message(*status));
+  }
   if (sent_size_ - acknowledged_size_ >= kBridgeWindowSize) return std::nullopt;
   std::optional<ByteVector> message = control_messages_.empty()
                                           ? take_data_message(now)

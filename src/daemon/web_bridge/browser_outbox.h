@@ -12,6 +12,7 @@
 #include "core/base/lan_evidence.h"
 #include "core/wire/bridge_messages.h"
 #include "daemon/web_bridge/browser_clock.h"
+#include "daemon/web_bridge/browser_drop_tracker.h"
 #include "daemon/web_bridge/browser_window.h"
 
 namespace viewcast {
@@ -67,6 +68,7 @@ class BrowserOutbox {
   std::vector<StreamId> ranking_;
   BrowserClock clock_;
   BrowserWindow window_;
+  BrowserDropTracker drop_tracker_;
   // sent_size_ after each unacknowledged frame, and its send time. Bounded by kBridgeWindowSize.
   std::deque<std::pair<uint64_t, TimePoint>> frames_in_flight_;
   // The same for all messages that were sent within LanEvidence::kMaxRoundTripTime of the newest.

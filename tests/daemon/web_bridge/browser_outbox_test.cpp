@@ -170,6 +170,31 @@ TEST(BrowserOutbox, SendsTheHelloButNoFrameBeforeItKnowsTheBrowsersClock) {
   EXPECT_FALSE(outbox.take_message(kStart));
 }
 
+TEST_F(BrowserOutboxTest, NamesACongestedLinkInTheStatusOfDroppedLayersUntilTheDropsEnd) {
+  const auto take_status = [&](Duration time) {
+    const ByteVector bytes = outbox_.take_message(kStart + time).value();
+    taken_size_ += bytes.size();
+    return decode_message<ViewStatus>(parse_bridge_message(bytes)->body).value();
+  };
+  ViewStatus status;
+  for (const uint16_t index : {0, 1})
+    status.streams.push_back({.stream = make_stream(index), .state = StreamState::kFlowing, .layers = {{}, {}}});
+  Duration time{};
+  for (const Duration round_trip_time : {0ms, 200ms, 200ms, 200ms}) {
+    outbox_.push_state(Topic::kViewStatus, encode_message(status));
+    take_status(time);
+    outbox_.push_frame({}, {}, kNever);
+    ASSERT_EQ(take_frames(time).size(), 1);
+    time += round_trip_time;
+    outbox_.receive_acknowledgment(kStart + time, {kStart + time, taken_size_});
+  }
+  push_frame(1, 1, 10, 1);
+  status = take_status(time);
+  EXPECT_EQ(status.streams.at(0).layers.at(1).detail.cause, RefusalCause::kNone);
+  EXPECT_EQ(status.streams.at(1).layers.at(1).detail.cause, RefusalCause::kLastHopFull);
+  EXPECT_EQ(take_status(time + 3s).streams.at(1).layers.at(1).detail.cause, RefusalCause::kNone);
+}
+
 TEST(BridgeVersions, ALaterVersionWithAdditionsIsAcceptedAndAMismatchNamesBothVersions) {
   EXPECT_EQ(check_bridge_versions(ByteVector{9, 2, 77}, "a", "b"), std::nullopt);
   EXPECT_EQ(check_bridge_versions(ByteVector{9, 8}, "a", "b"),
