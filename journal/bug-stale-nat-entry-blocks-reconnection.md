@@ -9,8 +9,8 @@
   `doctor` uses a new port.
 - **Fix.** An unanswered Hello is repeated every 4 s from a fallback socket with a new port. A session that starts there
   stays there.
-- **Cost.** A few more sockets while a peer is down. The Windows library's host has no fallback socket, so the bug
-  remains there.
+- **Cost.** A few more sockets while a peer is down.
 - **Test.** `PathFailureTest.AStaleMappingIsAvoidedFromAnotherPort` and
   `UdpHostTest.EachFallbackSocketExchangesDatagramsFromANewPort`.
-- **Expected failure for the open part:** `windows_client_keeps_stale_nat_entry`, under Wine.
+- **Windows.** `AsioUdpHost` at first had no fallback socket. With one, the Windows viewer reconnected under Wine. The
+  test is `AsioUdpHostTest.EachFallbackSocketExchangesDatagramsFromANewPort`.

@@ -8,9 +8,12 @@
 #include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/post.hpp>
 #include <boost/asio/windows/object_handle.hpp>
+#include <map>
+#include <tuple>
 #include <utility>
 #include <vector>
 
+#include "platform/runtime/fallback_limits.h"
 #include "platform/runtime/poll_timer.h"
 #include "platform/runtime/process_clock.h"
 
@@ -95,23 +98,57 @@ class TimerWaiter {
 
 #endif
 
+// kFailed lasts until the timer expires, so that a permanent error cannot make the loop spin.
+enum class ReceiveState : uint8_t { kIdle, kPending, kCompleted, kFailed };
+
+// A pending receive operation shares the ownership, because it writes to `datagram` and `source`.
+struct SocketEntry {
+  explicit SocketEntry(asio::io_context& context) : socket(context, udp::v6()) {
+    socket.set_option(asio::ip::v6_only(false));
+    socket.set_option(udp::socket::receive_buffer_size(kSocketBufferSize));
+    socket.set_option(udp::socket::send_buffer_size(kSocketBufferSize));
+    set_system_options(socket);
+    socket.non_blocking(true);
+    socket.bind({udp::v6(), 0});
+  }
+
+  udp::socket socket;
+  ByteVector datagram = ByteVector(kMaxDatagramSize);
+  udp::endpoint source;
+  size_t datagram_size = 0;
+  ReceiveState receive_state = ReceiveState::kIdle;
+  TimePoint receive_time = read_process_clock();
+};
+
 }  // namespace
 
 class AsioUdpHost::Implementation {
  public:
-  Implementation() {
-    socket_.set_option(asio::ip::v6_only(false));
-    socket_.set_option(udp::socket::receive_buffer_size(kSocketBufferSize));
-    socket_.set_option(udp::socket::send_buffer_size(kSocketBufferSize));
-    set_system_options(socket_);
-    socket_.non_blocking(true);
-    socket_.bind({udp::v6(), 0});
+  Implementation() { sockets_.emplace(0, main_socket_); }
+  Implementation(const Implementation&) = delete;
+  Implementation& operator=(const Implementation&) = delete;
+  ~Implementation() {
+    for (const auto& [socket_id, entry] : sockets_) close_socket(*entry);
+  }
+
+  uint16_t open_fallback_socket(TimePoint now) {
+    const uint16_t open_id = sockets_.contains(newest_id_) ? newest_id_ : 0;
+    if (now - open_time_ < kFallbackPortLifetime || sockets_.size() > kMaxFallbackSocketCount) return open_id;
+    open_time_ = now;
+    const auto socket_id = static_cast<uint16_t>((newest_id_ % UINT16_MAX) + 1);
+    try {
+      sockets_.try_emplace(socket_id, std::make_shared<SocketEntry>(context_));
+    } catch (const boost::system::system_error&) {  // No socket or port is free.
+      return open_id;
+    }
+    return newest_id_ = socket_id;
   }
 
   MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size) {
     if (queued_bytes_.size() + size > kMaxQueuedSize) send_datagrams();
-    queued_datagrams_.push_back(
-        {.destination = {asio::ip::address_v6(destination.ip), destination.port}, .size = size});
+    queued_datagrams_.push_back({.destination = {asio::ip::address_v6(destination.ip), destination.port},
+                                 .socket_id = destination.socket_id,
+                                 .size = size});
     queued_bytes_.resize(queued_bytes_.size() + size);
     return MutableByteSpan(queued_bytes_).last(size);
   }
@@ -119,7 +156,8 @@ class AsioUdpHost::Implementation {
   void run_endpoint(Endpoint& endpoint) {
     while (true) {
       context_.poll();
-      receive_datagrams(endpoint);
+      for (const auto& [socket_id, entry] : sockets_) receive_datagrams(endpoint, socket_id, *entry);
+      close_idle_sockets(read_process_clock());
       timer_.set_time(endpoint.advance(read_process_clock()));
       send_datagrams();
       if (std::exchange(is_stop_requested_, false)) return;
@@ -134,7 +172,7 @@ class AsioUdpHost::Implementation {
 
   [[nodiscard]] size_t get_receive_buffer_size() const {
     udp::socket::receive_buffer_size size;
-    socket_.get_option(size);
+    main_socket_->socket.get_option(size);
     return static_cast<size_t>(size.value());
   }
 
@@ -145,60 +183,79 @@ class AsioUdpHost::Implementation {
  private:
   struct QueuedDatagram {
     udp::endpoint destination;
+    uint16_t socket_id = 0;
     size_t size = 0;
   };
-  // kFailed lasts until the timer expires, so that a permanent error cannot make the loop spin.
-  enum class ReceiveState : uint8_t { kIdle, kPending, kCompleted, kFailed };
+
+  static void close_socket(SocketEntry& entry) {
+    error_code error;
+    std::ignore = entry.socket.close(error);
+  }
+
+  void close_idle_sockets(TimePoint now) {
+    std::erase_if(sockets_, [now](const auto& item) {
+      if (item.first == 0 || now - item.second->receive_time <= kFallbackIdleTimeout) return false;
+      close_socket(*item.second);
+      return true;
+    });
+  }
 
   void start_operations() {
     if (!std::exchange(is_timer_awaited_, true)) {
       timer_waiter_.start_wait([this](const error_code& /*error*/) {
         is_timer_awaited_ = false;
-        if (receive_state_ == ReceiveState::kFailed) receive_state_ = ReceiveState::kIdle;
+        for (const auto& [socket_id, entry] : sockets_) {
+          if (entry->receive_state == ReceiveState::kFailed) entry->receive_state = ReceiveState::kIdle;
+        }
       });
     }
-    if (receive_state_ != ReceiveState::kIdle) return;
-    receive_state_ = ReceiveState::kPending;
-    socket_.async_receive_from(asio::buffer(datagram_), source_, [this](const error_code& error, size_t size) {
-      receive_state_ = error ? ReceiveState::kFailed : ReceiveState::kCompleted;
-      datagram_size_ = size;
-    });
+    for (const auto& item : sockets_) {
+      const std::shared_ptr<SocketEntry>& entry = item.second;
+      if (entry->receive_state != ReceiveState::kIdle) continue;
+      entry->receive_state = ReceiveState::kPending;
+      entry->socket.async_receive_from(
+          asio::buffer(entry->datagram), entry->source, [entry](const error_code& error, size_t size) {
+            entry->receive_state = error ? ReceiveState::kFailed : ReceiveState::kCompleted;
+            entry->datagram_size = size;
+          });
+    }
   }
 
-  void receive_datagrams(Endpoint& endpoint) {
-    if (receive_state_ != ReceiveState::kCompleted) return;
-    receive_state_ = ReceiveState::kIdle;
+  static void receive_datagrams(Endpoint& endpoint, uint16_t socket_id, SocketEntry& entry) {
+    if (entry.receive_state != ReceiveState::kCompleted) return;
+    entry.receive_state = ReceiveState::kIdle;
     const TimePoint end_time = read_process_clock() + kMaxReceiveTime;
     for (error_code error; !error;) {
-      const TimePoint now = read_process_clock();
-      const SocketAddress source{.ip = source_.address().to_v6().to_bytes(), .port = source_.port()};
-      endpoint.receive_datagram(now, source, MutableByteSpan(datagram_).first(datagram_size_));
-      if (now >= end_time) return;
-      datagram_size_ = socket_.receive_from(asio::buffer(datagram_), source_, 0, error);
+      entry.receive_time = read_process_clock();
+      const SocketAddress source{
+          .ip = entry.source.address().to_v6().to_bytes(), .port = entry.source.port(), .socket_id = socket_id};
+      endpoint.receive_datagram(entry.receive_time, source, MutableByteSpan(entry.datagram).first(entry.datagram_size));
+      if (entry.receive_time >= end_time) return;
+      entry.datagram_size = entry.socket.receive_from(asio::buffer(entry.datagram), entry.source, 0, error);
     }
   }
 
   // A datagram that the system refuses is lost, as on the network.
   void send_datagrams() {
     const uint8_t* bytes = queued_bytes_.data();
-    for (const auto& [destination, size] : queued_datagrams_) {
+    for (const auto& [destination, socket_id, size] : queued_datagrams_) {
+      const auto item = sockets_.find(socket_id);
       error_code error;
-      socket_.send_to(asio::buffer(bytes, size), destination, 0, error);
+      (item == sockets_.end() ? main_socket_ : item->second)
+          ->socket.send_to(asio::buffer(bytes, size), destination, 0, error);
       bytes += size;
     }
     queued_datagrams_.clear();
     queued_bytes_.clear();
   }
 
-  // A pending receive operation writes to these two until context_ is destroyed.
-  ByteVector datagram_ = ByteVector(kMaxDatagramSize);
-  udp::endpoint source_;
-  size_t datagram_size_ = 0;
-  ReceiveState receive_state_ = ReceiveState::kIdle;
   asio::io_context context_{1};
   asio::executor_work_guard<asio::io_context::executor_type> work_guard_{context_.get_executor()};
-  udp::socket socket_{context_, udp::v6()};
-  PollTimer timer_;  // Asio's own timers have the 15.6 ms resolution of the Windows system timer.
+  const std::shared_ptr<SocketEntry> main_socket_ = std::make_shared<SocketEntry>(context_);
+  std::map<uint16_t, std::shared_ptr<SocketEntry>> sockets_;  // By SocketAddress::socket_id.
+  uint16_t newest_id_ = 0;
+  TimePoint open_time_ = kDistantPast;  // Of the newest fallback socket.
+  PollTimer timer_;                     // Asio's own timers have the 15.6 ms resolution of the Windows system timer.
   TimerWaiter timer_waiter_{context_, timer_};
   bool is_timer_awaited_ = false;
   bool is_stop_requested_ = false;
@@ -216,6 +273,10 @@ AsioUdpHost::~AsioUdpHost() = default;
 
 MutableByteSpan AsioUdpHost::allocate_datagram(const SocketAddress& destination, size_t size) {
   return implementation_->allocate_datagram(destination, size);
+}
+
+uint16_t AsioUdpHost::open_fallback_socket(TimePoint now) {
+  return implementation_->open_fallback_socket(now);
 }
 
 void AsioUdpHost::run_endpoint(Endpoint& endpoint) {

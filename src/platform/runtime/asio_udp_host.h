@@ -1,4 +1,4 @@
-// Drives a client's Endpoint with one dual-stack UDP socket, on Asio.
+// Drives a client's Endpoint with dual-stack UDP sockets, on Asio.
 //
 // It is the subset of UdpHost that clients use, for systems other than Linux. It makes one system call per datagram,
 // and a datagram's arrival time is when it was read.
@@ -18,6 +18,7 @@ class AsioUdpHost final : public DatagramSink {
   ~AsioUdpHost() override;
 
   MutableByteSpan allocate_datagram(const SocketAddress& destination, size_t size) override;
+  uint16_t open_fallback_socket(TimePoint now) override;
 
   void run_endpoint(Endpoint& endpoint);
   // These three are thread-safe.

@@ -2,6 +2,8 @@
 
 #include <sys/epoll.h>
 
+#include "platform/runtime/fallback_limits.h"
+
 namespace viewcast {
 
 FallbackSockets::FallbackSockets(const UdpHostConfig& config, UdpHostCounters& counters)
@@ -12,7 +14,7 @@ FallbackSockets::FallbackSockets(const UdpHostConfig& config, UdpHostCounters& c
 
 uint16_t FallbackSockets::open_socket(TimePoint now) {
   const uint16_t open_id = entries_.contains(newest_id_) ? newest_id_ : 0;
-  if (now - open_time_ < kPortLifetime || entries_.size() == kMaxSocketCount) return open_id;
+  if (now - open_time_ < kFallbackPortLifetime || entries_.size() == kMaxFallbackSocketCount) return open_id;
   open_time_ = now;
   std::unique_ptr<Entry> entry;
   try {
@@ -49,7 +51,7 @@ bool FallbackSockets::deliver_datagrams(Endpoint& endpoint, TimePoint& endpoint_
 }
 
 void FallbackSockets::close_idle_sockets(TimePoint now) {
-  std::erase_if(entries_, [now](const auto& entry) { return now - entry.second->receive_time > kIdleTimeout; });
+  std::erase_if(entries_, [now](const auto& entry) { return now - entry.second->receive_time > kFallbackIdleTimeout; });
 }
 
 }  // namespace viewcast

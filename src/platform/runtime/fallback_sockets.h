@@ -10,10 +10,6 @@ namespace viewcast {
 
 class FallbackSockets {
  public:
-  static constexpr Duration kPortLifetime = 3s;  // For new dials.
-  static constexpr Duration kIdleTimeout = 15s;  // Longer than a session's.
-  static constexpr size_t kMaxSocketCount = 32;
-
   FallbackSockets(const UdpHostConfig& config, UdpHostCounters& counters);
 
   // Returns the newest socket's id if no further one can be opened, or 0 if none is open.

@@ -12,6 +12,7 @@
 
 #include "core/base/error.h"
 #include "platform/runtime/address_text.h"
+#include "platform/runtime/asio_udp_host.h"
 #include "platform/runtime/process_clock.h"
 #include "platform/runtime/send_batch.h"
 
@@ -35,9 +36,10 @@ namespace {
 
 constexpr SocketAddress kLoopback = SocketAddress::from_ipv4(0x7F000001, 0);
 
-class RecordingEndpoint final : public Endpoint {
+template <typename Host>
+class HostedEndpoint : public Endpoint {
  public:
-  explicit RecordingEndpoint(const UdpHostConfig& config = {.listen_address = kLoopback}) : host(config) {}
+  explicit HostedEndpoint(const auto&... config) : host(config...) {}
 
   void receive_datagram(TimePoint now, const SocketAddress& source, MutableByteSpan datagram) override {
     datagrams.emplace_back(datagram.begin(), datagram.end());
@@ -61,7 +63,7 @@ class RecordingEndpoint final : public Endpoint {
     run_until_received(0);
   }
 
-  UdpHost host;
+  Host host;
   std::vector<ByteVector> datagrams;
   SocketAddress last_source;
   TimePoint last_receive_time;
@@ -69,6 +71,11 @@ class RecordingEndpoint final : public Endpoint {
  private:
   size_t expected_count_ = 0;
   TimePoint end_time_;
+};
+
+class RecordingEndpoint final : public HostedEndpoint<UdpHost> {
+ public:
+  explicit RecordingEndpoint(const UdpHostConfig& config = {.listen_address = kLoopback}) : HostedEndpoint(config) {}
 };
 
 void run_shell_command(const char* command) {
@@ -149,6 +156,22 @@ TEST(UdpHostTest, EachFallbackSocketExchangesDatagramsFromANewPort) {
   for (size_t count = 1; count <= 2; ++count) {
     SocketAddress address = server.host.get_local_address();
     address.socket_id = client.host.open_fallback_socket(read_process_clock() + (static_cast<int>(count) * 1min));
+    client.send_datagrams(address, {{1}});
+    server.run_until_received(count);
+    EXPECT_TRUE(ports.insert(server.last_source.port).second);
+    server.send_datagrams(server.last_source, {{2}});
+    client.run_until_received(count);
+    EXPECT_EQ(client.last_source, address);
+  }
+}
+
+TEST(AsioUdpHostTest, EachFallbackSocketExchangesDatagramsFromANewPort) {
+  HostedEndpoint<AsioUdpHost> client;
+  RecordingEndpoint server;
+  std::set<uint16_t> ports;
+  for (int count = 1; count <= 3; ++count) {
+    SocketAddress address = server.host.get_local_address();
+    if (count > 1) address.socket_id = client.host.open_fallback_socket(read_process_clock() + (count * 1min));
     client.send_datagrams(address, {{1}});
     server.run_until_received(count);
     EXPECT_TRUE(ports.insert(server.last_source.port).second);
