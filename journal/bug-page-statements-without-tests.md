@@ -12,6 +12,5 @@
     (`problem_tracker.cpp`). Two runs with an emulated line did not reproduce this.
 - **Fix.** The session limit, the reflection and "verified" are fixed, with tests in
   `web/tests/scripted_viewer_test.ts`. The wall display's text names the address instead. The example prints "No frames"
-  after 2 s without an instant (`example_shows_stale_age`). The expired guest and the event are open.
-- **Expected failures.** `expired_guest_reads_reconnecting` and `example_shows_stale_age`. The example says
-  "Reconnecting" when no gateway answers; its age goes stale when the cameras stop while a gateway runs.
+  after 2 s without an instant (`example_shows_stale_age`). While the link's gateway does not answer, the page reads the
+  expiry from the token's certificate (`expired_guest_reads_reconnecting`). The event is open.

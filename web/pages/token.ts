@@ -12,6 +12,14 @@ export function isGuestToken(token: string | undefined): boolean {
   return token?.startsWith("guest.") ?? false;
 }
 
+/** A guest's token is a private key of 32 bytes and a DER certificate, whose second time is the expiry. */
+export function readGuestExpiry(token: string | undefined): Date | undefined {
+  const text = /^guest\.((?:[\w-]{4})+)$/.exec(token ?? "")?.[1] ?? "";
+  const certificate = atob(text.replaceAll("-", "+").replaceAll("_", "/")).slice(32);
+  const digits = /\d{12}Z..(\d{12}|\d{14})Z/s.exec(certificate)?.[1]?.padStart(14, "20");
+  return digits ? new Date(digits.replace(/(....)(..)(..)(..)(..)(..)/, "$1-$2-$3T$4:$5:$6Z")) : undefined;
+}
+
 export function makeAuthorizationHeaders(token: string | undefined): Record<string, string> {
   return token ? { Authorization: `Bearer ${token}` } : {};
 }

@@ -31,4 +31,4 @@ def check_notice():
     return wait_until(lambda: "expired" in read_notice(), 10), "a notice of the expiry", repr(read_notice())
 
 
-run_case(check_notice, expected_failure="intermittent")
+run_case(check_notice)

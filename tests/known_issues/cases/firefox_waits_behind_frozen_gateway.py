@@ -33,4 +33,4 @@ def check_connection_time():
     return duration_s <= 3, "a connection within 3 s", f"{duration_s:.1f} s"
 
 
-run_case(check_connection_time, expected_failure="intermittent")
+run_case(check_connection_time)

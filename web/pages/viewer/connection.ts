@@ -1,7 +1,7 @@
 // The page's side of its two workers. It replaces them after a failure, and remembers the site's gateways, so that a
 // page loaded from the cache reaches a sibling of the gateway that is down.
 import type { ViewerOptions, ViewerStatus } from "viewcast";
-import { loadToken, makeAuthorizationHeaders } from "../token.js";
+import { loadToken, makeAuthorizationHeaders, readGuestExpiry } from "../token.js";
 import { getParameter } from "./address.js";
 import type { DecodedInstant, DecoderRequest } from "./decode_worker.js";
 import type { WorkerReport, WorkerRequest } from "./viewer_worker.js";
@@ -51,6 +51,12 @@ async function fetchTokenRejection(): Promise<string | undefined> {
   return [401, 503].includes(response.status) ? `No access: ${(await response.text()).trim()}` : undefined;
 }
 
+// For when the gateway does not answer. Only then does this device's clock decide.
+function describeExpiredToken(): string | undefined {
+  const expiry = readGuestExpiry(loadToken());
+  return expiry && expiry < new Date() ? `No access: this link expired at ${expiry.toLocaleString()}` : undefined;
+}
+
 export class Connection {
   #isConnected = false;
   #viewerWorker!: Worker;
@@ -69,7 +75,7 @@ export class Connection {
   }
 
   async #checkToken(): Promise<void> {
-    this.listener.onTokenCheck(this.#isConnected ? undefined : await fetchTokenRejection().catch(() => undefined));
+    this.listener.onTokenCheck(this.#isConnected ? undefined : await fetchTokenRejection().catch(describeExpiredToken));
   }
 
   #startWorkers(): void {

@@ -6,6 +6,8 @@ const SILENCE_TIMEOUT_MS = 3000;
 const FIRST_MESSAGE_TIMEOUT_MS = 8000;
 // Firefox opens one WebSocket to a host at a time. The attempt that waits behind a frozen gateway's must outlast it.
 const TIMEOUT_STAGGER_MS = 1000;
+// So the first attempt is shorter if another gateway has the same host.
+const SHARED_HOST_TIMEOUT_MS = 1500;
 const MIN_RETRY_DELAY_MS = 200;
 const MAX_RETRY_DELAY_MS = 2000;
 
@@ -34,8 +36,9 @@ export class GatewaySocket {
     private readonly token: string | undefined,
     private readonly listener: SocketListener,
     private readonly socketIndex: number,
+    hasSharedHost: boolean,
   ) {
-    this.#openConnection();
+    this.#openConnection(hasSharedHost ? SHARED_HOST_TIMEOUT_MS : FIRST_MESSAGE_TIMEOUT_MS);
   }
 
   sendMessage(message: Uint8Array<ArrayBuffer>): void {
@@ -56,7 +59,7 @@ export class GatewaySocket {
     this.#webSocket = undefined;
   }
 
-  #openConnection(): void {
+  #openConnection(timeoutMs = FIRST_MESSAGE_TIMEOUT_MS): void {
     const protocols = this.token ? ["viewcast", `bearer.${this.token}`] : ["viewcast"];
     const webSocket = new WebSocket(`${this.url.replace(/^http/, "ws")}/api/viewer`, protocols);
     this.#webSocket = webSocket;
@@ -70,7 +73,7 @@ export class GatewaySocket {
       if (error === undefined) this.#retryDelayMs = MIN_RETRY_DELAY_MS;
       else this.#retryConnection(error);
     };
-    this.#checkSilenceLater(FIRST_MESSAGE_TIMEOUT_MS + this.socketIndex * TIMEOUT_STAGGER_MS);
+    this.#checkSilenceLater(timeoutMs + this.socketIndex * TIMEOUT_STAGGER_MS);
   }
 
   #checkSilenceLater(timeoutMs = SILENCE_TIMEOUT_MS): void {

@@ -124,10 +124,17 @@ export class Viewer {
   };
 
   #addGateway(url: string): void {
-    const { origin, protocol } = new URL(url);
+    const { hostname, origin, protocol } = new URL(url);
     if (protocol !== "http:" && protocol !== "https:") throw new RangeError(`URL "${url}" is neither http nor https`);
     if (this.#sockets.length >= MAX_GATEWAY_COUNT || this.#sockets.some((socket) => socket.url === origin)) return;
-    this.#sockets.push(new GatewaySocket(origin, this.#options.token, this.#socketListener, this.#sockets.length));
+    const hasSharedHost =
+      this.#siteName === undefined &&
+      this.#options.urls
+        .map((other) => new URL(other))
+        .some((other) => other.hostname === hostname && other.origin !== origin);
+    this.#sockets.push(
+      new GatewaySocket(origin, this.#options.token, this.#socketListener, this.#sockets.length, hasSharedHost),
+    );
   }
 
   #findSocket(socketId: number): GatewaySocket | undefined {
