@@ -176,7 +176,9 @@ TEST(AsioUdpHostTest, EachFallbackSocketExchangesDatagramsFromANewPort) {
     server.run_until_received(count);
     EXPECT_TRUE(ports.insert(server.last_source.port).second);
     server.send_datagrams(server.last_source, {{2}});
-    client.run_until_received(count);
+    // The host stops asynchronously, so a stop request of the previous run can end the first of these.
+    for (int run_index = 0; run_index < 3 && std::ssize(client.datagrams) < count; ++run_index)
+      client.run_until_received(count);
     EXPECT_EQ(client.last_source, address);
   }
 }
