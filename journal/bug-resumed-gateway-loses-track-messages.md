@@ -5,7 +5,10 @@
 - **How it showed.** In about half of the resumptions, a subscriber at another site lost 3 or 4 messages of 25 ms, 0.2 s
   after the resumption. Each time, the resumed gateway had replaced its sibling with a higher term. Pauses of 0.5 and
   2 s, and pauses of a standby, lost nothing.
-- **Likely cause,** by reading and unconfirmed. The resumed gateway's sessions have expired, so
-  `Election::restart_after_stall` finds no successor and leaves it active. `record_lost_rival` then raises its term,
-  before it has the other site's subscriptions.
-- **Not fixed.** The case is `resumed_gateway_loses_track_messages`.
+- **Cause.** The resumed gateway's sessions expire before its election runs, so `Election::restart_after_stall` found no
+  successor and left it active. `record_lost_rival` then raised its term, before it had the other site's subscriptions.
+- **Fix.** It also steps down if a sibling was a candidate at its last poll before the stall.
+- **Cost.** If that sibling has died meanwhile, the gateway serves 0.5 s later, as after a shorter pause.
+- **Test.** `ElectionTest.ActiveGatewayStepsDownAfterAStallThatOutlastsItsSiblingsSession` and
+  `DataTracksTest.AGatewayThatResumesAfterItsSessionsExpiredCostsNoMessage`. They replace the case with real processes,
+  which then lost no message in 3 resumptions.

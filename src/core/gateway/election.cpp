@@ -75,6 +75,7 @@ TimePoint Election::advance(TimePoint now) {
     state_.role = {.is_active = true, .term = ++state_.highest_term, .is_handover = is_handover_offered_};
     is_handover_offered_ = false;
   }
+  had_candidate_ = std::ranges::any_of(std::views::values(siblings_), &Sibling::is_candidate);
   return now + interval;
 }
 
@@ -92,7 +93,9 @@ void Election::observe_silence(TimePoint now) {
 }
 
 void Election::restart_after_stall() {
-  const bool has_successor = std::ranges::any_of(std::views::values(siblings_), &Sibling::is_candidate);
+  // The candidate's session may have expired during the stall, which says nothing about the candidate.
+  const bool has_successor =
+      had_candidate_ || std::ranges::any_of(std::views::values(siblings_), &Sibling::is_candidate);
   if (has_successor && !state_.is_stopping) state_.role = {.is_active = false, .term = state_.role.term};
   start_wait_ = {};
   // What the socket buffered says nothing about the present.

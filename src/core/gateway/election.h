@@ -100,6 +100,7 @@ class Election {
   Duration start_wait_{};
   uint64_t successor_term_ = 0;  // An active gateway with a lower term renews its claim.
   bool was_predecessor_isolated_ = false;
+  bool had_candidate_ = false;  // At the last poll.
   bool is_handover_offered_ = false;
   bool is_replacement_due_ = false;
 };

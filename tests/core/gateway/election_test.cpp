@@ -116,6 +116,20 @@ TEST_F(ElectionTest, ActiveGatewayStepsDownAfterALongStallBeforeItHearsAnything)
   EXPECT_FALSE(is_active());
 }
 
+TEST_F(ElectionTest, ActiveGatewayStepsDownAfterAStallThatOutlastsItsSiblingsSession) {
+  run_for(1s);
+  election.set_sibling_state(now, kSibling, 0, {});
+  run_for(100ms, {kSibling});
+  now += 9s;
+  election.remove_sibling(kSibling);
+  election.advance(now);
+  election.record_lost_rival(2);
+  run_for(Election::kStartTimeout - 40ms);
+  EXPECT_EQ(election.get_state().role, (GatewayRole{.is_active = false, .term = 1}));
+  run_for(60ms);
+  EXPECT_TRUE(is_active());
+}
+
 TEST_F(ElectionTest, CaughtUpStandbyPrecedesOneWithALowerIndex) {
   constexpr PeerId kOtherStandby{2};
   election = Election(1, 3);
