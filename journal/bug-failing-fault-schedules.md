@@ -9,7 +9,7 @@
   low ([fault search](fault-search.md)).
 - **Fix.** The three with false times are fixed. After the fixes of 0.4.0, 17 of these 48 files fail, and 29 of the 10,000
   seeds from 91000000. Two of those, 91000562 and 91003766, name `last_hop_full` for a viewer without a shaped last
-  hop; the sharing of a full last hop is the suspect.
+  hop, and [are fixed](bug-viewer-counts-as-outside-after-outage.md).
 - **Test.** `tests/known_issues/schedules/`, expected failures.
 
 ## The schedules `view_change.recovery_*`

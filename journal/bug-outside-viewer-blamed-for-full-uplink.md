@@ -6,7 +6,11 @@ Found by an independent tester (a model).
 the gateway of nyc to this viewer (about 3934 Mbps) is full". The status and the alert say `last_hop_full`, "with 12.0
 of 4000.0 Mbps in use", and "Connect the viewer by cable or faster Wi-Fi". Nothing names the uplink.
 
-**Likely cause.** `admit_last_hop` returns only layer limits, and drops which budget was full: the last hop's or the
-`OutsideViewerBudget`. `stream_status.cpp` then always reports the last hop.
+**Cause.** `admit_last_hop` returns only layer limits, and `stream_status.cpp` always reported the last hop, even when the
+`OutsideViewerBudget` was the full one.
 
-**Not fixed.** Test: `outside_viewer_blamed_for_full_uplink`.
+**Fix.** A limit that the viewer's own path would not have set is reported as `uplink_full`. The uplink's use in the status
+now counts outside viewers; it would have read "0.0 of 20.0 Mbps in use".
+
+**Test.** `AccessControlTest.AnOutsideViewerIsToldThatTheUplinkIsFull` and
+`SiteUsage.TheUplinkCarriesTheStreamsOfOutsideViewers`. They replace the case with real processes, which named the uplink.

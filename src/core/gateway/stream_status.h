@@ -24,6 +24,7 @@ struct ViewerConstraints {
   std::optional<Duration> deadline;         // Only if it is shorter than the space's.
   BitRate last_hop_capacity;
   Duration space_deadline = Duration::max();
+  std::optional<BitRate> full_uplink_capacity;  // If the uplink to a viewer outside the studio has set last_hop_limit.
 };
 
 // `layers` holds at least layer 0.

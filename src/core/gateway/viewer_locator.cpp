@@ -73,7 +73,8 @@ bool ViewerLocator::poll_changes(TimePoint now) {
 void ViewerLocator::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
   const GatewayConfig& config = context_.config;
   const SocketAddress address = get_address(peer, viewer);
-  if (viewer.ip != address.ip) {
+  const bool has_moved = viewer.ip != address.ip;
+  if (has_moved) {
     is_changed_ |= viewer.location == Location::kInside;  // Since the move, is_outside has been true.
     viewer.ip = address.ip;
     viewer.evidence = {};
@@ -85,6 +86,11 @@ void ViewerLocator::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
   if (!config.local_networks.empty()) {
     if (is_in_networks(address, config.local_networks)) location = Location::kInside;
   } else if (!is_guest && is_lan_address(address, config)) {
+    // Evidence that expires during a pause or an outage says nothing about the distance, so it is measured again.
+    const bool is_unmeasured =
+        !viewer.origin && now > context_.transport.get_acknowledged_send_time(peer) + kMaxUndecidedDuration;
+    if (is_unmeasured && !has_moved && viewer.location != Location::kOutside)
+      viewer.undecided_end_time = now + kMaxUndecidedDuration;
     if (now < viewer.undecided_end_time) location = Location::kUndecided;
     if (viewer.origin ? viewer.origin->has_lan_evidence : viewer.evidence.is_valid_at(now)) {
       location = Location::kInside;

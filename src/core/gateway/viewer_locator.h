@@ -26,8 +26,8 @@ class ViewerLocator {
 
   // Whether `viewer` may receive what is off the air.
   [[nodiscard]] bool is_inside(PeerId viewer) const { return get_location(viewer) == Location::kInside; }
-  // Whether `viewer` is refused, listed and charged as an outside one. While the first round trips of a probably near
-  // viewer are measured, neither this nor is_inside holds.
+  // Whether `viewer` is refused, listed and charged as an outside one. While the round trips of a probably near viewer
+  // are measured, at first or after an outage, neither this nor is_inside holds.
   [[nodiscard]] bool is_outside(PeerId viewer) const { return get_location(viewer) == Location::kOutside; }
 
  private:

@@ -175,10 +175,18 @@ void ViewerService::admit_streams(PeerId peer, Viewer& viewer, const ViewRequest
   }
   const PathStatus path = context_.transport.get_path_status(peer);
   const bool uses_uplink = outside_budget_ && !viewer.is_paused && context_.access->is_outside(peer);
-  std::vector<uint8_t> limits =
-      admit_last_hop(streams, request.accepts_partial_frames, path.capacity / path.wire_overhead,
-                     uses_uplink ? &*outside_budget_ : nullptr);
-  if (limits == viewer.last_hop_limits) return;
+  const BitRate capacity = path.capacity / path.wire_overhead;
+  std::vector<uint8_t> limits = admit_last_hop(streams, request.accepts_partial_frames, capacity);
+  std::set<StreamId> uplink_limited_streams;
+  if (uses_uplink) {
+    const std::vector<uint8_t> path_limits =
+        std::exchange(limits, admit_last_hop(streams, request.accepts_partial_frames, capacity, &*outside_budget_));
+    for (size_t index = 0; index < limits.size(); ++index) {
+      if (limits[index] < path_limits[index]) uplink_limited_streams.insert(viewer.streams[index]);
+    }
+  }
+  if (limits == viewer.last_hop_limits && uplink_limited_streams == viewer.uplink_limited_streams) return;
+  viewer.uplink_limited_streams = std::move(uplink_limited_streams);
   viewer.last_hop_limits = std::move(limits);
   changed_viewers_.insert(peer);
   is_demand_changed_ = true;
@@ -208,7 +216,8 @@ void ViewerService::update_viewer(TimePoint now, PeerId peer, Viewer& viewer, co
     const std::optional<RefusalDetail> access_refusal = find_access_refusal(peer, stream);
     const StreamStatus& status = view.streams.emplace_back(
         access_refusal ? StreamStatus{.stream = stream, .state = StreamState::kOffline, .detail = *access_refusal}
-                       : get_stream_status(now, stream, request, viewer.last_hop_limits[index], capacity));
+                       : get_stream_status(now, stream, request, viewer.last_hop_limits[index], capacity,
+                                           viewer.uplink_limited_streams.contains(stream)));
     const auto previous = std::ranges::find(viewer.statuses, status.stream, &StreamStatus::stream);
     const bool was_refused = previous != viewer.statuses.end() && is_refusal(previous->state);
     if (is_refusal(status.state) && !was_refused && index < request.ranking.size()) ++viewer.refusal_count;
@@ -239,7 +248,8 @@ void ViewerService::update_subscriptions(TimePoint now, PeerId peer, const Viewe
 }
 
 StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, const ViewRequest& request,
-                                              uint8_t last_hop_limit, BitRate last_hop_capacity) const {
+                                              uint8_t last_hop_limit, BitRate last_hop_capacity,
+                                              bool is_uplink_full) const {
   const Forest& forest = *context_.forest;
   const auto descriptors = forest.get_layers(stream);
   std::vector<SiteLayer> layers(std::max<size_t>(descriptors.size(), 1));
@@ -262,18 +272,23 @@ StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, co
       layer.arrival_delay = std::ranges::min(history->arrival_delays);
     }
   }
-  return make_stream_status(stream, layers,
-                            {.site = context_.site,
-                             .accepts_partial_frames = request.accepts_partial_frames,
-                             .last_hop_limit = last_hop_limit,
-                             .deadline = get_shorter_deadline(request),
-                             .last_hop_capacity = last_hop_capacity,
-                             .space_deadline = context_.config.deadline});
+  return make_stream_status(
+      stream, layers,
+      {.site = context_.site,
+       .accepts_partial_frames = request.accepts_partial_frames,
+       .last_hop_limit = last_hop_limit,
+       .deadline = get_shorter_deadline(request),
+       .last_hop_capacity = last_hop_capacity,
+       .space_deadline = context_.config.deadline,
+       .full_uplink_capacity =
+           is_uplink_full ? std::optional(context_.transport.get_uplink_capacity()) : std::nullopt});
 }
 
 std::optional<RefusalDetail> ViewerService::find_access_refusal(PeerId peer, StreamId stream) const {
   const AccessControl& access = *context_.access;
   if (!access.is_permitted(peer, stream.site)) return RefusalDetail::make_not_permitted(stream.site);
+  if (stream.site == context_.site && access.refuses_outside_viewers() && access.is_outside(peer))
+    return RefusalDetail::make_off_air(stream.site);
   const auto entry = directory_.get_entries().find(stream.site);
   if (entry == directory_.get_entries().end() || !entry->second.record.air_state.is_off_air(stream.camera_index) ||
       (stream.site == context_.site && !access.is_outside(peer))) {
@@ -316,6 +331,7 @@ std::vector<ViewerStatus> ViewerService::get_statuses(
                                            .refusal_count = viewer.refusal_count,
                                            .is_paused = viewer.is_paused});
     status.unsynchronized_streams = viewer.report.unsynchronized_streams;
+    status.sync_scope = viewer.report.sync_scope.value_or(context_.config.sync_scope);
     status.is_outside = context_.access->is_outside(peer);
     if (const auto tracks = data_tracks.find(peer); tracks != data_tracks.end()) {
       std::ranges::copy_if(tracks->second, std::back_inserter(status.data_tracks),
@@ -324,6 +340,8 @@ std::vector<ViewerStatus> ViewerService::get_statuses(
     if (!viewer.request) continue;
     status.view_id = viewer.request->view_id;
     status.layer_limits = viewer.request->layer_limits;
+    status.deadline = viewer.request->deadline;
+    status.needs_whole_frames = !viewer.request->accepts_partial_frames;
     status.streams.resize(std::min(status.streams.size(), viewer.request->ranking.size()));
   }
   return statuses;

@@ -42,10 +42,11 @@ class ViewerService {
   struct Viewer {
     std::optional<ViewRequest> request;
     TimePoint request_time;
-    std::vector<StreamId> streams;         // The ranking, then the retained streams.
-    std::vector<uint8_t> last_hop_limits;  // For each of `streams`, the first layer that does not fit.
-    std::vector<StreamStatus> statuses;    // As last sent.
-    BitRate last_hop_capacity;             // Which `statuses` assume.
+    std::vector<StreamId> streams;              // The ranking, then the retained streams.
+    std::vector<uint8_t> last_hop_limits;       // For each of `streams`, the first layer that does not fit.
+    std::set<StreamId> uplink_limited_streams;  // Whose limit is that of the OutsideViewerBudget.
+    std::vector<StreamStatus> statuses;         // As last sent.
+    BitRate last_hop_capacity;                  // Which `statuses` assume.
     ViewerReport report;
     uint64_t refusal_count = 0;
     bool is_paused = false;
@@ -58,7 +59,8 @@ class ViewerService {
   void update_viewer(TimePoint now, PeerId peer, Viewer& viewer, const ViewRequest& request);
   void update_subscriptions(TimePoint now, PeerId peer, const Viewer& viewer, const ViewRequest& request);
   [[nodiscard]] StreamStatus get_stream_status(TimePoint now, StreamId stream, const ViewRequest& request,
-                                               uint8_t last_hop_limit, BitRate last_hop_capacity) const;
+                                               uint8_t last_hop_limit, BitRate last_hop_capacity,
+                                               bool is_uplink_full) const;
   // Empty unless the stream is off the air for this viewer, or its credential excludes the stream.
   [[nodiscard]] std::optional<RefusalDetail> find_access_refusal(PeerId peer, StreamId stream) const;
   [[nodiscard]] std::optional<Duration> get_shorter_deadline(const ViewRequest& request) const;

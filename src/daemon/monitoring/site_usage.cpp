@@ -12,6 +12,9 @@ SiteUsage::SiteUsage(const GatewayStatus& gateway) {
       link_rates_[child] += node.rate;
     }
   }
+  for (const ViewerStatus& viewer : gateway.viewers) {
+    if (viewer.is_outside) uplink_rate_ += get_last_hop_rate(viewer);
+  }
 }
 
 BitRate SiteUsage::get_link_rate(SiteId child) const {

@@ -125,6 +125,26 @@ TEST_F(AccessControlTest, AViewerStaysInsideOnlyWhileItsRoundTripIsShort) {
   expect_location(viewer, /*is_outside=*/false);
 }
 
+TEST_F(AccessControlTest, AnOutageThatOutlastsItsEvidenceDoesNotMakeAViewerAnOutsideOne) {
+  network_.site_delay = 2ms;
+  connect_viewer(kPrivateHost);
+  network_.run_for(3500ms);
+  for (int step = 0; step < 160; ++step) {
+    network_.site_delay = step < 120 ? Duration(1h) : Duration(2ms);
+    network_.run_for(50ms);
+    ASSERT_FALSE(node_.get_status().viewers.at(0).is_outside) << "at step " << step;
+  }
+}
+
+TEST_F(AccessControlTest, AnOutsideViewerIsToldThatTheUplinkIsFull) {
+  GatewayConfig config = make_config(0);
+  config.uplink_limit = BitRate::from_mbps(0.2);
+  node_.gateway.update_config(node_.get_time(), config);
+  ScriptedPeer& viewer = connect_viewer(kPublicHost);
+  count_frames(viewer, 3 * kFrameCount);
+  EXPECT_EQ(get_cause(viewer, 1), RefusalCause::kUplinkFull);
+}
+
 TEST(LanEvidenceTest, RoundTripsThatSpanOneClockPauseAreNoEvidence) {
   LanEvidence evidence;
   const TimePoint pause_time(100s);

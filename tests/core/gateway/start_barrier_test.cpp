@@ -209,6 +209,8 @@ TEST_F(IsolatedGatewayTest, WithoutItsSiblingAndEverySiteItServesNoOutsideViewer
   for (const bool has_on_command : {false, true, false}) {
     silent_site_indexes_ = {1, 2};
     EXPECT_FALSE(is_guest_served_after(3500ms));
+    EXPECT_EQ(guest_->find_message<ViewStatus>(Topic::kViewStatus).value().streams.at(0).detail.cause,
+              RefusalCause::kOffAir);
     if (has_on_command) apply_on_command();
     EXPECT_EQ(is_guest_served_after(12s), has_on_command);
     silent_site_indexes_ = {1};
