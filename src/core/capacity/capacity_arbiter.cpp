@@ -22,15 +22,14 @@ CapacityArbiter::CapacityArbiter(BitRate prior_rate) : burst_test_end_time_(kDis
 }
 
 CapacityArbiter::CapacityArbiter(BitRate configured_rate, BitRate rate_limit)
-    : configured_rate_(std::max(configured_rate, kMinCapacity)),
-      rate_limit_(std::max(rate_limit, kMinCapacity)),
-      is_measured_(true) {
+    : configured_rate_(std::max(configured_rate, kMinCapacity)), rate_limit_(rate_limit), is_measured_(true) {
   set_rate(configured_rate);
 }
 
 void CapacityArbiter::set_rate(BitRate rate) {
-  model_.rate =
-      std::clamp(is_within_tolerance(rate, configured_rate_) ? configured_rate_ : rate, kMinCapacity, rate_limit_);
+  // The operator's cap holds even below kMinCapacity.
+  model_.rate = std::min(std::max(is_within_tolerance(rate, configured_rate_) ? configured_rate_ : rate, kMinCapacity),
+                         rate_limit_);
   if (is_at_limit()) model_.burst_time = 0us;
 }
 
