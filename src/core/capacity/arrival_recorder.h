@@ -4,6 +4,8 @@
 // the peer how the queue grew and drained.
 #pragma once
 
+#include <algorithm>
+
 #include "core/capacity/estimator_parameters.h"
 #include "core/capacity/feedback.h"
 
@@ -15,6 +17,10 @@ class ArrivalRecorder {
   // Whether packets are missing before packet_number, which has not been recorded yet.
   [[nodiscard]] bool follows_loss(uint64_t packet_number) const {
     return has_received_ && static_cast<int64_t>(packet_number - highest_packet_number_) > 1;
+  }
+  // The packets that are missing before packet_number, or -1 if that packet was counted as missing itself.
+  [[nodiscard]] int64_t count_lost_packets(uint64_t packet_number) const {
+    return has_received_ ? std::max<int64_t>(static_cast<int64_t>(packet_number - highest_packet_number_) - 1, -1) : 0;
   }
   // When the reports of frame and probe packets should leave, or kNever.
   [[nodiscard]] TimePoint get_report_time() const { return report_time_; }

@@ -49,6 +49,11 @@ class CapacityController::Implementation {
     path.overload.examine_path(now, path, uplink_, excess_delay);
     if (feedback.has_downlink_decreased) {
       path.link.drops.withdraw_recent_fits(now, path.link.arbiter);
+      // The overflow has passed for random loss, whose parity would prolong it.
+      if (feedback.burst_limit) {
+        path.loss.seed_loss_ratio(0);
+        path.downlink_overflow_time = now;
+      }
     }
     path.link.arbiter.record_excess_delay(now, excess_delay);
     if (path.kind == PathKind::kLocal) {
@@ -186,8 +191,10 @@ void CapacityController::record_lost_packets(PathId path_id, uint64_t first_pack
 void CapacityController::record_send_backlog(TimePoint now, std::optional<PathId> path_id, size_t byte_count) {
   if (path_id) {
     // A policed downlink gives a new sender no share until its next report, by which time the queued frames may leave.
-    implementation_->get_path(*path_id).pacer.set_min_peak_rate(
-        BitRate::from_transfer(static_cast<double>(byte_count), kReportInterval));
+    // Where the downlink has overflowed, a backlog of several frames must not lift a sender above its mean rate.
+    Path& path = implementation_->get_path(*path_id);
+    const Duration drain_time = now - path.downlink_overflow_time < kEvidenceLifetime ? kShortWindow : kReportInterval;
+    path.pacer.set_min_peak_rate(BitRate::from_transfer(static_cast<double>(byte_count), drain_time));
   }
   CapacityArbiter& arbiter = implementation_->get_arbiter(path_id);
   arbiter.record_send_backlog(now, arbiter.get_pacing_rate().get_transfer_time(static_cast<double>(byte_count)));
@@ -198,8 +205,13 @@ void CapacityController::record_received_packet(TimePoint now, PathId path_id, u
   Implementation& self = *implementation_;
   Path& path = self.get_path(path_id);
   const bool is_remote = path.kind == PathKind::kRemote;
-  const bool is_contended = is_remote && self.downlink_.record_packet(now, path.downlink_flow, wire_size, kind,
-                                                                      path.arrivals.follows_loss(packet_number));
+  const bool is_contended =
+      is_remote && self.downlink_.record_packet(path.downlink_flow,
+                                                {.arrival_time = now,
+                                                 .site = path.clock.get_peer_site(),
+                                                 .wire_size = wire_size,
+                                                 .lost_count = path.arrivals.count_lost_packets(packet_number)},
+                                                kind);
   if (is_remote && kind == PacketKind::kControl) {
     self.received_control_.record_packet(now, wire_size, self.downlink_.get_capacity());
   }
@@ -400,7 +412,7 @@ std::optional<Duration> CapacityController::get_max_turn_interval(TimePoint now)
 }
 
 BitRate CapacityController::get_downlink_capacity() const {
-  return implementation_->received_control_.get_net_capacity(implementation_->downlink_.get_capacity());
+  return implementation_->received_control_.get_net_capacity(implementation_->downlink_.get_admissible_capacity());
 }
 
 void CapacityController::set_configured_rates(TimePoint now, BitRate uplink_capacity, BitRate downlink_capacity,

@@ -19,14 +19,19 @@ DownlinkEstimator::DownlinkEstimator(BitRate configured_capacity) : configured_c
   set_capacity(configured_capacity);
 }
 
-bool DownlinkEstimator::record_packet(TimePoint now, DownlinkFlow& flow, size_t wire_size, PacketKind kind,
-                                      bool follows_loss) {
+bool DownlinkEstimator::record_packet(DownlinkFlow& flow, DownlinkOverflowDetector::Packet packet, PacketKind kind) {
+  const TimePoint now = packet.arrival_time;
+  const size_t wire_size = packet.wire_size;
+  // The queue of a downlink that delays every packet is long enough to be measured by its delay.
+  if (late_start_time_ != kNever) packet.lost_count = 0;
+  if (const auto overflow = overflow_detector_.record_packet(flow.overflow_flow, packet, capacity_))
+    record_overflow(now, *overflow);
   // A token bucket passes bursts above its rate, which must not raise the estimate.
   const BitRate policed_rate = std::min(capacity_, configured_capacity_);
-  if (policer_.record_packet(now, flow.policed_flow, wire_size, kind, follows_loss && late_start_time_ == kNever,
-                             policed_rate)) {
+  if (policer_.record_packet(now, flow.policed_flow, wire_size, kind, packet.lost_count > 0, policed_rate)) {
     decrease_time_ = now;
   }
+  if (capacity_ < configured_capacity_) policer_.shorten_lease(now);
   if (capacity_ > policed_rate && policer_.is_active(now)) set_capacity(policed_rate);
   if (now - bin_start_time_ >= kBinLength) close_bin(now);
   // A busy downlink has no gaps. A paused process and an outage have.
@@ -56,6 +61,16 @@ bool DownlinkEstimator::record_packet(TimePoint now, DownlinkFlow& flow, size_t 
   const auto other_byte_count = static_cast<double>(busy_byte_count_ - flow.busy_byte_count);
   return other_byte_count > (kRateStepRatio - 1) * static_cast<double>(busy_byte_count_) &&
          other_byte_count > capacity_.get_byte_count(kWakeupInterval);
+}
+
+void DownlinkEstimator::record_overflow(TimePoint now, const DownlinkOverflowDetector::Overflow& overflow) {
+  if (overflow.is_withdrawn) {
+    policer_.withdraw_overflow();
+    return set_capacity(std::max(capacity_, overflow.rate));
+  }
+  decrease_time_ = now;
+  set_capacity(std::min(overflow.rate, std::max(capacity_, configured_capacity_)));
+  policer_.record_overflow(now, capacity_ < configured_capacity_);
 }
 
 void DownlinkEstimator::record_transit_time(TimePoint now, PeerId peer, SiteId site, DownlinkFlow& flow,
@@ -117,6 +132,11 @@ void DownlinkEstimator::set_capacity(BitRate capacity) {
   unchanged_epoch_count_ = 0;
 }
 
+// The peak rates follow the senders' past traffic and not the ranks, so each needs room above its sender's demand.
+BitRate DownlinkEstimator::get_admissible_capacity() const {
+  return byte_count_ > 0 && policer_.is_active(arrival_time_) ? capacity_ / kRateStepRatio : capacity_;
+}
+
 bool DownlinkEstimator::is_full(TimePoint now) const {
   return policer_.is_active(now) || (mean_rate_ > capacity_ * kBusyUtilization && capacity_ >= configured_capacity_);
 }
@@ -160,6 +180,11 @@ void DownlinkEstimator::close_epoch(TimePoint now) {
       BitRate::from_transfer(static_cast<double>(byte_count_ - epoch_start_byte_count_), now - epoch_start_time_);
   epoch_start_time_ = now;
   epoch_start_byte_count_ = byte_count_;
+  // The bursts of a ramp that has ended in loss prove nothing.
+  if (policer_.is_overflow_limited(now)) {
+    epoch_peak_rates_.fill(BitRate{});
+    has_epoch_excess_ = false;
+  }
   auto sorted_rates = epoch_peak_rates_;
   std::ranges::sort(sorted_rates);
   // Timing noise must not lift the estimate above the operator's figure, so that takes all epochs, not two.

@@ -1,14 +1,15 @@
 // The capacity of the site's downlink, from what arrives on all kRemote paths.
 //
 // The operator's figure holds until evidence contradicts it. A queue that stands on every path at once is the
-// downlink's, and the arrival rate while it stands is the capacity. An arrival rate that repeatedly exceeds the
-// estimate raises it.
+// downlink's, and the arrival rate while it stands is the capacity. A queue that is too short for that test shows as
+// loss, which the DownlinkOverflowDetector measures. An arrival rate that repeatedly exceeds the estimate raises it.
 #pragma once
 
 #include <array>
 
 #include "core/capacity/base_transit_time.h"
 #include "core/capacity/capacity_types.h"
+#include "core/capacity/downlink_overflow_detector.h"
 #include "core/capacity/downlink_policer.h"
 #include "core/capacity/virtual_queue.h"
 #include "core/wire/line_condition.h"
@@ -26,6 +27,7 @@ struct DownlinkFlow {
   // Few packets carry a timestamp, so the floor needs a longer window than at the sender.
   BaseTransitTime base_transit_time{kIdleTimeout};
   DownlinkPolicer::Flow policed_flow;
+  DownlinkOverflowDetector::Flow overflow_flow;
 };
 
 class DownlinkEstimator {
@@ -33,13 +35,14 @@ class DownlinkEstimator {
   explicit DownlinkEstimator(BitRate configured_capacity);
 
   // Returns whether the packet may have queued in the downlink behind packets of other paths.
-  bool record_packet(TimePoint now, DownlinkFlow& flow, size_t wire_size, PacketKind kind, bool follows_loss);
+  bool record_packet(DownlinkFlow& flow, DownlinkOverflowDetector::Packet packet, PacketKind kind);
   // transit_time is the one-way delay plus the clock offset of a packet that arrives now.
   void record_transit_time(TimePoint now, PeerId peer, SiteId site, DownlinkFlow& flow, Duration transit_time);
   void set_capacity(BitRate capacity);
   void set_configured_capacity(BitRate capacity);
 
   [[nodiscard]] BitRate get_capacity() const { return capacity_; }
+  [[nodiscard]] BitRate get_admissible_capacity() const;
   [[nodiscard]] BitRate get_configured_capacity() const { return configured_capacity_; }
   [[nodiscard]] bool is_full(TimePoint now) const;
   // The peak rate for the sender of `flow`, if the downlink is policed.
@@ -48,6 +51,7 @@ class DownlinkEstimator {
   [[nodiscard]] bool has_decreased(TimePoint now) const;  // In the last few hundred milliseconds.
 
  private:
+  void record_overflow(TimePoint now, const DownlinkOverflowDetector::Overflow& overflow);
   void close_bin(TimePoint now);
   void close_epoch(TimePoint now);
   void recover_capacity();
@@ -89,6 +93,7 @@ class DownlinkEstimator {
   int other_late_count_ = 0;
 
   DownlinkPolicer policer_;
+  DownlinkOverflowDetector overflow_detector_;
   // The run of late packets, which unlike the one above no gap in arrivals ends.
   TimePoint late_start_time_ = kNever;
   Duration late_delay_{};

@@ -32,6 +32,7 @@ struct Path {
   PathPacer pacer;
   PathClock clock;
   ArrivalRecorder arrivals;
+  TimePoint downlink_overflow_time = kDistantPast;  // When the peer last reported one.
   DownlinkFlow downlink_flow;
   ReceiveBufferAllocator::Sender buffer_use;
   SendLog log;

@@ -1,6 +1,7 @@
 // Shapers, policers, TCP and Wi-Fi on the access line of site 0, which exchanges six streams with three peers.
 #include <gtest/gtest.h>
 
+#include "core/capacity/bottleneck_model.h"
 #include "core/capacity/loss_histogram.h"
 #include "core/capacity/test_network.h"
 
@@ -111,6 +112,36 @@ TEST(AccessLineTest, SendersShareAPolicedDownlink) {
   request_streams(network, false);
   EXPECT_GT(measure_stream_count(network, 3, 8, false), 0.99 * 6);
   EXPECT_TRUE(network.get_controller(0).get_downlink_condition(network.get_local_time(0)).is_policed);
+}
+
+TEST(AccessLineTest, ADownlinkThatFallsBehindAShortQueueOrAPolicerIsMeasuredAndRecovers) {
+  for (const QueueSettings& queue : {QueueSettings{.queue_ms = 10}, QueueSettings{.queue_ms = 0, .burst_kb = 64}}) {
+    scenario::Scenario scenario = make_sites(200);
+    scenario.sites[0].downlink_queue = queue;
+    scenario.events.push_back({.time_s = 3, .action = scenario::SetSite{.downlink_mbps = 60}});
+    scenario.events.push_back({.time_s = 9, .action = scenario::SetSite{.downlink_mbps = 200}});
+    TestNetwork network(scenario);
+    request_streams(network, false);
+    EXPECT_GT(measure_stream_count(network, 6, 8, false), 0.95 * 3);
+    EXPECT_NEAR(network.get_downlink_mbps(0), 57, 4);
+    EXPECT_GT(measure_stream_count(network, 38, 40, false), 0.95 * 6);
+  }
+}
+
+TEST(AccessLineTest, RandomLossOnSaturatedPathsIsNoOverflowOfTheDownlink) {
+  scenario::Scenario scenario = make_sites(200);
+  for (scenario::Link& link : scenario.links) link.settings.loss_percent = 15;
+  for (size_t peer = 1; peer < kSiteCount; ++peer) scenario.sites[peer].uplink_mbps = 34;
+  TestNetwork network(scenario);
+  request_streams(network, false);
+  network.run_until(10, [&] { ASSERT_GT(network.get_downlink_mbps(0), 190) << "at " << network.get_time_s(); });
+}
+
+TEST(AccessLineTest, AnUplinkLimitBelowTheLeastEstimateHolds) {
+  const BitRate limit = kMinCapacity / 4;
+  const CapacityController controller({.uplink_capacity = BitRate::from_mbps(10), .uplink_limit = limit});
+  EXPECT_EQ(controller.get_uplink_pacing_rate(), limit);
+  EXPECT_LE(controller.get_uplink_capacity(), limit);
 }
 
 TEST(AccessLineTest, ATcpUploadGetsWhatTheStreamsLeave) {
