@@ -9,6 +9,5 @@
   successor and left it active. `record_lost_rival` then raised its term, before it had the other site's subscriptions.
 - **Fix.** It also steps down if a sibling was a candidate at its last poll before the stall.
 - **Cost.** If that sibling has died meanwhile, the gateway serves 0.5 s later, as after a shorter pause.
-- **Test.** `ElectionTest.ActiveGatewayStepsDownAfterAStallThatOutlastsItsSiblingsSession` and
-  `DataTracksTest.AGatewayThatResumesAfterItsSessionsExpiredCostsNoMessage`. They replace the case with real processes,
-  which then lost no message in 3 resumptions.
+- **Test.** `ElectionTest.ActiveGatewayStepsDownAfterAStallThatOutlastsItsSiblingsSession`. It replaces the case with real
+  processes, which then lost no message in 3 resumptions. Pauses of 9 s in the simulator did not show the bug.

@@ -210,8 +210,7 @@ void CapacityController::record_received_packet(TimePoint now, PathId path_id, u
                                                 {.arrival_time = now,
                                                  .site = path.clock.get_peer_site(),
                                                  .wire_size = wire_size,
-                                                 .lost_count = path.arrivals.count_lost_packets(packet_number)},
-                                                kind);
+                                                 .kind = kind, .lost_count = path.arrivals.count_lost_packets(packet_number)});
   if (is_remote && kind == PacketKind::kControl) {
     self.received_control_.record_packet(now, wire_size, self.downlink_.get_capacity());
   }

@@ -19,7 +19,7 @@ DownlinkEstimator::DownlinkEstimator(BitRate configured_capacity) : configured_c
   set_capacity(configured_capacity);
 }
 
-bool DownlinkEstimator::record_packet(DownlinkFlow& flow, DownlinkOverflowDetector::Packet packet, PacketKind kind) {
+bool DownlinkEstimator::record_packet(DownlinkFlow& flow, DownlinkOverflowDetector::Packet packet) {
   const TimePoint now = packet.arrival_time;
   const size_t wire_size = packet.wire_size;
   // The queue of a downlink that delays every packet is long enough to be measured by its delay.
@@ -28,7 +28,7 @@ bool DownlinkEstimator::record_packet(DownlinkFlow& flow, DownlinkOverflowDetect
     record_overflow(now, *overflow);
   // A token bucket passes bursts above its rate, which must not raise the estimate.
   const BitRate policed_rate = std::min(capacity_, configured_capacity_);
-  if (policer_.record_packet(now, flow.policed_flow, wire_size, kind, packet.lost_count > 0, policed_rate)) {
+  if (policer_.record_packet(now, flow.policed_flow, wire_size, packet.kind, packet.lost_count > 0, policed_rate)) {
     decrease_time_ = now;
   }
   if (capacity_ < configured_capacity_) policer_.shorten_lease(now);

@@ -35,7 +35,7 @@ class DownlinkEstimator {
   explicit DownlinkEstimator(BitRate configured_capacity);
 
   // Returns whether the packet may have queued in the downlink behind packets of other paths.
-  bool record_packet(DownlinkFlow& flow, DownlinkOverflowDetector::Packet packet, PacketKind kind);
+  bool record_packet(DownlinkFlow& flow, DownlinkOverflowDetector::Packet packet);
   // transit_time is the one-way delay plus the clock offset of a packet that arrives now.
   void record_transit_time(TimePoint now, PeerId peer, SiteId site, DownlinkFlow& flow, Duration transit_time);
   void set_capacity(BitRate capacity);

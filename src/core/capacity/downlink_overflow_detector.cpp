@@ -142,8 +142,10 @@ DownlinkOverflowDetector::Loss DownlinkOverflowDetector::measure_loss() const {
     double lost_count = 0;
   };
   Counts total;
+  double frame_byte_count = 0;
   std::map<SiteId, Counts> site_counts;
   for (const Arrival& arrival : window_) {
+    if (arrival.packet.kind == PacketKind::kFrame) frame_byte_count += static_cast<double>(arrival.packet.wire_size);
     for (Counts* counts : {&total, &site_counts[arrival.packet.site]}) {
       counts->byte_count += static_cast<double>(arrival.packet.wire_size);
       counts->lost_count += static_cast<double>(arrival.packet.lost_count);
@@ -151,6 +153,8 @@ DownlinkOverflowDetector::Loss DownlinkOverflowDetector::measure_loss() const {
   }
   const double loss_ratio = total.lost_count / (total.lost_count + static_cast<double>(window_.size()));
   if (total.lost_count < kMinPacketCount || loss_ratio < kRepairableLossRatio) return {};
+  // The probes of several senders overflow any downlink, which costs no frame.
+  if (frame_byte_count < total.byte_count / 2) return {};
   double lossy_byte_count = 0;
   for (const Counts& counts : std::views::values(site_counts)) {
     if (counts.lost_count > kMaxSiteLossShare * total.lost_count) return {.ratio = loss_ratio};

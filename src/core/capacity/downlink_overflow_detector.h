@@ -27,6 +27,7 @@ class DownlinkOverflowDetector {
     TimePoint arrival_time;
     SiteId site = SiteId::kNone;
     size_t wire_size = 0;
+    PacketKind kind = PacketKind::kFrame;
     int64_t lost_count = 0;  // Packets of its flow that are missing before it, or -1 if it was reordered.
   };
   struct Overflow {
@@ -44,7 +45,7 @@ class DownlinkOverflowDetector {
   };
 
   struct Loss {
-    double ratio = 0;  // 0 unless the loss is heavy.
+    double ratio = 0;  // 0 unless the loss is heavy, and most of the traffic is frames.
     bool is_shared = false;
   };
 

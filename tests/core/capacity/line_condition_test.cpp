@@ -84,8 +84,7 @@ TEST(DownlinkEstimatorTest, TwoLongerRoutesBesideAnIdlePathAreNoQueue) {
     const TimePoint now{step * 4ms};
     // The busy paths 0 and 1 carry a timestamp every 100 ms, and the idle path 2 every 300 ms.
     const uint32_t index = step % 75 == 10 ? 2 : step % 25 % 2;
-    estimator.record_packet(flows.at(index), {.arrival_time = now, .wire_size = kTypicalPacketSize},
-                            PacketKind::kFrame);
+    estimator.record_packet(flows.at(index), {.arrival_time = now, .wire_size = kTypicalPacketSize});
     if (index < 2 && step % 25 > 1) continue;
     const Duration transit_time = index < 2 && step > 250 * (index + 1) ? 100ms : 30ms;
     estimator.record_transit_time(now, PeerId{index}, SiteId{index + 1}, flows.at(index), transit_time);

@@ -281,27 +281,6 @@ TEST_F(DataTracksTest, TellsASubscriberThatNoUplinkHasRoom) {
               testing::UnorderedElementsAre(DataTrackState::kAvailable, DataTrackState::kBandwidth));
 }
 
-TEST_F(DataTracksTest, AGatewayThatResumesAfterItsSessionsExpiredCostsNoMessage) {
-  make_sites(2);
-  for (const double time_s : {2, 15, 28})
-    add_event(time_s, 9, scenario::GatewayFault{.site_index = 0, .signal = scenario::Signal::kStop});
-  start_workload(41);
-  const auto& publisher = workload_->add_publisher({});
-  const auto& subscriber = workload_->add_subscriber(1);
-  for (const Duration resume_time : {11s, 24s, 37s}) {
-    simulation_->run_until(resume_time - 1s);
-    const auto* successor = simulation_->find_active_gateway(0);
-    simulation_->run_until(resume_time + 3s);
-    EXPECT_EQ(simulation_->find_active_gateway(0), successor);
-  }
-  finish_scenario();
-  for (const Duration resume_time : {11s, 24s, 37s}) {
-    const TrackScore score = workload_->score_track(publisher, subscriber, resume_time - 1s, resume_time + 3s);
-    EXPECT_GT(score.published_count, 0);
-    EXPECT_EQ(score.latencies.size(), score.published_count);
-  }
-}
-
 TEST_F(DataTracksTest, SubscribesOnlyToTheTracksThatTheDownlinkHolds) {
   make_sites(2);
   scenario_.sites[0].uplink_mbps = 400;
