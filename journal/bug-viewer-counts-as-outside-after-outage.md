@@ -8,3 +8,10 @@
   viewer gets nothing that is off the air, so privacy is unchanged.
 - **Test.** `AccessControlTest.AnOutageThatOutlastsItsEvidenceDoesNotMakeAViewerAnOutsideOne`, and the two schedules
   `viewer_counts_as_outside_after_*`.
+
+## On a busy Wi-Fi
+
+Seed 83 lost its upper layers 10 s after the start. Behind 13 to 22 ms of aggregation few probes return within 10 ms, and
+their interval grew to 700 ms while the evidence expired. The interval now stays at 50 ms until then. In 12 runs of that
+scenario, viewers left the studio 2 times instead of 12. Cost: up to 20 pings a second for such a viewer. The test is
+`wifi_viewer_loses_its_lan_evidence`.

@@ -9,6 +9,8 @@ constexpr Duration kMaxUndecidedDuration = 1s;
 // The interval between failed probes grows, so that they do not keep one phase to the frames' bursts.
 constexpr Duration kMinProbeInterval = 40ms;
 constexpr Duration kMaxProbeInterval = 700ms;
+// Few probes are fast enough on a busy Wi-Fi, so evidence that is about to expire needs many.
+constexpr Duration kMaxRenewalInterval = 50ms;
 
 // RFC 1918, RFC 3927, RFC 4193 and RFC 4291. The range of RFC 6598 belongs to carriers and VPNs.
 constexpr std::array kPrivateNetworks{
@@ -106,7 +108,8 @@ void ViewerLocator::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
 
 void ViewerLocator::start_due_probe(TimePoint now, PeerId peer, Viewer& viewer) {
   if (now < viewer.next_probe_time || viewer.evidence.is_valid_at(now + (LanEvidence::kSampleLifetime / 2))) return;
-  viewer.probe_interval = std::clamp(viewer.probe_interval * 6 / 5, kMinProbeInterval, kMaxProbeInterval);
+  const Duration max_interval = viewer.evidence.is_valid_at(now) ? kMaxRenewalInterval : kMaxProbeInterval;
+  viewer.probe_interval = std::clamp(viewer.probe_interval * 6 / 5, kMinProbeInterval, max_interval);
   viewer.next_probe_time = now + viewer.probe_interval;
   probe_send_times_[peer] = now;
   context_.transport.request_acknowledgement(now, peer);
