@@ -206,11 +206,12 @@ void CapacityController::record_received_packet(TimePoint now, PathId path_id, u
   Path& path = self.get_path(path_id);
   const bool is_remote = path.kind == PathKind::kRemote;
   const bool is_contended =
-      is_remote && self.downlink_.record_packet(path.downlink_flow,
-                                                {.arrival_time = now,
-                                                 .site = path.clock.get_peer_site(),
-                                                 .wire_size = wire_size,
-                                                 .kind = kind, .lost_count = path.arrivals.count_lost_packets(packet_number)});
+      is_remote &&
+      self.downlink_.record_packet(path.downlink_flow, {.arrival_time = now,
+                                                        .site = path.clock.get_peer_site(),
+                                                        .wire_size = wire_size,
+                                                        .kind = kind,
+                                                        .lost_count = path.arrivals.count_lost_packets(packet_number)});
   if (is_remote && kind == PacketKind::kControl) {
     self.received_control_.record_packet(now, wire_size, self.downlink_.get_capacity());
   }
