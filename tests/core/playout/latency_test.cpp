@@ -17,6 +17,21 @@ class SlowCameraTest : public PlayoutTest {
   }
 };
 
+TEST_F(PlayoutTest, InterCodedStreamsThatResumeTogetherKeepTheirChains) {
+  request_view(0ms, "AB");
+  for (const auto& [letters, latency] : {std::pair("A", 50ms), {"B", 55ms}}) {
+    describe_stream(2ms, letters[0], {{.is_inter_coded = true}});
+    send_frames(letters, {.end_tick = 10, .latency = latency, .keyframe_interval = 100});
+    send_frames(letters, {.first_tick = 10,
+                          .end_tick = 20,
+                          .latency = latency,
+                          .phase = get_tick_time(45) - get_tick_time(0),
+                          .keyframe_interval = 100});
+  }
+  run_until(get_tick_time(70));
+  EXPECT_THAT(get_instants(0, 20), Each("AB"));
+}
+
 TEST_F(SlowCameraTest, RefusesItAtALowRank) {
   request_view(0ms, "ABCDEF");
   run_until(get_tick_time(40));
