@@ -7,5 +7,7 @@
 - **Likely cause:** `CaptureTimeEstimator::update_lag_budget` clears the budget only after a single step. Any other rise
   keeps the old origin for the window, however large the step, and the budget is renewed for the next one. It came with
   the [fix for a growing lag](bug-lagging-encoder-frames-stamped-fresh.md). 0.3.0 loses as many after every pause.
-- **Fix:** Not fixed.
-- **Test:** `flv_pause_after_late_frame_blanks_camera` in `tests/known_issues`.
+- **Fix:** Any step of over a fifth of the lag is a pause, if the lag then stays.
+- **Test:** `CaptureTimeEstimatorTest.FollowsAPauseBesideALateFrame`. The tester's case then lost 1 frame.
+- **Remaining:** A slowdown writes the same bytes at the same times as an encoder that falls behind. Following it sooner
+  would date that encoder's old frames as new. The expected failure is `flv_slowdown_blanks_camera`.

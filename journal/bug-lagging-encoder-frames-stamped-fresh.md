@@ -21,11 +21,3 @@
   arrive at n * period + lag(n). An encoder with true timestamps and that lag, and a prompt source that counts frames
   and exposes at those times, write the same bytes at the same times. Keeping the origin for ever would blank the second
   for ever. A second stall that exceeds the first one's lag also loses the origin.
-
-## A pause beside a late frame
-
-- **Found by:** An independent tester (a model), as a regression of the fix above.
-- **Symptom:** A source that counts frames lost 62 frames after a pause, if the frame before or after it was late too.
-- **Cause:** Only a single step from a timely frame counted as a pause.
-- **Fix:** Any step of over a fifth of the lag does, if the lag then stays.
-- **Test:** `CaptureTimeEstimatorTest.FollowsAPauseBesideALateFrame`.

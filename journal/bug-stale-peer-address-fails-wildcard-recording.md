@@ -6,5 +6,8 @@
   gracefully has the same effect on a gateway that lists it without a name.
 - **Likely cause:** `DataTrackService::list_unreachable_sites` counts a `[[peers]]` entry without a name as an unknown
   site unless one of its addresses is connected or announced.
-- **Fix:** Not fixed.
-- **Test:** `stale_peer_address_fails_wildcard_recording` in `tests/known_issues`.
+- **Fix:** A peer without a name counts only if the gateway has more peers than it knows other sites.
+- **Test:** `DataTrackCatalogTest.AStaleAddressOfAConnectedSiteIsNoUnreachableSite`, and the case
+  `stale_peer_address_fails_wildcard_recording`.
+- **Remaining:** An unanswered address is the same whether it is stale or cut off, so the count can err either way for a
+  site that no member has ever reached. Naming the peer removes the doubt.

@@ -6,5 +6,7 @@
   gap in the sequence.
 - **Likely cause:** `SampleClock::finish_hold` discards the estimator unless the next write comes within 40 ms. It came
   with the [fix for pauses](bug-live-audio-lost-after-source-gap.md). In 0.3.0 the error was 0.56 s.
-- **Fix:** Not fixed.
-- **Test:** `stalled_audio_stamped_fresh` in `tests/known_issues`.
+- **Fix:** The hold lasts at least 7/8 of the held write.
+- **Test:** `SampleClockTest.LongChunksOfAStalledSourceKeepTheirAge`. The tester's case then had an error of 0.01 s.
+- **Cost:** After a pause, the oldest part of a long write can miss a distant viewer's deadline.
+- **Remaining:** A source that catches up at under 8/7 of real time counts as paused.

@@ -1,6 +1,6 @@
-"""A 15 fps FLV source that counts frames pauses once for 1 s in `camera --live`. The frame before is 40 ms late.
+"""A 15 fps FLV source that counts frames runs at 7.5 fps for 2 s in `camera --live`.
 
-Expected: the frames that are written on time after the pause are delivered.
+Expected: the frames that are written on time afterwards are delivered. The control pauses for 1 s instead.
 """
 
 import subprocess
@@ -10,7 +10,7 @@ import viewcast
 from harness.case import IS_CONTROL, VIEWCAST, require_condition, run_case, start_process
 from harness.loopback_space import GATEWAY_ADDRESS, get_connection_options, get_credential, start_single_site
 
-PAUSE_INDEX, FRAME_COUNT = 80, 170
+RESUME_INDEX, FRAME_COUNT = 80, 170
 
 
 def encode_tag(index):
@@ -31,14 +31,14 @@ def check_frames():
     start_time = time.monotonic() + 2
     delivered_indexes = set()
     for index in range(FRAME_COUNT):
-        delay_s = 1 if index >= PAUSE_INDEX else 0.04 if index == PAUSE_INDEX - 1 and not IS_CONTROL else 0
+        delay_s = 1 if index >= RESUME_INDEX else 0 if IS_CONTROL else max(0, 1 - (RESUME_INDEX - index) / 15)
         time.sleep(max(0, start_time + index / 15 + delay_s - time.monotonic()))
         camera.stdin.write(encode_tag(index))
         for event in iter(viewer.poll_event, None):
             delivered_indexes.update(int(frame.payload[-20:]) for frame in getattr(event, "frames", []))
     require_condition(delivered_indexes, "no frame arrived")
-    lost_count = len(set(range(PAUSE_INDEX, FRAME_COUNT - 5)) - delivered_indexes)
-    return lost_count <= 5, "at most 5 lost frames after the pause", lost_count
+    lost_count = len(set(range(RESUME_INDEX, FRAME_COUNT - 5)) - delivered_indexes)
+    return lost_count <= 5, "at most 5 lost frames afterwards", lost_count
 
 
 run_case(check_frames, expected_failure="intermittent")
