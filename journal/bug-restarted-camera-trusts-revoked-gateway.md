@@ -13,4 +13,8 @@ A client that was stopped during the revocation, or cannot write that directory,
 **Tests.** `RestoredSpaceTest.ARevokedGatewayLosesTheTokenAndTheTrustOfRestartedClients`, `ClientSecurityTest` and
 `camera_with_old_bundle_trusts_revoked_gateway`.
 
+**Why the rest cannot be fixed.** The stopped camera's files, and every packet from the revoked gateway, are the same as if
+the other gateway had merely failed. There the camera must connect, for failover. Short-lived gateway credentials would
+bound the time, but need an authority that is always online, and a studio must work without Internet access.
+
 **Expected failure for the open part:** `stopped_camera_trusts_revoked_gateway`.

@@ -3,7 +3,17 @@
 Found by an independent tester (a model). In a space that had once been copied, a viewer was renewed after a backup, and
 the list was not installed. After the documented restore, revoking the viewer exited with 0 and it kept getting frames.
 
-**Likely cause.** `SpaceDirectory::revoke_members` revokes only the first generation that the restored ledger knows as
+**Cause.** `SpaceDirectory::revoke_members` revokes only the first generation that the restored ledger knows as
 open. The renewal had issued the next one.
 
-**Not fixed.** Expected failure: `second_restore_hides_renewed_credential`.
+**Fix.** `history.txt` counts the copies of the space. The Nth copy revokes every generation up to 4N, so it covers four
+renewals that the copy before it made after the backup. Raising the generation of new credentials instead was rejected:
+a restore of an older backup would then miss them.
+
+**Cost.** Up to 25 entries in the list for a member's first revocation by name, instead of 1.
+
+**Open.** With the lists of those renewals lost too, it misses a fifth renewal, a renewal in a space that was copied over six
+times, and one by another restore of the same backup.
+
+**Tests.** `RestoredSpaceTest.RevokingEndsARenewalThatAnEarlierCopyOfTheSpaceMade` and
+`second_restore_hides_renewed_credential`.

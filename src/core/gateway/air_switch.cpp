@@ -67,6 +67,10 @@ void AirSwitch::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpa
     gateway.start_report = message->start_report;
     const AirLedger& ledger = gateway.ledger.emplace(find_own_ledger(*message));
     if (message->is_stored) gateway.stored_ledger = ledger;
+    if (record_off_issuers(peer, *message)) {
+      update_state(now);
+      send_reports(now, peer);
+    }
   } else if (auto report = context_.parse_message<AirReport>(bytes)) {
     const std::vector<AirCommand>& commands = report->state.commands;
     if (commands.size() + volatile_state_.commands.size() > AirLedger::kMaxCommandCount ||
@@ -140,7 +144,7 @@ void AirSwitch::mark_state_missing() {
 
 void AirSwitch::set_state_origin(TimePoint now, AirStateOrigin origin) {
   if (origin == AirStateOrigin::kUnverified && !has_configured_site()) return;
-  state_origin_ = origin;
+  state_origin_ = origin == AirStateOrigin::kIsolated ? AirStateOrigin::kUnverified : origin;
   is_state_missing_ |= origin == AirStateOrigin::kRestored;
   update_state(now);
 }
@@ -241,9 +245,12 @@ void AirSwitch::update_state(TimePoint now) {
 
   const std::set<SiteId> changed_sites = std::exchange(changed_sites_, {});
   if (changed_sites.empty()) return;
-  for (const PeerId peer : std::views::keys(gateways_)) {
+  for (const auto& [peer, gateway] : gateways_) {
     const SiteId site = context_.peers.at(peer).site;
-    if (site == context_.site || changed_sites.contains(site) || changed_sites.contains(context_.site)) {
+    const bool holds_changed_off = std::ranges::any_of(
+        gateway.off_issuer_ids, [&](const auto& entry) { return changed_sites.contains(entry.first); });
+    if (site == context_.site || changed_sites.contains(site) || changed_sites.contains(context_.site) ||
+        holds_changed_off) {
       send_reports(now, peer);
     }
   }
@@ -251,7 +258,8 @@ void AirSwitch::update_state(TimePoint now) {
 
 void AirSwitch::send_reports(TimePoint now, PeerId peer) {
   const SiteId peer_site = context_.peers.at(peer).site;
-  AirLedgers message = collect_ledgers_in_force();
+  GatewayReport& gateway = gateways_.at(peer);
+  AirLedgers message = collect_ledgers_in_force(gateway.off_issuer_ids);
   message.start_report = start_report_;
   if (peer_site == context_.site) {
     context_.send_state(now, peer, Topic::kAirReport, AirReport{volatile_state_, context_.config.starts_off_air});
@@ -262,16 +270,54 @@ void AirSwitch::send_reports(TimePoint now, PeerId peer) {
     const auto entry = ledgers_.find(peer_site);
     if (entry != ledgers_.end() && !entry->second.issuers.empty()) message.sites.push_back({peer_site, entry->second});
   }
-  if (gateways_.at(peer).has_ledgers) context_.send_state(now, peer, Topic::kAirLedgers, message);
+  if (!gateway.has_ledgers) return;
+  for (const auto& [site, ledger] : message.sites) {
+    if (site == context_.site || site == peer_site) continue;
+    for (const AirIssuer& issuer : ledger.issuers) gateway.off_issuer_ids[site].insert(issuer.id);
+  }
+  context_.send_state(now, peer, Topic::kAirLedgers, message);
 }
 
-// The own site's whole ledger, and of the other sites what is in force, as far as it fits one message.
-AirLedgers AirSwitch::collect_ledgers_in_force() const {
+// An id stays while its `off` is in force here, because the peer's message may be older than the copy sent to it.
+bool AirSwitch::record_off_issuers(PeerId peer, const AirLedgers& message) {
+  const auto find_issuer = [this](SiteId site, uint64_t issuer_id) -> const AirIssuer* {
+    if (!ledgers_.contains(site)) return nullptr;
+    const std::vector<AirIssuer>& issuers = ledgers_.at(site).issuers;
+    const auto issuer = std::ranges::find(issuers, issuer_id, &AirIssuer::id);
+    return issuer == issuers.end() ? nullptr : &*issuer;
+  };
+  std::map<SiteId, std::set<uint64_t>>& issuer_ids = gateways_.at(peer).off_issuer_ids;
+  for (auto& entry : issuer_ids) {
+    std::erase_if(entry.second, [&](uint64_t issuer_id) {
+      const AirIssuer* issuer = find_issuer(entry.first, issuer_id);
+      return issuer == nullptr || !issuer->has_off_in_force();
+    });
+  }
+  std::erase_if(issuer_ids, [](const auto& entry) { return entry.second.empty(); });
+  bool has_ended_off = false;
+  for (const auto& [site, ledger] : message.sites) {
+    if (site == context_.site || site == context_.peers.at(peer).site) continue;
+    for (const AirIssuer& reported_issuer : ledger.issuers) {
+      const AirIssuer* issuer = find_issuer(site, reported_issuer.id);
+      if (issuer == nullptr || !reported_issuer.has_off_in_force()) continue;
+      issuer_ids[site].insert(issuer->id);
+      has_ended_off |= !issuer->has_off_in_force();
+    }
+  }
+  return has_ended_off;
+}
+
+// The own site's whole ledger, and of the other sites what is in force or in additional_issuer_ids, as far as it fits
+// one message.
+AirLedgers AirSwitch::collect_ledgers_in_force(
+    const std::map<SiteId, std::set<uint64_t>>& additional_issuer_ids) const {
   constexpr size_t kMaxEncodedCommandSize = 64;  // With its issuer and site.
   size_t free_command_count = (kMaxStateSize / kMaxEncodedCommandSize) - (2 * AirLedger::kMaxCommandCount);
   AirLedgers message{.sites = {{context_.site, ledgers_.at(context_.site)}}, .is_state_missing = is_state_missing_};
   for (const auto& [site, ledger] : ledgers_) {
-    AirLedger selection = ledger.select_issuers_in_force();
+    const auto additional_ids = additional_issuer_ids.find(site);
+    AirLedger selection = ledger.select_issuers_in_force(
+        additional_ids == additional_issuer_ids.end() ? std::set<uint64_t>() : additional_ids->second);
     size_t command_count = 0;
     for (const AirIssuer& issuer : selection.issuers) command_count += issuer.state.commands.size();
     if (site == context_.site || command_count == 0 || command_count > free_command_count) continue;

@@ -2,7 +2,8 @@
 //
 // Every gateway holds the AirLedger of its own site and of each site that it has met, and its host stores them. Two
 // gateways of different sites exchange those two sites' ledgers when they connect and after each change, together with
-// the `off` commands in force at third sites; siblings exchange all. These rules make the promise hold:
+// the `off` commands in force at third sites; siblings exchange all. A gateway also passes on the end of each `off` that
+// a peer holds, which would otherwise return once its site has forgotten the issuer. These rules make the promise hold:
 // - An `off` is confirmed only once every gateway of the site has stored it.
 // - A gateway sends nothing of its own to another gateway before it has merged that gateway's copy.
 // - A gateway discards what a site sends to it while that site's ledger says off the air, which limits the harm from a
@@ -53,6 +54,7 @@ struct AirConfirmation {
 enum class AirStateOrigin : uint8_t {
   kCurrent,     // It is from this boot of the machine, or another gateway or a command has confirmed it since.
   kUnverified,  // It is from an earlier boot, so the whole disk may be an older image.
+  kIsolated,    // The gateway stored it while it may have missed an `off`.
   kRestored,    // Its file is a copy, as from a backup.
 };
 
@@ -80,7 +82,7 @@ class AirSwitch {
   // brings the state before the StartBarrier ends, the site is off the air until that happens, or until an `on`.
   void mark_state_missing();
   // kRestored acts like mark_state_missing, but at once and at any site. kUnverified applies only if other sites are
-  // configured; see StartBarrier. The host stores the result of get_state_origin with the bytes.
+  // configured, and kIsolated acts like it at any site; see StartBarrier. The host stores the result of get_state_origin with the bytes.
   void set_state_origin(TimePoint now, AirStateOrigin origin);
   [[nodiscard]] AirStateOrigin get_state_origin() const { return state_origin_; }
   // The restored state is not in the file that the host writes.
@@ -144,6 +146,7 @@ class AirSwitch {
     StartReport start_report;  // Valid with `ledger`.
     AirLedger stored_ledger;
     AirReport volatile_report;
+    std::map<SiteId, std::set<uint64_t>> off_issuer_ids;  // Of third sites, with an `off` that the peer may hold.
   };
 
   void merge_ledgers(TimePoint now, const AirLedgers& message);
@@ -157,7 +160,10 @@ class AirSwitch {
   // Call it after any change of ledgers_ or volatile_state_.
   void update_state(TimePoint now);
   void send_reports(TimePoint now, PeerId peer);
-  [[nodiscard]] AirLedgers collect_ledgers_in_force() const;
+  // Returns true if `message` from `peer` has a third site's `off` that has ended.
+  bool record_off_issuers(PeerId peer, const AirLedgers& message);
+  [[nodiscard]] AirLedgers collect_ledgers_in_force(
+      const std::map<SiteId, std::set<uint64_t>>& additional_issuer_ids = {}) const;
   [[nodiscard]] AirLedger find_own_ledger(const AirLedgers& message) const;
 
   GatewayContext& context_;

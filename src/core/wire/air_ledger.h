@@ -7,6 +7,8 @@
 // `off` commands that its gateway had seen, and no old or empty copy can override a newer `off`.
 #pragma once
 
+#include <set>
+
 #include "core/base/identifiers.h"
 #include "core/wire/air_state.h"
 
@@ -45,8 +47,8 @@ struct AirLedger {
   [[nodiscard]] bool includes_ledger(const AirLedger& other) const;
   // Whether this copy proves an `off` that `earlier` lacks. With must_be_ended, only one that has since ended counts.
   [[nodiscard]] bool has_off_since(const AirLedger& earlier, bool must_be_ended) const;
-  // Only the issuers with an `off` in force.
-  [[nodiscard]] AirLedger select_issuers_in_force() const;
+  // Only the issuers with an `off` in force, and those in additional_ids.
+  [[nodiscard]] AirLedger select_issuers_in_force(const std::set<uint64_t>& additional_ids = {}) const;
   // Off the air for each source for which `base_state` or any issuer is. All of the result's versions are 0.
   [[nodiscard]] AirState combine_states(const AirState& base_state) const;
 

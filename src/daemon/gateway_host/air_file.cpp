@@ -14,7 +14,7 @@ namespace {
 
 constexpr Duration kWritePollInterval = 1ms;
 constexpr Duration kRetryPollInterval = 20ms;
-// The trailer is this prefix, a boot id or one of the two words, a space and the birth time.
+// The trailer is this prefix, a boot id or one of the two words, the address and the birth time, separated by spaces.
 constexpr std::string_view kTrailerPrefix = "\nviewcast origin ";
 constexpr std::string_view kUnverifiedWord = "unverified";
 constexpr std::string_view kRestoredWord = "restored";
@@ -50,7 +50,12 @@ AirStateOrigin find_origin(std::string_view body, const std::filesystem::path& p
   const std::string_view trailer = body.substr(offset + kTrailerPrefix.size());
   const std::string_view word = trailer.substr(0, trailer.find(' '));
   if (word == kRestoredWord || !trailer.ends_with(format_birth_time(path))) return AirStateOrigin::kRestored;
+  if (word == kUnverifiedWord) return AirStateOrigin::kIsolated;
   return !boot_id.empty() && word == boot_id ? AirStateOrigin::kCurrent : AirStateOrigin::kUnverified;
+}
+
+bool has_address(std::string_view body, std::string_view address) {
+  return body.find(fmt::format(" {} ", address), body.rfind(kTrailerPrefix)) != std::string_view::npos;
 }
 
 // Returns no bytes if the checksum differs. Throws InputError.
@@ -68,13 +73,13 @@ SiteId get_site_of_file(const std::filesystem::path& path) {
 }
 
 // Throws std::filesystem::filesystem_error unless the directory is readable or absent.
-std::vector<std::filesystem::path> list_files_of_site(const std::filesystem::path& own_path) {
+std::vector<std::filesystem::path> list_air_files(const std::filesystem::path& own_path, bool is_of_own_site) {
   const std::filesystem::path directory = std::filesystem::absolute(own_path).parent_path();
   std::vector<std::filesystem::path> paths;
   if (!std::filesystem::exists(directory)) return paths;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     const std::filesystem::path& path = entry.path();
-    if (path.extension() == own_path.extension() && get_site_of_file(path) == get_site_of_file(own_path)) {
+    if (path.extension() == own_path.extension() && (get_site_of_file(path) == get_site_of_file(own_path)) == is_of_own_site) {
       paths.push_back(path);
     }
   }
@@ -83,10 +88,10 @@ std::vector<std::filesystem::path> list_files_of_site(const std::filesystem::pat
 
 }  // namespace
 
-AirFile::AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch)
-    : air_switch_(air_switch), boot_id_(read_boot_id()), writer_(path, format_content) {
+AirFile::AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch, std::string address)
+    : air_switch_(air_switch), boot_id_(read_boot_id()), address_(std::move(address)), writer_(path, format_content) {
   try {
-    const std::vector<std::filesystem::path> paths = list_files_of_site(path);
+    const std::vector<std::filesystem::path> paths = list_air_files(path, /*is_of_own_site=*/true);
     if (paths.empty()) air_switch_.mark_state_missing();
     bool is_own_file_current = true;
     std::vector<std::filesystem::path> damaged_paths;
@@ -101,7 +106,10 @@ AirFile::AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& ai
       if (!origin && !is_own) damaged_paths.push_back(found_path);
     }
     air_switch_.set_state_origin(now, site_origin);
-    if (!damaged_paths.empty()) rename_damaged_files(damaged_paths, path);
+    std::vector<std::filesystem::path> earlier_paths = list_air_files(path, /*is_of_own_site=*/false);
+    std::erase_if(earlier_paths, [&](const auto& other_path) { return !repeat_off_commands(now, other_path); });
+    if (!damaged_paths.empty()) rename_files(damaged_paths, ".damaged", path);
+    if (!earlier_paths.empty()) rename_files(earlier_paths, ".renamed", path);
     if (!is_own_file_current) air_switch_.request_save();
   } catch (const std::filesystem::filesystem_error& error) {
     air_switch_.restore_bytes(now, {});
@@ -117,29 +125,53 @@ std::optional<AirStateOrigin> AirFile::restore_file(TimePoint now, const std::fi
   } catch (const InputError& error) {
     problem = error.what();
   }
-  if (air_switch_.restore_bytes(now, strip_trailer(body))) return find_origin(body, path, boot_id_);
+  if (air_switch_.restore_bytes(now, strip_trailer(body))) {
+    if (!has_address(body, address_)) air_switch_.request_save();
+    return find_origin(body, path, boot_id_);
+  }
   log_lines_.push_back(problem + "; the gateway starts off the air");
   return std::nullopt;
 }
 
-std::string AirFile::append_origin(ByteSpan bytes) const {
-  const AirStateOrigin origin = air_switch_.get_state_origin();
-  std::string_view word = boot_id_;
-  if (origin != AirStateOrigin::kCurrent) word = origin == AirStateOrigin::kRestored ? kRestoredWord : kUnverifiedWord;
-  return std::string(bytes.begin(), bytes.end()).append(kTrailerPrefix).append(word);
+bool AirFile::repeat_off_commands(TimePoint now, const std::filesystem::path& path) {
+  std::string body;
+  try {
+    body = read_checked_bytes(path);
+  } catch (const InputError&) {
+    return false;  // Another user's gateway may share the directory.
+  }
+  if (!has_address(body, address_)) return false;
+  bool has_off = false;
+  for (const auto& [site, ledger] : decode_message<AirLedgers>(strip_trailer(body)).value_or(AirLedgers{}).sites) {
+    if (site != get_site_of_file(path)) continue;
+    for (const AirCommand& command : ledger.combine_states({}).commands) {
+      if (command.is_off_air) air_switch_.apply_command(now, /*is_off_air=*/true, command.camera_index);
+      has_off |= command.is_off_air;
+    }
+  }
+  if (has_off) log_lines_.push_back(path.string() + ": this gateway keeps the `air off` of its site's earlier name");
+  return has_off;
 }
 
-// Nothing rewrites damaged_paths, so each start would issue a new `off`. The `off` is stored in own_path first.
-void AirFile::rename_damaged_files(std::span<const std::filesystem::path> damaged_paths,
+std::string AirFile::append_origin(ByteSpan bytes) const {
+  const AirStateOrigin origin = air_switch_.get_state_origin();
+  std::string_view word = air_switch_.refuses_outside_viewers() ? kUnverifiedWord : boot_id_;
+  if (origin != AirStateOrigin::kCurrent) word = origin == AirStateOrigin::kRestored ? kRestoredWord : kUnverifiedWord;
+  return std::string(bytes.begin(), bytes.end()).append(kTrailerPrefix).append(word).append(" " + address_);
+}
+
+// Nothing rewrites `paths`, so each start would issue a new `off`. The `off` is stored in own_path first.
+void AirFile::rename_files(std::span<const std::filesystem::path> paths, std::string_view suffix,
                                    const std::filesystem::path& own_path) {
   air_switch_.request_save();
   const auto bytes = air_switch_.take_unsaved_bytes();
+  air_switch_.request_save();  // Only the writer's result counts as stored.
   if (!bytes || !write_state_file(own_path, append_origin(*bytes), format_content).empty()) return;
-  for (const std::filesystem::path& path : damaged_paths) {
+  for (const std::filesystem::path& path : paths) {
     std::error_code error;
-    std::filesystem::rename(path, path.string() + ".damaged", error);
+    std::filesystem::rename(path, path.string().append(suffix), error);
     log_lines_.push_back(error ? fmt::format("{}: cannot rename: {}; remove it", path.string(), error.message())
-                               : fmt::format("{0}: renamed to {0}.damaged", path.string()));
+                               : fmt::format("{0}: renamed to {0}{1}", path.string(), suffix));
   }
 }
 
@@ -160,6 +192,7 @@ TimePoint AirFile::advance(TimePoint now) {
   if (std::exchange(was_refusing_outside_viewers_, is_refusing) != is_refusing) {
     log_lines_.emplace_back(is_refusing ? kIsolationNotice
                                         : "outside viewers are no longer refused for lack of contact");
+    air_switch_.request_save();
   }
   request_write();
   if (!is_write_pending_) return kNever;

@@ -1,6 +1,6 @@
 // Keeps the AirSwitch's ledgers in one file: a line that names the format, an XXH64 checksum in hexadecimal, the
 // bytes, and a trailer that the checksum covers and that release 0.3.0 ignores. The trailer has the machine's boot id
-// and the file's birth time, from which the next start tells the AirStateOrigin.
+// and the file's birth time, from which the next start tells the AirStateOrigin, and the gateway's address.
 #pragma once
 
 #include <filesystem>
@@ -18,8 +18,9 @@ inline constexpr std::string_view kIsolationNotice =
 class AirFile {
  public:
   // Restores air_switch from `path`, and from the files beside it that the site stored under another gateway index
-  // or another spelling of its name.
-  AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch);
+  // or another spelling of its name. The `off` commands in another site's file also apply if it was stored at `address`,
+  // because the site was then renamed.
+  AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch, std::string address);
   // Finishes the pending writes.
   ~AirFile();
 
@@ -34,12 +35,15 @@ class AirFile {
   // Returns nullopt if the file is damaged.
   std::optional<AirStateOrigin> restore_file(TimePoint now, const std::filesystem::path& path);
   [[nodiscard]] std::string append_origin(ByteSpan bytes) const;
-  void rename_damaged_files(std::span<const std::filesystem::path> damaged_paths,
-                            const std::filesystem::path& own_path);
+  // Returns true if `path` was stored at address_, and has an `off` in force.
+  bool repeat_off_commands(TimePoint now, const std::filesystem::path& path);
+  void rename_files(std::span<const std::filesystem::path> paths, std::string_view suffix,
+                    const std::filesystem::path& own_path);
   void request_write();
 
   AirSwitch& air_switch_;
   std::string boot_id_;
+  std::string address_;
   StateFileWriter writer_;
   bool is_write_pending_ = false;
   bool was_off_for_missing_state_ = false;

@@ -67,6 +67,13 @@ std::function<void()> reload_named_files(const GatewayFile& file, const std::fil
   };
 }
 
+// Stays the same when the site is renamed, and differs between sites that share a state directory or a spare machine.
+std::string format_own_address(const GatewayFile& file, const UdpHost& host) {
+  const std::vector<std::string>& addresses = file.addresses.site_gateways;
+  const size_t index = file.gateway.gateway_index;
+  return format_socket_address(host.get_local_address()) + (index < addresses.size() ? "," + addresses[index] : "");
+}
+
 // Adds the process's periodic work to the gateway's own.
 class HostedGateway final : public Endpoint {
  public:
@@ -76,7 +83,7 @@ class HostedGateway final : public Endpoint {
         follower_(follower),
         gateway_(follower.get_config(), security, host, generate_seed()),
         revocation_worker_(file, path, security),
-        air_file_(read_process_clock(), get_state_path(file, path, "air"), gateway_.get_air_switch()),
+        air_file_(read_process_clock(), get_state_path(file, path, "air"), gateway_.get_air_switch(), format_own_address(file, host)),
         start_time_(read_process_clock()) {}
 
   void receive_datagram(TimePoint now, const SocketAddress& source, MutableByteSpan datagram) override {
@@ -150,6 +157,7 @@ std::optional<StatusReading> read_status(StatusPoll poll, Gateway& gateway, UdpH
     StatusReading reading =
         poll_exchange(now, poll, get_host_status(now, gateway, host), gateway.get_status_exchange());
     reading.status.has_successor = gateway.has_successor();
+    reading.status.refuses_outside_viewers = gateway.get_air_switch().refuses_outside_viewers();
     return reading;
   });
 }

@@ -35,6 +35,15 @@ CredentialLedger read_ledger(const std::filesystem::path& path) {
   return CredentialLedger::parse_json(read_private_file(path, kMaxFileSize), path.string());
 }
 
+// The last generation that a revocation by name ends, in a restored space whose ledger knows open_generation as the
+// member's next. After the backup, the earlier copy may have renewed the member, each time with a later generation.
+// Each copy therefore revokes more generations than the one that it was made from. kMaxCopyCount bounds the list.
+uint16_t find_last_revoked_generation(const SpaceHistory& history, uint16_t open_generation) {
+  constexpr size_t kGenerationsPerCopy = 4;
+  constexpr size_t kMaxCopyCount = 6;
+  return std::max<uint16_t>(open_generation, kGenerationsPerCopy * std::min(history.get_copy_count(), kMaxCopyCount));
+}
+
 }  // namespace
 
 void create_private_directory(const std::filesystem::path& path) {
@@ -255,7 +264,11 @@ void SpaceDirectory::revoke_members(std::span<const Identity> identities) {
   if (history_.has_restore()) {
     std::set<CredentialSerial> groups;
     for (const Identity& member : identities) {
-      groups.insert(make_member_group_serial(member, ledger.find_open_generation(member)));
+      const uint16_t open_generation = ledger.find_open_generation(member);
+      const uint16_t last_generation = find_last_revoked_generation(history_, open_generation);
+      for (uint16_t generation = open_generation; generation <= last_generation; ++generation) {
+        groups.insert(make_member_group_serial(member, generation));
+      }
     }
     ledger.merge_records(groups, {});
   }
@@ -273,7 +286,7 @@ void SpaceDirectory::revoke_site(std::string_view site_name) {
     throw InputError(fmt::format(R"({}: no credential was issued at site "{}")", path_.string(), site_name));
   }
   if (history_.has_restore()) {
-    uint16_t last_generation = 0;
+    uint16_t last_generation = find_last_revoked_generation(history_, 0);
     for (const auto& [credential, is_revoked] : ledger.get_entries()) {
       if (credential.identity.site_name != site_name) continue;
       last_generation = std::max(last_generation, ledger.find_open_generation(credential.identity));

@@ -201,6 +201,34 @@ TEST_P(AirSwitchTest, TheNewerOfASiteCommandAndACameraCommandHolds) {
   EXPECT_EQ(remote_viewer_->frame_counts[make_stream(0, 1)], kFrameCount);
 }
 
+TEST_P(AirSwitchTest, ASiteBehindARelayDoesNotBringBackAnEndedOff) {
+  const auto restart_remote_site = [&](const ByteVector& disk) -> AirSwitch& {
+    GatewayConfig config = make_config(2);
+    config.peers = {{make_site_name(1), {make_address(1, 0)}}};
+    GatewayNode& node = network_.start_gateway(2, config);
+    if (!disk.empty()) node.gateway.get_air_switch().restore_bytes(node.get_time(), disk);
+    run_for(3s);
+    return node.gateway.get_air_switch();
+  };
+  ASSERT_TRUE(run_command(0, true));
+  AirSwitch& remote_switch = restart_remote_site({});
+  ByteVector disk = remote_switch.take_unsaved_bytes().value();
+  const ByteVector old_disk = disk;
+  ASSERT_TRUE(run_command(0, false));
+  run_for(1s);
+  disk = remote_switch.take_unsaved_bytes().value_or(disk);
+  // A site that was stopped during the `on` also learns of it.
+  EXPECT_EQ(restart_remote_site(old_disk).take_unsaved_bytes(), disk);
+  for (size_t count = 0; count <= AirLedger::kMaxEndedIssuerCount; ++count) {
+    restart_gateway(1);
+    run_for(1s);
+    ASSERT_TRUE(run_command(1, true));
+    ASSERT_TRUE(run_command(1, false));
+  }
+  restart_remote_site(disk);
+  EXPECT_FALSE(gateways_[0]->get_status().is_off_air);
+}
+
 TEST_P(AirSwitchTest, CachedFramesStayInTheSiteWhenItReturnsToTheAir) {
   ASSERT_TRUE(run_command(0, false));
   publish_after_settling();

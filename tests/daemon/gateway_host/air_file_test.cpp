@@ -27,7 +27,7 @@ class AirFileTest : public testing::Test {
   void start_gateway() {
     file_.reset();
     node_ = &network_.start_gateway(0, config_);
-    file_.emplace(node_->get_time(), path_, get_air_switch());
+    file_.emplace(node_->get_time(), path_, get_air_switch(), address_);
     network_.run_for(6s);
   }
 
@@ -39,10 +39,21 @@ class AirFileTest : public testing::Test {
     write_text_file(path_, fmt::format("viewcast air state 1\n{:016x}\n{}", XXH64(body.data(), body.size(), 0), body));
   }
 
+  // Starts a gateway of another site, which has no peers, on the same state directory.
+  void start_site(size_t site_index) {
+    file_.reset();
+    network_.kill_node(*node_);
+    path_.replace_filename(make_site_name(site_index) + "-gateway-0.air");
+    node_ = &network_.start_gateway(site_index, make_config(site_index));
+    file_.emplace(node_->get_time(), path_, get_air_switch(), address_);
+    network_.run_for(6s);
+  }
+
   void simulate_reboot() { replace_trailer(fmt::format("\nviewcast origin earlier {}\n", read_birth_time_ns(path_))); }
 
   TemporaryDirectory directory_;
   std::filesystem::path path_ = directory_.get_path() / "site0-gateway-0.air";
+  std::string address_ = "10.0.0.1:7400";
   GatewayNetwork network_;
   GatewayConfig config_ = make_config(0);
   GatewayNode* node_ = nullptr;
@@ -86,6 +97,44 @@ TEST_F(AirFileTest, ASiteWithoutPeersIsOnTheAirAfterAReboot) {
   start_gateway();
   EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
   EXPECT_FALSE(node_->get_status().is_off_air);
+}
+
+TEST_F(AirFileTest, AnIsolationOutlastsRestartsUntilAnOn) {
+  config_.peers.clear();
+  start_gateway();
+  get_air_switch().set_isolated(true);
+  file_->advance(node_->get_time());
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    start_gateway();
+    EXPECT_TRUE(get_air_switch().refuses_outside_viewers());
+    file_->advance(node_->get_time());
+  }
+  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/false, {});
+  start_gateway();
+  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
+}
+
+TEST_F(AirFileTest, ARenamedSiteKeepsItsOffCommandsUntilAnOn) {
+  start_site(0);
+  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, 3);
+  for (const size_t site_index : {2, 2, 0, 3}) {
+    start_site(site_index);
+    EXPECT_TRUE(get_air_switch().get_state().is_off_air(3));
+    EXPECT_FALSE(get_air_switch().get_state().is_off_air(4));
+  }
+  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/false, {});
+  start_site(3);
+  EXPECT_FALSE(get_air_switch().get_state().is_off_air(3));
+}
+
+TEST_F(AirFileTest, ASiteAtAnotherAddressIgnoresTheFile) {
+  start_site(0);
+  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, {});
+  address_ = "10.0.0.1:740";
+  start_site(2);
+  EXPECT_FALSE(node_->get_status().is_off_air);
+  start_site(0);
+  EXPECT_TRUE(node_->get_status().is_off_air);
 }
 
 }  // namespace

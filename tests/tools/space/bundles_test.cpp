@@ -237,6 +237,23 @@ TEST_F(RestoredSpaceTest, RevokingAMemberEndsACredentialOfWhichNoCopyIsLeft) {
   }
 }
 
+TEST_F(RestoredSpaceTest, RevokingEndsARenewalThatAnEarlierCopyOfTheSpaceMade) {
+  for (const bool revokes_site : {false, true}) {
+    restore_backup();
+    run_bundle();
+    create_backup();
+    renew_headset();
+    const Credential lost = renew_headset();
+    restore_backup();
+    fs::remove_all(bundles_);
+    revokes_site ? open_space().revoke_site("nyc") : revoke_headset();
+    run_bundle();
+    EXPECT_TRUE(is_revoked_by_bundles(lost));
+    EXPECT_FALSE(is_revoked_by_bundles(load_headset()));
+    create_backup();
+  }
+}
+
 TEST_F(RestoredSpaceTest, RevokingASiteEndsAMemberOfWhichNoRecordIsLeft) {
   const Identity guest{Role::kViewer, "nyc", 0, "guest"};
   open_space().issue_credentials({&guest, 1});
