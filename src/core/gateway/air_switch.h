@@ -2,8 +2,9 @@
 //
 // Every gateway holds the AirLedger of its own site and of each site that it has met, and its host stores them. Two
 // gateways of different sites exchange those two sites' ledgers when they connect and after each change, together with
-// the `off` commands in force at third sites; siblings exchange all. A gateway also passes on the end of each `off` that
-// a peer holds, which would otherwise return once its site has forgotten the issuer. These rules make the promise hold:
+// the `off` commands in force at third sites; siblings exchange all. A gateway also passes on the end of each `off`
+// that a peer holds, which would otherwise return once its site has forgotten the issuer. These rules make the promise
+// hold:
 // - An `off` is confirmed only once every gateway of the site has stored it.
 // - A gateway sends nothing of its own to another gateway before it has merged that gateway's copy.
 // - A gateway discards what a site sends to it while that site's ledger says off the air, which limits the harm from a
@@ -82,7 +83,8 @@ class AirSwitch {
   // brings the state before the StartBarrier ends, the site is off the air until that happens, or until an `on`.
   void mark_state_missing();
   // kRestored acts like mark_state_missing, but at once and at any site. kUnverified applies only if other sites are
-  // configured, and kIsolated acts like it at any site; see StartBarrier. The host stores the result of get_state_origin with the bytes.
+  // configured, and kIsolated acts like it at any site; see StartBarrier. The host stores the result of
+  // get_state_origin with the bytes.
   void set_state_origin(TimePoint now, AirStateOrigin origin);
   [[nodiscard]] AirStateOrigin get_state_origin() const { return state_origin_; }
   // The restored state is not in the file that the host writes.

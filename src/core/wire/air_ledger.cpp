@@ -90,8 +90,8 @@ bool AirLedger::has_off_since(const AirLedger& earlier, bool must_be_ended) cons
 AirLedger AirLedger::select_issuers_in_force(const std::set<uint64_t>& additional_ids) const {
   AirLedger result;
   std::ranges::copy_if(issuers, std::back_inserter(result.issuers), [&](const AirIssuer& issuer) {
- return issuer.has_off_in_force() || additional_ids.contains(issuer.id);
-});
+    return issuer.has_off_in_force() || additional_ids.contains(issuer.id);
+  });
   return result;
 }
 

@@ -79,7 +79,8 @@ std::vector<std::filesystem::path> list_air_files(const std::filesystem::path& o
   if (!std::filesystem::exists(directory)) return paths;
   for (const auto& entry : std::filesystem::directory_iterator(directory)) {
     const std::filesystem::path& path = entry.path();
-    if (path.extension() == own_path.extension() && (get_site_of_file(path) == get_site_of_file(own_path)) == is_of_own_site) {
+    if (path.extension() == own_path.extension() &&
+        (get_site_of_file(path) == get_site_of_file(own_path)) == is_of_own_site) {
       paths.push_back(path);
     }
   }
@@ -162,7 +163,7 @@ std::string AirFile::append_origin(ByteSpan bytes) const {
 
 // Nothing rewrites `paths`, so each start would issue a new `off`. The `off` is stored in own_path first.
 void AirFile::rename_files(std::span<const std::filesystem::path> paths, std::string_view suffix,
-                                   const std::filesystem::path& own_path) {
+                           const std::filesystem::path& own_path) {
   air_switch_.request_save();
   const auto bytes = air_switch_.take_unsaved_bytes();
   air_switch_.request_save();  // Only the writer's result counts as stored.

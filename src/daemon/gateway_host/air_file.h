@@ -18,8 +18,8 @@ inline constexpr std::string_view kIsolationNotice =
 class AirFile {
  public:
   // Restores air_switch from `path`, and from the files beside it that the site stored under another gateway index
-  // or another spelling of its name. The `off` commands in another site's file also apply if it was stored at `address`,
-  // because the site was then renamed.
+  // or another spelling of its name. The `off` commands in another site's file also apply if it was stored at
+  // `address`, because the site was then renamed.
   AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch, std::string address);
   // Finishes the pending writes.
   ~AirFile();

@@ -83,7 +83,8 @@ class HostedGateway final : public Endpoint {
         follower_(follower),
         gateway_(follower.get_config(), security, host, generate_seed()),
         revocation_worker_(file, path, security),
-        air_file_(read_process_clock(), get_state_path(file, path, "air"), gateway_.get_air_switch(), format_own_address(file, host)),
+        air_file_(read_process_clock(), get_state_path(file, path, "air"), gateway_.get_air_switch(),
+                  format_own_address(file, host)),
         start_time_(read_process_clock()) {}
 
   void receive_datagram(TimePoint now, const SocketAddress& source, MutableByteSpan datagram) override {
