@@ -52,6 +52,16 @@ class InstallationTest(unittest.TestCase):
         unit_file = self.prefix / "lib/systemd/system/viewcast-gateway.service"
         check_guide(self, Installation(self.executable, unit_file, self.prefix / "sbin/viewcast-install-bundle"))
 
+    def test_each_relative_link_of_the_manual_has_its_file(self):
+        directory = self.examples.parent
+        links = [
+            (path.name, target)
+            for path in directory.glob("*.md")
+            for target in re.findall(r"\]\((?!https?:)([^)#]+)", path.read_text())
+        ]
+        self.assertIn(("sdk.md", "examples/viewer.c"), links)
+        self.assertEqual([link for link in links if not (directory / link[1]).exists()], [])
+
     def test_both_packages_pass_lintian(self):
         if self.package is None:
             self.skipTest("VIEWCAST_PREFIX is set")
