@@ -336,6 +336,19 @@ AirSwitch& Gateway::get_air_switch() {
   return implementation_->parts_.air_switch;
 }
 
+std::vector<PeerCredential> Gateway::list_camera_credentials() const {
+  std::vector<PeerCredential> credentials;
+  for (const auto& [peer, entry] : implementation_->context_.peers) {
+    if (entry.kind != PeerKind::kCamera) continue;
+    credentials.push_back(implementation_->transport_.get_session_table().get_credential(peer));
+  }
+  return credentials;
+}
+
+void Gateway::set_expected_cameras(std::vector<uint16_t> camera_indexes) {
+  implementation_->context_.expected_camera_indexes = std::move(camera_indexes);
+}
+
 void Gateway::set_wall_time(std::chrono::sys_seconds time) {
   implementation_->parts_.access.set_wall_time(time);
 }

@@ -10,6 +10,7 @@
 #include "core/gateway/gateway_config.h"
 #include "core/gateway/gateway_status.h"
 #include "core/link/transport_statistics.h"
+#include "core/session/security_provider.h"
 
 namespace viewcast {
 
@@ -58,6 +59,10 @@ class Gateway final : public Endpoint {
 
   // Call advance after changing it.
   [[nodiscard]] AirSwitch& get_air_switch();
+  // Of the connected cameras.
+  [[nodiscard]] std::vector<PeerCredential> list_camera_credentials() const;
+  // The status lists these cameras even if they have no pose, and have not connected since the start.
+  void set_expected_cameras(std::vector<uint16_t> camera_indexes);
   // For the expiry of viewers' credentials. Call it at least once a second.
   void set_wall_time(std::chrono::sys_seconds time);
 

@@ -50,16 +50,18 @@ void add_absent_sites(GatewayStatus& status, const GatewayConfig& config, const 
   }
 }
 
+void add_missing_camera(GatewayStatus& status, uint16_t camera_index) {
+  const auto range = std::ranges::equal_range(status.cameras, camera_index, {}, &CameraStatus::camera_index);
+  if (range.empty()) status.cameras.insert(range.begin(), {.camera_index = camera_index});
+}
+
 void add_air_state(GatewayStatus& status, const AirSwitch& air_switch) {
   const AirState& state = air_switch.get_state();
   status.is_off_air = state.is_off_air(std::nullopt);
   status.on_air_count = air_switch.get_on_air_count(std::nullopt);
   // A camera whose state differs from the site's is listed even if it has not connected since the start.
   for (const AirCommand& command : state.commands) {
-    if (!command.camera_index) continue;
-    const uint16_t index = *command.camera_index;
-    const auto range = std::ranges::equal_range(status.cameras, index, {}, &CameraStatus::camera_index);
-    if (range.empty()) status.cameras.insert(range.begin(), {.camera_index = index});
+    if (command.camera_index) add_missing_camera(status, *command.camera_index);
   }
   for (CameraStatus& camera : status.cameras) {
     camera.is_off_air = state.is_off_air(camera.camera_index);
@@ -100,6 +102,7 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
                        .address_problems = context.config.address_problems,
                        .uplink_limit = context.config.uplink_limit.value_or(BitRate())};
   add_absent_sites(status, context.config, parts.membership.get_directory());
+  for (const uint16_t camera_index : context.expected_camera_indexes) add_missing_camera(status, camera_index);
   add_air_state(status, parts.air_switch);
   status.remote_silence = parts.status_exchange.get_remote_silence(now);
   if (!context.is_serving()) return status;

@@ -11,6 +11,7 @@
 #include "daemon/gateway_host/air_endpoint.h"
 #include "daemon/gateway_host/config_follower.h"
 #include "daemon/gateway_host/credential_check.h"
+#include "daemon/gateway_host/camera_file.h"
 #include "daemon/gateway_host/gateway_call.h"
 #include "daemon/gateway_host/revocation_worker.h"
 #include "daemon/gateway_host/status_log.h"
@@ -81,10 +82,12 @@ class HostedGateway final : public Endpoint {
                 SecurityProvider& security, UdpHost& host)
       : host_(host),
         follower_(follower),
+        security_(security),
         gateway_(follower.get_config(), security, host, generate_seed()),
         revocation_worker_(file, path, security),
         air_file_(read_process_clock(), get_state_path(file, path, "air"), gateway_.get_air_switch(),
                   format_own_address(file, host)),
+        camera_file_(get_state_path(file, path, "cameras")),
         start_time_(read_process_clock()) {}
 
   void receive_datagram(TimePoint now, const SocketAddress& source, MutableByteSpan datagram) override {
@@ -121,6 +124,7 @@ class HostedGateway final : public Endpoint {
     if (!is_stop_requested_ && follower_.poll_changes(now)) gateway_.update_config(now, follower_.get_config());
     for (const std::string& line : follower_.take_log_lines()) write_log(now, line);
     for (const std::string& line : air_file_.take_log_lines()) write_log(now, line);
+    camera_file_.update_cameras(gateway_, follower_.get_config().layout, security_);
     gateway_.set_wall_time(read_wall_time());
     const GatewayStatus status = gateway_.get_status(now);
     status_recorder_.record_status(now, status);
@@ -132,9 +136,11 @@ class HostedGateway final : public Endpoint {
 
   UdpHost& host_;
   ConfigFollower& follower_;
+  const SecurityProvider& security_;
   Gateway gateway_;
   RevocationWorker revocation_worker_;
   AirFile air_file_;
+  CameraFile camera_file_;
   AirEndpoint air_endpoint_{gateway_, air_file_, host_};
   StatusLog status_log_;
   StatusRecorder status_recorder_{gateway_, host_};
