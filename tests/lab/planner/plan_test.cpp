@@ -208,6 +208,25 @@ TEST(SpaceRecording, FindsTheGainForCamerasThatFollowTheirAdvice) {
   EXPECT_GT(compute_recorded_gain(scenario), 0.1);
 }
 
+TEST(SpaceRecording, FindsTheGainForAViewerWithSiteScopeAndCoarseReferences) {
+  scenario::Scenario scenario = make_layered_scenario();
+  for (scenario::Site& site : scenario.sites) site.wall_clock_error_ms = 25;
+  scenario.links[0].settings.delay_ms = 50;
+  scenario.viewers[0].sync_scope = scenario::SyncScope::kSite;
+  scenario.viewers[0].rankings[0].streams = {"b/0", "a/0", "a/1", "a/2", "a/3"};
+  EXPECT_GT(compute_recorded_gain(scenario), 0.1);
+}
+
+TEST(SpaceRecording, KeepsAViewersDeadlineAndItsNeedForWholeFrames) {
+  scenario::Scenario scenario = make_layered_scenario();
+  scenario.viewers[0].deadline_ms = 200;
+  scenario.viewers[0].accepts_partial_frames = false;
+  std::vector<std::string> warnings;
+  const scenario::Viewer viewer = convert_to_scenario(record_simulation(scenario, 2), warnings).viewers.at(0);
+  EXPECT_EQ(viewer.deadline_ms, 200);
+  EXPECT_FALSE(viewer.accepts_partial_frames);
+}
+
 TEST(Upgrades, NameAnUplinkLimitThatTheyNeedRaised) {
   const auto describe_upgrade = [](double limit_mbps) {
     return list_upgrades(make_thin_uplink_scenario(), {.uplink_limits_mbps = {{"a", limit_mbps}}})[0].description;
