@@ -109,6 +109,7 @@ void RigWindow::merge_window(TimePoint now, const TickSchedule& points, const Gr
   const bool is_unannounced = order > 1 || window.move.time < now;
   if (is_unannounced && window.site_count < std::min<size_t>(window_.site_count, records_.size())) {
     window_.version = window.version + 1;
+    window_.proposer = proposer_;  // The previous proposer may be using this version for another window.
     return;
   }
   window_ = window;

@@ -57,6 +57,26 @@ TEST(RigWindowTest, AfterAPartitionTheSideWithFewerRigsMoves) {
   for (const RigWindow& window : {majority, isolated}) EXPECT_NEAR(get_tick_offset_ms(window, kStart + 4s), 10, 0.2);
 }
 
+TEST(RigWindowTest, AWindowThatIsKeptAfterAPartitionDoesNotTieWithItsProposersNextOne) {
+  RigWindow isolated = make_window(3, 20ms);
+  RigWindow majority = make_window(1, 20ms);
+  GridPhase common_phase = get_phase(isolated);
+  common_phase.window.site_count = 2;
+  majority.merge_phase(kStart, kPoints, common_phase);
+  isolated.set_local_rigs(kStart + 2s, kPoints, std::array{RigPhase{-5ms, 0.05F}});
+  isolated.plan_move(kStart + 2s, kPoints);
+
+  majority.merge_phase(kStart + 4s, kPoints, get_phase(isolated));
+  isolated.set_local_rigs(kStart + 4s, kPoints, std::array{RigPhase{5ms, 0.05F}});
+  isolated.plan_move(kStart + 4s, kPoints);
+  ASSERT_EQ(get_phase(isolated).window.version, get_phase(majority).window.version);
+  for (int round = 0; round < 2; ++round) {
+    isolated.merge_phase(kStart + 4100ms, kPoints, get_phase(majority));
+    majority.merge_phase(kStart + 4100ms, kPoints, get_phase(isolated));
+  }
+  EXPECT_EQ(get_tick_offset_ms(majority, kStart + 6s), get_tick_offset_ms(isolated, kStart + 6s));
+}
+
 TEST(RigWindowTest, ARecordExpiresAndIsNotTakenBack) {
   RigWindow window = make_window(1, 20ms);
   const GridPhase phase = get_phase(window);
