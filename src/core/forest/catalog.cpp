@@ -6,10 +6,23 @@
 namespace viewcast {
 
 void Catalog::set_site_catalog(SiteCatalog catalog) {
+  for (std::vector<SiteCatalog>& catalogs : std::views::values(deferred_catalogs_)) {
+    std::erase_if(catalogs, [&](const SiteCatalog& deferred) { return deferred.site == catalog.site; });
+  }
   SiteCatalog& known = sites_[catalog.site];
   if (known == catalog) return;
   known = std::move(catalog);
   ++revision_;
+}
+
+void Catalog::set_deferred_catalogs(SiteId relay, std::vector<SiteCatalog> catalogs) {
+  deferred_catalogs_.erase(relay);
+  if (!catalogs.empty()) deferred_catalogs_[relay] = std::move(catalogs);
+}
+
+std::vector<SiteCatalog> Catalog::take_deferred_catalogs(SiteId relay) {
+  auto entry = deferred_catalogs_.extract(relay);
+  return entry ? std::move(entry.mapped()) : std::vector<SiteCatalog>();
 }
 
 const SiteCatalog* Catalog::find_site_catalog(SiteId site) const {

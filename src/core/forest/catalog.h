@@ -3,6 +3,7 @@
 
 #include <map>
 #include <span>
+#include <vector>
 
 #include "core/forest/messages.h"
 
@@ -11,6 +12,10 @@ namespace viewcast {
 class Catalog {
  public:
   void set_site_catalog(SiteCatalog catalog);
+  // Keeps the catalogs that `relay` has sent without a route from their sources, in place of its previous ones. A relay
+  // never repeats an unchanged catalog. set_site_catalog discards those of its site.
+  void set_deferred_catalogs(SiteId relay, std::vector<SiteCatalog> catalogs);
+  std::vector<SiteCatalog> take_deferred_catalogs(SiteId relay);
   void remove_sites(const auto& is_removed) {
     revision_ += std::erase_if(sites_, [&](const auto& entry) { return is_removed(entry.first); });
   }
@@ -25,6 +30,7 @@ class Catalog {
 
  private:
   std::map<SiteId, SiteCatalog> sites_;
+  std::map<SiteId, std::vector<SiteCatalog>> deferred_catalogs_;  // By relay.
   uint64_t revision_ = 1;
 };
 

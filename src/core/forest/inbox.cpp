@@ -97,31 +97,41 @@ bool apply_advert(SiteState& site, SiteId sender, ByteSpan message) {
   return true;
 }
 
-bool apply_routes(Neighbor& sender, ByteSpan message) {
+// A relayed catalog counts only for a source that is no neighbour, and once the sender has a route from it.
+void store_catalogs(SiteState& site, SiteId sender, std::vector<SiteCatalog> catalogs) {
+  std::vector<SiteCatalog> deferred_catalogs;
+  for (SiteCatalog& catalog : catalogs) {
+    const bool is_relayed = catalog.site != site.config.site && !site.neighbors.contains(catalog.site);
+    if (catalog.site == sender || (is_relayed && site.neighbors.at(sender).routes.contains(catalog.site))) {
+      site.catalog.set_site_catalog(std::move(catalog));
+    } else if (is_relayed) {
+      deferred_catalogs.push_back(std::move(catalog));
+    }
+  }
+  site.catalog.set_deferred_catalogs(sender, std::move(deferred_catalogs));
+}
+
+bool apply_routes(SiteState& site, SiteId sender, ByteSpan message) {
   const std::optional routes = decode_message<RoutesMessage>(message);
   if (!routes || !are_valid(routes->routes)) return false;
-  sender.routes.clear();
-  for (const Route& route : routes->routes) sender.routes[route.source] = route;
+  Neighbor& neighbor = site.neighbors.at(sender);
+  neighbor.routes.clear();
+  for (const Route& route : routes->routes) neighbor.routes[route.source] = route;
+  store_catalogs(site, sender, site.catalog.take_deferred_catalogs(sender));
   return true;
 }
 
-// A relayed catalog counts only for a source that is no neighbour, and from which the sender has a route.
 bool apply_catalogs(SiteState& site, SiteId sender, ByteSpan message) {
   std::optional catalogs = decode_message<CatalogMessage>(message);
   if (!catalogs || !are_valid(catalogs->catalogs)) return false;
-  for (SiteCatalog& catalog : catalogs->catalogs) {
-    const bool is_relayed = catalog.site != site.config.site && !site.neighbors.contains(catalog.site) &&
-                            site.neighbors.at(sender).routes.contains(catalog.site);
-    if (catalog.site == sender || is_relayed) site.catalog.set_site_catalog(std::move(catalog));
-  }
+  store_catalogs(site, sender, std::move(catalogs->catalogs));
   return true;
 }
 
 }  // namespace
 
 MessageResult apply_message(SiteState& site, TimePoint now, SiteId sender, Topic topic, ByteSpan message) {
-  const auto neighbor = site.neighbors.find(sender);
-  if (neighbor == site.neighbors.end()) return MessageResult::kRejected;
+  if (!site.neighbors.contains(sender)) return MessageResult::kRejected;
   const auto make_result = [](bool is_valid) { return is_valid ? MessageResult::kApplied : MessageResult::kRejected; };
   switch (topic) {
     case Topic::kForestPeering:
@@ -131,7 +141,7 @@ MessageResult apply_message(SiteState& site, TimePoint now, SiteId sender, Topic
     case Topic::kForestAdvert:
       return make_result(apply_advert(site, sender, message));
     case Topic::kForestRoutes:
-      return make_result(apply_routes(neighbor->second, message));
+      return make_result(apply_routes(site, sender, message));
     case Topic::kForestCatalog:
       return make_result(apply_catalogs(site, sender, message));
     default:
@@ -153,6 +163,7 @@ void apply_neighbor_removal(SiteState& site, SiteId neighbor) {
   site.holders.replace_advert(neighbor, {});
   for (auto& [track, node] : site.nodes) node.subscription.remove_parent(neighbor);
   site.neighbors.erase(neighbor);
+  site.catalog.set_deferred_catalogs(neighbor, {});
   site.demand_reports.erase(neighbor);
   std::erase(site.preferred_neighbors, neighbor);
   std::erase(site.advert_receivers, neighbor);
