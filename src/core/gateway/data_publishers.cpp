@@ -22,6 +22,7 @@ void DataPublishers::receive_publication(PeerId peer, ByteSpan bytes) {
     publication->descriptor.epoch = publication->epoch;
     publishers_.try_emplace(
         peer, Publisher{.publication = *publication, .track = track, .priority_time = publication->start_time});
+    publishers_.at(peer).publication.is_refused = publication->is_refused;
   }
 }
 
@@ -33,7 +34,10 @@ std::vector<DataTrackDescriptor> DataPublishers::admit_tracks(TimePoint now, siz
   std::ranges::stable_sort(peers, {}, [this](PeerId peer) { return publishers_.at(peer).publication.start_time; });
   std::map<DataTrackId, PeerId> newest_peers;
   for (const PeerId peer : peers) newest_peers[publishers_.at(peer).track] = peer;
-  for (auto& [peer, publisher] : publishers_) publisher.is_admitted = false;
+  for (auto& [peer, publisher] : publishers_) {
+    publisher.is_admitted = false;
+    if (publisher.publication.is_refused) publisher.priority_time = now;
+  }
   std::ranges::stable_sort(peers, {}, [this](PeerId peer) { return publishers_.at(peer).priority_time; });
 
   std::vector<DataTrackDescriptor> tracks;

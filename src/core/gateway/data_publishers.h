@@ -2,7 +2,8 @@
 //
 // Of the publishers with one credential, the newest counts. Tracks are admitted oldest first, while the uplink's share
 // could carry all of them to one other site. A track that was refused or silent counts as new, so it displaces no
-// other. Every gateway of the site decides this by itself, with the same result.
+// other. Every gateway of the site decides this by itself. One that started later learns of a refusal from the
+// publisher, so all reach the same result.
 #pragma once
 
 #include <map>

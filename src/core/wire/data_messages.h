@@ -115,13 +115,14 @@ CaptureStamp translate_capture(const DataPacket& packet, const auto& transport, 
           .clock_error = std::min(packet.clock_error + transport.get_path_status(peer).clock_error, kMaxClockError)};
 }
 
-// Constant for a session.
+// Constant for a session, apart from is_refused.
 struct DataPublication {
   DataTrackDescriptor descriptor;
   uint32_t epoch = 0;
   TimePoint start_time;
+  bool is_refused = false;  // By the publisher's last active gateway. A publisher before 0.4.0 omits it.
 
-  static auto tie_fields(auto& self) { return std::tie(self.descriptor, self.epoch, self.start_time); }
+  static auto tie_fields(auto& self) { return std::tie(self.descriptor, self.epoch, self.start_time, self.is_refused); }
 };
 
 // Which packet numbers of a publisher a gateway has received.

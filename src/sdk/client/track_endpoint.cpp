@@ -119,6 +119,7 @@ TimePoint TrackEndpoint::advance_client(TimePoint now) {
     is_replaced_ = true;
     leave_gateways(now);
   } else {
+    if (grant != nullptr) publisher_->report_refusal(now, !grant->error.empty());
     return publisher_->send_packets(now, deadline_);
   }
   return kNever;

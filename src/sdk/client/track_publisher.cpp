@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <ranges>
+#include <utility>
 
 #include "core/base/error.h"
 #include "core/wire/codec.h"
@@ -28,7 +29,18 @@ TrackPublisher::TrackPublisher(DataPublication publication, Transport& transport
 }
 
 void TrackPublisher::add_gateway(TimePoint now, PeerId gateway) {
+  connected_gateways_.insert(gateway);
   transport_.set_state(now, gateway, Topic::kDataPublication, encode_message(publication_));
+}
+
+void TrackPublisher::remove_gateway(PeerId gateway) {
+  connected_gateways_.erase(gateway);
+  gateways_.erase(gateway);
+}
+
+void TrackPublisher::report_refusal(TimePoint now, bool is_refused) {
+  if (std::exchange(publication_.is_refused, is_refused) == is_refused) return;
+  for (const PeerId gateway : connected_gateways_) add_gateway(now, gateway);
 }
 
 void TrackPublisher::receive_grant(PeerId gateway, ByteSpan value) {

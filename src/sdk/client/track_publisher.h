@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "core/wire/data_messages.h"
 #include "sdk/client/publisher_clock.h"
@@ -20,8 +21,10 @@ class TrackPublisher {
   TrackPublisher(DataPublication publication, Transport& transport, const PublisherClock& clock);
 
   void add_gateway(TimePoint now, PeerId gateway);
-  void remove_gateway(PeerId gateway) { gateways_.erase(gateway); }
+  void remove_gateway(PeerId gateway);
   void receive_grant(PeerId gateway, ByteSpan value);
+  // Tells every gateway whether the active one refuses the track.
+  void report_refusal(TimePoint now, bool is_refused);
   // Null until the gateway has answered.
   [[nodiscard]] const DataGrant* find_grant(PeerId gateway) const;
 
@@ -53,7 +56,8 @@ class TrackPublisher {
   DataPublication publication_;
   Transport& transport_;
   const PublisherClock& clock_;
-  std::map<PeerId, Gateway> gateways_;
+  std::set<PeerId> connected_gateways_;
+  std::map<PeerId, Gateway> gateways_;  // Those that have answered.
   std::optional<Duration> retention_time_;
   uint64_t last_sequence_ = 0;
   uint64_t last_packet_number_ = 0;

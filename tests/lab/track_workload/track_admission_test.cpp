@@ -1,0 +1,33 @@
+// Which of a site's tracks its gateways admit when the uplink's share is full.
+#include <gmock/gmock.h>
+
+#include "lab/track_workload/track_workload.h"
+#include "system/system_test.h"
+
+namespace viewcast::simulator {
+namespace {
+
+using TrackAdmissionTest = SystemTest;
+
+// The second crash hands the site to the gateway that restarted after the first.
+TEST_F(TrackAdmissionTest, ASuccessorThatStartedLaterKeepsTheRunningTrack) {
+  scenario_ = scenario::make_mesh_scenario(2, 60);
+  for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+  scenario_.sites[0].uplink_mbps = 3;
+  for (const double time_s : {8, 14}) add_event(time_s, 1.5, scenario::GatewayFault{.site_index = 0});
+  start_scenario(18);
+  TrackWorkload workload(*simulation_);
+  const auto& stalled = workload.add_publisher({.pause_start_time = 1s, .pause_end_time = 6s});
+  const auto& running = workload.add_publisher({.name = "music", .start_time = 4s});
+  const auto& subscriber = workload.add_subscriber(1);
+  finish_scenario();
+
+  EXPECT_THAT(stalled.last_error, testing::HasSubstr("track a/voice needs"));
+  EXPECT_EQ(running.last_error, "");
+  const TrackScore score = workload.score_track(running, subscriber, 15s, 17s);
+  EXPECT_GT(score.published_count, 0);
+  EXPECT_EQ(score.latencies.size(), score.published_count);
+}
+
+}  // namespace
+}  // namespace viewcast::simulator
