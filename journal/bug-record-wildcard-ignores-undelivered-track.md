@@ -29,3 +29,5 @@
 - **Test:** `DataTrackCatalogTest.AStaleAddressOfAConnectedSiteIsNoUnreachableSite`.
 - **Remaining:** An unanswered address is the same whether it is stale or cut off, so the count can err either way for a
   site that no member has ever reached. Naming the peer removes the doubt.
+  `wildcard_recording_misses_unknown_site` shows the first. No fix is possible for it: that gateway's configuration,
+  disk and packets equal those of a space with one site, whose recording is complete.

@@ -9,3 +9,6 @@
 - **Fix.** The queue remembers the last 256 arrivals, so it tells a copy from an overtaken frame. The latter is counted
   as overtaken or late. It is still dropped, because instants are in order.
 - **Test.** `PlayoutTest.CountsEachFrameOnceThatArrivesAfterALaterOneWasDelivered`.
+- **Remaining.** The frames are still lost: 5 of 225 after an outage of 1.5 s with a deadline of 5 s
+  (`repaired_frames_are_overtaken`). Playout would have to hold an intra-coded frame behind a gap in its sequence until
+  the gap's deadline. Each frame that is never repaired would then freeze the view for that long. Not tried.

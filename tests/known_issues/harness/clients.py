@@ -4,6 +4,7 @@ import collections
 import itertools
 import json
 import os
+import struct
 import time
 from pathlib import Path
 
@@ -23,6 +24,15 @@ def make_camera_command(credential, addresses, frame_size):
     gateway_options = [word for address in addresses for word in ("--gateway", address)]
     input_options = ["--input", path, "--format", "files", "--loop"]
     return [VIEWCAST, "camera", *gateway_options, "--credential", credential, *input_options]
+
+
+def publish_capture_times(gateways, credential):
+    """Publishes 50 messages a second for good. Each payload is the message's capture time."""
+    client = TrackClient(gateways, credential, payload_format="raw", bits_per_second=40_000, messages_per_second=60)
+    while True:
+        time_us = client.get_time_us()
+        client.publish_message(struct.pack("<q", time_us), capture_time_us=time_us)
+        time.sleep(0.02)
 
 
 def read_status(http_port):

@@ -14,8 +14,16 @@ import time
 import urllib.request
 from pathlib import Path
 
-from harness.case import VIEWCAST, require_feature, run_command, run_viewcast, start_process, wait_for_precondition
-from harness.clients import SubscriberLog, ViewerLog, read_status
+from harness.case import (
+    VIEWCAST,
+    require_feature,
+    run_command,
+    run_viewcast,
+    start_process,
+    start_thread,
+    wait_for_precondition,
+)
+from harness.clients import SubscriberLog, ViewerLog, publish_capture_times, read_status
 
 TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x1, 0x1000
 
@@ -150,9 +158,13 @@ class WanSpace:
 
     def set_link(self, first, second, delay_ms=10, loss_ratio=0):
         """Sets both directions. The site None stands for the clients outside every studio."""
-        numbers = [self.sites[site]["number"] if site else 0 for site in (first, second)]
-        for source, destination in (numbers, numbers[::-1]):
-            self._write_line("wan", "path", source, destination, delay_ms, loss_ratio)
+        self.set_path(first, second, delay_ms, loss_ratio)
+        self.set_path(second, first, delay_ms, loss_ratio)
+
+    def set_path(self, source, destination, delay_ms, loss_ratio=0):
+        """Sets one direction of a link."""
+        numbers = [self.sites[site]["number"] if site else 0 for site in (source, destination)]
+        self._write_line("wan", "path", *numbers, delay_ms, loss_ratio)
 
     def limit_rate(self, source, rate_mbps, destination=None, queue_ms=50):
         """Limits the path to the site `destination`, or else the whole uplink of `source`."""
@@ -179,6 +191,9 @@ class WanSpace:
         """Returns a flag for each layer of each frame that the cameras of `site` captured since `start_time`."""
         records = map(json.loads, Path(f"{site}-cameras.log").read_text().split("\n")[:-1])
         return [requests for capture_time, requests in records if capture_time >= start_time]
+
+    def start_track(self, site, name):
+        start_thread(publish_capture_times, self.get_addresses(site), self.get_credential("track", site, name))
 
     def open_viewer(self, site, ranking=None, gateways=None, **options):
         credential = self.get_credential("viewer", site, "display")

@@ -1,0 +1,10 @@
+# Two active gateways together exceed `uplink_limit_mbps`
+
+- **Found by:** An independent tester (a model), as a lead. A developer (a model) reproduced it.
+- **Symptom:** A site with a limit of 2 Mbps sent 3.3 Mbps of payload.
+- **Trigger:** Its gateways lose each other, and each keeps other cameras and another site. With only the gateways cut,
+  or with cameras that reach both, it sent 1.8 Mbps.
+- **Cause:** Gateways share the uplink through reports to each other (`uplink_sharing.h`).
+- **Open.** A gateway cannot tell a cut from its sibling's crash. Taking half the limit whenever the sibling is silent
+  would halve the site's rate after every crash. Other sites could relay the reports; not tried.
+- **Test:** `two_active_gateways_exceed_limit`.
