@@ -6,7 +6,6 @@
 namespace viewcast {
 namespace {
 
-constexpr Duration kCameraTimeout = 600ms;
 constexpr Duration kMaxOmissionDuration = 60s;
 
 }  // namespace

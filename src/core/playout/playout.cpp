@@ -192,6 +192,7 @@ void Playout::update_live_streams(TimePoint now) {
     } else {
       stream.reporter.set_gateway_status(now, {});
       stream.buffer.set_gateway_status(now, {});
+      stream.reporter.set_sync_failure(now, {});
     }
     // A stream outlives its views, because its absences count for the whole window.
     const bool is_obsolete = !is_live && (is_full || now - stream.buffer.get_last_use_time() > kAbsenceWindow);

@@ -95,6 +95,7 @@ Refusal StatusReporter::diagnose_path(TimePoint now) const {
     return {.reason = RefusalReason::kBandwidth, .detail = gateway_detail_};
   }
   if (state == StreamState::kOffline) {
+    if (now < get_offline_time()) return {RefusalReason::kUnreachable, describe_silence(now)};
     if (gateway_detail_.cause != RefusalCause::kNone) return {RefusalReason::kOffline, gateway_detail_};
     return {.reason = RefusalReason::kOffline, .detail = RefusalDetail::make_camera_offline(buffer_.get_stream().site)};
   }
@@ -103,6 +104,14 @@ Refusal StatusReporter::diagnose_path(TimePoint now) const {
   const bool has_evidence = cause != RefusalCause::kNone && cause != RefusalCause::kNoFrames;
   return {.reason = is_capacity_cause(cause) ? RefusalReason::kBandwidth : RefusalReason::kUnreachable,
           .detail = has_evidence ? gateway_detail_ : diagnose_delay(now)};
+}
+
+// A gateway that resumes after a pause first repeats the statuses that it was sent meanwhile.
+TimePoint StatusReporter::get_offline_time() const {
+  const bool is_offline =
+      get_gateway_state() == StreamState::kOffline &&
+      (gateway_detail_.cause == RefusalCause::kNone || gateway_detail_.cause == RefusalCause::kCameraOffline);
+  return is_offline ? buffer_.get_base_track().get_newest_capture_time() + kCameraTimeout : kDistantPast;
 }
 
 RefusalDetail StatusReporter::diagnose_delay(TimePoint now) const {
@@ -159,7 +168,10 @@ TimePoint StatusReporter::get_detail_change_time(TimePoint now, const Refusal& r
   const bool has_newer_frames =
       refusal.reason == RefusalReason::kUnsynchronized ||
       (cause == RefusalCause::kClockError && last_late_frame_.arrival_time > confirmation_time_);
-  const bool has_evidence = cause != RefusalCause::kNoFrames || standing.cause == RefusalCause::kSiteDown;
+  // A gateway withdraws these two causes only when they have ended.
+  const bool is_withdrawn = standing.cause == RefusalCause::kSiteDown ||
+                            (standing.cause == RefusalCause::kSlowCamera && is_refusal(get_gateway_state()));
+  const bool has_evidence = cause != RefusalCause::kNoFrames || is_withdrawn;
   const bool is_superseded = has_evidence && (has_gateway_reason() || has_newer_frames);
   return is_superseded ? get_record().status_time + kReasonHoldTime : get_expiry_time();
 }
@@ -195,6 +207,7 @@ PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
   const bool has_frame = buffer_.get_head() != nullptr;
   const Refusal diagnosis = diagnose_absence(now);
   const Refusal refusal = diagnosis.reason == RefusalReason::kNone ? diagnose_path(now) : diagnosis;
+  if (now < get_offline_time()) return {.time = get_offline_time(), .refusal = refusal};
   const StreamState state = get_gateway_state();
   if (is_refused()) {
     // A queued frame may end the refusal, unless it is undecodable or the one before it missed its window. It has

@@ -59,6 +59,8 @@ class StatusReporter {
   [[nodiscard]] bool has_gateway_reason() const {
     return is_refusal(get_gateway_state()) || get_gateway_state() == StreamState::kRejoining;
   }
+  // Until when the newest frame disproves the gateway's status that the camera is offline.
+  [[nodiscard]] TimePoint get_offline_time() const;
   [[nodiscard]] RefusalDetail diagnose_delay(TimePoint now) const;
   [[nodiscard]] RefusalDetail describe_silence(TimePoint now) const;
   // From when the marginal `reason` may replace the standing one.

@@ -82,6 +82,25 @@ TEST_F(StatusReporterTest, ASilentCameraEndsARefusalForBandwidthAtOnce) {
   EXPECT_THAT(get_refusals(), ElementsAre("A bandwidth", "A unreachable"));
 }
 
+TEST_F(StatusReporterTest, ASlowCameraIsNoLongerNamedOnceTheGatewayWithdrawsThatCause) {
+  schedule_refusal(10ms, StreamState::kUnreachable, RefusalDetail::make_slow_camera(source_, 290ms, 233ms));
+  schedule_refusal(2s, StreamState::kUnreachable, RefusalDetail::make_no_frames(source_, {}, 0s));
+  run_until(TimePoint(2010ms));
+  EXPECT_EQ(get_last_detail('A').cause, RefusalCause::kNoFrames);
+}
+
+TEST_F(StatusReporterTest, ACameraIsNotOfflineUntilItsLastFrameIsOldEnough) {
+  send_frames("A", {.end_tick = 16});
+  send_frames("A", {.first_tick = 22, .end_tick = 31});
+  schedule_state(TimePoint(1100ms), get_stream('A'), StreamState::kOffline);
+  schedule_state(TimePoint(1500ms), get_stream('A'), StreamState::kFlowing);
+  schedule_state(TimePoint(2100ms), get_stream('A'), StreamState::kOffline);
+  run_until(TimePoint(2590ms));
+  EXPECT_THAT(get_refusals(), ElementsAre());
+  run_until(TimePoint(2610ms));
+  EXPECT_THAT(get_refusals(), ElementsAre("A offline"));
+}
+
 TEST_F(StatusReporterTest, BandwidthIsNotReportedWithoutAFullResource) {
   schedule_refusal(10ms, StreamState::kNoBandwidth, RefusalDetail::make_no_frames(source_, {}, 0s));
   run_until(TimePoint(3s));
