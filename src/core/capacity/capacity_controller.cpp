@@ -377,7 +377,8 @@ PathEstimate CapacityController::get_path_estimate(PathId path_id) const {
           .round_trip_time = path.delays.get_round_trip_time(),
           .capacity = std::min(path.link.arbiter.get_committed_rate(), limit),
           .loss_ratio = path.loss.get_loss_ratio(),
-          .mean_loss_burst_length = path.loss.get_mean_burst_length()};
+          .mean_loss_burst_length = path.loss.get_mean_burst_length(),
+          .lost_packet_count = path.log.get_samples().empty() ? 0 : path.log.get_samples().back().lost_count};
 }
 
 BitRate CapacityController::get_uplink_capacity() const {

@@ -51,6 +51,7 @@ struct PathEstimate {
   BitRate capacity;            // Of this path alone; the uplink may be smaller.
   double loss_ratio = 0;       // Random loss. Loss in a full queue is left out.
   double mean_loss_burst_length = 1;
+  int64_t lost_packet_count = 0;  // For any reason, since the session began.
 };
 
 }  // namespace viewcast

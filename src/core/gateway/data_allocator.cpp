@@ -50,9 +50,17 @@ void DataAllocator::allocate_copies(TimePoint now, BitRate reserved_rate, const 
     return demands;
   };
   BitRate remaining_rate = reserved_rate;
-  const auto raise_copy_count = [&remaining_rate](Edge& edge, int copy_count) {
+  std::map<SiteId, BitRate> link_rates;
+  for (const DataNeighbor& neighbor : neighbors) {
+    if (neighbor.rate_limit) link_rates[neighbor.site] = *neighbor.rate_limit;
+  }
+  const auto raise_copy_count = [&](Edge& edge, SiteId child, int copy_count) {
     const BitRate rate = edge.wire_rate * std::max(0, copy_count - edge.copy_count);
     if (rate > remaining_rate) return false;
+    if (const auto link = link_rates.find(child); link != link_rates.end()) {
+      if (rate > link->second) return false;
+      link->second -= rate;
+    }
     remaining_rate -= rate;
     edge.copy_count = std::max(edge.copy_count, copy_count);
     return true;
@@ -69,17 +77,20 @@ void DataAllocator::allocate_copies(TimePoint now, BitRate reserved_rate, const 
   auto all_edges = edges_ | std::views::values | std::views::join | std::views::values;
   for (Edge& edge : all_edges) edge = {.admission_time = edge.admission_time, .wire_rate = edge.wire_rate};
   for (const Demand& demand : demands) {
-    demand.edge->is_admitted = raise_copy_count(*demand.edge, kMinDataCopyCount);
+    demand.edge->is_admitted = raise_copy_count(*demand.edge, demand.neighbor->site, kMinDataCopyCount);
     if (demand.edge->is_admitted) demand.edge->admission_time = now;
   }
   unadmitted_rate_ = remaining_rate;
-  for (Edge& edge : all_edges) {
-    if (now < edge.admission_time + kLingerTime) raise_copy_count(edge, kMinDataCopyCount);
+  unadmitted_link_rates_ = link_rates;
+  for (auto& [child, edge] : edges_ | std::views::values | std::views::join) {
+    if (now < edge.admission_time + kLingerTime) raise_copy_count(edge, child, kMinDataCopyCount);
   }
   for (const Demand& demand : demands) {
-    if (demand.edge->is_admitted) raise_copy_count(*demand.edge, choose_copy_count(*demand.neighbor));
+    if (demand.edge->is_admitted)
+      raise_copy_count(*demand.edge, demand.neighbor->site, choose_copy_count(*demand.neighbor));
   }
-  for (const Demand& demand : list_demands(&DataSubscriptions::backup_tracks)) raise_copy_count(*demand.edge, 1);
+  for (const Demand& demand : list_demands(&DataSubscriptions::backup_tracks))
+    raise_copy_count(*demand.edge, demand.neighbor->site, 1);
   idle_rate_ = remaining_rate;
 
   for (Edges& edges : std::views::values(edges_)) {
@@ -116,7 +127,9 @@ const DataAllocator::Edges& DataAllocator::get_edges(const DataTrackId& track) c
 }
 
 bool DataAllocator::can_admit(const DataTrackId& track, BitRate wire_rate, SiteId child) const {
-  if (wire_rate * kMinDataCopyCount <= unadmitted_rate_ || unsubscribed_local_tracks_.contains(track)) return true;
+  const BitRate rate = wire_rate * kMinDataCopyCount;
+  const bool fits_link = !unadmitted_link_rates_.contains(child) || rate <= unadmitted_link_rates_.at(child);
+  if (fits_link && (rate <= unadmitted_rate_ || unsubscribed_local_tracks_.contains(track))) return true;
   const Edges& edges = get_edges(track);
   return edges.contains(child) && edges.at(child).is_admitted;
 }

@@ -5,6 +5,7 @@
 // ones, and for those that have just ended, whose site is still joining another parent; further copies on lossy links;
 // and one copy for each backup subscription. Only the first two can make the share count as full. Viewers outside the
 // studio get what remains: one copy for each subscription, the admitted ones first, and then up to three more.
+// The copies for a site must also fit its DataNeighbor::rate_limit.
 #pragma once
 
 #include "core/gateway/data_router.h"
@@ -43,7 +44,8 @@ class DataAllocator {
 
  private:
   BitRate unadmitted_rate_;
-  BitRate idle_rate_;  // What all copies for sites leave of the share.
+  std::map<SiteId, BitRate> unadmitted_link_rates_;  // Of the links with a rate_limit.
+  BitRate idle_rate_;                                // What all copies for sites leave of the share.
   std::map<DataTrackId, Edges> edges_;
   std::set<DataTrackId> unsubscribed_local_tracks_;
   std::map<DataTrackId, ViewerCopyCounts> viewer_copy_counts_;

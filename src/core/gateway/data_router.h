@@ -20,6 +20,7 @@ struct DataNeighbor {
   Duration inbound_delay{};
   double loss_ratio = 0;  // Toward the neighbour.
   double mean_loss_burst_length = 1;
+  std::optional<BitRate> rate_limit;  // For the tracks toward the neighbour, if they have overfilled the link.
   // What it has sent; null if nothing.
   const DataRouteMap* routes = nullptr;
   const DataSubscriptions* subscriptions = nullptr;

@@ -28,6 +28,19 @@ void DataSender::set_link(TimePoint now, SiteId site, PeerId active_peer, std::s
     link.peers[1] = peer;
     newest_receive_time = receive_time;
   }
+  PathStatus path = context_.transport.get_path_status(active_peer);
+  // A full queue may pass each first copy and drop the standby's.
+  if (link.peers[1] != active_peer)
+    path.lost_packet_count += context_.transport.get_path_status(link.peers[1]).lost_packet_count;
+  if (const std::optional<BitRate> capacity = link.limiter.update_limit(now, path)) {
+    path.seed.capacity = *capacity;
+    context_.transport.seed_path(now, active_peer, path.seed);
+  }
+}
+
+std::optional<BitRate> DataSender::get_rate_limit(SiteId site) const {
+  const auto link = links_.find(site);
+  return link == links_.end() ? std::nullopt : link->second.limiter.get_limit();
 }
 
 void DataSender::send_packet(TimePoint now, const DataPacket& packet, ByteVector bytes) {
@@ -58,8 +71,10 @@ TimePoint DataSender::advance(TimePoint now) {
 
 void DataSender::schedule_copies(TimePoint now, const std::shared_ptr<const Packet>& packet) {
   for (const auto& [child, edge] : allocator_.get_edges(packet->track)) {
-    for (int index = 0; index < edge.copy_count; ++index)
-      schedule_copy(now, packet, links_[child].peers.at(index % 2), index);
+    Link& link = links_[child];
+    for (int index = 0; index < edge.copy_count; ++index) {
+      if (schedule_copy(now, packet, link.peers.at(index % 2), index)) link.limiter.record_packet(packet->wire_size);
+    }
   }
   if (!context_.is_open_to_clients) return;
   for (const auto& [viewer, copy_count] : allocator_.get_viewer_copy_counts(packet->track)) {
@@ -68,13 +83,15 @@ void DataSender::schedule_copies(TimePoint now, const std::shared_ptr<const Pack
   }
 }
 
-void DataSender::schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer,
+bool DataSender::schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer,
                                int copy_index) {
   if (context_.access->may_send(peer, packet->track.site, std::nullopt, packet->earliest_capture_time) &&
       charge_data_bytes(bucket_, now, packet->wire_size, get_reserved_data_rate(context_.config),
                         get_max_gateway_data_burst(context_.config.deadline))) {
     copies_.emplace(now + (copy_index * kCopySpacing), Copy{.packet = packet, .peer = peer});
+    return true;
   }
+  return false;
 }
 
 }  // namespace viewcast

@@ -11,6 +11,7 @@
 #include <memory>
 
 #include "core/gateway/data_allocator.h"
+#include "core/gateway/data_link_limiter.h"
 #include "core/gateway/gateway_context.h"
 
 namespace viewcast {
@@ -21,6 +22,7 @@ class DataSender {
 
   // `sessions` are those to all gateways of the site.
   void set_link(TimePoint now, SiteId site, PeerId active_peer, std::span<const PeerId> sessions);
+  [[nodiscard]] std::optional<BitRate> get_rate_limit(SiteId site) const;
 
   // `bytes` encodes `packet`. A gateway that is not serving keeps it briefly, and sends it if it takes over.
   void send_packet(TimePoint now, const DataPacket& packet, ByteVector bytes);
@@ -43,10 +45,12 @@ class DataSender {
   struct Link {
     std::array<PeerId, 2> peers{};  // The active gateway, and a standby or else the same again.
     TimePoint takeover_time = kDistantPast;
+    DataLinkLimiter limiter;
   };
 
   void schedule_copies(TimePoint now, const std::shared_ptr<const Packet>& packet);
-  void schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer, int copy_index);
+  // Returns whether the copy will be sent.
+  bool schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer, int copy_index);
 
   GatewayContext& context_;
   const DataAllocator& allocator_;

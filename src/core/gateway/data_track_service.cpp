@@ -254,7 +254,8 @@ std::vector<DataNeighbor> DataTrackService::list_neighbors(TimePoint now, const 
     DataNeighbor neighbor{.site = site,
                           .inbound_delay = path.inbound_delay,
                           .loss_ratio = path.loss_ratio,
-                          .mean_loss_burst_length = path.seed.mean_loss_burst_length};
+                          .mean_loss_burst_length = path.seed.mean_loss_burst_length,
+                          .rate_limit = sender_.get_rate_limit(site)};
     for (const PeerId peer : peers) {
       const auto entry = remote_gateways_.find(peer);
       const bool is_link = peer == link_peer;

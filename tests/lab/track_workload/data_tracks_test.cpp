@@ -281,6 +281,46 @@ TEST_F(DataTracksTest, TellsASubscriberThatNoUplinkHasRoom) {
               testing::UnorderedElementsAre(DataTrackState::kAvailable, DataTrackState::kBandwidth));
 }
 
+TEST_F(DataTracksTest, ATrackThatOverfillsASlowLinkIsRefusedUntilTheLinkRecovers) {
+  make_sites(2);
+  scenario_.stream.mbps = 0.24;
+  scenario_.sites[0].camera_count = 1;
+  scenario_.sites[0].uplink_mbps = scenario_.sites[1].downlink_mbps = 100;
+  scenario_.links[0].settings.mbps = 2;
+  scenario::add_viewer(scenario_, 1, {"a/0"});
+  add_link_change(20, &scenario::LinkSettings::mbps, 20);
+  start_workload(30);
+  const auto& small = workload_->add_publisher({});
+  const auto& large = workload_->add_publisher({.name = "motion", .payload_size = 4000, .start_time = 3s});
+  const auto& subscriber = workload_->add_subscriber(1);
+  for (Duration time = 10s; time < 20s; time += 500ms) {
+    simulation_->run_until(time);
+    EXPECT_EQ(subscriber.routes.at(workload_->get_track_id(large)).state, DataTrackState::kBandwidth);
+  }
+  finish_scenario();
+
+  EXPECT_LE(count_missed_frames("v0", "a/0", 10, 29), 2);
+  expect_every_message(small, subscriber, 10s);
+  expect_every_message(large, subscriber, 25s);
+}
+
+TEST_F(DataTracksTest, ATrackAboveAStaleEstimateLosesNothingAndLetsFramesReturn) {
+  make_sites(2);
+  scenario_.stream.mbps = 0.24;
+  scenario_.sites[0].camera_count = 1;
+  scenario_.sites[0].uplink_mbps = scenario_.sites[1].downlink_mbps = 100;
+  scenario_.links[0].settings.mbps = 2;
+  scenario::add_viewer(scenario_, 1, {"a/0"});
+  add_link_change(4, &scenario::LinkSettings::mbps, 20);
+  start_workload(16);
+  const auto& publisher = workload_->add_publisher({.payload_size = 4000, .start_time = 3s});
+  const auto& subscriber = workload_->add_subscriber(1);
+  finish_scenario();
+
+  expect_every_message(publisher, subscriber, 5s);
+  EXPECT_LE(count_missed_frames("v0", "a/0", 10, 15), 2);
+}
+
 TEST_F(DataTracksTest, SubscribesOnlyToTheTracksThatTheDownlinkHolds) {
   make_sites(2);
   scenario_.sites[0].uplink_mbps = 400;
