@@ -6,6 +6,7 @@
 
 #include "lab/fault_search/air_gateway.h"
 #include "lab/fault_search/draws.h"
+#include "lab/fault_search/lasting_faults.h"
 #include "lab/fault_search/schedule_generator.h"
 #include "lab/simulator/simulation.h"
 
@@ -39,6 +40,15 @@ scenario::Scenario add_power_cut(scenario::Scenario schedule) {
   return schedule;
 }
 
+// The first gateway of the site that no lasting outage hits, if there is one.
+std::optional<uint16_t> find_intact_gateway(const scenario::Scenario& schedule, size_t site_index) {
+  for (int index = 0; index < schedule.sites[site_index].gateway_count; ++index) {
+    if (!is_gateway_lost(schedule, site_index, index) && !has_lasting_remote_cut(schedule, site_index, index))
+      return index;
+  }
+  return std::nullopt;
+}
+
 // The last request puts the whole site on the air, after the recovery from the faults.
 AirRun plan_requests(const scenario::Scenario& schedule) {
   AirRun run{.studio_index = select_studio(schedule), .random = Random(derive_seed(schedule, "air"))};
@@ -60,7 +70,8 @@ AirRun plan_requests(const scenario::Scenario& schedule) {
     if (draw_boolean(random, 0.5)) add_request(on_time_s, /*is_off_air=*/false);
   }
   std::ranges::stable_sort(run.requests, {}, &AirRequest::time);
-  run.requests.push_back({.time = final_time});
+  run.requests.push_back(
+      {.time = final_time, .gateway_index = find_intact_gateway(schedule, run.studio_index).value_or(0)});
   return run;
 }
 
@@ -152,7 +163,8 @@ std::optional<Verdict> check_air_promise(const scenario::Scenario& original_sche
   simulation.run_to_end();
   const history::RunHistory& history = simulation.collect_history();
   if (const auto leak = find_leak(schedule, run, history)) return Verdict{"air.leak", *leak};
-  if (is_linked && (!run.requests.back().confirmation_time || get_studio_status(simulation, run).is_off_air)) {
+  if (is_linked && find_intact_gateway(schedule, run.studio_index) &&
+      (!run.requests.back().confirmation_time || get_studio_status(simulation, run).is_off_air)) {
     return Verdict{"air.stuck", fmt::format("the last air on at {} is not confirmed or not in force",
                                             schedule.sites[run.studio_index].name)};
   }

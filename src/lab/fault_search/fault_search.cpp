@@ -43,6 +43,7 @@ Verdict check_seed(const SearchOptions& options, uint64_t seed) {
 }  // namespace
 
 scenario::Scenario make_schedule(const SearchOptions& options, uint64_t seed) {
+  if (options.has_lasting_faults) return generate_lasting_schedule(seed);
   return options.base ? generate_schedule(seed, *options.base) : generate_schedule(seed);
 }
 

@@ -142,6 +142,13 @@ FieldConditions add_field_conditions(Scenario& scenario, Random& random) {
   return conditions;
 }
 
+void add_synchronized_conditions(Scenario& scenario, Random& random) {
+  if (draw_boolean(random, 0.6)) add_layers(scenario.stream, random);
+  add_viewer_options(scenario, random);
+  if (draw_boolean(random, 0.5)) return;
+  for (scenario::Site& site : scenario.sites) site.wall_clock_error_ms = draw_element(random, {0.1, 1.0});
+}
+
 bool has_fine_references(const Scenario& scenario) {
   return std::ranges::all_of(scenario.sites, [](const scenario::Site& site) {
     return site.wall_clock_error_ms && *site.wall_clock_error_ms <= kMaxFineErrorMs;

@@ -18,6 +18,10 @@ struct FieldConditions {
 // `scenario` must have its sites, links and viewers.
 FieldConditions add_field_conditions(scenario::Scenario& scenario, Random& random);
 
+// Only conditions under which every stream with a timely path can enter an instant: layers, viewer options and fine
+// references on symmetric routes.
+void add_synchronized_conditions(scenario::Scenario& scenario, Random& random);
+
 // Whether every site has a reference with which the promises hold at any asymmetry.
 bool has_fine_references(const scenario::Scenario& scenario);
 

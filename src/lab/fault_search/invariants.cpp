@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "lab/fault_search/lasting_faults.h"
 #include "lab/scenario/camera_timeline.h"
 #include "lab/simulator/forest_snapshot.h"
 #include "lab/simulator/status_names.h"
@@ -78,6 +79,7 @@ std::optional<std::string> find_role_conflict(const Simulation& simulation) {
   for (size_t site_index = 0; site_index < sites.size(); ++site_index) {
     const auto gateways = list_running_gateways(simulation, site_index);
     const auto active_count = std::ranges::count_if(gateways, &Gateway::is_active);
+    if (active_count > 1 && has_lasting_sibling_cut(simulation.get_scenario(), site_index)) continue;
     if (!gateways.empty() && active_count != 1) {
       return fmt::format("{} has {} active gateways", sites[site_index].name, active_count);
     }
@@ -102,6 +104,9 @@ std::optional<std::string> find_useless_layer(const Simulation& simulation) {
 }
 
 std::optional<std::string> find_leaked_subscription(const Simulation& simulation) {
+  for (size_t site_index = 0; site_index < simulation.get_scenario().sites.size(); ++site_index) {
+    if (has_lasting_sibling_cut(simulation.get_scenario(), site_index)) return std::nullopt;
+  }
   const ForestSnapshot snapshot(simulation);
   for (const auto& [track, tree] : snapshot.get_trees()) {
     for (const auto& [site_index, node] : tree) {

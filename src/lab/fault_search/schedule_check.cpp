@@ -13,6 +13,8 @@
 #include "lab/fault_search/air_check.h"
 #include "lab/fault_search/field_conditions.h"
 #include "lab/fault_search/invariants.h"
+#include "lab/fault_search/lasting_faults.h"
+#include "lab/fault_search/path_check.h"
 #include "lab/fault_search/recovery_checks.h"
 #include "lab/fault_search/schedule_generator.h"
 
@@ -43,7 +45,8 @@ struct HistoryCheck {
   std::optional<std::string> (*find_violation)(const scenario::Scenario& schedule, const history::RunHistory& history);
 };
 
-constexpr std::array<HistoryCheck, 3> kHistoryChecks{{
+constexpr std::array<HistoryCheck, 4> kHistoryChecks{{
+    {"liveness.idle_path", find_unused_path},
     {"recovery.unstable_reason", find_unstable_reason},
     {"recovery.missing_detail", find_missing_detail},
     {"recovery.unverified", find_unverified_instant},
@@ -77,7 +80,7 @@ double compute_recovered_quality(const scenario::Scenario& schedule, const check
 }
 
 // Has the schedule's final links and cameras from time 0. A viewer that leaves for good changes the demand, so it
-// leaves here too.
+// leaves here too. A lasting schedule also keeps its other faults that never heal, and its changes of capacity.
 scenario::Scenario remove_faults(scenario::Scenario schedule) {
   const bool has_unreferenced_route_steps =
       std::ranges::none_of(schedule.sites, [](const auto& site) { return site.wall_clock_error_ms.has_value(); }) &&
@@ -85,14 +88,18 @@ scenario::Scenario remove_faults(scenario::Scenario schedule) {
         const auto* link = std::get_if<scenario::SetLink>(&event.action);
         return link == nullptr || (link->is_one_way && event.time_s >= kClockAcquisitionS);
       });
-  std::erase_if(schedule.events, [](const scenario::Event& event) {
+  const auto is_kept_fault = [is_lasting = is_lasting_schedule(schedule)](const scenario::Event& event) {
+    return is_lasting && (is_lasting_outage(event) || event.is_any_of<scenario::SetSite>());
+  };
+  std::erase_if(schedule.events, [&](const scenario::Event& event) {
+    if (is_kept_fault(event)) return false;
     return event.duration_s || !event.is_any_of<scenario::ViewerFault, scenario::SetLink, scenario::SetCamera>();
   });
   for (scenario::Event& event : schedule.events) {
     // Without references, gateways take an asymmetry that exists from the start for a clock offset, and deliver late
     // frames.
     const bool is_route_step = event.is_any_of<scenario::SetLink>() && has_unreferenced_route_steps;
-    if (!event.is_any_of<scenario::ViewerFault>())
+    if (!event.is_any_of<scenario::ViewerFault>() && !is_lasting_outage(event))
       event.time_s = std::min(event.time_s, is_route_step ? kClockAcquisitionS : 0);
   }
   std::ranges::stable_sort(schedule.events, {}, &scenario::Event::time_s);

@@ -10,6 +10,8 @@
 #include "core/base/error.h"
 #include "lab/fault_search/draws.h"
 #include "lab/fault_search/field_conditions.h"
+#include "lab/fault_search/lasting_faults.h"
+#include "lab/fault_search/relayed_space.h"
 #include "lab/scenario/geometry.h"
 
 namespace viewcast::fault_search {
@@ -24,6 +26,7 @@ constexpr double kAmpleCopyCount = 40;
 constexpr double kQueueMs = 100;
 constexpr double kLatestFaultStartS = 3.5;
 constexpr double kStageSpacingM = 6;
+constexpr std::string_view kLastingPrefix = "lasting_";
 
 // Room for `copy_count` copies of a stream, and for control traffic.
 double compute_capacity_mbps(double copy_count) {
@@ -188,17 +191,25 @@ void add_final_phases(Scenario& scenario, double heal_time_s) {
   scenario.duration_s = clear_time_s + to_seconds(kDrainTime);
 }
 
-}  // namespace
+Scenario make_empty_schedule(uint64_t seed, std::string_view name_prefix) {
+  return {.name = fmt::format("{}schedule_{}", name_prefix, seed), .seed = seed, .warmup_s = 0, .queue_ms = kQueueMs};
+}
 
-Scenario generate_schedule(uint64_t seed) {
-  Scenario scenario{.name = fmt::format("schedule_{}", seed), .seed = seed, .warmup_s = 0, .queue_ms = kQueueMs};
-  Random random(derive_seed(scenario, "schedule"));
+void add_stream_settings(Scenario& scenario, Random& random) {
   scenario.deadline_ms = draw_element(random, {250.0, 300.0, 300.0, 300.0, 400.0});
   scenario.stream = {.fps = draw_element(random, {10.0, 15.0, 15.0, 15.0, 15.0, 30.0}), .mbps = kStreamMbps};
   if (draw_boolean(random, 0.25)) {
     scenario.stream.keyframe_interval = draw_element(random, {5, 30});
     scenario.stream.keyframe_size_ratio = 2;
   }
+}
+
+}  // namespace
+
+Scenario generate_schedule(uint64_t seed) {
+  Scenario scenario = make_empty_schedule(seed, "");
+  Random random(derive_seed(scenario, "schedule"));
+  add_stream_settings(scenario, random);
   add_sites(scenario, random);
   add_links(scenario, random);
   add_viewers(scenario, random);
@@ -211,6 +222,33 @@ Scenario generate_schedule(uint64_t seed) {
   scenario.events.insert(scenario.events.begin(), conditions.initial_events.begin(), conditions.initial_events.end());
   add_final_phases(scenario, heal_time_s);
   return scenario;
+}
+
+Scenario generate_lasting_schedule(uint64_t seed) {
+  Scenario scenario = make_empty_schedule(seed, kLastingPrefix);
+  Random random(derive_seed(scenario, "lasting schedule"));
+  add_stream_settings(scenario, random);
+  if (draw_boolean(random, 0.4)) {
+    add_sites(scenario, random);
+    add_links(scenario, random);
+    add_viewers(scenario, random);
+  } else {
+    add_relayed_space(scenario, random);
+  }
+  add_synchronized_conditions(scenario, random);
+  const double heal_time_s =
+      draw_boolean(random, 0.3) ? add_faults(scenario, {}, random) : std::ceil(kLatestFaultStartS);
+  for (size_t count = draw_element<size_t>(random, {1, 1, 2, 3}); count > 0; --count) {
+    add_lasting_fault(scenario, draw_rounded(random, 0.001, heal_time_s), random);
+  }
+  std::ranges::stable_sort(scenario.events, {}, &scenario::Event::time_s);
+  for (scenario::Viewer& viewer : scenario.viewers) add_rankings(scenario, heal_time_s, random, viewer);
+  add_final_phases(scenario, heal_time_s);
+  return scenario;
+}
+
+bool is_lasting_schedule(const Scenario& schedule) {
+  return schedule.name.starts_with(kLastingPrefix);
 }
 
 Scenario generate_schedule(uint64_t seed, Scenario base) {

@@ -18,6 +18,13 @@ inline constexpr std::chrono::seconds kDrainTime{3};
 
 scenario::Scenario generate_schedule(uint64_t seed);
 
+// Draws a schedule of the second family, which has relays, dial-out sites, at times a large space, and faults that
+// never heal. The last of those starts before kRecoveryTime begins.
+scenario::Scenario generate_lasting_schedule(uint64_t seed);
+
+// Whether the schedule's name starts with "lasting_". In any other schedule, a fault without an end is not excused.
+bool is_lasting_schedule(const scenario::Scenario& schedule);
+
 // Draws only the faults, in place of the events after time 0 of `base`, whose view changes are compressed into the time
 // of the faults. Throws InputError if `base` lacks a link, a camera or a viewer.
 scenario::Scenario generate_schedule(uint64_t seed, scenario::Scenario base);

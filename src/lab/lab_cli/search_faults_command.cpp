@@ -99,6 +99,8 @@ const CommandRegistration kSearchRegistration([](CLI::App& application) {
       command.add_option("--base", arguments->base_path, "Draw only faults, on this scenario's sites and views");
   command.add_option("--rate-scale", arguments->base_overrides.rate_scale, "Replaces the base's rate_scale")
       ->needs(base);
+  command.add_flag("--lasting", options.has_lasting_faults, "Draw faults that never heal, relays and large spaces")
+      ->excludes(base);
   command.add_option("--replay", arguments->schedule_paths, "Check these schedule files instead of searching");
   command.add_option("--export", arguments->exported_seed,
                      "Print this seed's schedule as a scenario instead of searching");

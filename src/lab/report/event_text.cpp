@@ -50,8 +50,10 @@ class ActionFormatter {
     return fmt::format("The gateways of {} cannot reach each other", get_site_name(action.site_index));
   }
   std::string operator()(const scenario::CutGateway& action) const {
+    const auto& peer = action.peer_gateway;
     return fmt::format("{} is cut off from {} (direction: {})", format_gateway(action.site_index, action.gateway_index),
-                       scenario::kCutPeerNames.at(static_cast<size_t>(action.peers)),
+                       peer ? fmt::format("gateway {} of {}", peer->gateway_index, get_site_name(peer->site_index))
+                            : std::string(scenario::kCutPeerNames.at(static_cast<size_t>(action.peers))),
                        scenario::kCutDirectionNames.at(static_cast<size_t>(action.direction)));
   }
   std::string operator()(const scenario::CrossTraffic& action) const {

@@ -91,6 +91,11 @@ Action read_cut_gateway(const JsonField& object, const Scenario& scenario) {
   action.peers = find_enumerator<CutGateway::Peers>(object, "peers", kCutPeerNames).value_or(action.peers);
   action.direction =
       find_enumerator<CutGateway::Direction>(object, "direction", kCutDirectionNames).value_or(action.direction);
+  if (const auto peer_site = object.find_member("peer_site")) {
+    const size_t site_index = read_site_index(*peer_site, scenario);
+    const NumberRange range{0, scenario.sites[site_index].gateway_count - 1.0};
+    action.peer_gateway = {site_index, static_cast<int>(object.get_member("peer_gateway").get_integer(range))};
+  }
   return action;
 }
 

@@ -166,8 +166,14 @@ struct PartitionGateways {
   size_t site_index = 0;
 };
 
-// Drops the packets between one gateway and some of its peers. Its siblings still reach it.
+// Drops the packets between one gateway and some of its peers. Its siblings still reach it, unless one is peer_gateway.
 struct CutGateway {
+  struct PeerGateway {
+    size_t site_index = 0;
+    int gateway_index = 0;
+
+    bool operator==(const PeerGateway&) const = default;
+  };
   enum class Peers : uint8_t { kClients, kCameras, kViewers, kOtherSites };
   enum class Direction : uint8_t { kBoth, kOutgoing, kIncoming };
 
@@ -175,6 +181,7 @@ struct CutGateway {
   std::optional<int> gateway_index;  // Absent for "busiest".
   Peers peers = Peers::kClients;
   Direction direction = Direction::kBoth;
+  std::optional<PeerGateway> peer_gateway;  // Replaces `peers` with one gateway of any site.
 
   bool operator==(const CutGateway&) const = default;
 };

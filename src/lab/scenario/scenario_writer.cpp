@@ -100,7 +100,12 @@ class EventWriter {
   void write_action(const CutGateway& action) {
     write_type("cut_gateway");
     write_gateway(action.site_index, action.gateway_index);
-    object_["peers"] = kCutPeerNames.at(static_cast<size_t>(action.peers));
+    if (action.peer_gateway) {
+      object_["peer_site"] = scenario_.sites[action.peer_gateway->site_index].name;
+      object_["peer_gateway"] = action.peer_gateway->gateway_index;
+    } else {
+      object_["peers"] = kCutPeerNames.at(static_cast<size_t>(action.peers));
+    }
     object_["direction"] = kCutDirectionNames.at(static_cast<size_t>(action.direction));
   }
   void write_action(const CrossTraffic& action) {

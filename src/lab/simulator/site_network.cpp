@@ -62,6 +62,8 @@ bool SiteNetwork::is_cut(const Datagram& datagram) const {
   return std::ranges::any_of(cuts_, [&](const scenario::CutGateway& cut) {
     const auto separates = [&](Location gateway, Location peer) {
       if (gateway.site_index != site_index_ || gateway.process_index != cut.gateway_index) return false;
+      if (cut.peer_gateway)
+        return cut.peer_gateway == scenario::CutGateway::PeerGateway{peer.site_index, peer.process_index};
       if (peer.site_index != site_index_) return cut.peers == Peers::kOtherSites;
       const Peers role = peer.process_index < gateway_count_ + camera_count_ ? Peers::kCameras : Peers::kViewers;
       return peer.process_index >= gateway_count_ && (cut.peers == Peers::kClients || cut.peers == role);

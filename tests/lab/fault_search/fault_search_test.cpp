@@ -6,6 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "lab/fault_search/child_process.h"
+#include "lab/fault_search/lasting_faults.h"
+#include "lab/fault_search/path_check.h"
 #include "lab/fault_search/schedule_generator.h"
 #include "lab/fault_search/soak.h"
 #include "lab/scenario/scenario_builder.h"
@@ -41,6 +43,29 @@ TEST(ScheduleGenerator, SchedulesAreValidScenariosAndCoverEveryKindOfEvent) {
   EXPECT_EQ(action_indexes.size(), std::variant_size_v<scenario::Action>);
 }
 
+TEST(ScheduleGenerator, LastingSchedulesAreValidScenariosAndCoverEachSizeThreshold) {
+  size_t pair_cut_count = 0;
+  size_t large_space_count = 0;
+  size_t dial_out_space_count = 0;
+  for (uint64_t seed = 1; seed <= 200; ++seed) {
+    const std::string text = format_scenario(generate_lasting_schedule(seed));
+    std::vector<std::string> warnings;
+    const Scenario schedule = scenario::parse_scenario(text, "schedule", warnings);
+    ASSERT_EQ(nlohmann::json::parse(format_scenario(schedule)), nlohmann::json::parse(text));
+    ASSERT_TRUE(is_lasting_schedule(schedule));
+    if (has_endless_event<scenario::CutGateway>(schedule, [](const auto& cut) { return cut.peer_gateway.has_value(); }))
+      ++pair_cut_count;
+    if (std::ranges::count(schedule.sites, true, &scenario::Site::is_behind_nat) > 28) {
+      ++dial_out_space_count;
+    } else if (schedule.sites.size() >= 18) {
+      ++large_space_count;
+    }
+  }
+  EXPECT_GT(pair_cut_count, 0);
+  EXPECT_GT(large_space_count, 0);
+  EXPECT_GT(dial_out_space_count, 0);
+}
+
 TEST(ScheduleGenerator, KeepsTheSitesOfABaseAndCompressesItsViewChanges) {
   Scenario base = scenario::make_mesh_scenario(3);
   base.duration_s = 1000;
@@ -72,6 +97,50 @@ TEST(ScheduleCheck, FindsQualityThatDoesNotRecoverAndShrinksToItsCause) {
   const Scenario shrunk = shrink_schedule(schedule, "liveness.quality");
   ASSERT_EQ(shrunk.events.size(), 1);
   EXPECT_TRUE(std::holds_alternative<scenario::CameraFault>(shrunk.events[0].action));
+}
+
+// The viewer at b ranks a/0 and gets nothing. The link between a and b is cut, which leaves the path through c.
+class PathCheck : public testing::Test {
+ protected:
+  PathCheck() {
+    schedule_.name = "lasting_test";
+    schedule_.duration_s = 12;
+    schedule_.stream.mbps = 0.3;
+    scenario::Viewer& viewer = add_viewer(schedule_, 1, {"a/0"});
+    viewer.rankings.push_back({9, {}});
+    history_.viewers[viewer.name] = {};
+    schedule_.events = {{1, {}, scenario::Partition{{{{0}, {1}}}}}};
+  }
+
+  [[nodiscard]] bool is_stream_required(const std::vector<scenario::Action>& lasting_faults) const {
+    Scenario schedule = schedule_;
+    for (const scenario::Action& action : lasting_faults) schedule.events.push_back({1, {}, action});
+    return find_unused_path(schedule, history_).has_value();
+  }
+
+  Scenario schedule_ = scenario::make_mesh_scenario(3);
+  history::RunHistory history_;
+};
+
+TEST_F(PathCheck, PassesARunThatUsesTheRelay) {
+  const Verdict verdict = check_schedule(schedule_);
+  EXPECT_EQ(verdict.failure_kind, "") << verdict.detail;
+}
+
+TEST_F(PathCheck, RequiresAStreamWhileEachSiteOnItsPathHasAGateway) {
+  EXPECT_TRUE(is_stream_required({}));
+  EXPECT_TRUE(is_stream_required({scenario::GatewayFault{2, 0}}));
+  EXPECT_TRUE(is_stream_required({scenario::CutGateway{.gateway_index = 0, .peer_gateway = {{2, 0}}}}));
+  EXPECT_FALSE(is_stream_required({scenario::GatewayFault{2, 0}, scenario::CutGateway{2, 1}}));
+  EXPECT_FALSE(is_stream_required({scenario::CameraFault{"a/0"}}));
+}
+
+TEST_F(PathCheck, RequiresNoStreamOnALateFullOrLossyPath) {
+  using scenario::LinkSettings;
+  EXPECT_FALSE(is_stream_required({scenario::SetLink{{0, 2}, {{{&LinkSettings::delay_ms, 250}}}}}));
+  EXPECT_FALSE(is_stream_required({scenario::SetLink{{0, 2}, {{{&LinkSettings::mbps, 0.3}}}}}));
+  EXPECT_FALSE(is_stream_required({scenario::SetLink{{0, 2}, {{{&LinkSettings::loss_percent, 5}}}}}));
+  EXPECT_FALSE(is_stream_required({scenario::SetSite{2, 0.3, {}}}));
 }
 
 TEST(ChildProcess, ReportsHowAChildFailed) {

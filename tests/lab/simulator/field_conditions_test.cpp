@@ -60,6 +60,16 @@ TEST_F(FieldConditionsTest, CutDropsOnlyThePacketsOfItsPeersUntilItsEnd) {
   }
 }
 
+TEST_F(FieldConditionsTest, CutOfOnePairSeparatesOnlyThoseTwoGateways) {
+  scenario_.sites[0].gateway_count = 3;
+  for (const int peer_index : {1, 2}) {
+    scenario_.events = {{1, {}, scenario::CutGateway{.gateway_index = 0, .peer_gateway = {{0, peer_index}}}}};
+    run_scenario(3);
+    // Gateway 2 leaves the takeover to gateway 1, which still hears gateway 0.
+    EXPECT_EQ(simulation_->find_gateway(0, 1)->is_active(), peer_index == 1);
+  }
+}
+
 TEST_F(FieldConditionsTest, DuplicateCameraReplacesTheOlderProcess) {
   add_event(1, 3, scenario::DuplicateCamera{"a/0"});
   run_scenario(4);
