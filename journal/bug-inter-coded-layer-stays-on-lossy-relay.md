@@ -1,0 +1,9 @@
+# An inter-coded layer stays on a lossy relay beside an idle one
+
+Found by `search-faults --lasting`, in the simulator only. The link from the source to one of two relays starts to lose
+49% of its packets. The base layer arrives, but 5 to 7 s later only 4 of 60 frames have all layers. Seed 170.
+
+**Cause,** not confirmed. In the unshrunk run, the timeline shows the other layers at the second relay, and layer 1
+still flowing from the first. `is_transit_allowed` offers a flowing inter-coded layer no transit.
+
+**Fix.** None has been tried. **Test.** `tests/known_issues/schedules/liveness.idle_path_170.json`, an expected failure.
