@@ -20,14 +20,4 @@
   too, even if it has no track. One that stopped gracefully does not.
 - **Remaining:** A gateway cannot know of a site that no member has told it of, and that is not among its `[[peers]]`.
   A gateway of 0.3.0 lists no site.
-
-## A stale address
-
-- **Found by:** An independent tester (a model), as a regression of the fix above.
-- **Symptom:** A former address of a connected site under `[[peers]]` failed every wildcard recording.
-- **Fix:** A peer without a name counts only if the gateway has more peers than it knows other sites.
-- **Test:** `DataTrackCatalogTest.AStaleAddressOfAConnectedSiteIsNoUnreachableSite`.
-- **Remaining:** An unanswered address is the same whether it is stale or cut off, so the count can err either way for a
-  site that no member has ever reached. Naming the peer removes the doubt.
-  `wildcard_recording_misses_unknown_site` shows the first. No fix is possible for it: that gateway's configuration,
-  disk and packets equal those of a space with one site, whose recording is complete.
+- **A stale address** of a peer without a name [also fails the recording](bug-stale-peer-address-fails-wildcard-recording.md).

@@ -6,8 +6,9 @@
   gracefully has the same effect on a gateway that lists it without a name.
 - **Likely cause:** `DataTrackService::list_unreachable_sites` counts a `[[peers]]` entry without a name as an unknown
   site unless one of its addresses is connected or announced.
-- **Fix:** A peer without a name counts only if the gateway has more peers than it knows other sites.
-- **Test:** `DataTrackCatalogTest.AStaleAddressOfAConnectedSiteIsNoUnreachableSite`, and the case
-  `stale_peer_address_fails_wildcard_recording`.
-- **Remaining:** An unanswered address is the same whether it is stale or cut off, so the count can err either way for a
-  site that no member has ever reached. Naming the peer removes the doubt.
+- **Not fixed.** An unanswered address is the same whether it is stale or cut off. Naming the peer removes the doubt.
+- **Failed attempt:** Counting such a peer only if the gateway has more peers than it knows other sites. Another
+  independent tester (a model) showed that a site which dials in then hides a peer that is cut off, so `record` exited
+  with 0 without that studio. A false failure loses nothing, so the attempt was undone.
+- **Test:** The expected failure `stale_peer_address_fails_wildcard_recording`, and
+  `DataTrackCatalogTest.ASiteThatDialsInHidesNoUnreachablePeer`.

@@ -349,17 +349,9 @@ std::map<SiteId, std::string> DataTrackService::list_unreachable_sites() const {
   for (const SiteDirectory::Entry& entry : std::views::values(directory_.get_entries())) {
     if (!entry.record.has_left) add_site(entry.record.layout.site_name);
   }
-  // A peer without a name may be a known site at a former address, unless there are more peers than such sites.
-  const auto peer_count = std::ranges::count_if(context_.config.peers, [this](const PeerSiteConfig& peer) {
-    return !peer.is_sibling && std::ranges::none_of(peer.addresses, [this](const SocketAddress& address) {
-      return context_.transport.get_session_table().get_dial_status(address) == DialStatus::kOwnAddress;
-    });
-  });
-  const bool has_unknown_site = peer_count > std::ssize(directory_.get_entries()) - 1;
   for (const PeerSiteConfig& peer : context_.config.peers) {
     if (!directory_.get_entries().contains(make_site_id(peer.site_name))) add_site(peer.site_name);
-    if (has_unknown_site && peer.site_name.empty() && !peer.is_sibling &&
-        std::ranges::none_of(peer.addresses, has_known_site))
+    if (peer.site_name.empty() && !peer.is_sibling && std::ranges::none_of(peer.addresses, has_known_site))
       names.emplace(SiteId::kNone, "");
   }
   for (const DataTrackId& track : std::views::keys(router_.get_selections())) names.erase(track.site);

@@ -115,7 +115,7 @@ std::vector<std::string> TrackCompleteness::find_missing_tracks(TimePoint now, D
     if (pattern.find('*') == std::string::npos) continue;
     for (const auto& [site_name, outage] : longest_site_outages_) {
       if (outage <= max_gap || !matches_name(pattern.substr(0, pattern.find('/')), site_name)) continue;
-      const std::string subject = site_name.empty() ? "a configured peer" : "site " + site_name;
+      const std::string subject = site_name.empty() ? "a [[peers]] entry without a name" : "site " + site_name;
       lines.push_back(fmt::format("{} was unreachable for {:.1f} s, and may have had a track {}", subject,
                                   to_seconds(outage), pattern));
     }

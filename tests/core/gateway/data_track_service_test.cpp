@@ -181,7 +181,7 @@ TEST(DataTrackCatalogTest, APeerWithoutANameIsUnreachableUntilItAnswers) {
   EXPECT_TRUE(list_sites().empty());
 }
 
-TEST(DataTrackCatalogTest, AStaleAddressOfAConnectedSiteIsNoUnreachableSite) {
+TEST(DataTrackCatalogTest, ASiteThatDialsInHidesNoUnreachablePeer) {
   GatewayNetwork network;
   GatewayConfig config = make_config(0);
   config.peers = {{.addresses = {make_address(2, 0)}}};
@@ -192,7 +192,8 @@ TEST(DataTrackCatalogTest, AStaleAddressOfAConnectedSiteIsNoUnreachableSite) {
   config.peers = {{.addresses = {make_address(0, 0)}}};
   network.start_gateway(1, config);
   network.run_for(10s);
-  EXPECT_TRUE(viewer.find_message<DataCatalog>(Topic::kDataCatalog).value().unreachable_site_names.empty());
+  EXPECT_EQ(viewer.find_message<DataCatalog>(Topic::kDataCatalog).value().unreachable_site_names,
+            std::vector<std::string>{""});
 }
 
 }  // namespace
