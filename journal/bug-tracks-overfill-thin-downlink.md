@@ -18,6 +18,7 @@
   estimate would then cost messages on a healthy link. The loss toward the standby must count: a full queue passed every
   first copy and dropped the second.
 - **Cost.** The first 2 s still lose messages and frames. A limited link counts declared rates, not actual ones.
-- **Test.** `DataTracksTest.ATrackThatOverfillsASlowLinkIsRefusedUntilTheLinkRecovers` and
-  `ATrackAboveAStaleEstimateLosesNothingAndLetsFramesReturn`, which replace the case with real processes. That case then
+- **Test.** `DataTracksTest.ATrackThatOverfillsASlowLinkIsRefusedUntilTheLinkRecovers` and `DataLinkLimiterTest`.
+  `ATrackAboveAStaleEstimateLosesNothingAndLetsFramesReturn` is a control, which passes without the fix too. They
+  replace the case with real processes. That case then
   refused the track in 3 of 3 runs, and gave 150, 150 and, on an overloaded machine, 121 of 150 frames.
