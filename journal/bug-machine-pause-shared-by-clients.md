@@ -17,3 +17,4 @@ therefore stays wrong.
 **Cost.** Exactly opposite and simultaneous changes of both directions on most of a site's routes cost lower ranks.
 
 **Tests.** `ReferenceStepTest.PauseThatTheClientsShareIsCovered`, and `machine_pause_shared_by_clients` in `tests/known_issues`.
+`shared_pause_wrong_for_one_round_trip` shows the open part.

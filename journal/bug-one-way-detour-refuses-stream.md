@@ -1,13 +1,13 @@
-# A detour in one direction of one link costs a stream among three sites
+# A one-way detour of one link cost a stream among three sites
 
-**Found by** an independent tester (a model). Release 0.3.0 does not have it.
+**Found by** an independent tester (a model), as a regression against 0.3.0: without time sources, a detour of 25 to 45 ms cost both ends a stream while it lasted.
 
-**Symptom.** Three sites have no time source, and one direction of one link gets 25 to 45 ms longer. From about 6 s later until the route
-returns, the viewers at both ends lose one of three streams with `clock_error`. At 25 and 30 ms it is the third site's, whose links did not
-change. With 70 ms the loss ends after about 15 s. Four sites lose nothing at 30 ms. `docs/time.md` states this cost only for a change of
-all of a site's links.
+**Cause.** The error covers a [healed route](bug-late-frames-after-asymmetric-route-heals.md) until votes exclude it. A sole vote counted
+only against a detour of over 63 ms.
 
-**Likely cause.** `PeerClock::RouteAsymmetry` reports the detour as a route that may have healed. The third site's vote agrees with the
-present offset, but `ClockSession::is_confirmed` accepts a sole vote only if the doubt exceeds three margins, which takes a detour of over 60 ms.
+**Fix.** A sole vote also confirms an offset if its whole interval is within the asymmetry margin of it. A healing would then need more than
+the promised asymmetry on the route through the third site. If all of a site's links change, the vote has the same doubt and confirms nothing.
 
-**Not fixed.** The case is `one_way_detour_refuses_stream`.
+**Cost.** The error no longer covers the healing of one link whose earlier asymmetry the route through the only third site shares.
+
+**Test.** `TimeTest.DetourOfOneLinkAmongThreeSitesKeepsEveryStream`.

@@ -269,6 +269,25 @@ TEST_F(TimeTest, RouteThatHealsLeavesNoLastingError) {
   }
 }
 
+TEST_F(TimeTest, DetourOfOneLinkAmongThreeSitesKeepsEveryStream) {
+  scenario_ = scenario::make_mesh_scenario(3, 60);
+  scenario_.stream.mbps = 0.5;
+  streams_.pop_back();
+  for (size_t index = 0; index < streams_.size(); ++index) {
+    scenario_.sites[index].camera_count = 1;
+    add_viewer(scenario_, index, streams_);
+  }
+  for (const double outbound_ms : {85, 105, 130}) {
+    scenario_.events.clear();
+    set_delays(8, outbound_ms, 60, 1);
+    run_scenario(30);
+    for (const scenario::Viewer& viewer : scenario_.viewers) {
+      for (const std::string& stream : streams_)
+        EXPECT_LE(count_missed_frames(viewer.name, stream, 10, 29), 2) << outbound_ms << " " << viewer.name << stream;
+    }
+  }
+}
+
 TEST_F(TimeTest, OppositeChangesOfOneLinkAreNoPause) {
   set_delays(0, 70, 70, 1);
   set_delays(12, 125, 15, 1);

@@ -13,6 +13,8 @@ constexpr Duration kMaxVoteAllowance = 3ms;
 constexpr Duration kMaxDriftCorrection = 1ms;
 // By how much two sessions' base delays on one route differ, with the lag of a reported reference.
 constexpr Duration kBaseDelayTolerance = 2ms;
+// For this long after a clock step, frames may arrive that were stamped before it.
+constexpr Duration kMaxStampAge = 2s;
 
 ClockWitness extrapolate_witness(ClockWitness witness, Duration age) {
   const double skew_error = witness.is_established ? PeerClock::kMaxSkewError : PeerClock::kMaxSkew;
@@ -108,13 +110,15 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
                          .alternative_error = alternative_error};
 }
 
-// One vote excludes an offset with which the loop of three links would exceed the promised asymmetry.
+// One vote excludes an offset with which the route through its site, or the loop of three links, would exceed the
+// promised asymmetry. A vote is wide if the same doubt applies to one of its own links.
 bool ClockSession::is_confirmed(Duration offset, const OffsetEvidence& evidence) const {
   if (report_.time < min_vote_time_) return false;
   if (evidence.voted) return evidence.voted->get_error() < kAsymmetryMargin;
   if (!evidence.sole_vote || has_standing_queue()) return false;
   const Duration vote_error =
       std::chrono::abs(evidence.sole_vote->get_middle() - offset) + evidence.sole_vote->get_error();
+  if (vote_error < kAsymmetryMargin) return true;
   return vote_error < 2 * kAsymmetryMargin && compute_queue_error(correction_) > (3 * kAsymmetryMargin) + vote_error;
 }
 
@@ -310,11 +314,14 @@ TimeInterval ClockSession::prove_offset(const TimeReference& own_reference) cons
 }
 
 PeerClockBound ClockSession::make_bound() const {
+  TimeInterval offsets = estimate_.causal_interval;
+  if (const ClockStep& step = estimate_.last_step; estimate_.time < step.time + kMaxStampAge)
+    offsets = offsets.compute_hull(offsets - TimeInterval{step.size, step.size});
   return {.clock_id = report_.clock_id,
           .peer_time = get_peer_time(),
-          .offset = -estimate_.causal_interval.get_middle(),
+          .offset = -offsets.get_middle(),
           .skew = static_cast<float>(-estimate_.skew),
-          .error = std::min(estimate_.causal_interval.get_error(), kMaxClockError)};
+          .error = std::min(offsets.get_error(), kMaxClockError)};
 }
 
 bool ClockSession::is_plausible(const TimeInterval& references) const {

@@ -88,7 +88,7 @@ class ClockSession {
   [[nodiscard]] std::optional<TimeInterval> recall_reference_shift(const TimeReference& own_reference) const;
   // What the references and the packets together prove.
   [[nodiscard]] TimeInterval prove_offset(const TimeReference& own_reference) const;
-  // What the packets alone prove.
+  // What the packets alone prove, also of times that were stamped just before a clock step.
   [[nodiscard]] PeerClockBound make_bound() const;
   // Whether `references` needs no more asymmetry than is known, or than the promises allow without references.
   [[nodiscard]] bool is_plausible(const TimeInterval& references) const;

@@ -47,6 +47,8 @@ constexpr double kMaxAsymmetryErrorUs = 5500;
 constexpr double kMaxConfirmedUncertaintyUs = 5000;
 // The backlog of a paused machine drains within this time.
 constexpr Duration kMaxStepCandidateAge = 3s;
+// A gateway sets its corrections more often than this.
+constexpr Duration kMaxStepReviewTime = 300ms;
 constexpr Duration kMaxQueueRestTime = 2s;
 // The same for a queue that has stood for kMaxQueueRestTime, and for how long a drained one may miss its base.
 constexpr Duration kMaxTransferRestTime = 3s;
@@ -129,7 +131,14 @@ void PeerClock::record_inbound_packet(TimePoint now, TimePoint peer_send_time) {
   if (follow_clock_step(now)) return;
   epoch_.take_minimum(exchange_);
   const bool is_causal = std::min(epoch_.outbound_us, epoch_.inbound_us) >= -kCausalityToleranceUs;
-  if (is_ready() && !is_causal && !std::isinf(epoch_.outbound_us)) restart_acquisition();
+  if (is_ready() && !is_causal && !std::isinf(epoch_.outbound_us)) {
+    restart_acquisition();
+    restart_time_ = now;
+  } else if (exchange_start_time_ != kNever && exchange_start_time_ >= restart_time_) {
+    // The least delays so far may be from both sides of a step, and then add up to too short a round trip.
+    restart_acquisition();
+    restart_time_ = kNever;
+  }
   record_exchange(now);
   if (std::isinf(epoch_.outbound_us)) return;
   if (!is_ready()) start_time_ = now;
@@ -173,18 +182,16 @@ Duration PeerClock::get_absolute_error_bound(TimePoint now) const {
 }
 
 Duration PeerClock::get_excess_error_bound(TimePoint now) const {
-  if (!correction_) return compute_excess_error(now);
+  const Duration step = now < step_review_end_time_ ? std::chrono::abs(last_step_.size) : 0us;
+  if (!correction_) return step + compute_excess_error(now);
   if (correction_->is_from_references) return 0us;
   const Duration drift = from_seconds(kMaxSkew * std::abs(to_seconds(now - correction_->time)));
-  return correction_->alternative_error +
+  return step + correction_->alternative_error +
          std::min(correction_->max_error + drift, std::max(error_at_correction_, compute_excess_error(now)));
 }
 
 PacketEstimate PeerClock::get_packet_estimate(TimePoint now) const {
   const Duration offset = from_microseconds(predict_offset_us(now));
-  const Delays recent = get_recent_delays(now);
-  // The least delays are older than the last drift step, and may share its error.
-  const auto to_limit = [](double delay_us) { return from_microseconds(std::max(0.0, delay_us) + (4 * kNoiseUs)); };
   const bool is_shortened = shortening_time_ != kNever && !has_stayed_shorter_;  // It has a delay of its own.
   return {
       .time = now,
@@ -192,7 +199,7 @@ PacketEstimate PeerClock::get_packet_estimate(TimePoint now) const {
       .skew = skew_,
       .absolute_error = get_absolute_error_bound(now),
       .excess_error = compute_excess_error(now),
-      .causal_interval = {offset - to_limit(recent.inbound_us), offset + to_limit(recent.outbound_us)},
+      .causal_interval = compute_causal_interval(now),
       .delays = {.outbound = from_microseconds(outbound_window_.get_latest_minimum_us()),
                  .inbound = from_microseconds(inbound_window_.get_latest_minimum_us())},
       .base_delays = {.outbound = from_microseconds(base_.outbound_us), .inbound = from_microseconds(base_.inbound_us)},
@@ -208,8 +215,23 @@ PacketEstimate PeerClock::get_packet_estimate(TimePoint now) const {
       .inflation = inflation_};
 }
 
+// After a step, the least delay of the direction that has risen is from before it, and too low by the step. Frames
+// in flight have times from both sides of it.
+TimeInterval PeerClock::compute_causal_interval(TimePoint now) const {
+  const Duration offset = from_microseconds(predict_offset_us(now));
+  const Delays recent = get_recent_delays(now);
+  // The least delays are older than the last drift step, and may share its error.
+  const auto to_limit = [](double delay_us) { return from_microseconds(std::max(0.0, delay_us) + (4 * kNoiseUs)); };
+  const TimeInterval interval{offset - to_limit(recent.inbound_us), offset + to_limit(recent.outbound_us)};
+  if (!step_candidate_) return interval;
+  const Duration step = from_microseconds(step_candidate_->decrease_us) * (step_candidate_->is_inbound ? 1 : -1);
+  const TimeInterval before = step_candidate_->before->compute_causal_interval(now);
+  return interval.compute_hull(before).compute_hull(before + TimeInterval{step, step});
+}
+
 void PeerClock::set_correction(const std::optional<ClockCorrection>& correction) {
   correction_ = correction;
+  step_review_end_time_ = kDistantPast;
   if (correction) error_at_correction_ = compute_excess_error(correction->time);
 }
 
@@ -384,6 +406,7 @@ void PeerClock::apply_clock_step(TimePoint now, const StepCandidate& candidate) 
   held_error_ = {};
   last_step_ = {.time = candidate.start_time, .size = from_microseconds(step_us)};
   if (correction_) correction_->offset += last_step_.size;
+  step_review_end_time_ = now + kMaxStepReviewTime;
 }
 
 // A TCP transfer's queue varies by only a third of its length, so the scatter of the delays does not bound it.

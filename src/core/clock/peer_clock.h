@@ -207,6 +207,7 @@ class PeerClock {
   [[nodiscard]] bool is_acquisition_refuted(TimePoint now) const;
   [[nodiscard]] bool is_path_fastest() const;
   [[nodiscard]] bool is_inflated() const { return inflation_ > 0us || peer_inflation_ > 0us; }
+  [[nodiscard]] TimeInterval compute_causal_interval(TimePoint now) const;
   [[nodiscard]] Duration compute_excess_error(TimePoint now) const;
   [[nodiscard]] double compute_longer_route_bound_us(TimePoint now) const;
   [[nodiscard]] double compute_drained_queue_bias_us(const Delays& delays) const;
@@ -229,6 +230,7 @@ class PeerClock {
 
   TimePoint start_time_;
   TimePoint disagreement_time_ = kNever;  // Since when a large shift during acquisition has waited.
+  TimePoint restart_time_ = kNever;       // Of the last negative delay, until an exchange has begun after it.
   int64_t exchange_count_ = 0;
   TimePoint reference_time_;
   double offset_us_ = 0;  // At reference_time_.
@@ -254,6 +256,8 @@ class PeerClock {
 
   std::optional<StepCandidate> step_candidate_;
   ClockStep last_step_;
+  // The excess error bound covers last_step_ until this time or the next correction, which may dispute the step.
+  TimePoint step_review_end_time_ = kDistantPast;
 
   TimePoint exchange_start_time_ = kNever;  // When the first packet of exchange_ left.
   Delays exchange_;                         // The least since the last inbound packet.

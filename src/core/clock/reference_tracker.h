@@ -76,6 +76,7 @@ class ReferenceTracker {
   [[nodiscard]] TimeReference get_reference(TimePoint now) const;
   // The size of the step that is held over, or that was lately accepted as shared. Otherwise 0.
   [[nodiscard]] Duration get_source_step(TimePoint now) const;
+  [[nodiscard]] Duration get_suspected_pause() const { return suspected_pause_; }
   [[nodiscard]] const std::optional<ReferenceSnapshot>& get_snapshot() const { return state_; }
   // `snapshot` is valid, and from an earlier process on the same clock. Call it before the first reading.
   void restore_snapshot(const ReferenceSnapshot& snapshot) { state_ = snapshot; }

@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kMaxReportInterval = 4s;
 // A viewer widens a PeerClockBound by 0.25 ms in this time.
 constexpr Duration kPeerClockInterval = 1s;
+// A PeerClockBound includes this much for noise.
+constexpr Duration kBoundTolerance = 2ms;
 constexpr double kMaxReportUplinkShare = 0.002;
 constexpr double kReportWireSize = 250;  // With its acknowledgment.
 constexpr double kBoundWireSize = 25;
@@ -38,6 +40,16 @@ bool is_outdated(const TimeReference& published, const TimeReference& current, D
   const Duration deviation = std::chrono::abs(published.get_offset(current.time) - current.offset);
   return deviation + current.error + (slack / 2) > published.error + tolerance ||
          published.error > current.error + (3 * slack / 2) + tolerance;
+}
+
+// Whether `published` is of the same gateway as `current`, and both its ends are within kBoundTolerance.
+bool is_same_bound(const PeerClockBound& published, const PeerClockBound& current) {
+  const CaptureStamp stamp{.capture_time = current.peer_time};
+  const TimeInterval first = published.translate_stamp(stamp);
+  const TimeInterval second = current.translate_stamp(stamp);
+  return published.clock_id == current.clock_id &&
+         std::chrono::abs(first.minimum - second.minimum) <= kBoundTolerance &&
+         std::chrono::abs(first.maximum - second.maximum) <= kBoundTolerance;
 }
 
 }  // namespace
@@ -203,7 +215,7 @@ bool TimeService::poll_suspected_steps(TimePoint now) {
   size_t count = 0;
   for (const PeerId peer : std::views::keys(recipients_)) {
     const PeerClock* clock = context_.transport.find_peer_clock(peer);
-    if (clock != nullptr && clock->get_suspected_step().value_or(ClockStep{}).size > 0us)
+    if (clock != nullptr && clock->get_suspected_step().value_or(ClockStep{}).size != 0us)
       count += clock->is_suspected_step_matched() ? 2 : 1;
   }
   return std::exchange(suspected_step_count_, count) != count;
@@ -268,13 +280,25 @@ bool TimeService::update_reference(TimePoint now) {
   return true;
 }
 
+Duration TimeService::compute_pending_pause() const {
+  Duration detected_pause{};
+  for (const PeerId peer : std::views::keys(recipients_))
+    detected_pause = std::max(detected_pause, -session_steps_.at(peer).unexplained.size);
+  return detected_pause + tracker_.get_suspected_pause();
+}
+
 bool TimeService::update_peer_clocks(TimePoint now) {
   // The clients of a gateway whose source is off still need proofs if a sibling has a source.
   const bool needs_bounds = source_state_ == TimeSourceState::kOff && !sites_with_time_source_.empty();
   if (!has_time_source() && !needs_bounds && clock_.sites_with_time_source.empty()) return false;
   std::vector<PeerClockBound> bounds = mesh_.list_peer_clocks(clock_.reference);
+  const Duration pause = compute_pending_pause();
+  for (PeerClockBound& bound : bounds) {
+    bound.offset -= pause / 2;
+    bound.error = std::min(bound.error + (pause / 2), kMaxClockError);
+  }
   if (std::ranges::equal(sites_with_time_source_, clock_.sites_with_time_source) &&
-      std::ranges::equal(bounds, clock_.peer_clocks, {}, &PeerClockBound::clock_id, &PeerClockBound::clock_id) &&
+      std::ranges::equal(clock_.peer_clocks, bounds, is_same_bound) &&
       (bounds.empty() || now < peer_clocks_time_ + kPeerClockInterval)) {
     return false;
   }

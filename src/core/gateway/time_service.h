@@ -82,6 +82,8 @@ class TimeService {
   // Whether a suspected step has appeared, matched or ended in a session with a gateway.
   bool poll_suspected_steps(TimePoint now);
   void detect_pause(TimePoint now);
+  // The suspected or detected pause of the own clock that a session with a gateway may not have shown yet.
+  [[nodiscard]] Duration compute_pending_pause() const;
   void update_store(TimePoint now);
   void send_clock(TimePoint now, PeerId client);
   void send_report(TimePoint now, PeerId peer, bool is_urgent);

@@ -185,6 +185,40 @@ TEST_F(PeerClockTest, FollowsAClockStepThatLeavesBothDelaysPositive) {
   }
 }
 
+// The local clock pauses between an outbound packet and its acknowledgment. A queue prevents the step's confirmation.
+TEST_F(PeerClockTest, CausalIntervalContainsTheOffsetAfterAStepAboveTheOneWayDelay) {
+  for (const double queue_ms : {0, 30}) {
+    for (const double step_s : {0.05, 0.07, 0.2}) {
+      clock_ = {};
+      outbound_ms_ = 40;
+      run_exchanges(10);
+      clock_.record_outbound_packet(TimePoint{from_seconds(time_s_)}, get_peer_time(time_s_ + 0.04));
+      offset_s_ += step_s;
+      clock_.record_inbound_packet(TimePoint{from_seconds(time_s_ + 0.08)}, get_peer_time(time_s_ + 0.04));
+      time_s_ += 0.1;
+      outbound_ms_ += queue_ms;
+      const Duration old_offset = get_peer_time(time_s_) - TimePoint{from_seconds(time_s_ + step_s)};
+      EXPECT_TRUE(clock_.get_packet_estimate(get_receive_time()).causal_interval.contains({old_offset, old_offset}));
+      for (int index = 0; index < 120; ++index) {
+        const Duration offset = get_peer_time(time_s_) - TimePoint{from_seconds(time_s_)};
+        ASSERT_TRUE(clock_.get_packet_estimate(get_receive_time()).causal_interval.contains({offset, offset}))
+            << "queue_ms " << queue_ms << ", step_s " << step_s << ", exchange " << index;
+        exchange_packets();
+      }
+    }
+  }
+}
+
+TEST_F(PeerClockTest, FollowedStepStaysCoveredUntilTheNextCorrection) {
+  run_exchanges(10);
+  offset_s_ += 0.03;
+  for (int index = 0; index < 20 && clock_.get_last_step().size == 0us; ++index) exchange_packets();
+  ASSERT_LT(get_error_ms(), 1);
+  EXPECT_GT(get_excess_bound_ms(), 29);
+  clock_.set_correction(std::nullopt);
+  EXPECT_LT(get_excess_bound_ms(), 5);
+}
+
 TEST_F(PeerClockTest, FollowsASecondClockStepBeforeTheFirstIsConfirmed) {
   outbound_ms_ = inbound_ms_ = 150;
   run_exchanges(10);

@@ -172,6 +172,31 @@ TEST_F(ReferenceStepTest, PauseIsCoveredBeforeTheClientsFollowIt) {
   }
 }
 
+// A viewer intersects the references with these bounds. Idle sessions notice the pause at different times.
+TEST_F(ReferenceStepTest, PeerClockBoundsCoverAPauseAboveTheOneWayDelay) {
+  network_.site_delay = 60ms;
+  size_t bound_count = 0;
+  for (int pause_count = 0; pause_count < 4; ++pause_count) {
+    run_for(12250ms);
+    pause_clock(120ms);
+    for (int index = 0; index < 16; ++index) {
+      viewer_->transport.request_acknowledgement(viewer_->get_time(), viewer_->gateway);
+      run_for(kReferenceReadingInterval);
+      const GatewayClock clock = viewer_->find_message<GatewayClock>(Topic::kTimeReference).value_or(GatewayClock{});
+      const Duration time = gateways_[0]->get_time().time_since_epoch();
+      for (const PeerClockBound& bound : clock.peer_clocks) {
+        // The gateways' clocks are seconds apart.
+        const auto is_bounded = [&](const GatewayNode* node) {
+          return bound.translate_stamp({.capture_time = node->get_time()}).contains({time, time});
+        };
+        EXPECT_TRUE(is_bounded(gateways_[2]) || is_bounded(gateways_[3])) << pause_count << " " << index;
+        ++bound_count;
+      }
+    }
+  }
+  EXPECT_GT(bound_count, 0);
+}
+
 TEST_F(ReferenceStepTest, OtherSitesRecallAStepForAGatewayWithAnEmptyDisk) {
   for (const Duration step : {60ms, -15ms}) {
     source_errors_[2] = step;

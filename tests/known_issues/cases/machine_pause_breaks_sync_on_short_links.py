@@ -58,4 +58,4 @@ def check_spreads():
     return not violations, "no instant over 33 ms", f"{len(violations)} (site, true ms, stated ms): {violations[:8]}"
 
 
-run_case(check_spreads, expected_failure="intermittent")
+run_case(check_spreads)

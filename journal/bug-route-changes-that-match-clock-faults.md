@@ -1,0 +1,11 @@
+# Two route changes cost streams that release 0.3.0 delivered
+
+**Found by** an independent tester (a model). Both are open. Each is the cost of a fix for wrong times, which is the worse bug, so the fixes stay.
+
+**Swapped delays.** Between two sites with time sources, one direction falls by as much as the other rises. Those packets equal the ones of
+a [pause that a site's processes share](bug-machine-pause-shared-by-clients.md), so the error covers both times and viewers refuse the other
+site until the delays swap back. Test: `swapped_delays_refuse_other_site` in `tests/known_issues`.
+
+**A slower route after an outage.** Without a time source, a round trip that is over 22 ms longer equals a
+[steady queue](bug-start-during-download.md), and costs lower ranks for up to 30 s. Test: `slower_route_after_outage_refuses_stream`.
+Not tried: if neither gateway has restarted, an offset that agrees with the earlier session's would exclude the queue.
