@@ -1,4 +1,4 @@
-"""The wall clock of a site's only gateway steps by 60 ms, and the gateway restarts with an empty state directory.
+"""The wall clock of a site's only gateway steps back by 60 ms, and the gateway restarts with an empty state directory.
 
 Expected: the space clock is within its stated error.
 """
@@ -12,7 +12,7 @@ from harness.clock_fault_space import ClockFaultSpace
 
 def check_restart():
     space = ClockFaultSpace()
-    space.set_clock_offsets(60)
+    space.set_clock_offsets(-60)
     time.sleep(3)
     space.stop_process("a-0")
     if not IS_CONTROL:
