@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/gateway/reachability_monitor.h"
+
 namespace viewcast {
 namespace {
 
@@ -126,9 +128,18 @@ std::optional<Reachability> Election::get_active_reachability() const {
   return active == nullptr ? std::nullopt : active->state.reachability;
 }
 
+// Such a rival took over while it was cut off, and this gateway would replace it again. Renewing the claim avoids both
+// takeovers. An equal term causes no renewal, so the index decides that case.
+bool Election::is_isolated_rival(const Sibling& sibling) const {
+  const std::optional<Reachability>& own = state_.reachability;
+  const std::optional<Reachability>& rival = sibling.state.reachability;
+  return !state_.is_stopping && sibling.state.role.term > state_.role.term && own && rival &&
+         own->reaches_other_sites && !rival->reaches_other_sites && is_better_reachability(*own, *rival);
+}
+
 bool Election::is_outranked() const {
   return std::ranges::any_of(std::views::values(siblings_), [this](const Sibling& sibling) {
-    return sibling.is_serving() &&
+    return sibling.is_serving() && !is_isolated_rival(sibling) &&
            outranks_claim(sibling.state.role, sibling.gateway_index, state_.role, gateway_index_);
   });
 }

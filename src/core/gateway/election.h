@@ -9,6 +9,8 @@
 // with a higher term, so that every peer returns to it as in any other takeover. A term that a third gateway passes on
 // is no reason to renew: its holder may be alive, and would renew in turn.
 //
+// It also renews its claim against a rival that reaches no other site, such as a standby that was cut off.
+//
 // A sibling's silence is counted only while this process runs. A poll that comes late adds at most kMaxObservedStep,
 // so a process that was descheduled reads its socket several times before it judges.
 #pragma once
@@ -87,6 +89,7 @@ class Election {
   void record_stall(Duration stall);
   void restart_after_stall();
   [[nodiscard]] bool is_any_sibling_unheard() const;
+  [[nodiscard]] bool is_isolated_rival(const Sibling& sibling) const;
   [[nodiscard]] bool is_outranked() const;
   [[nodiscard]] bool is_takeover_due() const;
 
