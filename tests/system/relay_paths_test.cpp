@@ -45,6 +45,32 @@ TEST_F(RelayPathsTest, ARentedRelayServesViewersOfWholeFrames) {
   EXPECT_GT(get_quality(9, 13), 0.97);
 }
 
+TEST_F(RelayPathsTest, TheOnlyChildOfAFullSourceMovesBelowAWaitingRelay) {
+  create_space(4);
+  scenario_.sites[0].uplink_mbps = 4.5;
+  for (const size_t site_index : {1, 2}) {
+    scenario_.sites[site_index].uplink_mbps = 2;
+    add_viewer(scenario_, site_index, {"a/0"}).accepts_partial_frames = false;
+  }
+  run_scenario(9);
+  EXPECT_GT(get_quality(5, 8), 0.97);
+}
+
+TEST_F(RelayPathsTest, CopiesMergeAtARelayUntilTheLowestRankFits) {
+  for (const bool has_layers : {true, false}) {
+    create_space(5);
+    if (!has_layers) scenario_.stream.layers.clear();
+    scenario_.sites[0].camera_count = 5;
+    scenario_.sites[0].uplink_mbps = 18.5;
+    for (const size_t site_index : {1, 2, 3}) {
+      scenario_.sites[site_index].uplink_mbps = 2;
+      add_viewer(scenario_, site_index, {"a/0", "a/1", "a/2", "a/3", "a/4"}).accepts_partial_frames = false;
+    }
+    run_scenario(14);
+    EXPECT_GT(get_quality(9, 13), 0.97) << has_layers;
+  }
+}
+
 TEST_F(RelayPathsTest, ALargeSpaceRelaysAnInterCodedLayerAroundALateLink) {
   create_space(18, 150);
   get_link(0, 1).delay_ms = 290;

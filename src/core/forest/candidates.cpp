@@ -12,7 +12,8 @@ namespace {
 using namespace forest_parameters;
 
 constexpr int kMaxTreeDepth = 16;
-constexpr double kMinPooledCopyCount = 4;
+// Of a capacity: the headroom that a Resource gives up for a standing request, and the rounding of a PriceCurve.
+constexpr double kNearFitShare = (2 * kHeadroomShare) + 0.005;
 constexpr Duration kQuoteHalfLife = 3s;
 
 class CandidateSearch {
@@ -28,6 +29,8 @@ class CandidateSearch {
       Candidate* candidate = add_candidate(holder.site, holder.advert.position);
       if (candidate == nullptr) continue;
       candidate->overhead_cost += holder.advert.deficit.get_value();
+      candidate->frees_source_copy =
+          is_child_of_full_source() && site_.neighbors.at(holder.site).can_pool_copies(node_.descriptor.rate);
       candidate->descends_from_parent =
           request != nullptr && has_ancestor(holder, [&](SiteId site) { return site == request->parent; });
     }
@@ -50,10 +53,12 @@ class CandidateSearch {
         if (Candidate* candidate = add_candidate(referral.site, referral.position)) candidate->firm_min_bid.reset();
       }
     }
-    if (is_transit_allowed()) {
+    if (const bool is_allowed = is_transit_allowed(); is_allowed || is_child_of_full_source()) {
       for (const SiteId id : site_.preferred_neighbors) {
         if (id != planned_site) add_transit_candidate(id);
       }
+      if (!is_allowed)
+        std::erase_if(candidates_, [](const Candidate& each) { return each.is_transit && !each.frees_source_copy; });
     }
     site_.policy->adjust_candidates(node_, candidates_);
     return std::move(candidates_);
@@ -61,7 +66,7 @@ class CandidateSearch {
 
  private:
   // A route does not tell whether key frames would cross it in time, so an inter-coded upper layer tries one only if it
-  // does not flow and can afford neither the source nor a holder.
+  // does not flow and can afford neither the source nor a holder, or if that frees a copy at the source.
   [[nodiscard]] bool is_transit_allowed() const {
     if (node_.demand.is_speculative) return false;
     if (!node_.waits_for_keyframes()) return true;
@@ -69,6 +74,31 @@ class CandidateSearch {
            std::ranges::none_of(candidates_, [&](const Candidate& candidate) {
              return candidate.min_bid < get_full_bid(node_, candidate.position);
            });
+  }
+
+  [[nodiscard]] bool is_child_of_full_source() const {
+    if (node_.demand.is_speculative || node_.subscription.get_state() != SubscriptionState::kFlowing ||
+        node_.subscription.get_request()->parent != node_.track.site)
+      return false;
+    const std::optional<Quote>& quote = site_.neighbors.at(node_.track.site).quote;
+    return quote && !quote->is_link_fuller && quote->uplink_price.get_value() > 0;
+  }
+
+  // Requires a granted request.
+  [[nodiscard]] bool is_waiting_relay(SiteId id) const {
+    return std::ranges::count(node_.subscription.get_request()->answer.referrals, id, &Referral::site) > 0;
+  }
+
+  // Whether another child of the source has a link to `relay` that meets this node's deadline.
+  [[nodiscard]] bool can_serve_sibling(const Neighbor& relay, const Candidate& candidate) const {
+    return std::ranges::any_of(holders_, [&](const Holder& holder) {
+      const auto route = relay.routes.find(holder.site);
+      if (holder.advert.parent != node_.track.site || route == relay.routes.end() || route->second.hop_count > 1)
+        return false;
+      TreePosition position = candidate.position;
+      position.arrival_delay += route->second.delay - relay.path.inbound_delay;
+      return is_timely(node_, position);
+    });
   }
 
   // No advert tells what a site holds that is no neighbour.
@@ -114,7 +144,7 @@ class CandidateSearch {
   [[nodiscard]] float estimate_upstream_bid(const Neighbor& relay, const Route& source_route) const {
     float bid = std::max(estimate_route_bid(source_route), first_copy_min_bid_);
     const ParentRequest* request = node_.subscription.get_request();
-    if (request == nullptr) return bid;
+    if (request == nullptr || request->is_granted()) return bid;
     for (const Referral& referral : request->answer.referrals) {
       const auto route = relay.routes.find(referral.site);
       if (site_.neighbors.contains(referral.site) || route == relay.routes.end() || route->second.hop_count > 1)
@@ -143,10 +173,11 @@ class CandidateSearch {
     const Duration delay = node_.descriptor.publish_delay + route.delay;
     Candidate* candidate = add_candidate(id, {kLevelStep * route.hop_count, delay, delay});
     if (candidate == nullptr) return;
-    const BitRate spare_rate = BitRate::from_mbps(neighbor.quote ? neighbor.quote->spare_uplink_mbps.get_value() : 0);
-    if (may_be_held() && candidate->min_bid < node_.surplus &&
-        spare_rate >= node_.descriptor.rate * kMinPooledCopyCount)
-      candidate->spare_relay_rate = spare_rate;
+    if (candidate->min_bid < node_.surplus && neighbor.can_pool_copies(node_.descriptor.rate)) {
+      if (may_be_held()) candidate->spare_relay_rate = neighbor.get_spare_uplink_rate();
+      candidate->frees_source_copy = route.hop_count == 1 && is_child_of_full_source() &&
+                                     (is_waiting_relay(id) || can_serve_sibling(neighbor, *candidate));
+    }
     candidate->is_transit = true;
     candidate->min_bid = candidate->firm_min_bid.value_or(candidate->min_bid) + estimate_upstream_bid(neighbor, route);
     const bool is_optional = site_.is_large_space() && (!holders_.empty() || site_.neighbors.contains(source));
@@ -165,6 +196,8 @@ class CandidateSearch {
     candidate.min_bid = neighbor.quote->prices.get_price(share) * node_.get_rate_mbps();
     candidate.firm_min_bid = neighbor.quote->firm_prices.get_price(share) * node_.get_rate_mbps();
     if (CoarseNumber(node_.get_rate_mbps()) > neighbor.quote->capacity_mbps) candidate.min_bid = kInfiniteCost;
+    candidate.is_near_fit = candidate.min_bid > 0 && candidate.min_bid < kInfiniteCost &&
+                            neighbor.quote->prices.get_price(std::max(share - kNearFitShare, share / 2)) <= 0;
   }
 
   Candidate* add_candidate(SiteId id, const TreePosition& parent_position) {

@@ -19,7 +19,11 @@ struct Candidate {
   float overhead_cost = 0;  // The objective's other running costs.
   bool is_transit = false;
   bool descends_from_parent = false;  // From the node's present one.
-  BitRate spare_relay_rate;           // Of a transit, if that is enough to pool several requests.
+  bool is_near_fit = false;           // Only the headroom of its uplink or link may keep the copy out.
+  // The node's parent is the source, whose uplink is full, and the candidate's uplink is idle. As a transit, it could
+  // also serve another site that the source serves or refuses.
+  bool frees_source_copy = false;
+  BitRate spare_relay_rate;  // Of a transit, if that is enough to pool several requests.
 };
 
 // The candidates that meet the node's deadline and are not in its subtree. It includes the present parent.

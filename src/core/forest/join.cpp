@@ -52,13 +52,15 @@ bool begin_attempt(RequestIssuer& issuer, TimePoint now, TreeNode& node) {
   return true;
 }
 
-// Requests that stand at one relay with spare capacity add up, and together may outbid what none could alone. At any
-// other site that does not hold the track, a request stands only as a last resort. Lower is better.
+// Requests that stand at one relay with spare capacity add up, and together may outbid what none could alone. A parent
+// reduces its headroom only for a request that stands there. At any other site that does not hold the track, a request
+// stands only as a last resort. Lower is better.
 std::pair<int, float> get_standing_rank(const SiteState& site, const Candidate& candidate) {
   if (candidate.spare_relay_rate > std::max(site.uplink.get_budget().get_spare_rate(), BitRate())) {
     return {0, static_cast<float>(-candidate.spare_relay_rate.to_mbps())};
   }
-  return {candidate.is_transit ? 2 : 1, candidate.min_bid + candidate.overhead_cost};
+  if (candidate.is_transit) return {3, candidate.min_bid + candidate.overhead_cost};
+  return {candidate.is_near_fit ? 1 : 2, candidate.min_bid + candidate.overhead_cost};
 }
 
 // `candidates` is not empty.

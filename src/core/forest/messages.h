@@ -91,6 +91,7 @@ struct Answer {
   // With a refusal for bandwidth, the bid to exceed. With a grant, what others would gain if the child left.
   CoarseNumber cost;
   std::optional<TrackStatus> status;  // The reason of a refusal, or that the parent is rejoining.
+  // With a source's grant, these are instead relays that wait for the track, and have no position.
   std::vector<Referral> referrals;
   bool is_sole_consumer = false;  // The parent holds the track for this child alone.
 

@@ -82,8 +82,7 @@ float get_latency_cost(const TreeNode& node, const TreePosition& position) {
 
 float get_scarcity_cost(const TreeNode& node, const Neighbor& parent, bool is_carried) {
   const BitRate rate = std::max(node.descriptor.rate, kMinTrackRate);
-  const BitRate spare_rate = BitRate::from_mbps(parent.quote ? parent.quote->spare_uplink_mbps.get_value() : 0) -
-                             parent.unquoted_rate + (is_carried ? rate : BitRate());
+  const BitRate spare_rate = parent.get_spare_uplink_rate() - parent.unquoted_rate + (is_carried ? rate : BitRate());
   return (kScarcityCost * node.rate_share * static_cast<float>(rate / std::max(spare_rate * node.rate_share, rate))) +
          (parent.routing.price * node.get_rate_mbps());
 }

@@ -74,6 +74,18 @@ std::vector<Referral> make_referrals(const SiteState& site, const TreeNode& node
   return referrals;
 }
 
+// The children with an idle uplink whose requests the full uplink of the source refuses. A granted child that moves
+// below one of them frees the capacity that it needs.
+std::vector<Referral> list_waiting_relays(const SiteState& site, const TreeNode& node) {
+  std::vector<Referral> relays;
+  for (const ChildRequest& child : node.child_requests) {
+    if (child.full_resource.cause == RefusalCause::kUplinkFull && !child.request.demand.is_speculative &&
+        site.neighbors.at(child.child).can_pool_copies(node.descriptor.rate) && relays.size() < kMaxReferralCount)
+      relays.push_back({child.child});
+  }
+  return relays;
+}
+
 Answer make_answer(const SiteState& site, const TreeNode& node, const ChildRequest& child) {
   Answer answer{.request_id = child.request.id,
                 .verdict = child.verdict,
@@ -86,6 +98,8 @@ Answer make_answer(const SiteState& site, const TreeNode& node, const ChildReque
     answer.status = {StreamState::kNoBandwidth, child.full_resource};
     answer.referrals = make_referrals(site, node, child.child);
   }
+  if (child.verdict == Verdict::kGranted && site.is_source(node) && !site.is_large_space())
+    answer.referrals = list_waiting_relays(site, node);
   return answer;
 }
 

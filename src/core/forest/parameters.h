@@ -37,8 +37,9 @@ inline constexpr Duration kKeyframeWait = 500ms;     // What an interruption of 
 // Capacity.
 inline constexpr double kHeadroomShare = 0.01;  // Above the noise of rates and capacity estimates.
 inline constexpr Duration kPriceTimeConstant = 500ms;
-inline constexpr float kScarcityCost = 0.06F;  // Of a whole stream that takes a parent's last spare capacity.
-inline constexpr float kRelayCost = 0.1F;      // Of a whole stream at a site that holds it only for others.
+inline constexpr float kScarcityCost = 0.06F;     // Of a whole stream that takes a parent's last spare capacity.
+inline constexpr float kRelayCost = 0.1F;         // Of a whole stream at a site that holds it only for others.
+inline constexpr double kMinPooledCopyCount = 4;  // The spare uplink, in copies, of a relay that pools requests.
 // For the risk of a price that is not quoted: that of a route, and the market's for a distant site.
 inline constexpr float kTransitPriceFactor = 2;
 inline constexpr float kUnknownPriceFactor = 1.5F;

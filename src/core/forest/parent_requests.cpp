@@ -125,7 +125,7 @@ void back_off_from_parent(const SiteState& site, TimePoint now, TreeNode& node, 
     backoff.min_bid = std::min(request.answer.cost.get_value(), kInfiniteCost / 2);
   std::erase_if(node.search.backoffs, [&](const ParentBackoff& other) { return other.parent == request.parent; });
   node.search.backoffs.push_back(backoff);
-  if (!request.answer.referrals.empty()) node.search.referrals = request.answer.referrals;
+  if (!request.is_granted() && !request.answer.referrals.empty()) node.search.referrals = request.answer.referrals;
 }
 
 void settle_requests(const SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode& node) {

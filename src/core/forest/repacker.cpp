@@ -55,10 +55,17 @@ bool is_bypass(const SiteState& site, const TreeNode& node, const ParentRequest&
          });
 }
 
+// Whether the source would send one copy to `candidate` instead of one each to this site and another.
+bool merges_copies(const Candidate& candidate) {
+  return candidate.is_transit && candidate.frees_source_copy;
+}
+
 void begin_move(const SiteState& site, RequestIssuer& issuer, TimePoint now, TreeNode& node, const Candidate& parent,
                 float max_bid) {
   ParentRequest move = make_parent_request(site, issuer, now, node, parent);
   move.max_bid = max_bid;
+  // The transit needs its copy before the source is rid of this one, so the move also bids for the other site.
+  if (merges_copies(parent)) move.bid_factor = 2;
   // The old parent keeps sending until it learns of the new one's grant.
   const Duration overlap =
       parent.round_trip_time + site.neighbors.at(node.subscription.get_request()->parent).path.one_way_delay;
@@ -87,14 +94,20 @@ void review_parent(const SiteState& site, RequestIssuer& issuer, TimePoint now, 
     if (candidate.site == request.parent || !has_level_between(node, candidate.parent_position.level)) continue;
     record_fallback(site, node, candidate);
     // A displaced copy is interrupted even if it finds another parent, so a move counts its whole value.
-    const float displaced_value =
-        is_bypass(site, node, request, candidate) ? 0 : candidate.firm_min_bid.value_or(candidate.min_bid);
-    const float cost = displaced_value + candidate.overhead_cost;
+    const float displaced_value = merges_copies(candidate) || is_bypass(site, node, request, candidate)
+                                      ? 0
+                                      : candidate.firm_min_bid.value_or(candidate.min_bid);
+    // A key frame costs once, while the stream that the source refuses would stay refused.
+    const float move_discount = candidate.frees_source_copy && node.waits_for_keyframes()
+                                    ? get_move_cost(node) * (1 - (kMoveCost / kInterCodedMoveCost))
+                                    : 0;
+    const float cost = displaced_value + candidate.overhead_cost - move_discount;
     if (cost < best_cost) std::tie(best, best_cost) = std::pair(&candidate, cost);
   }
   if (best != nullptr && issuer.has_budget(now) && site.optional_downlink_rate >= node.descriptor.rate)
-    begin_move(site, issuer, now, node, *best,
-               is_bypass(site, node, request, *best) ? node.surplus : saving - best->overhead_cost);
+    begin_move(
+        site, issuer, now, node, *best,
+        best->frees_source_copy || is_bypass(site, node, request, *best) ? node.surplus : saving - best->overhead_cost);
 }
 
 }  // namespace viewcast

@@ -55,6 +55,13 @@ struct Neighbor {
   bool receives_routes = false;       // It prefers this site, and may have no other way to learn a route.
   bool receives_adverts = false;      // It is among the nearest kMaxAdvertReceiverCount of those.
   TimePoint use_start_time = kNever;  // Since when both sides need fast heartbeats.
+
+  [[nodiscard]] BitRate get_spare_uplink_rate() const {
+    return BitRate::from_mbps(quote ? quote->spare_uplink_mbps.get_value() : 0);
+  }
+  [[nodiscard]] bool can_pool_copies(BitRate rate) const {
+    return quote && get_spare_uplink_rate() >= rate * forest_parameters::kMinPooledCopyCount;
+  }
 };
 
 struct RouteEntry {

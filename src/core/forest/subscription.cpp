@@ -49,6 +49,7 @@ void Subscription::begin_move(ParentRequest replacement) {
 void Subscription::complete_move() {
   VIEWCAST_ASSERT(replacement_.has_value());
   replacement_->max_bid = kInfiniteCost;
+  replacement_->bid_factor = 1;
   join(std::move(*replacement_));
 }
 
@@ -107,8 +108,8 @@ void Subscription::set_bids(const SubtreeDemand& demand, const Bids& bids) {
     each.request.demand = demand;
     each.request.is_standing = each.is_refused();
     each.request.grant_bonus = CoarseNumber(each.is_granted() ? 0 : bids.grant_bonus);
-    each.request.bid = std::min(bids.full_bid, max_bid);
-    each.request.upstream_bid = std::min(bids.full_bid, max_upstream_bid);
+    each.request.bid = std::min(bids.full_bid, max_bid) * each.bid_factor;
+    each.request.upstream_bid = std::min(bids.full_bid, max_upstream_bid) * each.bid_factor;
   };
   if (request_) set_request(*request_, bids.fallback_bid, bids.upstream_fallback_bid);
   if (replacement_) set_request(*replacement_, replacement_->max_bid, replacement_->max_bid);

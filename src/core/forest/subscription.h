@@ -29,6 +29,7 @@ struct ParentRequest {
   TimePoint request_time;
   TimePoint verdict_time;
   float max_bid = kInfiniteCost;  // Finite for a move that the track does not depend on.
+  float bid_factor = 1;           // Above 1 for a move that also bids for the sites that would follow it.
   bool is_level_raised = false;   // After a level conflict.
 
   [[nodiscard]] bool is_granted() const { return answer.verdict == Verdict::kGranted; }

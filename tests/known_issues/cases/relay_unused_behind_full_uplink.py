@@ -43,4 +43,4 @@ def check_quality():
     return failed_seed is None, "no seed with a view quality below 0.9", failed_seed
 
 
-run_case(check_quality, expected_failure="intermittent")
+run_case(check_quality)
