@@ -6,9 +6,10 @@ was cut.
 **Cause.** Replies of the other site's standby counted as reaching that site.
 
 **Fix.** Only an active gateway's replies count. So that both sites do not switch at once, the one with the higher id
-waits 3.2 s. The gap in the tester's case is now 0.43 s.
+waits two round trips and 440 ms. The gap in the tester's case is now 0.43 s.
 
-**Cost.** If the standby of the lower site is cut off too, the repair takes about 3.5 s.
+**Cost.** If the standby of the lower site cannot take over, as when it reaches no client, the other site's takeover comes
+after 0.66 s on a path of 30 ms, 0.9 s on one of 90 ms, and 1.26 s on one of 180 ms. The first fix waited 3.2 s on any path.
 
 **Test.** `PartialCutTest.OneStandbyTakesOverWhenOnlyTheActiveGatewaysLoseEachOther`; `RemainingPathTest` guards the
-tie-break.
+tie-break, and `UnfitStandbyTest` the wait.

@@ -128,8 +128,11 @@ bool ReachabilityMonitor::is_site_representative(TimePoint now, PeerId peer) con
   const SiteId site = context_.peers.at(peer).site;
   if (!context_.is_serving() || context_.site < site) return false;
   const PeerId active_peer = neighbors_.find_active_gateway(site);
-  return active_peer != PeerId::kNone &&
-         now < context_.transport.get_acknowledged_send_time(active_peer) + kIdleSiteTimeout;
+  if (active_peer == PeerId::kNone) return false;
+  // Together with this site's own timeouts, this outlasts the other site's takeover and its announcement.
+  const Duration wait_time =
+      (2 * context_.transport.get_path_status(active_peer).round_trip_time) + kSiteTimeout + (3 * kSitePingInterval);
+  return now < context_.transport.get_acknowledged_send_time(active_peer) + wait_time;
 }
 
 Reachability ReachabilityMonitor::estimate_upper_bound(TimePoint now) const {

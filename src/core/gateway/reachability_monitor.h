@@ -8,7 +8,8 @@
 //
 // Another site is reached only through its active gateway, since a standby carries no frames. If only the path between
 // two active gateways fails, one takeover repairs it, and two at once might select another failed path. The site with
-// the higher id therefore accepts the replies of the other site's standbys for a few seconds more.
+// the higher id therefore accepts the replies of the other site's standbys until that site has had time for its
+// takeover.
 //
 // Guests do not count, because one could force takeovers by choosing its gateway. A sibling on release 0.3.0 counts
 // them, so beside one this gateway does too.

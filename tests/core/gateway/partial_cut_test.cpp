@@ -93,6 +93,32 @@ TEST_F(PartialCutTest, OneStandbyTakesOverWhenOnlyTheActiveGatewaysLoseEachOther
   }
 }
 
+class UnfitStandbyTest : public PartialCutTest, public testing::WithParamInterface<size_t> {};
+
+INSTANTIATE_TEST_SUITE_P(Sites, UnfitStandbyTest, testing::Values(0, 1));
+
+TEST_P(UnfitStandbyTest, OtherSiteRepairsTheCutIfOneStandbyReachesNoClient) {
+  start_sites({2, 2});
+  for (const Role role : {Role::kCamera, Role::kViewer})
+    network.connect_peer(*sites[GetParam()][0], {.role = role, .site_name = make_site_name(GetParam())});
+  network.run_for(3s);
+  cut_pair(*sites[0][0], *sites[1][0]);
+  for (const Duration duration : {800ms, 20'000ms}) {
+    network.run_for(duration);
+    expect_linked_active_gateways();
+    EXPECT_EQ(count_takeovers(), 1);
+  }
+}
+
+TEST_F(PartialCutTest, OnlyOneOfTwoDistantSitesRepairsTheCutBetweenTheirActiveGateways) {
+  network.site_delay = 180ms;
+  start_sites({2, 2});
+  cut_pair(*sites[0][0], *sites[1][0]);
+  network.run_for(20s);
+  expect_linked_active_gateways();
+  EXPECT_EQ(count_takeovers(), 1);
+}
+
 class RemainingPathTest : public PartialCutTest, public testing::WithParamInterface<size_t> {};
 
 INSTANTIATE_TEST_SUITE_P(Sites, RemainingPathTest, testing::Values(0, 1));
