@@ -19,9 +19,6 @@ left 5.6 s. No rise for viewers with a local stream left 5.5 s. The final rule g
 0.598, and the longest time without any frame from 4.9 to 1.2 s. A viewer that has a local stream can still lack remote
 ones for seconds there.
 
-**Open.** Large spaces keep the fixed cost (blank-cost.md), so a flash crowd can still leave a viewer without a stream.
+**Later.** [Another fix](bug-viewer-stays-blank-behind-other-viewers.md) covers local streams and large spaces.
 
 **Test.** `AdmissionTest.ALastingBlankOutbidsTheSecondRankOfSixViewers`, which is restored.
-
-**Expected failure for the open part:** `flash_crowd_leaves_viewers_blank` and
-`viewer_of_local_stream_gets_no_remote_one` in `tests/known_issues`.

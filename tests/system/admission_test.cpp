@@ -96,6 +96,39 @@ TEST_F(AdmissionTest, ALastingBlankOutbidsTheSecondRankOfSixViewers) {
   EXPECT_LE(report_.scores.blank_ms.max, 1000);
 }
 
+TEST_F(AdmissionTest, AViewerOfWholeFramesIsBlankWithoutItsUpperLayer) {
+  scenario_.stream.layers = {{0.15, 0.25}, {1.35, 1}};
+  scenario_.sites[0].uplink_mbps = get_copies_mbps(2.5);
+  add_viewer(scenario_, 1, {"a/3"}).accepts_partial_frames = false;
+  for (int index = 0; index < 6; ++index) add_viewer(scenario_, 1, {"a/0", "a/1"}).accepts_partial_frames = false;
+  run_scenario(8);
+  EXPECT_LE(report_.scores.blank_ms.max, 1000);
+}
+
+TEST_F(AdmissionTest, ALastingBlankOutbidsASecondRankInALargeSpace) {
+  scenario_ = scenario::make_mesh_scenario(18);
+  for (scenario::Site& site : scenario_.sites) site.gateway_count = 1;
+  for (size_t index = 1; index < scenario_.sites.size(); ++index) scenario_.sites[index].camera_count = 0;
+  scenario_.sites[0].uplink_mbps = get_copies_mbps(2.7);
+  add_viewer(scenario_, 1, {"a/3"});
+  for (int index = 0; index < 6; ++index) add_viewer(scenario_, 1, {"a/0", "a/1"});
+  run_scenario(8);
+  EXPECT_EQ(count_missed_frames("v0", "a/3", 4, 7.5), 0);
+}
+
+// Site b has a/0 and a lower price than the source, whose headroom alone refuses a third copy.
+TEST_F(AdmissionTest, ARequestStandsAtTheParentWhereItNearlyFits) {
+  scenario_ = scenario::make_mesh_scenario(4);
+  scenario_.stream.size_jitter = 0;
+  for (scenario::Site& site : scenario_.sites) site.uplink_mbps = get_copies_mbps(1);
+  scenario_.sites[0].uplink_mbps = 4.75;
+  add_viewer(scenario_, 2, {"d/0"}).rankings.push_back({2, {"d/0", "c/0", "c/1", "a/0"}});
+  add_viewer(scenario_, 3, {"c/0", "b/0"});
+  for (int index = 0; index < 3; ++index) add_viewer(scenario_, 1, {"a/0", "a/1"});
+  run_scenario(9);
+  EXPECT_EQ(count_missed_frames("v0", "a/0", 6, 8.5), 0);
+}
+
 TEST_F(AdmissionTest, AReducedUplinkLeavesNoDetour) {
   scenario_ = scenario::make_mesh_scenario(4);
   scenario_.sites[0].uplink_mbps = 20;

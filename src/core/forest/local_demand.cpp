@@ -28,6 +28,11 @@ void limit_stream_count(std::vector<ViewDemand>& views, std::map<StreamId, float
   }
 }
 
+bool is_obtainable(const TreeNode& node) {
+  return !is_refusal(node.reported_status.state) ||
+         (node.reported_status.state == StreamState::kNoBandwidth && node.search.min_bid < kInfiniteCost);
+}
+
 }  // namespace
 
 void LocalDemand::set_views(std::vector<ViewDemand> views) {
@@ -51,8 +56,7 @@ void LocalDemand::set_views(std::vector<ViewDemand> views) {
     for (auto& [track, node] : site_.nodes) node.changes.record_view_change();
   }
   std::map<PeerId, float> exponents;
-  for (const ViewDemand& view : views)
-    exponents[view.viewer] = site_.is_large_space() ? 0 : blank_cost_exponents_[view.viewer];
+  for (const ViewDemand& view : views) exponents[view.viewer] = blank_cost_exponents_[view.viewer];
   blank_cost_exponents_ = std::move(exponents);
   weights_ = std::move(weights);
   views_ = std::move(views);
@@ -80,23 +84,18 @@ void LocalDemand::update_blank_costs(Duration elapsed) {
   constexpr Duration kRiseInterval = 250ms;  // About the time that a parent takes to answer a bid.
   constexpr Duration kFallInterval = 3s;
   // Only an exponent's integer part counts, so that bids change rarely.
-  constexpr float kMaxExponent = 4.99F;
-  constexpr float kMaxExponentWithLocalStream = 1.99F;
-  // A large space may lack the capacity for one stream per viewer, and its sites would only outbid each other.
-  if (site_.is_large_space()) return;
+  // A large space has so many blank viewers at once that a higher limit would only make them outbid each other.
+  const float max_exponent = site_.is_large_space() ? 2.99F : 4.99F;
   const bool are_views_changing = update_time_ - change_time_ <= kTurnoverTimeConstant;
   for (const ViewDemand& view : views_) {
     const std::optional stream = find_essential_stream(view);
-    const bool is_blank = stream && is_refusal(site_.nodes.at(make_track_id(*stream, 0)).reported_status.state);
+    const bool is_blank = stream && is_refusal(get_limiting_node(view, *stream).reported_status.state);
     if (!is_blank && !are_views_changing) continue;
-    const bool has_local_stream = std::ranges::any_of(
-        view.streams, [this](const StreamDemand& demand) { return demand.stream.site == site_.config.site; });
     const double step =
         to_seconds(std::min(elapsed, kRiseInterval)) / to_seconds(is_blank ? kRiseInterval : -kFallInterval);
     float& exponent = blank_cost_exponents_.at(view.viewer);
     const float previous_exponent = exponent;
-    exponent = std::clamp(exponent + static_cast<float>(step), 0.F,
-                          has_local_stream ? kMaxExponentWithLocalStream : kMaxExponent);
+    exponent = std::clamp(exponent + static_cast<float>(step), 0.F, max_exponent);
     if (std::floor(exponent) != std::floor(previous_exponent)) invalidate_values();
   }
 }
@@ -213,16 +212,30 @@ void LocalDemand::add_consumers(StreamId stream, const StreamValuation& valuatio
   }
 }
 
+// The layer that decides whether the viewer gets frames of `stream`: layer 0, unless the viewer needs whole frames and
+// a higher bid could obtain an upper layer that is not granted.
+const TreeNode& LocalDemand::get_limiting_node(const ViewDemand& view, StreamId stream) const {
+  const TreeNode& base = site_.get_or_add_node(make_track_id(stream, 0));
+  if (view.accepts_partial_frames || !base.subscription.is_granted()) return base;
+  for (size_t layer = 1; layer < site_.catalog.get_layers(stream).size(); ++layer) {
+    const TreeNode* node = site_.find_node(make_track_id(stream, static_cast<uint8_t>(layer)));
+    if (node != nullptr && !node->subscription.is_granted() && is_obtainable(*node)) return *node;
+  }
+  return base;
+}
+
 // The remote stream without which the viewer has none: the only one granted, or else the best one not yet refused.
 std::optional<StreamId> LocalDemand::find_essential_stream(const ViewDemand& view) const {
   std::optional<StreamId> best;
   std::pair<int, float> best_rank;
+  // A rejoin takes long in a large space, so a viewer that was blank does not risk both of two granted streams.
+  const bool keeps_blank_cost = site_.is_large_space() && blank_cost_exponents_.at(view.viewer) >= 1;
   for (const StreamDemand& demand : view.streams) {
     if (!competes_for_capacity(demand.stream)) continue;
-    const TreeNode& node = site_.get_or_add_node(make_track_id(demand.stream, 0));
+    const TreeNode& node = get_limiting_node(view, demand.stream);
     std::pair rank(node.subscription.is_granted() ? 0 : 1, 0.F);
     if (is_refusal(node.reported_status.state)) rank = {2, node.search.min_bid - demand.weight};
-    if (best && rank.first == 0 && best_rank.first == 0) return std::nullopt;
+    if (best && rank.first == 0 && best_rank.first == 0 && !keeps_blank_cost) return std::nullopt;
     if (!best || rank < best_rank) std::tie(best, best_rank) = std::pair(demand.stream, rank);
   }
   return best;
@@ -232,8 +245,7 @@ std::optional<StreamId> LocalDemand::find_essential_stream(const ViewDemand& vie
 bool LocalDemand::competes_for_capacity(StreamId stream) const {
   if (stream.site == site_.config.site) return false;
   const TreeNode* node = site_.find_node(make_track_id(stream, 0));
-  if (node == nullptr || !is_refusal(node->reported_status.state)) return true;
-  return node->reported_status.state == StreamState::kNoBandwidth && node->search.min_bid < kInfiniteCost;
+  return node == nullptr || is_obtainable(*node);
 }
 
 // The delay of the view's farthest stream on its fastest path.

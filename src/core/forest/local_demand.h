@@ -28,6 +28,7 @@ class LocalDemand {
   [[nodiscard]] Duration get_capture_lag(const ViewDemand& view, SiteId source) const;
   void add_consumers(StreamId stream, const StreamValuation& valuation, const Consumer& viewer);
   [[nodiscard]] StreamValuation value_demand(const ViewDemand& view, const StreamDemand& demand) const;
+  [[nodiscard]] const TreeNode& get_limiting_node(const ViewDemand& view, StreamId stream) const;
   [[nodiscard]] std::optional<StreamId> find_essential_stream(const ViewDemand& view) const;
   [[nodiscard]] bool competes_for_capacity(StreamId stream) const;
   [[nodiscard]] Duration get_latency_floor(const ViewDemand& view, Duration deadline_delay) const;

@@ -9,8 +9,8 @@ from harness.case import IS_CONTROL, run_case
 from harness.simulation import Simulation, add_viewer, make_mesh_scenario
 
 
-def check_blanks():
-    generator, sites = random.Random(1), [f"s{index}" for index in range(24)]
+def measure_blank_ms(seed):
+    generator, sites = random.Random(seed), [f"s{index}" for index in range(24)]
     scenario = make_mesh_scenario(sites, 10, gateway_count=1, downlink_mbps=200)
     scenario.update(rate_scale=0.03, stream={"fps": 15, "mbps": 15})
     for site in scenario["sites"]:
@@ -22,7 +22,11 @@ def check_blanks():
         first_index = generator.randrange(10)
         ranking = [f"s0/{(first_index + offset) % 10}" for offset in (0, 1, -1, 2)]
         add_viewer(scenario, site, {generator.uniform(3, 4): ranking})
-    blank_ms = Simulation(scenario).report["blank_ms"]["max"]
+    return Simulation(scenario).report["blank_ms"]["max"]
+
+
+def check_blanks():
+    blank_ms = max(measure_blank_ms(seed) for seed in (1, 5, 7))
     return blank_ms < 2000, "no blank of 2,000 ms", f"{blank_ms} ms"
 
 

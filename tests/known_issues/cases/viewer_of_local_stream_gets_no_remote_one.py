@@ -16,4 +16,4 @@ def check_blanks():
     return blank_ms < 2000, "no 2,000 ms without a remote frame", f"{blank_ms} ms"
 
 
-run_case(check_blanks, expected_failure="deterministic")
+run_case(check_blanks)

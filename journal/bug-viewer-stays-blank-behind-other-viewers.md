@@ -1,0 +1,30 @@
+# A viewer gets no remote stream while others get their second rank
+
+The first two were left open by [an earlier fix](bug-known-blank-views-on-thin-uplinks.md). A developer (a model) found
+the third while fixing them. All figures are from the simulator.
+
+**The viewer also ranks a local stream.** Its blank cost doubled only once. It now rises like any other viewer's. The
+case's blank falls from 8 s to 0.08 s, and the mean quality of its seven viewers from 0.90 to 0.71. Test:
+`viewer_of_local_stream_gets_no_remote_one` in `tests/known_issues`.
+
+**The viewer needs whole frames of a layered stream.** Only a refusal of layer 0 counted as a blank, so the cost never
+rose. A refused upper layer now counts too. Test: `AdmissionTest.AViewerOfWholeFramesIsBlankWithoutItsUpperLayer`.
+
+**The space is large (partly fixed).** The cost was fixed there. It now doubles twice, and a viewer that was blank keeps
+it beside a second stream. Test: `AdmissionTest.ALastingBlankOutbidsASecondRankInALargeSpace`.
+
+The table has the scenario of `flash_crowd_leaves_viewers_blank` for 40 s on four generator seeds, which guided the
+choice. The last column counts the timeline's entries for flowing copies in the last 15 s.
+
+| Rule | Longest blank | Mean quality | Mean changes |
+| --- | --- | --- | --- |
+| Fixed cost | 15.4 s | 0.513 | 220 |
+| That of small spaces | 3.6 s | 0.464 | 535 |
+| The same, kept beside a second stream | 3.3 s | 0.495 | 427 |
+| That of small spaces, also rising during a rejoin | 2.3 s | 0.459 | 848 |
+| Two doublings | 4.4 s | 0.488 | 333 |
+| **Two doublings, kept beside a second stream** | 2.2 s | 0.495 | 303 |
+| The same, also rising during a rejoin | 3.9 s | 0.512 | 268 |
+
+**Open.** No rule kept every blank under 2 s: the chosen one has 2.1 to 2.7 s on 6 of 12 seeds of 10 s. These trees were
+not at rest after 25 s under any rule, including the fixed cost. The case remains an expected failure.
