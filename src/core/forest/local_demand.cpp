@@ -87,15 +87,20 @@ void LocalDemand::update_blank_costs(Duration elapsed) {
   // A large space has so many blank viewers at once that a higher limit would only make them outbid each other.
   const float max_exponent = site_.is_large_space() ? 2.99F : 4.99F;
   const bool are_views_changing = update_time_ - change_time_ <= kTurnoverTimeConstant;
+  // A viewer that has a local stream must not outbid one that has no stream at all, which a change of views leaves.
+  const float max_exponent_with_local_stream = site_.is_large_space() || are_views_changing ? 1.99F : 2.99F;
   for (const ViewDemand& view : views_) {
     const std::optional stream = find_essential_stream(view);
     const bool is_blank = stream && is_refusal(get_limiting_node(view, *stream).reported_status.state);
     if (!is_blank && !are_views_changing) continue;
+    const bool has_local_stream = std::ranges::any_of(
+        view.streams, [this](const StreamDemand& demand) { return demand.stream.site == site_.config.site; });
     const double step =
         to_seconds(std::min(elapsed, kRiseInterval)) / to_seconds(is_blank ? kRiseInterval : -kFallInterval);
     float& exponent = blank_cost_exponents_.at(view.viewer);
     const float previous_exponent = exponent;
-    exponent = std::clamp(exponent + static_cast<float>(step), 0.F, max_exponent);
+    exponent = std::clamp(exponent + static_cast<float>(step), 0.F,
+                          has_local_stream ? max_exponent_with_local_stream : max_exponent);
     if (std::floor(exponent) != std::floor(previous_exponent)) invalidate_values();
   }
 }
