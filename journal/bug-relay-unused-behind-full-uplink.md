@@ -12,7 +12,8 @@
   that relay as waiting for the track. The move bids for both sites. A move that frees a copy at a full source is not
   charged for a key frame: with that charge, ranks 4 and 5 stayed refused on 5 of 10 seeds.
 - **Failed attempt.** Asking only relays with spare capacity for four copies made more seeds fail.
-- **Cost.** The relay's copy may displace the source's lowest bid until the child has moved. A grant may carry up to four
+- **Cost.** The relay's copy may displace the source's lowest bid until the child has moved. If the other child
+  cannot follow, the attempt recurs when the damping decays. A grant may carry up to four
   referrals. A child on 0.3.0 does not move for them. Only a source in a space of up to 17 sites sends them, and a full
   site other than the source is not relieved in this way.
 - **Tests.** `relay_unused_behind_full_uplink` in `tests/known_issues`,

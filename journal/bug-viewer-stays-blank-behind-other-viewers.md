@@ -1,11 +1,18 @@
 # A viewer gets no remote stream while others get their second rank
 
 The first two were left open by [an earlier fix](bug-known-blank-views-on-thin-uplinks.md). A developer (a model) found
-the third while fixing them. All figures are from the simulator.
+the third while fixing them. Figures are from the simulator unless stated.
 
-**The viewer also ranks a local stream.** Its blank cost doubled only once. It now rises like any other viewer's. The
-case's blank falls from 8 s to 0.08 s, and the mean quality of its seven viewers from 0.90 to 0.71. Test:
-`viewer_of_local_stream_gets_no_remote_one` in `tests/known_issues`.
+**The viewer also ranks a local stream.** Its blank cost doubled only once. In a small space it now doubles twice, while
+the site's views have been constant for 3 s. The case's blank falls from 8 s to 0.08 s, and the mean quality of its
+seven viewers from 0.90 to 0.71. Test: `viewer_of_local_stream_gets_no_remote_one` in `tests/known_issues`.
+
+A higher cost takes capacity from viewers that have no frame at all. Four sites with uplinks of 3 to 6 Mbps had 32 viewers
+that change views every 5 s. On 12 seeds, 21 viewers had no frame for 2 s under the old rule, 86 with four doublings, and
+30 with two at any time. The final rule gives 46 against 40 on 36 seeds, and a mean quality of 0.628 against 0.636. On
+real processes and a loaded machine, the tester's case of that kind had a blank of over 2 s in 2 of 2 runs (at most
+2.3 s), and in 1 of 4 with the old rules (3.5 s). Such a viewer can therefore still lose to the second ranks of about
+ten others, or of fewer while views change.
 
 **The viewer needs whole frames of a layered stream.** Only a refusal of layer 0 counted as a blank, so the cost never
 rose. A refused upper layer now counts too. Test: `AdmissionTest.AViewerOfWholeFramesIsBlankWithoutItsUpperLayer`.
