@@ -47,7 +47,8 @@ TEST_F(OfflineRankingTest, ALiveCameraTakesTheRankOfADeadOneUntilItReturns) {
   EXPECT_EQ(count_missed_frames("v0", facing_stream_, 12, 13.5), 0);
 }
 
-TEST_F(OfflineRankingTest, ASiteWhoseCamerasAreAllDeadKeepsItsRankAndItsRefusal) {
+TEST_F(OfflineRankingTest, ASiteWhoseCamerasAreAllDeadKeepsItsRankAndItsRefusalInFrontOfAnother) {
+  scenario_.sites[1].camera_count = 4;
   for (const char* stream : {"a/0", "a/1", "a/2", "a/3"}) add_event(2, 8, scenario::CameraFault{stream});
   run_scenario(14);
   ASSERT_THAT(list_top_streams(2, 5), Not(IsEmpty()));

@@ -143,11 +143,8 @@ std::vector<CoverageRanker::VisibleSite> CoverageRanker::weigh_visible_sites(con
 
 std::vector<CoverageRanker::Candidate> CoverageRanker::list_candidates(std::vector<VisibleSite>& visible_sites) const {
   std::vector<Candidate> candidates;
-  const auto is_offline = [this](const Camera& camera) { return offline_streams_.contains(camera.stream); };
   for (VisibleSite& visible_site : visible_sites) {
-    const bool is_site_offline = std::ranges::all_of(visible_site.site->cameras, is_offline);
     for (const Camera& camera : visible_site.site->cameras) {
-      if (!is_site_offline && is_offline(camera)) continue;
       Candidate candidate{.camera = &camera, .visible_site = &visible_site};
       const auto current = std::ranges::find(current_ranking_, camera.stream);
       if (current != current_ranking_.end()) candidate.current_rank = current - current_ranking_.begin();
@@ -187,11 +184,27 @@ std::vector<CoverageRanker::Candidate> CoverageRanker::select_candidates(std::ve
   return selection;
 }
 
+std::vector<CoverageRanker::Candidate> CoverageRanker::select_streams(std::vector<Candidate> candidates,
+                                                                      size_t count) const {
+  const auto is_incumbent = [](const Candidate& candidate, size_t /*rank*/) {
+    return candidate.current_rank.has_value();
+  };
+  const auto is_offline = [this](const Candidate& candidate) {
+    return offline_streams_.contains(candidate.camera->stream);
+  };
+  std::vector<Candidate> live_candidates = candidates;
+  std::erase_if(live_candidates, is_offline);
+  std::vector<Candidate> selection = select_candidates(live_candidates, count, is_incumbent);
+  std::erase_if(candidates, [&](const Candidate& candidate) {
+    return is_offline(candidate) && std::ranges::count(selection, candidate.visible_site, &Candidate::visible_site) > 0;
+  });
+  if (candidates.size() == live_candidates.size()) return selection;
+  return select_candidates(std::move(candidates), count, is_incumbent);
+}
+
 std::vector<StreamId> CoverageRanker::rank_streams(const Viewpoint& viewpoint) {
   std::vector<VisibleSite> visible_sites = weigh_visible_sites(viewpoint);
-  std::vector<Candidate> selection =
-      select_candidates(list_candidates(visible_sites), viewpoint.max_stream_count,
-                        [](const Candidate& candidate, size_t /*rank*/) { return candidate.current_rank.has_value(); });
+  std::vector<Candidate> selection = select_streams(list_candidates(visible_sites), viewpoint.max_stream_count);
   selection = select_candidates(selection, selection.size(),
                                 [](const Candidate& candidate, size_t rank) { return candidate.current_rank == rank; });
   std::vector<StreamId> ranking(selection.size());

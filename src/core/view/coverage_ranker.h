@@ -27,7 +27,7 @@ class CoverageRanker final : public Ranker {
   void set_layout(const SpaceLayout& layout) override;
   void update_site(const SiteLayout& site) override;
   void set_current_ranking(std::span<const StreamId> ranking) override;
-  // A site whose cameras are all offline is ranked as usual, so that the viewer is told why it is missing.
+  // A site of which no other camera would be selected is ranked as usual, so that the viewer is told why it is missing.
   bool set_offline_streams(std::span<const StreamId> streams) override;
   std::vector<StreamId> rank_streams(const Viewpoint& viewpoint) override;
 
@@ -60,6 +60,7 @@ class CoverageRanker final : public Ranker {
   // At most `count` candidates in greedy order. `is_incumbent(candidate, rank)` tells which ones hysteresis favours.
   static std::vector<Candidate> select_candidates(std::vector<Candidate> candidates, size_t count,
                                                   const auto& is_incumbent);
+  [[nodiscard]] std::vector<Candidate> select_streams(std::vector<Candidate> candidates, size_t count) const;
 
   std::vector<Site> sites_;
   std::vector<StreamId> current_ranking_;

@@ -9,6 +9,8 @@
 #include <cmath>
 #include <fstream>
 #include <future>
+#include <map>
+#include <ranges>
 #include <thread>
 #include <utility>
 
@@ -130,11 +132,14 @@ class Replayer {
 
   // Repeats the openings that viewers have missed. The other streams wait meanwhile, so later instants stay whole.
   void start_instant(uint64_t time_ns, ReplayTimeline* timeline, std::optional<uint64_t>& previous_time_ns) {
+    std::multimap<uint64_t, std::pair<Camera*, const RecordedFrame*>> frames;  // By instant, so that they share ticks.
     for (Camera& camera : cameras_) {
       if (!previous_time_ns) camera.opening = StreamOpening(time_ns);
       for (const RecordedFrame& frame : camera.opening.take_repeated_frames(time_ns))
-        publish_when_due(camera, frame, timeline, previous_time_ns);
+        frames.emplace(frame.instant_time_ns, std::pair(&camera, &frame));
     }
+    for (const auto& [camera, frame] : std::views::values(frames))
+      publish_when_due(*camera, *frame, timeline, previous_time_ns);
   }
 
   void publish_when_due(Camera& camera, const RecordedFrame& frame, ReplayTimeline* timeline,
