@@ -5,4 +5,6 @@
   `record --track '*/music'` lacks the peer's track, and exits with 0. Without the third site it exits with 1.
 - **Likely cause:** `list_unreachable_sites` compares the number of peers with that of all known sites. A site without
   public addresses counts too, although it can be no configured peer.
-- **Not fixed.** Test: `dial_out_site_hides_unreachable_peer`.
+- **Fix:** That count is [undone](bug-stale-peer-address-fails-wildcard-recording.md).
+- **Test:** `DataTrackCatalogTest.ASiteThatDialsInHidesNoUnreachablePeer`, and the case
+  `dial_out_site_hides_unreachable_peer`.

@@ -9,9 +9,7 @@
 ## A longer burst
 
 - **Symptom:** 80 cues in 4 s, a pause and one more cue also failed the take.
-- **Fix:** A track is sparse if a single message follows a pause and its runs fill under half of its time. A source that
-  stalls resumes with a run. Losses and outages still count.
-- **Test:** `TrackCompletenessTest.ASingleCueOutweighsALongBurstUnlessRunsFillHalfOfTheTake`, and the case
-  `record_fails_after_long_cue_burst`.
-- **Cost:** A continuous source that stays connected and sends only single messages for most of a take passes.
-- **Remaining:** A track of nothing but bursts has the same messages as a source that stalls, and counts as one.
+- **Failed attempt:** Calling a track sparse if a single message follows a pause and its runs fill under half of its time.
+  [A stalled track then passed](bug-late-message-hides-stalled-track.md), so the attempt was undone. A long burst of cues
+  has the same messages as a source that stalls.
+- **Expected failure:** `record_fails_after_long_cue_burst`.

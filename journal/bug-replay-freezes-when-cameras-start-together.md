@@ -6,4 +6,5 @@
   streams. The exit code was 0. Before that fix, nothing froze, but a viewer that missed the start lost those streams.
 - **Likely cause:** `Replayer::start_instant` repeats the openings of the cameras one after another, up to three times each.
   Together they exceed the 1 s for which viewers expect a silent stream.
-- **Not fixed.** Test: `replay_freezes_when_cameras_start_together`.
+- **Fix:** The repeated frames of one recorded instant share a tick.
+- **Test:** `replay_freezes_when_cameras_start_together`.

@@ -9,5 +9,7 @@
 - **Likely cause.** `list_candidates` in `coverage_ranker.cpp` needs every camera of the site to be known as offline.
   The viewer learns that only of streams that it has ranked, and it never ranks a camera on the far side while another
   studio's cameras add more.
-- **Fix.** Not fixed.
-- **Test.** `tests/known_issues/cases/stopped_studio_vanishes_from_ranking.py`, an expected failure.
+- **Fix.** If the selection without offline streams has none of a site, that site's offline streams compete as usual.
+- **Test.** `OfflineRankingTest.ASiteWhoseCamerasAreAllDeadKeepsItsRankAndItsRefusalInFrontOfAnother`, and
+  `tests/known_issues/cases/stopped_studio_vanishes_from_ranking.py`. The author's first test had shown the bug, and its
+  other site had been removed as irrelevant.

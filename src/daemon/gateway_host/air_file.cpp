@@ -109,8 +109,11 @@ AirFile::AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& ai
     air_switch_.set_state_origin(now, site_origin);
     std::vector<std::filesystem::path> earlier_paths = list_air_files(path, /*is_of_own_site=*/false);
     std::erase_if(earlier_paths, [&](const auto& other_path) { return !repeat_off_commands(now, other_path); });
-    if (!damaged_paths.empty()) rename_files(damaged_paths, ".damaged", path);
-    if (!earlier_paths.empty()) rename_files(earlier_paths, ".renamed", path);
+    // Nothing else rewrites those files, so each start would issue a new `off`. The `off` is stored first.
+    if ((!damaged_paths.empty() || !earlier_paths.empty()) && store_state(path)) {
+      rename_damaged_files(damaged_paths);
+      remove_addresses(earlier_paths);
+    }
     if (!is_own_file_current) air_switch_.request_save();
   } catch (const std::filesystem::filesystem_error& error) {
     air_switch_.restore_bytes(now, {});
@@ -161,18 +164,34 @@ std::string AirFile::append_origin(ByteSpan bytes) const {
   return std::string(bytes.begin(), bytes.end()).append(kTrailerPrefix).append(word).append(" " + address_);
 }
 
-// Nothing rewrites `paths`, so each start would issue a new `off`. The `off` is stored in own_path first.
-void AirFile::rename_files(std::span<const std::filesystem::path> paths, std::string_view suffix,
-                           const std::filesystem::path& own_path) {
+bool AirFile::store_state(const std::filesystem::path& path) {
   air_switch_.request_save();
   const auto bytes = air_switch_.take_unsaved_bytes();
   air_switch_.request_save();  // Only the writer's result counts as stored.
-  if (!bytes || !write_state_file(own_path, append_origin(*bytes), format_content).empty()) return;
+  return bytes && write_state_file(path, append_origin(*bytes), format_content).empty();
+}
+
+void AirFile::rename_damaged_files(std::span<const std::filesystem::path> paths) {
   for (const std::filesystem::path& path : paths) {
     std::error_code error;
-    std::filesystem::rename(path, path.string().append(suffix), error);
+    std::filesystem::rename(path, path.string() + ".damaged", error);
     log_lines_.push_back(error ? fmt::format("{}: cannot rename: {}; remove it", path.string(), error.message())
-                               : fmt::format("{0}: renamed to {0}{1}", path.string(), suffix));
+                               : fmt::format("{0}: renamed to {0}.damaged", path.string()));
+  }
+}
+
+// The files stay, because release 0.3.0 finds an `off` only under the site's name, and may return to the earlier one.
+void AirFile::remove_addresses(std::span<const std::filesystem::path> paths) {
+  for (const std::filesystem::path& path : paths) {
+    try {
+      const ByteVector bytes = strip_trailer(read_checked_bytes(path));
+      if (bytes.empty()) continue;
+      const std::string content = std::string(bytes.begin(), bytes.end()).append(kTrailerPrefix);
+      if (std::string error = write_state_file(path, content, format_content); !error.empty())
+        log_lines_.push_back(std::move(error));
+    } catch (const InputError& error) {
+      log_lines_.emplace_back(error.what());
+    }
   }
 }
 

@@ -37,8 +37,10 @@ class AirFile {
   [[nodiscard]] std::string append_origin(ByteSpan bytes) const;
   // Returns true if `path` was stored at address_, and has an `off` in force.
   bool repeat_off_commands(TimePoint now, const std::filesystem::path& path);
-  void rename_files(std::span<const std::filesystem::path> paths, std::string_view suffix,
-                    const std::filesystem::path& own_path);
+  // Blocks until the state is synced. Returns whether it is.
+  bool store_state(const std::filesystem::path& path);
+  void rename_damaged_files(std::span<const std::filesystem::path> paths);
+  void remove_addresses(std::span<const std::filesystem::path> paths);
   void request_write();
 
   AirSwitch& air_switch_;

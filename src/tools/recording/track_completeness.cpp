@@ -20,19 +20,10 @@ bool matches_name(const std::string& pattern, const std::string& name) {
 
 }  // namespace
 
-// A source that stalls resumes with another run. Single messages on a mostly silent track are cues, so its long run
-// was a burst of them.
-bool TrackCompleteness::is_continuous(TimePoint now, const Track& track) {
-  const bool has_cue = track.has_single_message_run || (track.run_message_count == 1 && track.message_count > 1 &&
-                                                        now - track.capture_time > kMaxContinuousInterval);
-  return track.is_audio ||
-         (track.has_long_run && !(has_cue && 2 * track.total_run_duration < now - track.discovery_time));
-}
-
 TrackCompleteness::Track& TrackCompleteness::find_or_add_track(TimePoint now, const std::string& name,
                                                                std::string_view format) {
   Track& track = tracks_.try_emplace(name, Track{.discovery_time = now, .available_time = now}).first->second;
-  track.is_audio |= format == "opus";
+  track.is_continuous |= format == "opus";
   return track;
 }
 
@@ -58,12 +49,7 @@ void TrackCompleteness::record_message(TimePoint now, const viewcast_track_messa
     if (track.epoch == message.epoch) track.lost_count += message.sequence - track.sequence - 1;
     const uint64_t expected_sequence = track.epoch == message.epoch ? track.sequence + 1 : 1;
     if (message.sequence != expected_sequence) track.longest_loss = std::max(track.longest_loss, interval);
-    if (interval > kMaxContinuousInterval) {
-      track.has_single_message_run |= track.run_message_count == 1 && track.message_count > 2;
-      track.run_message_count = 0;
-    } else {
-      track.total_run_duration += interval;
-    }
+    if (interval > kMaxContinuousInterval) track.run_message_count = 0;
     if (track.message_count == 2) {
       // The declared rate is only a maximum, so the first interval dates the messages before the first.
       const double missed_seconds = to_seconds(interval) * static_cast<double>(track.sequence - 1);
@@ -72,8 +58,8 @@ void TrackCompleteness::record_message(TimePoint now, const viewcast_track_messa
     }
   }
   if (track.run_message_count++ == 0) track.run_start_time = capture_time;
-  track.has_long_run |= track.run_message_count >= kMinContinuousMessageCount &&
-                        capture_time - track.run_start_time >= kMinContinuousDuration;
+  track.is_continuous |= track.run_message_count >= kMinContinuousMessageCount &&
+                         capture_time - track.run_start_time >= kMinContinuousDuration;
   track.gaps.record_capture(now, capture_time);
   track.epoch = message.epoch;
   track.sequence = message.sequence;
@@ -124,12 +110,12 @@ std::vector<std::string> TrackCompleteness::find_missing_tracks(TimePoint now, D
     const Duration outage = std::max(track.longest_outage, now - track.available_time);
     if (track.message_count == 0) {
       const std::string line = fmt::format("track {} has no message", name);
-      const bool is_missing = (is_continuous(now, track) ? now - track.discovery_time : outage) > max_gap;
+      const bool is_missing = (track.is_continuous ? now - track.discovery_time : outage) > max_gap;
       if (is_missing && std::ranges::count(lines, line) == 0) lines.push_back(line);
       continue;
     }
     const Duration gap =
-        std::max(track.longest_loss, is_continuous(now, track) ? track.gaps.get_longest_gap(now).duration : outage);
+        std::max(track.longest_loss, track.is_continuous ? track.gaps.get_longest_gap(now).duration : outage);
     if (gap > std::max(max_gap, track.period * 3 / 2))
       lines.push_back(fmt::format("track {} has a gap of {:.1f} s", name, to_seconds(gap)));
   }

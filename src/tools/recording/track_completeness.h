@@ -41,10 +41,7 @@ class TrackCompleteness {
     Duration period{};         // As declared.
     TimePoint run_start_time;  // No interval since has exceeded kMaxContinuousInterval.
     uint64_t run_message_count = 0;
-    Duration total_run_duration{};
-    bool is_audio = false;
-    bool has_long_run = false;
-    bool has_single_message_run = false;  // Among the finished runs after the first.
+    bool is_continuous = false;
     GapMeter gaps;
     Duration longest_loss{};
     TimePoint discovery_time;  // Of its first listing or message.
@@ -52,7 +49,6 @@ class TrackCompleteness {
     Duration longest_outage{};  // Since the last message.
   };
 
-  [[nodiscard]] static bool is_continuous(TimePoint now, const Track& track);
   Track& find_or_add_track(TimePoint now, const std::string& name, std::string_view format);
 
   std::vector<std::string> patterns_;

@@ -127,6 +127,16 @@ TEST_F(AirFileTest, ARenamedSiteKeepsItsOffCommandsUntilAnOn) {
   EXPECT_FALSE(get_air_switch().get_state().is_off_air(3));
 }
 
+// A gateway at another address, like one of release 0.3.0, reads only the file of its own site.
+TEST_F(AirFileTest, TheFileOfASitesEarlierNameKeepsItsOff) {
+  start_site(0);
+  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, {});
+  start_site(2);
+  address_ = "10.0.0.1:740";
+  start_site(0);
+  EXPECT_TRUE(node_->get_status().is_off_air);
+}
+
 TEST_F(AirFileTest, ASiteAtAnotherAddressIgnoresTheFile) {
   start_site(0);
   get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, {});

@@ -29,4 +29,4 @@ def check_exit_code():
     return result.returncode == 1, "exit code 1", f"{result.returncode}: {result.stderr.splitlines()[-1]}"
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

@@ -24,4 +24,4 @@ def check_exit_code():
     return exit_code == 1, "exit code 1", f"{exit_code}: {Path('record.log').read_text().splitlines()[-1]}"
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

@@ -52,4 +52,4 @@ def check_replay():
     return is_complete and gap_s < 1, f"{expected_counts} frames at each viewer, and no gap of 1 s", actual
 
 
-run_case(check_replay, expected_failure="intermittent")
+run_case(check_replay)

@@ -43,4 +43,4 @@ def check_refusal():
     return any(stream.startswith("b/") for stream in statuses), "a ranked and refused stream of b", statuses
 
 
-run_case(check_refusal, expected_failure="intermittent")
+run_case(check_refusal)

@@ -57,23 +57,6 @@ TEST_F(TrackCompletenessTest, ABurstOfCuesDoesNotMakeATrackContinuous) {
   EXPECT_THAT(find_missing_tracks(), ElementsAre());
 }
 
-TEST_F(TrackCompletenessTest, ASingleCueOutweighsALongBurstUnlessRunsFillHalfOfTheTake) {
-  for (const Duration burst_duration : {4s, 40s}) {
-    completeness_ = {{"lon/*"}, TimePoint()};
-    sequence_ = 0;
-    deliver_messages(0s, burst_duration);
-    deliver_messages(50s, 50s);
-    for (Duration time = 50s; time <= 60s; time += 1s) completeness_.record_availability(TimePoint(time), "lon/music");
-    EXPECT_EQ(find_missing_tracks().empty(), burst_duration == 4s);
-  }
-}
-
-TEST_F(TrackCompletenessTest, AStallBetweenTwoShortRunsIsAGap) {
-  deliver_messages(0s, 3s);
-  deliver_messages(57s, 60s);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 54.0 s"));
-}
-
 TEST_F(TrackCompletenessTest, AnOutageBeforeTheFirstCueIsAGap) {
   for (const char* pattern : {"lon/music", "lon/*"}) {
     completeness_ = {{pattern}, TimePoint()};
