@@ -10,9 +10,10 @@ seven viewers from 0.90 to 0.71. Test: `viewer_of_local_stream_gets_no_remote_on
 A higher cost takes capacity from viewers that have no frame at all. Four sites with uplinks of 3 to 6 Mbps had 32 viewers
 that change views every 5 s. On 12 seeds, 21 viewers had no frame for 2 s under the old rule, 86 with four doublings, and
 30 with two at any time. The final rule gives 46 against 40 on 36 seeds, and a mean quality of 0.628 against 0.636. On
-real processes and a loaded machine, the tester's case of that kind had a blank of over 2 s in 2 of 2 runs (at most
-2.3 s), and in 1 of 4 with the old rules (3.5 s). Such a viewer can therefore still lose to the second ranks of about
-ten others, or of fewer while views change.
+real processes and a loaded machine, the tester's case of that kind had a blank of over 2 s in 7 of 8 runs (at most
+3.3 s), and in 1 of 4 with the old rules (3.5 s). Without the second doubling it had one in 1 of 2. A faster rise for
+viewers without any stream changed nothing in the simulator. A viewer with a local stream can still lose to the second
+ranks of about ten others, or of fewer while views change.
 
 **The viewer needs whole frames of a layered stream.** Only a refusal of layer 0 counted as a blank, so the cost never
 rose. A refused upper layer now counts too. Test: `AdmissionTest.AViewerOfWholeFramesIsBlankWithoutItsUpperLayer`.
