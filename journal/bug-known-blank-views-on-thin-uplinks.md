@@ -22,3 +22,7 @@ ones for seconds there.
 **Later.** [Another fix](bug-viewer-stays-blank-behind-other-viewers.md) covers local streams and large spaces.
 
 **Test.** `AdmissionTest.ALastingBlankOutbidsTheSecondRankOfSixViewers`, which is restored.
+
+**Still open.** With real processes, the tester's scenario of four such sites is marginal. Of three runs each, two had a
+blank of over 2 s both before the later fix (one viewer, up to 2.1 s) and after it (up to four viewers and 2.7 s). On a
+loaded machine, 1 of 4 runs failed before it and 7 of 8 after it, so that fix probably costs some of the margin.

@@ -7,5 +7,6 @@
   peers have names, the alarm stays but becomes `site_stopped`, although nobody stopped a gateway.
 - **Likely cause.** `add_absent_sites` in `gateway_parts.cpp` takes a revoked site as removed unless a peer has its name.
   It does not compare the peers' addresses with those of the site's record.
-- **Fix.** Not fixed.
-- **Test.** `tests/known_issues/cases/revoked_gateway_hides_listed_site.py`, an expected failure.
+- **Fix.** A peer without a name lists the site if it has one of the site's announced addresses. The alarm is then
+  `site_stopped`, whose text now also names a revocation, and which ends after an hour.
+- **Test.** `tests/known_issues/cases/revoked_gateway_hides_listed_site.py`.

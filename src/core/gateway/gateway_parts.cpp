@@ -40,8 +40,11 @@ std::vector<SiteStatus> collect_sites(TimePoint now, const GatewayContext& conte
 void add_absent_sites(GatewayStatus& status, const GatewayConfig& config, const SiteDirectory& directory) {
   for (const auto& [site, entry] : directory.get_entries()) {
     const std::string& name = entry.record.layout.site_name;
-    const bool is_removed =
-        entry.record.is_revoked && std::ranges::count(config.peers, name, &PeerSiteConfig::site_name) == 0;
+    const auto is_listed = [&name, &addresses = entry.record.addresses](const PeerSiteConfig& peer) {
+      return peer.site_name.empty() ? std::ranges::find_first_of(peer.addresses, addresses) != peer.addresses.end()
+                                    : peer.site_name == name;
+    };
+    const bool is_removed = entry.record.is_revoked && std::ranges::none_of(config.peers, is_listed);
     if (entry.record.has_left && !is_removed && name != status.site_name) status.departed_site_names.push_back(name);
   }
   for (const PeerSiteConfig& peer : config.peers) {

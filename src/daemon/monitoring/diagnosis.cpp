@@ -41,7 +41,7 @@ std::vector<Problem> diagnose_absent_sites(const GatewayStatus& own, const std::
         });
   };
   for (const std::string& name : own.departed_site_names) {
-    add_site("site_stopped", Severity::kCritical, name, "all of its gateways were stopped",
+    add_site("site_stopped", Severity::kCritical, name, "all of its gateways were stopped or revoked",
              "Unless the site has closed, run `systemctl start viewcast-gateway` on its gateways.");
   }
   for (const std::string& name : own.unknown_site_names) {

@@ -28,4 +28,4 @@ def check_alarm():
     return any(severity == "critical" for severity, _ in problems), "a critical problem", problems
 
 
-run_case(check_alarm, expected_failure="intermittent")
+run_case(check_alarm)
