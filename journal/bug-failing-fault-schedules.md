@@ -18,3 +18,6 @@ Four of the seven still fail, and none is fixed. In 91006971 the site's only run
 client for 1.8 s while it waits for its paused sibling's revocations. In 91002732 a viewer on Wi-Fi gets nothing until 5 s after
 its gateway's start, which matches the wait for the air state; the fault at another site only starts the timer. In 47009806 and 91005776 a
 downlink collapses within 0.2 s of the fault, and the key frames wait for the new capacity estimate.
+- **Later.** Those two are fixed. On d63669e, 26 of the 10,000 fail. Four seeds, such as 91002100 and 91008893, newly state
+  `uplink_full` for an uplink with spare capacity; the new cause for outside viewers is the suspect. Two, such as
+  91005801, newly refuse a stream as `unsynchronized` without a cause. Neither kind is traced.

@@ -12,3 +12,16 @@ testbed at the full rate, one file each, without a violation. Each cell has the 
 | The same, fan-out 4 | 8.6 (8.0) | 10.6 (7.6) |
 
 The ranges overlap in every row. The costs of single fixes are in their `bug-*` files.
+
+## After the later fixes
+
+The same method, without the relay benchmark.
+
+| | 0.3.0 | d63669e |
+| --- | --- | --- |
+| `studio_day`, `view_quality` | 0.631 (0.631) | 0.637 (0.630) |
+| `studio_day`, `view_coverage` | 0.996 (0.995) | 0.995 (0.995) |
+| `gateway_crash`, longest blank in ms | 400 (494) | 467 (492) |
+| CPU seconds of both runs, with the emulator and clients | 409 (421) | 431 (449) |
+
+Only the ranges of the last row do not overlap.
