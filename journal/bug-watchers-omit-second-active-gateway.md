@@ -1,0 +1,11 @@
+# Bug: watchers omit second active gateway
+
+- **Found by** an independent tester (a model). It is open. The case passed in 4 of 4 runs of release 0.3.0, probably
+  because a guest could cause a takeover there.
+- **Promise.** `watchers` has everyone who receives the site, except the viewers of `unreported_sites` (status-format.md).
+- **Trigger.** Another site's two gateways lose each other. A guest subscribes to a track at the one that the source's
+  site does not follow.
+- **How it showed.** The guest received about 790 messages, and the source's status had both lists empty.
+- **Cause.** `StatusExchange::find_next_hops` in `status_exchange.cpp` asks one gateway of each site, although tracks
+  reach both. `list_unreported_sites` in `watchers.cpp` takes that report as complete.
+- **Test.** `tests/known_issues/cases/watchers_omit_second_active_gateway.py`.
