@@ -1,7 +1,7 @@
 """A microphone feeds `audio send --live --packet-ms 60`. It hears a tone only while the studio is off the air, pauses
 in the middle of a packet, and resumes with silence after `air on`.
 
-Expected (privacy.md): the other site hears only silence. In the control the microphone writes silence and does not pause.
+Expected (privacy.md): the other site hears only silence. The control writes silence instead of pausing.
 """
 
 import array
