@@ -198,6 +198,8 @@ internal static unsafe partial class Native
     internal static extern Result viewcast_publisher_select_exposure(
         NativeHandle publisher, long capture_time_us, byte* is_selected);
     [DllImport(ClientLibrary)]
+    internal static extern Result viewcast_publisher_set_lookahead(NativeHandle publisher, long lookahead_us);
+    [DllImport(ClientLibrary)]
     internal static extern byte viewcast_publisher_take_keyframe_request(NativeHandle publisher);
     [DllImport(ClientLibrary)]
     internal static extern byte viewcast_publisher_take_layer_keyframe_request(

@@ -65,6 +65,8 @@ public sealed unsafe class Publisher : IDisposable
         return new LayerAdvice(advice);
     }
 
+    public void SetLookahead(long lookaheadUs) => CheckResult(viewcast_publisher_set_lookahead(_handle, lookaheadUs));
+
     public bool SelectExposure(long captureTimeUs)
     {
         byte isSelected;

@@ -139,6 +139,10 @@ VIEWCAST_API void viewcast_publisher_wait_until(viewcast_publisher* publisher, i
 VIEWCAST_API viewcast_result viewcast_publisher_select_exposure(viewcast_publisher* publisher, int64_t capture_time_us,
                                                                 bool* is_selected);
 
+/* For a program that dates frames behind an encoder: a picture may be up to lookahead_us older than its capture time.
+ * After `air on`, the stream then stays inside the studio for that much longer. The default is 0. */
+VIEWCAST_API viewcast_result viewcast_publisher_set_lookahead(viewcast_publisher* publisher, int64_t lookahead_us);
+
 /* Whether the frame that is about to be encoded should be a key frame, in all its layers. Requests are merged and
  * rate-limited. */
 VIEWCAST_API bool viewcast_publisher_take_keyframe_request(viewcast_publisher* publisher);

@@ -81,6 +81,9 @@ class Publisher {
     detail::check_result(viewcast_publisher_select_exposure(get_handle(), capture_time_us, &is_selected));
     return is_selected;
   }
+  void set_lookahead(int64_t lookahead_us) {
+    detail::check_result(viewcast_publisher_set_lookahead(get_handle(), lookahead_us));
+  }
   void publish_frame(const viewcast_outgoing_frame& frame) {
     detail::check_result(viewcast_publisher_publish_frame(get_handle(), &frame));
   }

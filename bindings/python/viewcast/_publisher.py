@@ -87,6 +87,11 @@ class Publisher(Client):
         _native.check_result(_native.publisher_select_exposure(self._get_handle(), time_us, ctypes.byref(is_selected)))
         return is_selected.value
 
+    def set_lookahead(self, lookahead_us: int) -> None:
+        """Declares that a picture may be this much older than its capture time, which delays `air on` for the stream."""
+        duration_us = _native.check_integer("lookahead_us", lookahead_us, 1 << 63)
+        _native.check_result(_native.publisher_set_lookahead(self._get_handle(), duration_us))
+
     def take_keyframe_request(self, layer_index: int | None = None) -> bool:
         """Whether the frame that is about to be encoded should be a key frame: in one layer, or by default in all."""
         if layer_index is None:

@@ -2,6 +2,9 @@
 
 #include <algorithm>
 
+#include "core/wire/time_reference.h"
+#include "core/wire/camera_messages.h"
+
 namespace viewcast {
 
 void AccessControl::add_viewer(TimePoint now, PeerId peer) {
@@ -15,7 +18,26 @@ void AccessControl::add_viewer(TimePoint now, PeerId peer) {
 
 void AccessControl::remove_peer(PeerId peer) {
   viewers_.erase(peer);
+  lookaheads_.erase(peer);
   locator_.remove_peer(peer);
+}
+
+void AccessControl::receive_lookahead(PeerId camera, ByteSpan bytes) {
+  const auto message = context_.parse_message<CameraLookahead>(bytes);
+  if (!message) return;
+  if (message->duration >= 0us && is_valid_clock_value(message->duration)) {
+    lookaheads_[camera] = message->duration;
+  } else {
+    ++context_.rejections.malformed_message_count;
+  }
+}
+
+Duration AccessControl::get_lookahead(std::optional<uint16_t> camera_index) const {
+  Duration max_lookahead{};
+  for (const auto& [camera, lookahead] : lookaheads_) {
+    if (context_.peers.at(camera).identity.index == camera_index) max_lookahead = std::max(max_lookahead, lookahead);
+  }
+  return max_lookahead;
 }
 
 bool AccessControl::poll_changes(TimePoint now) {
@@ -39,7 +61,7 @@ bool AccessControl::may_send(PeerId peer, SiteId source, std::optional<uint16_t>
   if (is_viewer && locator_.is_inside(peer)) return true;
   const bool may_lack_off_command =
       is_viewer ? start_barrier_.awaits_air_state() || refuses_outside_viewers() : start_barrier_.is_replaced();
-  return !may_lack_off_command && air_switch_.may_leave_site(peer, camera_index, earliest_capture_time);
+  return !may_lack_off_command && air_switch_.may_leave_site(peer, camera_index, earliest_capture_time - get_lookahead(camera_index));
 }
 
 bool AccessControl::is_permitted(PeerId viewer, SiteId source) const {

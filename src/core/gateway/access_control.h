@@ -21,6 +21,7 @@ class AccessControl {
   void add_viewer(TimePoint now, PeerId peer);
   void remove_peer(PeerId peer);
   void receive_origin(TimePoint now, PeerId peer, ByteSpan bytes) { locator_.receive_origin(now, peer, bytes); }
+  void receive_lookahead(PeerId camera, ByteSpan bytes);
   // Until the first call, every credential with an expiry counts as expired.
   void set_wall_time(std::chrono::sys_seconds time) { wall_time_ = time; }
   // Returns whether a viewer's location or permission has changed since the previous call.
@@ -50,12 +51,14 @@ class AccessControl {
   };
 
   void update_expiry(PeerId peer, Viewer& viewer);
+  [[nodiscard]] Duration get_lookahead(std::optional<uint16_t> camera_index) const;
 
   GatewayContext& context_;
   const AirSwitch& air_switch_;
   const StartBarrier& start_barrier_;
   ViewerLocator locator_;
   std::map<PeerId, Viewer> viewers_;
+  std::map<PeerId, Duration> lookaheads_;  // Of the cameras that have declared one.
   std::chrono::sys_seconds wall_time_ = std::chrono::sys_seconds::max();
   bool is_changed_ = false;
   IntervalTimer poll_timer_{50ms};

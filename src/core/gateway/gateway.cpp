@@ -139,6 +139,8 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
         return parts_.viewers.receive_message(now, peer, topic, message);
       case Topic::kCameraState:
         return parts_.cameras.receive_state(peer, message);
+      case Topic::kCameraLookahead:
+        return parts_.access.receive_lookahead(peer, message);
       case Topic::kSiblingState:
       case Topic::kForestReplica:
       case Topic::kPathReplica:

@@ -35,6 +35,7 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kDataPacket:
       return kind != PeerKind::kCamera && kind != PeerKind::kViewer;
     case Topic::kCameraState:
+    case Topic::kCameraLookahead:
       return kind == PeerKind::kCamera;
     case Topic::kKeyframeRequest:
       return kind == PeerKind::kViewer || kind == PeerKind::kRemoteGateway;

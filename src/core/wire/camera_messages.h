@@ -25,6 +25,13 @@ struct CameraState {
   }
 };
 
+// Sent only by a camera that has declared a lookahead.
+struct CameraLookahead {
+  Duration duration{};  // A picture may be older than its frame's capture time by this much.
+
+  static auto tie_fields(auto& self) { return std::tie(self.duration); }
+};
+
 // What the encoder of one layer should produce. Rates and sizes count frame bytes, and 0 means that no limit is known.
 struct LayerAdvice {
   bool is_requested = true;        // A viewer or another site requests the layer, or is predicted to.

@@ -22,6 +22,7 @@ enum class Topic : uint8_t {
   kLayoutRequest = 12,  // state: one byte, 1 while the viewer needs kSpaceLayout
   // Camera to gateway.
   kCameraState = 13,  // state: CameraState
+  kCameraLookahead = 15,  // state: CameraLookahead
   // Gateway to camera.
   kCameraGrant = 14,  // state: CameraGrant
   // Toward a track's camera, hop by hop.

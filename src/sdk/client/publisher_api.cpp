@@ -94,6 +94,10 @@ viewcast_result viewcast_publisher_select_exposure(viewcast_publisher* publisher
   });
 }
 
+viewcast_result viewcast_publisher_set_lookahead(viewcast_publisher* publisher, int64_t lookahead_us) {
+  return submit_capture(publisher, [&](PublisherEndpoint& endpoint) { endpoint.set_lookahead(lookahead_us); });
+}
+
 bool viewcast_publisher_take_keyframe_request(viewcast_publisher* publisher) {
   bool is_requested = false;
   for (size_t layer_index = 0; layer_index < kMaxLayerCount; ++layer_index) {

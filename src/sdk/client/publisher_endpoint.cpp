@@ -7,6 +7,7 @@
 #include "core/base/error.h"
 #include "core/base/random.h"
 #include "core/link/frame.h"
+#include "core/wire/time_reference.h"
 #include "core/wire/codec.h"
 #include "core/wire/grid_messages.h"
 #include "core/wire/keyframe_request.h"
@@ -53,6 +54,14 @@ bool PublisherEndpoint::select_exposure(int64_t capture_time_us) {
   const bool is_selected = aligner_.select_exposure(exposure_time_);
   if (!is_selected) ++skipped_exposure_count_;
   return is_selected;
+}
+
+void PublisherEndpoint::set_lookahead(int64_t lookahead_us) {
+  const Duration duration(lookahead_us);
+  if (duration < 0us || !is_valid_clock_value(duration))
+    throw InputError(fmt::format("lookahead_us = {}: expected a duration of at least 0", lookahead_us));
+  lookahead_ = {duration};
+  state_update_time_ = std::min(state_update_time_, get_time());
 }
 
 void PublisherEndpoint::publish_frame(int64_t capture_time_us, int64_t tick_time_us,
@@ -220,6 +229,8 @@ TimePoint PublisherEndpoint::send_camera_state(TimePoint now) {
   state_.sensor_period_s = is_rig ? static_cast<float>(exposures.get_period_s()) : 0;
   for (const GatewayState& gateway : selector_.get_gateways()) {
     get_transport().set_state(now, gateway.peer, Topic::kCameraState, encode_message(state_), is_urgent);
+    if (lookahead_)
+      get_transport().set_state(now, gateway.peer, Topic::kCameraLookahead, encode_message(*lookahead_), true);
   }
   state_update_time_ = now + kClientHeartbeatInterval;
   return state_update_time_;

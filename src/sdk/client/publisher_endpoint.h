@@ -24,6 +24,7 @@ class PublisherEndpoint final : public ClientEndpoint {
   bool take_keyframe_request(size_t layer_index) { return layers_.take_request(layer_index); }
   // These two take times of the C API, and throw InputError for an invalid argument.
   bool select_exposure(int64_t capture_time_us);
+  void set_lookahead(int64_t lookahead_us);
   void publish_frame(int64_t capture_time_us, int64_t tick_time_us, std::span<const viewcast_layer> layers);
   [[nodiscard]] bool is_replaced() const { return is_replaced_; }
   [[nodiscard]] viewcast_publisher_status get_status() const;
@@ -55,6 +56,7 @@ class PublisherEndpoint final : public ClientEndpoint {
   PublisherClock clock_{get_transport(), selector_};
   CaptureAligner aligner_;
   CameraState state_;  // As the gateways were last told.
+  std::optional<CameraLookahead> lookahead_;
   TimePoint state_update_time_ = kDistantPast;
   PublisherLayers layers_;
   Duration deadline_ = TransportConfig{}.deadline;

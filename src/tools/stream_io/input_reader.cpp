@@ -51,6 +51,7 @@ void InputReader::queue_frame(TimePoint now, EncodedFrame frame) {
   frame.estimated_capture_time = estimator_.estimate_capture_time(now, frame.timestamp);
   has_stated_times_ = frame.capture_time.has_value();
   monitor_.record_capture(frame.estimated_capture_time);
+  lookahead_estimator_.record_frame(frame);
   backlog_.add_frame(std::move(frame));
 }
 

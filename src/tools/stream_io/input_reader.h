@@ -7,6 +7,7 @@
 #include "tools/stream_io/capture_time_estimator.h"
 #include "tools/stream_io/input_monitor.h"
 #include "tools/stream_io/input_source.h"
+#include "tools/stream_io/lookahead_estimator.h"
 #include "tools/stream_io/preview_pairer.h"
 
 namespace viewcast {
@@ -36,6 +37,7 @@ class InputReader {
   // Whether the last frame's header stated its capture time.
   [[nodiscard]] bool has_stated_times() const { return has_stated_times_; }
   [[nodiscard]] FrameBacklog& get_backlog() { return backlog_; }
+  [[nodiscard]] const LookaheadEstimator& get_lookahead_estimator() const { return lookahead_estimator_; }
 
  private:
   void add_source(const std::vector<std::string>& paths, const InputOptions& options);
@@ -50,6 +52,7 @@ class InputReader {
   FrameBacklog backlog_;
   PreviewPairer pairer_;
   CaptureTimeEstimator estimator_;
+  LookaheadEstimator lookahead_estimator_;
   std::deque<InputSource> sources_;  // By layer.
 };
 

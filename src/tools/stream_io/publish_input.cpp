@@ -82,6 +82,12 @@ class InputPublisher {
     while (const auto frame = reader_.get_backlog().take_frame()) publish_frame(*frame, 0);
   }
 
+  void declare_lookahead() {
+    const Duration lookahead = reader_.get_lookahead_estimator().get_lookahead(
+        TimePoint(Duration(publisher_.get_time_us())), publisher_.get_status().frames_per_second);
+    if (std::exchange(lookahead_, lookahead) != lookahead) publisher_.set_lookahead(lookahead.count());
+  }
+
   // With a tick_time_us of 0, the frame has its own capture time.
   void publish_frame(const EncodedFrame& frame, int64_t tick_time_us) {
     const int64_t time_us = tick_time_us != 0
@@ -89,6 +95,7 @@ class InputPublisher {
                                 : frame.capture_time.value_or(frame.estimated_capture_time).time_since_epoch().count();
     capture_time_us_ = is_free_running_ ? time_us : std::max(time_us, capture_time_us_ + 1);
     try {
+      if (is_live_ || is_free_running_) declare_lookahead();
       publish_layers(publisher_, frame, capture_time_us_, tick_time_us);
     } catch (const Error& error) {
       connection_log_.record_state(publisher_);
@@ -110,6 +117,7 @@ class InputPublisher {
   bool has_connected_ = false;  // Nothing is published before the first connection.
   bool is_off_air_ = false;
   bool was_off_air_at_tick_ = false;
+  Duration lookahead_{};  // As last declared.
   TimePoint on_air_time_ = kDistantPast;  // The first tick after the last `air on`.
   int64_t capture_time_us_ = 0;           // Of the last published frame.
 };

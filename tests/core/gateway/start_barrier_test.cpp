@@ -182,6 +182,23 @@ TEST_F(StartBarrierTest, AReplacedGatewayThatHearsNobodyServesOnlyItsStudio) {
   EXPECT_FALSE(guest_->frame_counts.empty());
 }
 
+TEST_F(StartBarrierTest, ACamerasLookaheadDelaysAnOnOnlyOutsideTheStudio) {
+  start_studio();
+  camera_->send_state(Topic::kCameraLookahead, CameraLookahead{1s});
+  publish_frames(2s);
+  EXPECT_FALSE(guest_->frame_counts.empty());
+  for (const bool is_off_air : {true, false}) {
+    network_.run_for(500ms);
+    studio_->gateway.get_air_switch().apply_command(studio_->get_time(), is_off_air, {});
+  }
+  request_views();
+  publish_frames(1s);
+  EXPECT_FALSE(inside_viewer_->frame_counts.empty());
+  EXPECT_TRUE(guest_->frame_counts.empty());
+  publish_frames(200ms);
+  EXPECT_FALSE(guest_->frame_counts.empty());
+}
+
 class IsolatedGatewayTest : public StartBarrierTest {
  protected:
   void add_absent_sibling() { config_.site_gateways = config_.public_addresses = make_config(0, 0, 2).site_gateways; }
