@@ -16,3 +16,4 @@
 - **Test:** `NoiseGuardTest.PassesWhiteNoiseThatStaysBelowFullScale`, and the case `audio_send_mutes_loud_noise`.
 - **Remaining:** Noise of that level that also peaks within 0.8 dB of full scale is muted. Uniform noise at full scale
   is the same bytes as random data, so no rule can pass one and refuse the other.
+  `NoiseGuardTest.ExpectedFailureABurstOfWhiteNoiseNearFullScaleIsMuted` shows it.

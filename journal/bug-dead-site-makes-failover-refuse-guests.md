@@ -7,3 +7,8 @@ standby took over, and then refused its guest as `unreachable` with the cause `n
 long both gateways had not heard it. The refusal is a documented cost, but its cause is not reported to the viewer.
 
 **Not fixed.** Expected failure: `dead_site_makes_failover_refuse_guests`.
+
+**Rejected without a trial:** not counting a site that was silent while the sibling still answered. Take the same dead
+site, and cut the gateway off from its sibling instead of crashing the sibling. Its input is the same. The operator then
+replaces it, the replacement and the sibling confirm an `air off`, and its guests would get frames for good. The refusal
+ends with `air on`; a leak cannot be undone.

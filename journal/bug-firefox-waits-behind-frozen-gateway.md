@@ -10,3 +10,4 @@
 - **Test:** The case `firefox_waits_behind_frozen_gateway`.
 - **Cost:** A slower handshake with such URLs is repeated once.
 - **Remaining:** A script cannot see that two different names have one IP address.
+  The expected failure is `firefox_waits_behind_other_host_name`.

@@ -11,8 +11,11 @@
   site's are revoked, it announces that site's departure. This also removes a site that runs 0.3.0.
 - **Test.** `MembershipTest.ACrashedSiteLeavesTheSpaceWhenItIsRevoked`, `SiteWithOneRevokedGatewayStaysInTheSpace`, and
   `tests/known_issues/cases/removed_site_stays_in_space.py`.
-- **Still open.** If every gateway that knew the site restarts before the revocation, its record stays until all
-  gateways stop at once: `site_revoked_after_restart_stays.py`. [An earlier
+- **Second fix.** Gateways that restarted in turn before the revocation kept the record and lost the credentials. A
+  gateway now sends those to each sibling that connects, in a new message. Tests: `site_revoked_after_restart_stays.py`
+  and `RevocationAfterRestartTest.SiblingsThatRestartInTurnRemoveTheSite`.
+- **Still open.** If every gateway that knew the site restarts without a running sibling of 0.4.0, the record stays until
+  all gateways stop at once: `RevocationAfterRestartTest.ExpectedFailure*`. [An earlier
   patch](bug-removed-site-stays-in-space.patch) covers that by a serial in each site record, but not for records of
   0.3.0, and runs with real TLS no longer replay. Its 8 bytes also shift simulated timing, which exposes four other
   bugs: schedule 346 (`liveness.quality`; a clock error rises from 11.4 to 13.8 ms),

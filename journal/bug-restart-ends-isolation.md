@@ -9,7 +9,11 @@ guest. After a confirmed `air off` its process restarted, still cut off, and the
 **Fix.** A gateway that refuses outside viewers stores its air state as unverified, and that word now counts at any site.
 After a restart it refuses them until another gateway answers, or until `air on`.
 
-**Open.** A gateway that stops before it has been cut off for 3.2 s, and starts again in the same boot, is like any gateway
-that restarts while its peers are down.
+**Second fix.** A gateway that stopped before it had been cut off for 3.2 s still leaked. It now stores that word whenever
+a loss of contact would isolate it: while it has a sibling and knows another running site. The test is
+`AirFileTest.AGatewayThatRestartsAsItIsCutOffIsIsolatedUntilItHasContact`.
+
+**Cost.** Such a gateway that restarts while every other one is down refuses outside viewers until one answers, or until
+`air on`.
 
 **Test.** `AirFileTest.AnIsolationOutlastsRestartsUntilAnOn`, which replaces the timed case `restart_ends_isolation`.

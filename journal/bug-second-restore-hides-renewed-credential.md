@@ -17,3 +17,4 @@ times, and one by another restore of the same backup.
 
 **Tests.** `RestoredSpaceTest.RevokingEndsARenewalThatAnEarlierCopyOfTheSpaceMade` and
 `second_restore_hides_renewed_credential`.
+The expected failures are `RestoredSpaceTest.ExpectedFailure*`.

@@ -10,3 +10,4 @@
 - **Test:** `SampleClockTest.LongChunksOfAStalledSourceKeepTheirAge`. The tester's case then had an error of 0.01 s.
 - **Cost:** After a pause, the oldest part of a long write can miss a distant viewer's deadline.
 - **Remaining:** A source that catches up at under 8/7 of real time counts as paused.
+  `SampleClockTest.ExpectedFailureSamplesThatCatchUpSlowlyAreDatedAsNew` shows it.

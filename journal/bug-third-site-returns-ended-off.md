@@ -9,3 +9,4 @@
 - **Open:** A gateway that is stopped for all 64 restarts. Its copy cannot be told from an unconfirmed `off` without
   remembering every issuer, and in doubt `off` wins.
 - **Test:** `AirSwitchTest.ASiteBehindARelayDoesNotBringBackAnEndedOff`.
+- **Expected failure:** `AirSwitchTest.ExpectedFailureALongStoppedSiteBringsBackAnEndedOff`.

@@ -13,7 +13,8 @@ that change views every 5 s. On 12 seeds, 21 viewers had no frame for 2 s under 
 real processes and a loaded machine, the tester's case of that kind had a blank of over 2 s in 7 of 8 runs (at most
 3.3 s), and in 1 of 4 with the old rules (3.5 s). Without the second doubling it had one in 1 of 2. A faster rise for
 viewers without any stream changed nothing in the simulator. A viewer with a local stream can still lose to the second
-ranks of about ten others, or of fewer while views change.
+ranks of about ten others, or of fewer while views change. The expected failure is
+`viewer_of_local_stream_loses_to_many_viewers`.
 
 **The viewer needs whole frames of a layered stream.** Only a refusal of layer 0 counted as a blank, so the cost never
 rose. A refused upper layer now counts too. Test: `AdmissionTest.AViewerOfWholeFramesIsBlankWithoutItsUpperLayer`.

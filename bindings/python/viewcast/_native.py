@@ -52,7 +52,6 @@ publisher_take_layer_keyframe_request = _declare_function(
     "publisher_take_layer_keyframe_request", c_bool, c_void_p, c_size_t
 )
 publisher_get_layer_advice = _declare_function("publisher_get_layer_advice", c_int, c_void_p, c_size_t, c_void_p)
-publisher_set_lookahead = _declare_function("publisher_set_lookahead", c_int, c_void_p, c_int64)
 publisher_select_exposure = _declare_function("publisher_select_exposure", c_int, c_void_p, c_int64, c_void_p)
 publisher_publish_frame = _declare_function("publisher_publish_frame", c_int, c_void_p, c_void_p)
 publisher_get_connection_error = _declare_function("publisher_get_connection_error", c_char_p, c_void_p)
@@ -100,3 +99,8 @@ def check_integer(name: str, value: int, limit: int) -> int:
     if not 0 <= value < limit:
         raise InvalidArgumentError(f"{name} = {value} is not in [0, {limit})")
     return value
+
+
+def publisher_set_lookahead(handle: object, lookahead_us: int) -> int:
+    """Resolves the symbol at the call, so that this package also loads the library of 0.3.0, which lacks it."""
+    return int(_declare_function("publisher_set_lookahead", c_int, c_void_p, c_int64)(handle, lookahead_us))

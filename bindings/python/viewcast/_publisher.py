@@ -88,7 +88,7 @@ class Publisher(Client):
         return is_selected.value
 
     def set_lookahead(self, lookahead_us: int) -> None:
-        """Declares that a picture may be this much older than its capture time, which delays `air on` for the stream."""
+        """Declares that a picture may be this much older than its capture time, which delays `air on`."""
         duration_us = _native.check_integer("lookahead_us", lookahead_us, 1 << 63)
         _native.check_result(_native.publisher_set_lookahead(self._get_handle(), duration_us))
 

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "core/wire/time_reference.h"
 #include "core/wire/camera_messages.h"
+#include "core/wire/time_reference.h"
 
 namespace viewcast {
 
@@ -61,7 +61,8 @@ bool AccessControl::may_send(PeerId peer, SiteId source, std::optional<uint16_t>
   if (is_viewer && locator_.is_inside(peer)) return true;
   const bool may_lack_off_command =
       is_viewer ? start_barrier_.awaits_air_state() || refuses_outside_viewers() : start_barrier_.is_replaced();
-  return !may_lack_off_command && air_switch_.may_leave_site(peer, camera_index, earliest_capture_time - get_lookahead(camera_index));
+  return !may_lack_off_command &&
+         air_switch_.may_leave_site(peer, camera_index, earliest_capture_time - get_lookahead(camera_index));
 }
 
 bool AccessControl::is_permitted(PeerId viewer, SiteId source) const {

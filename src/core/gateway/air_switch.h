@@ -55,7 +55,7 @@ struct AirConfirmation {
 enum class AirStateOrigin : uint8_t {
   kCurrent,     // It is from this boot of the machine, or another gateway or a command has confirmed it since.
   kUnverified,  // It is from an earlier boot, so the whole disk may be an older image.
-  kIsolated,    // The gateway stored it while it may have missed an `off`.
+  kIsolated,    // The gateway stored it while it was isolated, or while a loss of contact would isolate it.
   kRestored,    // Its file is a copy, as from a backup.
 };
 
@@ -99,6 +99,12 @@ class AirSwitch {
   // until an `on` for the whole site.
   void set_isolated(bool is_isolated);
   [[nodiscard]] bool refuses_outside_viewers() const { return is_isolated_ && !has_on_since_isolation_; }
+  // Whether a loss of contact would isolate this gateway.
+  void set_contact_required(bool is_required) { is_contact_required_ = is_required; }
+  // Whether a process that starts from this state is isolated until it has contact.
+  [[nodiscard]] bool is_isolated_after_restart() const {
+    return is_isolated_ ? !has_on_since_isolation_ : is_contact_required_;
+  }
   // When this gateway last exchanged packets with one whose copy of the state it has. kDistantPast if it never did.
   TimePoint update_contact_time();
 
@@ -183,6 +189,7 @@ class AirSwitch {
   AirStateOrigin state_origin_ = AirStateOrigin::kCurrent;
   bool is_replaced_ = false;
   bool is_isolated_ = false;
+  bool is_contact_required_ = false;
   bool has_on_since_isolation_ = false;
   TimePoint contact_time_ = kDistantPast;
   bool has_lost_off_air_site_ = false;  // Since advance.

@@ -151,6 +151,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
         return parts_.air_switch.receive_message(now, peer, topic, message);
       case Topic::kViewerOrigin:
         return parts_.access.receive_origin(now, peer, message);
+      case Topic::kGatewayCredentials:
       case Topic::kSiteRecord:
       case Topic::kDirectoryDigest:
       case Topic::kDirectoryRequest:

@@ -45,8 +45,27 @@ void Membership::add_remote_gateway(PeerId peer) {
   gateway_credentials_[context_.peers.at(peer).site][credential.identity.index] = credential;
 }
 
+void Membership::send_credentials(TimePoint now, PeerId sibling) {
+  GatewayCredentials message;
+  for (const auto& site_credentials : std::views::values(gateway_credentials_)) {
+    for (const auto& [identity, serial] : std::views::values(site_credentials))
+      message.credentials.push_back({identity.site_name, identity.index, static_cast<uint64_t>(serial)});
+  }
+  if (!message.credentials.empty()) context_.send_state(now, sibling, Topic::kGatewayCredentials, message, false);
+}
+
+void Membership::merge_credentials(const GatewayCredentials& message) {
+  for (const auto& [site_name, gateway_index, serial] : message.credentials) {
+    const PeerCredential credential{{.site_name = site_name, .index = gateway_index}, CredentialSerial{serial}};
+    const SiteId site = credential.identity.get_site_id();
+    if (site == context_.site || gateway_credentials_.size() >= kMaxSiteCount) continue;
+    gateway_credentials_[site].try_emplace(gateway_index, credential);
+  }
+}
+
 void Membership::add_partner(TimePoint now, PeerId peer) {
   partners_.insert(peer);
+  if (context_.peers.at(peer).kind == PeerKind::kSibling) send_credentials(now, peer);
   send_directory_state(now, peer);
   is_pull_due_ = true;
 }
@@ -73,6 +92,8 @@ void Membership::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSp
     }
   } else if (topic == Topic::kDirectoryResponse) {
     if (const auto response = context_.parse_message<DirectoryResponse>(bytes)) receive_response(peer, *response);
+  } else if (topic == Topic::kGatewayCredentials) {
+    if (const auto message = context_.parse_message<GatewayCredentials>(bytes)) merge_credentials(*message);
   } else if (!bytes.empty() && bytes.front() != 0) {
     layout_viewers_.try_emplace(peer, false);
     is_layout_due_ = true;

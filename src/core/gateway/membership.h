@@ -12,6 +12,7 @@
 #include "core/gateway/gateway_context.h"
 #include "core/gateway/site_directory.h"
 #include "core/session/security_provider.h"
+#include "core/wire/gateway_credentials.h"
 
 namespace viewcast {
 
@@ -48,6 +49,9 @@ class Membership {
   void merge_record(ByteSpan bytes);
   void receive_response(PeerId peer, const DirectoryResponse& response);
   void mark_absorbed(uint64_t hash);
+  // A restarted sibling has had no session with a site that is down, so it could not tell when that site is revoked.
+  void send_credentials(TimePoint now, PeerId sibling);
+  void merge_credentials(const GatewayCredentials& message);
   // Announces the departure of each site whose known gateways are all revoked, since it cannot do so itself.
   void remove_revoked_sites();
   void pull_records(TimePoint now);

@@ -43,6 +43,7 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kForestReplica:
     case Topic::kPathReplica:
     case Topic::kUplinkUsage:
+    case Topic::kGatewayCredentials:
     case Topic::kAirReport:
       return kind == PeerKind::kSibling;
     case Topic::kGatewayRole:

@@ -18,17 +18,21 @@ void StartBarrier::advance(TimePoint now) {
   air_switch_.set_start_report(now, is_replaced() ? waiting_report : report_);
   air_switch_.set_replaced(is_replaced());
   const bool is_unverified = air_switch_.get_state_origin() == AirStateOrigin::kUnverified && !awaits_air_state();
+  air_switch_.set_contact_required(is_contact_required());
   air_switch_.set_isolated(is_replaced() || is_unverified || has_lost_contact(now));
 }
 
-bool StartBarrier::has_lost_contact(TimePoint now) {
-  if (context_.config.site_gateways.size() < 2 || now < contact_time_ + kIsolationTimeout) return false;
-  contact_time_ = air_switch_.update_contact_time();
+bool StartBarrier::is_contact_required() const {
   const auto is_running_site = [&](const auto& entry) {
     return entry.first != context_.site && !entry.second.record.has_left;
   };
-  return contact_time_ != kDistantPast && now >= contact_time_ + kIsolationTimeout &&
-         std::ranges::any_of(directory_.get_entries(), is_running_site);
+  return context_.config.site_gateways.size() >= 2 && std::ranges::any_of(directory_.get_entries(), is_running_site);
+}
+
+bool StartBarrier::has_lost_contact(TimePoint now) {
+  if (now < contact_time_ + kIsolationTimeout || !is_contact_required()) return false;
+  contact_time_ = air_switch_.update_contact_time();
+  return contact_time_ != kDistantPast && now >= contact_time_ + kIsolationTimeout;
 }
 
 void StartBarrier::update_replacement(TimePoint now) {

@@ -58,6 +58,7 @@ class StartBarrier {
  private:
   void update_waits(TimePoint now);
   void update_replacement(TimePoint now);
+  [[nodiscard]] bool is_contact_required() const;
   [[nodiscard]] bool has_lost_contact(TimePoint now);
   // With covers_directory, every site in the directory counts as if it were among `peers`.
   [[nodiscard]] bool covers_known_peers(const std::vector<PeerId>& peers, bool covers_directory = false) const;

@@ -21,7 +21,7 @@ enum class Topic : uint8_t {
   kSpaceLayout = 11,    // state: SpaceLayout
   kLayoutRequest = 12,  // state: one byte, 1 while the viewer needs kSpaceLayout
   // Camera to gateway.
-  kCameraState = 13,  // state: CameraState
+  kCameraState = 13,      // state: CameraState
   kCameraLookahead = 15,  // state: CameraLookahead
   // Gateway to camera.
   kCameraGrant = 14,  // state: CameraGrant
@@ -47,11 +47,12 @@ enum class Topic : uint8_t {
   kDirectoryResponse = 44,  // state: DirectoryResponse
   kClockDetails = 45,       // state, between any two gateways: ClockDetails
   // Between the gateways of one site.
-  kSiblingState = 48,   // state: SiblingState
-  kForestReplica = 49,  // state: ForestReplica
-  kPathReplica = 50,    // state: PathReplica
-  kUplinkUsage = 51,    // event: UplinkUsage
-  kAirReport = 52,      // state: AirReport
+  kSiblingState = 48,        // state: SiblingState
+  kForestReplica = 49,       // state: ForestReplica
+  kPathReplica = 50,         // state: PathReplica
+  kUplinkUsage = 51,         // event: UplinkUsage
+  kAirReport = 52,           // state: AirReport
+  kGatewayCredentials = 55,  // state: GatewayCredentials
   // Audio and data tracks (wire/data_messages.h).
   kDataPacket = 56,         // event, from a track's publisher to its subscribers, hop by hop: DataPacket
   kDataPublication = 57,    // state, publisher to gateway: DataPublication

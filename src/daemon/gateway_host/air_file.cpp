@@ -14,7 +14,8 @@ namespace {
 
 constexpr Duration kWritePollInterval = 1ms;
 constexpr Duration kRetryPollInterval = 20ms;
-// The trailer is this prefix, a boot id or one of the two words, the address and the birth time, separated by spaces.
+// The trailer is this prefix, a boot id or one of the two words, the address, the configuration path's hash and the
+// birth time, separated by spaces.
 constexpr std::string_view kTrailerPrefix = "\nviewcast origin ";
 constexpr std::string_view kUnverifiedWord = "unverified";
 constexpr std::string_view kRestoredWord = "restored";
@@ -54,8 +55,22 @@ AirStateOrigin find_origin(std::string_view body, const std::filesystem::path& p
   return !boot_id.empty() && word == boot_id ? AirStateOrigin::kCurrent : AirStateOrigin::kUnverified;
 }
 
-bool has_address(std::string_view body, std::string_view address) {
-  return body.find(fmt::format(" {} ", address), body.rfind(kTrailerPrefix)) != std::string_view::npos;
+bool has_trailer_field(std::string_view body, std::string_view field) {
+  return body.find(fmt::format(" {} ", field), body.rfind(kTrailerPrefix)) != std::string_view::npos;
+}
+
+std::string format_path_hash(const AirFileOwner& owner) {
+  return fmt::format("{:016x}", XXH64(owner.configuration_path.data(), owner.configuration_path.size(), 0));
+}
+
+std::string format_owner(const AirFileOwner& owner) {
+  return owner.address + " " + format_path_hash(owner);
+}
+
+// Release 0.3.0 writes no trailer.
+bool is_from_same_installation(std::string_view body, const AirFileOwner& owner) {
+  if (body.rfind(kTrailerPrefix) == std::string_view::npos) return owner.owns_directory;
+  return has_trailer_field(body, format_path_hash(owner));
 }
 
 // Returns no bytes if the checksum differs. Throws InputError.
@@ -89,8 +104,8 @@ std::vector<std::filesystem::path> list_air_files(const std::filesystem::path& o
 
 }  // namespace
 
-AirFile::AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch, std::string address)
-    : air_switch_(air_switch), boot_id_(read_boot_id()), address_(std::move(address)), writer_(path, format_content) {
+AirFile::AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch, AirFileOwner owner)
+    : air_switch_(air_switch), boot_id_(read_boot_id()), owner_(std::move(owner)), writer_(path, format_content) {
   try {
     const std::vector<std::filesystem::path> paths = list_air_files(path, /*is_of_own_site=*/true);
     if (paths.empty()) air_switch_.mark_state_missing();
@@ -108,7 +123,8 @@ AirFile::AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& ai
     }
     air_switch_.set_state_origin(now, site_origin);
     std::vector<std::filesystem::path> earlier_paths = list_air_files(path, /*is_of_own_site=*/false);
-    std::erase_if(earlier_paths, [&](const auto& other_path) { return !repeat_off_commands(now, other_path); });
+    std::erase_if(earlier_paths,
+                  [&](const auto& other_path) { return !repeat_off_commands(now, other_path, paths.empty()); });
     // Nothing else rewrites those files, so each start would issue a new `off`. The `off` is stored first.
     if ((!damaged_paths.empty() || !earlier_paths.empty()) && store_state(path)) {
       rename_damaged_files(damaged_paths);
@@ -130,21 +146,23 @@ std::optional<AirStateOrigin> AirFile::restore_file(TimePoint now, const std::fi
     problem = error.what();
   }
   if (air_switch_.restore_bytes(now, strip_trailer(body))) {
-    if (!has_address(body, address_)) air_switch_.request_save();
+    if (!has_trailer_field(body, format_owner(owner_))) air_switch_.request_save();
     return find_origin(body, path, boot_id_);
   }
   log_lines_.push_back(problem + "; the gateway starts off the air");
   return std::nullopt;
 }
 
-bool AirFile::repeat_off_commands(TimePoint now, const std::filesystem::path& path) {
+bool AirFile::repeat_off_commands(TimePoint now, const std::filesystem::path& path, bool is_new_site) {
   std::string body;
   try {
     body = read_checked_bytes(path);
   } catch (const InputError&) {
     return false;  // Another user's gateway may share the directory.
   }
-  if (!has_address(body, address_)) return false;
+  const bool is_own_file =
+      has_trailer_field(body, owner_.address) || (is_new_site && is_from_same_installation(body, owner_));
+  if (!is_own_file) return false;
   bool has_off = false;
   for (const auto& [site, ledger] : decode_message<AirLedgers>(strip_trailer(body)).value_or(AirLedgers{}).sites) {
     if (site != get_site_of_file(path)) continue;
@@ -159,9 +177,9 @@ bool AirFile::repeat_off_commands(TimePoint now, const std::filesystem::path& pa
 
 std::string AirFile::append_origin(ByteSpan bytes) const {
   const AirStateOrigin origin = air_switch_.get_state_origin();
-  std::string_view word = air_switch_.refuses_outside_viewers() ? kUnverifiedWord : boot_id_;
+  std::string_view word = air_switch_.is_isolated_after_restart() ? kUnverifiedWord : boot_id_;
   if (origin != AirStateOrigin::kCurrent) word = origin == AirStateOrigin::kRestored ? kRestoredWord : kUnverifiedWord;
-  return std::string(bytes.begin(), bytes.end()).append(kTrailerPrefix).append(word).append(" " + address_);
+  return std::string(bytes.begin(), bytes.end()).append(kTrailerPrefix).append(word).append(" " + format_owner(owner_));
 }
 
 bool AirFile::store_state(const std::filesystem::path& path) {
@@ -212,8 +230,9 @@ TimePoint AirFile::advance(TimePoint now) {
   if (std::exchange(was_refusing_outside_viewers_, is_refusing) != is_refusing) {
     log_lines_.emplace_back(is_refusing ? kIsolationNotice
                                         : "outside viewers are no longer refused for lack of contact");
-    air_switch_.request_save();
   }
+  const bool is_isolated = air_switch_.is_isolated_after_restart();
+  if (std::exchange(was_isolated_after_restart_, is_isolated) != is_isolated) air_switch_.request_save();
   request_write();
   if (!is_write_pending_) return kNever;
   const StateFileWriter::Progress progress = writer_.take_progress();

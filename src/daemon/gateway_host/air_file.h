@@ -1,6 +1,6 @@
 // Keeps the AirSwitch's ledgers in one file: a line that names the format, an XXH64 checksum in hexadecimal, the
 // bytes, and a trailer that the checksum covers and that release 0.3.0 ignores. The trailer has the machine's boot id
-// and the file's birth time, from which the next start tells the AirStateOrigin, and the gateway's address.
+// and the file's birth time, from which the next start tells the AirStateOrigin, and the AirFileOwner.
 #pragma once
 
 #include <filesystem>
@@ -15,12 +15,19 @@ inline constexpr std::string_view kIsolationNotice =
     "this gateway may have missed an `air off`, so it refuses outside viewers until another gateway answers, or until "
     "`air on`";
 
+// What identifies a gateway's files after its site is renamed.
+struct AirFileOwner {
+  std::string address;
+  std::string configuration_path;  // Absolute.
+  bool owns_directory = false;     // No other gateway uses the state directory.
+};
+
 class AirFile {
  public:
   // Restores air_switch from `path`, and from the files beside it that the site stored under another gateway index
   // or another spelling of its name. The `off` commands in another site's file also apply if it was stored at
-  // `address`, because the site was then renamed.
-  AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch, std::string address);
+  // owner.address, because the site was then renamed. If the site has no file yet, the owner's other fields suffice.
+  AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch, AirFileOwner owner);
   // Finishes the pending writes.
   ~AirFile();
 
@@ -35,8 +42,8 @@ class AirFile {
   // Returns nullopt if the file is damaged.
   std::optional<AirStateOrigin> restore_file(TimePoint now, const std::filesystem::path& path);
   [[nodiscard]] std::string append_origin(ByteSpan bytes) const;
-  // Returns true if `path` was stored at address_, and has an `off` in force.
-  bool repeat_off_commands(TimePoint now, const std::filesystem::path& path);
+  // Returns true if `path` was stored by owner_, and has an `off` in force.
+  bool repeat_off_commands(TimePoint now, const std::filesystem::path& path, bool is_new_site);
   // Blocks until the state is synced. Returns whether it is.
   bool store_state(const std::filesystem::path& path);
   void rename_damaged_files(std::span<const std::filesystem::path> paths);
@@ -45,11 +52,12 @@ class AirFile {
 
   AirSwitch& air_switch_;
   std::string boot_id_;
-  std::string address_;
+  AirFileOwner owner_;
   StateFileWriter writer_;
   bool is_write_pending_ = false;
   bool was_off_for_missing_state_ = false;
   bool was_refusing_outside_viewers_ = false;
+  bool was_isolated_after_restart_ = false;
   std::string write_error_;
   std::vector<std::string> log_lines_;
 };

@@ -75,6 +75,17 @@ std::string format_own_address(const GatewayFile& file, const UdpHost& host) {
   return format_socket_address(host.get_local_address()) + (index < addresses.size() ? "," + addresses[index] : "");
 }
 
+AirFileOwner make_air_file_owner(const GatewayFile& file, const std::filesystem::path& path, const UdpHost& host) {
+  // systemd gives each service a state directory of its own.
+  const char* service_directory = secure_getenv("STATE_DIRECTORY");
+  const std::filesystem::path directory = get_state_path(file, path, "air").parent_path();
+  std::error_code error;
+  return {.address = format_own_address(file, host),
+          .configuration_path = std::filesystem::absolute(path).lexically_normal().string(),
+          .owns_directory =
+              service_directory != nullptr && std::filesystem::equivalent(service_directory, directory, error)};
+}
+
 // Adds the process's periodic work to the gateway's own.
 class HostedGateway final : public Endpoint {
  public:
@@ -86,7 +97,7 @@ class HostedGateway final : public Endpoint {
         gateway_(follower.get_config(), security, host, generate_seed()),
         revocation_worker_(file, path, security),
         air_file_(read_process_clock(), get_state_path(file, path, "air"), gateway_.get_air_switch(),
-                  format_own_address(file, host)),
+                  make_air_file_owner(file, path, host)),
         camera_file_(get_state_path(file, path, "cameras")),
         start_time_(read_process_clock()) {}
 

@@ -7,10 +7,10 @@
 #include "core/base/error.h"
 #include "core/base/random.h"
 #include "core/link/frame.h"
-#include "core/wire/time_reference.h"
 #include "core/wire/codec.h"
 #include "core/wire/grid_messages.h"
 #include "core/wire/keyframe_request.h"
+#include "core/wire/time_reference.h"
 #include "sdk/client/caller_abi.h"
 #include "sdk/client/publisher_validation.h"
 

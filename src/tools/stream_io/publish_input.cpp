@@ -117,7 +117,7 @@ class InputPublisher {
   bool has_connected_ = false;  // Nothing is published before the first connection.
   bool is_off_air_ = false;
   bool was_off_air_at_tick_ = false;
-  Duration lookahead_{};  // As last declared.
+  Duration lookahead_{};                  // As last declared.
   TimePoint on_air_time_ = kDistantPast;  // The first tick after the last `air on`.
   int64_t capture_time_us_ = 0;           // Of the last published frame.
 };

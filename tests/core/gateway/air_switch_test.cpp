@@ -46,6 +46,24 @@ class AirSwitchTest : public testing::TestWithParam<bool> {
         [this](TimePoint /*now*/, const FrameInfo& info) { ++relayed_counts_.at(info.track.camera_index); });
   }
 
+  AirSwitch& restart_remote_site(const ByteVector& disk) {
+    GatewayConfig config = make_config(2);
+    config.peers = {{make_site_name(1), {make_address(1, 0)}}};
+    GatewayNode& node = network_.start_gateway(2, config);
+    if (!disk.empty()) node.gateway.get_air_switch().restore_bytes(node.get_time(), disk);
+    run_for(3s);
+    return node.gateway.get_air_switch();
+  }
+
+  void evict_ended_issuers() {
+    for (size_t count = 0; count <= AirLedger::kMaxEndedIssuerCount; ++count) {
+      restart_gateway(1);
+      run_for(1s);
+      ASSERT_TRUE(run_command(1, true));
+      ASSERT_TRUE(run_command(1, false));
+    }
+  }
+
   void run_for(Duration duration) {
     for (Duration elapsed{}; elapsed < duration; elapsed += kDiskStep) {
       network_.run_for(std::min(kDiskStep, duration - elapsed));
@@ -202,14 +220,6 @@ TEST_P(AirSwitchTest, TheNewerOfASiteCommandAndACameraCommandHolds) {
 }
 
 TEST_P(AirSwitchTest, ASiteBehindARelayDoesNotBringBackAnEndedOff) {
-  const auto restart_remote_site = [&](const ByteVector& disk) -> AirSwitch& {
-    GatewayConfig config = make_config(2);
-    config.peers = {{make_site_name(1), {make_address(1, 0)}}};
-    GatewayNode& node = network_.start_gateway(2, config);
-    if (!disk.empty()) node.gateway.get_air_switch().restore_bytes(node.get_time(), disk);
-    run_for(3s);
-    return node.gateway.get_air_switch();
-  };
   ASSERT_TRUE(run_command(0, true));
   AirSwitch& remote_switch = restart_remote_site({});
   ByteVector disk = remote_switch.take_unsaved_bytes().value();
@@ -219,14 +229,23 @@ TEST_P(AirSwitchTest, ASiteBehindARelayDoesNotBringBackAnEndedOff) {
   disk = remote_switch.take_unsaved_bytes().value_or(disk);
   // A site that was stopped during the `on` also learns of it.
   EXPECT_EQ(restart_remote_site(old_disk).take_unsaved_bytes(), disk);
-  for (size_t count = 0; count <= AirLedger::kMaxEndedIssuerCount; ++count) {
-    restart_gateway(1);
-    run_for(1s);
-    ASSERT_TRUE(run_command(1, true));
-    ASSERT_TRUE(run_command(1, false));
-  }
+  evict_ended_issuers();
   restart_remote_site(disk);
   EXPECT_FALSE(gateways_[0]->get_status().is_off_air);
+}
+
+// A known issue: expect that the site stays on the air once it is fixed.
+TEST_P(AirSwitchTest, ExpectedFailureALongStoppedSiteBringsBackAnEndedOff) {
+  ASSERT_TRUE(run_command(0, true));
+  const ByteVector disk = restart_remote_site({}).take_unsaved_bytes().value();
+  network_.kill_node(network_.start_gateway(2, make_config(2)));
+  ASSERT_TRUE(run_command(0, false));
+  restart_gateway(0);
+  run_for(3s);
+  evict_ended_issuers();
+  ASSERT_FALSE(gateways_[0]->get_status().is_off_air);
+  restart_remote_site(disk);
+  EXPECT_TRUE(gateways_[0]->get_status().is_off_air);
 }
 
 TEST_P(AirSwitchTest, CachedFramesStayInTheSiteWhenItReturnsToTheAir) {

@@ -143,6 +143,46 @@ TEST_F(MembershipTest, ACrashedSiteLeavesTheSpaceWhenItIsRevoked) {
   EXPECT_THAT(nodes[0]->get_status().departed_site_names, testing::IsEmpty());
 }
 
+class RevocationAfterRestartTest : public MembershipTest {
+ protected:
+  // Site 1 crashes, the gateways of sites 0 and 2 restart in turn, and site 1 is revoked.
+  bool is_revoked_site_listed(uint16_t gateway_count) {
+    GatewayConfig config = make_config(1);
+    config.peers = {{.addresses = {make_address(0, 0)}}};
+    const GatewayNode& revoked_node = network.start_gateway(1, config);
+    GatewayNode* node = nullptr;
+    for (const bool is_restart : {false, true}) {
+      if (is_restart) network.kill_node(revoked_node);
+      for (uint16_t index = 0; index < gateway_count; ++index) {
+        GatewayNode& started_node = network.start_gateway(0, make_config(0, index, gateway_count));
+        if (index == 0) node = &started_node;
+        network.run_for(6s);
+      }
+      config = make_config(2);
+      config.peers = {{.addresses = {make_address(0, 0)}}};
+      network.start_gateway(2, config);
+      network.run_for(6s);
+    }
+    const auto is_listed = [&] {
+      return std::ranges::any_of(node->get_status().sites, [](const auto& site) { return site.site_name == "site1"; });
+    };
+    EXPECT_TRUE(is_listed());
+    const std::array serials = {get_simulated_serial({.site_name = "site1"})};
+    node->gateway.update_revocation_list(node->get_time(), make_simulated_revocation_list(1, serials));
+    network.run_for(15s);
+    return is_listed();
+  }
+};
+
+TEST_F(RevocationAfterRestartTest, SiblingsThatRestartInTurnRemoveTheSite) {
+  EXPECT_FALSE(is_revoked_site_listed(2));
+}
+
+// A known issue: expect false once it is fixed.
+TEST_F(RevocationAfterRestartTest, ExpectedFailureGatewaysWithoutSiblingsKeepTheSite) {
+  EXPECT_TRUE(is_revoked_site_listed(1));
+}
+
 TEST_F(MembershipTest, SiteWithOneRevokedGatewayStaysInTheSpace) {
   start_site(0, 0);
   for (const uint16_t index : {0, 1}) {

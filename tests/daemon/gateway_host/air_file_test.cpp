@@ -27,7 +27,7 @@ class AirFileTest : public testing::Test {
   void start_gateway() {
     file_.reset();
     node_ = &network_.start_gateway(0, config_);
-    file_.emplace(node_->get_time(), path_, get_air_switch(), address_);
+    file_.emplace(node_->get_time(), path_, get_air_switch(), owner_);
     network_.run_for(6s);
   }
 
@@ -45,15 +45,24 @@ class AirFileTest : public testing::Test {
     network_.kill_node(*node_);
     path_.replace_filename(make_site_name(site_index) + "-gateway-0.air");
     node_ = &network_.start_gateway(site_index, make_config(site_index));
-    file_.emplace(node_->get_time(), path_, get_air_switch(), address_);
+    file_.emplace(node_->get_time(), path_, get_air_switch(), owner_);
     network_.run_for(6s);
+  }
+
+  // Stores an `off` as release 0.3.0 does, and restarts under another site name.
+  void upgrade_with_rename() {
+    start_site(0);
+    get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, {});
+    file_.reset();
+    replace_trailer("");
+    start_site(2);
   }
 
   void simulate_reboot() { replace_trailer(fmt::format("\nviewcast origin earlier {}\n", read_birth_time_ns(path_))); }
 
   TemporaryDirectory directory_;
   std::filesystem::path path_ = directory_.get_path() / "site0-gateway-0.air";
-  std::string address_ = "10.0.0.1:7400";
+  AirFileOwner owner_{"10.0.0.1:7400", "/a/gateway.toml"};
   GatewayNetwork network_;
   GatewayConfig config_ = make_config(0);
   GatewayNode* node_ = nullptr;
@@ -114,6 +123,43 @@ TEST_F(AirFileTest, AnIsolationOutlastsRestartsUntilAnOn) {
   EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
 }
 
+TEST_F(AirFileTest, AGatewayThatRestartsAsItIsCutOffIsIsolatedUntilItHasContact) {
+  config_.site_gateways = make_config(0, 0, 2).site_gateways;
+  const GatewayNode& peer = network_.start_gateway(1, make_config(1));
+  start_gateway();
+  file_->advance(node_->get_time());
+  ASSERT_FALSE(get_air_switch().refuses_outside_viewers());
+  network_.kill_node(peer);
+  start_gateway();
+  EXPECT_TRUE(get_air_switch().refuses_outside_viewers());
+  network_.start_gateway(1, make_config(1));
+  network_.run_for(3s);
+  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
+}
+
+TEST_F(AirFileTest, ASiteThatIsRenamedWithANewAddressKeepsItsOff) {
+  start_site(0);
+  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, {});
+  owner_.address = "10.0.0.2:7400";
+  start_site(2);
+  EXPECT_TRUE(node_->get_status().is_off_air);
+}
+
+TEST_F(AirFileTest, AServiceThatIsRenamedWithItsUpgradeKeepsItsOffUntilAnOn) {
+  owner_.owns_directory = true;
+  upgrade_with_rename();
+  EXPECT_TRUE(node_->get_status().is_off_air);
+  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/false, {});
+  start_site(3);
+  EXPECT_FALSE(node_->get_status().is_off_air);
+}
+
+// A known issue: expect is_off_air once it is fixed.
+TEST_F(AirFileTest, ExpectedFailureARenameWithTheUpgradeEndsAnOffOutsideTheService) {
+  upgrade_with_rename();
+  EXPECT_FALSE(node_->get_status().is_off_air);
+}
+
 TEST_F(AirFileTest, ARenamedSiteKeepsItsOffCommandsUntilAnOn) {
   start_site(0);
   get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, 3);
@@ -132,7 +178,7 @@ TEST_F(AirFileTest, TheFileOfASitesEarlierNameKeepsItsOff) {
   start_site(0);
   get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, {});
   start_site(2);
-  address_ = "10.0.0.1:740";
+  owner_ = {"10.0.0.1:740", "/b/gateway.toml"};
   start_site(0);
   EXPECT_TRUE(node_->get_status().is_off_air);
 }
@@ -140,7 +186,7 @@ TEST_F(AirFileTest, TheFileOfASitesEarlierNameKeepsItsOff) {
 TEST_F(AirFileTest, ASiteAtAnotherAddressIgnoresTheFile) {
   start_site(0);
   get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, {});
-  address_ = "10.0.0.1:740";
+  owner_ = {"10.0.0.1:740", "/b/gateway.toml"};
   start_site(2);
   EXPECT_FALSE(node_->get_status().is_off_air);
   start_site(0);

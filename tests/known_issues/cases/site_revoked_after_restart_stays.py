@@ -37,4 +37,4 @@ def check_removal():
     return "site_down" not in kinds, "no site_down", kinds
 
 
-run_case(check_removal, expected_failure="intermittent")
+run_case(check_removal)

@@ -46,6 +46,12 @@ TEST(NoiseGuardTest, PassesWhiteNoiseThatStaysBelowFullScale) {
   EXPECT_EQ(count_muted_packets([&](int) { return random.draw_uniform(-29'000, 29'000); }), 0);
 }
 
+// A known issue: expect no muted packet once it is fixed.
+TEST(NoiseGuardTest, ExpectedFailureABurstOfWhiteNoiseNearFullScaleIsMuted) {
+  Random random(1);
+  EXPECT_GT(count_muted_packets([&](int index) { return index < 960 ? random.draw_uniform(-31'000, 31'000) : 0; }), 0);
+}
+
 TEST(NoiseGuardTest, RefusesRandomBytesAndOnlyMutesAPop) {
   Random random(1);
   EXPECT_THROW(count_muted_packets([&](int) { return random.draw_uniform(-32768, 32767); }), InputError);

@@ -57,6 +57,12 @@ TEST(SampleClockTest, LongChunksOfAStalledSourceKeepTheirAge) {
   }
 }
 
+// A known issue: expect 200ms once it is fixed.
+TEST(SampleClockTest, ExpectedFailureSamplesThatCatchUpSlowlyAreDatedAsNew) {
+  const auto get_time = [](int index) { return index < 20 ? index * 10ms : 700ms + ((index - 20) * 9ms); };
+  EXPECT_GT(date_chunks(10ms, get_time).at(20), 600ms);
+}
+
 TEST(SampleClockTest, SamplesOfAFullPipeKeepTheirAge) {
   const auto get_time = [](int index) { return (index * 340ms) + (index < 50 ? 0s : 5s); };
   EXPECT_EQ(date_chunks(340ms, get_time, /*is_pipe_full=*/true).at(50), 50 * 340ms);

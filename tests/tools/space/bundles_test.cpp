@@ -175,6 +175,14 @@ class RestoredSpaceTest : public BundlesTest {
     return security->is_revoked({credential.get_identity(), credential.get_serial()});
   }
 
+  // Restores the backup without any newer list, and revokes the headset by name.
+  bool is_revoked_after_restore(const Credential& credential) {
+    restore_backup();
+    fs::remove_all(bundles_);
+    renew_headset();
+    return is_revoked_by_bundles(credential);
+  }
+
   std::string read_token() { return read_text(bundles_ / "gateways/nyc-gateway-1/token"); }
   Credential load_gateway() { return Credential::load_file(bundles_ / "gateways/nyc-gateway-1/gateway.pem"); }
 
@@ -252,6 +260,24 @@ TEST_F(RestoredSpaceTest, RevokingEndsARenewalThatAnEarlierCopyOfTheSpaceMade) {
     EXPECT_FALSE(is_revoked_by_bundles(load_headset()));
     create_backup();
   }
+}
+
+// Known issues: expect that `lost` is revoked once they are fixed.
+TEST_F(RestoredSpaceTest, ExpectedFailureRevokingMissesARenewalByAnotherRestoreOfTheBackup) {
+  restore_backup();
+  const Credential lost = renew_headset();
+  EXPECT_FALSE(is_revoked_after_restore(lost));
+}
+
+TEST_F(RestoredSpaceTest, ExpectedFailureRevokingMissesAFifthRenewal) {
+  restore_backup();
+  run_bundle();
+  create_backup();
+  for (int count = 0; count < 3; ++count) renew_headset();
+  const Credential fourth = renew_headset();
+  const Credential lost = renew_headset();
+  EXPECT_FALSE(is_revoked_after_restore(lost));
+  EXPECT_TRUE(is_revoked_by_bundles(fourth));
 }
 
 TEST_F(RestoredSpaceTest, RevokingASiteEndsAMemberOfWhichNoRecordIsLeft) {

@@ -32,7 +32,8 @@ TEST(LookaheadEstimatorTest, AddsThePicturesThatX264StatesInAnyLayer) {
     estimator.record_frame({});
     return estimator.get_lookahead({}, 1);
   };
-  EXPECT_EQ(get_lookahead("x264 - core 164 threads=6 lookahead_threads=1 sliced_threads=0 bframes=3 rc_lookahead=40"), 68s);
+  EXPECT_EQ(get_lookahead("x264 - core 164 threads=6 lookahead_threads=1 sliced_threads=0 bframes=3 rc_lookahead=40"),
+            68s);
   EXPECT_EQ(get_lookahead("x264 - core 164 threads=6 sliced_threads=1 bframes=0 rc_lookahead="), 16s);
   EXPECT_EQ(get_lookahead("another payload rc_lookahead=40"), 16s);
 }

@@ -1,0 +1,9 @@
+"""Two gateways have two host names for one IP address, and the first is frozen. Firefox connects with the URLs of both.
+
+Expected: it connects to the healthy gateway within 3 s, as Chromium does.
+"""
+
+from harness.case import run_case
+from harness.frozen_web_gateway import check_connection_time
+
+run_case(lambda: check_connection_time(frozen_host_name="localhost"), expected_failure="intermittent")
