@@ -68,4 +68,4 @@ def check_case():
     return not errors_s, "no frame of the off period", f"{len(errors_s)}, with capture times that are {errors_s} s late"
 
 
-run_case(check_case, expected_failure="intermittent")
+run_case(check_case)
