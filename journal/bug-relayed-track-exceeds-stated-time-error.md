@@ -5,5 +5,10 @@
   was wrong by 18.8 ms, and `capture_time_error_us` was 11.4 ms. `is_deadline_verified` was false.
 - **Cause:** Without references, the error covers 20 ms of asymmetry for the whole route (docs/time.md), and this route
   has 38 ms. `tracks.h` states the bound without that condition.
-- **Open.** Packets cannot measure asymmetry. A true bound is half the route's round trip, which messages do not carry.
-- **Test:** `relayed_track_exceeds_stated_time_error`.
+- **Fix:** A true bound is half the route's round trip, which messages do not carry. But each hop splits its round trip
+  equally, so the message's estimated delay is at least that half. The stated error of an unverified message now includes it.
+- **Cost:** The stated error in this case is 72 ms. The deadline still assumes 20 ms of asymmetry, so no more is dropped.
+- **Open,** by reasoning: the bound can fail on a route with over 20 ms of asymmetry whose forward direction has since
+  become much shorter, until the [error covers that change](bug-late-frames-after-asymmetric-route-heals.md).
+- **Test:** `CaptureTimingTest.StatedErrorOfAMessageHoldsAtAnyAsymmetry`. It replaces the case on real processes, which
+  passed with the fix.

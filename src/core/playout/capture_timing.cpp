@@ -22,8 +22,9 @@ TimeInterval get_viewer_interval(const CaptureTiming& timing) {
 }
 
 // Every hop inside a site has a true bound, so the result is verified for a local frame.
-CaptureTiming estimate_timing(SiteId viewer_site, const FrameInfo& info, const FrameEnvelope& envelope) {
+CaptureTiming estimate_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info, const FrameEnvelope& envelope) {
   CaptureTiming timing{.capture_time = info.capture_time,
+                       .arrival_time = now,
                        .site = info.track.site,
                        .is_local = info.track.site == viewer_site,
                        .site_stamp = envelope.site_stamp,
@@ -122,7 +123,7 @@ CaptureSpread estimate_spread(const CaptureTiming& first, const CaptureTiming& s
 
 CaptureTiming make_capture_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info,
                                   const FrameEnvelope& envelope, const GatewayReferences& references) {
-  CaptureTiming timing = estimate_timing(viewer_site, info, envelope);
+  CaptureTiming timing = estimate_timing(now, viewer_site, info, envelope);
   const PeerId gateway{info.sender_stamp.clock_id};
   const TimeReference* reference = references.find_reference(gateway);
   const bool requires_proof =
@@ -141,11 +142,17 @@ CaptureTiming make_message_timing(TimePoint now, SiteId viewer_site, const Frame
   }
   const TimeReference* reference = references.find_reference(PeerId{info.sender_stamp.clock_id});
   if (info.track.site != viewer_site && are_verifying(stamp, reference)) {
-    CaptureTiming timing = estimate_timing(viewer_site, info, {.reference_stamp = stamp});
+    CaptureTiming timing = estimate_timing(now, viewer_site, info, {.reference_stamp = stamp});
     prove_timing(now, stamp, references, timing);
     if (timing.reference_interval) return timing;
   }
-  return estimate_timing(viewer_site, info, {});
+  return estimate_timing(now, viewer_site, info, {});
+}
+
+// Each hop's estimate splits its round trip equally, so asymmetry shifts it by at most the delay that it has estimated.
+Duration compute_max_capture_error(const CaptureTiming& timing) {
+  const Duration error = std::max(timing.capture_time - timing.earliest_time, timing.latest_time - timing.capture_time);
+  return timing.is_deadline_verified ? error : error + std::max(0us, timing.arrival_time - timing.capture_time);
 }
 
 CaptureSpread measure_spread(const CaptureTiming& first, const CaptureTiming& second) {

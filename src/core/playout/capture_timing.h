@@ -24,6 +24,7 @@ struct CaptureTiming {
   bool is_deadline_verified = false;  // Whether that interval and gateway_interval are.
 
   // For the functions below.
+  TimePoint arrival_time;
   SiteId site = SiteId::kNone;
   bool is_local = false;
   CaptureStamp site_stamp;     // On the clock of the publisher's gateway.
@@ -43,6 +44,9 @@ CaptureTiming make_capture_timing(TimePoint now, SiteId viewer_site, const Frame
 CaptureTiming make_message_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info,
                                   const std::optional<CaptureStamp>& site_stamp,
                                   const std::optional<ReferenceStamp>& stamp, const GatewayReferences& references);
+
+// The most by which timing.capture_time is wrong. Unlike an unverified interval, it assumes no limit on asymmetry.
+Duration compute_max_capture_error(const CaptureTiming& timing);
 
 struct CaptureSpread {
   Duration estimate{};  // The second capture time less the first.

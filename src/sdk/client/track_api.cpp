@@ -156,8 +156,7 @@ viewcast_result viewcast_track_client_poll(viewcast_track_client* client, const 
     endpoint.update_poll_time();
     if (!delivery) return VIEWCAST_NO_EVENT;
     const CaptureTiming& timing = delivery->message.timing;
-    const Duration error =
-        std::max(timing.capture_time - timing.earliest_time, timing.latest_time - timing.capture_time);
+    const Duration error = compute_max_capture_error(timing);
     client->message_strings = TrackStrings(delivery->descriptor);
     client->payload = std::move(delivery->message.payload);
     client->message = {.track = client->message_strings.name.c_str(),

@@ -54,6 +54,17 @@ CaptureTiming make_timing(const Capture& capture) {
   return make_capture_timing(kOrigin + 200ms, kViewerSite, info, envelope, references);
 }
 
+// The message takes 200 ms, and the reverse route from 600 ms down to 0 ms.
+TEST(CaptureTimingTest, StatedErrorOfAMessageHoldsAtAnyAsymmetry) {
+  for (const Duration hop_bias : {-200ms, -19ms, 19ms, 100ms}) {
+    const CaptureTiming timing = make_timing(
+        {.hop_bias = hop_bias, .source_error = std::nullopt, .viewer_error = std::nullopt, .is_message = true});
+    EXPECT_EQ(timing.capture_time, kOrigin + hop_bias);
+    EXPECT_GE(compute_max_capture_error(timing), std::chrono::abs(hop_bias));
+  }
+  EXPECT_LT(compute_max_capture_error(make_timing({.hop_bias = 19ms, .is_message = true})), 5ms);
+}
+
 TEST(CaptureTimingTest, ReferencesBoundTheCaptureEndToEnd) {
   const CaptureTiming timing = make_timing({.hop_bias = 50ms});
   EXPECT_TRUE(timing.is_deadline_verified);
