@@ -1,6 +1,6 @@
 # Two route changes cost streams that release 0.3.0 delivered
 
-**Found by** an independent tester (a model). Both are open. Each is the cost of a fix for wrong times, which is the worse bug, so the fixes stay.
+**Found by** an independent tester (a model). The first is open, and the second is fixed for short outages. Each is the cost of a fix for wrong times, which is the worse bug, so the fixes stay.
 
 **Swapped delays.** Between two sites with time sources, one direction falls by as much as the other rises. Those packets equal the ones of
 a [pause that a site's processes share](bug-machine-pause-shared-by-clients.md), so the error covers both times and viewers refuse the other
@@ -8,4 +8,5 @@ site until the delays swap back. Test: `swapped_delays_refuse_other_site` in `te
 
 **A slower route after an outage.** Without a time source, a round trip that is over 22 ms longer equals a
 [steady queue](bug-start-during-download.md), and costs lower ranks for up to 30 s. Test: `slower_route_after_outage_refuses_stream`.
-Not tried: if neither gateway has restarted, an offset that agrees with the earlier session's would exclude the queue.
+An offset that [agrees with an earlier session's](bug-restarted-site-called-down.md) now excludes the queue, and the gap is 0.9 s. After 30 to 40 s,
+a drift of 250 ppm could hide a queue, so longer outages keep the cost. Test: `slower_route_after_long_outage`.

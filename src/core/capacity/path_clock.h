@@ -21,11 +21,17 @@ class PathClock {
   [[nodiscard]] Duration get_error_bound(TimePoint now) const;
 
  private:
+  void update_inflation(TimePoint now, SiteRoundTrips& site_round_trips);
+  void record_offset(TimePoint now, SiteRoundTrips& site_round_trips);
+
   TimePoint start_time_;
+  TimePoint offset_record_time_ = kDistantPast;
   PathKind kind_;
   SiteId site_ = SiteId::kNone;
   PeerClock clock_;
   bool is_ready_ = false;
+  // The round trip is inflated and an earlier session confirms the offset, which the acquisition may still change.
+  bool is_offset_provisional_ = false;
 };
 
 }  // namespace viewcast

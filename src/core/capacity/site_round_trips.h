@@ -9,6 +9,7 @@
 
 #include "core/base/identifiers.h"
 #include "core/base/units.h"
+#include "core/capacity/recent_offsets.h"
 
 namespace viewcast {
 
@@ -17,9 +18,17 @@ class SiteRoundTrips {
   void record_round_trip(TimePoint now, SiteId site, Duration round_trip_time, bool can_be_recalled) {
     Entry& entry = entries_[site];
     if (round_trip_time <= entry.round_trip_time + kTolerance || now - entry.time > kReplacementAge) {
-      entry = {.round_trip_time = round_trip_time, .time = now};
+      std::tie(entry.round_trip_time, entry.time, entry.latest_round_trip_time) = std::tuple(round_trip_time, now, 0us);
     }
     if (can_be_recalled) entry.latest_round_trip_time = round_trip_time;
+  }
+
+  void record_offset(SiteId site, const RecentOffsets::Measurement& measurement) {
+    entries_[site].offsets.record_offset(measurement);
+  }
+  [[nodiscard]] bool confirms_estimate(SiteId site, const PacketEstimate& estimate) const {
+    const auto entry = entries_.find(site);
+    return entry != entries_.end() && entry->second.offsets.confirms_estimate(estimate);
   }
 
   void remove_site(SiteId site) { entries_.erase(site); }
@@ -46,6 +55,7 @@ class SiteRoundTrips {
     Duration round_trip_time{};
     TimePoint time = kDistantPast;
     Duration latest_round_trip_time{};
+    RecentOffsets offsets;
   };
 
   std::map<SiteId, Entry> entries_;

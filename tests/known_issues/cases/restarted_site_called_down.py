@@ -19,4 +19,4 @@ def check_reasons():
     return delay_s < 2, "the stream within 2 s of the restart", f"{delay_s:.1f} s"
 
 
-run_case(check_reasons, expected_failure="intermittent")
+run_case(check_reasons)
