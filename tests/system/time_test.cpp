@@ -379,7 +379,21 @@ TEST_P(RouteChangeTest, RestartedGatewaysInheritTheOffsetFromTheirSiblings) {
   set_delays(8, 180, 80);
   restart_gateway(11, 0, scenario::Signal::kTerminate);
   restart_gateway(15, 1, scenario::Signal::kTerminate);
-  run_with_all_streams(8, 32);
+  if (GetParam()) return run_with_all_streams(8, 32);
+  // Routes of 30 and 130 ms that heal give the same packets. Once the detour has rested for 5 s, viewers may therefore
+  // refuse one of its sides, until 10 s after it has ended.
+  set_delays(32, 80, 80);
+  run_scenario(61);
+  for (const scenario::Viewer& viewer : scenario_.viewers) {
+    for (const std::string& stream : streams_) {
+      // The top ranks of v0 and v3 cross the detour.
+      const bool is_unaffected = (viewer.name == "v1" || viewer.name == "v2") && stream != "a/0";
+      const int64_t missed_count = is_unaffected ? count_missed_frames(viewer.name, stream, 8, 31)
+                                                 : count_missed_frames(viewer.name, stream, 8, 13) +
+                                                       count_missed_frames(viewer.name, stream, 42, 60);
+      EXPECT_LE(missed_count, 0.03 * 15 * 23) << viewer.name << " " << stream;
+    }
+  }
 }
 
 TEST_P(RouteChangeTest, OnlyGatewayOfASiteInheritsTheOffsetFromItsPeers) {
