@@ -176,6 +176,10 @@ std::optional<ClockStep> PeerClock::get_suspected_step() const {
                    .size = from_microseconds(candidate.is_inbound ? candidate.decrease_us : -candidate.decrease_us)};
 }
 
+bool PeerClock::can_detect_steps() const {
+  return exchange_count_ > kConfirmingExchanges && are_bases_confirmed_;
+}
+
 Duration PeerClock::get_absolute_error_bound(TimePoint now) const {
   const double step_us = step_candidate_ ? step_candidate_->decrease_us : 0;
   return from_microseconds(step_us + std::max(0.0, get_recent_delays(now).get_maximum_us()));
@@ -350,7 +354,7 @@ bool PeerClock::follow_clock_step(TimePoint now) {
     return delays.get_asymmetry_us() < base.get_asymmetry_us() ? exchange_start_time_ : now;
   };
   if (!step_candidate_) {
-    if (exchange_count_ <= kConfirmingExchanges || !are_bases_confirmed_) return false;
+    if (!can_detect_steps()) return false;
     const double decrease_us = compute_sudden_decrease_us(now, exchange_);
     // The bases follow a route change only at the end of its epoch.
     if (decrease_us == 0 || compute_sudden_decrease_us(now, epoch_) > 0) return false;
@@ -395,6 +399,7 @@ bool PeerClock::follow_clock_step(TimePoint now) {
 
 void PeerClock::apply_clock_step(TimePoint now, const StepCandidate& candidate) {
   *this = *candidate.before;
+  time_before_last_step_ = recent_time_;
   const double step_us = candidate.least.get_asymmetry_us() - get_standing_delays().get_asymmetry_us();
   offset_us_ = predict_offset_us(now) + step_us;
   reference_time_ = recent_time_ = now;

@@ -101,6 +101,12 @@ class PeerClock {
   [[nodiscard]] bool is_suspected_step_matched() const {
     return step_candidate_ && step_candidate_->match_time != kNever;
   }
+  // False early in the acquisition, which takes a step for part of the offset.
+  [[nodiscard]] bool can_detect_steps() const;
+  // When the last packet arrived that did not show the suspected step, or else the last step.
+  [[nodiscard]] TimePoint get_time_before_step() const {
+    return step_candidate_ ? step_candidate_->before->recent_time_ : time_before_last_step_;
+  }
   // The bound that follows from delays being positive. It is at least the one-way delay.
   [[nodiscard]] Duration get_absolute_error_bound(TimePoint now) const;
   // The bound on what queues, stalls and drift have added to the error that the path's asymmetry causes.
@@ -256,6 +262,7 @@ class PeerClock {
 
   std::optional<StepCandidate> step_candidate_;
   ClockStep last_step_;
+  TimePoint time_before_last_step_ = kDistantPast;
   // The excess error bound covers last_step_ until this time or the next correction, which may dispute the step.
   TimePoint step_review_end_time_ = kDistantPast;
 

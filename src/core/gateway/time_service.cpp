@@ -147,6 +147,7 @@ void TimeService::update_session_steps(TimePoint now) {
   for (auto& [peer, steps] : session_steps_) {
     const PeerClock* clock = context_.transport.find_peer_clock(peer);
     if (clock == nullptr) continue;
+    steps.detection_start_time = clock->can_detect_steps() ? std::min(steps.detection_start_time, now) : kNever;
     if (now >= steps.unexplained.time + kMaxClockStepAge) steps.unexplained = {};
     const ClockStep& step = clock->get_last_step();
     if (std::exchange(steps.last_step, step) == step) continue;
@@ -159,6 +160,7 @@ PauseEvidence TimeService::collect_pause_evidence(TimePoint now, bool includes_s
   PauseEvidence evidence;
   std::set<SiteId> sites;
   std::set<SiteId> stepped_sites;
+  TimePoint time_before_pause = now;
   for (const auto& [peer, steps] : session_steps_) {
     const PeerClock* clock = context_.transport.find_peer_clock(peer);
     if (clock == nullptr) continue;
@@ -173,6 +175,13 @@ PauseEvidence TimeService::collect_pause_evidence(TimePoint now, bool includes_s
     if (step.size > 0us && (steps.unexplained.size > 0us || clock->is_suspected_step_matched()))
       stepped_sites.insert(entry.site);
     if (step.size > 0us || now >= steps.start_time + kMaxClockStepAge) sites.insert(entry.site);
+    if (step.size > 0us) time_before_pause = std::min({time_before_pause, step.time, clock->get_time_before_step()});
+  }
+  // A young session also shows a pause that began after it could detect steps.
+  for (const auto& [peer, steps] : session_steps_) {
+    if (steps.detection_start_time >= time_before_pause || context_.transport.find_peer_clock(peer) == nullptr) continue;
+    const Peer& entry = context_.peers.at(peer);
+    if (entry.kind == PeerKind::kRemoteGateway) sites.insert(entry.site);
   }
   evidence.is_site_majority = 2 * stepped_sites.size() > sites.size();
   return evidence;

@@ -61,6 +61,7 @@ class TimeService {
 
   // What one session has shown of pauses of the own clock.
   struct SessionSteps {
+    TimePoint detection_start_time = kNever;  // Since when PeerClock::can_detect_steps has been true.
     TimePoint start_time;
     ClockStep last_step;
     ClockStep unexplained;      // The sum of its recent steps, less the detected pauses.
