@@ -97,8 +97,8 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
     least_parallel_error_ = std::min(evidence.parallel->error, least_parallel_error_.value_or(kMaxClockError));
     parallel_witness_time_ = estimate_.time;
   }
-  const Duration max_error = compute_inherited_error(offset);
-  const bool has_lower_error = parallel_witness_ && max_error < estimate_.excess_error;
+  const Duration max_error = std::min(compute_inherited_error(offset), compute_ended_detour_error());
+  const bool has_lower_error = max_error < std::min(kMaxClockError, estimate_.excess_error);
   Duration alternative_error = vote_shift.error;
   if (!references && !is_confirmed(offset, evidence)) alternative_error += compute_queue_error(correction_);
   if (correction_ == 0us && alternative_error == 0us && !is_from_references && !evidence.inherited && !has_lower_error)
@@ -128,6 +128,13 @@ Duration ClockSession::compute_inherited_error(Duration offset) const {
   if (!parallel_witness_) return kMaxClockError;
   const ClockWitness witness = extrapolate_witness(*parallel_witness_, estimate_.time - parallel_witness_time_);
   return std::chrono::abs(offset - witness.offset) + witness.error;
+}
+
+// A session that opened during a detour takes its end for a new asymmetry, whose error it bounds loosely. Under the
+// inherited offset the directions are equal again, so that offset has the bound that a new session would have.
+Duration ClockSession::compute_ended_detour_error() const {
+  if (!has_inherited_ || estimate_.drained_queue_bias == 0us) return kMaxClockError;
+  return estimate_.symmetric_error + std::chrono::abs((estimate_.base_delays.get_asymmetry() / 2) - correction_);
 }
 
 // A distinct vote stands until another excludes it or is finer, so that a voter's failover brings no asymmetry back.

@@ -114,6 +114,7 @@ class ClockSession {
   // Whether the votes leave only `offset` of the two offsets that compute_queue_error spans.
   [[nodiscard]] bool is_confirmed(Duration offset, const OffsetEvidence& evidence) const;
   [[nodiscard]] Duration compute_inherited_error(Duration offset) const;
+  [[nodiscard]] Duration compute_ended_detour_error() const;
   void update_vote_bias(Duration offset, const std::optional<TimeInterval>& voted);
   [[nodiscard]] TimePoint get_peer_time() const { return estimate_.time + estimate_.offset; }
 

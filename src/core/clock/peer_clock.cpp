@@ -203,6 +203,7 @@ PacketEstimate PeerClock::get_packet_estimate(TimePoint now) const {
       .skew = skew_,
       .absolute_error = get_absolute_error_bound(now),
       .excess_error = compute_excess_error(now),
+      .symmetric_error = step_candidate_ ? kMaxClockError : from_microseconds(compute_base_error_us(now, 0)),
       .causal_interval = compute_causal_interval(now),
       .delays = {.outbound = from_microseconds(outbound_window_.get_latest_minimum_us()),
                  .inbound = from_microseconds(inbound_window_.get_latest_minimum_us())},
@@ -239,13 +240,17 @@ void PeerClock::set_correction(const std::optional<ClockCorrection>& correction)
   if (correction) error_at_correction_ = compute_excess_error(correction->time);
 }
 
-Duration PeerClock::compute_excess_error(TimePoint now) const {
+double PeerClock::compute_base_error_us(TimePoint now, double residual_us) const {
   const Delays recent = get_recent_delays(now);
-  const double residual_us = base_.get_asymmetry_us() - path_asymmetry_us_;
   // The offset is too low by at most the outbound excess, plus half of what the inbound base hides; and vice versa.
   const double too_low_us = std::max(0.0, recent.outbound_us - base_.outbound_us) + (base_uncertainty_.inbound_us / 2);
   const double too_high_us = std::max(0.0, recent.inbound_us - base_.inbound_us) + (base_uncertainty_.outbound_us / 2);
-  const double bound_us = std::max(too_low_us + residual_us, too_high_us - residual_us) + std::abs(drift_step_us_) +
+  return std::max(too_low_us + residual_us, too_high_us - residual_us) + std::abs(drift_step_us_);
+}
+
+Duration PeerClock::compute_excess_error(TimePoint now) const {
+  const Delays recent = get_recent_delays(now);
+  const double bound_us = compute_base_error_us(now, base_.get_asymmetry_us() - path_asymmetry_us_) +
                           std::min(std::abs(path_asymmetry_us_), kMaxAsymmetryErrorUs);
   // Whatever the path has done since an earlier bound, the error has grown only by drift and by the offset's shifts.
   const double held_bound_us = held_error_.bound_us + std::abs(held_error_.shift_us) +

@@ -39,6 +39,8 @@ struct PacketEstimate {
   double skew = 0;
   Duration absolute_error{};
   Duration excess_error{};
+  // The excess error of the offset under which base_delays are equal.
+  Duration symmetric_error = kMaxClockError;
   TimeInterval causal_interval;  // The offsets under which no packet arrived before it was sent.
   PathDelays delays;             // The least of the last few packets, under `offset`.
   PathDelays base_delays;        // Under `offset`.
@@ -214,6 +216,8 @@ class PeerClock {
   [[nodiscard]] bool is_path_fastest() const;
   [[nodiscard]] bool is_inflated() const { return inflation_ > 0us || peer_inflation_ > 0us; }
   [[nodiscard]] TimeInterval compute_causal_interval(TimePoint now) const;
+  // Of the offset under which the bases' asymmetry exceeds the path's by residual_us.
+  [[nodiscard]] double compute_base_error_us(TimePoint now, double residual_us) const;
   [[nodiscard]] Duration compute_excess_error(TimePoint now) const;
   [[nodiscard]] double compute_longer_route_bound_us(TimePoint now) const;
   [[nodiscard]] double compute_drained_queue_bias_us(const Delays& delays) const;

@@ -179,7 +179,8 @@ PauseEvidence TimeService::collect_pause_evidence(TimePoint now, bool includes_s
   }
   // A young session also shows a pause that began after it could detect steps.
   for (const auto& [peer, steps] : session_steps_) {
-    if (steps.detection_start_time >= time_before_pause || context_.transport.find_peer_clock(peer) == nullptr) continue;
+    if (steps.detection_start_time >= time_before_pause || context_.transport.find_peer_clock(peer) == nullptr)
+      continue;
     const Peer& entry = context_.peers.at(peer);
     if (entry.kind == PeerKind::kRemoteGateway) sites.insert(entry.site);
   }
