@@ -91,6 +91,10 @@ KeyframeRouter::Waiter* KeyframeRouter::add_waiter(TimePoint now, PeerId peer, c
 bool KeyframeRouter::is_keyframe_in_flight(TimePoint now, PeerId peer, const KeyframeRequest& request) const {
   const TrackHistory* history = monitor_.find_history(request.track);
   if (history == nullptr) return false;
+  // A site's viewer of whole frames starts only at a key frame of all layers.
+  if (!request.is_optional && context_.peers.contains(peer) && context_.peers.at(peer).kind != PeerKind::kViewer &&
+      !is_keyframe_of_lower_layers(request.track, history->newest_keyframe.frame_number))
+    return false;
   const Duration age = now - history->newest_keyframe.capture_time;
   if (request.newest_frame_number) {
     return age < 2 * context_.config.deadline &&
@@ -100,6 +104,17 @@ bool KeyframeRouter::is_keyframe_in_flight(TimePoint now, PeerId peer, const Key
   if (answers != answered_requests_.end() && now < answers->second.in_flight_end_time) return true;
   return age < kCachedKeyframeDeadlineShare * context_.config.deadline && request.track.site == context_.site &&
          context_.forest->get_keyframe_cost(request.track) > 0;
+}
+
+bool KeyframeRouter::is_keyframe_of_lower_layers(TrackId track, uint32_t frame_number) const {
+  while (track.layer > 0) {
+    --track.layer;
+    const TrackHistory* history = monitor_.find_history(track);
+    if (history != nullptr && context_.get_descriptor(track).is_inter_coded &&
+        history->newest_keyframe.frame_number != frame_number)
+      return false;
+  }
+  return true;
 }
 
 void KeyframeRouter::add_waiting_site(TimePoint now, TrackId track, SiteId site, float weight) {

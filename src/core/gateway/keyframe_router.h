@@ -64,6 +64,8 @@ class KeyframeRouter {
   void request_for_viewer(TimePoint now, PeerId viewer, KeyframeRequest request);
   void request_for_prediction(TimePoint now, PeerId viewer, KeyframeRequest request);
   [[nodiscard]] std::optional<uint32_t> find_newest_frame_number(TrackId track) const;
+  // Whether frame_number is the newest key frame of each inter-coded layer below `track`.
+  [[nodiscard]] bool is_keyframe_of_lower_layers(TrackId track, uint32_t frame_number) const;
   bool refresh_waiter(TimePoint now, PeerId peer, Waiter& waiter) const;
   // Returns null if the request is ignored.
   Waiter* add_waiter(TimePoint now, PeerId peer, const KeyframeRequest& request, Duration lifetime);
