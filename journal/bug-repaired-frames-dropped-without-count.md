@@ -9,6 +9,10 @@
 - **Fix.** The queue remembers the last 256 arrivals, so it tells a copy from an overtaken frame. The latter is counted
   as overtaken or late. It is still dropped, because instants are in order.
 - **Test.** `PlayoutTest.CountsEachFrameOnceThatArrivesAfterALaterOneWasDelivered`.
-- **Remaining.** The frames are still lost: 5 of 225 after an outage of 1.5 s with a deadline of 5 s
-  (`repaired_frames_are_overtaken`). Playout would have to hold an intra-coded frame behind a gap in its sequence until
-  the gap's deadline. Each frame that is never repaired would then freeze the view for that long. Not tried.
+- **The loss itself.** The frames were still lost: 5 of 225 after an outage of 1.5 s with a deadline of 5 s. Playout
+  waited for the predecessor of a dependent frame, but not of a key frame. It now waits whenever a frame of the gap has
+  not arrived, and the gap's first frame can still meet the deadline. The limit on stalls, 170 ms, bounds that wait.
+- **Failed attempt.** Not waiting after a refusal by the gateway changed nothing, since the outage makes it `offline`.
+- **Cost.** The instant after a frame that is lost for good comes up to 170 ms later.
+- **Remaining.** Repairs are still overtaken if they trail by over 170 ms, or if the outage outlasts the deadline.
+- **Tests.** `repaired_frames_are_overtaken`, `PlayoutTest.DeliversRepairedFramesThatALaterOneHasOvertaken`.

@@ -4,5 +4,6 @@
 - **Symptom:** At 0.25 frames a second, a newly ranked healthy stream was neither delivered nor refused for up to 3.95 s.
   The promise is 1 s. At 1 frame a second, the longest of ten simulated waits was 0.98 s.
 - **Cause:** `get_timeout_extension` adds a period to the timeouts of a space below 2 frames a second.
-- **Open; not tried.** Playout could refuse the stream with `between_captures` until its first frame is due.
-- **Test:** `slow_space_answers_late`.
+- **Fix:** After 880 ms, a stream without a first frame is refused: as `between_captures` if the gateway has described
+  and not refused it, and otherwise with the gateway's cause or `no_frames`.
+- **Test:** `QuarterFpsSpaceTest.RefusesNewStreamsWithinOneSecond`.

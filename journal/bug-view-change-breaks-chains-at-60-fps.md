@@ -49,3 +49,18 @@ fit the window, so the offset is at most 33 ms - e. Cameras that follow the grid
 condition. The only other proof is a skipped tick before each of its frames, and the inter-coded higher rank would then
 need 15 key frames a second. The viewer therefore cannot deliver both and keep instants in order, and `clock_error` is
 true. Moving the slower camera's captures by 8 ms would work, but needs a tick for each camera, and was not tried.
+
+## Periodic key frames
+
+The first tester's case still failed in 3 of 4 runs on a loaded machine.
+
+**Cause.** A periodic key frame shortly before the intended tick satisfied the aligned request, and the viewer took it for
+the answer, which spoiled the measured request delay.
+
+**Fix.** An aligned request names the frame before the intended tick, so no earlier key frame satisfies it. The answer is
+the key frame nearest to that tick. Over 30 simulated key-frame intervals from 14 to 72, a rank got no frame in 3 runs
+before, and in none after. One run has 92% of the frames either way.
+
+**Open.** Scheduling jitter on a loaded machine still moves answers by a tick. After six failed attempts, the next takes 5 s.
+
+**Test.** `FastStreamsTest.PeriodicKeyFramesDoNotDelayTheEntry`.

@@ -1,6 +1,7 @@
 #include "core/playout/frame_queue.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/base/error.h"
 
@@ -37,6 +38,14 @@ void FrameQueue::record_delivery() {
 
 bool FrameQueue::is_successor(const PlayoutFrame& frame) const {
   return delivered_ && frame.epoch == delivered_->epoch && frame.sequence == delivered_->sequence + 1;
+}
+
+bool FrameQueue::has_gap_before(const PlayoutFrame& frame) const {
+  if (!delivered_ || frame.epoch != delivered_->epoch || frame.sequence <= delivered_->sequence + 1) return false;
+  const auto arrival_count = std::ranges::count_if(arrivals_, [&](const FramePosition& arrival) {
+    return arrival.epoch == frame.epoch && arrival.sequence > delivered_->sequence && arrival.sequence < frame.sequence;
+  });
+  return std::cmp_less(arrival_count, frame.sequence - delivered_->sequence - 1);
 }
 
 }  // namespace viewcast

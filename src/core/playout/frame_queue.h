@@ -32,6 +32,8 @@ class FrameQueue {
 
   // Whether `frame` directly follows the last delivered frame.
   [[nodiscard]] bool is_successor(const PlayoutFrame& frame) const;
+  // Whether a frame between the last delivered one and `frame`, in the same epoch, has not arrived.
+  [[nodiscard]] bool has_gap_before(const PlayoutFrame& frame) const;
 
  private:
   struct FramePosition {

@@ -13,6 +13,7 @@ struct Slot {
   PlayoutStream* stream = nullptr;
   bool has_frame = false;  // A decodable one, in the tick.
   bool is_between_captures = false;
+  bool is_in_adjacent_instant = false;  // The tick has only slower cameras' frames, and this stream has lost none.
   bool fits_window = false;
   bool is_selected = false;
   Refusal sync_failure;   // Why a frame is not selected.
@@ -31,6 +32,14 @@ std::vector<Slot> collect_slots(const View& view, const Tick& tick, const Synchr
     slots.push_back({.stream = &stream,
                      .has_frame = stream.buffer.has_frame_before(window_end) && stream.buffer.is_head_decodable(),
                      .is_between_captures = stream.buffer.is_between_captures(window_end)});
+  }
+  const auto has_faster_frame = [](const Slot& slot) {
+    return slot.has_frame && !slot.stream->buffer.is_slower_than_ticks();
+  };
+  if (std::ranges::any_of(slots, has_faster_frame)) return slots;
+  for (Slot& slot : slots) {
+    const StreamBuffer& buffer = slot.stream->buffer;
+    slot.is_in_adjacent_instant = buffer.is_delivered_until(synchronizer.get_window_end(tick, buffer));
   }
   return slots;
 }
@@ -124,7 +133,7 @@ size_t count_covered_slots(std::span<const Slot> slots, TimePoint now, Completio
 
 void plan_missing_stream(const Slot& slot, bool is_covered, TimePoint now, Completion completion, InstantPlan& plan) {
   const StatusReporter& reporter = slot.stream->reporter;
-  if (slot.is_between_captures) {
+  if (slot.is_between_captures || (is_covered && slot.is_in_adjacent_instant)) {
     if (!reporter.get_record().is_refused())
       plan.status_changes.push_back({.stream = slot.stream, .status = reporter.describe_capture_interval()});
     return;

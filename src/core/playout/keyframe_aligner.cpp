@@ -40,7 +40,7 @@ bool KeyframeAligner::check_plan(TimePoint now, const InstantPlan& plan, Playout
   }
   const Duration age = plan.tick.start - camera_arrival_time_;
   record_answers(plan.tick, live_streams);
-  if (age > (unanswered_streams_.empty() ? kSyncWindow : kMaxAnswerError)) camera_arrival_time_ = kNever;
+  if (age > (unanswered_streams_.empty() ? kSyncWindow : kMaxAnswerError)) end_attempt();
   if (age <= -kSyncWindow || age > kSyncWindow) return false;
   is_pausing_ &= std::ranges::none_of(plan.delivered, [&](const PlayoutStream* stream) {
     return get_id(stream) == top_stream_ && starts_chains(stream->buffer);
@@ -49,13 +49,21 @@ bool KeyframeAligner::check_plan(TimePoint now, const InstantPlan& plan, Playout
 }
 
 void KeyframeAligner::record_answers(const Tick& tick, PlayoutStreams live_streams) {
-  const Duration period = settings_.tick_period;
-  const Duration error = tick.start - camera_arrival_time_ - (period / 2);
+  const Duration error = tick.start - camera_arrival_time_ - (settings_.tick_period / 2);
   if (error < -kMaxAnswerError) return;
   for (const PlayoutStream* stream : live_streams) {
     const StreamBuffer& buffer = stream->buffer;
     const StreamId id = buffer.get_stream();
-    if (!buffer.has_frame_before(tick.end) || !starts_chains(buffer) || unanswered_streams_.erase(id) == 0) continue;
+    if (!request_times_.contains(id) || !buffer.has_frame_before(tick.end) || !starts_chains(buffer)) continue;
+    unanswered_streams_.erase(id);
+    Duration& nearest_error = answer_errors_.try_emplace(id, error).first->second;
+    if (std::chrono::abs(error) < std::chrono::abs(nearest_error)) nearest_error = error;
+  }
+}
+
+void KeyframeAligner::end_attempt() {
+  const Duration period = settings_.tick_period;
+  for (const auto& [id, error] : answer_errors_) {
     Camera& camera = cameras_[id];
     camera.has_answered = std::chrono::abs(error + (period / 2)) <= kSyncWindow;
     camera.request_delay = camera_arrival_time_ - request_times_.at(id);
@@ -65,6 +73,8 @@ void KeyframeAligner::record_answers(const Tick& tick, PlayoutStreams live_strea
     camera.request_delay += error - (is_alternating ? (error > 0us ? period : -period) / 2 : 0us);
     camera.last_error = error;
   }
+  answer_errors_.clear();
+  camera_arrival_time_ = kNever;
 }
 
 Duration KeyframeAligner::estimate_request_delay(const StreamBuffer& buffer) const {
@@ -105,15 +115,21 @@ void KeyframeAligner::start_attempt(TimePoint now, const Tick& tick, PlayoutStre
   for (StreamBuffer* buffer : buffers) {
     unanswered_streams_.insert(buffer->get_stream());
     request_times_[buffer->get_stream()] = camera_arrival_time_ - estimate_request_delay(*buffer);
-    for (uint8_t layer = 0; layer < kMaxLayerCount; ++layer) buffer->request_keyframe(layer);
   }
 }
 
-bool KeyframeAligner::is_request_allowed(TimePoint now, StreamId stream) const {
+void KeyframeAligner::append_requests(TimePoint now, const StreamBuffer& buffer,
+                                      std::vector<KeyframeRequest>& requests) const {
+  const StreamId stream = buffer.get_stream();
   const auto entry = request_times_.find(stream);
-  if (entry != request_times_.end() && now < entry->second + kSyncWindow) return now >= entry->second;
+  if (entry != request_times_.end() && now < entry->second + kSyncWindow) {
+    if (now >= entry->second && camera_arrival_time_ != kNever)
+      buffer.append_aligned_requests(camera_arrival_time_, requests);
+    return;
+  }
   // Without instants, nothing blocks a stream.
-  return !blocked_streams_.contains(stream) || now >= plan_time_ + kAbsenceHoldTime;
+  if (!blocked_streams_.contains(stream) || now >= plan_time_ + kAbsenceHoldTime)
+    buffer.append_keyframe_requests(now, requests);
 }
 
 TimePoint KeyframeAligner::get_next_request_time(TimePoint now) const {

@@ -20,8 +20,8 @@ class KeyframeAligner {
 
   // Returns whether the tick of `plan` is skipped. May start an attempt.
   bool check_plan(TimePoint now, const InstantPlan& plan, PlayoutStreams live_streams);
-  // Other requests would use up the camera's limit, and delay the aligned one.
-  [[nodiscard]] bool is_request_allowed(TimePoint now, StreamId stream) const;
+  // Appends the requests of `buffer` that are due. Before an aligned one, others would use up the camera's limit.
+  void append_requests(TimePoint now, const StreamBuffer& buffer, std::vector<KeyframeRequest>& requests) const;
   [[nodiscard]] TimePoint get_next_request_time(TimePoint now) const;
 
  private:
@@ -32,6 +32,7 @@ class KeyframeAligner {
   };
 
   void record_answers(const Tick& tick, PlayoutStreams live_streams);
+  void end_attempt();
   [[nodiscard]] Duration estimate_request_delay(const StreamBuffer& buffer) const;
   void start_attempt(TimePoint now, const Tick& tick, PlayoutStreams live_streams);
 
@@ -44,6 +45,8 @@ class KeyframeAligner {
   std::map<StreamId, TimePoint> request_times_;
   TimePoint camera_arrival_time_ = kNever;  // Of the requests. kNever once the attempt has ended.
   std::set<StreamId> unanswered_streams_;
+  // The answer is the key frame nearest to the intended tick, since a periodic one may precede it.
+  std::map<StreamId, Duration> answer_errors_;
   bool is_pausing_ = false;
   StreamId top_stream_;  // The highest rank with a request.
 };

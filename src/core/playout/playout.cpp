@@ -143,10 +143,7 @@ void Playout::receive_frame(TimePoint now, const FrameInfo& info, const Envelope
 
 std::vector<KeyframeRequest> Playout::list_keyframe_requests(TimePoint now) const {
   std::vector<KeyframeRequest> requests;
-  for (const PlayoutStream* stream : live_streams_) {
-    if (keyframe_aligner_.is_request_allowed(now, stream->buffer.get_stream()))
-      stream->buffer.append_keyframe_requests(now, requests);
-  }
+  for (const PlayoutStream* stream : live_streams_) keyframe_aligner_.append_requests(now, stream->buffer, requests);
   return requests;
 }
 

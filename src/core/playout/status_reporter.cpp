@@ -223,6 +223,12 @@ PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
   }
   // A joining stream holds back the lower ranks, so its own period does not extend the join.
   const bool has_joined = delivery_time >= buffer_.get_rank_time();
+  // In a slow space, the first frame of a healthy camera can be due after the 1 s of promise 2.
+  const bool is_camera_known = buffer_.get_base_track().get_descriptor().period > 0us;
+  if (!has_joined && !get_record().is_refused() && get_timeout_extension(settings_.tick_period) > 0us) {
+    return {.time = buffer_.get_rank_time() + kStarvationTimeout,
+            .refusal = is_camera_known && !has_gateway_reason() ? describe_capture_interval() : refusal};
+  }
   const TimePoint timeout =
       std::max(delivery_time, buffer_.get_rank_time()) +
       settings_.extend_timeout(has_frame ? kStarvationTimeout : kJoinTimeout, has_joined ? buffer_.get_period() : 0us);

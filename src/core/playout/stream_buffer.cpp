@@ -218,8 +218,12 @@ bool StreamBuffer::can_have_captured(TimePoint window_end) const {
 }
 
 bool StreamBuffer::is_between_captures(TimePoint window_end) const {
+  return is_slower_than_ticks() && is_delivered_until(window_end);
+}
+
+bool StreamBuffer::is_delivered_until(TimePoint window_end) const {
   if (consumed_capture_time_ > delivered_capture_time_) return false;  // Its last frame was dropped.
-  return is_slower_than_ticks() && delivery_time_ >= rank_time_ && !is_refusal(get_base_track().get_gateway_state()) &&
+  return delivery_time_ >= rank_time_ && !is_refusal(get_base_track().get_gateway_state()) &&
          !can_have_captured(window_end);
 }
 
@@ -275,8 +279,11 @@ TimePoint StreamBuffer::get_wait_limit(TimePoint window_end) const {
 }
 
 TimePoint StreamBuffer::get_predecessor_wait_limit() const {
-  if (awaits_keyframe() || is_head_decodable()) return kDistantPast;
-  return delivered_capture_time_ + get_period() + settings_.deadline;
+  if (awaits_keyframe()) return kDistantPast;
+  const TimePoint limit = delivered_capture_time_ + get_period() + settings_.deadline;
+  if (!is_head_decodable()) return limit;
+  // A key frame can overtake the repairs of earlier frames, but nobody repairs a frame that was not requested.
+  return delivered_capture_time_ >= rank_time_ && queue_.has_gap_before(*get_head()) ? limit : kDistantPast;
 }
 
 LayerWait StreamBuffer::get_layer_wait() const {
@@ -338,6 +345,18 @@ void StreamBuffer::append_keyframe_requests(TimePoint now, std::vector<KeyframeR
            .newest_frame_number = has_frames ? std::optional(track.get_newest_frame_number()) : std::nullopt});
     }
     ++layer;
+  }
+}
+
+void StreamBuffer::append_aligned_requests(TimePoint min_capture_time, std::vector<KeyframeRequest>& requests) const {
+  if (!is_ranked() || is_excluded_) return;
+  for (size_t layer = 0; layer < count_chain_layers(); ++layer) {
+    const TrackBuffer& track = tracks_[layer];
+    if (!track.has_dependent_frames()) continue;
+    const TrackBuffer& base = get_base_track();
+    const auto frame_count = static_cast<uint32_t>((min_capture_time - base.get_newest_capture_time()) / get_period());
+    requests.push_back({.track = make_track_id(stream_, static_cast<uint8_t>(layer)),
+                        .newest_frame_number = base.get_newest_frame_number() + frame_count});
   }
 }
 

@@ -89,7 +89,9 @@ class StreamBuffer {
   [[nodiscard]] bool is_joining(TimePoint now) const;
   // Whether a frame that is neither delivered nor dropped may have been captured before window_end.
   [[nodiscard]] bool can_have_captured(TimePoint window_end) const;
-  // Whether the stream has joined, is slower than the ticks, and has captured no further frame before window_end.
+  // Whether the stream has joined, and has captured no frame between its last delivered one and window_end.
+  [[nodiscard]] bool is_delivered_until(TimePoint window_end) const;
+  // Whether it is also slower than the ticks.
   [[nodiscard]] bool is_between_captures(TimePoint window_end) const;
   // In the next two, whether a required layer does.
   [[nodiscard]] bool awaits_keyframe() const;
@@ -102,12 +104,14 @@ class StreamBuffer {
 
   // Until when it is worth waiting for a frame captured in the tick before window_end, which is not queued.
   [[nodiscard]] TimePoint get_wait_limit(TimePoint window_end) const;
-  // Until when loss repair may still supply the frame that the oldest queued one depends on.
+  // Until when loss repair may still supply the frame after the last delivered one, if a later one is queued.
   [[nodiscard]] TimePoint get_predecessor_wait_limit() const;
   [[nodiscard]] LayerWait get_layer_wait() const;
   [[nodiscard]] TickValue get_tick_value(TimePoint window_end) const;
   // One for each layer that has no key frame to start from, neither stored nor arriving.
   void append_keyframe_requests(TimePoint now, std::vector<KeyframeRequest>& requests) const;
+  // One for each inter-coded layer. No key frame that was captured before min_capture_time satisfies them.
+  void append_aligned_requests(TimePoint min_capture_time, std::vector<KeyframeRequest>& requests) const;
 
  private:
   [[nodiscard]] size_t count_required_layers(size_t published_layer_count) const;

@@ -209,7 +209,8 @@ class CauseOracle::Query {
       if (const auto* change = std::get_if<SetCamera>(&event.action))
         max_fps = std::max(max_fps, change->fps.value_or(0));
     }
-    return period_ms > 1000 / max_fps ? refute_delay(period_ms) : "no camera is faster";
+    // In a space below 2 frames per second, a new stream is refused with this cause until its first frame.
+    return period_ms > 1000 / std::max(max_fps, 2.0) ? refute_delay(period_ms) : "no camera is faster";
   }
 
   // The largest recent offset that steps of its wall clock have given the site's reference.

@@ -90,10 +90,30 @@ TEST_F(PlayoutTest, NamesNoSitesClockForTheErrorOfALongLastHop) {
   EXPECT_LT(detail.delay_limit, 170ms);
 }
 
-TEST_F(PlayoutTest, CountsEachFrameOnceThatArrivesAfterALaterOneWasDelivered) {
+TEST_F(PlayoutTest, DeliversRepairedFramesThatALaterOneHasOvertaken) {
   request_view(0ms, "A");
   send_frames("A", {.end_tick = 12});
-  for (const Duration latency : {270ms, 280ms})
+  send_frames("A", {.first_tick = 12, .end_tick = 14, .latency = 200ms});
+  send_frames("A", {.first_tick = 14, .end_tick = 30});
+  run_until(get_tick_time(31));
+  EXPECT_THAT(get_instants(0, 30), testing::Each("A"));
+}
+
+TEST_F(PlayoutTest, WaitsOnlyBrieflyForALostFrameDespiteALongDeadline) {
+  get_playout().set_timing(5s, 66667us);
+  request_view(0ms, "A");
+  send_frames("A", {.end_tick = 12});
+  send_frames("A", {.first_tick = 13, .end_tick = 30});
+  run_until(get_tick_time(31));
+  EXPECT_THAT(select_deliveries('A'), testing::SizeIs(29));
+  EXPECT_LT(get_longest_gap(), 305ms);
+}
+
+TEST_F(PlayoutTest, CountsEachFrameOnceThatArrivesAfterALaterOneWasDelivered) {
+  get_playout().set_timing(1s, 66667us);
+  request_view(0ms, "A");
+  send_frames("A", {.end_tick = 12});
+  for (const Duration latency : {570ms, 580ms})
     send_frames("A", {.first_tick = 12, .end_tick = 14, .latency = latency});
   send_frames("A", {.first_tick = 14, .end_tick = 30});
   run_until(get_tick_time(31));

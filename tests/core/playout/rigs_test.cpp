@@ -183,15 +183,16 @@ class SlowSpaceTest : public PlayoutTest {
   SlowSpaceTest() : PlayoutTest(300ms, 1s) {}
 };
 
-TEST_F(SlowSpaceTest, RefusesNoHealthyStream) {
+TEST_F(SlowSpaceTest, RefusesAHealthyStreamOnlyIfItsFirstFrameTakesOverOneSecond) {
   request_view(100ms, "AB");
+  for (const char letter : {'A', 'B'}) describe_stream(101ms, letter, {{.period = 1s}});
   request_view(4100ms, "CA");
   send_frames("AC", {.first_tick = 1, .end_tick = 10, .latency = 150ms});
   send_frames("B", {.first_tick = 1, .end_tick = 5});
   run_until(get_tick_time(10));
   EXPECT_THAT(get_instants(1, 4), Each("AB"));
   EXPECT_THAT(get_instants(4, 10), Each("CA"));
-  EXPECT_THAT(get_refusals(), IsEmpty());
+  EXPECT_THAT(get_refusals(), testing::ElementsAre("A unsynchronized", "B unsynchronized"));
 }
 
 class SiteScopeTest : public PlayoutTest {

@@ -68,6 +68,34 @@ TEST_F(SlowerCameraTest, IsOnlyBetweenCapturesAtASlightlyLowerRate) {
   EXPECT_THAT(list_causes('A'), ElementsAre("between_captures"));
 }
 
+TEST_F(SlowerCameraTest, LeavesAFasterStreamBetweenTwoOfThemOnlyBetweenCaptures) {
+  request_view(0ms, "APB");
+  for (const char letter : {'A', 'B'}) describe_stream(1ms, letter, {{.period = 83333us}});
+  send_frames("AB", {.end_tick = 132, .phase = 1ms, .clock_id = 5, .has_reference = true, .period = 83333us});
+  send_frames("P", {.end_tick = 165, .has_reference = true});
+  run_until(TimePoint(10500ms));
+  EXPECT_GE(select_deliveries('A').size(), 120);
+  EXPECT_GE(select_deliveries('B').size(), 120);
+  EXPECT_GE(select_deliveries('P').size(), 150);
+  EXPECT_THAT(list_causes('P'), ElementsAre("between_captures"));
+}
+
+class QuarterFpsSpaceTest : public PlayoutTest {
+ protected:
+  QuarterFpsSpaceTest() : PlayoutTest(300ms, 4s) {}
+};
+
+TEST_F(QuarterFpsSpaceTest, RefusesNewStreamsWithinOneSecond) {
+  request_view(500ms, "AB");
+  describe_stream(510ms, 'A', {{.period = 4s}});
+  send_frames("AB", {.first_tick = 1, .end_tick = 3});
+  run_until(TimePoint(1500ms));
+  EXPECT_EQ(get_last_detail('A').cause, RefusalCause::kBetweenCaptures);
+  EXPECT_EQ(get_last_detail('B').cause, RefusalCause::kNoFrames);
+  run_until(TimePoint(9s));
+  EXPECT_THAT(get_instants(1, 3), Each("AB"));
+}
+
 // The parameters are the slower camera's frames per second, its phase in milliseconds, and its latency likewise.
 class FreeRunningSlowerCameraTest : public SlowerCameraTest,
                                     public testing::WithParamInterface<std::tuple<int, int, int>> {
