@@ -23,6 +23,7 @@ ones for seconds there.
 
 **Test.** `AdmissionTest.ALastingBlankOutbidsTheSecondRankOfSixViewers`, which is restored.
 
-**Still open.** With real processes, the tester's scenario of four such sites is marginal. Of three runs each, two had a
+**Afterwards.** With real processes, the tester's scenario of four such sites is marginal. Of three runs each, two had a
 blank of over 2 s both before the later fix (one viewer, up to 2.1 s) and after it (up to four viewers and 2.7 s). On a
 loaded machine, 1 of 4 runs failed before it and 7 of 8 after it, so that fix probably costs some of the margin.
+[A third fix](bug-blank-viewer-outbid-at-its-limit.md) addresses that.

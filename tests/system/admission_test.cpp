@@ -96,6 +96,27 @@ TEST_F(AdmissionTest, ALastingBlankOutbidsTheSecondRankOfSixViewers) {
   EXPECT_LE(report_.scores.blank_ms.max, 1000);
 }
 
+// Stream a/3 is the cheapest of the blank viewer's streams, and is ranked below three that site c refuses.
+TEST_F(AdmissionTest, RefusedHigherRanksDoNotReduceTheBidOfABlankViewer) {
+  scenario_ = scenario::make_mesh_scenario(3);
+  scenario_.sites[0].uplink_mbps = get_copies_mbps(1.7);
+  scenario_.sites[2].uplink_mbps = get_copies_mbps(1.7);
+  add_viewer(scenario_, 1, {"c/1", "c/2", "c/3", "a/3"});
+  for (int index = 0; index < 12; ++index) add_viewer(scenario_, 1, {"c/0", "a/0"});
+  for (int index = 0; index < 4; ++index) add_viewer(scenario_, 1, {"c/0"});
+  scenario_.viewers[0].rankings[0].time_s = 3;
+  run_scenario(9);
+  EXPECT_EQ(std::min(count_missed_frames("v0", "c/1", 5, 8.5), count_missed_frames("v0", "a/3", 5, 8.5)), 0);
+}
+
+TEST_F(AdmissionTest, ALastingBlankOutbidsTheSecondRankOfFortyViewers) {
+  scenario_.sites[0].uplink_mbps = get_copies_mbps(2.5);
+  add_viewer(scenario_, 1, {"a/3"}).rankings[0].time_s = 3;
+  for (int index = 0; index < 40; ++index) add_viewer(scenario_, 1, {"a/0", "a/1"});
+  run_scenario(8);
+  EXPECT_EQ(count_missed_frames("v0", "a/3", 5, 7.5), 0);
+}
+
 TEST_F(AdmissionTest, AViewerOfWholeFramesIsBlankWithoutItsUpperLayer) {
   scenario_.stream.layers = {{0.15, 0.25}, {1.35, 1}};
   scenario_.sites[0].uplink_mbps = get_copies_mbps(2.5);

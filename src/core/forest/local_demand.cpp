@@ -33,6 +33,10 @@ bool is_obtainable(const TreeNode& node) {
          (node.reported_status.state == StreamState::kNoBandwidth && node.search.min_bid < kInfiniteCost);
 }
 
+bool has_local_stream(const ViewDemand& view, SiteId site) {
+  return std::ranges::any_of(view.streams, [&](const StreamDemand& demand) { return demand.stream.site == site; });
+}
+
 }  // namespace
 
 void LocalDemand::set_views(std::vector<ViewDemand> views) {
@@ -84,8 +88,9 @@ void LocalDemand::update_blank_costs(Duration elapsed) {
   constexpr Duration kRiseInterval = 250ms;  // About the time that a parent takes to answer a bid.
   constexpr Duration kFallInterval = 3s;
   // Only an exponent's integer part counts, so that bids change rarely.
+  // The limit exceeds the sum of the raised costs of the viewers that share a copy.
   // A large space has so many blank viewers at once that a higher limit would only make them outbid each other.
-  const float max_exponent = site_.is_large_space() ? 2.99F : 4.99F;
+  const float max_exponent = site_.is_large_space() ? 2.99F : 7.99F;
   const bool are_views_changing = update_time_ - change_time_ <= kTurnoverTimeConstant;
   // A viewer that has a local stream must not outbid one that has no stream at all, which a change of views leaves.
   const float max_exponent_with_local_stream = site_.is_large_space() || are_views_changing ? 1.99F : 2.99F;
@@ -93,14 +98,12 @@ void LocalDemand::update_blank_costs(Duration elapsed) {
     const std::optional stream = find_essential_stream(view);
     const bool is_blank = stream && is_refusal(get_limiting_node(view, *stream).reported_status.state);
     if (!is_blank && !are_views_changing) continue;
-    const bool has_local_stream = std::ranges::any_of(
-        view.streams, [this](const StreamDemand& demand) { return demand.stream.site == site_.config.site; });
     const double step =
         to_seconds(std::min(elapsed, kRiseInterval)) / to_seconds(is_blank ? kRiseInterval : -kFallInterval);
     float& exponent = blank_cost_exponents_.at(view.viewer);
     const float previous_exponent = exponent;
     exponent = std::clamp(exponent + static_cast<float>(step), 0.F,
-                          has_local_stream ? max_exponent_with_local_stream : max_exponent);
+                          has_local_stream(view, site_.config.site) ? max_exponent_with_local_stream : max_exponent);
     if (std::floor(exponent) != std::floor(previous_exponent)) invalidate_values();
   }
 }
@@ -123,8 +126,16 @@ void LocalDemand::add_view(const ViewDemand& view) {
       add_consumers(demand.stream, valuation, make_consumer(demand.stream));
       continue;
     }
-    if (demand.stream == essential_stream)
-      valuation.values[0] += std::ldexp(kBlankCost, static_cast<int>(blank_cost_exponents_.at(view.viewer)));
+    if (demand.stream == essential_stream) {
+      const float blank_cost = std::ldexp(kBlankCost, static_cast<int>(blank_cost_exponents_.at(view.viewer)));
+      valuation.values[0] += blank_cost;
+      // Any higher rank would end the blank too. Without the same raise, enforce_rank_order would divide blank_cost
+      // among them, and viewers that have a stream would outbid this one. The exceptions are those of
+      // update_blank_costs.
+      if (!site_.is_large_space() && !has_local_stream(view, site_.config.site)) {
+        for (StreamValuation& higher_rank : valuations) higher_rank.values[0] += blank_cost - kBlankCost;
+      }
+    }
     streams.push_back(demand.stream);
     valuations.push_back(valuation);
   }
@@ -233,8 +244,8 @@ const TreeNode& LocalDemand::get_limiting_node(const ViewDemand& view, StreamId 
 std::optional<StreamId> LocalDemand::find_essential_stream(const ViewDemand& view) const {
   std::optional<StreamId> best;
   std::pair<int, float> best_rank;
-  // A rejoin takes long in a large space, so a viewer that was blank does not risk both of two granted streams.
-  const bool keeps_blank_cost = site_.is_large_space() && blank_cost_exponents_.at(view.viewer) >= 1;
+  // A viewer that was blank may have won two streams with its raised bids, and would lose both without them.
+  const bool keeps_blank_cost = blank_cost_exponents_.at(view.viewer) >= 1;
   for (const StreamDemand& demand : view.streams) {
     if (!competes_for_capacity(demand.stream)) continue;
     const TreeNode& node = get_limiting_node(view, demand.stream);
