@@ -25,6 +25,10 @@ ByteVector AudioEncoder::encode_samples(std::span<const int16_t> samples) {
   return packet;
 }
 
+void AudioEncoder::reset_state() {
+  opus_encoder_ctl(encoder_.get(), OPUS_RESET_STATE);
+}
+
 Duration AudioEncoder::get_lookahead() const {
   opus_int32 sample_count = 0;
   opus_encoder_ctl(encoder_.get(), OPUS_GET_LOOKAHEAD_REQUEST, &sample_count);

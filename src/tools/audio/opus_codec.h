@@ -28,6 +28,8 @@ class AudioEncoder {
 
   // `samples` holds 2.5, 5, 10, 20, 40 or 60 ms.
   ByteVector encode_samples(std::span<const int16_t> samples);
+  // Discards the buffered samples, and keeps the settings.
+  void reset_state();
   // By how much the decoded samples trail the input.
   [[nodiscard]] Duration get_lookahead() const;
 

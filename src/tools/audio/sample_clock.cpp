@@ -3,8 +3,6 @@
 namespace viewcast::audio {
 namespace {
 
-// A smaller lag may be jitter, and leaves the samples within a deadline.
-constexpr Duration kMinPauseDuration = 100ms;
 // A source catches up while its lag falls by kMinCatchUpDuration in every kHoldDuration.
 constexpr Duration kMinCatchUpDuration = 8ms;
 constexpr Duration kHoldDuration = 40ms;

@@ -13,6 +13,9 @@ namespace viewcast::audio {
 
 class SampleClock {
  public:
+  // A smaller lag may be jitter, and leaves the samples within a deadline.
+  static constexpr Duration kMinPauseDuration = 100ms;
+
   // read_duration is that of all samples so far. A pipe that was full holds old samples, whatever follows them.
   void record_read(TimePoint now, Duration read_duration, bool was_pipe_full);
   // Call it at get_hold_end_time, and at the end of the input.

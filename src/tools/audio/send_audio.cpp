@@ -50,8 +50,12 @@ class AudioSender {
       connection_log_.wait_for_connection(client_);
       std::this_thread::sleep_for(kTrackJoinTime);
     }
-    while (read_chunk()) {
-      if (options_.is_live) estimate_buffer_time();
+    for (size_t remainder_size = 0; read_chunk(); remainder_size = buffer_.size()) {
+      if (options_.is_live) {
+        const Duration buffer_time = estimate_buffer_time();
+        if (buffer_time > buffer_time_ + SampleClock::kMinPauseDuration) send_remainder(remainder_size);
+        buffer_time_ = buffer_time;
+      }
       while (buffer_.size() >= to_sample_count(period_) * get_sample_size()) send_packet();
     }
     if (!buffer_.empty()) send_packet();
@@ -83,8 +87,8 @@ class AudioSender {
     return std::chrono::round<Duration>(SampleDuration(size / get_sample_size()));
   }
 
-  // Reads on while the clock holds the samples.
-  void estimate_buffer_time() {
+  // Returns the capture time of the first sample of buffer_. Reads on while the clock holds the samples.
+  Duration estimate_buffer_time() {
     while (const auto end_time = clock_.get_hold_end_time()) {
       const auto timeout =
           std::chrono::ceil<std::chrono::milliseconds>(*end_time - TimePoint(Duration(client_.get_time_us())));
@@ -92,7 +96,19 @@ class AudioSender {
       if (poll(&request, 1, static_cast<int>(std::max(timeout, 0ms).count())) <= 0 || !read_chunk())
         clock_.finish_hold();
     }
-    buffer_time_ = clock_.get_end_time().time_since_epoch() - get_duration(buffer_.size());
+    return clock_.get_end_time().time_since_epoch() - get_duration(buffer_.size());
+  }
+
+  // The first remainder_size bytes of buffer_, and the encoder's lookahead, precede a pause of the source. They may be
+  // from an off period, so no packet with a later capture time may hold them.
+  void send_remainder(size_t remainder_size) {
+    const size_t size = remainder_size - (remainder_size % get_sample_size());
+    if (size > 0) {
+      const size_t packet_size = to_sample_count(period_) * get_sample_size();
+      buffer_.insert(buffer_.begin() + static_cast<ptrdiff_t>(size), packet_size - size, {});
+      send_packet();
+    }
+    encoder_.reset_state();
   }
 
   void wait_for_packet_end() {

@@ -49,4 +49,4 @@ def check_case():
     return tone_ms == 0, "only silence", f"{tone_ms:.0f} ms of the tone"
 
 
-run_case(check_case, expected_failure="intermittent")
+run_case(check_case)
