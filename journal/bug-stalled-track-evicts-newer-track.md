@@ -14,5 +14,11 @@
 - **Fix.** A publisher tells every gateway whether its active one refuses it (`DataPublication::is_refused`), and each
   orders such a track last.
 - **Test.** `TrackAdmissionTest.ASuccessorThatStartedLaterKeepsTheRunningTrack`.
-- **Remaining.** A publisher of 0.3.0 does not say so. Nor does one that is still stalled when the successor starts, and
-  returns after the takeover.
+
+## If the publisher reports no refusal
+
+- **Symptom.** The same, if the publisher runs 0.3.0 or returns only after the takeover, or after a lone gateway's restart.
+- **Fix.** A publisher that appears over 2 s after a gateway's first admission counts as new. A standby puts the tracks
+  first whose packets a sibling passes on.
+- **Tests.** `TrackAdmissionTest.APublisherThatReturnsAfterTheTakeoverDisplacesNoRunningTrack` and `DataTrackTakeoverTest`.
+- **Remaining.** In the first 2 s after a lone gateway's restart, such a publisher looks like a running one.

@@ -7,6 +7,12 @@
 #include "core/gateway/data_allocator.h"
 
 namespace viewcast {
+namespace {
+
+// The running publishers all connect to a new gateway within this time. A later one was silent.
+constexpr Duration kMaxConnectionSkew = 2s;
+
+}  // namespace
 
 void DataPublishers::receive_publication(PeerId peer, ByteSpan bytes) {
   auto publication = context_.parse_message<DataPublication>(bytes);
@@ -35,10 +41,14 @@ std::vector<DataTrackDescriptor> DataPublishers::admit_tracks(TimePoint now, siz
   std::map<DataTrackId, PeerId> newest_peers;
   for (const PeerId peer : peers) newest_peers[publishers_.at(peer).track] = peer;
   for (auto& [peer, publisher] : publishers_) {
-    publisher.is_admitted = false;
-    if (publisher.publication.is_refused) publisher.priority_time = now;
+    const bool is_new =
+        !std::exchange(publisher.is_admitted, false) && now - kMaxConnectionSkew > first_admission_time_;
+    if (publisher.publication.is_refused || is_new) publisher.priority_time = now;
+    if (publisher.publication.is_refused) publisher.is_running = false;
   }
-  std::ranges::stable_sort(peers, {}, [this](PeerId peer) { return publishers_.at(peer).priority_time; });
+  std::ranges::stable_sort(peers, {}, [this](PeerId peer) {
+    return std::pair(!publishers_.at(peer).is_running, publishers_.at(peer).priority_time);
+  });
 
   std::vector<DataTrackDescriptor> tracks;
   for (const PeerId peer : peers) {
@@ -52,9 +62,18 @@ std::vector<DataTrackDescriptor> DataPublishers::admit_tracks(TimePoint now, siz
     send_grant(now, peer, std::move(grant));
   }
   for (auto& [peer, publisher] : publishers_) {
-    if (!publisher.is_admitted && context_.is_open_to_clients) publisher.priority_time = now;
+    if (publisher.is_admitted || !context_.is_open_to_clients) continue;
+    publisher.priority_time = now;
+    publisher.is_running = false;
   }
+  if (!tracks.empty()) first_admission_time_ = std::min(first_admission_time_, now);
   return tracks;
+}
+
+void DataPublishers::record_sibling_packet(const DataPacket& packet) {
+  if (context_.is_serving() || packet.track.site != context_.site) return;
+  for (auto& [peer, publisher] : publishers_)
+    publisher.is_running |= publisher.track == packet.track && publisher.publication.epoch == packet.epoch;
 }
 
 void DataPublishers::send_grant(TimePoint now, PeerId peer, DataGrant grant) {

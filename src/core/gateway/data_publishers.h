@@ -3,7 +3,7 @@
 // Of the publishers with one credential, the newest counts. Tracks are admitted oldest first, while the uplink's share
 // could carry all of them to one other site. A track that was refused or silent counts as new, so it displaces no
 // other. Every gateway of the site decides this by itself. One that started later learns of a refusal from the
-// publisher, so all reach the same result.
+// publisher, and of an admission from the packets that its siblings pass on, so all reach the same result.
 #pragma once
 
 #include <map>
@@ -31,12 +31,14 @@ class DataPublishers {
   bool acknowledge_duplicate(TimePoint now, PeerId peer, const DataPacket& packet);
   // Whether the packet is of the peer's own admitted track, and within its rate. It must not be a duplicate.
   bool accept_packet(TimePoint now, PeerId peer, const DataPacket& packet);
+  void record_sibling_packet(const DataPacket& packet);
 
  private:
   struct Publisher {
     DataPublication publication;  // Its start_time is on this gateway's clock.
     DataTrackId track;
     bool is_admitted = false;
+    bool is_running = false;  // A sibling has accepted its packets, and it has been admitted here since.
     TimePoint priority_time;  // Its start, or the last time at which it was not admitted.
     DataReceipt receipt;
     LeakyBucket bucket;
@@ -49,6 +51,7 @@ class DataPublishers {
 
   GatewayContext& context_;
   std::map<PeerId, Publisher> publishers_;
+  TimePoint first_admission_time_ = kNever;
 };
 
 // Whether a client's process still runs. Its session outlives it by several seconds.

@@ -109,6 +109,7 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
   packet.capture_time = stamp.capture_time;
   packet.clock_error = stamp.clock_error;
   const Duration age = now - packet.capture_time;
+  if (downlink_.is_admitted(packet.track)) lateness_[packet.track].record_arrival(now, age > context_.config.deadline);
   if (age > context_.config.deadline || age < -kMaxCaptureLead || !record_packet(now, packet)) return;
 
   ByteVector bytes = encode_message(packet);
@@ -131,6 +132,7 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
 bool DataTrackService::authorize_packet(TimePoint now, PeerId peer, const DataPacket& packet) {
   const PeerKind kind = context_.peers.at(peer).kind;
   if (kind == PeerKind::kRemoteGateway) return packet.track.site != context_.site;
+  if (kind == PeerKind::kSibling) publishers_.record_sibling_packet(packet);
   return kind == PeerKind::kSibling || publishers_.accept_packet(now, peer, packet);
 }
 
@@ -187,6 +189,7 @@ void DataTrackService::update_tracks(TimePoint now) {
         return track.name != kDancerTrackName && !allocator_.get_edges(track).empty();
       }));
   std::map<SiteId, DataSubscriptions> subscriptions = make_subscriptions(now, neighbors);
+  std::erase_if(lateness_, [this](const auto& entry) { return !downlink_.is_admitted(entry.first); });
   for (const auto& [site, peers] : sessions) {
     const PeerId link_peer = neighbors_.get_link_peer(site);
     if (link_peer != PeerId::kNone) sender_.set_link(now, site, link_peer, peers);
@@ -322,7 +325,12 @@ DataCatalog DataTrackService::make_catalog(SiteId site) const {
     if (track.site != context_.site && !downlink_.can_admit(track, route.descriptor.get_wire_rate())) {
       route.state = std::max(route.state, DataTrackState::kBandwidth);
     }
-    if (site == context_.site) continue;
+    if (site == context_.site) {
+      // The track stays subscribed, so the next timely message ends this state.
+      const auto lateness = lateness_.find(track);
+      if (lateness != lateness_.end() && lateness->second.is_late()) route.state = DataTrackState::kUnreachable;
+      continue;
+    }
     if (track.site == context_.site && context_.access->is_off_air(std::nullopt)) route.state = DataTrackState::kOffAir;
     if (!allocator_.can_admit(track, route.descriptor.get_wire_rate(), site)) {
       route.state = std::max(route.state, DataTrackState::kBandwidth);

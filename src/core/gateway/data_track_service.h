@@ -8,6 +8,7 @@
 #include <map>
 #include <set>
 
+#include "core/base/lateness_detector.h"
 #include "core/gateway/dancer_service.h"
 #include "core/gateway/data_downlink.h"
 #include "core/gateway/data_publishers.h"
@@ -81,7 +82,8 @@ class DataTrackService {
   std::map<PeerId, std::set<DataTrackId>> patterns_;
   std::vector<PeerId> siblings_;
   std::map<std::pair<DataTrackId, uint32_t>, Epoch> epochs_;
-  bool is_in_use_ = false;  // Since the first message about a track.
+  std::map<DataTrackId, LatenessDetector> lateness_;  // Of the tracks that downlink_ admits.
+  bool is_in_use_ = false;                            // Since the first message about a track.
   bool was_serving_ = false;
   bool has_new_state_ = false;
   TimePoint update_time_ = kDistantPast;

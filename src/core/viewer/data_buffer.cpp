@@ -62,6 +62,7 @@ std::optional<DataMessage> DataBuffer::take_message(TimePoint now, Duration dead
     }
     last_message_ = message;
     last_latency_ = entry.completion_time - message.timing.capture_time;
+    lateness_.record_arrival(entry.completion_time, entry.completion_time > message.timing.earliest_time + deadline);
     if (now > message.timing.earliest_time + deadline) continue;
     for (const auto& [index, bytes] : entry.fragments)
       message.payload.insert(message.payload.end(), bytes.begin(), bytes.end());

@@ -8,6 +8,7 @@
 #include <deque>
 #include <map>
 
+#include "core/base/lateness_detector.h"
 #include "core/playout/capture_timing.h"
 #include "core/wire/data_messages.h"
 
@@ -32,7 +33,12 @@ class DataBuffer {
   // When take_message is next due, or kNever.
   [[nodiscard]] TimePoint get_release_time(Duration deadline) const;
   std::optional<DataMessage> take_message(TimePoint now, Duration deadline);
-  void discard_messages() { entries_.clear(); }
+  void discard_messages() {
+    entries_.clear();
+    lateness_ = {};
+  }
+  // Whether messages keep arriving after their deadline. A late call of take_message does not count.
+  [[nodiscard]] bool is_late() const { return lateness_.is_late(); }
 
  private:
   struct Entry {
@@ -48,6 +54,7 @@ class DataBuffer {
   std::optional<DataMessage> last_message_;  // The newest that was taken or dropped, without its payload.
   Duration last_latency_{};                  // Of last_message_, from its capture to its completion.
   Duration backup_lag_{};
+  LatenessDetector lateness_;
 };
 
 }  // namespace viewcast

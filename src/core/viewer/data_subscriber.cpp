@@ -149,6 +149,17 @@ std::optional<std::string> DataSubscriber::set_patterns(std::span<const std::str
   return std::nullopt;
 }
 
+std::optional<DataCatalog> DataSubscriber::get_catalog() const {
+  if (!catalog_) return std::nullopt;
+  DataCatalog catalog = *catalog_;
+  for (DataRoute& route : catalog.routes) {
+    const auto track = tracks_.find(route.descriptor.get_id());
+    if (route.state == DataTrackState::kAvailable && track != tracks_.end() && track->second.buffer.is_late())
+      route.state = DataTrackState::kUnreachable;
+  }
+  return catalog;
+}
+
 std::optional<DataDelivery> DataSubscriber::poll_message(TimePoint now) {
   const auto get_release_time = [this](const auto& entry) { return entry.second.buffer.get_release_time(deadline_); };
   while (get_next_poll_time() <= now) {

@@ -38,8 +38,8 @@ class DataSubscriber {
   // Each is "SITE/NAME", where either part may be "*". Returns an error message and changes nothing, or returns
   // nothing.
   [[nodiscard]] std::optional<std::string> set_patterns(std::span<const std::string> patterns);
-  // Empty until a gateway has sent it.
-  [[nodiscard]] const std::optional<DataCatalog>& get_catalog() const { return catalog_; }
+  // Empty until a gateway has sent it. A track whose messages keep missing their deadline here is kUnreachable.
+  [[nodiscard]] std::optional<DataCatalog> get_catalog() const;
   std::optional<DataDelivery> poll_message(TimePoint now);
   [[nodiscard]] TimePoint get_next_poll_time() const;
 

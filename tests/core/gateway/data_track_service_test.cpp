@@ -196,5 +196,63 @@ TEST(DataTrackCatalogTest, ASiteThatDialsInHidesNoUnreachablePeer) {
             std::vector<std::string>{""});
 }
 
+TEST_F(DataTrackServiceTest, ATrackIsUnreachableOnlyWhileItsPacketsKeepArrivingLate) {
+  GatewayConfig config = make_config(1);
+  config.peers = {{.addresses = {node_.address}}};
+  network_.site_delay = 100ms;
+  ScriptedPeer& publisher = network_.connect_peer(network_.start_gateway(1, config),
+                                                  {.role = Role::kTrack, .site_name = "site1", .viewer_name = "voice"});
+  const DataTrackDescriptor descriptor{"site1", "voice", "", 64'000, 10};
+  publisher.send_state(Topic::kDataPublication, DataPublication{descriptor});
+  viewer_.send_state(Topic::kDataRequest, DataRequest{{descriptor.get_id()}});
+  network_.run_for(5s);
+  for (const Duration slack : {150ms, 50ms, 150ms}) {
+    for (int index = 0; index < 10; ++index) {
+      const DataPacket packet{.track = descriptor.get_id(),
+                              .packet_number = ++packet_number_,
+                              .capture_time = publisher.get_time() - config.deadline + slack};
+      publisher.transport.send_event(publisher.get_time(), publisher.gateway, Topic::kDataPacket,
+                                     encode_message(packet));
+      network_.run_for(200ms);
+    }
+    std::map<std::string, DataTrackState> states;
+    const DataCatalog catalog = viewer_.find_message<DataCatalog>(Topic::kDataCatalog).value();
+    for (const DataRoute& route : catalog.routes) states[route.descriptor.name] = route.state;
+    EXPECT_EQ(states.at("voice"), slack == 50ms ? DataTrackState::kUnreachable : DataTrackState::kAvailable);
+  }
+}
+
+// A publisher before 0.4.0 does not report that it is refused.
+TEST(DataTrackTakeoverTest, ASuccessorKeepsTheTrackWhosePacketsItsSiblingPassedOn) {
+  GatewayNetwork network;
+  const auto start_gateway = [&](uint16_t index) -> GatewayNode& {
+    GatewayConfig config = make_config(0, index, 2);
+    config.uplink_capacity = BitRate::from_mbps(2);
+    return network.start_gateway(0, config);
+  };
+  const auto connect_publisher = [&](GatewayNode& node, const std::string& name) -> ScriptedPeer& {
+    ScriptedPeer& peer = network.connect_peer(node, {.role = Role::kTrack, .site_name = "site0", .viewer_name = name});
+    peer.send_state(Topic::kDataPublication,
+                    DataPublication{.descriptor = {"site0", name, "", 64'000, 10}, .start_time = peer.get_time()});
+    network.run_for(300ms);
+    return peer;
+  };
+  GatewayNode& active = start_gateway(0);
+  network.run_for(3s);
+  ScriptedPeer& running_at_active = connect_publisher(active, "music");
+  GatewayNode& standby = start_gateway(1);
+  network.run_for(3s);
+  const ScriptedPeer& refused = connect_publisher(standby, "voice");
+  const ScriptedPeer& running = connect_publisher(standby, "music");
+  const TimePoint time = running_at_active.get_time();
+  const DataPacket packet{.track = make_data_track_id("site0", "music"), .packet_number = 1, .capture_time = time};
+  running_at_active.transport.send_event(time, running_at_active.gateway, Topic::kDataPacket, encode_message(packet));
+  network.run_for(300ms);
+  network.kill_node(active);
+  network.run_for(1s);
+  EXPECT_EQ(running.find_message<DataGrant>(Topic::kDataGrant).value().error, "");
+  EXPECT_NE(refused.find_message<DataGrant>(Topic::kDataGrant).value().error, "");
+}
+
 }  // namespace
 }  // namespace viewcast::gateway_test

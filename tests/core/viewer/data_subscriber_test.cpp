@@ -86,5 +86,20 @@ TEST_F(DataSubscriberTest, TheCatalogOfAnOlderGatewayAppliesToEveryEpoch) {
   EXPECT_EQ(poll_messages(), "v2:1 ");
 }
 
+TEST_F(DataSubscriberTest, ATrackIsUnreachableOnlyWhileItsMessagesKeepArrivingLate) {
+  const auto poll_state = [this](int sequence, Duration age, Duration poll_delay = {}) {
+    now_ = TimePoint(10'040ms + (sequence * 1ms) + age);
+    receive_message(1, sequence);
+    now_ += poll_delay;
+    poll_messages();
+    return subscriber_.get_catalog().value().routes.at(0).state;
+  };
+  for (const int sequence : {1000, 2000, 3000})
+    EXPECT_EQ(poll_state(sequence, 10ms, 500ms), DataTrackState::kAvailable);
+  EXPECT_EQ(poll_state(4000, 310ms), DataTrackState::kAvailable);
+  EXPECT_EQ(poll_state(5000, 310ms), DataTrackState::kUnreachable);
+  EXPECT_EQ(poll_state(6000, 290ms), DataTrackState::kAvailable);
+}
+
 }  // namespace
 }  // namespace viewcast

@@ -29,5 +29,25 @@ TEST_F(TrackAdmissionTest, ASuccessorThatStartedLaterKeepsTheRunningTrack) {
   EXPECT_EQ(score.latencies.size(), score.published_count);
 }
 
+TEST_F(TrackAdmissionTest, APublisherThatReturnsAfterTheTakeoverDisplacesNoRunningTrack) {
+  for (const int gateway_count : {1, 2}) {
+    SCOPED_TRACE(gateway_count);
+    scenario_ = scenario::make_mesh_scenario(2, 60);
+    for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+    scenario_.sites[0].uplink_mbps = 3;
+    scenario_.sites[0].gateway_count = gateway_count;
+    for (const double time_s : {8, 14}) add_event(time_s, 1.5, scenario::GatewayFault{.site_index = 0});
+    start_scenario(30);
+    TrackWorkload workload(*simulation_);
+    const auto& stalled = workload.add_publisher({.pause_start_time = 1s, .pause_end_time = 24s});
+    const auto& running = workload.add_publisher({.name = "music", .start_time = 4s});
+    const auto& subscriber = workload.add_subscriber(1);
+    finish_scenario();
+
+    EXPECT_THAT(stalled.last_error, testing::HasSubstr("track a/voice needs"));
+    EXPECT_EQ(workload.score_track(running, subscriber, 23s, 29s).latencies.size(), 300);
+  }
+}
+
 }  // namespace
 }  // namespace viewcast::simulator
