@@ -9,10 +9,13 @@
 - **Fix.** The queue remembers the last 256 arrivals, so it tells a copy from an overtaken frame. The latter is counted
   as overtaken or late. It is still dropped, because instants are in order.
 - **Test.** `PlayoutTest.CountsEachFrameOnceThatArrivesAfterALaterOneWasDelivered`.
-- **The loss itself.** The frames were still lost: 5 of 225 after an outage of 1.5 s with a deadline of 5 s. Playout
+- **The loss itself.** The frames were still lost: 5 of 225 after an outage of 1.5 s with a deadline of 5 s. A trace
+  showed that they never reached the viewer: `SentHistory` forgot packets after 1.2 s, so their loss report repaired
+  nothing. It now keeps them while their frame can meet the deadline.
+- **Overtaking.** Playout also
   waited for the predecessor of a dependent frame, but not of a key frame. It now waits whenever a frame of the gap has
   not arrived, and the gap's first frame can still meet the deadline. The limit on stalls, 170 ms, bounds that wait.
-- **Failed attempt.** Not waiting after a refusal by the gateway changed nothing, since the outage makes it `offline`.
+- **Failed attempt.** That wait alone left the case at 220 of 225 frames.
 - **Cost.** The instant after a frame that is lost for good comes up to 170 ms later.
 - **Remaining.** Repairs are still overtaken if they trail by over 170 ms, or if the outage outlasts the deadline.
 - **Tests.** `repaired_frames_are_overtaken`, `PlayoutTest.DeliversRepairedFramesThatALaterOneHasOvertaken`.

@@ -35,10 +35,14 @@ TEST_P(FastStreamsTest, PeriodicKeyFramesDoNotDelayTheEntry) {
   scenario_ = scenario::make_mesh_scenario(3);
   scenario_.seed = GetParam();
   scenario_.stream.fps = 60;
-  scenario_.stream.keyframe_interval = 12 + GetParam();
+  scenario_.stream.keyframe_interval = 12 + (2 * GetParam());
   scenario_.stream.keyframe_size_ratio = 2;
-  for (scenario::Site& site : scenario_.sites) site.camera_count = 1;
-  for (scenario::Link& link : scenario_.links) link.settings.delay_ms = 60;
+  for (scenario::Site& site : scenario_.sites) {
+    site.camera_count = 1;
+    site.wall_clock_error_ms = 10;
+  }
+  for (size_t index = 0; const int delay_ms : {60, 50, 70})
+    scenario_.links[index++].settings.delay_ms = delay_ms + (GetParam() % 7);
   add_viewer(scenario_, 2, {"a/0"}).rankings.push_back({3, {"b/0", "a/0", "c/0"}});
   run_scenario(7);
   for (const char* stream : {"a/0", "b/0", "c/0"}) EXPECT_EQ(count_missed_frames("v0", stream, 5, 6.5), 0) << stream;

@@ -5,7 +5,8 @@
 namespace viewcast {
 namespace {
 
-// Longer than a round trip plus the longest wait for a small packet that reveals a loss.
+// Longer than a round trip plus the longest wait for a small packet that reveals a loss. A run stays longer
+// while its frame can meet the deadline, since an outage delays the report by any time.
 constexpr Duration kRetentionTime = 1200ms;
 constexpr uint32_t kBlackHoleLossCount = 10;
 
@@ -32,7 +33,8 @@ void SentHistory::add_symbol(TimePoint now, uint64_t packet_number, const Transf
 }
 
 void SentHistory::remove_expired_runs(TimePoint now) {
-  while (!runs_.empty() && runs_.front().send_time + kRetentionTime < now) runs_.pop_front();
+  while (!runs_.empty() && runs_.front().send_time + kRetentionTime < now && runs_.front().transfer.expired())
+    runs_.pop_front();
 }
 
 std::vector<SentHistory::LostSymbol> SentHistory::take_lost_symbols(const NackChunk& nack) {

@@ -20,4 +20,4 @@ def check_frame_count():
     return frame_count >= expected_count, f"{expected_count} frames", frame_count
 
 
-run_case(check_frame_count, expected_failure="intermittent")
+run_case(check_frame_count)
