@@ -6,4 +6,8 @@ Found by `search-faults --lasting`, in the simulator only. The link from the sou
 **Cause,** not confirmed. In the unshrunk run, the timeline shows the other layers at the second relay, and layer 1
 still flowing from the first. `is_transit_allowed` offers a flowing inter-coded layer no transit.
 
+A trace of `review_parent` confirms that layer 1 has no second candidate, and shows that offering one would not suffice.
+Its sampled loss ratio is under 0.1, so a move would save at most 0.03 and cost 0.06. The `ArrivalMeter` counts one
+missing frame for each gap, and not the frames that cannot be decoded after it.
+
 **Fix.** None has been tried. **Test.** `tests/known_issues/schedules/liveness.idle_path_170.json`, an expected failure.

@@ -122,8 +122,10 @@ std::optional<RefusalDetail> find_slow_queue(const SiteState& site, const TreeNo
   const double used_share = 1 - (BitRate::from_mbps(quote->spare_uplink_mbps.get_value()) / quote->uplink_capacity);
   const TreePosition position =
       predict_position(site, node.descriptor, site.neighbors.at(request.parent), request.answer.position);
-  const Duration delay =
-      position.arrival_delay + position.burst_delay + std::chrono::round<Duration>(node.descriptor.period * used_share);
+  // `position` already includes the transfer of this copy.
+  const double other_share = std::max(used_share - (node.descriptor.rate / quote->uplink_capacity), 0.0);
+  const Duration delay = position.arrival_delay + position.burst_delay +
+                         std::chrono::round<Duration>(node.descriptor.period * other_share);
   if (used_share < kMinBusyUplinkShare || delay <= node.demand.deadline_delay) return std::nullopt;
   return describe_resource(site, request.parent, *quote, /*is_link=*/false);
 }
