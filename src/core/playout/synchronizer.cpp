@@ -76,6 +76,8 @@ TimePoint Synchronizer::get_window_start(const StreamBuffer& buffer) const {
   const Duration frame_period = std::min(period, buffer.get_period());
   const TimePoint position = center - (frame_period / 2) - (frame_period / kGroupOverlapDivisor);
   if (phase != nullptr) return position;
+  // The ticks follow the faster streams, so a slower camera's frame may lie between the last tick and the next.
+  if (buffer.is_slower_than_ticks()) return std::min(position_, last_tick_end_);
   // A new site's first frame may lie between the last tick and the next, whose centre has moved.
   const bool is_per_site = settings_.sync_scope == SyncScope::kSite;
   return std::max(position, is_per_site ? std::min(position_, last_tick_end_) : position_);

@@ -80,6 +80,22 @@ TEST_F(SlowerCameraTest, LeavesAFasterStreamBetweenTwoOfThemOnlyBetweenCaptures)
   EXPECT_THAT(list_causes('P'), ElementsAre("between_captures"));
 }
 
+TEST_F(SlowerCameraTest, LosesNoFrameBetweenTicksThatFollowAnUnevenCamera) {
+  request_view(0ms, "xP");
+  describe_stream(1ms, 'x', {{.period = 83333us}});
+  send_frames("x", {.end_tick = 132, .latency = 1ms, .phase = 12ms, .has_reference = true, .period = 83333us});
+  for (int tick = 0; tick < 165; ++tick) {
+    // The exposure of a 25 fps sensor that is nearest to the tick.
+    const Duration phase = std::array{0us, 13333us, -13333us}[tick % 3];
+    send_frames("P",
+                {.first_tick = tick, .end_tick = tick + 1, .latency = 41ms, .phase = phase, .has_reference = true});
+  }
+  run_until(TimePoint(10500ms));
+  EXPECT_THAT(list_causes('x'), ElementsAre("between_captures"));
+  EXPECT_GE(select_deliveries('x').size(), 124);
+  EXPECT_GE(select_deliveries('P').size(), 155);
+}
+
 class QuarterFpsSpaceTest : public PlayoutTest {
  protected:
   QuarterFpsSpaceTest() : PlayoutTest(300ms, 4s) {}
