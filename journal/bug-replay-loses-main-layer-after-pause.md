@@ -14,6 +14,23 @@
 | `replayed_late_stream_breaks_top_rank` | The others wait while a late stream repeats its opening | 57 and 85 of the top rank's 180, in 2 of 3 runs |
 
 - **Cause.** A pause of a publisher breaks the chain of its upper layer at another site. An SDK publisher showed it with
-  pauses of 0.35 to 2 s, at 40 and 170 ms, and not with 0.2 s. The place of that loss is not yet known. A live camera then
+  pauses of 0.35 to 2 s, at 40 and 170 ms, and not with 0.2 s. A live camera then
   answers a key-frame request. `replay` cannot: `stream_opening.h` covers only recorded gaps of over 1 s, and its
   repetitions pause the other streams.
+
+## Where the chain ends
+
+A simulator trace of two cameras that are stopped for 2 s, 170 ms away, showed these steps at the receiving site:
+
+1. After 150 ms and three periods, which is 0.35 s, `is_stalled` fails layer 0, and its status becomes `no_frames`.
+2. `find_lower_refusal` then removes the upper layer's demand, so its request is withdrawn. Its routed value falls to 0 too.
+3. A stopped process sends no heartbeat, so the source later refuses layer 0 as `camera_offline`.
+4. Layer 0 resumes. The upper layer is granted again only 0.34 s later, and then needs a key frame.
+
+## Failed attempt
+
+`SourceRouter::update_receptions` kept the request of a silent inter-coded layer while layer 0 had `no_frames`, and
+`StreamBuffer::get_layer_wait` awaited such a layer after a pause. With pauses of 1.2, 2 and 4 s and two or three sites,
+5 of 6 simulated runs at 40 ms lost no frame, and 0 of 6 at 170 ms. The three cases still failed, so it was not kept.
+In the trace at 170 ms the auction, and not source routing, carried the layer. A fix must therefore also keep the
+layer's demand in `update_demand` and `LocalDemand`, and outlast `camera_offline`.

@@ -21,6 +21,9 @@ internal static unsafe partial class Native
         public uint messages_per_second;
         public TrackState state;
         public long route_delay_us;
+        public long idle_report_time_us;
+        public ulong idle_report_epoch;
+        public ulong idle_report_sequence;
     }
 
     internal struct viewcast_track_message

@@ -40,6 +40,12 @@ typedef struct viewcast_track_info {
   uint32_t messages_per_second;
   viewcast_track_state state;
   int64_t route_delay_us; /* From the gateway of its site to that of this client's. */
+  /* A publisher without messages reports its last sequence number twice a second, so that a subscriber can tell silence
+   * from loss. These are of a subscribed track's newest report. The time is on this library's clock, or INT64_MIN
+   * without a report. */
+  int64_t idle_report_time_us;
+  uint64_t idle_report_epoch;
+  uint64_t idle_report_sequence;
 } viewcast_track_info;
 
 typedef struct viewcast_track_message {

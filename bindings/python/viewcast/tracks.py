@@ -54,6 +54,9 @@ class _Info(ctypes.Structure):
         ("messages_per_second", c_uint32),
         ("state", c_int),
         ("route_delay_us", c_int64),
+        ("idle_report_time_us", c_int64),
+        ("idle_report_epoch", c_uint64),
+        ("idle_report_sequence", c_uint64),
     )
 
 

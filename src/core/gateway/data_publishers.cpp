@@ -124,7 +124,12 @@ bool DataPublishers::accept_packet(TimePoint now, PeerId peer, const DataPacket&
   const Duration max_burst =
       get_max_gateway_data_burst(context_.config.deadline) + rate.get_transfer_time(static_cast<double>(earlier_size));
   const size_t wire_size = get_data_wire_size(packet.track.name, packet.payload.size());
-  if (!charge_data_bytes(publisher.bucket, now, wire_size, rate, max_burst)) return false;
+  if (parse_idle_report(packet)) {
+    if (publisher.idle_report_bucket.get_backlog(now) > max_burst) return false;
+    publisher.idle_report_bucket.add_cost(now, kIdleReportInterval / 2);  // With slack for a fast clock.
+  } else if (!charge_data_bytes(publisher.bucket, now, wire_size, rate, max_burst)) {
+    return false;
+  }
   const bool changes_gaps = packet.packet_number != publisher.receipt.next_number;
   publisher.receipt.record_number(packet.packet_number);
   if (changes_gaps) send_grant(now, peer);

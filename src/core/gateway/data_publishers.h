@@ -42,6 +42,7 @@ class DataPublishers {
     TimePoint priority_time;  // Its start, or the last time at which it was not admitted.
     DataReceipt receipt;
     LeakyBucket bucket;
+    LeakyBucket idle_report_bucket;
   };
 
   void send_grant(TimePoint now, PeerId peer, DataGrant grant = {});

@@ -44,6 +44,11 @@ void DataSubscriber::Track::add_descriptor(const DataTrackDescriptor& descriptor
 }
 
 void DataSubscriber::Track::receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing) {
+  if (const std::optional<uint64_t> last_sequence = parse_idle_report(packet)) {
+    if (!idle_report || timing.capture_time > idle_report->time)
+      idle_report = IdleReport{.time = timing.capture_time, .epoch = packet.epoch, .last_sequence = *last_sequence};
+    return;
+  }
   if (find_descriptor(packet.epoch) != nullptr) return buffer.receive_packet(now, std::move(packet), timing);
   if (pending_packets.size() == DataBuffer::kMaxMessageCount) pending_packets.pop_front();
   pending_packets.emplace_back(std::move(packet), timing);
@@ -158,6 +163,11 @@ std::optional<DataCatalog> DataSubscriber::get_catalog() const {
       route.state = DataTrackState::kUnreachable;
   }
   return catalog;
+}
+
+std::optional<IdleReport> DataSubscriber::find_idle_report(const DataTrackId& id) const {
+  const auto track = tracks_.find(id);
+  return track == tracks_.end() ? std::nullopt : track->second.idle_report;
 }
 
 std::optional<DataDelivery> DataSubscriber::poll_message(TimePoint now) {

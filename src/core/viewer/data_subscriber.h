@@ -18,6 +18,13 @@ struct DataDelivery {
   DataMessage message;
 };
 
+// See make_idle_report.
+struct IdleReport {
+  TimePoint time;
+  uint32_t epoch = 0;
+  uint64_t last_sequence = 0;
+};
+
 // "available", "bandwidth", "unreachable" or "off_air".
 const char* get_state_name(DataTrackState state);
 
@@ -40,6 +47,8 @@ class DataSubscriber {
   [[nodiscard]] std::optional<std::string> set_patterns(std::span<const std::string> patterns);
   // Empty until a gateway has sent it. A track whose messages keep missing their deadline here is kUnreachable.
   [[nodiscard]] std::optional<DataCatalog> get_catalog() const;
+  // The newest one.
+  [[nodiscard]] std::optional<IdleReport> find_idle_report(const DataTrackId& id) const;
   std::optional<DataDelivery> poll_message(TimePoint now);
   [[nodiscard]] TimePoint get_next_poll_time() const;
 
@@ -48,6 +57,7 @@ class DataSubscriber {
     std::deque<DataTrackDescriptor> descriptors;                       // The newest first.
     std::deque<std::pair<DataPacket, CaptureTiming>> pending_packets;  // Of epochs without a descriptor.
     DataBuffer buffer;
+    std::optional<IdleReport> idle_report;
     bool is_listed = false;  // A track stays requested while it is not, so that a failover interrupts nothing.
     // The buffer of an unsubscribed track is kept, because it rejects the copies of delivered messages.
     bool is_subscribed = false;

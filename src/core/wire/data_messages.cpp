@@ -10,6 +10,15 @@ namespace {
 
 // The headers of IPv6, UDP, the session, the event and the DataPacket, apart from the track's name.
 constexpr size_t kPacketOverhead = 128;
+constexpr size_t kMaxIdleReportSize = 16;
+
+struct IdleReportPayload {
+  static constexpr bool kIsCompact = true;
+
+  uint64_t last_sequence = 0;
+
+  static auto tie_fields(auto& self) { return std::tie(self.last_sequence); }
+};
 
 std::optional<std::string> find_range_error(const char* name, uint32_t value, uint32_t max_value) {
   if (value >= 1 && value <= max_value) return std::nullopt;
@@ -72,6 +81,18 @@ std::optional<DataPacket> parse_data_packet(ByteSpan bytes) {
   std::optional<DataPacket> packet = decode_message<DataPacket>(bytes);
   if (packet && !packet->is_valid()) packet.reset();
   return packet;
+}
+
+DataPacket make_idle_report(uint64_t last_sequence) {
+  return {.fragment_count = 2, .payload = encode_message(IdleReportPayload{last_sequence})};
+}
+
+std::optional<uint64_t> parse_idle_report(const DataPacket& packet) {
+  if (packet.sequence != 0 || packet.fragment_index != 0 || packet.fragment_count != 2 ||
+      packet.payload.size() > kMaxIdleReportSize)
+    return std::nullopt;
+  const auto payload = decode_message<IdleReportPayload>(packet.payload);
+  return payload ? std::optional(payload->last_sequence) : std::nullopt;
 }
 
 bool DataReceipt::has_number(uint64_t number) const {

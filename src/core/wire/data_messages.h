@@ -109,6 +109,15 @@ struct DataPacket {
 // Empty if the packet is malformed or breaks a limit.
 std::optional<DataPacket> parse_data_packet(ByteSpan bytes);
 
+// An idle report tells subscribers the last sequence number of a track that publishes nothing, so that they can tell
+// silence from loss. It is the first of two fragments of message 0, which a peer before 0.4.0 forwards and never
+// delivers. A publisher sends at most one in this interval, in addition to its declared rates.
+inline constexpr Duration kIdleReportInterval = 500ms;
+// The caller sets the track, epoch, packet number and times.
+DataPacket make_idle_report(uint64_t last_sequence);
+// The last sequence number; empty if `packet` is not an idle report.
+std::optional<uint64_t> parse_idle_report(const DataPacket& packet);
+
 // The capture time and error of a packet from `peer`, on the clock of the Transport's process.
 CaptureStamp translate_capture(const DataPacket& packet, const auto& transport, PeerId peer) {
   return {.capture_time = transport.to_local_time(peer, packet.capture_time),

@@ -120,7 +120,13 @@ viewcast_result viewcast_track_client_list_tracks(viewcast_track_client* client,
               .bits_per_second = route.descriptor.bits_per_second,
               .messages_per_second = route.descriptor.messages_per_second,
               .state = static_cast<viewcast_track_state>(route.state),
-              .route_delay_us = route.delay.count()};
+              .route_delay_us = route.delay.count(),
+              .idle_report_time_us = INT64_MIN};
+      if (const auto report = client->endpoint.get_subscriber().find_idle_report(route.descriptor.get_id())) {
+        info.idle_report_time_us = client->endpoint.to_api_time_us(report->time);
+        info.idle_report_epoch = report->epoch;
+        info.idle_report_sequence = report->last_sequence;
+      }
       client->track_pointers.push_back(&info);
     }
     require_argument(tracks, "tracks") = client->track_pointers.data();

@@ -7,6 +7,7 @@
 
 #include "core/base/error.h"
 #include "core/wire/codec.h"
+#include "core/wire/dancer_messages.h"
 #include "sdk/client/client_endpoint.h"
 
 namespace viewcast {
@@ -17,6 +18,8 @@ constexpr Duration kResendDelay = 40ms;
 // A backlog leaves in bursts that fit the event queue of each hop.
 constexpr size_t kMaxBurstPacketCount = 32;
 constexpr Duration kBurstInterval = 1ms;
+// From a message to the first idle report.
+constexpr Duration kIdleReportDelay = 250ms;
 
 }  // namespace
 
@@ -69,6 +72,7 @@ std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan
                        descriptor.messages_per_second);
   }
   ++last_sequence_;
+  idle_report_time_ = std::max(idle_report_time_, now + kIdleReportDelay);
   const auto fragment_count = static_cast<uint8_t>(count_data_fragments(payload.size()));
   for (uint8_t index = 0; index < fragment_count; ++index) {
     const ByteSpan fragment = payload.first(std::min(payload.size(), kDataFragmentSize));
@@ -92,9 +96,25 @@ TimePoint TrackPublisher::send_packets(TimePoint now, Duration deadline) {
     sent_packets_.erase(sent_packets_.begin());
   auto gateways = gateways_ | std::views::filter([](const auto& entry) { return entry.second.grant.error.empty(); });
   if (gateways.empty()) return kNever;
-  TimePoint next_time = send_new_packets(now);
+  TimePoint next_time = queue_idle_report(now);
+  next_time = std::min(next_time, send_new_packets(now));
   for (auto& [peer, gateway] : gateways) next_time = std::min(next_time, resend_packets(now, peer, gateway));
   return next_time;
+}
+
+TimePoint TrackPublisher::queue_idle_report(TimePoint now) {
+  if (now < idle_report_time_) return idle_report_time_;
+  idle_report_time_ = now + kIdleReportInterval;
+  DataPacket report = make_idle_report(last_sequence_);
+  report.track = publication_.descriptor.get_id();
+  // A gateway before 0.4.0 charges a report to the track's rate, and counts that of the dancers' track as malformed.
+  const auto has_receipt = [](const auto& entry) { return entry.second.grant.receipt.has_value(); };
+  if (report.track.name == kDancerTrackName || !std::ranges::all_of(gateways_, has_receipt)) return idle_report_time_;
+  report.epoch = publication_.epoch;
+  report.packet_number = ++last_packet_number_;
+  report.capture_time = now;
+  packets_.push_back(std::move(report));
+  return idle_report_time_;
 }
 
 TimePoint TrackPublisher::send_new_packets(TimePoint now) {

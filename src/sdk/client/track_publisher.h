@@ -49,7 +49,8 @@ class TrackPublisher {
 
   // `deadline` is a default until the gateway's ticks are confirmed, so that of a grant takes precedence.
   [[nodiscard]] Duration get_retention_time(Duration deadline) const { return retention_time_.value_or(deadline); }
-  // These two return the time of their next call.
+  // These three return the time of their next call.
+  TimePoint queue_idle_report(TimePoint now);
   TimePoint send_new_packets(TimePoint now);
   TimePoint resend_packets(TimePoint now, PeerId peer, Gateway& gateway);
 
@@ -61,6 +62,7 @@ class TrackPublisher {
   std::optional<Duration> retention_time_;
   uint64_t last_sequence_ = 0;
   uint64_t last_packet_number_ = 0;
+  TimePoint idle_report_time_ = kDistantPast;  // Of the next one.
   TrackRateLimiter rate_limiter_;
   // These two are bounded by the rate and the deadline.
   std::deque<DataPacket> packets_;

@@ -6,6 +6,8 @@
 
 #include <utility>
 
+#include "core/wire/data_messages.h"
+
 namespace viewcast::recording {
 namespace {
 
@@ -20,6 +22,18 @@ bool matches_name(const std::string& pattern, const std::string& name) {
 
 }  // namespace
 
+void TrackCompleteness::Track::confirm_sequence(TimePoint now, uint64_t publisher_epoch, uint64_t last_sequence) {
+  confirmed_epoch = publisher_epoch;
+  confirmed_sequence = last_sequence;
+  confirmation_time = available_time = now;
+  longest_outage = {};
+}
+
+Duration TrackCompleteness::Track::get_outage(TimePoint now) const {
+  const Duration report_delay = report_epoch ? now - confirmation_time - kIdleReportInterval : Duration();
+  return std::max({longest_outage, now - available_time, report_delay});
+}
+
 TrackCompleteness::Track& TrackCompleteness::find_or_add_track(TimePoint now, const std::string& name,
                                                                std::string_view format) {
   Track& track = tracks_.try_emplace(name, Track{.discovery_time = now, .available_time = now}).first->second;
@@ -33,8 +47,10 @@ void TrackCompleteness::record_message(TimePoint now, const viewcast_track_messa
   record_availability(now, message.track);
   const Duration unlisted_duration = track.discovery_time - start_time_ - GapMeter::kJoinTime;
   if (track.message_count == 0 || track.epoch != message.epoch) {
-    track.longest_loss = std::max(track.longest_loss, track.longest_outage);
+    track.longest_loss = std::max(track.longest_loss, track.get_outage(now));
   }
+  // The next publisher may be of a release without idle reports.
+  if (track.report_epoch != message.epoch) track.report_epoch.reset();
   track.period = Duration(1s) / std::max<int64_t>(message.messages_per_second, 1);
   if (track.message_count++ == 0) {
     // A wildcard also matches tracks that start later. Those lack only the messages before this one.
@@ -64,8 +80,24 @@ void TrackCompleteness::record_message(TimePoint now, const viewcast_track_messa
   track.epoch = message.epoch;
   track.sequence = message.sequence;
   track.capture_time = capture_time;
-  track.available_time = now;
-  track.longest_outage = {};
+  track.confirm_sequence(now, message.epoch, message.sequence);
+}
+
+void TrackCompleteness::record_idle_report(TimePoint now, const viewcast_track_info& info) {
+  const auto entry = tracks_.find(info.track);
+  if (entry == tracks_.end() || info.idle_report_time_us <= entry->second.report_time_us) return;
+  Track& track = entry->second;
+  const uint64_t epoch = info.idle_report_epoch;
+  uint64_t known_sequence = track.epoch == epoch ? track.sequence : 0;
+  if (track.confirmed_epoch == epoch) known_sequence = std::max(known_sequence, track.confirmed_sequence);
+  // The messages before a track's first report precede the recording.
+  if (!track.confirmed_epoch) known_sequence = info.idle_report_sequence;
+  if (info.idle_report_sequence <= known_sequence) {
+    if (track.confirmed_epoch != epoch) track.longest_loss = std::max(track.longest_loss, track.get_outage(now));
+    track.confirm_sequence(now, epoch, known_sequence);
+  }
+  track.report_epoch = epoch;
+  track.report_time_us = info.idle_report_time_us;
 }
 
 void TrackCompleteness::record_listing(TimePoint now, const viewcast_track_info& info) {
@@ -107,7 +139,7 @@ std::vector<std::string> TrackCompleteness::find_missing_tracks(TimePoint now, D
     }
   }
   for (const auto& [name, track] : tracks_) {
-    const Duration outage = std::max(track.longest_outage, now - track.available_time);
+    const Duration outage = std::max(track.longest_loss, track.get_outage(now));
     if (track.message_count == 0) {
       const std::string line = fmt::format("track {} has no message", name);
       const bool is_missing = (track.is_continuous ? now - track.discovery_time : outage) > max_gap;

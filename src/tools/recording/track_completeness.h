@@ -2,10 +2,12 @@
 //
 // A continuous track, such as audio, has a gap wherever it has no capture. Any other track, such as one of cues, may be
 // silent for long. It has a gap where messages were lost, and where it was unavailable, unless the sequence
-// numbers around the outage exclude a loss.
+// numbers around the outage exclude a loss. A track whose publisher sends idle reports is available only while they
+// arrive, and name no message that the recording lacks.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "tools/recording/gap_meter.h"
@@ -23,6 +25,8 @@ class TrackCompleteness {
   void record_listing(TimePoint now, const viewcast_track_info& info);
   // A connected gateway lists the track as available.
   void record_availability(TimePoint now, const std::string& name);
+  // Ignores `info` unless it has a new idle report.
+  void record_idle_report(TimePoint now, const viewcast_track_info& info);
   // A connected gateway can reach every site but these.
   void record_unreachable_sites(TimePoint now, const std::vector<std::string>& site_names);
 
@@ -47,6 +51,17 @@ class TrackCompleteness {
     TimePoint discovery_time;  // Of its first listing or message.
     TimePoint available_time;
     Duration longest_outage{};  // Since the last message.
+    // Of the last message, or of a later idle report that shows no loss.
+    std::optional<uint64_t> confirmed_epoch;
+    uint64_t confirmed_sequence = 0;
+    TimePoint confirmation_time;
+    // Of the newest idle report.
+    std::optional<uint64_t> report_epoch;
+    int64_t report_time_us = INT64_MIN;
+
+    void confirm_sequence(TimePoint now, uint64_t publisher_epoch, uint64_t last_sequence);
+    // The longest one since the last confirmation.
+    [[nodiscard]] Duration get_outage(TimePoint now) const;
   };
 
   Track& find_or_add_track(TimePoint now, const std::string& name, std::string_view format);

@@ -34,6 +34,7 @@ void TrackRecorder::write_messages(RecordingWriter& writer, int64_t unix_offset_
   for (const viewcast_track_info& track : client_->list_tracks().value_or(std::vector<viewcast_track_info>())) {
     completeness_.record_listing(get_time(), track);
     if (track.state == VIEWCAST_TRACK_AVAILABLE) completeness_.record_availability(get_time(), track.track);
+    completeness_.record_idle_report(get_time(), track);
   }
 }
 

@@ -35,4 +35,4 @@ def check_case():
     return is_correct, "8 messages, or else the exit code 1", f"{summary}, and the exit code {exit_code}"
 
 
-run_case(check_case, expected_failure="intermittent")
+run_case(check_case)

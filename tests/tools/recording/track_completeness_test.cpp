@@ -19,9 +19,23 @@ class TrackCompletenessTest : public testing::Test {
                                                      .messages_per_second = 50});
     }
   }
+  // Lists the track as available. Its idle report advances only if has_reports.
+  void list_track(Duration first_time, Duration last_time, bool has_reports = true) {
+    for (Duration time = first_time; time <= last_time; time += 500ms) {
+      if (has_reports) {
+        info_.idle_report_time_us = time.count();
+        info_.idle_report_epoch = epoch_;
+        info_.idle_report_sequence = sequence_;
+      }
+      completeness_.record_listing(TimePoint(time), info_);
+      completeness_.record_availability(TimePoint(time), info_.track);
+      completeness_.record_idle_report(TimePoint(time), info_);
+    }
+  }
   std::vector<std::string> find_missing_tracks() { return completeness_.find_missing_tracks(TimePoint(60s), 2s); }
 
   TrackCompleteness completeness_{{"lon/*"}, TimePoint()};
+  viewcast_track_info info_{.track = "lon/music", .format = "", .idle_report_time_us = INT64_MIN};
   uint64_t epoch_ = 0;
   uint64_t sequence_ = 0;
 };
@@ -49,6 +63,31 @@ TEST_F(TrackCompletenessTest, ASparseTrackHasAGapOnlyWithALossOrAFinalOutage) {
   ++sequence_;
   deliver_messages(60s, 60s);
   EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 10.0 s"));
+}
+
+TEST_F(TrackCompletenessTest, AnIdleReportRevealsTheLossOfTheLastCues) {
+  deliver_messages(0s, 0s);
+  list_track(0s, 50s);
+  ++sequence_;
+  list_track(50500ms, 60s);
+  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 9.5 s"));
+}
+
+TEST_F(TrackCompletenessTest, AListedTrackWhoseIdleReportsStopHasAGap) {
+  deliver_messages(0s, 0s);
+  list_track(0s, 57s);
+  list_track(57s, 60s, /*has_reports=*/false);
+  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 2.5 s"));
+}
+
+TEST_F(TrackCompletenessTest, AnIdleReportExcludesALossOnlyForItsOwnEpoch) {
+  deliver_messages(0s, 0s);
+  list_track(20s, 50s);
+  EXPECT_THAT(completeness_.find_missing_tracks(TimePoint(50s), 2s), ElementsAre());
+  ++epoch_;
+  sequence_ = 0;
+  list_track(55s, 60s);
+  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 5.0 s"));
 }
 
 TEST_F(TrackCompletenessTest, ABurstOfCuesDoesNotMakeATrackContinuous) {
