@@ -6,6 +6,9 @@ namespace viewcast {
 
 void StartBarrier::advance(TimePoint now) {
   start_time_ = std::min(start_time_, now);
+  if (report_.revocation_version != security_.get_revocation_version()) {
+    is_revoked_ = security_.is_revoked({security_.get_identity(), security_.get_serial()});
+  }
   report_.revocation_version = security_.get_revocation_version();
   report_.site_count = directory_.get_entries().size();
   if (report_.awaits_revocations || report_.awaits_air_state) update_waits(now);
@@ -16,10 +19,11 @@ void StartBarrier::advance(TimePoint now) {
   const StartReport waiting_report{
       .awaits_peers = true, .revocation_version = report_.revocation_version, .site_count = report_.site_count};
   air_switch_.set_start_report(now, is_replaced() ? waiting_report : report_);
-  air_switch_.set_replaced(is_replaced());
+  const bool may_be_replaced = is_replaced() || is_revoked_ || last_peer_before_refusal_.has_value();
+  air_switch_.set_replaced(may_be_replaced);
   const bool is_unverified = air_switch_.get_state_origin() == AirStateOrigin::kUnverified && !awaits_air_state();
   air_switch_.set_contact_required(is_contact_required());
-  air_switch_.set_isolated(is_replaced() || is_unverified || has_lost_contact(now));
+  air_switch_.set_isolated(may_be_replaced || is_unverified || has_lost_contact(now));
 }
 
 bool StartBarrier::is_contact_required() const {
@@ -36,19 +40,31 @@ bool StartBarrier::has_lost_contact(TimePoint now) {
 }
 
 void StartBarrier::update_replacement(TimePoint now) {
-  const uint64_t notice_count = context_.transport.get_session_table().get_counters().replacement_notice_count;
-  if (std::exchange(replacement_notice_count_, notice_count) != notice_count) {
+  const auto& counters = context_.transport.get_session_table().get_counters();
+  if (std::exchange(replacement_notice_count_, counters.replacement_notice_count) !=
+      counters.replacement_notice_count) {
     notice_time_ = now;
-    last_peer_before_notice_ = PeerId::kNone;
-    for (const auto& [peer, entry] : context_.peers)
-      last_peer_before_notice_ = std::max(*last_peer_before_notice_, peer);
+    last_peer_before_notice_ = find_last_peer();
   }
-  if (!is_replaced()) return;
-  const auto is_current = [&](const auto& answer) {
-    return answer.first > last_peer_before_notice_ && !answer.second.awaits_peers &&
+  if (std::exchange(credential_refusal_count_, counters.credential_refusal_count) !=
+      counters.credential_refusal_count) {
+    last_peer_before_refusal_ = find_last_peer();
+  }
+  if (last_peer_before_notice_ && has_answer_after(*last_peer_before_notice_)) last_peer_before_notice_.reset();
+  if (last_peer_before_refusal_ && has_answer_after(*last_peer_before_refusal_)) last_peer_before_refusal_.reset();
+}
+
+PeerId StartBarrier::find_last_peer() const {
+  PeerId last_peer = PeerId::kNone;
+  for (const auto& [peer, entry] : context_.peers) last_peer = std::max(last_peer, peer);
+  return last_peer;
+}
+
+bool StartBarrier::has_answer_after(PeerId last_peer) const {
+  return std::ranges::any_of(air_switch_.list_start_reports(), [&](const auto& answer) {
+    return answer.first > last_peer && !answer.second.awaits_peers &&
            answer.second.revocation_version <= report_.revocation_version;
-  };
-  if (std::ranges::any_of(air_switch_.list_start_reports(), is_current)) last_peer_before_notice_.reset();
+  });
 }
 
 void StartBarrier::update_waits(TimePoint now) {

@@ -15,8 +15,11 @@
 // It serves nobody until then, or until the notices have stopped for kReplacementTimeout. After that it is like any
 // gateway that is cut off, and must serve its own studio.
 //
+// A gateway whose credential a peer refuses may be revoked, and have a successor with a new credential. Until the same
+// answer, it confirms no `air off`. It still serves its studio, because a refusal is not authenticated.
+//
 // A gateway that may have missed a confirmed `air off` is isolated, and serves no outside viewer. That holds
-// - while it is replaced;
+// - while it is replaced or refused;
 // - while its stored state is unverified; and
 // - while it reaches no gateway, although it has a sibling and another site is running. A replacement that it cannot
 //   hear of may then confirm in its place. No single failure of another gateway causes this.
@@ -58,6 +61,9 @@ class StartBarrier {
  private:
   void update_waits(TimePoint now);
   void update_replacement(TimePoint now);
+  [[nodiscard]] PeerId find_last_peer() const;
+  // Whether a gateway that does not await its peers has answered in a session that is newer than last_peer's.
+  [[nodiscard]] bool has_answer_after(PeerId last_peer) const;
   [[nodiscard]] bool is_contact_required() const;
   [[nodiscard]] bool has_lost_contact(TimePoint now);
   // With covers_directory, every site in the directory counts as if it were among `peers`.
@@ -70,8 +76,11 @@ class StartBarrier {
   TimePoint start_time_ = kNever;
   uint64_t replacement_notice_count_ = 0;
   std::optional<PeerId> last_peer_before_notice_;
+  uint64_t credential_refusal_count_ = 0;
+  std::optional<PeerId> last_peer_before_refusal_;
   TimePoint notice_time_ = kDistantPast;
   bool has_successor_ = false;
+  bool is_revoked_ = false;  // By the own list. It acts like a refusal that never ends.
   TimePoint contact_time_ = kDistantPast;
   StartReport report_{.awaits_peers = true};
 };

@@ -213,6 +213,9 @@ void Dialer::handle_response(TimePoint now, const SocketAddress& source, const S
 void Dialer::handle_rejection(TimePoint now, const Signal& rejection) {
   Dial* dial = find_dial(rejection.handshake_id);
   if (dial == nullptr) return;
+  if (rejection.type == SignalType::kCredentialRefused && dial->attempt->session) {
+    ++context_.counters.credential_refusal_count;
+  }
   fail_attempt(
       now, *dial,
       rejection.type == SignalType::kCredentialRefused ? DialStatus::kCredentialRefused : DialStatus::kNoResponse);

@@ -26,7 +26,7 @@ std::string describe_missing_confirmations(const AirConfirmation& confirmation, 
     clauses.push_back(fmt::format(
         "NOT confirmed by gateway {} (stopped, unreachable, unable to store it, or older than 0.4.0), which may still "
         "send. Keep it powered off or stop the cameras and microphones; or start, reconnect or upgrade it, and repeat "
-        "the command",
+        "the command. If this gateway was revoked or replaced, give the command to its replacement",
         fmt::join(confirmation.unconfirmed_gateways, ", ")));
   } else if (!confirmation.is_confirmed_by_peers()) {
     clauses.push_back(

@@ -138,6 +138,41 @@ TEST_F(StartBarrierTest, AReplacedGatewayServesNobodyUntilItHasThePeersStateAgai
   EXPECT_TRUE(guest_->frame_counts.empty());
 }
 
+TEST_F(StartBarrierTest, ARevokedGatewayConfirmsNoAirOffAndServesOnlyItsStudio) {
+  start_studio();
+  publish_frames(2s);
+  const auto is_off_confirmed = [&] {
+    return studio_->gateway.get_air_switch().get_confirmation({.is_off_air = true}).is_confirmed_by_peers();
+  };
+  silent_site_indexes_ = {1, 2};
+  network_.run_for(15s);
+  EXPECT_TRUE(is_off_confirmed());
+  GatewayConfig config = make_config(3);
+  config.peers = config_.peers;
+  GatewayNode& informed_site = network_.start_gateway(3, config);
+  const std::array serials = {get_simulated_serial({.site_name = "site0"})};
+  informed_site.gateway.update_revocation_list(informed_site.get_time(), make_simulated_revocation_list(1, serials));
+  network_.run_for(3s);
+  for (const std::vector<size_t>& silent_site_indexes : {std::vector<size_t>{}, {1, 2, 3}}) {
+    silent_site_indexes_ = silent_site_indexes;
+    network_.run_for(15s);
+    request_views();
+    publish_frames(2s);
+    EXPECT_FALSE(is_off_confirmed());
+    EXPECT_FALSE(inside_viewer_->frame_counts.empty());
+    EXPECT_TRUE(guest_->frame_counts.empty());
+  }
+}
+
+TEST_F(StartBarrierTest, AGatewayThatItsOwnListRevokesConfirmsNoAirOff) {
+  config_.peers.clear();
+  start_studio();
+  const std::array serials = {get_simulated_serial({.site_name = "site0"})};
+  studio_->gateway.update_revocation_list(studio_->get_time(), make_simulated_revocation_list(1, serials));
+  network_.run_for(100ms);
+  EXPECT_FALSE(studio_->gateway.get_air_switch().get_confirmation({.is_off_air = true}).is_confirmed_by_peers());
+}
+
 TEST_F(StartBarrierTest, ReplacedGatewaysDoNotReopenEachOther) {
   start_studio();
   ScriptedPeer& observer = network_.connect_peer(*studio_, {.site_name = "site3"});

@@ -38,4 +38,4 @@ def check_leak():
     return result.returncode != 0 or frame_count == 0, "a failed command, or no frame", actual
 
 
-run_case(check_leak, expected_failure="intermittent")
+run_case(check_leak)
