@@ -18,9 +18,14 @@ void check_credentials(const GatewayFile& file, const std::filesystem::path& fil
   if (!viewer_credential) return;
   if (security->is_revoked({viewer_credential->get_identity(), viewer_credential->get_serial()}))
     reject_key("http.viewer_credential", "is revoked");
-  if (!viewer_credential->has_same_authority(credential) ||
-      viewer_credential->get_identity().get_site_id() != credential.get_identity().get_site_id()) {
-    reject_key("http.viewer_credential", "belongs to another site or space");
+  check_viewer_site(file_path, credential, *viewer_credential);
+}
+
+void check_viewer_site(const std::filesystem::path& file_path, const Credential& credential,
+                       const Credential& viewer_credential) {
+  if (!viewer_credential.has_same_authority(credential) ||
+      viewer_credential.get_identity().get_site_id() != credential.get_identity().get_site_id()) {
+    throw InputError(fmt::format("{}: http.viewer_credential belongs to another site or space", file_path.string()));
   }
 }
 

@@ -60,10 +60,14 @@ auto call_with_file_name(const std::filesystem::path& path, const auto& function
 std::function<void()> reload_named_files(const GatewayFile& file, const std::filesystem::path& path,
                                          CredentialSerial running_serial,
                                          std::optional<GatewayWebService>& web_service) {
-  if (load_credential(file, path).get_serial() != running_serial) {
+  const Credential credential = load_credential(file, path);
+  if (credential.get_serial() != running_serial) {
     throw InputError(fmt::format("the new credential in {} needs a restart", file.credential_file.string()));
   }
-  return [&web_service, settings = file.http ? load_web_settings(*file.http) : WebSettings{}] {
+  WebSettings settings = file.http ? load_web_settings(*file.http) : WebSettings{};
+  // A revoked credential passes, so that it cannot block the withdrawal of a token.
+  if (settings.viewer_credential) check_viewer_site(path, credential, *settings.viewer_credential);
+  return [&web_service, settings = std::move(settings)] {
     if (web_service) web_service->replace_settings(settings);
   };
 }

@@ -35,4 +35,4 @@ def check_reload():
     return actual == expected, f"the earlier answer {expected!r}", repr(actual)
 
 
-run_case(check_reload, expected_failure="deterministic")
+run_case(check_reload)
