@@ -39,6 +39,10 @@ std::vector<std::string> list_unreported_sites(const SpaceStatus& status) {
   for (const SiteStatus& site : status.gateway.sites) {
     if (status.find_gateway(site.site_name) == nullptr) names.push_back(site.site_name);
   }
+  // A gateway that has lost its sibling may be active too, with viewers that no report lists.
+  for (const GatewayStatus* gateway : status.list_gateways()) {
+    if (!std::ranges::all_of(gateway->siblings, &SiblingStatus::is_alive)) names.push_back(gateway->site_name);
+  }
   std::ranges::sort(names);
   return names;
 }

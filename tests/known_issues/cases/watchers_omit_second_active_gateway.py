@@ -33,4 +33,4 @@ def check_watchers():
     return any(actual.values()), "the guest or its site", f"{actual} after {len(messages)} messages"
 
 
-run_case(check_watchers, expected_failure="intermittent")
+run_case(check_watchers)
