@@ -18,7 +18,9 @@ name and a counter were rejected: after an unnoticed restore, a new credential w
 **Cost.** Release 0.3.0 issues generation 0, which stays revoked for that member. So groups are only used in a space that
 was restored, which shows in the birth time of `authority.pem` or in a list with revocations that the ledger lacks.
 
-**Open.** A process on 0.3.0 ignores groups. A restored disk image, or a backup from 0.3.0, that lacks no revocation cannot
-be told from the original (expected failure `disk_image_hides_renewed_credential`).
+**Third fix.** [Generations are now times](bug-restore-in-place-hides-renewed-credential.md), which covers a
+disk image too (`disk_image_hides_renewed_credential`).
+
+**Open.** A process on 0.3.0 ignores groups. A credential that 0.3.0 issued is missed unless the restore is detected.
 
 **Tests.** `RestoredSpaceTest.*`, and `test_revoking_a_name_after_a_restore_ends_a_credential_that_the_backup_lacks`.

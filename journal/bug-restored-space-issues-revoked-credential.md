@@ -11,4 +11,5 @@ a generation of its own, which it never revokes, cures this. It was rejected, be
 then no longer revoke the first one's credentials, and a leak is worse than a refusal. The manual's steps copy the lists
 first. After that copy, `bundle` sees the revocation and issues a new credential.
 
-**Not fixed.** Expected failure: `restored_space_issues_revoked_credential`.
+**Fix.** [Generations are now times](bug-restore-in-place-hides-renewed-credential.md), so a new credential
+is later than every revoked group. Test: `restored_space_issues_revoked_credential`.

@@ -12,9 +12,9 @@ a restore of an older backup would then miss them.
 
 **Cost.** Up to 25 entries in the list for a member's first revocation by name, instead of 1.
 
-**Open.** With the lists of those renewals lost too, it misses a fifth renewal, a renewal in a space that was copied over six
+**Second fix.** With the lists of those renewals lost too, it missed a fifth renewal, a renewal in a space that was copied over six
 times, and one by another restore of the same backup.
+[Generations are now times](bug-restore-in-place-hides-renewed-credential.md), which replaces the count.
 
 **Tests.** `RestoredSpaceTest.RevokingEndsARenewalThatAnEarlierCopyOfTheSpaceMade` and
 `second_restore_hides_renewed_credential`.
-The expected failures are `RestoredSpaceTest.ExpectedFailure*`.

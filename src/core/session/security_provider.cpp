@@ -12,8 +12,9 @@ bool SecurityProvider::update_revocation_list(ByteSpan signed_list) {
 }
 
 bool SecurityProvider::is_revoked(const PeerCredential& credential) const {
-  return std::ranges::any_of(list_revoking_serials(credential.identity, credential.serial),
-                             [this](CredentialSerial serial) { return is_revoked(serial); });
+  return std::ranges::any_of(revocations_.get_lists(), [&](const RevocationList& list) {
+    return contains_credential(list.serials, credential.identity, credential.serial);
+  });
 }
 
 ByteSpan SecurityProvider::get_revocation_list() const {

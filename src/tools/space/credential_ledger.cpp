@@ -105,8 +105,7 @@ std::vector<PeerCredential> CredentialLedger::merge_records(const std::set<Crede
   std::set<CredentialSerial> listed_serials = revoked_serials;
   for (const CredentialSerial serial : list_revoked_serials()) listed_serials.insert(serial);
   const auto is_listed = [&](const PeerCredential& credential) {
-    return std::ranges::any_of(list_revoking_serials(credential.identity, credential.serial),
-                               [&](CredentialSerial serial) { return listed_serials.contains(serial); });
+    return contains_credential(listed_serials, credential.identity, credential.serial);
   };
   for (auto& [credential, is_revoked] : entries_) {
     known_serials.insert(credential.serial);
@@ -130,19 +129,14 @@ std::vector<PeerCredential> CredentialLedger::merge_records(const std::set<Crede
   return superseded_credentials;
 }
 
-uint16_t CredentialLedger::find_open_generation(const Identity& member) const {
+uint32_t CredentialLedger::find_open_generation(const Identity& member) const {
   std::set<CredentialSerial> groups;
   for (const LedgerEntry& entry : entries_) {
     if (is_group_serial(entry.credential.serial)) groups.insert(entry.credential.serial);
   }
-  for (uint16_t generation = 0; generation <= kMaxSerialGeneration; ++generation) {
-    if (!groups.contains(make_member_group_serial(member, generation)) &&
-        !groups.contains(make_site_group_serial(member.get_site_id(), generation))) {
-      return generation;
-    }
-  }
-  throw InputError(
-      fmt::format("{} was revoked over {} times; use another name", format_identity(member), kMaxSerialGeneration));
+  const uint32_t generation = find_last_revoked_generation(groups, member);
+  if (generation < kMaxSerialGeneration) return generation + 1;
+  throw InputError(fmt::format("every generation of {} is revoked; use another name", format_identity(member)));
 }
 
 void CredentialLedger::add_credentials(std::span<const PeerCredential> credentials) {

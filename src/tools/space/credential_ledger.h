@@ -31,8 +31,8 @@ class CredentialLedger {
   void add_credentials(std::span<const PeerCredential> credentials);
   // Returns the number of matching entries, those already revoked included.
   size_t revoke_credentials(const std::function<bool(const Identity&)>& is_matching);
-  // The first generation of which no group with `member` is revoked. Throws InputError if none is left.
-  [[nodiscard]] uint16_t find_open_generation(const Identity& member) const;
+  // The first generation after those of the revoked groups with `member`. Throws InputError if none is left.
+  [[nodiscard]] uint32_t find_open_generation(const Identity& member) const;
   // Adds what the authority signed after this ledger was backed up. A serial without a credential gets a placeholder
   // member. A new credential is revoked if its member has another valid one: returns those.
   std::vector<PeerCredential> merge_records(const std::set<CredentialSerial>& revoked_serials,

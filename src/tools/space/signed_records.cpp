@@ -40,6 +40,7 @@ SignedRecords find_signed_records(const fs::path& directory, const Authority& au
         continue;  // A gateway that stores its state here has removed an outdated copy.
       }
       if (auto list = authority.verify_revocation_list(ByteVector(content.begin(), content.end()))) {
+        records.list_versions.emplace(list->version, list->serials.size());
         records.revoked_serials.merge(list->serials);
       } else if (entry.depth() == 0) {
         const bool is_intact = path.stem().extension() == fmt::format(".{}", format_hash(content));

@@ -4,6 +4,8 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 
+#include <thread>
+
 #include "core/base/error.h"
 #include "core/session/serial_groups.h"
 #include "platform/files/birth_time.h"
@@ -35,13 +37,23 @@ CredentialLedger read_ledger(const std::filesystem::path& path) {
   return CredentialLedger::parse_json(read_private_file(path, kMaxFileSize), path.string());
 }
 
-// The last generation that a revocation by name ends, in a restored space whose ledger knows open_generation as the
-// member's next. After the backup, the earlier copy may have renewed the member, each time with a later generation.
-// Each copy therefore revokes more generations than the one that it was made from. kMaxCopyCount bounds the list.
-uint16_t find_last_revoked_generation(const SpaceHistory& history, uint16_t open_generation) {
-  constexpr size_t kGenerationsPerCopy = 4;
-  constexpr size_t kMaxCopyCount = 6;
-  return std::max<uint16_t>(open_generation, kGenerationsPerCopy * std::min(history.get_copy_count(), kMaxCopyCount));
+// The upper bound leaves generations for later revocations, even if the clock is decades ahead.
+uint32_t read_current_generation() {
+  constexpr std::chrono::sys_days kEpoch = std::chrono::year(2024) / 1 / 1;
+  constexpr int64_t kMaxClockGeneration = kMaxSerialGeneration - CredentialLedger::kMaxEntryCount;
+  const int64_t elapsed_s = (std::chrono::system_clock::now() - kEpoch) / std::chrono::seconds(1);
+  return static_cast<uint32_t>(std::clamp<int64_t>(elapsed_s, 1, kMaxClockGeneration));
+}
+
+// After a revocation, this gives every later credential a later generation, even in a restored space.
+void wait_for_next_generation() {
+  const auto now = std::chrono::system_clock::now();
+  std::this_thread::sleep_for(std::chrono::ceil<std::chrono::seconds>(now) - now);
+}
+
+// The generation in which `member` is issued or revoked now. The ledger keeps it rising if the clock was set back.
+uint32_t select_generation(const CredentialLedger& ledger, const Identity& member) {
+  return std::max(read_current_generation(), ledger.find_open_generation(member));
 }
 
 }  // namespace
@@ -108,6 +120,8 @@ void SpaceDirectory::recover_records(const std::filesystem::path& bundle_directo
   history_.add_authority_file(read_birth_time_ns(path_ / kAuthorityFileName));
   SignedRecords bundled_records = find_signed_records(bundle_directory, authority_);
   records.revoked_serials.merge(bundled_records.revoked_serials);
+  list_versions_.merge(records.list_versions);
+  list_versions_.merge(bundled_records.list_versions);
   // This also shows a restore that kept the birth time, as of a disk image.
   if (!std::ranges::includes(stored_revoked_serials_, records.revoked_serials)) history_.add_restore();
   for (const auto& [serial, credential] : bundled_records.credentials) {
@@ -170,7 +184,12 @@ void SpaceDirectory::withdraw_shared_secrets(const std::string& site_name, const
 void SpaceDirectory::store_ledger(CredentialLedger ledger) {
   // A gateway of release 0.3.0 or earlier keeps only the highest version, so that must be the longest list.
   const std::vector<CredentialSerial> serials = ledger.list_revoked_serials();
-  const ByteVector list = authority_.sign_revocation_list(serials.size() + 1, serials);
+  uint64_t version = serials.size() - std::ranges::count_if(serials, is_group_serial) + 1;
+  for (const auto& [earlier_version, serial_count] : list_versions_) {
+    version = std::max(version, earlier_version + (serial_count < serials.size() ? 1 : 0));
+  }
+  list_versions_.emplace(version, serials.size());
+  const ByteVector list = authority_.sign_revocation_list(version, serials);
   // The list is written first, so that it has every credential that the ledger calls revoked.
   write_private_file(get_revocation_path(), {reinterpret_cast<const char*>(list.data()), list.size()});
   std::filesystem::permissions(get_revocation_path(),
@@ -199,8 +218,13 @@ void SpaceDirectory::store_credential(const Credential& credential) const {
 void SpaceDirectory::issue_credentials(std::span<const Identity> identities) {
   std::vector<Credential> credentials;
   std::vector<PeerCredential> subjects;
+  std::set<CredentialSerial> used_serials{CredentialSerial::kNone};
+  for (const LedgerEntry& entry : ledger_.get_entries()) used_serials.insert(entry.credential.serial);
   for (const Identity& identity : identities) {
-    const CredentialSerial serial = set_serial_generation(generate_serial(), ledger_.find_open_generation(identity));
+    CredentialSerial serial = CredentialSerial::kNone;
+    while (!used_serials.insert(serial).second) {
+      serial = set_serial_generation(generate_serial(), select_generation(ledger_, identity));
+    }
     const Credential& credential = credentials.emplace_back(authority_.issue_credential(identity, serial));
     subjects.push_back({credential.get_identity(), credential.get_serial()});
   }
@@ -261,23 +285,20 @@ void SpaceDirectory::revoke_members(std::span<const Identity> identities) {
           path_.string(), format_identity(identity)));
     }
   }
-  if (history_.has_restore()) {
-    std::set<CredentialSerial> groups;
-    for (const Identity& member : identities) {
-      const uint16_t open_generation = ledger.find_open_generation(member);
-      const uint16_t last_generation = find_last_revoked_generation(history_, open_generation);
-      for (uint16_t generation = open_generation; generation <= last_generation; ++generation) {
-        groups.insert(make_member_group_serial(member, generation));
-      }
-    }
-    ledger.merge_records(groups, {});
+  std::set<CredentialSerial> groups;
+  for (const Identity& member : identities) {
+    groups.insert(make_member_group_serial(member, select_generation(ledger, member)));
+    // This group also has the credentials that release 0.3.0 issues after a rollback, so only a restore justifies it.
+    if (history_.has_restore()) groups.insert(make_member_group_serial(member, 0));
   }
+  ledger.merge_records(groups, {});
   for (const Identity& identity : identities) history_.add_member_revocation(identity);
   history_.store_file(path_);
   store_ledger(std::move(ledger));
   for (const Identity& identity : identities) {
     if (identity.role == Role::kGateway) withdraw_shared_secrets(identity.site_name, ledger_);
   }
+  wait_for_next_generation();
 }
 
 void SpaceDirectory::revoke_site(std::string_view site_name) {
@@ -285,22 +306,19 @@ void SpaceDirectory::revoke_site(std::string_view site_name) {
   if (ledger.revoke_credentials([&](const Identity& holder) { return holder.site_name == site_name; }) == 0) {
     throw InputError(fmt::format(R"({}: no credential was issued at site "{}")", path_.string(), site_name));
   }
-  if (history_.has_restore()) {
-    uint16_t last_generation = find_last_revoked_generation(history_, 0);
-    for (const auto& [credential, is_revoked] : ledger.get_entries()) {
-      if (credential.identity.site_name != site_name) continue;
-      last_generation = std::max(last_generation, ledger.find_open_generation(credential.identity));
-    }
-    std::set<CredentialSerial> groups;
-    for (uint16_t generation = 0; generation <= last_generation; ++generation) {
-      groups.insert(make_site_group_serial(make_site_id(site_name), generation));
-    }
-    ledger.merge_records(groups, {});
+  uint32_t generation = 0;
+  for (const auto& [credential, is_revoked] : ledger.get_entries()) {
+    if (credential.identity.site_name != site_name) continue;
+    generation = std::max(generation, select_generation(ledger, credential.identity));
   }
+  std::set groups{make_site_group_serial(make_site_id(site_name), generation)};
+  if (history_.has_restore()) groups.insert(make_site_group_serial(make_site_id(site_name), 0));
+  ledger.merge_records(groups, {});
   history_.add_site_revocation(site_name);
   history_.store_file(path_);
   store_ledger(std::move(ledger));
   withdraw_shared_secrets(std::string(site_name), ledger_);
+  wait_for_next_generation();
 }
 
 std::filesystem::path SpaceDirectory::get_credential_path(const Identity& identity) const {

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
-#include <algorithm>
 #include <sstream>
 
 #include "platform/files/file_descriptor.h"
@@ -16,7 +15,6 @@ namespace {
 
 constexpr const char* kFileName = "history.txt";
 constexpr const char* kRestoreLine = "restored";
-constexpr const char* kCopyPrefix = "copy ";
 constexpr size_t kMaxFileSize = size_t{32} << 20;
 
 std::string format_member_prefix(const Identity& member) {
@@ -93,7 +91,6 @@ void SpaceHistory::add_authority_file(int64_t birth_time_ns) {
     lines_.insert(line);
   } else if (*recorded_line != line) {
     add_restore();
-    lines_.insert(kCopyPrefix + std::to_string(birth_time_ns));
   }
 }
 
@@ -111,10 +108,6 @@ void SpaceHistory::add_restore() {
 
 bool SpaceHistory::has_restore() const {
   return lines_.contains(kRestoreLine);
-}
-
-size_t SpaceHistory::get_copy_count() const {
-  return std::ranges::count_if(lines_, [](const std::string& line) { return line.starts_with(kCopyPrefix); });
 }
 
 void SpaceHistory::add_token_file(std::string_view site_name, int64_t birth_time_ns) {

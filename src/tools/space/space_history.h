@@ -34,8 +34,6 @@ class SpaceHistory {
   [[nodiscard]] bool has_bundled_copy(int64_t birth_time_ns) const;
   void add_restore();
   [[nodiscard]] bool has_restore() const;
-  // How many birth times were recorded after the first.
-  [[nodiscard]] size_t get_copy_count() const;
 
   void merge_history(const SpaceHistory& other) { lines_.insert(other.lines_.begin(), other.lines_.end()); }
 

@@ -30,4 +30,4 @@ def check_revocation():
     return "is revoked" in result.stderr, "the credential is revoked", (result.stdout + result.stderr).strip()
 
 
-run_case(check_revocation, expected_failure="intermittent")
+run_case(check_revocation)

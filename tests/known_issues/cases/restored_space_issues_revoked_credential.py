@@ -34,4 +34,4 @@ def check_credential():
     return result.returncode == 0, "exit code 0", f"{result.returncode} {result.stderr.strip()}"
 
 
-run_case(check_credential, expected_failure="intermittent")
+run_case(check_credential)

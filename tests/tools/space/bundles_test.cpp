@@ -3,9 +3,11 @@
 #include <gmock/gmock.h>
 
 #include "core/base/error.h"
+#include "core/session/serial_groups.h"
 #include "daemon/config/gateway_file.h"
 #include "platform/files/read_file.h"
 #include "platform/files/write_file.h"
+#include "platform/security/certificate.h"
 #include "platform/security/client_security.h"
 #include "platform/security/content_hash.h"
 #include "platform/security/private_file.h"
@@ -262,21 +264,20 @@ TEST_F(RestoredSpaceTest, RevokingEndsARenewalThatAnEarlierCopyOfTheSpaceMade) {
   }
 }
 
-// Known issues: expect that `lost` is revoked once they are fixed.
-TEST_F(RestoredSpaceTest, ExpectedFailureRevokingMissesARenewalByAnotherRestoreOfTheBackup) {
+TEST_F(RestoredSpaceTest, RevokingEndsARenewalByAnotherRestoreOfTheBackup) {
   restore_backup();
   const Credential lost = renew_headset();
-  EXPECT_FALSE(is_revoked_after_restore(lost));
+  EXPECT_TRUE(is_revoked_after_restore(lost));
 }
 
-TEST_F(RestoredSpaceTest, ExpectedFailureRevokingMissesAFifthRenewal) {
+TEST_F(RestoredSpaceTest, RevokingEndsAFifthRenewal) {
   restore_backup();
   run_bundle();
   create_backup();
   for (int count = 0; count < 3; ++count) renew_headset();
   const Credential fourth = renew_headset();
   const Credential lost = renew_headset();
-  EXPECT_FALSE(is_revoked_after_restore(lost));
+  EXPECT_TRUE(is_revoked_after_restore(lost));
   EXPECT_TRUE(is_revoked_by_bundles(fourth));
 }
 
@@ -295,10 +296,23 @@ TEST_F(RestoredSpaceTest, RevokingASiteEndsAMemberOfWhichNoRecordIsLeft) {
   EXPECT_FALSE(is_revoked_by_bundles(Credential::load_file(bundles_ / "gateways/lon-gateway-0/gateway.pem")));
 }
 
-TEST_F(RestoredSpaceTest, ASpaceThatWasNotRestoredListsOnlyItsCredentials) {
+TEST_F(RestoredSpaceTest, ASpaceThatWasNotRestoredAcceptsARenewalByRelease030) {
   const Credential lost = load_headset();
   renew_headset();
-  EXPECT_THAT(open_space().get_ledger().list_revoked_serials(), ElementsAre(lost.get_serial()));
+  EXPECT_THAT(open_space().get_ledger().list_revoked_serials(),
+              ElementsAre(lost.get_serial(), testing::Truly(is_group_serial)));
+  const Authority authority = Authority::parse_pem(read_text(root_ / "space/authority.pem"), "authority.pem");
+  EXPECT_FALSE(is_revoked_by_bundles(authority.issue_credential(headset_, generate_serial())));
+}
+
+TEST_F(RestoredSpaceTest, EachChangeOfTheListRaisesItsVersion) {
+  const Authority authority = Authority::parse_pem(read_text(root_ / "space/authority.pem"), "authority.pem");
+  for (const uint64_t expected_version : {2, 3}) {
+    revoke_headset();
+    open_space().store_recovered_records();
+    const std::string list = read_text(root_ / "space/revocations.crl");
+    EXPECT_EQ(authority.verify_revocation_list(ByteVector(list.begin(), list.end())).value().version, expected_version);
+  }
 }
 
 TEST_F(RestoredSpaceTest, TheTokenOfAGatewayRevokedBySerialNeverReturns) {

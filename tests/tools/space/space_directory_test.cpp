@@ -3,8 +3,10 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <ranges>
 
 #include "core/base/error.h"
+#include "core/session/serial_groups.h"
 #include "platform/security/tls_security_provider.h"
 #include "support/temporary_directory.h"
 
@@ -87,8 +89,9 @@ TEST_F(SpaceDirectoryTest, RevokingASiteRevokesAllItsMembersAndNoOthers) {
   EXPECT_THROW(open_space().revoke_members(parse_names(Role::kCamera, {"lon/0", "lon/1"})), InputError);
   open_space().revoke_site("nyc");
   const SpaceDirectory space = open_space();
-  ASSERT_EQ(space.get_ledger().get_entries().size(), 5);
-  for (const auto& [credential, is_revoked] : space.get_ledger().get_entries()) {
+  ASSERT_EQ(space.get_ledger().get_entries().size(), 6);
+  EXPECT_TRUE(is_group_serial(space.get_ledger().get_entries().back().credential.serial));
+  for (const auto& [credential, is_revoked] : space.get_ledger().get_entries() | std::views::take(5)) {
     EXPECT_EQ(is_revoked, credential.identity.site_name == "nyc");
   }
 }
