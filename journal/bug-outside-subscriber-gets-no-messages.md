@@ -1,6 +1,6 @@
 # An outside subscriber gets no messages of a track that fits its line
 
-Found by an independent tester (a model). It is open, and was not tried on 0.3.0.
+Found by an independent tester (a model). It was not tried on 0.3.0.
 
 - **Promise:** messages arrive within the deadline, and the list has each track's state.
 - **Trigger:** a subscriber outside the studio has a line with a queue of 300 ms. It takes one track of 2 Mbit/s over
@@ -11,4 +11,9 @@ Found by an independent tester (a model). It is open, and was not tried on 0.3.0
 - **Cause, from reading:** `allocate_viewer_copies` in `src/core/gateway/data_allocator.cpp` gives an outside subscriber
   four copies whenever the uplink's share has room. The copies fill its line's queue, so every message is late.
   `DataLinkLimiter` covers only links to sites.
-- **Test:** `tests/known_issues/cases/outside_subscriber_gets_no_messages.py`.
+- **Fix:** `DataViewerLimiter` halves a subscriber's copies after each second in which its queue takes over half of the
+  deadline's slack. The case then got 98 or 99 of 100 messages, in 3 runs.
+- **Limits:** Messages are lost until the queue has drained. On a lossy line, a copy is added again at growing intervals,
+  which may refill the queue. A track whose single copy exceeds the line is still listed as `available`.
+- **Test:** `tests/known_issues/cases/outside_subscriber_gets_no_messages.py`, and
+  `OutsideListenerTest.AStandingQueueRemovesCopiesAndOnlyLossRestoresThem`.

@@ -11,7 +11,6 @@ namespace {
 constexpr Duration kLingerTime = 1s;
 // Per hop, so that a route of four hops delivers 99.9%.
 constexpr double kMaxResidualLossRatio = 0.00025;
-constexpr int kMaxCopyCount = 4;
 
 // What a neighbour asks of one edge.
 struct Demand {
@@ -26,7 +25,7 @@ int choose_copy_count(const DataNeighbor& neighbor) {
   const double repeat_probability =
       std::max(neighbor.loss_ratio, 1 - (1 / std::max(1.0, neighbor.mean_loss_burst_length)));
   int copy_count = 1;
-  for (double residual = neighbor.loss_ratio; residual > kMaxResidualLossRatio && copy_count < kMaxCopyCount;
+  for (double residual = neighbor.loss_ratio; residual > kMaxResidualLossRatio && copy_count < kMaxDataCopyCount;
        ++copy_count) {
     residual *= repeat_probability;
   }
@@ -105,9 +104,9 @@ void DataAllocator::allocate_viewer_copies(std::vector<ViewerRequest> requests) 
   });
   viewer_copy_counts_.clear();
   BitRate remaining_rate = idle_rate_;
-  for (int copy_count = 1; copy_count <= kMaxCopyCount; ++copy_count) {
+  for (int copy_count = 1; copy_count <= kMaxDataCopyCount; ++copy_count) {
     for (const ViewerRequest& request : requests) {
-      if (request.wire_rate > remaining_rate) continue;
+      if (copy_count > request.max_copy_count || request.wire_rate > remaining_rate) continue;
       remaining_rate -= request.wire_rate;
       viewer_copy_counts_[request.track][request.viewer] = copy_count;
     }

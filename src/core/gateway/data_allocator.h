@@ -14,6 +14,7 @@ namespace viewcast {
 
 // One for each of two gateways of the receiving site.
 inline constexpr int kMinDataCopyCount = 2;
+inline constexpr int kMaxDataCopyCount = 4;
 
 class DataAllocator {
  public:
@@ -29,6 +30,7 @@ class DataAllocator {
     PeerId viewer = PeerId::kNone;
     DataTrackId track;
     BitRate wire_rate;  // Of one copy.
+    int max_copy_count = kMaxDataCopyCount;
   };
 
   void allocate_copies(TimePoint now, BitRate reserved_rate, const DataRouter::Selections& selections,

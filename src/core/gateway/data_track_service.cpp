@@ -83,6 +83,7 @@ void DataTrackService::remove_peer(PeerId peer) {
   remote_gateways_.erase(peer);
   subscribers_.erase(peer);
   patterns_.erase(peer);
+  viewer_limiters_.erase(peer);
 }
 
 void DataTrackService::apply_patterns(PeerId peer, const DataTrackId& track) {
@@ -234,15 +235,19 @@ void DataTrackService::update_tracks(TimePoint now) {
   }
 }
 
-std::vector<DataAllocator::ViewerRequest> DataTrackService::list_outside_requests(TimePoint now) const {
+std::vector<DataAllocator::ViewerRequest> DataTrackService::list_outside_requests(TimePoint now) {
   std::vector<DataAllocator::ViewerRequest> requests;
   for (const auto& [peer, tracks] : subscribers_) {
     if (!context_.access->is_outside(peer) || !is_client_alive(now, context_, peer)) continue;
+    const int max_copy_count =
+        viewer_limiters_[peer].update_limit(now, context_.transport.get_path_status(peer), context_.config.deadline);
     for (const DataTrackId& track : tracks) {
       const auto selection = router_.get_selections().find(track);
       if (selection == router_.get_selections().end() || !context_.access->is_permitted(peer, track.site)) continue;
-      requests.push_back(
-          {.viewer = peer, .track = track, .wire_rate = selection->second.route.descriptor.get_wire_rate()});
+      requests.push_back({.viewer = peer,
+                          .track = track,
+                          .wire_rate = selection->second.route.descriptor.get_wire_rate(),
+                          .max_copy_count = max_copy_count});
     }
   }
   return requests;

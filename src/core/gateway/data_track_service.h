@@ -13,6 +13,7 @@
 #include "core/gateway/data_downlink.h"
 #include "core/gateway/data_publishers.h"
 #include "core/gateway/data_sender.h"
+#include "core/gateway/data_viewer_limiter.h"
 #include "core/gateway/neighbor_table.h"
 #include "core/gateway/site_directory.h"
 #include "core/session/replay_window.h"
@@ -60,7 +61,8 @@ class DataTrackService {
   // Also updates downlink_.
   [[nodiscard]] std::map<SiteId, DataSubscriptions> make_subscriptions(TimePoint now,
                                                                        std::span<const DataNeighbor> neighbors);
-  [[nodiscard]] std::vector<DataAllocator::ViewerRequest> list_outside_requests(TimePoint now) const;
+  // Also updates viewer_limiters_.
+  [[nodiscard]] std::vector<DataAllocator::ViewerRequest> list_outside_requests(TimePoint now);
   // For a neighbour, or with this site for its viewers.
   [[nodiscard]] DataCatalog make_catalog(SiteId site) const;
   // Of the configured peers and the sites of the directory that have not left. The Forest must exist.
@@ -80,6 +82,7 @@ class DataTrackService {
   std::map<PeerId, RemoteGateway> remote_gateways_;
   std::map<PeerId, std::set<DataTrackId>> subscribers_;
   std::map<PeerId, std::set<DataTrackId>> patterns_;
+  std::map<PeerId, DataViewerLimiter> viewer_limiters_;
   std::vector<PeerId> siblings_;
   std::map<std::pair<DataTrackId, uint32_t>, Epoch> epochs_;
   std::map<DataTrackId, LatenessDetector> lateness_;  // Of the tracks that downlink_ admits.

@@ -38,4 +38,4 @@ def check_delivery():
     return message_count >= 50 or state != "available", "50 of 100 messages, or a refusal", f"{message_count} ({state})"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)
