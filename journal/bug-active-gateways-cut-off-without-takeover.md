@@ -13,3 +13,4 @@ after 0.66 s on a path of 30 ms, 0.9 s on one of 90 ms, and 1.26 s on one of 180
 
 **Test.** `PartialCutTest.OneStandbyTakesOverWhenOnlyTheActiveGatewaysLoseEachOther`; `RemainingPathTest` guards the
 tie-break, and `UnfitStandbyTest` the wait.
+`PartialCutTest.ExpectedFailureADistantSiteRepairsTheCutLate*` shows the takeover of over 1 s, which is open.

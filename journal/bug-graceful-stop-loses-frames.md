@@ -18,4 +18,7 @@
   - A frame that lacks only the arrival margin does not give way to later ones: 271, and rank 4 lost 10% without any stop.
 
   The handshakes must cross the uplink, so a stream without slack can keep every frame only if admission leaves headroom.
+- **A trace of the drops.** 144 simulated stops lost 5 frames, and the same windows without stops none. All were of rank 4,
+  the last one admitted. `SendQueue::drop_if_late` dropped two of them unsent, 0.5 and 1.2 s after the signal, after they
+  had been demoted in the send order. No send queue dropped the other three as late, and they were not traced further.
 - **Test.** `tests/known_issues/cases/graceful_stop_loses_frames.py`, an expected failure.

@@ -8,5 +8,14 @@
 - **Fix:** An active gateway that reaches other sites renews its claim against a rival that reaches none and has the
   worse reachability. Four runs with real processes then lost nothing in 12 returns.
 - **Test:** `IsolatedStandbyTest.ItsReturnCostsNoTrackMessage`, which lost 10 and 14 messages before.
-- **Remaining:** A healthy gateway of 0.3.0 still steps down. So does one whose rival reaches another site before it
-  reaches its sibling, or whose space has no other site.
+
+## If the standby reaches another site first
+
+- **Symptom:** In the simulator, a sibling path that returned 0.1 or 0.3 s after the others cost 2 to 10 messages. In a
+  space of one site the standby took over, and nothing was lost.
+- **Cause:** The rival no longer looks isolated, and still lacks publishers and subscriptions.
+- **Failed attempt:** Renewing also against a rival without clients fixed one of five lossy cases.
+- **Fix:** A contested gateway remembers that it has reached no peer (`SiblingState::was_isolated`). Its sibling renews
+  its claim unless that rival is now the better one.
+- **Tests:** The other two cases of `IsolatedStandbyTest`.
+- **Remaining:** A healthy gateway still steps down if either of the two runs 0.3.0.

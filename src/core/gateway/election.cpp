@@ -77,6 +77,8 @@ TimePoint Election::advance(TimePoint now) {
     state_.role = {.is_active = true, .term = ++state_.highest_term, .is_handover = is_handover_offered_};
     is_handover_offered_ = false;
   }
+  const bool reaches_no_peer = state_.reachability && !is_better_reachability(*state_.reachability, {});
+  state_.was_isolated = is_role_contested() && (state_.was_isolated || reaches_no_peer);
   had_candidate_ = std::ranges::any_of(std::views::values(siblings_), &Sibling::is_candidate);
   return now + interval;
 }
@@ -133,8 +135,9 @@ std::optional<Reachability> Election::get_active_reachability() const {
 bool Election::is_isolated_rival(const Sibling& sibling) const {
   const std::optional<Reachability>& own = state_.reachability;
   const std::optional<Reachability>& rival = sibling.state.reachability;
-  return !state_.is_stopping && sibling.state.role.term > state_.role.term && own && rival &&
-         own->reaches_other_sites && !rival->reaches_other_sites && is_better_reachability(*own, *rival);
+  if (state_.is_stopping || sibling.state.role.term <= state_.role.term || !own || !rival) return false;
+  if (sibling.state.was_isolated && !state_.was_isolated) return !is_better_reachability(*rival, *own);
+  return own->reaches_other_sites && !rival->reaches_other_sites && is_better_reachability(*own, *rival);
 }
 
 bool Election::is_outranked() const {

@@ -9,7 +9,8 @@
 // with a higher term, so that every peer returns to it as in any other takeover. A term that a third gateway passes on
 // is no reason to renew: its holder may be alive, and would renew in turn.
 //
-// It also renews its claim against a rival that reaches no other site, such as a standby that was cut off.
+// It also renews its claim against a rival that reaches no other site, or that has been cut off from every peer and is
+// no better now. Such a rival lacks the routes and subscriptions.
 //
 // A sibling's silence is counted only while this process runs. A poll that comes late adds at most kMaxObservedStep,
 // so a process that was descheduled reads its socket several times before it judges.

@@ -232,7 +232,10 @@ void NeighborTable::update_link(TimePoint now, SiteId site, Neighbor& neighbor) 
         now < current->second.claim_time + kFastTimeout) {
       return;
     }
-    if (neighbor.link.peer != PeerId::kNone) context_.forest->remove_neighbor(site);
+    if (neighbor.link.peer != PeerId::kNone) {
+      context_.forest->remove_neighbor(site);
+      neighbor.link_close_time = now;
+    }
     close_link(neighbor, false);
   } else if (peer != neighbor.link.peer || neighbor.sessions.at(peer).role.term != neighbor.link.term) {
     open_link(now, site, neighbor, peer);
@@ -386,6 +389,19 @@ std::vector<SiteId> NeighborTable::get_linked_sites() const {
   std::vector<SiteId> sites;
   for (const auto& [site, neighbor] : neighbors_) {
     if (neighbor.link.peer != PeerId::kNone) sites.push_back(site);
+  }
+  return sites;
+}
+
+std::vector<SiteId> NeighborTable::get_reached_sites(TimePoint now) const {
+  std::vector<SiteId> sites;
+  for (const auto& [site, neighbor] : neighbors_) {
+    if (neighbor.link.peer == PeerId::kNone) {
+      const PeerId peer = select_active_gateway(neighbor);
+      const TimePoint oldest_time = std::max(neighbor.link_close_time, now - kIdleTimeout);
+      if (peer == PeerId::kNone || context_.transport.get_acknowledged_send_time(peer) < oldest_time) continue;
+    }
+    sites.push_back(site);
   }
   return sites;
 }

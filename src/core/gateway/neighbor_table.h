@@ -73,6 +73,8 @@ class NeighborTable {
   [[nodiscard]] std::optional<LinkStatus> get_link_status(TimePoint now, SiteId site) const;
   // The sites whose link is up.
   [[nodiscard]] std::vector<SiteId> get_linked_sites() const;
+  // Also those whose active gateway replies without a link, as when one side is full. In ascending order.
+  [[nodiscard]] std::vector<SiteId> get_reached_sites(TimePoint now) const;
   [[nodiscard]] std::vector<ReplicatedPath> save_paths() const;
   void load_paths(const std::vector<ReplicatedPath>& paths);
   // The new Forest continues the one of `term`, and lacks the mirrored messages that have arrived since start_time.
@@ -101,6 +103,7 @@ class NeighborTable {
   struct Neighbor {
     std::map<PeerId, Session> sessions;
     Link link;
+    TimePoint link_close_time = kDistantPast;
     TimePoint next_poll_time = kDistantPast;
     TimePoint next_ping_time = kDistantPast;  // Of the gateways beside the link's peer.
   };

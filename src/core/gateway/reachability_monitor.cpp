@@ -45,6 +45,7 @@ void ReachabilityMonitor::Evidence::record_acknowledgement(TimePoint now, TimePo
 ReachabilityMonitor::ReachabilityMonitor(GatewayContext& context, const NeighborTable& neighbors)
     : context_(context),
       neighbors_(neighbors),
+      missing_sites_(context, neighbors),
       poll_timer_(kPollInterval),
       site_timer_(kSitePingInterval),
       nearest_search_timer_(kNearestSearchInterval),
@@ -73,6 +74,8 @@ void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachabilit
   is_replacement_due_ = false;
   if (!poll_timer_.poll_expiry(now)) return;
   ping_nearest_gateway(now);
+  missing_sites_.advance(now, active_reachability ? active_reachability->sites : std::span<const SiteId>(),
+                         remote_gateways_);
   compare_reachability(now, active_reachability);
   if (!reachability_ || reachability_->camera_count > 0) camera_reach_time_ = now;
   if (!reachability_ || reachability_->viewer_count > 0) viewer_reach_time_ = now;
@@ -81,6 +84,7 @@ void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachabilit
   if (!reachability_) site_evidence_.acknowledgement_time = now;
   reachability_ = measure_clients(now);
   reachability_->reaches_other_sites = check_other_sites(now);
+  reachability_->sites = neighbors_.get_reached_sites(now);
   if (!reachability_->reaches_other_sites) isolation_time_ = now;
 }
 
@@ -90,8 +94,11 @@ uint8_t ReachabilityMonitor::count_unreached_client_kinds(TimePoint now) const {
 }
 
 void ReachabilityMonitor::compare_reachability(TimePoint now, const std::optional<Reachability>& active_reachability) {
-  const bool may_be_better =
-      active_reachability && is_better_reachability(estimate_upper_bound(now), *active_reachability);
+  const auto is_better_than = [this](const Reachability& own, const Reachability& other) {
+    return missing_sites_.reaches_more_sites() ? !is_better_reachability(other, own)
+                                               : is_better_reachability(own, other);
+  };
+  const bool may_be_better = active_reachability && is_better_than(estimate_upper_bound(now), *active_reachability);
   if (may_be_better && !is_comparing_) {
     // Heartbeats go on acknowledging packets that were sent before a fault.
     comparison_start_time_ = now;
@@ -107,7 +114,7 @@ void ReachabilityMonitor::compare_reachability(TimePoint now, const std::optiona
   // An advantage in clients does not wait for the round trip to another site.
   measured.reaches_other_sites =
       active_reachability->reaches_other_sites ? has_acknowledged_heartbeat(now) : check_other_sites(now);
-  const bool is_better = is_better_reachability(measured, *active_reachability);
+  const bool is_better = is_better_than(measured, *active_reachability);
   better_since_time_ = is_better ? std::min(better_since_time_, now) : kNever;
   is_replacement_due_ =
       now >= better_since_time_ + (measured.reaches_other_sites && !active_reachability->reaches_other_sites

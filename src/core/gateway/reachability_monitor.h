@@ -9,7 +9,7 @@
 // Another site is reached only through its active gateway, since a standby carries no frames. If only the path between
 // two active gateways fails, one takeover repairs it, and two at once might select another failed path. The site with
 // the higher id therefore accepts the replies of the other site's standbys until that site has had time for its
-// takeover.
+// takeover. If the active gateway still reaches a third site, the MissingSiteMonitor decides between equal gateways.
 //
 // Guests do not count, because one could force takeovers by choosing its gateway. A sibling on release 0.3.0 counts
 // them, so beside one this gateway does too.
@@ -23,6 +23,7 @@
 #include <vector>
 
 #include "core/gateway/gateway_context.h"
+#include "core/gateway/missing_site_monitor.h"
 #include "core/gateway/neighbor_table.h"
 
 namespace viewcast {
@@ -74,6 +75,7 @@ class ReachabilityMonitor {
 
   GatewayContext& context_;
   const NeighborTable& neighbors_;
+  MissingSiteMonitor missing_sites_;
   IntervalTimer poll_timer_;
   IntervalTimer site_timer_;
   IntervalTimer nearest_search_timer_;

@@ -110,10 +110,11 @@ struct Reachability {
   bool reaches_other_sites = false;  // At least one.
   uint32_t camera_count = 0;
   uint32_t viewer_count = 0;
+  std::vector<SiteId> sites;  // In ascending order. A gateway before 0.4.0 omits them.
 
   bool operator==(const Reachability&) const = default;
   static auto tie_fields(auto& self) {
-    return std::tie(self.reaches_other_sites, self.camera_count, self.viewer_count);
+    return std::tie(self.reaches_other_sites, self.camera_count, self.viewer_count, self.sites);
   }
 };
 
@@ -123,10 +124,13 @@ struct SiblingState {
   bool is_caught_up = false;  // A standby that has the active gateway's state and sessions.
   bool is_stopping = false;
   std::optional<Reachability> reachability;  // Of an active gateway.
+  // The sender has reached no peer at some time since its role became contested. A gateway before 0.4.0 omits it.
+  bool was_isolated = false;
 
   bool operator==(const SiblingState&) const = default;
   static auto tie_fields(auto& self) {
-    return std::tie(self.role, self.highest_term, self.is_caught_up, self.is_stopping, self.reachability);
+    return std::tie(self.role, self.highest_term, self.is_caught_up, self.is_stopping, self.reachability,
+                    self.was_isolated);
   }
 };
 

@@ -184,5 +184,92 @@ TEST_F(PartialCutTest, SiteRejoinsAfterAGracefulRestartWithoutItsConfiguredPeer)
   EXPECT_EQ(get_linked_index(*sites[2][0]), 0);
 }
 
+// A known issue: expect a takeover within 1 s once it is fixed.
+TEST_F(PartialCutTest, ExpectedFailureADistantSiteRepairsTheCutLateIfTheOtherStandbyReachesNoClient) {
+  network.site_delay = 180ms;
+  start_sites({2, 2});
+  const size_t lower_index = make_site_id(make_site_name(0)) < make_site_id(make_site_name(1)) ? 0 : 1;
+  for (const Role role : {Role::kCamera, Role::kViewer})
+    network.connect_peer(*sites[lower_index][0], {.role = role, .site_name = make_site_name(lower_index)});
+  network.run_for(3s);
+  cut_pair(*sites[0][0], *sites[1][0]);
+  network.run_for(1s);
+  EXPECT_EQ(count_takeovers(), 0);
+  network.run_for(1s);
+  EXPECT_EQ(count_takeovers(), 1);
+  expect_linked_active_gateways();
+}
+
+// Site 0 has one gateway. The parameter is the delay between sites.
+class ThirdSiteTest : public PartialCutTest, public testing::WithParamInterface<int> {
+ protected:
+  ThirdSiteTest() { network.site_delay = std::chrono::milliseconds(GetParam()); }
+
+  // Each link counts at both of its ends.
+  void expect_settled_roles(size_t link_count, uint64_t max_takeover_count) {
+    for (const Duration duration : {9s, 30s}) {
+      network.run_for(duration);
+      size_t count = 0;
+      for (const auto& [index, gateways] : sites) {
+        for (const GatewayNode* node : gateways) {
+          if (!node->gateway.is_active()) continue;
+          for (const SiteStatus& site : node->get_status().sites) count += site.link ? 1 : 0;
+        }
+      }
+      EXPECT_EQ(count, link_count);
+      EXPECT_LE(count_takeovers(), max_takeover_count);
+    }
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(DelaysMs, ThirdSiteTest, testing::Values(10, 180));
+
+TEST_P(ThirdSiteTest, StandbyThatReachesOneMoreSiteTakesOver) {
+  start_sites({1, 2, 1});
+  cut_paths.insert({sites[1][0]->address, sites[2][0]->address});
+  expect_settled_roles(6, 1);
+}
+
+TEST_P(ThirdSiteTest, OnlyOneSiteSwitchesIfTheStandbysAreCutToo) {
+  start_sites({1, 2, 2});
+  for (const size_t index : {0, 1}) cut_pair(*sites[1][index], *sites[2][index]);
+  expect_settled_roles(6, 1);
+}
+
+TEST_P(ThirdSiteTest, StandbyThatLacksAnotherSiteDoesNotTakeOver) {
+  start_sites({1, 2, 1});
+  cut_pair(*sites[1][0], *sites[2][0]);
+  cut_pair(*sites[1][1], *sites[0][0]);
+  expect_settled_roles(4, 0);
+}
+
+TEST_P(ThirdSiteTest, RolesSettleOnTheOnlyGatewayThatReachesEverySite) {
+  start_sites({1, 3, 1});
+  cut_pair(*sites[1][0], *sites[2][0]);
+  cut_pair(*sites[1][1], *sites[0][0]);
+  // A gateway that loses its nearest site counts as isolated until a distant one replies, which adds takeovers.
+  expect_settled_roles(6, GetParam() == 10 ? 1 : 3);
+}
+
+TEST_P(ThirdSiteTest, StandbyThatLacksAClientDoesNotTakeOver) {
+  start_sites({1, 2, 1});
+  connect_client(Role::kViewer);
+  const ScriptedPeer& viewer = connect_client(Role::kViewer);
+  network.run_for(3s);
+  cut_pair(*sites[1][0], *sites[2][0]);
+  cut_pair(*sites[1][1], viewer);
+  expect_settled_roles(4, 0);
+}
+
+TEST_P(ThirdSiteTest, OutageOfAWholeSiteCausesNoTakeover) {
+  start_sites({1, 2, 1});
+  for (const Duration outage : {1s, 3s, 4s, 5s, 6s, 10s, 20s}) {
+    for (const GatewayNode* node : sites[1]) cut_pair(*node, *sites[2][0]);
+    network.run_for(outage);
+    cut_paths.clear();
+    expect_settled_roles(6, 0);
+  }
+}
+
 }  // namespace
 }  // namespace viewcast::gateway_test
