@@ -108,8 +108,12 @@ bool PeerClock::QueueEvidence::has_queue_stood_since_start(const QueueEvidence& 
 }
 
 void PeerClock::RouteAsymmetry::record_epoch(TimePoint now, const Delays& delays) {
+  const double rise_us = delays.get_maximum_us() - level_us;
+  has_outlier = !has_outlier && rise_us > kMinDenseStepUs && rise_us < kMinSparseStepUs;
   if (std::abs(delays.get_asymmetry_us()) <= kSmallAsymmetryUs) {
     *this = {};
+  } else if (has_outlier) {
+    return;
   } else if (std::abs(delays.get_maximum_us() - level_us) > kMinDenseStepUs) {
     level_us = delays.get_maximum_us();
     level_time = now;

@@ -182,8 +182,9 @@ class PeerClock {
 
   // A route's delay changes at once and then rests. A transfer's queue also rests, but grows to that length gradually.
   struct RouteAsymmetry {
-    double level_us = 0;   // Of the longer direction.
-    int change_count = 0;  // Of level_us, since it last rested or the directions were equal.
+    double level_us = 0;       // Of the longer direction.
+    int change_count = 0;      // Of level_us, since it last rested or the directions were equal.
+    bool has_outlier = false;  // Only the last epoch was slightly above level_us, as when its one packet was queued.
     TimePoint level_time;
     double bias_us = 0;  // As PacketEstimate::healed_route_bias.
 
