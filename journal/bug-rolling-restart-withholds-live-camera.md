@@ -1,0 +1,11 @@
+# A rolling restart withholds a live camera
+
+- **Found by:** An independent tester (a model).
+- **Promise:** Gateways can restart one at a time, 2 s apart, and instants resume within 1 s of a gateway fault.
+- **Trigger:** A site has an ended `air off`. x264 with lookahead feeds `camera --live`, and the gateways restart 2.2 s
+  apart.
+- **Symptom:** A viewer at another site has a gap of 3 to 5 s. Without the earlier `off`, or before the
+  [lookahead fix](bug-encoder-lookahead-leaks-after-air-on.md), it is 0.1 s. Release 0.3.0 has no such wait.
+- **Cause,** by reading: `AirSwitch::update_state` in `src/core/gateway/air_switch.cpp` dates every ended `off` at the
+  gateway's start, and `AccessControl::may_send` then waits for the camera's lookahead. The standby takes over meanwhile.
+- **Open.** The expected failure is `rolling_restart_withholds_live_camera`.
