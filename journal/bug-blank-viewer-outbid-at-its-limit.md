@@ -39,3 +39,6 @@ only stream of more viewers, until their costs have risen.
 
 **Open.** One fresh seed of 96 still has a blank of over 2 s. With constant views, only 9 of 24 runs have no change at
 all, against 8 before; the median is 2 changes in 30 s, and the worst has 68 under both rules.
+
+**Part 3 is undone,** since it left another viewer blank for good (`ended_outage_leaves_viewer_blank`). The row "1 and 2"
+describes the code; the figures for 96 fresh seeds include part 3.

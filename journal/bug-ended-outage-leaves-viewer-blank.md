@@ -12,3 +12,6 @@
 - **Earlier versions.** It is a regression: f4d88873 recovered in 3 of 3 runs. In one run of 0.3.0, the first viewer had
   no steady a/1 even before the outage.
 - **Test.** The case `ended_outage_leaves_viewer_blank`.
+
+**Since fixed** in spaces of up to 17 sites: a viewer with two granted streams again keeps no raised bid. Raising higher
+ranks only during a blank was tried first, and failed 3 of 3 runs. Larger spaces keep a bid raised up to four times.

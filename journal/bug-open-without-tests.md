@@ -13,3 +13,6 @@ details.
 - **Repaired frames are dropped** if they trail a later frame by over 170 ms.
 - **A viewer with a local stream lacks remote ones** while its site's views keep changing.
 - **The last Annex B frame before a pause** is dated at the resumption.
+- **A site's only gateway confirms `air off`** after its revocation or replacement, if no peer has refused it.
+- **An outside subscriber loses messages** until its copies are reduced, and all of a track that exceeds its line.
+- **A site that has lost a gateway has "no report"** in the list of who is watching, beside its listed viewers.

@@ -244,8 +244,8 @@ const TreeNode& LocalDemand::get_limiting_node(const ViewDemand& view, StreamId 
 std::optional<StreamId> LocalDemand::find_essential_stream(const ViewDemand& view) const {
   std::optional<StreamId> best;
   std::pair<int, float> best_rank;
-  // A viewer that was blank may have won two streams with its raised bids, and would lose both without them.
-  const bool keeps_blank_cost = blank_cost_exponents_.at(view.viewer) >= 1;
+  // A rejoin takes long in a large space, so a viewer that was blank does not risk both of two granted streams.
+  const bool keeps_blank_cost = site_.is_large_space() && blank_cost_exponents_.at(view.viewer) >= 1;
   for (const StreamDemand& demand : view.streams) {
     if (!competes_for_capacity(demand.stream)) continue;
     const TreeNode& node = get_limiting_node(view, demand.stream);

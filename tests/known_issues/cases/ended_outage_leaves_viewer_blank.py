@@ -33,4 +33,4 @@ def check_recovery():
     return log.check_recent_delivery(["a/1"])
 
 
-run_case(check_recovery, expected_failure="intermittent")
+run_case(check_recovery)
