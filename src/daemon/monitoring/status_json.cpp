@@ -260,6 +260,7 @@ class StatusConverter {
             {"use_mbps", round_to_thousandths(usage.get_last_hop_rate(viewer).to_mbps())},
             {"refusal_count", viewer.refusal_count},
             {"is_paused", viewer.is_paused},
+            {"is_outside", viewer.is_outside},
             {"sync_scope", viewer.sync_scope == SyncScope::kSite ? "site" : "space"},
             {"deadline_ms", viewer.deadline > 0us ? Json(to_milliseconds(viewer.deadline)) : Json()},
             {"accepts_partial_frames", !viewer.needs_whole_frames},

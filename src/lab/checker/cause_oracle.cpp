@@ -134,7 +134,7 @@ class CauseOracle::Query {
   [[nodiscard]] double get_demand_mbps(std::optional<size_t> receiver, double limit_mbps) const {
     double mbps = 0;
     std::set<StreamIndex> streams;
-    for (size_t site_index = 0; site_index < scenario_.sites.size() && mbps <= limit_mbps; ++site_index) {
+    for (size_t site_index = 0; site_index < oracle_.requests_.size() && mbps <= limit_mbps; ++site_index) {
       if (!receiver) streams.clear();
       for (const Request& request : oracle_.requests_[site_index]) {
         for (const StreamIndex stream : request.interval.overlaps(window_) ? request.ranking : Ranking()) {
@@ -302,12 +302,14 @@ CauseOracle::CauseOracle(RunIndex& run, const history::RunHistory& history, Path
   for (const Viewer& viewer : run.get_scenario().viewers) {
     const auto events = history.viewers.find(viewer.name);
     if (events == history.viewers.end()) continue;
+    if (viewer.uses_access_line) requests_.emplace_back();
     Duration end_time = run.get_end_time();
     for (const history::ViewerEvent& event : std::views::reverse(events->second)) {
       const auto* view = std::get_if<history::ViewSent>(&event.detail);
       if (view == nullptr) continue;
       requests_[viewer.site_index].push_back(
           {{event.time, std::exchange(end_time, event.time)}, run.resolve_ranking(view->ranking)});
+      if (viewer.uses_access_line) requests_.back().push_back(requests_[viewer.site_index].back());
     }
   }
 }

@@ -38,7 +38,8 @@ class CauseOracle {
   const RunIndex& run_;
   NetworkTimeline network_;
   PathDelays& path_delays_;
-  std::vector<std::vector<Request>> requests_;  // By the site of the viewer.
+  // By the site of the viewer. Each viewer that uses an access line needs its own copies, and has a further entry.
+  std::vector<std::vector<Request>> requests_;
 };
 
 }  // namespace viewcast::checker

@@ -10,7 +10,8 @@ NetworkModel::NetworkModel(const scenario::Scenario& scenario)
       queue_limit_(from_milliseconds(scenario.queue_ms)),
       random_(derive_seed(scenario, "network")),
       site_link_indexes_(scenario.sites.size() * scenario.sites.size(), kNoLink),
-      last_hop_indexes_(scenario.viewers.size(), {kNoLink, kNoLink}) {
+      last_hop_indexes_(scenario.viewers.size(), {kNoLink, kNoLink}),
+      line_site_indexes_(scenario.viewers.size()) {
   for (const scenario::Site& site : scenario.sites) {
     const uint64_t seed = derive_seed(scenario, "access line " + site.name);
     sites_.push_back({Fifo(scale_rate(site.uplink_mbps), queue_limit_, site.uplink_queue, rate_scale_, seed),
@@ -25,6 +26,8 @@ NetworkModel::NetworkModel(const scenario::Scenario& scenario)
     const auto& last_hop = scenario.viewers[viewer_index].last_hop;
     if (!last_hop) continue;
     for (uint32_t& link_index : last_hop_indexes_[viewer_index]) add_link(link_index, *last_hop);
+    if (scenario.viewers[viewer_index].uses_access_line)
+      line_site_indexes_[viewer_index] = static_cast<uint32_t>(scenario.viewers[viewer_index].site_index);
   }
   for (const scenario::Event& event : scenario.events) {
     transitions_.push_back({event.get_start_time(), true, event.action});
@@ -49,23 +52,33 @@ const Link* NetworkModel::find_link(Route route) const {
   return link_index == kNoLink ? nullptr : &links_[link_index];
 }
 
+std::optional<NetworkModel::LineFlow> NetworkModel::find_line_flow(Route route, bool is_uplink) const {
+  const uint32_t near_index = is_uplink ? route.source_index : route.destination_index;
+  const uint32_t far_index = is_uplink ? route.destination_index : route.source_index;
+  if (route.kind == Route::Kind::kBetweenSites) return LineFlow{near_index, far_index};
+  if ((route.kind == Route::Kind::kToViewer) != is_uplink) return std::nullopt;
+  const std::optional<uint32_t> site_index = line_site_indexes_[far_index];
+  if (!site_index) return std::nullopt;
+  return LineFlow{*site_index, static_cast<uint32_t>(sites_.size()) + far_index};
+}
+
 Transit NetworkModel::send_packet(Time now, Route route, size_t payload_size) {
   apply_events(now);
   const size_t size = payload_size + kIpAndUdpHeaderSize;
   std::optional<Time> link_entry_time = now;
-  if (route.kind == Route::Kind::kBetweenSites) {
-    link_entry_time = sites_[route.source_index].uplink.enqueue_packet(now, size, route.destination_index);
-  }
+  if (const auto flow = find_line_flow(route, true))
+    link_entry_time = sites_[flow->site_index].uplink.enqueue_packet(now, size, flow->flow_id);
   const uint32_t link_index = find_link_index(route);
   if (!link_entry_time || link_index == kNoLink) return {};
   return links_[link_index].send_packet(*link_entry_time, size);
 }
 
 std::optional<Time> NetworkModel::receive_packet(Time arrival_time, Route route, size_t payload_size) {
-  if (route.kind != Route::Kind::kBetweenSites) return arrival_time;
+  const std::optional<LineFlow> flow = find_line_flow(route, false);
+  if (!flow) return arrival_time;
   apply_events(arrival_time);
-  return sites_[route.destination_index].downlink.enqueue_packet(arrival_time, payload_size + kIpAndUdpHeaderSize,
-                                                                 route.source_index);
+  return sites_[flow->site_index].downlink.enqueue_packet(arrival_time, payload_size + kIpAndUdpHeaderSize,
+                                                          flow->flow_id);
 }
 
 void flip_random_bit(MutableByteSpan payload, Random& random) {

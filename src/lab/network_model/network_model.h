@@ -79,6 +79,12 @@ class NetworkModel {
   };
   static constexpr uint32_t kNoLink = UINT32_MAX;
 
+  // The site whose line the sender or the receiver of `route` is behind, and the flow's id in that line's queue.
+  struct LineFlow {
+    uint32_t site_index;
+    uint32_t flow_id;
+  };
+  [[nodiscard]] std::optional<LineFlow> find_line_flow(Route route, bool is_uplink) const;
   [[nodiscard]] uint32_t find_link_index(Route route) const;
   void add_link(uint32_t& link_index, const scenario::LinkSettings& settings);
   void change_link(Time now, Route route, const scenario::LinkChange& change);
@@ -91,9 +97,10 @@ class NetworkModel {
   Random random_;
   std::vector<Site> sites_;
   std::vector<Link> links_;
-  std::vector<uint32_t> site_link_indexes_;                // Indexed by source * site count + destination.
-  std::vector<std::array<uint32_t, 2>> last_hop_indexes_;  // Per viewer: to it, from it.
-  std::vector<Transition> transitions_;                    // In time order.
+  std::vector<uint32_t> site_link_indexes_;                 // Indexed by source * site count + destination.
+  std::vector<std::array<uint32_t, 2>> last_hop_indexes_;   // Per viewer: to it, from it.
+  std::vector<std::optional<uint32_t>> line_site_indexes_;  // Per viewer: its site, if it uses the access line.
+  std::vector<Transition> transitions_;                     // In time order.
   size_t next_transition_index_ = 0;
 };
 

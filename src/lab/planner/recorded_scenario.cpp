@@ -18,6 +18,8 @@ constexpr double kWarmupS = 5;
 // bound, and keeping it would hide the gain of a faster line.
 constexpr double kLineLimitedShare = 0.8;
 constexpr double kUnlimitedMbps = 100'000;
+// The status has no viewer's delay. With this one, the round trip exceeds LanEvidence::kMaxRoundTripTime.
+constexpr double kOutsideViewerDelayMs = 10;
 
 double compute_median(std::vector<double> values) {
   std::ranges::sort(values);
@@ -97,6 +99,11 @@ scenario::Viewer make_viewer(const ViewerSamples& samples, const std::set<std::s
   viewer.rankings.erase(repetitions.begin(), repetitions.end());
   if (viewer.rankings.front().streams.empty()) viewer.rankings.erase(viewer.rankings.begin());
   if (!samples.full_last_hop_mbps.empty()) viewer.last_hop = {.mbps = compute_median(samples.full_last_hop_mbps)};
+  if (samples.is_outside) {
+    viewer.last_hop = {.mbps = viewer.last_hop ? viewer.last_hop->mbps : kUnlimitedMbps,
+                       .delay_ms = kOutsideViewerDelayMs};
+    viewer.uses_access_line = true;
+  }
   return viewer;
 }
 

@@ -29,6 +29,7 @@ struct ViewerSamples {
   scenario::SyncScope sync_scope = scenario::SyncScope::kSpace;
   std::optional<double> deadline_ms;
   bool accepts_partial_frames = true;
+  bool is_outside = false;
 };
 
 struct SiteSamples {

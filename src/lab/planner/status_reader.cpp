@@ -92,6 +92,7 @@ void read_viewers(const JsonField& gateway, double time_s, SiteSamples& site) {
     if (sync_scope && sync_scope->get_string() == "site") samples.sync_scope = scenario::SyncScope::kSite;
     samples.deadline_ms = find_measurement(viewer, "deadline_ms");
     samples.accepts_partial_frames = viewer.find_boolean("accepts_partial_frames").value_or(true);
+    samples.is_outside = viewer.find_boolean("is_outside").value_or(false);
     scenario::RankingEntry ranking;
     for (const JsonField& entry : get_list(viewer, "ranking")) {
       ranking.streams.push_back(entry.get_member("stream").get_string());

@@ -134,6 +134,7 @@ struct Viewer {
   double fov_deg = 90;
   std::string ranker = "contribution";   // The client library's ranker for poses.
   std::optional<LinkSettings> last_hop;  // Shapes both directions between the viewer and its gateways.
+  bool uses_access_line = false;         // The last hop is behind the site's uplink and downlink.
   std::optional<double> deadline_ms;
   SyncScope sync_scope = SyncScope::kSpace;
   bool accepts_partial_frames = true;  // Otherwise it gets all layers of a frame or none.

@@ -188,7 +188,10 @@ Viewer read_viewer(const JsonField& object, const Scenario& scenario, std::set<S
   viewer.max_streams = object.find_integer("max_streams", {1, kMaxRankingLength}).value_or(viewer.max_streams);
   viewer.fov_deg = object.find_number("fov_deg", {1, 360}).value_or(viewer.fov_deg);
   if (const auto ranker = object.find_member("ranker")) viewer.ranker = ranker->get_string();
-  if (const auto last_hop = object.find_member("last_hop")) viewer.last_hop = read_link_settings(*last_hop);
+  if (const auto last_hop = object.find_member("last_hop")) {
+    viewer.last_hop = read_link_settings(*last_hop);
+    viewer.uses_access_line = last_hop->find_boolean("uses_access_line").value_or(false);
+  }
   viewer.deadline_ms = object.find_number("deadline_ms", {1, scenario.deadline_ms});
   viewer.sync_scope = find_enumerator<SyncScope>(object, "sync_scope", kSyncScopeNames).value_or(viewer.sync_scope);
   viewer.accepts_partial_frames = object.find_boolean("partial_frames").value_or(true);

@@ -211,6 +211,7 @@ Json format_site(const Site& site) {
 Json format_viewer(const Scenario& scenario, const Viewer& viewer) {
   Json object{{"name", viewer.name}, {"site", scenario.sites[viewer.site_index].name}};
   if (viewer.last_hop) write_link_settings(object["last_hop"], *viewer.last_hop);
+  if (viewer.uses_access_line) object["last_hop"]["uses_access_line"] = true;
   write_optional(object, "deadline_ms", viewer.deadline_ms);
   if (viewer.sync_scope != SyncScope::kSpace)
     object["sync_scope"] = kSyncScopeNames.at(static_cast<size_t>(viewer.sync_scope));

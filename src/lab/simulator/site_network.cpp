@@ -137,6 +137,8 @@ void SiteNetwork::pass_downlink(Datagram datagram) {
       datagram.destination.port -= get_nat_port_offset();
     }
     if (delivery_time) delivery_time = delay_to_next_batch(*delivery_time);
+  } else if (const auto last_hop = find_last_hop(datagram)) {
+    delivery_time = model_.receive_packet(datagram.arrival_time, *last_hop, datagram.buffer.get_size());
   }
   if (delivery_time) deliveries_.add_item(round_up_to_step(*delivery_time), std::move(datagram));
 }

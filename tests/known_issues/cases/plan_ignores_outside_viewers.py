@@ -33,4 +33,4 @@ def check_gain():
     return gain >= 5, f"a gain of at least 5 points from the measured quality {quality}", f"{gain} points"
 
 
-run_case(check_gain, expected_failure="intermittent")
+run_case(check_gain)

@@ -178,5 +178,15 @@ TEST_F(NetworkModelTest, LastHopIsShapedApartFromTheSiteQueues) {
   EXPECT_NEAR(measure_mbps(receptions, 2), 5, 0.1);
 }
 
+TEST_F(NetworkModelTest, LastHopThatUsesTheAccessLineIsLimitedByItInBothDirections) {
+  scenario_.sites[0].uplink_mbps = 20;
+  scenario_.sites[0].downlink_mbps = 40;
+  scenario::Viewer& viewer = add_viewer(scenario_, 0, {});
+  viewer.last_hop = LinkSettings{.mbps = 200, .delay_ms = 3};
+  viewer.uses_access_line = true;
+  EXPECT_NEAR(measure_mbps(send_traffic(150, 3, {{Route::Kind::kToViewer, 0, 0}}), 1), 20, 0.1);
+  EXPECT_NEAR(measure_mbps(send_traffic(150, 3, {{Route::Kind::kFromViewer, 0, 0}}), 1), 40, 0.1);
+}
+
 }  // namespace
 }  // namespace viewcast::network_model

@@ -227,6 +227,23 @@ TEST(SpaceRecording, KeepsAViewersDeadlineAndItsNeedForWholeFrames) {
   EXPECT_FALSE(viewer.accepts_partial_frames);
 }
 
+TEST(SpaceRecording, ChargesTheUplinkForEachOutsideViewer) {
+  scenario::Scenario scenario = make_thin_uplink_scenario();
+  scenario.sites[0].uplink_mbps = 5;
+  scenario.viewers.clear();
+  for (const char* name : {"first", "second", "third"}) {
+    scenario.viewers.push_back({name, 0, {{0, {"a/0", "a/1"}}}});
+    scenario.viewers.back().last_hop = {.mbps = 100, .delay_ms = 20};
+    scenario.viewers.back().uses_access_line = true;
+  }
+  std::vector<std::string> warnings;
+  const scenario::Scenario recorded = convert_to_scenario(record_simulation(scenario, 2), warnings);
+  const Plan plan = make_plan(recorded, list_upgrades(recorded, {.site_names = {"a"}}), {.seed_count = 2});
+  EXPECT_EQ(plan.options[0].kind, "upgrade");
+  EXPECT_GT(plan.options[0].gain.mean, 0.1) << format_plan_text(plan);
+  EXPECT_EQ(plan.baseline.violating_run_count, 0);
+}
+
 TEST(Upgrades, NameAnUplinkLimitThatTheyNeedRaised) {
   const auto describe_upgrade = [](double limit_mbps) {
     return list_upgrades(make_thin_uplink_scenario(), {.uplink_limits_mbps = {{"a", limit_mbps}}})[0].description;
