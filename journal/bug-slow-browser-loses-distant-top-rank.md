@@ -1,0 +1,13 @@
+# Bug: a slow browser loses frames of a distant top rank
+
+- **Found by** an independent tester (a model). 0.3.0 is worse, with 14 of 150 frames. It is open.
+- **Promise.** A slow browser loses upper layers, and then the lowest ranks (docs/browser.md).
+- **Trigger.** A browser ranks six streams of 1 Mbps from a studio that is 180 ms away, whose cameras publish 50 ms after
+  capture. Its link falls to 3 Mbps.
+- **How it showed.** The test expected 135 of 150 frames of the top rank; got [113, 95, 27, 17, 18, 9] by rank. The top two
+  alone get 150 and 149. With `deadlineMs: 100` and local cameras, the top rank got 29 and 33 of 90 frames, and rank 2 had
+  the false cause `late_frames`.
+- **Cause,** by reading. `BrowserWindow` lets lower ranks keep a queue of 75 ms in the link, whatever remains of the
+  deadline. The next tick's top rank waits behind it, and `BrowserOutbox::take_message` drops every frame with under
+  75 ms left while the window is full, regardless of rank. The bridge also ignores the request's shorter deadline.
+- **Test.** `tests/known_issues/cases/slow_browser_loses_distant_top_rank.py`.

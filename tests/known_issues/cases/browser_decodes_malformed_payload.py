@@ -1,0 +1,52 @@
+"""decodePointCloud in Chromium gets payloads that the native decoder rejects.
+
+Expected: it "rejects if they are not a valid depth-plus-colour payload". The control has the encoder's own payload.
+"""
+
+import struct
+
+import viewcast
+from harness.browser import STUDIO_URL, Page, start_studio
+from harness.case import IS_CONTROL, require_condition, run_case
+from viewcast import rgbd
+
+SIDE = 64
+COUNT_POINTS = """async (bytes) => {
+  const { decodePointCloud } = await import("/viewcast.js");
+  return decodePointCloud(Uint8Array.from(bytes)).then((cloud) => cloud.positions.length / 3, () => null);
+}"""
+
+
+def make_payloads():
+    camera = rgbd.Camera(SIDE, SIDE, viewcast.Pose(position=(0, 1, 2), orientation=(0, 0, 0, 1)), (60, 60), (32, 32))
+    colors = bytes(index * 7 % 251 for index in range(3 * SIDE * SIDE))
+    [payload] = rgbd.Encoder(layer_count=1).encode_image(camera, struct.pack("<H", 2000) * SIDE * SIDE, colors)
+    if IS_CONTROL:
+        return {"unchanged": payload}
+    [color_size] = struct.unpack_from("<I", payload, 16)
+    cut_size = color_size // 10
+    return {
+        "cut JPEG": payload[:16] + struct.pack("<I", color_size - cut_size) + payload[20:-cut_size],
+        "depth unit 0": payload[:6] + bytes(2) + payload[8:],
+        "zero quaternion": payload[:32] + bytes(16) + payload[48:],
+        "negative fx": payload[:48] + struct.pack("<f", -60) + payload[52:],
+    }
+
+
+def count_native_points(payload):
+    try:
+        return rgbd.Decoder().decode_layers([payload]).point_count
+    except viewcast.InvalidArgumentError:
+        return None
+
+
+def check_decoders():
+    start_studio(camera_count=1)
+    page, payloads = Page(f"{STUDIO_URL}/healthz"), make_payloads()
+    expected = {name: count_native_points(payload) for name, payload in payloads.items()}
+    require_condition(IS_CONTROL or set(expected.values()) == {None}, f"native point counts = {expected}")
+    actual = {name: page.call_method("evaluate", f"({COUNT_POINTS})({list(data)})") for name, data in payloads.items()}
+    return actual == expected, f"the point counts {expected}", actual
+
+
+run_case(check_decoders, expected_failure="intermittent")
