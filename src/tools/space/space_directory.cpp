@@ -51,9 +51,10 @@ void wait_for_next_generation() {
   std::this_thread::sleep_for(std::chrono::ceil<std::chrono::seconds>(now) - now);
 }
 
-// The generation in which `member` is issued or revoked now. The ledger keeps it rising if the clock was set back.
-uint32_t select_generation(const CredentialLedger& ledger, const Identity& member) {
-  return std::max(read_current_generation(), ledger.find_open_generation(member));
+// The generation in which `member` is revoked now. The ledger keeps it rising if the clock was set back. A revocation
+// also lists the current generation's group, because a backup's ledger can repeat the result of a lost revocation.
+uint32_t select_generation(const CredentialLedger& ledger, const Identity& member, uint32_t current_generation) {
+  return std::max(current_generation, ledger.find_open_generation(member));
 }
 
 }  // namespace
@@ -220,10 +221,12 @@ void SpaceDirectory::issue_credentials(std::span<const Identity> identities) {
   std::vector<PeerCredential> subjects;
   std::set<CredentialSerial> used_serials{CredentialSerial::kNone};
   for (const LedgerEntry& entry : ledger_.get_entries()) used_serials.insert(entry.credential.serial);
+  const std::vector<CredentialSerial> serials = ledger_.list_revoked_serials();
+  const std::set revoked_serials(serials.begin(), serials.end());
   for (const Identity& identity : identities) {
     CredentialSerial serial = CredentialSerial::kNone;
     while (!used_serials.insert(serial).second) {
-      serial = set_serial_generation(generate_serial(), select_generation(ledger_, identity));
+      serial = make_credential_serial(generate_serial(), read_current_generation(), identity, revoked_serials);
     }
     const Credential& credential = credentials.emplace_back(authority_.issue_credential(identity, serial));
     subjects.push_back({credential.get_identity(), credential.get_serial()});
@@ -286,8 +289,10 @@ void SpaceDirectory::revoke_members(std::span<const Identity> identities) {
     }
   }
   std::set<CredentialSerial> groups;
+  const uint32_t current_generation = read_current_generation();
   for (const Identity& member : identities) {
-    groups.insert(make_member_group_serial(member, select_generation(ledger, member)));
+    groups.insert(make_member_group_serial(member, select_generation(ledger, member, current_generation)));
+    groups.insert(make_member_group_serial(member, current_generation));
     // This group also has the credentials that release 0.3.0 issues after a rollback, so only a restore justifies it.
     if (history_.has_restore()) groups.insert(make_member_group_serial(member, 0));
   }
@@ -306,12 +311,14 @@ void SpaceDirectory::revoke_site(std::string_view site_name) {
   if (ledger.revoke_credentials([&](const Identity& holder) { return holder.site_name == site_name; }) == 0) {
     throw InputError(fmt::format(R"({}: no credential was issued at site "{}")", path_.string(), site_name));
   }
+  const uint32_t current_generation = read_current_generation();
   uint32_t generation = 0;
   for (const auto& [credential, is_revoked] : ledger.get_entries()) {
     if (credential.identity.site_name != site_name) continue;
-    generation = std::max(generation, select_generation(ledger, credential.identity));
+    generation = std::max(generation, select_generation(ledger, credential.identity, current_generation));
   }
-  std::set groups{make_site_group_serial(make_site_id(site_name), generation)};
+  std::set groups{make_site_group_serial(make_site_id(site_name), generation),
+                  make_site_group_serial(make_site_id(site_name), current_generation)};
   if (history_.has_restore()) groups.insert(make_site_group_serial(make_site_id(site_name), 0));
   ledger.merge_records(groups, {});
   history_.add_site_revocation(site_name);

@@ -37,4 +37,4 @@ def check_revocation():
     return frame_count == 0, "no frame for the revoked viewer", f"{frame_count} frames in 3 s"
 
 
-run_case(check_revocation, expected_failure="intermittent")
+run_case(check_revocation)

@@ -281,6 +281,18 @@ TEST_F(RestoredSpaceTest, RevokingEndsAFifthRenewal) {
   EXPECT_TRUE(is_revoked_by_bundles(fourth));
 }
 
+TEST_F(RestoredSpaceTest, RevokingEndsARenewalThatFollowedARevocationByAFastClock) {
+  const uint32_t future_generation = get_serial_generation(load_headset().get_serial()) + 3600;
+  for (const bool is_in_backup : {false, true}) {
+    open_space().revoke_serials({make_member_group_serial(headset_, future_generation)});
+    if (is_in_backup) create_backup();
+    const Credential lost = renew_headset();
+    EXPECT_FALSE(is_revoked_by_bundles(lost));
+    EXPECT_TRUE(is_revoked_after_restore(lost));
+    EXPECT_FALSE(is_revoked_by_bundles(load_headset()));
+  }
+}
+
 TEST_F(RestoredSpaceTest, RevokingASiteEndsAMemberOfWhichNoRecordIsLeft) {
   const Identity guest{Role::kViewer, "nyc", 0, "guest"};
   open_space().issue_credentials({&guest, 1});
