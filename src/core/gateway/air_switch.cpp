@@ -14,6 +14,9 @@ constexpr AirCommand kInitialOffCommand{.version = 0, .is_off_air = true};
 // A camera learns of an `on` within this time. Until then, it may stamp an earlier picture with the current tick.
 constexpr Duration kTallyDelay = 20ms;
 
+constexpr Duration kMinDurationSaveInterval = 1s;
+constexpr Duration kMaxOnAirDuration = 1h;  // Longer than any encoder's lookahead.
+
 bool includes_state(AirState state, const AirState& other) {
   const AirState original_state = state;
   for (const AirCommand& command : other.commands) state.merge_command(command);
@@ -51,6 +54,12 @@ void AirSwitch::advance(TimePoint now) {
   // That site may return with an old disk, and reach this one only through a relay.
   if (std::exchange(has_lost_off_air_site_, false)) changed_sites_.insert(context_.site);
   if (!changed_sites_.empty()) update_state(now);
+  if (now >= duration_save_time_) {
+    unsaved_durations_ = list_on_air_durations(now);
+    has_unsaved_change_ = true;
+    duration_save_interval_ *= 2;
+    duration_save_time_ = duration_save_interval_ > kMaxOnAirDuration ? kNever : now + duration_save_interval_;
+  }
   std::erase_if(ended_states_,
                 [&](const auto& entry) { return now > entry.second.end_time + (2 * context_.config.deadline); });
 }
@@ -70,6 +79,10 @@ void AirSwitch::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpa
     if (record_off_issuers(peer, *message)) {
       update_state(now);
       send_reports(now, peer);
+    }
+    if (sender.kind == PeerKind::kSibling && includes_state(gateway.volatile_report.state, volatile_state_)) {
+      update_state(now);
+      apply_on_air_durations(now, *message);
     }
   } else if (auto report = context_.parse_message<AirReport>(bytes)) {
     const std::vector<AirCommand>& commands = report->state.commands;
@@ -240,8 +253,11 @@ void AirSwitch::update_state(TimePoint now) {
     } else if (source.on_air_time == kNever || has_missed_off) {
       source.on_air_time = now;
       ++source.on_air_count;
+      duration_save_interval_ = kMinDurationSaveInterval / 2;
+      duration_save_time_ = now + kMinDurationSaveInterval;
     }
   }
+  unsaved_durations_ = list_on_air_durations(now);
 
   const std::set<SiteId> changed_sites = std::exchange(changed_sites_, {});
   if (changed_sites.empty()) return;
@@ -256,6 +272,32 @@ void AirSwitch::update_state(TimePoint now) {
   }
 }
 
+std::vector<OnAirDuration> AirSwitch::list_on_air_durations(TimePoint now) const {
+  std::vector<OnAirDuration> durations;
+  if (sources_.size() == 1 && get_source(std::nullopt).on_air_time == kDistantPast) return durations;
+  for (const auto& [camera_index, source] : sources_) {
+    durations.push_back({camera_index, now - std::clamp(source.on_air_time, now - kMaxOnAirDuration, now)});
+  }
+  return durations;
+}
+
+// The time that `message` has spent on its way or on the disk only makes the result later.
+void AirSwitch::apply_on_air_durations(TimePoint now, const AirLedgers& message) {
+  if (message.on_air_durations.empty() || !find_own_ledger(message).includes_ledger(ledgers_.at(context_.site))) return;
+  std::map<std::optional<uint16_t>, Duration> durations{{std::nullopt, 0us}};
+  for (const auto& [camera_index, duration] : message.on_air_durations) {
+    if (sources_.size() > AirLedger::kMaxCommandCount) return;
+    durations[camera_index] = std::clamp<Duration>(duration, 0us, kMaxOnAirDuration);
+    sources_.try_emplace(camera_index, sources_.at(std::nullopt));
+  }
+  for (auto& [camera_index, source] : sources_) {
+    if (source.on_air_time == kNever) continue;
+    const Duration duration = durations.at(durations.contains(camera_index) ? camera_index : std::nullopt);
+    source.on_air_time = std::min(source.on_air_time, now - duration);
+  }
+  unsaved_durations_ = list_on_air_durations(now);
+}
+
 void AirSwitch::send_reports(TimePoint now, PeerId peer) {
   const SiteId peer_site = context_.peers.at(peer).site;
   GatewayReport& gateway = gateways_.at(peer);
@@ -264,6 +306,7 @@ void AirSwitch::send_reports(TimePoint now, PeerId peer) {
   if (peer_site == context_.site) {
     context_.send_state(now, peer, Topic::kAirReport, AirReport{volatile_state_, context_.config.starts_off_air});
     message.is_stored = stored_ledger_ == ledgers_.at(context_.site);
+    message.on_air_durations = list_on_air_durations(now);
   } else {
     std::erase_if(message.sites,
                   [&](const SiteAirLedger& entry) { return entry.site == peer_site || entry.ledger.issuers.empty(); });
@@ -336,7 +379,9 @@ AirLedger AirSwitch::find_own_ledger(const AirLedgers& message) const {
 
 std::optional<ByteVector> AirSwitch::take_unsaved_bytes() {
   if (!std::exchange(has_unsaved_change_, false)) return std::nullopt;
-  return encode_message(collect_ledgers_in_force());
+  AirLedgers message = collect_ledgers_in_force();
+  message.on_air_durations = unsaved_durations_;
+  return encode_message(message);
 }
 
 void AirSwitch::mark_stored(TimePoint now, ByteSpan bytes) {
@@ -358,6 +403,7 @@ bool AirSwitch::restore_bytes(TimePoint now, ByteSpan bytes) {
     apply_command(now, /*is_off_air=*/true, std::nullopt);
   }
   update_state(now);
+  if (is_valid) apply_on_air_durations(now, *message);
   return is_valid;
 }
 

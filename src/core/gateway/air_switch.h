@@ -9,7 +9,8 @@
 // - A gateway sends nothing of its own to another gateway before it has merged that gateway's copy.
 // - A gateway discards what a site sends to it while that site's ledger says off the air, which limits the harm from a
 //   sender that has not confirmed.
-// - After `air on`, only what was captured later leaves.
+// - After `air on`, only what was captured later leaves. A gateway dates an `on` when it learns of it, unless a sibling
+//   or its own disk has the same commands and states how long the source has been on the air.
 //
 // Beside the ledger, siblings share a volatile AirState that no disk and no other site holds. site.starts_off_air puts
 // an `off` there, so that a site is off the air once all of its gateways have restarted.
@@ -159,6 +160,9 @@ class AirSwitch {
 
   void merge_ledgers(TimePoint now, const AirLedgers& message);
   [[nodiscard]] const Source& get_source(std::optional<uint16_t> camera_index) const;
+  [[nodiscard]] std::vector<OnAirDuration> list_on_air_durations(TimePoint now) const;
+  // Call it after update_state.
+  void apply_on_air_durations(TimePoint now, const AirLedgers& message);
   void add_off_command(std::optional<uint16_t> camera_index);
   void mark_state_known();
   void record_contact(TimePoint now);
@@ -194,6 +198,10 @@ class AirSwitch {
   TimePoint contact_time_ = kDistantPast;
   bool has_lost_off_air_site_ = false;  // Since advance.
   bool has_unsaved_change_ = false;
+  // The stored on-air durations are renewed at intervals that double, so each is at least half of the true one.
+  TimePoint duration_save_time_ = kNever;
+  Duration duration_save_interval_{};
+  std::vector<OnAirDuration> unsaved_durations_;
   std::map<PeerId, GatewayReport> gateways_;
 
   // update_state derives these.

@@ -10,6 +10,7 @@
 #include <set>
 
 #include "core/base/identifiers.h"
+#include "core/base/units.h"
 #include "core/wire/air_state.h"
 
 namespace viewcast {
@@ -78,6 +79,14 @@ struct StartReport {
   }
 };
 
+// A lower bound of the time for which one of the sender's own sources has been on the air.
+struct OnAirDuration {
+  std::optional<uint16_t> camera_index;  // None for the tracks, and for each camera without an entry.
+  Duration duration{};                   // 0 while the source is off the air.
+
+  static auto tie_fields(auto& self) { return std::tie(self.camera_index, self.duration); }
+};
+
 // What a gateway sends to another gateway, and stores. Empty ledgers are left out.
 struct AirLedgers {
   static constexpr bool kIsCompact = true;
@@ -86,9 +95,11 @@ struct AirLedgers {
   bool is_stored = false;         // To a sibling: the own site's ledger is on the sender's disk.
   bool is_state_missing = false;  // The sender started with an empty disk, and has not learned its site's state yet.
   StartReport start_report;
+  // For siblings and the disk, if the site was ever off the air. It dates the `on` commands, which have no time.
+  std::vector<OnAirDuration> on_air_durations;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.sites, self.is_stored, self.is_state_missing, self.start_report);
+    return std::tie(self.sites, self.is_stored, self.is_state_missing, self.start_report, self.on_air_durations);
   }
 };
 

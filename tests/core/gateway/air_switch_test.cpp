@@ -170,6 +170,11 @@ class AirSwitchTest : public testing::TestWithParam<bool> {
     return count_sent_bytes(TrafficKind::kPayload) + count_sent_bytes(TrafficKind::kRepair);
   }
 
+  bool may_frame_leave(size_t gateway_index, uint16_t camera_index, Duration age) {
+    GatewayNode& node = *gateways_.at(gateway_index);
+    return node.gateway.get_air_switch().may_leave_site(PeerId::kNone, camera_index, node.get_time() - age);
+  }
+
   [[nodiscard]] StreamStatus get_remote_status(size_t camera_index) const {
     return remote_viewer_->find_message<ViewStatus>(Topic::kViewStatus).value().streams.at(camera_index);
   }
@@ -378,6 +383,45 @@ TEST_P(AirSwitchTest, AFrameStampedBeforeItsCameraCanKnowOfTheOnStaysInTheSite) 
   const AirSwitch& air_switch = gateways_[0]->gateway.get_air_switch();
   EXPECT_FALSE(air_switch.may_leave_site(PeerId::kNone, 0, on_time + 5ms));
   EXPECT_TRUE(air_switch.may_leave_site(PeerId::kNone, 0, on_time + 30ms));
+}
+
+TEST_P(AirSwitchTest, ARestartedGatewayDatesEachOnAsItsSiblingDoes) {
+  ASSERT_TRUE(run_command(0, true));
+  ASSERT_TRUE(run_command(0, false));
+  run_for(10s);
+  ASSERT_TRUE(run_command(0, true, 1));
+  ASSERT_TRUE(run_command(0, false, 1));
+  run_for(2s);
+  disks_[0].clear();
+  for (const uint16_t index : {0, 1}) {
+    restart_gateway(index);
+    run_for(2s);
+    const Duration restart_duration = (index + 1) * 2s;
+    EXPECT_TRUE(may_frame_leave(index, 0, restart_duration + 11s));
+    EXPECT_FALSE(may_frame_leave(index, 0, restart_duration + 13s));
+    EXPECT_TRUE(may_frame_leave(index, 1, restart_duration + 1s));
+    EXPECT_FALSE(may_frame_leave(index, 1, restart_duration + 3s));
+  }
+}
+
+TEST_P(AirSwitchTest, ARestartedGatewayDatesAnOnByItsDiskUnlessItMissedALaterOff) {
+  ASSERT_TRUE(run_command(0, true));
+  ASSERT_TRUE(run_command(0, false));
+  run_for(10s);
+  is_partitioned_ = true;
+  for (int count = 0; count < 2; ++count) {
+    restart_gateway(0);
+    EXPECT_EQ(may_frame_leave(0, 0, 5s), !GetParam());
+    EXPECT_FALSE(may_frame_leave(0, 0, 11s + count * 2s));
+    run_for(2s);
+  }
+  for (const bool is_off_air : {true, false}) run_command(1, is_off_air);
+  is_partitioned_ = false;
+  run_for(2s);
+  for (const size_t index : {0, 1}) {
+    EXPECT_TRUE(may_frame_leave(index, 0, 1s));
+    EXPECT_FALSE(may_frame_leave(index, 0, 3s));
+  }
 }
 
 TEST_P(AirSwitchTest, NoFrameLeavesAfterAConfirmationUnderRandomFaults) {

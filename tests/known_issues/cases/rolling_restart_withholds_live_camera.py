@@ -36,4 +36,4 @@ def check_gap():
     return gap_s <= 1, "a gap of at most 1 s", f"{gap_s} s"
 
 
-run_case(check_gap, expected_failure="intermittent")
+run_case(check_gap)
