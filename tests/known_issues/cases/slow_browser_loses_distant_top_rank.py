@@ -1,5 +1,5 @@
-"""A browser ranks six streams of 1 Mbps from a studio that is 180 ms away, and whose cameras publish 50 ms after capture.
-Its link falls to 3 Mbps. The control ranks only the top two streams.
+"""A browser ranks six streams of 1 Mbps from a studio that is 180 ms away, and whose cameras publish 50 ms after
+capture. Its link falls to 3 Mbps. The control ranks only the top two streams.
 
 Expected: the top rank keeps its frames, and the lowest ranks are refused.
 """
