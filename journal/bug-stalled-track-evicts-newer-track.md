@@ -21,4 +21,4 @@
 - **Fix.** A publisher that appears over 2 s after a gateway's first admission counts as new. A standby puts the tracks
   first whose packets a sibling passes on.
 - **Tests.** `TrackAdmissionTest.APublisherThatReturnsAfterTheTakeoverDisplacesNoRunningTrack` and `DataTrackTakeoverTest`.
-- **Remaining.** In the first 2 s after a lone gateway's restart, such a publisher looks like a running one.
+- The first 2 s after a lone gateway's restart are in bug-running-track-refused-after-restart.md.

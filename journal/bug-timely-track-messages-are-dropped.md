@@ -11,4 +11,5 @@
   a wrong estimate would stop a working track.
 - **Tests:** `LateTrackTest` replaces the real-time case `timely_track_messages_are_dropped`, which passes now. See also
   `*.ATrackIsUnreachableOnlyWhile*`.
-- **Remaining,** by reading: the state stays `available` before a subscription, and if messages are already late at a relay.
+- **Remaining,** by reading: the state stays `available` before a subscription. Lateness upstream has its own file,
+  bug-track-late-at-relay-stays-available.md.

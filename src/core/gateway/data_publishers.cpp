@@ -11,6 +11,8 @@ namespace {
 
 // The running publishers all connect to a new gateway within this time. A later one was silent.
 constexpr Duration kMaxConnectionSkew = 2s;
+// A publisher that lost its share was silent for four heartbeats, and a running one for at most one.
+constexpr Duration kMaxConfirmationSkew = 2 * kClientHeartbeatInterval;
 
 }  // namespace
 
@@ -19,12 +21,15 @@ void DataPublishers::receive_publication(PeerId peer, ByteSpan bytes) {
   if (!publication) return;
   const Identity& identity = context_.peers.at(peer).identity;
   const DataTrackId track = publication->descriptor.get_id();
-  if (publication->descriptor.find_error() || !is_valid_clock_value(publication->start_time.time_since_epoch())) {
+  std::optional<TimePoint>& confirmation_time = publication->confirmation_time;
+  if (publication->descriptor.find_error() || !is_valid_clock_value(publication->start_time.time_since_epoch()) ||
+      (confirmation_time && !is_valid_clock_value(confirmation_time->time_since_epoch()))) {
     ++context_.rejections.malformed_message_count;
   } else if (track != make_data_track_id(identity.site_name, identity.viewer_name)) {
     ++context_.rejections.unauthorized_message_count;
   } else {
     publication->start_time = context_.transport.to_local_time(peer, publication->start_time);
+    if (confirmation_time) confirmation_time = context_.transport.to_local_time(peer, *confirmation_time);
     publication->descriptor.epoch = publication->epoch;
     publishers_.try_emplace(
         peer, Publisher{.publication = *publication, .track = track, .priority_time = publication->start_time});
@@ -46,6 +51,7 @@ std::vector<DataTrackDescriptor> DataPublishers::admit_tracks(TimePoint now, siz
     if (publisher.publication.is_refused || is_new) publisher.priority_time = now;
     if (publisher.publication.is_refused) publisher.is_running = false;
   }
+  if (now - kMaxConnectionSkew <= first_admission_time_) demote_stalled_publishers(now);
   std::ranges::stable_sort(peers, {}, [this](PeerId peer) {
     return std::pair(!publishers_.at(peer).is_running, publishers_.at(peer).priority_time);
   });
@@ -68,6 +74,18 @@ std::vector<DataTrackDescriptor> DataPublishers::admit_tracks(TimePoint now, siz
   }
   if (!tracks.empty()) first_admission_time_ = std::min(first_admission_time_, now);
   return tracks;
+}
+
+void DataPublishers::demote_stalled_publishers(TimePoint now) {
+  TimePoint newest_time = kDistantPast;
+  for (const auto& [peer, publisher] : publishers_)
+    newest_time = std::max(newest_time, publisher.publication.confirmation_time.value_or(kDistantPast));
+  newest_time = std::min(newest_time, now);
+  for (auto& [peer, publisher] : publishers_) {
+    const std::optional<TimePoint>& time = publisher.publication.confirmation_time;
+    if (time && *time + kMaxConfirmationSkew < newest_time)
+      publisher.priority_time = std::max(publisher.priority_time, newest_time);
+  }
 }
 
 void DataPublishers::record_sibling_packet(const DataPacket& packet) {

@@ -2,8 +2,9 @@
 //
 // Of the publishers with one credential, the newest counts. Tracks are admitted oldest first, while the uplink's share
 // could carry all of them to one other site. A track that was refused or silent counts as new, so it displaces no
-// other. Every gateway of the site decides this by itself. One that started later learns of a refusal from the
-// publisher, and of an admission from the packets that its siblings pass on, so all reach the same result.
+// other. Every gateway of the site decides this by itself. One that started later learns of a refusal or a
+// silence from the publisher, and of an admission from the packets that its siblings pass on, so all reach the same
+// result.
 #pragma once
 
 #include <map>
@@ -35,7 +36,7 @@ class DataPublishers {
 
  private:
   struct Publisher {
-    DataPublication publication;  // Its start_time is on this gateway's clock.
+    DataPublication publication;  // Its times are on this gateway's clock.
     DataTrackId track;
     bool is_admitted = false;
     bool is_running = false;  // A sibling has accepted its packets, and it has been admitted here since.
@@ -45,6 +46,8 @@ class DataPublishers {
     LeakyBucket idle_report_bucket;
   };
 
+  // Orders the publishers that had fallen silent at this gateway's predecessor after those that were running there.
+  void demote_stalled_publishers(TimePoint now);
   void send_grant(TimePoint now, PeerId peer, DataGrant grant = {});
   [[nodiscard]] std::string find_admission_error(const DataTrackDescriptor& descriptor,
                                                  std::span<const DataTrackDescriptor> admitted_tracks,

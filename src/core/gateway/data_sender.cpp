@@ -3,6 +3,7 @@
 #include "core/gateway/access_control.h"
 #include "core/gateway/data_publishers.h"
 #include "core/gateway/election_timeout.h"
+#include "core/wire/codec.h"
 
 namespace viewcast {
 namespace {
@@ -43,15 +44,26 @@ std::optional<BitRate> DataSender::get_rate_limit(SiteId site) const {
   return link == links_.end() ? std::nullopt : link->second.limiter.get_limit();
 }
 
+std::shared_ptr<const DataSender::Packet> DataSender::make_packet(TimePoint now, const DataPacket& packet,
+                                                                  ByteVector bytes) const {
+  return std::make_shared<Packet>(Packet{.track = packet.track,
+                                         .earliest_capture_time = packet.capture_time - packet.clock_error,
+                                         .receive_time = now,
+                                         .expiry_time = packet.capture_time + context_.config.deadline,
+                                         .wire_size = get_data_wire_size(packet.track.name, packet.payload.size()),
+                                         .bytes = std::move(bytes)});
+}
+
 void DataSender::send_packet(TimePoint now, const DataPacket& packet, ByteVector bytes) {
   if (packets_.size() == kMaxRetainedPacketCount) packets_.pop_front();
-  packets_.push_back(
-      std::make_shared<Packet>(Packet{.track = packet.track,
-                                      .earliest_capture_time = packet.capture_time - packet.clock_error,
-                                      .receive_time = now,
-                                      .expiry_time = packet.capture_time + context_.config.deadline,
-                                      .wire_size = get_data_wire_size(packet.track.name, packet.payload.size()),
-                                      .bytes = std::move(bytes)}));
+  packets_.push_back(make_packet(now, packet, std::move(bytes)));
+}
+
+void DataSender::send_late_sample(TimePoint now, const DataPacket& packet) {
+  if (!context_.is_serving()) return;
+  const auto sample = make_packet(now, packet, encode_message(packet));
+  for (const auto& [child, edge] : allocator_.get_edges(packet.track))
+    schedule_copy(now, sample, links_[child].peers[0], 0);
 }
 
 TimePoint DataSender::advance(TimePoint now) {

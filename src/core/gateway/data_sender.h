@@ -26,6 +26,8 @@ class DataSender {
 
   // `bytes` encodes `packet`. A gateway that is not serving keeps it briefly, and sends it if it takes over.
   void send_packet(TimePoint now, const DataPacket& packet, ByteVector bytes);
+  // Sends one copy of a packet that has missed its deadline to each site that subscribes here.
+  void send_late_sample(TimePoint now, const DataPacket& packet);
   // Returns the time of the next call.
   TimePoint advance(TimePoint now);
 
@@ -48,6 +50,8 @@ class DataSender {
     DataLinkLimiter limiter;
   };
 
+  [[nodiscard]] std::shared_ptr<const Packet> make_packet(TimePoint now, const DataPacket& packet,
+                                                          ByteVector bytes) const;
   void schedule_copies(TimePoint now, const std::shared_ptr<const Packet>& packet);
   // Returns whether the copy will be sent.
   bool schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer, int copy_index);

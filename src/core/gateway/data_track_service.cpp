@@ -15,6 +15,8 @@ constexpr Duration kMaxUpdateInterval = 100ms;
 // A neighbour's new active gateway has sent its own state by then.
 constexpr Duration kPredecessorTimeout = 2s;
 constexpr Duration kMaxCaptureLead = 100ms;
+// Between a late packet that is forwarded and the capture of the last forwarded one, whether late or not.
+constexpr Duration kLateSampleInterval = 250ms;
 constexpr size_t kMaxEpochCount = 4 * kMaxDataTrackCount;
 
 bool has_valid_names(std::span<const DataTrackId> tracks) {
@@ -110,8 +112,9 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
   packet.capture_time = stamp.capture_time;
   packet.clock_error = stamp.clock_error;
   const Duration age = now - packet.capture_time;
-  if (downlink_.is_admitted(packet.track)) lateness_[packet.track].record_arrival(now, age > context_.config.deadline);
-  if (age > context_.config.deadline || age < -kMaxCaptureLead || !record_packet(now, packet)) return;
+  const bool is_late = age > context_.config.deadline;
+  if (is_lateness_monitored(packet.track)) record_lateness(now, packet, is_late);
+  if (is_late || age < -kMaxCaptureLead || !record_packet(now, packet)) return;
 
   ByteVector bytes = encode_message(packet);
   for (const auto& [subscriber, tracks] : subscribers_) {
@@ -128,6 +131,20 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
   }
   dancers_.receive_packet(packet);
   sender_.send_packet(now, packet, std::move(bytes));
+}
+
+bool DataTrackService::is_lateness_monitored(const DataTrackId& track) const {
+  return track.site == context_.site ? router_.get_selections().contains(track) : downlink_.is_admitted(track);
+}
+
+void DataTrackService::record_lateness(TimePoint now, const DataPacket& packet, bool is_late) {
+  Lateness& lateness = lateness_[packet.track];
+  lateness.detector.record_arrival(now, is_late);
+  // Capture times, unlike arrival times, also reject a sample that returns through a cycle of backup routes.
+  if (packet.capture_time > now) return;
+  if (is_late && packet.capture_time < lateness.capture_time + kLateSampleInterval) return;
+  lateness.capture_time = std::max(lateness.capture_time, packet.capture_time);
+  if (is_late) sender_.send_late_sample(now, packet);
 }
 
 bool DataTrackService::authorize_packet(TimePoint now, PeerId peer, const DataPacket& packet) {
@@ -190,7 +207,7 @@ void DataTrackService::update_tracks(TimePoint now) {
         return track.name != kDancerTrackName && !allocator_.get_edges(track).empty();
       }));
   std::map<SiteId, DataSubscriptions> subscriptions = make_subscriptions(now, neighbors);
-  std::erase_if(lateness_, [this](const auto& entry) { return !downlink_.is_admitted(entry.first); });
+  std::erase_if(lateness_, [this](const auto& entry) { return !is_lateness_monitored(entry.first); });
   for (const auto& [site, peers] : sessions) {
     const PeerId link_peer = neighbors_.get_link_peer(site);
     if (link_peer != PeerId::kNone) sender_.set_link(now, site, link_peer, peers);
@@ -333,7 +350,8 @@ DataCatalog DataTrackService::make_catalog(SiteId site) const {
     if (site == context_.site) {
       // The track stays subscribed, so the next timely message ends this state.
       const auto lateness = lateness_.find(track);
-      if (lateness != lateness_.end() && lateness->second.is_late()) route.state = DataTrackState::kUnreachable;
+      if (lateness != lateness_.end() && lateness->second.detector.is_late())
+        route.state = DataTrackState::kUnreachable;
       continue;
     }
     if (track.site == context_.site && context_.access->is_off_air(std::nullopt)) route.state = DataTrackState::kOffAir;

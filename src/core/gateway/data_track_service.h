@@ -43,11 +43,18 @@ class DataTrackService {
     ReplayWindow window;
     TimePoint receive_time;
   };
+  struct Lateness {
+    LatenessDetector detector;
+    TimePoint capture_time = kDistantPast;  // Of the newest packet that was timely or forwarded as a sample.
+  };
   using SiteSessions = std::map<SiteId, std::vector<PeerId>>;
 
   // Returns false if the value is malformed.
   bool receive_state(PeerId peer, Topic topic, ByteSpan bytes);
   void receive_packet(TimePoint now, PeerId peer, DataPacket packet);
+  [[nodiscard]] bool is_lateness_monitored(const DataTrackId& track) const;
+  // Forwards a few of the late packets, from which the sites downstream detect the lateness.
+  void record_lateness(TimePoint now, const DataPacket& packet, bool is_late);
   bool authorize_packet(TimePoint now, PeerId peer, const DataPacket& packet);
   // Returns false for a duplicate.
   bool record_packet(TimePoint now, const DataPacket& packet);
@@ -85,8 +92,8 @@ class DataTrackService {
   std::map<PeerId, DataViewerLimiter> viewer_limiters_;
   std::vector<PeerId> siblings_;
   std::map<std::pair<DataTrackId, uint32_t>, Epoch> epochs_;
-  std::map<DataTrackId, LatenessDetector> lateness_;  // Of the tracks that downlink_ admits.
-  bool is_in_use_ = false;                            // Since the first message about a track.
+  std::map<DataTrackId, Lateness> lateness_;
+  bool is_in_use_ = false;  // Since the first message about a track.
   bool was_serving_ = false;
   bool has_new_state_ = false;
   TimePoint update_time_ = kDistantPast;

@@ -21,7 +21,8 @@ constexpr Duration get_max_ack_delay(bool is_local, bool is_urgent) {
 
 class ControlSender {
  public:
-  static constexpr size_t kMaxQueuedEventCount = 256;
+  // Each turn sends all new events. In the turn of a takeover, they include all copies of the retained track packets.
+  static constexpr size_t kMaxQueuedEventCount = 16384;
 
   explicit ControlSender(PeerPath& path) : path_(path) {}
 

@@ -33,6 +33,14 @@ void DataBuffer::receive_packet(TimePoint now, DataPacket packet, const CaptureT
   if (entry->fragments.size() == entry->fragment_count) entry->completion_time = std::min(entry->completion_time, now);
 }
 
+void DataBuffer::record_published_message(TimePoint now, uint32_t epoch, uint64_t sequence) {
+  const auto is_received = [&](const DataMessage& message) {
+    return message.epoch == epoch && message.sequence >= sequence;
+  };
+  if (last_message_ && is_received(*last_message_)) return;
+  if (std::ranges::none_of(entries_, is_received, &Entry::message)) lateness_.record_arrival(now, /*is_late=*/true);
+}
+
 std::deque<DataBuffer::Entry>::const_iterator DataBuffer::find_complete_entry() const {
   return std::ranges::find_if(entries_, [](const Entry& entry) { return entry.completion_time != kNever; });
 }

@@ -28,6 +28,8 @@ class DataBuffer {
   static constexpr size_t kMaxMessageCount = 512;
 
   void receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing);
+  // An idle report has told of a new message. One that has not arrived counts as late.
+  void record_published_message(TimePoint now, uint32_t epoch, uint64_t sequence);
   // How much longer the backup route takes than the fastest.
   void set_backup_lag(Duration lag) { backup_lag_ = std::max(lag, 0us); }
   // When take_message is next due, or kNever.

@@ -45,8 +45,10 @@ void DataSubscriber::Track::add_descriptor(const DataTrackDescriptor& descriptor
 
 void DataSubscriber::Track::receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing) {
   if (const std::optional<uint64_t> last_sequence = parse_idle_report(packet)) {
-    if (!idle_report || timing.capture_time > idle_report->time)
-      idle_report = IdleReport{.time = timing.capture_time, .epoch = packet.epoch, .last_sequence = *last_sequence};
+    if (idle_report && timing.capture_time <= idle_report->time) return;
+    if (idle_report && idle_report->epoch == packet.epoch && idle_report->last_sequence < *last_sequence)
+      buffer.record_published_message(now, packet.epoch, *last_sequence);
+    idle_report = IdleReport{.time = timing.capture_time, .epoch = packet.epoch, .last_sequence = *last_sequence};
     return;
   }
   if (find_descriptor(packet.epoch) != nullptr) return buffer.receive_packet(now, std::move(packet), timing);

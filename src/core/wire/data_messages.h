@@ -130,8 +130,13 @@ struct DataPublication {
   uint32_t epoch = 0;
   TimePoint start_time;
   bool is_refused = false;  // By the publisher's last active gateway. A publisher before 0.4.0 omits it.
+  // The send time of the newest packet that an active gateway acknowledged while it admitted the track, before this
+  // session. A publisher before 0.4.0 omits it.
+  std::optional<TimePoint> confirmation_time;
 
-  static auto tie_fields(auto& self) { return std::tie(self.descriptor, self.epoch, self.start_time, self.is_refused); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.descriptor, self.epoch, self.start_time, self.is_refused, self.confirmation_time);
+  }
 };
 
 // Which packet numbers of a publisher a gateway has received.

@@ -120,6 +120,7 @@ TimePoint TrackEndpoint::advance_client(TimePoint now) {
     leave_gateways(now);
   } else {
     if (grant != nullptr) publisher_->report_refusal(now, !grant->error.empty());
+    if (grant != nullptr && grant->error.empty()) publisher_->record_admission(active->peer);
     return publisher_->send_packets(now, deadline_);
   }
   return kNever;

@@ -46,6 +46,11 @@ void TrackPublisher::report_refusal(TimePoint now, bool is_refused) {
   for (const PeerId gateway : connected_gateways_) add_gateway(now, gateway);
 }
 
+void TrackPublisher::record_admission(PeerId gateway) {
+  const TimePoint send_time = transport_.get_acknowledged_send_time(gateway);
+  if (send_time > publication_.confirmation_time.value_or(kDistantPast)) publication_.confirmation_time = send_time;
+}
+
 void TrackPublisher::receive_grant(PeerId gateway, ByteSpan value) {
   auto grant = decode_message<DataGrant>(value);
   if (!grant || (grant->deadline && (*grant->deadline <= 0us || *grant->deadline > 1min))) return;

@@ -25,6 +25,8 @@ class TrackPublisher {
   void receive_grant(PeerId gateway, ByteSpan value);
   // Tells every gateway whether the active one refuses the track.
   void report_refusal(TimePoint now, bool is_refused);
+  // Call it while `gateway` is active and admits the track. See DataPublication::confirmation_time.
+  void record_admission(PeerId gateway);
   // Null until the gateway has answered.
   [[nodiscard]] const DataGrant* find_grant(PeerId gateway) const;
 

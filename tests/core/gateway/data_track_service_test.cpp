@@ -222,6 +222,46 @@ TEST_F(DataTrackServiceTest, ATrackIsUnreachableOnlyWhileItsPacketsKeepArrivingL
   }
 }
 
+// The link between site0 and site2 is cut, so site1 relays. Each hop takes 30 ms.
+TEST(LateRelayTest, ATrackIsUnreachableWhileItsPacketsAreLateAtTheSourceOrARelay) {
+  GatewayNetwork network;
+  network.is_reachable = [](const SocketAddress& source, const SocketAddress& destination) {
+    return source.ip == destination.ip || source == make_address(1, 0) || destination == make_address(1, 0);
+  };
+  std::vector<GatewayNode*> nodes;
+  for (size_t index = 0; index < 3; ++index) {
+    GatewayConfig config = make_config(index);
+    if (index != 1) config.peers = {{.addresses = {make_address(1, 0)}}};
+    nodes.push_back(&network.start_gateway(index, config));
+  }
+  const DataTrackDescriptor descriptor{"site0", "voice", "", 64'000, 10};
+  ScriptedPeer& publisher = network.connect_peer(*nodes[0], {Role::kTrack, "site0", 0, "voice"});
+  ScriptedPeer& local_viewer = network.connect_peer(*nodes[0], {Role::kViewer, "site0"});
+  ScriptedPeer& remote_viewer = network.connect_peer(*nodes[2], {Role::kViewer, "site2"});
+  publisher.send_state(Topic::kDataPublication, DataPublication{descriptor});
+  for (ScriptedPeer* viewer : {&local_viewer, &remote_viewer})
+    viewer->send_state(Topic::kDataRequest, DataRequest{{descriptor.get_id()}});
+  network.run_for(8s);
+  uint64_t packet_number = 0;
+  for (const Duration slack : {150ms, 15ms, 150ms, -50ms, 150ms}) {
+    SCOPED_TRACE(to_seconds(slack));
+    for (int index = 0; index < 20; ++index) {
+      const DataPacket packet{.track = descriptor.get_id(),
+                              .packet_number = ++packet_number,
+                              .capture_time = publisher.get_time() - make_config(0).deadline + slack};
+      publisher.transport.send_event(publisher.get_time(), publisher.gateway, Topic::kDataPacket,
+                                     encode_message(packet));
+      network.run_for(100ms);
+    }
+    for (ScriptedPeer* viewer : {&local_viewer, &remote_viewer}) {
+      const bool is_timely = slack > (viewer == &local_viewer ? 0ms : 60ms);
+      EXPECT_EQ(std::exchange(viewer->message_counts[Topic::kDataPacket], 0), is_timely ? 20 : 0);
+      EXPECT_EQ(viewer->find_message<DataCatalog>(Topic::kDataCatalog).value().routes.at(0).state,
+                is_timely ? DataTrackState::kAvailable : DataTrackState::kUnreachable);
+    }
+  }
+}
+
 // A publisher before 0.4.0 does not report that it is refused.
 TEST(DataTrackTakeoverTest, ASuccessorKeepsTheTrackWhosePacketsItsSiblingPassedOn) {
   GatewayNetwork network;

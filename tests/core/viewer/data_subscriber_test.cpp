@@ -101,5 +101,29 @@ TEST_F(DataSubscriberTest, ATrackIsUnreachableOnlyWhileItsMessagesKeepArrivingLa
   EXPECT_EQ(poll_state(6000, 290ms), DataTrackState::kAvailable);
 }
 
+// A publisher discards a message that is already late, and reports only its sequence number.
+TEST_F(DataSubscriberTest, ATrackIsUnreachableWhileOnlyIdleReportsTellOfItsMessages) {
+  const auto report_sequence = [this](uint64_t last_sequence) {
+    now_ += kIdleReportInterval;
+    DataPacket report = make_idle_report(last_sequence);
+    report.track = make_data_track_id("nyc", "cues");
+    report.epoch = 1;
+    report.capture_time = now_;
+    subscriber_.receive_packet(now_, kGateway, report, {.capture_time = now_});
+    poll_messages();
+    return subscriber_.get_catalog().value().routes.at(0).state;
+  };
+  // The messages before the subscription are no loss, and one lost message is no evidence.
+  for (const uint64_t sequence : {7, 7, 7, 8, 8, 8, 8})
+    EXPECT_EQ(report_sequence(sequence), DataTrackState::kAvailable);
+  EXPECT_EQ(report_sequence(9), DataTrackState::kUnreachable);
+  for (const int sequence : {4050, 4650, 5250, 5850}) {
+    receive_message(1, sequence);
+    now_ += 100ms;
+    EXPECT_EQ(poll_messages(), "v1:" + std::to_string(sequence) + " ");
+    EXPECT_EQ(report_sequence(sequence), DataTrackState::kAvailable);
+  }
+}
+
 }  // namespace
 }  // namespace viewcast

@@ -49,5 +49,26 @@ TEST_F(TrackAdmissionTest, APublisherThatReturnsAfterTheTakeoverDisplacesNoRunni
   }
 }
 
+TEST_F(TrackAdmissionTest, APublisherThatReturnsDuringALoneGatewaysRestartDisplacesNoRunningTrack) {
+  for (const Duration return_time : {8500ms, 9700ms, 10500ms}) {
+    SCOPED_TRACE(to_seconds(return_time));
+    scenario_ = scenario::make_mesh_scenario(2, 60);
+    for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+    scenario_.sites[0].uplink_mbps = 3;
+    scenario_.sites[0].gateway_count = 1;
+    add_event(8, 1.5, scenario::GatewayFault{.site_index = 0});
+    start_scenario(20);
+    TrackWorkload workload(*simulation_);
+    const auto& stalled = workload.add_publisher({.pause_start_time = 1s, .pause_end_time = return_time});
+    const auto& running = workload.add_publisher({.name = "music", .start_time = 4s});
+    const auto& subscriber = workload.add_subscriber(1);
+    finish_scenario();
+
+    EXPECT_THAT(stalled.last_error, testing::HasSubstr("track a/voice needs"));
+    EXPECT_EQ(running.last_error, "");
+    EXPECT_EQ(workload.score_track(running, subscriber, 15s, 19s).latencies.size(), 200);
+  }
+}
+
 }  // namespace
 }  // namespace viewcast::simulator

@@ -1,0 +1,39 @@
+// Bursts of track packets that exceed what one turn of a gateway usually sends to a peer.
+#include <gmock/gmock.h>
+
+#include "lab/track_workload/track_workload.h"
+#include "system/system_test.h"
+
+namespace viewcast::simulator {
+namespace {
+
+using TrackBurstTest = SystemTest;
+
+TEST_F(TrackBurstTest, ATakeoverLosesNoMessageOfManyFastTracks) {
+  scenario_ = scenario::make_mesh_scenario(2, 30);
+  for (scenario::Site& site : scenario_.sites) {
+    site.camera_count = 0;
+    site.uplink_mbps = site.downlink_mbps = 500;
+  }
+  scenario_.links[0].settings.mbps = 400;
+  add_event(3, {}, scenario::GatewayFault{.site_index = 0});
+  start_scenario(5);
+  TrackWorkload workload(*simulation_);
+  std::vector<const PublisherRecord*> publishers;
+  publishers.reserve(kMaxDataTracksPerSite);
+  for (size_t index = 0; index < kMaxDataTracksPerSite; ++index) {
+    publishers.push_back(
+        &workload.add_publisher({.name = "track" + std::to_string(index), .messages_per_second = 500}));
+  }
+  const auto& subscriber = workload.add_subscriber(1);
+  finish_scenario();
+
+  for (const PublisherRecord* publisher : publishers) {
+    const TrackScore score = workload.score_track(*publisher, subscriber, 2s, 4s);
+    EXPECT_EQ(score.violation_count, 0);
+    EXPECT_EQ(score.latencies.size(), 1000) << publisher->source.name;
+  }
+}
+
+}  // namespace
+}  // namespace viewcast::simulator
