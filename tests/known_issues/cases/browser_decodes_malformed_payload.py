@@ -1,6 +1,6 @@
-"""decodePointCloud in Chromium gets payloads that the native decoder rejects.
+"""decodePointCloud in Chromium gets a payload with a cut JPEG, which the native decoder rejects.
 
-Expected: it "rejects if they are not a valid depth-plus-colour payload". The control has the encoder's own payload.
+Expected: it rejects the payload too. The control has the encoder's own payload.
 """
 
 import struct
@@ -25,12 +25,7 @@ def make_payloads():
         return {"unchanged": payload}
     [color_size] = struct.unpack_from("<I", payload, 16)
     cut_size = color_size // 10
-    return {
-        "cut JPEG": payload[:16] + struct.pack("<I", color_size - cut_size) + payload[20:-cut_size],
-        "depth unit 0": payload[:6] + bytes(2) + payload[8:],
-        "zero quaternion": payload[:32] + bytes(16) + payload[48:],
-        "negative fx": payload[:48] + struct.pack("<f", -60) + payload[52:],
-    }
+    return {"cut JPEG": payload[:16] + struct.pack("<I", color_size - cut_size) + payload[20:-cut_size]}
 
 
 def count_native_points(payload):

@@ -28,8 +28,10 @@ export interface Payload {
 }
 
 const VERSION = 2;
-const MAX_PIXEL_COUNT = 1 << 22;
+export const MAX_PIXEL_COUNT = 1 << 22;
 const MAX_LAYER_COUNT = 4;
+const MAX_CALIBRATION_VALUE = 1e6;
+const MAX_QUATERNION_NORM_ERROR = 0.02;
 
 class FieldReader {
   constructor(private bytes: Bytes) {}
@@ -54,7 +56,7 @@ class FieldReader {
   takeFloat(): number {
     const { buffer, byteOffset } = this.takeBytes(4);
     const value = new DataView(buffer).getFloat32(byteOffset, true);
-    if (!Number.isFinite(value)) throw new RangeError(`the payload's calibration holds ${value}`);
+    if (!(Math.abs(value) <= MAX_CALIBRATION_VALUE)) throw new RangeError(`the payload's calibration holds ${value}`);
     return value;
   }
 
@@ -64,6 +66,16 @@ class FieldReader {
 
   takeSections(depthSize: number, colorSize: number): LayerSections {
     return { depth: this.takeBytes(depthSize), color: this.takeBytes(colorSize) };
+  }
+}
+
+function checkCalibration({ depthUnit, focalLength, orientation: { x, y, z, w } }: PayloadHeader): void {
+  if (depthUnit === 0) throw new RangeError("the payload has a depth unit of 0");
+  if (Math.min(focalLength.x, focalLength.y) < 1 / MAX_CALIBRATION_VALUE) {
+    throw new RangeError(`focalLength = [${focalLength.x}, ${focalLength.y}], expected positive numbers`);
+  }
+  if (Math.abs(Math.hypot(x, y, z, w) - 1) >= MAX_QUATERNION_NORM_ERROR) {
+    throw new RangeError(`orientation = [${x}, ${y}, ${z}, ${w}], expected a unit quaternion`);
   }
 }
 
@@ -89,6 +101,7 @@ function takeBaseLayer(reader: FieldReader): Payload {
     distortion: Array.from({ length: version >= 2 ? 8 : 0 }, () => reader.takeFloat()),
     layerCount: version >= 2 ? reader.takeInteger(4) : 1,
   };
+  checkCalibration(header);
   if (header.layerCount < 1 || header.layerCount > MAX_LAYER_COUNT) {
     throw new RangeError(`the payload states ${header.layerCount} layers, expected 1 to ${MAX_LAYER_COUNT}`);
   }

@@ -1,6 +1,6 @@
 // Decodes the depth-plus-colour payload of docs/payload-format.md with the browser's own JPEG and zlib decoders.
 import { decodeDepths } from "./depth_decoder.js";
-import { getStep, parsePayload, type Bytes, type Payload } from "./payload_format.js";
+import { getStep, MAX_PIXEL_COUNT, parsePayload, type Bytes, type Payload } from "./payload_format.js";
 import { RayTable } from "./ray_table.js";
 import type { Frame } from "./types.js";
 
@@ -17,12 +17,15 @@ const END_OF_IMAGE = Uint8Array.of(0xff, 0xd9);
 
 let sharedContext: OffscreenCanvasRenderingContext2D | null = null;
 
-// The canvas only grows, since in a Chromium worker each allocation of one waits for the page's rendering.
+// The canvas shrinks only if it would far exceed the largest image, since in a Chromium worker each allocation of one
+// waits for the page's rendering. Past the browser's limit of area, a canvas reads as black.
 function getSharedContext(width: number, height: number): OffscreenCanvasRenderingContext2D {
   sharedContext ??= new OffscreenCanvas(width, height).getContext("2d", { willReadFrequently: true });
   if (sharedContext === null) throw new Error("the browser has no 2D canvas");
-  if (sharedContext.canvas.width < width) sharedContext.canvas.width = width;
-  if (sharedContext.canvas.height < height) sharedContext.canvas.height = height;
+  const { canvas } = sharedContext;
+  const isTooLarge = Math.max(canvas.width, width) * Math.max(canvas.height, height) > 4 * MAX_PIXEL_COUNT;
+  if (isTooLarge || canvas.width < width) canvas.width = width;
+  if (isTooLarge || canvas.height < height) canvas.height = height;
   return sharedContext;
 }
 
@@ -80,7 +83,7 @@ function unprojectPixels({ header, layers }: Payload, depths: Uint16Array, pixel
 
 /**
  * Decodes the layers that a frame holds, or bytes that hold one or more layers. Rejects if they are not a valid
- * depth-plus-colour payload.
+ * depth-plus-colour payload. Browsers do not report corrupt JPEG data, which gives wrong colours.
  */
 export async function decodePointCloud(source: Pick<Frame, "layers"> | Bytes): Promise<PointCloud> {
   const payload = parsePayload("layers" in source ? source.layers.map((layer) => layer.payload) : [source]);
