@@ -8,8 +8,6 @@ details.
   0.6 to 3 Mbps with 20 ms of asymmetry, had no late frame. The window between two source sites was not tried.
 - **The space clock exceeds its stated error** by about 1 ms, at times, when chronyd's routes change or fail.
 - **An `air off` ends** if its site returns to an earlier name at a new address.
-- **A track stays `available` and delivers nothing** if its messages are already late at a relay.
-- **A running track is refused** if a stalled publisher returns in the first 2 s after a lone gateway's restart.
 - **Repaired frames are dropped** if they trail a later frame by over 170 ms.
 - **A viewer with a local stream lacks remote ones** while its site's views keep changing.
 - **The last Annex B frame before a pause** is dated at the resumption.

@@ -1,6 +1,6 @@
 # Bug: a slow browser loses frames of a distant top rank
 
-- **Found by** an independent tester (a model). 0.3.0 is worse, with 14 of 150 frames. It is open.
+- **Found by** an independent tester (a model). 0.3.0 is worse, with 14 of 150 frames.
 - **Promise.** A slow browser loses upper layers, and then the lowest ranks (docs/browser.md).
 - **Trigger.** A browser ranks six streams of 1 Mbps from a studio that is 180 ms away, whose cameras publish 50 ms after
   capture. Its link falls to 3 Mbps.
@@ -10,4 +10,11 @@
 - **Cause,** by reading. `BrowserWindow` lets lower ranks keep a queue of 75 ms in the link, whatever remains of the
   deadline. The next tick's top rank waits behind it, and `BrowserOutbox::take_message` drops every frame with under
   75 ms left while the window is full, regardless of rank. The bridge also ignores the request's shorter deadline.
-- **Test.** `tests/known_issues/cases/slow_browser_loses_distant_top_rank.py`.
+- **Fix.** On a congested link a frame waits while it would arrive late, or would make the next frame of a higher
+  priority late, which `BrowserFrameForecast` predicts. The queue is then shorter, so 25 ms instead of 37 ms of it keep a
+  link congested. The viewer's own deadline counts.
+- **Rejected.** Dropping such frames at once gave the top rank 112 of 150 frames in the unit test's model, where waiting
+  gave 150. Without the forecast, a distant top rank beside nearer lower ranks got 0.
+- **Limit.** With 50 ms left at the bridge, the model's top rank still lost up to 14 of 150 frames.
+- **Tests.** `BrowserOutbox.LowerRanksLeaveCapacityForATopStreamWithLittleTimeLeft` and
+  `tests/known_issues/cases/slow_browser_loses_distant_top_rank.py`.

@@ -23,11 +23,15 @@ void BrowserOutbox::push_control(BridgeMessageType type, Topic topic, ByteSpan h
 }
 
 void BrowserOutbox::push_frame(const FrameInfo& info, ByteVector bytes, TimePoint expiry_time) {
+  if (viewer_deadline_ > Duration() && viewer_deadline_ < expiry_time - info.capture_time)
+    expiry_time = info.capture_time + viewer_deadline_;
+  forecast_.record_frame(info.track, bytes.size(), expiry_time);
   queued_size_ += bytes.size();
   frames_.push_back({info, std::move(bytes), expiry_time});
   while (queued_size_ > kMaxQueuedSize || frames_.size() > kMaxQueuedFrameCount) {
-    const auto frame =
-        std::ranges::max_element(frames_, {}, [](const QueuedFrame& other) { return other.info.track.layer; });
+    const auto frame = std::ranges::max_element(frames_, {}, [&](const QueuedFrame& other) {
+      return accepts_partial_frames_ ? other.info.track.layer : get_priority(other.info.track).second;
+    });
     queued_size_ -= frame->bytes.size();
     frames_.erase(frame);
     ++dropped_frame_count_;
@@ -99,17 +103,34 @@ std::optional<ByteVector> BrowserOutbox::take_data_message(TimePoint now) {
   return encode_bridge_message(BridgeMessageType::kDataPacket, encode_message(BridgeCapture{stamp}), bytes);
 }
 
+std::pair<uint8_t, ptrdiff_t> BrowserOutbox::get_priority(TrackId track) const {
+  return {accepts_partial_frames_ ? track.layer : 0,
+          std::ranges::find(ranking_, track.get_stream()) - ranking_.begin()};
+}
+
+bool BrowserOutbox::has_capacity_for(TimePoint now, const QueuedFrame& frame) const {
+  const auto priority = get_priority(frame.info.track);
+  const bool is_required = priority.first == 0;
+  const Duration max_delay = is_required ? kMaxAcknowledgmentDelay : kMaxAcknowledgmentDelay / 2;
+  if (!frames_in_flight_.empty() && now - frames_in_flight_.front().second > max_delay + window_.get_round_trip_time())
+    return false;
+  if (!window_.is_congested(now)) return true;
+  // A required layer may exceed the window by one frame, so that upper layers never exclude it.
+  if (!window_.has_capacity(now, is_required ? 0 : frame.bytes.size())) return false;
+  // The frame would arrive late, unless acknowledgments show that the link is faster.
+  if (!window_.can_deliver(now, 0, frame.expiry_time)) return false;
+  // The next frames of a higher priority may arrive with less time left than the window's queue takes.
+  const auto demand = forecast_.get_demand(now + window_.get_round_trip_time(),
+                                           [&](TrackId track) { return get_priority(track) < priority; });
+  return demand.size == 0 || window_.can_deliver(now, frame.bytes.size() + demand.size, demand.expiry_time);
+}
+
 std::optional<ByteVector> BrowserOutbox::take_frame_message(TimePoint now) {
   const auto frame = std::ranges::min_element(frames_, {}, [&](const QueuedFrame& candidate) {
     const FrameInfo& info = candidate.info;
-    return std::tuple(info.track.layer, std::ranges::find(ranking_, info.track.get_stream()), info.capture_time);
+    return std::tuple(get_priority(info.track), info.capture_time, info.track.layer);
   });
-  if (frame == frames_.end() || !clock_.has_estimate()) return std::nullopt;
-  const Duration max_delay = frame->info.track.layer == 0 ? kMaxAcknowledgmentDelay : kMaxAcknowledgmentDelay / 2;
-  if (!frames_in_flight_.empty() && now - frames_in_flight_.front().second > max_delay + window_.get_round_trip_time())
-    return std::nullopt;
-  // Layer 0 may exceed the window by one frame, so that upper layers never exclude it.
-  if (!window_.has_capacity(now, frame->info.track.layer == 0 ? 0 : frame->bytes.size())) return std::nullopt;
+  if (frame == frames_.end() || !clock_.has_estimate() || !has_capacity_for(now, *frame)) return std::nullopt;
   BridgeFrame header{frame->info};
   header.info.capture_time = clock_.to_browser_time(now, frame->info.capture_time);
   ByteVector message = encode_bridge_message(BridgeMessageType::kFrame, encode_message(header), frame->bytes);

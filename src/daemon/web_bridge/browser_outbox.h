@@ -1,8 +1,9 @@
 // What waits to be written to one browser: the newest value of each control topic first, then packets of data tracks,
-// then frames by layer, and within a layer in rank order.
+// then frames by layer, and within a layer in rank order. All layers count as layer 0 if the viewer needs whole frames.
 //
 // The socket takes one message at a time, and the browser acknowledges what its script has read, so a slow network and
-// a busy page both back up here. A frame is dropped at its deadline, and at a limit the oldest of the highest layer.
+// a busy page both back up here. A frame is dropped at its deadline, and at a limit the oldest of the highest layer or,
+// if the viewer needs whole frames, of the lowest rank.
 #pragma once
 
 #include <deque>
@@ -13,6 +14,7 @@
 #include "core/wire/bridge_messages.h"
 #include "daemon/web_bridge/browser_clock.h"
 #include "daemon/web_bridge/browser_drop_tracker.h"
+#include "daemon/web_bridge/browser_frame_forecast.h"
 #include "daemon/web_bridge/browser_window.h"
 
 namespace viewcast {
@@ -34,6 +36,11 @@ class BrowserOutbox {
   void push_data_packet(const CaptureStamp& stamp, ByteSpan bytes);
   // Best first. Other streams come last.
   void set_ranking(std::vector<StreamId> ranking) { ranking_ = std::move(ranking); }
+  // As in ViewRequest.
+  void set_viewer_options(bool accepts_partial_frames, Duration deadline) {
+    accepts_partial_frames_ = accepts_partial_frames;
+    viewer_deadline_ = deadline;
+  }
   void receive_acknowledgment(TimePoint now, const BridgeAcknowledgment& acknowledgment);
   // A busy page acknowledges late, whereas the browser answers a WebSocket ping at once. A proxy may answer it too, so
   // pings only renew the LanEvidence of a page whose script has been near. Returns whether to send a ping now.
@@ -56,6 +63,9 @@ class BrowserOutbox {
     TimePoint expiry_time;
   };
 
+  // The layer, or 0 if the viewer needs whole frames, and then the index in the ranking. The lowest is sent first.
+  [[nodiscard]] std::pair<uint8_t, ptrdiff_t> get_priority(TrackId track) const;
+  [[nodiscard]] bool has_capacity_for(TimePoint now, const QueuedFrame& frame) const;
   void push_control(BridgeMessageType type, Topic topic, ByteSpan header, ByteSpan body);
   std::optional<ByteVector> take_data_message(TimePoint now);
   std::optional<ByteVector> take_frame_message(TimePoint now);
@@ -66,6 +76,9 @@ class BrowserOutbox {
   std::deque<QueuedFrame> frames_;  // In order of arrival.
   size_t queued_size_ = 0;
   std::vector<StreamId> ranking_;
+  bool accepts_partial_frames_ = true;
+  Duration viewer_deadline_{};
+  BrowserFrameForecast forecast_;
   BrowserClock clock_;
   BrowserWindow window_;
   BrowserDropTracker drop_tracker_;

@@ -32,7 +32,7 @@ void BrowserWindow::record_acknowledgment(TimePoint now, uint64_t acknowledged_s
   update_round_trip_time(now, *round_trip_time, includes_frame);
   const Duration queue_delay = *round_trip_time - get_round_trip_time();
   if (now > queue_time_ + kCongestionTimeout) late_acknowledgment_count_ = 0;
-  if (queue_delay > kMaxQueueDelay / 2) queue_time_ = now;
+  if (queue_delay > kMaxQueueDelay / 3) queue_time_ = now;
   if (queue_delay > kMaxQueueDelay) ++late_acknowledgment_count_;
 }
 
@@ -50,14 +50,13 @@ bool BrowserWindow::is_congested(TimePoint now) const {
   return late_acknowledgment_count_ >= kMinLateAcknowledgmentCount && now <= queue_time_ + kCongestionTimeout;
 }
 
-bool BrowserWindow::has_capacity(TimePoint now, size_t size) const {
+bool BrowserWindow::can_deliver(TimePoint now, size_t size, TimePoint end_time) const {
   if (messages_.empty() || !is_congested(now)) return true;
   const Sample& first = acknowledgments_.front();
   const Sample& last = acknowledgments_.back();
   const double bytes_per_second =
       static_cast<double>(last.size - first.size) / to_seconds(std::max(last.time - first.time, kMaxQueueDelay));
-  return static_cast<double>(messages_.back().size - last.size + size) <=
-         bytes_per_second * to_seconds(get_round_trip_time() + kMaxQueueDelay);
+  return static_cast<double>(messages_.back().size - last.size + size) <= bytes_per_second * to_seconds(end_time - now);
 }
 
 }  // namespace viewcast

@@ -22,7 +22,12 @@ class BrowserWindow {
   // Whether acknowledgments keep showing a queue.
   [[nodiscard]] bool is_congested(TimePoint now) const;
   // Whether `size` more bytes fit. Always true with nothing in flight.
-  [[nodiscard]] bool has_capacity(TimePoint now, size_t size) const;
+  [[nodiscard]] bool has_capacity(TimePoint now, size_t size) const {
+    return can_deliver(now, size, now + get_round_trip_time() + kMaxQueueDelay);
+  }
+  // Whether the bytes in flight and `size` more would be acknowledged by `end_time`. Always true with nothing in
+  // flight, and without congestion.
+  [[nodiscard]] bool can_deliver(TimePoint now, size_t size, TimePoint end_time) const;
 
   static constexpr Duration kMaxQueueDelay = 75ms;
 

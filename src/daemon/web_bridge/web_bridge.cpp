@@ -114,6 +114,7 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
       auto request = decode_message<ViewRequest>(message.body);
       if (!request || request->ranking.size() > kMaxRankingLength) return false;
       const std::scoped_lock lock(mutex_);
+      outbox_.set_viewer_options(request->accepts_partial_frames, request->deadline);
       outbox_.set_ranking(std::move(request->ranking));
     }
     ++pending_task_count_;

@@ -103,13 +103,22 @@ TEST_F(BrowserOutboxTest, ALaggingPageAndAFullQueueLoseUpperLayersFirst) {
   EXPECT_EQ(outbox_.take_dropped_frame_count(), 1);
 }
 
+struct StreamOptions {
+  bool accepts_partial_frames = true;
+  Duration time_left = 200ms;        // When a frame reaches the bridge.
+  Duration lower_rank_extra_time{};  // Added to `time_left` of the other streams, as for a nearer studio.
+  bool has_own_deadline = false;     // Whether the viewer's deadline, and not the space's, ends `time_left`.
+};
+
 // Sends six streams of 15 fps and 5 Mbps in all for 13 s. Returns, by layer, how many of the top stream's last 150
 // frames arrive in time. With `initial_delay`, that is the one-way delay of the first 0.5 s, and heartbeats are sent.
 std::array<int, 3> count_timely_frames(double link_mbps, Duration final_delay,
-                                       std::optional<Duration> initial_delay = std::nullopt) {
+                                       std::optional<Duration> initial_delay = std::nullopt,
+                                       const StreamOptions& options = {}) {
   constexpr std::array<size_t, 3> kLayerSizes{2000, 2000, 3000};
   BrowserOutbox outbox;
   outbox.set_ranking({make_stream(0), make_stream(1), make_stream(2), make_stream(3), make_stream(4)});
+  outbox.set_viewer_options(options.accepts_partial_frames, options.has_own_deadline ? options.time_left : Duration());
   std::map<TimePoint, uint64_t> acknowledgments{{kStart, 0}};
   TimePoint idle_time = kStart;
   TimePoint acknowledgment_time = kStart;
@@ -120,8 +129,9 @@ std::array<int, 3> count_timely_frames(double link_mbps, Duration final_delay,
     const Duration one_way_delay = time_ms < 500 ? initial_delay.value_or(final_delay) : final_delay;
     if (initial_delay && time_ms % 50 == 0) outbox.push_heartbeat();
     for (uint16_t index = 0; time_ms % 66 == 0 && time_ms / 66 < 200 && index < 18; ++index) {
+      const Duration time_left = options.time_left + (index < 3 ? 0ms : options.lower_rank_extra_time);
       outbox.push_frame({make_track_id(make_stream(index / 3), index % 3), time_ms / 66, now},
-                        ByteVector(kLayerSizes.at(index % 3)), now + 200ms);
+                        ByteVector(kLayerSizes.at(index % 3)), now + (options.has_own_deadline ? 300ms : time_left));
     }
     for (; !acknowledgments.empty() && acknowledgments.begin()->first <= now;
          acknowledgments.erase(acknowledgments.begin()))
@@ -136,7 +146,7 @@ std::array<int, 3> count_timely_frames(double link_mbps, Duration final_delay,
       if (parse_bridge_message(*bytes)->type != BridgeMessageType::kFrame) continue;
       const FrameInfo info = decode_message<BridgeFrame>(parse_bridge_message(*bytes)->header)->info;
       if (info.track.camera_index == 0 && info.frame_number >= 50 &&
-          idle_time + (2 * one_way_delay) <= kStart + info.frame_number * 66ms + 200ms)
+          idle_time + (2 * one_way_delay) <= kStart + info.frame_number * 66ms + options.time_left)
         ++counts.at(info.track.layer);
     }
   }
@@ -146,6 +156,26 @@ std::array<int, 3> count_timely_frames(double link_mbps, Duration final_delay,
 TEST(BrowserOutbox, ASlowLinkKeepsTheFrameRateOfTheTopStream) {
   for (const double link_mbps : {0.6, 1.2, 2.0, 4.0})
     EXPECT_EQ(count_timely_frames(link_mbps, 5ms)[0], 150) << link_mbps;
+}
+
+TEST(BrowserOutbox, ASlowLinkKeepsEveryLayerOfTheTopStreamIfTheViewerNeedsWholeFrames) {
+  for (const double link_mbps : {1.2, 1.5, 2.0, 3.0, 4.0}) {
+    EXPECT_THAT(count_timely_frames(link_mbps, 5ms, 5ms, {.accepts_partial_frames = false}), ElementsAre(150, 150, 150))
+        << link_mbps;
+  }
+}
+
+TEST(BrowserOutbox, LowerRanksLeaveCapacityForATopStreamWithLittleTimeLeft) {
+  for (StreamOptions options : {StreamOptions{}, {.lower_rank_extra_time = 200ms}, {.has_own_deadline = true}}) {
+    options.accepts_partial_frames = false;
+    for (const Duration time_left : {60ms, 70ms, 90ms}) {
+      options.time_left = time_left;
+      for (const double link_mbps : {2.0, 2.5, 3.0, 4.0}) {
+        EXPECT_THAT(count_timely_frames(link_mbps, 1ms, 1ms, options), testing::Each(testing::Ge(140)))
+            << link_mbps << " Mbps, " << time_left.count();
+      }
+    }
+  }
 }
 
 TEST(BrowserOutbox, ADistantLinkKeepsEveryLayer) {

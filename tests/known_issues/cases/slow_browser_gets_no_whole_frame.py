@@ -9,5 +9,4 @@ from harness.slow_browser_link import check_top_rank
 
 run_case(
     lambda: check_top_rank(1 if IS_CONTROL else 6, 2.5, {}, delay_ms=20, layer_sizes=[1000, 3000, 8500]),
-    expected_failure="intermittent",
 )

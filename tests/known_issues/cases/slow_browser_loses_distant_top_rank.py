@@ -12,5 +12,4 @@ CAMERA_OPTIONS = {"layer_sizes": [8300], "publish_delay_us": 50_000}
 
 run_case(
     lambda: check_top_rank(2 if IS_CONTROL else 6, 3, VIEWER_OPTIONS, delay_ms=180, **CAMERA_OPTIONS),
-    expected_failure="intermittent",
 )

@@ -1,0 +1,52 @@
+// Predicts each track's next frame to a browser from its last two, so that a slow link can keep capacity for it.
+#pragma once
+
+#include <algorithm>
+#include <functional>
+#include <map>
+
+#include "core/base/frame_info.h"
+
+namespace viewcast {
+
+class BrowserFrameForecast {
+ public:
+  struct Demand {
+    size_t size = 0;
+    TimePoint expiry_time = kNever;  // The earliest.
+  };
+
+  void record_frame(TrackId track, size_t size, TimePoint expiry_time) {
+    const auto [entry, is_new] = tracks_.try_emplace(track, LastFrame{size, expiry_time});
+    if (is_new) {
+      std::erase_if(tracks_, [&](const auto& other) { return expiry_time - other.second.expiry_time > kLifetime; });
+    } else if (expiry_time > entry->second.expiry_time) {
+      entry->second = {size, expiry_time, std::min(expiry_time - entry->second.expiry_time, kLifetime)};
+    }
+  }
+
+  // Of the next frames of the tracks that `is_included` selects, unless they expire by `min_expiry_time`.
+  [[nodiscard]] Demand get_demand(TimePoint min_expiry_time, const std::function<bool(TrackId)>& is_included) const {
+    Demand demand;
+    for (const auto& [track, frame] : tracks_) {
+      if (frame.period == Duration() || frame.expiry_time + frame.period <= min_expiry_time || !is_included(track))
+        continue;
+      demand.size += frame.size;
+      demand.expiry_time = std::min(demand.expiry_time, frame.expiry_time + frame.period);
+    }
+    return demand;
+  }
+
+ private:
+  static constexpr Duration kLifetime = 10s;
+
+  struct LastFrame {
+    size_t size = 0;
+    TimePoint expiry_time;
+    Duration period{};  // 0 after the first frame.
+  };
+
+  std::map<TrackId, LastFrame> tracks_;
+};
+
+}  // namespace viewcast
