@@ -17,5 +17,8 @@
   not arrived, and the gap's first frame can still meet the deadline. The limit on stalls, 170 ms, bounds that wait.
 - **Failed attempt.** That wait alone left the case at 220 of 225 frames.
 - **Cost.** The instant after a frame that is lost for good comes up to 170 ms later.
-- **Remaining.** Repairs are still overtaken if they trail by over 170 ms, or if the outage outlasts the deadline.
+- **Remaining.** Repairs are still overtaken if they trail by over 170 ms, or if the outage outlasts the deadline. A
+  viewer cannot tell a frame under repair from one that was dropped upstream, so a longer wait would stall the render
+  after each such drop, which `PlayoutTest.WaitsOnlyBrieflyForALostFrameDespiteALongDeadline` forbids. A fix needs each
+  hop to announce its pending repairs; that was not tried. The expected failure is `PlayoutTest.ExpectedFailureDrops*`.
 - **Tests.** `repaired_frames_are_overtaken`, `PlayoutTest.DeliversRepairedFramesThatALaterOneHasOvertaken`.

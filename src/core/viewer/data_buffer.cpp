@@ -53,7 +53,8 @@ TimePoint DataBuffer::get_release_time(Duration deadline) const {
       last_message_ && last_message_->epoch == message.epoch && last_message_->sequence + 1 != message.sequence;
   const TimePoint copy_time =
       std::max(entry->completion_time + backup_lag_, message.timing.capture_time + last_latency_);
-  return std::min(follows_gap ? copy_time + kReorderTimeout : entry->completion_time,
+  const bool is_waiting = follows_gap && entries_.size() <= kMaxWaitingMessageCount;
+  return std::min(is_waiting ? copy_time + kReorderTimeout : entry->completion_time,
                   message.timing.earliest_time + deadline - kWakeupMargin);
 }
 

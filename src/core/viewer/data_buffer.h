@@ -25,7 +25,9 @@ class DataBuffer {
  public:
   static constexpr Duration kReorderTimeout = 30ms;
   // Past this, the oldest message is dropped.
-  static constexpr size_t kMaxMessageCount = 512;
+  static constexpr size_t kMaxMessageCount = 1024;
+  // Past this, no message waits for a missing one. Each drop from a full buffer would otherwise start a new wait.
+  static constexpr size_t kMaxWaitingMessageCount = kMaxMessageCount / 2;
 
   void receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing);
   // An idle report has told of a new message. One that has not arrived counts as late.

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <map>
 #include <memory>
+#include <set>
 #include <vector>
 
 #include "core/gateway/gateway.h"
@@ -116,6 +117,7 @@ struct ScriptedPeer final : Node, TransportListener {
   void on_message(TimePoint /*now*/, PeerId /*peer*/, Topic topic, ByteSpan message) override {
     messages[topic].assign(message.begin(), message.end());
     ++message_counts[topic];
+    if (topic == Topic::kDataPacket) data_packets.insert(messages[topic]);
   }
   bool accept_frame(TimePoint /*now*/, PeerId /*peer*/, const FrameInfo& /*info*/) override { return true; }
   void on_frame_started(TimePoint /*now*/, PeerId /*peer*/, const FramePointer& /*frame*/) override {}
@@ -129,6 +131,7 @@ struct ScriptedPeer final : Node, TransportListener {
   uint32_t next_frame_number = UINT32_MAX - 2;
   std::map<Topic, ByteVector> messages;  // The newest of each topic.
   std::map<Topic, size_t> message_counts;
+  std::set<ByteVector> data_packets;  // Without copies.
   std::map<StreamId, size_t> frame_counts;
   std::array<size_t, kMaxLayerCount> layer_frame_counts{};
 };
@@ -170,6 +173,9 @@ class GatewayNetwork {
   Duration site_delay = 30ms;
   std::function<bool(const SocketAddress& source, const SocketAddress& destination)> is_reachable =
       [](const SocketAddress&, const SocketAddress&) { return true; };
+  // The time that a packet to another IP address waits in addition to site_delay; nothing if it is dropped.
+  std::function<std::optional<Duration>(Duration now, const SocketAddress& destination, size_t wire_size)>
+      enqueue_packet = [](Duration, const SocketAddress&, size_t) { return 0us; };
   size_t inter_site_byte_count = 0;
 
  private:
@@ -202,9 +208,13 @@ class GatewayNetwork {
     node.wake_time = node.get_endpoint().advance(node.get_time()).time_since_epoch() - node.clock_offset;
     for (auto& [destination, bytes] : node.outbox) {
       const bool is_local = destination.ip == node.address.ip;
-      if (!is_local) inter_site_byte_count += bytes.size() + destination.get_header_size();
+      const size_t wire_size = bytes.size() + destination.get_header_size();
+      if (!is_local) inter_site_byte_count += wire_size;
       if (!is_reachable(node.address, destination)) continue;
-      packets_[now_ + (is_local ? kStep : site_delay)].push_back({node.address, destination, std::move(bytes)});
+      const std::optional<Duration> queue_delay = is_local ? 0us : enqueue_packet(now_, destination, wire_size);
+      if (!queue_delay) continue;
+      const Duration delay = is_local ? kStep : site_delay + std::chrono::ceil<std::chrono::milliseconds>(*queue_delay);
+      packets_[now_ + delay].push_back({node.address, destination, std::move(bytes)});
     }
     node.outbox.clear();
   }

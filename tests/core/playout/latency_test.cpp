@@ -109,6 +109,18 @@ TEST_F(PlayoutTest, WaitsOnlyBrieflyForALostFrameDespiteALongDeadline) {
   EXPECT_LT(get_longest_gap(), 305ms);
 }
 
+// A known issue: expect 30 deliveries and no drop once it is fixed.
+TEST_F(PlayoutTest, ExpectedFailureDropsTimelyRepairsThatTrailALaterFrameByOver170Ms) {
+  get_playout().set_timing(5s, 66667us);
+  request_view(0ms, "A");
+  send_frames("A", {.end_tick = 12});
+  send_frames("A", {.first_tick = 12, .end_tick = 14, .latency = 600ms});
+  send_frames("A", {.first_tick = 14, .end_tick = 30});
+  run_until(get_tick_time(31));
+  EXPECT_THAT(select_deliveries('A'), testing::SizeIs(28));
+  EXPECT_EQ(get_drop_count(FrameDropCause::kOvertaken), 2);
+}
+
 TEST_F(PlayoutTest, CountsEachFrameOnceThatArrivesAfterALaterOneWasDelivered) {
   get_playout().set_timing(1s, 66667us);
   request_view(0ms, "A");

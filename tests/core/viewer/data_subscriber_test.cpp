@@ -71,6 +71,20 @@ TEST_F(DataSubscriberTest, AwaitsAMessageThatAFasterRouteHasOvertaken) {
   EXPECT_EQ(poll_messages(), "v1:49 v1:50 ");
 }
 
+TEST_F(DataSubscriberTest, AGapAfterASlowMessageDoesNotStopAFastTrack) {
+  subscriber_.advance(now_, kGateway, 3s);
+  now_ += 2500ms;
+  receive_message(1, 1);
+  EXPECT_EQ(poll_messages(), "v1:1 ");
+  int message_count = 0;
+  for (int sequence = 2600; sequence < 6600; ++sequence) {
+    now_ = TimePoint(10'050ms + (sequence * 1ms));
+    receive_message(1, sequence);
+    while (subscriber_.poll_message(now_)) ++message_count;
+  }
+  EXPECT_EQ(message_count, 4000);
+}
+
 TEST_F(DataSubscriberTest, EachMessageHasTheFormatOfItsOwnPublisher) {
   receive_message(1, 1);
   receive_message(2, 1);

@@ -1,0 +1,91 @@
+// A subscriber outside the studio, behind a line of limited rate. Its track takes about 1.9 Mbps per copy.
+#include <gtest/gtest.h>
+
+#include "core/base/random.h"
+#include "core/gateway/gateway_network.h"
+#include "core/wire/data_messages.h"
+
+namespace viewcast::gateway_test {
+namespace {
+
+constexpr size_t kMessageCount = 2500;
+
+struct Line {
+  double mbps = 0;
+  Duration queue_limit = 350ms;
+  double loss_ratio = 0;
+};
+
+struct Reception {
+  size_t message_count = 0;
+  Duration max_queue_delay{};
+  DataTrackState state = DataTrackState::kAvailable;
+};
+
+// The subscription precedes the first message by 3 s, and the messages take 10 s.
+Reception receive_track(const Line& line) {
+  constexpr SocketAddress kHome = SocketAddress::from_ipv4(0xCB007105, 0);
+  GatewayNetwork network;
+  Reception reception;
+  Duration idle_time{};
+  Random random(1);
+  network.enqueue_packet = [&](Duration now, const SocketAddress& destination, size_t size) -> std::optional<Duration> {
+    if (random.draw_uniform(0, 1) < line.loss_ratio) return std::nullopt;
+    if (destination.ip != kHome.ip) return 0us;
+    if (idle_time > now + line.queue_limit) return std::nullopt;
+    idle_time = std::max(idle_time, now) + BitRate::from_mbps(line.mbps).get_transfer_time(static_cast<double>(size));
+    reception.max_queue_delay = std::max(reception.max_queue_delay, idle_time - now);
+    return idle_time - now;
+  };
+  GatewayConfig config = make_config(0);
+  config.uplink_capacity = BitRate::from_mbps(200);
+  const GatewayNode& node = network.start_gateway(0, config);
+  ScriptedPeer& subscriber = network.connect_peer(node, {Role::kViewer, "site0"}, kHome);
+  ScriptedPeer& publisher = network.connect_peer(node, {Role::kTrack, "site0", 0, "data"});
+  network.run_for(5s);
+  const DataTrackDescriptor descriptor{"site0", "data", "", 1'600'000, 250};
+  publisher.send_state(Topic::kDataPublication, DataPublication{descriptor});
+  subscriber.send_state(Topic::kDataRequest, DataRequest{{descriptor.get_id()}});
+  network.run_for(3s);
+  for (uint64_t number = 1; number <= kMessageCount + 100; ++number) {
+    const DataPacket packet{.track = descriptor.get_id(),
+                            .packet_number = number,
+                            .sequence = number,
+                            .capture_time = publisher.get_time(),
+                            .payload = ByteVector(800)};
+    if (number <= kMessageCount)
+      publisher.transport.send_event(publisher.get_time(), publisher.gateway, Topic::kDataPacket, encode_message(packet));
+    network.run_for(4ms);
+  }
+  reception.message_count = subscriber.data_packets.size();
+  reception.state = subscriber.find_message<DataCatalog>(Topic::kDataCatalog).value().routes.at(0).state;
+  return reception;
+}
+
+TEST(OutsideSubscriberLineTest, ALineThatCarriesTwoCopiesMakesNoMessageLate) {
+  for (const double mbps : {4.0, 5.0, 5.5, 6.0, 7.0, 7.4, 20.0}) {
+    SCOPED_TRACE(mbps);
+    const Reception reception = receive_track({.mbps = mbps});
+    EXPECT_EQ(reception.message_count, kMessageCount);
+    EXPECT_LT(reception.max_queue_delay, 260ms);  // The deadline is 300 ms, and the line's delay 30 ms.
+  }
+}
+
+TEST(OutsideSubscriberLineTest, AWideLossyLineGetsEnoughCopies) {
+  EXPECT_GE(receive_track({.mbps = 20, .loss_ratio = 0.1}).message_count, kMessageCount - 2);
+}
+
+// A known issue: expect a queue of under 260 ms once it is fixed.
+TEST(OutsideSubscriberLineTest, ExpectedFailureALineThatCarriesOneCopyMakesTheFirstMessagesLate) {
+  EXPECT_GT(receive_track({.mbps = 2.2}).max_queue_delay, 300ms);
+}
+
+// A known issue: expect DataTrackState::kBandwidth once it is fixed.
+TEST(OutsideSubscriberLineTest, ExpectedFailureATrackThatExceedsALineWithAShortQueueStaysAvailable) {
+  const Reception reception = receive_track({.mbps = 1.2, .queue_limit = 50ms});
+  EXPECT_LT(reception.message_count, kMessageCount * 3 / 4);
+  EXPECT_EQ(reception.state, DataTrackState::kAvailable);
+}
+
+}  // namespace
+}  // namespace viewcast::gateway_test
