@@ -54,7 +54,8 @@ Reception receive_track(const Line& line) {
                             .capture_time = publisher.get_time(),
                             .payload = ByteVector(800)};
     if (number <= kMessageCount)
-      publisher.transport.send_event(publisher.get_time(), publisher.gateway, Topic::kDataPacket, encode_message(packet));
+      publisher.transport.send_event(publisher.get_time(), publisher.gateway, Topic::kDataPacket,
+                                     encode_message(packet));
     network.run_for(4ms);
   }
   reception.message_count = subscriber.data_packets.size();
