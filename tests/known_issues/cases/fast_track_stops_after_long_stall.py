@@ -39,4 +39,4 @@ def check_delivery():
     return message_count >= minimum_count, f"{minimum_count} messages in 5 s", f"{message_count}, in state {states}"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)
