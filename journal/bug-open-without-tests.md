@@ -14,3 +14,4 @@ details.
 - **A site's only gateway confirms `air off`** after its revocation or replacement, if no peer has refused it.
 - **An outside subscriber loses messages** until its copies are reduced, and all of a track that exceeds its line.
 - **A site that has lost a gateway has "no report"** in the list of who is watching, beside its listed viewers.
+- **Revoking by name misses a credential** that a restored backup lacks, if a clock that was ahead issued it, or 0.3.0.
