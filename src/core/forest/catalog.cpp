@@ -11,6 +11,7 @@ void Catalog::set_site_catalog(SiteCatalog catalog) {
   }
   SiteCatalog& known = sites_[catalog.site];
   if (known == catalog) return;
+  if (catalog.streams.size() < known.streams.size()) ++withdrawal_count_;
   known = std::move(catalog);
   ++revision_;
 }

@@ -27,11 +27,14 @@ class Catalog {
   [[nodiscard]] BitRate get_max_track_rate(SiteId site) const;
   // Rises with each change.
   [[nodiscard]] uint64_t get_revision() const { return revision_; }
+  // Rises with each change that leaves a site fewer streams.
+  [[nodiscard]] uint64_t get_withdrawal_count() const { return withdrawal_count_; }
 
  private:
   std::map<SiteId, SiteCatalog> sites_;
   std::map<SiteId, std::vector<SiteCatalog>> deferred_catalogs_;  // By relay.
   uint64_t revision_ = 1;
+  uint64_t withdrawal_count_ = 0;
 };
 
 }  // namespace viewcast

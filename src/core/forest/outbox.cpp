@@ -41,12 +41,12 @@ bool has_urgent_change(const std::vector<Request>& requests, const std::vector<R
   return std::ranges::any_of(requests, is_urgent) || std::ranges::any_of(sent_requests, is_released);
 }
 
-// The end of an `offline` refusal counts too, even if another refusal follows. `state` is the track's at this site.
+// The start and the end of an `offline` refusal count too, even next to another refusal. `state` is the track's here.
 bool has_new_verdict(const ChildRequest& child, StreamState state, const std::vector<Answer>& sent_answers) {
   const auto sent = std::ranges::find(sent_answers, child.request.id, &Answer::request_id);
   if (sent != sent_answers.end()) {
     const bool was_offline = sent->status && sent->status->state == StreamState::kOffline;
-    return child.verdict != sent->verdict || (was_offline && state != StreamState::kOffline);
+    return child.verdict != sent->verdict || was_offline != (state == StreamState::kOffline);
   }
   return child.verdict != Verdict::kRefused || !child.request.is_standing;
 }
@@ -124,6 +124,9 @@ void remove_intermittent_layers(SiteCatalog& catalog) {
 
 void Outbox::send_changes(TimePoint now) {
   collect_peerings();
+  // A site believes a relay's `offline` only once the catalog lacks the stream.
+  const uint64_t withdrawal_count = site_.catalog.get_withdrawal_count();
+  if (std::exchange(catalog_withdrawal_count_, withdrawal_count) != withdrawal_count) catalog_time_ = now;
   const std::vector<AdvertEntry> entries = now >= advert_time_ ? list_held_tracks(site_) : std::vector<AdvertEntry>();
   size_t peering_size = 0;
   size_t offer_size = 0;

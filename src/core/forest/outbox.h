@@ -67,6 +67,7 @@ class Outbox {
   TimePoint offer_time_ = kDistantPast;
   TimePoint advert_time_ = kDistantPast;
   TimePoint catalog_time_ = kDistantPast;
+  uint64_t catalog_withdrawal_count_ = 0;
   TimePoint routes_time_ = kDistantPast;
 };
 
