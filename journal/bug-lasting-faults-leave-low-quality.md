@@ -12,4 +12,4 @@ link has that loss from the start. Seed 712 has the same symptom with 44% of los
 `view_change.recovery_875`: both relays' uplinks fall to about 1 Mbps, and 0.1 s after the second drop a relay's gateway
 stops. A view takes over 1 s to resume. Whether less is possible has not been shown.
 
-`rank_order.false_reason_357`: a camera dies while a relay's uplink is full, and stays refused for `bandwidth` for 2 s.
+Seed 357 had [another cause](bug-dead-camera-behind-relay-stays-bandwidth.md), which is fixed.
