@@ -210,7 +210,25 @@ class CauseOracle::Query {
         max_fps = std::max(max_fps, change->fps.value_or(0));
     }
     // In a space below 2 frames per second, a new stream is refused with this cause until its first frame.
-    return period_ms > 1000 / std::max(max_fps, 2.0) ? refute_delay(period_ms) : "no camera is faster";
+    const bool is_possible =
+        period_ms > 1000 / max_fps || (period_ms > 500 && is_first_frame_pending(from_milliseconds(period_ms)));
+    return is_possible ? refute_delay(period_ms) : "no camera is faster";
+  }
+
+  // Whether the viewer added the stream at most `period` before the window, and has had no frame of it since.
+  [[nodiscard]] bool is_first_frame_pending(Duration period) const {
+    const std::string& name = claim_.stream.name;
+    std::optional<Duration> rank_time;
+    bool is_ranked = false;
+    for (const history::ViewerEvent& event : oracle_.history_.viewers.at(claim_.viewer.name)) {
+      if (event.time >= claim_.time) break;
+      if (const auto* view = std::get_if<history::ViewSent>(&event.detail)) {
+        if (!std::exchange(is_ranked, std::ranges::count(view->ranking, name) > 0)) rank_time = event.time;
+      } else if (const auto* instant = std::get_if<history::Instant>(&event.detail)) {
+        if (std::ranges::count(instant->frames, name, &history::DeliveredFrame::stream) > 0) rank_time.reset();
+      }
+    }
+    return rank_time >= window_.start - period;
   }
 
   // The largest recent offset that steps of its wall clock have given the site's reference.
@@ -298,7 +316,11 @@ class CauseOracle::Query {
 };
 
 CauseOracle::CauseOracle(RunIndex& run, const history::RunHistory& history, PathDelays& path_delays)
-    : run_(run), network_(run.get_scenario()), path_delays_(path_delays), requests_(run.get_scenario().sites.size()) {
+    : run_(run),
+      history_(history),
+      network_(run.get_scenario()),
+      path_delays_(path_delays),
+      requests_(run.get_scenario().sites.size()) {
   for (const Viewer& viewer : run.get_scenario().viewers) {
     const auto events = history.viewers.find(viewer.name);
     if (events == history.viewers.end()) continue;

@@ -36,6 +36,7 @@ class CauseOracle {
   };
 
   const RunIndex& run_;
+  const history::RunHistory& history_;
   NetworkTimeline network_;
   PathDelays& path_delays_;
   // By the site of the viewer. Each viewer that uses an access line needs its own copies, and has a further entry.

@@ -87,6 +87,23 @@ TEST_F(CauseOracleTest, RefutesBetweenCaptures) {
                         [&] { scenario_.events.push_back({.action = SetCamera{.stream = "a/0", .fps = 10.1}}); });
 }
 
+TEST_F(CauseOracleTest, AcceptsBetweenCapturesInASlowSpaceOnlyBeforeTheFirstFrame) {
+  const auto has_false_cause = [this] {
+    return check_run(scenario_, history_, {.is_network_exact = true})
+        .violation_counts.contains("rank_order.false_cause");
+  };
+  scenario_.stream.fps = 1;
+  add_event(3s, history::StreamStatus{"b/2", false, "unsynchronized", {"between_captures", "b", "", 1s}});
+  grant_stream(4s, "b/2");
+  EXPECT_TRUE(has_false_cause());
+  remove_frames("b/2", 0, 40);
+  EXPECT_FALSE(has_false_cause());
+  remove_frames("b/2", 40, 90);
+  add_event(8s, history::StreamStatus{"b/2", false, "unsynchronized", {"between_captures", "b", "", 1s}});
+  grant_stream(9s, "b/2");
+  EXPECT_TRUE(has_false_cause());
+}
+
 TEST_F(CauseOracleTest, RefutesLastingSilenceOnAHealthyPath) {
   expect_true_only_with("unreachable", {"no_frames", "b", "a"}, [&] { link_.loss_percent = 30; });
 }
