@@ -40,11 +40,10 @@ scenario::Scenario add_power_cut(scenario::Scenario schedule) {
   return schedule;
 }
 
-// The first gateway of the site that no lasting outage hits, if there is one.
+// The first gateway of the site that runs at the end and has no lasting cut from another site, if there is one.
 std::optional<uint16_t> find_intact_gateway(const scenario::Scenario& schedule, size_t site_index) {
   for (int index = 0; index < schedule.sites[site_index].gateway_count; ++index) {
-    if (!is_gateway_lost(schedule, site_index, index) && !has_lasting_remote_cut(schedule, site_index, index))
-      return index;
+    if (!may_lose_other_site(schedule, site_index, index)) return index;
   }
   return std::nullopt;
 }
@@ -163,8 +162,11 @@ std::optional<Verdict> check_air_promise(const scenario::Scenario& original_sche
   simulation.run_to_end();
   const history::RunHistory& history = simulation.collect_history();
   if (const auto leak = find_leak(schedule, run, history)) return Verdict{"air.leak", *leak};
-  if (is_linked && find_intact_gateway(schedule, run.studio_index) &&
-      (!run.requests.back().confirmation_time || get_studio_status(simulation, run).is_off_air)) {
+  // Without an intact gateway the request may fail, but a confirmed one is in force.
+  const bool is_stuck = run.requests.back().confirmation_time
+                            ? get_studio_status(simulation, run).is_off_air
+                            : find_intact_gateway(schedule, run.studio_index).has_value();
+  if (is_linked && is_stuck) {
     return Verdict{"air.stuck", fmt::format("the last air on at {} is not confirmed or not in force",
                                             schedule.sites[run.studio_index].name)};
   }

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
+#include <utility>
 
 #include "lab/fault_search/lasting_faults.h"
 #include "lab/scenario/camera_timeline.h"
@@ -30,6 +32,28 @@ std::vector<const Gateway*> list_running_gateways(const Simulation& simulation, 
     if (const Gateway* gateway = simulation.find_gateway(site_index, index)) gateways.push_back(gateway);
   }
   return gateways;
+}
+
+// The sites with a lasting cut between siblings and, if there is one, each site whose children are all in the result or
+// have released the track. The last release of such a chain may still be in flight.
+std::set<size_t> find_sites_serving_sibling_cuts(const Simulation& simulation, const ForestSnapshot& snapshot,
+                                                 const ForestSnapshot::Tree& tree) {
+  std::set<size_t> site_indexes;
+  for (size_t site_index = 0; site_index < simulation.get_scenario().sites.size(); ++site_index) {
+    if (has_lasting_sibling_cut(simulation.get_scenario(), site_index)) site_indexes.insert(site_index);
+  }
+  if (site_indexes.empty()) return {};
+  const auto is_included = [&](SiteId site) {
+    const size_t site_index = snapshot.get_site_index(site);
+    const auto node = tree.find(site_index);
+    return site_indexes.contains(site_index) || node == tree.end() || node->second.parent == SiteId::kNone;
+  };
+  for (size_t previous_size = 0; std::exchange(previous_size, site_indexes.size()) != site_indexes.size();) {
+    for (const auto& [site_index, node] : tree) {
+      if (!node.children.empty() && std::ranges::all_of(node.children, is_included)) site_indexes.insert(site_index);
+    }
+  }
+  return site_indexes;
 }
 
 }  // namespace
@@ -104,13 +128,11 @@ std::optional<std::string> find_useless_layer(const Simulation& simulation) {
 }
 
 std::optional<std::string> find_leaked_subscription(const Simulation& simulation) {
-  for (size_t site_index = 0; site_index < simulation.get_scenario().sites.size(); ++site_index) {
-    if (has_lasting_sibling_cut(simulation.get_scenario(), site_index)) return std::nullopt;
-  }
   const ForestSnapshot snapshot(simulation);
   for (const auto& [track, tree] : snapshot.get_trees()) {
+    const std::set<size_t> exempt_site_indexes = find_sites_serving_sibling_cuts(simulation, snapshot, tree);
     for (const auto& [site_index, node] : tree) {
-      if (node.parent == SiteId::kNone && node.children.empty()) continue;
+      if ((node.parent == SiteId::kNone && node.children.empty()) || exempt_site_indexes.contains(site_index)) continue;
       return fmt::format("{} still has {} children and {} parent for {}",
                          simulation.get_scenario().sites[site_index].name, node.children.size(),
                          node.parent == SiteId::kNone ? "no" : "a", format_track(simulation, snapshot, track));

@@ -21,9 +21,9 @@ std::optional<std::string> find_role_conflict(const simulator::Simulation& simul
 // Apart from transitions: a site that relays an upper layer to nobody receives it only with the layer below it.
 std::optional<std::string> find_useless_layer(const simulator::Simulation& simulation);
 
-// Once every view has been empty for a while: no site has a parent or a child. A run with a lasting cut between
-// siblings is exempt: the superseded gateway keeps edges on which it sends nothing, and a one-way cut causes a takeover
-// only when its session times out, which starts the lingering again.
+// Once every view has been empty for a while: no site has a parent or a child. A site with a lasting cut between
+// siblings is exempt, and so is one that serves only exempt sites: the superseded gateway keeps edges on which it sends
+// nothing, and a one-way cut causes a takeover only when its session times out, which starts the lingering again.
 std::optional<std::string> find_leaked_subscription(const simulator::Simulation& simulation);
 
 }  // namespace viewcast::fault_search

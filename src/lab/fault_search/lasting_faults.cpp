@@ -88,6 +88,11 @@ bool may_hit_gateway(const auto& fault, size_t site_index, int gateway_index) {
   return fault.site_index == site_index && fault.gateway_index.value_or(gateway_index) == gateway_index;
 }
 
+bool may_stay_down(const Scenario& scenario, size_t site_index, int gateway_index) {
+  return has_endless_event<GatewayFault>(
+      scenario, [&](const GatewayFault& fault) { return may_hit_gateway(fault, site_index, gateway_index); });
+}
+
 }  // namespace
 
 void add_lasting_fault(Scenario& scenario, double start_s, Random& random) {
@@ -105,8 +110,7 @@ bool is_lasting_outage(const Event& event) {
 }
 
 bool is_gateway_lost(const Scenario& scenario, size_t site_index, int gateway_index) {
-  return has_endless_event<GatewayFault>(
-             scenario, [&](const GatewayFault& fault) { return may_hit_gateway(fault, site_index, gateway_index); }) ||
+  return may_stay_down(scenario, site_index, gateway_index) ||
          has_endless_event<CutGateway>(scenario, [&](const CutGateway& cut) {
            return !cut.peer_gateway && may_hit_gateway(cut, site_index, gateway_index);
          });
@@ -118,6 +122,15 @@ bool has_lasting_remote_cut(const Scenario& scenario, size_t site_index, int gat
            (may_hit_gateway(cut, site_index, gateway_index) ||
             cut.peer_gateway == CutGateway::PeerGateway{site_index, gateway_index});
   });
+}
+
+bool may_lose_other_site(const Scenario& scenario, size_t site_index, int gateway_index) {
+  return may_stay_down(scenario, site_index, gateway_index) ||
+         has_lasting_remote_cut(scenario, site_index, gateway_index) ||
+         has_endless_event<CutGateway>(scenario, [&](const CutGateway& cut) {
+           return !cut.peer_gateway && cut.peers == CutGateway::Peers::kOtherSites &&
+                  may_hit_gateway(cut, site_index, gateway_index);
+         });
 }
 
 bool has_lasting_sibling_cut(const Scenario& scenario, size_t site_index) {

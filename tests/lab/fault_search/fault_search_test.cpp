@@ -84,6 +84,18 @@ TEST(ScheduleCheck, FindsASubscriptionThatOutlivesTheSchedule) {
   EXPECT_EQ(check_schedule(schedule).failure_kind, "invariant.leaked_subscription");
 }
 
+TEST(ScheduleCheck, ALastingSiblingCutExcusesNoSubscriptionOfAnotherSite) {
+  Scenario schedule = scenario::make_mesh_scenario(3);
+  schedule.name = "lasting_test";
+  schedule.duration_s = 12;
+  schedule.stream.mbps = 0.3;
+  schedule.events = {{1, {}, scenario::CutGateway{.site_index = 2, .gateway_index = 0, .peer_gateway = {{2, 1}}}}};
+  add_viewer(schedule, 2, {"a/0"});
+  EXPECT_EQ(check_schedule(schedule).failure_kind, "");
+  add_viewer(schedule, 1, {"a/0"});
+  EXPECT_EQ(check_schedule(schedule).failure_kind, "invariant.leaked_subscription");
+}
+
 TEST(ScheduleCheck, FindsTwoActiveGateways) {
   Scenario schedule = make_passing_schedule();
   schedule.events.push_back({1, {}, scenario::PartitionGateways{1}});
