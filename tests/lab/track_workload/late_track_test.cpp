@@ -10,9 +10,9 @@ namespace {
 using LateTrackTest = SystemTest;
 
 TEST_F(LateTrackTest, ATrackIsAvailableOnlyIfItsMessagesAreDelivered) {
-  for (const double error_ms : {1, 20}) {
-    SCOPED_TRACE(error_ms);
-    scenario_ = scenario::make_mesh_scenario(2, 290);
+  for (const auto& [delay_ms, error_ms] : {std::pair{270, 1}, {270, 20}, {290, 1}, {290, 20}}) {
+    SCOPED_TRACE(fmt::format("delay_ms = {}, error_ms = {}", delay_ms, error_ms));
+    scenario_ = scenario::make_mesh_scenario(2, delay_ms);
     scenario_.deadline_ms = 300;
     for (scenario::Site& site : scenario_.sites) {
       site.camera_count = 0;
