@@ -25,4 +25,4 @@ lower ranks. Deleting the `.reference` files no longer accepts a step; a start w
 packets are those of a route change, and the reference is one that is wrong from boot.
 
 **Tests.** `ReferenceStepTest.OtherSitesRecallAStepForAGatewayWithAnEmptyDisk`, `.OtherSitesRecallAPauseJustBeforeARestart` and
-`.StepAfterAPossiblePauseLeavesTheTimeBetweenThemCovered`, and the two cases in `tests/known_issues`.
+`.StepAfterAPossiblePauseLeavesTheTimeBetweenThemCovered`, and the three cases in `tests/known_issues`.

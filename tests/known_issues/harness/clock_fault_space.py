@@ -1,11 +1,12 @@
 """Three sites with time references, of which site a has one gateway whose clocks a case can shift."""
 
+import shutil
 import signal
 import struct
 import time
 from pathlib import Path
 
-from harness.case import compile_shim, wait_for_precondition
+from harness.case import IS_CONTROL, compile_shim, wait_for_precondition
 from harness.wan_space import WanSpace
 from viewcast.tracks import TrackClient
 
@@ -44,3 +45,15 @@ class ClockFaultSpace(WanSpace):
         true_offset_us = max(time.time_ns() - time.monotonic_ns() for _ in range(5)) // 1000
         deviation_us = abs(clock.offset_us - true_offset_us)
         return deviation_us <= clock.error_us + 5000, f"an error within {clock.error_us} us", f"{deviation_us} us"
+
+
+def check_step_with_empty_disk(wall_offset_ms):
+    space = ClockFaultSpace()
+    space.set_clock_offsets(wall_offset_ms)
+    time.sleep(3)
+    space.stop_process("a-0")
+    if not IS_CONTROL:
+        shutil.rmtree("a-0")
+    space.start_shifted_gateway()
+    time.sleep(8)
+    return space.check_space_clock()
