@@ -10,5 +10,5 @@
 - **Cost:** The stated error in this case is 72 ms. The deadline still assumes 20 ms of asymmetry, so no more is dropped.
 - **Open,** by reasoning: the bound can fail on a route with over 20 ms of asymmetry whose forward direction has since
   become much shorter, until the [error covers that change](bug-late-frames-after-asymmetric-route-heals.md).
-- **Test:** `CaptureTimingTest.StatedErrorOfAMessageHoldsAtAnyAsymmetry`. It replaces the case on real processes, which
-  passed with the fix.
+- **Test:** `CaptureTimingTest.StatedErrorOfAMessageHoldsAtAnyAsymmetry`, and the case
+  `relayed_track_exceeds_stated_time_error`.

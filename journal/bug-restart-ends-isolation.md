@@ -16,4 +16,4 @@ a loss of contact would isolate it: while it has a sibling and knows another run
 **Cost.** Such a gateway that restarts while every other one is down refuses outside viewers until one answers, or until
 `air on`.
 
-**Test.** `AirFileTest.AnIsolationOutlastsRestartsUntilAnOn`, which replaces the timed case `restart_ends_isolation`.
+**Test.** `AirFileTest.AnIsolationOutlastsRestartsUntilAnOn`, and the case `restart_ends_isolation`.

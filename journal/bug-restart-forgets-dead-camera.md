@@ -10,4 +10,4 @@ them in its status. A new key in the gateway file would break rollbacks, and wou
 
 **Cost.** One thread. A camera that is retired stays a warning until it is revoked; a restart no longer clears it.
 
-**Tests.** `CameraFileTest.*`, which replace the timed case `restart_forgets_dead_camera`.
+**Tests.** `CameraFileTest.*`, and the case `restart_forgets_dead_camera`.
