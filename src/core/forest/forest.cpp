@@ -342,8 +342,8 @@ std::vector<ChildEdge> Forest::list_requested_edges(TrackId track) const {
   return edges;
 }
 
-std::vector<ChildEdge> Forest::route_frame(TimePoint now, const FrameInfo& info, ByteSpan route) {
-  return implementation_->router_.route_frame(now, info, route);
+std::vector<ChildEdge> Forest::route_frame(TimePoint now, const FrameInfo& info, ByteSpan route, bool is_resuming) {
+  return implementation_->router_.route_frame(now, info, route, is_resuming);
 }
 
 std::span<const ChildEdge> Forest::get_granted_children(TrackId track) const {

@@ -44,7 +44,8 @@ class Forest {
   TimePoint advance(TimePoint now);
 
   // Call it once for each frame that begins to arrive, with the route that it carries. Returns its routed edges.
-  std::vector<ChildEdge> route_frame(TimePoint now, const FrameInfo& info, ByteSpan route);
+  // While is_resuming, sites get the track by other edges too, so they need no key frame to enter its tree.
+  std::vector<ChildEdge> route_frame(TimePoint now, const FrameInfo& info, ByteSpan route, bool is_resuming = false);
   // The edges that every frame of the track takes besides those.
   [[nodiscard]] std::span<const ChildEdge> get_granted_children(TrackId track) const;
   // The granted edges, and at the source the routed ones that the next key frame would take.

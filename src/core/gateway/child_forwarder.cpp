@@ -7,19 +7,35 @@
 #include <utility>
 
 namespace viewcast {
+namespace {
+
+// The time for which a site avoids a parent whose frames have stopped.
+constexpr Duration kMaxParentBackoff = 2s;
+
+}  // namespace
 
 void ChildForwarder::forward_frame(TimePoint now, const FramePointer& frame) {
   if (!context_.forest || !is_forwarded_here(*frame)) return;
   if (std::exchange(are_chains_broken_, false)) await_keyframes(now);
   while (!routed_frames_.empty() && now - routed_frames_.front().send_time > context_.config.deadline)
     routed_frames_.pop_front();
-  for (ChildEdge& edge : context_.forest->route_frame(now, frame->get_info(), frame->get_route())) {
-    send_frame(now, frame, edge);
-    routed_frames_.push_back({now, frame, std::move(edge)});
+  const FrameInfo& info = frame->get_info();
+  // A site may avoid its former parent for a while. Its request and the answer then take at most the deadline each.
+  const std::vector<ChildEdge> resumed_edges =
+      resumption_edges_.route_frame(info, kMaxParentBackoff + (2 * context_.config.deadline));
+  const bool is_resuming = !resumed_edges.empty();
+  std::vector<ChildEdge> edges = context_.forest->route_frame(now, info, frame->get_route(), is_resuming);
+  for (const ChildEdge& edge : edges) routed_frames_.push_back({now, frame, edge});
+  std::ranges::copy(context_.forest->get_granted_children(info.track), std::back_inserter(edges));
+  for (const ChildEdge& edge : edges) send_frame(now, frame, edge);
+  for (const ChildEdge& edge : resumed_edges) send_frame(now, frame, edge);
+  const std::span layers = context_.forest->get_layers(info.track.get_stream());
+  if (is_resuming || std::ranges::any_of(layers, &TrackDescriptor::is_inter_coded)) {
+    resumption_edges_.record_edges(now, info, context_.get_descriptor(info.track).period, edges);
+  } else {
+    resumption_edges_.remove_track(info.track);
   }
-  for (const ChildEdge& edge : context_.forest->get_granted_children(frame->get_info().track))
-    send_frame(now, frame, edge);
-  if (frame->get_info().track.layer == 0) return record_undescribed_layers(now, frame->get_info().track.get_stream());
+  if (info.track.layer == 0) return record_undescribed_layers(now, info.track.get_stream());
   forward_new_layer(now, frame);
 }
 

@@ -10,6 +10,7 @@
 
 #include "core/gateway/gateway_context.h"
 #include "core/gateway/neighbor_table.h"
+#include "core/gateway/resumption_edges.h"
 
 namespace viewcast {
 
@@ -51,6 +52,7 @@ class ChildForwarder {
   const NeighborTable& neighbors_;
   std::deque<RoutedFrame> routed_frames_;  // Those of the last deadline, for resend_frames.
   std::map<StreamId, NewLayerEndTimes> new_layer_end_times_;
+  ResumptionEdges resumption_edges_;
   TimePoint forwarding_start_time_ = kDistantPast;
   bool are_chains_broken_ = false;  // Until the first frame, by when the Forest has its edges.
 };

@@ -18,22 +18,18 @@ constexpr Duration kMaxJoinStall = 330ms;
 constexpr Duration kMinTransferTime = 4ms;
 // A layer that is still arriving at a tick's first expiry is complete within this further time in half of the cases.
 constexpr Duration kMedianRemainingTime = 5ms;
-// A chain that continues after this much more than two periods without frames had a paused source.
-constexpr Duration kMinSourcePause = 500ms;
+// A replay pauses its other streams for up to this long before it pauses the one that it has repeated.
+constexpr Duration kMaxPauseLead = 1s;
 
-// Whether another stream, which stopped together with `buffer`, continues its chain after a pause. They may then share
-// a source, such as a replay, that cannot encode a key frame if an instant overtakes the next frame of `buffer`.
+// Whether another stream, which stopped together with `buffer` or just after it, continues after a pause. They may then
+// share a source, such as a replay, that cannot encode a key frame if an instant overtakes the next frame of `buffer`.
 bool is_resumption_likely(const StreamBuffer& buffer, PlayoutStreams streams) {
   if (buffer.get_head() != nullptr || !buffer.is_inter_coded()) return false;
   return std::ranges::any_of(streams, [&](const PlayoutStream* stream) {
     const StreamBuffer& other = stream->buffer;
-    const QueuedFrame* head = other.get_head();
-    if (head == nullptr || other.get_delivery_time() < other.get_rank_time()) return false;
-    const Duration max_interval = 2 * other.get_period();
-    return head->capture_time > other.get_delivery_time() + max_interval + kMinSourcePause &&
-           buffer.get_delivery_time() > other.get_delivery_time() - max_interval &&
-           buffer.get_delivery_time() < other.get_delivery_time() + max_interval &&
-           (!head->is_keyframe || head->dependent_layer_mask != 0) && other.is_head_decodable();
+    return other.is_head_after_pause() && other.get_delivery_time() >= other.get_rank_time() &&
+           buffer.get_delivery_time() > other.get_delivery_time() - kMaxPauseLead &&
+           buffer.get_delivery_time() < other.get_delivery_time() + kMaxPauseLead;
   });
 }
 

@@ -158,6 +158,12 @@ bool StreamBuffer::is_head_decodable() const {
   return true;
 }
 
+bool StreamBuffer::is_head_after_pause() const {
+  const QueuedFrame* head = get_head();
+  return head != nullptr && queue_.is_successor(*head) &&
+         head->capture_time > delivered_capture_time_ + (std::max(get_period(), settings_.space_period) * 7 / 2);
+}
+
 PlayoutFrame StreamBuffer::assemble_head() const {
   PlayoutFrame frame = static_cast<const PlayoutFrame&>(*get_head());
   for (size_t layer = frame.get_layer_count(); layer < count_used_layers(frame.published_layer_count); ++layer) {
@@ -291,7 +297,10 @@ LayerWait StreamBuffer::get_layer_wait() const {
   if (!is_head_decodable()) return {};
   for (size_t layer = head.get_layer_count(); layer < count_used_layers(head.published_layer_count); ++layer) {
     const TrackBuffer& track = tracks_[layer];
-    const TimePoint grant_limit = is_refusal(track.get_gateway_state()) ? get_expectation_limit(track) : kNever;
+    // A layer that paused with its camera resumes with it, before the gateway's status says so.
+    const bool is_resuming = is_head_after_pause() && track.get_descriptor().is_inter_coded && track.get_arrival_time() >= delivered_capture_time_;
+    const TimePoint grant_limit =
+        is_refusal(track.get_gateway_state()) && !is_resuming ? get_expectation_limit(track) : kNever;
     if (const TrackFrame* part = track.find_frame(head.frame_number)) {
       if (!track.is_decodable(head.frame_number, part->content.is_keyframe)) return {};
       if (part->is_complete) continue;
@@ -303,6 +312,7 @@ LayerWait StreamBuffer::get_layer_wait() const {
     // Senders withhold undecodable frames, so only layer 0 tells whether a silent layer has a key frame on its way.
     if (track.awaits_keyframe() && (head.dependent_layer_mask >> layer & 1U) != 0) return {};
     if (track.awaits_keyframe()) return {.limit = grant_limit, .is_speculative = true};
+    if (is_resuming) return {.limit = kNever};
     return {.limit = get_expectation_limit(track), .is_speculative = !is_track_flowing(head.arrival_time, track)};
   }
   return {};

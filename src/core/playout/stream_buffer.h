@@ -73,6 +73,8 @@ class StreamBuffer {
   [[nodiscard]] bool has_frame_before(TimePoint end) const;
   // Only with a queued frame, like get_layer_wait and get_predecessor_wait_limit.
   [[nodiscard]] bool is_head_decodable() const;
+  // Whether the camera published nothing for three periods or more between the last delivered frame and the head.
+  [[nodiscard]] bool is_head_after_pause() const;
   // The oldest queued frame with its optional layers.
   [[nodiscard]] PlayoutFrame assemble_head() const;
   // The application has got `frame`: the result of assemble_head, or its first layers.

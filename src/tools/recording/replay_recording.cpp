@@ -36,6 +36,8 @@ constexpr Duration kLingerTime = 500ms;
 constexpr double kMaxGapSeconds = 10;
 constexpr int kMaxRewindCount = 8;
 constexpr Duration kMaxTickAge = 50ms;
+// Without any frame, after a repetition. See StreamBuffer::is_head_after_pause.
+constexpr int kJointPauseTickCount = 3;
 
 std::vector<double> get_layer_utilities(const ReplayOptions& options, const RecordingSummary& summary,
                                         StreamId stream) {
@@ -140,6 +142,14 @@ class Replayer {
     }
     for (const auto& [camera, frame] : std::views::values(frames))
       publish_when_due(*camera, *frame, timeline, previous_time_ns);
+    if (frames.empty()) return;
+    // Viewers wait for the streams that have been silent only if those that they still get have paused too.
+    if (timeline != nullptr) {
+      const int64_t last_time_us = frames.rbegin()->second.first->capture_time_us;
+      timeline->postpone_until(time_ns, last_time_us + (get_period().count() * (kJointPauseTickCount + 1)));
+    } else {
+      for (int index = 0; index < kJointPauseTickCount; ++index) wait_for_tick();
+    }
   }
 
   void publish_when_due(Camera& camera, const RecordedFrame& frame, ReplayTimeline* timeline,

@@ -4,7 +4,9 @@
 // then requests a key frame, and the take may have no other.
 #pragma once
 
+#include <algorithm>
 #include <deque>
+#include <ranges>
 #include <utility>
 
 #include "tools/recording/mcap_format.h"
@@ -20,10 +22,11 @@ class StreamOpening {
   void add_frame(const RecordedFrame& frame) {
     if (frame.instant_time_ns > last_time_ns_ + kMinGapNs) {
       clear_frames();
-      remaining_repeat_count_ = frame.is_keyframe ? kMaxRepeatCount : 0;
+      remaining_repeat_count_ = kMaxRepeatCount;
       end_time_ns_ = frame.instant_time_ns + kDurationNs;
     }
     last_time_ns_ = frame.instant_time_ns;
+    if (!is_decodable(frame)) remaining_repeat_count_ = 0;
     if (remaining_repeat_count_ == 0 || frame.instant_time_ns > end_time_ns_) return clear_frames();
     RecordedFrame& copy = frames_.emplace_back(frame);
     copy.payload = copy_payload(copy.payload);
@@ -45,11 +48,18 @@ class StreamOpening {
   }
 
  private:
-  // Viewers expect a stream for this long after its last frame.
-  static constexpr uint64_t kMinGapNs = 1'000'000'000;
-  // The other streams wait during a repetition, which must therefore be shorter than kMinGapNs.
+  // Viewers expect a stream for this long after its last frame, until their gateway refuses it.
+  static constexpr uint64_t kMinGapNs = 300'000'000;
+  // The other streams wait during a repetition. Viewers wait for them afterwards only if that took less than 1 s.
   static constexpr uint64_t kDurationNs = 600'000'000;
   static constexpr int kMaxRepeatCount = 3;
+
+  // Whether `frame` depends only on frames_. A repetition of any other frame would corrupt the viewers' pictures.
+  [[nodiscard]] bool is_decodable(const RecordedFrame& frame) const {
+    if (frames_.empty() && !frame.is_keyframe) return false;
+    const size_t continued_layer_count = frames_.empty() ? 0 : frames_.back().upper_layers.size();
+    return std::ranges::all_of(frame.upper_layers | std::views::drop(continued_layer_count), &RecordedLayer::is_keyframe);
+  }
 
   ByteSpan copy_payload(ByteSpan payload) { return payloads_.emplace_back(payload.begin(), payload.end()); }
 

@@ -21,5 +21,5 @@ def pause_replay(replay):
 
 
 run_case(
-    lambda: check_layered_replay(record_layered_take(lambda *_: True), pause_replay), expected_failure="intermittent"
+    lambda: check_layered_replay(record_layered_take(lambda *_: True), pause_replay)
 )

@@ -49,5 +49,20 @@ TEST_F(StreamOpeningTest, IgnoresRequestsAtTheStartOfTheTakeAndLongAfterAGap) {
   EXPECT_THAT(request_keyframe(1), ElementsAre(60, 61));
 }
 
+TEST_F(StreamOpeningTest, RepeatsTheFirstFramesAfterAGapOfUnderOneSecond) {
+  add_frames(0, 30);
+  add_frames(35, 36);
+  EXPECT_THAT(request_keyframe(1), ElementsAre(35, 36));
+}
+
+TEST_F(StreamOpeningTest, DoesNotRepeatAnUpperLayerThatContinuesItsChainAfterAGap) {
+  add_frames(0, 30);
+  for (index_ = 50; index_ < 53; ++index_) {
+    opening_.add_frame(
+        {.instant_time_ns = index_ * kPeriodNs, .is_keyframe = true, .upper_layers = {{false, ByteSpan(&index_, 1)}}});
+  }
+  EXPECT_THAT(request_keyframe(1), ElementsAre());
+}
+
 }  // namespace
 }  // namespace viewcast::recording

@@ -227,12 +227,12 @@ void SourcePlanner::restore_trees(std::vector<PlannedTree> trees) {
   }
 }
 
-std::vector<RouteHop> SourcePlanner::route_frame(const FrameInfo& info) {
+std::vector<RouteHop> SourcePlanner::route_frame(const FrameInfo& info, bool is_resuming) {
   const auto entry = trees_.find(info.track);
   if (entry == trees_.end()) return {};
   if (info.is_keyframe) entry->second.evicted_edges.clear();
   for (PlannedEdge& edge : entry->second.edges)
-    edge.has_keyframe = edge.has_keyframe || (info.is_keyframe && edge.value.get_value() > 0);
+    edge.has_keyframe = edge.has_keyframe || ((info.is_keyframe || is_resuming) && edge.value.get_value() > 0);
   return entry->second.make_route(info.size, info.is_keyframe);
 }
 

@@ -21,8 +21,8 @@ class SourcePlanner {
   // Continues a predecessor's plan. Each tree is valid.
   void restore_trees(std::vector<PlannedTree> trees);
 
-  // Call it once for each frame of the site, in the order of capture.
-  std::vector<RouteHop> route_frame(const FrameInfo& info);
+  // Call it once for each frame of the site, in the order of capture. For is_resuming, see Forest::route_frame.
+  std::vector<RouteHop> route_frame(const FrameInfo& info, bool is_resuming = false);
 
   [[nodiscard]] const std::map<TrackId, PlannedTree>& get_trees() const { return trees_; }
   [[nodiscard]] const PlannedEdge* find_edge(TrackId track, SiteId child) const;

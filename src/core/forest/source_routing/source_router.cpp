@@ -124,7 +124,7 @@ void SourceRouter::record_frame(TimePoint now, const FrameInfo& info, bool is_ty
     entry->second.meter.record_frame(now, info, is_typical);
 }
 
-std::vector<ChildEdge> SourceRouter::route_frame(TimePoint now, const FrameInfo& info, ByteSpan route) {
+std::vector<ChildEdge> SourceRouter::route_frame(TimePoint now, const FrameInfo& info, ByteSpan route, bool is_resuming) {
   if (info.track.site != site_.config.site)
     return route.empty() ? std::vector<ChildEdge>() : split_route(decode_route(route));
   if (const Duration period = site_.config.frame_period; now - tick_time_ > period - kPlanLead) {
@@ -138,7 +138,7 @@ std::vector<ChildEdge> SourceRouter::route_frame(TimePoint now, const FrameInfo&
     growth_plan_time_ = now;
     update_plan(now);
   }
-  return split_route(planner_.route_frame(info));
+  return split_route(planner_.route_frame(info, is_resuming));
 }
 
 // A plan without some neighbour's state would drop that neighbour from every tree, so the predecessor's plan holds.

@@ -27,7 +27,7 @@ class SourceRouter {
   // A frame of another site is complete.
   void record_frame(TimePoint now, const FrameInfo& info, bool is_typical);
   // The edges of a frame that has begun to arrive, with `route` if it comes from another site.
-  std::vector<ChildEdge> route_frame(TimePoint now, const FrameInfo& info, ByteSpan route);
+  std::vector<ChildEdge> route_frame(TimePoint now, const FrameInfo& info, ByteSpan route, bool is_resuming);
   // Reads the nodes' routed_consumers, plans if that is due, and sends what has changed. Returns whether it planned.
   bool advance(TimePoint now);
 
