@@ -1,6 +1,8 @@
 """Hangups, disk faults, stalls and key-frame requests during `record`, `replay` and the commands that write files."""
 
+import itertools
 import signal
+import statistics
 import struct
 import time
 
@@ -144,6 +146,15 @@ class ReplayTest(SiteTestCase):
             abs(frame.capture_time_us - message_times_us.get(int(frame.payload), 0)) for frame in self.frames[-20:]
         ]
         self.assertLess(sorted(lags_us)[5], 40_000)
+
+    def test_a_stream_whose_rate_does_not_fit_the_ticks_keeps_its_intervals_beside_a_track(self):
+        track = f"--track=studio/music={self.site.get_credential('track-music')}"
+        self.start_replay({"studio/0": 42_000, "studio/music": 25_000}, track)
+        self.wait_for_position(2_000_000)
+        intervals_us = [
+            second.capture_time_us - first.capture_time_us for first, second in itertools.pairwise(self.frames)
+        ]
+        self.assertAlmostEqual(statistics.median(intervals_us), 42_000, delta=2000)
 
     def test_a_stall_longer_than_the_deadline_does_not_end_a_take_without_tracks(self):
         self.start_replay({"studio/0": 33_333})

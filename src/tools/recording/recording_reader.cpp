@@ -334,6 +334,7 @@ RecordingSummary summarize_recording(RecordingReader& reader) {
     }
     summary.first_instant_time_ns = std::min(summary.first_instant_time_ns, frame->instant_time_ns);
     StreamSummary& stream = summary.streams[std::string(frame->stream_name)];
+    summary.capture_intervals[std::string(frame->stream_name)].record_capture(frame->capture_time_ns);
     ++stream.frame_count;
     stream.keyframe_count += frame->is_keyframe ? 1 : 0;
     stream.byte_count += get_size(*frame);

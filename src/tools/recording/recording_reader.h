@@ -10,6 +10,7 @@
 #include <map>
 #include <optional>
 
+#include "tools/recording/interval_histogram.h"
 #include "tools/recording/mcap_format.h"
 
 namespace viewcast::recording {
@@ -110,6 +111,7 @@ struct TrackSummary {
 
 struct RecordingSummary {
   std::map<std::string, StreamSummary> streams;
+  std::map<std::string, IntervalHistogram> capture_intervals;  // By stream.
   std::map<std::string, TrackSummary> tracks;
   FileIntegrity integrity = FileIntegrity::kIntact;
   uint64_t start_time_ns = UINT64_MAX;

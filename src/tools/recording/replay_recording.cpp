@@ -3,8 +3,9 @@
 // The frames of one recorded instant go out on the same tick, so viewers get them as one instant again. The time
 // between two instants is rounded to whole ticks, and is at least one: no frame is skipped, so every stream stays
 // decodable, and a recording of a higher frame rate than the space's plays slower. With audio or data tracks, which
-// keep their recorded times, each frame takes the tick nearest to its own recorded time instead, and those of a faster
-// stream go out between the ticks.
+// keep their recorded times, each frame takes the tick nearest to its instant's recorded time instead. If a stream's rate
+// does not fit the ticks, all frames keep their own capture times: its frames move the instants' times back and forth,
+// and viewers break the chain of a stream whose intervals are irregular.
 #include <algorithm>
 #include <cmath>
 #include <fstream>
@@ -36,6 +37,8 @@ constexpr Duration kLingerTime = 500ms;
 constexpr double kMaxGapSeconds = 10;
 constexpr int kMaxRewindCount = 8;
 constexpr Duration kMaxTickAge = 50ms;
+// Of an instant. A file of another writer may have unrelated capture times.
+constexpr uint64_t kMaxSpreadNs = 1'000'000'000;
 // Without any frame, after a repetition. See StreamBuffer::is_head_after_pause.
 constexpr int kJointPauseTickCount = 3;
 
@@ -70,6 +73,14 @@ class Replayer {
   void wait_for_connections() {
     const auto is_connected = [](const Camera& camera) { return camera.publisher.get_status().is_connected; };
     while (!std::ranges::all_of(cameras_, is_connected)) wait_for_tick();
+  }
+
+  // Call it after wait_for_connections.
+  void select_timing(const RecordingSummary& summary) {
+    for (const auto& [name, intervals] : summary.capture_intervals) {
+      const bool is_selected = std::ranges::count(cameras_, parse_stream_name(name), &Camera::stream) > 0;
+      keeps_capture_times_ |= is_selected && !intervals.fits_ticks(get_period());
+    }
   }
 
   // The first time from `earliest_time_us` on that precedes a tick by `lead`.
@@ -154,9 +165,12 @@ class Replayer {
 
   void publish_when_due(Camera& camera, const RecordedFrame& frame, ReplayTimeline* timeline,
                         std::optional<uint64_t>& previous_time_ns) {
-    const int64_t time_us = timeline != nullptr ? wait_for_recorded_time(camera, *timeline, frame.instant_time_ns)
+    const bool uses_capture_time = keeps_capture_times_ && frame.capture_time_ns - frame.instant_time_ns < kMaxSpreadNs;
+    const uint64_t recorded_time_ns = uses_capture_time ? frame.capture_time_ns : frame.instant_time_ns;
+    const int64_t time_us = timeline != nullptr ? wait_for_recorded_time(camera, *timeline, recorded_time_ns)
                                                 : wait_for_instant(camera, previous_time_ns, frame.instant_time_ns);
     previous_time_ns = frame.instant_time_ns;
+    camera.recorded_time_ns = recorded_time_ns;
     publish_decodable_layers(camera, frame, time_us);
   }
 
@@ -173,7 +187,6 @@ class Replayer {
   // After a damaged chunk, each layer resumes at its next key frame.
   static void publish_decodable_layers(Camera& camera, RecordedFrame frame, int64_t time_us) {
     camera.capture_time_us = time_us;
-    camera.recorded_time_ns = frame.instant_time_ns;
     if (camera.decodable_layer_count == 0 && !frame.is_keyframe) return;
     camera.decodable_layer_count =
         1 + trim_undecodable_layers(frame.upper_layers, std::max<size_t>(camera.decodable_layer_count, 1) - 1);
@@ -209,7 +222,7 @@ class Replayer {
       const int64_t due_time_us = timeline.schedule_time_us(recorded_time_ns, now_us);
       const int64_t nearest_tick_us =
           due_time_us - std::llround(std::remainder(due_time_us - camera.tick_time_us, period_us));
-      const bool uses_tick = !is_faster && nearest_tick_us > camera.capture_time_us + (period_us / 2);
+      const bool uses_tick = !keeps_capture_times_ && !is_faster && nearest_tick_us > camera.capture_time_us + (period_us / 2);
       const int64_t time_us = std::max(uses_tick ? nearest_tick_us : due_time_us, camera.capture_time_us + 1);
       if (time_us <= now_us) return time_us;
       camera.publisher.wait_until(std::min(time_us, camera.tick_time_us));
@@ -234,6 +247,7 @@ class Replayer {
   }
 
   std::vector<Camera> cameras_;
+  bool keeps_capture_times_ = false;  // Only with a timeline.
 };
 
 // Each track has its own thread and reader, because the file is in order of arrival and not of capture.
@@ -278,6 +292,7 @@ bool replay_recording(const ReplayOptions& given_options) {
   for (const ReplayCamera& track : options.tracks) tracks.emplace_back(options, track, summary);
   for (TrackReplayer& track : tracks) track.wait_for_connection();
   replayer.wait_for_connections();
+  replayer.select_timing(summary);
   do {
     publish_recording(options.file, summary, replayer, tracks);
   } while (options.is_looping);

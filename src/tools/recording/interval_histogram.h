@@ -1,0 +1,42 @@
+// Finds the usual interval between a stream's captures.
+#pragma once
+
+#include <algorithm>
+#include <cmath>
+#include <map>
+#include <utility>
+
+#include "core/base/units.h"
+
+namespace viewcast::recording {
+
+class IntervalHistogram {
+ public:
+  void record_capture(uint64_t capture_time_ns) {
+    const uint64_t interval_ns = capture_time_ns - std::exchange(last_time_ns_, capture_time_ns);
+    if (interval_ns == 0 || interval_ns > kMaxIntervalNs) return;
+    ++counts_[std::chrono::round<std::chrono::milliseconds>(std::chrono::nanoseconds(interval_ns))];
+    ++total_count_;
+  }
+
+  // Whether the median interval is a multiple of `period`, as that of a triggered camera is.
+  [[nodiscard]] bool fits_ticks(Duration period) const {
+    uint64_t cumulative_count = 0;
+    for (const auto& [interval, count] : counts_) {
+      cumulative_count += count;
+      if (2 * cumulative_count < total_count_) continue;
+      const double error_seconds = std::abs(std::remainder(to_seconds(interval), to_seconds(period)));
+      return from_seconds(error_seconds) <= std::max<Duration>(period / 32, 1ms);
+    }
+    return true;
+  }
+
+ private:
+  static constexpr uint64_t kMaxIntervalNs = 2'000'000'000;
+
+  uint64_t last_time_ns_ = 0;
+  uint64_t total_count_ = 0;
+  std::map<Duration, uint64_t> counts_;  // By interval, in whole milliseconds.
+};
+
+}  // namespace viewcast::recording
