@@ -298,7 +298,8 @@ LayerWait StreamBuffer::get_layer_wait() const {
   for (size_t layer = head.get_layer_count(); layer < count_used_layers(head.published_layer_count); ++layer) {
     const TrackBuffer& track = tracks_[layer];
     // A layer that paused with its camera resumes with it, before the gateway's status says so.
-    const bool is_resuming = is_head_after_pause() && track.get_descriptor().is_inter_coded && track.get_arrival_time() >= delivered_capture_time_;
+    const bool is_resuming = is_head_after_pause() && track.get_descriptor().is_inter_coded &&
+                             track.get_arrival_time() >= delivered_capture_time_;
     const TimePoint grant_limit =
         is_refusal(track.get_gateway_state()) && !is_resuming ? get_expectation_limit(track) : kNever;
     if (const TrackFrame* part = track.find_frame(head.frame_number)) {

@@ -3,9 +3,9 @@
 // The frames of one recorded instant go out on the same tick, so viewers get them as one instant again. The time
 // between two instants is rounded to whole ticks, and is at least one: no frame is skipped, so every stream stays
 // decodable, and a recording of a higher frame rate than the space's plays slower. With audio or data tracks, which
-// keep their recorded times, each frame takes the tick nearest to its instant's recorded time instead. If a stream's rate
-// does not fit the ticks, all frames keep their own capture times: its frames move the instants' times back and forth,
-// and viewers break the chain of a stream whose intervals are irregular.
+// keep their recorded times, each frame takes the tick nearest to its instant's recorded time instead. If a stream's
+// rate does not fit the ticks, all frames keep their own capture times: its frames move the instants' times back and
+// forth, and viewers break the chain of a stream whose intervals are irregular.
 #include <algorithm>
 #include <cmath>
 #include <fstream>
@@ -222,7 +222,8 @@ class Replayer {
       const int64_t due_time_us = timeline.schedule_time_us(recorded_time_ns, now_us);
       const int64_t nearest_tick_us =
           due_time_us - std::llround(std::remainder(due_time_us - camera.tick_time_us, period_us));
-      const bool uses_tick = !keeps_capture_times_ && !is_faster && nearest_tick_us > camera.capture_time_us + (period_us / 2);
+      const bool uses_tick =
+          !keeps_capture_times_ && !is_faster && nearest_tick_us > camera.capture_time_us + (period_us / 2);
       const int64_t time_us = std::max(uses_tick ? nearest_tick_us : due_time_us, camera.capture_time_us + 1);
       if (time_us <= now_us) return time_us;
       camera.publisher.wait_until(std::min(time_us, camera.tick_time_us));

@@ -58,7 +58,8 @@ class StreamOpening {
   [[nodiscard]] bool is_decodable(const RecordedFrame& frame) const {
     if (frames_.empty() && !frame.is_keyframe) return false;
     const size_t continued_layer_count = frames_.empty() ? 0 : frames_.back().upper_layers.size();
-    return std::ranges::all_of(frame.upper_layers | std::views::drop(continued_layer_count), &RecordedLayer::is_keyframe);
+    return std::ranges::all_of(frame.upper_layers | std::views::drop(continued_layer_count),
+                               &RecordedLayer::is_keyframe);
   }
 
   ByteSpan copy_payload(ByteSpan payload) { return payloads_.emplace_back(payload.begin(), payload.end()); }

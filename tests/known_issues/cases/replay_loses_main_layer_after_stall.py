@@ -20,6 +20,4 @@ def pause_replay(replay):
     replay.send_signal(signal.SIGCONT)
 
 
-run_case(
-    lambda: check_layered_replay(record_layered_take(lambda *_: True), pause_replay)
-)
+run_case(lambda: check_layered_replay(record_layered_take(lambda *_: True), pause_replay))

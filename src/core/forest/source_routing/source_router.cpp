@@ -124,7 +124,8 @@ void SourceRouter::record_frame(TimePoint now, const FrameInfo& info, bool is_ty
     entry->second.meter.record_frame(now, info, is_typical);
 }
 
-std::vector<ChildEdge> SourceRouter::route_frame(TimePoint now, const FrameInfo& info, ByteSpan route, bool is_resuming) {
+std::vector<ChildEdge> SourceRouter::route_frame(TimePoint now, const FrameInfo& info, ByteSpan route,
+                                                 bool is_resuming) {
   if (info.track.site != site_.config.site)
     return route.empty() ? std::vector<ChildEdge>() : split_route(decode_route(route));
   if (const Duration period = site_.config.frame_period; now - tick_time_ > period - kPlanLead) {
