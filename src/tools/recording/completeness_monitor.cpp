@@ -33,6 +33,18 @@ void CompletenessMonitor::Stream::record_frame(TimePoint now, const viewcast_fra
   if (1 + frame.upper_layer_count < frame.published_layer_count) ++partial_frame_count;
 }
 
+void CompletenessMonitor::Stream::update_expectation(TimePoint now) {
+  if (is_omitted && (!is_offline || frame_count == 0)) gaps.end_interval(now);
+}
+
+void CompletenessMonitor::set_offline_streams(TimePoint now, std::span<const StreamId> offline_streams) {
+  for (auto& [id, stream] : streams_) {
+    stream.is_offline = std::ranges::count(offline_streams, id) > 0;
+    if (stream.is_offline) stream.gaps.set_cause(viewcast_get_reason_name(VIEWCAST_REASON_OFFLINE));
+    stream.update_expectation(now);
+  }
+}
+
 void CompletenessMonitor::record_event(TimePoint now, const viewcast_event& event,
                                        std::span<const viewcast_site_layout> layout) {
   if (event.type == VIEWCAST_EVENT_VIEW_SENT) record_ranking(now, {event.ranking, event.ranking_length}, layout);
@@ -57,7 +69,8 @@ void CompletenessMonitor::record_ranking(TimePoint now, std::span<const char* co
       ranked_streams_.emplace_back(name, &stream);
   }
   for (auto& [id, stream] : streams_) {
-    if (!current_streams.contains(&stream) && has_camera(layout, id)) stream.gaps.end_interval(now);
+    stream.is_omitted = !current_streams.contains(&stream) && has_camera(layout, id);
+    stream.update_expectation(now);
   }
 }
 

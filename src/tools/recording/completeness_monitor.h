@@ -2,7 +2,7 @@
 // capture times. Times are on the client library's clock.
 //
 // A viewpoint's ranking changes as dancers move, which is no gap. A stream that leaves the ranking because its camera
-// has left the layout remains expected.
+// has left the layout remains expected, as does one that has delivered frames and is offline.
 #pragma once
 
 #include <map>
@@ -22,6 +22,8 @@ class CompletenessMonitor {
 
   // Only VIEWCAST_EVENT_VIEW_SENT needs the current `layout`.
   void record_event(TimePoint now, const viewcast_event& event, std::span<const viewcast_site_layout> layout = {});
+  // Call it regularly, and before record_event for a VIEWCAST_EVENT_VIEW_SENT.
+  void set_offline_streams(TimePoint now, std::span<const StreamId> offline_streams);
 
   [[nodiscard]] uint64_t get_frame_count() const { return frame_count_; }
   // One line for each stream that was ever ranked.
@@ -34,6 +36,8 @@ class CompletenessMonitor {
     uint64_t frame_count = 0;
     uint64_t partial_frame_count = 0;
     GapMeter gaps;
+    bool is_offline = false;
+    bool is_omitted = false;  // The layout has its camera, and the ranking does not.
     uint64_t last_sequence = 0;
     TimePoint last_capture_time;
     // Of the intervals between frames with consecutive sequence numbers.
@@ -41,6 +45,7 @@ class CompletenessMonitor {
     Duration min_interval = Duration::max();
 
     void record_frame(TimePoint now, const viewcast_frame& frame);
+    void update_expectation(TimePoint now);
     // 0 while it is unknown: a single interval may be a stall of the camera.
     [[nodiscard]] Duration get_period() const { return interval_count > 1 ? min_interval : Duration(); }
   };

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "platform/log/log.h"
+#include "sdk/client/viewer_inspection.h"
 #include "tools/recording/completeness_monitor.h"
 #include "tools/recording/output_file.h"
 #include "tools/recording/recorded_layout.h"
@@ -98,12 +99,17 @@ bool record_view(const RecordOptions& options, const std::function<bool(uint64_t
   CompletenessMonitor monitor(get_time());
   std::string last_fixed_layout;
   write_changed_layout(writer, viewer, unix_offset_us, last_fixed_layout);
+  const auto update_offline_streams = [&] {
+    monitor.set_offline_streams(get_time(), list_avoided_streams(*viewer.get_handle()));
+  };
   while (!should_stop(monitor.get_frame_count())) {
     viewer.wait_for(options.tracks.empty() ? kPollTimeout : TrackRecorder::kPollInterval);
     track_recorder.write_messages(writer, unix_offset_us);
     connection_log.record_state(viewer);
+    update_offline_streams();
     while (const auto event = viewer.poll_event()) {
       view_log.record_event(*event);
+      if (event->type == VIEWCAST_EVENT_VIEW_SENT) update_offline_streams();
       monitor.record_event(
           get_time(), *event,
           event->type == VIEWCAST_EVENT_VIEW_SENT ? viewer.get_layout() : std::vector<viewcast_site_layout>());

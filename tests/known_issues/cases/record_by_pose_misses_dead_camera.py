@@ -30,4 +30,4 @@ def check_exit_code():
     return exit_code == int(has_gap), "exit code 1 exactly if a/1 lacks over 2 s", actual
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

@@ -103,6 +103,19 @@ TEST_F(CompletenessMonitorTest, AStreamThatTheViewpointRanksOnlyAtTimesHasNoGap)
   EXPECT_THAT(find_missing_streams(), ElementsAre());
 }
 
+TEST_F(CompletenessMonitorTest, ARecordedStreamThatTheViewpointAvoidsHasAGapWhileItIsOffline) {
+  const std::array cameras{viewcast_camera_layout{}, viewcast_camera_layout{.camera_index = 1}};
+  const std::array layout{viewcast_site_layout{.site_name = "lon", .cameras = cameras.data(), .camera_count = 2}};
+  const std::array streams{parse_stream_name("lon/0").value(), parse_stream_name("lon/1").value()};
+  set_ranking(3s, {"nyc/0", "lon/0", "lon/1"}, layout);
+  deliver_frames("lon/0", 0s, 4s);
+  monitor_.set_offline_streams(TimePoint(4s), streams);
+  set_ranking(4s, {"nyc/0"}, layout);
+  EXPECT_THAT(find_missing_streams(), ElementsAre("lon/0 has a gap of 56.0 s (offline)"));
+  monitor_.set_offline_streams(TimePoint(5s), {});
+  EXPECT_THAT(find_missing_streams(), ElementsAre());
+}
+
 TEST_F(CompletenessMonitorTest, TheIntervalOfASlowCameraIsNoGap) {
   deliver_frames("lon/0", 0s, 60s, 3s);
   const viewcast_refusal_detail detail{.cause = VIEWCAST_CAUSE_BETWEEN_CAPTURES, .message = ""};
