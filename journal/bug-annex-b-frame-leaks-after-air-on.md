@@ -10,6 +10,5 @@
   `input_reader.cpp` dates the frame then, instead of at the arrival of its own bytes.
 - **Fix.** The camera's [declared lookahead](bug-encoder-lookahead-leaks-after-air-on.md) spans the last 16 arrivals, and
   so the pause. The gateway withholds the frame.
-- **Remaining,** by reading, and without a test. That frame still has the late capture time, so a viewer that may see it
-  gets it past its deadline.
+  The frame's late capture time was [a bug of its own](bug-annex-b-frame-before-pause-is-dated-late.md).
 - **Test.** The case `annex_b_frame_leaks_after_air_on`.

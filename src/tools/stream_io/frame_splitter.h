@@ -28,6 +28,7 @@ struct EncodedFrame {
   bool is_reordered = false;         // The encoder uses B-frames.
   TimePoint estimated_capture_time;  // From its arrival; InputReader sets it.
   Duration audio_delay{};            // Of the encoder of the file's sound, if it has any.
+  Duration completion_delay{};       // See CompletionDelayMeter; InputSource sets it.
 
   // Of all layers.
   [[nodiscard]] size_t get_size() const;
@@ -42,6 +43,8 @@ class FrameSplitter {
   virtual ~FrameSplitter() = default;
   virtual void append_bytes(ByteSpan chunk) = 0;
   virtual void finish_stream() = 0;
+  // Whether it holds a picture that only the start of the next frame will complete.
+  [[nodiscard]] virtual bool has_pending_picture() const { return false; }
 };
 
 // Each frame is an access unit. An IDR picture is a key frame, and carries every parameter set seen so far.

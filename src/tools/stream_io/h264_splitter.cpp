@@ -142,6 +142,10 @@ class H264Splitter final : public FrameSplitter {
     if (!has_keyframe_) throw InputError("the input has no IDR picture that follows an SPS and a PPS");
   }
 
+  [[nodiscard]] bool has_pending_picture() const override {
+    return has_slice_ || (has_start_code_ && !buffer_.empty() && get_nal_type(buffer_) <= kIdrSlice);
+  }
+
  private:
   void add_nal_unit(ByteSpan nal) {
     if (nal.empty()) return;

@@ -48,7 +48,7 @@ void InputReader::add_source(const std::vector<std::string>& paths, const InputO
 }
 
 void InputReader::queue_frame(TimePoint now, EncodedFrame frame) {
-  frame.estimated_capture_time = estimator_.estimate_capture_time(now, frame.timestamp);
+  frame.estimated_capture_time = estimator_.estimate_capture_time(now - frame.completion_delay, frame.timestamp);
   has_stated_times_ = frame.capture_time.has_value();
   monitor_.record_capture(frame.estimated_capture_time);
   lookahead_estimator_.record_frame(frame);

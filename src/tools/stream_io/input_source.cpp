@@ -4,6 +4,7 @@
 #include <fmt/core.h>
 
 #include "core/base/error.h"
+#include "platform/runtime/process_clock.h"
 
 namespace viewcast {
 namespace {
@@ -44,6 +45,7 @@ void InputSource::open_file() {
   last_timestamp_.reset();
   splitter_ = create_splitter(format_, [this](EncodedFrame frame) {
     has_keyframe_ |= frame.is_keyframe;
+    frame.completion_delay = delay_meter_.finish_frame(TimePoint(read_api_clock()));
     if (frame.timestamp < std::exchange(last_timestamp_, frame.timestamp)) ++segment_index_;
     on_frame_(std::move(frame), segment_index_);
   });
@@ -53,7 +55,11 @@ void InputSource::read_chunk() {
   const ssize_t size = read(file_.get(), chunk_.data(), chunk_.size());
   if (size < 0 && (errno == EAGAIN || errno == EINTR)) return;
   try {
-    if (check_system_call(size, "cannot read") > 0) return splitter_->append_bytes(ByteSpan(chunk_).first(size));
+    if (check_system_call(size, "cannot read") > 0) {
+      splitter_->append_bytes(ByteSpan(chunk_).first(size));
+      if (splitter_->has_pending_picture()) delay_meter_.record_pending_picture(TimePoint(read_api_clock()));
+      return;
+    }
     splitter_->finish_stream();
   } catch (const std::runtime_error& error) {
     reject_file(error.what());

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "platform/files/file_descriptor.h"
+#include "tools/stream_io/completion_delay_meter.h"
 #include "tools/stream_io/frame_splitter.h"
 
 namespace viewcast {
@@ -39,6 +40,7 @@ class InputSource {
   size_t path_index_ = 0;
   FileDescriptor file_;
   std::unique_ptr<FrameSplitter> splitter_;
+  CompletionDelayMeter delay_meter_;
   ByteVector chunk_;
   bool has_keyframe_ = false;
   uint64_t segment_index_ = 0;

@@ -146,6 +146,7 @@ EncodedFrame PreviewPairer::join_frames(EncodedFrame preview, EncodedFrame main)
   if (preview.payload.empty() && main.is_keyframe) preview.is_keyframe = inputs_[0].needs_keyframe = true;
   preview.is_recovery_point |= main.is_recovery_point;
   preview.is_reordered |= main.is_reordered;
+  preview.completion_delay = std::max(preview.completion_delay, main.completion_delay);
   if (!inputs_[1].needs_keyframe) preview.upper_layers.push_back({std::move(main.payload), main.is_keyframe});
   return preview;
 }

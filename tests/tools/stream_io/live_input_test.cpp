@@ -149,6 +149,21 @@ TEST(InputReaderTest, ALiveInputKeepsItsStatedTimesAndItsRateIncludesDroppedFram
   EXPECT_EQ(reader.get_backlog().take_frame().value().capture_time, TimePoint(7us));
 }
 
+TEST(CompletionDelayMeterTest, ReportsAPauseButNotJitterOrASlowSource) {
+  for (const Duration period : {67ms, 500ms}) {
+    CompletionDelayMeter meter;
+    TimePoint now;
+    const auto complete_frame = [&](Duration interval) {
+      meter.record_pending_picture(now);
+      meter.record_pending_picture(now + 1ms);
+      return meter.finish_frame(now += interval);
+    };
+    for (int index = 0; index < 20; ++index) EXPECT_EQ(complete_frame(index == 5 ? 2 * period : period), 0us);
+    for (int index = 0; index < 3; ++index) EXPECT_EQ(complete_frame(2s), 2s - period);
+    EXPECT_EQ(complete_frame(period), 0us);
+  }
+}
+
 TEST(CaptureTimeEstimatorTest, FollowsASourceThatPausesOrIsSlowerThanItsTimestamps) {
   for (const Duration period : {40ms, 44ms, 67ms}) {
     CaptureTimeEstimator estimator(0ms);
