@@ -9,7 +9,13 @@
   ms budget is never renewed.
 - **Fix.** The stretch is 0.4%, so three quarters of the budget form a queue.
 - **Test.** `PipeRegulatorTest.ACardAtTheStatedLimitOfItsRateNeitherDrainsNorLags`.
-- **Remaining,** in the model. A player with periods of 125 ms, aplay's default, empties the pipe at every read like a
-  reader without a clock, so its budget is not renewed. The manual's `-B 40000` avoids that.
-  `PipeRegulatorTest.ExpectedFailureAFastCardWithLongPeriodsDrains` shows it. Renewing the budget at any queue was
-  rejected without a trial: an encoder that stalls regularly would get 0.4% too many samples.
+
+## A player with long periods
+
+- **Symptom,** in the model. A player with periods of 125 ms, aplay's default, had a dropout every few minutes.
+- **Cause.** It empties the pipe at every read like a reader without a clock, so its budget was never renewed.
+- **Rejected.** Renewing the budget at any queue: an encoder that stalls regularly would get 0.4% too many samples.
+- **Fix.** The budget is renewed when a queue that has lasted since the last insertion, and for at least 4.5 s, is gone.
+- **Cost.** Such a player's latency varies by up to 30 ms. An encoder whose regular stalls end gets 30 ms more, once.
+- **Test.** `PipeRegulatorTest.AFastCardWithLongPeriodsDoesNotDrain` and
+  `AReaderWithoutAClockThatStallsRegularlyGetsRealTime`.

@@ -21,6 +21,7 @@ std::vector<int16_t> PipeRegulator::regulate_samples(std::span<const int16_t> sa
   const int64_t sample_count = std::ssize(samples) / channel_count_;
   if (pending_drop_count_ == 0) {
     min_queued_count_ = std::min(min_queued_count_, queued_count);
+    max_queued_count_ = std::max(max_queued_count_, queued_count);
     window_sample_count_ += sample_count;
     if (window_sample_count_ >= kWindow) finish_window();
   }
@@ -36,8 +37,18 @@ std::vector<int16_t> PipeRegulator::regulate_samples(std::span<const int16_t> sa
   return stretch_samples(samples.last(kept_count * channel_count_), channel_count_, added_count);
 }
 
+void PipeRegulator::update_budget() {
+  const bool has_queue = std::exchange(max_queued_count_, 0) >= kTargetQueue;
+  if (min_queued_count_ > 0 || (!has_queue && lasting_window_count_ >= kMinLastingWindowCount)) {
+    insertion_budget_ = kInsertionBudget;
+    lasting_window_count_ = 0;
+  } else if (insertion_budget_ <= 0 && lasting_window_count_) {
+    lasting_window_count_ = has_queue ? std::optional(*lasting_window_count_ + 1) : std::nullopt;
+  }
+}
+
 void PipeRegulator::finish_window() {
-  if (min_queued_count_ > 0) insertion_budget_ = kInsertionBudget;
+  update_budget();
   const int64_t excess_count = std::exchange(min_queued_count_, INT64_MAX) - kTargetQueue;
   pending_drop_count_ = excess_count > kTargetQueue ? excess_count : 0;
   slew_direction_ =

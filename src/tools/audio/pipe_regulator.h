@@ -6,9 +6,12 @@
 // error by stretching the samples by at most 0.4%.
 //
 // A reader without a clock, such as an encoder, always empties the pipe. So the regulator adds samples only within a
-// budget, which is renewed by each window in which the pipe was never empty.
+// budget, which is renewed by each window in which the pipe was never empty. A player with long periods empties the pipe
+// too, but the added samples then queue before each of its reads. So the budget is also renewed when a queue that has
+// lasted since it was spent is gone. A reader that stalls keeps its queue, or has none right after the insertion.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -30,12 +33,18 @@ class PipeRegulator {
 
  private:
   static constexpr int64_t kInsertionBudget = 3 * kTargetQueue;
+  static constexpr int kMinLastingWindowCount = 15;
 
   void finish_window();
+  void update_budget();
 
   int channel_count_;
   int64_t window_sample_count_ = 0;
-  int64_t min_queued_count_ = INT64_MAX;  // In this window.
+  // In this window.
+  int64_t min_queued_count_ = INT64_MAX;
+  int64_t max_queued_count_ = 0;
+  // The consecutive windows that have reached kTargetQueue since the budget was spent. Empty after too few.
+  std::optional<int64_t> lasting_window_count_ = 0;
   int64_t pending_drop_count_ = 0;
   int slew_direction_ = 0;  // 1 adds samples, and -1 removes them.
   int64_t samples_since_slew_ = 0;

@@ -75,11 +75,32 @@ TEST(PipeRegulatorTest, ACardAtTheStatedLimitOfItsRateNeitherDrainsNorLags) {
   }
 }
 
-// A known issue: expect no underrun once it is fixed.
-TEST(PipeRegulatorTest, ExpectedFailureAFastCardWithLongPeriodsDrains) {
-  Player player{.drift = 1000e-6, .period = to_sample_count(125ms)};
-  player.run_for(10min);
-  EXPECT_GT(player.underrun_count, 0);
+TEST(PipeRegulatorTest, AFastCardWithLongPeriodsDoesNotDrain) {
+  for (const Duration period : {40ms, 85ms, 125ms}) {
+    for (const double drift : {100e-6, 1000e-6}) {
+      Player player{.drift = drift, .period = to_sample_count(period)};
+      player.run_for(10min);
+      player.run_for(1s, /*is_stalled=*/true);
+      player.run_for(2s);
+      const int stall_underrun_count = player.underrun_count;
+      player.run_for(60min);
+      EXPECT_EQ(stall_underrun_count, 1) << period.count() << " " << drift;
+      EXPECT_EQ(player.underrun_count, 1) << period.count() << " " << drift;
+    }
+  }
+}
+
+TEST(PipeRegulatorTest, AReaderWithoutAClockThatStallsRegularlyGetsRealTime) {
+  for (const Duration stall_interval : {100ms, 350ms, 1000ms}) {
+    PipeRegulator regulator(1);
+    const std::vector<int16_t> samples(to_sample_count(kWriteInterval));
+    int64_t sample_count = 0;
+    for (Duration time{}; time < 5min; time += kWriteInterval) {
+      const Duration queue = time % stall_interval < 30ms ? time % stall_interval : 0ms;
+      sample_count += std::ssize(regulator.regulate_samples(samples, to_sample_count(queue)));
+    }
+    EXPECT_EQ(sample_count, to_sample_count(5min + 30ms)) << stall_interval.count();
+  }
 }
 
 TEST(PipeRegulatorTest, LatencyReturnsWithinTwoSecondsOfAStall) {
