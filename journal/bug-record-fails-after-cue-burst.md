@@ -12,4 +12,7 @@
 - **Failed attempt:** Calling a track sparse if a single message follows a pause and its runs fill under half of its time.
   [A stalled track then passed](bug-late-message-hides-stalled-track.md), so the attempt was undone. A long burst of cues
   has the same messages as a source that stalls.
+- **Why no rule can tell:** A pose tracker that sends at 20 Hz for 4 s, hangs for 5 s and sends once more makes the
+  same calls at the same times, with the same declaration. Idle reports come from the library, so both have them. Passing
+  one take passes the other, which lacks most of its poses. `--max-gap-s` states what the operator knows.
 - **Expected failure:** `record_fails_after_long_cue_burst`.

@@ -19,5 +19,6 @@
 - **Cost:** A site that has crashed or never started looks the same as one that is cut off, so it fails such a recording
   too, even if it has no track. One that stopped gracefully does not.
 - **Remaining:** A gateway cannot know of a site that no member has told it of, and that is not among its `[[peers]]`.
-  A gateway of 0.3.0 lists no site.
+  Its files and packets are the same as in a space without that site, where the take is complete, so no verdict is
+  right for both. `wildcard_recording_misses_unknown_site` is the expected failure. A gateway of 0.3.0 lists no site.
 - **A stale address** of a peer without a name [also fails the recording](bug-stale-peer-address-fails-wildcard-recording.md).

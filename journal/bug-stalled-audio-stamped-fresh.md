@@ -10,4 +10,7 @@
 - **Test:** `SampleClockTest.LongChunksOfAStalledSourceKeepTheirAge`. The tester's case then had an error of 0.01 s.
 - **Cost:** After a pause, the oldest part of a long write can miss a distant viewer's deadline.
 - **Remaining:** A source that catches up at under 8/7 of real time counts as paused.
+  The first samples must be dated within the hold of 40 ms, in which such a source gains under 6 ms. A paused source
+  whose first write is that much later than its next ones, which is ordinary jitter, writes at the same times. A longer
+  hold only moves the limit, and delays the first samples after every pause by as much.
   `SampleClockTest.ExpectedFailureSamplesThatCatchUpSlowlyAreDatedAsNew` shows it.
