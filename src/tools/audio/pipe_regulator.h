@@ -6,9 +6,9 @@
 // error by stretching the samples by at most 0.4%.
 //
 // A reader without a clock, such as an encoder, always empties the pipe. So the regulator adds samples only within a
-// budget, which is renewed by each window in which the pipe was never empty. A player with long periods empties the pipe
-// too, but the added samples then queue before each of its reads. So the budget is also renewed when a queue that has
-// lasted since it was spent is gone. A reader that stalls keeps its queue, or has none right after the insertion.
+// budget, which is renewed by each window in which the pipe was never empty. A player with long periods empties the
+// pipe too, but the added samples then queue before each of its reads. So the budget is also renewed when a queue that
+// has lasted since it was spent is gone. A reader that stalls keeps its queue, or has none right after the insertion.
 #pragma once
 
 #include <optional>
