@@ -1,5 +1,6 @@
 #include "tools/stream_io/frame_backlog.h"
 
+#include <algorithm>
 #include <utility>
 
 #include "tools/stream_io/frame_layers.h"
@@ -20,6 +21,15 @@ void FrameBacklog::add_frame(EncodedFrame frame) {
   upper_layer_count_ = trim_undecodable_layers(frame.upper_layers, upper_layer_count_);
   byte_count_ += frame.get_size();
   frames_.push_back(std::move(frame));
+}
+
+bool FrameBacklog::omit_taken_frame() {
+  if (frames_.empty() || !frames_.front().is_keyframe ||
+      !std::ranges::all_of(frames_.front().upper_layers, &EncodedLayer::is_keyframe)) {
+    return false;
+  }
+  ++dropped_frame_count_;
+  return true;
 }
 
 void FrameBacklog::drop_frames() {

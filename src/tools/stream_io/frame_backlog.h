@@ -22,6 +22,8 @@ class FrameBacklog {
 
   void add_frame(EncodedFrame frame);
   std::optional<EncodedFrame> take_frame();
+  // Counts the last taken frame as dropped and returns true, if the next one waits and does not depend on it.
+  bool omit_taken_frame();
   // Drops the waiting frames, and the later ones that depend on them.
   void drop_frames();
   // Drops added frames until a key frame.

@@ -4,6 +4,7 @@
 #include "tools/stream_io/connection_log.h"
 #include "tools/stream_io/frame_layers.h"
 #include "tools/stream_io/input_monitor.h"
+#include "tools/stream_io/live_tick.h"
 #include "tools/stream_io/stream_commands.h"
 
 namespace viewcast {
@@ -11,9 +12,6 @@ namespace {
 
 // The last frames may need retransmissions.
 constexpr Duration kLingerTime = 500ms;
-// A live frame waits up to one period for its tick, and jitter may make it miss that tick. An older frame does not get
-// a tick's time, which would hide its age from viewers.
-constexpr double kMaxWaitPeriods = 1.25;
 
 Publisher create_publisher(const ConnectionOptions& connection, const InputOptions& options) {
   const size_t min_layer_count = options.preview_paths.empty() ? 1 : 2;
@@ -67,12 +65,18 @@ class InputPublisher {
     // A frame that may be from before an `air on` keeps its own time, by which the gateway withholds it.
     const bool is_off_air = publisher_.get_status().is_off_air;
     if (std::exchange(was_off_air_at_tick_, is_off_air) && !is_off_air) on_air_time_ = tick_time;
-    const TimePoint min_capture_time =
-        std::max(tick_time - from_seconds(kMaxWaitPeriods / frames_per_second), on_air_time_);
     while (const auto frame = reader_.get_backlog().take_frame()) {
-      if (!is_live_ || (!frame->capture_time && frame->estimated_capture_time >= min_capture_time))
-        return publish_frame(*frame, tick_time_us);
-      publish_frame(*frame, 0);
+      if (!is_live_) return publish_frame(*frame, tick_time_us);
+      if (frame->capture_time || frame->estimated_capture_time < on_air_time_) {
+        publish_frame(*frame, 0);
+        continue;
+      }
+      const LiveTick tick = select_live_tick(frame->estimated_capture_time, TimePoint(Duration(capture_time_us_)),
+                                             tick_time, frames_per_second);
+      if (tick.wait_periods > kMaxWaitPeriods && reader_.get_backlog().omit_taken_frame()) continue;
+      const bool has_tick = tick.wait_periods <= kMaxDependencyWaitPeriods;
+      publish_frame(*frame, has_tick ? tick.time.time_since_epoch().count() : 0);
+      if (has_tick && tick.time == tick_time) return;
     }
   }
 

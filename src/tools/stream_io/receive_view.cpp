@@ -101,7 +101,10 @@ class RankingReader {
   // Negative after the end of the input, so that poll ignores it.
   [[nodiscard]] int get_file_descriptor() const { return descriptor_; }
 
+  // Returns at once if no input waits.
   void read_rankings(Viewer& viewer) {
+    pollfd request{.fd = descriptor_, .events = POLLIN};
+    if (poll(&request, 1, 0) <= 0) return;
     std::array<char, 4096> chunk{};
     const size_t size = check_system_call(read(descriptor_, chunk.data(), chunk.size()), "standard input");
     for (const char character : std::string_view(chunk.data(), size)) {
@@ -154,6 +157,8 @@ void receive_view(const ConnectionOptions& connection, const OutputOptions& opti
   int64_t frame_count = 0;
   TimePoint last_frame_time = read_process_clock();
   while (frame_count != options.max_frame_count) {
+    // An event is always pending while the output's reader is slow.
+    ranking_reader.read_rankings(viewer);
     if (const std::optional<viewcast_event> event = viewer.poll_event()) {
       view_log.record_event(*event);
       if (writer.write_event(viewer, *event)) {
@@ -170,7 +175,6 @@ void receive_view(const ConnectionOptions& connection, const OutputOptions& opti
     std::array<pollfd, 2> requests{{{.fd = viewer.get_file_descriptor(), .events = POLLIN},
                                     {.fd = ranking_reader.get_file_descriptor(), .events = POLLIN}}};
     poll(requests.data(), requests.size(), kStatusInterval / 1ms);
-    if (requests[1].revents != 0) ranking_reader.read_rankings(viewer);
   }
   writer.finish_file();
   write_log_line("received {} frames", frame_count);

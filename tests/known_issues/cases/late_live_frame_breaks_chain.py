@@ -15,4 +15,4 @@ def check_frames():
     return check_lost_frames("flv", "--live", 14.95, delays_s, max_lost_count=8)
 
 
-run_case(check_frames, expected_failure="intermittent")
+run_case(check_frames)

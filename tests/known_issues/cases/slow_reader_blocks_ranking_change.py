@@ -39,4 +39,4 @@ def check_ranking_change():
     return indexes.count(0) <= 30, "at most 30 frames of a/0 in the 10 s after the ranking a/1", actual
 
 
-run_case(check_ranking_change, expected_failure="intermittent")
+run_case(check_ranking_change)
