@@ -6,5 +6,5 @@
 - **Cause:** `Dialer::handle_unknown_connection` finds the dial by IP address and port, but sets the timer under `source`,
   which includes the `socket_id`. `run_timers` then looks that key up with `dials_.at`. Clients use the same dialer.
   Fallback sockets came after 0.3.0.
-- **Fix:** None yet.
-- **Test:** `peer_restart_crashes_fallback_dialer`.
+- **Fix:** The timer is set under the dial's own address. No other timer or table is keyed by a datagram's source.
+- **Tests:** `peer_restart_crashes_fallback_dialer` and `PathFailureTest.ARestartedPeerIsRedialed*`.

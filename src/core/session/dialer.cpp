@@ -227,7 +227,7 @@ void Dialer::handle_unknown_connection(TimePoint now, const SocketAddress& sourc
   const Session* session = context_.registry.find_session(entry->second.peer);
   if (session == nullptr || session->remote.connection_id != connection_id) return;
   entry->second.is_session_suspect = true;
-  timers_.set_timer(source, now);
+  timers_.set_timer(entry->first, now);  // `source` has a socket_id if the session uses a fallback socket.
 }
 
 void Dialer::handle_own_hello(const Signal& hello) {

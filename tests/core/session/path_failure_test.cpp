@@ -51,6 +51,17 @@ TEST_F(PathFailureTest, AStaleMappingIsAvoidedFromAnotherPort) {
   EXPECT_EQ(first_.events, "+");
 }
 
+TEST_F(PathFailureTest, ARestartedPeerIsRedialedAfterItsHintOnAFallbackSocket) {
+  mappings_[1] = 0;
+  dial_port(1);
+  network_.run_for(5s);
+  ASSERT_EQ(dialer_.events, "+");
+  first_.is_running = false;
+  network_.add_node(1, make_gateway_identity("nyc"));
+  network_.run_for(7s);
+  EXPECT_EQ(dialer_.events, "+-+");
+}
+
 TEST_F(PathFailureTest, AMappingThatMovesToTheSiblingEndsNoSession) {
   for (const uint16_t port : {1, 2}) dial_port(port);
   network_.run_for(2s);

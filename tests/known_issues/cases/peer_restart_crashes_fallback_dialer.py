@@ -30,4 +30,4 @@ def check_gateway_survives():
     return exit_code is None, "a running gateway", f"exit code {exit_code} after {last_line!r}"
 
 
-run_case(check_gateway_survives, expected_failure="intermittent")
+run_case(check_gateway_survives)
