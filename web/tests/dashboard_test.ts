@@ -174,6 +174,12 @@ void describe("the dashboard of 32 sites", () => {
     await waitForText("#watchers", /No report from rehearsal-studio-31.*critic from outside.*camera 0; music/);
   });
 
+  void test("a site that reports without one of its gateways is not among the sites without a report", async () => {
+    const unreported_sites = ["rehearsal-studio-1", "rehearsal-studio-31"];
+    await page.route("**/api/space", (route) => route.fulfill({ json: { ...makeStatus(0), unreported_sites } }));
+    await waitForText("#watchers", /No report from rehearsal-studio-31,.*A gateway at rehearsal-studio-1 is.*critic/);
+  });
+
   void test("an `on` names the state that it read, and is not sent if an `off` came while it waited", async () => {
     let offAgeMs = 60_000_000;
     const tags: (string | undefined)[] = [];

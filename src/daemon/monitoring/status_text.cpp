@@ -133,8 +133,12 @@ std::string format_watchers(const Json& status) {
                     get_text(watcher.at("viewer")) + (watcher.at("is_outside") == true ? " (outside)" : ""), cameras,
                     tracks});
   }
-  for (const Json& site : get_added_field(status, "unreported_sites"))
-    rows.push_back({get_text(site), "(no report)", "", ""});
+  for (const Json& site : get_added_field(status, "unreported_sites")) {
+    const bool has_report =
+        std::ranges::any_of(status.at("gateways"), [&](const Json& gateway) { return gateway.at("site") == site; });
+    rows.push_back(
+        {get_text(site), has_report ? "(a gateway is unreachable, and may have more)" : "(no report)", "", ""});
+  }
   return format_table("Watching " + get_text(status.at("gateways").at(0).at("site")), rows);
 }
 

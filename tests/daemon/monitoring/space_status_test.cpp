@@ -189,6 +189,13 @@ TEST(SpaceStatus, ListsWhoIsWatchingAndTheSitesThatHaveNotReported) {
   EXPECT_THAT(format_status_json(make_watched_status(true)), HasSubstr(R"("watchers":[])"));
 }
 
+TEST(SpaceStatus, ASiteThatReportsWithoutItsSiblingIsNotCalledUnreported) {
+  SpaceStatus status = make_watched_status(false);
+  status.remote_gateways[0].siblings = {{.is_alive = false}};
+  EXPECT_THAT(format_status_text(format_status_json(status)),
+              ContainsRegex("\n +lon +wall +3 +music\n +ber +.no report.\n +lon +.a gateway is unreachable"));
+}
+
 TEST(SpaceStatus, OffTheAirIsAtOnceANoticeAnEventAMetricAndAField) {
   SpaceStatus status = make_watched_status(true);
   status.gateway.sites.pop_back();

@@ -49,10 +49,16 @@ function createWatcherItem({ site, viewer, is_outside, camera_indexes, tracks }:
   );
 }
 
-export function createWatcherList({ watchers, unreported_sites }: SpaceStatus): HTMLElement[] {
-  const caveat = `No report from ${unreported_sites.join(", ")}, whose viewers are not listed`;
+export function createWatcherList({ watchers, unreported_sites, gateways }: SpaceStatus): HTMLElement[] {
+  const hasReport = (site: string): boolean => gateways.some((gateway) => gateway.site === site);
+  const silentSites = unreported_sites.filter((site) => !hasReport(site)).join(", ");
+  const partialSites = unreported_sites.filter(hasReport).join(", ");
+  const caveats = [
+    silentSites && `No report from ${silentSites}, whose viewers are not listed`,
+    partialSites && `A gateway at ${partialSites} is unreachable, and may have more viewers`,
+  ];
   return [
-    ...(unreported_sites.length > 0 ? [createElement("p", { class: "warning" }, caveat)] : []),
+    ...caveats.filter(Boolean).map((caveat) => createElement("p", { class: "warning" }, caveat)),
     watchers.length > 0
       ? createElement("ul", {}, ...watchers.map(createWatcherItem))
       : createElement("small", {}, "No viewer is known to watch"),
