@@ -19,4 +19,5 @@
 - **Not possible.** A credential that was itself issued by a clock that was ahead states a future second. It equals one
   that another copy of the backup will issue after this revocation, which must be valid. Its serial still revokes it.
 - **Tests.** `fast_clock_hides_renewed_credential`, and
-  `RestoredSpaceTest.RevokingEndsARenewalThatFollowedARevocationByAFastClock`.
+  `RestoredSpaceTest.RevokingEndsARenewalThatFollowedARevocationByAFastClock`. The open part is
+  `RestoredSpaceTest.ExpectedFailureRevokingMissesARenewalByAFastClock`.

@@ -293,6 +293,18 @@ TEST_F(RestoredSpaceTest, RevokingEndsARenewalThatFollowedARevocationByAFastCloc
   }
 }
 
+// A known issue: expect that the lost credential is revoked once it is fixed.
+TEST_F(RestoredSpaceTest, ExpectedFailureRevokingMissesARenewalByAFastClock) {
+  const Credential first = load_headset();
+  const uint32_t future_generation = get_serial_generation(first.get_serial()) + 3600;
+  const CredentialSerial lost_serial = make_credential_serial(first.get_serial(), future_generation, headset_, {});
+  ASSERT_TRUE(is_revoked_after_restore(first));
+  const std::string list = read_text(bundles_ / "gateways/lon-gateway-0/revocations.crl");
+  const auto security = create_tls_security_provider(first);
+  ASSERT_TRUE(security->update_revocation_list(ByteVector(list.begin(), list.end())));
+  EXPECT_FALSE(security->is_revoked({headset_, lost_serial}));
+}
+
 TEST_F(RestoredSpaceTest, RevokingASiteEndsAMemberOfWhichNoRecordIsLeft) {
   const Identity guest{Role::kViewer, "nyc", 0, "guest"};
   open_space().issue_credentials({&guest, 1});
