@@ -58,6 +58,7 @@ RevocationFile::RevocationFile(const GatewayFile& file, const fs::path& file_pat
     throw InputError(fmt::format("{}; repair it, or remove it and copy the space's newest revocations.crl to {}",
                                  followed_file.problem, adjacent_path_.string()));
   }
+  load_lists_of_other_sites();
   files_.clear();  // The next load_lists() reports the replaceable files.
   for (const RevocationList& list : lists_.get_lists()) security.update_revocation_list(list.signed_bytes);
 }
@@ -73,6 +74,14 @@ std::set<fs::path> RevocationFile::list_paths() const {
   // read_list() fails on the directory, and names the cause.
   if (error && !is_absence(error.value())) paths.insert(state_path_.parent_path());
   return paths;
+}
+
+// Another space's or user's gateway may share the directory, so a file that holds no list of the space is no problem.
+void RevocationFile::load_lists_of_other_sites() {
+  std::error_code error;
+  for (fs::directory_iterator entry(state_path_.parent_path(), error); entry != end(entry); entry.increment(error)) {
+    if (!files_.contains(entry->path()) && !parse_file_name(entry->path()).site_name.empty()) read_list(entry->path());
+  }
 }
 
 std::vector<std::string> RevocationFile::load_lists() {

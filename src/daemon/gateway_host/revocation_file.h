@@ -5,7 +5,8 @@
 //   revocations.HASH.crl (state directory)         the same, for an input that viewcast-install-bundle replaced
 //   gateway.revocations or SITE-gateway-INDEX.crl  the list with the highest version, which older releases read
 //
-// The state files of every INDEX are read, so a gateway keeps its lists when its index changes.
+// The state files of every INDEX are read, so a gateway keeps its lists when its index changes. At the start, so are
+// the valid ones of every SITE, because the site may have been renamed.
 #pragma once
 
 #include <filesystem>
@@ -44,6 +45,7 @@ class RevocationFile {
   };
 
   [[nodiscard]] std::set<std::filesystem::path> list_paths() const;
+  void load_lists_of_other_sites();
   FollowedFile read_list(const std::filesystem::path& path);
   [[nodiscard]] bool is_replaceable(const std::filesystem::path& damaged_path) const;
   [[nodiscard]] bool has_content(const std::filesystem::path& path, const RevocationList& list) const;

@@ -138,6 +138,20 @@ TEST_F(RevocationFileTest, AFailedWriteIsRetried) {
   EXPECT_EQ(read_file(stored_path, 1000), make_list(2));
 }
 
+TEST_F(RevocationFileTest, TheListsOfAnEarlierSiteNameAreLoadedUnlessTheyAreDamaged) {
+  settings.state_directory = state_directory;
+  settings.revocation_file.clear();
+  restart_gateway();
+  give_list(make_list(2, {kFirst}));
+  write_private_file(state_directory / "site2-gateway-0.crl", "damaged");
+  settings.gateway = make_config(1);
+  restart_gateway();
+  EXPECT_TRUE(security->is_revoked(kFirst));
+  synchronize_files();
+  EXPECT_TRUE(fs::exists(state_directory / "site0-gateway-0.crl"));
+  EXPECT_TRUE(fs::exists(state_directory / "site1-gateway-0.crl"));
+}
+
 TEST_F(RevocationFileTest, AListOfAnotherIndexIsLoaded) {
   settings.revocation_file.clear();
   write_private_file(directory.get_path() / "SITE0-gateway-1.crl", make_list(2, {kFirst}));
