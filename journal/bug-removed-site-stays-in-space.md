@@ -14,9 +14,13 @@
 - **Second fix.** Gateways that restarted in turn before the revocation kept the record and lost the credentials. A
   gateway now sends those to each sibling that connects, in a new message. Tests: `site_revoked_after_restart_stays.py`
   and `RevocationAfterRestartTest.SiblingsThatRestartInTurnRemoveTheSite`.
-- **Still open.** If every gateway that knew the site restarts without a running sibling of 0.4.0, the record stays until
-  all gateways stop at once: `RevocationAfterRestartTest.ExpectedFailure*`. [An earlier
-  patch](bug-removed-site-stays-in-space.patch) covers that by a serial in each site record, but not for records of
+- **Third fix.** A gateway without a running sibling lost them too. It now stores them in `SITE-gateway-INDEX.peers`, and
+  uses that file from 10 s after its start, so that the session of a renewed site comes first. Tests:
+  `site_revoked_after_lone_restarts_stays.py` and `PeerCredentialFileTest`.
+- **Still open.** If every gateway that knew the site restarts without that file and without a running sibling of 0.4.0, the
+  record stays until all gateways stop at once: `RevocationAfterRestartTest.ExpectedFailure*`, whose gateways have no
+  disk. [An earlier patch](bug-removed-site-stays-in-space.patch)
+  covers that by a serial in each site record, but not for records of
   0.3.0, and runs with real TLS no longer replay. Its 8 bytes also shift simulated timing, which exposes four other
   bugs: schedule 346 (`liveness.quality`; a clock error rises from 11.4 to 13.8 ms),
   `KeyFramesOfOneAndAHalfPeriodsDoNotOverlapOnTheUplink` (fixed in the patch), `OppositeChangesOfOneLinkAreNoPause` and

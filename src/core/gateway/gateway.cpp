@@ -339,6 +339,10 @@ AirSwitch& Gateway::get_air_switch() {
   return implementation_->parts_.air_switch;
 }
 
+Membership& Gateway::get_membership() {
+  return implementation_->parts_.membership;
+}
+
 std::vector<PeerCredential> Gateway::list_camera_credentials() const {
   std::vector<PeerCredential> credentials;
   for (const auto& [peer, entry] : implementation_->context_.peers) {

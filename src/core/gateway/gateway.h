@@ -15,6 +15,7 @@
 namespace viewcast {
 
 class AirSwitch;
+class Membership;
 class SecurityProvider;
 class StatusExchange;
 struct ReferenceReading;
@@ -59,6 +60,7 @@ class Gateway final : public Endpoint {
 
   // Call advance after changing it.
   [[nodiscard]] AirSwitch& get_air_switch();
+  [[nodiscard]] Membership& get_membership();
   // Of the connected cameras.
   [[nodiscard]] std::vector<PeerCredential> list_camera_credentials() const;
   // The status lists these cameras even if they have no pose, and have not connected since the start.

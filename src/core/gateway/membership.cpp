@@ -45,12 +45,17 @@ void Membership::add_remote_gateway(PeerId peer) {
   gateway_credentials_[context_.peers.at(peer).site][credential.identity.index] = credential;
 }
 
-void Membership::send_credentials(TimePoint now, PeerId sibling) {
+GatewayCredentials Membership::list_credentials() const {
   GatewayCredentials message;
   for (const auto& site_credentials : std::views::values(gateway_credentials_)) {
     for (const auto& [identity, serial] : std::views::values(site_credentials))
       message.credentials.push_back({identity.site_name, identity.index, static_cast<uint64_t>(serial)});
   }
+  return message;
+}
+
+void Membership::send_credentials(TimePoint now, PeerId sibling) {
+  const GatewayCredentials message = list_credentials();
   if (!message.credentials.empty()) context_.send_state(now, sibling, Topic::kGatewayCredentials, message, false);
 }
 

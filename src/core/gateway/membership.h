@@ -32,6 +32,10 @@ class Membership {
   void advance(TimePoint now);
 
   [[nodiscard]] const SiteDirectory& get_directory() const { return directory_; }
+  // Of the remote gateways. The host stores them, and merges them after a restart.
+  [[nodiscard]] GatewayCredentials list_credentials() const;
+  // Adds those of gateways that are unknown so far.
+  void merge_credentials(const GatewayCredentials& message);
 
  private:
   struct PeerDigest {
@@ -51,7 +55,6 @@ class Membership {
   void mark_absorbed(uint64_t hash);
   // A restarted sibling has had no session with a site that is down, so it could not tell when that site is revoked.
   void send_credentials(TimePoint now, PeerId sibling);
-  void merge_credentials(const GatewayCredentials& message);
   // Announces the departure of each site whose known gateways are all revoked, since it cannot do so itself.
   void remove_revoked_sites();
   void pull_records(TimePoint now);
