@@ -12,10 +12,18 @@
 ## With a new address, or with the upgrade
 
 - **Found by:** A developer (a model).
-- **Fix:** The trailer also has a hash of the gateway file's path, which counts if the site has no file yet. So does a file
-  of 0.3.0, which has no trailer, in the directory that systemd gave to the service.
-- **Cost:** A spare machine that was off the air takes its new site off the air, and logs why.
-- **Open:** Outside the service, a file of 0.3.0 equals that of another site which shares the directory. Returning to an
-  earlier name at a new address also ends the `off`.
-- **Tests:** `AirFileTest.ASiteThatIsRenamedWithANewAddressKeepsItsOff`, `AServiceThatIsRenamedWithItsUpgrade*` and
-  `ExpectedFailureARenameWithTheUpgradeEndsAnOffOutsideTheService`.
+- **Fix:** The trailer also has a hash of the gateway file's path, which counts like the address. That covers a return to
+  an earlier name. A file of 0.3.0 has no trailer. It counts if the site has no file yet, unless it belongs to a site in
+  `[[peers]]` and the directory is not the service's own. Outside the service it is not rewritten, as its gateway may run.
+- **Cost:** A spare machine that was off the air takes its new site off the air, and logs why. So does another site's
+  file of 0.3.0 in a shared directory, at a new site's first start.
+- **Limit:** With a new name, address and path at once, the file equals that of another site in a shared directory.
+- **Tests:** `AirFileTest.ASiteThatIsRenamedWithANewAddressKeepsItsOff`, `AServiceThatIsRenamedWithItsUpgrade*`,
+  `ARenameWithTheUpgradeKeeps*`, `ANewSiteIgnores*` and `ASiteThatReturnsToAnEarlierName*`.
+
+## Revocation lists
+
+- **Found by:** A developer (a model), by reading. Stored lists are also named after the site, so a renamed gateway with
+  an older bundle readmitted a revoked device until a peer answered.
+- **Fix:** At its start, a gateway loads every list in its state directory that its authority signed.
+- **Test:** `RevocationFileTest.TheListsOfAnEarlierSiteName*`.

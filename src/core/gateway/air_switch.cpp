@@ -170,7 +170,12 @@ void AirSwitch::set_replaced(bool is_replaced) {
   is_replaced_ = is_replaced;
 }
 
-void AirSwitch::set_isolated(bool is_isolated) {
+bool AirSwitch::knows_other_gateway() const {
+  return context_.config.site_gateways.size() > 1 || has_configured_site() || contact_time_ != kDistantPast;
+}
+
+void AirSwitch::set_isolated(bool is_isolated, bool is_stored) {
+  is_isolation_stored_ = is_stored;
   is_changed_ |= std::exchange(is_isolated_, is_isolated) != is_isolated;
   has_on_since_isolation_ &= is_isolated;
 }
@@ -439,6 +444,8 @@ AirConfirmation AirSwitch::get_confirmation(const AirReceipt& receipt) const {
     if (!is_confirmed) result.unconfirmed_sites.push_back(site_name);
   }
   result.confirmed_site_count = site_confirmations.size() - result.unconfirmed_sites.size();
+  result.may_be_refused =
+      receipt.is_off_air && gateway_count <= 1 && result.confirmed_site_count == 0 && knows_other_gateway();
   return result;
 }
 

@@ -44,6 +44,9 @@ struct AirConfirmation {
   // A sibling that missed an `off` sends to its own outside viewers, whereas one that missed an `on` leaks nothing and
   // learns of it from the other sites.
   bool needs_every_gateway = true;
+  // A site's only gateway has no sibling to vouch for it. A refusal of its credential may be on its way until another
+  // site has confirmed the `off`, or until kAirConfirmationTimeout.
+  bool may_be_refused = false;
 
   [[nodiscard]] bool is_confirmed_by_peers() const {
     return unconfirmed_gateways.empty() ||
@@ -96,15 +99,20 @@ class AirSwitch {
 
   // A replaced gateway has no session to the newer process with its index, which therefore never confirms.
   void set_replaced(bool is_replaced);
+  // Whether a peer has refused this credential, and no answer has followed. The host stores it for the next start.
+  void set_refused(bool is_refused) { is_refused_ = is_refused; }
+  [[nodiscard]] bool is_refused() const { return is_refused_; }
+  // Whether a sibling or another site is configured, or has answered since the start.
+  [[nodiscard]] bool knows_other_gateway() const;
   // An isolated gateway may have missed a confirmed `off`. Its outside viewers are refused until the isolation ends, or
-  // until an `on` for the whole site.
-  void set_isolated(bool is_isolated);
+  // until an `on` for the whole site. Without is_stored, a restart also ends it.
+  void set_isolated(bool is_isolated, bool is_stored = true);
   [[nodiscard]] bool refuses_outside_viewers() const { return is_isolated_ && !has_on_since_isolation_; }
   // Whether a loss of contact would isolate this gateway.
   void set_contact_required(bool is_required) { is_contact_required_ = is_required; }
   // Whether a process that starts from this state is isolated until it has contact.
   [[nodiscard]] bool is_isolated_after_restart() const {
-    return is_isolated_ ? !has_on_since_isolation_ : is_contact_required_;
+    return is_isolated_ ? is_isolation_stored_ && !has_on_since_isolation_ : is_contact_required_;
   }
   // When this gateway last exchanged packets with one whose copy of the state it has. kDistantPast if it never did.
   TimePoint update_contact_time();
@@ -192,7 +200,9 @@ class AirSwitch {
   bool is_state_missing_ = false;
   AirStateOrigin state_origin_ = AirStateOrigin::kCurrent;
   bool is_replaced_ = false;
+  bool is_refused_ = false;
   bool is_isolated_ = false;
+  bool is_isolation_stored_ = true;
   bool is_contact_required_ = false;
   bool has_on_since_isolation_ = false;
   TimePoint contact_time_ = kDistantPast;

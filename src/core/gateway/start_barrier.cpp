@@ -5,6 +5,7 @@
 namespace viewcast {
 
 void StartBarrier::advance(TimePoint now) {
+  if (start_time_ == kNever && air_switch_.is_refused()) last_peer_before_refusal_ = PeerId::kNone;
   start_time_ = std::min(start_time_, now);
   if (report_.revocation_version != security_.get_revocation_version()) {
     is_revoked_ = security_.is_revoked({security_.get_identity(), security_.get_serial()});
@@ -19,11 +20,15 @@ void StartBarrier::advance(TimePoint now) {
   const StartReport waiting_report{
       .awaits_peers = true, .revocation_version = report_.revocation_version, .site_count = report_.site_count};
   air_switch_.set_start_report(now, is_replaced() ? waiting_report : report_);
-  const bool may_be_replaced = is_replaced() || is_revoked_ || last_peer_before_refusal_.has_value();
-  air_switch_.set_replaced(may_be_replaced);
+  const bool is_refused = is_replaced() || last_peer_before_refusal_.has_value();
+  air_switch_.set_refused(is_refused);
+  air_switch_.set_replaced(is_refused || is_revoked_);
   const bool is_unverified = air_switch_.get_state_origin() == AirStateOrigin::kUnverified && !awaits_air_state();
   air_switch_.set_contact_required(is_contact_required());
-  air_switch_.set_isolated(may_be_replaced || is_unverified || has_lost_contact(now));
+  const bool lacks_answer = is_refused || is_unverified || has_lost_contact(now);
+  // The stored list isolates the same credential again. A new one would wait for an answer that nobody can give.
+  air_switch_.set_isolated(lacks_answer || is_revoked_,
+                           /*is_stored=*/lacks_answer || air_switch_.knows_other_gateway());
 }
 
 bool StartBarrier::is_contact_required() const {
@@ -46,9 +51,18 @@ void StartBarrier::update_replacement(TimePoint now) {
     notice_time_ = now;
     last_peer_before_notice_ = find_last_peer();
   }
-  if (std::exchange(credential_refusal_count_, counters.credential_refusal_count) !=
-      counters.credential_refusal_count) {
+  const uint64_t previous_count = std::exchange(credential_refusal_count_, counters.credential_refusal_count);
+  if (previous_count != credential_refusal_count_) {
+    const bool has_one_sender = credential_refusal_count_ == previous_count + 1 &&
+                                (!last_peer_before_refusal_ || refusing_peer_ == counters.last_refusing_peer);
+    refusing_peer_ = has_one_sender ? counters.last_refusing_peer : PeerId::kNone;
+    refusal_time_ = now;
     last_peer_before_refusal_ = find_last_peer();
+  }
+  if (refusing_peer_ != PeerId::kNone &&
+      context_.transport.get_acknowledged_send_time(refusing_peer_) > refusal_time_) {
+    refusing_peer_ = PeerId::kNone;
+    last_peer_before_refusal_.reset();
   }
   if (last_peer_before_notice_ && has_answer_after(*last_peer_before_notice_)) last_peer_before_notice_.reset();
   if (last_peer_before_refusal_ && has_answer_after(*last_peer_before_refusal_)) last_peer_before_refusal_.reset();

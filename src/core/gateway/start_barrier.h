@@ -16,7 +16,8 @@
 // gateway that is cut off, and must serve its own studio.
 //
 // A gateway whose credential a peer refuses may be revoked, and have a successor with a new credential. Until the same
-// answer, it confirms no `air off`. It still serves its studio, because a refusal is not authenticated.
+// answer, it confirms no `air off`. It still serves its studio, because a refusal is not authenticated. A process that
+// has revoked it keeps no session with it, so that process's acknowledgement of a later packet disproves the refusal.
 //
 // A gateway that may have missed a confirmed `air off` is isolated, and serves no outside viewer. That holds
 // - while it is replaced or refused;
@@ -78,6 +79,8 @@ class StartBarrier {
   std::optional<PeerId> last_peer_before_notice_;
   uint64_t credential_refusal_count_ = 0;
   std::optional<PeerId> last_peer_before_refusal_;
+  PeerId refusing_peer_ = PeerId::kNone;  // If one process with a session has sent all of the pending refusals.
+  TimePoint refusal_time_ = kDistantPast;
   TimePoint notice_time_ = kDistantPast;
   bool has_successor_ = false;
   bool is_revoked_ = false;  // By the own list. It acts like a refusal that never ends.

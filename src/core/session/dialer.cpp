@@ -167,7 +167,7 @@ void Dialer::handle_response(TimePoint now, const SocketAddress& source, const S
   if (!verify_responder(now, *dial, response.parameters->instance_id, source.socket_id != 0)) return;
   Attempt& attempt = *dial->attempt;
   std::optional<ByteVector> flight = context_.run_handshake_step(*attempt.handshake, response.flight);
-  if (!flight || context_.security.is_revoked(attempt.handshake->get_peer_credential())) {
+  if (!flight) {
     ++context_.counters.refused_handshake_count;
     return fail_attempt(now, *dial, DialStatus::kPeerNotTrusted);
   }
@@ -182,6 +182,25 @@ void Dialer::handle_response(TimePoint now, const SocketAddress& source, const S
       .address = {.ip = dial->address.ip, .port = dial->address.port, .socket_id = source.socket_id},
       .process_start_time = get_process_start_time(now, response),
   });
+  const auto encode_finish = [&](ByteSpan message) {
+    return encode_signal({.type = SignalType::kFinish,
+                          .handshake_id = attempt.id,
+                          .connection_id = remote.connection_id,
+                          .flight = *flight,
+                          .sealed_message = seal_signal_message(*attempt.session->cipher, SignalType::kFinish, message),
+                          .uptime = context_.get_uptime(now)});
+  };
+  if (context_.security.is_revoked(attempt.session->credential)) {
+    // A gateway that only accepts dials learns of its revocation in no other way.
+    if (context_.needs_revocation_notice(*attempt.session)) {
+      MessageWriter message;
+      message.write(HandshakeId::kNone);
+      message.write(kRevocationNotice);
+      context_.send_handshake(now, attempt.session->address, encode_finish(message.get_bytes()));
+    }
+    ++context_.counters.refused_handshake_count;
+    return fail_attempt(now, *dial, DialStatus::kPeerNotTrusted);
+  }
   const bool is_replaced = context_.is_replaced(now, *attempt.session);
   context_.sink.record_dial_response(attempt.session->address);
   attempt.handshake.reset();
@@ -199,13 +218,7 @@ void Dialer::handle_response(TimePoint now, const SocketAddress& source, const S
   existing_session_id.write(existing != nullptr ? existing->handshake_id : HandshakeId::kNone);
   if (is_replaced) existing_session_id.write(kReplacementNotice);
   attempt.flight_start_time = now;
-  attempt.datagram = encode_signal({.type = SignalType::kFinish,
-                                    .handshake_id = attempt.id,
-                                    .connection_id = remote.connection_id,
-                                    .flight = std::move(*flight),
-                                    .sealed_message = seal_signal_message(*attempt.session->cipher, SignalType::kFinish,
-                                                                          existing_session_id.take_bytes()),
-                                    .uptime = context_.get_uptime(now)});
+  attempt.datagram = encode_finish(existing_session_id.get_bytes());
   transmit_flight(now, *dial);
   if (is_replaced) fail_attempt(now, *dial, DialStatus::kPeerReplaced);
 }
@@ -215,6 +228,9 @@ void Dialer::handle_rejection(TimePoint now, const Signal& rejection) {
   if (dial == nullptr) return;
   if (rejection.type == SignalType::kCredentialRefused && dial->attempt->session) {
     ++context_.counters.credential_refusal_count;
+    const Session* existing = context_.registry.find_session(dial->attempt->session->credential.identity,
+                                                             dial->attempt->session->remote.instance_id);
+    context_.counters.last_refusing_peer = existing != nullptr ? existing->peer : PeerId::kNone;
   }
   fail_attempt(
       now, *dial,

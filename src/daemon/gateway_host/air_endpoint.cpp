@@ -110,7 +110,7 @@ std::optional<HttpResponse> AirEndpoint::poll_command(const Command& command, co
     return make_text_response(409, "an `air off` that this gateway had not seen holds: " + format_air_state(state));
   }
   const AirConfirmation confirmation = air_switch.get_confirmation(receipt);
-  if (confirmation.is_complete()) {
+  if (confirmation.is_complete() && (has_timed_out || !confirmation.may_be_refused)) {
     HttpResponse response = describe_state();
     if (command.is_camera_unknown) response.body += "no camera with that index has connected yet; check the index\n";
     return response;

@@ -14,8 +14,8 @@ namespace {
 
 constexpr Duration kWritePollInterval = 1ms;
 constexpr Duration kRetryPollInterval = 20ms;
-// The trailer is this prefix, a boot id or one of the two words, the address, the configuration path's hash and the
-// birth time, separated by spaces.
+// The trailer is this prefix, a boot id or one of the two words, the address, the configuration path's hash, the own
+// serial while peers refuse it, and the birth time, separated by spaces.
 constexpr std::string_view kTrailerPrefix = "\nviewcast origin ";
 constexpr std::string_view kUnverifiedWord = "unverified";
 constexpr std::string_view kRestoredWord = "restored";
@@ -67,10 +67,13 @@ std::string format_owner(const AirFileOwner& owner) {
   return owner.address + " " + format_path_hash(owner);
 }
 
-// Release 0.3.0 writes no trailer.
-bool is_from_same_installation(std::string_view body, const AirFileOwner& owner) {
-  if (body.rfind(kTrailerPrefix) == std::string_view::npos) return owner.owns_directory;
-  return has_trailer_field(body, format_path_hash(owner));
+std::string format_refusal(const AirFileOwner& owner) {
+  return fmt::format("refused={:016x}", static_cast<uint64_t>(owner.serial));
+}
+
+// Release 0.3.0 writes none.
+bool has_trailer(std::string_view body) {
+  return body.rfind(kTrailerPrefix) != std::string_view::npos;
 }
 
 // Returns no bytes if the checksum differs. Throws InputError.
@@ -147,6 +150,8 @@ std::optional<AirStateOrigin> AirFile::restore_file(TimePoint now, const std::fi
   }
   if (air_switch_.restore_bytes(now, strip_trailer(body))) {
     if (!has_trailer_field(body, format_owner(owner_))) air_switch_.request_save();
+    was_refused_ |= has_trailer_field(body, format_refusal(owner_));
+    air_switch_.set_refused(was_refused_);
     return find_origin(body, path, boot_id_);
   }
   log_lines_.push_back(problem + "; the gateway starts off the air");
@@ -160,8 +165,10 @@ bool AirFile::repeat_off_commands(TimePoint now, const std::filesystem::path& pa
   } catch (const InputError&) {
     return false;  // Another user's gateway may share the directory.
   }
+  // A file without a trailer may also be that of another site which shares the directory. In doubt, `off` wins.
   const bool is_own_file =
-      has_trailer_field(body, owner_.address) || (is_new_site && is_from_same_installation(body, owner_));
+      has_trailer(body) ? has_trailer_field(body, owner_.address) || has_trailer_field(body, format_path_hash(owner_))
+                        : is_new_site && (owner_.owns_directory || !owner_.peer_sites.contains(get_site_of_file(path)));
   if (!is_own_file) return false;
   bool has_off = false;
   for (const auto& [site, ledger] : decode_message<AirLedgers>(strip_trailer(body)).value_or(AirLedgers{}).sites) {
@@ -179,7 +186,9 @@ std::string AirFile::append_origin(ByteSpan bytes) const {
   const AirStateOrigin origin = air_switch_.get_state_origin();
   std::string_view word = air_switch_.is_isolated_after_restart() ? kUnverifiedWord : boot_id_;
   if (origin != AirStateOrigin::kCurrent) word = origin == AirStateOrigin::kRestored ? kRestoredWord : kUnverifiedWord;
-  return std::string(bytes.begin(), bytes.end()).append(kTrailerPrefix).append(word).append(" " + format_owner(owner_));
+  std::string trailer = fmt::format("{}{} {}", kTrailerPrefix, word, format_owner(owner_));
+  if (air_switch_.is_refused()) trailer += fmt::format(" {}", format_refusal(owner_));
+  return std::string(bytes.begin(), bytes.end()).append(trailer);
 }
 
 bool AirFile::store_state(const std::filesystem::path& path) {
@@ -202,8 +211,9 @@ void AirFile::rename_damaged_files(std::span<const std::filesystem::path> paths)
 void AirFile::remove_addresses(std::span<const std::filesystem::path> paths) {
   for (const std::filesystem::path& path : paths) {
     try {
-      const ByteVector bytes = strip_trailer(read_checked_bytes(path));
-      if (bytes.empty()) continue;
+      const std::string body = read_checked_bytes(path);
+      const ByteVector bytes = strip_trailer(body);
+      if (bytes.empty() || (!has_trailer(body) && !owner_.owns_directory)) continue;  // Its gateway may be running.
       const std::string content = std::string(bytes.begin(), bytes.end()).append(kTrailerPrefix);
       if (std::string error = write_state_file(path, content, format_content); !error.empty())
         log_lines_.push_back(std::move(error));
@@ -233,6 +243,7 @@ TimePoint AirFile::advance(TimePoint now) {
   }
   const bool is_isolated = air_switch_.is_isolated_after_restart();
   if (std::exchange(was_isolated_after_restart_, is_isolated) != is_isolated) air_switch_.request_save();
+  if (std::exchange(was_refused_, air_switch_.is_refused()) != air_switch_.is_refused()) air_switch_.request_save();
   request_write();
   if (!is_write_pending_) return kNever;
   const StateFileWriter::Progress progress = writer_.take_progress();

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "core/gateway/air_switch.h"
+#include "core/session/revocation_set.h"
 #include "daemon/gateway_host/state_file_writer.h"
 
 namespace viewcast {
@@ -20,13 +21,16 @@ struct AirFileOwner {
   std::string address;
   std::string configuration_path;  // Absolute.
   bool owns_directory = false;     // No other gateway uses the state directory.
+  std::set<SiteId> peer_sites;     // None of them is an earlier name of this site.
+  CredentialSerial serial = CredentialSerial::kNone;
 };
 
 class AirFile {
  public:
   // Restores air_switch from `path`, and from the files beside it that the site stored under another gateway index
   // or another spelling of its name. The `off` commands in another site's file also apply if it was stored at
-  // owner.address, because the site was then renamed. If the site has no file yet, the owner's other fields suffice.
+  // owner.address, because the site was then renamed. So do those in a file of owner.configuration_path, and if the
+  // site has no file yet, those in a file of release 0.3.0.
   AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch, AirFileOwner owner);
   // Finishes the pending writes.
   ~AirFile();
@@ -58,6 +62,7 @@ class AirFile {
   bool was_off_for_missing_state_ = false;
   bool was_refusing_outside_viewers_ = false;
   bool was_isolated_after_restart_ = false;
+  bool was_refused_ = false;
   std::string write_error_;
   std::vector<std::string> log_lines_;
 };

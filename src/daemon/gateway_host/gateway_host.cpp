@@ -13,6 +13,7 @@
 #include "daemon/gateway_host/config_follower.h"
 #include "daemon/gateway_host/credential_check.h"
 #include "daemon/gateway_host/gateway_call.h"
+#include "daemon/gateway_host/peer_credential_file.h"
 #include "daemon/gateway_host/revocation_worker.h"
 #include "daemon/gateway_host/status_log.h"
 #include "daemon/gateway_host/time_source_reader.h"
@@ -79,15 +80,20 @@ std::string format_own_address(const GatewayFile& file, const UdpHost& host) {
   return format_socket_address(host.get_local_address()) + (index < addresses.size() ? "," + addresses[index] : "");
 }
 
-AirFileOwner make_air_file_owner(const GatewayFile& file, const std::filesystem::path& path, const UdpHost& host) {
+AirFileOwner make_air_file_owner(const GatewayFile& file, const std::filesystem::path& path, const UdpHost& host,
+                                 CredentialSerial serial) {
   // systemd gives each service a state directory of its own.
   const char* service_directory = secure_getenv("STATE_DIRECTORY");
   const std::filesystem::path directory = get_state_path(file, path, "air").parent_path();
+  std::set<SiteId> peer_sites;
+  for (const AddressTexts::Peer& peer : file.addresses.peers) peer_sites.insert(make_site_id(peer.site_name));
   std::error_code error;
   return {.address = format_own_address(file, host),
           .configuration_path = std::filesystem::absolute(path).lexically_normal().string(),
           .owns_directory =
-              service_directory != nullptr && std::filesystem::equivalent(service_directory, directory, error)};
+              service_directory != nullptr && std::filesystem::equivalent(service_directory, directory, error),
+          .peer_sites = std::move(peer_sites),
+          .serial = serial};
 }
 
 // Adds the process's periodic work to the gateway's own.
@@ -101,8 +107,9 @@ class HostedGateway final : public Endpoint {
         gateway_(follower.get_config(), security, host, generate_seed()),
         revocation_worker_(file, path, security),
         air_file_(read_process_clock(), get_state_path(file, path, "air"), gateway_.get_air_switch(),
-                  make_air_file_owner(file, path, host)),
+                  make_air_file_owner(file, path, host, security.get_serial())),
         camera_file_(get_state_path(file, path, "cameras")),
+        peer_credential_file_(read_process_clock(), get_state_path(file, path, "peers")),
         start_time_(read_process_clock()) {}
 
   void receive_datagram(TimePoint now, const SocketAddress& source, MutableByteSpan datagram) override {
@@ -140,6 +147,7 @@ class HostedGateway final : public Endpoint {
     for (const std::string& line : follower_.take_log_lines()) write_log(now, line);
     for (const std::string& line : air_file_.take_log_lines()) write_log(now, line);
     camera_file_.update_cameras(gateway_, follower_.get_config().layout, security_);
+    peer_credential_file_.update_credentials(now, gateway_);
     gateway_.set_wall_time(read_wall_time());
     const GatewayStatus status = gateway_.get_status(now);
     status_recorder_.record_status(now, status);
@@ -156,6 +164,7 @@ class HostedGateway final : public Endpoint {
   RevocationWorker revocation_worker_;
   AirFile air_file_;
   CameraFile camera_file_;
+  PeerCredentialFile peer_credential_file_;
   AirEndpoint air_endpoint_{gateway_, air_file_, host_};
   StatusLog status_log_;
   StatusRecorder status_recorder_{gateway_, host_};

@@ -5,6 +5,7 @@
 
 #include "core/forest/source_routing/routing_messages.h"
 #include "core/gateway/gateway_network.h"
+#include "core/session/session_packets.h"
 
 namespace viewcast::gateway_test {
 namespace {
@@ -171,6 +172,64 @@ TEST_F(StartBarrierTest, AGatewayThatItsOwnListRevokesConfirmsNoAirOff) {
   studio_->gateway.update_revocation_list(studio_->get_time(), make_simulated_revocation_list(1, serials));
   network_.run_for(100ms);
   EXPECT_FALSE(studio_->gateway.get_air_switch().get_confirmation({.is_off_air = true}).is_confirmed_by_peers());
+}
+
+TEST_F(StartBarrierTest, ARevokedGatewayThatDialsNobodyConfirmsNoAirOff) {
+  config_.peers.clear();
+  GatewayConfig config = make_config(3);
+  config.public_addresses.clear();
+  config.peers = {{make_site_name(0), {make_address(0, 0)}}};
+  GatewayNode& dialing_site = network_.start_gateway(3, config);
+  start_studio();
+  network_.run_for(3s);
+  const std::array serials = {get_simulated_serial({.site_name = "site0"})};
+  dialing_site.gateway.update_revocation_list(dialing_site.get_time(), make_simulated_revocation_list(1, serials));
+  network_.run_for(50ms);
+  EXPECT_FALSE(studio_->gateway.get_air_switch().get_confirmation({.is_off_air = true}).is_confirmed_by_peers());
+  start_studio();
+  network_.run_for(3s);
+  EXPECT_FALSE(studio_->gateway.get_air_switch().get_confirmation({.is_off_air = true}).is_confirmed_by_peers());
+}
+
+TEST_F(StartBarrierTest, AnOnlyGatewayMayBeRefusedUntilAnotherSiteHasItsAirOff) {
+  silent_site_indexes_ = {1, 2};
+  start_studio();
+  AirSwitch& air_switch = studio_->gateway.get_air_switch();
+  const AirReceipt receipt = air_switch.apply_command(studio_->get_time(), /*is_off_air=*/true, std::nullopt);
+  network_.run_for(1s);
+  EXPECT_TRUE(air_switch.get_confirmation(receipt).may_be_refused);
+  silent_site_indexes_ = {2};
+  network_.run_for(3s);
+  EXPECT_FALSE(air_switch.get_confirmation(receipt).may_be_refused);
+}
+
+TEST_F(StartBarrierTest, AFalseRefusalOfARedundantDialEndsWithThePeersNextAcknowledgement) {
+  start_studio();
+  publish_frames(2s);
+  // The outage starts dials beside the sessions. Their first Finish is answered with a refusal.
+  silent_site_indexes_ = {0, 1, 2};
+  network_.run_for(5s);
+  silent_site_indexes_ = {0};
+  size_t refusal_count = 0;
+  network_.is_reachable = [&](const SocketAddress& source, const SocketAddress& destination) {
+    if (source != studio_->address) return true;
+    bool is_delivered = refusal_count > 0 || destination.ip == source.ip;
+    for (const auto& [address, bytes] : studio_->outbox) {
+      const std::optional<Signal> signal = decode_signal(bytes);
+      if (!signal || address != destination) continue;
+      is_delivered |= signal->type == SignalType::kHello;
+      if (signal->type != SignalType::kFinish || refusal_count > 0) continue;
+      ByteVector refusal =
+          encode_signal({.type = SignalType::kCredentialRefused, .handshake_id = signal->handshake_id});
+      studio_->gateway.receive_datagram(studio_->get_time(), destination, refusal);
+      ++refusal_count;
+      break;
+    }
+    return is_delivered;
+  };
+  network_.run_for(3s);
+  ASSERT_EQ(refusal_count, 1);
+  EXPECT_FALSE(studio_->gateway.get_air_switch().refuses_outside_viewers());
 }
 
 TEST_F(StartBarrierTest, ReplacedGatewaysDoNotReopenEachOther) {

@@ -154,10 +154,70 @@ TEST_F(AirFileTest, AServiceThatIsRenamedWithItsUpgradeKeepsItsOffUntilAnOn) {
   EXPECT_FALSE(node_->get_status().is_off_air);
 }
 
-// A known issue: expect is_off_air once it is fixed.
-TEST_F(AirFileTest, ExpectedFailureARenameWithTheUpgradeEndsAnOffOutsideTheService) {
+TEST_F(AirFileTest, ARenameWithTheUpgradeKeepsAnOffOutsideTheServiceUntilAnOn) {
+  upgrade_with_rename();
+  EXPECT_TRUE(node_->get_status().is_off_air);
+  // The file may be that of a running gateway.
+  EXPECT_EQ(read_file(directory_.get_path() / "site0-gateway-0.air", 1 << 20).find("origin"), std::string::npos);
+  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/false, {});
+  start_site(2);
+  EXPECT_FALSE(node_->get_status().is_off_air);
+}
+
+TEST_F(AirFileTest, ANewSiteIgnoresTheFileOfAPeerOnRelease030) {
+  owner_.peer_sites = {make_site_id(make_site_name(0))};
   upgrade_with_rename();
   EXPECT_FALSE(node_->get_status().is_off_air);
+}
+
+TEST_F(AirFileTest, ASiteThatReturnsToAnEarlierNameAtANewAddressKeepsItsOff) {
+  start_site(2);
+  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, {});
+  owner_.address = "10.0.0.2:7400";
+  start_site(0);
+  EXPECT_TRUE(node_->get_status().is_off_air);
+  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/false, {});
+  start_site(0);
+  EXPECT_FALSE(node_->get_status().is_off_air);
+}
+
+TEST_F(AirFileTest, AGatewaysOwnRevocationOutlastsItsCredentialOnlyIfAPeerCanAnswer) {
+  for (const bool has_peer : {false, true}) {
+    config_.peers.resize(has_peer ? 1 : 0, {make_site_name(1), {make_address(1, 0)}});
+    start_gateway();
+    const std::array serials = {get_simulated_serial({.site_name = "site0"})};
+    node_->gateway.update_revocation_list(node_->get_time(), make_simulated_revocation_list(1, serials));
+    network_.run_for(100ms);
+    ASSERT_TRUE(get_air_switch().refuses_outside_viewers());
+    file_->advance(node_->get_time());
+    start_gateway();
+    EXPECT_EQ(get_air_switch().refuses_outside_viewers(), has_peer);
+  }
+}
+
+TEST_F(AirFileTest, ARefusalOutlastsRestartsUntilAnAnswerOrANewCredential) {
+  const auto is_off_confirmed = [&] {
+    return get_air_switch().get_confirmation({.is_off_air = true}).is_confirmed_by_peers();
+  };
+  for (const bool is_renewed : {true, false}) {
+    GatewayNode& peer = network_.start_gateway(1, make_config(1));
+    const std::array serials = {get_simulated_serial({.site_name = "site0"})};
+    peer.gateway.update_revocation_list(peer.get_time(), make_simulated_revocation_list(1, serials));
+    start_gateway();
+    network_.kill_node(peer);
+    for (int start_count = 0; start_count < 2; ++start_count) {
+      file_->advance(node_->get_time());
+      start_gateway();
+      EXPECT_FALSE(is_off_confirmed());
+    }
+    if (is_renewed) {
+      owner_.serial = CredentialSerial{2};
+    } else {
+      network_.start_gateway(1, make_config(1));
+    }
+    start_gateway();
+    EXPECT_TRUE(is_off_confirmed());
+  }
 }
 
 TEST_F(AirFileTest, ARenamedSiteKeepsItsOffCommandsUntilAnOn) {

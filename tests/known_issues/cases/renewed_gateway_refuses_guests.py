@@ -36,4 +36,4 @@ def check_guest():
     return frame_count > 0, "frames within 17 s", f"{frame_count} frames, with {log.statuses}"
 
 
-run_case(check_guest, expected_failure="intermittent")
+run_case(check_guest)
