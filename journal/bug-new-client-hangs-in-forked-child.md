@@ -1,0 +1,10 @@
+# A new client can hang in a child that was forked during the parent's handshake
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** A Python program created a viewer, and at once started a `multiprocessing` worker that created its own.
+  8 of 913 workers hung. None of 1,205 did when the parent had connected first. docs/sdk.md excludes only the use of an
+  inherited handle.
+- **Cause:** The child inherits locks that the parent's library thread held. Three stacks waited for a lock of OpenSSL in
+  `SSL_CTX_new_ex`. One waited for the guard of a static variable in `create_aes_gcm`, while it held the client's lock.
+- **Fix:** None yet. The manual could require `exec`, or Python's start method `spawn`, once a client exists.
+- **Test:** The expected failure `new_client_hangs_in_forked_child`.
