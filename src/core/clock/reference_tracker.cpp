@@ -12,6 +12,8 @@ constexpr size_t kMaxReadingCount = 32;
 constexpr size_t kMinHoldoverReadingCount = 5;
 // The frequency tolerance of a disciplined oscillator: PHI in RFC 5905.
 constexpr double kMaxWander = 15e-6;
+// Per second: how fast a fine measurement of the skew loses its precedence over a coarser one.
+constexpr double kSkewAgingRate = 2e-6;
 constexpr double kMaxUnknownSkew = ReferenceModel::kMaxUnknownSkew;
 constexpr Duration kReadingTimeout = 8 * kReferenceReadingInterval;
 // An idle session notices a pause within this time.
@@ -94,8 +96,8 @@ void fit_skew(const std::deque<ReferenceReading>& readings, ReferenceModel& mode
   std::ranges::sort(error_slopes);
   const double skew = slopes[slopes.size() / 2];
   const double spread = slopes[slopes.size() - 1 - (slopes.size() / 4)] - slopes[slopes.size() / 4];
-  // The measured skew is the source's own estimate, whose uncertainty it states as the growth of its error.
-  const double skew_error = std::max(kMaxWander + spread, error_slopes[error_slopes.size() / 2]);
+  // The measured skew includes the source's own estimate, whose uncertainty it states as the growth of its error.
+  const double skew_error = kMaxWander + spread + std::max(0.0, error_slopes[error_slopes.size() / 2]);
   // A source that moves faster than any oscillator drifts says nothing about the oscillator.
   const bool is_measured = std::abs(skew) <= kMaxUnknownSkew + kMaxWander;
   model.skew = static_cast<float>(is_measured ? skew : 0);
@@ -122,8 +124,11 @@ void ReferenceTracker::record_reading(const ReferenceReading& reading) {
     state_->tracking_start_time.reset();
   } else {
     const ReferenceModel expected = state_->source.extrapolate_to(next.time);
-    if (expected.is_consistent_with(next) && is_much_finer(expected.error, next.error)) return;
-    const bool has_stepped = detect_step(next, !readings_.empty());
+    const bool is_skipped = expected.is_consistent_with(next) && is_much_finer(expected.error, next.error);
+    // The source may have moved gradually during the skipped readings.
+    const bool is_successive = !std::exchange(has_skipped_reading_, is_skipped) && !readings_.empty();
+    if (is_skipped) return;
+    const bool has_stepped = detect_step(next, is_successive);
     // Consecutive steps may come from a wrong skew.
     if (!has_stepped || readings_.size() != 1)
       std::tie(next.skew, next.skew_error) = std::pair(expected.skew, expected.skew_error);
@@ -133,6 +138,7 @@ void ReferenceTracker::record_reading(const ReferenceReading& reading) {
   if (readings_.size() > kMaxReadingCount) readings_.pop_front();
   if (readings_.size() >= kMinHoldoverReadingCount) {
     fit_skew(readings_, next);
+    cover_finest_skew(next);
     if (!state_->tracking_start_time) state_->tracking_start_time = next.time;
     // An inherited step has hardly a skew, so it takes that of the own readings.
     if (auto& step = state_->step;
@@ -142,6 +148,19 @@ void ReferenceTracker::record_reading(const ReferenceReading& reading) {
   }
   state_->source = next;
   state_->reading_time = next.time;
+}
+
+// A source that slews, as chronyd does after its routes have changed, gives a slope that is not the oscillator's skew.
+// An earlier fit therefore remains possible while `fit` is coarser or contradicts it.
+void ReferenceTracker::cover_finest_skew(ReferenceModel& fit) {
+  const ReferenceModel finest = finest_fit_.value_or(fit);
+  const float aged_error = finest.skew_error + static_cast<float>(kSkewAgingRate * to_seconds(fit.time - finest.time));
+  const float distance = std::abs(fit.skew - finest.skew);
+  if (fit.skew_error <= aged_error && distance <= fit.skew_error + aged_error) {
+    finest_fit_ = fit;
+  } else {
+    fit.skew_error = std::max(fit.skew_error, distance + finest.skew_error);
+  }
 }
 
 bool ReferenceTracker::detect_step(const ReferenceModel& next, bool is_same_source) {

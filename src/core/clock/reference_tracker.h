@@ -90,6 +90,7 @@ class ReferenceTracker {
   };
 
   void inherit_source(const ReferenceSnapshot& sibling);
+  void cover_finest_skew(ReferenceModel& fit);
   // The functions below require state_.
   // Returns whether `next`, which is about to replace the source, is a step.
   bool detect_step(const ReferenceModel& next, bool is_same_source);
@@ -101,8 +102,10 @@ class ReferenceTracker {
   [[nodiscard]] ReferenceModel cover_alternatives(TimePoint now, bool has_large_alternatives) const;
   [[nodiscard]] ReferenceModel make_sibling_model(TimePoint now, const SiblingConflict& conflict) const;
 
-  std::deque<ReferenceReading> readings_;  // The own ones since the last step.
+  std::deque<ReferenceReading> readings_;     // The own ones since the last step.
+  std::optional<ReferenceModel> finest_fit_;  // The recent fit to readings_ with the least skew_error.
   std::optional<ReferenceSnapshot> state_;
+  bool has_skipped_reading_ = false;  // The last one was much coarser than the holdover.
   bool is_later_supported_ = false;
   TimePoint exclusion_time_ = kNever;  // Since when the evidence has excluded the time before the step.
   ClockStep last_jump_;                // The sum of the source's recent jumps that no pause explains.

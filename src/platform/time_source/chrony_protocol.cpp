@@ -2,6 +2,7 @@
 
 #include <arpa/inet.h>
 
+#include <algorithm>
 #include <cmath>
 #include <cstring>
 
@@ -17,6 +18,7 @@ constexpr size_t kReplySequenceWord = 4;
 constexpr size_t kReferenceIdWord = 7;
 constexpr size_t kLeapStatusWord = 13;  // The leap status is its lower half.
 constexpr size_t kCorrectionWord = 17;
+constexpr size_t kRmsOffsetWord = 19;
 constexpr size_t kRootDelayWord = 23;
 constexpr size_t kRootDispersionWord = 24;
 
@@ -48,6 +50,14 @@ double read_seconds(ByteSpan packet, size_t index) {
   return std::ldexp(static_cast<int32_t>(word << 7), (static_cast<int32_t>(word) >> 25) - 32);
 }
 
+// The dispersion includes only one standard deviation of chronyd's fit, which overshoots after the routes to its server
+// have changed. While its recent corrections are large, the error includes three.
+double compute_error_s(ByteSpan packet) {
+  const double dispersion_s = read_seconds(packet, kRootDispersionWord);
+  const double overshoot_s = 2 * std::min(std::abs(read_seconds(packet, kRmsOffsetWord)), dispersion_s);
+  return (read_seconds(packet, kRootDelayWord) / 2) + dispersion_s + overshoot_s;
+}
+
 }  // namespace
 
 ChronyPacket encode_tracking_request(uint32_t sequence) {
@@ -65,7 +75,7 @@ std::optional<ChronyTracking> parse_tracking_reply(ByteSpan packet, uint32_t seq
     return std::nullopt;
   }
   const double correction_s = read_seconds(packet, kCorrectionWord);
-  const double error_s = (read_seconds(packet, kRootDelayWord) / 2) + read_seconds(packet, kRootDispersionWord);
+  const double error_s = compute_error_s(packet);
   if ((read_word(packet, kLeapStatusWord) & 0xFFFF) == kLeapStatusUnsynchronized ||
       read_word(packet, kReferenceIdWord) == kLocalReferenceId || error_s < 0 || error_s > kMaxErrorS ||
       std::abs(correction_s) > kMaxCorrectionS) {

@@ -17,7 +17,7 @@ using ChronyPacket = std::array<uint8_t, 104>;
 struct ChronyTracking {
   bool is_synchronized = false;  // If not, the other fields are 0.
   Duration correction{};
-  Duration error{};  // Half the root delay, plus the root dispersion.
+  Duration error{};  // Half the root delay, the root dispersion, and the overshoot of chronyd's fit.
 };
 
 ChronyPacket encode_tracking_request(uint32_t sequence);

@@ -185,6 +185,30 @@ TEST_F(ReferenceTrackerTest, SourceThatMovesFasterThanAnOscillatorGivesNoSkew) {
   EXPECT_TRUE(is_true(get_reference()));
 }
 
+// As chronyd after a change of its routes.
+TEST_F(ReferenceTrackerTest, HoldoverAfterASlewOfTheSourceIsTrue) {
+  source_bound_ = 6ms;
+  source_error_ = 0ms;
+  run_tracker(20s);
+  for (; source_error_ < 5ms; *source_error_ += 125us) {
+    run_tracker(kReferenceReadingInterval);
+    const TimePoint end_time = now_ + 60s;
+    const TimeReference holdover = tracker_.get_reference(end_time);
+    EXPECT_LE(std::chrono::abs(holdover.offset - (get_true_offset() + 18ms)), holdover.error);
+  }
+}
+
+TEST_F(ReferenceTrackerTest, SourceThatMovesWhileItIsCoarseHasNotStepped) {
+  source_bound_ = 9ms;
+  source_error_ = -8ms;
+  run_tracker(10s);
+  source_bound_ = 25ms;
+  for (; source_error_ < 8ms; *source_error_ += 1ms) run_tracker(kReferenceReadingInterval);
+  source_bound_ = 9ms;
+  run_tracker(1s);
+  EXPECT_EQ(get_reference().state, ReferenceState::kTracking);
+}
+
 TEST_F(ReferenceTrackerTest, CoarseSteppedSiblingGivesNothingToAGatewayWithoutReadings) {
   tracker_.inherit_reference(
       {.state = ReferenceState::kStepped, .time = now_, .offset = get_true_offset() + 1s, .error = 30ms});

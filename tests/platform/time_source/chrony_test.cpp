@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <cmath>
 #include <csignal>
 #include <thread>
 
@@ -206,6 +207,38 @@ TEST(ChronyProtocolTest, OnlyASuccessfulReplyToTheRequestIsAccepted) {
     ++changed.at(index);
     EXPECT_FALSE(parse_tracking_reply(changed, 9)) << "byte " << index;
   }
+}
+
+// The parsed reply with these values in seconds.
+ChronyTracking make_tracking(double correction, double rms_offset, double root_delay, double root_dispersion) {
+  ChronyPacket reply{6, 2, 0, 0, 0, 33, 0, 5};
+  const std::vector<std::pair<size_t, double>> words{
+      {17, correction}, {19, rms_offset}, {23, root_delay}, {24, root_dispersion}};
+  for (const auto& [word_index, value] : words) {
+    int exponent = 0;
+    const auto fraction = static_cast<int32_t>(std::ldexp(std::frexp(value, &exponent), 24));
+    const uint32_t word = (static_cast<uint32_t>(exponent + 1) << 25) | (static_cast<uint32_t>(fraction) & 0x1FF'FFFF);
+    for (size_t index = 0; index < 4; ++index)
+      reply.at((4 * word_index) + index) = static_cast<uint8_t>(word >> (24 - (8 * index)));
+  }
+  return parse_tracking_reply(reply, 0).value();
+}
+
+// Replies of chronyd 4.3 after the delays to and from its server had swapped. The wall clock was exact.
+TEST(ChronyProtocolTest, ErrorCoversTheOvershootAfterARouteChange) {
+  for (const ChronyTracking& tracking :
+       {make_tracking(0.01856, 0.00428, 0.0176, 0.00409), make_tracking(-0.01731, 0.00985, 0.0306, 0.00095)}) {
+    EXPECT_GT(std::chrono::abs(tracking.correction), 14ms);
+    EXPECT_GE(tracking.error, std::chrono::abs(tracking.correction));
+  }
+  EXPECT_NEAR(to_milliseconds(make_tracking(0.008, 0.00005, 0.0184, 0.003).error), 12.3, 0.002);
+  EXPECT_NEAR(to_milliseconds(make_tracking(0.008, 0.005, 0.0184, 0.0001).error), 9.5, 0.002);
+}
+
+// A reply 40 s into an outage of the server, which began just after a route change had given chronyd a wrong frequency.
+TEST(ChronyProtocolTest, ExpectedFailureAWrongFrequencyExceedsTheErrorDuringAnOutage) {
+  const ChronyTracking tracking = make_tracking(0.00559, 0.00177, 0.0049, 0.00065);
+  EXPECT_LT(tracking.error, tracking.correction);
 }
 
 }  // namespace
