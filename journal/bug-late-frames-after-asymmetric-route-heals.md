@@ -17,13 +17,13 @@ Its packets are those of routes of 130 and 230 ms that heal to 130 and 130 ms, o
 With three sites, schedule 93101340 lost a stream after a detour of one link. One third site now excludes a healing that would leave the
 loop of three links beyond the promised asymmetry.
 
-**Open.** The 6 to 10 s until the route has rested, a gradual healing, and a restart of the site's gateways within those seconds.
+**Open.** The 6 to 10 s until the route has rested, and a gradual healing. A [restart in those seconds](bug-rolling-restart-forgets-healed-route.md) is fixed.
 
 **A test that required the wrong answer.** `RestartedGatewaysInheritTheOffsetFromTheirSiblings` required every stream without references
 during a detour from 80 and 80 ms to 180 and 80 ms, and passed on 4 of 40 other seeds. It passed when its restarts lost the doubt in time.
 The same run with routes of 30 and 130 ms that heal to 130 and 130 ms has the same packet times, and gave over 1,600 unsynchronized instants on each
 of 6 seeds. Keeping the promises there excludes delivering here, so the test now lets viewers refuse one side until 10 s after the detour.
 Requiring each viewer's top rank meanwhile failed on 6 of 40 seeds, mostly at the viewer whose three lower ranks lie on the other side.
-`rolling_restart_forgets_healed_route` and `one_way_detour_refuses_stream` show the two open sides.
+`DetourOrHealingTest` keeps the original as an expected failure beside its twin, and `one_way_detour_refuses_stream` shows the cost without a restart.
 
 **Tests.** `TimeTest.RouteThatHealsLeavesNoLastingError`, and `late_frames_after_asymmetric_route_heals` in `tests/known_issues`.

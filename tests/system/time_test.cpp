@@ -1,4 +1,6 @@
 // Asymmetric routes and wrong clocks. Four sites each watch all four, and the faults are at site a.
+#include <gtest/gtest-spi.h>
+
 #include "system/system_test.h"
 
 namespace viewcast {
@@ -339,6 +341,63 @@ TEST_F(SystemTest, HandshakesOfManySitesRaiseNoUplinkEstimate) {
   }
 }
 
+// Without references, a detour from 80 and 80 ms to 180 and 80 ms has the packet times of routes of 30 and 130 ms that
+// heal to 130 and 130 ms. Delivering every stream during the first therefore breaks the promises after the second.
+class DetourOrHealingTest : public TimeTest {
+ protected:
+  void add_rolling_restart(double outbound_bias_ms) {
+    set_delays(0, 80 + outbound_bias_ms, 80 - outbound_bias_ms);
+    set_delays(8, 180 + outbound_bias_ms, 80 - outbound_bias_ms);
+    restart_gateway(11, 0, scenario::Signal::kTerminate);
+    restart_gateway(15, 1, scenario::Signal::kTerminate);
+  }
+
+  void add_only_gateway_restart(double outbound_bias_ms) {
+    scenario_.sites[0].gateway_count = 1;
+    set_delays(0, 80 + outbound_bias_ms, 80 - outbound_bias_ms);
+    set_delays(6, 180 + outbound_bias_ms, 80 - outbound_bias_ms);
+    restart_gateway(9, 0, scenario::Signal::kKill);
+  }
+
+  // Expects run_with_all_streams to fail, without a broken promise.
+  void expect_refused_streams(double start_s, double duration_s) {
+    testing::TestPartResultArray failures;
+    {
+      const testing::ScopedFakeTestPartResultReporter reporter(&failures);
+      run_with_all_streams(start_s, duration_s);
+    }
+    EXPECT_GT(failures.size(), 0);
+    EXPECT_TRUE(report_.violations.empty()) << format_report_text(report_);
+  }
+
+  // No viewer watches before start_s, while the error does not yet cover the healing.
+  void expect_kept_promises(double start_s, double duration_s) {
+    for (scenario::Viewer& viewer : scenario_.viewers) viewer.rankings.front().time_s = start_s;
+    run_scenario(duration_s);
+    EXPECT_LE(count_missed_frames("v1", "c/0", start_s + 3, duration_s - 1), 2);
+  }
+};
+
+TEST_F(DetourOrHealingTest, ExpectedFailureDetourWithARollingRestartRefusesStreams) {
+  add_rolling_restart(0);
+  expect_refused_streams(8, 32);
+}
+
+TEST_F(DetourOrHealingTest, HealingWithARollingRestartKeepsThePromises) {
+  add_rolling_restart(-50);
+  expect_kept_promises(23, 32);
+}
+
+TEST_F(DetourOrHealingTest, ExpectedFailureDetourWithARestartOfTheOnlyGatewayRefusesStreams) {
+  add_only_gateway_restart(0);
+  expect_refused_streams(12, 27);
+}
+
+TEST_F(DetourOrHealingTest, HealingWithARestartOfTheOnlyGatewayKeepsThePromises) {
+  add_only_gateway_restart(-50);
+  expect_kept_promises(18, 27);
+}
+
 // With references, and without.
 class RouteChangeTest : public TimeTest, public testing::WithParamInterface<bool> {
  protected:
@@ -401,15 +460,26 @@ TEST_P(RouteChangeTest, OnlyGatewayOfASiteInheritsTheOffsetFromItsPeers) {
   set_delays(0, 80, 80);
   set_delays(6, 180, 80);
   restart_gateway(9, 0, scenario::Signal::kKill);
-  run_with_all_streams(12, 27);
+  if (GetParam()) return run_with_all_streams(11, 27);
+  // As above, viewers may refuse one side of the detour once the new sessions are established.
+  set_delays(27, 80, 80);
+  run_with_all_streams(37, 52);
+  for (const std::string viewer_name : {"v1", "v2"}) {
+    for (const std::string stream : {"b/0", "c/0", "d/0"})
+      EXPECT_LE(count_missed_frames(viewer_name, stream, 12, 26), 0.03 * 15 * 14) << viewer_name << " " << stream;
+  }
 }
 
 TEST_P(RouteChangeTest, OnlyGatewayThatRestartsBehindAOneWayDelayRecoversWhenItEnds) {
   scenario_.sites[0].gateway_count = 1;
   restart_gateway(5, 0, scenario::Signal::kKill);
-  set_delays(5.5, 50, 650);  // So long that no frame can look timely under the wrong offset.
   set_delays(22, 50, 50);
-  run_with_all_streams(29, 36);
+  const std::vector events = scenario_.events;
+  for (const double inbound_ms : {100, 250, 650}) {
+    scenario_.events = events;
+    set_delays(5.5, 50, inbound_ms);
+    run_with_all_streams(29, 36);
+  }
 }
 
 TEST_P(RouteChangeTest, DelaysThatDriftFrom180To20MillisecondsAndBackHaveNoEffect) {

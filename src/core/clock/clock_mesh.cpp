@@ -209,6 +209,7 @@ OffsetEvidence ClockMesh::collect_evidence(const ClockSession& session) const {
     if (!interval.overlaps(estimate.causal_interval)) continue;
     if (!third.is_sibling() && third.get_site() != session.get_site()) {
       votes.push_back(interval);
+      evidence.are_voters_established &= own_side.is_established && peer_side.is_established;
       continue;
     }
     const ClockWitness& local_side = third.is_sibling() ? own_side : peer_side;

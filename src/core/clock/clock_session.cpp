@@ -77,6 +77,9 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
   }
   // A session that opened through a queue keeps the history until the queue has drained.
   if (has_inherited_ && estimate_.is_established) path_history_.reset();
+  has_opened_on_changed_route_ |=
+      estimate_.is_established && !estimate_.is_queue_standing && is_asymmetric_under(inherited_bias_) &&
+      estimate_.base_delays.get_round_trip() <= estimate_.least_round_trip + kRoundTripTolerance;
   Duration offset = estimate_.offset + inherited_bias_;
 
   if (compare_references(evidence.own_reference) || evidence.inherited) reference_bias_ = 0us;
@@ -84,9 +87,15 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
   offset += reference_bias_;
   if (references) reference_bias_ = references->confine_estimate(offset) - offset;
 
-  update_vote_bias(offset, report_.time >= min_vote_time_ ? evidence.voted : std::nullopt);
+  const std::optional<TimeInterval> voted = report_.time >= min_vote_time_ ? evidence.voted : std::nullopt;
+  update_vote_bias(offset, voted);
+  if (voted) {
+    is_vote_ambiguous_ = voted->overlaps(TimeInterval::from_middle(offset, kMaxVoteAllowance)) &&
+                         (evidence.are_voters_established || is_vote_ambiguous_) && is_vote_distinct();
+  }
   const VoteShift vote_shift = references || has_outvoted_asymmetry() ? VoteShift{} : compute_vote_shift();
-  offset += has_outvoted_asymmetry() ? vote_bias_ : vote_shift.offset;
+  const Duration applied_vote = has_outvoted_asymmetry() ? vote_bias_ : vote_shift.offset;
+  offset += applied_vote;
   const bool is_from_references = references && evidence.is_space_precise;
   if (references) offset = is_from_references ? references->get_middle() : references->confine_estimate(offset);
   offset = std::clamp(offset, estimate_.causal_interval.minimum, estimate_.causal_interval.maximum);
@@ -101,6 +110,9 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
   const bool has_lower_error = max_error < std::min(kMaxClockError, estimate_.excess_error);
   Duration alternative_error = vote_shift.error;
   if (!references && !is_confirmed(offset, evidence)) alternative_error += compute_queue_error(correction_);
+  // The voters' own routes may have healed, which leaves the direct path right.
+  if (!references && is_vote_ambiguous_ && is_asymmetric_under(correction_))
+    alternative_error = std::max(alternative_error, std::chrono::abs(applied_vote));
   if (correction_ == 0us && alternative_error == 0us && !is_from_references && !evidence.inherited && !has_lower_error)
     return std::nullopt;
   return ClockCorrection{.time = estimate_.time,
@@ -185,10 +197,15 @@ Duration ClockSession::compute_healed_route_error(Duration correction) const {
   // A session that had this error could never exclude the new session's own estimate. It ends when the route has
   // changed back.
   const Duration inherited = std::chrono::abs(inherited_bias_);
-  const Duration asymmetry = std::chrono::abs((estimate_.base_delays.get_asymmetry() / 2) - inherited_bias_);
-  const bool is_inherited = std::min(inherited, asymmetry) > kAsymmetryMargin &&
-                            (has_recalled_healed_route_ || least_parallel_error_ > inherited);
+  const bool is_inherited =
+      is_asymmetric_under(inherited_bias_) &&
+      (has_recalled_healed_route_ || has_opened_on_changed_route_ || least_parallel_error_ > inherited);
   return std::max(own_error, is_inherited ? inherited : 0us);
+}
+
+bool ClockSession::is_asymmetric_under(Duration bias) const {
+  const Duration asymmetry = std::chrono::abs((estimate_.base_delays.get_asymmetry() / 2) - bias);
+  return std::min(std::chrono::abs(bias), asymmetry) > kAsymmetryMargin;
 }
 
 Duration ClockSession::compute_queue_error(Duration correction) const {

@@ -22,6 +22,7 @@ struct OffsetEvidence {
   bool is_recalled = false;  // Whether `inherited` is from the path's history, and not from a parallel session.
   std::optional<ClockWitness> parallel;  // The peer's clock by an established session between the same two sites.
   std::optional<TimeInterval> voted;
+  bool are_voters_established = true;     // Otherwise `voted` may be wide only because a session is new.
   std::optional<TimeInterval> sole_vote;  // If only one third site has a vote, which makes no majority.
   TimeReference own_reference;
   // Every site has a precise reference. The offset is then the references' difference, which is the same on any route.
@@ -109,7 +110,9 @@ class ClockSession {
   [[nodiscard]] Duration compute_drained_queue_error(Duration correction) const;
   // The same if it opened on an asymmetric route that has healed, or has inherited the offset of a session that did.
   [[nodiscard]] Duration compute_healed_route_error(Duration correction) const;
-  // The largest of these two, that of a queue that still stands, and a disputed step.
+  // Whether the directions are unequal under the packet estimate plus `bias`, which is far from that estimate.
+  [[nodiscard]] bool is_asymmetric_under(Duration bias) const;
+  // The largest of the two errors above, that of a queue that still stands, and a disputed step.
   [[nodiscard]] Duration compute_queue_error(Duration correction) const;
   // Whether the votes leave only `offset` of the two offsets that compute_queue_error spans.
   [[nodiscard]] bool is_confirmed(Duration offset, const OffsetEvidence& evidence) const;
@@ -125,11 +128,15 @@ class ClockSession {
   bool has_seen_queue_ = false;
   // That queue has drained, and no older session had known of it, so their offsets have its error.
   bool has_refuted_older_sessions_ = false;
-  bool has_recalled_healed_route_ = false;        // PathHistory::may_have_healed of the history that it has inherited.
+  bool has_recalled_healed_route_ = false;  // PathHistory::may_have_healed of the history that it has inherited.
+  // Under the inherited offset, the route that it opened on has stayed asymmetric until it was established. The older
+  // session may have ended before that route had rested.
+  bool has_opened_on_changed_route_ = false;
   std::optional<ClockWitness> parallel_witness_;  // The last OffsetEvidence::parallel, at parallel_witness_time_.
   TimePoint parallel_witness_time_;
   TimePoint min_vote_time_ = kDistantPast;  // On the peer's clock.
   std::optional<Duration> least_parallel_error_;
+  bool is_vote_ambiguous_ = false;  // The voters no longer exclude the offset that vote_bias_ has replaced.
   Duration vote_error_{};
   Duration disputed_step_{};
   PacketEstimate estimate_;

@@ -30,7 +30,6 @@ constexpr int kMinSteadyEpochs = 3;
 constexpr Duration kMinShortenedTime = 6s;
 // After its first full epoch, a route has to rest for this long, which a shorter detour than 5 s does not.
 constexpr Duration kMinRouteRestTime = 4s;
-constexpr int kMaxRouteChangeEpochs = 2;  // One for each direction.
 // Above the random loss of a usable route. Fewer losses may reach that ratio by chance.
 constexpr double kMinOverflowLossRatio = 0.03;
 constexpr int64_t kMinOverflowLostCount = 3;
@@ -107,20 +106,56 @@ bool PeerClock::QueueEvidence::has_queue_stood_since_start(const QueueEvidence& 
                                                    (may_overflow(reverse) && lost_count >= kMinOverflowLostCount));
 }
 
-void PeerClock::RouteAsymmetry::record_epoch(TimePoint now, const Delays& delays) {
+void PeerClock::RouteAsymmetry::record_epoch(TimePoint now, const Delays& delays, double acquired_round_trip_us) {
   const double rise_us = delays.get_maximum_us() - level_us;
   has_outlier = !has_outlier && rise_us > kMinDenseStepUs && rise_us < kMinSparseStepUs;
-  if (std::abs(delays.get_asymmetry_us()) <= kSmallAsymmetryUs) {
-    *this = {};
-  } else if (has_outlier) {
-    return;
-  } else if (std::abs(delays.get_maximum_us() - level_us) > kMinDenseStepUs) {
-    level_us = delays.get_maximum_us();
-    level_time = now;
-    change_count = std::min(change_count + 1, kEpochsPerPeriod);
-  } else if (change_count <= kMaxRouteChangeEpochs && now >= level_time + kMinRouteRestTime) {
+  if (std::abs(delays.get_asymmetry_us()) <= kSmallAsymmetryUs)
+    return record_symmetric_epoch(now, delays, acquired_round_trip_us);
+  symmetry_time = kNever;
+  if (rested_delays && std::abs(delays.outbound_us - rested_delays->outbound_us) < kMinSparseStepUs &&
+      std::abs(delays.inbound_us - rested_delays->inbound_us) < kMinSparseStepUs) {
     change_count = 0;
+    if (bias_us == 0) bias_us = rested_delays->get_asymmetry_us();
+  }
+  if (has_outlier) return;
+  if (std::abs(rise_us) > kMinDenseStepUs) {
+    change_level(now, delays.get_maximum_us());
+  } else if (change_count <= kMaxChangeCount && now >= level_time + kMinRouteRestTime) {
+    change_count = 0;
+    first_levels_us = {};
+    if (may_be_queued(delays) && std::abs(delays.get_asymmetry_us()) < std::abs(bias_us)) return;
     bias_us = delays.get_asymmetry_us();
+    rested_delays = delays;
+  }
+}
+
+bool PeerClock::RouteAsymmetry::may_be_queued(const Delays& delays) const {
+  return rested_delays && delays.outbound_us > rested_delays->outbound_us - kSmallAsymmetryUs &&
+         delays.inbound_us > rested_delays->inbound_us - kSmallAsymmetryUs;
+}
+
+// A queue in the shorter direction also makes the directions equal, so that ends the bias only after a rest.
+void PeerClock::RouteAsymmetry::record_symmetric_epoch(TimePoint now, const Delays& delays,
+                                                       double acquired_round_trip_us) {
+  if (!may_be_queued(delays) || delays.get_round_trip_us() < acquired_round_trip_us + (2 * kSmallAsymmetryUs)) {
+    *this = {};
+    return;
+  }
+  symmetry_time = std::min(symmetry_time, now);
+  *this = {.bias_us = now < symmetry_time + kMinRouteRestTime ? bias_us : 0,
+           .rested_delays = rested_delays,
+           .symmetry_time = symmetry_time};
+}
+
+// A queue that comes and goes on a new route leaves the delay at a level that the route had reached at once.
+void PeerClock::RouteAsymmetry::change_level(TimePoint now, double new_level_us) {
+  level_us = new_level_us;
+  level_time = now;
+  const auto is_same_level = [&](double first_us) { return std::abs(first_us - level_us) <= kMinDenseStepUs; };
+  if (change_count < kMaxChangeCount) {
+    first_levels_us.at(change_count++) = level_us;
+  } else {
+    change_count = kMaxChangeCount + (std::ranges::any_of(first_levels_us, is_same_level) ? 0 : 1);
   }
 }
 
@@ -201,6 +236,7 @@ Duration PeerClock::get_excess_error_bound(TimePoint now) const {
 PacketEstimate PeerClock::get_packet_estimate(TimePoint now) const {
   const Duration offset = from_microseconds(predict_offset_us(now));
   const bool is_shortened = shortening_time_ != kNever && !has_stayed_shorter_;  // It has a delay of its own.
+  const bool is_queue_standing = outbound_queue_.is_queue_standing || inbound_queue_.is_queue_standing;
   return {
       .time = now,
       .offset = offset,
@@ -218,9 +254,9 @@ PacketEstimate PeerClock::get_packet_estimate(TimePoint now) const {
       .has_step_candidate = step_candidate_.has_value(),
       .drained_queue_bias = from_microseconds(has_stayed_shorter_ ? compute_drained_queue_bias_us(base_) : 0),
       .healed_route_bias = from_microseconds(is_shortened ? 0 : route_asymmetry_.bias_us),
-      .standing_queue_error = outbound_queue_.is_queue_standing || inbound_queue_.is_queue_standing
-                                  ? from_microseconds(std::max(0.0, base_.get_round_trip_us()) / 2)
-                                  : std::max(inflation_, peer_inflation_) / 2,
+      .standing_queue_error = is_queue_standing ? from_microseconds(std::max(0.0, base_.get_round_trip_us()) / 2)
+                                                : std::max(inflation_, peer_inflation_) / 2,
+      .is_queue_standing = is_queue_standing,
       .inflation = inflation_};
 }
 
@@ -524,7 +560,7 @@ void PeerClock::track_offset(TimePoint now) {
   reduce_asymmetry(now);
   raise_base_delays();
   base_uncertainty_.take_minimum(compute_base_uncertainty());
-  route_asymmetry_.record_epoch(now, epoch_);
+  route_asymmetry_.record_epoch(now, epoch_, acquired_round_trip_us_);
   const bool is_shortened = compute_drained_queue_bias_us(has_stayed_shorter_ ? base_ : epoch_) != 0;
   shortening_time_ = is_shortened ? std::min(shortening_time_, now) : kNever;
   has_stayed_shorter_ = is_shortened && now - shortening_time_ >= kMinShortenedTime;

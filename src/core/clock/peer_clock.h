@@ -21,6 +21,7 @@
 // What one session cannot observe, a gateway learns from references and other sessions, and sets as a correction.
 #pragma once
 
+#include <array>
 #include <limits>
 #include <memory>
 #include <optional>
@@ -54,7 +55,8 @@ struct PacketEstimate {
   Duration healed_route_bias{};
   // While one direction has a queue that may never have been empty: the most by which that has shifted `offset`.
   Duration standing_queue_error{};
-  Duration inflation{};  // As in PeerClock::set_inflation.
+  bool is_queue_standing = false;  // Whether a varying delay causes that error, and not only an inflation.
+  Duration inflation{};            // As in PeerClock::set_inflation.
 };
 
 // Replaces the packet estimate's offset at `time`, and drifts with its skew.
@@ -182,13 +184,22 @@ class PeerClock {
 
   // A route's delay changes at once and then rests. A transfer's queue also rests, but grows to that length gradually.
   struct RouteAsymmetry {
+    static constexpr int kMaxChangeCount = 2;  // One for each direction.
+
     double level_us = 0;       // Of the longer direction.
     int change_count = 0;      // Of level_us, since it last rested or the directions were equal.
     bool has_outlier = false;  // Only the last epoch was slightly above level_us, as when its one packet was queued.
     TimePoint level_time;
-    double bias_us = 0;  // As PacketEstimate::healed_route_bias.
+    std::array<double, kMaxChangeCount> first_levels_us{};  // level_us after each of the first changes.
+    double bias_us = 0;                                     // As PacketEstimate::healed_route_bias.
+    std::optional<Delays> rested_delays;  // Of the route that set bias_us, until the directions are equal below it.
+    TimePoint symmetry_time = kNever;     // Since when the directions have been equal above rested_delays.
 
-    void record_epoch(TimePoint now, const Delays& delays);
+    void record_epoch(TimePoint now, const Delays& delays, double acquired_round_trip_us);
+    // Whether queues on top of rested_delays explain `delays`.
+    [[nodiscard]] bool may_be_queued(const Delays& delays) const;
+    void record_symmetric_epoch(TimePoint now, const Delays& delays, double acquired_round_trip_us);
+    void change_level(TimePoint now, double new_level_us);
   };
 
   // One direction has fallen far below its base, and the other has yet to show whether it rose by as much.

@@ -18,4 +18,4 @@ def check_synchronization():
     return violation_count == 0, "no unsynchronized instant", str(violation_count)
 
 
-run_case(check_synchronization, expected_failure="intermittent")
+run_case(check_synchronization)
