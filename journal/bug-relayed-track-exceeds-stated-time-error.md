@@ -8,7 +8,6 @@
 - **Fix:** A true bound is half the route's round trip, which messages do not carry. But each hop splits its round trip
   equally, so the message's estimated delay is at least that half. The stated error of an unverified message now includes it.
 - **Cost:** The stated error in this case is 72 ms. The deadline still assumes 20 ms of asymmetry, so no more is dropped.
-- **Open,** by reasoning: the bound can fail on a route with over 20 ms of asymmetry whose forward direction has since
-  become much shorter, until the [error covers that change](bug-late-frames-after-asymmetric-route-heals.md).
+- **Later:** The bound also needed the [reverse route's delay](bug-shorter-route-exceeds-stated-time-error.md).
 - **Test:** `CaptureTimingTest.StatedErrorOfAMessageHoldsAtAnyAsymmetry`, and the case
   `relayed_track_exceeds_stated_time_error`.

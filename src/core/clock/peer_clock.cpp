@@ -233,6 +233,10 @@ Duration PeerClock::get_excess_error_bound(TimePoint now) const {
          std::min(correction_->max_error + drift, std::max(error_at_correction_, compute_excess_error(now)));
 }
 
+Duration PeerClock::get_return_delay(TimePoint now) const {
+  return std::clamp(compute_causal_interval(now).maximum - get_offset(now), 0us, kMaxClockError);
+}
+
 PacketEstimate PeerClock::get_packet_estimate(TimePoint now) const {
   const Duration offset = from_microseconds(predict_offset_us(now));
   const bool is_shortened = shortening_time_ != kNever && !has_stayed_shorter_;  // It has a delay of its own.

@@ -115,6 +115,8 @@ class PeerClock {
   [[nodiscard]] Duration get_absolute_error_bound(TimePoint now) const;
   // The bound on what queues, stalls and drift have added to the error that the path's asymmetry causes.
   [[nodiscard]] Duration get_excess_error_bound(TimePoint now) const;
+  // The least outbound delay under get_offset. No delay is negative, so to_local_time is too late by at most this much.
+  [[nodiscard]] Duration get_return_delay(TimePoint now) const;
 
   [[nodiscard]] PacketEstimate get_packet_estimate(TimePoint now) const;
   // Applies to to_local_time, get_offset and get_excess_error_bound until the next call.

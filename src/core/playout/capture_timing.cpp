@@ -149,10 +149,12 @@ CaptureTiming make_message_timing(TimePoint now, SiteId viewer_site, const Frame
   return estimate_timing(now, viewer_site, info, {});
 }
 
-// Each hop's estimate splits its round trip equally, so asymmetry shifts it by at most the delay that it has estimated.
+// No true delay is negative, so the estimate is too early by at most the delay that it implies for the message, and too
+// late by at most the one that it implies for the reverse route.
 Duration compute_max_capture_error(const CaptureTiming& timing) {
   const Duration error = std::max(timing.capture_time - timing.earliest_time, timing.latest_time - timing.capture_time);
-  return timing.is_deadline_verified ? error : error + std::max(0us, timing.arrival_time - timing.capture_time);
+  if (timing.is_deadline_verified) return error;
+  return error + std::max(timing.return_delay, timing.arrival_time - timing.capture_time);
 }
 
 CaptureSpread measure_spread(const CaptureTiming& first, const CaptureTiming& second) {

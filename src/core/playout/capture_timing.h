@@ -25,6 +25,7 @@ struct CaptureTiming {
 
   // For the functions below.
   TimePoint arrival_time;
+  Duration return_delay{};  // As in DataPacket.
   SiteId site = SiteId::kNone;
   bool is_local = false;
   CaptureStamp site_stamp;     // On the clock of the publisher's gateway.

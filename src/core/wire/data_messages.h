@@ -98,11 +98,14 @@ struct DataPacket {
   std::optional<ReferenceStamp> reference_stamp;
   ByteVector payload;
   std::optional<CaptureStamp> site_stamp;  // As in FrameEnvelope. Present if the publisher's site has a time source.
+  // The sum of PathStatus::return_delay over the hops so far. A gateway before 0.4.0 drops it.
+  Duration return_delay{};
 
   [[nodiscard]] bool is_valid() const;
   static auto tie_fields(auto& self) {
     return std::tie(self.track, self.epoch, self.packet_number, self.sequence, self.fragment_index, self.fragment_count,
-                    self.capture_time, self.clock_error, self.reference_stamp, self.payload, self.site_stamp);
+                    self.capture_time, self.clock_error, self.reference_stamp, self.payload, self.site_stamp,
+                    self.return_delay);
   }
 };
 

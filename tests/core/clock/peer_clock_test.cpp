@@ -320,6 +320,71 @@ TEST_F(PeerClockTest, CorrectsAOneWayQueueThatStoodForTheFirstMinute) {
   }
 }
 
+// The session opens on delays of 130 and 30 ms, so its offset is 50 ms wrong when both are 130 ms.
+class HealedRouteTest : public PeerClockTest {
+ protected:
+  HealedRouteTest() {
+    outbound_ms_ = 130;
+    run_with_inbound_delays({30}, 10);
+  }
+
+  void run_with_inbound_delays(const std::vector<double>& delays_ms, double duration_s) {
+    for (const double delay_ms : delays_ms) {
+      inbound_ms_ = delay_ms;
+      run_exchanges(duration_s);
+    }
+  }
+  [[nodiscard]] double get_bias_ms() const {
+    return std::abs(to_milliseconds(clock_.get_packet_estimate(get_receive_time()).healed_route_bias));
+  }
+};
+
+TEST_F(HealedRouteTest, QueueBeforeTheRouteHasRestedDoesNotHideIt) {
+  run_with_inbound_delays({130, 150, 170}, 2.1);
+  run_with_inbound_delays({130}, 7);
+  EXPECT_NEAR(get_bias_ms(), get_error_ms(), 2);
+  EXPECT_GT(get_error_ms(), 45);
+}
+
+TEST_F(HealedRouteTest, QueueInTheOtherDirectionDoesNotEndTheBias) {
+  run_with_inbound_delays({130}, 7);
+  for (const double delay_ms : {170, 230, 270, 300, 330, 260, 130}) {
+    outbound_ms_ = delay_ms;
+    run_exchanges(2.1);
+    EXPECT_NEAR(get_bias_ms(), 50, 2) << delay_ms;
+  }
+}
+
+TEST_F(HealedRouteTest, BiasReturnsAfterALongQueueInTheOtherDirectionAndEndsWithTheRoute) {
+  run_with_inbound_delays({130}, 7);
+  outbound_ms_ = 230;
+  run_exchanges(7);
+  EXPECT_EQ(get_bias_ms(), 0);
+  outbound_ms_ = 130;
+  run_exchanges(1.2);
+  EXPECT_NEAR(get_bias_ms(), 50, 2);
+  run_with_inbound_delays({30}, 1.2);
+  EXPECT_EQ(get_bias_ms(), 0);
+}
+
+TEST_F(HealedRouteTest, QueueThatGrowsGraduallyAndRestsIsNoRoute) {
+  run_with_inbound_delays({60, 80, 100, 115}, 1.1);
+  run_with_inbound_delays({130}, 10);
+  EXPECT_EQ(get_bias_ms(), 0);
+}
+
+TEST_F(PeerClockTest, ReturnDelayCoversTheErrorAfterTheSlowerDirectionGetsShorter) {
+  outbound_ms_ = 20;
+  inbound_ms_ = 200;
+  run_exchanges(10);
+  inbound_ms_ = 110;
+  for (int count = 0; count < 40; ++count) {
+    run_exchanges(0.5);
+    EXPECT_NEAR(get_error_ms(), 90, 2);
+    EXPECT_NEAR(to_milliseconds(clock_.get_return_delay(get_receive_time())), 112, 3);
+  }
+}
+
 TEST_F(PeerClockTest, OneDirectionThatGetsShorterNeverMovesTheOffset) {
   for (const double step_ms : {25.0, 60.0, 100.0}) {
     for (const double duration_s : {5.0, 3600.0}) {

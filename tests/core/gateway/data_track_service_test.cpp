@@ -128,7 +128,8 @@ TEST(DataPacketTest, LargestValidPacketFitsAnEvent) {
                           .clock_error = kMaxClockError,
                           .reference_stamp = ReferenceStamp{kLargestTime, kMaxClockError, kMaxClockError},
                           .payload = ByteVector(kDataFragmentSize),
-                          .site_stamp = CaptureStamp{UINT32_MAX, TimePoint(kLargestTime), kMaxClockError}};
+                          .site_stamp = CaptureStamp{UINT32_MAX, TimePoint(kLargestTime), kMaxClockError},
+                          .return_delay = kMaxClockError};
   EXPECT_TRUE(packet.is_valid());
   EXPECT_LE(encode_message(packet).size(), kMaxEventSize);
 }

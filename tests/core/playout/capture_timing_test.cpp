@@ -65,6 +65,14 @@ TEST(CaptureTimingTest, StatedErrorOfAMessageHoldsAtAnyAsymmetry) {
   EXPECT_LT(compute_max_capture_error(make_timing({.hop_bias = 19ms, .is_message = true})), 5ms);
 }
 
+// The message seems to take 10 ms, and the reverse route 200 ms.
+TEST(CaptureTimingTest, StatedErrorOfAMessageCoversTheReturnDelay) {
+  CaptureTiming timing =
+      make_timing({.hop_bias = 190ms, .source_error = std::nullopt, .viewer_error = std::nullopt, .is_message = true});
+  timing.return_delay = 200ms;
+  EXPECT_GE(compute_max_capture_error(timing), 200ms);
+}
+
 TEST(CaptureTimingTest, ReferencesBoundTheCaptureEndToEnd) {
   const CaptureTiming timing = make_timing({.hop_bias = 50ms});
   EXPECT_TRUE(timing.is_deadline_verified);

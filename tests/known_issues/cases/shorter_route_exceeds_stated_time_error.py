@@ -38,4 +38,4 @@ def check_stated_error():
     )
 
 
-run_case(check_stated_error, expected_failure="intermittent")
+run_case(check_stated_error)
