@@ -279,7 +279,7 @@ void CapacityArbiter::record_queue_discipline(TimePoint now, std::optional<doubl
 
 void CapacityArbiter::record_responsive_traffic(TimePoint now) {
   // A queue per flow holds only this process's own packets.
-  if (now - persistent_loss_time_ < kEvidenceLifetime || admission_limit_ < kMaxCapacity) return;
+  if (now - competition_suspension_time_ < kEvidenceLifetime || admission_limit_ < kMaxCapacity) return;
   uncontested_rate_ = get_peak_rate(now);
   if (now - competing_queue_time_ > kCompetitionTimeout) competition_start_time_ = now;
   model_.competition = Competition::kResponsive;
@@ -296,9 +296,13 @@ void CapacityArbiter::claim_rate(TimePoint now, BitRate rate) {
   set_rate(std::min(rate, uncontested_rate_ / kRateStepRatio));
 }
 
-void CapacityArbiter::record_persistent_loss(TimePoint now) {
+void CapacityArbiter::suspend_competition(TimePoint now) {
   model_.competition = Competition::kNone;
-  persistent_loss_time_ = now;
+  competition_suspension_time_ = now;
+}
+
+void CapacityArbiter::record_persistent_loss(TimePoint now) {
+  suspend_competition(now);
   history_.record_failure(now, model_.rate / kRateStepRatio, model_.rate);
 }
 

@@ -56,6 +56,8 @@ class CapacityArbiter {
   void record_responsive_traffic(TimePoint now);
   // Loss has persisted under kResponsive, so the other traffic does not yield.
   void record_persistent_loss(TimePoint now);
+  // Treats no queue as that of responsive traffic for kEvidenceLifetime.
+  void suspend_competition(TimePoint now);
   // The least time by which the packets of one feedback block were later than the model predicts.
   void record_excess_delay(TimePoint now, Duration excess_delay);
   // The time that the frames waiting in this process need at the model's rate.
@@ -155,7 +157,7 @@ class CapacityArbiter {
   TimePoint competition_start_time_;
   TimePoint competing_queue_time_ = kDistantPast;  // When the queue of responsive traffic was last seen.
   Duration competing_delay_{};
-  TimePoint persistent_loss_time_ = kDistantPast;
+  TimePoint competition_suspension_time_ = kDistantPast;
 };
 
 }  // namespace viewcast

@@ -148,6 +148,10 @@ void CapacityController::set_uplink_charging(PathId path_id, bool is_enabled) {
   if (path.kind == PathKind::kLocal) path.pacer.set_charged_uplink(is_enabled ? &implementation_->uplink_ : nullptr);
 }
 
+void CapacityController::set_deadline(Duration deadline) {
+  implementation_->shared_hop_limiter_.set_deadline(deadline);
+}
+
 void CapacityController::set_low_latency(bool is_enabled) {
   Implementation& self = *implementation_;
   const Duration backlog = is_enabled ? kPacedBacklog / 2 : kPacedBacklog;

@@ -37,6 +37,8 @@ class CapacityController {
   void set_uplink_charging(PathId path, bool is_enabled);
   // Halves the queue that pacing keeps in the uplink and the links, and with it the late wakeup that the queue covers.
   void set_low_latency(bool is_enabled);
+  // No frame passes a queue that is longer than `deadline` in time.
+  void set_deadline(Duration deadline);
 
   // Every packet of the session, control packets too. Sent packet numbers are consecutive, from any start. Received
   // ones are authenticated and free of duplicates, and may be reordered. Both calls take amortized O(1) time.

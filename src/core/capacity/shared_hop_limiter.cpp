@@ -1,6 +1,7 @@
 #include "core/capacity/shared_hop_limiter.h"
 
 #include <algorithm>
+#include <ranges>
 #include <set>
 
 namespace viewcast {
@@ -23,6 +24,7 @@ std::vector<UplinkTrain> list_reported_trains(const SendLog& log, TimePoint star
 void SharedHopLimiter::update_limits(TimePoint now, std::span<Path* const> local_paths) {
   if (now - update_time_ < kShortWindow) return;
   update_time_ = now;
+  detect_shared_queue(now, local_paths);
   const TimePoint start_time = std::max(overflow_time_, now - kSettlingTime);
   std::vector<Path*> paths;
   std::vector<Path*> lossless_paths;
@@ -67,6 +69,16 @@ bool SharedHopLimiter::divide_link(TimePoint now, TimePoint start_time, std::spa
     arbiter.set_paced_backlog(BottleneckModel{.drop_backlog = fit->drop_backlog}.get_backlog_limit());
   }
   return true;
+}
+
+void SharedHopLimiter::detect_shared_queue(TimePoint now, std::span<Path* const> local_paths) const {
+  auto queued_paths = local_paths | std::views::filter([&](const Path* path) {
+    const auto& samples = path->log.get_samples();
+    return !samples.empty() && path->log.get_frame_send_time() >= now - kSettlingTime &&
+           samples.back().transit_time - path->delays.get_base_transit_time() > deadline_;
+  });
+  if (std::ranges::distance(queued_paths) < 2) return;
+  for (Path* path : queued_paths) path->link.arbiter.suspend_competition(now);
 }
 
 void SharedHopLimiter::raise_limit(TimePoint now, Path& path) {

@@ -4,6 +4,9 @@
 // paths are merged, and fitted as the traffic of one bottleneck. If they fit, each of those paths is limited to an
 // equal share of its rate. Only frames can test a larger share, so the limits rise again after a pause, until loss
 // returns or they exceed the paths' own estimates. See journal/bug-shared-last-hop-never-refused.md.
+//
+// Behind a long queue, each path measures its own share, but the other paths look like responsive traffic to it.
+// Competing with them would keep the queue full, so that is suspended once the queue exceeds the deadline.
 #pragma once
 
 #include <map>
@@ -14,6 +17,7 @@ namespace viewcast {
 
 class SharedHopLimiter {
  public:
+  void set_deadline(Duration deadline) { deadline_ = deadline; }
   void update_limits(TimePoint now, std::span<Path* const> local_paths);
   void remove_path(const Path& path) { limits_.erase(path.peer); }
 
@@ -25,9 +29,11 @@ class SharedHopLimiter {
 
   // Returns false, and changes nothing, unless the losses of `paths` fit one bottleneck.
   bool divide_link(TimePoint now, TimePoint start_time, std::span<Path* const> paths);
+  void detect_shared_queue(TimePoint now, std::span<Path* const> local_paths) const;
   void raise_limit(TimePoint now, Path& path);
 
   std::map<PeerId, Limit> limits_;
+  Duration deadline_ = Duration::max();
   TimePoint update_time_ = kDistantPast;
   TimePoint overflow_time_ = kDistantPast;  // Earlier trains are no evidence any more.
 };

@@ -27,7 +27,9 @@ class Transport::Implementation final : public SessionListener, public FrameRece
                   .downlink_capacity = config.downlink_capacity,
                   .uplink_limit = config.uplink_limit,
                   .seed = config.seed,
-                  .receive_buffer_size = config.receive_buffer_size}) {}
+                  .receive_buffer_size = config.receive_buffer_size}) {
+    capacity.set_deadline(config.deadline);
+  }
 
   PeerLink* find_link(PeerId peer) const {
     const auto found = links.find(peer);
@@ -245,6 +247,7 @@ void Transport::set_low_latency(bool is_enabled) {
 }
 
 void Transport::set_deadline(Duration deadline) {
+  implementation_->capacity.set_deadline(deadline);
   implementation_->config.deadline = deadline;
 }
 

@@ -270,6 +270,25 @@ TEST(LastHopTest, ViewersThatOverflowOneLinkTogetherDivideIt) {
   }
 }
 
+TEST(LastHopTest, ViewersDoNotCompeteInASharedQueueThatExceedsTheDeadline) {
+  int frame_count = 0;
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    scenario::Scenario scenario = make_mesh(5, 10'000, {.mbps = 10'000, .delay_ms = 1});
+    scenario.seed = seed;
+    scenario.rate_scale = 0.1;
+    scenario.sites[0].uplink_queue.queue_ms = 1000;
+    scenario.events.push_back({.time_s = 4, .action = scenario::SetSite{.site_index = 0, .uplink_mbps = 100}});
+    TestNetwork network(scenario, {.path_kind = PathKind::kLocal, .max_wake_delay = 1ms});
+    network.get_controller(0).set_deadline(300ms);
+    for (size_t index = 1; index <= 4; ++index) network.get_flow(0, index).demand = 4;
+    network.run_until(5);
+    network.reset_statistics();
+    network.run_until(65);
+    for (size_t index = 1; index <= 4; ++index) frame_count += network.get_flow(0, index).on_time_frame_count;
+  }
+  EXPECT_GE(frame_count / 8, 60 * 15 * 4);  // The link carries 6 streams.
+}
+
 TEST(LastHopTest, RandomLossOfSeveralViewersIsNoSharedLink) {
   TestNetwork network(make_mesh(5, 10'000, {.mbps = 10'000, .delay_ms = 0.2, .loss_percent = 10}),
                       {.path_kind = PathKind::kLocal});
