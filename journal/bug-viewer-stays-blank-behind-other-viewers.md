@@ -13,8 +13,23 @@ that change views every 5 s. On 12 seeds, 21 viewers had no frame for 2 s under 
 real processes and a loaded machine, the tester's case of that kind had a blank of over 2 s in 7 of 8 runs (at most
 3.3 s), and in 1 of 4 with the old rules (3.5 s). Without the second doubling it had one in 1 of 2. A faster rise for
 viewers without any stream changed nothing in the simulator. A viewer with a local stream can still lose to the second
-ranks of about ten others, or of fewer while views change. The expected failure is
+ranks of about ten others, or of fewer for 6 s after its own view changes. The expected failure is
 `viewer_of_local_stream_loses_to_many_viewers`.
+
+**Other viewers of its site keep changing their views.** The second doubling then never came, and the blank lasted. It
+now also applies once the viewer's own view has been constant for 6 s. Test:
+`AdmissionTest.AViewerWithALocalStreamGetsARemoteOneWhileAnotherViewKeepsChanging`. On 56 seeds of four such thin sites,
+with half of the views constant, 9 viewers had no frame for 2 s against 11, and quality was 0.513 against 0.510.
+
+Failed attempts against many viewers, each on 42 seeds of those sites. Both pass the case, but harm other viewers:
+
+| Rule | Views change | Times without a frame for 2 s | Quality |
+| --- | --- | --- | --- |
+| Four doublings at any time, the later ones after 250 to 1,000 ms each | Every 5 s | 11 to 14, against 5 | 0.45, against 0.499 |
+| Three doublings with constant views | Once | 7, against 5 | 0.556, against 0.567 |
+
+With constant views and the present rule, 2 of 84 seeds leave a viewer without any frame for 15 s. In the one that was
+read, both of its streams were refused with `uplink_full`, by sites whose uplinks carry two or three copies.
 
 **The viewer needs whole frames of a layered stream.** Only a refusal of layer 0 counted as a blank, so the cost never
 rose. A refused upper layer now counts too. Test: `AdmissionTest.AViewerOfWholeFramesIsBlankWithoutItsUpperLayer`.

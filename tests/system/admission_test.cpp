@@ -117,6 +117,17 @@ TEST_F(AdmissionTest, ALastingBlankOutbidsTheSecondRankOfFortyViewers) {
   EXPECT_EQ(count_missed_frames("v0", "a/3", 5, 7.5), 0);
 }
 
+TEST_F(AdmissionTest, AViewerWithALocalStreamGetsARemoteOneWhileAnotherViewKeepsChanging) {
+  scenario_.sites[0].uplink_mbps = get_copies_mbps(2.5);
+  add_viewer(scenario_, 1, {"a/3", "b/0"});
+  for (int index = 0; index < 6; ++index) add_viewer(scenario_, 1, {"a/0", "a/1"});
+  auto& rankings = add_viewer(scenario_, 1, {"b/0"}).rankings;
+  for (int second = 1; second < 16; ++second)
+    rankings.push_back({.time_s = static_cast<double>(second), .streams = {"a/0", second % 2 == 0 ? "b/0" : "b/1"}});
+  run_scenario(16);
+  EXPECT_EQ(count_missed_frames("v0", "a/3", 8, 15.5), 0);
+}
+
 TEST_F(AdmissionTest, AViewerOfWholeFramesIsBlankWithoutItsUpperLayer) {
   scenario_.stream.layers = {{0.15, 0.25}, {1.35, 1}};
   scenario_.sites[0].uplink_mbps = get_copies_mbps(2.5);

@@ -62,9 +62,22 @@ void LocalDemand::set_views(std::vector<ViewDemand> views) {
   std::map<PeerId, float> exponents;
   for (const ViewDemand& view : views) exponents[view.viewer] = blank_cost_exponents_[view.viewer];
   blank_cost_exponents_ = std::move(exponents);
+  update_view_change_times(views);
   weights_ = std::move(weights);
   views_ = std::move(views);
   invalidate_values();
+}
+
+void LocalDemand::update_view_change_times(std::span<const ViewDemand> new_views) {
+  std::map<PeerId, std::span<const StreamDemand>> old_streams;
+  for (const ViewDemand& view : views_) old_streams[view.viewer] = view.streams;
+  std::map<PeerId, TimePoint> times;
+  for (const ViewDemand& view : new_views) {
+    const bool is_unchanged =
+        std::ranges::equal(view.streams, old_streams[view.viewer], {}, &StreamDemand::stream, &StreamDemand::stream);
+    times[view.viewer] = is_unchanged ? view_change_times_[view.viewer] : update_time_;
+  }
+  view_change_times_ = std::move(times);
 }
 
 void LocalDemand::update_consumers(TimePoint now) {
@@ -91,10 +104,14 @@ void LocalDemand::update_blank_costs(Duration elapsed) {
   // The limit exceeds the sum of the raised costs of the viewers that share a copy.
   // A large space has so many blank viewers at once that a higher limit would only make them outbid each other.
   const float max_exponent = site_.is_large_space() ? 2.99F : 7.99F;
-  const bool are_views_changing = update_time_ - change_time_ <= kTurnoverTimeConstant;
-  // A viewer that has a local stream must not outbid one that has no stream at all, which a change of views leaves.
-  const float max_exponent_with_local_stream = site_.is_large_space() || are_views_changing ? 1.99F : 2.99F;
   for (const ViewDemand& view : views_) {
+    // A viewer that has a local stream must not outbid one that has no stream at all, which a change of views leaves.
+    // The changes of other viewers do not lower its limit for good.
+    const bool is_limited = has_local_stream(view, site_.config.site);
+    const bool is_settled = is_limited && !site_.is_large_space() &&
+                            update_time_ > view_change_times_.at(view.viewer) + (2 * kTurnoverTimeConstant);
+    const bool are_views_changing = !is_settled && update_time_ - change_time_ <= kTurnoverTimeConstant;
+    const float max_exponent_with_local_stream = site_.is_large_space() || are_views_changing ? 1.99F : 2.99F;
     const std::optional stream = find_essential_stream(view);
     const bool is_blank = stream && is_refusal(get_limiting_node(view, *stream).reported_status.state);
     if (!is_blank && !are_views_changing) continue;
@@ -103,7 +120,7 @@ void LocalDemand::update_blank_costs(Duration elapsed) {
     float& exponent = blank_cost_exponents_.at(view.viewer);
     const float previous_exponent = exponent;
     exponent = std::clamp(exponent + static_cast<float>(step), 0.F,
-                          has_local_stream(view, site_.config.site) ? max_exponent_with_local_stream : max_exponent);
+                          is_limited ? max_exponent_with_local_stream : max_exponent);
     if (std::floor(exponent) != std::floor(previous_exponent)) invalidate_values();
   }
 }

@@ -21,6 +21,7 @@ class LocalDemand {
   void update_consumers(TimePoint now);
 
  private:
+  void update_view_change_times(std::span<const ViewDemand> new_views);
   void update_blank_costs(Duration elapsed);
   void add_view(const ViewDemand& view);
   void add_instant_target(const ViewDemand& view, StreamId stream, StreamValuation& valuation);
@@ -37,6 +38,7 @@ class LocalDemand {
   std::vector<ViewDemand> views_;
   std::map<StreamId, float> weights_;             // Summed over views_; 0 for a stream that is only predicted.
   std::map<PeerId, float> blank_cost_exponents_;  // By viewer. A blank costs kBlankCost times 2 to this power.
+  std::map<PeerId, TimePoint> view_change_times_;  // By viewer, of its ranked streams.
   bool are_values_stale_ = false;
   bool has_changed_ = false;
   TimePoint change_time_ = kDistantPast;  // Of the weights.
