@@ -73,10 +73,10 @@ bool SharedHopLimiter::divide_link(TimePoint now, TimePoint start_time, std::spa
 
 void SharedHopLimiter::detect_shared_queue(TimePoint now, std::span<Path* const> local_paths) const {
   auto queued_paths = local_paths | std::views::filter([&](const Path* path) {
-    const auto& samples = path->log.get_samples();
-    return !samples.empty() && path->log.get_frame_send_time() >= now - kSettlingTime &&
-           samples.back().transit_time - path->delays.get_base_transit_time() > deadline_;
-  });
+                        const auto& samples = path->log.get_samples();
+                        return !samples.empty() && path->log.get_frame_send_time() >= now - kSettlingTime &&
+                               samples.back().transit_time - path->delays.get_base_transit_time() > deadline_;
+                      });
   if (std::ranges::distance(queued_paths) < 2) return;
   for (Path* path : queued_paths) path->link.arbiter.suspend_competition(now);
 }

@@ -36,8 +36,8 @@ class LocalDemand {
 
   SiteState& site_;
   std::vector<ViewDemand> views_;
-  std::map<StreamId, float> weights_;             // Summed over views_; 0 for a stream that is only predicted.
-  std::map<PeerId, float> blank_cost_exponents_;  // By viewer. A blank costs kBlankCost times 2 to this power.
+  std::map<StreamId, float> weights_;              // Summed over views_; 0 for a stream that is only predicted.
+  std::map<PeerId, float> blank_cost_exponents_;   // By viewer. A blank costs kBlankCost times 2 to this power.
   std::map<PeerId, TimePoint> view_change_times_;  // By viewer, of its ranked streams.
   bool are_values_stale_ = false;
   bool has_changed_ = false;
