@@ -10,4 +10,7 @@ A trace of `review_parent` confirms that layer 1 has no second candidate, and sh
 Its sampled loss ratio is under 0.1, so a move would save at most 0.03 and cost 0.06. The `ArrivalMeter` counts one
 missing frame for each gap, and not the frames that cannot be decoded after it.
 
+A trace of the arrivals shows 4 of the last 41 frames lost for good. The relay forwards the later ones, so the loss ratio stays
+under 0.15, far from the 0.3 at which a parent counts as failed.
+
 **Fix.** None has been tried. **Test.** `tests/known_issues/schedules/liveness.idle_path_170.json`, an expected failure.
