@@ -126,7 +126,8 @@ void ChildForwarder::send_frame(TimePoint now, const FramePointer& frame, const 
 // A parent resends only what the predecessor missed; a camera resends its whole cache.
 bool ChildForwarder::is_forwarded_here(const Frame& frame) const {
   const FrameInfo& info = frame.get_info();
-  return info.track.site != context_.site || info.capture_time >= forwarding_start_time_;
+  return info.track.site != context_.site ||
+         info.capture_time + context_.get_descriptor(info.track).publish_delay >= forwarding_start_time_;
 }
 
 }  // namespace viewcast

@@ -18,7 +18,7 @@ class ChildForwarder {
  public:
   ChildForwarder(GatewayContext& context, const NeighborTable& neighbors) : context_(context), neighbors_(neighbors) {}
 
-  // Frames captured before `time` were forwarded by this gateway's predecessor. Cameras and parents resend them for
+  // Frames published before `time` were forwarded by this gateway's predecessor. Cameras and parents resend them for
   // the sake of this site's viewers.
   void set_forwarding_start(TimePoint time) { forwarding_start_time_ = time; }
   // The predecessor's last frames reached no child. A child's own request for a key frame would take a round trip.
