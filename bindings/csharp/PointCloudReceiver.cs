@@ -27,6 +27,7 @@ public sealed class PointCloudReceiver : IDisposable
     private readonly RgbdDecoder _decoder = new();
     private readonly ConcurrentDictionary<string, string> _refusals = new();
     private readonly HashSet<string> _streamsBetweenCaptures = new();
+    private readonly HashSet<string> _slowerStreams = new(); // Those that have been between captures.
     // From the view in effect to the latest one.
     private readonly List<(ulong Id, HashSet<string> Streams)> _views = new() { (0, new HashSet<string>()) };
     private readonly object _swapLock = new();
@@ -96,13 +97,21 @@ public sealed class PointCloudReceiver : IDisposable
         switch (viewerEvent.Type)
         {
             case ViewerEventType.Instant:
-                for (int index = 0; index < viewerEvent.FrameCount; ++index) DecodeFrame(viewerEvent.GetFrame(index));
+                bool hasOnlySlowerStreams = true;
+                for (int index = 0; index < viewerEvent.FrameCount; ++index)
+                {
+                    Frame frame = viewerEvent.GetFrame(index);
+                    hasOnlySlowerStreams &= _slowerStreams.Contains(frame.Stream);
+                    DecodeFrame(frame);
+                }
                 if (_views[0].Id < viewerEvent.ViewId) SetEffectiveView(viewerEvent.ViewId);
                 foreach (string stream in _streamsBetweenCaptures) _decoding.AppendStream(_previous, stream);
+                if (hasOnlySlowerStreams) KeepGrantedStreams();
                 SwapBuffers(_viewer.TimeUs + StaleTimeoutUs);
                 break;
             case ViewerEventType.StreamStatus when viewerEvent.Cause == RefusalCause.BetweenCaptures:
                 _streamsBetweenCaptures.Add(viewerEvent.Stream!);
+                _slowerStreams.Add(viewerEvent.Stream!);
                 break;
             case ViewerEventType.StreamStatus:
                 _streamsBetweenCaptures.Remove(viewerEvent.Stream!);
@@ -120,6 +129,15 @@ public sealed class PointCloudReceiver : IDisposable
         }
     }
 
+    // A slower camera's frame can have an instant of its own, between two instants of the other streams.
+    private void KeepGrantedStreams()
+    {
+        foreach (string stream in _views[0].Streams)
+        {
+            if (!_refusals.ContainsKey(stream)) _decoding.AppendStream(_previous, stream);
+        }
+    }
+
     private void SetEffectiveView(ulong viewId)
     {
         while (_views.Count > 1 && _views[0].Id < viewId) _views.RemoveAt(0);
@@ -132,6 +150,7 @@ public sealed class PointCloudReceiver : IDisposable
         bool IsUnranked(string stream) =>
             !_views[0].Streams.Contains(stream) && !_views[_views.Count - 1].Streams.Contains(stream);
         _streamsBetweenCaptures.RemoveWhere(IsUnranked);
+        _slowerStreams.RemoveWhere(IsUnranked);
         foreach (string stream in _refusals.Keys)
         {
             if (IsUnranked(stream)) _refusals.TryRemove(stream, out _);
@@ -173,6 +192,7 @@ public sealed class PointCloudReceiver : IDisposable
 
         public void AppendStream(PointBuffer source, string stream)
         {
+            if (_streamRanges.ContainsKey(stream)) return;
             if (!source._streamRanges.TryGetValue(stream, out (int Start, int Length) range)) return;
             source.Vertices.AsSpan(range.Start, range.Length).CopyTo(AppendRange(stream, range.Length));
         }

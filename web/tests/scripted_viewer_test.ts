@@ -87,11 +87,11 @@ void describe("the viewer page with mock workers", () => {
     await finishDecode();
   }
 
-  function finishDecode(): Promise<void> {
-    return page.evaluate(() => {
+  function finishDecode(stream = "lon/0"): Promise<void> {
+    return page.evaluate((name) => {
       const cloud = { positions: new Float32Array(3), colors: new Uint8Array(3), pointSpacing: 0.01 };
-      mocks.decode.onmessage?.({ data: { clouds: new Map([["lon/0", cloud]]), errors: new Map() } });
-    });
+      mocks.decode.onmessage?.({ data: { clouds: new Map([[name, cloud]]), errors: new Map() } });
+    }, stream);
   }
 
   function getRequest(field: string): Promise<string> {
@@ -173,6 +173,19 @@ void describe("the viewer page with mock workers", () => {
     await page.evaluate(() => mocks.decode.onmessage?.({ data: { clouds: new Map(), errors: new Map() } }));
     await waitForRendering();
     assert.equal(await page.getByLabel("Stages in view: lon", { exact: true }).count(), 1);
+  });
+
+  void test("a faster camera stays in the picture beside a slower one's own instant", async () => {
+    await loadPage("?stage=lon");
+    await setStatus(SITES);
+    await showFrame();
+    await page.getByLabel("Stages in view: lon", { exact: true }).waitFor();
+    await sendEvent({ type: "view_sent", viewId: 2, ranking: ["nyc/0", "lon/0"] });
+    const detail = makeDetail("between_captures", "the camera at nyc captures only every 100 ms");
+    await sendEvent({ type: "stream_status", stream: "nyc/0", state: "refused", reason: "unsynchronized", detail });
+    await finishDecode("nyc/0");
+    await waitForRendering();
+    assert.equal(await page.getByLabel(/^Stages in view: .*lon/).count(), 1);
   });
 
   void test("a studio that goes off the air leaves the next picture, even if a decode ends later", async () => {

@@ -67,4 +67,4 @@ def check_point_counts():
     return incomplete_count <= 2, f"both cameras in {len(point_counts)} point clouds", f"{incomplete_count} with one"
 
 
-run_case(check_point_counts, expected_failure="intermittent")
+run_case(check_point_counts)

@@ -60,9 +60,14 @@ export class ViewState {
     return new Map(this.#latestRanking.map((stream) => [stream, this.#states.get(stream) ?? { state: "joining" }]));
   }
 
-  /** Whether the stream's camera is healthy but slower than the instants, so that its last frame stays in the picture. */
-  keepsLastFrame(stream: string): boolean {
-    return this.#slowerStreams.has(stream) && this.#states.get(stream)?.state === "granted";
+  /**
+   * Whether the stream's last frame stays in the picture beside an instant of `instantStreams`. The stream must be
+   * healthy, and either its camera or all of theirs slower than the other instants.
+   */
+  keepsLastFrame(stream: string, instantStreams: string[]): boolean {
+    const isSlower = (name: string) => this.#slowerStreams.has(name);
+    const isBetweenCaptures = isSlower(stream) || (instantStreams.length > 0 && instantStreams.every(isSlower));
+    return isBetweenCaptures && this.#states.get(stream)?.state === "granted";
   }
 
   getRefusalReason(stream: string): RefusalReason | undefined {

@@ -182,7 +182,8 @@ function startViewer(navigation: Navigation, renderer: THREE.WebGLRenderer): voi
       if (rejection) showNotice(rejection);
     },
     onInstant: (instant) => {
-      const keptClouds = [...clouds.shownClouds].filter(([stream]) => view.keepsLastFrame(stream));
+      const streams = [...instant.clouds.keys()];
+      const keptClouds = [...clouds.shownClouds].filter(([stream]) => view.keepsLastFrame(stream, streams));
       showCurrentClouds(new Map([...keptClouds, ...instant.clouds]));
       decodeErrors = instant.errors;
     },
