@@ -6,5 +6,7 @@
   inherited handle.
 - **Cause:** The child inherits locks that the parent's library thread held. Three stacks waited for a lock of OpenSSL in
   `SSL_CTX_new_ex`. One waited for the guard of a static variable in `create_aes_gcm`, while it held the client's lock.
-- **Fix:** None yet. The manual could require `exec`, or Python's start method `spawn`, once a client exists.
-- **Test:** The expected failure `new_client_hangs_in_forked_child`.
+- **Fix:** A fork handler waits for a moment without an `OpenSslGuard`, and holds new ones back until the fork has ended.
+  None of 1,949 workers then hung.
+- **Cost:** A fork waits for the library's current call of OpenSSL, for at most about 2 s.
+- **Test:** `new_client_hangs_in_forked_child`.

@@ -1,6 +1,9 @@
 #include "platform/security/openssl_guard.h"
 
 #include <openssl/ssl.h>
+#ifndef _WIN32
+#include <pthread.h>
+#endif
 
 #include <atomic>
 #include <cstdlib>
@@ -22,8 +25,29 @@ void wait_for_guards() {
 // Covers a first guard that begins during the exit: this library is finalized before OpenSSL.
 [[maybe_unused]] const bool kIsRegisteredAtLoad = std::atexit(wait_for_guards) == 0;
 
+#ifndef _WIN32
+constexpr int kForkBias = -(1 << 30);  // Makes guard_count negative during a fork.
+thread_local bool has_fork_bias = false;
+
+// A child would inherit the locks that another thread holds in OpenSSL. Guards nest, so none is held back before a
+// moment at which none exists.
+void exclude_guards() {
+  constexpr Duration kRetryInterval = 100us;
+  for (Duration time{}; time < OpenSslGuard::kExitTimeout; time += kRetryInterval) {
+    int expected_count = 0;
+    has_fork_bias = guard_count.compare_exchange_strong(expected_count, kForkBias);
+    if (has_fork_bias) return;
+    std::this_thread::sleep_for(kRetryInterval);
+  }
+}
+
+[[maybe_unused]] const bool kHasForkHandlers =
+    pthread_atfork(exclude_guards, [] { guard_count -= has_fork_bias ? kForkBias : 0; }, [] { guard_count = 0; }) == 0;
+#endif
+
 bool acquire_guard() {
   ++guard_count;
+  while (guard_count < 0) std::this_thread::yield();
   if (is_exiting) return false;
   // Exit handlers run in the reverse order of their registration. Any nonzero option registers OpenSSL's, and this one
   // does almost nothing else, so the slow initialization follows both registrations. If the process exits between the

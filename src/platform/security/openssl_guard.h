@@ -1,4 +1,4 @@
-// Keeps OpenSSL's exit handler from freeing the library's state while a thread uses it.
+// Keeps OpenSSL's exit handler from freeing the library's state, and a fork from copying it, while a thread uses it.
 //
 // An application may exit with open clients, whose threads still run, and may destroy them after that handler. An exit
 // handler that runs before OpenSSL's therefore waits for the existing guards, and invalidates later ones.
@@ -13,7 +13,7 @@ namespace viewcast {
 
 class OpenSslGuard {
  public:
-  // A guard's thread no longer exists in a forked child, or when Windows unloads the library.
+  // The longest wait of an exit or a fork. A guard's thread no longer exists when Windows unloads the library.
   static constexpr Duration kExitTimeout = 2s;
 
   // Throws std::runtime_error if the process is exiting.

@@ -45,4 +45,4 @@ def check_workers():
     return exit_code == 0, f"that each worker connects within {WORKER_TIMEOUT_S} s", actual
 
 
-run_case(check_workers, expected_failure="intermittent")
+run_case(check_workers)
