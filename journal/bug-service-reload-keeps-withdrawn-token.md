@@ -5,5 +5,6 @@
   "http.viewer_credential is revoked", and the old token still worked. configuration.md says that a reload, unlike
   `--check`, accepts a revoked credential. Release 0.3.0 withdraws the token.
 - **Cause:** The first `ExecReload` line of `viewcast-gateway.service` is `--check`, so SIGHUP is never sent.
-- **Not fixed.** `systemctl kill --signal=HUP viewcast-gateway` or a new browser credential avoids it.
-- **Test:** The expected failure `service_reload_keeps_withdrawn_token`, which runs the unit's commands without systemd.
+- **Fix:** The unit sends SIGHUP first, since the gateway refuses invalid files itself. The check follows, and still reports
+  the revoked credential.
+- **Test:** `service_reload_keeps_withdrawn_token`, which runs the unit's commands without systemd.

@@ -63,4 +63,4 @@ def check_withdrawal():
     return not is_accepted, "that the old token is refused", f"is_accepted = {is_accepted} {error}"
 
 
-run_case(check_withdrawal, expected_failure="intermittent")
+run_case(check_withdrawal)
