@@ -8,5 +8,7 @@
   turn's start. Responses are read only afterwards, and each one is verified before the next is read. A round trip thus
   includes the probe's own cryptography for the other addresses, most of all for the highest address. A path that has
   answered is not measured again.
-- **Not fixed.**
-- **Test:** The expected failure `doctor_overstates_round_trip`.
+- **Fix:** Each address gets its handshakes in a turn of its own, 10 ms after the previous one. The round trip was then
+  1.6 to 2.3 ms.
+- **Cost:** A round takes 10 ms longer for each address.
+- **Test:** `doctor_overstates_round_trip`.

@@ -6,5 +6,5 @@
   Release 0.3.0 does the same.
 - **Cause:** `read_viewers` in `status_reader.cpp` copies every ranked stream, whatever the cause of its refusal, and a
   scenario's viewer has no limits.
-- **Not fixed.**
-- **Test:** The expected failure `plan_counts_forbidden_streams`.
+- **Fix:** A stream with that cause is left out of the recorded ranking. The gain is then 0.0 points.
+- **Test:** `plan_counts_forbidden_streams`.

@@ -95,12 +95,13 @@ void read_viewers(const JsonField& gateway, double time_s, SiteSamples& site) {
     samples.is_outside = viewer.find_boolean("is_outside").value_or(false);
     scenario::RankingEntry ranking;
     for (const JsonField& entry : get_list(viewer, "ranking")) {
+      const auto detail = entry.find_member("detail");
+      const std::string cause = detail ? detail->get_member("cause").get_string() : "";
+      if (cause == "not_permitted") continue;  // No line would bring it to this viewer.
       ranking.streams.push_back(entry.get_member("stream").get_string());
       if (const auto limit = entry.find_integer("layer_limit", {1, kMaxLayerCount}))
         ranking.layer_limits[ranking.streams.back()] = *limit;
-      const auto detail = entry.find_member("detail");
-      if (detail && detail->get_member("cause").get_string() == "last_hop_full")
-        samples.full_last_hop_mbps.push_back(get_measurement(viewer, "capacity_mbps"));
+      if (cause == "last_hop_full") samples.full_last_hop_mbps.push_back(get_measurement(viewer, "capacity_mbps"));
     }
     rankings[key] = std::move(ranking);
   }

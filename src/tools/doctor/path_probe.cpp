@@ -9,6 +9,8 @@ namespace {
 
 constexpr int kRoundCount = 4;
 constexpr Duration kRoundInterval = 500ms;
+// Between two addresses, so that the cryptography for one does not count as the round trip of another.
+constexpr Duration kAddressInterval = 10ms;
 
 }  // namespace
 
@@ -54,17 +56,17 @@ void PathProbe::receive_datagram(TimePoint now, const SocketAddress& /*source*/,
 TimePoint PathProbe::advance(TimePoint now) {
   const bool is_complete =
       std::ranges::all_of(reports_, [](const auto& entry) { return entry.second.mtu == kProbedMtus.back(); });
-  is_finished_ = is_complete || (round_count_ == kRoundCount && now >= next_round_time_);
+  is_finished_ = is_complete || (round_count_ == kRoundCount && now >= next_send_time_);
   if (is_finished_) return kNever;
-  if (now < next_round_time_) return next_round_time_;
-  for (const auto& [address, report] : reports_) {
-    for (const size_t mtu : kProbedMtus) {
-      if (mtu > report.mtu) send_hello(now, address, mtu);
-    }
+  if (now < next_send_time_) return next_send_time_;
+  const auto& [address, report] = *std::next(reports_.begin(), static_cast<ptrdiff_t>(address_index_));
+  for (const size_t mtu : kProbedMtus) {
+    if (mtu > report.mtu) send_hello(now, address, mtu);
   }
-  ++round_count_;
-  next_round_time_ = now + kRoundInterval;
-  return next_round_time_;
+  address_index_ = (address_index_ + 1) % reports_.size();
+  if (address_index_ == 0) ++round_count_;
+  next_send_time_ = now + (address_index_ == 0 ? kRoundInterval : kAddressInterval);
+  return next_send_time_;
 }
 
 }  // namespace viewcast

@@ -49,7 +49,8 @@ class PathProbe final : public Endpoint {
   std::map<SocketAddress, PathReport> reports_;
   std::map<HandshakeId, SentHello> sent_hellos_;
   int round_count_ = 0;
-  TimePoint next_round_time_ = kDistantPast;
+  size_t address_index_ = 0;  // In reports_, of the next Hellos.
+  TimePoint next_send_time_ = kDistantPast;
   bool is_finished_ = false;
 };
 

@@ -28,4 +28,4 @@ def check_sibling_path():
     return is_correct, "no warning for a sibling on loopback", f"{warning_count} warnings, for {round_trips_ms} ms"
 
 
-run_case(check_sibling_path, expected_failure="intermittent")
+run_case(check_sibling_path)

@@ -31,4 +31,4 @@ def check_gain():
     return gain < 1, "no gain from the idle uplink", f"{gain} points"
 
 
-run_case(check_gain, expected_failure="intermittent")
+run_case(check_gain)
