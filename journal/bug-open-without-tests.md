@@ -8,7 +8,5 @@ details.
   0.6 to 3 Mbps with 20 ms of asymmetry, had no late frame. The window between two source sites was not tried.
 - **The space clock exceeds its stated error** by about 1 ms, at times, when chronyd's routes change or fail.
 - **An `air off` ends** if its site's name, address and file path all change at once.
-- **Repaired frames are dropped** if they trail a later frame by over 170 ms.
-- **A viewer with a local stream lacks remote ones** while its site's views keep changing.
-- **An outside subscriber loses messages** until its copies are reduced, and all of a track that exceeds its line.
 - **Revoking by name misses a credential** that a restored backup lacks, if 0.3.0 issued it or checks it.
+- **A viewer stays blank for 15 s** on thin uplinks with constant views, in 2 of 84 simulated seeds.
