@@ -11,10 +11,11 @@
   deadline. The next tick's top rank waits behind it, and `BrowserOutbox::take_message` drops every frame with under
   75 ms left while the window is full, regardless of rank. The bridge also ignores the request's shorter deadline.
 - **Fix.** On a congested link a frame waits while it would arrive late, or would make the next frame of a higher
-  priority late, which `BrowserFrameForecast` predicts. The queue is then shorter, so 25 ms instead of 37 ms of it keep a
-  link congested. The viewer's own deadline counts.
+  priority late, which `BrowserFrameForecast` predicts. The viewer's own deadline counts.
 - **Rejected.** Dropping such frames at once gave the top rank 112 of 150 frames in the unit test's model, where waiting
   gave 150. Without the forecast, a distant top rank beside nearer lower ranks got 0.
-- **Limit.** With 50 ms left at the bridge, the model's top rank still lost up to 14 of 150 frames.
+  Keeping a link congested from a queue of 25 ms instead of 37 ms helped in the model, but a reviewer saw a distant
+  browser on a busy machine lose upper layers more often.
+- **Limit.** With under 60 ms left at the bridge, the model's top rank still loses frames.
 - **Tests.** `BrowserOutbox.LowerRanksLeaveCapacityForATopStreamWithLittleTimeLeft` and
   `tests/known_issues/cases/slow_browser_loses_distant_top_rank.py`.

@@ -32,7 +32,7 @@ void BrowserWindow::record_acknowledgment(TimePoint now, uint64_t acknowledged_s
   update_round_trip_time(now, *round_trip_time, includes_frame);
   const Duration queue_delay = *round_trip_time - get_round_trip_time();
   if (now > queue_time_ + kCongestionTimeout) late_acknowledgment_count_ = 0;
-  if (queue_delay > kMaxQueueDelay / 3) queue_time_ = now;
+  if (queue_delay > kMaxQueueDelay / 2) queue_time_ = now;
   if (queue_delay > kMaxQueueDelay) ++late_acknowledgment_count_;
 }
 
