@@ -1,7 +1,7 @@
 """A 16 fps FLV pipe goes to `camera --live` in a 15 fps space.
 
-Expected: at least as many frames as the space has ticks are delivered, less the two that may wait at the end of
-the count. The control has 18 fps, and loses none.
+Expected: at least as many frames as the space has ticks are delivered, less the two that may be waiting when
+the count starts. The control has 18 fps, and loses none.
 """
 
 from harness.case import IS_CONTROL, run_case

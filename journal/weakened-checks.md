@@ -1,0 +1,62 @@
+# Did the tests get weaker in 0.4.0?
+
+A reviewer (a model) who wrote none of the fixes read every change to an existing test, checker or planted bug since 0.3.0.
+Files that are not named only gained tests, or followed a changed signature.
+
+## Restored
+
+| Check | What had become weaker | Now |
+| --- | --- | --- |
+| `between_captures` | Below 2 fps, the checker accepted it for any camera at any time | At the space's own rate, only before a newly ranked stream's first frame |
+| `leaked_subscription` | A lasting cut between siblings excused the whole space | Only that site, and the sites that serve nobody else |
+| `air.stuck` | A cut from clients excused the last `air on`, even a confirmed one | It may fail only if each gateway is down or cut from another site. A confirmed one is in force |
+| Empty disk | The clock step was reversed after a failure | Both directions. The clock shim had left the kernel's receive timestamps unshifted |
+| `LateTrackTest` | One delay | 270 and 290 ms |
+| Windows behind a NAT, and ten other real-process cases | Deleted with their fixes | Regression tests with their limits. Each passed 8 of 8 runs, 4 of them with 7 jobs on 3 cores |
+
+The narrower exemptions fail none of the lasting seeds 1 to 1,000. A first version failed seed 22, whose last release was in flight.
+
+Unit or simulator tests replaced 81 more cases, which stay deleted for their run time. In one run on 938ff527, 79 passed and one
+lacked GStreamer. `distant_browser_is_coarse` failed 5 of 19 runs on a loaded machine, with 128 to 131 of the 135 required frames.
+With the web bridge from before c39748e4 it failed 0 of 8, which is too few runs to blame that commit.
+
+## Weaker, and confirmed
+
+| Test | Change | Why it is right |
+| --- | --- | --- |
+| `time_test`, two restarts during a detour | Without references, one side may be refused | A healing route has the same packets, and delivery would break promise 4. The originals are [expected failures](bug-rolling-restart-forgets-healed-route.md) |
+| `playout_test`, a camera 8 ms late | Error bounds of 2 ms, not 4 | The original admitted a worst case above 33 ms |
+| `rigs_test`, a space of 1 fps | Two refusals are expected | Every ranked stream needs an answer within 1 s |
+| `source_routing_test`, a key frame that barely fits | Up to 6 frames may lack a layer | Only those whose key frame cannot arrive in time. A run without size jitter allows none |
+| `reference_tracker_test` | A preferred step is accepted only after the holdover | The reference must be true at once, which is new |
+| `role_conflict` | Two active gateways after a lasting cut between them | There is no quorum. Only `--lasting` draws that fault |
+| Simulator and testbed | A restart keeps the reference snapshot | So does a real one. Other tests empty the disk |
+| `slightly_fast_live_input_breaks_chain` | 17 lost frames, not 15 | 15 exceed the ticks, and two may be waiting when the count starts. The bug lost 58 |
+
+## As strict, or stricter
+
+- `air_switch_test`, `air_check.cpp`: an `off` needs every gateway's disk, and binds whenever it bound before.
+- The two rewritten planted air bugs fail 8 and 11 of 300 schedules, and `released_stream_lingers_forever` 238.
+- `cause_oracle.cpp` counts the copies of a viewer behind the access line, which only new scenarios have. `rank_checks.cpp` and
+  `check` reject more.
+- `source_routing_test`: the rented relay has another control; either of two symmetric sites may move, but exactly one; one test has
+  10 seeds. `encoder_advice_test`: one test has 8.
+- `access_control_test`, `completeness_monitor_test`, `bundles_test`, `space_directory_test`: the same assertions, and more.
+- `RevocationFileTest` has moved. Three payloads of `browser_decodes_malformed_payload` have moved to `payload_test.ts`.
+- The audit gives each gateway its own state directory.
+
+## Weaknesses from before 0.3.0
+
+| Id | Weakness | Verdict |
+| --- | --- | --- |
+| kT1 | A schedule and an admission test were deleted with reverts | Both are restored unchanged |
+| kT2 | Tests that pass by their seed | Remains. `RatesSettle*` fails 1 of 30 other seeds, down from 8 to 12. The estimator tests and `RandomForest` were not measured again |
+| kT3 | The constant queue without loss | Restored as `TimeTest.QueueThatStoodSinceTheStartLeavesNoLastingError`. The unit test of 0.1.0 still fails: it wants the correction within 2.2 s. `late_frames_while_route_heals` shows that open bug |
+| kT4 | Faults that the search does not draw | Remains, so that seeds keep their schedules. `--lasting` adds others, and `DetourOrHealingTest` has the restarts |
+| kT5 | Half the asymmetry is tolerated | Confirmed: it applies only to unverified results, beyond the 20 ms that the promises assume. Summing all links is generous |
+| kT6 | Excused recoveries | Confirmed without a stream to recover. An unrelated outage nearby still excuses too much |
+| kT7 | Six loosened rules | Confirmed by an earlier reviewer, and not judged again. Each has a regression schedule |
+| kT8 | Margins of causes and quality | Remains. The margins cover estimates; runs between 90 and 98% are printed |
+| kT9 | A false `forwarding_loop` | Too strict, if anything. Its seed 81003284 passes |
+| kT10 | Two tests avoided their fault | Restored: delays of 100, 250 and 650 ms, and with references frames count from 1 s after the restart |
+| kT11 | Browser tests with a deadline of 2 s | Confirmed: they test pages. `promises_test.ts` and the browser cases have real deadlines. The four mocked behaviours remain |
