@@ -1,5 +1,5 @@
-"""Both gateways of site a are revoked through site b, which refuses them. Then b stops, and one of a's gateways restarts
-(control: it does not).
+"""Both gateways of site a are revoked through site b, which refuses them. Then b stops, and one of a's gateways
+restarts (control: it does not).
 
 Expected: a guest stays refused, and `air off` fails, because the replacements would never hear of it.
 """

@@ -1,5 +1,5 @@
-"""While site a's gateway is stopped, site c's gateway gets a new credential (control: it only restarts). Then c crashes,
-and a's gateway starts.
+"""While site a's gateway is stopped, site c's gateway gets a new credential (control: it only restarts). Then c
+crashes, and a's gateway starts.
 
 Expected: site b keeps calling c down, because c is neither revoked nor stopped.
 """
