@@ -27,9 +27,9 @@ bool is_resumption_likely(const StreamBuffer& buffer, PlayoutStreams streams) {
   if (buffer.get_head() != nullptr || !buffer.is_inter_coded()) return false;
   return std::ranges::any_of(streams, [&](const PlayoutStream* stream) {
     const StreamBuffer& other = stream->buffer;
-    return other.is_head_after_pause() && other.get_delivery_time() >= other.get_rank_time() &&
-           buffer.get_delivery_time() > other.get_delivery_time() - kMaxPauseLead &&
-           buffer.get_delivery_time() < other.get_delivery_time() + kMaxPauseLead;
+    return other.is_head_after_pause() && other.get_pause_start_time() >= other.get_rank_time() &&
+           buffer.get_delivered_capture_time() > other.get_pause_start_time() - kMaxPauseLead &&
+           buffer.get_delivered_capture_time() < other.get_pause_start_time() + kMaxPauseLead;
   });
 }
 

@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kExpectationTimeout = 1s;
 // A track without a frame in time for this long does not flow.
 constexpr Duration kArrivalTimeout = 300ms;
+// After a camera's pause, its layers may arrive for this long while the gateway still refuses them.
+constexpr Duration kResumptionTimeout = 3s;
 
 }  // namespace
 
@@ -93,7 +95,17 @@ std::span<const TrackBuffer> StreamBuffer::get_used_tracks() const {
   return std::span(tracks_).first(count_used_layers(published_layer_count_));
 }
 
+void StreamBuffer::detect_pause(uint32_t frame_number, TimePoint capture_time) {
+  const TimePoint previous_time = get_base_track().get_newest_capture_time();
+  if (previous_time == kDistantPast || frame_number != get_base_track().get_newest_frame_number() + 1 ||
+      capture_time - previous_time <= std::max(get_period(), settings_.space_period) * 7 / 2)
+    return;
+  pause_start_time_ = previous_time;
+  pause_end_time_ = capture_time;
+}
+
 void StreamBuffer::record_frame_start(const FrameInfo& info, TimePoint position) {
+  if (info.track.layer == 0) detect_pause(info.frame_number, info.capture_time + reference_correction_);
   tracks_[info.track.layer].record_frame({.frame_number = info.frame_number,
                                           .capture_time = info.capture_time + reference_correction_,
                                           .content = {.is_keyframe = info.is_keyframe}},
@@ -112,6 +124,7 @@ std::optional<FrameDropCause> StreamBuffer::receive_layer(TimePoint now, uint8_t
   reference_correction_ = frame.capture_time - frame.timing.viewer_stamp.capture_time;
   clock_error_ = frame.capture_time - frame.timing.earliest_time;
   const bool is_skipped = is_late || is_excluded_ || frame.capture_time < position;
+  if (layer == 0) detect_pause(frame.frame_number, frame.capture_time);
   tracks_[layer].record_frame(
       {.frame_number = frame.frame_number,
        .capture_time = frame.capture_time,
@@ -160,8 +173,9 @@ bool StreamBuffer::is_head_decodable() const {
 
 bool StreamBuffer::is_head_after_pause() const {
   const QueuedFrame* head = get_head();
-  return head != nullptr && queue_.is_successor(*head) &&
-         head->capture_time > delivered_capture_time_ + (std::max(get_period(), settings_.space_period) * 7 / 2);
+  const TimePoint middle_time = pause_start_time_ + ((pause_end_time_ - pause_start_time_) / 2);
+  return head != nullptr && pause_end_time_ != kDistantPast && head->capture_time > middle_time &&
+         consumed_capture_time_ < middle_time;
 }
 
 PlayoutFrame StreamBuffer::assemble_head() const {
@@ -298,8 +312,8 @@ LayerWait StreamBuffer::get_layer_wait() const {
   for (size_t layer = head.get_layer_count(); layer < count_used_layers(head.published_layer_count); ++layer) {
     const TrackBuffer& track = tracks_[layer];
     // A layer that paused with its camera resumes with it, before the gateway's status says so.
-    const bool is_resuming = is_head_after_pause() && track.get_descriptor().is_inter_coded &&
-                             track.get_arrival_time() >= delivered_capture_time_;
+    const bool is_resuming = head.capture_time < pause_end_time_ + kResumptionTimeout &&
+                             track.get_descriptor().is_inter_coded && track.is_decodable(head.frame_number, false);
     const TimePoint grant_limit =
         is_refusal(track.get_gateway_state()) && !is_resuming ? get_expectation_limit(track) : kNever;
     if (const TrackFrame* part = track.find_frame(head.frame_number)) {
@@ -307,13 +321,13 @@ LayerWait StreamBuffer::get_layer_wait() const {
       if (part->is_complete) continue;
       return {.limit = grant_limit};
     }
+    if (is_resuming) return {.limit = kNever};
     // A frame of which no packet precedes a later frame has usually been dropped by its sender.
     const bool is_overtaken = track.get_newest_capture_time() > head.capture_time - (get_period() / 2);
     if (is_overtaken && !track.has_intact_chain()) return {};
     // Senders withhold undecodable frames, so only layer 0 tells whether a silent layer has a key frame on its way.
     if (track.awaits_keyframe() && (head.dependent_layer_mask >> layer & 1U) != 0) return {};
     if (track.awaits_keyframe()) return {.limit = grant_limit, .is_speculative = true};
-    if (is_resuming) return {.limit = kNever};
     return {.limit = get_expectation_limit(track), .is_speculative = !is_track_flowing(head.arrival_time, track)};
   }
   return {};

@@ -41,6 +41,7 @@ class StreamBuffer {
   [[nodiscard]] bool is_ranked() const { return weight_ > 0; }
   [[nodiscard]] TimePoint get_rank_time() const { return rank_time_; }
   [[nodiscard]] TimePoint get_delivery_time() const { return delivery_time_; }
+  [[nodiscard]] TimePoint get_delivered_capture_time() const { return delivered_capture_time_; }
   // When the stream was last ranked or delivered.
   [[nodiscard]] TimePoint get_last_use_time() const { return std::max(unrank_time_, delivery_time_); }
   void set_layer_limit(TimePoint now, uint8_t layer_limit);
@@ -73,8 +74,10 @@ class StreamBuffer {
   [[nodiscard]] bool has_frame_before(TimePoint end) const;
   // Only with a queued frame, like get_layer_wait and get_predecessor_wait_limit.
   [[nodiscard]] bool is_head_decodable() const;
-  // Whether the camera published nothing for three periods or more between the last delivered frame and the head.
+  // Whether the head is the first queued frame after a pause, in which the camera published nothing for three periods.
   [[nodiscard]] bool is_head_after_pause() const;
+  // The capture time of the last frame before that pause.
+  [[nodiscard]] TimePoint get_pause_start_time() const { return pause_start_time_; }
   // The oldest queued frame with its optional layers.
   [[nodiscard]] PlayoutFrame assemble_head() const;
   // The application has got `frame`: the result of assemble_head, or its first layers.
@@ -124,6 +127,8 @@ class StreamBuffer {
   [[nodiscard]] bool is_track_flowing(TimePoint now, const TrackBuffer& track) const;
   // Until when the track's next frame is expected, though no part of it has arrived.
   [[nodiscard]] TimePoint get_expectation_limit(const TrackBuffer& track) const;
+  // Call it before a frame of layer 0 is recorded.
+  void detect_pause(uint32_t frame_number, TimePoint capture_time);
   // Gives `frame` its required layers. Returns false if one is incomplete.
   bool assemble_frame(PlayoutFrame& frame) const;
 
@@ -144,6 +149,9 @@ class StreamBuffer {
   TimePoint delivery_time_ = kDistantPast;
   TimePoint delivered_capture_time_ = kDistantPast;
   TimePoint consumed_capture_time_ = kDistantPast;  // Of the newest frame that was delivered or dropped.
+  // The capture times around the camera's last pause.
+  TimePoint pause_start_time_ = kDistantPast;
+  TimePoint pause_end_time_ = kDistantPast;
 };
 
 }  // namespace viewcast

@@ -32,6 +32,49 @@ TEST_F(PlayoutTest, InterCodedStreamsThatResumeTogetherKeepTheirChains) {
   EXPECT_THAT(get_instants(0, 20), Each("AB"));
 }
 
+TEST_F(PlayoutTest, AnUndecodableStreamThatResumesFirstBreaksNoOtherChain) {
+  request_view(0ms, "AB");
+  for (const auto& [letters, latency] : {std::pair("A", 55ms), {"B", 50ms}}) {
+    describe_stream(2ms, letters[0], {{.is_inter_coded = true}});
+    send_frames(letters,
+                {.first_tick = letters[0] == 'A' ? 0 : 5, .end_tick = 20, .latency = latency, .keyframe_interval = 100});
+    send_frames(letters, {.first_tick = 20,
+                          .end_tick = 30,
+                          .latency = latency,
+                          .phase = get_tick_time(45) - get_tick_time(0),
+                          .keyframe_interval = 100});
+  }
+  run_until(get_tick_time(80));
+  EXPECT_THAT(get_instants(0, 30), Each("A"));
+}
+
+class PausedLayerTest : public PlayoutTest {
+ protected:
+  PausedLayerTest() : PlayoutTest(300ms, 66667us, {.accepts_partial_frames = true}) {}
+};
+
+TEST_F(PausedLayerTest, AnUpperLayerIsAwaitedAfterInstantsWithoutItsStream) {
+  request_view(0ms, "AB");
+  describe_stream(2ms, 'A', {{}, {.is_inter_coded = true}});
+  send_frames("B", {.end_tick = 40});
+  for (const int first_tick : {0, 10}) {
+    Flow flow{.first_tick = first_tick,
+              .end_tick = first_tick + 10,
+              .phase = get_tick_time(first_tick) - get_tick_time(0),
+              .layer_count = 2,
+              .dependent_layer_mask = 2};
+    send_frames("A", flow);
+    flow.layer = 1;
+    flow.latency += first_tick * 1ms;
+    flow.keyframe_interval = 100;
+    send_frames("A", flow);
+  }
+  run_until(get_tick_time(40));
+  const std::vector<TimedEvent> instants = select_deliveries('A');
+  ASSERT_EQ(instants.size(), 20);
+  for (const TimedEvent& instant : instants) EXPECT_EQ(instant.event.frames.front().get_layer_count(), 2);
+}
+
 TEST_F(SlowCameraTest, RefusesItAtALowRank) {
   request_view(0ms, "ABCDEF");
   run_until(get_tick_time(40));
