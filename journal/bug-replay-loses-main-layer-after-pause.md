@@ -25,7 +25,15 @@
     them together.
 - **Cost.** After a pause, a site that no longer wants the stream gets up to 2.6 s of its frames. The first instant may
   wait until its deadline. Gateways and viewers of 0.3.0 still lose the chain.
-- **Test.** `CameraPauseTest`, `ResumptionEdgesTest`, and the three cases.
+- **Second attempt.** The last case still failed in 5 of 18 runs. A viewer saw a pause only in a stream that it had
+  delivered, and did not await an upper layer after instants without its stream. It now finds pauses in the arrivals of
+  layer 0, and awaits each layer that would be decodable for 3 s after one.
+- **Test.** `CameraPauseTest`, `ResumptionEdgesTest`, `PausedLayerTest`,
+  `PlayoutTest.AnUndecodableStreamThatResumesFirstBreaksNoOtherChain`, and the first case.
+- **Remaining.** An instant waits for a stream that starts or pauses until 4 to 11 ms before its deadline. If the viewer
+  wakes later than that, its frames expire, and a replay cannot restart their chains. With eight cases at once on three
+  cores, that ended 3 of 56 runs of the last two cases, which remain expected failures, and none of 16 of the first. A
+  wider margin was not tried: it would refuse live streams that barely meet the deadline.
 
 ## A repetition of dependent frames
 

@@ -6,7 +6,10 @@
   gracefully has the same effect on a gateway that lists it without a name.
 - **Likely cause:** `DataTrackService::list_unreachable_sites` counts a `[[peers]]` entry without a name as an unknown
   site unless one of its addresses is connected or announced.
-- **Not fixed.** An unanswered address is the same whether it is stale or cut off. Naming the peer removes the doubt.
+- **Fix** for a site that has stopped or moved: an address counts as that of the site which last answered there, so only
+  that site's own state decides (`DataTrackCatalogTest.APeerWithoutANameIsUnreachableUntilItAnswers`).
+- **Remaining:** An address that has not answered since the gateway's start gives the same packets whether it is stale
+  or that of a studio that is cut off. No verdict is right for both. Naming the peer removes the doubt.
 - **Failed attempt:** Counting such a peer only if the gateway has more peers than it knows other sites. Another
   independent tester (a model) showed that a site which dials in then hides a peer that is cut off, so `record` exited
   with 0 without that studio. A false failure loses nothing, so the attempt was undone.

@@ -372,8 +372,10 @@ std::map<SiteId, std::string> DataTrackService::list_unreachable_sites() const {
       names.emplace(site, name);
   };
   const auto has_known_site = [this](const SocketAddress& address) {
-    const DialStatus status = context_.transport.get_session_table().get_dial_status(address);
+    const SessionTable& sessions = context_.transport.get_session_table();
+    const DialStatus status = sessions.get_dial_status(address);
     return status == DialStatus::kConnected || status == DialStatus::kOwnAddress ||
+           directory_.get_entries().contains(sessions.get_dialed_site(address)) ||
            std::ranges::any_of(std::views::values(directory_.get_entries()), [&](const SiteDirectory::Entry& entry) {
              return std::ranges::count(entry.record.addresses, address) > 0;
            });

@@ -50,6 +50,11 @@ DialStatus Dialer::get_dial_status(const SocketAddress& address) const {
   return entry->second.peer == PeerId::kNone ? entry->second.failure : DialStatus::kConnected;
 }
 
+SiteId Dialer::get_dialed_site(const SocketAddress& address) const {
+  const auto entry = dials_.find(address);
+  return entry == dials_.end() ? SiteId::kNone : entry->second.site;
+}
+
 void Dialer::run_timers(TimePoint now) {
   while (context_.can_run_handshake_step()) {
     const auto address = timers_.take_due_key(now);
@@ -130,6 +135,7 @@ bool Dialer::verify_responder(TimePoint now, Dial& dial, InstanceId responder, b
     if (!is_from_fallback_socket) return !send_fallback_hello(now, dial);
     if (other.is_responder_verified) continue;
     other.peer = PeerId::kNone;
+    other.site = SiteId::kNone;
     other.last_responder.reset();
     fail_attempt(now, other, DialStatus::kNoResponse);
   }
@@ -210,6 +216,7 @@ void Dialer::handle_response(TimePoint now, const SocketAddress& source, const S
   Session* existing = context_.registry.find_session(dial->last_responder->first, remote.instance_id);
   if (existing != nullptr) {
     dial->peer = existing->peer;
+    dial->site = existing->credential.identity.get_site_id();
     // The peer will keep its session, and follows the next packet to this working path.
     if (now - existing->last_receive_time >= context_.config.redial_timeout)
       existing->address = attempt.session->address;
@@ -282,6 +289,7 @@ void Dialer::handle_session_added(const Session& session) {
     if (!is_responder && address != session.address) continue;
     end_attempt(dial);
     dial.peer = session.peer;
+    dial.site = session.credential.identity.get_site_id();
     dial.failure = DialStatus::kNoResponse;
     dial.is_session_suspect = false;
     timers_.set_timer(address, session.connect_time + context_.config.redial_timeout);

@@ -22,6 +22,7 @@ class Dialer {
   void start_dialing(TimePoint now, const SocketAddress& address);
   void stop_dialing(const SocketAddress& address);
   [[nodiscard]] DialStatus get_dial_status(const SocketAddress& address) const;
+  [[nodiscard]] SiteId get_dialed_site(const SocketAddress& address) const;
   void run_timers(TimePoint now);
   [[nodiscard]] TimePoint get_next_time() const { return timers_.get_next_time(); }
 
@@ -57,6 +58,7 @@ class Dialer {
     SocketAddress address;
     DialStatus failure = DialStatus::kNoResponse;
     PeerId peer = PeerId::kNone;
+    SiteId site = SiteId::kNone;  // Of `peer`, also after its session has ended.
     std::optional<std::pair<Identity, InstanceId>> last_responder;
     TimePoint earliest_attempt_time = kDistantPast;
     bool is_session_suspect = false;     // The peer claimed not to know the session.

@@ -276,6 +276,10 @@ DialStatus SessionTable::get_dial_status(const SocketAddress& address) const {
   return implementation_->dialer.get_dial_status(address);
 }
 
+SiteId SessionTable::get_dialed_site(const SocketAddress& address) const {
+  return implementation_->dialer.get_dialed_site(address);
+}
+
 void SessionTable::disconnect_peer(TimePoint now, PeerId peer) {
   implementation_->end_session(now, peer, /*should_notify_peer=*/true);
 }

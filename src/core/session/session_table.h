@@ -89,6 +89,8 @@ class SessionTable final : public Endpoint {
   // An established session stays.
   void stop_dialing(const SocketAddress& address);
   [[nodiscard]] DialStatus get_dial_status(const SocketAddress& address) const;
+  // The site of the last peer at a dialed address, or SiteId::kNone if it has had none.
+  [[nodiscard]] SiteId get_dialed_site(const SocketAddress& address) const;
   // Notifies the peer, unreliably. Does nothing if `peer` is unknown.
   void disconnect_peer(TimePoint now, PeerId peer);
 

@@ -178,8 +178,11 @@ TEST(DataTrackCatalogTest, APeerWithoutANameIsUnreachableUntilItAnswers) {
   EXPECT_EQ(list_sites(), std::vector<std::string>{""});
   config = make_config(1);
   config.public_addresses.clear();
-  network.start_gateway(1, config);
+  const GatewayNode& node = network.start_gateway(1, config);
   EXPECT_TRUE(list_sites().empty());
+  network.kill_node(node);
+  network.run_for(10s);
+  EXPECT_EQ(list_sites(), std::vector<std::string>{"site1"});
 }
 
 TEST(DataTrackCatalogTest, ASiteThatDialsInHidesNoUnreachablePeer) {

@@ -13,4 +13,4 @@ def is_publishing(camera_index, elapsed_s):
     return IS_CONTROL or camera_index == 0 or not 1.2 < elapsed_s - 2 * camera_index < 2
 
 
-run_case(lambda: check_layered_replay(record_layered_take(is_publishing)))
+run_case(lambda: check_layered_replay(record_layered_take(is_publishing)), expected_failure="intermittent")
