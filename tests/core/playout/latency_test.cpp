@@ -36,8 +36,9 @@ TEST_F(PlayoutTest, AnUndecodableStreamThatResumesFirstBreaksNoOtherChain) {
   request_view(0ms, "AB");
   for (const auto& [letters, latency] : {std::pair("A", 55ms), {"B", 50ms}}) {
     describe_stream(2ms, letters[0], {{.is_inter_coded = true}});
-    send_frames(letters,
-                {.first_tick = letters[0] == 'A' ? 0 : 5, .end_tick = 20, .latency = latency, .keyframe_interval = 100});
+    send_frames(
+        letters,
+        {.first_tick = letters[0] == 'A' ? 0 : 5, .end_tick = 20, .latency = latency, .keyframe_interval = 100});
     send_frames(letters, {.first_tick = 20,
                           .end_tick = 30,
                           .latency = latency,
