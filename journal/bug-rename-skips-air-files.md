@@ -8,4 +8,8 @@
 - **How it showed.** The site is on the air, also with the service's own state directory.
 - **Cause.** `AirFile::repeat_off_commands` finds no command in a damaged file. It reads a file without a trailer only if
   the new name has no file, but the first upgrade has left one.
-- **Status.** Open. `rename_ignores_damaged_air_file` and `second_upgrade_with_rename_ends_air_off` show it.
+- **Fix.** A file of another name without a trailer counts if it is newer than the site's own, and as an `off` if it is
+  damaged.
+- **Cost.** In a shared state directory, such a file of a site that is no configured peer takes this site off the air at
+  its next start.
+- **Tests.** `rename_ignores_damaged_air_file` and `second_upgrade_with_rename_ends_air_off`.

@@ -9,4 +9,7 @@
   followed by `site_stopped`. A running site that the starting gateway reaches only through a relay lost no frame.
 - **Cause.** `PeerCredentialFile` merges the old serials. All are revoked, so `Membership::remove_revoked_sites` announces
   the site's departure. The gateways that know a valid credential accept that, and only the site itself can contradict it.
-- **Status.** Open. `tests/known_issues/cases/stored_credential_removes_renewed_site.py` shows it.
+- **Fix.** Stored credentials that are revoked once the start's wait for revocations ends are not restored.
+- **Limit.** A gateway that reaches no informed peer in its first 1.8 s can still remove a renewed site that is down, until
+  that site returns. This has no test.
+- **Test.** `stored_credential_removes_renewed_site`.

@@ -22,6 +22,12 @@ ByteVector encode_space_layout(const SiteDirectory& directory, const auto& is_in
   return encode_message(layout);
 }
 
+// `entry` is one of GatewayCredentials.
+PeerCredential make_credential(const auto& entry) {
+  const auto& [site_name, gateway_index, serial] = entry;
+  return {{.site_name = site_name, .index = gateway_index}, CredentialSerial{serial}};
+}
+
 SiteRecord make_own_record(const GatewayConfig& config, const AirState& air_state) {
   return {.layout = config.layout,
           .addresses = config.public_addresses,
@@ -59,12 +65,17 @@ void Membership::send_credentials(TimePoint now, PeerId sibling) {
   if (!message.credentials.empty()) context_.send_state(now, sibling, Topic::kGatewayCredentials, message, false);
 }
 
+void Membership::erase_revoked_credentials(GatewayCredentials& message) const {
+  const SecurityProvider& security = context_.transport.get_session_table().get_security();
+  std::erase_if(message.credentials, [&](const auto& entry) { return security.is_revoked(make_credential(entry)); });
+}
+
 void Membership::merge_credentials(const GatewayCredentials& message) {
-  for (const auto& [site_name, gateway_index, serial] : message.credentials) {
-    const PeerCredential credential{{.site_name = site_name, .index = gateway_index}, CredentialSerial{serial}};
+  for (const auto& entry : message.credentials) {
+    const PeerCredential credential = make_credential(entry);
     const SiteId site = credential.identity.get_site_id();
     if (site == context_.site || gateway_credentials_.size() >= kMaxSiteCount) continue;
-    gateway_credentials_[site].try_emplace(gateway_index, credential);
+    gateway_credentials_[site].try_emplace(credential.identity.index, credential);
   }
 }
 

@@ -16,11 +16,11 @@ void StartBarrier::advance(TimePoint now) {
   report_.has_heard_every_site &= now < start_time_ + kAirStateTimeout;
   update_replacement(now);
   has_successor_ = is_replaced() && now < notice_time_ + kReplacementTimeout;
-  // A replaced gateway's state may be stale, so it reports the waits of a starting one.
+  // A replaced or refused gateway's state may be stale, so it reports the waits of a starting one.
   const StartReport waiting_report{
       .awaits_peers = true, .revocation_version = report_.revocation_version, .site_count = report_.site_count};
-  air_switch_.set_start_report(now, is_replaced() ? waiting_report : report_);
   const bool is_refused = is_replaced() || last_peer_before_refusal_.has_value();
+  air_switch_.set_start_report(now, is_refused || is_revoked_ ? waiting_report : report_);
   air_switch_.set_refused(is_refused);
   air_switch_.set_replaced(is_refused || is_revoked_);
   const bool is_unverified = air_switch_.get_state_origin() == AirStateOrigin::kUnverified && !awaits_air_state();

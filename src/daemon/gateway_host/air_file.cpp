@@ -126,8 +126,13 @@ AirFile::AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& ai
     }
     air_switch_.set_state_origin(now, site_origin);
     std::vector<std::filesystem::path> earlier_paths = list_air_files(path, /*is_of_own_site=*/false);
-    std::erase_if(earlier_paths,
-                  [&](const auto& other_path) { return !repeat_off_commands(now, other_path, paths.empty()); });
+    std::erase_if(earlier_paths, [&](const auto& other_path) {
+      const auto is_older = [&](const auto& own_path) {
+        std::error_code error;  // Another gateway may replace its file meanwhile.
+        return std::filesystem::last_write_time(own_path) < std::filesystem::last_write_time(other_path, error);
+      };
+      return !repeat_off_commands(now, other_path, std::ranges::all_of(paths, is_older));
+    });
     // Nothing else rewrites those files, so each start would issue a new `off`. The `off` is stored first.
     if ((!damaged_paths.empty() || !earlier_paths.empty()) && store_state(path)) {
       rename_damaged_files(damaged_paths);
@@ -158,7 +163,7 @@ std::optional<AirStateOrigin> AirFile::restore_file(TimePoint now, const std::fi
   return std::nullopt;
 }
 
-bool AirFile::repeat_off_commands(TimePoint now, const std::filesystem::path& path, bool is_new_site) {
+bool AirFile::repeat_off_commands(TimePoint now, const std::filesystem::path& path, bool is_newest_file) {
   std::string body;
   try {
     body = read_checked_bytes(path);
@@ -167,9 +172,15 @@ bool AirFile::repeat_off_commands(TimePoint now, const std::filesystem::path& pa
   }
   // A file without a trailer may also be that of another site which shares the directory. In doubt, `off` wins.
   const bool is_own_file =
-      has_trailer(body) ? has_trailer_field(body, owner_.address) || has_trailer_field(body, format_path_hash(owner_))
-                        : is_new_site && (owner_.owns_directory || !owner_.peer_sites.contains(get_site_of_file(path)));
+      has_trailer(body)
+          ? has_trailer_field(body, owner_.address) || has_trailer_field(body, format_path_hash(owner_))
+          : is_newest_file && (owner_.owns_directory || !owner_.peer_sites.contains(get_site_of_file(path)));
   if (!is_own_file) return false;
+  if (body.empty()) {
+    air_switch_.restore_bytes(now, {});
+    log_lines_.push_back(path.string() + ": the file is damaged; the gateway starts off the air");
+    return false;
+  }
   bool has_off = false;
   for (const auto& [site, ledger] : decode_message<AirLedgers>(strip_trailer(body)).value_or(AirLedgers{}).sites) {
     if (site != get_site_of_file(path)) continue;

@@ -29,8 +29,8 @@ class AirFile {
  public:
   // Restores air_switch from `path`, and from the files beside it that the site stored under another gateway index
   // or another spelling of its name. The `off` commands in another site's file also apply if it was stored at
-  // owner.address, because the site was then renamed. So do those in a file of owner.configuration_path, and if the
-  // site has no file yet, those in a file of release 0.3.0.
+  // owner.address, because the site was then renamed. So do those in a file of owner.configuration_path, and those in
+  // a file of release 0.3.0 that is newer than the site's own. Such a file counts as an `off` if it is damaged.
   AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch, AirFileOwner owner);
   // Finishes the pending writes.
   ~AirFile();
@@ -47,7 +47,7 @@ class AirFile {
   std::optional<AirStateOrigin> restore_file(TimePoint now, const std::filesystem::path& path);
   [[nodiscard]] std::string append_origin(ByteSpan bytes) const;
   // Returns true if `path` was stored by owner_, and has an `off` in force.
-  bool repeat_off_commands(TimePoint now, const std::filesystem::path& path, bool is_new_site);
+  bool repeat_off_commands(TimePoint now, const std::filesystem::path& path, bool is_newest_file);
   // Blocks until the state is synced. Returns whether it is.
   bool store_state(const std::filesystem::path& path);
   void rename_damaged_files(std::span<const std::filesystem::path> paths);

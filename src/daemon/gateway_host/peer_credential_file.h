@@ -3,6 +3,7 @@
 #pragma once
 
 #include "core/gateway/gateway.h"
+#include "core/wire/gateway_credentials.h"
 #include "daemon/gateway_host/state_file_writer.h"
 
 namespace viewcast {
@@ -15,13 +16,14 @@ class PeerCredentialFile {
   PeerCredentialFile(TimePoint now, const std::filesystem::path& path);
 
   // After kRestoreDelay, passes the stored credentials to `gateway` once, and stores each change of its credentials.
-  // Does not wait for the disk.
+  // Omits those that were revoked before the start, since their site may have renewed them. Does not wait for the disk.
   void update_credentials(TimePoint now, Gateway& gateway);
 
  private:
-  TimePoint restore_time_;
+  TimePoint start_time_;
   bool is_restored_ = false;
   ByteVector stored_bytes_;  // An encoded GatewayCredentials.
+  std::optional<GatewayCredentials> restorable_credentials_;
   StateFileWriter writer_;
 };
 

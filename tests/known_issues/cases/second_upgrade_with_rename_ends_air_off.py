@@ -26,4 +26,4 @@ def check_state():
     return state == OFF_STATE, OFF_STATE, state
 
 
-run_case(check_state, expected_failure="deterministic")
+run_case(check_state)
