@@ -14,6 +14,14 @@ packets equal the ones of inbound routes that get shorter, so every such change 
 `RouteChangeTest.DirectionsThatGetShorterOneAfterTheOtherHaveNoEffect`, which allows 9. The first round trip after a shared pause
 therefore stays wrong.
 
+**Second attempt.** Ending the cover at a site's first refuting session kept that test's frames, and made a unit test's reference true
+30 ms after the first inbound packet. It was not kept. An ordinary end of a detour then broke a top-ranked stream (schedule 50), and 120 runs
+with shortening routes had blanks of up to 0.6 s. Four system tests and that schedule also failed the checks of reasons, because the stated
+`clock_error` had no fault behind it.
+
+**Why no complete fix exists.** Until a packet from another site arrives, every clock and packet that the site's processes can read is that
+of a run without a pause. An idle session carries about one packet a second.
+
 **Cost.** Exactly opposite and simultaneous changes of both directions on most of a site's routes cost lower ranks.
 
 **Tests.** `ReferenceStepTest.PauseThatTheClientsShareIsCovered`, and `machine_pause_shared_by_clients` in `tests/known_issues`.

@@ -110,6 +110,7 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
   const bool has_lower_error = max_error < std::min(kMaxClockError, estimate_.excess_error);
   Duration alternative_error = vote_shift.error;
   if (!references && !is_confirmed(offset, evidence)) alternative_error += compute_queue_error(correction_);
+  if (!references) alternative_error += compute_backlog_error();
   // The voters' own routes may have healed, which leaves the direct path right.
   if (!references && is_vote_ambiguous_ && is_asymmetric_under(correction_))
     alternative_error = std::max(alternative_error, std::chrono::abs(applied_vote));
@@ -132,6 +133,18 @@ bool ClockSession::is_confirmed(Duration offset, const OffsetEvidence& evidence)
       std::chrono::abs(evidence.sole_vote->get_middle() - offset) + evidence.sole_vote->get_error();
   if (vote_error < kAsymmetryMargin) return true;
   return vote_error < 2 * kAsymmetryMargin && compute_queue_error(correction_) > (3 * kAsymmetryMargin) + vote_error;
+}
+
+// A full uplink's backlog is steady for a second or two, and then looks like the route's delay. Only an earlier
+// session's shorter round trip shows it. A longer excess than two margins is a PacketEstimate::inflation.
+Duration ClockSession::compute_backlog_error() const {
+  if (estimate_.is_established || !path_history_ || parallel_witness_) return 0us;
+  Duration error{};
+  for (const PathDelays& previous : {path_history_->latest, path_history_->fastest}) {
+    const Duration shift = (estimate_.base_delays.get_round_trip() - previous.get_round_trip()) / 2;
+    if (shift <= kAsymmetryMargin + 1ms) error = std::max(error, shift - estimate_.excess_error);
+  }
+  return error;
 }
 
 // A session whose route changes during acquisition cannot confirm its base delays, so its own bound stays wide. The

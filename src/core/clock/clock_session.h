@@ -116,6 +116,8 @@ class ClockSession {
   [[nodiscard]] Duration compute_queue_error(Duration correction) const;
   // Whether the votes leave only `offset` of the two offsets that compute_queue_error spans.
   [[nodiscard]] bool is_confirmed(Duration offset, const OffsetEvidence& evidence) const;
+  // What a paced backlog in all of a new session's packets may add to the packet estimate's excess error.
+  [[nodiscard]] Duration compute_backlog_error() const;
   [[nodiscard]] Duration compute_inherited_error(Duration offset) const;
   [[nodiscard]] Duration compute_ended_detour_error() const;
   void update_vote_bias(Duration offset, const std::optional<TimeInterval>& voted);
