@@ -7,5 +7,6 @@
   without a message as a late arrival, whatever withheld the message. Two of them, 1 s or more apart, satisfy the
   `LatenessDetector`, and only a message resets it. Two outages or resubscriptions would do the same. Idle reports came
   after 0.3.0.
-- **Fix:** None yet.
-- **Test:** `off_air_cues_make_track_unreachable`.
+- **Fix:** A missing message counts as late only between two consecutive reports. An interruption also takes a report.
+- **Remaining,** by reading: an interruption of under 0.75 s can fall between two reports.
+- **Tests:** `off_air_cues_make_track_unreachable` and `DataSubscriberTest.MessagesOfOffPeriods*`.

@@ -7,5 +7,7 @@
 - **Cause:** The outage ends every session. Over 2 s after its first admission, `DataPublishers::admit_tracks` counts each
   publisher that connects as new, so the order of the handshakes decides. The start time, `is_refused` and
   `confirmation_time` would all tell which one was running.
-- **Fix:** None yet.
-- **Test:** `refused_track_displaces_running_track`.
+- **Fix:** The 2 s count from each publisher's connection. A track that is admitted and older than that keeps its share.
+  Newly connected publishers follow, by start time, with the refused and the stalled ones last.
+- **Cost:** As in 0.3.0, a stalled publisher whose session has ended can displace a track in that track's first 2 s.
+- **Tests:** `refused_track_displaces_running_track` and `TrackAdmissionTest.TheRunningTrackResumes*`.

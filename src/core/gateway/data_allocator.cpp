@@ -43,7 +43,7 @@ void DataAllocator::allocate_copies(TimePoint now, BitRate reserved_rate, const 
       for (const DataTrackId& track : neighbor.subscriptions->*tracks) {
         if (!selections.contains(track)) continue;
         demands.push_back({.edge = &edges_[track][neighbor.site], .neighbor = &neighbor, .track = &track});
-        demands.back().edge->wire_rate = selections.at(track).route.descriptor.get_wire_rate();
+        demands.back().edge->wire_rate = selections.at(track).route.descriptor.get_allocated_rate();
       }
     }
     return demands;

@@ -21,7 +21,7 @@ void DataDownlink::admit_tracks(BitRate capacity, const DataRouter::Selections& 
   tracks_.clear();
   free_rate_ = capacity * kDownlinkShare;
   for (const auto& [demand, is_new, track] : requests) {
-    const BitRate wire_rate = selections.at(track).route.descriptor.get_wire_rate();
+    const BitRate wire_rate = selections.at(track).route.descriptor.get_allocated_rate();
     if (!can_admit(track, wire_rate)) continue;
     free_rate_ -= wire_rate * kMinDataCopyCount;
     tracks_.insert(track);

@@ -9,7 +9,7 @@
 namespace viewcast {
 namespace {
 
-// The running publishers all connect to a new gateway within this time. A later one was silent.
+// After a gateway's start or an outage, the running publishers all connect within this time. A later one was silent.
 constexpr Duration kMaxConnectionSkew = 2s;
 // A publisher that lost its share was silent for four heartbeats, and a running one for at most one.
 constexpr Duration kMaxConfirmationSkew = 2 * kClientHeartbeatInterval;
@@ -46,14 +46,16 @@ std::vector<DataTrackDescriptor> DataPublishers::admit_tracks(TimePoint now, siz
   std::map<DataTrackId, PeerId> newest_peers;
   for (const PeerId peer : peers) newest_peers[publishers_.at(peer).track] = peer;
   for (auto& [peer, publisher] : publishers_) {
-    const bool is_new =
-        !std::exchange(publisher.is_admitted, false) && now - kMaxConnectionSkew > first_admission_time_;
-    if (publisher.publication.is_refused || is_new) publisher.priority_time = now;
-    if (publisher.publication.is_refused) publisher.is_running = false;
+    publisher.connection_time = std::ranges::count(peers, peer) > 0 ? std::min(publisher.connection_time, now) : kNever;
+    publisher.is_established = std::exchange(publisher.is_admitted, false) && !publisher.is_newly_connected(now);
+    if (!publisher.publication.is_refused) continue;
+    publisher.priority_time = now;
+    publisher.is_running = publisher.is_established = false;
   }
-  if (now - kMaxConnectionSkew <= first_admission_time_) demote_stalled_publishers(now);
+  demote_stalled_publishers(now, peers);
   std::ranges::stable_sort(peers, {}, [this](PeerId peer) {
-    return std::pair(!publishers_.at(peer).is_running, publishers_.at(peer).priority_time);
+    const Publisher& publisher = publishers_.at(peer);
+    return std::tuple(!publisher.is_running, !publisher.is_established, publisher.priority_time);
   });
 
   std::vector<DataTrackDescriptor> tracks;
@@ -72,16 +74,21 @@ std::vector<DataTrackDescriptor> DataPublishers::admit_tracks(TimePoint now, siz
     publisher.priority_time = now;
     publisher.is_running = false;
   }
-  if (!tracks.empty()) first_admission_time_ = std::min(first_admission_time_, now);
   return tracks;
 }
 
-void DataPublishers::demote_stalled_publishers(TimePoint now) {
+bool DataPublishers::Publisher::is_newly_connected(TimePoint now) const {
+  return now - kMaxConnectionSkew <= connection_time;
+}
+
+void DataPublishers::demote_stalled_publishers(TimePoint now, std::vector<PeerId> peers) {
+  std::erase_if(peers, [&](PeerId peer) { return !publishers_.at(peer).is_newly_connected(now); });
   TimePoint newest_time = kDistantPast;
-  for (const auto& [peer, publisher] : publishers_)
-    newest_time = std::max(newest_time, publisher.publication.confirmation_time.value_or(kDistantPast));
+  for (const PeerId peer : peers)
+    newest_time = std::max(newest_time, publishers_.at(peer).publication.confirmation_time.value_or(kDistantPast));
   newest_time = std::min(newest_time, now);
-  for (auto& [peer, publisher] : publishers_) {
+  for (const PeerId peer : peers) {
+    Publisher& publisher = publishers_.at(peer);
     const std::optional<TimePoint>& time = publisher.publication.confirmation_time;
     if (time && *time + kMaxConfirmationSkew < newest_time)
       publisher.priority_time = std::max(publisher.priority_time, newest_time);
@@ -111,8 +118,8 @@ std::string DataPublishers::find_admission_error(const DataTrackDescriptor& desc
   }
   const BitRate reserved_rate = get_reserved_data_rate(context_.config);
   BitRate free_rate = reserved_rate;
-  for (const DataTrackDescriptor& track : admitted_tracks) free_rate -= track.get_wire_rate() * kMinDataCopyCount;
-  const BitRate rate = descriptor.get_wire_rate() * kMinDataCopyCount;
+  for (const DataTrackDescriptor& track : admitted_tracks) free_rate -= track.get_allocated_rate() * kMinDataCopyCount;
+  const BitRate rate = descriptor.get_allocated_rate() * kMinDataCopyCount;
   if (rate <= free_rate) return {};
   return fmt::format(
       "track {}/{} needs {:.0f} kbit/s with headers and copies, and {:.0f} of the {:.0f} kbit/s that the uplink "

@@ -4,7 +4,7 @@
 // could carry all of them to one other site. A track that was refused or silent counts as new, so it displaces no
 // other. Every gateway of the site decides this by itself. One that started later learns of a refusal or a
 // silence from the publisher, and of an admission from the packets that its siblings pass on, so all reach the same
-// result.
+// result. Publishers that connect within 2 s of each other, as after an outage, keep their earlier order.
 #pragma once
 
 #include <map>
@@ -39,15 +39,19 @@ class DataPublishers {
     DataPublication publication;  // Its times are on this gateway's clock.
     DataTrackId track;
     bool is_admitted = false;
-    bool is_running = false;  // A sibling has accepted its packets, and it has been admitted here since.
-    TimePoint priority_time;  // Its start, or the last time at which it was not admitted.
+    bool is_running = false;             // A sibling has accepted its packets, and it has been admitted here since.
+    bool is_established = false;         // Admitted in the previous update, and not newly connected.
+    TimePoint priority_time;             // Its start, or the last time at which it was not admitted.
+    TimePoint connection_time = kNever;  // Since when it has been alive without interruption.
     DataReceipt receipt;
     LeakyBucket bucket;
     LeakyBucket idle_report_bucket;
+
+    [[nodiscard]] bool is_newly_connected(TimePoint now) const;
   };
 
-  // Orders the publishers that had fallen silent at this gateway's predecessor after those that were running there.
-  void demote_stalled_publishers(TimePoint now);
+  // Of the newly connected `peers`, orders those that had fallen silent earlier after those that were still running.
+  void demote_stalled_publishers(TimePoint now, std::vector<PeerId> peers);
   void send_grant(TimePoint now, PeerId peer, DataGrant grant = {});
   [[nodiscard]] std::string find_admission_error(const DataTrackDescriptor& descriptor,
                                                  std::span<const DataTrackDescriptor> admitted_tracks,
@@ -55,7 +59,6 @@ class DataPublishers {
 
   GatewayContext& context_;
   std::map<PeerId, Publisher> publishers_;
-  TimePoint first_admission_time_ = kNever;
 };
 
 // Whether a client's process still runs. Its session outlives it by several seconds.

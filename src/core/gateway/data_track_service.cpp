@@ -264,7 +264,7 @@ std::vector<DataAllocator::ViewerRequest> DataTrackService::list_outside_request
       if (selection == router_.get_selections().end() || !context_.access->is_permitted(peer, track.site)) continue;
       requests.push_back({.viewer = peer,
                           .track = track,
-                          .wire_rate = selection->second.route.descriptor.get_wire_rate(),
+                          .wire_rate = selection->second.route.descriptor.get_allocated_rate(),
                           .max_copy_count = max_copy_count});
     }
   }
@@ -345,7 +345,7 @@ DataCatalog DataTrackService::make_catalog(SiteId site) const {
     const bool offers_backup = !backup_path.empty() && std::ranges::count(backup_path, site) == 0;
     if (std::ranges::count(selection.route.path, site) > 0 && !offers_backup) continue;
     DataRoute& route = catalog.routes.emplace_back(selection.route);
-    if (track.site != context_.site && !downlink_.can_admit(track, route.descriptor.get_wire_rate())) {
+    if (track.site != context_.site && !downlink_.can_admit(track, route.descriptor.get_allocated_rate())) {
       route.state = std::max(route.state, DataTrackState::kBandwidth);
     }
     if (site == context_.site) {
@@ -356,7 +356,7 @@ DataCatalog DataTrackService::make_catalog(SiteId site) const {
       continue;
     }
     if (track.site == context_.site && context_.access->is_off_air(std::nullopt)) route.state = DataTrackState::kOffAir;
-    if (!allocator_.can_admit(track, route.descriptor.get_wire_rate(), site)) {
+    if (!allocator_.can_admit(track, route.descriptor.get_allocated_rate(), site)) {
       route.state = std::max(route.state, DataTrackState::kBandwidth);
     }
   }

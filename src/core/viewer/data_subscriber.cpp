@@ -9,6 +9,8 @@ namespace viewcast {
 namespace {
 
 constexpr size_t kMaxDescriptorCount = 32;
+// A message delays the next idle report by at most half an interval, and a missing report by a whole one.
+constexpr Duration kMaxReportSpacing = kIdleReportInterval * 7 / 4;
 
 std::optional<DataTrackId> parse_pattern(std::string_view pattern) {
   const size_t separator = pattern.find('/');
@@ -46,7 +48,10 @@ void DataSubscriber::Track::add_descriptor(const DataTrackDescriptor& descriptor
 void DataSubscriber::Track::receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing) {
   if (const std::optional<uint64_t> last_sequence = parse_idle_report(packet)) {
     if (idle_report && timing.capture_time <= idle_report->time) return;
-    if (idle_report && idle_report->epoch == packet.epoch && idle_report->last_sequence < *last_sequence)
+    // An outage or an off period explains a missing message, and has taken a report too.
+    const bool is_consecutive = idle_report && idle_report->epoch == packet.epoch &&
+                                timing.capture_time < idle_report->time + kMaxReportSpacing;
+    if (is_consecutive && idle_report->last_sequence < *last_sequence)
       buffer.record_published_message(now, packet.epoch, *last_sequence);
     idle_report = IdleReport{.time = timing.capture_time, .epoch = packet.epoch, .last_sequence = *last_sequence};
     return;

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "core/wire/codec.h"
+#include "core/wire/dancer_messages.h"
 
 namespace viewcast {
 namespace {
@@ -52,6 +53,12 @@ BitRate DataTrackDescriptor::get_wire_rate() const {
   const double packets_per_second = messages_per_second + (bits_per_second / 8.0 / kDataFragmentSize);
   return BitRate::from_bps(bits_per_second +
                            (packets_per_second * 8 * static_cast<double>(get_data_wire_size(name, 0))));
+}
+
+BitRate DataTrackDescriptor::get_allocated_rate() const {
+  if (get_id().name == kDancerTrackName) return get_wire_rate();
+  const auto report_size = static_cast<double>(get_data_wire_size(name, kMaxIdleReportSize));
+  return get_wire_rate() + BitRate::from_bps(8 * report_size / to_seconds(kIdleReportInterval));
 }
 
 size_t get_data_wire_size(std::string_view track_name, size_t payload_size) {

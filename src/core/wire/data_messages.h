@@ -58,8 +58,10 @@ struct DataTrackDescriptor {
   [[nodiscard]] DataTrackId get_id() const { return make_data_track_id(site_name, name); }
   // Returns an error message unless every field is within its limits.
   [[nodiscard]] std::optional<std::string> find_error() const;
-  // Of one copy of each packet, with all headers.
+  // Of one copy of each message, with all headers.
   [[nodiscard]] BitRate get_wire_rate() const;
+  // What gateways reserve for one copy: the wire rate, and that of the idle reports.
+  [[nodiscard]] BitRate get_allocated_rate() const;
 
   bool operator==(const DataTrackDescriptor&) const = default;
   static auto tie_fields(auto& self) {

@@ -139,5 +139,16 @@ TEST_F(DataSubscriberTest, ATrackIsUnreachableWhileOnlyIdleReportsTellOfItsMessa
   }
 }
 
+TEST_F(DataSubscriberTest, MessagesOfOffPeriodsDoNotMakeATrackUnreachable) {
+  for (const uint64_t last_sequence : {1, 2, 3}) {
+    now_ += 2 * kIdleReportInterval;
+    DataPacket report = make_idle_report(last_sequence);
+    report.track = make_data_track_id("nyc", "cues");
+    report.epoch = 1;
+    subscriber_.receive_packet(now_, kGateway, report, {.capture_time = now_});
+    EXPECT_EQ(subscriber_.get_catalog().value().routes.at(0).state, DataTrackState::kAvailable);
+  }
+}
+
 }  // namespace
 }  // namespace viewcast

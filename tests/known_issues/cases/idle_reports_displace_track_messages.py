@@ -43,4 +43,4 @@ def check_delivery():
     return max(lost_counts) == 0, "no lost message of 500", f"{lost_counts} by subscriber"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)

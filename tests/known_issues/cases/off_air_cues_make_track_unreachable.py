@@ -36,4 +36,4 @@ def check_track_state():
     return states == ["available"], "the state available 7 s after air on", states
 
 
-run_case(check_track_state, expected_failure="intermittent")
+run_case(check_track_state)

@@ -42,4 +42,4 @@ def check_admission():
     return tracks == ["a/music"], "messages of a/music", f"messages of {tracks}"
 
 
-run_case(check_admission, expected_failure="intermittent")
+run_case(check_admission)

@@ -347,7 +347,7 @@ TEST_F(DataTracksTest, RefusesTheNewerTrackOverTheShareUntilTheOlderEnds) {
   finish_scenario();
 
   EXPECT_EQ(older.last_error, "");
-  EXPECT_THAT(newer.last_error, HasSubstr("track a/music needs 255 kbit/s with headers and copies, and 45 of the 300"));
+  EXPECT_THAT(newer.last_error, HasSubstr("track a/music needs 260 kbit/s with headers and copies, and 40 of the 300"));
   expect_every_message(newer, subscriber, 6s);
   EXPECT_FALSE(subscriber.routes.contains(workload_->get_track_id(older)));
 }

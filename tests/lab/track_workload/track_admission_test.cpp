@@ -70,5 +70,48 @@ TEST_F(TrackAdmissionTest, APublisherThatReturnsDuringALoneGatewaysRestartDispla
   }
 }
 
+TEST_F(TrackAdmissionTest, TheRunningTrackResumesAfterALoneGatewaysOutage) {
+  for (const double outage_s : {3.0, 9.8, 10.3, 12.0, 12.4, 40.0}) {
+    SCOPED_TRACE(outage_s);
+    scenario_ = scenario::make_mesh_scenario(2, 60);
+    for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+    scenario_.sites[0].uplink_mbps = 3;
+    scenario_.sites[0].gateway_count = 1;
+    add_event(8, outage_s, scenario::CutGateway{.gateway_index = 0});
+    start_scenario(outage_s + 18);
+    TrackWorkload workload(*simulation_);
+    const auto& running = workload.add_publisher({.name = "music"});
+    for (int index = 0; index < 7; ++index)
+      workload.add_publisher({.name = "extra" + std::to_string(index), .start_time = 1s + (index * 130ms)});
+    const auto& subscriber = workload.add_subscriber(1);
+    finish_scenario();
+
+    const Duration start_time = from_seconds(outage_s + 15);
+    EXPECT_EQ(workload.score_track(running, subscriber, start_time, start_time + 2s).latencies.size(), 100);
+  }
+}
+
+// The declared rates of all 16 tracks fit the share, and their idle reports do not.
+TEST_F(TrackAdmissionTest, IdleReportsDisplaceNoMessageOfAnotherTrack) {
+  scenario_ = scenario::make_mesh_scenario(2, 60);
+  for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+  scenario_.sites[0].uplink_mbps = 0.7;
+  start_scenario(20);
+  TrackWorkload workload(*simulation_);
+  const auto& music = workload.add_publisher({.name = "music", .payload_size = 16, .messages_per_second = 10});
+  for (int index = 0; index < 15; ++index) {
+    workload.add_publisher({.name = "cue" + std::to_string(index),
+                            .payload_size = 16,
+                            .messages_per_second = 1,
+                            .start_time = -2s + (index * 30ms),
+                            .pause_end_time = 20s,
+                            .runs_during_pause = true});
+  }
+  const auto& subscriber = workload.add_subscriber(1);
+  finish_scenario();
+
+  EXPECT_EQ(workload.score_track(music, subscriber, 3s, 19s).latencies.size(), 160);
+}
+
 }  // namespace
 }  // namespace viewcast::simulator
