@@ -33,6 +33,9 @@ With the web bridge from before c39748e4 it failed 0 of 8, which is too few runs
 | Simulator and testbed | A restart keeps the reference snapshot | So does a real one. Other tests empty the disk |
 | `slightly_fast_live_input_breaks_chain` | 17 lost frames, not 15 | 15 exceed the ticks, and two may be waiting when the count starts. The bug lost 58 |
 
+`replay_loses_main_layer_after_short_gap` is an expected failure again: after its fix it failed 2 of 13 runs under load, for a
+[remaining cause](bug-replay-loses-main-layer-after-pause.md). A wider rule for `unsynchronized` was withdrawn with the fix that needed it.
+
 ## As strict, or stricter
 
 - `air_switch_test`, `air_check.cpp`: an `off` needs every gateway's disk, and binds whenever it bound before.
@@ -43,6 +46,7 @@ With the web bridge from before c39748e4 it failed 0 of 8, which is too few runs
   10 seeds. `encoder_advice_test`: one test has 8.
 - `access_control_test`, `completeness_monitor_test`, `bundles_test`, `space_directory_test`: the same assertions, and more.
 - `RevocationFileTest` has moved. Three payloads of `browser_decodes_malformed_payload` have moved to `payload_test.ts`.
+- `data_tracks_test`: an error's rates now include idle reports.
 - The audit gives each gateway its own state directory.
 
 ## Weaknesses from before 0.3.0
@@ -60,3 +64,14 @@ With the web bridge from before c39748e4 it failed 0 of 8, which is too few runs
 | kT9 | A false `forwarding_loop` | Too strict, if anything. Its seed 81003284 passes |
 | kT10 | Two tests avoided their fault | Restored: delays of 100, 250 and 650 ms, and with references frames count from 1 s after the restart |
 | kT11 | Browser tests with a deadline of 2 s | Confirmed: they test pages. `promises_test.ts` and the browser cases have real deadlines. The four mocked behaviours remain |
+
+## Pages that contradicted each other in 0.3.0
+
+| Subject | State |
+| --- | --- |
+| The promises in a space with 0.2.0 | The changelog names the exception. Those viewers cannot be changed |
+| `air off` and a cut-off gateway | Fixed in code: the command then exits with 1. Replaced gateways and old disk images are known issues |
+| A "poor" reference | time.md says "coarse", and the overstated instants are fixed. A reference that is wrong from boot cannot be noticed |
+| Outdated reasons, and slow recoveries | The checker's rule stands. What breaks it is a known issue, not an exception |
+| `offline`, and a browser's slow link | The link is `last_hop_full`, fixed in code. The 10 s before `offline` are a known issue |
+| Sites that accept no packets; counts of tracks, dancers and sites; backups | Wording only, and corrected |
