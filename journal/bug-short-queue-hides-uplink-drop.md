@@ -6,8 +6,17 @@
   162 Mbps, and the status showed a link of 451 Mbps with 0.7% loss.
   - It shows in about two of three runs, also with an intra-coded stream, and at 8 Mbps behind `tc tbf`. 0.3.0 has it.
   - The stream adapts with a queue of 100 ms, at 20 Mbps, or if the line is slow from the start.
-- **Likely cause:** Each frame leaves in about 5 ms, loses its tail, and the queue drains before the next one.
-  `OverloadDetector` needs a queue that stands for 70 ms. `fit_drops` cannot measure a rate within so short a burst, and
-  accepts a threshold of over 20 ms only under lasting overload. This is from reading.
-- **Fix:** None yet.
-- **Test:** The expected failure `short_queue_hides_uplink_drop`.
+- **Cause:** Each frame leaves in about 5 ms, loses its tail, and the queue drains before the next one.
+  `OverloadDetector` needed a queue that stands for 70 ms, `fit_drops` cannot measure a rate within so short a burst,
+  and the delay model counts packets as queued if they were dropped under 32 ms of delay. In the simulator, queues of
+  10 to 65 ms could hide a fall, depending on its depth.
+- **Fix:** `find_burst_overflow` measures the arrival rate of the bursts' lossless heads. It needs three overflows over
+  600 ms that agree on the rate and took most of the large bursts' packets. The link's estimate then falls, typically
+  0.8 s after the line.
+- **Failed attempts:** Without the share of lost packets, runs of random loss on a jittery link lowered estimates.
+  Demanding that all bursts deliver the same size missed a fall to 5 Mbps, where retransmissions meet a partly full
+  queue.
+- **Cost:** None measured. The least estimates of 160 lossy links (2 to 40% loss, up to 20 ms of jitter) are unchanged.
+- **Remaining:** Once the stream is refused, probes that overflow a queue of 10 to 30 ms can raise the idle link's
+  estimate again, mostly by under 30% and at times threefold.
+- **Test:** `BurstOverflowTest` and `short_queue_hides_uplink_drop`.

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "core/capacity/burst_overflow.h"
 #include "core/capacity/sample_interval.h"
 
 namespace viewcast {
@@ -152,6 +153,19 @@ Duration respond_to_overload(TimePoint now, Path& path, Uplink& uplink, const Sa
   return backlog;
 }
 
+// Returns whether it lowered the link's capacity. If the bottleneck is the uplink, pacing at that rate makes the queue
+// stand, which the other paths then see.
+bool respond_to_burst_overflow(TimePoint now, Path& path, const Uplink& uplink) {
+  if (path.kind == PathKind::kLocal || path.pacer.is_downlink_policed()) return false;
+  const std::optional<BurstOverflow> overflow = find_burst_overflow(path, get_evidence_time(uplink, path));
+  const BitRate estimated_rate = std::min(path.link.arbiter.get_rate(), uplink.arbiter.get_rate());
+  if (!overflow || overflow->delivery_rate > estimated_rate * 0.75) return false;
+  path.link.arbiter.record_delivery_rate(now, overflow->delivery_rate, now);
+  // The overflows may have passed for random loss, whose parity would prolong them.
+  path.loss.seed_loss_ratio(std::min(overflow->head_loss_ratio, path.loss.get_loss_ratio()));
+  return true;
+}
+
 // A longer route raises the delay in one step, and a queue in each third of the interval. Each third outlasts a
 // stalled router and a Wi-Fi batch.
 bool is_queue_growing(const Path& path, const SampleInterval& interval) {
@@ -293,6 +307,8 @@ void OverloadDetector::examine_path(TimePoint now, Path& path, Uplink& uplink, D
     respond_to_overload(now, path, uplink, *overflow, diagnose_queue(uplink, path, *overflow));
   } else if (refill_test_) {
     finish_refill_test(now, path, uplink);
+  } else if (respond_to_burst_overflow(now, path, uplink)) {
+    drain_test_.reset();
   } else if (const auto growth = find_queued_interval(path, evidence_time, [&](const SampleInterval& interval) {
                return is_loaded(path, interval) && is_queue_growing(path, interval);
              })) {

@@ -36,4 +36,4 @@ def check_delivery():
     return is_correct, expected, f"{actual} and an advice of {advised_mbps:.0f} Mbps"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)
