@@ -61,14 +61,16 @@ GstEvent* create_keyframe_event() {
   return gst_video_event_new_upstream_force_key_unit(GST_CLOCK_TIME_NONE, /*all_headers=*/TRUE, 0);
 }
 
-Owned<GstElement> find_encoder(GstPad* pad) {
+UpstreamEncoder find_encoder(GstPad* pad) {
+  bool is_shared = false;
   for (Owned<GstPad> peer(gst_pad_get_peer(pad)); peer;) {
     Owned<GstElement> element(gst_pad_get_parent_element(peer.get()));
-    if (element && GST_IS_VIDEO_ENCODER(element.get())) return element;
+    if (element && GST_IS_VIDEO_ENCODER(element.get())) return {std::move(element), is_shared};
+    is_shared |= element && element->numsrcpads > 1;
     const Owned<GstPad> input(gst_pad_get_single_internal_link(peer.get()));
     peer.reset(input ? gst_pad_get_peer(input.get()) : nullptr);
   }
-  return nullptr;
+  return {};
 }
 
 EncoderControl::EncoderControl(Owned<GstElement> encoder)

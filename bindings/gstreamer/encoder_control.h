@@ -10,8 +10,14 @@ namespace viewcast::gstreamer {
 
 // An upstream force-key-unit event for the next picture.
 GstEvent* create_keyframe_event();
-// The nearest video encoder upstream of `pad`, through elements with one sink pad; null if there is none.
-Owned<GstElement> find_encoder(GstPad* pad);
+
+struct UpstreamEncoder {
+  Owned<GstElement> element;  // Null if there is none.
+  bool is_shared = false;     // Whether its output also goes to another branch, as behind a tee.
+};
+
+// The nearest video encoder upstream of `pad`, through elements with one sink pad.
+UpstreamEncoder find_encoder(GstPad* pad);
 
 struct EncoderTraits;
 

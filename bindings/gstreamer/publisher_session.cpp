@@ -64,7 +64,9 @@ PublisherSession::PublisherSession(GstElement* element, std::span<GstPad* const>
       has_intra_preview_(pads.size() > 1 && properties_.get_integer("intra-preview") != FALSE) {
   for (GstPad* pad : pads) {
     layers_.push_back({Owned<GstPad>(GST_PAD(gst_object_ref(pad)))});
-    if (auto encoder = find_encoder(pad)) layers_.back().encoder = std::make_unique<EncoderControl>(std::move(encoder));
+    UpstreamEncoder encoder = find_encoder(pad);
+    if (encoder.element) layers_.back().encoder = std::make_unique<EncoderControl>(std::move(encoder.element));
+    layers_.back().is_encoder_shared = encoder.is_shared;
   }
   has_encoders_ = std::ranges::all_of(layers_, [](const Layer& layer) { return layer.encoder != nullptr; });
 }
@@ -121,7 +123,9 @@ GstPadProbeReturn PublisherSession::handle_probe(GstPad* pad, GstPadProbeInfo* i
 bool PublisherSession::prepare_encoder(size_t layer_index, int64_t running_time) {
   Layer& layer = layers_[layer_index];
   Lock lock(mutex_);
-  if (!wait_for_picture(lock, running_time)) return false;
+  // The pipeline plays only after another sink of this encoder has prerolled. A picture that passes in a pause waits in
+  // publish_buffer instead, which dates it or drops it.
+  if (!wait_for_picture(lock, running_time, !layer.is_encoder_shared)) return !is_stopped_ && running_time >= 0;
   if (!assembler_.expects_layer(running_time, layer_index)) return false;
   const bool is_keyframe = take_keyframe_request(layer_index) || assembler_.resumes_layer(running_time, layer_index) ||
                            (layer_index == 0 && has_intra_preview_);
@@ -133,10 +137,11 @@ bool PublisherSession::prepare_encoder(size_t layer_index, int64_t running_time)
   return true;
 }
 
-bool PublisherSession::wait_for_picture(Lock& lock, int64_t running_time) {
+bool PublisherSession::wait_for_picture(Lock& lock, int64_t running_time, bool blocks_in_pause) {
   while (true) {
-    state_changed_.wait(lock, [this] { return is_playing_ || is_stopped_; });
-    if (is_stopped_ || !assembler_.is_new_picture(running_time)) return !is_stopped_;
+    if (blocks_in_pause) state_changed_.wait(lock, [this] { return is_playing_ || is_stopped_; });
+    if (is_stopped_ || !is_playing_) return false;
+    if (!assembler_.is_new_picture(running_time)) return true;
     const GstClockTime clock_time = gst_element_get_current_running_time(element_);
     if (!GST_CLOCK_TIME_IS_VALID(clock_time)) throw std::runtime_error("the pipeline has no clock");
     const int64_t now_us = publisher_.get_time_us();
@@ -170,7 +175,7 @@ GstFlowReturn PublisherSession::publish_buffer(size_t layer_index, GstBuffer* bu
   const int64_t running_time = get_running_time(pad, buffer);
   if (running_time < 0) return GST_FLOW_OK;
   Lock lock(mutex_);
-  if (!wait_for_picture(lock, running_time)) return GST_FLOW_FLUSHING;
+  if (!wait_for_picture(lock, running_time, /*blocks_in_pause=*/true)) return GST_FLOW_FLUSHING;
   const int64_t now_us = publisher_.get_time_us();
   assembler_.add_layer(now_us, running_time, layer_index, std::move(layer));
   while (const auto frame = assembler_.take_frame(now_us))

@@ -34,6 +34,7 @@ class PublisherSession : public std::enable_shared_from_this<PublisherSession> {
   struct Layer {
     Owned<GstPad> pad;
     std::unique_ptr<EncoderControl> encoder;
+    bool is_encoder_shared = false;
     gulong probe_id = 0;
     // What the monitor thread last reported.
     bool is_missing = false;
@@ -48,8 +49,9 @@ class PublisherSession : public std::enable_shared_from_this<PublisherSession> {
   static GstPadProbeReturn handle_probe(GstPad* pad, GstPadProbeInfo* info, gpointer data);
   // Returns whether the layer's encoder should get the picture.
   bool prepare_encoder(size_t layer_index, int64_t running_time);
-  // Waits for running_time on the pipeline's clock, and adds the picture if it is new. Returns false after a stop.
-  bool wait_for_picture(Lock& lock, int64_t running_time);
+  // Waits for running_time on the pipeline's clock, and adds the picture if it is new. Returns false after a stop,
+  // and in a pause unless blocks_in_pause.
+  bool wait_for_picture(Lock& lock, int64_t running_time, bool blocks_in_pause);
   bool take_keyframe_request(size_t layer_index);
   void post_layer_message(size_t layer_index, GstMessageType type, const std::string& text);
   void monitor_session();

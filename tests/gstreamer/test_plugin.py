@@ -211,6 +211,45 @@ class PluginTest(SiteTestCase):
             self.assertNotIn("error", camera.read_log())
             camera.bin.set_state(Gst.State.NULL)
 
+    def test_another_sink_of_the_encoder_prerolls_at_the_start_and_in_a_pause(self) -> None:
+        camera = self.create_pipeline(
+            f"{SOURCE.replace('is-live=true', '')} ! {X264} ! tee name=encoded ! queue ! viewcastsink "
+            "encoded. ! queue ! fakesink"
+        )
+        viewer = self.start_pipeline(f"viewcastsrc streams=studio/0 ! {DECODERS[X264]} ! fakesink name=display")
+        pictures = viewer.record_buffers("display", "sink")
+        for _ in range(2):
+            camera.bin.set_state(Gst.State.PAUSED)
+            wait_until(lambda: camera.bin.get_state(0)[0] == Gst.StateChangeReturn.SUCCESS, camera.read_log)
+            pictures.clear()
+            camera.bin.set_state(Gst.State.PLAYING)
+            wait_until(lambda: len(pictures) > 45, camera.read_log)
+        self.assertNotIn("error", camera.read_log())
+
+    def test_a_shared_encoder_publishes_no_picture_from_before_a_pause(self) -> None:
+        camera = self.create_pipeline(
+            f"{SOURCE} ! queue name=input ! {X264} ! tee name=encoded ! queue ! viewcastsink "
+            "encoded. ! queue ! fakesink async=false"
+        )
+        queue = camera.bin.get_by_name("input")
+        buffers = camera.record_buffers("viewcast", "sink_0")
+        viewer = self.start_pipeline("viewcastsrc streams=studio/0 ! fakesink name=display")
+        frames = viewer.record_buffers("display", "sink")
+        camera.bin.set_state(Gst.State.PLAYING)
+        wait_until(lambda: len(frames) > 10, camera.read_log)
+        probe_id = queue.get_static_pad("src").add_probe(Gst.PadProbeType.BLOCK, lambda *_: Gst.PadProbeReturn.OK)
+        wait_until(lambda: queue.get_property("current-level-buffers") > 5, camera.read_log)
+        camera.bin.set_state(Gst.State.PAUSED)
+        stale_buffers = camera.record_buffers("encoded", "sink")
+        queue.get_static_pad("src").remove_probe(probe_id)
+        wait_until(lambda: len(stale_buffers) >= 5, camera.read_log)
+        frames.clear()
+        camera.bin.set_state(Gst.State.PLAYING)
+        wait_until(lambda: len(frames) > 20, camera.read_log)
+        digests = {digest for _, digest, _ in list(frames)}
+        self.assertLessEqual(digests, {digest for _, digest, _ in list(buffers)})
+        self.assertFalse(digests & {digest for _, digest, _ in stale_buffers[:5]})
+
     def test_a_stalled_pad_is_named_while_the_preview_continues(self) -> None:
         camera = self.start_pipeline(
             f"viewcastsink follow-advice=false stall-timeout-ms=90000 {SOURCE} ! tee name=source "

@@ -29,4 +29,4 @@ def check_delivery():
     return frame_count >= 60, "at least 60 frames in 10 s", f"{frame_count}, and the pipeline is {state}"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)
