@@ -38,6 +38,11 @@ class DeclarationTest(unittest.TestCase):
         source = HEADER + "".join(f'_Static_assert({condition}, "{condition}");\n' for condition in conditions)
         run_program("cc", "-fsyntax-only", "-x", "c", "-", input=source)
 
+    def test_a_function_that_an_older_library_lacks_fails_only_when_called(self):
+        function = _native._declare_function("missing_function", ctypes.c_int)
+        with self.assertRaisesRegex(viewcast.Error, f"{viewcast.get_version()} lacks viewcast_missing_function"):
+            function()
+
     def test_every_function_is_bound(self):
         names = set(re.findall(r"VIEWCAST_API [\w *]+ viewcast_(\w+)\(", HEADER))
         # time.sleep and the enums replace these.

@@ -6,7 +6,7 @@ Functions that return at once keep the interpreter lock: beside a busy thread, t
 import ctypes
 from collections.abc import Callable, Sequence
 from ctypes import c_bool, c_char_p, c_int, c_int64, c_size_t, c_void_p
-from typing import Any
+from typing import Any, NoReturn
 
 _LIBRARY_NAME = "libviewcast.so.1"
 try:
@@ -33,7 +33,15 @@ class ReplacedError(Error):
 
 
 def _declare_function(name: str, result: Any, *arguments: Any, library: ctypes.CDLL = _library) -> Callable[..., Any]:
-    function = library["viewcast_" + name]
+    """If an older library lacks the function, only a call of it fails."""
+
+    def raise_missing_function(*_: Any) -> NoReturn:
+        raise Error(f"{_LIBRARY_NAME} {get_version().decode()} lacks viewcast_{name}; upgrade the library")
+
+    try:
+        function = library["viewcast_" + name]
+    except AttributeError:
+        return raise_missing_function
     function.restype = result
     function.argtypes = arguments
     return function
@@ -53,6 +61,7 @@ publisher_take_layer_keyframe_request = _declare_function(
 )
 publisher_get_layer_advice = _declare_function("publisher_get_layer_advice", c_int, c_void_p, c_size_t, c_void_p)
 publisher_select_exposure = _declare_function("publisher_select_exposure", c_int, c_void_p, c_int64, c_void_p)
+publisher_set_lookahead = _declare_function("publisher_set_lookahead", c_int, c_void_p, c_int64)
 publisher_publish_frame = _declare_function("publisher_publish_frame", c_int, c_void_p, c_void_p)
 publisher_get_connection_error = _declare_function("publisher_get_connection_error", c_char_p, c_void_p)
 publisher_get_status = _declare_function("publisher_get_status", c_int, c_void_p, c_void_p)
@@ -99,8 +108,3 @@ def check_integer(name: str, value: int, limit: int) -> int:
     if not 0 <= value < limit:
         raise InvalidArgumentError(f"{name} = {value} is not in [0, {limit})")
     return value
-
-
-def publisher_set_lookahead(handle: object, lookahead_us: int) -> int:
-    """Resolves the symbol at the call, so that this package also loads the library of 0.3.0, which lacks it."""
-    return int(_declare_function("publisher_set_lookahead", c_int, c_void_p, c_int64)(handle, lookahead_us))
