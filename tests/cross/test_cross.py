@@ -5,6 +5,7 @@ scripts/build_client.sh runs this suite in its own network namespace, where ever
 
 import os
 import subprocess
+import unittest
 
 from support import EXECUTABLE, SOURCE_DIRECTORY, SiteTestCase, run_program
 
@@ -89,6 +90,10 @@ class ForeignClientTest(SiteTestCase):
     def test_encodes_and_decodes_the_layered_payload(self) -> None:
         values = [round(float(text), 2) for text in run_program(*FOREIGN_CLIENT, "rgbd").stdout.split()]
         self.assertEqual(values, [64 * 64, 1, -1, -2, 128])
+
+    @unittest.skipUnless(FOREIGN_DIRECTORY.name == "windows", "other targets use the native timer")
+    def test_a_wait_with_a_timeout_of_0_reports_every_due_poll(self) -> None:
+        self.assertEqual(int(run_program(FOREIGN_CLIENT[0], FOREIGN_DIRECTORY / "count_missed_polls").stdout), 0)
 
     def test_computes_the_same_erasure_code(self) -> None:
         expected = run_program(EXECUTABLE.parent / "print_parity").stdout

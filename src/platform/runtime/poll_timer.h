@@ -2,6 +2,7 @@
 // waits for it.
 #pragma once
 
+#include <atomic>
 #include <memory>
 
 #include "core/base/units.h"
@@ -25,6 +26,7 @@ class PollTimer {
 
  private:
   std::shared_ptr<void> timer_;
+  std::atomic<TimePoint> time_ = kNever;
 #else
   [[nodiscard]] int get_file_descriptor() const { return timer_.get(); }
 

@@ -29,12 +29,15 @@ PollTimer::PollTimer() {
 
 // A negative due time is relative. CancelWaitableTimer would leave the timer signaled, so kNever is a long delay.
 void PollTimer::set_time(TimePoint time) {
+  time_ = time;
   const Duration delay = std::clamp(time - read_process_clock(), 1us, kMaxDelay);
   const LARGE_INTEGER due_time{.QuadPart = -TimerTicks(delay).count()};
   SetWaitableTimer(timer_.get(), &due_time, 0, nullptr, nullptr, FALSE);
 }
 
+// The system signals the timer only at its next tick, even if the time had passed when it was set.
 bool PollTimer::wait_until_readable(Duration timeout) const {
+  if (time_.load() <= read_process_clock()) return true;
   const auto limit = std::chrono::ceil<std::chrono::milliseconds>(std::clamp(timeout, 0us, kMaxDelay));
   const auto timeout_ms = static_cast<DWORD>(std::min<int64_t>(limit.count(), INFINITE - 1));
   return WaitForSingleObject(timer_.get(), timeout < 0us ? INFINITE : timeout_ms) == WAIT_OBJECT_0;
