@@ -1,5 +1,6 @@
-"""The NTP servers of two sites have a round trip of 6 ms and a root dispersion of 8 ms. The chronyd of site a corrects an
-offset of 0.5 s (control: it has none), 16 polls before the gateways start. Neither chronyd sets the machine's clock.
+"""The NTP servers of two sites have a round trip of 6 ms and a root dispersion of 8 ms. The chronyd of site a
+corrects an offset of 0.5 s (control: it has none), 16 polls before the gateways start. Neither chronyd sets the
+machine's clock.
 
 Expected (time.md, "NTP over the Internet"): a viewer gets the triggered cameras of both sites.
 """

@@ -1,5 +1,5 @@
-"""Both gateways of site a are revoked through site b, while gateway 1 is stopped. Site b refuses gateway 0, and crashes.
-Then gateway 1 starts (control: it does not).
+"""Both gateways of site a are revoked through site b, while gateway 1 is stopped. Site b refuses gateway 0, and
+crashes. Then gateway 1 starts (control: it does not).
 
 Expected (privacy.md): gateway 0 keeps refusing a guest, and confirms no `air off`.
 """
