@@ -15,7 +15,8 @@
 - **Rejected.** Dropping such frames at once gave the top rank 112 of 150 frames in the unit test's model, where waiting
   gave 150. Without the forecast, a distant top rank beside nearer lower ranks got 0.
   Keeping a link congested from a queue of 25 ms instead of 37 ms helped in the model, but a reviewer saw a distant
-  browser on a busy machine lose upper layers more often.
-- **Limit.** With under 60 ms left at the bridge, the model's top rank still loses frames.
+  browser on a busy machine lose upper layers more often. It now [applies
+  only](bug-distant-slow-browser-loses-base-layers.md) while a stream has little time left.
+- **Limit.** With 50 ms left at the bridge, the model's top rank still lost up to 14 of 150 frames.
 - **Tests.** `BrowserOutbox.LowerRanksLeaveCapacityForATopStreamWithLittleTimeLeft` and
   `tests/known_issues/cases/slow_browser_loses_distant_top_rank.py`.

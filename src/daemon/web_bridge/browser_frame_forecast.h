@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <functional>
 #include <map>
+#include <optional>
 
 #include "core/base/frame_info.h"
 
@@ -25,6 +26,17 @@ class BrowserFrameForecast {
     }
   }
 
+  // Dates the arrival of the frames that were recorded since the last call. Returns the shortest time that a current
+  // track's last frame then had left.
+  Duration update_time_left(TimePoint now) {
+    Duration min_time_left = Duration::max();
+    for (auto& [track, frame] : tracks_) {
+      if (!frame.time_left) frame.time_left = frame.expiry_time - now;
+      if (frame.expiry_time + frame.period > now) min_time_left = std::min(min_time_left, *frame.time_left);
+    }
+    return min_time_left;
+  }
+
   // Of the next frames of the tracks that `is_included` selects, unless they expire by `min_expiry_time`.
   [[nodiscard]] Demand get_demand(TimePoint min_expiry_time, const std::function<bool(TrackId)>& is_included) const {
     Demand demand;
@@ -44,6 +56,7 @@ class BrowserFrameForecast {
     size_t size = 0;
     TimePoint expiry_time;
     Duration period{};  // 0 after the first frame.
+    std::optional<Duration> time_left;
   };
 
   std::map<TrackId, LastFrame> tracks_;

@@ -66,6 +66,9 @@ bool BrowserOutbox::start_due_ping(TimePoint now) {
 }
 
 std::optional<ByteVector> BrowserOutbox::take_message(TimePoint now) {
+  constexpr Duration kUpperLayerTransferTime = 50ms;  // On a link that barely carries one stream.
+  window_.set_min_time_left(forecast_.update_time_left(now) -
+                            (accepts_partial_frames_ ? 0ms : kUpperLayerTransferTime));
   // Behind a full window, a frame that would arrive late takes the capacity of one that would not. BrowserClock adds
   // the return path to a frame's age.
   const Duration transit_time =
@@ -117,6 +120,7 @@ bool BrowserOutbox::has_capacity_for(TimePoint now, const QueuedFrame& frame) co
   if (!window_.is_congested(now)) return true;
   // A required layer may exceed the window by one frame, so that upper layers never exclude it.
   if (!window_.has_capacity(now, is_required ? 0 : frame.bytes.size())) return false;
+  if (!window_.exceeds_time_left()) return true;
   // The frame would arrive late, unless acknowledgments show that the link is faster.
   if (!window_.can_deliver(now, 0, frame.expiry_time)) return false;
   // The next frames of a higher priority may arrive with less time left than the window's queue takes.

@@ -32,7 +32,8 @@ void BrowserWindow::record_acknowledgment(TimePoint now, uint64_t acknowledged_s
   update_round_trip_time(now, *round_trip_time, includes_frame);
   const Duration queue_delay = *round_trip_time - get_round_trip_time();
   if (now > queue_time_ + kCongestionTimeout) late_acknowledgment_count_ = 0;
-  if (queue_delay > kMaxQueueDelay / 2) queue_time_ = now;
+  // The end of the congestion floods a link that is still slow, so a shorter queue must not end it.
+  if (queue_delay > kMaxQueueDelay / (exceeds_time_left() ? 3 : 2)) queue_time_ = now;
   if (queue_delay > kMaxQueueDelay) ++late_acknowledgment_count_;
 }
 
@@ -44,6 +45,11 @@ void BrowserWindow::update_round_trip_time(TimePoint now, Duration sample, bool 
   frameless_acknowledgment_count_ = includes_frame ? 0 : frameless_acknowledgment_count_ + 1;
   const bool is_idle = frameless_acknowledgment_count_ >= kMinIdleAcknowledgmentCount;
   min_round_trip_time_ = is_idle ? samples.front().second : std::min(sample, min_round_trip_time_.value_or(sample));
+}
+
+bool BrowserWindow::exceeds_time_left() const {
+  constexpr Duration kTransferMargin = 20ms;  // For the frame that may exceed the window.
+  return min_time_left_ < get_round_trip_time() + kMaxQueueDelay + kTransferMargin;
 }
 
 bool BrowserWindow::is_congested(TimePoint now) const {

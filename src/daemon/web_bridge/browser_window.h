@@ -15,7 +15,11 @@ class BrowserWindow {
   // The sizes count all bytes of the session. `sent_size` includes the message.
   void record_message(TimePoint now, uint64_t sent_size);
   void record_acknowledgment(TimePoint now, uint64_t acknowledged_size, bool includes_frame);
+  // The shortest time for which a current stream's frames can wait and travel.
+  void set_min_time_left(Duration time) { min_time_left_ = time; }
 
+  // Whether a frame behind a full window can be late. The sender then keeps a shorter queue.
+  [[nodiscard]] bool exceeds_time_left() const;
   // The shortest since shortly before the link was last idle, or 0 before the first sample. So a longer route raises
   // the result, and a queue of frames does not.
   [[nodiscard]] Duration get_round_trip_time() const { return min_round_trip_time_.value_or(Duration()); }
@@ -45,6 +49,7 @@ class BrowserWindow {
   std::deque<std::pair<TimePoint, Duration>> recent_round_trip_times_;  // In rising order of both.
   size_t frameless_acknowledgment_count_ = 0;                           // Consecutive.
   TimePoint queue_time_ = kDistantPast;  // Of the last acknowledgment that showed a queue.
+  Duration min_time_left_ = Duration::max();
   size_t late_acknowledgment_count_ = 0;
 };
 

@@ -178,6 +178,13 @@ TEST(BrowserOutbox, LowerRanksLeaveCapacityForATopStreamWithLittleTimeLeft) {
   }
 }
 
+TEST(BrowserOutbox, ASlowAndDistantLinkKeepsTheFrameRateOfTheTopStream) {
+  for (const Duration time_left : {170ms, 220ms, 280ms}) {
+    for (const double link_mbps : {1.5, 2.5, 3.0, 3.5})
+      EXPECT_EQ(count_timely_frames(link_mbps, 50ms, 50ms, {.time_left = time_left})[0], 150) << link_mbps;
+  }
+}
+
 TEST(BrowserOutbox, ADistantLinkKeepsEveryLayer) {
   EXPECT_THAT(count_timely_frames(100, 60ms), ElementsAre(150, 150, 150));
 }

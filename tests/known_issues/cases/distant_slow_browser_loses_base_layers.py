@@ -42,4 +42,4 @@ def check_top_rank():
     return counts.get(RANKING[0], 0) >= 143, "143 of 150 frames of the top rank", actual
 
 
-run_case(check_top_rank, expected_failure="intermittent")
+run_case(check_top_rank)
