@@ -228,7 +228,7 @@ void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStream
   const bool are_all_slower = std::ranges::all_of(delivered, is_slower);
   if (are_all_slower && split_time_) return;  // The tick continues with the faster streams.
   for (const PlayoutStream* stream : delivered) {
-    if (!is_per_site && !are_all_slower && is_slower(stream)) continue;
+    if (!are_all_slower && is_slower(stream)) continue;
     const PlayoutFrame& frame = *stream->buffer.get_head();
     range.add_time(frame.capture_time);
     group_ranges[get_group(frame.stream)].add_time(frame.capture_time);

@@ -146,6 +146,29 @@ TEST_P(FreeRunningSlowerCameraTest, BreaksNoChainOfALowerRank) {
   EXPECT_EQ(get_playout().get_statistics().withheld_frame_count, 0);
 }
 
+class SiteScopePhaseTest : public PlayoutTest,
+                           public testing::WithParamInterface<std::tuple<double, int, std::string>> {
+ protected:
+  SiteScopePhaseTest() : PlayoutTest(300ms, 66667us, {.sync_scope = SyncScope::kSite}) {}
+};
+
+TEST_P(SiteScopePhaseTest, ASlowerCameraAndAnotherSiteLoseNoFrame) {
+  const auto [rate, phase_ms, ranking] = GetParam();
+  const Duration period = from_seconds(1 / rate);
+  const int frame_count = static_cast<int>(10 * rate);
+  request_view(0ms, ranking);
+  describe_stream(1ms, 'P', {{.period = period}});
+  send_frames("P", {.end_tick = frame_count, .latency = 20ms, .phase = phase_ms * 1ms, .period = period});
+  send_frames("A", {.end_tick = 150});
+  run_until(TimePoint(10500ms));
+  EXPECT_GE(select_deliveries('P').size(), frame_count - 1);
+  EXPECT_GE(select_deliveries('A').size(), 149);
+}
+
+INSTANTIATE_TEST_SUITE_P(RatesAndPhases, SiteScopePhaseTest,
+                         testing::Combine(testing::Values(6, 9.7, 10, 12), testing::Values(1, 17, 33, 50),
+                                          testing::Values("PA", "AP")));
+
 TEST_P(FreeRunningSlowerCameraTest, IsRefusedForItsPhaseAtALowerRank) {
   run_cameras("AP", 1);
   EXPECT_GE(select_deliveries('A').size(), 153);

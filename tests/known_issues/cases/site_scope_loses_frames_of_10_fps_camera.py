@@ -34,4 +34,4 @@ def check_frame_counts():
     return is_correct, f"95% of {expected_counts} frames", f"{counts}, and the exit code {exit_code}"
 
 
-run_case(check_frame_counts, expected_failure="intermittent")
+run_case(check_frame_counts)
