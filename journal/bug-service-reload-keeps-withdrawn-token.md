@@ -5,6 +5,6 @@
   "http.viewer_credential is revoked", and the old token still worked. configuration.md says that a reload, unlike
   `--check`, accepts a revoked credential. Release 0.3.0 withdraws the token.
 - **Cause:** The first `ExecReload` line of `viewcast-gateway.service` is `--check`, so SIGHUP is never sent.
-- **Fix:** The unit sends SIGHUP first, since the gateway refuses invalid files itself. The check follows, and still reports
+- **Fix:** The unit sends SIGHUP also after a failed check, since the gateway refuses invalid files itself. It still reports
   the revoked credential.
 - **Test:** `service_reload_keeps_withdrawn_token`, which runs the unit's commands without systemd.

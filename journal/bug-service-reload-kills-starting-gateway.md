@@ -1,9 +1,10 @@
 # Bug: the service's reload kills a gateway that has just started
 
-- **Found by** an independent tester (a model). It is open, and began when the unit sent SIGHUP before its check.
+- **Found by** an independent tester (a model). It began when the unit sent SIGHUP before its check.
 - **Promise.** A reload applies the files, or leaves the old settings in force.
 - **Trigger.** The unit's `ExecReload` lines run within about 5 ms of the start. With `Type=exec` the unit is active then.
 - **How it showed.** SIGHUP ended the gateway in 10 of 10 starts, and in none with the earlier order, whose check took
   longer than that. systemd was not run. It counts SIGHUP as a clean exit, so `Restart=on-failure` would not apply.
 - **Cause.** `run_gateway` blocks SIGHUP only after the program's libraries are loaded and its options parsed.
-- **Test.** The expected failure `service_reload_kills_starting_gateway`, which runs the unit's commands without systemd.
+- **Fix.** The check runs first again, as in 0.3.0, and SIGHUP follows whatever its result.
+- **Test,** which runs the unit's commands without systemd: `service_reload_kills_starting_gateway`.
