@@ -3,9 +3,6 @@
 Developers (models) found these, most by reading. None is fixed. Most are what remains of a bug whose own file has the
 details.
 
-- **Promises 1 and 4 hold only to about 12 ms of asymmetry** without a time source, on full uplinks of a few Mbps.
-  Queues use part of the margin (peer-clock.md). It was measured with 64 sites. 336 simulated runs of 2 to 24 sites, at
-  0.6 to 3 Mbps with 20 ms of asymmetry, had no late frame. The window between two source sites was not tried.
 - **The space clock exceeds its stated error** by about 1 ms, at times, when chronyd's routes change or fail.
 - **An `air off` ends** if its site's name, address and file path all change at once.
 - **Revoking by name misses a credential** that a restored backup lacks, if 0.3.0 issued it or checks it.

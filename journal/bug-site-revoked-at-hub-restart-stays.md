@@ -8,4 +8,5 @@
   that fix, the site left all three.
 - **Cause.** `PeerCredentialFile::update_credentials` omits the stored credentials that are revoked at the start, and then
   rewrites the file without them. No gateway is left that can announce the departure.
-- **Status.** Open. `tests/known_issues/cases/site_revoked_at_hub_restart_stays.py` shows it.
+- **Fix.** All stored credentials are restored again. A gateway that knows a valid one contradicts the departure instead.
+- **Test.** `site_revoked_at_hub_restart_stays`.

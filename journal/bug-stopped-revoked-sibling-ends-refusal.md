@@ -8,4 +8,6 @@
 - **How it showed.** A guest got 75 frames in 5 s, and `air off` at the refused gateway exited with 0.
 - **Cause.** The starting gateway has met no refusal, and stops awaiting its peers after 1.8 s.
   `StartBarrier::has_answer_after` takes that for an informed answer, although this sibling has heard no other site.
-- **Status.** Open. `tests/known_issues/cases/stopped_revoked_sibling_ends_refusal.py` shows it.
+- **Fix.** A gateway that knows another site needs an answer from one. The sibling that has met no refusal still serves.
+- **Cost.** A false refusal lasts until another site answers.
+- **Test.** `stopped_revoked_sibling_ends_refusal`.

@@ -9,7 +9,8 @@
   followed by `site_stopped`. A running site that the starting gateway reaches only through a relay lost no frame.
 - **Cause.** `PeerCredentialFile` merges the old serials. All are revoked, so `Membership::remove_revoked_sites` announces
   the site's departure. The gateways that know a valid credential accept that, and only the site itself can contradict it.
-- **Fix.** Stored credentials that are revoked once the start's wait for revocations ends are not restored.
-- **Limit.** A gateway that reaches no informed peer in its first 1.8 s can still remove a renewed site that is down, until
-  that site returns. This has no test.
+- **Fix.** A gateway that knows a valid credential of the site contradicts the departure, within a second.
+- **Failed attempt.** Omitting the stored credentials that are revoked at the start kept a
+  [revoked site's alarm](bug-site-revoked-at-hub-restart-stays.md).
+- **Cost.** The alarm can be missing for that second. A contradicted site that had stopped cleanly counts as down.
 - **Test.** `stored_credential_removes_renewed_site`.

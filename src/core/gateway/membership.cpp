@@ -22,12 +22,6 @@ ByteVector encode_space_layout(const SiteDirectory& directory, const auto& is_in
   return encode_message(layout);
 }
 
-// `entry` is one of GatewayCredentials.
-PeerCredential make_credential(const auto& entry) {
-  const auto& [site_name, gateway_index, serial] = entry;
-  return {{.site_name = site_name, .index = gateway_index}, CredentialSerial{serial}};
-}
-
 SiteRecord make_own_record(const GatewayConfig& config, const AirState& air_state) {
   return {.layout = config.layout,
           .addresses = config.public_addresses,
@@ -65,17 +59,12 @@ void Membership::send_credentials(TimePoint now, PeerId sibling) {
   if (!message.credentials.empty()) context_.send_state(now, sibling, Topic::kGatewayCredentials, message, false);
 }
 
-void Membership::erase_revoked_credentials(GatewayCredentials& message) const {
-  const SecurityProvider& security = context_.transport.get_session_table().get_security();
-  std::erase_if(message.credentials, [&](const auto& entry) { return security.is_revoked(make_credential(entry)); });
-}
-
 void Membership::merge_credentials(const GatewayCredentials& message) {
-  for (const auto& entry : message.credentials) {
-    const PeerCredential credential = make_credential(entry);
+  for (const auto& [site_name, gateway_index, serial] : message.credentials) {
+    const PeerCredential credential{{.site_name = site_name, .index = gateway_index}, CredentialSerial{serial}};
     const SiteId site = credential.identity.get_site_id();
     if (site == context_.site || gateway_credentials_.size() >= kMaxSiteCount) continue;
-    gateway_credentials_[site].try_emplace(credential.identity.index, credential);
+    gateway_credentials_[site].try_emplace(gateway_index, credential);
   }
 }
 
@@ -161,7 +150,8 @@ void Membership::remove_revoked_sites() {
   std::erase_if(gateway_credentials_, [&](const auto& entry) {
     const auto is_revoked = [&](const PeerCredential& credential) { return security.is_revoked(credential); };
     const bool is_removed = std::ranges::all_of(std::views::values(entry.second), is_revoked);
-    if (is_removed) directory_.mark_site_revoked(entry.first);
+    // Another gateway may know only the credentials that the site had before a renewal.
+    directory_.set_site_revoked(entry.first, is_removed);
     return is_removed;
   });
 }

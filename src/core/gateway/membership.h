@@ -36,7 +36,6 @@ class Membership {
   [[nodiscard]] GatewayCredentials list_credentials() const;
   // Adds those of gateways that are unknown so far.
   void merge_credentials(const GatewayCredentials& message);
-  void erase_revoked_credentials(GatewayCredentials& message) const;
 
  private:
   struct PeerDigest {

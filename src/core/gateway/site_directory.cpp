@@ -77,11 +77,11 @@ void SiteDirectory::mark_own_site_left() {
   announce_own_record(std::move(record), get_own_record().version);
 }
 
-void SiteDirectory::mark_site_revoked(SiteId site) {
+void SiteDirectory::set_site_revoked(SiteId site, bool is_revoked) {
   const auto entry = entries_.find(site);
-  if (entry == entries_.end() || entry->second.record.is_revoked) return;
+  if (entry == entries_.end() || entry->second.record.is_revoked == is_revoked) return;
   SiteRecord record = entry->second.record;
-  record.has_left = record.is_revoked = true;
+  record.has_left = record.is_revoked = is_revoked;
   ++record.version;
   store_entry(make_entry(record, encode_message(record)));
 }

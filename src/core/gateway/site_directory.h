@@ -26,8 +26,8 @@ class SiteDirectory {
   // Raises the version if the content differs.
   void set_own_record(SiteRecord record);
   void mark_own_site_left();
-  // Announces that another site has left. Ignores an unknown site.
-  void mark_site_revoked(SiteId site);
+  // Announces that another site has left for its revocation, or contradicts that. Ignores an unknown site.
+  void set_site_revoked(SiteId site, bool is_revoked);
 
   [[nodiscard]] DirectoryResponse answer_request(const DirectoryRequest& request) const;
   [[nodiscard]] std::vector<RecordStamp> get_stamps() const;

@@ -65,7 +65,15 @@ void StartBarrier::update_replacement(TimePoint now) {
     last_peer_before_refusal_.reset();
   }
   if (last_peer_before_notice_ && has_answer_after(*last_peer_before_notice_)) last_peer_before_notice_.reset();
-  if (last_peer_before_refusal_ && has_answer_after(*last_peer_before_refusal_)) last_peer_before_refusal_.reset();
+  // A sibling may be revoked too, and have met no refusal.
+  if (last_peer_before_refusal_ &&
+      has_answer_after(*last_peer_before_refusal_, /*needs_other_site=*/knows_other_site()))
+    last_peer_before_refusal_.reset();
+}
+
+bool StartBarrier::knows_other_site() const {
+  return directory_.get_entries().size() > 1 ||
+         !std::ranges::all_of(context_.config.peers, &PeerSiteConfig::is_sibling);
 }
 
 PeerId StartBarrier::find_last_peer() const {
@@ -74,8 +82,9 @@ PeerId StartBarrier::find_last_peer() const {
   return last_peer;
 }
 
-bool StartBarrier::has_answer_after(PeerId last_peer) const {
+bool StartBarrier::has_answer_after(PeerId last_peer, bool needs_other_site) const {
   return std::ranges::any_of(air_switch_.list_start_reports(), [&](const auto& answer) {
+    if (needs_other_site && context_.peers.at(answer.first).kind == PeerKind::kSibling) return false;
     return answer.first > last_peer && !answer.second.awaits_peers &&
            answer.second.revocation_version <= report_.revocation_version;
   });

@@ -16,8 +16,9 @@
 // gateway that is cut off, and must serve its own studio.
 //
 // A gateway whose credential a peer refuses may be revoked, and have a successor with a new credential. Until the same
-// answer, it confirms no `air off`. It still serves its studio, because a refusal is not authenticated. A process that
-// has revoked it keeps no session with it, so that process's acknowledgement of a later packet disproves the refusal.
+// answer, from another site if it knows one, it confirms no `air off`. It still serves its studio, because a refusal is
+// not authenticated. A process that has revoked it keeps no session with it, so that process's acknowledgement of a
+// later packet disproves the refusal.
 //
 // A gateway that may have missed a confirmed `air off` is isolated, and serves no outside viewer. That holds
 // - while it is replaced or refused;
@@ -64,7 +65,8 @@ class StartBarrier {
   void update_replacement(TimePoint now);
   [[nodiscard]] PeerId find_last_peer() const;
   // Whether a gateway that does not await its peers has answered in a session that is newer than last_peer's.
-  [[nodiscard]] bool has_answer_after(PeerId last_peer) const;
+  [[nodiscard]] bool has_answer_after(PeerId last_peer, bool needs_other_site = false) const;
+  [[nodiscard]] bool knows_other_site() const;
   [[nodiscard]] bool is_contact_required() const;
   [[nodiscard]] bool has_lost_contact(TimePoint now);
   // With covers_directory, every site in the directory counts as if it were among `peers`.

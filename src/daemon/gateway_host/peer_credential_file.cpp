@@ -2,7 +2,6 @@
 
 #include "core/base/error.h"
 #include "core/gateway/membership.h"
-#include "core/gateway/start_barrier.h"
 #include "core/wire/codec.h"
 #include "platform/files/read_file.h"
 
@@ -21,17 +20,14 @@ ByteVector read_stored_bytes(const std::filesystem::path& path) {
 }  // namespace
 
 PeerCredentialFile::PeerCredentialFile(TimePoint now, const std::filesystem::path& path)
-    : start_time_(now), stored_bytes_(read_stored_bytes(path)), writer_(path) {}
+    : restore_time_(now + kRestoreDelay), stored_bytes_(read_stored_bytes(path)), writer_(path) {}
 
 void PeerCredentialFile::update_credentials(TimePoint now, Gateway& gateway) {
-  if (now < start_time_ + StartBarrier::kRevocationTimeout) return;
+  if (now < restore_time_) return;
   Membership& membership = gateway.get_membership();
-  if (!restorable_credentials_) {
-    restorable_credentials_ = decode_message<GatewayCredentials>(stored_bytes_).value_or(GatewayCredentials{});
-    membership.erase_revoked_credentials(*restorable_credentials_);
+  if (!std::exchange(is_restored_, true)) {
+    membership.merge_credentials(decode_message<GatewayCredentials>(stored_bytes_).value_or(GatewayCredentials{}));
   }
-  if (now < start_time_ + kRestoreDelay) return;
-  if (!std::exchange(is_restored_, true)) membership.merge_credentials(*restorable_credentials_);
   ByteVector bytes = encode_message(membership.list_credentials());
   if (bytes == stored_bytes_) return;
   writer_.request_write({bytes.begin(), bytes.end()});

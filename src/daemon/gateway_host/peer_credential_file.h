@@ -3,7 +3,6 @@
 #pragma once
 
 #include "core/gateway/gateway.h"
-#include "core/wire/gateway_credentials.h"
 #include "daemon/gateway_host/state_file_writer.h"
 
 namespace viewcast {
@@ -16,14 +15,13 @@ class PeerCredentialFile {
   PeerCredentialFile(TimePoint now, const std::filesystem::path& path);
 
   // After kRestoreDelay, passes the stored credentials to `gateway` once, and stores each change of its credentials.
-  // Omits those that were revoked before the start, since their site may have renewed them. Does not wait for the disk.
+  // Does not wait for the disk.
   void update_credentials(TimePoint now, Gateway& gateway);
 
  private:
-  TimePoint start_time_;
+  TimePoint restore_time_;
   bool is_restored_ = false;
   ByteVector stored_bytes_;  // An encoded GatewayCredentials.
-  std::optional<GatewayCredentials> restorable_credentials_;
   StateFileWriter writer_;
 };
 

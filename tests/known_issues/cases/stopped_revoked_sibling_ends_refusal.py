@@ -36,4 +36,4 @@ def check_refusal():
     return (frame_count, exit_code) == (0, 1), "0 frames and exit code 1", f"{frame_count} and {exit_code}"
 
 
-run_case(check_refusal, expected_failure="intermittent")
+run_case(check_refusal)
