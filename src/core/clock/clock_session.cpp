@@ -15,6 +15,8 @@ constexpr Duration kMaxDriftCorrection = 1ms;
 constexpr Duration kBaseDelayTolerance = 2ms;
 // For this long after a clock step, frames may arrive that were stamped before it.
 constexpr Duration kMaxStampAge = 2s;
+// A packet estimate removes an asymmetry within the promised one in this time.
+constexpr Duration kAsymmetryDecayTime = 5min;
 
 ClockWitness extrapolate_witness(ClockWitness witness, Duration age) {
   const double skew_error = witness.is_established ? PeerClock::kMaxSkewError : PeerClock::kMaxSkew;
@@ -221,9 +223,19 @@ bool ClockSession::is_asymmetric_under(Duration bias) const {
   return std::min(std::chrono::abs(bias), asymmetry) > kAsymmetryMargin;
 }
 
+// A step keeps the directions equal. If it was false and one direction changes back, half of their new difference adds
+// to the error that the promised asymmetry causes. After a larger step, that difference counts as a healed route.
+Duration ClockSession::compute_false_step_error() const {
+  const ClockStep& step = estimate_.last_step;
+  const Duration size = std::chrono::abs(step.size);
+  if (size > 2 * kAsymmetryMargin || estimate_.time > step.time + kAsymmetryDecayTime) return 0us;
+  return std::clamp(estimate_.delays.get_asymmetry() / (step.size > 0us ? -2 : 2), 0us, size);
+}
+
 Duration ClockSession::compute_queue_error(Duration correction) const {
-  return std::max({compute_drained_queue_error(correction), compute_healed_route_error(correction), disputed_step_,
-                   details_.disputed_step, has_standing_queue() ? estimate_.standing_queue_error : 0us});
+  return std::max({compute_drained_queue_error(correction), compute_healed_route_error(correction),
+                   compute_false_step_error(), disputed_step_, details_.disputed_step,
+                   has_standing_queue() ? estimate_.standing_queue_error : 0us});
 }
 
 PathDelays ClockSession::get_corrected_delays() const {
@@ -245,6 +257,9 @@ ClockWitness ClockSession::make_witness(TimePoint now) const {
 ClockWitness ClockSession::make_parallel_witness(TimePoint now) const {
   ClockWitness witness = make_witness(now);
   if (has_outvoted_asymmetry()) witness.offset += vote_bias_;
+  // A new session would inherit the offset without this error, and its own estimate is right if the step was false.
+  if (!is_sibling_ && compute_false_step_error() > kBaseDelayTolerance)
+    witness.is_established = witness.has_inherited = false;
   return witness;
 }
 

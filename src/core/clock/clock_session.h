@@ -112,7 +112,9 @@ class ClockSession {
   [[nodiscard]] Duration compute_healed_route_error(Duration correction) const;
   // Whether the directions are unequal under the packet estimate plus `bias`, which is far from that estimate.
   [[nodiscard]] bool is_asymmetric_under(Duration bias) const;
-  // The largest of the two errors above, that of a queue that still stands, and a disputed step.
+  // The same if opposite changes of the route's directions were taken for a small clock step.
+  [[nodiscard]] Duration compute_false_step_error() const;
+  // The largest of the three errors above, that of a queue that still stands, and a disputed step.
   [[nodiscard]] Duration compute_queue_error(Duration correction) const;
   // Whether the votes leave only `offset` of the two offsets that compute_queue_error spans.
   [[nodiscard]] bool is_confirmed(Duration offset, const OffsetEvidence& evidence) const;
