@@ -9,7 +9,7 @@ namespace viewcast {
 namespace {
 
 constexpr Duration kCopySpacing = 3ms;
-// Covers the time between the active gateway's crash and the takeover.
+// An active sibling that is heard this long after a packet's arrival here has sent that packet.
 constexpr Duration kRetentionTime = 2 * ElectionTimeout::kMaxTimeout;
 constexpr size_t kMaxRetainedPacketCount = 4096;
 // Two of a standby's heartbeats.
@@ -66,14 +66,17 @@ void DataSender::send_late_sample(TimePoint now, const DataPacket& packet) {
     schedule_copy(now, sample, links_[child].peers[0], 0);
 }
 
-TimePoint DataSender::advance(TimePoint now) {
+TimePoint DataSender::advance(TimePoint now, TimePoint predecessor_time) {
   if (context_.is_serving()) {
     for (const auto& packet : packets_) {
       if (now <= packet->expiry_time) schedule_copies(now, packet);
     }
     packets_.clear();
   }
-  while (!packets_.empty() && now > packets_.front()->receive_time + kRetentionTime) packets_.pop_front();
+  const auto is_obsolete = [&](const Packet& packet) {
+    return now > packet.expiry_time || predecessor_time > packet.receive_time + kRetentionTime;
+  };
+  while (!packets_.empty() && is_obsolete(*packets_.front())) packets_.pop_front();
   for (; !copies_.empty() && copies_.begin()->first <= now; copies_.erase(copies_.begin())) {
     const Copy& copy = copies_.begin()->second;
     context_.transport.send_event(now, copy.peer, Topic::kDataPacket, copy.packet->bytes, /*is_redundant=*/false);

@@ -28,8 +28,8 @@ class DataSender {
   void send_packet(TimePoint now, const DataPacket& packet, ByteVector bytes);
   // Sends one copy of a packet that has missed its deadline to each site that subscribes here.
   void send_late_sample(TimePoint now, const DataPacket& packet);
-  // Returns the time of the next call.
-  TimePoint advance(TimePoint now);
+  // Returns the time of the next call. An active sibling was last heard at predecessor_time.
+  TimePoint advance(TimePoint now, TimePoint predecessor_time);
 
  private:
   struct Packet {

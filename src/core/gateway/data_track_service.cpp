@@ -169,7 +169,7 @@ bool DataTrackService::record_packet(TimePoint now, const DataPacket& packet) {
   return true;
 }
 
-TimePoint DataTrackService::advance(TimePoint now) {
+TimePoint DataTrackService::advance(TimePoint now, TimePoint predecessor_time) {
   if (!is_in_use_) return kNever;
   const bool has_new_role = std::exchange(was_serving_, context_.is_serving()) != context_.is_serving();
   if (has_new_role || now >= update_time_ + (has_new_state_ ? kMinUpdateInterval : kMaxUpdateInterval)) {
@@ -181,7 +181,7 @@ TimePoint DataTrackService::advance(TimePoint now) {
     std::erase_if(epochs_, [oldest_time](const auto& entry) { return entry.second.receive_time < oldest_time; });
   }
   dancers_.advance(now);
-  return sender_.advance(now);
+  return sender_.advance(now, predecessor_time);
 }
 
 void DataTrackService::update_tracks(TimePoint now) {

@@ -27,8 +27,8 @@ class DataTrackService {
   // Takes the topics for which is_data_topic holds, and Topic::kLayoutRequest.
   void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   void remove_peer(PeerId peer);
-  // Returns the time of the next call.
-  TimePoint advance(TimePoint now);
+  // Returns the time of the next call. predecessor_time is Election::get_predecessor_time.
+  TimePoint advance(TimePoint now, TimePoint predecessor_time);
 
   [[nodiscard]] const std::map<PeerId, std::set<DataTrackId>>& get_subscribers() const { return subscribers_; }
 

@@ -59,7 +59,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     parts_.dial_planner.advance(now);
     if (parts_.status_exchange.advance(now)) parts_.status_exchange.send_status(now, get_status(now));
     parts_.failover.report_uplink_usage(now);
-    const TimePoint data_time = parts_.data_tracks.advance(now);
+    const TimePoint data_time = parts_.data_tracks.advance(now, parts_.failover.get_predecessor_time());
     const TimePoint transport_time = transport_.advance(now);
     // The election's poll also paces the parts whose timers are coarser.
     return std::max(now + 1us, std::min({forest_time, data_time, transport_time, parts_.failover.get_next_time()}));

@@ -165,6 +165,23 @@ TEST_F(DataTracksTest, LosesNothingInAStallOfTheOnlyGatewayWithinTheDeadline) {
   expect_lossless_run(4, 1);
 }
 
+TEST_F(DataTracksTest, LosesNothingWhenBothGatewaysPauseWithinTheDeadline) {
+  for (const size_t site_index : {0, 1}) {
+    for (const double skew_s : {0.0, 0.002}) {
+      SCOPED_TRACE(testing::Message() << "site " << site_index << ", skew " << skew_s);
+      make_sites(2);
+      scenario_.deadline_ms = 2000;
+      for (const int index : {0, 1}) {
+        scenario_.sites[site_index].host = {.turn_ms = 0.1};
+        add_event(2 + (index * skew_s), 1.5,
+                  scenario::GatewayFault{
+                      .site_index = site_index, .gateway_index = index, .signal = scenario::Signal::kStop});
+      }
+      expect_lossless_run(8, 1);
+    }
+  }
+}
+
 TEST_F(DataTracksTest, LosesNothingInACrashAfterStallsHaveRaisedTheTakeoverTimeout) {
   make_sites(2);
   for (const double time_s : {1.0, 1.5})
