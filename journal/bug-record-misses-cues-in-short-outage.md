@@ -12,6 +12,6 @@
   sparse track as complete only up to the last report that names no missing message. That covers a loss on any hop.
 - **Rejected without a trial.** Backdating an outage by the link's timeout misses shorter outages, and fails takes that
   lost nothing. A sequence number in the catalog would resend the catalog for each cue.
-- **Cost and limits.** A silent track sends 2 packets a second. The track `dancers`, and a publisher or its gateway before
-  0.4.0, have no reports and keep the old verdict. So does a track that has never been silent for 0.25 s.
+- **Cost and limits.** A silent track sends 2 packets a second. The track `dancers`, and a publisher or its active gateway
+  before 0.4.0, have no reports and keep the old verdict. So does a track that has never been silent for 0.25 s.
 - **Test.** The case `record_misses_cues_in_short_outage`, and the tests of idle reports in `TrackCompletenessTest`.

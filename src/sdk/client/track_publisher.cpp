@@ -47,6 +47,7 @@ void TrackPublisher::report_refusal(TimePoint now, bool is_refused) {
 }
 
 void TrackPublisher::record_admission(PeerId gateway) {
+  admitting_gateway_ = gateway;
   const TimePoint send_time = transport_.get_acknowledged_send_time(gateway);
   if (send_time > publication_.confirmation_time.value_or(kDistantPast)) publication_.confirmation_time = send_time;
 }
@@ -112,9 +113,9 @@ TimePoint TrackPublisher::queue_idle_report(TimePoint now) {
   idle_report_time_ = now + kIdleReportInterval;
   DataPacket report = make_idle_report(last_sequence_);
   report.track = publication_.descriptor.get_id();
-  // A gateway before 0.4.0 charges a report to the track's rate, and counts that of the dancers' track as malformed.
-  const auto has_receipt = [](const auto& entry) { return entry.second.grant.receipt.has_value(); };
-  if (report.track.name == kDancerTrackName || !std::ranges::all_of(gateways_, has_receipt)) return idle_report_time_;
+  // A gateway before 0.4.0 reserves nothing for reports, and counts that of the dancers' track as malformed.
+  const DataGrant* grant = find_grant(admitting_gateway_);
+  if (report.track.name == kDancerTrackName || grant == nullptr || !grant->receipt) return idle_report_time_;
   report.epoch = publication_.epoch;
   report.packet_number = ++last_packet_number_;
   report.capture_time = now;
@@ -132,7 +133,8 @@ TimePoint TrackPublisher::send_new_packets(TimePoint now) {
     if (stamps.has_time_source) packet.site_stamp = stamps.site_stamp;
     const SentPacket& sent = sent_packets_[packet.packet_number] = {packet.capture_time, encode_message(packet)};
     for (auto& [peer, gateway] : gateways_) {
-      if (!gateway.grant.error.empty()) continue;
+      // A standby before 0.4.0 would charge an idle report to the track's rate.
+      if (!gateway.grant.error.empty() || (!gateway.grant.receipt && parse_idle_report(packet))) continue;
       transport_.send_event(now, peer, Topic::kDataPacket, sent.bytes);
       gateway.newest_packet_send_time = now;
     }

@@ -60,7 +60,8 @@ class TrackPublisher {
   Transport& transport_;
   const PublisherClock& clock_;
   std::set<PeerId> connected_gateways_;
-  std::map<PeerId, Gateway> gateways_;  // Those that have answered.
+  std::map<PeerId, Gateway> gateways_;        // Those that have answered.
+  PeerId admitting_gateway_ = PeerId::kNone;  // The last one of record_admission.
   std::optional<Duration> retention_time_;
   uint64_t last_sequence_ = 0;
   uint64_t last_packet_number_ = 0;
