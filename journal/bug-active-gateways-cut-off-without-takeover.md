@@ -13,4 +13,7 @@ after 0.66 s on a path of 30 ms, 0.9 s on one of 90 ms, and 1.26 s on one of 180
 
 **Test.** `PartialCutTest.OneStandbyTakesOverWhenOnlyTheActiveGatewaysLoseEachOther`; `RemainingPathTest` guards the
 tie-break, and `UnfitStandbyTest` the wait.
-`PartialCutTest.ExpectedFailureADistantSiteRepairsTheCutLate*` shows the takeover of over 1 s, which is open.
+
+**The wait of over 1 s.** A standby that hears no client, while its active sibling reaches at most one site and its
+cameras and viewers, says so in `PathHealth::declines_takeover`. The other site then does not wait. A standby on 0.3.0,
+or one that lost its clients under 1.25 s before the cut, still causes the wait. `PartialCutTest.ADistantSiteRepairsTheCutWithin1S*` shows it.

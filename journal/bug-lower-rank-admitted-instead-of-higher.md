@@ -8,4 +8,6 @@
   It did not show on those seeds with constant frame sizes.
 - **Failed attempt:** Updating the descriptor on each change of 2.5% in the key-frame size left the same 6 of 40 seeds
   failing.
+- **Failed attempt:** The first key frame's ratio rests on one delta frame. Correcting it with the mean of the first 15
+  also left 6 of 40 seeds failing, five of them the same.
 - **Expected failure:** `lower_rank_admitted_instead_of_higher` in `tests/known_issues`.

@@ -93,6 +93,7 @@ GatewayRole Failover::advance_election(TimePoint now) {
   election_.set_caught_up(is_caught_up(now));
   if (context_.config.site_gateways.size() > 1) {
     reachability_monitor_.advance(now, election_.get_active_reachability());
+    neighbors_.announce_declined_takeover(now, reachability_monitor_.declines_takeover());
     election_.set_reachability(reachability_monitor_.get_reachability(), reachability_monitor_.is_replacement_due());
   }
   election_.record_lost_rival(neighbors_.get_lost_rival_term());

@@ -365,6 +365,20 @@ bool NeighborTable::is_gateway_active(PeerId peer) const {
   return neighbors_.at(context_.peers.at(peer).site).sessions.at(peer).role.is_active;
 }
 
+void NeighborTable::announce_declined_takeover(TimePoint now, bool declines_takeover) {
+  if (!std::exchange(declines_takeover_, declines_takeover) && !declines_takeover) return;
+  for (Neighbor& neighbor : std::views::values(neighbors_)) {
+    for (auto& [peer, session] : neighbor.sessions) {
+      if (std::exchange(session.own_health.declines_takeover, declines_takeover) != declines_takeover)
+        context_.send_state(now, peer, Topic::kPathHealth, session.own_health);
+    }
+  }
+}
+
+bool NeighborTable::is_takeover_declined(PeerId peer) const {
+  return neighbors_.at(context_.peers.at(peer).site).sessions.at(peer).peer_health.declines_takeover;
+}
+
 std::optional<LinkStatus> NeighborTable::get_link_status(TimePoint now, SiteId site) const {
   const auto entry = neighbors_.find(site);
   if (entry == neighbors_.end()) return std::nullopt;

@@ -47,6 +47,8 @@ class NeighborTable {
   // Call it when the Forest was created or destroyed.
   void reset_links(TimePoint now);
   void stop_probing();
+  void announce_declined_takeover(TimePoint now, bool declines_takeover);
+  [[nodiscard]] bool is_takeover_declined(PeerId peer) const;
   // For PathHealth.
   void set_client_reachability(uint8_t unreached_kind_count, std::optional<uint32_t> reached_count) {
     unreached_client_kind_count_ = unreached_kind_count;
@@ -128,6 +130,7 @@ class NeighborTable {
   std::map<SiteId, PathSeed> path_seeds_;  // They outlast the sessions, which a long pause ends.
   std::set<SiteId> dialed_sites_;
   size_t link_count_ = 0;
+  bool declines_takeover_ = false;
   uint64_t lost_rival_term_ = 0;
   uint8_t unreached_client_kind_count_ = 0;
   std::optional<uint32_t> reached_client_count_;

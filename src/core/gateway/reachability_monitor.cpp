@@ -22,6 +22,9 @@ constexpr Duration kNearestSearchInterval = 1s;
 constexpr Duration kIdleSiteTimeout = 3200ms;
 // A client's sessions to two gateways may open this far apart, if handshake packets are lost or rate-limited.
 constexpr Duration kMaxConnectionSkew = 2s;
+// Outlasts the other site's takeover, and the redial of its active gateway after an outage.
+constexpr Duration kStandbyPathConfirmationTime = 4s;
+constexpr Duration kStandbyReplyTimeout = 1s;
 
 void count_client(Reachability& reachability, bool is_camera) {
   ++(is_camera ? reachability.camera_count : reachability.viewer_count);
@@ -77,6 +80,10 @@ void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachabilit
   missing_sites_.advance(now, active_reachability ? active_reachability->sites : std::span<const SiteId>(),
                          remote_gateways_);
   compare_reachability(now, active_reachability);
+  declines_takeover_ =
+      active_reachability && active_reachability->sites.size() <= 1 && active_reachability->camera_count > 0 &&
+      active_reachability->viewer_count > 0 &&
+      std::ranges::none_of(std::views::keys(clients_), [&](PeerId peer) { return is_client_heard(now, peer); });
   if (!reachability_ || reachability_->camera_count > 0) camera_reach_time_ = now;
   if (!reachability_ || reachability_->viewer_count > 0) viewer_reach_time_ = now;
   if (!context_.is_serving()) return reachability_.reset();
@@ -107,14 +114,19 @@ void ReachabilityMonitor::compare_reachability(TimePoint now, const std::optiona
   }
   is_comparing_ = may_be_better;
   if (!may_be_better) {
-    better_since_time_ = kNever;
+    better_since_time_ = standby_reply_start_time_ = kNever;
     return;
   }
   Reachability measured = measure_clients(now);
   // An advantage in clients does not wait for the round trip to another site.
   measured.reaches_other_sites =
       active_reachability->reaches_other_sites ? has_acknowledged_heartbeat(now) : check_other_sites(now);
-  const bool is_better = is_better_than(measured, *active_reachability);
+  const bool has_only_standby_path =
+      !measured.reaches_other_sites && !active_reachability->reaches_other_sites && has_standby_path(now);
+  standby_reply_start_time_ = has_only_standby_path ? std::min(standby_reply_start_time_, now) : kNever;
+  const bool is_better = now >= standby_reply_start_time_ + kStandbyPathConfirmationTime
+                             ? !is_better_reachability(*active_reachability, measured)
+                             : is_better_than(measured, *active_reachability);
   better_since_time_ = is_better ? std::min(better_since_time_, now) : kNever;
   is_replacement_due_ =
       now >= better_since_time_ + (measured.reaches_other_sites && !active_reachability->reaches_other_sites
@@ -133,7 +145,7 @@ bool ReachabilityMonitor::has_acknowledged_heartbeat(TimePoint now) const {
 bool ReachabilityMonitor::is_site_representative(TimePoint now, PeerId peer) const {
   if (neighbors_.is_gateway_active(peer)) return true;
   const SiteId site = context_.peers.at(peer).site;
-  if (!context_.is_serving() || context_.site < site) return false;
+  if (!context_.is_serving() || context_.site < site || neighbors_.is_takeover_declined(peer)) return false;
   const PeerId active_peer = neighbors_.find_active_gateway(site);
   if (active_peer == PeerId::kNone) return false;
   // Together with this site's own timeouts, this outlasts the other site's takeover and its announcement.
@@ -142,11 +154,14 @@ bool ReachabilityMonitor::is_site_representative(TimePoint now, PeerId peer) con
   return now < context_.transport.get_acknowledged_send_time(active_peer) + wait_time;
 }
 
+bool ReachabilityMonitor::is_client_heard(TimePoint now, PeerId peer) const {
+  return now - context_.transport.get_last_receive_time(peer) < kClientHeartbeatInterval * 5 / 2;
+}
+
 Reachability ReachabilityMonitor::estimate_upper_bound(TimePoint now) const {
   Reachability bound{.reaches_other_sites = !remote_gateways_.empty()};
   for (const auto& [peer, client] : clients_) {
-    const bool is_heard = now - context_.transport.get_last_receive_time(peer) < kClientHeartbeatInterval * 5 / 2;
-    if (is_counted(client) && is_heard && now >= client.connect_time + kMaxConnectionSkew)
+    if (is_counted(client) && is_client_heard(now, peer) && now >= client.connect_time + kMaxConnectionSkew)
       count_client(bound, client.is_camera);
   }
   return bound;
@@ -173,6 +188,19 @@ bool ReachabilityMonitor::check_client(TimePoint now, PeerId peer, Client& clien
     context_.transport.request_acknowledgement(now, peer);
   }
   return now < expiry_time;
+}
+
+// Whether only remote standbys reply to the comparison's pings; on a congested line, active gateways reply as late as
+// they do. False if this gateway has been active and isolated since it last reached a site, so that siblings do not
+// replace each other in turn.
+bool ReachabilityMonitor::has_standby_path(TimePoint now) const {
+  auto replying_peers = remote_gateways_ | std::views::filter([&](PeerId peer) {
+                          const Duration timeout =
+                              context_.transport.get_path_status(peer).round_trip_time + kStandbyReplyTimeout;
+                          return context_.transport.get_acknowledged_send_time(peer) > now - timeout;
+                        });
+  return site_evidence_.send_time >= isolation_time_ && !replying_peers.empty() &&
+         std::ranges::none_of(replying_peers, [this](PeerId peer) { return neighbors_.is_gateway_active(peer); });
 }
 
 void ReachabilityMonitor::ping_nearest_gateway(TimePoint now) {

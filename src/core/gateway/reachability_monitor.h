@@ -9,7 +9,10 @@
 // Another site is reached only through its active gateway, since a standby carries no frames. If only the path between
 // two active gateways fails, one takeover repairs it, and two at once might select another failed path. The site with
 // the higher id therefore accepts the replies of the other site's standbys until that site has had time for its
-// takeover. If the active gateway still reaches a third site, the MissingSiteMonitor decides between equal gateways.
+// takeover, unless they decline it. If the active gateway still reaches a third site, the MissingSiteMonitor decides
+// between equal gateways.
+// If only the path between two standbys works, no single takeover helps. A standby whose active sibling reaches no site
+// therefore also takes over once a remote standby has replied for seconds, but only once until it reaches a site again.
 //
 // Guests do not count, because one could force takeovers by choosing its gateway. A sibling on release 0.3.0 counts
 // them, so beside one this gateway does too.
@@ -43,6 +46,8 @@ class ReachabilityMonitor {
   // Empty unless this gateway serves the site.
   [[nodiscard]] const std::optional<Reachability>& get_reachability() const { return reachability_; }
   [[nodiscard]] bool is_replacement_due() const { return is_replacement_due_; }
+  // See PathHealth. False while the sibling reaches several sites, where the MissingSiteMonitor decides.
+  [[nodiscard]] bool declines_takeover() const { return declines_takeover_; }
   // Of cameras and viewers, how many kinds this gateway has not reached for a few ping intervals of its service.
   [[nodiscard]] uint8_t count_unreached_client_kinds(TimePoint now) const;
 
@@ -65,10 +70,12 @@ class ReachabilityMonitor {
   [[nodiscard]] Reachability estimate_upper_bound(TimePoint now) const;
   [[nodiscard]] bool has_acknowledged_heartbeat(TimePoint now) const;
   [[nodiscard]] bool is_site_representative(TimePoint now, PeerId peer) const;
+  [[nodiscard]] bool is_client_heard(TimePoint now, PeerId peer) const;
   [[nodiscard]] bool is_counted(const Client& client) const { return !client.is_guest || !old_siblings_.empty(); }
   Reachability measure_clients(TimePoint now);
   bool check_client(TimePoint now, PeerId peer, Client& client);
   bool check_other_sites(TimePoint now);
+  [[nodiscard]] bool has_standby_path(TimePoint now) const;
   void ping_nearest_gateway(TimePoint now);
   void select_nearest_gateway(TimePoint now);
   void record_site_acknowledgement(TimePoint now, TimePoint send_time);
@@ -91,7 +98,9 @@ class ReachabilityMonitor {
   // When this gateway last reached a camera or a viewer, or did not serve the site.
   TimePoint camera_reach_time_ = kDistantPast;
   TimePoint viewer_reach_time_ = kDistantPast;
-  TimePoint isolation_time_ = kDistantPast;  // When this gateway was last active and reached no other site.
+  TimePoint isolation_time_ = kDistantPast;      // When this gateway was last active and reached no other site.
+  TimePoint standby_reply_start_time_ = kNever;  // Since when remote standbys have replied, and no site has.
+  bool declines_takeover_ = false;
   bool is_comparing_ = false;
   TimePoint better_since_time_ = kNever;
   bool is_replacement_due_ = false;

@@ -41,11 +41,13 @@ struct PathHealth {
   // active.
   uint8_t unreached_client_kind_count = 0;
   std::optional<uint32_t> reached_client_count;  // Empty while the sender knows that no sibling is active.
+  // The sender is a standby that would not replace an isolated sibling. A gateway before 0.4.0 omits it.
+  bool declines_takeover = false;
 
   bool operator==(const PathHealth&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.is_receiving, self.is_full, self.needs_link, self.lost_rival_term,
-                    self.unreached_client_kind_count, self.reached_client_count);
+                    self.unreached_client_kind_count, self.reached_client_count, self.declines_takeover);
   }
 };
 

@@ -133,6 +133,52 @@ TEST_P(RemainingPathTest, RolesSettleOnTheOnlyStandbyThatReachesTheOtherActiveGa
   EXPECT_EQ(count_takeovers(), 1);
 }
 
+// The parameter is the delay between sites.
+class StandbyPathTest : public PartialCutTest, public testing::WithParamInterface<int> {
+ protected:
+  StandbyPathTest() {
+    network.site_delay = std::chrono::milliseconds(GetParam());
+    start_sites({2, 2});
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(DelaysMs, StandbyPathTest, testing::Values(10, 180));
+
+TEST_P(StandbyPathTest, BothStandbysTakeOverIfOnlyThePathBetweenThemWorks) {
+  cut_pair(*sites[0][0], *sites[1][0]);
+  cut_pair(*sites[0][0], *sites[1][1]);
+  cut_pair(*sites[0][1], *sites[1][0]);
+  for (const Duration duration : {7s, 30s}) {
+    network.run_for(duration);
+    expect_linked_active_gateways();
+    EXPECT_EQ(count_takeovers(), 2);
+  }
+}
+
+TEST_P(StandbyPathTest, RolesSettleIfTheOnlyReachableGatewayCannotTakeOver) {
+  for (const Role role : {Role::kCamera, Role::kViewer})
+    network.connect_peer(*sites[1][0], {.role = role, .site_name = "site1"});
+  network.run_for(3s);
+  for (const GatewayNode* node : sites[0]) cut_pair(*node, *sites[1][0]);
+  network.run_for(60s);
+  EXPECT_LE(count_takeovers(), 1);
+}
+
+TEST_F(PartialCutTest, AnOutageOfAllPathsBetweenNearbySitesCausesNoTakeover) {
+  network.site_delay = 10ms;
+  start_sites({2, 2});
+  for (const Duration outage : {1s, 4s, 5s, 9s, 12s, 40s}) {
+    for (const GatewayNode* node : sites[0]) {
+      for (const GatewayNode* other : sites[1]) cut_pair(*node, *other);
+    }
+    network.run_for(outage);
+    cut_paths.clear();
+    network.run_for(10s);
+    expect_linked_active_gateways();
+  }
+  EXPECT_EQ(count_takeovers(), 0);
+}
+
 TEST_F(PartialCutTest, OtherSiteFollowsTheRivalThatReachesMoreClients) {
   start_sites({1, 2});
   connect_client(Role::kCamera);
@@ -184,8 +230,7 @@ TEST_F(PartialCutTest, SiteRejoinsAfterAGracefulRestartWithoutItsConfiguredPeer)
   EXPECT_EQ(get_linked_index(*sites[2][0]), 0);
 }
 
-// A known issue: expect a takeover within 1 s once it is fixed.
-TEST_F(PartialCutTest, ExpectedFailureADistantSiteRepairsTheCutLateIfTheOtherStandbyReachesNoClient) {
+TEST_F(PartialCutTest, ADistantSiteRepairsTheCutWithin1SIfTheOtherStandbyReachesNoClient) {
   network.site_delay = 180ms;
   start_sites({2, 2});
   const size_t lower_index = make_site_id(make_site_name(0)) < make_site_id(make_site_name(1)) ? 0 : 1;
@@ -194,7 +239,7 @@ TEST_F(PartialCutTest, ExpectedFailureADistantSiteRepairsTheCutLateIfTheOtherSta
   network.run_for(3s);
   cut_pair(*sites[0][0], *sites[1][0]);
   network.run_for(1s);
-  EXPECT_EQ(count_takeovers(), 0);
+  EXPECT_EQ(count_takeovers(), 1);
   network.run_for(1s);
   EXPECT_EQ(count_takeovers(), 1);
   expect_linked_active_gateways();
