@@ -7,3 +7,5 @@ details.
 - **An `air off` ends** if its site's name, address and file path all change at once.
 - **Revoking by name misses a credential** that a restored backup lacks, if 0.3.0 issued it or checks it.
 - **A viewer stays blank for 15 s** on thin uplinks with constant views, in 2 of 84 simulated seeds.
+- **`record` calls a complete take of cues incomplete** if a gateway of 0.3.0 takes over at their site.
+- **Needless takeovers** follow some total outages between sites that are 180 ms apart.

@@ -153,8 +153,8 @@ viewcast_layer_advice PublisherEndpoint::get_layer_advice(size_t layer_index) co
   const LayerAdvice advice = layer_index < layers.size() ? layers[layer_index] : LayerAdvice{};
   return {.is_requested = advice.is_requested,
           .target_bits_per_second = to_api_rate(advice.target_rate),
-          .max_frame_size = advice.max_frame_size,
-          .max_keyframe_size = advice.max_keyframe_size};
+          .max_frame_size = std::min<uint32_t>(advice.max_frame_size, VIEWCAST_MAX_PAYLOAD_SIZE),
+          .max_keyframe_size = std::min<uint32_t>(advice.max_keyframe_size, VIEWCAST_MAX_PAYLOAD_SIZE)};
 }
 
 viewcast_publisher_status PublisherEndpoint::get_status() const {
