@@ -10,4 +10,7 @@
   64 s a poll, that would be over an hour. Before that fix, no frame was lost.
 - **Cause.** `compute_error_s` in `chrony_protocol.cpp` adds twice the lesser of the RMS offset and the root dispersion.
   The RMS offset falls by only 5% a poll, and the root dispersion includes the server's own, which does not overshoot.
-- **Status.** Open. `tests/known_issues/cases/corrected_offset_triples_chrony_error.py` shows it.
+- **Fix.** The addition is also limited to 16 updates' drift at chronyd's own frequency error, which settles within a few polls.
+- **Cost.** Apart from the known outage, 32 of the 573,655 recorded replies are outside the bound again, by at most 0.24 ms.
+- **Tests.** `ChronyProtocolTest.CorrectedOffsetDoesNotMultiplyTheDispersionOfTheServer`, and the case
+  `corrected_offset_triples_chrony_error`.

@@ -10,7 +10,8 @@ instances of chronyd 4.3 were recorded beside the true time, with polls every 0.
 The tracker had a second mistake. It took the slope of a slewing source for the oscillator's skew. If chronyd stopped within seconds
 of a route change, the holdover left its bound within 30 s, and by up to 144 ms after 500 s.
 
-**Fix.** The error adds twice the dispersion or twice chronyd's RMS offset, whichever is less. No recorded reply is outside that bound.
+**Fix.** The error adds twice the dispersion or twice chronyd's RMS offset, whichever is less. No recorded reply is outside that bound,
+which was [later narrowed](bug-corrected-offset-triples-chrony-error.md).
 A holdover also covers the finest recent skew, and adds its two uncertainties
 instead of taking the larger. The wider readings are often skipped for a holdover, so the first one after them counts as a step only
 if the two intervals are disjoint.

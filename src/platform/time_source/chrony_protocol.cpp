@@ -19,8 +19,13 @@ constexpr size_t kReferenceIdWord = 7;
 constexpr size_t kLeapStatusWord = 13;  // The leap status is its lower half.
 constexpr size_t kCorrectionWord = 17;
 constexpr size_t kRmsOffsetWord = 19;
+constexpr size_t kResidualFrequencyWord = 21;  // This and the next are in ppm.
+constexpr size_t kSkewWord = 22;
 constexpr size_t kRootDelayWord = 23;
 constexpr size_t kRootDispersionWord = 24;
+constexpr size_t kUpdateIntervalWord = 25;
+// After a route change, chronyd's fit is wrong by up to the drift of about this many updates.
+constexpr double kOvershootUpdateCount = 16;
 
 constexpr uint32_t kRequestType = 0x0601'0000;
 constexpr uint32_t kReplyType = 0x0602'0000;
@@ -51,10 +56,15 @@ double read_seconds(ByteSpan packet, size_t index) {
 }
 
 // The dispersion includes only one standard deviation of chronyd's fit, which overshoots after the routes to its server
-// have changed. While its recent corrections are large, the error includes three.
+// have changed. While its recent corrections are large, the error includes up to three. The uncertainty of its
+// frequency limits that, as the server's share of the dispersion does not overshoot.
 double compute_error_s(ByteSpan packet) {
   const double dispersion_s = read_seconds(packet, kRootDispersionWord);
-  const double overshoot_s = 2 * std::min(std::abs(read_seconds(packet, kRmsOffsetWord)), dispersion_s);
+  const double frequency_error_ppm =
+      std::abs(read_seconds(packet, kResidualFrequencyWord)) + read_seconds(packet, kSkewWord);
+  const double drift_s = std::abs(frequency_error_ppm / 1e6 * read_seconds(packet, kUpdateIntervalWord));
+  const double overshoot_s =
+      std::min({2 * std::abs(read_seconds(packet, kRmsOffsetWord)), 2 * dispersion_s, kOvershootUpdateCount * drift_s});
   return (read_seconds(packet, kRootDelayWord) / 2) + dispersion_s + overshoot_s;
 }
 

@@ -63,4 +63,4 @@ def check_delivery():
     return log.check_recent_delivery(["b/0", "a/0"])
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)

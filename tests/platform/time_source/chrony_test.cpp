@@ -209,11 +209,12 @@ TEST(ChronyProtocolTest, OnlyASuccessfulReplyToTheRequestIsAccepted) {
   }
 }
 
-// The parsed reply with these values in seconds.
-ChronyTracking make_tracking(double correction, double rms_offset, double root_delay, double root_dispersion) {
+// The parsed reply with these values in seconds, at an update interval of 1 s.
+ChronyTracking make_tracking(double correction, double rms_offset, double root_delay, double root_dispersion,
+                             double skew_ppm = 250) {
   ChronyPacket reply{6, 2, 0, 0, 0, 33, 0, 5};
-  const std::vector<std::pair<size_t, double>> words{
-      {17, correction}, {19, rms_offset}, {23, root_delay}, {24, root_dispersion}};
+  const std::vector<std::pair<size_t, double>> words{{17, correction},      {19, rms_offset}, {23, root_delay},
+                                                     {24, root_dispersion}, {22, skew_ppm},   {25, 1}};
   for (const auto& [word_index, value] : words) {
     int exponent = 0;
     const auto fraction = static_cast<int32_t>(std::ldexp(std::frexp(value, &exponent), 24));
@@ -227,7 +228,7 @@ ChronyTracking make_tracking(double correction, double rms_offset, double root_d
 // Replies of chronyd 4.3 after the delays to and from its server had swapped. The wall clock was exact.
 TEST(ChronyProtocolTest, ErrorCoversTheOvershootAfterARouteChange) {
   for (const ChronyTracking& tracking :
-       {make_tracking(0.01856, 0.00428, 0.0176, 0.00409), make_tracking(-0.01731, 0.00985, 0.0306, 0.00095)}) {
+       {make_tracking(0.01856, 0.00428, 0.0176, 0.00409, 4756), make_tracking(-0.01731, 0.00985, 0.0306, 0.00095)}) {
     EXPECT_GT(std::chrono::abs(tracking.correction), 14ms);
     EXPECT_GE(tracking.error, std::chrono::abs(tracking.correction));
   }
@@ -235,9 +236,13 @@ TEST(ChronyProtocolTest, ErrorCoversTheOvershootAfterARouteChange) {
   EXPECT_NEAR(to_milliseconds(make_tracking(0.008, 0.005, 0.0184, 0.0001).error), 9.5, 0.002);
 }
 
+TEST(ChronyProtocolTest, CorrectedOffsetDoesNotMultiplyTheDispersionOfTheServer) {
+  EXPECT_NEAR(to_milliseconds(make_tracking(0, 0.06, 0.006, 0.008, 25).error), 11.4, 0.002);
+}
+
 // A reply 40 s into an outage of the server, which began just after a route change had given chronyd a wrong frequency.
 TEST(ChronyProtocolTest, ExpectedFailureAWrongFrequencyExceedsTheErrorDuringAnOutage) {
-  const ChronyTracking tracking = make_tracking(0.00559, 0.00177, 0.0049, 0.00065);
+  const ChronyTracking tracking = make_tracking(0.00559, 0.00177, 0.0049, 0.00065, 13);
   EXPECT_LT(tracking.error, tracking.correction);
 }
 
