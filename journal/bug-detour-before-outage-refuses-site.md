@@ -8,4 +8,6 @@
   offset was as wrong and the stream was delivered. In 0.3.0 it was as wrong too.
 - **Likely cause,** by reading. While the new session's two delays fall, their sum briefly equals the remembered round trip
   of the detour, and `ClockSession::recall_offset` adopts that asymmetry. `has_opened_on_changed_route_` then stays set.
-- **Status.** Open. `tests/known_issues/cases/detour_before_outage_refuses_site.py` showed it in 2 of 4 runs.
+- **Fix.** A session keeps the path's history for 2.5 s after it has first inherited, so the settled delays replace that recall.
+  In the simulator, 3 of 24 seeds refused the site before, and 0 of 60 after.
+- **Test.** The case `detour_before_outage_refuses_site`.

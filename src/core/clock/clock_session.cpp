@@ -70,6 +70,7 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
     min_vote_time_ = get_peer_time() + kMaxExchangeTime;
     vote_bias_ = 0us;
   }
+  if (evidence.inherited && !has_inherited_) inheritance_time_ = estimate_.time;
   has_inherited_ |= evidence.inherited.has_value();
   has_recalled_healed_route_ |= evidence.is_recalled && path_history_ && path_history_->may_have_healed;
   // The history may predate a route change that the parallel session has seen.
@@ -77,8 +78,10 @@ std::optional<ClockCorrection> ClockSession::apply_evidence(const OffsetEvidence
     const Duration bias = evidence.inherited->get_middle() - estimate_.offset;
     path_history_->latest = {.outbound = estimate_.delays.outbound - bias, .inbound = estimate_.delays.inbound + bias};
   }
-  // A session that opened through a queue keeps the history until the queue has drained.
-  if (has_inherited_ && estimate_.is_established) path_history_.reset();
+  // A session that opened through a queue keeps the history until the queue has drained. While the two directions
+  // of a route change one after the other, their sum may briefly equal a remembered round trip.
+  if (has_inherited_ && estimate_.is_established && estimate_.time >= inheritance_time_ + kMaxExchangeTime)
+    path_history_.reset();
   has_opened_on_changed_route_ |=
       estimate_.is_established && !estimate_.is_queue_standing && is_asymmetric_under(inherited_bias_) &&
       estimate_.base_delays.get_round_trip() <= estimate_.least_round_trip + kRoundTripTolerance;

@@ -129,6 +129,7 @@ class ClockSession {
   bool is_sibling_;
   std::optional<PathHistory> path_history_;  // Of earlier sessions, until this one is established and has inherited.
   bool has_inherited_ = false;
+  TimePoint inheritance_time_;  // When has_inherited_ became true.
   bool has_seen_queue_ = false;
   // That queue has drained, and no older session had known of it, so their offsets have its error.
   bool has_refuted_older_sessions_ = false;

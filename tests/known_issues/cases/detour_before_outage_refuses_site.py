@@ -27,4 +27,4 @@ def check_delivery():
     return min(log.check_recent_delivery(["a/0", "b/0"]) for log in logs)
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)
