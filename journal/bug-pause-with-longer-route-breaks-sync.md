@@ -10,4 +10,8 @@
 - **Cause,** by reading. `PeerClock::follow_clock_step` drops a step candidate whose round trip is longer than the earlier
   one, and starts none if the route's growth keeps the delay above its base. `ReferenceTracker::detect_pause` and
   `suspect_pause` need a remote step or a jump of the source, so the clients' steps alone change nothing.
-- **Status.** Open. `tests/known_issues/cases/pause_with_longer_route_breaks_sync.py` shows it.
+- **Fix.** A step that most clients and siblings inside the site have followed, and that exceeds their round trips, is no route
+  change. The error covers it at once. After 6 s without a remote confirmation, it becomes a step that covers both times.
+- **Cost.** Viewers then refuse the other sites with `clock_error` until the source corrects the pause, so the case passes with no
+  instant of both sites. A forward jump of most clients' monotonic clocks costs the same.
+- **Tests.** `ReferenceStepTest.PauseBesideALongerRouteIsCovered`, and the case `pause_with_longer_route_breaks_sync`.

@@ -234,13 +234,18 @@ std::optional<ClockStep> ReferenceTracker::detect_pause(TimePoint now, const Pau
     }
     return step;
   }
-  return std::nullopt;
+  // A route change at the same time hides a pause from the remote sessions, but the local peers may be wrong instead.
+  const std::optional<ClockStep>& step = evidence.local_majority_step;
+  if (!step || now <= step->time + (2 * kMaxPauseDetectionDelay)) return std::nullopt;
+  record_pause(*step);
+  if (state_->step) state_->step->may_be_pause = true;
+  return step;
 }
 
 void ReferenceTracker::suspect_pause(TimePoint now, const PauseEvidence& evidence) {
   const Duration jump = now <= last_jump_.time + kMaxPauseDetectionDelay ? std::max(0us, last_jump_.size) : 0us;
   const bool has_local_step = !evidence.local_steps.empty();
-  suspected_pause_ = has_local_step ? jump : 0us;
+  suspected_pause_ = std::max(has_local_step ? jump : 0us, evidence.local_majority_step.value_or(ClockStep{}).size);
   if (!has_local_step && jump == 0us && !evidence.is_site_majority) return;
   for (const ClockStep& step : evidence.remote_steps) suspected_pause_ = std::max(suspected_pause_, step.size);
 }

@@ -37,6 +37,8 @@ struct PauseEvidence {
   std::vector<ClockStep> local_steps;   // Of clients and siblings.
   std::vector<ClockStep> remote_steps;
   bool is_site_majority = false;  // Whether most sites that could show a pause show it in both directions.
+  // A step that most clients and siblings inside the site have followed, and that is too large for their routes.
+  std::optional<ClockStep> local_majority_step;
 };
 
 // Their sum, which is 0 if they cancel within the error of measurement. `second` alone if `first` is too old to be of

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "core/gateway/access_control.h"
+
 namespace viewcast {
 namespace {
 
@@ -185,7 +187,30 @@ PauseEvidence TimeService::collect_pause_evidence(TimePoint now, bool includes_s
     if (entry.kind == PeerKind::kRemoteGateway) sites.insert(entry.site);
   }
   evidence.is_site_majority = 2 * stepped_sites.size() > sites.size();
+  evidence.local_majority_step = find_local_majority_step();
   return evidence;
+}
+
+std::optional<ClockStep> TimeService::find_local_majority_step() const {
+  std::vector<ClockStep> followed_steps;
+  std::vector<TimePoint> stepless_start_times;
+  for (const auto& [peer, steps] : session_steps_) {
+    const PeerClock* clock = context_.transport.find_peer_clock(peer);
+    const Peer& entry = context_.peers.at(peer);
+    if (clock == nullptr || entry.kind == PeerKind::kRemoteGateway ||
+        (entry.kind == PeerKind::kViewer && context_.access->is_outside(peer)))
+      continue;
+    if (steps.unexplained.size > clock->get_base_round_trip_time()) {
+      followed_steps.push_back(steps.unexplained);
+    } else {
+      stepless_start_times.push_back(steps.detection_start_time);
+    }
+  }
+  if (followed_steps.empty()) return std::nullopt;
+  const ClockStep step = std::ranges::max(followed_steps, {}, &ClockStep::size);
+  const auto stepless_count =
+      std::ranges::count_if(stepless_start_times, [&](TimePoint time) { return time < step.time; });
+  return std::ssize(followed_steps) > stepless_count ? std::optional(step) : std::nullopt;
 }
 
 // A session that has yet to confirm a pause which the others have shown takes part in it when it does.

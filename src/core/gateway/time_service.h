@@ -78,6 +78,7 @@ class TimeService {
   void follow_sibling(PeerId sibling);
   void update_session_steps(TimePoint now);
   [[nodiscard]] PauseEvidence collect_pause_evidence(TimePoint now, bool includes_suspected_steps) const;
+  [[nodiscard]] std::optional<ClockStep> find_local_majority_step() const;
   // `evidence` includes the suspected steps.
   void update_disputed_steps(TimePoint now, const PauseEvidence& evidence);
   // Whether a suspected step has appeared, matched or ended in a session with a gateway.

@@ -106,6 +106,20 @@ TEST_F(ReferenceStepTest, SourceThatPausesWithTheMachineIsCorrected) {
   EXPECT_LT(expect_true_reference(), 2ms);
 }
 
+TEST_F(ReferenceStepTest, PauseBesideALongerRouteIsCovered) {
+  network_.site_delay += 10ms;
+  pause_clock(60ms);
+  source_errors_[0] = -60ms;
+  run_for(4s);
+  for (int count = 0; count < 30; ++count) {
+    run_for(500ms);
+    expect_true_reference();
+  }
+  source_errors_[0] = 0ms;
+  run_for(1s);
+  EXPECT_LT(expect_true_reference(), 2ms);
+}
+
 TEST_F(ReferenceStepTest, TwoPausesAddUp) {
   for (const bool is_source_paused : {true, false}) {
     for (const Duration interval : {250ms, 500ms, 1000ms, 2000ms, 4000ms}) {

@@ -59,4 +59,4 @@ def check_spreads():
     return not violations, "no instant over 33 ms", actual
 
 
-run_case(check_spreads, expected_failure="intermittent")
+run_case(check_spreads)
