@@ -23,6 +23,9 @@ decrease that lasts 3 s, cost at most 0.5% more frames than before.
 - **Failed attempts:** Suspending the competition in any shared queue let a real TCP transfer in a queue of 150 ms blank
   a viewer for 31 s instead of 2.4 s. Equal shares of the summed delivery rates cut the gap at 500 ms to 1.7 s, but had
   the same fault, and halved the frames in the 20 s from a decrease of 3 s.
+- **Regression:** bug-delay-spike-yields-line-to-download.md. Its fix and that of bug-download-blanks-viewer.md cost 3 to
+  6% of the timely frames at 250 to 1,000 ms, in 64 simulated runs each. The longest gap fell from 13.5 to 5.9 s at
+  250 ms, and stayed near 10 s at 500 and 1,000 ms.
 - **Open:** The second cause, and the first in queues below the deadline.
 - **Tests:** `LastHopTest.ViewersDoNotCompeteInASharedQueueThatExceedsTheDeadline`, and the expected failure
   `long_shared_queue_blanks_viewers`.

@@ -279,7 +279,11 @@ void CapacityArbiter::record_queue_discipline(TimePoint now, std::optional<doubl
 
 void CapacityArbiter::record_responsive_traffic(TimePoint now) {
   // A queue per flow holds only this process's own packets.
-  if (now - competition_suspension_time_ < kEvidenceLifetime || admission_limit_ < kMaxCapacity) return;
+  if (is_competition_suspended(now) || admission_limit_ < kMaxCapacity) return;
+  start_competition(now);
+}
+
+void CapacityArbiter::start_competition(TimePoint now) {
   uncontested_rate_ = get_peak_rate(now);
   if (now - competing_queue_time_ > kCompetitionTimeout) competition_start_time_ = now;
   model_.competition = Competition::kResponsive;

@@ -54,6 +54,8 @@ class CapacityArbiter {
   void record_queue_discipline(TimePoint now, std::optional<double> competing_flow_count);
   // A queue has returned after a pause, although less was sent than had passed.
   void record_responsive_traffic(TimePoint now);
+  // Like record_responsive_traffic, but also during a suspension or under a fair share.
+  void start_competition(TimePoint now);
   // Loss has persisted under kResponsive, so the other traffic does not yield.
   void record_persistent_loss(TimePoint now);
   // Treats no queue as that of responsive traffic for kEvidenceLifetime.
@@ -91,6 +93,9 @@ class CapacityArbiter {
   [[nodiscard]] bool is_at_limit() const { return model_.rate == rate_limit_; }
   [[nodiscard]] bool is_below_configured_rate() const { return model_.rate < std::min(configured_rate_, rate_limit_); }
   [[nodiscard]] bool has_responsive_traffic() const { return model_.competition == Competition::kResponsive; }
+  [[nodiscard]] bool is_competition_suspended(TimePoint now) const {
+    return now - competition_suspension_time_ < kEvidenceLifetime;
+  }
   // Whether delays tell the rate. They do not behind a policer, or in a queue that others fill.
   [[nodiscard]] bool is_delay_informative() const { return !model_.drop_backlog && !has_responsive_traffic(); }
   // Whether recent delays have shown that the uplink is a FIFO with the operator's figure.

@@ -4,6 +4,8 @@
 #include <ranges>
 #include <set>
 
+#include "core/capacity/sample_interval.h"
+
 namespace viewcast {
 namespace {
 
@@ -19,6 +21,33 @@ std::vector<UplinkTrain> list_reported_trains(const SendLog& log, TimePoint star
   return trains;
 }
 
+// A queue grows past `deadline` gradually. A longer route or a pause of the link raises the delay in one step.
+bool has_queue_grown_past(const Path& path, Duration deadline) {
+  const auto& samples = path.log.get_samples();
+  if (samples.empty()) return false;
+  const Duration base_time = path.delays.get_base_transit_time();
+  if (samples.back().transit_time - base_time <= deadline) return false;
+  const Duration max_increase = deadline / 6;  // Between two samples.
+  bool was_below_deadline = false;
+  for (uint64_t index = samples.get_end_index() - 1; index > samples.get_begin_index(); --index) {
+    const DelaySample& previous = samples[index - 1];
+    was_below_deadline |= previous.transit_time - base_time <= deadline;
+    if (was_below_deadline && samples[index].transit_time - previous.transit_time > max_increase) return false;
+  }
+  return was_below_deadline;
+}
+
+// Whether other traffic has kept a queue below `deadline` for `duration`, in which `path` has sent no frames.
+bool has_queue_without_frames(TimePoint now, const Path& path, Duration duration, Duration deadline) {
+  const TimePoint start_time = now - duration;
+  if (path.log.get_frame_send_time() >= start_time || !path.delays.get_transit_times().has_varying_queue())
+    return false;
+  const std::optional<SampleInterval> interval = find_interval(path, start_time, kNever);
+  // get_min_queue_delay would subtract a serialization time that the low estimate overstates.
+  return interval && interval->get_send_span() >= duration / 2 && interval->get_max_queue_delay() <= deadline &&
+         interval->get_min_transit_time() - path.delays.get_base_transit_time() >= kCongestedDelay / 2;
+}
+
 }  // namespace
 
 void SharedHopLimiter::update_limits(TimePoint now, std::span<Path* const> local_paths) {
@@ -31,6 +60,7 @@ void SharedHopLimiter::update_limits(TimePoint now, std::span<Path* const> local
   std::set<TimePoint> overflow_times;
   for (Path* path : local_paths) {
     raise_limit(now, *path);
+    detect_other_traffic(now, *path);
     if (path->log.get_frame_send_time() < start_time) continue;
     const auto limit = limits_.find(path->peer);
     if (has_loss_ratio(list_reported_trains(path->log, start_time), kRepairableLossRatio)) {
@@ -72,13 +102,20 @@ bool SharedHopLimiter::divide_link(TimePoint now, TimePoint start_time, std::spa
 }
 
 void SharedHopLimiter::detect_shared_queue(TimePoint now, std::span<Path* const> local_paths) const {
-  auto queued_paths = local_paths | std::views::filter([&](const Path* path) {
-                        const auto& samples = path->log.get_samples();
-                        return !samples.empty() && path->log.get_frame_send_time() >= now - kSettlingTime &&
-                               samples.back().transit_time - path->delays.get_base_transit_time() > deadline_;
-                      });
+  auto queued_paths =
+      local_paths | std::views::filter([&](const Path* path) {
+        return path->log.get_frame_send_time() >= now - kSettlingTime && has_queue_grown_past(*path, deadline_);
+      });
   if (std::ranges::distance(queued_paths) < 2) return;
   for (Path* path : queued_paths) path->link.arbiter.suspend_competition(now);
+}
+
+void SharedHopLimiter::detect_other_traffic(TimePoint now, Path& path) const {
+  CapacityArbiter& arbiter = path.link.arbiter;
+  if (!arbiter.is_measured() || arbiter.has_responsive_traffic()) return;
+  // During a suspension, the queue of the overload that caused it may still be draining.
+  const Duration duration = arbiter.is_competition_suspended(now) ? kLogRetention : kSettlingTime;
+  if (has_queue_without_frames(now, path, duration, deadline_)) arbiter.start_competition(now);
 }
 
 void SharedHopLimiter::raise_limit(TimePoint now, Path& path) {

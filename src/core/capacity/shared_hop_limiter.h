@@ -7,6 +7,9 @@
 //
 // Behind a long queue, each path measures its own share, but the other paths look like responsive traffic to it.
 // Competing with them would keep the queue full, so that is suspended once the queue exceeds the deadline.
+//
+// In a queue that others keep, a path can measure less than one stream. Its viewer is then refused, and neither probes
+// nor the tests that need frames can correct the estimate. So a path without frames competes with such a queue.
 #pragma once
 
 #include <map>
@@ -30,6 +33,7 @@ class SharedHopLimiter {
   // Returns false, and changes nothing, unless the losses of `paths` fit one bottleneck.
   bool divide_link(TimePoint now, TimePoint start_time, std::span<Path* const> paths);
   void detect_shared_queue(TimePoint now, std::span<Path* const> local_paths) const;
+  void detect_other_traffic(TimePoint now, Path& path) const;
   void raise_limit(TimePoint now, Path& path);
 
   std::map<PeerId, Limit> limits_;

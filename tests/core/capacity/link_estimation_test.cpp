@@ -289,6 +289,50 @@ TEST(LastHopTest, ViewersDoNotCompeteInASharedQueueThatExceedsTheDeadline) {
   EXPECT_GE(frame_count / 8, 60 * 15 * 4);  // The link carries 6 streams.
 }
 
+// Two viewers share a line of 10 Mbps, on which a TCP transfer starts between 4 and 5.1 s. A stream has 1 Mbps.
+scenario::Scenario make_line_with_download(uint64_t seed, double queue_ms) {
+  scenario::Scenario scenario = make_mesh(3, 10'000, {.mbps = 10'000, .delay_ms = 5});
+  scenario.seed = seed;
+  scenario.rate_scale = 0.066;
+  scenario.sites[0].uplink_mbps = 150;
+  scenario.sites[0].uplink_queue.queue_ms = queue_ms;
+  scenario.events.push_back({.time_s = 4 + (static_cast<double>(seed % 16) * 0.071),
+                             .duration_s = 100,
+                             .action = scenario::TcpTransfer{.round_trip_ms = 10}});
+  return scenario;
+}
+
+// The timely frames of the viewer that gets fewer, from 15 to 35 s. A stream has 300.
+int count_min_timely_frames(const scenario::Scenario& scenario, int demand) {
+  TestNetwork network(scenario, {.path_kind = PathKind::kLocal, .max_wake_delay = 1ms});
+  network.get_controller(0).set_deadline(300ms);
+  for (size_t index = 1; index <= 2; ++index) network.get_flow(0, index).demand = demand;
+  network.run_until(15);
+  network.reset_statistics();
+  network.run_until(35);
+  return std::min(network.get_flow(0, 1).on_time_frame_count, network.get_flow(0, 2).on_time_frame_count);
+}
+
+TEST(LastHopTest, ARefusedViewerCompetesWithADownload) {
+  for (uint64_t seed = 1; seed <= 32; ++seed) {
+    for (const int demand : {1, 4})
+      EXPECT_GE(count_min_timely_frames(make_line_with_download(seed, 100), demand), 270) << seed << " " << demand;
+  }
+}
+
+TEST(LastHopTest, ADelaySpikeDoesNotSuspendTheCompetitionWithADownload) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    for (const auto& [queue_ms, spike_ms] : {std::pair{50, 350}, {250, 130}}) {
+      scenario::Scenario scenario = make_line_with_download(seed, queue_ms);
+      for (size_t index = 1; index <= 2; ++index) {
+        add_link_event(scenario, 12, index, &LinkSettings::delay_ms, spike_ms);
+        add_link_event(scenario, 13, index, &LinkSettings::delay_ms, 5);
+      }
+      EXPECT_GE(count_min_timely_frames(scenario, 1), 270) << seed << " " << queue_ms;
+    }
+  }
+}
+
 TEST(LastHopTest, RandomLossOfSeveralViewersIsNoSharedLink) {
   TestNetwork network(make_mesh(5, 10'000, {.mbps = 10'000, .delay_ms = 0.2, .loss_percent = 10}),
                       {.path_kind = PathKind::kLocal});

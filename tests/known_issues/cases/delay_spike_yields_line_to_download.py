@@ -21,4 +21,4 @@ def check_delivery():
     return min(frame_counts) >= 324, "324 of 360 frames", f"{frame_counts}"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)

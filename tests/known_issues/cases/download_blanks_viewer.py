@@ -18,4 +18,4 @@ def check_delivery():
     return min(frame_counts) >= 113, "113 of 225 frames", f"{frame_counts}, with {[log.statuses for log in logs]}"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)
