@@ -9,7 +9,7 @@ namespace viewcast {
 
 void FrameBacklog::add_frame(EncodedFrame frame) {
   if (frame.is_keyframe) {
-    if (is_live_ && frames_.size() >= kMaxJitterFrameCount) drop_frames();
+    if (is_live_ && frames_.size() >= kMaxJitterFrameCount && !continues_burst(frame)) drop_frames();
     if (std::exchange(needs_keyframe_, false)) upper_layer_count_ = 0;
   } else if (is_live_ && (frames_.size() >= kMaxFrameCount || byte_count_ >= kMaxByteCount)) {
     needs_keyframe_ = true;
@@ -21,6 +21,17 @@ void FrameBacklog::add_frame(EncodedFrame frame) {
   upper_layer_count_ = trim_undecodable_layers(frame.upper_layers, upper_layer_count_);
   byte_count_ += frame.get_size();
   frames_.push_back(std::move(frame));
+}
+
+bool FrameBacklog::continues_burst(const EncodedFrame& frame) const {
+  const EncodedFrame& first = frames_.front();
+  Duration duration{};
+  if (first.capture_time && frame.capture_time) {
+    duration = *frame.capture_time - *first.capture_time;
+  } else if (first.timestamp && frame.timestamp) {
+    duration = *frame.timestamp - *first.timestamp;
+  }
+  return duration > 0us && duration <= kMaxBurstDuration && frames_.size() < kMaxBurstFrameCount;
 }
 
 bool FrameBacklog::omit_taken_frame() {

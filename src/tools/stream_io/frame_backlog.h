@@ -13,6 +13,9 @@ class FrameBacklog {
  public:
   // A live backlog skips to a new key frame once this many frames wait. Fewer are the writer's jitter.
   static constexpr size_t kMaxJitterFrameCount = 2;
+  // Unless they state their times and are a burst within both of these limits, whose frames get the ticks they missed.
+  static constexpr Duration kMaxBurstDuration = 250ms;
+  static constexpr size_t kMaxBurstFrameCount = 16;
   // At either limit a live backlog drops new frames until a key frame.
   static constexpr size_t kMaxFrameCount = 256;
   static constexpr size_t kMaxByteCount = size_t{64} << 20;
@@ -33,6 +36,9 @@ class FrameBacklog {
   [[nodiscard]] uint64_t get_dropped_frame_count() const { return dropped_frame_count_; }
 
  private:
+  // Whether `frame` and the waiting frames, of which there must be one, are such a burst.
+  [[nodiscard]] bool continues_burst(const EncodedFrame& frame) const;
+
   bool is_live_;
   bool needs_keyframe_ = true;
   std::deque<EncodedFrame> frames_;

@@ -12,8 +12,8 @@ KEYFRAME_INTERVAL = 7  # As in docs/video.md.
 WARMUP_FRAME_COUNT = 42
 
 
-def encode_flv_tag(index, frames_per_second):
-    is_keyframe = index % KEYFRAME_INTERVAL == 0
+def encode_flv_tag(index, frames_per_second, keyframe_interval):
+    is_keyframe = index % keyframe_interval == 0
     units = [b"\x67\x42\x00\x1e\x80", b"\x68\xce\x38\x80", b"\x65\x88"] if is_keyframe else [b"\x41\x88"]
     units[-1] += b"%020d" % index
     body = b"\x17\x01\x00\x00\x00" if is_keyframe else b"\x27\x01\x00\x00\x00"
@@ -23,11 +23,13 @@ def encode_flv_tag(index, frames_per_second):
     return tag + len(tag).to_bytes(4, "big")
 
 
-def encode_framed_frame(index):
-    return struct.pack("<IBBH", 20, 1, index % KEYFRAME_INTERVAL == 0, 0) + b"%020d" % index
+def encode_framed_frame(index, keyframe_interval):
+    return struct.pack("<IBBH", 20, 1, index % keyframe_interval == 0, 0) + b"%020d" % index
 
 
-def check_lost_frames(input_format, mode_option, frames_per_second, delays_s, max_lost_count):
+def check_lost_frames(
+    input_format, mode_option, frames_per_second, delays_s, max_lost_count, keyframe_interval=KEYFRAME_INTERVAL
+):
     """Writes one frame for each entry of `delays_s`, that long after it is due. Returns the result of a case."""
     start_single_site()
     options = ["--input", "-", "--format", input_format, mode_option]
@@ -48,7 +50,11 @@ def check_lost_frames(input_format, mode_option, frames_per_second, delays_s, ma
     start_time = time.monotonic() + 2
     for index, delay_s in enumerate([0] * WARMUP_FRAME_COUNT + delays_s):
         time.sleep(max(0, start_time + index / frames_per_second + delay_s - time.monotonic()))
-        camera.stdin.write(encode_flv_tag(index, frames_per_second) if is_flv else encode_framed_frame(index))
+        camera.stdin.write(
+            encode_flv_tag(index, frames_per_second, keyframe_interval)
+            if is_flv
+            else encode_framed_frame(index, keyframe_interval)
+        )
     time.sleep(0.5)
     require_condition(delivered_indexes, "no frame arrived")
     lost_count = len({WARMUP_FRAME_COUNT + index for index in range(len(delays_s))} - delivered_indexes)

@@ -25,6 +25,30 @@ TEST(FrameBacklogTest, ALiveInputSkipsToItsNewestKeyframeUnlessItIsOnlyOneFrameA
   EXPECT_EQ(pass_through_backlog(true, "ABc"), "ABc");
 }
 
+// Returns how many of frame_count key frames with timestamps or capture times a live backlog drops.
+uint64_t count_burst_drops(int frame_count, Duration interval, bool has_capture_times) {
+  FrameBacklog backlog(/*is_live=*/true);
+  for (int index = 0; index < frame_count; ++index) {
+    EncodedFrame frame{.is_keyframe = true};
+    if (has_capture_times) {
+      frame.capture_time = TimePoint(index * interval);
+    } else {
+      frame.timestamp = index * interval;
+    }
+    backlog.add_frame(std::move(frame));
+  }
+  return backlog.get_dropped_frame_count();
+}
+
+TEST(FrameBacklogTest, ALiveInputKeepsAShortBurstOfFramesThatStateTheirTimes) {
+  for (const bool has_capture_times : {false, true}) {
+    EXPECT_EQ(count_burst_drops(4, 67ms, has_capture_times), 0);
+    EXPECT_EQ(count_burst_drops(5, 67ms, has_capture_times), 4);
+    EXPECT_EQ(count_burst_drops(3, 0ms, has_capture_times), 2);
+    EXPECT_EQ(count_burst_drops(17, 1ms, has_capture_times), 16);
+  }
+}
+
 TEST(FrameBacklogTest, ALiveInputWithoutKeyframesIsBounded) {
   EXPECT_EQ(pass_through_backlog(true, "A" + std::string(1000, 'b')).size(), FrameBacklog::kMaxFrameCount);
 }
