@@ -58,7 +58,7 @@ struct ExportOptions {
 // Returns false if no frame is selected, or some could not be read or decoded; all others are written.
 bool export_recording(const ExportOptions& options);
 
-// Prints one line for each stream and track. Returns false if the file is corrupt.
+// Prints one line for each stream and track. Returns false if the file is corrupt or truncated.
 bool list_recording(const std::filesystem::path& file);
 
 }  // namespace viewcast::recording

@@ -165,7 +165,8 @@ bool RecordingReader::seek_next_chunk() {
     const ByteSpan bytes = ByteSpan(block).first(input_.gcount());
     for (size_t index = 0; index < kSearchBlockSize; ++index) {
       if (index + kRecordHeaderSize > bytes.size()) return false;
-      if (Opcode{bytes[index]} != Opcode::kChunk) continue;
+      // The record at record_offset_ is the damaged one.
+      if (Opcode{bytes[index]} != Opcode::kChunk || search_offset_ + index == record_offset_) continue;
       FieldReader fields(bytes.subspan(index + 1));
       const auto size = fields.read_integer<uint64_t>();
       if (!has_chunk_fields(fields.get_remaining_bytes(), size)) continue;

@@ -314,7 +314,7 @@ bool list_recording(const std::filesystem::path& file) {
                         track.message_count, track.byte_count);
   }
   fmt::print("{}", text);
-  return summary.integrity != FileIntegrity::kCorrupt;
+  return summary.integrity <= FileIntegrity::kUnfinished;
 }
 
 }  // namespace viewcast::recording

@@ -125,6 +125,14 @@ TEST_F(RecordingFileTest, FileTruncatedAtAnyByteOpensUpToItsLastCompleteChunk) {
   }
 }
 
+TEST_F(RecordingFileTest, FileTruncatedAtAnyByteIsNotCorrupt) {
+  for (size_t size = kMagic.size(); size < file.size(); ++size) {
+    std::istringstream input(file.substr(0, size));
+    RecordingReader reader(input, "take.mcap");
+    ASSERT_NE(summarize_recording(reader).integrity, FileIntegrity::kCorrupt) << size;
+  }
+}
+
 TEST_F(RecordingFileTest, ZeroFilledTailAfterAPowerLossEndsTheRecording) {
   std::fill(file.begin() + static_cast<ptrdiff_t>(chunk_end_offsets[1]) - 3, file.end(), 0);
   const ReadResult result = read_frames(file);
