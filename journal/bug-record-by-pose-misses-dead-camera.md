@@ -6,8 +6,9 @@
 - **Cause:** The coverage ranker drops an `offline` stream while its site has a live one
   (bug-dead-cameras-keep-their-ranks.md). `CompletenessMonitor::record_ranking` takes every stream that leaves the
   ranking and stays in the layout for one that the viewpoint no longer needs, and stops measuring its gap.
-- **Fix:** `record` reads which streams the ranker avoids. One that has delivered frames stays expected while it is
+- **Fix:** `record` reads which streams the ranker avoids. Such a stream stays expected while it is
   offline. The events do not tell, because the stream leaves the ranking before it is refused.
-- **Unchanged:** A camera that is offline for the whole take and has a substitute fails nothing.
+- **Second fix:** The first one required a frame, so a top camera that never published still left the exit code 0
+  (`record_by_pose_misses_absent_camera`). Now a broken camera fails each take that ranks it, also with a substitute.
 - **Test:** `CompletenessMonitorTest.ARecordedStreamThatTheViewpointAvoidsHasAGapWhileItIsOffline`, and the case
   `record_by_pose_misses_dead_camera`.

@@ -34,7 +34,7 @@ void CompletenessMonitor::Stream::record_frame(TimePoint now, const viewcast_fra
 }
 
 void CompletenessMonitor::Stream::update_expectation(TimePoint now) {
-  if (is_omitted && (!is_offline || frame_count == 0)) gaps.end_interval(now);
+  if (is_omitted && !is_offline) gaps.end_interval(now);
 }
 
 void CompletenessMonitor::set_offline_streams(TimePoint now, std::span<const StreamId> offline_streams) {

@@ -2,7 +2,7 @@
 // capture times. Times are on the client library's clock.
 //
 // A viewpoint's ranking changes as dancers move, which is no gap. A stream that leaves the ranking because its camera
-// has left the layout remains expected, as does one that has delivered frames and is offline.
+// has left the layout remains expected, as does one that is offline.
 #pragma once
 
 #include <map>

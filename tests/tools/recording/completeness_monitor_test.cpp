@@ -111,7 +111,8 @@ TEST_F(CompletenessMonitorTest, ARecordedStreamThatTheViewpointAvoidsHasAGapWhil
   deliver_frames("lon/0", 0s, 4s);
   monitor_.set_offline_streams(TimePoint(4s), streams);
   set_ranking(4s, {"nyc/0"}, layout);
-  EXPECT_THAT(find_missing_streams(), ElementsAre("lon/0 has a gap of 56.0 s (offline)"));
+  EXPECT_THAT(find_missing_streams(),
+              ElementsAre("lon/0 has a gap of 56.0 s (offline)", "lon/1 has no frame (offline)"));
   monitor_.set_offline_streams(TimePoint(5s), {});
   EXPECT_THAT(find_missing_streams(), ElementsAre());
 }
