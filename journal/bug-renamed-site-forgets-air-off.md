@@ -17,7 +17,8 @@
   `[[peers]]` and the directory is not the service's own. Outside the service it is not rewritten, as its gateway may run.
 - **Cost:** A spare machine that was off the air takes its new site off the air, and logs why. So does another site's
   file of 0.3.0 in a shared directory, at a new site's first start.
-- **Limit:** With a new name, address and path at once, the file equals that of another site in a shared directory.
+- **Limit:** With a new name, address and path at once, the file equals that of another site in a shared directory
+  (`AirFileTest.ExpectedFailure*`).
 - **Tests:** `AirFileTest.ASiteThatIsRenamedWithANewAddressKeepsItsOff`, `AServiceThatIsRenamedWithItsUpgrade*`,
   `ARenameWithTheUpgradeKeeps*`, `ANewSiteIgnores*` and `ASiteThatReturnsToAnEarlierName*`.
 

@@ -1,6 +1,8 @@
 #include "daemon/gateway_host/air_file.h"
 
 #include <fmt/core.h>
+#include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 
@@ -84,6 +86,11 @@ std::string read_checked_bytes(const std::filesystem::path& path) {
   return content.starts_with(format_header(body)) ? body : std::string();
 }
 
+bool is_owned_by_process_user(const std::filesystem::path& path) {
+  struct stat status{};
+  return lstat(path.c_str(), &status) == 0 && status.st_uid == geteuid();
+}
+
 // The file's name is SITE-gateway-INDEX.air.
 SiteId get_site_of_file(const std::filesystem::path& path) {
   const std::string name = path.filename().string();
@@ -165,10 +172,13 @@ std::optional<AirStateOrigin> AirFile::restore_file(TimePoint now, const std::fi
 
 bool AirFile::repeat_off_commands(TimePoint now, const std::filesystem::path& path, bool is_newest_file) {
   std::string body;
+  std::string problem = path.string() + ": the file is damaged";
   try {
     body = read_checked_bytes(path);
-  } catch (const InputError&) {
-    return false;  // Another user's gateway may share the directory.
+  } catch (const InputError& error) {
+    // Another user's gateway may share the directory.
+    if (!owner_.owns_directory && !is_owned_by_process_user(path)) return false;
+    problem = error.what();
   }
   // A file without a trailer may also be that of another site which shares the directory. In doubt, `off` wins.
   const bool is_own_file =
@@ -178,7 +188,7 @@ bool AirFile::repeat_off_commands(TimePoint now, const std::filesystem::path& pa
   if (!is_own_file) return false;
   if (body.empty()) {
     air_switch_.restore_bytes(now, {});
-    log_lines_.push_back(path.string() + ": the file is damaged; the gateway starts off the air");
+    log_lines_.push_back(problem + "; the gateway starts off the air");
     return false;
   }
   bool has_off = false;

@@ -30,7 +30,8 @@ class AirFile {
   // Restores air_switch from `path`, and from the files beside it that the site stored under another gateway index
   // or another spelling of its name. The `off` commands in another site's file also apply if it was stored at
   // owner.address, because the site was then renamed. So do those in a file of owner.configuration_path, and those in
-  // a file of release 0.3.0 that is newer than the site's own. Such a file counts as an `off` if it is damaged.
+  // a file of release 0.3.0 that is newer than the site's own. Such a file counts as an `off` if it is damaged,
+  // or if it is unreadable and the user or the directory is the gateway's own.
   AirFile(TimePoint now, const std::filesystem::path& path, AirSwitch& air_switch, AirFileOwner owner);
   // Finishes the pending writes.
   ~AirFile();

@@ -145,6 +145,35 @@ TEST_F(AirFileTest, ASiteThatIsRenamedWithANewAddressKeepsItsOff) {
   EXPECT_TRUE(node_->get_status().is_off_air);
 }
 
+// A known issue: expect true once it is fixed.
+TEST_F(AirFileTest, ExpectedFailureANewNameAddressAndPathEndAnOff) {
+  start_site(0);
+  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, {});
+  owner_ = {"10.0.0.2:7400", "/b/gateway.toml"};
+  start_site(2);
+  EXPECT_FALSE(node_->get_status().is_off_air);
+}
+
+TEST_F(AirFileTest, AnUnreadableFileOfAnEarlierNameCountsAsAnOffUntilAnOn) {
+  // Unlike a file's mode, this also prevents root from reading it.
+  std::filesystem::remove(path_);
+  std::filesystem::create_directory(path_);
+  std::filesystem::last_write_time(path_, std::filesystem::last_write_time(path_) - 1s);
+  start_site(2);
+  EXPECT_TRUE(node_->get_status().is_off_air);
+  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/false, {});
+  start_site(2);
+  EXPECT_FALSE(node_->get_status().is_off_air);
+}
+
+TEST_F(AirFileTest, AnUnreadableFileOfAPeerIsIgnored) {
+  std::filesystem::remove(path_);
+  std::filesystem::create_directory(path_);
+  owner_.peer_sites = {make_site_id(make_site_name(0))};
+  start_site(2);
+  EXPECT_FALSE(node_->get_status().is_off_air);
+}
+
 TEST_F(AirFileTest, AServiceThatIsRenamedWithItsUpgradeKeepsItsOffUntilAnOn) {
   owner_.owns_directory = true;
   upgrade_with_rename();
