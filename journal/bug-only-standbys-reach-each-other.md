@@ -6,5 +6,6 @@
 - **Fix:** If its active sibling reaches no site, a standby that is no worse in clients takes over once only remote
   standbys have replied for 4 s. It does so once until it has reached a site again.
 - **Cost:** Up to one useless takeover per gateway, if the remote standby cannot take over.
-- **Remaining:** With 180 ms between the sites, six outages of all paths cause two needless takeovers, with or without the fix.
+- **Remaining:** With 180 ms between the sites, six outages of all paths cause two needless takeovers, with or without the fix
+  (`TotalOutageTest.ExpectedFailure*`).
 - **Test:** `StandbyPathTest`.

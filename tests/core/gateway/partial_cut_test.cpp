@@ -164,19 +164,32 @@ TEST_P(StandbyPathTest, RolesSettleIfTheOnlyReachableGatewayCannotTakeOver) {
   EXPECT_LE(count_takeovers(), 1);
 }
 
-TEST_F(PartialCutTest, AnOutageOfAllPathsBetweenNearbySitesCausesNoTakeover) {
-  network.site_delay = 10ms;
-  start_sites({2, 2});
-  for (const Duration outage : {1s, 4s, 5s, 9s, 12s, 40s}) {
-    for (const GatewayNode* node : sites[0]) {
-      for (const GatewayNode* other : sites[1]) cut_pair(*node, *other);
+class TotalOutageTest : public PartialCutTest {
+ protected:
+  void run_outages(Duration site_delay) {
+    network.site_delay = site_delay;
+    start_sites({2, 2});
+    for (const Duration outage : {1s, 4s, 5s, 9s, 12s, 40s}) {
+      for (const GatewayNode* node : sites[0]) {
+        for (const GatewayNode* other : sites[1]) cut_pair(*node, *other);
+      }
+      network.run_for(outage);
+      cut_paths.clear();
+      network.run_for(10s);
+      expect_linked_active_gateways();
     }
-    network.run_for(outage);
-    cut_paths.clear();
-    network.run_for(10s);
-    expect_linked_active_gateways();
   }
+};
+
+TEST_F(TotalOutageTest, AnOutageOfAllPathsBetweenNearbySitesCausesNoTakeover) {
+  run_outages(10ms);
   EXPECT_EQ(count_takeovers(), 0);
+}
+
+// A known issue: expect 0 once it is fixed.
+TEST_F(TotalOutageTest, ExpectedFailureOutagesBetweenDistantSitesCauseTakeovers) {
+  run_outages(180ms);
+  EXPECT_GT(count_takeovers(), 0);
 }
 
 TEST_F(PartialCutTest, OtherSiteFollowsTheRivalThatReachesMoreClients) {
