@@ -6,5 +6,6 @@
 - **How it showed.** SIGHUP ended the gateway in 10 of 10 starts, and in none with the earlier order, whose check took
   longer than that. systemd was not run. It counts SIGHUP as a clean exit, so `Restart=on-failure` would not apply.
 - **Cause.** `run_gateway` blocks SIGHUP only after the program's libraries are loaded and its options parsed.
-- **Fix.** The check runs first again, as in 0.3.0, and SIGHUP follows whatever its result.
+- **Partial fix.** The check runs first again, as in 0.3.0, and SIGHUP follows whatever its result. That only narrows the
+  race: under load the case still failed 2 of 10 runs, and 1 of 6 with 0.3.0's program. It stays an expected failure.
 - **Test,** which runs the unit's commands without systemd: `service_reload_kills_starting_gateway`.

@@ -1,6 +1,6 @@
 # Bug: a stored credential turns a stopped site into a site that is down
 
-- **Found by** an independent tester (a model). It is open, and is the stated cost of
+- **Found by** an independent tester (a model). It is the stated cost of
   [contradicting a departure](bug-stored-credential-removes-renewed-site.md). The build before that and 0.3.0 pass.
 - **Promise.** The status tells a site that stopped cleanly from one that is down.
 - **Trigger.** A site renews its gateway's credential while another site's gateway is stopped. It then stops cleanly, and
@@ -9,4 +9,6 @@
   informed gateway runs 0.3.0, which contradicts nothing: a crashed site became `site_stopped` in 3 of 3 runs.
 - **Cause.** The starting gateway knows only revoked credentials of the site, and announces its departure.
   `SiteDirectory::set_site_revoked` then clears `has_left` together with `is_revoked`.
-- **Test.** The expected failure `stored_credential_marks_stopped_site_down`; none for 0.3.0.
+- **Fix.** A gateway remembers whether the site had left before the announcement, and restores that.
+- **Still open,** without a test: the case of 0.3.0.
+- **Test.** `stored_credential_marks_stopped_site_down`.

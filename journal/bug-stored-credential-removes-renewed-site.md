@@ -12,5 +12,5 @@
 - **Fix.** A gateway that knows a valid credential of the site contradicts the departure, within a second.
 - **Failed attempt.** Omitting the stored credentials that are revoked at the start kept a
   [revoked site's alarm](bug-site-revoked-at-hub-restart-stays.md).
-- **Cost.** The alarm can be missing for that second. A contradicted site that had stopped cleanly counts as down.
+- **Cost.** The alarm can be missing for that second.
 - **Test.** `stored_credential_removes_renewed_site`.

@@ -81,7 +81,8 @@ void SiteDirectory::set_site_revoked(SiteId site, bool is_revoked) {
   const auto entry = entries_.find(site);
   if (entry == entries_.end() || entry->second.record.is_revoked == is_revoked) return;
   SiteRecord record = entry->second.record;
-  record.has_left = record.is_revoked = is_revoked;
+  record.has_left = is_revoked || entry->second.had_left;
+  record.is_revoked = is_revoked;
   ++record.version;
   store_entry(make_entry(record, encode_message(record)));
 }
@@ -95,6 +96,8 @@ void SiteDirectory::store_entry(Entry entry) {
   const auto [position, is_new] = entries_.try_emplace(entry.stamp.site);
   if (!is_new) hash_ ^= hash_stamp(position->second.stamp);
   hash_ ^= hash_stamp(entry.stamp);
+  const Entry& previous = position->second;
+  entry.had_left = previous.record.is_revoked ? previous.had_left : previous.record.has_left;
   position->second = std::move(entry);
 }
 

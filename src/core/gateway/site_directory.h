@@ -16,7 +16,8 @@ class SiteDirectory {
   struct Entry {
     SiteRecord record;
     RecordStamp stamp;
-    ByteVector bytes;  // As the site encoded the record. They are relayed, so that unknown fields are kept.
+    ByteVector bytes;       // As the site encoded the record. They are relayed, so that unknown fields are kept.
+    bool had_left = false;  // Before the record became revoked.
   };
 
   explicit SiteDirectory(SiteRecord own_record);

@@ -44,6 +44,12 @@ Duration wrap_phase(Duration phase, Duration period) {
   return ((phase % period) + period) % period;
 }
 
+// Whether the camera's period is a multiple of the ticks'.
+bool has_constant_phase(const StreamBuffer& buffer, Duration tick_period) {
+  const Duration tolerance = tick_period / kGroupOverlapDivisor;
+  return wrap_phase(buffer.get_period() + tolerance, tick_period) < 2 * tolerance;
+}
+
 }  // namespace
 
 RefusalDetail describe_clock_error(const CaptureTiming& first, const CaptureTiming& second) {
@@ -97,7 +103,7 @@ std::optional<Tick> Synchronizer::find_oldest_tick(PlayoutStreams streams) const
   }
   if (oldest_time == kNever) return std::nullopt;
   const Duration period = settings_.tick_period;
-  const bool has_phase = oldest_time < instant_time_ + period + kPhaseLifetime;
+  const bool has_phase = has_tick_phase_ && oldest_time < instant_time_ + period + kPhaseLifetime;
   const int64_t skipped_tick_count = std::max(oldest_time - position_, 0us) / period;
   Tick tick{.end = has_phase ? position_ + (period * (skipped_tick_count + 1)) : oldest_time + (period / 2)};
   tick.split_time = find_split_time(tick, streams);
@@ -228,15 +234,18 @@ void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStream
   const bool are_all_slower = std::ranges::all_of(delivered, is_slower);
   if (are_all_slower && split_time_) return;  // The tick continues with the faster streams.
   for (const PlayoutStream* stream : delivered) {
-    if (!are_all_slower && is_slower(stream)) continue;
+    const bool sets_phase =
+        !is_slower(stream) || (is_per_site && tick.has_faster_stream && has_constant_phase(stream->buffer, period));
+    if (!are_all_slower && !sets_phase) continue;
     const PlayoutFrame& frame = *stream->buffer.get_head();
     range.add_time(frame.capture_time);
-    group_ranges[get_group(frame.stream)].add_time(frame.capture_time);
+    if (sets_phase || !is_per_site) group_ranges[get_group(frame.stream)].add_time(frame.capture_time);
   }
   const auto shift = is_per_site ? std::nullopt : find_better_phase(range.get_center(), delivered, unsynchronized);
   TimePoint next_start = range.get_center() + shift.value_or(0us) + (period / 2);
-  if (are_all_slower && tick.has_faster_stream) {
-    next_start = std::min(next_start, tick.end);  // A faster stream may have captured just after the tick.
+  has_tick_phase_ = tick.has_faster_stream || !group_ranges.empty();
+  if (are_all_slower && (tick.has_faster_stream || !has_tick_phase_)) {
+    next_start = std::min(next_start, tick.end);  // Another stream may have captured just after the tick.
     group_ranges.clear();
   }
   position_ = std::max(position_, next_start);

@@ -80,6 +80,7 @@ class Synchronizer {
   std::optional<TimePoint> split_time_;  // Of the last instant's tick.
   std::map<StreamId, GroupPhase> phases_;
   TimePoint instant_time_ = kDistantPast;
+  bool has_tick_phase_ = true;  // Otherwise the next tick is centred on its oldest frame.
 };
 
 }  // namespace viewcast

@@ -169,6 +169,41 @@ INSTANTIATE_TEST_SUITE_P(RatesAndPhases, SiteScopePhaseTest,
                          testing::Combine(testing::Values(6, 9.7, 10, 12), testing::Values(1, 17, 33, 50),
                                           testing::Values("PA", "AP")));
 
+class SiteScopeRatesTest : public PlayoutTest, public testing::WithParamInterface<int> {
+ protected:
+  struct Camera {
+    char letter;
+    double rate;
+    int phase_ms;
+  };
+
+  SiteScopeRatesTest() : PlayoutTest(300ms, 66667us, {.sync_scope = SyncScope::kSite}) {}
+
+  void expect_all_frames(const std::vector<Camera>& cameras) {
+    std::string ranking;
+    for (const auto& [letter, rate, phase_ms] : cameras) {
+      const Duration period = from_seconds(1 / rate);
+      ranking += letter;
+      describe_stream(1ms, letter, {{.period = period}});
+      send_frames({&letter, 1}, {.end_tick = static_cast<int>(10 * rate), .phase = phase_ms * 1ms, .period = period});
+    }
+    request_view(0ms, ranking);
+    run_until(TimePoint(10500ms));
+    for (const Camera& camera : cameras)
+      EXPECT_GE(select_deliveries(camera.letter).size(), (10 * camera.rate) - 2) << camera.letter;
+  }
+};
+
+TEST_P(SiteScopeRatesTest, TwoSlowerCamerasOfOneSiteLoseNoFrame) {
+  expect_all_frames({{'P', 15, GetParam()}, {'A', 7.5, 0}, {'B', 7.5, 50}});
+}
+
+TEST_P(SiteScopeRatesTest, SitesWithOnlySlowerCamerasLoseNoFrame) {
+  expect_all_frames({{'P', 10, 5}, {'Q', 10, GetParam()}, {'R', 10, 25}});
+}
+
+INSTANTIATE_TEST_SUITE_P(Phases, SiteScopeRatesTest, testing::Values(0, 15, 25, 40, 55));
+
 TEST_P(FreeRunningSlowerCameraTest, IsRefusedForItsPhaseAtALowerRank) {
   run_cameras("AP", 1);
   EXPECT_GE(select_deliveries('A').size(), 153);

@@ -9,4 +9,4 @@ from harness.free_running_take import check_frame_counts
 
 CAMERAS = {"a/0": (10, 5), "b/0": (10, 15), "c/0": (10, 25)} | ({"d/0": (15, 15)} if IS_CONTROL else {})
 
-run_case(lambda: check_frame_counts(CAMERAS), expected_failure="intermittent")
+run_case(lambda: check_frame_counts(CAMERAS))

@@ -9,4 +9,4 @@ from harness.free_running_take import check_frame_counts
 
 CAMERAS = {"b/0": (15, 0 if IS_CONTROL else 25), "a/0": (7.5, 0), "a/1": (7.5, 50)}
 
-run_case(lambda: check_frame_counts(CAMERAS), expected_failure="intermittent")
+run_case(lambda: check_frame_counts(CAMERAS))

@@ -33,4 +33,4 @@ def check_alarm():
     return not has_alarm, "no site_down", space.list_problem_kinds("b")
 
 
-run_case(check_alarm, expected_failure="intermittent")
+run_case(check_alarm)
