@@ -35,6 +35,8 @@ class DropDetector {
   // Returns a new fit, which apply_fit may then submit. Submits the result of a trial, and a lossless backlog.
   std::optional<DropFit> examine_trains(TimePoint now, std::span<const UplinkTrain> trains, CapacityArbiter& arbiter);
   void apply_fit(TimePoint now, const DropFit& fit, CapacityArbiter& arbiter);
+  // Another detector has explained the losses of the trains that were sent until `now`.
+  void discard_trains(TimePoint now) { start_time_ = now; }
   // Another bottleneck explains the losses so far.
   void withdraw_recent_fits(TimePoint now, CapacityArbiter& arbiter);
 

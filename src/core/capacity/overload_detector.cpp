@@ -161,6 +161,8 @@ bool respond_to_burst_overflow(TimePoint now, Path& path, const Uplink& uplink) 
   const BitRate estimated_rate = std::min(path.link.arbiter.get_rate(), uplink.arbiter.get_rate());
   if (!overflow || overflow->delivery_rate > estimated_rate * 0.75) return false;
   path.link.arbiter.record_delivery_rate(now, overflow->delivery_rate, now);
+  // The DropDetector would fit the same overflows as a policer's, whose recovery delays cannot show.
+  path.link.drops.discard_trains(now);
   // The overflows may have passed for random loss, whose parity would prolong them.
   path.loss.seed_loss_ratio(std::min(overflow->head_loss_ratio, path.loss.get_loss_ratio()));
   return true;

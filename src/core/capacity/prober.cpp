@@ -30,6 +30,10 @@ bool is_ample(const Uplink& uplink, BitRate capacity) {
   return capacity > uplink.arbiter.get_configured_rate() * kAmpleUplinkRatio;
 }
 
+bool is_idle(TimePoint now, const Path& path) {
+  return now - path.log.get_frame_send_time() > kIdleTimeout;
+}
+
 bool is_probe_possible(const Path& path) {
   return path.probes.is_probe_allowed() && path.clock.is_ready() && !path.link.arbiter.has_responsive_traffic();
 }
@@ -66,7 +70,9 @@ TimePoint get_link_probe_time(TimePoint now, const Uplink& uplink, const Path& p
                                  is_uplink_busy ? kEvidenceLifetime : kEvidenceLifetime / 2);
   // Padding inside the site costs no uplink.
   if (is_limiting || is_recovering || is_local) interval = kSettlingTime;
-  if (link.get_model().drop_backlog) interval = std::max(interval, kOvershootInterval);
+  // On an idle path an overshoot delays no frame, and only a probe can end the refusal of its streams.
+  if (link.get_model().drop_backlog && !(is_recovering && is_idle(now, path)))
+    interval = std::max(interval, kOvershootInterval);
   if (link.is_drop_test_due(now)) interval = get_drop_test_interval(now, link);
   const TimePoint last_test_time = std::max({path.probes.get_probe_time(), link.get_confirmed_time(), path.start_time});
   return std::max(last_test_time + interval, get_result_time(path));
@@ -183,10 +189,12 @@ void Prober::start_probe(TimePoint now, const Uplink& uplink) {
   path_->link.arbiter.record_probe();
   const BottleneckModel& model = (uplink_probe_time_ == now ? uplink.arbiter : path_->link.arbiter).get_model();
   is_overshooting_ = model.drop_backlog.value_or(kMaxDropBacklog) < kMaxDropBacklog;
-  const Duration min_duration = is_overshooting_ ? kOvershootTimeRatio * (*model.drop_backlog + (kPacedBacklog / 2))
-                                                 : kProbeDuration + model.burst_time;
-  end_time_ =
-      now + std::clamp(get_path_capacity(uplink, *path_).get_transfer_time(kMinByteCount), min_duration, kShortWindow);
+  const BitRate capacity = get_path_capacity(uplink, *path_);
+  // The backlog rises by whole trains, so on a slow path a smaller margin could not refute the drop_backlog.
+  const Duration margin = std::max(kPacedBacklog / 2, capacity.get_transfer_time(kMinTrainSize));
+  const Duration min_duration =
+      is_overshooting_ ? kOvershootTimeRatio * (*model.drop_backlog + margin) : kProbeDuration + model.burst_time;
+  end_time_ = now + std::min(std::max(capacity.get_transfer_time(kMinByteCount), min_duration), kShortWindow);
 }
 
 BacklogExtension Prober::get_extension(TimePoint now) const {
@@ -195,7 +203,7 @@ BacklogExtension Prober::get_extension(TimePoint now) const {
   const BottleneckModel& link = path_->link.arbiter.get_model();
   // No frame waits behind the padding on an idle path.
   const Duration idle_extension =
-      now - path_->log.get_frame_send_time() > kIdleTimeout ? link.paced_backlog * 3 / 2 : 0us;
+      is_idle(now, *path_) ? link.paced_backlog * 3 / 2 : 0us;
   return {.link = link.drop_backlog ? overshoot : idle_extension,
           .uplink = uplink_probe_time_ == start_time ? overshoot : 0us};
 }

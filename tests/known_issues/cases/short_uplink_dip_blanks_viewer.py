@@ -29,4 +29,4 @@ def check_recoveries():
     return max(gaps_s) < 2.5, "gaps of under 2.5 s after the recoveries", gaps_s
 
 
-run_case(check_recoveries, expected_failure="intermittent")
+run_case(check_recoveries)
