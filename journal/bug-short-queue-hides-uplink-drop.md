@@ -16,7 +16,10 @@
 - **Failed attempts:** Without the share of lost packets, runs of random loss on a jittery link lowered estimates.
   Demanding that all bursts deliver the same size missed a fall to 5 Mbps, where retransmissions meet a partly full
   queue.
-- **Cost:** None measured. The least estimates of 160 lossy links (2 to 40% loss, up to 20 ms of jitter) are unchanged.
+- **Cost:** A passing dip now lowers the estimate too, so its streams return later than the 0.1 s of 0.3.0. That took
+  4 to 32 s until [a further fix](bug-short-uplink-dip-blanks-viewer.md), and now takes up to 1.6 s after a short dip
+  and 3 to 30 s after [a longer one](bug-long-uplink-dip-blanks-viewer.md). The least estimates of 160 lossy links (2 to
+  40% loss, up to 20 ms of jitter) are unchanged.
 - **Remaining:** Once the stream is refused, probes that overflow a queue of 10 to 30 ms can raise the idle link's
   estimate again, mostly by under 30% and at times threefold.
 - **Test:** `BurstOverflowTest` and `short_queue_hides_uplink_drop`.
