@@ -17,7 +17,7 @@
   Demanding that all bursts deliver the same size missed a fall to 5 Mbps, where retransmissions meet a partly full
   queue.
 - **Cost:** A passing dip now lowers the estimate too, so its streams return later than the 0.1 s of 0.3.0. That took
-  4 to 32 s until [a further fix](bug-short-uplink-dip-blanks-viewer.md), and now takes up to 1.6 s after a short dip
+  4 to 32 s until [a further fix](bug-short-uplink-dip-blanks-viewer.md), and now takes about 1 s after a short dip
   and 3 to 30 s after [a longer one](bug-long-uplink-dip-blanks-viewer.md). The least estimates of 160 lossy links (2 to
   40% loss, up to 20 ms of jitter) are unchanged.
 - **Remaining:** Once the stream is refused, probes that overflow a queue of 10 to 30 ms can raise the idle link's

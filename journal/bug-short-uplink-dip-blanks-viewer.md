@@ -14,11 +14,11 @@
   - Overshoots were 5 s apart, even with every stream refused.
 - **Fix:** A burst overflow restarts the `DropDetector`'s window. An overshoot exceeds the `drop_backlog` by at least
   one train. An idle link below its earlier rate is probed every second. On real processes, the gaps after the two
-  kinds of dip above fell from up to 32 s (9 of 16 over 4 s) to at most 1.6 s (27 dips).
+  kinds of dip above fell from up to 32 s (8 of 16 over 4 s) to at most 1.2 s (11 dips).
 - **Failed attempts:** Counting each train's own bytes in `find_max_lossless_backlog` also changed fast policed links,
   and failed an `AccessLineTest`.
 - **Cost:** An idle link behind a policer or a short queue gets an overshoot every second instead of every 5 s, for a
   minute after a decrease. In the simulator, after 3 s at 3 Mbps behind a queue of 10 ms, 4 of 60 gaps exceeded 2.5 s
-  instead of 1, in a build with the failed attempt's measurement.
+  instead of 1, measured without the longer overshoot.
 - **Remaining:** [A longer dip](bug-long-uplink-dip-blanks-viewer.md) still blanks the viewer for seconds.
 - **Test:** `UplinkDipTest` and `short_uplink_dip_blanks_viewer`.
