@@ -12,6 +12,8 @@ constexpr Duration kCopySpacing = 3ms;
 // An active sibling that is heard this long after a packet's arrival here has sent that packet.
 constexpr Duration kRetentionTime = 2 * ElectionTimeout::kMaxTimeout;
 constexpr size_t kMaxRetainedPacketCount = 4096;
+// After a takeover, a closed link opens and its site subscribes again within two round trips.
+constexpr Duration kResubscriptionTime = 1s;
 // Two of a standby's heartbeats.
 constexpr Duration kStandbyTimeout = 2600ms;
 
@@ -67,9 +69,15 @@ void DataSender::send_late_sample(TimePoint now, const DataPacket& packet) {
 }
 
 TimePoint DataSender::advance(TimePoint now, TimePoint predecessor_time) {
+  if (!context_.is_serving()) standby_time_ = now;
+  const bool is_backlog_needed = context_.is_serving() && now < standby_time_ + kResubscriptionTime;
+  if (!is_backlog_needed) backlogs_.clear();
   if (context_.is_serving()) {
+    schedule_backlogs(now);
     for (const auto& packet : packets_) {
-      if (now <= packet->expiry_time) schedule_copies(now, packet);
+      if (now > packet->expiry_time) continue;
+      schedule_copies(now, packet);
+      if (is_backlog_needed) record_backlog_packet(packet);
     }
     packets_.clear();
   }
@@ -84,13 +92,34 @@ TimePoint DataSender::advance(TimePoint now, TimePoint predecessor_time) {
   return copies_.empty() ? kNever : copies_.begin()->first;
 }
 
-void DataSender::schedule_copies(TimePoint now, const std::shared_ptr<const Packet>& packet) {
-  for (const auto& [child, edge] : allocator_.get_edges(packet->track)) {
-    Link& link = links_[child];
-    for (int index = 0; index < edge.copy_count; ++index) {
-      if (schedule_copy(now, packet, link.peers.at(index % 2), index)) link.limiter.record_packet(packet->wire_size);
+void DataSender::record_backlog_packet(const std::shared_ptr<const Packet>& packet) {
+  Backlog& backlog = backlogs_[packet->track];
+  if (backlog.packets.size() < kMaxRetainedPacketCount) backlog.packets.push_back(packet);
+  for (const auto& [child, edge] : allocator_.get_edges(packet->track)) backlog.served_sites.insert(child);
+}
+
+void DataSender::schedule_backlogs(TimePoint now) {
+  for (auto& [track, backlog] : backlogs_) {
+    for (const auto& [child, edge] : allocator_.get_edges(track)) {
+      if (!backlog.served_sites.insert(child).second) continue;
+      for (const auto& packet : backlog.packets) {
+        if (now <= packet->expiry_time) schedule_site_copies(now, packet, child, edge.copy_count);
+      }
     }
   }
+}
+
+void DataSender::schedule_site_copies(TimePoint now, const std::shared_ptr<const Packet>& packet, SiteId site,
+                                      int copy_count) {
+  Link& link = links_[site];
+  for (int index = 0; index < copy_count; ++index) {
+    if (schedule_copy(now, packet, link.peers.at(index % 2), index)) link.limiter.record_packet(packet->wire_size);
+  }
+}
+
+void DataSender::schedule_copies(TimePoint now, const std::shared_ptr<const Packet>& packet) {
+  for (const auto& [child, edge] : allocator_.get_edges(packet->track))
+    schedule_site_copies(now, packet, child, edge.copy_count);
   if (!context_.is_open_to_clients) return;
   for (const auto& [viewer, copy_count] : allocator_.get_viewer_copy_counts(packet->track)) {
     if (!context_.peers.contains(viewer)) continue;

@@ -9,6 +9,8 @@
 #include <deque>
 #include <map>
 #include <memory>
+#include <set>
+#include <vector>
 
 #include "core/gateway/data_allocator.h"
 #include "core/gateway/data_link_limiter.h"
@@ -25,6 +27,7 @@ class DataSender {
   [[nodiscard]] std::optional<BitRate> get_rate_limit(SiteId site) const;
 
   // `bytes` encodes `packet`. A gateway that is not serving keeps it briefly, and sends it if it takes over.
+  // Shortly after a takeover, a site whose subscription returns also gets the packets that are still timely.
   void send_packet(TimePoint now, const DataPacket& packet, ByteVector bytes);
   // Sends one copy of a packet that has missed its deadline to each site that subscribes here.
   void send_late_sample(TimePoint now, const DataPacket& packet);
@@ -49,10 +52,18 @@ class DataSender {
     TimePoint takeover_time = kDistantPast;
     DataLinkLimiter limiter;
   };
+  // The packets of one track that were scheduled since the takeover.
+  struct Backlog {
+    std::vector<std::shared_ptr<const Packet>> packets;
+    std::set<SiteId> served_sites;
+  };
 
   [[nodiscard]] std::shared_ptr<const Packet> make_packet(TimePoint now, const DataPacket& packet,
                                                           ByteVector bytes) const;
   void schedule_copies(TimePoint now, const std::shared_ptr<const Packet>& packet);
+  void schedule_site_copies(TimePoint now, const std::shared_ptr<const Packet>& packet, SiteId site, int copy_count);
+  void schedule_backlogs(TimePoint now);
+  void record_backlog_packet(const std::shared_ptr<const Packet>& packet);
   // Returns whether the copy will be sent.
   bool schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer, int copy_index);
 
@@ -62,6 +73,8 @@ class DataSender {
   std::deque<std::shared_ptr<const Packet>> packets_;  // Whose copies are not scheduled yet.
   std::multimap<TimePoint, Copy> copies_;              // Bounded by bucket_.
   LeakyBucket bucket_;
+  std::map<DataTrackId, Backlog> backlogs_;
+  TimePoint standby_time_ = kDistantPast;  // When this gateway last did not serve.
 };
 
 }  // namespace viewcast

@@ -165,6 +165,15 @@ TEST_F(DataTracksTest, LosesNothingInAStallOfTheOnlyGatewayWithinTheDeadline) {
   expect_lossless_run(4, 1);
 }
 
+TEST_F(DataTracksTest, LosesNothingWhenTheActiveGatewayResumesBeforeItsStandby) {
+  make_sites(2);
+  scenario_.deadline_ms = 2000;
+  scenario_.sites[0].host = {.turn_ms = 0.1};
+  for (const int index : {0, 1})
+    add_event(2, 0.7 + index, scenario::GatewayFault{.gateway_index = index, .signal = scenario::Signal::kStop});
+  expect_lossless_run(8, 1);
+}
+
 TEST_F(DataTracksTest, LosesNothingWhenBothGatewaysPauseWithinTheDeadline) {
   for (const size_t site_index : {0, 1}) {
     for (const double skew_s : {0.0, 0.002}) {
