@@ -79,11 +79,8 @@ void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachabilit
   ping_nearest_gateway(now);
   missing_sites_.advance(now, active_reachability ? active_reachability->sites : std::span<const SiteId>(),
                          remote_gateways_);
+  declines_takeover_ = check_missing_clients(now, active_reachability);
   compare_reachability(now, active_reachability);
-  declines_takeover_ =
-      active_reachability && active_reachability->sites.size() <= 1 && active_reachability->camera_count > 0 &&
-      active_reachability->viewer_count > 0 &&
-      std::ranges::none_of(std::views::keys(clients_), [&](PeerId peer) { return is_client_heard(now, peer); });
   if (!reachability_ || reachability_->camera_count > 0) camera_reach_time_ = now;
   if (!reachability_ || reachability_->viewer_count > 0) viewer_reach_time_ = now;
   if (!context_.is_serving()) return reachability_.reset();
@@ -130,8 +127,47 @@ void ReachabilityMonitor::compare_reachability(TimePoint now, const std::optiona
   better_since_time_ = is_better ? std::min(better_since_time_, now) : kNever;
   is_replacement_due_ =
       now >= better_since_time_ + (measured.reaches_other_sites && !active_reachability->reaches_other_sites
-                                       ? kSiteConfirmationTime
+                                       ? kSiteConfirmationTime + get_takeover_delay()
                                        : kConfirmationTime);
+  if (is_replacement_due_ && !active_reachability->reaches_other_sites) replacement_time_ = now;
+}
+
+// Returns whether this standby declines a takeover: it hears no client at all, or has lacked the active gateway's
+// cameras or its viewers for longer than a stall or a handshake explains.
+bool ReachabilityMonitor::check_missing_clients(TimePoint now, const std::optional<Reachability>& active_reachability) {
+  if (!active_reachability) {
+    missing_kind_start_time_ = kNever;
+    return false;
+  }
+  Reachability heard;
+  bool is_any_client_heard = false;
+  for (const auto& [peer, client] : clients_) {
+    if (!is_client_heard(now, peer)) continue;
+    is_any_client_heard = true;
+    if (is_counted(client)) count_client(heard, client.is_camera);
+  }
+  const bool lacks_cameras = active_reachability->camera_count > 0 && heard.camera_count == 0;
+  const bool lacks_viewers = active_reachability->viewer_count > 0 && heard.viewer_count == 0;
+  missing_kind_start_time_ = lacks_cameras || lacks_viewers ? std::min(missing_kind_start_time_, now) : kNever;
+  return active_reachability->sites.size() <= 1 && ((lacks_cameras && lacks_viewers && !is_any_client_heard) ||
+                                                    now >= missing_kind_start_time_ + kMaxConnectionSkew);
+}
+
+// How long a standby that declines the takeover waits for one at a site with a higher id. Its active sibling already
+// waits for the sites with a lower id.
+Duration ReachabilityMonitor::get_takeover_delay() const {
+  Duration delay{};
+  if (!declines_takeover_) return delay;
+  for (const PeerId peer : remote_gateways_) {
+    if (context_.site < context_.peers.at(peer).site && !neighbors_.is_gateway_active(peer))
+      delay = std::max(delay, get_remote_takeover_time(peer));
+  }
+  return delay;
+}
+
+// Together with this site's own timeouts, this outlasts a takeover at the site of `peer` and its announcement.
+Duration ReachabilityMonitor::get_remote_takeover_time(PeerId peer) const {
+  return (2 * context_.transport.get_path_status(peer).round_trip_time) + kSiteTimeout + (3 * kSitePingInterval);
 }
 
 bool ReachabilityMonitor::has_acknowledged_heartbeat(TimePoint now) const {
@@ -146,12 +182,11 @@ bool ReachabilityMonitor::is_site_representative(TimePoint now, PeerId peer) con
   if (neighbors_.is_gateway_active(peer)) return true;
   const SiteId site = context_.peers.at(peer).site;
   if (!context_.is_serving() || context_.site < site || neighbors_.is_takeover_declined(peer)) return false;
+  // After simultaneous takeovers, the other site's active gateway may never have replied or announced its role.
+  if (now < replacement_time_ + get_remote_takeover_time(peer)) return true;
   const PeerId active_peer = neighbors_.find_active_gateway(site);
-  if (active_peer == PeerId::kNone) return false;
-  // Together with this site's own timeouts, this outlasts the other site's takeover and its announcement.
-  const Duration wait_time =
-      (2 * context_.transport.get_path_status(active_peer).round_trip_time) + kSiteTimeout + (3 * kSitePingInterval);
-  return now < context_.transport.get_acknowledged_send_time(active_peer) + wait_time;
+  return active_peer != PeerId::kNone &&
+         now < context_.transport.get_acknowledged_send_time(active_peer) + get_remote_takeover_time(active_peer);
 }
 
 bool ReachabilityMonitor::is_client_heard(TimePoint now, PeerId peer) const {

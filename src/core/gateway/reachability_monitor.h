@@ -9,8 +9,9 @@
 // Another site is reached only through its active gateway, since a standby carries no frames. If only the path between
 // two active gateways fails, one takeover repairs it, and two at once might select another failed path. The site with
 // the higher id therefore accepts the replies of the other site's standbys until that site has had time for its
-// takeover, unless they decline it. If the active gateway still reaches a third site, the MissingSiteMonitor decides
-// between equal gateways.
+// takeover, unless they decline it. The wait starts again when it replaces an isolated gateway. A standby declines if
+// it would lose all cameras or all viewers, and then takes over only after the other site has had time to. If the
+// active gateway still reaches a third site, the MissingSiteMonitor decides between equal gateways.
 // If only the path between two standbys works, no single takeover helps. A standby whose active sibling reaches no site
 // therefore also takes over once a remote standby has replied for seconds, but only once until it reaches a site again.
 //
@@ -68,6 +69,9 @@ class ReachabilityMonitor {
 
   void compare_reachability(TimePoint now, const std::optional<Reachability>& active_reachability);
   [[nodiscard]] Reachability estimate_upper_bound(TimePoint now) const;
+  bool check_missing_clients(TimePoint now, const std::optional<Reachability>& active_reachability);
+  [[nodiscard]] Duration get_takeover_delay() const;
+  [[nodiscard]] Duration get_remote_takeover_time(PeerId peer) const;
   [[nodiscard]] bool has_acknowledged_heartbeat(TimePoint now) const;
   [[nodiscard]] bool is_site_representative(TimePoint now, PeerId peer) const;
   [[nodiscard]] bool is_client_heard(TimePoint now, PeerId peer) const;
@@ -89,6 +93,7 @@ class ReachabilityMonitor {
   IntervalTimer nearest_ping_timer_;
   PeerId nearest_gateway_ = PeerId::kNone;
   Duration nearest_round_trip_time_{};
+  TimePoint replacement_time_ = kDistantPast;  // When this gateway last replaced an isolated sibling.
   TimePoint comparison_start_time_ = kDistantPast;
   std::map<PeerId, Client> clients_;
   std::vector<PeerId> old_siblings_;
@@ -100,6 +105,7 @@ class ReachabilityMonitor {
   TimePoint viewer_reach_time_ = kDistantPast;
   TimePoint isolation_time_ = kDistantPast;      // When this gateway was last active and reached no other site.
   TimePoint standby_reply_start_time_ = kNever;  // Since when remote standbys have replied, and no site has.
+  TimePoint missing_kind_start_time_ = kNever;   // Since when this standby has lacked cameras or viewers.
   bool declines_takeover_ = false;
   bool is_comparing_ = false;
   TimePoint better_since_time_ = kNever;

@@ -41,7 +41,7 @@ struct PathHealth {
   // active.
   uint8_t unreached_client_kind_count = 0;
   std::optional<uint32_t> reached_client_count;  // Empty while the sender knows that no sibling is active.
-  // The sender is a standby that would not replace an isolated sibling. A gateway before 0.4.0 omits it.
+  // The sender is a standby that leaves the repair of a cut to the other site. A gateway before 0.4.0 omits it.
   bool declines_takeover = false;
 
   bool operator==(const PathHealth&) const = default;

@@ -110,6 +110,96 @@ TEST_P(UnfitStandbyTest, OtherSiteRepairsTheCutIfOneStandbyReachesNoClient) {
   }
 }
 
+// The parameters are the site whose standby lacks a client, that client's role, and the delay between sites.
+class MissingClientKindTest : public PartialCutTest, public testing::WithParamInterface<std::tuple<size_t, Role, int>> {
+ protected:
+  MissingClientKindTest() {
+    const auto [site_index, missing_role, delay_ms] = GetParam();
+    network.site_delay = std::chrono::milliseconds(delay_ms);
+    start_sites({2, 2});
+    active = sites[site_index][0];
+    standby = sites[site_index][1];
+    for (const Role role : {Role::kCamera, Role::kViewer}) {
+      ScriptedPeer& client = network.connect_peer(*active, {.role = role, .site_name = make_site_name(site_index)});
+      if (role == missing_role) {
+        missing_client = &client;
+      } else {
+        client.transport.start_dialing(client.get_time(), standby->address);
+      }
+      network.run_for(500ms);
+      client.transport.set_heartbeat_interval(client.gateway, kClientHeartbeatInterval);
+    }
+    network.run_for(3s);
+  }
+
+  GatewayNode* active = nullptr;
+  GatewayNode* standby = nullptr;
+  ScriptedPeer* missing_client = nullptr;
+};
+
+INSTANTIATE_TEST_SUITE_P(Clients, MissingClientKindTest,
+                         testing::Combine(testing::Values(0, 1), testing::Values(Role::kCamera, Role::kViewer),
+                                          testing::Values(10, 180)));
+
+TEST_P(MissingClientKindTest, OtherSiteRepairsTheCutBetweenTheActiveGateways) {
+  cut_pair(*sites[0][0], *sites[1][0]);
+  network.run_for(10s);
+  expect_linked_active_gateways();
+  EXPECT_TRUE(active->gateway.is_active());
+  EXPECT_EQ(count_takeovers(), 1);
+}
+
+TEST_P(MissingClientKindTest, StandbyTakesOverIfTheOtherSiteCannotRepairTheCut) {
+  for (const GatewayNode* node : sites[1 - std::get<0>(GetParam())]) cut_pair(*active, *node);
+  network.run_for(2s);
+  EXPECT_TRUE(standby->gateway.is_active());
+  network.run_for(10s);
+  EXPECT_EQ(count_takeovers(), 1);
+}
+
+// A known issue: expect the active gateway to remain at both sites once it is fixed.
+TEST_P(MissingClientKindTest, ExpectedFailureStandbyTakesOverIfItLostItsClientsJustBeforeTheCut) {
+  const size_t site_index = std::get<0>(GetParam());
+  if (make_site_id(make_site_name(site_index)) > make_site_id(make_site_name(1 - site_index))) return;
+  missing_client->transport.start_dialing(missing_client->get_time(), standby->address);
+  network.run_for(500ms);
+  missing_client->transport.set_heartbeat_interval(missing_client->gateway, kClientHeartbeatInterval);
+  network.run_for(3s);
+  cut_pair(*missing_client, *standby);
+  cut_pair(*sites[0][0], *sites[1][0]);
+  network.run_for(10s);
+  EXPECT_FALSE(active->gateway.is_active());
+}
+
+// The parameter is the delay between sites.
+class CrossedPathTest : public PartialCutTest, public testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(DelaysMs, CrossedPathTest, testing::Values(10, 90, 180));
+
+TEST_P(CrossedPathTest, RolesSettleIfOnlyPathsBetweenAnActiveGatewayAndAStandbyReturn) {
+  network.site_delay = std::chrono::milliseconds(GetParam());
+  start_sites({2, 2});
+  for (Duration outage = 1s; outage < 3s; outage += 130ms) {
+    SCOPED_TRACE(to_seconds(outage));
+    for (const GatewayNode* node : sites[0]) {
+      for (const GatewayNode* other : sites[1]) cut_pair(*node, *other);
+    }
+    network.run_for(outage);
+    cut_paths.clear();
+    for (const GatewayNode* node : sites[0]) {
+      for (const GatewayNode* other : sites[1]) {
+        if (node->gateway.is_active() == other->gateway.is_active()) cut_pair(*node, *other);
+      }
+    }
+    const uint64_t previous_count = count_takeovers();
+    network.run_for(4s);
+    expect_linked_active_gateways();
+    EXPECT_LE(count_takeovers() - previous_count, 3);
+    cut_paths.clear();
+    network.run_for(3s);
+  }
+}
+
 TEST_F(PartialCutTest, OnlyOneOfTwoDistantSitesRepairsTheCutBetweenTheirActiveGateways) {
   network.site_delay = 180ms;
   start_sites({2, 2});

@@ -47,4 +47,4 @@ def check_recoveries():
     return True, "frames within 4 s", "frames after each fault"
 
 
-run_case(check_recoveries, expected_failure="intermittent")
+run_case(check_recoveries)

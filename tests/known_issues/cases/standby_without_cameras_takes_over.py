@@ -33,4 +33,4 @@ def check_delivery():
     return is_correct, expected, f"{actual}, and {remote_viewer.count_frames('a/0', 10)} at the other site"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)
