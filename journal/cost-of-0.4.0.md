@@ -25,3 +25,19 @@ The same method, without the relay benchmark.
 | CPU seconds of both runs, with the emulator and clients | 409 (421) | 431 (449) |
 
 Only the ranges of the last row do not overlap.
+
+## After the third series of fixes
+
+The same method. The relay benchmark ran on cf23735.
+
+| | 0.3.0 | 0adcbed |
+| --- | --- | --- |
+| `studio_day`, `view_quality` | 0.633 (0.632) | 0.635 (0.633) |
+| `studio_day`, `view_coverage` | 0.9955 (0.9955) | 0.9946 (0.9946) |
+| `studio_day`, longest blank in ms | 238 (263) | 299 (341) |
+| `gateway_crash`, longest blank in ms | 398 (426) | 366 (518) |
+| CPU seconds of both runs, with the emulator and clients | 394 (395) | 402 (409) |
+| `relay_viewcast --variant remote`, Gbit per CPU-second, fan-out 1 | 4.2 (4.15) | 4.6 (4.1) |
+| The same, fan-out 4 | 8.7 (7.4) | 7.8 (7.6) |
+
+The ranges of `studio_day`'s coverage and longest blank do not overlap.
