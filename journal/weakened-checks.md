@@ -49,6 +49,23 @@ With the web bridge from before c39748e4 it failed 0 of 8, which is too few runs
 - `data_tracks_test`: an error's rates now include idle reports.
 - The audit gives each gateway its own state directory.
 
+## Changes after 11d4dc76
+
+A second reviewer (a model) read these, up to 3d1b4eee. No checker changed, and no limit or seed of a test.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `partial_cut_test` | An expected failure now requires the takeover within 1 s | Stricter |
+| `TotalOutageTest` | The outage between nearby sites shares its steps with a new expected failure | The same delay, outages and assertions |
+| `completeness_monitor_test` | An offline camera without any frame is reported too | Stricter |
+| `chrony_test` | The replies also state a skew and an update interval, which now limit the error | The same assertions, but both overshooting replies would fail without a skew. The second needs 67 ppm, and has the helper function's default of 250. No test has one of the [32 replies that exceed the narrower bound](bug-corrected-offset-triples-chrony-error.md) |
+| `inter_coded_pipe.py`, `uplink_dips.py` | Constants became parameters | The same values |
+| 18 real-process cases | No longer expected failures | Stricter |
+| `service_reload_kills_starting_gateway` | An expected failure again | Weaker: its [fix only narrows the race](bug-service-reload-kills-starting-gateway.md), which is a known issue |
+
+The new `pause_with_longer_route_breaks_sync` passes without any instant of both sites, because the fix refuses the other
+site. It shows that no wrong instant arrives, but not that delivery resumes. Its control has 120 instants.
+
 ## Weaknesses from before 0.3.0
 
 | Id | Weakness | Verdict |

@@ -4,17 +4,20 @@
 # Shows that the fault search can fail. Builds the committed sources in a temporary directory, applies each patch of
 # tests/lab/fault_search/planted_bugs in turn, and searches the same seeds. Exits 1 if the search fails without a patch or
 # passes with one. --lasting selects that family and its patches; as its search may hit open bugs, each patch must fail a
-# seed that passes without it. CMAKE_BUILD_PARALLEL_LEVEL limits the number of jobs.
+# seed that passes without it. SCHEDULE_COUNT defaults to 300, or to 1000 with --lasting. CMAKE_BUILD_PARALLEL_LEVEL
+# limits the number of jobs.
 set -euo pipefail
 repository=$(realpath "$(dirname "${BASH_SOURCE[0]}")/..")
 family_options=()
+default_schedule_count=300
 patch_directory=$repository/tests/lab/fault_search/planted_bugs
 if [[ ${1:-} == --lasting ]]; then
   family_options=(--lasting)
   patch_directory+=/lasting
+  default_schedule_count=1000
   shift
 fi
-readonly repository schedule_count=${1:-300} job_count=${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}
+readonly repository schedule_count=${1:-$default_schedule_count} job_count=${CMAKE_BUILD_PARALLEL_LEVEL:-$(nproc)}
 (($# > 1)) || set -- "$schedule_count" "$patch_directory"/*.patch
 mapfile -t patches < <(realpath "${@:2}")
 
