@@ -11,13 +11,8 @@
 namespace viewcast::recording {
 namespace {
 
-bool has_camera(std::span<const viewcast_site_layout> layout, StreamId stream) {
-  return std::ranges::any_of(layout, [stream](const viewcast_site_layout& site) {
-    return make_site_id(site.site_name) == stream.site &&
-           std::ranges::count(std::span(site.cameras, site.camera_count), stream.camera_index,
-                              &viewcast_camera_layout::camera_index) > 0;
-  });
-}
+// From a camera's entry into the layout to the ranking that results. The site's live dancers arrive after its layout.
+constexpr Duration kMaxRankingDelay = 1s;
 
 }  // namespace
 
@@ -45,6 +40,32 @@ void CompletenessMonitor::set_offline_streams(TimePoint now, std::span<const Str
   }
 }
 
+void CompletenessMonitor::record_layout(TimePoint now, std::span<const viewcast_site_layout> layout) {
+  std::set<StreamId> cameras;
+  for (const viewcast_site_layout& site : layout) {
+    const SiteId site_id = make_site_id(site.site_name);
+    for (const viewcast_camera_layout& camera : std::span(site.cameras, site.camera_count))
+      cameras.insert({.site = site_id, .camera_index = camera.camera_index});
+  }
+  for (const StreamId id : cameras) layout_absences_.try_emplace(id, LayoutAbsence{.start_time = start_time_});
+  for (auto& [id, absence] : layout_absences_) {
+    const bool was_absent = absence.end_time == kNever;
+    if (was_absent && cameras.contains(id)) absence.end_time = now;
+    if (!was_absent && !cameras.contains(id)) absence = {.start_time = now};
+  }
+}
+
+TimePoint CompletenessMonitor::get_request_time(TimePoint now, StreamId stream) const {
+  if (!has_camera(stream)) return now;
+  const LayoutAbsence& absence = layout_absences_.at(stream);
+  return now - absence.end_time <= kMaxRankingDelay ? absence.start_time : now;
+}
+
+bool CompletenessMonitor::has_camera(StreamId stream) const {
+  const auto entry = layout_absences_.find(stream);
+  return entry != layout_absences_.end() && entry->second.end_time != kNever;
+}
+
 void CompletenessMonitor::record_event(TimePoint now, const viewcast_event& event,
                                        std::span<const viewcast_site_layout> layout) {
   if (event.type == VIEWCAST_EVENT_VIEW_SENT) record_ranking(now, {event.ranking, event.ranking_length}, layout);
@@ -58,18 +79,19 @@ void CompletenessMonitor::record_event(TimePoint now, const viewcast_event& even
 
 void CompletenessMonitor::record_ranking(TimePoint now, std::span<const char* const> ranking,
                                          std::span<const viewcast_site_layout> layout) {
+  record_layout(now, layout);
   // A viewpoint has no ranking until a gateway answers, and that time is missing from the recording too.
-  const TimePoint request_time = ranked_streams_.empty() ? start_time_ : now;
+  const bool is_first_ranking = ranked_streams_.empty();
   std::set<const Stream*> current_streams;
   for (const char* name : ranking) {
     Stream& stream = get_stream(name);
     current_streams.insert(&stream);
-    stream.gaps.start_interval(request_time);
+    stream.gaps.start_interval(is_first_ranking ? start_time_ : get_request_time(now, parse_stream_name(name).value()));
     if (std::ranges::count(std::views::values(ranked_streams_), &stream) == 0)
       ranked_streams_.emplace_back(name, &stream);
   }
   for (auto& [id, stream] : streams_) {
-    stream.is_omitted = !current_streams.contains(&stream) && has_camera(layout, id);
+    stream.is_omitted = !current_streams.contains(&stream) && has_camera(id);
     stream.update_expectation(now);
   }
 }

@@ -2,7 +2,8 @@
 // capture times. Times are on the client library's clock.
 //
 // A viewpoint's ranking changes as dancers move, which is no gap. A stream that leaves the ranking because its camera
-// has left the layout remains expected, as does one that is offline.
+// has left the layout remains expected, as does one that is offline. A stream that enters the ranking because its
+// camera has entered the layout was expected for as long as the layout lacked the camera.
 #pragma once
 
 #include <map>
@@ -24,6 +25,8 @@ class CompletenessMonitor {
   void record_event(TimePoint now, const viewcast_event& event, std::span<const viewcast_site_layout> layout = {});
   // Call it regularly, and before record_event for a VIEWCAST_EVENT_VIEW_SENT.
   void set_offline_streams(TimePoint now, std::span<const StreamId> offline_streams);
+  // Call it several times a second: a camera that enters the layout out of view causes no event.
+  void record_layout(TimePoint now, std::span<const viewcast_site_layout> layout);
 
   [[nodiscard]] uint64_t get_frame_count() const { return frame_count_; }
   // One line for each stream that was ever ranked.
@@ -50,12 +53,22 @@ class CompletenessMonitor {
     [[nodiscard]] Duration get_period() const { return interval_count > 1 ? min_interval : Duration(); }
   };
 
+  // The last interval in which the layout lacked a camera. end_time is kNever while it still does.
+  struct LayoutAbsence {
+    TimePoint start_time;
+    TimePoint end_time = kNever;
+  };
+
+  // The time from which a stream that enters the ranking at `now` is expected.
+  [[nodiscard]] TimePoint get_request_time(TimePoint now, StreamId stream) const;
+  [[nodiscard]] bool has_camera(StreamId stream) const;
   Stream& get_stream(const char* name) { return streams_[parse_stream_name(name).value()]; }
   void record_ranking(TimePoint now, std::span<const char* const> ranking,
                       std::span<const viewcast_site_layout> layout);
 
   TimePoint start_time_;
   std::map<StreamId, Stream> streams_;
+  std::map<StreamId, LayoutAbsence> layout_absences_;
   std::vector<std::pair<std::string, const Stream*>> ranked_streams_;  // In the order of their first ranking.
   uint64_t frame_count_ = 0;
 };

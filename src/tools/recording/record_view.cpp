@@ -19,6 +19,7 @@ namespace {
 
 constexpr Duration kChunkInterval = 1s;
 constexpr Duration kPollTimeout = 50ms;
+constexpr Duration kLayoutPollInterval = 100ms;
 
 void request_view(Viewer& viewer, const RecordOptions& options) {
   try {
@@ -97,6 +98,7 @@ bool record_view(const RecordOptions& options, const std::function<bool(uint64_t
   ViewLog view_log;
   TopicNames topics(viewer);
   CompletenessMonitor monitor(get_time());
+  TimePoint layout_poll_time = get_time();
   std::string last_fixed_layout;
   write_changed_layout(writer, viewer, unix_offset_us, last_fixed_layout);
   const auto update_offline_streams = [&] {
@@ -107,6 +109,10 @@ bool record_view(const RecordOptions& options, const std::function<bool(uint64_t
     track_recorder.write_messages(writer, unix_offset_us);
     connection_log.record_state(viewer);
     update_offline_streams();
+    if (get_time() >= layout_poll_time) {
+      layout_poll_time = get_time() + kLayoutPollInterval;
+      monitor.record_layout(get_time(), viewer.get_layout());
+    }
     while (const auto event = viewer.poll_event()) {
       view_log.record_event(*event);
       if (event->type == VIEWCAST_EVENT_VIEW_SENT) update_offline_streams();

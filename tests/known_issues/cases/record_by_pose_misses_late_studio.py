@@ -52,4 +52,4 @@ def check_exit_code():
     )
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

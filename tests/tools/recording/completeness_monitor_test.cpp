@@ -9,6 +9,9 @@ namespace {
 
 using testing::ElementsAre;
 
+constexpr viewcast_camera_layout kCamera{};
+constexpr std::array kLateSiteLayout{viewcast_site_layout{.site_name = "sao", .cameras = &kCamera, .camera_count = 1}};
+
 class CompletenessMonitorTest : public testing::Test {
  protected:
   CompletenessMonitorTest() {
@@ -103,10 +106,36 @@ TEST_F(CompletenessMonitorTest, AStreamThatTheViewpointRanksOnlyAtTimesHasNoGap)
   EXPECT_THAT(find_missing_streams(), ElementsAre());
 }
 
+TEST_F(CompletenessMonitorTest, AStreamThatIsRankedWhenItsSiteEntersTheLayoutWasExpectedFromTheStart) {
+  deliver_frames("lon/0", 0s, 60s);
+  monitor_.record_layout(TimePoint(8900ms), kLateSiteLayout);
+  set_ranking(9s, {"nyc/0", "lon/0", "sao/0"}, kLateSiteLayout);
+  deliver_frames("sao/0", 9s, 60s);
+  EXPECT_THAT(find_missing_streams(), ElementsAre("sao/0 has a gap of 8.0 s"));
+}
+
+TEST_F(CompletenessMonitorTest, AStreamWhoseSiteEntersTheLayoutOutOfViewIsExpectedFromItsRanking) {
+  deliver_frames("lon/0", 0s, 60s);
+  monitor_.record_layout(TimePoint(9s), kLateSiteLayout);
+  set_ranking(11s, {"nyc/0", "lon/0", "sao/0"}, kLateSiteLayout);
+  deliver_frames("sao/0", 11s, 60s);
+  EXPECT_THAT(find_missing_streams(), ElementsAre());
+}
+
+TEST_F(CompletenessMonitorTest, AStreamThatIsRankedWhenItsSiteReturnsWasExpectedSinceItLeftTheLayout) {
+  deliver_frames("lon/0", 0s, 60s);
+  monitor_.record_layout(TimePoint(0s), kLateSiteLayout);
+  monitor_.record_layout(TimePoint(20s), {});
+  set_ranking(25s, {"nyc/0", "lon/0", "sao/0"}, kLateSiteLayout);
+  deliver_frames("sao/0", 25s, 60s);
+  EXPECT_THAT(find_missing_streams(), ElementsAre("sao/0 has a gap of 4.0 s"));
+}
+
 TEST_F(CompletenessMonitorTest, ARecordedStreamThatTheViewpointAvoidsHasAGapWhileItIsOffline) {
   const std::array cameras{viewcast_camera_layout{}, viewcast_camera_layout{.camera_index = 1}};
   const std::array layout{viewcast_site_layout{.site_name = "lon", .cameras = cameras.data(), .camera_count = 2}};
   const std::array streams{parse_stream_name("lon/0").value(), parse_stream_name("lon/1").value()};
+  monitor_.record_layout(TimePoint(0s), layout);
   set_ranking(3s, {"nyc/0", "lon/0", "lon/1"}, layout);
   deliver_frames("lon/0", 0s, 4s);
   monitor_.set_offline_streams(TimePoint(4s), streams);
