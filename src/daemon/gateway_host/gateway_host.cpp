@@ -227,7 +227,7 @@ void check_gateway(const std::filesystem::path& configuration_file, const std::f
 }
 
 void run_gateway(const GatewayHostOptions& options) {
-  block_signals({SIGHUP});
+  block_signals({SIGHUP});  // ExecReload of viewcast-gateway.service waits for this.
   GatewayFile file = load_gateway_file(options.configuration_file);
   const Credential credential = load_credential(file, options.configuration_file);
   const std::unique_ptr<SecurityProvider> security = create_tls_security_provider(credential, make_serial_logger());

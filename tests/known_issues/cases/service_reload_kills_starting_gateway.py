@@ -29,4 +29,4 @@ def check_exit_codes():
     return exit_codes == [None] * START_COUNT, "no exit", f"the exit codes {exit_codes}"
 
 
-run_case(check_exit_codes, expected_failure="intermittent")
+run_case(check_exit_codes)
