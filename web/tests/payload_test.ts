@@ -9,6 +9,7 @@ import type * as Package from "viewcast";
 import { EXECUTABLE, launchBrowser, readPackageUrl } from "./harness.js";
 
 const SOURCE_DIRECTORY = process.env.VIEWCAST_SOURCE_DIRECTORY ?? ".";
+const COLOR_SIZE_OFFSET = 16;
 const NATIVE_DECODER = `
 import json, sys
 from viewcast import rgbd
@@ -86,6 +87,28 @@ void test("both decoders reject an invalid calibration", async (context) => {
     changePayload(payload);
     assert.throws(() => decodeNatively(payload), /InvalidArgumentError/);
     await assert.rejects(decodeInBrowser(page, payload), expectedError);
+  }
+});
+
+void test("both decoders accept each kind of JPEG, and reject it if it is truncated or corrupt", async (context) => {
+  const browser = await launchBrowser();
+  context.after(() => browser.close());
+  const page = await browser.newPage();
+  for (const name of ["version_1", "three_layers", "refinement_scans", "default_huffman_tables"]) {
+    const layers = readFileSync(`${SOURCE_DIRECTORY}/fuzz/samples/rgbd/${name}.bin`);
+    const colorOffset = layers.indexOf(Buffer.of(0xff, 0xd8, 0xff));
+    const jpeg = layers.subarray(colorOffset, colorOffset + layers.readUInt32LE(COLOR_SIZE_OFFSET));
+    assert.equal((await decodeInBrowser(page, layers)).colors.length, decodeNatively(layers).colors.length);
+    for (const invalidJpeg of [
+      jpeg.subarray(0, -3),
+      jpeg.subarray(0, Math.floor(0.9 * jpeg.length)),
+      Buffer.concat([jpeg.subarray(0, -3), Buffer.alloc(1000)]),
+    ]) {
+      const payload = Buffer.concat([layers.subarray(0, colorOffset), invalidJpeg]);
+      payload.writeUInt32LE(invalidJpeg.length, COLOR_SIZE_OFFSET);
+      assert.throws(() => decodeNatively(payload), /the colour image/);
+      await assert.rejects(decodeInBrowser(page, payload), /the colour image/);
+    }
   }
 });
 

@@ -44,4 +44,4 @@ def check_decoders():
     return actual == expected, f"the point counts {expected}", actual
 
 
-run_case(check_decoders, expected_failure="intermittent")
+run_case(check_decoders)

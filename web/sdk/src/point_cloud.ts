@@ -1,5 +1,6 @@
 // Decodes the depth-plus-colour payload of docs/payload-format.md with the browser's own JPEG and zlib decoders.
 import { decodeDepths } from "./depth_decoder.js";
+import { checkJpeg } from "./jpeg_check.js";
 import { getStep, MAX_PIXEL_COUNT, parsePayload, type Bytes, type Payload } from "./payload_format.js";
 import { RayTable } from "./ray_table.js";
 import type { Frame } from "./types.js";
@@ -29,10 +30,21 @@ function getSharedContext(width: number, height: number): OffscreenCanvasRenderi
   return sharedContext;
 }
 
+function concatenateBytes(sections: readonly Bytes[]): Bytes {
+  const bytes = new Uint8Array(sections.reduce((size, section) => size + section.length, 0));
+  let offset = 0;
+  for (const section of sections) {
+    bytes.set(section, offset);
+    offset += section.length;
+  }
+  return bytes;
+}
+
 /** Returns 4 bytes per pixel. */
 async function decodeColors({ header: { width, height }, layers }: Payload): Promise<Uint8ClampedArray> {
-  const jpeg = new Blob([...layers.map(({ color }) => color), END_OF_IMAGE], { type: "image/jpeg" });
-  const bitmap = await createImageBitmap(jpeg);
+  const jpeg = concatenateBytes([...layers.map(({ color }) => color), END_OF_IMAGE]);
+  checkJpeg(jpeg);
+  const bitmap = await createImageBitmap(new Blob([jpeg], { type: "image/jpeg" }));
   const context = getSharedContext(width, height);
   context.drawImage(bitmap, 0, 0, width, height);
   bitmap.close();
@@ -83,7 +95,7 @@ function unprojectPixels({ header, layers }: Payload, depths: Uint16Array, pixel
 
 /**
  * Decodes the layers that a frame holds, or bytes that hold one or more layers. Rejects if they are not a valid
- * depth-plus-colour payload. Browsers do not report corrupt JPEG data, which gives wrong colours.
+ * depth-plus-colour payload.
  */
 export async function decodePointCloud(source: Pick<Frame, "layers"> | Bytes): Promise<PointCloud> {
   const payload = parsePayload("layers" in source ? source.layers.map((layer) => layer.payload) : [source]);
