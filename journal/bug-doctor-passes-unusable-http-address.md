@@ -1,0 +1,8 @@
+# `doctor` passes an HTTP address that cannot be bound
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** Another program had the port of `http.listen`, or the machine lacked its address. `doctor` exited with 0,
+  and the gateway did not start.
+- **Cause:** `check_http` loads the files, and never binds the address.
+- **Fix:** None yet, and not attempted.
+- **Test:** The expected failure `doctor_passes_unusable_http_address`.
