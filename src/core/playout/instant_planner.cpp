@@ -13,7 +13,7 @@ struct Slot {
   PlayoutStream* stream = nullptr;
   bool has_frame = false;  // A decodable one, in the tick.
   bool is_between_captures = false;
-  bool is_in_adjacent_instant = false;  // The tick has only slower cameras' frames, and this stream has lost none.
+  bool is_in_adjacent_instant = false;  // A slower camera has caused an instant between two of this stream's frames.
   bool fits_window = false;
   bool is_selected = false;
   Refusal sync_failure;   // Why a frame is not selected.
@@ -36,10 +36,17 @@ std::vector<Slot> collect_slots(const View& view, const Tick& tick, const Synchr
   const auto has_faster_frame = [](const Slot& slot) {
     return slot.has_frame && !slot.stream->buffer.is_slower_than_ticks();
   };
-  if (std::ranges::any_of(slots, has_faster_frame)) return slots;
+  if (tick.stream_windows.empty() && std::ranges::any_of(slots, has_faster_frame)) return slots;
   for (Slot& slot : slots) {
     const StreamBuffer& buffer = slot.stream->buffer;
-    slot.is_in_adjacent_instant = buffer.is_delivered_until(synchronizer.get_window_end(tick, buffer));
+    const TimePoint window_end = synchronizer.get_window_end(tick, buffer);
+    slot.is_in_adjacent_instant = buffer.is_delivered_until(window_end);
+    if (tick.stream_windows.empty()) continue;
+    // A camera that is faster than the ticks has frames dropped between any two instants.
+    const bool skips_frames = buffer.get_period() * kPeriodTolerance < tick.period &&
+                              buffer.get_delivered_capture_time() + (tick.period * 3 / 4) >= window_end;
+    slot.is_between_captures =
+        slot.is_in_adjacent_instant || tick.is_deferred(buffer.get_stream()) || (skips_frames && !slot.has_frame);
   }
   return slots;
 }

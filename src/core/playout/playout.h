@@ -66,6 +66,8 @@ class Playout {
  private:
   [[nodiscard]] PlanRequest make_plan_request(TimePoint now, const Tick& tick) const;
   [[nodiscard]] bool can_answer_view(TimePoint now, const InstantPlan& plan) const;
+  // Returns whether it has dropped a frame, which invalidates `plan`.
+  bool drop_withheld_frames(const InstantPlan& plan);
   std::optional<InstantPlan> plan_due_tick(TimePoint now);
   std::optional<ViewerEvent> poll_tick(TimePoint now);
   std::optional<ViewerEvent> deliver_instant(TimePoint now, InstantPlan plan);

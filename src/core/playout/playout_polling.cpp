@@ -91,6 +91,22 @@ bool Playout::can_answer_view(TimePoint now, const InstantPlan& plan) const {
          now >= release_timer_.get_instant_time() + settings_.tick_period;
 }
 
+// Tick::stream_windows leave out the frames that are provably later than one in the tick. That proof fails if the
+// instant omits the earlier frame, as it does while a higher rank joins.
+bool Playout::drop_withheld_frames(const InstantPlan& plan) {
+  if (plan.tick.stream_windows.empty()) return false;
+  bool has_dropped = false;
+  for (PlayoutStream* stream : live_streams_) {
+    if (!synchronizer_.has_frame(plan.tick, stream->buffer) || !stream->buffer.is_head_decodable() ||
+        std::ranges::count(plan.delivered, stream) > 0 ||
+        std::ranges::count(plan.unsynchronized, stream, &StatusChange::stream) > 0)
+      continue;
+    drop_frames_before(*stream, synchronizer_.get_window_end(plan.tick, stream->buffer));
+    has_dropped = true;
+  }
+  return has_dropped;
+}
+
 std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now) {
   while (const auto tick = synchronizer_.find_oldest_tick(live_streams_)) {
     const bool is_awaiting = now < release_timer_.get_completion_time(*tick, live_streams_);
@@ -103,7 +119,9 @@ std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now) {
       empty_plan_time_ = now;
       break;
     }
-    if (plan.delivered.empty()) {
+    if (!is_early && drop_withheld_frames(plan)) {
+      // The loop computes the tick's windows again.
+    } else if (plan.delivered.empty()) {
       skip_ticks(tick->end);
     } else if (keyframe_aligner_.check_plan(now, plan, live_streams_) ||
                entry_pause_.check_tick(*tick, plan.delivered, live_streams_)) {

@@ -146,7 +146,9 @@ TimePoint ReleaseTimer::get_blank_limit(const Tick& tick, PlayoutStreams streams
     } else if (stream->buffer.get_delivery_time() < stream->buffer.get_rank_time() && !stream->reporter.is_refused()) {
       joining_weight = std::max<double>(joining_weight, stream->buffer.get_weight());
     }
-    blank_start_time = std::max(blank_start_time, stream->buffer.get_delivery_time());
+    // A view of only slower cameras is not blank between their captures.
+    const Duration capture_gap = tick.has_faster_stream ? 0us : stream->buffer.get_period() - settings_.tick_period;
+    blank_start_time = std::max(blank_start_time, stream->buffer.get_delivery_time() + capture_gap);
   }
   if (held_weight <= joining_weight || tick.first_arrival_time > blank_start_time + kRecoveryTimeout) return kNever;
   return blank_start_time + settings_.tick_period + kMaxJoinStall;

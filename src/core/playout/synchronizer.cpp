@@ -9,8 +9,6 @@ namespace {
 
 // Without instants for this long, the phase of the last one says nothing about the cameras.
 constexpr Duration kPhaseLifetime = 1s;
-// A group's window extends this fraction of a period past half a period, on both sides.
-constexpr int kGroupOverlapDivisor = 10;
 // A camera that restarts, or whose offset changes, is back on the grid after this many frames.
 constexpr int kMaxTransientFailureCount = 2;
 // A stream that stands refused for its phase needs this much of the window to spare, so that the noise of the clock
@@ -44,12 +42,6 @@ Duration wrap_phase(Duration phase, Duration period) {
   return ((phase % period) + period) % period;
 }
 
-// Whether the camera's period is a multiple of the ticks'.
-bool has_constant_phase(const StreamBuffer& buffer, Duration tick_period) {
-  const Duration tolerance = tick_period / kGroupOverlapDivisor;
-  return wrap_phase(buffer.get_period() + tolerance, tick_period) < 2 * tolerance;
-}
-
 }  // namespace
 
 RefusalDetail describe_clock_error(const CaptureTiming& first, const CaptureTiming& second) {
@@ -74,10 +66,17 @@ TimePoint Synchronizer::get_window_end(TimePoint tick_end, const StreamBuffer& b
          (buffer.is_slower_than_ticks() ? 0us : settings_.tick_period / kGroupOverlapDivisor);
 }
 
+TimePoint Synchronizer::get_window_end(const Tick& tick, const StreamBuffer& buffer) const {
+  const auto entry = tick.stream_windows.find(buffer.get_stream());
+  if (entry != tick.stream_windows.end()) return entry->second.end;
+  return std::min(get_window_end(tick.end, buffer), tick.split_time);
+}
+
 TimePoint Synchronizer::get_window_start(const StreamBuffer& buffer) const {
   const GroupPhase* phase = find_phase(buffer);
   const Duration period = settings_.tick_period;
-  const TimePoint center = position_ + (period / 2) + (phase == nullptr ? 0us : phase->offset);
+  TimePoint center = position_ + (period / 2);
+  if (phase != nullptr) center = std::max(center + phase->offset, phase->resume_center);
   // Of a faster camera's frames, a tick takes the one nearest to its centre.
   const Duration frame_period = std::min(period, buffer.get_period());
   const TimePoint position = center - (frame_period / 2) - (frame_period / kGroupOverlapDivisor);
@@ -90,6 +89,9 @@ TimePoint Synchronizer::get_window_start(const StreamBuffer& buffer) const {
 }
 
 TimePoint Synchronizer::get_position(const StreamBuffer& buffer) const {
+  const auto entry = stream_positions_.find(buffer.get_stream());
+  if (entry != stream_positions_.end() && buffer.is_slower_than_ticks()) return entry->second;
+  if (entry != stream_positions_.end() && is_tick_continued_) return std::max(entry->second, get_window_start(buffer));
   if (!split_time_) return get_window_start(buffer);
   return buffer.is_slower_than_ticks() ? *split_time_ : std::max(*split_time_, get_window_start(buffer));
 }
@@ -105,8 +107,18 @@ std::optional<Tick> Synchronizer::find_oldest_tick(PlayoutStreams streams) const
   const Duration period = settings_.tick_period;
   const bool has_phase = has_tick_phase_ && oldest_time < instant_time_ + period + kPhaseLifetime;
   const int64_t skipped_tick_count = std::max(oldest_time - position_, 0us) / period;
-  Tick tick{.end = has_phase ? position_ + (period * (skipped_tick_count + 1)) : oldest_time + (period / 2)};
-  tick.split_time = find_split_time(tick, streams);
+  Tick tick{.end = has_phase ? position_ + (period * (skipped_tick_count + 1)) : oldest_time + (period / 2),
+            .period = period};
+  const auto is_ranked_and_slower = [](const PlayoutStream* stream) {
+    return stream->buffer.is_ranked() && stream->buffer.is_slower_than_ticks();
+  };
+  if (settings_.sync_scope != SyncScope::kSite) {
+    tick.split_time = find_split_time(tick, streams);
+  } else if (std::ranges::any_of(streams, is_ranked_and_slower)) {
+    set_stream_windows(tick, streams);
+    defer_trailing_frames(tick, streams);
+    defer_conflicting_frames(tick, streams);
+  }
   for (const PlayoutStream* stream : streams) {
     tick.has_faster_stream |= stream->buffer.is_ranked() && !stream->buffer.is_slower_than_ticks();
     if (!has_frame(tick, stream->buffer)) continue;
@@ -232,10 +244,11 @@ void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStream
   // The phase of a slower camera can differ with each frame, so the ticks follow the other streams.
   const auto is_slower = [](const PlayoutStream* stream) { return stream->buffer.is_slower_than_ticks(); };
   const bool are_all_slower = std::ranges::all_of(delivered, is_slower);
-  if (are_all_slower && split_time_) return;  // The tick continues with the faster streams.
+  record_stream_positions(tick, delivered);
+  is_tick_continued_ = are_all_slower && (split_time_ || tick.has_deferred_stream());
+  if (is_tick_continued_) return;
   for (const PlayoutStream* stream : delivered) {
-    const bool sets_phase =
-        !is_slower(stream) || (is_per_site && tick.has_faster_stream && has_constant_phase(stream->buffer, period));
+    const bool sets_phase = !is_slower(stream);
     if (!are_all_slower && !sets_phase) continue;
     const PlayoutFrame& frame = *stream->buffer.get_head();
     range.add_time(frame.capture_time);
@@ -259,6 +272,8 @@ void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStream
   for (const auto& [group, group_range] : group_ranges) {
     phases_[group] = {.offset = group_range.get_center() + (period / 2) - position_, .delivery_time = now};
   }
+  for (const auto& [group, center] : tick.deferred_group_centers)
+    phases_[group] = {.offset = center - (period / 2) - position_, .delivery_time = now};
   if (is_per_site && !phases_.empty()) move_boundary_to_largest_gap();
 }
 
@@ -311,7 +326,9 @@ void Synchronizer::move_boundary_to_largest_gap() {
     boundary = offsets[index];
   }
   for (auto& [group, phase] : phases_) {
-    if (phase.offset >= boundary) phase.offset -= period;
+    if (phase.offset < boundary) continue;
+    phase.resume_center = position_ + (period / 2) + phase.offset;
+    phase.offset -= period;
   }
 }
 

@@ -9,16 +9,23 @@
 // one stream. With SyncScope::kSite it is one site, and a tick starts after the largest gap between the sites' phases.
 //
 // A camera that is slower than the ticks may capture too far from the others' frames to share an instant with them. If
-// it outranks them, its tick is *split* into two instants, so that it costs them no frame.
+// it outranks them, its tick is *split* into two instants, so that it costs them no frame. With SyncScope::kSite it
+// loses no frame at any rank, as synchronizer_site_scope.cpp explains.
 #pragma once
 
 #include "core/playout/playout_stream.h"
 
 namespace viewcast {
 
+struct StreamWindow {
+  TimePoint end;
+  bool is_deferred = false;  // The stream's frame of this tick is left for the next instant.
+};
+
 // The oldest queued frames of the streams, as far as they were captured before their window's end.
 struct Tick {
-  TimePoint end;                   // Of the window of a stream without a group.
+  TimePoint end;  // Of the window of a stream without a group.
+  Duration period{};
   TimePoint start = kNever;        // The earliest capture time.
   TimePoint expiry_time = kNever;  // The last moment at which all of the frames may be handed over.
   // The same without the streams that did not fit the last instant, unless the tick has no others.
@@ -26,6 +33,17 @@ struct Tick {
   TimePoint first_arrival_time = kNever;
   TimePoint split_time = kNever;   // The frames from this capture time on are left for the next instant.
   bool has_faster_stream = false;  // Whether a ranked stream is not slower than the ticks.
+  // Both are empty unless the scope is SyncScope::kSite and a ranked camera is slower than the ticks.
+  std::map<StreamId, StreamWindow> stream_windows;
+  std::map<StreamId, TimePoint> deferred_group_centers;
+
+  [[nodiscard]] bool is_deferred(StreamId stream) const {
+    const auto entry = stream_windows.find(stream);
+    return entry != stream_windows.end() && entry->second.is_deferred;
+  }
+  [[nodiscard]] bool has_deferred_stream() const {
+    return std::ranges::any_of(stream_windows, [](const auto& entry) { return entry.second.is_deferred; });
+  }
 };
 
 // Names the site whose clock contributes most to the error between the two capture times.
@@ -37,9 +55,7 @@ class Synchronizer {
 
   [[nodiscard]] std::optional<Tick> find_oldest_tick(PlayoutStreams streams) const;
   [[nodiscard]] TimePoint get_window_end(TimePoint tick_end, const StreamBuffer& buffer) const;
-  [[nodiscard]] TimePoint get_window_end(const Tick& tick, const StreamBuffer& buffer) const {
-    return std::min(get_window_end(tick.end, buffer), tick.split_time);
-  }
+  [[nodiscard]] TimePoint get_window_end(const Tick& tick, const StreamBuffer& buffer) const;
   [[nodiscard]] bool has_frame(const Tick& tick, const StreamBuffer& buffer) const {
     return buffer.has_frame_before(get_window_end(tick, buffer));
   }
@@ -55,12 +71,17 @@ class Synchronizer {
   void skip_ticks(TimePoint end) {
     last_tick_end_ = position_ = std::max(position_, end);
     split_time_.reset();
+    stream_positions_.clear();
   }
 
  private:
+  // A group's window extends this fraction of a period past half a period, on both sides.
+  static constexpr int kGroupOverlapDivisor = 10;
+
   struct GroupPhase {
     Duration offset{};  // From the centre of a tick.
     TimePoint delivery_time;
+    TimePoint resume_center = kDistantPast;  // Of the next window of a site that is left out of one tick.
   };
 
   [[nodiscard]] StreamId get_group(StreamId stream) const;
@@ -74,11 +95,27 @@ class Synchronizer {
                                                           PlayoutStreams unsynchronized) const;
   void move_boundary_to_largest_gap();
 
+  // The streams with a decodable frame in `tick`, in capture order.
+  [[nodiscard]] std::vector<const PlayoutStream*> list_deliverable_streams(const Tick& tick,
+                                                                           PlayoutStreams streams) const;
+  // A frame of `stream` from this capture time on is provably later than first_frame.
+  [[nodiscard]] TimePoint get_min_window_end(const PlayoutFrame& first_frame, const PlayoutStream& stream) const;
+  void set_stream_windows(Tick& tick, PlayoutStreams streams) const;
+  // Defers `stream`, and with a faster one those of its site. Their captures lie in [first_time, last_time].
+  void defer_streams(Tick& tick, const PlayoutStream* stream, TimePoint first_time, TimePoint last_time,
+                     PlayoutStreams streams) const;
+  void defer_trailing_frames(Tick& tick, PlayoutStreams streams) const;
+  void defer_conflicting_frames(Tick& tick, PlayoutStreams streams) const;
+  void record_stream_positions(const Tick& tick, PlayoutStreams delivered);
+
   const PlayoutSettings& settings_;
   TimePoint position_ = kDistantPast;  // The start of the next tick.
   TimePoint last_tick_end_ = kDistantPast;
   std::optional<TimePoint> split_time_;  // Of the last instant's tick.
   std::map<StreamId, GroupPhase> phases_;
+  std::map<StreamId, TimePoint> stream_positions_;  // From the stream_windows of the last instant's tick.
+  bool is_tick_continued_ =
+      false;  // Whether that instant held only slower cameras, and left frames of its tick queued.
   TimePoint instant_time_ = kDistantPast;
   bool has_tick_phase_ = true;  // Otherwise the next tick is centred on its oldest frame.
 };

@@ -9,4 +9,4 @@ from harness.free_running_take import check_frame_counts
 
 CAMERAS = {"b/0": (15, 0), "a/0": (7.5, 22), "a/1": (7.5, 0), "a/2": (7.5, 30 if IS_CONTROL else 45)}
 
-run_case(lambda: check_frame_counts(CAMERAS), expected_failure="intermittent")
+run_case(lambda: check_frame_counts(CAMERAS))
