@@ -13,8 +13,9 @@ struct EncoderTraits {
   const char* rate_property;
   double bits_per_rate_unit;
   const char* buffer_property;
-  bool is_buffer_in_milliseconds;  // Otherwise it is in kilobits.
-  bool restarts_on_change;         // Each change then costs a key frame.
+  bool is_buffer_in_milliseconds;    // Otherwise it is in kilobits.
+  bool restarts_on_change;           // Each change then costs a key frame.
+  bool measures_frame_rate = false;  // From the timestamps.
 };
 
 namespace {
@@ -22,7 +23,7 @@ namespace {
 constexpr std::array kEncoderTraits = {
     EncoderTraits{"x264enc", "bitrate", 1000, "vbv-buf-capacity", true, false},
     EncoderTraits{"x265enc", "bitrate", 1000, nullptr, false, true},
-    EncoderTraits{"vp9enc", "target-bitrate", 1, "buffer-size", true, false},
+    EncoderTraits{"vp9enc", "target-bitrate", 1, "buffer-size", true, false, true},
     EncoderTraits{"av1enc", "target-bitrate", 1000, "buf-sz", true, false},
     EncoderTraits{"nv*h26?enc", "bitrate", 1000, "vbv-buffer-size", false, true},
     EncoderTraits{"vah26*enc", "bitrate", 1000, "cpb-size", false, true},
@@ -100,15 +101,15 @@ void EncoderControl::force_keyframe() {
 
 void EncoderControl::apply_advice(const viewcast_layer_advice& advice, double frames_per_second, bool is_keyframe) {
   if (!is_supported()) return;
-  // The encoder divides its rate by the frame rate of its caps, although it gets only the selected exposures.
   const double caps_rate = get_frame_rate(get_input_pad());
+  const double selected_rate = combine_limits(caps_rate, frames_per_second);
+  // Most encoders divide their rate by the frame rate of the caps, although they get only the selected exposures.
+  const double assumed_rate = caps_rate > 0 && !traits_->measures_frame_rate ? caps_rate : selected_rate;
   const double keyframe_bits = 8.0 * static_cast<double>(advice.max_keyframe_size);
-  const double mean_frame_bits =
-      static_cast<double>(advice.target_bits_per_second) / combine_limits(caps_rate, frames_per_second);
+  const double mean_frame_bits = static_cast<double>(advice.target_bits_per_second) / selected_rate;
   const double frame_bits =
       combine_limits(mean_frame_bits, combine_limits(8.0 * static_cast<double>(advice.max_frame_size), keyframe_bits));
-  Settings settings{
-      combine_limits(configured_.bits_per_second, frame_bits * (caps_rate > 0 ? caps_rate : frames_per_second))};
+  Settings settings{combine_limits(configured_.bits_per_second, frame_bits * assumed_rate)};
   if (traits_->buffer_property != nullptr) {
     settings.buffer_bits =
         combine_limits(configured_.buffer_bits * settings.bits_per_second / configured_.bits_per_second, keyframe_bits);

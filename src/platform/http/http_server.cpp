@@ -229,6 +229,16 @@ std::optional<asio::ssl::context> load_tls_context(const HttpServerConfig& confi
   return context;
 }
 
+tcp::acceptor open_acceptor(asio::io_context& context, const SocketAddress& address) {
+  const tcp::endpoint endpoint = convert_address(address);
+  try {
+    return {context, endpoint};
+  } catch (const boost::system::system_error& error) {
+    throw InputError(fmt::format("http.listen \"{}\" cannot be bound: {}",
+                                 make_origin(endpoint, false).format_authority(), error.code().message()));
+  }
+}
+
 }  // namespace
 
 struct LoadedHttpConfig {
@@ -236,17 +246,27 @@ struct LoadedHttpConfig {
   std::optional<asio::ssl::context> tls_context;
 };
 
+void check_http_address(const SocketAddress& address) {
+  asio::io_context context;
+  open_acceptor(context, address);
+}
+
+void check_certificate_dates(LoadedHttpConfig& config) {
+  if (!config.tls_context) return;
+  const X509* certificate = SSL_CTX_get0_certificate(config.tls_context->native_handle());
+  const bool has_expired = X509_cmp_current_time(X509_get0_notAfter(certificate)) < 0;
+  if (has_expired || X509_cmp_current_time(X509_get0_notBefore(certificate)) > 0) {
+    throw InputError(fmt::format("http.tls_certificate \"{}\" {}, by this machine's clock",
+                                 config.settings.tls_certificate_file.string(),
+                                 has_expired ? "has expired" : "is not valid yet"));
+  }
+}
+
 class HttpServer::Implementation {
  public:
   Implementation(std::shared_ptr<LoadedHttpConfig> config, HttpApplication& application)
       : state_{AccessPolicy(config->settings.access), application}, config_(std::move(config)) {
-    const tcp::endpoint endpoint = convert_address(config_->settings.listen_address);
-    try {
-      acceptor_ = tcp::acceptor(context_, endpoint);
-    } catch (const boost::system::system_error& error) {
-      throw InputError(fmt::format("http.listen \"{}\" cannot be bound: {}",
-                                   make_origin(endpoint, false).format_authority(), error.code().message()));
-    }
+    acceptor_ = open_acceptor(context_, config_->settings.listen_address);
     origin_ = make_origin(acceptor_.local_endpoint(), config_->tls_context.has_value());
     accept_connection();
     thread_ = std::jthread([this] { run_handlers(); });

@@ -24,6 +24,10 @@ struct LoadedHttpConfig;
 // Throws InputError if a TLS file is unusable, or if the address is not a loopback address and TLS or the token is
 // missing.
 std::shared_ptr<LoadedHttpConfig> load_http_config(HttpServerConfig config);
+// Throws InputError if `address` cannot be bound.
+void check_http_address(const SocketAddress& address);
+// Throws InputError if the TLS certificate is outside its validity period. A server still starts with it.
+void check_certificate_dates(LoadedHttpConfig& config);
 
 class HttpServer {
  public:

@@ -95,11 +95,23 @@ Finding check_revocations(const GatewayFile& file, const std::filesystem::path& 
   return {Severity::kOk, "revocations", fmt::format("the list has version {}", lists[0].version)};
 }
 
+// A running gateway holds its listen address.
+bool is_gateway_stopped(const GatewayFile& file) {
+  try {
+    const UdpHost host({.listen_address = file.listen_address});
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
 Finding check_http(const GatewayFile& file, const HttpConfig& http, const std::filesystem::path& file_path,
                    const Credential& credential) {
   try {
     const WebSettings settings = load_web_settings(http);
     if (settings.viewer_credential) check_credentials(file, file_path, credential, settings.viewer_credential);
+    check_certificate_dates(*settings.server_config);
+    if (is_gateway_stopped(file)) check_http_address(http.listen_address);
     return {Severity::kOk, "http", "the settings and their files are valid"};
   } catch (const InputError& error) {
     return {Severity::kError, "http", error.what(), "correct the [http] table or the file that it names"};

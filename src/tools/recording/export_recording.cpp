@@ -93,9 +93,7 @@ bool is_selected(const RecordedFrame& frame, const ExportOptions& options, uint6
           std::ranges::count(options.streams, parse_stream_name(frame.stream_name), parse_stream_name) > 0);
 }
 
-bool write_point_clouds(const ExportOptions& options, uint64_t start_time_ns) {
-  std::ifstream input = open_recording(options.file);
-  RecordingReader reader(input, options.file);
+bool write_point_clouds(RecordingReader& reader, const ExportOptions& options, uint64_t start_time_ns) {
   PlyWriter writer(options.output_directory, start_time_ns);
   rgbd::PayloadDecoder decoder;
   std::map<std::string, std::pair<size_t, std::string>> failures;  // Each stream's count, and its last error.
@@ -134,8 +132,13 @@ bool export_recording(const ExportOptions& options) {
     throw InputError(fmt::format("{}: has no layout", options.file.string()));
   create_empty_directory(options.output_directory);
   if (!layout.empty()) write_layout(options, layout);
-  const bool is_decoded = options.is_layout_only || write_point_clouds(options, summary.start_time_ns);
-  return check_integrity(options.file, summary) && is_decoded;
+  RecordingSource source(options.file, summary);
+  bool is_decoded = true;
+  if (!options.is_layout_only) {
+    source.read_recording(
+        [&](RecordingReader& reader) { is_decoded = write_point_clouds(reader, options, summary.start_time_ns); });
+  }
+  return check_integrity(options.file, summary) && !source.has_new_damage() && is_decoded;
 }
 
 }  // namespace viewcast::recording

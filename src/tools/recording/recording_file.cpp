@@ -39,4 +39,12 @@ void check_stream(const std::filesystem::path& file, const RecordingSummary& sum
       fmt::format("{}: has no stream \"{}\"; it has {}", file.string(), stream_name, fmt::join(names, ", ")));
 }
 
+void RecordingSource::read_recording(const std::function<void(RecordingReader&)>& consume) {
+  std::ifstream input = open_recording(file_);
+  RecordingReader reader(input, file_);
+  consume(reader);
+  if (reader.get_integrity() > summary_integrity_ && !has_new_damage_.exchange(true))
+    write_log_line("viewcast: {}", reader.get_damage());
+}
+
 }  // namespace viewcast::recording

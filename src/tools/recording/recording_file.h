@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <filesystem>
 #include <fstream>
 
@@ -19,5 +20,21 @@ RecordingSummary summarize_file(const std::filesystem::path& file,
 // Logs an error and returns false if a part of the file is damaged or cut off.
 bool check_integrity(const std::filesystem::path& file, const RecordingSummary& summary);
 void check_stream(const std::filesystem::path& file, const RecordingSummary& summary, const std::string& stream_name);
+
+// Reads a summarized file again, and notices damage that its summary lacks, as from a failing disk.
+class RecordingSource {
+ public:
+  RecordingSource(std::filesystem::path file, const RecordingSummary& summary)
+      : file_(std::move(file)), summary_integrity_(summary.integrity) {}
+
+  // Gives `consume` a reader at the start of the file. Logs an error for new damage. Thread-safe.
+  void read_recording(const std::function<void(RecordingReader&)>& consume);
+  [[nodiscard]] bool has_new_damage() const { return has_new_damage_; }
+
+ private:
+  std::filesystem::path file_;
+  FileIntegrity summary_integrity_;
+  std::atomic<bool> has_new_damage_ = false;
+};
 
 }  // namespace viewcast::recording

@@ -16,9 +16,10 @@
 namespace viewcast::recording {
 namespace {
 
-// A file with more damaged regions ends there, which bounds the time for searching it.
+// A file with more damaged regions or unreadable pages ends there, which bounds the time for searching it.
 constexpr size_t kMaxSearchCount = 10'000;
 constexpr size_t kSearchBlockSize = 65'536;
+constexpr size_t kPageSize = 4096;
 // A chunk's fields before its compression: two times, the uncompressed size and the CRC.
 constexpr size_t kChunkPrefixSize = 28;
 constexpr size_t kMaxChunkHeaderSize = 64;
@@ -157,12 +158,26 @@ void RecordingReader::seek_file(uint64_t offset) {
   file_offset_ = offset;
 }
 
+// Reads from search_offset_, with zeros for each unreadable page. Returns the part of `block` that the file fills.
+ByteSpan RecordingReader::read_search_block(MutableByteSpan block) {
+  seek_file(search_offset_);
+  for (size_t size = 0; size < block.size();) {
+    const size_t page_size = std::min<size_t>(block.size() - size, kPageSize - ((search_offset_ + size) % kPageSize));
+    const MutableByteSpan page = block.subspan(size, page_size);
+    if (!input_.read(reinterpret_cast<char*>(page.data()), std::ssize(page))) {
+      if (!input_.bad() || ++search_count_ > kMaxSearchCount) return block.first(size + input_.gcount());
+      std::ranges::fill(page, 0);
+      seek_file(search_offset_ + size + page_size);
+    }
+    size += page_size;
+  }
+  return block;
+}
+
 bool RecordingReader::seek_next_chunk() {
   ByteVector block(kSearchBlockSize + kMaxChunkHeaderSize);
   for (;; search_offset_ += kSearchBlockSize) {
-    seek_file(search_offset_);
-    input_.read(reinterpret_cast<char*>(block.data()), std::ssize(block));
-    const ByteSpan bytes = ByteSpan(block).first(input_.gcount());
+    const ByteSpan bytes = read_search_block(block);
     for (size_t index = 0; index < kSearchBlockSize; ++index) {
       if (index + kRecordHeaderSize > bytes.size()) return false;
       // The record at record_offset_ is the damaged one.

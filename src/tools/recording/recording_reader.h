@@ -56,6 +56,7 @@ class RecordingReader {
   void record_damage(std::string_view cause, FileIntegrity integrity);
   void skip_damage(std::string_view cause);
   void seek_file(uint64_t offset);
+  ByteSpan read_search_block(MutableByteSpan block);
   bool seek_next_chunk();
   void read_summary_channels();
   Record read_record();

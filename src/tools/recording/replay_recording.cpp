@@ -51,12 +51,6 @@ std::vector<double> get_layer_utilities(const ReplayOptions& options, const Reco
   return options.layer_utilities.size() == layer_count ? options.layer_utilities : make_equal_utilities(layer_count);
 }
 
-auto read_recording(const std::filesystem::path& file, const auto& consume) {
-  std::ifstream input = open_recording(file);
-  RecordingReader reader(input, file);
-  return consume(reader);
-}
-
 class Replayer {
  public:
   Replayer(const ReplayOptions& options, const RecordingSummary& summary) {
@@ -92,15 +86,16 @@ class Replayer {
   }
 
   // `timeline` is null without tracks.
-  void publish_frames(const std::filesystem::path& file, ReplayTimeline* timeline,
-                      const std::atomic<bool>& is_stopped) {
+  void publish_frames(RecordingSource& source, ReplayTimeline* timeline, const std::atomic<bool>& is_stopped) {
     if (cameras_.empty()) return;
-    const RewindPolicy policy = read_recording(file, [](RecordingReader& reader) { return RewindPolicy(reader); });
-    for (int rewind_count = 0;; ++rewind_count) {
-      const auto publish = [&](RecordingReader& reader) {
-        return publish_until_rewind(reader, timeline, rewind_count < kMaxRewindCount ? &policy : nullptr, is_stopped);
-      };
-      if (read_recording(file, publish)) return;
+    std::optional<RewindPolicy> policy;
+    source.read_recording([&](RecordingReader& reader) { policy.emplace(reader); });
+    bool is_finished = false;
+    for (int rewind_count = 0; !is_finished; ++rewind_count) {
+      source.read_recording([&](RecordingReader& reader) {
+        is_finished =
+            publish_until_rewind(reader, timeline, rewind_count < kMaxRewindCount ? &*policy : nullptr, is_stopped);
+      });
     }
   }
 
@@ -252,7 +247,7 @@ class Replayer {
 };
 
 // Each track has its own thread and reader, because the file is in order of arrival and not of capture.
-void publish_recording(const std::filesystem::path& file, const RecordingSummary& summary, Replayer& replayer,
+void publish_recording(RecordingSource& source, const RecordingSummary& summary, Replayer& replayer,
                        std::span<TrackReplayer> tracks) {
   std::atomic<bool> is_stopped = false;
   std::optional<ReplayTimeline> timeline;
@@ -274,11 +269,11 @@ void publish_recording(const std::filesystem::path& file, const RecordingSummary
                      replayer.get_period());
     for (TrackReplayer& track : tracks) {
       start_task([&] {
-        read_recording(file, [&](RecordingReader& reader) { track.publish_messages(reader, *timeline, is_stopped); });
+        source.read_recording([&](RecordingReader& reader) { track.publish_messages(reader, *timeline, is_stopped); });
       });
     }
   }
-  start_task([&] { replayer.publish_frames(file, timeline ? &*timeline : nullptr, is_stopped); });
+  start_task([&] { replayer.publish_frames(source, timeline ? &*timeline : nullptr, is_stopped); });
   for (std::future<void>& task : tasks) task.get();
 }
 
@@ -294,11 +289,12 @@ bool replay_recording(const ReplayOptions& given_options) {
   for (TrackReplayer& track : tracks) track.wait_for_connection();
   replayer.wait_for_connections();
   replayer.select_timing(summary);
+  RecordingSource source(options.file, summary);
   do {
-    publish_recording(options.file, summary, replayer, tracks);
+    publish_recording(source, summary, replayer, tracks);
   } while (options.is_looping);
   std::this_thread::sleep_for(kLingerTime);
-  return check_integrity(options.file, summary);
+  return check_integrity(options.file, summary) && !source.has_new_damage();
 }
 
 bool list_recording(const std::filesystem::path& file) {
