@@ -4,5 +4,6 @@
 - **Symptom:** `air off` failed with "certificate verify failed". `doctor` said that the HTTP settings and their files
   were valid, and exited with 0.
 - **Cause:** Neither `check_http` nor `load_web_settings` reads the certificate's dates.
-- **Fix:** None yet, and not attempted.
-- **Test:** The expected failure `doctor_passes_expired_certificate`.
+- **Fix:** `doctor` reports a certificate outside its validity period. The gateway still starts with it, so frames keep
+  flowing.
+- **Test:** `doctor_passes_expired_certificate`.

@@ -5,5 +5,6 @@
   `replay` ended after 2.6 s of a take of 10 s. Both exited with 0, without a warning.
 - **Cause:** Both read the file again after `summarize_file`, but check only that summary's integrity.
   `write_point_clouds` and `read_recording` discard their reader's.
-- **Fix:** None yet, and not attempted.
-- **Test:** The expected failure `export_ignores_late_read_error`.
+- **Fix:** `RecordingSource` makes each later pass, and reports damage that the summary lacks. Both commands then exit
+  with 1.
+- **Test:** `RecordingReadErrorTest`, and the case `export_ignores_late_read_error`.

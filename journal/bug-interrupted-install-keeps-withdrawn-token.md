@@ -6,5 +6,5 @@
   With a renewed gateway credential, each repetition exits with 2 instead.
 - **Cause:** The installer stores `installed-hashes`, with the new token's hash, before it replaces the token.
   `is_withdrawn` then takes the new token for one that the operator has replaced.
-- **Fix:** None yet, and not attempted.
-- **Test:** The expected failure `interrupted_install_keeps_withdrawn_token`.
+- **Fix:** Only the hashes of replaced files are stored first. Those of the bundle's files follow their installation.
+- **Test:** `interrupted_install_keeps_withdrawn_token`.

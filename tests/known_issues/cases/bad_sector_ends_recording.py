@@ -14,4 +14,4 @@ def check_file_count():
     return 2 * file_count > total_count, f"over half of {total_count} files", file_count
 
 
-run_case(check_file_count, expected_failure="intermittent")
+run_case(check_file_count)

@@ -30,4 +30,4 @@ def check_finding():
     return is_valid == IS_CONTROL, "ok" if IS_CONTROL else "a warning or an error", findings
 
 
-run_case(check_finding, expected_failure="deterministic")
+run_case(check_finding)

@@ -22,4 +22,4 @@ def check_exit_code():
     return result.returncode == expected_code, f"exit code {expected_code}", f"{result.returncode}: {result.stdout}"
 
 
-run_case(check_exit_code, expected_failure="deterministic")
+run_case(check_exit_code)

@@ -15,4 +15,4 @@ def check_exit_code():
     return is_correct, f"exit code 0 only with {expected_count} files", f"{exit_code}, with {file_count}"
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

@@ -38,4 +38,4 @@ def check_installed_token():
     return is_correct, "that only the new token works", f"the exit codes {exit_codes} of `air`, after: {message}"
 
 
-run_case(check_installed_token, expected_failure="deterministic")
+run_case(check_installed_token)
