@@ -8,9 +8,10 @@
 - **Cause.** `run_gateway` blocks SIGHUP only after the program's libraries are loaded and its options parsed.
 - **Partial fix.** The check runs first again, as in 0.3.0, and SIGHUP follows whatever its result. That only narrows the
   race: under load the case still failed 2 of 10 runs, and 1 of 6 with 0.3.0's program.
-- **Fix.** A first `ExecReload` line waits until `/proc/PID/status` shows SIGHUP as blocked, or the process is gone. The
+- **Fix.** `gateway --reload-pid` waits until `/proc/PID/status` shows SIGHUP as blocked, or the process is gone. The
   signal then stays pending until the gateway's loop handles it, so the reload is not lost either.
 - **Not chosen.** Blocking the signal earlier, or in a wrapper, only narrows the race. With `Type=notify` every start
-  would depend on a notification that no test sends to a real systemd.
+  would depend on a notification that no test sends to a real systemd. Shell commands in the unit worked, but their
+  quoting broke the testers' substitute for systemctl.
 - **Tests,** which run the unit's commands without systemd: `service_reload_kills_starting_gateway`, and
   `service_reload_kills_slowly_starting_gateway`, which widens the race to 1 s.

@@ -1,4 +1,5 @@
 #include "daemon/gateway_host/gateway_host.h"
+#include "daemon/gateway_host/reload_signal.h"
 #include "tools/command_line/command.h"
 
 namespace viewcast {
@@ -16,7 +17,12 @@ void add_gateway_command(CLI::App& application) {
       ->add_option("--reload-from", *running_file,
                    "With --check: fail if a gateway that runs this other file needs a restart")
       ->needs(check);
-  command->callback([options, check, running_file] {
+  const auto process_id = std::make_shared<pid_t>();
+  command->add_option("--reload-pid", *process_id, "With --check: first make the gateway with this process id reload")
+      ->check(CLI::PositiveNumber)
+      ->needs(check);
+  command->callback([options, check, running_file, process_id] {
+    if (*process_id > 0) send_reload_signal(*process_id);
     if (check->count() > 0) return check_gateway(options->configuration_file, *running_file);
     run_gateway(*options);
   });
