@@ -6,5 +6,5 @@
   15 fps it produced 2.2 Mbps, and all arrived. So did those of `x264enc`, `x265enc` and `av1enc` at 30 fps.
 - **Cause.** `EncoderControl::apply_advice` multiplies the rate by the ratio of the caps' frame rate to the space's,
   because an encoder divides by the former. The measured rates suggest that libvpx divides by the rate of its timestamps.
-- **Fix.** None yet.
+- **Fix.** The rate of `vp9enc` is no longer scaled by the frame rate of its caps. All 150 frames arrive.
 - **Test.** `sink_exceeds_advice_with_vp9`.

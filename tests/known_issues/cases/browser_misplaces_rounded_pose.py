@@ -26,4 +26,4 @@ def check_position():
     return distance_mm < 1, "the native decoder's point within 1 mm", f"a distance of {distance_mm:.0f} mm"
 
 
-run_case(check_position, expected_failure="deterministic")
+run_case(check_position)

@@ -60,6 +60,7 @@ function countPoints(depths: Uint16Array): number {
 function unprojectPixels({ header, layers }: Payload, depths: Uint16Array, pixelColors: Uint8ClampedArray): PointCloud {
   const { width, height, depthUnit, position, orientation: rotation, focalLength } = header;
   const step = getStep(header, layers.length - 1);
+  const crossScale = 2 / Math.hypot(rotation.x, rotation.y, rotation.z, rotation.w) ** 2;
   const rays = new RayTable(header);
   const positions = new Float32Array(3 * countPoints(depths));
   const colors = new Uint8Array(positions.length);
@@ -75,10 +76,10 @@ function unprojectPixels({ header, layers }: Payload, depths: Uint16Array, pixel
       const y = -rays.getRayComponent(column, 1) * depth;
       const z = -depth;
       if (Number.isNaN(x)) continue;
-      // The rotation of v by the unit quaternion (q, w) is v + w t + q × t, with t = 2 q × v.
-      const crossX = 2 * (rotation.y * z - rotation.z * y);
-      const crossY = 2 * (rotation.z * x - rotation.x * z);
-      const crossZ = 2 * (rotation.x * y - rotation.y * x);
+      // The rotation of v by the quaternion (q, w) is v + w t + q × t, with t = 2 q × v / |(q, w)|².
+      const crossX = crossScale * (rotation.y * z - rotation.z * y);
+      const crossY = crossScale * (rotation.z * x - rotation.x * z);
+      const crossZ = crossScale * (rotation.x * y - rotation.y * x);
       positions[offset] = position.x + x + rotation.w * crossX + rotation.y * crossZ - rotation.z * crossY;
       positions[offset + 1] = position.y + y + rotation.w * crossY + rotation.z * crossX - rotation.x * crossZ;
       positions[offset + 2] = position.z + z + rotation.w * crossZ + rotation.x * crossY - rotation.y * crossX;
