@@ -13,6 +13,7 @@
   `StarvationTest.StallsCostQualityAndNoPromise` fell to 0.08. The mean of 60 seeds stayed at 0.25, and two other seeds
   are below the test's 0.1 without any fix.
 - **Cost:** If the other site cannot repair the cut, such a standby takes over 440 ms and two round trips later.
+  [A later fix](bug-standby-without-viewers-takes-over-late.md) limits that to cuts in which a remote standby replies.
 - **Remaining,** from reading: It still takes over if the other site needs seconds, because it reaches a third site.
   It also does if the two faults are less than about 3 s apart (`MissingClientKindTest.ExpectedFailure*`).
 - **Test:** `MissingClientKindTest`, `standby_without_cameras_takes_over`.

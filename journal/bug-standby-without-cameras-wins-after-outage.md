@@ -8,8 +8,13 @@
 - **Cause:** `ReachabilityMonitor::get_takeover_delay` skips sites with a lower id, because the active gateway waits for
   those. The outage has used up that wait, so both sites take over, at times repeatedly. Once the standby without
   cameras is paired with the other site's active gateway, its sibling reaches only a standby and cannot replace it.
-- **Fix:** None yet. A trial build also delays for lower ids if their replies start over a round trip and 80 ms after
-  the comparison. The bug then showed in 0 of 6 runs. Delaying always fails a `MissingClientKindTest` at 180 ms.
-- **A longer outage:** After 12 s, which ends the sessions, the same happened in 2 of 4 runs, in 3 of 5 before that
-  fix, and also in the trial build.
-- **Test:** `standby_without_cameras_wins_after_outage`.
+- **Fix:** If its standbys decline, the active gateway's wait starts again while no remote gateway replies.
+- **Failed attempt:** Restarting the wait with any standby also changed runs without a partial cut, and the regression
+  schedule `refusal_of_a_leaving_stream_goes_stale` fell to a quality of 0.898. That is a separate, open bug: without
+  any of these changes, the schedule fails with seeds 11 and 22 of the first 24.
+- **Rejected:** A delay in the standby for sites of any id (0 of 4 runs) would extend
+  [the late takeover](bug-standby-without-viewers-takes-over-late.md) to every site.
+- **A longer outage:** After 12 s, which ends the sessions, the same happened in 2 of 4 runs, and in 3 of 5 before the
+  fix of simultaneous takeovers. That was not measured with this fix.
+- **Test:** `MissingClientKindTest.OtherSiteRepairsTheCutThatRemainsAfterAnOutage`,
+  `standby_without_cameras_wins_after_outage`.

@@ -5,6 +5,10 @@
   gateway loses both gateways of the other site, 150 ms away. The viewer there is blank for 1.9 s (3 of 3 runs). It was
   0.5 s in release 0.3.0, and before [the fix for a standby without cameras](bug-standby-without-cameras-takes-over.md).
 - **Cause:** `ReachabilityMonitor::get_takeover_delay` waits for the other site's takeover, which cannot repair this cut.
-- **Fix:** None yet. A trial build in which only missing cameras cause the wait took 0.5 to 0.6 s. Such a standby then
-  leaves its own viewers without frames even if the other site could have repaired a cut.
-- **Test:** `standby_without_viewers_takes_over_late`.
+- **Fix:** The standby no longer waits. It sends `SiblingState::declines_takeover`, and the active gateway waits as that
+  of a site with a higher id does: only while a remote standby replies to it.
+- **Rejected:** Waiting only for missing cameras took 0.5 to 0.6 s. Such a standby leaves its own viewers without frames
+  even if the other site could have repaired a cut.
+- **Cost:** One more byte in `SiblingState`. An active gateway on 0.3.0 ignores it, and does not wait.
+- **Test:** `MissingClientKindTest.StandbyTakesOverIfTheOtherSiteCannotRepairTheCut`,
+  `standby_without_viewers_takes_over_late`.

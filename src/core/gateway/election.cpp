@@ -130,6 +130,11 @@ std::optional<Reachability> Election::get_active_reachability() const {
   return active == nullptr ? std::nullopt : active->state.reachability;
 }
 
+bool Election::has_only_declining_candidates() const {
+  auto candidates = std::views::values(siblings_) | std::views::filter(&Sibling::is_candidate);
+  return !candidates.empty() && std::ranges::all_of(candidates, &SiblingState::declines_takeover, &Sibling::state);
+}
+
 // Such a rival took over while it was cut off, and this gateway would replace it again. Renewing the claim avoids both
 // takeovers. An equal term causes no renewal, so the index decides that case.
 bool Election::is_isolated_rival(const Sibling& sibling) const {

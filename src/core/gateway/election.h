@@ -68,6 +68,7 @@ class Election {
     state_.reachability = reachability;
     is_replacement_due_ = is_replacement_due;
   }
+  void set_takeover_declined(bool is_declined) { state_.declines_takeover = is_declined; }
   // This gateway no longer takes over.
   void set_stopping() { state_.is_stopping = true; }
 
@@ -80,6 +81,8 @@ class Election {
   [[nodiscard]] bool is_role_contested() const;
   // What the only active sibling has announced. Empty unless this gateway could take over.
   [[nodiscard]] std::optional<Reachability> get_active_reachability() const;
+  // Whether a sibling could take over, and each such sibling declines to.
+  [[nodiscard]] bool has_only_declining_candidates() const;
   // When another gateway was last known to be active, or kDistantPast.
   [[nodiscard]] TimePoint get_predecessor_time() const { return predecessor_time_; }
   // Whether that gateway reached no other site.

@@ -92,7 +92,8 @@ GatewayRole Failover::advance_election(TimePoint now) {
   if (!announced_state_.role.is_active && !is_stopping()) clock_sampler_.advance(now, path_replica_.paths);
   election_.set_caught_up(is_caught_up(now));
   if (context_.config.site_gateways.size() > 1) {
-    reachability_monitor_.advance(now, election_.get_active_reachability());
+    reachability_monitor_.advance(now, election_.get_active_reachability(), election_.has_only_declining_candidates());
+    election_.set_takeover_declined(reachability_monitor_.declines_takeover());
     neighbors_.announce_declined_takeover(now, reachability_monitor_.declines_takeover());
     election_.set_reachability(reachability_monitor_.get_reachability(), reachability_monitor_.is_replacement_due());
   }

@@ -71,9 +71,12 @@ void ReachabilityMonitor::remove_peer(PeerId peer) {
   std::erase(old_siblings_, peer);
   std::erase(remote_gateways_, peer);
   if (peer == nearest_gateway_) nearest_gateway_ = PeerId::kNone;
+  if (peer == second_nearest_gateway_) second_nearest_gateway_ = PeerId::kNone;
 }
 
-void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachability>& active_reachability) {
+void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachability>& active_reachability,
+                                  bool has_declining_standbys) {
+  has_declining_standbys_ = has_declining_standbys;
   is_replacement_due_ = false;
   if (!poll_timer_.poll_expiry(now)) return;
   ping_nearest_gateway(now);
@@ -89,7 +92,11 @@ void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachabilit
   reachability_ = measure_clients(now);
   reachability_->reaches_other_sites = check_other_sites(now);
   reachability_->sites = neighbors_.get_reached_sites(now);
-  if (!reachability_->reaches_other_sites) isolation_time_ = now;
+  if (reachability_->reaches_other_sites) return;
+  isolation_time_ = now;
+  if (has_declining_standbys_ &&
+      std::ranges::none_of(remote_gateways_, [&](PeerId peer) { return has_recent_reply(now, peer, kSiteTimeout); }))
+    wait_start_time_ = now;
 }
 
 uint8_t ReachabilityMonitor::count_unreached_client_kinds(TimePoint now) const {
@@ -127,9 +134,9 @@ void ReachabilityMonitor::compare_reachability(TimePoint now, const std::optiona
   better_since_time_ = is_better ? std::min(better_since_time_, now) : kNever;
   is_replacement_due_ =
       now >= better_since_time_ + (measured.reaches_other_sites && !active_reachability->reaches_other_sites
-                                       ? kSiteConfirmationTime + get_takeover_delay()
+                                       ? kSiteConfirmationTime
                                        : kConfirmationTime);
-  if (is_replacement_due_ && !active_reachability->reaches_other_sites) replacement_time_ = now;
+  if (is_replacement_due_ && !active_reachability->reaches_other_sites) wait_start_time_ = now;
 }
 
 // Returns whether this standby declines a takeover: it hears no client at all, or has lacked the active gateway's
@@ -153,16 +160,9 @@ bool ReachabilityMonitor::check_missing_clients(TimePoint now, const std::option
                                                     now >= missing_kind_start_time_ + kMaxConnectionSkew);
 }
 
-// How long a standby that declines the takeover waits for one at a site with a higher id. Its active sibling already
-// waits for the sites with a lower id.
-Duration ReachabilityMonitor::get_takeover_delay() const {
-  Duration delay{};
-  if (!declines_takeover_) return delay;
-  for (const PeerId peer : remote_gateways_) {
-    if (context_.site < context_.peers.at(peer).site && !neighbors_.is_gateway_active(peer))
-      delay = std::max(delay, get_remote_takeover_time(peer));
-  }
-  return delay;
+bool ReachabilityMonitor::has_recent_reply(TimePoint now, PeerId peer, Duration timeout) const {
+  return context_.transport.get_acknowledged_send_time(peer) >
+         now - context_.transport.get_path_status(peer).round_trip_time - timeout;
 }
 
 // Together with this site's own timeouts, this outlasts a takeover at the site of `peer` and its announcement.
@@ -181,9 +181,11 @@ bool ReachabilityMonitor::has_acknowledged_heartbeat(TimePoint now) const {
 bool ReachabilityMonitor::is_site_representative(TimePoint now, PeerId peer) const {
   if (neighbors_.is_gateway_active(peer)) return true;
   const SiteId site = context_.peers.at(peer).site;
-  if (!context_.is_serving() || context_.site < site || neighbors_.is_takeover_declined(peer)) return false;
-  // After simultaneous takeovers, the other site's active gateway may never have replied or announced its role.
-  if (now < replacement_time_ + get_remote_takeover_time(peer)) return true;
+  const bool is_remote_site_first =
+      context_.site < site ? has_declining_standbys_ : !neighbors_.is_takeover_declined(peer);
+  if (!context_.is_serving() || !is_remote_site_first) return false;
+  // After an outage or simultaneous takeovers, the other site's active gateway may be silent or unknown.
+  if (now < wait_start_time_ + get_remote_takeover_time(peer)) return true;
   const PeerId active_peer = neighbors_.find_active_gateway(site);
   return active_peer != PeerId::kNone &&
          now < context_.transport.get_acknowledged_send_time(active_peer) + get_remote_takeover_time(active_peer);
@@ -230,9 +232,7 @@ bool ReachabilityMonitor::check_client(TimePoint now, PeerId peer, Client& clien
 // replace each other in turn.
 bool ReachabilityMonitor::has_standby_path(TimePoint now) const {
   auto replying_peers = remote_gateways_ | std::views::filter([&](PeerId peer) {
-                          const Duration timeout =
-                              context_.transport.get_path_status(peer).round_trip_time + kStandbyReplyTimeout;
-                          return context_.transport.get_acknowledged_send_time(peer) > now - timeout;
+                          return has_recent_reply(now, peer, kStandbyReplyTimeout);
                         });
   return site_evidence_.send_time >= isolation_time_ && !replying_peers.empty() &&
          std::ranges::none_of(replying_peers, [this](PeerId peer) { return neighbors_.is_gateway_active(peer); });
@@ -247,19 +247,27 @@ void ReachabilityMonitor::ping_nearest_gateway(TimePoint now) {
   // From a nearby site, the reply to a ping on demand arrives before the timeout.
   const bool is_needed = nearest_round_trip_time_ > kSitePingInterval ||
                          (reachability_ && now >= site_evidence_.acknowledgement_time + kSitePingInterval);
-  if (is_needed && nearest_ping_timer_.poll_expiry(now))
-    context_.transport.request_acknowledgement(now, nearest_gateway_);
+  if (!is_needed || !nearest_ping_timer_.poll_expiry(now)) return;
+  context_.transport.request_acknowledgement(now, nearest_gateway_);
+  if (reachability_ && nearest_round_trip_time_ > kSitePingInterval && second_nearest_gateway_ != PeerId::kNone)
+    context_.transport.request_acknowledgement(now, second_nearest_gateway_);
 }
 
 void ReachabilityMonitor::select_nearest_gateway(TimePoint now) {
-  std::pair<Duration, PeerId> nearest(kIdleSiteTimeout, PeerId::kNone);
-  for (const PeerId peer : remote_gateways_) {
-    if (!is_site_representative(now, peer) ||
-        now > context_.transport.get_acknowledged_send_time(peer) + kIdleSiteTimeout)
-      continue;
-    nearest = std::min(nearest, {context_.transport.get_path_status(peer).round_trip_time, peer});
-  }
-  std::tie(nearest_round_trip_time_, nearest_gateway_) = nearest;
+  const auto find_nearest_gateway = [&](SiteId excluded_site) {
+    std::pair<Duration, PeerId> nearest(kIdleSiteTimeout, PeerId::kNone);
+    for (const PeerId peer : remote_gateways_) {
+      if (context_.peers.at(peer).site == excluded_site || !is_site_representative(now, peer) ||
+          now > context_.transport.get_acknowledged_send_time(peer) + kIdleSiteTimeout)
+        continue;
+      nearest = std::min(nearest, {context_.transport.get_path_status(peer).round_trip_time, peer});
+    }
+    return nearest;
+  };
+  std::tie(nearest_round_trip_time_, nearest_gateway_) = find_nearest_gateway(SiteId::kNone);
+  if (nearest_gateway_ == PeerId::kNone) return;
+  const auto [round_trip_time, peer] = find_nearest_gateway(context_.peers.at(nearest_gateway_).site);
+  second_nearest_gateway_ = round_trip_time > kSiteConfirmationTime ? peer : PeerId::kNone;
 }
 
 // A distant site's acknowledgement counts from when the nearest site would have sent it, so that it hides no fault.

@@ -4,14 +4,17 @@
 // pings the peers that have fallen silent, and announces what it reaches. A standby whose sessions suggest that it
 // reaches more starts a comparison: it pings too, and counts only replies to those pings. It takes over once it has
 // been better without interruption for the confirmation time. Where even the nearest other site is far away, both
-// gateways ping it all the time, so that a comparison does not wait for a round trip.
+// gateways ping it all the time, so that a comparison does not wait for a round trip. The active gateway then pings the
+// second nearest site too, so that it does not count as isolated when it loses only the nearest.
 //
 // Another site is reached only through its active gateway, since a standby carries no frames. If only the path between
 // two active gateways fails, one takeover repairs it, and two at once might select another failed path. The site with
 // the higher id therefore accepts the replies of the other site's standbys until that site has had time for its
-// takeover, unless they decline it. The wait starts again when it replaces an isolated gateway. A standby declines if
-// it would lose all cameras or all viewers, and then takes over only after the other site has had time to. If the
-// active gateway still reaches a third site, the MissingSiteMonitor decides between equal gateways.
+// takeover. A standby declines the takeover if it would lose all cameras or all viewers. If those of the site with the
+// lower id do, that site waits instead. Only a gateway that a remote standby replies to waits, since no takeover at the
+// other site helps otherwise. The wait starts again when a gateway replaces an isolated sibling, and after an outage if
+// its standbys decline. If the active gateway still reaches a third site, the MissingSiteMonitor decides
+// between equal gateways.
 // If only the path between two standbys works, no single takeover helps. A standby whose active sibling reaches no site
 // therefore also takes over once a remote standby has replied for seconds, but only once until it reaches a site again.
 //
@@ -42,7 +45,8 @@ class ReachabilityMonitor {
   void add_peer(TimePoint now, PeerId peer);
   void remove_peer(PeerId peer);
   // `active_reachability` is what the active sibling has announced, if this gateway is a standby.
-  void advance(TimePoint now, const std::optional<Reachability>& active_reachability);
+  // `has_declining_standbys` is whether all other standbys of the site decline a takeover.
+  void advance(TimePoint now, const std::optional<Reachability>& active_reachability, bool has_declining_standbys);
 
   // Empty unless this gateway serves the site.
   [[nodiscard]] const std::optional<Reachability>& get_reachability() const { return reachability_; }
@@ -70,7 +74,7 @@ class ReachabilityMonitor {
   void compare_reachability(TimePoint now, const std::optional<Reachability>& active_reachability);
   [[nodiscard]] Reachability estimate_upper_bound(TimePoint now) const;
   bool check_missing_clients(TimePoint now, const std::optional<Reachability>& active_reachability);
-  [[nodiscard]] Duration get_takeover_delay() const;
+  [[nodiscard]] bool has_recent_reply(TimePoint now, PeerId peer, Duration timeout) const;
   [[nodiscard]] Duration get_remote_takeover_time(PeerId peer) const;
   [[nodiscard]] bool has_acknowledged_heartbeat(TimePoint now) const;
   [[nodiscard]] bool is_site_representative(TimePoint now, PeerId peer) const;
@@ -92,8 +96,10 @@ class ReachabilityMonitor {
   IntervalTimer nearest_search_timer_;
   IntervalTimer nearest_ping_timer_;
   PeerId nearest_gateway_ = PeerId::kNone;
+  PeerId second_nearest_gateway_ = PeerId::kNone;  // Of the next site, if a ping on demand would be answered too late.
   Duration nearest_round_trip_time_{};
-  TimePoint replacement_time_ = kDistantPast;  // When this gateway last replaced an isolated sibling.
+  // When this gateway last replaced an isolated sibling, or was in an outage while its standbys declined.
+  TimePoint wait_start_time_ = kDistantPast;
   TimePoint comparison_start_time_ = kDistantPast;
   std::map<PeerId, Client> clients_;
   std::vector<PeerId> old_siblings_;
@@ -107,6 +113,7 @@ class ReachabilityMonitor {
   TimePoint standby_reply_start_time_ = kNever;  // Since when remote standbys have replied, and no site has.
   TimePoint missing_kind_start_time_ = kNever;   // Since when this standby has lacked cameras or viewers.
   bool declines_takeover_ = false;
+  bool has_declining_standbys_ = false;
   bool is_comparing_ = false;
   TimePoint better_since_time_ = kNever;
   bool is_replacement_due_ = false;

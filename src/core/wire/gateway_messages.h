@@ -128,11 +128,12 @@ struct SiblingState {
   std::optional<Reachability> reachability;  // Of an active gateway.
   // The sender has reached no peer at some time since its role became contested. A gateway before 0.4.0 omits it.
   bool was_isolated = false;
+  bool declines_takeover = false;  // As in PathHealth.
 
   bool operator==(const SiblingState&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.role, self.highest_term, self.is_caught_up, self.is_stopping, self.reachability,
-                    self.was_isolated);
+                    self.was_isolated, self.declines_takeover);
   }
 };
 

@@ -139,7 +139,7 @@ class MissingClientKindTest : public PartialCutTest, public testing::WithParamIn
 
 INSTANTIATE_TEST_SUITE_P(Clients, MissingClientKindTest,
                          testing::Combine(testing::Values(0, 1), testing::Values(Role::kCamera, Role::kViewer),
-                                          testing::Values(10, 180)));
+                                          testing::Values(10, 40, 90, 180)));
 
 TEST_P(MissingClientKindTest, OtherSiteRepairsTheCutBetweenTheActiveGateways) {
   cut_pair(*sites[0][0], *sites[1][0]);
@@ -151,10 +151,31 @@ TEST_P(MissingClientKindTest, OtherSiteRepairsTheCutBetweenTheActiveGateways) {
 
 TEST_P(MissingClientKindTest, StandbyTakesOverIfTheOtherSiteCannotRepairTheCut) {
   for (const GatewayNode* node : sites[1 - std::get<0>(GetParam())]) cut_pair(*active, *node);
-  network.run_for(2s);
+  network.run_for(700ms);
   EXPECT_TRUE(standby->gateway.is_active());
   network.run_for(10s);
   EXPECT_EQ(count_takeovers(), 1);
+}
+
+TEST_P(MissingClientKindTest, OtherSiteRepairsTheCutThatRemainsAfterAnOutage) {
+  const std::vector<GatewayNode*>& remote_gateways = sites[1 - std::get<0>(GetParam())];
+  for (Duration outage = 100ms; outage < 3s; outage += 130ms) {
+    SCOPED_TRACE(to_seconds(outage));
+    for (const GatewayNode* node : remote_gateways) {
+      cut_pair(*node, *active);
+      cut_pair(*node, *standby);
+    }
+    const uint64_t previous_count = count_takeovers();
+    network.run_for(outage);
+    cut_paths.clear();
+    for (const GatewayNode* node : remote_gateways) cut_pair(*node, node->gateway.is_active() ? *active : *standby);
+    network.run_for(4s);
+    expect_linked_active_gateways();
+    ASSERT_TRUE(active->gateway.is_active());
+    EXPECT_EQ(count_takeovers() - previous_count, 1);
+    cut_paths.clear();
+    network.run_for(5s);
+  }
 }
 
 // A known issue: expect the active gateway to remain at both sites once it is fixed.
@@ -395,8 +416,7 @@ TEST_P(ThirdSiteTest, RolesSettleOnTheOnlyGatewayThatReachesEverySite) {
   start_sites({1, 3, 1});
   cut_pair(*sites[1][0], *sites[2][0]);
   cut_pair(*sites[1][1], *sites[0][0]);
-  // A gateway that loses its nearest site counts as isolated until a distant one replies, which adds takeovers.
-  expect_settled_roles(6, GetParam() == 10 ? 1 : 3);
+  expect_settled_roles(6, 1);
 }
 
 TEST_P(ThirdSiteTest, StandbyThatLacksAClientDoesNotTakeOver) {
@@ -407,6 +427,16 @@ TEST_P(ThirdSiteTest, StandbyThatLacksAClientDoesNotTakeOver) {
   cut_pair(*sites[1][0], *sites[2][0]);
   cut_pair(*sites[1][1], viewer);
   expect_settled_roles(4, 0);
+}
+
+TEST_P(ThirdSiteTest, ShortLossOfOneSiteCausesNoTakeover) {
+  start_sites({1, 2, 1});
+  for (const size_t site_index : {0, 2, 2, 0}) {
+    cut_pair(*sites[1][0], *sites[site_index][0]);
+    network.run_for(1s);
+    cut_paths.clear();
+    expect_settled_roles(6, 0);
+  }
 }
 
 TEST_P(ThirdSiteTest, OutageOfAWholeSiteCausesNoTakeover) {

@@ -41,4 +41,4 @@ def check_recoveries():
     return True, "a local gap under 1 s", "none longer"
 
 
-run_case(check_recoveries, expected_failure="intermittent")
+run_case(check_recoveries)
