@@ -4,6 +4,7 @@ Expected: the gateway keeps running and confirms the reload. The control reloads
 """
 
 import re
+import sys
 from pathlib import Path
 
 from harness.case import (
@@ -17,6 +18,9 @@ from harness.case import (
 )
 from harness.loopback_space import start_single_site
 
+# Not a shell: dash blocks all signals while it starts `sleep`, which the reload would take for the gateway's mask.
+DELAYED_EXEC = "import os, sys, time; time.sleep(1); os.execv(sys.argv[1], sys.argv[1:])"
+
 
 def check_reload():
     first_gateway = start_single_site()  # Writes a-0.toml.
@@ -24,7 +28,7 @@ def check_reload():
     first_gateway.wait()
     marker_file = Path("a-0/reload-pending")
     marker_file.touch()
-    gateway = start_process(f"sleep 1; exec {VIEWCAST} gateway a-0.toml", "gateway.log")
+    gateway = start_process([sys.executable, "-c", DELAYED_EXEC, VIEWCAST, "gateway", "a-0.toml"], "gateway.log")
     if IS_CONTROL:
         wait_for_precondition(lambda: "listens on" in Path("gateway.log").read_text(), "the gateway's start")
     unit = (SOURCE_DIRECTORY / "packaging/viewcast-gateway.service").read_text()
