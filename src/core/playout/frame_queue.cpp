@@ -14,16 +14,16 @@ bool FrameQueue::is_duplicate(const PlayoutFrame& frame) const {
   });
 }
 
-bool FrameQueue::record_arrival(const PlayoutFrame& frame) {
+bool FrameQueue::record_arrival(const PlayoutFrame& frame, size_t max_frame_count) {
   const FramePosition position{.epoch = frame.epoch, .sequence = frame.sequence};
   if (std::ranges::find(arrivals_, position) != arrivals_.end()) return false;
-  if (arrivals_.size() == kMaxFrameCount) arrivals_.pop_back();
+  if (arrivals_.size() >= max_frame_count) arrivals_.pop_back();
   arrivals_.push_front(position);
   return true;
 }
 
 void FrameQueue::insert_frame(TimePoint now, PlayoutFrame frame) {
-  VIEWCAST_ASSERT(!is_full() && !is_duplicate(frame));
+  VIEWCAST_ASSERT(!is_duplicate(frame));
   // Within an epoch the sequence is exact, whereas two paths may translate capture times differently.
   const auto next = std::ranges::find_if(frames_, [&](const QueuedFrame& queued) {
     return queued.epoch == frame.epoch ? queued.sequence > frame.sequence : queued.capture_time > frame.capture_time;

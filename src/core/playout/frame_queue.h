@@ -14,14 +14,12 @@ struct QueuedFrame : PlayoutFrame {
 
 class FrameQueue {
  public:
-  static constexpr size_t kMaxFrameCount = 256;
-
   // Whether the frame is queued, or not later than the last one delivered.
   [[nodiscard]] bool is_duplicate(const PlayoutFrame& frame) const;
-  // Returns false for a copy of one of the last kMaxFrameCount frames of this function.
-  bool record_arrival(const PlayoutFrame& frame);
-  [[nodiscard]] bool is_full() const { return frames_.size() == kMaxFrameCount; }
-  // The queue must not be full, and `frame` not a duplicate.
+  // Returns false for a copy of one of the last max_frame_count frames of this function.
+  bool record_arrival(const PlayoutFrame& frame, size_t max_frame_count);
+  [[nodiscard]] size_t get_frame_count() const { return frames_.size(); }
+  // `frame` must not be a duplicate.
   void insert_frame(TimePoint now, PlayoutFrame frame);
 
   // The oldest frame, or null.

@@ -79,6 +79,13 @@ size_t StreamBuffer::count_chain_layers() const {
   return layer_count;
 }
 
+size_t StreamBuffer::get_max_frame_count() const {
+  constexpr size_t kSpareFrameCount = 256;      // For a camera that exceeds its stated rate.
+  constexpr int64_t kMaxCaptureCount = 10'000;  // Of the highest frame rate in the longest deadline.
+  return kSpareFrameCount +
+         static_cast<size_t>(std::clamp<int64_t>(settings_.deadline / get_period(), 0, kMaxCaptureCount));
+}
+
 size_t StreamBuffer::count_required_layers(size_t published_layer_count) const {
   return settings_.options.accepts_partial_frames ? 1 : published_layer_count;
 }
@@ -109,7 +116,7 @@ void StreamBuffer::record_frame_start(const FrameInfo& info, TimePoint position)
   tracks_[info.track.layer].record_frame({.frame_number = info.frame_number,
                                           .capture_time = info.capture_time + reference_correction_,
                                           .content = {.is_keyframe = info.is_keyframe}},
-                                         position);
+                                         position, get_max_frame_count());
 }
 
 std::optional<FrameDropCause> StreamBuffer::receive_layer(TimePoint now, uint8_t layer, PlayoutFrame frame,
@@ -117,7 +124,7 @@ std::optional<FrameDropCause> StreamBuffer::receive_layer(TimePoint now, uint8_t
   const size_t required_count = count_required_layers(frame.published_layer_count);
   const bool is_late = now > frame.get_expiry_time(settings_.deadline);
   const FrameDropCause skip_cause = is_late ? FrameDropCause::kLate : FrameDropCause::kOvertaken;
-  const bool is_new_frame = layer + 1U == required_count && queue_.record_arrival(frame);
+  const bool is_new_frame = layer + 1U == required_count && queue_.record_arrival(frame, get_max_frame_count());
   if (layer < required_count && queue_.is_duplicate(frame))
     return is_new_frame ? std::optional(skip_cause) : std::nullopt;
   published_layer_count_ = frame.published_layer_count;
@@ -130,7 +137,7 @@ std::optional<FrameDropCause> StreamBuffer::receive_layer(TimePoint now, uint8_t
        .capture_time = frame.capture_time,
        .is_complete = true,
        .content = {.is_keyframe = frame.is_keyframe, .payload = frame.payload, .owner = frame.owner}},
-      is_skipped ? kNever : position);
+      is_skipped ? kNever : position, get_max_frame_count());
   if (!is_late) tracks_[layer].record_arrival(now, frame.capture_time, frame.is_keyframe);
   if (is_skipped && layer + 1U == required_count) {
     consumed_capture_time_ = std::max(consumed_capture_time_, frame.capture_time);
@@ -138,7 +145,7 @@ std::optional<FrameDropCause> StreamBuffer::receive_layer(TimePoint now, uint8_t
     return skip_cause;
   }
   if (is_skipped || layer >= required_count || !assemble_frame(frame)) return std::nullopt;
-  const bool was_full = queue_.is_full();
+  const bool was_full = queue_.get_frame_count() >= get_max_frame_count();
   if (was_full) drop_head();
   queue_.insert_frame(now, std::move(frame));
   return was_full ? std::optional(FrameDropCause::kExpired) : std::nullopt;

@@ -119,6 +119,9 @@ class StreamBuffer {
   void append_aligned_requests(TimePoint min_capture_time, std::vector<KeyframeRequest>& requests) const;
 
  private:
+  // The limit on the queue and on each track. It holds the captures of one deadline, which may all await another
+  // stream.
+  [[nodiscard]] size_t get_max_frame_count() const;
   [[nodiscard]] size_t count_required_layers(size_t published_layer_count) const;
   [[nodiscard]] size_t count_used_layers(size_t published_layer_count) const;
   [[nodiscard]] std::span<const TrackBuffer> get_required_tracks() const;

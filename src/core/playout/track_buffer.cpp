@@ -17,7 +17,7 @@ void TrackBuffer::set_gateway_state(TimePoint now, StreamState state) {
   gateway_state_ = state;
 }
 
-void TrackBuffer::record_frame(TrackFrame frame, TimePoint position) {
+void TrackBuffer::record_frame(TrackFrame frame, TimePoint position, size_t max_frame_count) {
   if (newest_.capture_time != kDistantPast && frame.frame_number == newest_.frame_number + 1) {
     std::shift_left(intervals_.begin(), intervals_.end(), 1);
     intervals_.back() = frame.capture_time - newest_.capture_time;
@@ -45,7 +45,7 @@ void TrackBuffer::record_frame(TrackFrame frame, TimePoint position) {
     if (frame.is_complete) *stored = std::move(frame);
     return;
   }
-  if (frames_.size() == kMaxFrameCount) frames_.erase(frames_.begin());
+  if (frames_.size() >= max_frame_count) frames_.erase(frames_.begin());
   frames_.push_back(std::move(frame));
 }
 

@@ -22,8 +22,6 @@ struct TrackFrame {
 
 class TrackBuffer {
  public:
-  // Past this, the frame that was inserted first is dropped.
-  static constexpr size_t kMaxFrameCount = 256;
   static constexpr size_t kMaxIntervalCount = 16;
   // Gateways repeat the request of a viewer that keeps losing key frames within this time.
   static constexpr Duration kLateKeyframeLifetime = 5s;
@@ -39,7 +37,8 @@ class TrackBuffer {
   [[nodiscard]] TimePoint get_request_time() const { return request_time_; }
 
   // A frame has begun to arrive or is complete. It is stored unless it was captured before `position`.
-  void record_frame(TrackFrame frame, TimePoint position);
+  // Past max_frame_count, the frame that was inserted first is dropped.
+  void record_frame(TrackFrame frame, TimePoint position, size_t max_frame_count);
   // A frame is complete within its deadline.
   void record_arrival(TimePoint now, TimePoint capture_time, bool is_keyframe);
   [[nodiscard]] TimePoint get_arrival_time() const { return arrival_time_; }

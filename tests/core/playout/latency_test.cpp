@@ -177,5 +177,26 @@ TEST_F(PlayoutTest, CountsEachFrameOnceThatArrivesAfterALaterOneWasDelivered) {
   EXPECT_THAT(get_refusals(), testing::IsEmpty());
 }
 
+class LongDeadlineTest : public PlayoutTest, public testing::WithParamInterface<int> {
+ protected:
+  LongDeadlineTest() : PlayoutTest(10s, 16667us, {.accepts_partial_frames = true}) {}
+};
+
+TEST_P(LongDeadlineTest, HoldsEveryLayerOfAStreamUntilTheTrailingTopRankArrives) {
+  request_view(0ms, "AB");
+  send_frames("A", {.end_tick = 1800, .latency = 9s, .clock_id = 5});
+  for (const uint8_t layer : {0, 1})
+    send_frames("B",
+                {.end_tick = 1800, .keyframe_interval = GetParam(), .clock_id = 5, .layer = layer, .layer_count = 2});
+  run_until(TimePoint(40s));
+  EXPECT_THAT(get_instants(1200, 1800), testing::Each("AB"));
+  const auto is_partial = [](const TimedEvent& timed) {
+    return timed.event.frames[0].sequence >= 1200 && timed.event.frames[0].get_layer_count() < 2;
+  };
+  EXPECT_EQ(std::ranges::count_if(select_deliveries('B'), is_partial), 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(KeyframeIntervals, LongDeadlineTest, testing::Values(1, 60));
+
 }  // namespace
 }  // namespace viewcast

@@ -27,4 +27,4 @@ def check_delivery():
     return min(counts) >= minimum_count, f"{minimum_count} frames of each in 5 s", f"{counts}, with {log.statuses}"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)
