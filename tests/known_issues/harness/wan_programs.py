@@ -78,7 +78,8 @@ def publish_frames(gateways, credentials, frames_per_second=15, **initial_option
 def forward_packets(tun):
     """Returns each packet from 10.1.S.H to 10.2.D.K as one from 10.2.S.H to 10.1.D.K.
 
-    Lines on stdin are "path S D DELAY_MS LOSS_RATIO" or "rate S D MBPS QUEUE_MS", where D = -1 is the uplink of S.
+    Lines on stdin are "path S D DELAY_MS LOSS_RATIO" or "rate S D MBPS QUEUE_MS", where D = -1 is the uplink of S,
+    and S = -1 the downlink of D.
     """
     settings, busy_end_times, queue, packet_indexes, pending_input = {}, {}, [], itertools.count(), b""
 
@@ -86,7 +87,7 @@ def forward_packets(tun):
         if packet[0] >> 4 != 4 or packet[9] not in (socket.IPPROTO_UDP, socket.IPPROTO_TCP):
             return
         source, destination, departure_time = packet[14], packet[18], now
-        for key in ((b"rate", source, -1), (b"rate", source, destination)):
+        for key in ((b"rate", source, -1), (b"rate", source, destination), (b"rate", -1, destination)):
             if key in settings:
                 rate_mbps, queue_ms = settings[key]
                 start_time = max(busy_end_times.get(key, 0), departure_time)

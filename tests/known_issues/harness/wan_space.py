@@ -171,6 +171,9 @@ class WanSpace:
         destination_number = self.sites[destination]["number"] if destination else -1
         self._write_line("wan", "rate", self.sites[source]["number"], destination_number, rate_mbps, queue_ms)
 
+    def limit_downlink(self, site, rate_mbps, queue_ms=50):
+        self._write_line("wan", "rate", -1, self.sites[site]["number"], rate_mbps, queue_ms)
+
     def set_blocked_paths(self, prefix_pairs):
         """Drops the packets from the first to the second IP prefix of each pair, as their receiver sees them."""
         require_feature("nftables", "nft", "list", "ruleset")
