@@ -23,10 +23,14 @@ void DataRouter::select_routes(std::span<const DataTrackDescriptor> local_tracks
   for (auto& [track, candidates] : list_candidates(neighbors, deadline)) {
     if (selections.size() == kMaxDataTrackCount) break;
     const Selection& previous = selections_[track];
-    if (std::ranges::all_of(candidates, &Candidate::is_indirect)) {
+    if (std::ranges::all_of(candidates, [](const Candidate& candidate) {
+          return candidate.is_indirect || candidate.state != DataTrackState::kAvailable;
+        })) {
       // An indirect route that already carries the track stays until its parent advertises it as the fastest.
       const SiteId incumbent = previous.is_indirect ? previous.parent : previous.backup_parent;
-      std::erase_if(candidates, [incumbent](const Candidate& candidate) { return candidate.parent != incumbent; });
+      std::erase_if(candidates, [incumbent](const Candidate& candidate) {
+        return candidate.is_indirect && candidate.parent != incumbent;
+      });
       if (candidates.empty()) continue;
     }
     selections[track] = select_route(std::move(candidates), previous);
@@ -39,7 +43,7 @@ std::map<DataTrackId, std::vector<DataRouter::Candidate>> DataRouter::list_candi
   std::map<DataTrackId, std::vector<Candidate>> candidates;
   std::map<SiteId, const DataRouteMap*> advertised_routes;
   for (const DataNeighbor& neighbor : neighbors) {
-    if (neighbor.routes != nullptr) advertised_routes[neighbor.site] = neighbor.routes;
+    if (neighbor.routes != nullptr && !neighbor.is_link_new) advertised_routes[neighbor.site] = neighbor.routes;
   }
   // A relay's route is outdated once the source itself has withdrawn the track.
   const auto is_withdrawn = [&](const DataTrackId& track) {
@@ -72,7 +76,7 @@ std::map<DataTrackId, std::vector<DataRouter::Candidate>> DataRouter::list_candi
 
 DataRouter::Candidate DataRouter::find_best_candidate(std::span<const Candidate> candidates, SiteId incumbent) {
   return std::ranges::min(candidates, {}, [incumbent](const Candidate& candidate) {
-    return std::tuple(candidate.is_indirect, candidate.state,
+    return std::tuple(candidate.state, candidate.is_indirect,
                       candidate.delay - (candidate.parent == incumbent ? kDelayHysteresis : 0ms));
   });
 }

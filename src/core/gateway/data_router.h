@@ -24,6 +24,7 @@ struct DataNeighbor {
   // What it has sent; null if nothing.
   const DataRouteMap* routes = nullptr;
   const DataSubscriptions* subscriptions = nullptr;
+  bool is_link_new = false;  // `routes` may predate the link, so a track that they lack is not withdrawn.
 };
 
 class DataRouter {
@@ -34,7 +35,7 @@ class DataRouter {
     SiteId backup_parent = SiteId::kNone;
     // The backup route continues that of backup_parent, which may then be the same site as `parent`.
     bool is_backup_indirect = false;
-    bool is_indirect = false;  // The route continues the backup route of `parent`, since no other remains.
+    bool is_indirect = false;  // The route continues the backup route of `parent`, since no other is available.
   };
   using Selections = std::map<DataTrackId, Selection>;
 

@@ -12,7 +12,7 @@ namespace {
 // Updates follow new state after the first interval, and links, delays and timeouts after the second.
 constexpr Duration kMinUpdateInterval = 20ms;
 constexpr Duration kMaxUpdateInterval = 100ms;
-// A neighbour's new active gateway has sent its own state by then.
+// The gateway at the other end of a new link has sent its current state by then.
 constexpr Duration kPredecessorTimeout = 2s;
 constexpr Duration kMaxCaptureLead = 100ms;
 // Between a late packet that is forwarded and the capture of the last forwarded one, whether late or not.
@@ -189,7 +189,9 @@ void DataTrackService::update_tracks(TimePoint now) {
   siblings_.clear();
   for (const auto& [peer, entry] : context_.peers) {
     if (entry.kind == PeerKind::kSibling) siblings_.push_back(peer);
-    if (entry.kind == PeerKind::kRemoteGateway) sessions[entry.site].push_back(peer);
+    if (entry.kind != PeerKind::kRemoteGateway) continue;
+    sessions[entry.site].push_back(peer);
+    if (peer != neighbors_.get_link_peer(entry.site)) remote_gateways_[peer].unlinked_time = now;
   }
   const auto is_remote = [this](const auto& entry) { return entry.first.site != context_.site; };
   const std::vector<DataTrackDescriptor> local_tracks =
@@ -287,7 +289,8 @@ std::vector<DataNeighbor> DataTrackService::list_neighbors(TimePoint now, const 
       const bool is_link = peer == link_peer;
       if (entry == remote_gateways_.end()) continue;
       if (!is_link && now > context_.transport.get_last_receive_time(peer) + kPredecessorTimeout) continue;
-      const auto& [routes, subscriptions, sent_topics] = entry->second;
+      const auto& [routes, subscriptions, sent_topics, unlinked_time] = entry->second;
+      if (is_link) neighbor.is_link_new = now < unlinked_time + kPredecessorTimeout;
       if (routes && (is_link || neighbor.routes == nullptr)) neighbor.routes = &*routes;
       if (subscriptions && (is_link || neighbor.subscriptions == nullptr)) neighbor.subscriptions = &*subscriptions;
     }

@@ -38,6 +38,7 @@ class DataTrackService {
     std::optional<DataRouteMap> routes;
     std::optional<DataSubscriptions> subscriptions;
     std::set<Topic> sent_topics;
+    TimePoint unlinked_time = kDistantPast;  // When it last was not the peer of a link.
   };
   struct Epoch {
     ReplayWindow window;

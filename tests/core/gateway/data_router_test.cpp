@@ -63,5 +63,19 @@ TEST_F(DataRouterTest, AnIndirectBackupRouteStaysWhenNoOtherRemains) {
   EXPECT_TRUE(select_routes().empty());
 }
 
+TEST_F(DataRouterTest, ARouteBeyondTheDeadlineDoesNotReplaceAnIndirectBackupRoute) {
+  routes_.erase("b");
+  delays_["d"] = 270ms;
+  DataRoute& route = routes_["c"].at(track_);
+  route.path = {track_.site, make_site_id("own")};
+  route.backup_path = {track_.site};
+  route.backup_delay = 150ms;
+  ASSERT_TRUE(select_routes().at(track_).is_backup_indirect);
+  routes_.erase("a");
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(select_routes().at(track_).parent, make_site_id("c"));
+  routes_["c"].clear();
+  EXPECT_EQ(select_routes().at(track_).route.state, DataTrackState::kUnreachable);
+}
+
 }  // namespace
 }  // namespace viewcast

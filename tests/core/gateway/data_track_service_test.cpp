@@ -266,6 +266,35 @@ TEST(LateRelayTest, ATrackIsUnreachableWhileItsPacketsAreLateAtTheSourceOrARelay
   }
 }
 
+TEST(DataTrackCatalogTest, ARelayedTrackStaysListedWhenTheDirectLinkReturns) {
+  GatewayNetwork network;
+  bool is_cut = false;
+  network.is_reachable = [&](const SocketAddress& source, const SocketAddress& destination) {
+    return !is_cut || source != make_address(2, 0) || destination != make_address(0, 0);
+  };
+  std::vector<GatewayNode*> nodes;
+  for (size_t index = 0; index < 3; ++index) {
+    GatewayConfig config = make_config(index);
+    if (index != 1) config.peers = {{.addresses = {make_address(1, 0)}}};
+    nodes.push_back(&network.start_gateway(index, config));
+  }
+  const DataTrackDescriptor descriptor{"site0", "voice", "", 64'000, 10};
+  ScriptedPeer& publisher = network.connect_peer(*nodes[0], {Role::kTrack, "site0", 0, "voice"});
+  ScriptedPeer& viewer = network.connect_peer(*nodes[2], {Role::kViewer, "site2"});
+  publisher.send_state(Topic::kDataPublication, DataPublication{descriptor});
+  viewer.send_state(Topic::kDataRequest, DataRequest{{descriptor.get_id()}});
+  network.run_for(8s);
+  for (Duration outage = 4s; outage < 5s; outage += 130ms) {
+    is_cut = true;
+    network.run_for(outage);
+    is_cut = false;
+    for (int step = 0; step < 400; ++step) {
+      network.run_for(10ms);
+      ASSERT_EQ(viewer.find_message<DataCatalog>(Topic::kDataCatalog).value().routes.size(), 1);
+    }
+  }
+}
+
 // A publisher before 0.4.0 does not report that it is refused.
 TEST(DataTrackTakeoverTest, ASuccessorKeepsTheTrackWhosePacketsItsSiblingPassedOn) {
   GatewayNetwork network;
