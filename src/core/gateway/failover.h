@@ -47,6 +47,10 @@ class Failover {
   bool take_site_departure() { return std::exchange(is_site_leaving_, false); }
   [[nodiscard]] TimePoint get_predecessor_time() const { return election_.get_predecessor_time(); }
   [[nodiscard]] bool was_predecessor_isolated() const { return election_.was_predecessor_isolated(); }
+  // Whether this gateway is active and reaches no other site, while a sibling may be active and reach one.
+  [[nodiscard]] bool is_isolated_rival(TimePoint now) const {
+    return election_.is_role_contested() && reachability_monitor_.is_isolated(now);
+  }
   [[nodiscard]] bool is_sibling_active(PeerId peer) const;
   // The sites to which the active sibling has working paths.
   [[nodiscard]] const std::vector<ReplicatedPath>& get_replicated_paths() const { return path_replica_.paths; }

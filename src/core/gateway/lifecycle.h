@@ -25,6 +25,7 @@ class Lifecycle {
   [[nodiscard]] uint64_t get_takeover_count() const { return takeover_count_; }
 
  private:
+  void send_role_to_clients(TimePoint now);
   void open_to_clients(TimePoint now);
   void close_to_clients(TimePoint now);
   void change_role(TimePoint now, const GatewayRole& role);
@@ -38,6 +39,7 @@ class Lifecycle {
   Random& random_;
   std::optional<TimePoint> start_time_;
   uint64_t takeover_count_ = 0;
+  bool is_isolated_rival_ = false;
   bool is_stopped_ = false;
 };
 

@@ -52,7 +52,8 @@ ReachabilityMonitor::ReachabilityMonitor(GatewayContext& context, const Neighbor
       poll_timer_(kPollInterval),
       site_timer_(kSitePingInterval),
       nearest_search_timer_(kNearestSearchInterval),
-      nearest_ping_timer_(kSitePingInterval) {}
+      nearest_ping_timer_(kSitePingInterval),
+      knows_other_site_(!std::ranges::all_of(context.config.peers, &PeerSiteConfig::is_sibling)) {}
 
 void ReachabilityMonitor::add_peer(TimePoint now, PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
@@ -64,6 +65,7 @@ void ReachabilityMonitor::add_peer(TimePoint now, PeerId peer) {
   const uint64_t capabilities = context_.transport.get_session_table().get_protocol(peer).capabilities;
   if (entry.kind == PeerKind::kSibling && (capabilities & kAirGuardCapability) == 0) old_siblings_.push_back(peer);
   if (entry.kind == PeerKind::kRemoteGateway) remote_gateways_.push_back(peer);
+  knows_other_site_ |= !remote_gateways_.empty();
 }
 
 void ReachabilityMonitor::remove_peer(PeerId peer) {
@@ -86,6 +88,7 @@ void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachabilit
   compare_reachability(now, active_reachability);
   if (!reachability_ || reachability_->camera_count > 0) camera_reach_time_ = now;
   if (!reachability_ || reachability_->viewer_count > 0) viewer_reach_time_ = now;
+  if (!reachability_ || reachability_->reaches_other_sites) site_reach_time_ = now;
   if (!context_.is_serving()) return reachability_.reset();
   // A new active gateway's first packets to other sites are still on their way.
   if (!reachability_) site_evidence_.acknowledgement_time = now;
@@ -97,6 +100,11 @@ void ReachabilityMonitor::advance(TimePoint now, const std::optional<Reachabilit
   if (has_declining_standbys_ &&
       std::ranges::none_of(remote_gateways_, [&](PeerId peer) { return has_recent_reply(now, peer, kSiteTimeout); }))
     wait_start_time_ = now;
+}
+
+bool ReachabilityMonitor::is_isolated(TimePoint now) const {
+  return knows_other_site_ && reachability_ && !reachability_->reaches_other_sites &&
+         now >= site_reach_time_ + kConfirmationTime;
 }
 
 uint8_t ReachabilityMonitor::count_unreached_client_kinds(TimePoint now) const {

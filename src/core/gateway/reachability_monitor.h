@@ -53,6 +53,8 @@ class ReachabilityMonitor {
   [[nodiscard]] bool is_replacement_due() const { return is_replacement_due_; }
   // See PathHealth. False while the sibling reaches several sites, where the MissingSiteMonitor decides.
   [[nodiscard]] bool declines_takeover() const { return declines_takeover_; }
+  // Whether this gateway serves the site, knows of other sites, and has reached none for the confirmation time.
+  [[nodiscard]] bool is_isolated(TimePoint now) const;
   // Of cameras and viewers, how many kinds this gateway has not reached for a few ping intervals of its service.
   [[nodiscard]] uint8_t count_unreached_client_kinds(TimePoint now) const;
 
@@ -106,14 +108,16 @@ class ReachabilityMonitor {
   std::vector<PeerId> remote_gateways_;
   Evidence site_evidence_;  // Over all of remote_gateways_.
   std::optional<Reachability> reachability_;
-  // When this gateway last reached a camera or a viewer, or did not serve the site.
+  // When this gateway last reached a camera, a viewer or another site, or did not serve the site.
   TimePoint camera_reach_time_ = kDistantPast;
   TimePoint viewer_reach_time_ = kDistantPast;
+  TimePoint site_reach_time_ = kDistantPast;
   TimePoint isolation_time_ = kDistantPast;      // When this gateway was last active and reached no other site.
   TimePoint standby_reply_start_time_ = kNever;  // Since when remote standbys have replied, and no site has.
   TimePoint missing_kind_start_time_ = kNever;   // Since when this standby has lacked cameras or viewers.
   bool declines_takeover_ = false;
   bool has_declining_standbys_ = false;
+  bool knows_other_site_;
   bool is_comparing_ = false;
   TimePoint better_since_time_ = kNever;
   bool is_replacement_due_ = false;

@@ -318,6 +318,28 @@ TEST_F(PartialCutTest, OtherSiteFollowsTheRivalThatReachesMoreClients) {
   EXPECT_LE(count_takeovers(), 2);
 }
 
+TEST_F(PartialCutTest, ClientsPreferTheRivalThatReachesAnotherSite) {
+  start_sites({1, 2});
+  std::vector<const ScriptedPeer*> viewers;
+  for (const GatewayNode* node : sites[1])
+    viewers.push_back(&network.connect_peer(*node, {.role = Role::kViewer, .site_name = "site1"}));
+  const auto get_role = [&](size_t index) {
+    return viewers[index]->find_message<GatewayRole>(Topic::kGatewayRole).value();
+  };
+  network.run_for(3s);
+  cut_pair(*sites[1][1], *sites[1][0]);
+  cut_pair(*sites[1][1], *sites[0][0]);
+  for (const Duration duration : {600ms, 20'000ms}) {
+    network.run_for(duration);
+    EXPECT_TRUE(get_role(0).is_active && get_role(1).is_active);
+    EXPECT_GT(get_role(0).term, get_role(1).term);
+  }
+  cut_paths.clear();
+  cut_pair(*sites[1][1], *sites[1][0]);
+  network.run_for(10s);
+  EXPECT_EQ(get_linked_index(*sites[0][0]), get_role(1).term > get_role(0).term ? 1 : 0);
+}
+
 TEST_F(PartialCutTest, DistantIdleViewerCausesNoTakeover) {
   network.site_delay = 150ms;
   start_sites({1, 2});
