@@ -6,5 +6,7 @@
 - **Trigger:** The relay's own fastest route used the failed link, and another site offers a route that is too slow.
 - **Cause:** `DataRouter::find_best_candidate` orders by `is_indirect` before the state, so the slow route wins. The site
   ends all subscriptions to a track that is not `available`, and a backup edge does not linger.
-- **Open.** No fix was tried.
-- **Test:** `slow_route_displaces_backup_route`.
+- **Fix:** The state of a route ranks first. The indirect route that carries the track stays until a direct one is
+  available.
+- **Test:** `DataRouterTest.ARouteBeyondTheDeadlineDoesNotReplaceAnIndirectBackupRoute`,
+  `slow_route_displaces_backup_route`.

@@ -18,6 +18,14 @@ class DataRouterTest : public testing::Test {
     return router_.get_selections();
   }
 
+  // The fastest route of c passes this site, and its backup route comes from the source.
+  void offer_indirect_route() {
+    DataRoute& route = routes_["c"].at(track_);
+    route.path = {track_.site, make_site_id("own")};
+    route.backup_path = {track_.site};
+    route.backup_delay = 150ms;
+  }
+
   DataTrackDescriptor descriptor_{"a", "voice", "", 1, 1};
   DataTrackId track_ = descriptor_.get_id();
   std::map<std::string, DataRouteMap> routes_{
@@ -52,10 +60,7 @@ TEST_F(DataRouterTest, SourceOverridesTheOutdatedRoutesOfRelays) {
 TEST_F(DataRouterTest, AnIndirectBackupRouteStaysWhenNoOtherRemains) {
   routes_.erase("b");
   routes_.erase("d");
-  DataRoute& route = routes_["c"].at(track_);
-  route.path = {track_.site, make_site_id("own")};
-  route.backup_path = {track_.site};
-  route.backup_delay = 150ms;
+  offer_indirect_route();
   ASSERT_TRUE(select_routes().at(track_).is_backup_indirect);
   routes_.erase("a");
   for (int count = 0; count < 2; ++count) EXPECT_EQ(select_routes().at(track_).parent, make_site_id("c"));
@@ -66,10 +71,7 @@ TEST_F(DataRouterTest, AnIndirectBackupRouteStaysWhenNoOtherRemains) {
 TEST_F(DataRouterTest, ARouteBeyondTheDeadlineDoesNotReplaceAnIndirectBackupRoute) {
   routes_.erase("b");
   delays_["d"] = 270ms;
-  DataRoute& route = routes_["c"].at(track_);
-  route.path = {track_.site, make_site_id("own")};
-  route.backup_path = {track_.site};
-  route.backup_delay = 150ms;
+  offer_indirect_route();
   ASSERT_TRUE(select_routes().at(track_).is_backup_indirect);
   routes_.erase("a");
   for (int count = 0; count < 2; ++count) EXPECT_EQ(select_routes().at(track_).parent, make_site_id("c"));

@@ -9,6 +9,16 @@
 namespace viewcast::gateway_test {
 namespace {
 
+std::vector<GatewayNode*> start_three_sites(GatewayNetwork& network) {
+  std::vector<GatewayNode*> nodes;
+  for (size_t index = 0; index < 3; ++index) {
+    GatewayConfig config = make_config(index);
+    if (index != 1) config.peers = {{.addresses = {make_address(1, 0)}}};
+    nodes.push_back(&network.start_gateway(index, config));
+  }
+  return nodes;
+}
+
 class DataTrackServiceTest : public testing::Test {
  protected:
   DataTrackServiceTest() {
@@ -232,12 +242,7 @@ TEST(LateRelayTest, ATrackIsUnreachableWhileItsPacketsAreLateAtTheSourceOrARelay
   network.is_reachable = [](const SocketAddress& source, const SocketAddress& destination) {
     return source.ip == destination.ip || source == make_address(1, 0) || destination == make_address(1, 0);
   };
-  std::vector<GatewayNode*> nodes;
-  for (size_t index = 0; index < 3; ++index) {
-    GatewayConfig config = make_config(index);
-    if (index != 1) config.peers = {{.addresses = {make_address(1, 0)}}};
-    nodes.push_back(&network.start_gateway(index, config));
-  }
+  const std::vector<GatewayNode*> nodes = start_three_sites(network);
   const DataTrackDescriptor descriptor{"site0", "voice", "", 64'000, 10};
   ScriptedPeer& publisher = network.connect_peer(*nodes[0], {Role::kTrack, "site0", 0, "voice"});
   ScriptedPeer& local_viewer = network.connect_peer(*nodes[0], {Role::kViewer, "site0"});
@@ -272,12 +277,7 @@ TEST(DataTrackCatalogTest, ARelayedTrackStaysListedWhenTheDirectLinkReturns) {
   network.is_reachable = [&](const SocketAddress& source, const SocketAddress& destination) {
     return !is_cut || source != make_address(2, 0) || destination != make_address(0, 0);
   };
-  std::vector<GatewayNode*> nodes;
-  for (size_t index = 0; index < 3; ++index) {
-    GatewayConfig config = make_config(index);
-    if (index != 1) config.peers = {{.addresses = {make_address(1, 0)}}};
-    nodes.push_back(&network.start_gateway(index, config));
-  }
+  const std::vector<GatewayNode*> nodes = start_three_sites(network);
   const DataTrackDescriptor descriptor{"site0", "voice", "", 64'000, 10};
   ScriptedPeer& publisher = network.connect_peer(*nodes[0], {Role::kTrack, "site0", 0, "voice"});
   ScriptedPeer& viewer = network.connect_peer(*nodes[2], {Role::kViewer, "site2"});

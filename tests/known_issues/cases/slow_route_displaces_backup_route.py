@@ -33,4 +33,4 @@ def check_messages():
     return not gap_sizes and len(sequences) > 600, "no lost message", f"gaps of {gap_sizes}, {len(sequences)} delivered"
 
 
-run_case(check_messages, expected_failure="intermittent")
+run_case(check_messages)
