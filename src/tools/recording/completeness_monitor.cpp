@@ -29,7 +29,9 @@ void CompletenessMonitor::Stream::record_frame(TimePoint now, const viewcast_fra
 }
 
 void CompletenessMonitor::Stream::update_expectation(TimePoint now) {
-  if (is_omitted && !is_offline) gaps.end_interval(now);
+  if (!is_omitted || is_offline) return;
+  if (now <= provisional_end_time) gaps = earlier_gaps;
+  gaps.end_interval(now);
 }
 
 void CompletenessMonitor::set_offline_streams(TimePoint now, std::span<const StreamId> offline_streams) {
@@ -55,10 +57,15 @@ void CompletenessMonitor::record_layout(TimePoint now, std::span<const viewcast_
   }
 }
 
-TimePoint CompletenessMonitor::get_request_time(TimePoint now, StreamId stream) const {
-  if (!has_camera(stream)) return now;
-  const LayoutAbsence& absence = layout_absences_.at(stream);
-  return now - absence.end_time <= kMaxRankingDelay ? absence.start_time : now;
+void CompletenessMonitor::expect_stream(TimePoint now, StreamId id) {
+  Stream& stream = streams_[id];
+  if (stream.gaps.is_expected()) return;
+  if (!has_camera(id) || now - layout_absences_.at(id).end_time > kMaxRankingDelay)
+    return stream.gaps.start_interval(now);
+  const LayoutAbsence& absence = layout_absences_.at(id);
+  stream.provisional_end_time = absence.end_time + kMaxRankingDelay;
+  stream.earlier_gaps = stream.gaps;
+  stream.gaps.start_interval(absence.start_time);
 }
 
 bool CompletenessMonitor::has_camera(StreamId stream) const {
@@ -86,7 +93,8 @@ void CompletenessMonitor::record_ranking(TimePoint now, std::span<const char* co
   for (const char* name : ranking) {
     Stream& stream = get_stream(name);
     current_streams.insert(&stream);
-    stream.gaps.start_interval(is_first_ranking ? start_time_ : get_request_time(now, parse_stream_name(name).value()));
+    if (is_first_ranking) stream.gaps.start_interval(start_time_);
+    expect_stream(now, parse_stream_name(name).value());
     if (std::ranges::count(std::views::values(ranked_streams_), &stream) == 0)
       ranked_streams_.emplace_back(name, &stream);
   }

@@ -39,6 +39,10 @@ class CompletenessMonitor {
     uint64_t frame_count = 0;
     uint64_t partial_frame_count = 0;
     GapMeter gaps;
+    // A new site is ranked by its configured dancers until the live ones arrive. If the stream leaves the ranking by
+    // provisional_end_time, it was not needed, and earlier_gaps applies again.
+    TimePoint provisional_end_time = kDistantPast;
+    GapMeter earlier_gaps;
     bool is_offline = false;
     bool is_omitted = false;  // The layout has its camera, and the ranking does not.
     uint64_t last_sequence = 0;
@@ -59,8 +63,7 @@ class CompletenessMonitor {
     TimePoint end_time = kNever;
   };
 
-  // The time from which a stream that enters the ranking at `now` is expected.
-  [[nodiscard]] TimePoint get_request_time(TimePoint now, StreamId stream) const;
+  void expect_stream(TimePoint now, StreamId id);
   [[nodiscard]] bool has_camera(StreamId stream) const;
   Stream& get_stream(const char* name) { return streams_[parse_stream_name(name).value()]; }
   void record_ranking(TimePoint now, std::span<const char* const> ranking,

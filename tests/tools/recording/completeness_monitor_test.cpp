@@ -122,6 +122,14 @@ TEST_F(CompletenessMonitorTest, AStreamWhoseSiteEntersTheLayoutOutOfViewIsExpect
   EXPECT_THAT(find_missing_streams(), ElementsAre());
 }
 
+TEST_F(CompletenessMonitorTest, AStreamThatIsRankedOnlyUntilItsSitesDancersArriveIsNotExpected) {
+  deliver_frames("lon/0", 0s, 60s);
+  set_ranking(9s, {"nyc/0", "lon/0", "sao/0"}, kLateSiteLayout);
+  deliver_frames("sao/0", 9s, 9200ms);
+  set_ranking(9300ms, {"nyc/0", "lon/0"}, kLateSiteLayout);
+  EXPECT_THAT(find_missing_streams(), ElementsAre());
+}
+
 TEST_F(CompletenessMonitorTest, AStreamThatIsRankedWhenItsSiteReturnsWasExpectedSinceItLeftTheLayout) {
   deliver_frames("lon/0", 0s, 60s);
   monitor_.record_layout(TimePoint(0s), kLateSiteLayout);
