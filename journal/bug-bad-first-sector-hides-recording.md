@@ -4,5 +4,5 @@
 - **Symptom:** With the first 4 KiB unreadable, `export` wrote none of 148 point clouds and exited with 2: "does not
   start with the MCAP magic number". Any other block cost at most 31.
 - **Cause:** The constructor of `RecordingReader` takes a failed read for a file of another format.
-- **Fix:** None yet. Proposed: after a read error, or if the file ends with the magic number, call `skip_damage`.
-- **Test:** The expected failure `bad_first_sector_hides_recording`.
+- **Fix:** The reader searches for the next chunk after a read error there too.
+- **Test:** `bad_first_sector_hides_recording`.

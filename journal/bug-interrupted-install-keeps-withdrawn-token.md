@@ -6,5 +6,5 @@
   With a renewed gateway credential, each repetition exits with 2 instead.
 - **Cause:** The installer stores `installed-hashes`, with the new token's hash, before it replaces the token.
   `is_withdrawn` then takes the new token for one that the operator has replaced.
-- **Fix:** Only the hashes of replaced files are stored first. Those of the bundle's files follow their installation.
+- **Fix:** `installed-hashes` also names each pending replacement, with the hash of the file that it replaces.
 - **Test:** `interrupted_install_keeps_withdrawn_token`.

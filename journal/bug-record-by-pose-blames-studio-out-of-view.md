@@ -6,6 +6,7 @@
   all 180 frames of its view, and the command exited with 1: "b/0 has a gap of 4.1 s".
 - **Cause:** The studio's layout arrives before its track `dancers`, so its configured positions rank it for a moment.
   `CompletenessMonitor::get_request_time` then expects the stream from the start of the take.
-- **Fix:** None yet. Proposed: expect the earlier time only if the stream is still ranked, or offline, 1 s after its
+- **Fix:** A stream that leaves the ranking within 1 s of its entry into the layout was not expected, unless it is
+  offline.
   camera entered the layout.
-- **Test:** The expected failure `record_by_pose_blames_studio_out_of_view`.
+- **Test:** `CompletenessMonitorTest`, and the case `record_by_pose_blames_studio_out_of_view`.

@@ -5,6 +5,7 @@
   the repeated installation restored it, with exit code 0.
 - **Cause:** Since the [fix for interrupted installations](bug-interrupted-install-keeps-withdrawn-token.md), a file's
   hash is recorded only after all files are installed, so `is_withdrawn` does not know the token.
-- **Fix:** None yet. Proposed: before each replacement, record the pair of old and new hashes, and call the new file
+- **Fix:** The new hash is stored first again, with a line that exempts it only while the machine still has the file
+  that it was to replace.
   withdrawn if the installed one has neither.
-- **Test:** The expected failure `repeated_install_restores_withdrawn_token`.
+- **Test:** `repeated_install_restores_withdrawn_token`.

@@ -104,6 +104,11 @@ RecordingReader::RecordingReader(std::istream& input, std::string file_name)
     : input_(input), file_name_(std::move(file_name)) {
   std::array<uint8_t, kMagic.size()> magic{};
   input_.read(reinterpret_cast<char*>(magic.data()), magic.size());
+  if (input_.bad()) {
+    skip_damage("the file cannot be read");
+    if (is_finished_) throw InputError(fmt::format("{}: cannot be read", file_name_));
+    return;
+  }
   if (magic != kMagic) throw InputError(fmt::format("{}: does not start with the MCAP magic number", file_name_));
 }
 

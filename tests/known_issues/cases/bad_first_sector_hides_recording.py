@@ -14,4 +14,4 @@ def check_file_count():
     return file_count > min_count, f"over {min_count} files", f"{file_count}, and exit code {exit_code}"
 
 
-run_case(check_file_count, expected_failure="intermittent")
+run_case(check_file_count)

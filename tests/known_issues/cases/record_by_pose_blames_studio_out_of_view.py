@@ -53,4 +53,4 @@ def check_exit_code():
     return exit_code == 0, "exit code 0", exit_code
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

@@ -33,4 +33,4 @@ def check_withdrawn_token():
     return exit_code != 0, "that `air off` fails with the withdrawn token", f"exit code {exit_code}"
 
 
-run_case(check_withdrawn_token, expected_failure="intermittent")
+run_case(check_withdrawn_token)

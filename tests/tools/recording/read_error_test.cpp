@@ -43,7 +43,7 @@ class UnreadablePageBuffer : public std::stringbuf {
 
 TEST(RecordingReadErrorTest, AnUnreadablePageCostsAtMostTwoChunks) {
   const std::string file = make_recording();
-  for (std::streamsize offset = kPageSize; offset < 20 * kPageSize; offset += kPageSize) {
+  for (std::streamsize offset = 0; offset < 20 * kPageSize; offset += kPageSize) {
     UnreadablePageBuffer buffer(file, offset);
     std::istream input(&buffer);
     RecordingReader reader(input, "take.mcap");
