@@ -43,8 +43,8 @@ std::vector<Slot> collect_slots(const View& view, const Tick& tick, const Synchr
     slot.is_in_adjacent_instant = buffer.is_delivered_until(window_end);
     if (tick.stream_windows.empty()) continue;
     // A camera that is faster than the ticks has frames dropped between any two instants.
-    const bool skips_frames = buffer.get_period() * kPeriodTolerance < tick.period &&
-                              buffer.get_delivered_capture_time() + (tick.period * 3 / 4) >= window_end;
+    const bool skips_frames =
+        buffer.is_faster_than_ticks() && buffer.get_delivered_capture_time() + (tick.period * 3 / 4) >= window_end;
     slot.is_between_captures =
         slot.is_in_adjacent_instant || tick.is_deferred(buffer.get_stream()) || (skips_frames && !slot.has_frame);
   }

@@ -57,6 +57,7 @@ class StreamBuffer {
   [[nodiscard]] const TrackBuffer& get_base_track() const { return tracks_.front(); }
   [[nodiscard]] Duration get_period() const;
   [[nodiscard]] bool is_slower_than_ticks() const { return settings_.is_slower(get_period(), settings_.tick_period); }
+  [[nodiscard]] bool is_faster_than_ticks() const { return get_period() * kPeriodTolerance < settings_.tick_period; }
   // What a long period adds to the stream's timeouts.
   [[nodiscard]] Duration get_timeout_extension() const;
   // Of a frame with layer_count layers; 1 if those are all that the viewer uses.

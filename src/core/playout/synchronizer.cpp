@@ -28,6 +28,17 @@ struct CaptureRange {
   [[nodiscard]] TimePoint get_center() const { return first + ((last - first) / 2); }
 };
 
+// By site, of the oldest frames of those `streams` that have the ticks' rate.
+std::map<StreamId, CaptureRange> measure_tick_rate_ranges(PlayoutStreams streams) {
+  std::map<StreamId, CaptureRange> ranges;
+  for (const PlayoutStream* stream : streams) {
+    const StreamBuffer& buffer = stream->buffer;
+    if (!buffer.is_slower_than_ticks() && !buffer.is_faster_than_ticks())
+      ranges[{.site = buffer.get_stream().site}].add_time(buffer.get_head()->capture_time);
+  }
+  return ranges;
+}
+
 // Of two sites that are equally coarse, a remote one is named.
 SiteId find_coarser_site(const CaptureTiming& first, const CaptureTiming& second) {
   const auto get_coarseness = [](const CaptureTiming& timing) {
@@ -253,6 +264,14 @@ void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStream
     const PlayoutFrame& frame = *stream->buffer.get_head();
     range.add_time(frame.capture_time);
     if (sets_phase || !is_per_site) group_ranges[get_group(frame.stream)].add_time(frame.capture_time);
+  }
+  if (is_per_site) {
+    // A camera that is faster than the ticks has a frame near any phase, so it follows its site's other cameras.
+    std::map<StreamId, CaptureRange> ranges = measure_tick_rate_ranges(delivered);
+    ranges.merge(measure_tick_rate_ranges(unsynchronized));
+    for (auto& [group, group_range] : group_ranges) {
+      if (ranges.contains(group)) group_range = ranges[group];
+    }
   }
   const auto shift = is_per_site ? std::nullopt : find_better_phase(range.get_center(), delivered, unsynchronized);
   TimePoint next_start = range.get_center() + shift.value_or(0us) + (period / 2);

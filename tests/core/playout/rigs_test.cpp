@@ -213,5 +213,15 @@ TEST_F(SiteScopeTest, LosesNoFrameWhileRigsDriftPastEachOther) {
   EXPECT_LE(select_events(Type::kInstant).size(), 1505);
 }
 
+TEST_F(SiteScopeTest, AFasterCameraContributesTheFrameThatFitsItsSitesOtherCamera) {
+  request_view(0ms, "AB");
+  describe_stream(1ms, 'A', {{.period = 33333us}});
+  send_frames("A", {.end_tick = 200, .clock_id = 5, .period = 33333us});
+  send_frames("B", {.first_tick = 20, .end_tick = 100, .phase = 33333us, .clock_id = 5});
+  run_until(get_tick_time(100));
+  EXPECT_GE(select_deliveries('A').size(), 88);
+  EXPECT_GE(select_deliveries('B').size(), 77);
+}
+
 }  // namespace
 }  // namespace viewcast
