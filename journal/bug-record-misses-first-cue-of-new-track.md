@@ -6,5 +6,10 @@
 - **Cause:** `TrackCompleteness::record_idle_report` assumes that the messages before a track's first report precede the
   recording, also for a track that was first listed during it. `record_message` counts them only from the second
   recorded message on.
-- **Fix:** None yet, and not attempted.
-- **Test:** The expected failure `record_misses_first_cue_of_new_track`.
+- **Fix:** `get_initial_loss` dates the messages before a track's first report or message, without waiting for a second
+  message. As before, that gap is at most the part of the take in which the track was unlisted, and one within
+  `--max-gap-s` passes. The summary counts those messages in either case. The cue itself stays undelivered, since nobody
+  had subscribed.
+- **Test:** `record_misses_first_cue_of_new_track`,
+  `TrackCompletenessTest.AnIdleReportRevealsTheLossOfANewTracksFirstCue` and
+  `.ANewTracksOnlyMessageRevealsTheLossOfItsFirstCue`.

@@ -34,6 +34,19 @@ Duration TrackCompleteness::Track::get_outage(TimePoint now) const {
   return std::max({longest_outage, now - available_time, report_delay});
 }
 
+Duration TrackCompleteness::get_unlisted_duration(const Track& track) const {
+  return track.discovery_time - start_time_ - GapMeter::kJoinTime;
+}
+
+Duration TrackCompleteness::get_initial_loss(const Track& track, TimePoint next_message_time) const {
+  if (track.earlier_message_count == 0 || track.message_count > 1) return {};
+  // The declared rate is only a maximum, so the first interval dates the messages before the first.
+  const double missed_seconds = track.message_count == 0 ? to_seconds(next_message_time - track.discovery_time)
+                                                         : to_seconds(next_message_time - track.capture_time) *
+                                                               static_cast<double>(track.earlier_message_count);
+  return from_seconds(std::min(std::max(missed_seconds, 0.0), to_seconds(get_unlisted_duration(track))));
+}
+
 TrackCompleteness::Track& TrackCompleteness::find_or_add_track(TimePoint now, const std::string& name,
                                                                std::string_view format) {
   Track& track = tracks_.try_emplace(name, Track{.discovery_time = now, .available_time = now}).first->second;
@@ -45,7 +58,8 @@ void TrackCompleteness::record_message(TimePoint now, const viewcast_track_messa
   const TimePoint capture_time{Duration(message.capture_time_us)};
   Track& track = find_or_add_track(now, message.track, message.format);
   record_availability(now, message.track);
-  const Duration unlisted_duration = track.discovery_time - start_time_ - GapMeter::kJoinTime;
+  if (track.message_count == 0 && message.sequence > 1) track.earlier_message_count = message.sequence - 1;
+  track.longest_loss = std::max(track.longest_loss, get_initial_loss(track, capture_time));
   if (track.message_count == 0 || track.epoch != message.epoch) {
     track.longest_loss = std::max(track.longest_loss, track.get_outage(now));
   }
@@ -59,19 +73,14 @@ void TrackCompleteness::record_message(TimePoint now, const viewcast_track_messa
     const double age_seconds = std::min(to_seconds(track.period) * static_cast<double>(message.sequence),
                                         to_seconds(capture_time - start_time_));
     track.gaps.start_interval(is_named ? start_time_ : capture_time - from_seconds(age_seconds));
-    if (is_named && message.sequence > 1) track.longest_loss = std::max(track.longest_loss, unlisted_duration);
+    if (is_named && message.sequence > 1)
+      track.longest_loss = std::max(track.longest_loss, get_unlisted_duration(track));
   } else {
     const Duration interval = capture_time - track.capture_time;
     if (track.epoch == message.epoch) track.lost_count += message.sequence - track.sequence - 1;
     const uint64_t expected_sequence = track.epoch == message.epoch ? track.sequence + 1 : 1;
     if (message.sequence != expected_sequence) track.longest_loss = std::max(track.longest_loss, interval);
     if (interval > kMaxContinuousInterval) track.run_message_count = 0;
-    if (track.message_count == 2) {
-      // The declared rate is only a maximum, so the first interval dates the messages before the first.
-      const double missed_seconds = to_seconds(interval) * static_cast<double>(track.sequence - 1);
-      track.longest_loss = std::max(
-          track.longest_loss, from_seconds(std::min(std::max(missed_seconds, 0.0), to_seconds(unlisted_duration))));
-    }
   }
   if (track.run_message_count++ == 0) track.run_start_time = capture_time;
   track.is_continuous |= track.run_message_count >= kMinContinuousMessageCount &&
@@ -90,8 +99,8 @@ void TrackCompleteness::record_idle_report(TimePoint now, const viewcast_track_i
   const uint64_t epoch = info.idle_report_epoch;
   uint64_t known_sequence = track.epoch == epoch ? track.sequence : 0;
   if (track.confirmed_epoch == epoch) known_sequence = std::max(known_sequence, track.confirmed_sequence);
-  // The messages before a track's first report precede the recording.
-  if (!track.confirmed_epoch) known_sequence = info.idle_report_sequence;
+  // get_initial_loss accounts for the messages before a track's first report.
+  if (!track.confirmed_epoch) known_sequence = track.earlier_message_count = info.idle_report_sequence;
   if (info.idle_report_sequence <= known_sequence) {
     if (track.confirmed_epoch != epoch) track.longest_loss = std::max(track.longest_loss, track.get_outage(now));
     track.confirm_sequence(now, epoch, known_sequence);
@@ -139,15 +148,15 @@ std::vector<std::string> TrackCompleteness::find_missing_tracks(TimePoint now, D
     }
   }
   for (const auto& [name, track] : tracks_) {
-    const Duration outage = std::max(track.longest_loss, track.get_outage(now));
+    const Duration loss = std::max(track.longest_loss, get_initial_loss(track, now));
+    const Duration outage = std::max(loss, track.get_outage(now));
     if (track.message_count == 0) {
       const std::string line = fmt::format("track {} has no message", name);
       const bool is_missing = (track.is_continuous ? now - track.discovery_time : outage) > max_gap;
       if (is_missing && std::ranges::count(lines, line) == 0) lines.push_back(line);
       continue;
     }
-    const Duration gap =
-        std::max(track.longest_loss, track.is_continuous ? track.gaps.get_longest_gap(now).duration : outage);
+    const Duration gap = std::max(loss, track.is_continuous ? track.gaps.get_longest_gap(now).duration : outage);
     if (gap > std::max(max_gap, track.period * 3 / 2))
       lines.push_back(fmt::format("track {} has a gap of {:.1f} s", name, to_seconds(gap)));
   }
@@ -159,6 +168,8 @@ std::vector<std::string> TrackCompleteness::describe_tracks() const {
   lines.reserve(tracks_.size());
   for (const auto& [name, track] : tracks_) {
     lines.push_back(fmt::format("{}: {} messages, {} lost", name, track.message_count, track.lost_count));
+    if (track.earlier_message_count > 0 && get_unlisted_duration(track) > Duration())
+      lines.back() += fmt::format(", {} published before the subscription", track.earlier_message_count);
   }
   return lines;
 }

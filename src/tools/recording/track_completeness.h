@@ -39,6 +39,7 @@ class TrackCompleteness {
   struct Track {
     uint64_t message_count = 0;
     uint64_t lost_count = 0;
+    uint64_t earlier_message_count = 0;  // Published before its first recorded message or idle report.
     uint64_t epoch = 0;
     uint64_t sequence = 0;
     TimePoint capture_time;
@@ -64,6 +65,10 @@ class TrackCompleteness {
     [[nodiscard]] Duration get_outage(TimePoint now) const;
   };
 
+  // The part of the recording before the track's discovery, less the join time. It may be negative.
+  [[nodiscard]] Duration get_unlisted_duration(const Track& track) const;
+  // The gap that earlier_message_count leaves, at most the unlisted duration. 0 once the track has two messages.
+  [[nodiscard]] Duration get_initial_loss(const Track& track, TimePoint next_message_time) const;
   Track& find_or_add_track(TimePoint now, const std::string& name, std::string_view format);
 
   std::vector<std::string> patterns_;

@@ -20,6 +20,7 @@ def check_exit_code():
     time.sleep(4)
     options = [*space.get_connection_options("viewer", "b", "display"), "--track", "*/*", "--duration-s", 14]
     recorder = start_process([VIEWCAST, "record", "take.mcap", *options], "record.log")
+    wait_for_precondition(Path("take.mcap").exists, "the start of the recording")
     time.sleep(4)
     publisher = TrackClient(space.get_addresses("a"), credential, bits_per_second=8000, messages_per_second=10)
     wait_for_precondition(lambda: publisher.get_connection_error() is None, "the publisher's session")
@@ -32,4 +33,4 @@ def check_exit_code():
     return is_complete == (exit_code == 0), "exit code 0 only with both cues", f"{exit_code}, with {summary}"
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

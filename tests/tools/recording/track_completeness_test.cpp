@@ -105,6 +105,31 @@ TEST_F(TrackCompletenessTest, AnOutageBeforeTheFirstCueIsAGap) {
   }
 }
 
+TEST_F(TrackCompletenessTest, AnIdleReportRevealsTheLossOfANewTracksFirstCue) {
+  sequence_ = 1;
+  list_track(54s, 59s);
+  EXPECT_THAT(find_missing_tracks(), testing::Contains("track lon/music has no message"));
+  deliver_messages(59s, 60s, 500ms);
+  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 5.0 s"));
+  EXPECT_THAT(completeness_.describe_tracks(),
+              ElementsAre("lon/music: 3 messages, 0 lost, 1 published before the subscription"));
+}
+
+TEST_F(TrackCompletenessTest, ANewTracksOnlyMessageRevealsTheLossOfItsFirstCue) {
+  sequence_ = 1;
+  deliver_messages(50s, 50s);
+  list_track(50s, 60s);
+  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 10.0 s"));
+}
+
+TEST_F(TrackCompletenessTest, CuesBeforeTheRecordingAreNoLossAfterASlowJoin) {
+  sequence_ = 10;
+  list_track(2s, 30s);
+  deliver_messages(30s, 30s);
+  list_track(30s, 60s);
+  EXPECT_THAT(find_missing_tracks(), ElementsAre());
+}
+
 TEST_F(TrackCompletenessTest, AnOutageBeforeARestartIsAGap) {
   deliver_messages(0s, 3s, 1s);
   ++epoch_;
