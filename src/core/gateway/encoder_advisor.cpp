@@ -22,6 +22,8 @@ constexpr double kMinRelativeChange = 0.1;
 // The rate of an encoder that keeps to its advice, relative to target_rate. max_frame_size may hold it lower.
 constexpr double kMinFollowingRatio = 0.5;
 constexpr double kMaxFollowingRatio = 1.25;
+// A camera that follows its advice has changed its measured rate by kMinRelativeChange within this time.
+constexpr Duration kAdviceResponseTime = 3s;
 
 bool is_significant_change(double value, double previous) {
   return std::abs(value - previous) > kMinRelativeChange * previous;
@@ -78,6 +80,24 @@ BitRate EncoderAdvisor::get_unadvised_rate(TrackId id) const {
   return is_following && track.highest_rate > target_rate * kMaxFollowingRatio ? track.highest_rate : BitRate();
 }
 
+void EncoderAdvisor::Track::update_highest_rate(TimePoint now, BitRate rate, bool is_paused) {
+  const bool is_own_rate = relation != AdviceRelation::kMayLimit && now >= relation_start_time + kAdviceResponseTime;
+  highest_rate = is_own_rate ? rate : std::max(highest_rate, rate);
+
+  const BitRate target_rate = advice.target_rate;
+  AdviceRelation new_relation = AdviceRelation::kMayLimit;
+  if (target_rate == BitRate() || target_rate >= highest_rate) new_relation = AdviceRelation::kAllowsHighestRate;
+  // An encoder far below highest_rate may have followed its advice down to its minimum rate.
+  if (rate > std::max(target_rate * kMaxFollowingRatio, highest_rate * kMinFollowingRatio) && target_rate > BitRate())
+    new_relation = AdviceRelation::kExceeded;
+  if (is_paused) new_relation = AdviceRelation::kMayLimit;
+  const bool is_responding = new_relation == AdviceRelation::kExceeded && !is_own_rate &&
+                             rate < relation_start_rate * (1 - kMinRelativeChange);
+  if (std::exchange(relation, new_relation) == new_relation && !is_responding) return;
+  relation_start_time = now;
+  relation_start_rate = rate;
+}
+
 // Returns the requested edges. A site withdraws its requests for the layers above a refused one. Those still count,
 // since their encoders would otherwise return to the rates that did not fit.
 std::vector<ChildEdge> EncoderAdvisor::update_requests(TimePoint now, TrackId id) {
@@ -105,7 +125,7 @@ AdvisedTrack EncoderAdvisor::describe_track(TimePoint now, TrackId id, const Tra
   const BitRate rate = std::min(std::exchange(state.previous_rate, descriptor.rate), descriptor.rate);
   const double decay = std::exp(-to_seconds(context_.frame_period) / to_seconds(kPeakRateTimeConstant));
   state.peak_rate = std::max(state.peak_rate * decay, rate);
-  state.highest_rate = std::max(state.highest_rate, rate);
+  state.update_highest_rate(now, rate, /*is_paused=*/id.layer > 0 && !state.advice.is_requested);
 
   AdvisedTrack track{.period = descriptor.period,
                      .peak_rate = std::max(state.peak_rate, descriptor.rate),

@@ -19,7 +19,7 @@ class EncoderAdvisor {
 
   // Call it after the Forest advances.
   void advance(TimePoint now);
-  // The highest rate that the track has had, if it now keeps to a lower advice. Otherwise 0.
+  // The rate that the track would have without advice, if it now keeps to a lower advice. Otherwise 0.
   [[nodiscard]] BitRate get_unadvised_rate(TrackId id) const;
 
  private:
@@ -28,13 +28,20 @@ class EncoderAdvisor {
     TimePoint time;  // When the site last made the request, or was refused the layer below.
     bool is_granted = false;
   };
+  // How a track's rate relates to its advice. If another value than kMayLimit lasts, the advice does not set the rate.
+  enum class AdviceRelation : uint8_t { kMayLimit, kAllowsHighestRate, kExceeded };
   struct Track {
     TimePoint request_time;  // When the track was last requested, or first described.
     BitRate previous_rate;
     BitRate peak_rate;
-    BitRate highest_rate;  // peak_rate without its decay.
+    BitRate highest_rate;  // Since the rate was last independent of the advice.
+    AdviceRelation relation = AdviceRelation::kMayLimit;
+    TimePoint relation_start_time;
+    BitRate relation_start_rate;
     LayerAdvice advice;
     std::map<SiteId, SiteRequest> requests;
+
+    void update_highest_rate(TimePoint now, BitRate rate, bool is_paused);
   };
 
   std::vector<ChildEdge> update_requests(TimePoint now, TrackId id);

@@ -208,6 +208,19 @@ TEST(SpaceRecording, FindsTheGainForCamerasThatFollowTheirAdvice) {
   EXPECT_GT(compute_recorded_gain(scenario), 0.1);
 }
 
+TEST(SpaceRecording, TakesThePresentRateOfACameraThatTheOperatorHasLowered) {
+  // The viewer joins before or after the change, so the cameras have ignored their advice, or have had none.
+  for (const double join_time_s : {0.0, 5.0}) {
+    scenario::Scenario scenario = make_thin_uplink_scenario();
+    scenario.viewers[1].rankings[0].time_s = join_time_s;
+    for (const std::string& stream : scenario.viewers[1].rankings[0].streams)
+      scenario.events.push_back({4.5, {}, scenario::SetCamera{.stream = stream, .rate_factor = 0.45}});
+    const SpaceRecording recording = record_simulation(scenario, 2);
+    for (const auto& [index, rates_mbps] : recording.sites.at("a").camera_rates_mbps)
+      EXPECT_NEAR(rates_mbps.back(), 0.45, 0.1) << "camera " << index << ", join_time_s " << join_time_s;
+  }
+}
+
 TEST(SpaceRecording, FindsTheGainForAViewerWithSiteScopeAndCoarseReferences) {
   scenario::Scenario scenario = make_layered_scenario();
   for (scenario::Site& site : scenario.sites) site.wall_clock_error_ms = 25;
