@@ -19,6 +19,11 @@ constexpr Duration kMaxRigOffset = 17ms;
 constexpr Duration kPublishingTimeout = 1s;
 constexpr Duration kRenewalInterval = 200ms;
 constexpr Duration kHeartbeatTimeout = 1200ms;
+// Exceeds the interval between repeated key frame requests, which is 2 s at the lowest frame rate.
+constexpr Duration kKeyframeTimeout = 2500ms;
+// A viewer's mean quality shows a wait for a key frame for this long.
+constexpr Duration kOverdueHoldTime = 5s;
+constexpr Duration kSkippedShareTimeConstant = 3s;
 
 bool is_valid_state(const CameraState& state) {
   const std::vector<float>& utilities = state.layer_utilities;
@@ -137,6 +142,10 @@ bool CameraService::is_heard(PeerId peer) const {
   return read_time_ < context_.transport.get_last_receive_time(peer) + kHeartbeatTimeout;
 }
 
+bool CameraService::has_recent_frame(TimePoint now, const Camera& camera) const {
+  return now < camera.last_frame_time + context_.frame_period + kPublishingTimeout;
+}
+
 bool CameraService::is_publishing(const Session& session) const {
   return session.second.is_publishing && is_heard(session.first);
 }
@@ -172,9 +181,24 @@ bool CameraService::accept_frame(PeerId peer, const FrameInfo& info) {
   return true;
 }
 
+void CameraService::update_skipped_share(Camera& camera, const FrameInfo& info) const {
+  if (!context_.is_serving() || info.capture_time <= camera.base_capture_time) return;
+  const TimePoint previous_time = std::exchange(camera.base_capture_time, info.capture_time);
+  const Duration period = std::max(context_.get_descriptor(info.track).period, context_.frame_period);
+  // A longer interval is an outage.
+  if (info.capture_time > previous_time + period + kPublishingTimeout) return;
+  const Duration interval = info.capture_time - previous_time;
+  const double share =
+      interval > period + (context_.frame_period / 2) ? 1 - (to_seconds(period) / to_seconds(interval)) : 0;
+  const double weight = std::min(to_seconds(interval) / to_seconds(kSkippedShareTimeConstant), 1.0);
+  camera.status.skipped_share += static_cast<float>(weight * (share - camera.status.skipped_share));
+}
+
 void CameraService::record_frame(TimePoint now, const FrameInfo& info, Duration grid_offset) {
-  if (info.track.layer > 0) return;
   Camera& camera = cameras_[info.track.camera_index];
+  if (info.is_keyframe) camera.unanswered_requests.erase(info.track.layer);
+  if (info.track.layer > 0) return;
+  update_skipped_share(camera, info);
   camera.last_frame_time = now;
   camera.previous_grid_offset = std::exchange(camera.status.grid_offset, grid_offset);
   camera.status.publish_delay = now - info.capture_time;
@@ -184,8 +208,13 @@ void CameraService::record_frame(TimePoint now, const FrameInfo& info, Duration 
 void CameraService::send_keyframe_request(TimePoint now, const KeyframeRequest& request) {
   const auto entry = cameras_.find(request.track.camera_index);
   if (entry == cameras_.end()) return;
-  ++entry->second.status.keyframe_request_count;
-  for (const PeerId peer : std::views::keys(entry->second.sessions)) {
+  Camera& camera = entry->second;
+  ++camera.status.keyframe_request_count;
+  UnansweredRequests& requests = camera.unanswered_requests[request.track.layer];
+  const bool is_repetition = now < std::exchange(requests.last_time, now) + kKeyframeTimeout;
+  if (!is_repetition || !has_recent_frame(now, camera)) requests.first_time = now;
+  if (now > requests.first_time + kKeyframeTimeout) camera.keyframe_overdue_time = now;
+  for (const PeerId peer : std::views::keys(camera.sessions)) {
     context_.transport.send_event(now, peer, Topic::kKeyframeRequest, encode_message(request));
   }
 }
@@ -219,10 +248,12 @@ std::vector<CameraStatus> CameraService::get_statuses(TimePoint now) const {
   for (const auto& [camera_index, camera] : cameras_) {
     CameraStatus& status = statuses.emplace_back(camera.status);
     status.camera_index = camera_index;
+    if (!has_recent_frame(now, camera)) status.skipped_share = 0;
     const Session* session = find_current_session(camera);
     if (session == nullptr) continue;
     const CameraState& state = session->second;
-    const bool has_frames = now < camera.last_frame_time + context_.frame_period + kPublishingTimeout;
+    const bool has_frames = has_recent_frame(now, camera);
+    status.is_keyframe_overdue = has_frames && now < camera.keyframe_overdue_time + kOverdueHoldTime;
     status.is_connected = true;
     status.sensor_period_s = state.sensor_period_s;
     status.is_publishing = has_frames || (is_publishing(*session) && state.publish_delay < context_.config.deadline);

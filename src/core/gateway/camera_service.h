@@ -50,6 +50,11 @@ class CameraService {
 
  private:
   using Session = std::pair<const PeerId, CameraState>;
+  // Repeated key frame requests for one layer, without a key frame in between.
+  struct UnansweredRequests {
+    TimePoint first_time;
+    TimePoint last_time = kDistantPast;
+  };
   struct Camera {
     bool is_in_layout = false;                 // Of the present configuration, or of an earlier one.
     std::optional<PeerCredential> credential;  // Of the newest session.
@@ -62,6 +67,9 @@ class CameraService {
     TimePoint last_frame_time = kDistantPast;
     TimePoint wait_start_time = kDistantPast;  // Until then, the gateway was not serving or the camera had no session.
     Duration previous_grid_offset{};
+    std::map<uint8_t, UnansweredRequests> unanswered_requests;  // By layer.
+    TimePoint keyframe_overdue_time = kDistantPast;
+    TimePoint base_capture_time = kDistantPast;  // Of the newest complete frame of layer 0.
     CameraStatus status;
   };
 
@@ -69,11 +77,13 @@ class CameraService {
   void remove_revoked_cameras();
   [[nodiscard]] uint16_t get_camera_index(PeerId peer) const;
   [[nodiscard]] bool is_heard(PeerId peer) const;
+  [[nodiscard]] bool has_recent_frame(TimePoint now, const Camera& camera) const;
   [[nodiscard]] bool is_publishing(const Session& session) const;
   [[nodiscard]] TimePoint get_start_time(const Session& session) const;
   // The newest publishing session, or else the newest one; null if there is none.
   [[nodiscard]] const Session* find_current_session(const Camera& camera) const;
   [[nodiscard]] bool has_newer_publisher(const Camera& camera, const Session& session) const;
+  void update_skipped_share(Camera& camera, const FrameInfo& info) const;
   void report_camera(TimePoint now, uint16_t camera_index);
 
   GatewayContext& context_;

@@ -18,6 +18,7 @@ constexpr float kMaxHarmlessLossRatio = 0.05F;
 constexpr Duration kMaxQueueDelay = 15ms;
 // A takeover may cost a viewer 1 s of SiteMeter::kWindow, which must stay below this share.
 constexpr float kMaxLostShare = 0.3F;
+constexpr float kMaxSkippedShare = kMaxLostShare / 2;
 constexpr float kMaxCpuShare = 0.9F;
 // A busy gateway's loop turns every 2 ms.
 constexpr Duration kMaxTimerDelay = 10ms;
@@ -35,6 +36,17 @@ bool is_linked(const SiteStatus& site) {
   return site.link.has_value();
 }
 
+// The part of viewer.lost_share that the missing key frames or skipped ticks of `camera`, at `site`, can account for.
+float get_explained_share(const ViewerStatus& viewer, SiteId site, const CameraStatus& camera) {
+  const float missing_share = camera.is_keyframe_overdue ? 1 : camera.skipped_share;
+  if (missing_share <= kMaxSkippedShare) return 0;
+  const auto stream = std::ranges::find(viewer.streams, StreamId{site, camera.camera_index}, &StreamStatus::stream);
+  const float granted_quality = get_granted_quality(viewer);
+  if (stream == viewer.streams.end() || is_refusal(stream->state) || granted_quality <= 0) return 0;
+  const float stream_share = get_stream_share(viewer, static_cast<size_t>(stream - viewer.streams.begin()));
+  return std::min(viewer.lost_share, missing_share * stream_share / granted_quality);
+}
+
 class SiteDiagnosis {
  public:
   SiteDiagnosis(const GatewayStatus& gateway, const std::vector<const GatewayStatus*>& gateways)
@@ -50,6 +62,7 @@ class SiteDiagnosis {
     check_line("downlink", gateway_.downlink_condition, describe_alternative("uplink"));
     for (const SiteStatus& site : gateway_.sites) check_link(site);
     for (const CameraStatus& camera : gateway_.cameras) check_camera(camera);
+    for (const CameraStatus& camera : gateway_.cameras) check_camera_frames(camera);
     for (const ViewerStatus& viewer : gateway_.viewers) check_viewer(viewer);
     for (const std::string& name : gateway_.lost_viewer_names) add_silent_viewer(name);
     return std::move(problems_);
@@ -231,6 +244,37 @@ class SiteDiagnosis {
                                : "Capture on the library's ticks, or publish the exposures that it selects.");
   }
 
+  void check_camera_frames(const CameraStatus& camera) {
+    const std::string subject = fmt::format("camera {}", camera.camera_index);
+    if (camera.is_keyframe_overdue) {
+      add_problem("keyframe_overdue", Severity::kWarning, subject,
+                  subject + " does not send the key frames that viewers wait for",
+                  "Make its encoder answer key frame requests, or send a key frame at least every 2 s.");
+    } else if (camera.skipped_share > kMaxSkippedShare && !camera.is_slow) {
+      add_problem(
+          "camera_skipping", Severity::kWarning, subject,
+          fmt::format("{} skips ticks, and has no frame for {:.0f}% of the time", subject, 100 * camera.skipped_share),
+          "Check the CPU load and the cable of its machine, or give it a lower, steady frame rate.");
+    } else {
+      return;
+    }
+    for (const GatewayStatus* gateway : gateways_) {
+      for (const ViewerStatus& viewer : gateway->viewers) {
+        if (const float share = get_explained_share(viewer, site_, camera); share > 0)
+          problems_.back().cost.add_viewer(share);
+      }
+    }
+  }
+
+  [[nodiscard]] float get_unexplained_share(const ViewerStatus& viewer) const {
+    float share = viewer.lost_share;
+    for (const GatewayStatus* source : gateways_) {
+      const SiteId site = make_site_id(source->site_name);
+      for (const CameraStatus& camera : source->cameras) share -= get_explained_share(viewer, site, camera);
+    }
+    return share;
+  }
+
   void add_silent_viewer(const std::string& name) {
     add_problem("viewer_silent", Severity::kNotice, "viewer " + name, "viewer " + name + " has stopped responding",
                 "Check its application and its network connection.")
@@ -240,6 +284,7 @@ class SiteDiagnosis {
   void check_viewer(const ViewerStatus& viewer) {
     if (viewer.is_paused) return add_silent_viewer(viewer.viewer_name);
     if (viewer.lost_share <= kMaxLostShare || is_overloaded(gateway_.host_load)) return;
+    if (get_unexplained_share(viewer) <= kMaxLostShare) return;
     const std::string subject = "viewer " + viewer.viewer_name;
     add_problem(
         "viewer_losing_frames", Severity::kWarning, subject,

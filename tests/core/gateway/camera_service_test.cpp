@@ -4,6 +4,7 @@
 #include "core/gateway/gateway_network.h"
 #include "core/gateway/simulated_run.h"
 #include "core/wire/camera_messages.h"
+#include "core/wire/keyframe_request.h"
 
 namespace viewcast::gateway_test {
 namespace {
@@ -55,6 +56,31 @@ TEST(SlowSpaceCameraTest, IsNotSlowMerelyBecauseTheGatewayAwaitsItsFirstFrame) {
   EXPECT_NE(get_cause(200ms, 3s), RefusalCause::kSlowCamera);
   EXPECT_NE(get_cause(5ms, 4s), RefusalCause::kSlowCamera);
   EXPECT_EQ(get_cause(290ms, 1s), RefusalCause::kSlowCamera);
+}
+
+TEST_F(CameraSessionsTest, ReportsAKeyframeAsOverdueOnlyAfterLongRepeatedRequests) {
+  ScriptedPeer& camera = connect_camera(1s);
+  ScriptedPeer& viewer = network.connect_peer(node, {.role = Role::kViewer, .site_name = "site0"});
+  const StreamId stream = make_stream(0, 0);
+  viewer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 1, .ranking = {stream}});
+  for (const int keyframe_interval : {30, 900, 30}) {
+    for (int index = 0; index < 90; ++index) {
+      const KeyframeRequest request{.track = make_track_id(stream, 0), .newest_frame_number = camera.next_frame_number};
+      camera.publish_frame(stream, index % keyframe_interval == 0);
+      network.run_for(33ms);
+      viewer.transport.send_event(viewer.get_time(), viewer.gateway, Topic::kKeyframeRequest, encode_message(request));
+      network.run_for(34ms);
+    }
+    EXPECT_EQ(node.get_status().cameras.at(0).is_keyframe_overdue, keyframe_interval == 900);
+  }
+}
+
+TEST_F(CameraSessionsTest, CountsSkippedTicksButNotASteadyLowerRate) {
+  ScriptedPeer& camera = connect_camera(1s);
+  for (int index = 0; index < 50; ++index) publish_frame(camera, 200ms);
+  EXPECT_LT(node.get_status().cameras.at(0).skipped_share, 0.02);
+  for (int index = 0; index < 80; ++index) publish_frame(camera, index % 4 == 0 ? 333ms : 67ms);
+  EXPECT_GT(node.get_status().cameras.at(0).skipped_share, 0.3);
 }
 
 TEST_F(CameraSessionsTest, RejectsTheFramesOfAReplacedPublisher) {

@@ -39,6 +39,25 @@ TEST(SpaceMonitor, NamesEachFaultOnceAtItsCause) {
   }
 }
 
+TEST(SpaceMonitor, BlamesTheCameraAndNotTheViewerForFramesThatItDoesNotSend) {
+  const ViewerStatus viewer{.streams = {{.stream = {make_site_id("a"), 0}, .state = StreamState::kFlowing}},
+                            .lost_share = 0.6F};
+  const GatewayStatus destination{.site_name = "b", .viewers = {viewer}};
+  const auto list_faults = [&](const CameraStatus& camera) {
+    const GatewayStatus source{.site_name = "a", .cameras = {camera}};
+    std::vector<Problem> problems = diagnose_site(source, {&source, &destination});
+    std::ranges::move(diagnose_site(destination, {&source, &destination}), std::back_inserter(problems));
+    return describe_faults(problems);
+  };
+  EXPECT_THAT(list_faults({.is_publishing = true, .is_keyframe_overdue = true}),
+              ElementsAre(ContainsRegex("^keyframe_overdue a: camera 0 .*1 viewer loses 60%")));
+  EXPECT_THAT(list_faults({.is_publishing = true, .skipped_share = 0.5F}), ElementsAre(HasSubstr("camera_skipping a")));
+  EXPECT_THAT(list_faults({.is_publishing = true, .skipped_share = 0.2F}),
+              Contains(HasSubstr("viewer_losing_frames b")));
+  EXPECT_THAT(list_faults({.camera_index = 1, .is_publishing = true, .is_keyframe_overdue = true}),
+              Contains(HasSubstr("viewer_losing_frames b")));
+}
+
 TEST(SpaceMonitor, NamesARigThatTheViewerRefusesForItsPhase) {
   scenario::Scenario scenario = make_scenario("");
   for (size_t index = 0; index < 3; ++index) {

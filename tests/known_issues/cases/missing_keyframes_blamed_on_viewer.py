@@ -34,4 +34,4 @@ def check_problems():
     return is_correct, "no problem of the viewer", f"{problems}, with {viewer.statuses}"
 
 
-run_case(check_problems, expected_failure="intermittent")
+run_case(check_problems)
