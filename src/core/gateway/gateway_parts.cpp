@@ -21,6 +21,10 @@ std::vector<DropCount> collect_drops(const GatewayContext& context) {
 }
 
 std::vector<SiteStatus> collect_sites(TimePoint now, const GatewayContext& context, const GatewayParts& parts) {
+  std::map<SiteId, std::vector<uint16_t>> gateway_indexes;
+  for (const auto& [peer, entry] : context.peers) {
+    if (entry.kind == PeerKind::kRemoteGateway) gateway_indexes[entry.site].push_back(entry.identity.index);
+  }
   std::vector<SiteStatus> sites;
   for (const auto& [site, entry] : parts.membership.get_directory().get_entries()) {
     if (site == context.site || entry.record.has_left) continue;
@@ -29,7 +33,8 @@ std::vector<SiteStatus> collect_sites(TimePoint now, const GatewayContext& conte
                      .camera_count = entry.record.layout.cameras.size(),
                      .link = parts.neighbors.get_link_status(now, site),
                      .frames_per_second = entry.record.frames_per_second,
-                     .deadline = entry.record.deadline});
+                     .deadline = entry.record.deadline,
+                     .connected_gateway_indexes = std::move(gateway_indexes[site])});
     if (auto& link = sites.back().link) {
       link->condition = context.transport.get_path_status(parts.neighbors.get_link_peer(site)).condition;
     }

@@ -56,9 +56,12 @@ struct SiteStatus {
   std::optional<LinkStatus> link;  // Empty without a working direct path.
   float frames_per_second = 0;
   Duration deadline{};
+  // Of its gateways that have a session with this one. A gateway before 0.4.0 omits them.
+  std::vector<uint16_t> connected_gateway_indexes;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.site, self.site_name, self.camera_count, self.link, self.frames_per_second, self.deadline);
+    return std::tie(self.site, self.site_name, self.camera_count, self.link, self.frames_per_second, self.deadline,
+                    self.connected_gateway_indexes);
   }
 };
 

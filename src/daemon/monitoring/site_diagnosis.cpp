@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 #include <cmath>
+#include <ranges>
 
 #include "daemon/monitoring/diagnosis.h"
 #include "daemon/monitoring/site_meter.h"
@@ -34,6 +35,32 @@ bool has_dead_sibling(const GatewayStatus* gateway) {
 
 bool is_linked(const SiteStatus& site) {
   return site.link.has_value();
+}
+
+// Whether the site of `gateway` has links, and every linked site reports that it has no session with gateway_index.
+bool is_gateway_isolated(const GatewayStatus& gateway, uint16_t gateway_index,
+                         const std::vector<const GatewayStatus*>& gateways) {
+  const auto lacks_session = [&](const SiteStatus& site) {
+    const auto report = std::ranges::find(gateways, site.site_name, &GatewayStatus::site_name);
+    if (report == gateways.end()) return false;
+    const auto entry = std::ranges::find((*report)->sites, gateway.site_name, &SiteStatus::site_name);
+    return entry != (*report)->sites.end() && !entry->connected_gateway_indexes.empty() &&
+           std::ranges::count(entry->connected_gateway_indexes, gateway_index) == 0;
+  };
+  auto linked_sites = gateway.sites | std::views::filter(is_linked);
+  return !linked_sites.empty() && std::ranges::all_of(linked_sites, lacks_session);
+}
+
+// The indexes of the running standbys at the site of `gateway` that reach no other site.
+std::vector<uint16_t> list_isolated_standbys(const GatewayStatus& gateway,
+                                             const std::vector<const GatewayStatus*>& gateways) {
+  std::vector<uint16_t> indexes;
+  if (!gateway.is_active) indexes.push_back(gateway.gateway_index);
+  for (const SiblingStatus& sibling : gateway.siblings) {
+    if (sibling.is_alive && !sibling.is_active) indexes.push_back(sibling.gateway_index);
+  }
+  std::erase_if(indexes, [&](uint16_t index) { return !is_gateway_isolated(gateway, index, gateways); });
+  return indexes;
 }
 
 // The part of viewer.lost_share that the missing key frames or skipped ticks of `camera`, at `site`, can account for.
@@ -125,6 +152,12 @@ class SiteDiagnosis {
   }
 
   void check_siblings() {
+    for (const uint16_t index : list_isolated_standbys(gateway_, gateways_)) {
+      const std::string subject = fmt::format("gateway {}", index);
+      add_problem("standby_isolated", Severity::kWarning, subject,
+                  subject + " reaches no other site, so its takeover would cut this site off",
+                  "Check that machine's route and firewall, and run `viewcast doctor` on it.");
+    }
     for (const SiblingStatus& sibling : gateway_.siblings) {
       if (sibling.is_alive) continue;
       const std::string subject = fmt::format("gateway {}", sibling.gateway_index);
@@ -134,10 +167,13 @@ class SiteDiagnosis {
     }
   }
 
-  // An address is silent if its gateway is down, which is a problem of its own, or if its site needs a relay.
+  // An address is silent if its gateway is down or isolated, which are problems of their own, or if its site needs a
+  // relay.
   [[nodiscard]] bool is_silence_explained() const {
     return !std::ranges::all_of(gateway_.sites, is_linked) || !gateway_.departed_site_names.empty() ||
-           std::ranges::any_of(gateways_, has_dead_sibling);
+           std::ranges::any_of(gateways_, [this](const GatewayStatus* gateway) {
+             return has_dead_sibling(gateway) || !list_isolated_standbys(*gateway, gateways_).empty();
+           });
   }
 
   void check_addresses() {

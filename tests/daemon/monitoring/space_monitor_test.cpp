@@ -58,6 +58,16 @@ TEST(SpaceMonitor, BlamesTheCameraAndNotTheViewerForFramesThatItDoesNotSend) {
               Contains(HasSubstr("viewer_losing_frames b")));
 }
 
+TEST(SpaceMonitor, NamesAStandbyThatReachesNoOtherSiteButNotOneBehindANat) {
+  MonitoredRun run(R"({"type": "cut_gateway", "site": "b", "gateway": 1, "peers": "sites", "duration_s": 20})");
+  EXPECT_THAT(run.list_faults_at(22s), ElementsAre(HasSubstr("standby_isolated b: gateway 1 ")));
+  EXPECT_THAT(run.list_faults_at(45s), IsEmpty());
+
+  scenario::Scenario scenario = make_scenario("");
+  scenario.sites[1].is_behind_nat = true;
+  EXPECT_THAT(MonitoredRun(scenario).list_faults_at(15s), IsEmpty());
+}
+
 TEST(SpaceMonitor, NamesARigThatTheViewerRefusesForItsPhase) {
   scenario::Scenario scenario = make_scenario("");
   for (size_t index = 0; index < 3; ++index) {

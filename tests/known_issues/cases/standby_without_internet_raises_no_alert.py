@@ -26,4 +26,4 @@ def check_metrics():
     return has_alert != IS_CONTROL, "no warning" if IS_CONTROL else "a warning", sorted(problems)
 
 
-run_case(check_metrics, expected_failure="intermittent")
+run_case(check_metrics)
