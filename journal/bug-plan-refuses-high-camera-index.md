@@ -5,5 +5,6 @@
   302, expected a number from 0 to 256".
 - **Cause:** `add_site` in `recorded_scenario.cpp` takes the highest index for the count. Gateways accept indexes up to
   65,535.
-- **Fix:** None yet, and not attempted.
-- **Test:** The expected failure `plan_refuses_high_camera_index`.
+- **Fix:** The cameras of a site with such an index are numbered from 0, also in the rankings and layer limits, with a
+  warning. A scenario still holds at most 256 cameras for each site.
+- **Test:** `plan_refuses_high_camera_index` and `SpaceRecording.RenumbersCamerasWhoseIndexesExceedThoseOfAScenario`.

@@ -6,7 +6,9 @@
 #include <set>
 
 #include "core/base/error.h"
+#include "core/gateway/gateway_config.h"
 #include "lab/planner/space_recording.h"
+#include "lab/scenario/file_format.h"
 #include "lab/scenario/scenario_file.h"
 
 namespace viewcast::planner {
@@ -39,18 +41,25 @@ scenario::StreamSettings make_stream_settings(const SpaceRecording& recording) {
   return stream;
 }
 
-// Returns the names of the site's published streams.
-std::set<std::string> add_site(const std::string& name, const SiteSamples& samples, scenario::Scenario& scenario) {
+// The scenario's name of each published stream, by its name in the space.
+using StreamNames = std::map<std::string, std::string>;
+
+// A scenario's cameras have the indexes below camera_count, which is limited.
+bool needs_renumbering(const SiteSamples& samples) {
+  return samples.camera_rates_mbps.lower_bound(kMaxCamerasPerSite) != samples.camera_rates_mbps.end();
+}
+
+StreamNames add_site(const std::string& name, const SiteSamples& samples, scenario::Scenario& scenario) {
   scenario::Site site{.name = name,
                       .uplink_mbps = compute_median(samples.uplinks_mbps),
                       .downlink_mbps = compute_median(samples.downlinks_mbps)};
   // Without its time reference, a site could not tell the two directions' delays apart.
   if (!samples.reference_errors_ms.empty()) site.wall_clock_error_ms = compute_median(samples.reference_errors_ms);
-  std::set<std::string> streams;
+  StreamNames streams;
   for (const auto& [index, rates_mbps] : samples.camera_rates_mbps) {
-    site.camera_count = index + 1;
-    const std::string stream = format_stream_name(site, index);
-    streams.insert(stream);
+    site.camera_count = (needs_renumbering(samples) ? site.camera_count : index) + 1;
+    const std::string stream = format_stream_name(site, site.camera_count - 1);
+    streams[format_stream_name(site, index)] = stream;
     scenario.events.push_back(
         {.action = scenario::SetCamera{.stream = stream,
                                        .publish_delay_ms = compute_median(samples.publish_delays_ms.at(index)),
@@ -80,20 +89,23 @@ void add_link_direction(std::array<size_t, 2> site_indexes, const LinkSamples& s
   scenario.events.push_back({.action = scenario::SetLink{site_indexes, change, true}});
 }
 
-scenario::Viewer make_viewer(const ViewerSamples& samples, const std::set<std::string>& published_streams,
+scenario::Viewer make_viewer(const ViewerSamples& samples, const StreamNames& published_streams,
                              std::set<std::string>& omissions) {
   scenario::Viewer viewer{.rankings = samples.rankings,
                           .deadline_ms = samples.deadline_ms,
                           .sync_scope = samples.sync_scope,
                           .accepts_partial_frames = samples.accepts_partial_frames};
   for (scenario::RankingEntry& entry : viewer.rankings) {
-    if (entry.time_s > 0) entry.time_s += kWarmupS;
-    std::erase_if(entry.streams, [&](const std::string& stream) {
-      if (published_streams.contains(stream)) return false;
-      entry.layer_limits.erase(stream);
-      omissions.insert(fmt::format("stream {:?} is left out, because no gateway reported it as publishing", stream));
-      return true;
-    });
+    scenario::RankingEntry converted{.time_s = entry.time_s > 0 ? entry.time_s + kWarmupS : 0};
+    for (const std::string& stream : entry.streams) {
+      if (!published_streams.contains(stream)) {
+        omissions.insert(fmt::format("stream {:?} is left out, because no gateway reported it as publishing", stream));
+        continue;
+      }
+      const std::string& name = converted.streams.emplace_back(published_streams.at(stream));
+      if (entry.layer_limits.contains(stream)) converted.layer_limits[name] = entry.layer_limits.at(stream);
+    }
+    entry = std::move(converted);
   }
   const auto repetitions = std::ranges::unique(viewer.rankings, is_same_view);
   viewer.rankings.erase(repetitions.begin(), repetitions.end());
@@ -115,7 +127,7 @@ scenario::Scenario convert_to_scenario(const SpaceRecording& recording, std::vec
                               .warmup_s = kWarmupS,
                               .deadline_ms = recording.deadline_ms,
                               .stream = make_stream_settings(recording)};
-  std::set<std::string> published_streams;
+  StreamNames published_streams;
   for (const auto& [name, site] : recording.sites) published_streams.merge(add_site(name, site, scenario));
   std::set<std::string> omissions;
   for (size_t site_index = 0; const auto& [name, site] : recording.sites) {
@@ -137,6 +149,8 @@ scenario::Scenario convert_to_scenario(const SpaceRecording& recording, std::vec
       warnings.push_back(fmt::format(
           "cameras of site {:?} follow their advice, and are simulated at the highest rates that they have had", name));
     }
+    if (needs_renumbering(site))
+      warnings.push_back(fmt::format("the scenario numbers the cameras of site {:?} from 0, in their order", name));
     ++site_index;
   }
   if (scenario.viewers.empty()) throw InputError("no viewer requested a published stream during the recording");

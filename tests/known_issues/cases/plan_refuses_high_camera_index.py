@@ -16,4 +16,4 @@ def check_exit_code():
     return result.returncode == 0, "exit code 0", f"{result.returncode}: {result.stderr}"
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

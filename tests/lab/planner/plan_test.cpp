@@ -221,6 +221,20 @@ TEST(SpaceRecording, TakesThePresentRateOfACameraThatTheOperatorHasLowered) {
   }
 }
 
+TEST(SpaceRecording, RenumbersCamerasWhoseIndexesExceedThoseOfAScenario) {
+  SpaceRecording recording{.deadline_ms = 300, .fps = 15};
+  recording.sites["a"] = {.uplinks_mbps = {10},
+                          .downlinks_mbps = {10},
+                          .camera_rates_mbps = {{7, {1}}, {256, {1}}},
+                          .publish_delays_ms = {{7, {5}}, {256, {5}}}};
+  recording.sites["a"].viewers["wall"].rankings = {{0, {"a/256", "a/0", "a/7"}, {{"a/256", 1}}}};
+  std::vector<std::string> warnings;
+  const scenario::RankingEntry ranking = convert_to_scenario(recording, warnings).viewers.at(0).rankings.at(0);
+  EXPECT_THAT(ranking.streams, ElementsAre("a/1", "a/0"));
+  EXPECT_THAT(ranking.layer_limits, ElementsAre(testing::Pair("a/1", 1)));
+  EXPECT_THAT(warnings, ElementsAre(HasSubstr("from 0"), HasSubstr("stream \"a/0\" is left out")));
+}
+
 TEST(SpaceRecording, FindsTheGainForAViewerWithSiteScopeAndCoarseReferences) {
   scenario::Scenario scenario = make_layered_scenario();
   for (scenario::Site& site : scenario.sites) site.wall_clock_error_ms = 25;
