@@ -5,5 +5,6 @@
   `plan` gave a quality of 1.0, so that no upgrade had a gain.
 - **Cause:** `status_reader.cpp` does not read a layer's `period_ms`, so each camera's bit rate is spread over the
   space's ticks.
-- **Fix:** None yet, and not attempted.
-- **Test:** The expected failure `plan_ignores_slower_camera`.
+- **Fix:** The scenario gives such a camera the nearest whole number of ticks per frame, and frames that are as many
+  times larger. The size ratio of key frames had the same mistake, and now uses the layer's period too.
+- **Test:** `plan_ignores_slower_camera` and `SpaceRecording.KeepsTheFrameRateAndFrameSizeOfASlowerCamera`.

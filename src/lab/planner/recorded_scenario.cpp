@@ -49,6 +49,15 @@ bool needs_renumbering(const SiteSamples& samples) {
   return samples.camera_rates_mbps.lower_bound(kMaxCamerasPerSite) != samples.camera_rates_mbps.end();
 }
 
+// Empty unless the camera is slower than the space. A simulated camera takes every Nth tick.
+std::optional<double> find_slower_fps(const SiteSamples& samples, int camera_index, double space_fps) {
+  const auto periods_ms = samples.camera_periods_ms.find(camera_index);
+  if (periods_ms == samples.camera_periods_ms.end()) return std::nullopt;
+  const double tick_stride = std::min(std::round(compute_median(periods_ms->second) * space_fps / 1000),
+                                      std::floor(space_fps / scenario::kFrameRateRange.minimum));
+  return tick_stride > 1 ? std::optional(space_fps / tick_stride) : std::nullopt;
+}
+
 StreamNames add_site(const std::string& name, const SiteSamples& samples, scenario::Scenario& scenario) {
   scenario::Site site{.name = name,
                       .uplink_mbps = compute_median(samples.uplinks_mbps),
@@ -60,10 +69,13 @@ StreamNames add_site(const std::string& name, const SiteSamples& samples, scenar
     site.camera_count = (needs_renumbering(samples) ? site.camera_count : index) + 1;
     const std::string stream = format_stream_name(site, site.camera_count - 1);
     streams[format_stream_name(site, index)] = stream;
+    const std::optional<double> fps = find_slower_fps(samples, index, scenario.stream.fps);
+    const double tick_stride = fps ? scenario.stream.fps / *fps : 1;
     scenario.events.push_back(
         {.action = scenario::SetCamera{.stream = stream,
                                        .publish_delay_ms = compute_median(samples.publish_delays_ms.at(index)),
-                                       .rate_factor = compute_median(rates_mbps) / scenario.stream.mbps}});
+                                       .rate_factor = tick_stride * compute_median(rates_mbps) / scenario.stream.mbps,
+                                       .fps = fps}});
   }
   scenario.sites.push_back(std::move(site));
   return streams;

@@ -39,6 +39,7 @@ struct SiteSamples {
   bool has_advised_rates = false;  // A camera's rates are those from before it followed its advice.
   std::map<int, std::vector<double>> camera_rates_mbps;  // By camera index, while it published.
   std::map<int, std::vector<double>> publish_delays_ms;  // By camera index, while it published.
+  std::map<int, std::vector<double>> camera_periods_ms;  // By camera index, while it published.
   std::vector<double> reference_errors_ms;               // While the time reference was tracking.
   std::map<std::string, LinkSamples> links;              // By the name of the receiving site.
   std::map<std::string, ViewerSamples> viewers;          // By name and address.

@@ -46,8 +46,8 @@ std::vector<scenario::LayerSettings> read_layers(const JsonField& camera, double
     if (layer.mbps == 0 || utility == 0) return {};
     if (object.find_boolean("is_inter_coded") == true) {
       layer.keyframe_interval = static_cast<int>(std::lround(kAssumedKeyframeIntervalS * fps));
-      layer.keyframe_size_ratio =
-          std::clamp(get_measurement(object, "burst_bytes") / (layer.mbps * 1e6 / 8 / fps), 1.0, 100.0);
+      const double mean_frame_size = std::max(layer.mbps * 1e3 / 8 * get_measurement(object, "period_ms"), 1.0);
+      layer.keyframe_size_ratio = std::clamp(get_measurement(object, "burst_bytes") / mean_frame_size, 1.0, 100.0);
     }
     layer.mbps += get_withheld_mbps(object);
     layers.push_back(layer);
@@ -65,6 +65,8 @@ void read_cameras(const JsonField& gateway, SiteSamples& site, SpaceRecording& r
     for (const JsonField& layer : get_list(camera, "layers")) withheld_mbps += get_withheld_mbps(layer);
     site.has_advised_rates |= withheld_mbps > 0;
     site.camera_rates_mbps[index].push_back(mbps + withheld_mbps);
+    if (const auto objects = get_list(camera, "layers"); !objects.empty())
+      site.camera_periods_ms[index].push_back(get_measurement(objects.front(), "period_ms"));
     const double delay_ms = camera.get_member("publish_delay_ms").get_number({-1e12, 1e12});
     site.publish_delays_ms[index].push_back(std::max(delay_ms, 0.0));
     std::vector<scenario::LayerSettings> layers = read_layers(camera, recording.fps);

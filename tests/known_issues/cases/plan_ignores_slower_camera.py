@@ -31,4 +31,4 @@ def check_plan():
     return check_planned_quality(space)
 
 
-run_case(check_plan, expected_failure="intermittent")
+run_case(check_plan)

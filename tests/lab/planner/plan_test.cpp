@@ -235,6 +235,17 @@ TEST(SpaceRecording, RenumbersCamerasWhoseIndexesExceedThoseOfAScenario) {
   EXPECT_THAT(warnings, ElementsAre(HasSubstr("from 0"), HasSubstr("stream \"a/0\" is left out")));
 }
 
+TEST(SpaceRecording, KeepsTheFrameRateAndFrameSizeOfASlowerCamera) {
+  scenario::Scenario scenario = make_thin_uplink_scenario();
+  scenario.events.push_back({0, {}, scenario::SetCamera{.stream = "a/0", .rate_factor = 15, .fps = 1}});
+  std::vector<std::string> warnings;
+  const scenario::Scenario recorded = convert_to_scenario(record_simulation(scenario, 2), warnings);
+  const auto& camera = std::get<scenario::SetCamera>(recorded.events.at(0).action);
+  EXPECT_EQ(camera.fps, 1);
+  EXPECT_NEAR(camera.rate_factor.value_or(0), 15, 2);
+  EXPECT_FALSE(std::get<scenario::SetCamera>(recorded.events.at(1).action).fps);
+}
+
 TEST(SpaceRecording, FindsTheGainForAViewerWithSiteScopeAndCoarseReferences) {
   scenario::Scenario scenario = make_layered_scenario();
   for (scenario::Site& site : scenario.sites) site.wall_clock_error_ms = 25;
