@@ -7,5 +7,13 @@
   site passes the ledger on.
 - **Cause:** `AirSwitch::merge_ledgers` dates the end of an off period by the arrival of the ledger. `was_off_air` then
   withholds all earlier captures that are still on their way.
-- **Open.** No fix was tried.
-- **Test:** `late_air_on_drops_relayed_messages`.
+- **Fix:** `AirLedgers::ledger_ages`, an appended field, states a lower bound of the age of each ledger's newest command.
+  The receiver dates the `on` by it, and passes the age on. Transit time only makes that date later, so captures of the
+  off period stay withheld. A source that is still off the air keeps the arrival time. A retransmission repeats an old
+  age, so the sender renews its report until the age is twice the deadline.
+- **Rejected:** Trusting the captures that a relay has already delivered. They do not prove an `on`, and a second off
+  period may follow them.
+- **Cost:** About four more reports for each command, to each gateway that gets the ledger.
+- **Remaining:** An `on` that comes from or through a gateway of 0.3.0 has no age, and is dated by its arrival.
+- **Tests:** `LateAirOnTest`, `AirCompatibilityTest.AnOnWithoutALedgerAgeIsDatedByItsArrival`, and
+  `late_air_on_drops_relayed_messages`: no loss in 4 runs, against 6 messages in each of 2 runs before.

@@ -23,6 +23,12 @@ bool includes_state(AirState state, const AirState& other) {
   return state == original_state;
 }
 
+// The time that `message` has spent on its way only makes the result later.
+TimePoint get_command_time(TimePoint now, const AirLedgers& message, SiteId site) {
+  const auto entry = std::ranges::find(message.ledger_ages, site, &AirLedgerAge::site);
+  return entry == message.ledger_ages.end() ? now : now - std::clamp<Duration>(entry->age, 0us, kMaxOnAirDuration);
+}
+
 }  // namespace
 
 AirSwitch::AirSwitch(GatewayContext& context, const NeighborTable& neighbors, uint64_t issuer_id)
@@ -54,6 +60,9 @@ void AirSwitch::advance(TimePoint now) {
   // That site may return with an old disk, and reach this one only through a relay.
   if (std::exchange(has_lost_off_air_site_, false)) changed_sites_.insert(context_.site);
   if (!changed_sites_.empty()) update_state(now);
+  for (const auto& [peer, gateway] : gateways_) {
+    if (now >= gateway.renewal_time) send_reports(now, peer);
+  }
   if (now >= duration_save_time_) {
     unsaved_durations_ = list_on_air_durations(now);
     has_unsaved_change_ = true;
@@ -61,7 +70,7 @@ void AirSwitch::advance(TimePoint now) {
     duration_save_time_ = duration_save_interval_ > kMaxOnAirDuration ? kNever : now + duration_save_interval_;
   }
   std::erase_if(ended_states_,
-                [&](const auto& entry) { return now > entry.second.end_time + (2 * context_.config.deadline); });
+                [&](const auto& entry) { return now > entry.second.merge_time + (2 * context_.config.deadline); });
 }
 
 void AirSwitch::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes) {
@@ -108,8 +117,11 @@ void AirSwitch::merge_ledgers(TimePoint now, const AirLedgers& message) {
     if (ledger.includes_ledger(other)) continue;
     AirState previous_state = ledger.combine_states({});
     if (ledger.merge_ledger(other)) {
+      const TimePoint command_time = get_command_time(now, message, site);
+      TimePoint& newest_time = command_times_.try_emplace(site, command_time).first->second;
+      newest_time = std::max(newest_time, command_time);
       if (site != context_.site && !previous_state.commands.empty()) {
-        ended_states_.emplace(site, EndedState{std::move(previous_state), now});
+        ended_states_.emplace(site, EndedState{std::move(previous_state), ledger.combine_states({}), newest_time, now});
       }
       changed_sites_.insert(site);
       has_unsaved_change_ = true;
@@ -121,6 +133,7 @@ void AirSwitch::merge_ledgers(TimePoint now, const AirLedgers& message) {
 
 AirReceipt AirSwitch::apply_command(TimePoint now, bool is_off_air, std::optional<uint16_t> camera_index) {
   AirLedger& ledger = ledgers_.at(context_.site);
+  command_times_[context_.site] = now;
   // An `on` for one camera must leave the other sources off the air.
   const bool must_store_off = is_off_for_missing_state() && !is_off_air && camera_index;
   if (must_store_off) add_off_command(std::nullopt);
@@ -319,7 +332,13 @@ void AirSwitch::send_reports(TimePoint now, PeerId peer) {
     if (entry != ledgers_.end() && !entry->second.issuers.empty()) message.sites.push_back({peer_site, entry->second});
   }
   if (!gateway.has_ledgers) return;
+  gateway.renewal_time = kNever;
   for (const auto& [site, ledger] : message.sites) {
+    if (const auto time = command_times_.find(site); time != command_times_.end()) {
+      const Duration age = now - time->second;
+      message.ledger_ages.push_back({site, age});
+      if (age < 2 * context_.config.deadline) gateway.renewal_time = now + (context_.config.deadline / 2);
+    }
     if (site == context_.site || site == peer_site) continue;
     for (const AirIssuer& issuer : ledger.issuers) gateway.off_issuer_ids[site].insert(issuer.id);
   }
@@ -463,7 +482,9 @@ const AirSwitch::Source& AirSwitch::get_source(std::optional<uint16_t> camera_in
 bool AirSwitch::was_off_air(SiteId source, std::optional<uint16_t> camera_index, TimePoint capture_time) const {
   const auto [begin, end] = ended_states_.equal_range(source);
   return std::any_of(begin, end, [&](const auto& entry) {
-    return capture_time < entry.second.end_time && entry.second.state.is_off_air(camera_index);
+    const EndedState& ended = entry.second;
+    return ended.state.is_off_air(camera_index) &&
+           capture_time < (ended.next_state.is_off_air(camera_index) ? ended.merge_time : ended.end_time);
   });
 }
 

@@ -141,7 +141,7 @@ class AirSwitch {
   // False if `peer` is a gateway of the site `source`, whose ledger says that this is off the air.
   [[nodiscard]] bool may_enter_site(PeerId peer, SiteId source, std::optional<uint16_t> camera_index) const;
   // Whether the other site `source` may have captured this before an `on` that this gateway has just learned. Such
-  // frames come from the queue of a gateway that was cut off during both commands.
+  // frames come from the queue of a gateway that was cut off during both commands. AirLedgerAge dates the `on`.
   [[nodiscard]] bool was_off_air(SiteId source, std::optional<uint16_t> camera_index, TimePoint capture_time) const;
 
  private:
@@ -152,7 +152,9 @@ class AirSwitch {
 
   struct EndedState {
     AirState state;
-    TimePoint end_time;
+    AirState next_state;
+    TimePoint end_time;    // An upper bound of the time of the commands that replaced `state` with next_state.
+    TimePoint merge_time;  // When this gateway learned of them.
   };
 
   // What a connected gateway has reported about the own site.
@@ -164,6 +166,8 @@ class AirSwitch {
     AirLedger stored_ledger;
     AirReport volatile_report;
     std::map<SiteId, std::set<uint64_t>> off_issuer_ids;  // Of third sites, with an `off` that the peer may hold.
+    // A retransmission repeats old ledger_ages, so the report is renewed until each exceeds the lifetime of a frame.
+    TimePoint renewal_time = kNever;
   };
 
   void merge_ledgers(TimePoint now, const AirLedgers& message);
@@ -193,6 +197,8 @@ class AirSwitch {
 
   std::map<SiteId, AirLedger> ledgers_;  // Always has the own site.
   std::set<SiteId> changed_sites_;       // Since update_state.
+  // For each entry of ledgers_ that has a command, an upper bound of the time of its newest one.
+  std::map<SiteId, TimePoint> command_times_;
   AirState volatile_state_;
   std::multimap<SiteId, EndedState> ended_states_;  // Of other sites, until their frames have expired.
   AirLedger stored_ledger_;

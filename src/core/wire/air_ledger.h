@@ -87,6 +87,14 @@ struct OnAirDuration {
   static auto tie_fields(auto& self) { return std::tie(self.camera_index, self.duration); }
 };
 
+// A lower bound of the time since the newest command in the sender's copy of the ledger of `site`.
+struct AirLedgerAge {
+  SiteId site = SiteId::kNone;
+  Duration age{};
+
+  static auto tie_fields(auto& self) { return std::tie(self.site, self.age); }
+};
+
 // What a gateway sends to another gateway, and stores. Empty ledgers are left out.
 struct AirLedgers {
   static constexpr bool kIsCompact = true;
@@ -97,9 +105,11 @@ struct AirLedgers {
   StartReport start_report;
   // For siblings and the disk, if the site was ever off the air. It dates the `on` commands, which have no time.
   std::vector<OnAirDuration> on_air_durations;
+  std::vector<AirLedgerAge> ledger_ages;  // Empty on the disk. A site without an entry has the age 0.
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.sites, self.is_stored, self.is_state_missing, self.start_report, self.on_air_durations);
+    return std::tie(self.sites, self.is_stored, self.is_state_missing, self.start_report, self.on_air_durations,
+                    self.ledger_ages);
   }
 };
 

@@ -91,6 +91,49 @@ TEST_F(AirCompatibilityTest, AnotherSiteWithholdsWhatWasCapturedBeforeAnOn) {
   EXPECT_FALSE(air_switch.was_off_air(studio, 0, remote_gateway_->get_time()));
 }
 
+TEST_F(AirCompatibilityTest, AnOnWithoutALedgerAgeIsDatedByItsArrival) {
+  apply_command(/*is_off_air=*/true);
+  ScriptedPeer& sibling = connect_old_gateway(*remote_gateway_, kAirLedgerCapability);
+  AirLedgers message{.sites = sibling.find_message<AirLedgers>(Topic::kAirLedgers).value().sites};
+  message.sites.at(0).ledger.add_on_command({});
+  const TimePoint capture_time = remote_gateway_->get_time();
+  sibling.send_state(Topic::kAirLedgers, message);
+  network_.run_for(100ms);
+  EXPECT_TRUE(remote_gateway_->gateway.get_air_switch().was_off_air(make_stream(0, 0).site, 0, capture_time));
+}
+
+// The parameter is the index of the site from which site 1 learns of the `on`: the studio, or a third site.
+class LateAirOnTest : public AirCompatibilityTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(LateAirOnTest, OnlyCapturesOfOffPeriodsAreWithheld) {
+  GatewayConfig config = make_config(2);
+  config.peers = {{make_site_name(1), {make_address(1, 0)}}};
+  GatewayNode& third_gateway = network_.start_gateway(2, config);
+  apply_command(/*is_off_air=*/true);
+  network_.run_for(3s);
+  std::optional<SocketAddress> reachable_address;
+  network_.is_reachable = [&](const SocketAddress& source, const SocketAddress& destination) {
+    return destination != remote_gateway_->address || source == reachable_address;
+  };
+  apply_command(/*is_off_air=*/false);
+  apply_command(/*is_off_air=*/true);
+  const TimePoint on_time = remote_gateway_->get_time();
+  apply_command(/*is_off_air=*/false, 0);
+  const SiteId studio = make_stream(0, 0).site;
+  ASSERT_TRUE(third_gateway.gateway.get_air_switch().was_off_air(studio, 0, kDistantPast));
+  network_.run_for(1s);
+
+  reachable_address = make_address(GetParam(), 0);
+  const AirSwitch& air_switch = remote_gateway_->gateway.get_air_switch();
+  for (int step = 0; step < 500 && !air_switch.was_off_air(studio, 0, kDistantPast); ++step) network_.run_for(10ms);
+  network_.run_for(100ms);
+  EXPECT_TRUE(air_switch.was_off_air(studio, 0, on_time));
+  EXPECT_FALSE(air_switch.was_off_air(studio, 0, on_time + 1s));
+  EXPECT_TRUE(air_switch.was_off_air(studio, 1, on_time + 1s));
+}
+
+INSTANTIATE_TEST_SUITE_P(Senders, LateAirOnTest, testing::Values(0, 2));
+
 TEST_F(AirCompatibilityTest, AnotherSiteDiscardsTheOffAirFramesOfAnOldSiblingThatMissedTheCommand) {
   std::vector<uint16_t> accepted_camera_indexes;
   remote_gateway_->gateway.set_frame_observer(

@@ -38,4 +38,4 @@ def check_messages():
     return lost_count == 0 and len(sequences) > 100, "no lost message", f"{lost_count} lost, {len(sequences)} delivered"
 
 
-run_case(check_messages, expected_failure="intermittent")
+run_case(check_messages)
