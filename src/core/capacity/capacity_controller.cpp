@@ -154,6 +154,7 @@ void CapacityController::set_deadline(Duration deadline) {
 
 void CapacityController::set_low_latency(bool is_enabled) {
   Implementation& self = *implementation_;
+  self.prober_.set_low_latency(is_enabled);
   const Duration backlog = is_enabled ? kPacedBacklog / 2 : kPacedBacklog;
   if (std::exchange(self.paced_backlog_, backlog) == backlog) return;
   self.uplink_.arbiter.set_paced_backlog(backlog);

@@ -201,8 +201,9 @@ BacklogExtension Prober::get_extension(TimePoint now) const {
   const TimePoint start_time = path_->probes.get_probe_time();
   const Duration overshoot = is_overshooting_ ? (now - start_time) / kOvershootTimeRatio : 0us;
   const BottleneckModel& link = path_->link.arbiter.get_model();
-  // No frame waits behind the padding on an idle path.
-  const Duration idle_extension = is_idle(now, *path_) ? link.paced_backlog * 3 / 2 : 0us;
+  // No frame waits behind the padding on an idle path, but a longer backlog could overflow a queue that tracks share.
+  const bool has_tracks = is_low_latency_ && path_->pacer.uses_uplink();
+  const Duration idle_extension = is_idle(now, *path_) && !has_tracks ? link.paced_backlog * 3 / 2 : 0us;
   return {.link = link.drop_backlog ? overshoot : idle_extension,
           .uplink = uplink_probe_time_ == start_time ? overshoot : 0us};
 }

@@ -23,6 +23,8 @@ class Prober {
   // Call it when a path becomes ready or is enabled.
   void request_poll(TimePoint time) { next_poll_time_ = std::min(next_poll_time_, time); }
   void remove_path(const Path& path);
+  // While is_enabled, track messages share the uplink's queue with the padding of every path.
+  void set_low_latency(bool is_enabled) { is_low_latency_ = is_enabled; }
   [[nodiscard]] bool is_probing(const Path& path) const { return path_ == &path; }
   // Whether the running probe is to exceed a drop_backlog.
   [[nodiscard]] bool is_overshooting() const { return is_overshooting_; }
@@ -48,6 +50,7 @@ class Prober {
   std::map<SiteId, ClosedLink> closed_links_;  // Of the probed sessions that ended within kEvidenceLifetime.
   Path* path_ = nullptr;                       // Of the running probe.
   bool is_overshooting_ = false;
+  bool is_low_latency_ = false;
   TimePoint end_time_;
   TimePoint next_poll_time_ = kNever;
   TimePoint uplink_probe_time_ = kDistantPast;
