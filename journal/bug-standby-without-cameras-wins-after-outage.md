@@ -15,6 +15,6 @@
 - **Rejected:** A delay in the standby for sites of any id (0 of 4 runs) would extend
   [the late takeover](bug-standby-without-viewers-takes-over-late.md) to every site.
 - **A longer outage:** After 12 s, which ends the sessions, the same happened in 2 of 4 runs, and in 3 of 5 before the
-  fix of simultaneous takeovers. That was not measured with this fix.
+  fix of simultaneous takeovers. With this fix it did in 0 of 4 runs of one outage each.
 - **Test:** `MissingClientKindTest.OtherSiteRepairsTheCutThatRemainsAfterAnOutage`,
   `standby_without_cameras_wins_after_outage`.

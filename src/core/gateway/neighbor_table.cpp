@@ -79,6 +79,7 @@ void NeighborTable::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
     if (neighbor.link.peer != peer) context_.transport.set_heartbeat_interval(peer, kStandbyHeartbeatInterval);
   } else if (const auto health = context_.parse_message<PathHealth>(bytes)) {
     session.peer_health = *health;
+    if (health->is_receiving) session.is_failure_reported = false;
     lost_rival_term_ = std::max(lost_rival_term_, health->lost_rival_term);
   }
   update_link(now, site, neighbor);
@@ -156,7 +157,7 @@ PeerId NeighborTable::select_active_gateway(const Neighbor& neighbor) const {
 void NeighborTable::watch_rivals(TimePoint now, Neighbor& neighbor) {
   const PeerId followed_peer = select_active_gateway(neighbor);
   if (followed_peer == PeerId::kNone) return;
-  const Session& followed = neighbor.sessions.at(followed_peer);
+  Session& followed = neighbor.sessions.at(followed_peer);
   const Link& link = neighbor.link;
   const bool is_fast =
       link.peer == followed_peer && now > link.fast_start_time + kRivalTimeout && now < link.fast_end_time;
@@ -175,7 +176,13 @@ void NeighborTable::watch_rivals(TimePoint now, Neighbor& neighbor) {
     if (now < confirmation_time) neighbor.next_poll_time = std::min(neighbor.next_poll_time, confirmation_time);
     const bool reaches_more_clients = now >= confirmation_time || rival.peer_health.unreached_client_kind_count <
                                                                       followed.peer_health.unreached_client_kind_count;
-    if (reaches_more_clients && std::exchange(rival.own_health.lost_rival_term, rival.rival_term) != rival.rival_term)
+    // Reported once for each failure, since two sites that each lack a different rival would raise the terms forever.
+    const bool is_only_receiver = !followed.peer_health.is_receiving && rival.peer_health.is_receiving &&
+                                  context_.transport.get_acknowledged_send_time(peer) >
+                                      context_.transport.get_acknowledged_send_time(followed_peer) + kRivalTimeout &&
+                                  !std::exchange(followed.is_failure_reported, true);
+    if ((reaches_more_clients || is_only_receiver) &&
+        std::exchange(rival.own_health.lost_rival_term, rival.rival_term) != rival.rival_term)
       context_.send_state(now, peer, Topic::kPathHealth, rival.own_health);
     // The pings also keep the rival's own link up, so that it is ready to serve.
     if (is_ping_due && link.fast_start_time != kNever) ping_gateway(now, neighbor, peer);

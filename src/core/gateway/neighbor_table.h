@@ -90,6 +90,7 @@ class NeighborTable {
     uint64_t rival_term = 0;  // Unless 0, another claim was followed during this one. It is the higher of their terms.
     TimePoint advantage_start_time = kNever;  // Since when this rival reaches more clients than the followed gateway.
     PathHealth peer_health;
+    bool is_failure_reported = false;  // To a rival, since peer_health.is_receiving became false.
     PathHealth own_health;
     std::map<Topic, ForestEnvelope> forest_messages;
     TimePoint envelope_time = kDistantPast;  // When the newest of them arrived.

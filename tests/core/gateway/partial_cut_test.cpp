@@ -340,6 +340,28 @@ TEST_F(PartialCutTest, ClientsPreferTheRivalThatReachesAnotherSite) {
   EXPECT_EQ(get_linked_index(*sites[0][0]), get_role(1).term > get_role(0).term ? 1 : 0);
 }
 
+TEST_F(PartialCutTest, OtherSiteLeavesARivalThatDoesNotReceiveItsPackets) {
+  start_sites({1, 2});
+  cut_pair(*sites[1][1], *sites[1][0]);
+  network.run_for(3s);
+  ASSERT_EQ(get_linked_index(*sites[0][0]), 1);
+  cut_paths.insert({sites[0][0]->address, sites[1][1]->address});
+  // The timeout of an idle link is 3.2 s.
+  for (const Duration duration : {4s, 20s}) {
+    network.run_for(duration);
+    EXPECT_EQ(get_linked_index(*sites[0][0]), 0);
+  }
+}
+
+TEST_F(PartialCutTest, TermSettlesIfEachRivalDoesNotReceiveADifferentSite) {
+  start_sites({1, 2, 1});
+  cut_pair(*sites[1][0], *sites[1][1]);
+  network.run_for(3s);
+  cut_paths.insert({{sites[0][0]->address, sites[1][1]->address}, {sites[2][0]->address, sites[1][0]->address}});
+  network.run_for(30s);
+  for (const GatewayNode* node : sites[1]) EXPECT_LE(node->get_status().term, 6);
+}
+
 TEST_F(PartialCutTest, DistantIdleViewerCausesNoTakeover) {
   network.site_delay = 150ms;
   start_sites({1, 2});

@@ -36,4 +36,4 @@ def check_delivery():
     return gap_s < 3, "a gap below 3 s", f"{gap_s} s"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)
