@@ -1,0 +1,13 @@
+# An outage moves the cameras away from a studio's viewers
+
+Found by an independent tester (a model), while reading the fix for `cameras_follow_isolated_gateway`, which caused it.
+
+**Symptom.** A site's gateways had lost each other, and only gateway 1 reached the viewer. When the link to the other
+site failed too, the viewer got 0 of 150 frames of its own studio, in 3 of 3 runs. Before that fix it got all 150.
+
+**Cause.** `Lifecycle::send_role` announces term 0 for an isolated rival. With both gateways isolated, the cameras
+follow the lower index, and no longer the gateway that had won the higher term by reaching more clients.
+
+**Fix.** None yet. The clients could order isolated rivals by their real terms.
+
+**Test.** `tests/known_issues/cases/outage_moves_cameras_from_viewers.py`.
