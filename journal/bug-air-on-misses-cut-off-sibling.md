@@ -7,5 +7,7 @@
 - **Cause:** The initial `off` and its `on` are in the volatile state, which only siblings exchange. For an `on`,
   `AirSwitch::get_confirmation` lets the other sites confirm instead of a sibling, but they hold only the ledger, and so
   cannot pass this `on` to that sibling.
-- **Open.** No fix was tried.
+- **Failed attempt:** With `starts_off_air`, only siblings confirmed an `on`. The case passed, but the command then also
+  failed whenever a sibling had merely stopped, although the studio was on the air.
+- **Open.** A fix needs the other sites to tell a gateway whether they follow it, or to pass on the volatile state.
 - **Test:** `air_on_misses_cut_off_sibling`.
