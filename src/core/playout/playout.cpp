@@ -59,12 +59,14 @@ void Playout::set_layer_limits(TimePoint now, std::span<const uint8_t> layer_lim
   for (size_t index = 0; index < ranking.size(); ++index) {
     streams_.find(ranking[index])->second.buffer.set_layer_limit(now, layer_limits[index]);
   }
+  update_tick_period();
   is_poll_time_stale_ = true;
 }
 
 void Playout::lower_layer_limit(TimePoint now, StreamId stream, uint8_t layer_limit) {
   StreamBuffer& buffer = streams_.at(stream).buffer;
   buffer.set_layer_limit(now, std::min(layer_limit, buffer.get_layer_limit()));
+  update_tick_period();
   is_poll_time_stale_ = true;
 }
 
@@ -206,6 +208,7 @@ void Playout::update_tick_period() {
     if (is_requested && buffer.get_period() * kPeriodTolerance < period && buffer.is_inter_coded())
       period = buffer.get_period();
   }
+  if (period != settings_.tick_period) pending_plan_.reset();
   settings_.tick_period = period;
 }
 

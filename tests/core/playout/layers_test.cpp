@@ -123,6 +123,21 @@ TEST_F(LayersTest, NeitherAwaitsNorDeliversALayerPastTheLimit) {
   EXPECT_EQ(get_last_latency('A'), 50ms);
 }
 
+TEST_F(LayersTest, InstantsFollowAFasterInterCodedLayerOnlyWithinTheLayerLimit) {
+  request_view(0ms, "A");
+  schedule_action(TimePoint(1ms), [this](TimePoint now) { get_playout().lower_layer_limit(now, get_stream('A'), 1); });
+  describe_stream(2ms, 'A', {{.period = 33333us}, {.period = 33333us, .is_inter_coded = true}});
+  schedule_action(TimePoint(200ms),
+                  [this](TimePoint now) { get_playout().set_layer_limits(now, std::array<uint8_t, 1>{2}); });
+  schedule_action(TimePoint(690ms),
+                  [this](TimePoint now) { get_playout().lower_layer_limit(now, get_stream('A'), 1); });
+  send_layer("A", 0, {.end_tick = 30, .period = 33333us});
+  send_layer("A", 1, {.end_tick = 30, .latency = 40ms, .keyframe_interval = 10, .period = 33333us});
+  run_until(TimePoint(2s));
+  EXPECT_EQ(get_layer_counts('A', 30).substr(10, 10), "2222222222");
+  EXPECT_THAT(get_layer_counts('A', 30).substr(22), testing::AnyOf("10101010", "01010101"));
+}
+
 TEST_F(LayersTest, RequestsAKeyFrameOnlyForTheLayerWhoseChainBroke) {
   request_view(0ms, "A");
   describe_stream(1ms, 'A', {{}, {.is_inter_coded = true}});

@@ -27,4 +27,4 @@ def check_main_layer():
     return max(delays_s) < 2, "10 main frames a second within 2 s", f"them after {delays_s} s, with a timeout of 10"
 
 
-run_case(check_main_layer, expected_failure="intermittent")
+run_case(check_main_layer)
