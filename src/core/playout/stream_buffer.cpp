@@ -16,6 +16,12 @@ constexpr Duration kArrivalTimeout = 300ms;
 // After a camera's pause, its layers may arrive for this long while the gateway still refuses them.
 constexpr Duration kResumptionTimeout = 3s;
 
+// Of the intervals of about the last second, if the track's frames are `period` apart on average.
+Duration get_shortest_recent_interval(const TrackBuffer& track, Duration period) {
+  return track.get_shortest_interval(
+      static_cast<size_t>(std::clamp<int64_t>(1s / period, 2, TrackBuffer::kMaxIntervalCount)));
+}
+
 }  // namespace
 
 void StreamBuffer::set_weight(TimePoint now, double weight) {
@@ -50,9 +56,16 @@ Duration StreamBuffer::get_period() const {
   if (period == 0us) return settings_.space_period;
   // A long period is stated as the cause of absences, so it counts only as far as the frames do not contradict it.
   // They must confirm it for about a second, so that a few missed exposures do not pass for a slower camera.
-  const auto interval_count = static_cast<size_t>(std::clamp<int64_t>(1s / period, 2, TrackBuffer::kMaxIntervalCount));
-  const Duration max_period = std::max(settings_.space_period, get_base_track().get_shortest_interval(interval_count));
+  const Duration max_period = std::max(settings_.space_period, get_shortest_recent_interval(get_base_track(), period));
   return std::clamp(std::min(period, max_period), kMinPeriod, kMaxPeriod);
+}
+
+Duration StreamBuffer::get_min_capture_interval() const {
+  const Duration period = get_period();
+  if (!settings_.is_slower(period, settings_.tick_period)) return period;
+  const Duration interval = get_shortest_recent_interval(get_base_track(), period);
+  const Duration max_jitter = settings_.tick_period / 8;
+  return interval < period - max_jitter ? std::max(interval, period / 2) : period;
 }
 
 Duration StreamBuffer::get_timeout_extension() const {
@@ -240,8 +253,10 @@ bool StreamBuffer::is_joining(TimePoint now) const {
 bool StreamBuffer::can_have_captured(TimePoint window_end) const {
   if (has_frame_before(window_end) || get_base_track().has_frame_before(window_end)) return true;
   if (get_head() != nullptr && queue_.is_successor(*get_head())) return false;
-  const Duration jitter = std::min(settings_.tick_period, get_period()) / 4;
-  return consumed_capture_time_ + get_period() - jitter < window_end;
+  const Duration period = get_period();
+  const Duration jitter = std::min(settings_.tick_period, period) / 4;
+  // A measured interval already includes part of the jitter.
+  return consumed_capture_time_ + std::min(period - jitter, get_min_capture_interval() - (jitter / 2)) < window_end;
 }
 
 bool StreamBuffer::is_between_captures(TimePoint window_end) const {

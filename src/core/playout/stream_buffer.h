@@ -60,6 +60,9 @@ class StreamBuffer {
   [[nodiscard]] bool is_faster_than_ticks() const { return get_period() * kPeriodTolerance < settings_.tick_period; }
   // What a long period adds to the stream's timeouts.
   [[nodiscard]] Duration get_timeout_extension() const;
+  // The period, or less for a camera that is slower than the ticks and has uneven intervals. For example, the selected
+  // exposures of a 24 fps sensor in a 15 fps space are 42 or 83 ms apart.
+  [[nodiscard]] Duration get_min_capture_interval() const;
   // Of a frame with layer_count layers; 1 if those are all that the viewer uses.
   [[nodiscard]] double get_utility(size_t layer_count) const;
   // Whether the descriptor of a required or optional layer says so.

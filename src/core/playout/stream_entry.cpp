@@ -20,10 +20,12 @@ const PlayoutStream* find_top_stream(PlayoutStreams live_streams) {
 bool blocks_next_capture(const PlayoutStream& top, PlayoutStreams planned_streams) {
   const auto& last_frame = top.reporter.get_record().last_frame;
   if (!last_frame || !top.buffer.is_slower_than_ticks()) return false;
-  const CaptureTiming& last_timing = last_frame->timing;
+  const QueuedFrame* next_frame = top.buffer.get_head();
+  const CaptureTiming& timing = next_frame != nullptr ? next_frame->timing : last_frame->timing;
+  const Duration interval = next_frame != nullptr ? 0us : top.buffer.get_min_capture_interval();
   return std::ranges::all_of(planned_streams, [&](const PlayoutStream* stream) {
-    const CaptureSpread spread = measure_spread(stream->buffer.get_head()->timing, last_timing);
-    const Duration distance = spread.estimate + top.buffer.get_period();
+    const CaptureSpread spread = measure_spread(stream->buffer.get_head()->timing, timing);
+    const Duration distance = spread.estimate + interval;
     return stream != &top && distance > 0us && distance <= spread.worst_case - std::chrono::abs(spread.estimate);
   });
 }

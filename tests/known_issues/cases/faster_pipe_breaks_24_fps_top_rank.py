@@ -36,4 +36,4 @@ def check_delivery():
     return is_correct, expected, f"{actual}, and {viewer.viewer.get_status().overtaken_frame_count} overtaken frames"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)
