@@ -13,7 +13,7 @@ struct Slot {
   PlayoutStream* stream = nullptr;
   bool has_frame = false;  // A decodable one, in the tick.
   bool is_between_captures = false;
-  bool is_in_adjacent_instant = false;  // A slower camera has caused an instant between two of this stream's frames.
+  bool is_in_adjacent_instant = false;  // Another camera has caused an instant between two of this stream's frames.
   bool fits_window = false;
   bool is_selected = false;
   Refusal sync_failure;   // Why a frame is not selected.
@@ -22,7 +22,7 @@ struct Slot {
   [[nodiscard]] TimePoint get_capture_time() const { return stream->buffer.get_head()->capture_time; }
 };
 
-std::vector<Slot> collect_slots(const View& view, const Tick& tick, const Synchronizer& synchronizer,
+std::vector<Slot> collect_slots(TimePoint now, const View& view, const Tick& tick, const Synchronizer& synchronizer,
                                 PlayoutStreamMap& streams) {
   std::vector<Slot> slots;
   slots.reserve(view.ranking.size());
@@ -36,7 +36,19 @@ std::vector<Slot> collect_slots(const View& view, const Tick& tick, const Synchr
   const auto has_faster_frame = [](const Slot& slot) {
     return slot.has_frame && !slot.stream->buffer.is_slower_than_ticks();
   };
-  if (tick.stream_windows.empty() && std::ranges::any_of(slots, has_faster_frame)) return slots;
+  if (tick.stream_windows.empty() && std::ranges::any_of(slots, has_faster_frame)) {
+    if (synchronizer.get_sync_scope() != SyncScope::kSite) return slots;
+    // Sites whose rates differ slightly pass each other, which leaves an instant between two frames of one. A gap of
+    // two periods is a missed exposure instead.
+    for (Slot& slot : slots) {
+      if (slot.stream->reporter.get_record().can_be_absent(now)) continue;
+      const StreamBuffer& buffer = slot.stream->buffer;
+      const auto missed_time = buffer.get_delivered_capture_time() + (tick.period * (2 / kPeriodTolerance));
+      slot.is_in_adjacent_instant = buffer.is_delivered_until(synchronizer.get_window_end(tick, buffer)) &&
+                                    (buffer.get_head() == nullptr || buffer.get_head()->capture_time < missed_time);
+    }
+    return slots;
+  }
   for (Slot& slot : slots) {
     const StreamBuffer& buffer = slot.stream->buffer;
     const TimePoint window_end = synchronizer.get_window_end(tick, buffer);
@@ -200,7 +212,7 @@ InstantPlan find_best_plan(const PlanRequest& request, Completion max_completion
   for (const View& view : gate.get_views().get_views()) {
     if (view.id > gate.get_views().get_acknowledged_id()) break;
     const Completion completion = view.id >= request.min_complete_view_id ? max_completion : Completion::kOptional;
-    std::vector<Slot> slots = collect_slots(view, request.tick, synchronizer, streams);
+    std::vector<Slot> slots = collect_slots(request.now, view, request.tick, synchronizer, streams);
     hold_unsynchronized_streams(slots, request.now);
     refuse_harmful_entries(slots, gate);
     for (const Slot& anchor : slots) {

@@ -73,6 +73,7 @@ class Synchronizer {
     split_time_.reset();
     stream_positions_.clear();
   }
+  [[nodiscard]] SyncScope get_sync_scope() const { return settings_.sync_scope; }
 
  private:
   // A group's window extends this fraction of a period past half a period, on both sides.

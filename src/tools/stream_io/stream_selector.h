@@ -2,7 +2,7 @@
 //
 // The choice is the highest layer of the best-ranked frame that is a key frame or follows the previous choice in its
 // track. The output therefore changes streams and layers, and resumes after a gap, only at key frames. It stays with a
-// slower camera between that camera's captures.
+// stream that an instant omits, unless that stream is refused for more than the interval between its captures.
 #pragma once
 
 #include <algorithm>
@@ -19,8 +19,10 @@ class StreamSelector {
   // Call it for every event of the viewer.
   void record_event(const viewcast_event& event) {
     if (event.type == VIEWCAST_EVENT_VIEW_SENT) ranking_.assign(event.ranking, event.ranking + event.ranking_length);
-    if (event.type == VIEWCAST_EVENT_STREAM_STATUS && event.stream == stream_)
-      is_between_captures_ = event.detail != nullptr && event.detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES;
+    if (event.type == VIEWCAST_EVENT_STREAM_STATUS && event.stream == stream_) {
+      is_next_frame_expected_ =
+          event.is_granted || (event.detail != nullptr && event.detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES);
+    }
   }
 
   // Call it after each choice among `frames`. The library holds every stream's chain, so by itself it requests no key
@@ -59,16 +61,17 @@ class StreamSelector {
   [[nodiscard]] bool is_continuous() const { return is_continuous_; }
 
  private:
-  // Whether the chosen stream is only between its captures, and ranks above that of `frame`.
+  // Whether the chosen stream is expected to continue, and ranks above that of `frame`.
   [[nodiscard]] bool is_outranked(const viewcast_frame& frame) const {
-    return is_between_captures_ && std::ranges::find(ranking_, stream_) < std::ranges::find(ranking_, frame.stream);
+    return is_next_frame_expected_ && std::ranges::find(ranking_, stream_) < std::ranges::find(ranking_, frame.stream);
   }
 
   bool accept_layer(const viewcast_frame& frame, size_t layer_index, bool is_keyframe) {
     const bool is_successor = frame.stream == stream_ && layer_index == layer_index_ && frame.epoch == epoch_ &&
                               frame.sequence == sequence_ + 1;
+    if (frame.stream == stream_) is_next_frame_expected_ = false;  // Unless a layer of `frame` is accepted.
     if ((!is_keyframe && !is_successor) || is_outranked(frame)) return false;
-    is_between_captures_ = false;
+    is_next_frame_expected_ = true;
     stream_ = frame.stream;
     layer_index_ = layer_index;
     epoch_ = frame.epoch;
@@ -79,7 +82,7 @@ class StreamSelector {
 
   std::vector<std::string> ranking_;
   std::string stream_;
-  bool is_between_captures_ = false;  // Of stream_.
+  bool is_next_frame_expected_ = false;  // Of stream_.
   size_t layer_index_ = 0;
   uint64_t epoch_ = 0;
   uint64_t sequence_ = 0;

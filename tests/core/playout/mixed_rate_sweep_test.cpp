@@ -114,5 +114,16 @@ TEST(MixedRateSweepTest, SelectedExposuresLoseNoFrameBesideAFasterInterCodedStre
   }
 }
 
+TEST(MixedRateSweepTest, ATopRankNearTheSpacesRateIsRefusedOnlyBetweenCaptures) {
+  for (const auto& rates : {std::pair(14.3, 30.0), {14.5, 30}, {14.8, 30}, {16, 30}, {30, 16}, {30, 14.5}, {20, 24}}) {
+    sweep_timing([&](Duration phase, Duration latency) {
+      const MixedRateRun run(SyncScope::kSite,
+                             {{'A', rates.first, true, true, 3ms, latency}, {'P', rates.second, true, true, phase}});
+      run.expect_every_frame('A');
+      run.expect_every_frame('P');
+    });
+  }
+}
+
 }  // namespace
 }  // namespace viewcast

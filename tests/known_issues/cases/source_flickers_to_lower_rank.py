@@ -42,4 +42,4 @@ def check_output():
     return set(widths) <= {80, 320}, "only pictures of a/0, of width 320 or 80", actual
 
 
-run_case(check_output, expected_failure="intermittent")
+run_case(check_output)

@@ -82,6 +82,22 @@ TEST(StreamSelectorTest, StaysWithASlowerTopRankBetweenItsCaptures) {
   }
 }
 
+TEST(StreamSelectorTest, StaysWithAnAbsentTopRankUntilItIsUndecodableOrUnranked) {
+  const std::array ranking{"a/0", "b/0"};
+  const std::array<viewcast_frame, 1> top_keyframe{{{.stream = "a/0", .is_keyframe = true}}};
+  const std::array<viewcast_frame, 2> frames{
+      {{.stream = "a/0", .sequence = 5}, {.stream = "b/0", .is_keyframe = true}}};
+  for (const bool is_unranked : {false, true}) {
+    StreamSelector selector;
+    selector.record_event({.type = VIEWCAST_EVENT_VIEW_SENT, .ranking = ranking.data(), .ranking_length = 2});
+    ASSERT_NE(selector.select_frame(top_keyframe), nullptr);
+    EXPECT_EQ(selector.select_frame(std::span(frames).last(1)), nullptr);
+    if (is_unranked)
+      selector.record_event({.type = VIEWCAST_EVENT_VIEW_SENT, .ranking = &ranking[1], .ranking_length = 1});
+    EXPECT_EQ(selector.select_frame(std::span(frames).last(is_unranked ? 1 : 2)), &frames[1]);
+  }
+}
+
 TEST(FrameBacklogTest, AfterASkipAnUpperLayerWaitsForItsOwnKeyframe) {
   FrameBacklog backlog(true);
   const auto add_frame = [&](bool is_upper_keyframe) {
