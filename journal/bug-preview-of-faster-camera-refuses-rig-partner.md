@@ -7,5 +7,7 @@
   one sync master".
 - **Cause** (by reading). The viewer's ticks follow every other frame of rank 1, and may take those that are off the
   grid. `Synchronizer::find_better_phase` gives each stream one phase per tick, so it misses the frame that fits.
-- **Fix.** None yet.
-- **Test.** `preview_of_faster_camera_refuses_rig_partner`.
+- **Fix.** `find_better_phase` counts a faster camera's nearest frame. That camera's window also follows the delivered
+  cameras of the ticks' rate, not its own last frame: at 24, 25 or 29.9 fps it drifted away from them.
+- **Test.** `preview_of_faster_camera_refuses_rig_partner`, and
+  `MixedRateSweepTest.AFasterIntraCodedTopRankContributesTheFrameThatFitsALaterCamera`.

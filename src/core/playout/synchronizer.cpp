@@ -39,6 +39,16 @@ std::map<StreamId, CaptureRange> measure_tick_rate_ranges(PlayoutStreams streams
   return ranges;
 }
 
+// The middle of those ranges; empty if there is none.
+std::optional<TimePoint> find_tick_rate_center(PlayoutStreams streams) {
+  CaptureRange range;
+  for (const auto& [group, site_range] : measure_tick_rate_ranges(streams)) {
+    range.add_time(site_range.first);
+    range.add_time(site_range.last);
+  }
+  return range.first == kNever ? std::nullopt : std::optional(range.get_center());
+}
+
 // Of two sites that are equally coarse, a remote one is named.
 SiteId find_coarser_site(const CaptureTiming& first, const CaptureTiming& second) {
   const auto get_coarseness = [](const CaptureTiming& timing) {
@@ -272,6 +282,13 @@ void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStream
     for (auto& [group, group_range] : group_ranges) {
       if (ranges.contains(group)) group_range = ranges[group];
     }
+  } else if (const std::optional<TimePoint> center = find_tick_rate_center(delivered)) {
+    // Likewise, its next window starts half of its period before the other cameras' next captures.
+    for (const PlayoutStream* stream : delivered) {
+      if (!stream->buffer.is_faster_than_ticks()) continue;
+      const TimePoint time = *center + (stream->buffer.get_period() / kGroupOverlapDivisor);
+      group_ranges[stream->buffer.get_stream()] = {.first = time, .last = time};
+    }
   }
   const auto shift = is_per_site ? std::nullopt : find_better_phase(range.get_center(), delivered, unsynchronized);
   TimePoint next_start = range.get_center() + shift.value_or(0us) + (period / 2);
@@ -311,18 +328,25 @@ std::optional<Duration> Synchronizer::find_better_phase(TimePoint center, Playou
   for (const PlayoutStream* earliest : streams) {
     const PlayoutFrame& earliest_frame = *earliest->buffer.get_head();
     double weight = 0;
+    Duration first_phase{};
     Duration last_phase{};
     for (const PlayoutStream* stream : streams) {
       const CaptureSpread spread = measure_spread(earliest_frame.timing, stream->buffer.get_head()->timing);
-      const Duration phase = wrap_phase(spread.estimate, period);
+      // A camera that is faster than the ticks contributes its nearest frame, which may precede earliest_frame.
+      const Duration frame_period = stream->buffer.get_period();
+      const Duration phase = stream->buffer.is_faster_than_ticks()
+                                 ? wrap_phase(spread.estimate + (frame_period / 2), frame_period) - (frame_period / 2)
+                                 : wrap_phase(spread.estimate, period);
       const Duration error = spread.bound - std::chrono::abs(spread.estimate);
-      if (phase + error + kWindowHysteresis > kSyncWindow) continue;
+      if (std::chrono::abs(phase) + error + kWindowHysteresis > kSyncWindow) continue;
       weight += stream->buffer.get_weight();
+      first_phase = std::min(first_phase, phase);
       last_phase = std::max(last_phase, phase);
     }
     if (weight <= best_weight) continue;
     best_weight = weight;
-    best_shift = wrap_phase(earliest_frame.capture_time + ((last_phase + period) / 2) - center, period) - (period / 2);
+    best_shift = wrap_phase(earliest_frame.capture_time + ((first_phase + last_phase + period) / 2) - center, period) -
+                 (period / 2);
   }
   return best_shift;
 }

@@ -125,5 +125,15 @@ TEST(MixedRateSweepTest, ATopRankNearTheSpacesRateIsRefusedOnlyBetweenCaptures) 
   }
 }
 
+TEST(MixedRateSweepTest, AFasterIntraCodedTopRankContributesTheFrameThatFitsALaterCamera) {
+  for (const double faster_rate : {20.0, 24.0, 25.0, 29.9, 30.0, 30.1, 50.0, 60.0}) {
+    sweep_timing([&](Duration phase, Duration latency) {
+      const MixedRateRun run(SyncScope::kSpace, {{'A', faster_rate}, {'B', 15, false, false, 1s + phase, latency}});
+      run.expect_every_frame('B');
+      run.expect_complete_instants();
+    });
+  }
+}
+
 }  // namespace
 }  // namespace viewcast

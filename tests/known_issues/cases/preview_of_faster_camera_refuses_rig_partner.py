@@ -31,4 +31,4 @@ def check_delivery():
     return min(counts) >= 135, "135 of 150 frames of a/1 at each viewer", f"{counts}, with {statuses}"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)
