@@ -10,7 +10,8 @@ constexpr double kDownlinkShare = 0.5;
 
 }  // namespace
 
-void DataDownlink::admit_tracks(BitRate capacity, const DataRouter::Selections& selections,
+void DataDownlink::admit_tracks(BitRate capacity, std::optional<BitRate> rate_limit,
+                                const DataRouter::Selections& selections,
                                 const std::function<Demand(const DataTrackId&)>& get_demand) {
   std::set<std::tuple<Demand, bool, DataTrackId>> requests;
   for (const auto& [track, selection] : selections) {
@@ -19,7 +20,7 @@ void DataDownlink::admit_tracks(BitRate capacity, const DataRouter::Selections& 
     if (demand != Demand::kNone) requests.emplace(demand, !is_admitted(track), track);
   }
   tracks_.clear();
-  free_rate_ = capacity * kDownlinkShare;
+  free_rate_ = std::min(capacity * kDownlinkShare, rate_limit.value_or(capacity));
   for (const auto& [demand, is_new, track] : requests) {
     const BitRate wire_rate = selections.at(track).route.descriptor.get_allocated_rate();
     if (!can_admit(track, wire_rate)) continue;

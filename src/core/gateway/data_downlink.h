@@ -15,7 +15,8 @@ class DataDownlink {
   // The highest priority first.
   enum class Demand : uint8_t { kLocal, kRelay, kNone };
 
-  void admit_tracks(BitRate capacity, const DataRouter::Selections& selections,
+  // `capacity` is the configured one, and `rate_limit` that of the DataDownlinkLimiter.
+  void admit_tracks(BitRate capacity, std::optional<BitRate> rate_limit, const DataRouter::Selections& selections,
                     const std::function<Demand(const DataTrackId&)>& get_demand);
 
   [[nodiscard]] bool is_admitted(const DataTrackId& track) const { return tracks_.contains(track); }

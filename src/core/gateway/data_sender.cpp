@@ -22,7 +22,7 @@ constexpr Duration kStandbyTimeout = 2600ms;
 void DataSender::set_link(TimePoint now, SiteId site, PeerId active_peer, std::span<const PeerId> sessions) {
   Link& link = links_[site];
   if (link.peers[0] != PeerId::kNone && link.peers[0] != active_peer) link.takeover_time = now;
-  link.peers = {active_peer, active_peer};
+  const auto previous_peers = std::exchange(link.peers, {active_peer, active_peer});
   // A replaced gateway counts as crashed until it is heard again.
   TimePoint newest_receive_time = std::max(link.takeover_time, now - kStandbyTimeout);
   for (const PeerId peer : sessions) {
@@ -35,15 +35,36 @@ void DataSender::set_link(TimePoint now, SiteId site, PeerId active_peer, std::s
   // A full queue may pass each first copy and drop the standby's.
   if (link.peers[1] != active_peer)
     path.lost_packet_count += context_.transport.get_path_status(link.peers[1]).lost_packet_count;
+  const int64_t lost_count = path.lost_packet_count - std::exchange(link.lost_packet_count, path.lost_packet_count);
+  if (link.peers == previous_peers) uplink_status_.lost_packet_count += lost_count;
+  uplink_status_.last_receive_time = std::max(uplink_status_.last_receive_time, path.last_receive_time);
+  uplink_status_.mtu = path.mtu;
   if (const std::optional<BitRate> capacity = link.limiter.update_limit(now, path)) {
     path.seed.capacity = *capacity;
     context_.transport.seed_path(now, active_peer, path.seed);
   }
 }
 
+void DataSender::update_uplink_limit(TimePoint now, bool has_shared_queue) {
+  if (uplink_status_.mtu == 0) return;
+  SiteSeed seed = context_.transport.get_site_seed();
+  uplink_status_.capacity = seed.uplink_rate;
+  if (const std::optional<BitRate> capacity = uplink_limiter_.update_limit(now, uplink_status_, has_shared_queue)) {
+    seed.uplink_rate = *capacity;
+    context_.transport.seed_site(now, seed);
+  }
+}
+
+BitRate DataSender::get_uplink_share() const {
+  const BitRate reserved_rate = get_reserved_data_rate(context_.config);
+  return std::min(reserved_rate, uplink_limiter_.get_limit().value_or(reserved_rate));
+}
+
 std::optional<BitRate> DataSender::get_rate_limit(SiteId site) const {
   const auto link = links_.find(site);
-  return link == links_.end() ? std::nullopt : link->second.limiter.get_limit();
+  const std::optional<BitRate> link_limit = link == links_.end() ? std::nullopt : link->second.limiter.get_limit();
+  const std::optional<BitRate> uplink_limit = uplink_limiter_.get_limit();
+  return link_limit ? std::min(*link_limit, uplink_limit.value_or(*link_limit)) : uplink_limit;
 }
 
 std::shared_ptr<const DataSender::Packet> DataSender::make_packet(TimePoint now, const DataPacket& packet,
@@ -113,7 +134,9 @@ void DataSender::schedule_site_copies(TimePoint now, const std::shared_ptr<const
                                       int copy_count) {
   Link& link = links_[site];
   for (int index = 0; index < copy_count; ++index) {
-    if (schedule_copy(now, packet, link.peers.at(index % 2), index)) link.limiter.record_packet(packet->wire_size);
+    if (!schedule_copy(now, packet, link.peers.at(index % 2), index)) continue;
+    link.limiter.record_packet(packet->wire_size);
+    uplink_limiter_.record_packet(packet->wire_size);
   }
 }
 

@@ -24,6 +24,10 @@ class DataSender {
 
   // `sessions` are those to all gateways of the site.
   void set_link(TimePoint now, SiteId site, PeerId active_peer, std::span<const PeerId> sessions);
+  // The links share the uplink, so their copies can overfill it while each fits its own link.
+  void update_uplink_limit(TimePoint now, bool has_shared_queue);
+  // For all copies: get_reserved_data_rate, or less on an uplink that they have overfilled.
+  [[nodiscard]] BitRate get_uplink_share() const;
   [[nodiscard]] std::optional<BitRate> get_rate_limit(SiteId site) const;
 
   // `bytes` encodes `packet`. A gateway that is not serving keeps it briefly, and sends it if it takes over.
@@ -51,6 +55,7 @@ class DataSender {
     std::array<PeerId, 2> peers{};  // The active gateway, and a standby or else the same again.
     TimePoint takeover_time = kDistantPast;
     DataLinkLimiter limiter;
+    int64_t lost_packet_count = 0;  // Toward both peers, at the last set_link.
   };
   // The packets of one track that were scheduled since the takeover.
   struct Backlog {
@@ -72,6 +77,8 @@ class DataSender {
   std::map<SiteId, Link> links_;
   std::deque<std::shared_ptr<const Packet>> packets_;  // Whose copies are not scheduled yet.
   std::multimap<TimePoint, Copy> copies_;              // Bounded by bucket_.
+  DataLinkLimiter uplink_limiter_;
+  PathStatus uplink_status_;  // The links as one path.
   LeakyBucket bucket_;
   std::map<DataTrackId, Backlog> backlogs_;
   TimePoint standby_time_ = kDistantPast;  // When this gateway last did not serve.

@@ -17,6 +17,10 @@ constexpr Duration kPredecessorTimeout = 2s;
 constexpr Duration kMaxCaptureLead = 100ms;
 // Between a late packet that is forwarded and the capture of the last forwarded one, whether late or not.
 constexpr Duration kLateSampleInterval = 250ms;
+// Above the queue that pacing keeps.
+constexpr Duration kMinSharedQueueDelay = 10ms;
+// The delays of a link that has been silent for two heartbeats are outdated.
+constexpr Duration kMaxDelayAge = 2s;
 constexpr size_t kMaxEpochCount = 4 * kMaxDataTrackCount;
 
 bool has_valid_names(std::span<const DataTrackId> tracks) {
@@ -115,7 +119,9 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
   const Duration age = now - packet.capture_time;
   const bool is_late = age > context_.config.deadline;
   if (is_lateness_monitored(packet.track)) record_lateness(now, packet, is_late);
-  if (is_late || age < -kMaxCaptureLead || !record_packet(now, packet)) return;
+  const bool is_delivered = !is_late && age >= -kMaxCaptureLead && record_packet(now, packet);
+  if (downlink_.is_admitted(packet.track)) downlink_limiter_.record_packet(packet, is_delivered);
+  if (!is_delivered) return;
 
   ByteVector bytes = encode_message(packet);
   for (const auto& [subscriber, tracks] : subscribers_) {
@@ -199,10 +205,13 @@ void DataTrackService::update_tracks(TimePoint now) {
   // The neighbours use a draining gateway's last state until they have its successor's.
   if (context_.is_draining) return;
 
+  const bool has_shared_queue = detect_shared_queue(now);
+  sender_.update_uplink_limit(now, has_shared_queue);
+  downlink_limiter_.update_limit(now, context_.transport.get_site_seed().downlink_rate, has_shared_queue);
   const std::vector<DataNeighbor> neighbors = list_neighbors(now, sessions);
   router_.select_routes(local_tracks, neighbors, context_.config.deadline);
   for (const PeerId peer : std::views::keys(patterns_)) apply_patterns(peer);
-  allocator_.allocate_copies(now, get_reserved_data_rate(context_.config), router_.get_selections(), neighbors);
+  allocator_.allocate_copies(now, sender_.get_uplink_share(), router_.get_selections(), neighbors);
   allocator_.allocate_viewer_copies(list_outside_requests(now));
   // A packet overtakes the frames in this process, and not those that pacing has queued in the network.
   context_.transport.set_low_latency(
@@ -289,7 +298,7 @@ std::vector<DataNeighbor> DataTrackService::list_neighbors(TimePoint now, const 
       const bool is_link = peer == link_peer;
       if (entry == remote_gateways_.end()) continue;
       if (!is_link && now > context_.transport.get_last_receive_time(peer) + kPredecessorTimeout) continue;
-      const auto& [routes, subscriptions, sent_topics, unlinked_time] = entry->second;
+      const auto& [routes, subscriptions, sent_topics, unlinked_time, min_round_trip_time] = entry->second;
       if (is_link) neighbor.is_link_new = now < unlinked_time + kPredecessorTimeout;
       if (routes && (is_link || neighbor.routes == nullptr)) neighbor.routes = &*routes;
       if (subscriptions && (is_link || neighbor.subscriptions == nullptr)) neighbor.subscriptions = &*subscriptions;
@@ -297,6 +306,23 @@ std::vector<DataNeighbor> DataTrackService::list_neighbors(TimePoint now, const 
     neighbors.push_back(neighbor);
   }
   return neighbors;
+}
+
+bool DataTrackService::detect_shared_queue(TimePoint now) {
+  int link_count = 0;
+  int delayed_link_count = 0;
+  for (const SiteId site : neighbors_.get_linked_sites()) {
+    const PeerId peer = neighbors_.get_link_peer(site);
+    const PathStatus path = context_.transport.get_path_status(peer);
+    if (now > path.last_receive_time + kMaxDelayAge) continue;
+    // These two delays include a queue that never drains, and fall as soon as it does.
+    const Duration round_trip_time = path.one_way_delay + path.inbound_delay;
+    Duration& min_round_trip_time = remote_gateways_[peer].min_round_trip_time;
+    min_round_trip_time = std::min(min_round_trip_time, round_trip_time);
+    ++link_count;
+    if (round_trip_time >= min_round_trip_time + kMinSharedQueueDelay) ++delayed_link_count;
+  }
+  return link_count > 1 && delayed_link_count == link_count;
 }
 
 // A backup route serves only subscribers of this site or of a neighbour. Two relays could otherwise keep each other
@@ -317,10 +343,12 @@ std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoi
       if (allocator_.get_edges(track).contains(neighbor.site)) dual_route_tracks.insert(track);
     }
   }
-  downlink_.admit_tracks(context_.config.downlink_capacity, router_.get_selections(), [&](const DataTrackId& track) {
+  const auto get_demand = [&](const DataTrackId& track) {
     if (requested_tracks.contains(track) || dancers_.needs_track(track)) return DataDownlink::Demand::kLocal;
     return allocator_.get_edges(track).empty() ? DataDownlink::Demand::kNone : DataDownlink::Demand::kRelay;
-  });
+  };
+  downlink_.admit_tracks(context_.config.downlink_capacity, downlink_limiter_.get_limit(), router_.get_selections(),
+                         get_demand);
   std::map<SiteId, DataSubscriptions> subscriptions;
   for (const auto& [track, selection] : router_.get_selections()) {
     if (!downlink_.is_admitted(track)) continue;

@@ -11,6 +11,7 @@
 #include "core/base/lateness_detector.h"
 #include "core/gateway/dancer_service.h"
 #include "core/gateway/data_downlink.h"
+#include "core/gateway/data_downlink_limiter.h"
 #include "core/gateway/data_publishers.h"
 #include "core/gateway/data_sender.h"
 #include "core/gateway/data_viewer_limiter.h"
@@ -39,6 +40,7 @@ class DataTrackService {
     std::optional<DataSubscriptions> subscriptions;
     std::set<Topic> sent_topics;
     TimePoint unlinked_time = kDistantPast;  // When it last was not the peer of a link.
+    Duration min_round_trip_time = Duration::max();
   };
   struct Epoch {
     ReplayWindow window;
@@ -66,6 +68,8 @@ class DataTrackService {
 
   void update_tracks(TimePoint now);
   [[nodiscard]] std::vector<DataNeighbor> list_neighbors(TimePoint now, const SiteSessions& sessions) const;
+  // Whether a queue delays every link, as that of a full uplink or downlink does. Also updates min_round_trip_time.
+  [[nodiscard]] bool detect_shared_queue(TimePoint now);
   // Also updates downlink_.
   [[nodiscard]] std::map<SiteId, DataSubscriptions> make_subscriptions(TimePoint now,
                                                                        std::span<const DataNeighbor> neighbors);
@@ -84,6 +88,7 @@ class DataTrackService {
   DataRouter router_;
   DataAllocator allocator_;
   DataDownlink downlink_;
+  DataDownlinkLimiter downlink_limiter_;
   DataSender sender_;
   DancerService dancers_;
 
