@@ -61,10 +61,25 @@ A second reviewer (a model) read these, up to 3d1b4eee. No checker changed, and 
 | `chrony_test` | The replies also state a skew and an update interval, which now limit the error | The same assertions, but both overshooting replies would fail without a skew. The second needs 67 ppm, and has the helper function's default of 250. No test has one of the [32 replies that exceed the narrower bound](bug-corrected-offset-triples-chrony-error.md) |
 | `inter_coded_pipe.py`, `uplink_dips.py` | Constants became parameters | The same values |
 | 18 real-process cases | No longer expected failures | Stricter |
-| `service_reload_kills_starting_gateway` | An expected failure again | Weaker: its [fix only narrows the race](bug-service-reload-kills-starting-gateway.md), which is a known issue |
+| `service_reload_kills_starting_gateway` | An expected failure again | Weaker until a [second fix](bug-service-reload-kills-starting-gateway.md), and now a regression test |
 
 The new `pause_with_longer_route_breaks_sync` passes without any instant of both sites, because the fix refuses the other
 site. It shows that no wrong instant arrives, but not that delivery resumes. Its control has 120 instants.
+
+## Changes after 3d1b4eee
+
+A third reviewer (a model) read these, up to 851b60b6. None is weaker, no test was deleted, and no checker changed.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `MissingClientKindTest` | A takeover within 700 ms, not 2 s, and two more delays | Stricter |
+| `ThirdSiteTest` | One takeover at every delay, not three between distant sites | Stricter |
+| `RecordingReadErrorTest` | The first page can be unreadable too | Stricter |
+| `service_reload_kills_slowly_starting_gateway` | Python delays the start, not a shell | It still fails with the unit file of 3d1b4eee, and its control passes. It no longer covers a shell around the gateway, whose signal mask can mislead the reload |
+| `record_misses_first_cue_of_new_track` | It waits for the recording's start | It still fails on 3d1b4eee, and its control passes |
+| `data_router_test`, `LateRelayTest`, `installer_keeps_other_sites_token` | The setup is shared with new tests | The same steps and assertions |
+| The mock `systemctl`, `wan_space.py` | It finds `viewcast` within a command; an optional downlink limit | No assertion depends on them |
+| The cases of fixed bugs | No longer expected failures | Stricter |
 
 ## Weaknesses from before 0.3.0
 
