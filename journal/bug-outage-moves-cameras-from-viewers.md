@@ -8,6 +8,7 @@ site failed too, the viewer got 0 of 150 frames of its own studio, in 3 of 3 run
 **Cause.** `Lifecycle::send_role` announces term 0 for an isolated rival. With both gateways isolated, the cameras
 follow the lower index, and no longer the gateway that had won the higher term by reaching more clients.
 
-**Fix.** None yet. The clients could order isolated rivals by their real terms.
+**Fix.** An isolated rival appends its real term, by which the clients order such rivals. Cameras of 0.3.0 ignore it, and
+still follow the lower index.
 
 **Test.** `tests/known_issues/cases/outage_moves_cameras_from_viewers.py`.

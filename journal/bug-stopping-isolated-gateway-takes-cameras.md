@@ -8,6 +8,6 @@ in 3 of 3 runs. After SIGKILL, the longest interval was 0.07 s.
 **Cause.** A draining gateway measures no reachability, so `Failover::is_isolated_rival` becomes false. It then
 announces its real, higher term to the cameras, which follow it until it exits.
 
-**Fix.** None yet. The gateway could keep its last result while it drains.
+**Fix.** The gateway keeps its last result while it drains.
 
 **Test.** `tests/known_issues/cases/stopping_isolated_gateway_takes_cameras.py`.

@@ -22,7 +22,8 @@ void Lifecycle::advance(TimePoint now) {
   const GatewayRole role = parts_.failover.advance_election(now);
   context_.is_draining = parts_.failover.has_handed_over();
   if (role != context_.role) change_role(now, role);
-  const bool is_isolated_rival = parts_.failover.is_isolated_rival(now);
+  // A draining gateway measures no reachability, so it keeps its last result.
+  const bool is_isolated_rival = context_.is_draining ? is_isolated_rival_ : parts_.failover.is_isolated_rival(now);
   if (std::exchange(is_isolated_rival_, is_isolated_rival) != is_isolated_rival) send_role_to_clients(now);
   check_invariants();
   if (parts_.failover.is_drained(now)) return stop_gateway(now);
@@ -54,10 +55,14 @@ void Lifecycle::close_to_clients(TimePoint now) {
 void Lifecycle::send_role(TimePoint now, PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
   if (entry.kind == PeerKind::kRemoteGateway || (entry.is_client() && context_.is_open_to_clients)) {
-    GatewayRole role = context_.role;
     // Only the clients may hear both rivals. With term 0, they follow this one only if they hear no other.
-    if (entry.is_client() && is_isolated_rival_) role.term = 0;
-    context_.send_state(now, peer, Topic::kGatewayRole, role);
+    if (entry.is_client() && is_isolated_rival_) {
+      ClientGatewayRole claim{.role = context_.role, .isolated_term = context_.role.term};
+      claim.role.term = 0;
+      context_.send_state(now, peer, Topic::kGatewayRole, claim);
+    } else {
+      context_.send_state(now, peer, Topic::kGatewayRole, context_.role);
+    }
   }
 }
 

@@ -27,7 +27,10 @@ void GatewaySelector::receive_message(PeerId peer, Topic topic, ByteSpan message
   const auto gateway = std::ranges::find(gateways_, peer, &GatewayState::peer);
   if (gateway == gateways_.end()) return;
   if (topic == Topic::kGatewayRole) {
-    gateway->role = decode_message<GatewayRole>(message).value_or(gateway->role);
+    const auto claim = decode_message<ClientGatewayRole>(message);
+    if (!claim) return;
+    gateway->role = claim->role;
+    gateway->isolated_term = claim->isolated_term;
   } else if (topic == Topic::kSpaceTiming) {
     const auto timing = decode_message<SpaceTiming>(message);
     if (timing && is_valid_timing(*timing)) gateway->timing = timing;
@@ -42,7 +45,8 @@ const GatewayState* GatewaySelector::get_active_gateway() const {
 void GatewaySelector::select_active_gateway(TimePoint now) {
   const auto get_precedence = [now](const GatewayState& gateway) {
     const bool is_recent = now - gateway.last_receive_time < kContestedHeartbeatInterval * 5 / 2;
-    return std::tuple(gateway.role.is_active, gateway.is_responsive(now), is_recent, gateway.role.term, -gateway.index);
+    return std::tuple(gateway.role.is_active, gateway.is_responsive(now), is_recent, gateway.role.term,
+                      gateway.isolated_term, -gateway.index);
   };
   const auto best = std::ranges::max_element(gateways_, {}, get_precedence);
   active_peer_ = best != gateways_.end() && best->role.is_active ? best->peer : PeerId::kNone;

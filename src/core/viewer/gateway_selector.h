@@ -20,6 +20,7 @@ struct GatewayState {
   PeerId peer = PeerId::kNone;
   uint16_t index = 0;
   GatewayRole role;
+  uint64_t isolated_term = 0;  // Orders the gateways that announce term 0.
   std::optional<SpaceTiming> timing;
   TimePoint last_receive_time;
 

@@ -28,6 +28,17 @@ struct GatewayRole {
   static auto tie_fields(auto& self) { return std::tie(self.is_active, self.term, self.is_handover); }
 };
 
+// What a client reads from kGatewayRole. An isolated rival announces term 0, and appends its real term.
+struct ClientGatewayRole {
+  GatewayRole role;
+  uint64_t isolated_term = 0;
+
+  static constexpr bool kIsCompact = true;
+  static auto tie_fields(auto& self) {
+    return std::tuple_cat(GatewayRole::tie_fields(self.role), std::tie(self.isolated_term));
+  }
+};
+
 // The longest silence of a gateway toward a viewer or camera. Failover does not wait for it: a successor announces
 // itself with a higher term.
 constexpr Duration get_heartbeat_interval(const GatewayRole& role) {

@@ -31,4 +31,4 @@ def check_delivery():
     return gap_s < 0.4, "a gap under 0.4 s", f"{gap_s} s"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)
