@@ -188,8 +188,10 @@ void CameraService::update_skipped_share(Camera& camera, const FrameInfo& info) 
   // A longer interval is an outage.
   if (info.capture_time > previous_time + period + kPublishingTimeout) return;
   const Duration interval = info.capture_time - previous_time;
-  const double share =
-      interval > period + (context_.frame_period / 2) ? 1 - (to_seconds(period) / to_seconds(interval)) : 0;
+  // Rounding steady captures to ticks lengthens an interval by up to one tick: 12 fps gives 67 or 133 ms at 15 ticks
+  // per second. A further quarter of a tick allows for jitter.
+  const Duration max_steady_interval = period + (context_.frame_period * 5 / 4);
+  const double share = interval > max_steady_interval ? 1 - (to_seconds(period) / to_seconds(interval)) : 0;
   const double weight = std::min(to_seconds(interval) / to_seconds(kSkippedShareTimeConstant), 1.0);
   camera.status.skipped_share += static_cast<float>(weight * (share - camera.status.skipped_share));
 }

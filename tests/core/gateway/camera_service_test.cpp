@@ -83,6 +83,14 @@ TEST_F(CameraSessionsTest, CountsSkippedTicksButNotASteadyLowerRate) {
   EXPECT_GT(node.get_status().cameras.at(0).skipped_share, 0.3);
 }
 
+TEST_F(CameraSessionsTest, CountsNoSkippedTicksForASteadyRateThatIsRoundedToTicks) {
+  ScriptedPeer& camera = connect_camera(1s);
+  for (const int cycle_frame_count : {2, 4, 5}) {  // 10, 12 and 12.5 fps.
+    for (int index = 0; index < 100; ++index) publish_frame(camera, index % cycle_frame_count == 0 ? 133ms : 67ms);
+    EXPECT_LT(node.get_status().cameras.at(0).skipped_share, 0.02) << cycle_frame_count;
+  }
+}
+
 TEST_F(CameraSessionsTest, RejectsTheFramesOfAReplacedPublisher) {
   ScriptedPeer& older = connect_camera(1h);
   EXPECT_TRUE(publish_frame(older));

@@ -29,4 +29,4 @@ def check_problems():
     return "camera_skipping" not in kinds, "no camera_skipping", f"{kinds}, with {frame_count} of 120 frames"
 
 
-run_case(check_problems, expected_failure="intermittent")
+run_case(check_problems)
