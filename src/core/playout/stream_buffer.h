@@ -42,6 +42,7 @@ class StreamBuffer {
   [[nodiscard]] TimePoint get_rank_time() const { return rank_time_; }
   [[nodiscard]] TimePoint get_delivery_time() const { return delivery_time_; }
   [[nodiscard]] TimePoint get_delivered_capture_time() const { return delivered_capture_time_; }
+  [[nodiscard]] TimePoint get_consumed_capture_time() const { return consumed_capture_time_; }
   // When the stream was last ranked or delivered.
   [[nodiscard]] TimePoint get_last_use_time() const { return std::max(unrank_time_, delivery_time_); }
   void set_layer_limit(TimePoint now, uint8_t layer_limit);

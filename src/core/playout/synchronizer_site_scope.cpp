@@ -41,10 +41,10 @@ bool are_deferred_together(const PlayoutStream* first, const PlayoutStream* seco
   return first == second || (is_faster_stream_of(first, site) && is_faster_stream_of(second, site));
 }
 
-// Of the oldest queued frame, or an estimate for the frame after the last delivered one.
+// Of the oldest queued frame, or an estimate for the frame after the last delivered or dropped one.
 TimePoint get_next_capture_time(const StreamBuffer& buffer) {
   const QueuedFrame* head = buffer.get_head();
-  const TimePoint expected_time = buffer.get_delivered_capture_time() + buffer.get_period();
+  const TimePoint expected_time = buffer.get_consumed_capture_time() + buffer.get_period();
   return head != nullptr && head->capture_time < expected_time + (buffer.get_period() / 2) ? head->capture_time
                                                                                            : expected_time;
 }
@@ -87,7 +87,7 @@ void Synchronizer::defer_trailing_frames(Tick& tick, PlayoutStreams streams) con
   const TimePoint arrival_limit = first_frame.get_expiry_time(settings_.deadline) - kSchedulingMargin;
   for (const PlayoutStream* stream : streams) {
     const StreamBuffer& buffer = stream->buffer;
-    if (!buffer.can_have_captured(get_window_end(tick, buffer)) ||
+    if (buffer.is_excluded() || !buffer.can_have_captured(get_window_end(tick, buffer)) ||
         get_next_capture_time(buffer) + buffer.get_latency(first_frame.arrival_time) <= arrival_limit)
       continue;
     TimePoint first_time = kNever;

@@ -1,4 +1,4 @@
-// Open bugs: SyncScope::kSite loses frames that arrive in time. Each test expects the loss, and none in its control.
+// Whether SyncScope::kSite loses frames that arrive in time. An ExpectedFailure test expects the loss of an open bug.
 #include "core/playout/playout_test.h"
 
 namespace viewcast {
@@ -40,7 +40,7 @@ TEST_P(SiteScopeLossTest, ExpectedFailureCameraOf20FpsDisplacesARigCameraOfItsSi
 }
 
 // Every frame of P arrives 30 ms before its own deadline, as the frame of A expires.
-TEST_P(SiteScopeLossTest, ExpectedFailureDropsFramesNearTheDeadlineBesideASlowerCamera) {
+TEST_P(SiteScopeLossTest, DeliversFramesNearTheDeadlineBesideASlowerCamera) {
   const Duration latency = GetParam() ? 270ms : 200ms;
   request_view(-50ms, "APB");
   start_camera('A', kSpacePeriod, 0ms, latency);
@@ -48,7 +48,7 @@ TEST_P(SiteScopeLossTest, ExpectedFailureDropsFramesNearTheDeadlineBesideASlower
   start_camera('B', 2 * kSpacePeriod, 0ms, latency);
   run_until(TimePoint(6500ms));
   EXPECT_EQ(count_lost_frames('A'), 0);
-  EXPECT_EQ(count_lost_frames('P'), GetParam() ? kCountedTickCount : 0);
+  EXPECT_EQ(count_lost_frames('P'), 0);
 }
 
 INSTANTIATE_TEST_SUITE_P(ControlAndTrigger, SiteScopeLossTest, testing::Bool());

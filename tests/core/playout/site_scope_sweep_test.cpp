@@ -147,6 +147,15 @@ TEST(SiteScopeSweepTest, FramesThatArriveNearTheDeadlineAreDelivered) {
   }
 }
 
+TEST(SiteScopeSweepTest, DefersAStreamThatHasNotBeenDeliveredYet) {
+  // The two cameras of site b share an instant, so their distance must be less than the 25 ms before the deadline.
+  for (Duration phase = 42ms; phase < kSpacePeriod; phase += 3ms) {
+    const std::vector<SweepCamera> cameras{
+        {'b', 15, phase, 275ms}, {'a', 15, 36ms, 1ms}, {'c', 15, 10ms, 260ms}, {'b', 5, 125ms, 275ms}};
+    EXPECT_TRUE(SweepRun({.cameras = cameras, .has_reference = true}).check_events());
+  }
+}
+
 TEST(SiteScopeSweepTest, SlowerCamerasBreakNoChain) {
   for (const double rate : {15, 30, 60}) {
     for (Duration phase = 0ms; phase < kSpacePeriod; phase += 7ms) {
