@@ -54,16 +54,12 @@ void Lifecycle::close_to_clients(TimePoint now) {
 
 void Lifecycle::send_role(TimePoint now, PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
-  if (entry.kind == PeerKind::kRemoteGateway || (entry.is_client() && context_.is_open_to_clients)) {
-    // Only the clients may hear both rivals. With term 0, they follow this one only if they hear no other.
-    if (entry.is_client() && is_isolated_rival_) {
-      ClientGatewayRole claim{.role = context_.role, .isolated_term = context_.role.term};
-      claim.role.term = 0;
-      context_.send_state(now, peer, Topic::kGatewayRole, claim);
-    } else {
-      context_.send_state(now, peer, Topic::kGatewayRole, context_.role);
-    }
-  }
+  if (entry.kind == PeerKind::kRemoteGateway) context_.send_state(now, peer, Topic::kGatewayRole, context_.role);
+  if (!entry.is_client() || !context_.is_open_to_clients) return;
+  ClientGatewayRole claim{.role = context_.role};
+  // Only the clients may hear both rivals. With term 0, they follow this one only if they hear no other.
+  if (is_isolated_rival_) claim.isolated_term = std::exchange(claim.role.term, 0);
+  context_.send_state(now, peer, Topic::kGatewayRole, claim);
 }
 
 void Lifecycle::change_role(TimePoint now, const GatewayRole& role) {

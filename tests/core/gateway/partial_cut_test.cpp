@@ -362,6 +362,18 @@ TEST_F(PartialCutTest, TermSettlesIfEachRivalDoesNotReceiveADifferentSite) {
   for (const GatewayNode* node : sites[1]) EXPECT_LE(node->get_status().term, 6);
 }
 
+TEST_F(PartialCutTest, AnIsolatedRivalAppendsItsRealTerm) {
+  start_sites({1, 2});
+  const ScriptedPeer& viewer = network.connect_peer(*sites[1][1], {.role = Role::kViewer, .site_name = "site1"});
+  network.run_for(3s);
+  cut_pair(*sites[1][1], *sites[1][0]);
+  cut_pair(*sites[1][1], *sites[0][0]);
+  network.run_for(1s);
+  const auto claim = viewer.find_message<ClientGatewayRole>(Topic::kGatewayRole).value();
+  EXPECT_EQ(claim.role.term, 0);
+  EXPECT_GT(claim.isolated_term, 0);
+}
+
 TEST_F(PartialCutTest, DistantIdleViewerCausesNoTakeover) {
   network.site_delay = 150ms;
   start_sites({1, 2});

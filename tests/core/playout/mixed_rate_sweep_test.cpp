@@ -36,7 +36,9 @@ class MixedRateRun : public PlayoutDriver {
   }
 
   // Expects every frame of the camera `letter`, and no refusal other than between_captures.
-  void expect_every_frame(char letter) const {
+  void expect_every_frame(char letter) const { EXPECT_TRUE(has_every_frame(letter)); }
+
+  [[nodiscard]] testing::AssertionResult has_every_frame(char letter) const {
     size_t frame_count = 0;
     size_t refusal_count = 0;
     for (const auto& [time, event] : get_events()) {
@@ -47,9 +49,9 @@ class MixedRateRun : public PlayoutDriver {
           event.detail.cause != RefusalCause::kBetweenCaptures)
         ++refusal_count;
     }
-    EXPECT_TRUE(frame_count == frame_counts_.at(letter) && refusal_count == 0)
-        << fmt::format("{} has {} of {} frames and {} refusals; {}", letter, frame_count, frame_counts_.at(letter),
-                       refusal_count, description_);
+    return testing::AssertionResult(frame_count == frame_counts_.at(letter) && refusal_count == 0)
+           << fmt::format("{} has {} of {} frames and {} refusals; {}", letter, frame_count, frame_counts_.at(letter),
+                          refusal_count, description_);
   }
 
   void expect_complete_instants() const {
@@ -112,6 +114,16 @@ TEST(MixedRateSweepTest, SelectedExposuresLoseNoFrameBesideAFasterInterCodedStre
       }
     }
   }
+}
+
+// After a fix, add the rate to the test above instead.
+TEST(MixedRateSweepTest, ExpectedFailureSensorOf28FpsLosesFramesBeside25Fps) {
+  size_t failure_count = 0;
+  sweep_timing([&](Duration phase, Duration latency) {
+    const MixedRateRun run(SyncScope::kSpace, {{'A', 28, true, true, 3ms, latency}, {'P', 25, false, true, phase}});
+    if (!run.has_every_frame('A') || !run.has_every_frame('P')) ++failure_count;
+  });
+  EXPECT_GT(failure_count, 0);
 }
 
 TEST(MixedRateSweepTest, ATopRankNearTheSpacesRateIsRefusedOnlyBetweenCaptures) {
