@@ -6,4 +6,5 @@
 - **How it showed.** Rank 1 gets 5 to 8 of 150 frames, and is refused with `late_frames`. Rank 2 gets over 140.
 - **Cause.** The instant is released before its earliest frame expires. `Synchronizer::find_oldest_tick` defers a
   trailing frame only if a slower camera is ranked.
+- **Failed attempt.** Without that condition, `SiteScopeTest.LosesNoFrameWhileRigsDriftPastEachOther` fails.
 - **Test.** `site_scope_loses_distant_top_rank`.
