@@ -6,5 +6,7 @@
   overfilled line then lost up to 10% of the voice's messages instead.
 - **Cause:** `DataDownlink::admit_tracks` takes the admitted tracks in the order of their names. The limit follows the
   estimate, and displaces the voice whenever it holds one large track and little more.
-- **Proposed fix:** Under a limit, admit the smallest tracks first. The case then passed in 4 of 4 runs.
+- **Fix:** Under a limit, admit the smallest tracks first. The case then passed in 4 of 4 runs.
 - **Test:** `downlink_limit_interrupts_small_track`.
+- **Remaining:** On an uplink that fell to 3 Mbps, the voice stayed refused until its recovery in 1 of 9 runs, and in none
+  of 9 without the limit. Admitting the smallest tracks first there too left 1 of 6.

@@ -5,6 +5,6 @@
   of 160 listings called them `available`. It showed in 3 of 3 runs, and in none of 3 before that limit existed.
 - **Cause:** `DataAllocator::can_admit` accepts every local track without a subscription, since all of them used to fit
   the uplink's share. Each site subscribes, is refused, unsubscribes, and gets the offer again.
-- **Proposed fix:** Compare such a track with what the other local tracks' first subscriptions leave. The case then
+- **Fix:** Compare such a track with what the other local tracks' first subscriptions leave. The case then
   passed in 3 of 3 runs.
 - **Test:** `refused_track_listed_available`.

@@ -75,9 +75,11 @@ void DataAllocator::allocate_copies(TimePoint now, BitRate reserved_rate, const 
   std::ranges::stable_partition(demands, &Demand::is_reserved);
   auto all_edges = edges_ | std::views::values | std::views::join | std::views::values;
   for (Edge& edge : all_edges) edge = {.admission_time = edge.admission_time, .wire_rate = edge.wire_rate};
+  unreserved_rate_ = remaining_rate;
   for (const Demand& demand : demands) {
     demand.edge->is_admitted = raise_copy_count(*demand.edge, demand.neighbor->site, kMinDataCopyCount);
     if (demand.edge->is_admitted) demand.edge->admission_time = now;
+    if (demand.is_reserved) unreserved_rate_ = remaining_rate;
   }
   unadmitted_rate_ = remaining_rate;
   unadmitted_link_rates_ = link_rates;
@@ -128,7 +130,8 @@ const DataAllocator::Edges& DataAllocator::get_edges(const DataTrackId& track) c
 bool DataAllocator::can_admit(const DataTrackId& track, BitRate wire_rate, SiteId child) const {
   const BitRate rate = wire_rate * kMinDataCopyCount;
   const bool fits_link = !unadmitted_link_rates_.contains(child) || rate <= unadmitted_link_rates_.at(child);
-  if (fits_link && (rate <= unadmitted_rate_ || unsubscribed_local_tracks_.contains(track))) return true;
+  if (fits_link && rate <= (unsubscribed_local_tracks_.contains(track) ? unreserved_rate_ : unadmitted_rate_))
+    return true;
   const Edges& edges = get_edges(track);
   return edges.contains(child) && edges.at(child).is_admitted;
 }

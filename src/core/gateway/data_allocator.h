@@ -45,6 +45,7 @@ class DataAllocator {
   [[nodiscard]] bool can_admit(const DataTrackId& track, BitRate wire_rate, SiteId child) const;
 
  private:
+  BitRate unreserved_rate_;  // What the first subscriptions of the local tracks leave.
   BitRate unadmitted_rate_;
   std::map<SiteId, BitRate> unadmitted_link_rates_;  // Of the links with a rate_limit.
   BitRate idle_rate_;                                // What all copies for sites leave of the share.

@@ -13,15 +13,17 @@ constexpr double kDownlinkShare = 0.5;
 void DataDownlink::admit_tracks(BitRate capacity, std::optional<BitRate> rate_limit,
                                 const DataRouter::Selections& selections,
                                 const std::function<Demand(const DataTrackId&)>& get_demand) {
-  std::set<std::tuple<Demand, bool, DataTrackId>> requests;
+  std::set<std::tuple<Demand, BitRate, bool, DataTrackId>> requests;
   for (const auto& [track, selection] : selections) {
     if (selection.parent == SiteId::kNone || selection.route.state != DataTrackState::kAvailable) continue;
     const Demand demand = get_demand(track);
-    if (demand != Demand::kNone) requests.emplace(demand, !is_admitted(track), track);
+    // Under rate_limit, the smallest tracks come first, so that its changes interrupt only the largest.
+    const BitRate sort_rate = rate_limit ? selection.route.descriptor.get_allocated_rate() : BitRate();
+    if (demand != Demand::kNone) requests.emplace(demand, sort_rate, !is_admitted(track), track);
   }
   tracks_.clear();
   free_rate_ = std::min(capacity * kDownlinkShare, rate_limit.value_or(capacity));
-  for (const auto& [demand, is_new, track] : requests) {
+  for (const auto& [demand, sort_rate, is_new, track] : requests) {
     const BitRate wire_rate = selections.at(track).route.descriptor.get_allocated_rate();
     if (!can_admit(track, wire_rate)) continue;
     free_rate_ -= wire_rate * kMinDataCopyCount;

@@ -31,4 +31,4 @@ def check_voice():
     return refusal_count == 0, "no refusal of a/voice", actual
 
 
-run_case(check_voice, expected_failure="intermittent")
+run_case(check_voice)

@@ -39,4 +39,4 @@ def check_states():
     return not false_counts, "no silent track that is available", f"{false_counts} of 160 listings"
 
 
-run_case(check_states, expected_failure="intermittent")
+run_case(check_states)
