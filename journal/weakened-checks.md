@@ -81,6 +81,20 @@ A third reviewer (a model) read these, up to 851b60b6. None is weaker, no test w
 | The mock `systemctl`, `wan_space.py` | It finds `viewcast` within a command; an optional downlink limit | No assertion depends on them |
 | The cases of fixed bugs | No longer expected failures | Stricter |
 
+## Changes after bdda664b
+
+Another reviewer (a model) read these, up to 1e122418, and ran none. No checker or existing harness changed, and no limit or seed.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `site_scope_loss_test` | An expected loss of 60 frames is now a loss of 0 | Stricter |
+| `mixed_rate_sweep_test` | `expect_every_frame` calls the new `has_every_frame` | The same condition and rates. The expected failure at 28 fps is new |
+| `outage_moves_cameras_from_viewers`, `steady_slower_pipe_called_skipping`, `stopping_isolated_gateway_takes_cameras` | No longer expected failures | Stricter |
+
+The new `DefersAStreamThatHasNotBeenDeliveredYet` sweeps only phases from 42 ms, which avoids a
+[remaining loss](bug-site-scope-never-defers-joining-stream.md). The new `downlink_limit_interrupts_small_track` and
+`refused_track_listed_available` check states, but require no delivery after the line falls.
+
 ## Weaknesses from before 0.3.0
 
 | Id | Weakness | Verdict |
