@@ -8,5 +8,6 @@
 - **Cause.** `CameraService::update_skipped_share` counted each interval that exceeds the period by half a
   tick. Steady frames that are stamped with ticks, or selected for them, have such intervals.
 - **Fix.** An interval counts only if it exceeds the period by more than 1.25 ticks, because rounding to ticks adds up
-  to one. A camera that never skips two ticks in a row therefore counts as a steady, slower one.
+  to one. A camera that never skips two ticks in a row therefore counts as a steady, slower one. By reading, its
+  losses may then be blamed on a viewer's network again.
 - **Tests.** `steady_slower_pipe_called_skipping` and `CameraSessionsTest.CountsNoSkippedTicksForASteadyRate*`.

@@ -1,6 +1,7 @@
 // Limits the data tracks that a site subscribes to, to the downlink's share for them.
 //
-// Tracks for the site itself precede those that it only relays. Within each kind, an admitted track stays admitted.
+// Tracks for the site itself precede those that it only relays. Within each kind, an admitted track stays admitted,
+// except under a measured limit, where the smallest come first.
 #pragma once
 
 #include <functional>
