@@ -41,3 +41,17 @@ The same method. The relay benchmark ran on cf23735.
 | The same, fan-out 4 | 8.7 (7.4) | 7.8 (7.6) |
 
 The ranges of `studio_day`'s coverage and longest blank do not overlap.
+
+## After the fixes of playout, rival gateways and track limits
+
+The same method, without the relay benchmark, on a virtual machine whose host was busy.
+
+| | 0.3.0 | e975f78 |
+| --- | --- | --- |
+| `studio_day`, `view_quality` | 0.622 (0.619) | 0.631 (0.624) |
+| `studio_day`, `view_coverage` | 0.992 (0.989) | 0.994 (0.993) |
+| `studio_day`, longest blank in ms | 230 (311) | 262 (301) |
+| `gateway_crash`, longest blank in ms | 389 (609) | 404 (426) |
+| CPU seconds of both runs, with the emulator and clients | 443 (444) | 458 (462) |
+
+Only the ranges of the last row do not overlap.
