@@ -109,7 +109,17 @@ RecordingReader::RecordingReader(std::istream& input, std::string file_name)
     if (is_finished_) throw InputError(fmt::format("{}: cannot be read", file_name_));
     return;
   }
-  if (magic != kMagic) throw InputError(fmt::format("{}: does not start with the MCAP magic number", file_name_));
+  if (magic == kMagic) return;
+  // The start of a recording may be damaged. The limit keeps the rejection of a large file of another format fast.
+  skip_damage("the MCAP magic number is missing", has_final_magic() ? UINT64_MAX : kMaxRecordSize);
+  if (is_finished_) throw InputError(fmt::format("{}: does not start with the MCAP magic number", file_name_));
+}
+
+bool RecordingReader::has_final_magic() {
+  std::array<uint8_t, kMagic.size()> magic{};
+  input_.clear();
+  input_.seekg(-std::ssize(magic), std::ios::end).read(reinterpret_cast<char*>(magic.data()), magic.size());
+  return magic == kMagic;
 }
 
 std::optional<RecordedFrame> RecordingReader::read_frame() {
@@ -147,12 +157,12 @@ void RecordingReader::record_damage(std::string_view cause, FileIntegrity integr
     damage_ = fmt::format("{}: cannot use the record at byte {}: {}", file_name_, record_offset_, cause);
 }
 
-void RecordingReader::skip_damage(std::string_view cause) {
+void RecordingReader::skip_damage(std::string_view cause, uint64_t search_end_offset) {
   const bool is_at_end = input_.eof();
   const bool is_between_records = is_at_end && input_.gcount() == 0 && file_offset_ == record_offset_;
   chunk_records_ = FieldReader();
   if (search_count_++ == 0) read_summary_channels();
-  is_finished_ = search_count_ > kMaxSearchCount || !seek_next_chunk();
+  is_finished_ = search_count_ > kMaxSearchCount || !seek_next_chunk(search_end_offset);
   const FileIntegrity end_integrity = is_between_records ? FileIntegrity::kUnfinished : FileIntegrity::kTruncated;
   record_damage(cause, is_at_end && is_finished_ ? end_integrity : FileIntegrity::kCorrupt);
 }
@@ -179,9 +189,9 @@ ByteSpan RecordingReader::read_search_block(MutableByteSpan block) {
   return block;
 }
 
-bool RecordingReader::seek_next_chunk() {
+bool RecordingReader::seek_next_chunk(uint64_t end_offset) {
   ByteVector block(kSearchBlockSize + kMaxChunkHeaderSize);
-  for (;; search_offset_ += kSearchBlockSize) {
+  for (; search_offset_ < end_offset; search_offset_ += kSearchBlockSize) {
     const ByteSpan bytes = read_search_block(block);
     for (size_t index = 0; index < kSearchBlockSize; ++index) {
       if (index + kRecordHeaderSize > bytes.size()) return false;
@@ -195,6 +205,7 @@ bool RecordingReader::seek_next_chunk() {
       return true;
     }
   }
+  return false;
 }
 
 void RecordingReader::read_summary_channels() {

@@ -25,7 +25,8 @@ enum class FileIntegrity : uint8_t {
 
 class RecordingReader {
  public:
-  // Throws InputError if `input`, which must outlive the reader, does not start as an MCAP file.
+  // Throws InputError if `input`, which must outlive the reader, has neither MCAP's initial magic number nor a chunk.
+  // Unless it ends with the magic number, only its first kMaxRecordSize bytes are searched for that chunk.
   RecordingReader(std::istream& input, std::string file_name);
 
   // The frame's views are valid until the next call. Throws InputError for a chunk with lz4 compression, or another
@@ -54,10 +55,11 @@ class RecordingReader {
 
   std::optional<RecordedFrame> process_record(const Record& record);
   void record_damage(std::string_view cause, FileIntegrity integrity);
-  void skip_damage(std::string_view cause);
+  bool has_final_magic();
+  void skip_damage(std::string_view cause, uint64_t search_end_offset = UINT64_MAX);
   void seek_file(uint64_t offset);
   ByteSpan read_search_block(MutableByteSpan block);
-  bool seek_next_chunk();
+  bool seek_next_chunk(uint64_t end_offset);
   void read_summary_channels();
   Record read_record();
   FieldReader read_file_bytes(size_t size);

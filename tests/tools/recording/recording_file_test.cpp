@@ -157,6 +157,30 @@ TEST_F(RecordingFileTest, AFlippedBitCostsAtMostOneChunkAndALossIsAlwaysReported
   }
 }
 
+TEST_F(RecordingFileTest, AZeroedStartCostsOnlyTheChunksThatItOverlaps) {
+  for (size_t size = 1; size <= chunk_end_offsets[0]; ++size) {
+    std::istringstream input(std::string(size, 0) + file.substr(size));
+    RecordingReader reader(input, "take.mcap");
+    size_t frame_count = 0;
+    while (reader.read_frame()) ++frame_count;
+    ASSERT_GE(frame_count, (kChunkCount - 1) * kFramesPerChunk) << size;
+    ASSERT_EQ(reader.get_integrity(), FileIntegrity::kCorrupt) << size;
+  }
+}
+
+TEST_F(RecordingFileTest, AnUnfinishedFileWithADamagedMagicNumberIsRead) {
+  file[1] = 0;
+  EXPECT_THAT(read_frames(file.substr(0, chunk_end_offsets[1])),
+              testing::FieldsAre(2 * kFramesPerChunk, HasSubstr("magic number")));
+}
+
+TEST_F(RecordingFileTest, TheSearchForAFirstChunkIsBoundedUnlessTheFileEndsWithTheMagicNumber) {
+  std::string bytes = std::string(kMaxRecordSize + (1 << 20), 0) + file.substr(kMagic.size());
+  EXPECT_EQ(read_frames(bytes).frame_count, kChunkCount * kFramesPerChunk);
+  bytes.pop_back();
+  EXPECT_THAT([&] { return read_frames(bytes); }, ThrowsMessage<InputError>(HasSubstr("magic number")));
+}
+
 TEST_F(RecordingFileTest, AFlippedBitInTheCompressionNameCostsOneChunk) {
   const std::string sample = read_sample("mcap_core_zstd.mcap");
   const size_t name_offset = sample.find("zstd");
