@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <ranges>
 #include <set>
+#include <utility>
 
 #include "tools/stream_io/view_log.h"
 
@@ -29,7 +30,7 @@ void CompletenessMonitor::Stream::record_frame(TimePoint now, const viewcast_fra
 }
 
 void CompletenessMonitor::Stream::update_expectation(TimePoint now) {
-  if (!is_omitted || is_offline) return;
+  if (!is_omitted || has_substitute()) return;
   if (now <= provisional_end_time) gaps = earlier_gaps;
   gaps.end_interval(now);
 }
@@ -90,16 +91,24 @@ void CompletenessMonitor::record_ranking(TimePoint now, std::span<const char* co
   // A viewpoint has no ranking until a gateway answers, and that time is missing from the recording too.
   const bool is_first_ranking = ranked_streams_.empty();
   std::set<const Stream*> current_streams;
+  std::set<SiteId> current_sites;
   for (const char* name : ranking) {
     Stream& stream = get_stream(name);
     current_streams.insert(&stream);
     if (is_first_ranking) stream.gaps.start_interval(start_time_);
-    expect_stream(now, parse_stream_name(name).value());
+    const StreamId id = parse_stream_name(name).value();
+    current_sites.insert(id.site);
+    expect_stream(now, id);
     if (std::ranges::count(std::views::values(ranked_streams_), &stream) == 0)
       ranked_streams_.emplace_back(name, &stream);
   }
   for (auto& [id, stream] : streams_) {
     stream.is_omitted = !current_streams.contains(&stream) && has_camera(id);
+    const bool was_site_ranked = std::exchange(stream.is_site_ranked, current_sites.contains(id.site));
+    if (!was_site_ranked && stream.has_substitute()) {
+      expect_stream(now, id);
+      stream.gaps.set_cause(viewcast_get_reason_name(VIEWCAST_REASON_OFFLINE));
+    }
     stream.update_expectation(now);
   }
 }

@@ -2,8 +2,9 @@
 // capture times. Times are on the client library's clock.
 //
 // A viewpoint's ranking changes as dancers move, which is no gap. A stream that leaves the ranking because its camera
-// has left the layout remains expected, as does one that is offline. A stream that enters the ranking because its
-// camera has entered the layout was expected for as long as the layout lacked the camera.
+// has left the layout remains expected. So does an offline one while the ranking has another stream of its site: the
+// ranker replaces an offline stream only within its site. A stream that enters the ranking because its camera has
+// entered the layout was expected for as long as the layout lacked the camera.
 #pragma once
 
 #include <map>
@@ -44,7 +45,8 @@ class CompletenessMonitor {
     TimePoint provisional_end_time = kDistantPast;
     GapMeter earlier_gaps;
     bool is_offline = false;
-    bool is_omitted = false;  // The layout has its camera, and the ranking does not.
+    bool is_omitted = false;      // The layout has its camera, and the ranking does not.
+    bool is_site_ranked = false;  // The ranking has a stream of its site.
     uint64_t last_sequence = 0;
     TimePoint last_capture_time;
     // Of the intervals between frames with consecutive sequence numbers.
@@ -53,6 +55,7 @@ class CompletenessMonitor {
 
     void record_frame(TimePoint now, const viewcast_frame& frame);
     void update_expectation(TimePoint now);
+    [[nodiscard]] bool has_substitute() const { return is_omitted && is_offline && is_site_ranked; }
     // 0 while it is unknown: a single interval may be a stall of the camera.
     [[nodiscard]] Duration get_period() const { return interval_count > 1 ? min_interval : Duration(); }
   };

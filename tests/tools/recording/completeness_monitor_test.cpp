@@ -140,18 +140,54 @@ TEST_F(CompletenessMonitorTest, AStreamThatIsRankedWhenItsSiteReturnsWasExpected
 }
 
 TEST_F(CompletenessMonitorTest, ARecordedStreamThatTheViewpointAvoidsHasAGapWhileItIsOffline) {
-  const std::array cameras{viewcast_camera_layout{}, viewcast_camera_layout{.camera_index = 1}};
-  const std::array layout{viewcast_site_layout{.site_name = "lon", .cameras = cameras.data(), .camera_count = 2}};
+  const std::array<viewcast_camera_layout, 3> cameras{{{}, {.camera_index = 1}, {.camera_index = 2}}};
+  const std::array layout{viewcast_site_layout{.site_name = "lon", .cameras = cameras.data(), .camera_count = 3}};
   const std::array streams{parse_stream_name("lon/0").value(), parse_stream_name("lon/1").value()};
   monitor_.record_layout(TimePoint(0s), layout);
   set_ranking(3s, {"nyc/0", "lon/0", "lon/1"}, layout);
   deliver_frames("lon/0", 0s, 4s);
   monitor_.set_offline_streams(TimePoint(4s), streams);
-  set_ranking(4s, {"nyc/0"}, layout);
+  set_ranking(4s, {"nyc/0", "lon/2"}, layout);
+  deliver_frames("lon/2", 4s, 60s);
   EXPECT_THAT(find_missing_streams(),
               ElementsAre("lon/0 has a gap of 56.0 s (offline)", "lon/1 has no frame (offline)"));
   monitor_.set_offline_streams(TimePoint(5s), {});
   EXPECT_THAT(find_missing_streams(), ElementsAre());
+}
+
+class OfflineCameraTest : public CompletenessMonitorTest {
+ protected:
+  static constexpr std::array kCameras{viewcast_camera_layout{}, viewcast_camera_layout{.camera_index = 1}};
+  static constexpr std::array kLayout{
+      viewcast_site_layout{.site_name = "sao", .cameras = kCameras.data(), .camera_count = kCameras.size()}};
+
+  OfflineCameraTest() {
+    deliver_frames("lon/0", 0s, 60s);
+    set_ranking(0s, {"nyc/0", "lon/0", "sao/0"}, kLayout);
+    monitor_.set_offline_streams(TimePoint(10ms), std::array{parse_stream_name("sao/0").value()});
+  }
+};
+
+TEST_F(OfflineCameraTest, IsNotExpectedWhileItsSiteIsOutOfView) {
+  set_ranking(100ms, {"nyc/0", "lon/0"}, kLayout);
+  EXPECT_THAT(find_missing_streams(), ElementsAre());
+}
+
+TEST_F(OfflineCameraTest, HasAGapUntilItsSiteLeavesTheView) {
+  set_ranking(9s, {"nyc/0", "lon/0"}, kLayout);
+  EXPECT_THAT(find_missing_streams(), ElementsAre("sao/0 has a gap of 8.0 s (offline)"));
+}
+
+TEST_F(OfflineCameraTest, IsExpectedAgainWhenASubstituteIsRanked) {
+  set_ranking(100ms, {"nyc/0", "lon/0"}, kLayout);
+  set_ranking(30s, {"nyc/0", "lon/0", "sao/1"}, kLayout);
+  deliver_frames("sao/1", 30s, 60s);
+  EXPECT_THAT(find_missing_streams(), ElementsAre("sao/0 has no frame (offline)"));
+}
+
+TEST_F(OfflineCameraTest, RemainsExpectedWhenItsSiteLeavesTheLayout) {
+  set_ranking(100ms, {"nyc/0", "lon/0"});
+  EXPECT_THAT(find_missing_streams(), ElementsAre("sao/0 has no frame (offline)"));
 }
 
 TEST_F(CompletenessMonitorTest, TheIntervalOfASlowCameraIsNoGap) {
