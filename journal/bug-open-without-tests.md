@@ -15,6 +15,5 @@ Independent testers (models) saw these on real processes, and did not reduce the
 - Siblings that reconnect sometimes lose 1 to 12 track messages.
 - A track of 0.8 Mbps beside a voice loses up to 10% of its messages on a downlink of 3.5 Mbps, and stays `available`.
 - `list_tracks` says `available` 18 s after the site's only gateway has died.
-- `viewcastsink` exited twice under load after its own process was stopped for 6 s.
 - `site_down` sometimes names no site.
 - With chronyd at 64 s polls and no drift file, streams were still refused with `clock_error` after 90 s, in 1 of 3 runs.

@@ -9,7 +9,7 @@
 namespace viewcast::gstreamer {
 namespace {
 
-constexpr std::chrono::milliseconds kMonitorInterval{100};
+constexpr std::chrono::microseconds kMonitorInterval{100'000};
 // Fewer misses in a row are a busy machine.
 constexpr size_t kMaxMissCount = 8;
 
@@ -231,7 +231,9 @@ void PublisherSession::check_layer(size_t layer_index) {
                        "frames are published without this layer, because its pictures are late or have other "
                        "timestamps than the other pads'");
   }
-  if (!std::exchange(layer.is_stalled, stall_time_us / 1000 > timeout_ms) && layer.is_stalled) {
+  // Each check adds at most kMonitorInterval, so the time for which the whole process was suspended does not count.
+  layer.stall_time_us = std::min<int64_t>(stall_time_us, layer.stall_time_us + kMonitorInterval.count());
+  if (!std::exchange(layer.is_stalled, layer.stall_time_us / 1000 > timeout_ms) && layer.is_stalled) {
     post_layer_message(layer_index, GST_MESSAGE_ERROR,
                        "the pad has stalled for stall-timeout-ms = " + std::to_string(timeout_ms));
   }

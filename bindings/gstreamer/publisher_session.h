@@ -36,6 +36,7 @@ class PublisherSession : public std::enable_shared_from_this<PublisherSession> {
     std::unique_ptr<EncoderControl> encoder;
     bool is_encoder_shared = false;
     gulong probe_id = 0;
+    int64_t stall_time_us = 0;  // As of the monitor thread's last check.
     // What the monitor thread last reported.
     bool is_missing = false;
     bool is_stalled = false;
