@@ -17,8 +17,15 @@
   and omits the frame before a key frame, on which nothing depends: 15 of 240, which is its excess over the ticks.
 - **Cost:** The frames of such an input are dated up to 2 periods after their exposure instead of 1.25. If it gains over
   0.75 periods between two key frames, it still loses the frames before the next one.
-- **Open:** The third case. Arrival times cannot tell a late frame from a late exposure, and moving the next frame's time
-  would date it after its arrival. Not attempted. FLV and `framed` capture times avoid it.
-- **Tests:** `LiveTickTest`, `late_live_frame_breaks_chain`, `slightly_fast_live_input_breaks_chain`, and the expected
-  failure `arrival_jitter_breaks_chain`. The second case first allowed exactly the 15 excess frames; it allows 17, because
+- **Fix of the third case:** One arrival cannot tell a late frame from a late exposure, but the next one can.
+  `BurstSpacer` holds a frame that is over half a period late for half a period, at most 40 ms. If successors arrive
+  meanwhile, it dates the burst backward from its last frame. With frames that are 35, 50, 60, 100 or 175 ms late, none
+  of 280 is lost. Dating every overdue frame at once was rejected: it misdates the frame after a skipped exposure.
+- **Its cost:** The first frame after a pause or a skipped exposure leaves up to 40 ms later.
+- **Open:** A lag that lasts several frames and then ends at once: `ending_encoder_lag_breaks_chain` loses 16 of 280
+  with the hold. The first lagging frames look like a slower source, and are published before the lag ends. Their times
+  use up the ticks of the burst, whose frames would have to be dated after their arrival. By reading, a single late frame
+  can also share a tick below 10 fps, where the hold is under 0.4 periods. FLV and `framed` capture times avoid both.
+- **Tests:** `LiveTickTest`, `late_live_frame_breaks_chain`, `slightly_fast_live_input_breaks_chain`, `BurstSpacerTest`
+  and `arrival_jitter_breaks_chain`. The second case first allowed exactly the 15 excess frames; it allows 17, because
   the number of waiting frames differs by up to two between the start and the end of the count.

@@ -50,16 +50,24 @@ void InputReader::add_source(const std::vector<std::string>& paths, const InputO
 void InputReader::queue_frame(TimePoint now, EncodedFrame frame) {
   frame.estimated_capture_time = estimator_.estimate_capture_time(now - frame.completion_delay, frame.timestamp);
   has_stated_times_ = frame.capture_time.has_value();
-  monitor_.record_capture(frame.estimated_capture_time);
-  lookahead_estimator_.record_frame(frame);
-  backlog_.add_frame(std::move(frame));
+  spacer_.add_frame(now, std::move(frame));
+  release_frames(now);
+}
+
+void InputReader::release_frames(TimePoint now) {
+  for (EncodedFrame& frame : spacer_.take_frames(may_hold_frames_ ? now : kNever)) {
+    monitor_.record_capture(frame.estimated_capture_time);
+    lookahead_estimator_.record_frame(frame);
+    backlog_.add_frame(std::move(frame));
+  }
 }
 
 void InputReader::read_for(Duration timeout, bool returns_on_frame) {
+  may_hold_frames_ = returns_on_frame;
   const TimePoint end_time = read_process_clock() + timeout;
   while (!is_input_ended() && !backlog_.is_full() && (!returns_on_frame || backlog_.is_empty())) {
     const Duration remaining_time = std::max(end_time - read_process_clock(), 0us);
-    poll_sources(remaining_time);
+    poll_sources(std::clamp(spacer_.get_release_time() - TimePoint(read_api_clock()), 0us, remaining_time));
     if (remaining_time == 0us) return;
   }
 }
@@ -76,6 +84,7 @@ void InputReader::poll_sources(Duration timeout) {
     if (sources_[layer].get_file_descriptor() < 0) pairer_.end_input(layer);
   }
   queue_joined_frames();
+  release_frames(TimePoint(read_api_clock()));
 }
 
 void InputReader::queue_joined_frames() {
@@ -92,7 +101,7 @@ void InputReader::queue_joined_frames() {
 // A live camera does not wait for the end of its preview, whose writer may never have opened the pipe.
 bool InputReader::is_input_ended() const {
   return sources_.back().get_file_descriptor() < 0 && !pairer_.has_frames(0) && !pairer_.has_frames(1) &&
-         (!may_block_writer_ || sources_.front().get_file_descriptor() < 0);
+         spacer_.is_empty() && (!may_block_writer_ || sources_.front().get_file_descriptor() < 0);
 }
 
 }  // namespace viewcast

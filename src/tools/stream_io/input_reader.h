@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "tools/stream_io/burst_spacer.h"
 #include "tools/stream_io/capture_time_estimator.h"
 #include "tools/stream_io/input_monitor.h"
 #include "tools/stream_io/input_source.h"
@@ -31,7 +32,7 @@ class InputReader {
   InputReader(const InputOptions& options, InputMonitor& monitor);
 
   // Returns after `timeout`, or earlier if the backlog is full or the input has ended. With returns_on_frame, it also
-  // returns when the backlog has a frame.
+  // returns when the backlog has a frame, and BurstSpacer corrects the times of late frames.
   void read_for(Duration timeout, bool returns_on_frame);
   [[nodiscard]] bool is_finished() const { return is_input_ended() && backlog_.is_empty(); }
   // Whether the last frame's header stated its capture time.
@@ -42,16 +43,19 @@ class InputReader {
  private:
   void add_source(const std::vector<std::string>& paths, const InputOptions& options);
   void queue_frame(TimePoint now, EncodedFrame frame);
+  void release_frames(TimePoint now);
   void queue_joined_frames();
   void poll_sources(Duration timeout);
   [[nodiscard]] bool is_input_ended() const;
 
   bool may_block_writer_;
   bool has_stated_times_ = false;
+  bool may_hold_frames_ = false;
   InputMonitor& monitor_;
   FrameBacklog backlog_;
   PreviewPairer pairer_;
   CaptureTimeEstimator estimator_;
+  BurstSpacer spacer_;
   LookaheadEstimator lookahead_estimator_;
   std::deque<InputSource> sources_;  // By layer.
 };
