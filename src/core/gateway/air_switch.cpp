@@ -60,8 +60,12 @@ void AirSwitch::advance(TimePoint now) {
   // That site may return with an old disk, and reach this one only through a relay.
   if (std::exchange(has_lost_off_air_site_, false)) changed_sites_.insert(context_.site);
   if (!changed_sites_.empty()) update_state(now);
+  const bool has_initial_off = std::ranges::any_of(std::views::values(gateways_), [](const GatewayReport& gateway) {
+    return !gateway.initial_off_state.commands.empty();
+  });
   for (const auto& [peer, gateway] : gateways_) {
-    if (now >= gateway.renewal_time) send_reports(now, peer);
+    const AirState followed_off_state = has_initial_off ? get_followed_off_state(peer) : AirState();
+    if (now >= gateway.renewal_time || followed_off_state != gateway.sent_followed_off_state) send_reports(now, peer);
   }
   if (now >= duration_save_time_) {
     unsaved_durations_ = list_on_air_durations(now);
@@ -83,6 +87,11 @@ void AirSwitch::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpa
     if (sender.kind == PeerKind::kRemoteGateway || !message->is_state_missing) mark_state_known();
     if (!gateway.ledger) record_contact(now);
     gateway.start_report = message->start_report;
+    gateway.initial_off_state = message->initial_off_state;
+    // The state is sent back, and must fit that message.
+    if (gateway.initial_off_state.commands.size() > kMaxCamerasPerSite + 1)
+      gateway.initial_off_state = {{kInitialOffCommand}};
+    gateway.followed_off_state = message->followed_off_state;
     const AirLedger& ledger = gateway.ledger.emplace(find_own_ledger(*message));
     if (message->is_stored) gateway.stored_ledger = ledger;
     if (record_off_issuers(peer, *message)) {
@@ -145,11 +154,18 @@ AirReceipt AirSwitch::apply_command(TimePoint now, bool is_off_air, std::optiona
     has_on_since_isolation_ |= !camera_index;
     ledger.add_on_command(camera_index);
     add_volatile_command({.camera_index = camera_index});
+    if (context_.config.starts_off_air) {  // For may_follow_initial_off.
+      for (const PeerId peer : std::views::keys(gateways_)) context_.transport.request_acknowledgement(now, peer);
+    }
   }
   changed_sites_.insert(context_.site);
   has_unsaved_change_ = true;
   update_state(now);
-  return {.ledger = ledger, .volatile_state = volatile_state_, .is_off_air = is_off_air};
+  return {.ledger = ledger,
+          .volatile_state = volatile_state_,
+          .is_off_air = is_off_air,
+          .camera_index = camera_index,
+          .command_time = now};
 }
 
 void AirSwitch::add_off_command(std::optional<uint16_t> camera_index) {
@@ -330,6 +346,8 @@ void AirSwitch::send_reports(TimePoint now, PeerId peer) {
                   [&](const SiteAirLedger& entry) { return entry.site == peer_site || entry.ledger.issuers.empty(); });
     const auto entry = ledgers_.find(peer_site);
     if (entry != ledgers_.end() && !entry->second.issuers.empty()) message.sites.push_back({peer_site, entry->second});
+    if (context_.config.starts_off_air) message.initial_off_state = AirLedger().combine_states(volatile_state_);
+    message.followed_off_state = gateway.sent_followed_off_state = get_followed_off_state(peer);
   }
   if (!gateway.has_ledgers) return;
   gateway.renewal_time = kNever;
@@ -343,6 +361,11 @@ void AirSwitch::send_reports(TimePoint now, PeerId peer) {
     for (const AirIssuer& issuer : ledger.issuers) gateway.off_issuer_ids[site].insert(issuer.id);
   }
   context_.send_state(now, peer, Topic::kAirLedgers, message);
+}
+
+AirState AirSwitch::get_followed_off_state(PeerId peer) const {
+  const auto followed = gateways_.find(neighbors_.find_active_gateway(context_.peers.at(peer).site));
+  return followed == gateways_.end() || followed->first == peer ? AirState() : followed->second.initial_off_state;
 }
 
 // An id stays while its `off` is in force here, because the peer's message may be older than the copy sent to it.
@@ -431,6 +454,15 @@ bool AirSwitch::restore_bytes(TimePoint now, ByteSpan bytes) {
   return is_valid;
 }
 
+bool AirSwitch::may_follow_initial_off(PeerId peer, const AirReceipt& receipt) const {
+  if (receipt.is_off_air) return false;
+  // Such an `on` may leave the ledger unchanged, so the peer's copy does not show that its report is recent.
+  if (context_.config.starts_off_air && context_.transport.get_acknowledged_send_time(peer) < receipt.command_time)
+    return true;
+  const AirState& state = gateways_.at(peer).followed_off_state;
+  return receipt.camera_index ? state.is_off_air(receipt.camera_index) : !state.commands.empty();
+}
+
 AirConfirmation AirSwitch::get_confirmation(const AirReceipt& receipt) const {
   AirConfirmation result{.is_stored = stored_ledger_.includes_ledger(receipt.ledger),
                          .needs_every_gateway = receipt.is_off_air};
@@ -455,7 +487,8 @@ AirConfirmation AirSwitch::get_confirmation(const AirReceipt& receipt) const {
         std::erase(result.unconfirmed_gateways, gateway.identity.index);
       }
     } else {
-      site_confirmations[gateway.identity.site_name] |= peer == neighbors_.find_active_gateway(gateway.site) &&
+      site_confirmations[gateway.identity.site_name] |= !may_follow_initial_off(peer, receipt) &&
+                                                        peer == neighbors_.find_active_gateway(gateway.site) &&
                                                         report.ledger && report.ledger->includes_ledger(receipt.ledger);
     }
   }

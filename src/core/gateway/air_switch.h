@@ -13,7 +13,8 @@
 //   or its own disk has the same commands and states how long the source has been on the air.
 //
 // Beside the ledger, siblings share a volatile AirState that no disk and no other site holds. site.starts_off_air puts
-// an `off` there, so that a site is off the air once all of its gateways have restarted.
+// an `off` there, so that a site is off the air once all of its gateways have restarted. Another site cannot pass on
+// the end of that `off`, so it confirms no `on` while it follows a sibling that still has it.
 #pragma once
 
 #include <map>
@@ -34,6 +35,8 @@ struct AirReceipt {
   AirLedger ledger;
   AirState volatile_state;
   bool is_off_air = false;  // Of the command.
+  std::optional<uint16_t> camera_index;
+  TimePoint command_time = kDistantPast;
 };
 
 struct AirConfirmation {
@@ -165,6 +168,9 @@ class AirSwitch {
     StartReport start_report;  // Valid with `ledger`.
     AirLedger stored_ledger;
     AirReport volatile_report;
+    AirState initial_off_state;  // This and followed_off_state are those of the peer's newest AirLedgers.
+    AirState followed_off_state;
+    AirState sent_followed_off_state;
     std::map<SiteId, std::set<uint64_t>> off_issuer_ids;  // Of third sites, with an `off` that the peer may hold.
     // A retransmission repeats old ledger_ages, so the report is renewed until each exceeds the lifetime of a frame.
     TimePoint renewal_time = kNever;
@@ -184,6 +190,10 @@ class AirSwitch {
   // Call it after any change of ledgers_ or volatile_state_.
   void update_state(TimePoint now);
   void send_reports(TimePoint now, PeerId peer);
+  // Whether the remote gateway `peer` may follow a sibling that lacks the `on` of `receipt` in its volatile state.
+  [[nodiscard]] bool may_follow_initial_off(PeerId peer, const AirReceipt& receipt) const;
+  // AirLedgers::followed_off_state for `peer`.
+  [[nodiscard]] AirState get_followed_off_state(PeerId peer) const;
   // Returns true if `message` from `peer` has a third site's `off` that has ended.
   bool record_off_issuers(PeerId peer, const AirLedgers& message);
   [[nodiscard]] AirLedgers collect_ledgers_in_force(

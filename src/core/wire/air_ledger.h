@@ -106,10 +106,14 @@ struct AirLedgers {
   // For siblings and the disk, if the site was ever off the air. It dates the `on` commands, which have no time.
   std::vector<OnAirDuration> on_air_durations;
   std::vector<AirLedgerAge> ledger_ages;  // Empty on the disk. A site without an entry has the age 0.
+  // To another site: the sources that the sender keeps off the air because of site.starts_off_air.
+  AirState initial_off_state;
+  // To another site: the initial_off_state of the receiver's sibling, if the sender follows that sibling.
+  AirState followed_off_state;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.sites, self.is_stored, self.is_state_missing, self.start_report, self.on_air_durations,
-                    self.ledger_ages);
+                    self.ledger_ages, self.initial_off_state, self.followed_off_state);
   }
 };
 

@@ -319,6 +319,30 @@ TEST_P(AirSwitchTest, AnOnNeedsTheDiskAndEitherEverySiblingOrEveryConnectedSite)
   EXPECT_THAT(confirmation_.unconfirmed_sites, ElementsAre());
 }
 
+TEST_P(AirSwitchTest, AnotherSiteConfirmsNoOnWhileItFollowsASiblingWithTheInitialOff) {
+  is_partitioned_ = true;
+  run_for(1s);
+  EXPECT_EQ(run_command(0, false, {}, kAirConfirmationTimeout), !GetParam());
+  EXPECT_TRUE(run_command(1, false, 0, kRemoteSiteTimeout));
+  EXPECT_TRUE(run_command(0, false, 0, kRemoteSiteTimeout));
+  EXPECT_EQ(run_command(0, false, 1, kAirConfirmationTimeout), !GetParam());
+  EXPECT_TRUE(run_command(1, false, {}, kRemoteSiteTimeout));
+  EXPECT_TRUE(run_command(0, false, {}, kRemoteSiteTimeout));
+}
+
+TEST_P(AirSwitchTest, AnUnreachableSiteConfirmsNoEndOfTheInitialOff) {
+  is_partitioned_ = is_isolated_ = true;
+  run_for(1s);
+  EXPECT_EQ(run_command(0, false, {}, kAirConfirmationTimeout), !GetParam());
+}
+
+TEST_P(AirSwitchTest, AnotherSiteConfirmsAnOnAfterTheSiblingWithTheInitialOffHasStopped) {
+  gateways_[0]->gateway.request_stop(gateways_[0]->get_time());
+  run_for(2s);
+  EXPECT_TRUE(run_command(1, false, {}, kRemoteSiteTimeout));
+  EXPECT_THAT(confirmation_.unconfirmed_gateways, ElementsAre(0));
+}
+
 TEST_P(AirSwitchTest, OffLastsWhileOneDiskOrThePeerHasIt) {
   ASSERT_TRUE(run_command(0, false));
   const ByteVector old_disk = disks_[0];
