@@ -133,8 +133,7 @@ void Failover::update_client_heartbeats() {
 void Failover::report_client_reachability(TimePoint now) {
   const std::optional<Reachability>& reachability = reachability_monitor_.get_reachability();
   if (!election_.is_role_contested() || !reachability) return neighbors_.set_client_reachability(0, std::nullopt);
-  neighbors_.set_client_reachability(reachability_monitor_.count_unreached_client_kinds(now),
-                                     reachability->camera_count + reachability->viewer_count);
+  neighbors_.set_client_reachability(reachability_monitor_.count_unreached_client_kinds(now), reachability);
 }
 
 void Failover::announce_state(TimePoint now, PeerId peer) {

@@ -32,6 +32,9 @@ constexpr Duration kSupersedeMargin = 150ms;
 constexpr Duration kRivalTimeout = kFastHeartbeatInterval * 5 / 2;
 // Two gateways report the arrival or the loss of one client less than this far apart.
 constexpr Duration kClientCountConfirmationTime = 220ms;
+// Every takeover is contested. Its claim is passed on only after this time, so that it does not delay the recovery.
+constexpr Duration kMinContestDuration = 1s;
+constexpr size_t kMaxContestedClaimCount = 64;
 
 // Mirrored messages only save a round trip in a crash, so those beyond this share of the uplink are left out.
 constexpr double kMirrorUplinkShare = 0.005;
@@ -41,6 +44,20 @@ constexpr double kMirrorWireSize = 250;  // A typical delta, with its headers.
 bool has_higher_client_count(const PathHealth& health, const PathHealth& other) {
   return health.unreached_client_kind_count == other.unreached_client_kind_count && other.reached_client_count &&
          health.reached_client_count > other.reached_client_count;
+}
+
+// Ignores the client counts, which may have changed since `claims` was sent.
+bool contains_claim(const std::optional<std::vector<ContestedClaim>>& claims, const ContestedClaim& claim) {
+  return claims && std::ranges::any_of(*claims, [&](const ContestedClaim& other) {
+           return other.site == claim.site && other.gateway_index == claim.gateway_index && other.term == claim.term;
+         });
+}
+
+// Whether the clients that hear both gateways follow `rival`, and it has cameras and no fewer clients of either kind.
+bool supersedes_claim(const ContestedClaim& rival, const ContestedClaim& claim) {
+  return rival.gateway_index != claim.gateway_index &&
+         outranks_claim({.term = rival.term}, rival.gateway_index, {.term = claim.term}, claim.gateway_index) &&
+         rival.camera_count >= std::max(claim.camera_count, 1U) && rival.viewer_count >= claim.viewer_count;
 }
 
 }  // namespace
@@ -79,6 +96,8 @@ void NeighborTable::receive_message(TimePoint now, PeerId peer, Topic topic, Byt
     if (neighbor.link.peer != peer) context_.transport.set_heartbeat_interval(peer, kStandbyHeartbeatInterval);
   } else if (const auto health = context_.parse_message<PathHealth>(bytes)) {
     session.peer_health = *health;
+    session.health_time = now;
+    session.contest_start_time = health->reached_camera_count ? std::min(session.contest_start_time, now) : kNever;
     if (health->is_receiving) session.is_failure_reported = false;
     lost_rival_term_ = std::max(lost_rival_term_, health->lost_rival_term);
   }
@@ -108,6 +127,7 @@ void NeighborTable::deliver_envelope(TimePoint now, SiteId site, Topic topic, co
 
 void NeighborTable::reset_links(TimePoint now) {
   if (!context_.forest) predecessor_term_.reset();
+  contested_claims_.clear();
   for (auto& [site, neighbor] : neighbors_) {
     close_link(neighbor, false);
     update_link(now, site, neighbor);
@@ -117,6 +137,15 @@ void NeighborTable::reset_links(TimePoint now) {
 
 void NeighborTable::stop_probing() {
   for (const SiteId site : get_linked_sites()) context_.transport.set_probing(get_link_peer(site), false);
+}
+
+void NeighborTable::set_client_reachability(uint8_t unreached_kind_count,
+                                            const std::optional<Reachability>& reachability) {
+  unreached_client_kind_count_ = unreached_kind_count;
+  reached_client_count_ = reached_camera_count_ = std::nullopt;
+  if (!reachability) return;
+  reached_client_count_ = reachability->camera_count + reachability->viewer_count;
+  reached_camera_count_ = reachability->camera_count;
 }
 
 void NeighborTable::advance(TimePoint now) {
@@ -223,16 +252,67 @@ bool NeighborTable::check_path_health(TimePoint now, SiteId site, Neighbor& neig
                           .needs_link = peer_health.is_full && has_few_links(),
                           .lost_rival_term = session.rival_term,
                           .unreached_client_kind_count = unreached_client_kind_count_,
-                          .reached_client_count = reached_client_count_};
+                          .reached_client_count = reached_client_count_,
+                          .reached_camera_count = reached_camera_count_,
+                          .contested_claims = list_contested_claims(site),
+                          .superseded_claims = list_superseded_claims(session)};
   if (std::exchange(session.own_health, health) != health) context_.send_state(now, peer, Topic::kPathHealth, health);
   return health.is_receiving && !health.is_full && peer_health.is_receiving && !peer_health.is_full;
+}
+
+std::optional<ContestedClaim> NeighborTable::get_contested_claim(SiteId site, const Session& session) {
+  const PathHealth& health = session.peer_health;
+  if (!session.role.is_active || !health.reached_camera_count || !health.reached_client_count) return std::nullopt;
+  return ContestedClaim{.site = site,
+                        .gateway_index = session.gateway_index,
+                        .term = session.role.term,
+                        .camera_count = *health.reached_camera_count,
+                        .viewer_count = *health.reached_client_count - *health.reached_camera_count};
+}
+
+std::optional<std::vector<ContestedClaim>> NeighborTable::list_contested_claims(SiteId receiver) const {
+  if (contested_claims_.empty() || get_link_peer(receiver) == PeerId::kNone) return std::nullopt;
+  std::vector<ContestedClaim> claims;
+  for (const auto& [site, claim] : contested_claims_) {
+    if (site != receiver && claims.size() < kMaxContestedClaimCount) claims.push_back(claim);
+  }
+  return claims.empty() ? std::nullopt : std::optional(std::move(claims));
+}
+
+std::optional<std::vector<ContestedClaim>> NeighborTable::list_superseded_claims(const Session& receiver) const {
+  if (!receiver.peer_health.contested_claims) return std::nullopt;
+  std::vector<ContestedClaim> claims;
+  for (const ContestedClaim& claim :
+       *receiver.peer_health.contested_claims | std::views::take(kMaxContestedClaimCount)) {
+    const PeerId peer = get_link_peer(claim.site);
+    if (peer == PeerId::kNone || !neighbors_.at(claim.site).sessions.contains(peer)) continue;
+    const std::optional rival = get_contested_claim(claim.site, neighbors_.at(claim.site).sessions.at(peer));
+    // Terms restart with a site's last gateway, so a rival counts only once it has been heard after the claim.
+    const bool is_alive = context_.transport.get_last_receive_time(peer) > receiver.health_time ||
+                          contains_claim(receiver.own_health.superseded_claims, claim);
+    if (rival && is_alive && supersedes_claim(*rival, claim)) claims.push_back(claim);
+  }
+  return claims.empty() ? std::nullopt : std::optional(std::move(claims));
+}
+
+// Records the claim of `session` if it is contested. Returns false if a linked site reports it as superseded.
+bool NeighborTable::check_claim(TimePoint now, SiteId site, const Session& session) {
+  const std::optional claim = get_contested_claim(site, session);
+  if (!claim || now < session.contest_start_time + kMinContestDuration) return true;
+  contested_claims_[site] = *claim;
+  return std::ranges::none_of(std::views::values(neighbors_), [&](const Neighbor& relay) {
+    const auto entry = relay.sessions.find(relay.link.peer);
+    return entry != relay.sessions.end() && contains_claim(entry->second.peer_health.superseded_claims, *claim);
+  });
 }
 
 void NeighborTable::update_link(TimePoint now, SiteId site, Neighbor& neighbor) {
   if (!context_.forest) return;
   watch_rivals(now, neighbor);
   const PeerId peer = select_active_gateway(neighbor);
-  if (peer == PeerId::kNone || !check_path_health(now, site, neighbor, peer)) {
+  contested_claims_.erase(site);
+  if (peer == PeerId::kNone || !check_path_health(now, site, neighbor, peer) ||
+      !check_claim(now, site, neighbor.sessions.at(peer))) {
     // The successor's claim may trail the news that its predecessor stepped down. Until then the link stays.
     const auto current = neighbor.sessions.find(neighbor.link.peer);
     if (peer == PeerId::kNone && current != neighbor.sessions.end() &&

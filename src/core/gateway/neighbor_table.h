@@ -11,6 +11,9 @@
 // does not follow is a rival. When the followed gateway falls silent, the link moves to a rival that is still heard,
 // and tells it to renew its claim for all other sites. A rival is told so too when it reaches more of its site's
 // cameras and viewers than the followed gateway.
+//
+// A site may hear only the rival that the cameras do not follow. It therefore names each gateway that may have a rival
+// to its other neighbours. While one of them has a link to a better rival, the site has no link, and uses relays.
 #pragma once
 
 #include <map>
@@ -50,10 +53,7 @@ class NeighborTable {
   void announce_declined_takeover(TimePoint now, bool declines_takeover);
   [[nodiscard]] bool is_takeover_declined(PeerId peer) const;
   // For PathHealth.
-  void set_client_reachability(uint8_t unreached_kind_count, std::optional<uint32_t> reached_count) {
-    unreached_client_kind_count_ = unreached_kind_count;
-    reached_client_count_ = reached_count;
-  }
+  void set_client_reachability(uint8_t unreached_kind_count, const std::optional<Reachability>& reachability);
   void advance(TimePoint now);
 
   void send_forest_state(TimePoint now, SiteId site, Topic topic, ByteSpan value, bool is_urgent);
@@ -90,7 +90,9 @@ class NeighborTable {
     uint64_t rival_term = 0;  // Unless 0, another claim was followed during this one. It is the higher of their terms.
     TimePoint advantage_start_time = kNever;  // Since when this rival reaches more clients than the followed gateway.
     PathHealth peer_health;
-    bool is_failure_reported = false;  // To a rival, since peer_health.is_receiving became false.
+    TimePoint health_time = kDistantPast;   // When peer_health arrived.
+    TimePoint contest_start_time = kNever;  // Since when peer_health has had reached_camera_count.
+    bool is_failure_reported = false;       // To a rival, since peer_health.is_receiving became false.
     PathHealth own_health;
     std::map<Topic, ForestEnvelope> forest_messages;
     TimePoint envelope_time = kDistantPast;  // When the newest of them arrived.
@@ -119,6 +121,10 @@ class NeighborTable {
   void ping_gateway(TimePoint now, Neighbor& neighbor, PeerId peer);
   void disconnect_site(TimePoint now, SiteId site);
   bool check_path_health(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer);
+  [[nodiscard]] static std::optional<ContestedClaim> get_contested_claim(SiteId site, const Session& session);
+  [[nodiscard]] std::optional<std::vector<ContestedClaim>> list_contested_claims(SiteId receiver) const;
+  [[nodiscard]] std::optional<std::vector<ContestedClaim>> list_superseded_claims(const Session& receiver) const;
+  bool check_claim(TimePoint now, SiteId site, const Session& session);
   void update_link(TimePoint now, SiteId site, Neighbor& neighbor);
   void open_link(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer);
   void close_link(Neighbor& neighbor, bool is_peer_draining);
@@ -135,6 +141,8 @@ class NeighborTable {
   uint64_t lost_rival_term_ = 0;
   uint8_t unreached_client_kind_count_ = 0;
   std::optional<uint32_t> reached_client_count_;
+  std::optional<uint32_t> reached_camera_count_;
+  std::map<SiteId, ContestedClaim> contested_claims_;  // Of the selected gateways whose paths work.
   std::optional<uint64_t> predecessor_term_;
   LeakyBucket mirror_budget_;
   IntervalTimer poll_timer_;

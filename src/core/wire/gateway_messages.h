@@ -30,6 +30,20 @@ struct ForestEnvelope {
   static auto tie_fields(auto& self) { return std::tie(self.sender_term, self.receiver_term, self.message); }
 };
 
+// An active gateway of a third site that may have a rival, and the clients that it reaches.
+struct ContestedClaim {
+  SiteId site = SiteId::kNone;
+  uint16_t gateway_index = 0;
+  uint64_t term = 0;
+  uint32_t camera_count = 0;
+  uint32_t viewer_count = 0;
+
+  bool operator==(const ContestedClaim&) const = default;
+  static auto tie_fields(auto& self) {
+    return std::tie(self.site, self.gateway_index, self.term, self.camera_count, self.viewer_count);
+  }
+};
+
 // Tells a peer why it has no link. On a path that fails in one direction, it cannot see that for itself.
 struct PathHealth {
   bool is_receiving = true;
@@ -43,11 +57,17 @@ struct PathHealth {
   std::optional<uint32_t> reached_client_count;  // Empty while the sender knows that no sibling is active.
   // The sender is a standby that leaves the repair of a cut to the other site. A gateway before 0.4.0 omits it.
   bool declines_takeover = false;
+  std::optional<uint32_t> reached_camera_count;  // The cameras among reached_client_count.
+  // The claims that the sender has selected, and those of the receiver's for which the sender has a link to a better
+  // rival. An empty list is absent.
+  std::optional<std::vector<ContestedClaim>> contested_claims;
+  std::optional<std::vector<ContestedClaim>> superseded_claims;
 
   bool operator==(const PathHealth&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.is_receiving, self.is_full, self.needs_link, self.lost_rival_term,
-                    self.unreached_client_kind_count, self.reached_client_count, self.declines_takeover);
+                    self.unreached_client_kind_count, self.reached_client_count, self.declines_takeover,
+                    self.reached_camera_count, self.contested_claims, self.superseded_claims);
   }
 };
 

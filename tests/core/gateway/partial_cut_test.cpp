@@ -362,6 +362,83 @@ TEST_F(PartialCutTest, TermSettlesIfEachRivalDoesNotReceiveADifferentSite) {
   for (const GatewayNode* node : sites[1]) EXPECT_LE(node->get_status().term, 6);
 }
 
+// The gateways of site 1 have lost each other, and site 2 then loses one of them. The parameters are that gateway's
+// index, and whether the path fails in both directions.
+class UnreachableRivalTest : public PartialCutTest, public testing::WithParamInterface<std::tuple<int, bool>> {
+ protected:
+  UnreachableRivalTest() {
+    start_sites({1, 2, 1});
+    unreachable = sites[1][std::get<0>(GetParam())];
+    reachable = sites[1][1 - std::get<0>(GetParam())];
+    camera = &connect_client(Role::kCamera);
+    viewer = &connect_client(Role::kViewer);
+    network.run_for(3s);
+    cut_pair(*unreachable, *reachable);
+  }
+
+  void cut_site_path() {
+    network.run_for(4s);
+    cut_paths.insert({sites[2][0]->address, unreachable->address});
+    if (std::get<1>(GetParam())) cut_pair(*sites[2][0], *unreachable);
+    network.run_for(25s);
+  }
+
+  void expect_stable_link(bool is_link_expected) {
+    for (int step = 0; step < 100; ++step) {
+      const std::vector<SiteStatus> statuses = sites[2][0]->get_status().sites;
+      const auto status = std::ranges::find(statuses, "site1", &SiteStatus::site_name);
+      ASSERT_EQ(status->link.has_value(), is_link_expected) << "step " << step;
+      network.run_for(50ms);
+    }
+  }
+
+  GatewayNode* unreachable = nullptr;
+  GatewayNode* reachable = nullptr;
+  ScriptedPeer* camera = nullptr;
+  ScriptedPeer* viewer = nullptr;
+};
+
+INSTANTIATE_TEST_SUITE_P(Paths, UnreachableRivalTest, testing::Combine(testing::Values(0, 1), testing::Bool()));
+
+TEST_P(UnreachableRivalTest, SiteHasNoLinkToTheRivalWithoutCamerasUntilTheOtherCrashes) {
+  cut_pair(*camera, *reachable);
+  cut_site_path();
+  expect_stable_link(false);
+  network.kill_node(*unreachable);
+  network.run_for(5s);
+  expect_stable_link(true);
+}
+
+TEST_P(UnreachableRivalTest, LinkReturnsIfTheRelayCrashes) {
+  cut_pair(*camera, *reachable);
+  cut_site_path();
+  network.kill_node(*sites[0][0]);
+  network.run_for(4s);
+  expect_stable_link(true);
+}
+
+TEST_P(UnreachableRivalTest, SiteKeepsTheOnlyRivalWithCameras) {
+  cut_pair(*camera, *unreachable);
+  cut_pair(*viewer, *reachable);
+  cut_pair(*sites[0][0], *reachable);
+  cut_site_path();
+  expect_stable_link(true);
+}
+
+TEST_P(UnreachableRivalTest, SiteKeepsTheOnlyRivalWithViewers) {
+  cut_pair(*camera, *reachable);
+  cut_pair(*viewer, *unreachable);
+  cut_pair(*sites[0][0], *reachable);
+  cut_site_path();
+  expect_stable_link(true);
+}
+
+TEST_P(UnreachableRivalTest, OnlyTheHigherTermHasALinkIfEachSiteReachesADifferentRival) {
+  cut_pair(*sites[0][0], *reachable);
+  cut_site_path();
+  expect_stable_link(reachable->get_status().term > unreachable->get_status().term);
+}
+
 TEST_F(PartialCutTest, AnIsolatedRivalAppendsItsRealTerm) {
   start_sites({1, 2});
   const ScriptedPeer& viewer = network.connect_peer(*sites[1][1], {.role = Role::kViewer, .site_name = "site1"});
