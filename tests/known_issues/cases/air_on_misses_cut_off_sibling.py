@@ -29,4 +29,4 @@ def check_delivery():
     return is_delivered or exit_code != 0, f"{expected}, or a failed command", f"{actual}, and exit code {exit_code}"
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)
