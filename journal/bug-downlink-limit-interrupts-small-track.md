@@ -8,5 +8,5 @@
   estimate, and displaces the voice whenever it holds one large track and little more.
 - **Fix:** Under a limit, admit the smallest tracks first. The case then passed in 4 of 4 runs.
 - **Test:** `downlink_limit_interrupts_small_track`.
-- **Remaining:** On an uplink that fell to 3 Mbps, the voice stayed refused until its recovery in 1 of 9 runs, and in none
+- **[Fixed later](bug-small-track-stays-refused.md):** On an uplink that fell to 3 Mbps, the voice stayed refused until its recovery in 1 of 9 runs, and in none
   of 9 without the limit. Admitting the smallest tracks first there too left 1 of 6.

@@ -28,7 +28,7 @@ typedef struct viewcast_track_client_options {
 typedef enum viewcast_track_state {
   VIEWCAST_TRACK_AVAILABLE = 0,
   VIEWCAST_TRACK_BANDWIDTH = 1,   /* Every route passes an uplink or downlink whose share for tracks is full. */
-  VIEWCAST_TRACK_UNREACHABLE = 2, /* No route meets the deadline. */
+  VIEWCAST_TRACK_UNREACHABLE = 2, /* No route meets the deadline, or no active gateway has answered for 2 s. */
   VIEWCAST_TRACK_OFF_AIR = 3      /* Its site sends nothing to other sites. */
 } viewcast_track_state;
 

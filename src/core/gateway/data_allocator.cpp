@@ -20,6 +20,10 @@ struct Demand {
   bool is_reserved = false;  // As the first subscription of a local track.
 };
 
+std::pair<bool, BitRate> make_sort_key(bool is_reserved, bool has_rate_limit, BitRate wire_rate) {
+  return {!is_reserved, has_rate_limit ? wire_rate : BitRate()};
+}
+
 // On an otherwise idle link the copies are consecutive packets, so a burst that takes one may take the next.
 int choose_copy_count(const DataNeighbor& neighbor) {
   const double repeat_probability =
@@ -72,13 +76,20 @@ void DataAllocator::allocate_copies(TimePoint now, BitRate reserved_rate, const 
     if (selection.parent == SiteId::kNone) unsubscribed_local_tracks_.insert(track);
   }
   for (Demand& demand : demands) demand.is_reserved = unsubscribed_local_tracks_.erase(*demand.track) > 0;
-  std::ranges::stable_partition(demands, &Demand::is_reserved);
+  const auto get_sort_key = [](const Demand& demand) {
+    return make_sort_key(demand.is_reserved, demand.neighbor->rate_limit.has_value(), demand.edge->wire_rate);
+  };
+  std::ranges::stable_sort(demands, {}, get_sort_key);
+  admissions_.clear();
   auto all_edges = edges_ | std::views::values | std::views::join | std::views::values;
   for (Edge& edge : all_edges) edge = {.admission_time = edge.admission_time, .wire_rate = edge.wire_rate};
   unreserved_rate_ = remaining_rate;
   for (const Demand& demand : demands) {
     demand.edge->is_admitted = raise_copy_count(*demand.edge, demand.neighbor->site, kMinDataCopyCount);
-    if (demand.edge->is_admitted) demand.edge->admission_time = now;
+    if (demand.edge->is_admitted) {
+      demand.edge->admission_time = now;
+      admissions_.push_back({demand.neighbor->site, demand.edge->wire_rate * kMinDataCopyCount, get_sort_key(demand)});
+    }
     if (demand.is_reserved) unreserved_rate_ = remaining_rate;
   }
   unadmitted_rate_ = remaining_rate;
@@ -129,9 +140,19 @@ const DataAllocator::Edges& DataAllocator::get_edges(const DataTrackId& track) c
 
 bool DataAllocator::can_admit(const DataTrackId& track, BitRate wire_rate, SiteId child) const {
   const BitRate rate = wire_rate * kMinDataCopyCount;
-  const bool fits_link = !unadmitted_link_rates_.contains(child) || rate <= unadmitted_link_rates_.at(child);
-  if (fits_link && rate <= (unsubscribed_local_tracks_.contains(track) ? unreserved_rate_ : unadmitted_rate_))
-    return true;
+  const bool is_reserved = unsubscribed_local_tracks_.contains(track);
+  BitRate free_rate = is_reserved ? unreserved_rate_ : unadmitted_rate_;
+  if (const auto link = unadmitted_link_rates_.find(child); link != unadmitted_link_rates_.end()) {
+    BitRate free_uplink_rate = unadmitted_rate_;
+    BitRate free_link_rate = link->second;
+    for (const Admission& admission : admissions_) {
+      if (admission.sort_key <= make_sort_key(is_reserved, /*has_rate_limit=*/true, wire_rate)) continue;
+      free_uplink_rate += admission.rate;
+      if (admission.child == child) free_link_rate += admission.rate;
+    }
+    free_rate = std::min(free_uplink_rate, free_link_rate);
+  }
+  if (rate <= free_rate) return true;
   const Edges& edges = get_edges(track);
   return edges.contains(child) && edges.at(child).is_admitted;
 }

@@ -5,7 +5,8 @@
 // ones, and for those that have just ended, whose site is still joining another parent; further copies on lossy links;
 // and one copy for each backup subscription. Only the first two can make the share count as full. Viewers outside the
 // studio get what remains: one copy for each subscription, the admitted ones first, and then up to three more.
-// The copies for a site must also fit its DataNeighbor::rate_limit.
+// The copies for a site must also fit its DataNeighbor::rate_limit. Under that limit, the smallest tracks come first
+// among the first subscriptions and among the others, and displace larger ones that were admitted before.
 #pragma once
 
 #include "core/gateway/data_router.h"
@@ -45,6 +46,13 @@ class DataAllocator {
   [[nodiscard]] bool can_admit(const DataTrackId& track, BitRate wire_rate, SiteId child) const;
 
  private:
+  struct Admission {
+    SiteId child = SiteId::kNone;
+    BitRate rate;                       // Of kMinDataCopyCount copies.
+    std::pair<bool, BitRate> sort_key;  // The lowest is admitted first.
+  };
+
+  std::vector<Admission> admissions_;
   BitRate unreserved_rate_;  // What the first subscriptions of the local tracks leave.
   BitRate unadmitted_rate_;
   std::map<SiteId, BitRate> unadmitted_link_rates_;  // Of the links with a rate_limit.

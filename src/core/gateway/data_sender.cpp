@@ -82,6 +82,10 @@ void DataSender::send_packet(TimePoint now, const DataPacket& packet, ByteVector
   packets_.push_back(make_packet(now, packet, std::move(bytes)));
 }
 
+void DataSender::start_backlog(TimePoint now, const DataTrackId& track) {
+  backlogs_.try_emplace(track, Backlog{.end_time = now + kResubscriptionTime});
+}
+
 void DataSender::send_late_sample(TimePoint now, const DataPacket& packet) {
   if (!context_.is_serving()) return;
   const auto sample = make_packet(now, packet, encode_message(packet));
@@ -92,13 +96,13 @@ void DataSender::send_late_sample(TimePoint now, const DataPacket& packet) {
 TimePoint DataSender::advance(TimePoint now, TimePoint predecessor_time) {
   if (!context_.is_serving()) standby_time_ = now;
   const bool is_backlog_needed = context_.is_serving() && now < standby_time_ + kResubscriptionTime;
-  if (!is_backlog_needed) backlogs_.clear();
+  if (!is_backlog_needed) std::erase_if(backlogs_, [now](const auto& entry) { return now >= entry.second.end_time; });
   if (context_.is_serving()) {
     schedule_backlogs(now);
     for (const auto& packet : packets_) {
       if (now > packet->expiry_time) continue;
       schedule_copies(now, packet);
-      if (is_backlog_needed) record_backlog_packet(packet);
+      if (is_backlog_needed || backlogs_.contains(packet->track)) record_backlog_packet(packet);
     }
     packets_.clear();
   }

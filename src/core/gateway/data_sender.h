@@ -33,6 +33,8 @@ class DataSender {
   // `bytes` encodes `packet`. A gateway that is not serving keeps it briefly, and sends it if it takes over.
   // Shortly after a takeover, a site whose subscription returns also gets the packets that are still timely.
   void send_packet(TimePoint now, const DataPacket& packet, ByteVector bytes);
+  // For a short time, a site whose subscription to `track` begins also gets the packets from now on, if still timely.
+  void start_backlog(TimePoint now, const DataTrackId& track);
   // Sends one copy of a packet that has missed its deadline to each site that subscribes here.
   void send_late_sample(TimePoint now, const DataPacket& packet);
   // Returns the time of the next call. An active sibling was last heard at predecessor_time.
@@ -57,8 +59,9 @@ class DataSender {
     DataLinkLimiter limiter;
     int64_t lost_packet_count = 0;  // Toward both peers, at the last set_link.
   };
-  // The packets of one track that were scheduled since the takeover.
+  // The packets of one track that were scheduled since the takeover or start_backlog.
   struct Backlog {
+    TimePoint end_time = kDistantPast;  // Set by start_backlog.
     std::vector<std::shared_ptr<const Packet>> packets;
     std::set<SiteId> served_sites;
   };

@@ -108,6 +108,7 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
   if (publishers_.acknowledge_duplicate(now, peer, packet)) return;
   if (!authorize_packet(now, peer, packet)) {
     ++context_.rejections.unauthorized_message_count;
+    has_new_state_ = true;  // A publisher that returns from a stall awaits its admission.
     return;
   }
   if (!context_.access->may_accept(peer, packet.track.site, std::nullopt)) return;
@@ -137,6 +138,9 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
       transport.send_event(now, sibling, Topic::kDataPacket, bytes, /*is_redundant=*/false);
   }
   dancers_.receive_packet(packet);
+  // The packets of a returning track overtake its route, without which a relay has no edges.
+  if (!router_.get_selections().contains(packet.track) && subscription_history_.has_track(packet.track))
+    sender_.start_backlog(now, packet.track);
   sender_.send_packet(now, packet, std::move(bytes));
 }
 
@@ -366,6 +370,14 @@ std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoi
     if (selection.backup_parent != selection.parent) backup.backup_tracks.push_back(track);
     if (selection.is_backup_indirect) backup.dual_route_tracks.push_back(track);
   }
+  const auto is_needed = [&](const DataTrackId& track, BitRate wire_rate) {
+    const auto is_subscribed = [&track](const DataNeighbor& neighbor) {
+      return neighbor.subscriptions != nullptr && std::ranges::count(neighbor.subscriptions->tracks, track) > 0;
+    };
+    return downlink_.can_admit(track, wire_rate) &&
+           (get_demand(track) == DataDownlink::Demand::kLocal || std::ranges::any_of(neighbors, is_subscribed));
+  };
+  subscription_history_.update_subscriptions(now, router_.get_selections(), is_needed, subscriptions);
   return subscriptions;
 }
 

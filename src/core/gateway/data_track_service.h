@@ -14,6 +14,7 @@
 #include "core/gateway/data_downlink_limiter.h"
 #include "core/gateway/data_publishers.h"
 #include "core/gateway/data_sender.h"
+#include "core/gateway/data_subscription_history.h"
 #include "core/gateway/data_viewer_limiter.h"
 #include "core/gateway/neighbor_table.h"
 #include "core/gateway/site_directory.h"
@@ -70,7 +71,7 @@ class DataTrackService {
   [[nodiscard]] std::vector<DataNeighbor> list_neighbors(TimePoint now, const SiteSessions& sessions) const;
   // Whether a queue delays every link, as that of a full uplink or downlink does. Also updates min_round_trip_time.
   [[nodiscard]] bool detect_shared_queue(TimePoint now);
-  // Also updates downlink_.
+  // Also updates downlink_ and subscription_history_.
   [[nodiscard]] std::map<SiteId, DataSubscriptions> make_subscriptions(TimePoint now,
                                                                        std::span<const DataNeighbor> neighbors);
   // Also updates viewer_limiters_.
@@ -89,6 +90,7 @@ class DataTrackService {
   DataAllocator allocator_;
   DataDownlink downlink_;
   DataDownlinkLimiter downlink_limiter_;
+  DataSubscriptionHistory subscription_history_;
   DataSender sender_;
   DancerService dancers_;
 

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kMaxDescriptorCount = 32;
 // A message delays the next idle report by at most half an interval, and a missing report by a whole one.
 constexpr Duration kMaxReportSpacing = kIdleReportInterval * 7 / 4;
+// Longer than a takeover.
+constexpr Duration kGatewayTimeout = 4 * kClientHeartbeatInterval;
 
 std::optional<DataTrackId> parse_pattern(std::string_view pattern) {
   const size_t separator = pattern.find('/');
@@ -106,6 +108,9 @@ void DataSubscriber::receive_packet(TimePoint now, PeerId gateway, DataPacket pa
 
 void DataSubscriber::advance(TimePoint now, PeerId active_gateway, Duration deadline) {
   deadline_ = deadline;
+  if (active_gateway != PeerId::kNone)
+    active_receive_time_ = std::max(active_receive_time_, channel_.get_last_receive_time(active_gateway));
+  is_gateway_lost_ = now >= active_receive_time_ + kGatewayTimeout;
   is_request_stale_ |= std::exchange(active_gateway_, active_gateway) != active_gateway;
   if (!std::exchange(is_request_stale_, false)) return;
   const auto active_catalog = catalogs_.find(active_gateway);
@@ -165,6 +170,7 @@ std::optional<DataCatalog> DataSubscriber::get_catalog() const {
   if (!catalog_) return std::nullopt;
   DataCatalog catalog = *catalog_;
   for (DataRoute& route : catalog.routes) {
+    if (is_gateway_lost_) route.state = DataTrackState::kUnreachable;
     const auto track = tracks_.find(route.descriptor.get_id());
     if (route.state == DataTrackState::kAvailable && track != tracks_.end() && track->second.buffer.is_late())
       route.state = DataTrackState::kUnreachable;

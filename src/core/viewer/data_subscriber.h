@@ -45,7 +45,8 @@ class DataSubscriber {
   // Each is "SITE/NAME", where either part may be "*". Returns an error message and changes nothing, or returns
   // nothing.
   [[nodiscard]] std::optional<std::string> set_patterns(std::span<const std::string> patterns);
-  // Empty until a gateway has sent it. A track whose messages keep missing their deadline here is kUnreachable.
+  // Empty until a gateway has sent it. A track whose messages keep missing their deadline here is kUnreachable,
+  // and so is every track while no active gateway answers.
   [[nodiscard]] std::optional<DataCatalog> get_catalog() const;
   // The newest one.
   [[nodiscard]] std::optional<IdleReport> find_idle_report(const DataTrackId& id) const;
@@ -76,6 +77,8 @@ class DataSubscriber {
   std::map<PeerId, std::optional<DataCatalog>> catalogs_;  // Of every gateway.
   std::optional<DataCatalog> catalog_;
   PeerId active_gateway_ = PeerId::kNone;
+  TimePoint active_receive_time_ = kDistantPast;  // Of the newest packet from a gateway that was active.
+  bool is_gateway_lost_ = false;
   Duration deadline_{};
   std::set<DataTrackId> patterns_;  // As in DataRequest.
   std::map<DataTrackId, Track> tracks_;

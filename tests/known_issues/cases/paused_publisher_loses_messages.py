@@ -39,4 +39,4 @@ def check_messages():
     return not gap_sizes, "no lost message", f"gaps of {gap_sizes}"
 
 
-run_case(check_messages, expected_failure="intermittent")
+run_case(check_messages)

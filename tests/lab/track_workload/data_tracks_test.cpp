@@ -228,6 +228,19 @@ TEST_F(DataTracksTest, TheOwnSiteGetsTheFirstMessagesOfANewOrResumedPublisher) {
   expect_every_message(publisher, subscriber);
 }
 
+// Only the route through b meets the deadline at c.
+TEST_F(DataTracksTest, OtherSitesGetTheFirstMessagesOfAResumedPublisher) {
+  for (const size_t site_index : {1, 2}) {
+    for (const Duration pause : {1900ms, 2050ms, 2130ms, 2300ms, 3000ms, 3050ms, 6020ms, 12'000ms}) {
+      SCOPED_TRACE(testing::Message() << "pause of " << to_seconds(pause) << " s");
+      make_sites(3);
+      scenario_.links[1].settings.delay_ms = 320;
+      expect_lossless_run(to_seconds(pause) + 7, site_index, 2s,
+                          {.pause_start_time = 3s, .pause_end_time = 3s + pause});
+    }
+  }
+}
+
 TEST_F(DataTracksTest, TwoActiveGatewaysDeliverEachMessageOnce) {
   make_sites(2);
   for (const size_t site_index : {0, 1}) add_event(2, 2, scenario::PartitionGateways{site_index});
@@ -277,6 +290,22 @@ TEST_F(DataTracksTest, DropsMessagesPastTheDeadlineAndSaysSo) {
 
   EXPECT_EQ(score_track(publisher, subscriber).latencies.size(), 50);
   EXPECT_EQ(subscriber.routes.at(workload_->get_track_id(publisher)).state, DataTrackState::kUnreachable);
+}
+
+TEST_F(DataTracksTest, ATrackIsUnreachableWhileTheSubscribersOnlyGatewayIsDown) {
+  make_sites(2);
+  scenario_.sites[1].gateway_count = 1;
+  add_event(2, 14, scenario::GatewayFault{.site_index = 1, .gateway_index = 0});
+  start_workload(24);
+  const DataTrackId track = workload_->get_track_id(workload_->add_publisher({}));
+  const auto& subscriber = workload_->add_subscriber(1);
+  for (const Duration time : {5s, 15s}) {
+    simulation_->run_until(time);
+    EXPECT_EQ(subscriber.routes.at(track).state, DataTrackState::kUnreachable);
+  }
+  finish_scenario();
+
+  EXPECT_EQ(subscriber.routes.at(track).state, DataTrackState::kAvailable);
 }
 
 TEST_F(DataTracksTest, RelaysServeTheSitesThatTheSourceHasNoShareFor) {

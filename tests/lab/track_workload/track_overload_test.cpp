@@ -76,6 +76,26 @@ TEST_F(TrackOverloadTest, ATrackThatOverfillsTheDownlinkIsRefusedBetweenRetries)
   expect_every_message(*large_track_, 29s);
 }
 
+// The uplink's limit holds two copies of a large track, and not those of the small one besides.
+TEST_F(TrackOverloadTest, ASmallTrackDisplacesALargeOneOnAFallenUplink) {
+  scenario_.sites.resize(3);
+  std::erase_if(scenario_.links, [](const scenario::Link& link) { return link.site_indexes[1] >= 3; });
+  for (scenario::Site& site : scenario_.sites) site.gateway_count = 1;
+  scenario::add_viewer(scenario_, 2, {"a/0"});
+  add_event(5, {}, scenario::SetSite{.site_index = 0, .uplink_mbps = 3});
+  for (scenario_.seed = 1; scenario_.seed <= 6; ++scenario_.seed) {
+    SCOPED_TRACE(scenario_.seed);
+    start_scenario(32);
+    workload_ = std::make_unique<TrackWorkload>(*simulation_);
+    for (const char* name : {"mesh", "points"}) workload_->add_publisher({.name = name, .payload_size = 2000});
+    small_track_ = &workload_->add_publisher({.payload_size = 320});
+    subscriber_ = &workload_->add_subscriber(1);
+    workload_->add_subscriber(2);
+    simulation_->run_until(32s);
+    expect_every_message(*small_track_, 15s);
+  }
+}
+
 class StaleLineEstimateTest : public TrackOverloadTest, public testing::WithParamInterface<size_t> {};
 
 TEST_P(StaleLineEstimateTest, RandomLossAndLongerRoutesRefuseNoTrack) {
