@@ -6,8 +6,11 @@ Found by an independent tester (a model), while testing the fix for `site_follow
 was often blank for 1.4 to 2.1 s. Before that fix, a relay restored its stream in 0.3 s.
 
 **Cause.** In `NeighborTable::watch_rivals`, each of the two sites reports the failure once, so the term rises twice
-and returns to the first gateway. Why the relay then takes so long was not traced.
+and returns to the first gateway. For about 70 ms in between, site c has no route, and refuses the request of b
+with `site_down`. Site b then avoided c, its only relay, for the 2 s of `kFailureBackoff`.
 
-**Fix.** None yet. The earlier bug cost 10 s and needed one fault less.
+**Fix.** When a neighbour's route from a source returns, the backoffs from that neighbour for that source end, unless
+capacity or loss caused them. All 18 gaps of 6 runs were then 0.31 to 0.34 s. Before, each of 3 runs had one of 1.3 to
+1.4 s. The term still rises twice.
 
-**Test.** `tests/known_issues/cases/crossed_rival_reports_blank_site.py`.
+**Test.** `RelayBackoffTest`, and `tests/known_issues/cases/crossed_rival_reports_blank_site.py`.

@@ -111,12 +111,23 @@ void store_catalogs(SiteState& site, SiteId sender, std::vector<SiteCatalog> cat
   site.catalog.set_deferred_catalogs(sender, std::move(deferred_catalogs));
 }
 
+// `relay` has a route from `source` again. Its outage explains each failed request that has no other known cause.
+void clear_outage_backoffs(SiteState& site, SiteId relay, SiteId source) {
+  for (auto node = site.nodes.lower_bound({source}); node != site.nodes.end() && node->first.site == source; ++node) {
+    std::erase_if(node->second.search.backoffs,
+                  [&](const ParentBackoff& backoff) { return backoff.parent == relay && !backoff.refusal; });
+  }
+}
+
 bool apply_routes(SiteState& site, SiteId sender, ByteSpan message) {
   const std::optional routes = decode_message<RoutesMessage>(message);
   if (!routes || !are_valid(routes->routes)) return false;
   Neighbor& neighbor = site.neighbors.at(sender);
-  neighbor.routes.clear();
-  for (const Route& route : routes->routes) neighbor.routes[route.source] = route;
+  const auto previous_routes = std::exchange(neighbor.routes, {});
+  for (const Route& route : routes->routes) {
+    neighbor.routes[route.source] = route;
+    if (!previous_routes.contains(route.source)) clear_outage_backoffs(site, sender, route.source);
+  }
   store_catalogs(site, sender, site.catalog.take_deferred_catalogs(sender));
   return true;
 }
