@@ -95,7 +95,7 @@ Finding check_revocations(const GatewayFile& file, const std::filesystem::path& 
   return {Severity::kOk, "revocations", fmt::format("the list has version {}", lists[0].version)};
 }
 
-// A running gateway holds its listen address.
+// A running gateway holds its listen address, unless gateway.listen has changed since its start.
 bool is_gateway_stopped(const GatewayFile& file) {
   try {
     const UdpHost host({.listen_address = file.listen_address});
@@ -105,13 +105,28 @@ bool is_gateway_stopped(const GatewayFile& file) {
   }
 }
 
+std::optional<Finding> find_http_bind_problem(const GatewayFile& file, const HttpConfig& http) {
+  try {
+    if (is_gateway_stopped(file)) check_http_address(http.listen_address);
+    return std::nullopt;
+  } catch (const InputError& error) {
+    if (is_own_http_listener(file)) {
+      return Finding{Severity::kWarning, "running gateway", "it does not use this file's gateway.listen",
+                     "restart the gateway to apply the new address"};
+    }
+    return Finding{Severity::kError, "http", error.what(),
+                   "unless this gateway still runs with earlier settings, set http.listen to a free port on an address "
+                   "of this machine"};
+  }
+}
+
 Finding check_http(const GatewayFile& file, const HttpConfig& http, const std::filesystem::path& file_path,
                    const Credential& credential) {
   try {
     const WebSettings settings = load_web_settings(http);
     if (settings.viewer_credential) check_credentials(file, file_path, credential, settings.viewer_credential);
     check_certificate_dates(*settings.server_config);
-    if (is_gateway_stopped(file)) check_http_address(http.listen_address);
+    if (const std::optional<Finding> problem = find_http_bind_problem(file, http)) return *problem;
     return {Severity::kOk, "http", "the settings and their files are valid"};
   } catch (const InputError& error) {
     return {Severity::kError, "http", error.what(), "correct the [http] table or the file that it names"};

@@ -18,6 +18,11 @@ std::string get_status_url(const HttpConfig& http, uint16_t gateway_index) {
                                                : "https://" + format_socket_address(address);
 }
 
+std::string fetch_site_status(const HttpConfig& http, uint16_t gateway_index) {
+  return fetch_status_json(
+      {.url = get_status_url(http, gateway_index), .token_file = http.token_file, .is_site_only = true});
+}
+
 }  // namespace
 
 std::vector<Finding> assess_status_json(std::string_view status_json, const std::string& site_name) {
@@ -39,16 +44,24 @@ std::vector<Finding> assess_status_json(std::string_view status_json, const std:
   return findings;
 }
 
+bool is_own_http_listener(const GatewayFile& file) {
+  if (!file.http) return false;
+  try {
+    const auto status = parse_bounded_json(fetch_site_status(*file.http, file.gateway.gateway_index));
+    const auto& gateway = status.at("gateways").at(0);
+    return gateway.at("site") == file.gateway.layout.site_name && gateway.at("index") == file.gateway.gateway_index;
+  } catch (const std::exception&) {
+    return false;
+  }
+}
+
 std::vector<Finding> check_running_gateway(const GatewayFile& file) {
   if (!file.http) {
     return {{Severity::kWarning, kSubject, "its measurements of the access line cannot be read without [http]",
              R"(set http.listen = "127.0.0.1:7480")"}};
   }
   try {
-    const StatusQuery query{.url = get_status_url(*file.http, file.gateway.gateway_index),
-                            .token_file = file.http->token_file,
-                            .is_site_only = true};
-    return assess_status_json(fetch_status_json(query), file.gateway.layout.site_name);
+    return assess_status_json(fetch_site_status(*file.http, file.gateway.gateway_index), file.gateway.layout.site_name);
   } catch (const std::exception& error) {
     return {{Severity::kWarning, kSubject, std::string("cannot read its problems: ") + error.what(),
              "run viewcast status with the listener's URL, and --ca-file for a private TLS certificate"}};

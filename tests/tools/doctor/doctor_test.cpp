@@ -10,6 +10,7 @@
 
 #include "core/base/error.h"
 #include "platform/files/read_file.h"
+#include "platform/http/http_server.h"
 #include "platform/runtime/address_text.h"
 #include "platform/runtime/process_clock.h"
 #include "platform/runtime/udp_host.h"
@@ -66,6 +67,19 @@ class RunningGateway final : public Endpoint, public SessionListener {
   UdpHost host_{{.listen_address = SocketAddress::from_ipv4(0x7F000001, 0)}};
   SessionTable table_{{.seed = generate_seed()}, *security_, host_, *this};
   std::thread thread_{[this] { host_.run_endpoint(*this); }};
+};
+
+struct StatusApplication final : HttpApplication {
+  [[nodiscard]] bool is_public_path(const std::string& /*path*/) const override { return true; }
+  HttpResponse handle_request(const HttpRequest& /*request*/) override {
+    return {.content_type = "application/json", .body = status_json};
+  }
+  std::unique_ptr<WebSocketHandler> open_websocket(const HttpRequest& /*request*/,
+                                                   WebSocketNotifier /*notify*/) override {
+    return nullptr;
+  }
+
+  std::string status_json;
 };
 
 auto has_finding(Severity severity, const std::string& subject, const std::string& observation) {
@@ -207,6 +221,22 @@ TEST_F(DoctorTest, ChecksTheHttpFilesAndTheStateDirectory) {
   const std::vector<Finding> findings = run_doctor();
   EXPECT_THAT(findings, has_finding(Severity::kError, "http", "tls.key: mode 0777 gives every user access"));
   EXPECT_THAT(findings, has_finding(Severity::kError, "state directory", "Not a directory"));
+}
+
+TEST_F(DoctorTest, AcceptsOnlyItsOwnGatewayOnTheHttpPortAfterAChangeOfTheUdpPort) {
+  own_gateway_.reset();
+  const auto run_with_listener = [this](const char* status_json) {
+    StatusApplication application;
+    application.status_json = status_json;
+    const HttpServer server({.listen_address = SocketAddress::from_ipv4(0x7F000001, 0)}, application);
+    file_.http = {.listen_address = SocketAddress::from_ipv4(0x7F000001, server.get_origin().port)};
+    return run_doctor();
+  };
+  const auto has_bind_error = has_finding(Severity::kError, "http", "cannot be bound");
+  EXPECT_THAT(run_with_listener(R"({"gateways": [{"site": "nyc", "index": 0}]})"),
+              AllOf(testing::Not(has_bind_error), has_finding(Severity::kWarning, "running", "gateway.listen")));
+  EXPECT_THAT(run_with_listener(R"({"gateways": [{"site": "nyc", "index": 1}]})"), has_bind_error);
+  EXPECT_THAT(run_with_listener("another program"), has_bind_error);
 }
 
 TEST_F(DoctorTest, ChecksTheStateDirectoryOfTheServiceOnlyForItsFile) {
