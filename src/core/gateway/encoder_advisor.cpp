@@ -125,6 +125,10 @@ AdvisedTrack EncoderAdvisor::describe_track(TimePoint now, TrackId id, const Tra
   const BitRate rate = std::min(std::exchange(state.previous_rate, descriptor.rate), descriptor.rate);
   const double decay = std::exp(-to_seconds(context_.frame_period) / to_seconds(kPeakRateTimeConstant));
   state.peak_rate = std::max(state.peak_rate * decay, rate);
+  // The advice limits the frame size, not the frame rate. A slower camera's first rates assume the space's period.
+  const Duration previous_period = std::exchange(state.previous_period, descriptor.period);
+  if (descriptor.period > Duration() && descriptor.period != previous_period)
+    state.highest_rate = state.highest_rate * (to_seconds(previous_period) / to_seconds(descriptor.period));
   state.update_highest_rate(now, rate, /*is_paused=*/id.layer > 0 && !state.advice.is_requested);
 
   AdvisedTrack track{.period = descriptor.period,

@@ -33,8 +33,9 @@ class EncoderAdvisor {
   struct Track {
     TimePoint request_time;  // When the track was last requested, or first described.
     BitRate previous_rate;
+    Duration previous_period{};
     BitRate peak_rate;
-    BitRate highest_rate;  // Since the rate was last independent of the advice.
+    BitRate highest_rate;  // Since the rate was last independent of the advice, scaled to the current period.
     AdviceRelation relation = AdviceRelation::kMayLimit;
     TimePoint relation_start_time;
     BitRate relation_start_rate;

@@ -35,7 +35,7 @@ Report check_run(const scenario::Scenario& scenario, const history::RunHistory& 
                                make_view_change_check(state),
                                make_recovery_check(state, fault_times, path_delays),
                                make_viewer_load_check(state),
-                               make_quality_scorer(state, samples),
+                               make_quality_scorer(state, options, samples),
                                make_switch_scorer(state, samples),
                                make_continuity_scorer(state, path_delays, samples)};
     replay_viewer(events, state, observers);

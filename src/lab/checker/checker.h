@@ -79,6 +79,8 @@ struct CheckOptions {
   bool is_network_exact = false;
   // The times from which recovery is required, in place of those of the scenario's single gateway faults.
   std::optional<std::vector<Duration>> recovery_times;
+  // The frame of a camera that takes every Nth tick scores for N ticks. Otherwise the ticks between count as lost.
+  bool scores_camera_periods = false;
 };
 
 // `scenario` is the scenario as run. Thread-safe.

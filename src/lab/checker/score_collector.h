@@ -42,7 +42,8 @@ struct ScoreSamples {
   size_t layer_drop_count = 0;
 };
 
-std::unique_ptr<ViewerObserver> make_quality_scorer(const ViewerState& state, ScoreSamples& samples);
+std::unique_ptr<ViewerObserver> make_quality_scorer(const ViewerState& state, const CheckOptions& options,
+                                                    ScoreSamples& samples);
 std::unique_ptr<ViewerObserver> make_switch_scorer(const ViewerState& state, ScoreSamples& samples);
 std::unique_ptr<ViewerObserver> make_continuity_scorer(const ViewerState& state, PathDelays& path_delays,
                                                        ScoreSamples& samples);

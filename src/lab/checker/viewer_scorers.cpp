@@ -17,8 +17,11 @@ Ratio& get_ratio(std::vector<Ratio>& ratios, size_t index) {
 // view_quality, view_coverage and delivery_by_rank.
 class QualityScorer final : public ViewerObserver {
  public:
-  QualityScorer(const ViewerState& state, ScoreSamples& samples)
-      : ViewerObserver(state), samples_(samples), period_s_(1 / state.run.get_scenario().stream.fps) {}
+  QualityScorer(const ViewerState& state, const CheckOptions& options, ScoreSamples& samples)
+      : ViewerObserver(state),
+        options_(options),
+        samples_(samples),
+        period_s_(1 / state.run.get_scenario().stream.fps) {}
 
   void on_instant(const ResolvedInstant& instant) override {
     if (!instant.captures || state_.now < Duration::zero() || state_.now >= state_.run.get_end_time()) return;
@@ -31,11 +34,14 @@ class QualityScorer final : public ViewerObserver {
     for (size_t position = 0; position < ranking.size(); ++position) {
       const size_t layer_count = std::min(instant.count_layers(ranking[position]), layers_.size());
       if (layer_count == 0) continue;
-      const double share = get_rank_weight(position) / get_total_weight(ranking);
+      const scenario::CameraTimeline& camera = state_.run.get_stream(ranking[position]).camera;
+      const int tick_count =
+          options_.scores_camera_periods ? camera.get_settings(instant.captures->start).tick_stride : 1;
+      const double share = tick_count * get_rank_weight(position) / get_total_weight(ranking);
       weight += share * layers_[layer_count - 1].utility;
       if (is_scored) coverage_ += share;
       if (is_scored && state_.is_remote(ranking[position]))
-        get_ratio(samples_.delivery_by_rank, position).numerator += 1;
+        get_ratio(samples_.delivery_by_rank, position).numerator += tick_count;
     }
     const Duration due_time = instant.captures->start + from_seconds(state_.run.get_scenario().deadline_ms / 1000);
     get_ratio(samples_.quality_by_second, std::max(due_time, state_.now) / 1s).numerator += weight;
@@ -67,6 +73,7 @@ class QualityScorer final : public ViewerObserver {
     }
   }
 
+  const CheckOptions& options_;
   ScoreSamples& samples_;
   double period_s_;
   Duration next_tick_start_ = Duration::min();
@@ -224,8 +231,9 @@ class ContinuityScorer final : public RankingObserver {
 
 }  // namespace
 
-std::unique_ptr<ViewerObserver> make_quality_scorer(const ViewerState& state, ScoreSamples& samples) {
-  return std::make_unique<QualityScorer>(state, samples);
+std::unique_ptr<ViewerObserver> make_quality_scorer(const ViewerState& state, const CheckOptions& options,
+                                                    ScoreSamples& samples) {
+  return std::make_unique<QualityScorer>(state, options, samples);
 }
 
 std::unique_ptr<ViewerObserver> make_switch_scorer(const ViewerState& state, ScoreSamples& samples) {

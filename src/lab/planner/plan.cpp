@@ -22,7 +22,7 @@ checker::Report simulate_seed(scenario::Scenario scenario, size_t seed_index) {
   scenario.seed += seed_index;
   simulator::Simulation simulation(scenario);
   simulation.run_to_end();
-  return checker::check_run(scenario, simulation.collect_history());
+  return checker::check_run(scenario, simulation.collect_history(), {.scores_camera_periods = true});
 }
 
 }  // namespace

@@ -246,6 +246,27 @@ TEST(SpaceRecording, KeepsTheFrameRateAndFrameSizeOfASlowerCamera) {
   EXPECT_FALSE(std::get<scenario::SetCamera>(recorded.events.at(1).action).fps);
 }
 
+TEST(SpaceRecording, CountsNoLossForTheTicksBetweenTheCapturesOfASlowerCamera) {
+  for (const auto& [rate_factor, expected_quality] : {std::pair(1.0, 1.0), std::pair(30.0, 1.0 / 3)}) {
+    scenario::Scenario scenario = make_thin_uplink_scenario();
+    scenario.viewers = {{"far", 1, {{0, {"a/0", "b/0"}}}}};
+    scenario.events.push_back({0, {}, scenario::SetCamera{.stream = "a/0", .rate_factor = rate_factor, .fps = 5}});
+    std::vector<std::string> warnings;
+    const scenario::Scenario recorded = convert_to_scenario(record_simulation(scenario, 2), warnings);
+    const Plan plan = make_plan(recorded, {}, {.seed_count = 2, .thread_count = 2});
+    EXPECT_NEAR(compute_mean(plan.baseline.view_qualities), expected_quality, 0.03) << rate_factor;
+  }
+}
+
+TEST(SpaceRecording, TakesThePresentRateOfASlowerCameraWhoseAdviceIsNearThatRate) {
+  scenario::Scenario scenario = make_thin_uplink_scenario();
+  scenario.viewers = {{"far", 1, {{0, {"a/0"}}}}};
+  scenario.events.push_back({0, {}, scenario::SetCamera{.stream = "a/0", .rate_factor = 3.6, .fps = 7.5}});
+  const SiteSamples samples = record_simulation(scenario, 2).sites.at("a");
+  EXPECT_FALSE(samples.has_advised_rates);
+  EXPECT_NEAR(samples.camera_rates_mbps.at(0).back(), 1.8, 0.2);
+}
+
 TEST(SpaceRecording, FindsTheGainForAViewerWithSiteScopeAndCoarseReferences) {
   scenario::Scenario scenario = make_layered_scenario();
   for (scenario::Site& site : scenario.sites) site.wall_clock_error_ms = 25;
