@@ -71,6 +71,7 @@ std::optional<std::string> BrowserViewer::receive_hello(TimePoint now, PeerId so
   if (!core_) {
     site_name_ = hello->site_name;
     config_.site = make_site_id(site_name_);
+    config_.site_name = site_name_;
     config_.wakeup_margin = kWakeupMargin;
     core_ = std::make_unique<ViewerCore>(config_, std::move(ranker_), static_cast<GatewayChannel&>(*this));
     core_->request_layout();

@@ -15,9 +15,10 @@ void QualityMeter::record_instant(TimePoint now, std::span<const PlayoutFrame> f
     const StreamBuffer& buffer = delivered[index]->buffer;
     if (!buffer.is_ranked()) continue;
     const double quality = buffer.get_weight() * buffer.get_utility(frames[index].get_layer_count()) / total_weight;
-    if (buffer.is_slower_than_ticks() || buffer.get_timeout_extension() > 0us) {
-      kept_frames_.push_back(
-          {.quality = quality, .end_time = now + std::max(buffer.get_period(), settings_.tick_period)});
+    // For uneven captures, get_period() is the shortest interval. The source measures the mean, before any loss.
+    const Duration period = std::max(buffer.get_period(), buffer.get_base_track().get_descriptor().period);
+    if (settings_.is_slower(period, settings_.tick_period) || buffer.get_timeout_extension() > 0us) {
+      kept_frames_.push_back({.quality = quality, .end_time = now + std::max(period, settings_.tick_period)});
     } else {
       quality_sum_ += quality;
       is_counted = true;

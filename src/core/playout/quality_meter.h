@@ -1,7 +1,7 @@
 // Measures the share of the latest ranking's weight that the application has got, for the viewer's report.
 //
 // The frame of a stream with the ticks' rate counts for its instant. That of a slower camera, or of a slow space,
-// counts for its whole period, during which the application keeps it.
+// counts for its mean period, during which the application keeps it.
 #pragma once
 
 #include "core/playout/playout_stream.h"

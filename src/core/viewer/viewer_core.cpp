@@ -34,6 +34,7 @@ class ViewerCore::Implementation {
  public:
   Implementation(const ViewerConfig& config, std::unique_ptr<Ranker> ranker, GatewayChannel& channel)
       : channel_(channel),
+        site_name_(config.site_name),
         source_(std::move(ranker)),
         playout_({.local_site = config.site,
                   .min_wakeup_margin = config.wakeup_margin,
@@ -66,6 +67,7 @@ class ViewerCore::Implementation {
   void explain_missing_layers(std::span<PlayoutFrame> frames) const;
 
   GatewayChannel& channel_;
+  std::string site_name_;
   GatewaySelector selector_;
   GatewayReferences references_;
   RankingSource source_;
@@ -419,6 +421,8 @@ std::string ViewerCore::get_stream_name(StreamId stream) const {
 }
 
 std::string ViewerCore::get_site_name(SiteId site) const {
+  const std::string& own_name = implementation_->site_name_;
+  if (!own_name.empty() && site == make_site_id(own_name)) return own_name;
   return implementation_->source_.get_site_name(site);
 }
 

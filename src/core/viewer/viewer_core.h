@@ -39,6 +39,7 @@ struct ViewerConfig {
   Duration deadline{};
   // Whether a frame may hold only its first layers. Otherwise it holds all of them, or its stream is refused.
   bool accepts_partial_frames = false;
+  std::string site_name;  // Of `site`. No gateway can supply it while that site is down.
 };
 
 class ViewerCore {

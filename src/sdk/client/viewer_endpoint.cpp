@@ -17,7 +17,7 @@ std::unique_ptr<Ranker> create_named_ranker(const char* name) {
   return ranker;
 }
 
-ViewerConfig make_viewer_config(const viewcast_viewer_options& options, SiteId site) {
+ViewerConfig make_viewer_config(const viewcast_viewer_options& options, const Identity& identity) {
   if (options.deadline_us < 0) throw InputError(fmt::format("deadline_us = {} is negative", options.deadline_us));
   // C allows any value in an enum, and C++ does not.
   const auto sync_scope = std::bit_cast<int>(options.sync_scope);
@@ -25,10 +25,11 @@ ViewerConfig make_viewer_config(const viewcast_viewer_options& options, SiteId s
     throw InputError(fmt::format("sync_scope = {} is unknown", sync_scope));
   }
   constexpr std::array<std::optional<SyncScope>, 3> kSyncScopes = {std::nullopt, SyncScope::kSite, SyncScope::kSpace};
-  return {.site = site,
+  return {.site = identity.get_site_id(),
           .sync_scope = kSyncScopes.at(sync_scope),
           .deadline = std::min<Duration>(Duration(options.deadline_us), 1h),
-          .accepts_partial_frames = options.accepts_partial_frames};
+          .accepts_partial_frames = options.accepts_partial_frames,
+          .site_name = identity.site_name};
 }
 
 }  // namespace
@@ -36,7 +37,7 @@ ViewerConfig make_viewer_config(const viewcast_viewer_options& options, SiteId s
 ViewerEndpoint::ViewerEndpoint(const ClientHost& host, const viewcast_viewer_options& options,
                                PollTimeHandler on_poll_time)
     : ClientEndpoint(host, Role::kViewer),
-      core_(make_viewer_config(options, get_identity().get_site_id()), create_named_ranker(options.ranker), *this),
+      core_(make_viewer_config(options, get_identity()), create_named_ranker(options.ranker), *this),
       on_poll_time_(std::move(on_poll_time)) {}
 
 void ViewerEndpoint::update_poll_time(TimePoint now) {

@@ -129,6 +129,37 @@ TEST_F(ViewerCoreTest, ReportsTheFullQualityOfASlowerCameraUntilItsFramesAreLost
   EXPECT_EQ(get_quality(), 0);
 }
 
+TEST_F(ViewerCoreTest, ReportsOnlyTheLostFramesOfACameraWithUnevenIntervals) {
+  set_ranking({"nyc/0"});
+  acknowledge_everywhere(1);
+  uint32_t sequence = 0;
+  // 9 fps that are rounded to ticks, and two of every four ticks.
+  for (const auto& [period, intervals] :
+       {std::pair(111ms, std::vector{133ms, 133ms, 67ms}), std::pair(133ms, std::vector{67ms, 200ms})}) {
+    const StreamStatus status{.stream = get_stream("nyc/0"),
+                              .state = StreamState::kFlowing,
+                              .layers = {{StreamState::kFlowing, {.period = period}}}};
+    receive_message(kFirst, Topic::kViewStatus, ViewStatus{.view_id = 1, .streams = {status}});
+    for (const size_t received_count : {5, 3}) {  // Of every 5 frames.
+      double quality_sum = 0;
+      for (size_t index = 0; index < 120; ++index, ++sequence) {
+        if (index % 5 < received_count) receive_frame("nyc/0", sequence, true);
+        run_for(intervals[index % intervals.size()]);
+        if (index >= 20)
+          quality_sum += double{decode_message<ViewerReport>(states_[{kFirst, Topic::kViewerReport}]).value().quality};
+      }
+      EXPECT_NEAR(quality_sum / 100, static_cast<double>(received_count) / 5, 0.06) << period.count();
+    }
+  }
+}
+
+TEST_F(ViewerCoreTest, NamesItsOwnSiteWithoutAMessageFromAGateway) {
+  const SiteId site = make_site_id("sfo");
+  const ViewerCore core({.site = site, .site_name = "sfo"}, create_ranker("contribution"), *this);
+  EXPECT_EQ(core.get_site_name(site), "sfo");
+  EXPECT_THAT(core.format_refusal_detail(RefusalDetail::make_site_down(site)), HasSubstr("sfo"));
+}
+
 TEST_F(ViewerCoreTest, ReportsACameraThatItRefusesAsSlow) {
   set_ranking({"nyc/0"});
   acknowledge_everywhere(1);
