@@ -10,5 +10,6 @@
 - **Cause.** The starting gateway knows only revoked credentials of the site, and announces its departure.
   `SiteDirectory::set_site_revoked` then clears `has_left` together with `is_revoked`.
 - **Fix.** A gateway remembers whether the site had left before the announcement, and restores that.
-- **Still open,** without a test: the case of 0.3.0.
+- **Still open:** the case of 0.3.0, and that of an informed gateway that restarts with an empty disk.
+  `CrashAfterRenewalTest.ExpectedFailureCrashedSiteIsCalledStopped` shows the second, since the tests have no 0.3.0.
 - **Test.** `stored_credential_marks_stopped_site_down`.

@@ -183,6 +183,47 @@ TEST_F(RevocationAfterRestartTest, ExpectedFailureGatewaysWithoutSiblingsKeepThe
   EXPECT_TRUE(is_revoked_site_listed(1));
 }
 
+class CrashAfterRenewalTest : public MembershipTest {
+ protected:
+  // While site 0 is cut off, site 2 gets a new credential and crashes. A simulated serial depends on the identity, so
+  // the new credential has another gateway index. Site 0 then returns, with the old credential revoked.
+  std::vector<std::string> list_stopped_sites(bool is_new_credential_forgotten) {
+    for (const size_t index : {1, 0, 2}) start_site(index, 1);
+    network.run_for(6s);
+    network.is_reachable = [](const SocketAddress& source, const SocketAddress& destination) {
+      return source != make_address(0, 0) && destination != make_address(0, 0);
+    };
+    network.kill_node(*nodes[2]);
+    GatewayConfig config = make_config(2, 1, 2);
+    config.peers = {{.addresses = {make_address(1, 0)}}};
+    const GatewayNode& renewed_node = network.start_gateway(2, config);
+    network.run_for(6s);
+    network.kill_node(renewed_node);
+    // Without stored credentials, a gateway contradicts no departure, like one of 0.3.0.
+    if (is_new_credential_forgotten) {
+      config = make_config(1);
+      config.peers = {{.site_name = "site2", .addresses = {make_address(2, 1)}}};
+      nodes[1] = &network.start_gateway(1, config);
+    }
+    const std::array serials = {get_simulated_serial({.site_name = "site2"})};
+    nodes[0]->gateway.update_revocation_list(nodes[0]->get_time(), make_simulated_revocation_list(1, serials));
+    network.is_reachable = [](const SocketAddress& /*source*/, const SocketAddress& /*destination*/) { return true; };
+    network.run_for(30s);
+    EXPECT_THAT(get_site_names(1, true), UnorderedElementsAre("site0"));
+    return nodes[1]->get_status().departed_site_names;
+  }
+};
+
+TEST_F(CrashAfterRenewalTest, AGatewayThatKnowsTheNewCredentialKeepsTheSite) {
+  EXPECT_THAT(list_stopped_sites(false), testing::IsEmpty());
+  EXPECT_THAT(get_site_names(1, false), UnorderedElementsAre("site0", "site2"));
+}
+
+// A known issue: expect no site once it is fixed.
+TEST_F(CrashAfterRenewalTest, ExpectedFailureCrashedSiteIsCalledStopped) {
+  EXPECT_THAT(list_stopped_sites(true), UnorderedElementsAre("site2"));
+}
+
 TEST_F(MembershipTest, SiteWithOneRevokedGatewayStaysInTheSpace) {
   start_site(0, 0);
   for (const uint16_t index : {0, 1}) {

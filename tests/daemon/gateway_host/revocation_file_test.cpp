@@ -69,6 +69,18 @@ TEST_F(RevocationFileTest, FileThatAppearsLaterIsLoaded) {
   EXPECT_EQ(file->get_lists().get_version(), 3);
 }
 
+TEST_F(RevocationFileTest, FileThatAppearsAfterTheWorkersStartIsAppliedToTheGateway) {
+  GatewayNode node{make_address(0, 0), make_config(0), 1};
+  RevocationWorker worker(settings, file_path, *node.security);
+  EXPECT_THAT(worker.apply_lists(node.get_time(), node.gateway), IsEmpty());
+  EXPECT_EQ(node.security->get_revocation_version(), 0);
+  fs::create_directory(state_directory);
+  write_private_file(stored_path, make_list(3));
+  for (int poll_count = 0; poll_count < 3000 && worker.apply_lists(node.get_time(), node.gateway).empty(); ++poll_count)
+    std::this_thread::sleep_for(10ms);
+  EXPECT_EQ(node.security->get_revocation_version(), 3);
+}
+
 TEST_F(RevocationFileTest, ListFromAPeerIsStored) {
   GatewayNode node{make_address(0, 0), make_config(0), 1};
   {
