@@ -1,0 +1,9 @@
+# A connected site is alerted as disconnected
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** After three outages of 3 s, 25 s apart, Prometheus kept `ViewcastSiteDisconnected` firing for 55 s,
+  although the site delivered again. The status said "recovered for now".
+- **Cause,** by reading: `add_problem_metrics` exports a recurring problem between its appearances like a current one,
+  with the time since its first appearance.
+- **Fix:** None yet.
+- **Test:** `recovered_site_raises_critical_alert`.

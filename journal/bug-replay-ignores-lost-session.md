@@ -1,0 +1,9 @@
+# `replay` skips frames while it has no session, and exits with 0
+
+- **Found by:** An independent tester (a model).
+- **Symptom:** With the only gateway down for 3 s, 70 of 120 frames arrived. With the credential revoked during the
+  replay, 65 of 180 did. The outage also cost a track's messages.
+- **Cause,** by reading: `Replayer` and `TrackReplayer` wait for a connection only at the start. Later they only log its
+  state.
+- **Fix:** None yet.
+- **Test:** `replay_ignores_lost_session`.
