@@ -24,6 +24,9 @@
 - **Still open.** The retries. Nothing is shed on a line whose estimate does not fall (a downlink with a queue of 20 ms,
   an uplink without frames) or that has no queue. An uplink with a queue of 200 ms was limited for only 2 s. By reading,
   the uplink's limit is also disabled once every route has become longer, until a session restarts.
+- **Traces of three later runs** show that the estimate also falls late: it stayed at the configured 400 Mbps through 4 to
+  6 s in which up to 60% of the track's packets were lost. In one run the standby then took over with that estimate. A
+  backoff alone would therefore not pass the case.
 - **Failed attempts.**
   - Without the test for a queue, a rate drop of 1 s with 30% random loss refused a track that fitted.
   - The smoothed round trip less the base delays shows no queue: the base absorbs a standing queue within 2 s.

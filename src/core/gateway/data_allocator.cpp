@@ -98,7 +98,7 @@ void DataAllocator::allocate_copies(TimePoint now, BitRate reserved_rate, const 
     if (now < edge.admission_time + kLingerTime) raise_copy_count(edge, child, kMinDataCopyCount);
   }
   for (const Demand& demand : demands) {
-    if (demand.edge->is_admitted)
+    if (demand.edge->is_admitted && !demand.neighbor->subscriptions->is_downlink_full)
       raise_copy_count(*demand.edge, demand.neighbor->site, choose_copy_count(*demand.neighbor));
   }
   for (const Demand& demand : list_demands(&DataSubscriptions::backup_tracks))

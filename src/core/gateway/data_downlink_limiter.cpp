@@ -13,6 +13,11 @@ namespace {
 constexpr double kMinLossRatio = 0.02;
 // For this long after a limit has ended, one overloaded window restores it.
 constexpr Duration kRetryTime = 5s;
+// Above this share of the estimate for kMinDataCopyCount copies, one more may fill the downlink: the estimate can be a
+// third too high.
+constexpr double kMaxShareForExtraCopies = 0.4;
+// Of the estimate, for all copies that arrive. Three copies of what the configured downlink admits stay below it.
+constexpr double kMinFullShare = 0.8;
 
 }  // namespace
 
@@ -38,10 +43,12 @@ void DataDownlinkLimiter::update_limit(TimePoint now, BitRate capacity, bool has
   double sent_count = 0;
   double delivered_count = 0;
   double sent_byte_count = 0;
+  double received_byte_count = 0;
   for (Arrivals& arrivals : std::views::values(arrivals_)) {
     const auto packet_count = static_cast<double>(arrivals.max_number - arrivals.start_number);
     sent_count += packet_count;
     delivered_count += arrivals.delivered_count;
+    received_byte_count += static_cast<double>(arrivals.byte_count);
     sent_byte_count += packet_count * static_cast<double>(arrivals.byte_count) / arrivals.copy_count;
     arrivals = {.epoch = arrivals.epoch, .start_number = arrivals.max_number, .max_number = arrivals.max_number};
   }
@@ -54,6 +61,12 @@ void DataDownlinkLimiter::update_limit(TimePoint now, BitRate capacity, bool has
   if (limit >= overload_rate_) overload_rate_ = {};
   limit_ = overload_rate_ > BitRate() ? std::optional(limit) : std::nullopt;
   if (limit_) limit_time_ = now;
+
+  const bool has_room = rate <= capacity * kMaxShareForExtraCopies;
+  const bool is_window_full = is_lossy || received_byte_count > capacity.get_byte_count(duration) * kMinFullShare;
+  if (is_window_full) ++full_window_count_;
+  if (has_room || !has_shared_queue) full_window_count_ = 0;
+  is_full_ = !has_room && (is_full_ || full_window_count_ >= DataLinkLimiter::kMinWindowCount);
 }
 
 }  // namespace viewcast

@@ -4,6 +4,9 @@
 // A low estimate may be stale, and loss may be random. Tracks are therefore limited only once, for some time, they have
 // exceeded the estimate's share and lost all copies of some packets while a queue delayed every link. The limit then
 // follows the estimate, which rises again on a downlink that is not full.
+//
+// A downlink may also hold kMinDataCopyCount copies, and not the backup route's or those that a sender adds against the
+// resulting loss. It then counts as full, and the site does without those copies.
 #pragma once
 
 #include <map>
@@ -22,6 +25,7 @@ class DataDownlinkLimiter {
 
   // For kMinDataCopyCount copies of all tracks.
   [[nodiscard]] std::optional<BitRate> get_limit() const { return limit_; }
+  [[nodiscard]] bool is_full() const { return is_full_; }
 
  private:
   // Of one track, in the current window.
@@ -38,6 +42,8 @@ class DataDownlinkLimiter {
   TimePoint window_start_time_ = kDistantPast;
   TimePoint limit_time_ = kDistantPast;  // When a limit last applied.
   int overloaded_window_count_ = 0;      // Consecutive ones.
+  int full_window_count_ = 0;            // Since a queue began on a downlink without room for further copies.
+  bool is_full_ = false;
   BitRate overload_rate_;
   std::optional<BitRate> limit_;
 };

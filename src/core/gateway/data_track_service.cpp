@@ -364,6 +364,8 @@ std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoi
       subscriptions[selection.parent].backup_tracks.push_back(track);
     }
     if (is_requested && selection.is_indirect) subscriptions[selection.parent].dual_route_tracks.push_back(track);
+    subscriptions[selection.parent].is_downlink_full = downlink_limiter_.is_full();
+    if (downlink_limiter_.is_full()) continue;
     const bool needs_backup = is_requested || (dual_route_tracks.contains(track) && !selection.is_backup_indirect);
     if (!needs_backup || selection.backup_parent == SiteId::kNone) continue;
     DataSubscriptions& backup = subscriptions[selection.backup_parent];

@@ -23,6 +23,12 @@ class TrackOverloadTest : public SystemTest {
     scenario::add_viewer(scenario_, 1, {"a/0"});
   }
 
+  void use_three_single_gateway_sites() {
+    scenario_.sites.resize(3);
+    std::erase_if(scenario_.links, [](const scenario::Link& link) { return link.site_indexes[1] >= 3; });
+    for (scenario::Site& site : scenario_.sites) site.gateway_count = 1;
+  }
+
   void start_with_slow_line(const scenario::SetSite& change, double end_time_s) {
     add_event(5, {}, change);
     add_event(end_time_s, {}, scenario::SetSite{change.site_index, kLineMbps, kLineMbps});
@@ -78,9 +84,7 @@ TEST_F(TrackOverloadTest, ATrackThatOverfillsTheDownlinkIsRefusedBetweenRetries)
 
 // The uplink's limit holds two copies of a large track, and not those of the small one besides.
 TEST_F(TrackOverloadTest, ASmallTrackDisplacesALargeOneOnAFallenUplink) {
-  scenario_.sites.resize(3);
-  std::erase_if(scenario_.links, [](const scenario::Link& link) { return link.site_indexes[1] >= 3; });
-  for (scenario::Site& site : scenario_.sites) site.gateway_count = 1;
+  use_three_single_gateway_sites();
   scenario::add_viewer(scenario_, 2, {"a/0"});
   add_event(5, {}, scenario::SetSite{.site_index = 0, .uplink_mbps = 3});
   for (scenario_.seed = 1; scenario_.seed <= 6; ++scenario_.seed) {
@@ -94,6 +98,18 @@ TEST_F(TrackOverloadTest, ASmallTrackDisplacesALargeOneOnAFallenUplink) {
     simulation_->run_until(32s);
     expect_every_message(*small_track_, 15s);
   }
+}
+
+// Only the backup route covers the outage of the direct link.
+TEST_F(TrackOverloadTest, AFullDownlinkGetsNoExtraCopiesUntilItRecovers) {
+  use_three_single_gateway_sites();
+  add_event(29, 0.5, scenario::Partition{{std::vector<size_t>{0}, std::vector<size_t>{1}}});
+  start_with_slow_line({.site_index = 1, .downlink_mbps = 2.8}, 22);
+  finish_scenario();
+
+  EXPECT_GE(workload_->score_track(*large_track_, *subscriber_, 12s, 22s).latencies.size(), 490);
+  EXPECT_LE(count_missed_frames("v0", "a/0", 12, 22), 15);
+  expect_every_message(*large_track_, 23s);
 }
 
 class StaleLineEstimateTest : public TrackOverloadTest, public testing::WithParamInterface<size_t> {};
