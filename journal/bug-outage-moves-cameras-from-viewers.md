@@ -9,7 +9,8 @@ site failed too, the viewer got 0 of 150 frames of its own studio, in 3 of 3 run
 follow the lower index, and no longer the gateway that had won the higher term by reaching more clients.
 
 **Fix.** An isolated rival appends its real term, by which the clients order such rivals. Cameras of 0.3.0 ignore it, and
-still follow the lower index. By reading, a viewer that reaches only the rival with the lower term now loses the cameras
-in such an outage.
+still follow the lower index. That stays open: any term above 0 could tie with or outrank a sibling that is not isolated.
+The [mirrored case](bug-isolated-rival-without-viewers-takes-cameras.md) needed another fix.
 
-**Test.** `tests/known_issues/cases/outage_moves_cameras_from_viewers.py`.
+**Test.** `tests/known_issues/cases/outage_moves_cameras_from_viewers.py`. For 0.3.0,
+`IsolatedRivalsTest.ExpectedFailure*`.

@@ -212,6 +212,13 @@ void Failover::restore_state(TimePoint now) {
   neighbors_.continue_term(forest_replica_.term, replica_receive_time_ - kChangedForestInterval);
 }
 
+ReachedClientCounts Failover::count_reached_clients() const {
+  const std::optional<Reachability>& reachability = reachability_monitor_.get_reachability();
+  if (!reachability) return {};
+  const int kind_count = (reachability->camera_count > 0 ? 1 : 0) + (reachability->viewer_count > 0 ? 1 : 0);
+  return {static_cast<uint8_t>(kind_count), reachability->camera_count + reachability->viewer_count};
+}
+
 bool Failover::is_sibling_active(PeerId peer) const {
   const auto entry = election_.get_siblings().find(peer);
   return entry != election_.get_siblings().end() && entry->second.is_serving();

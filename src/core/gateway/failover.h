@@ -51,6 +51,7 @@ class Failover {
   [[nodiscard]] bool is_isolated_rival(TimePoint now) const {
     return election_.is_role_contested() && reachability_monitor_.is_isolated(now);
   }
+  [[nodiscard]] ReachedClientCounts count_reached_clients() const;
   [[nodiscard]] bool is_sibling_active(PeerId peer) const;
   // The sites to which the active sibling has working paths.
   [[nodiscard]] const std::vector<ReplicatedPath>& get_replicated_paths() const { return path_replica_.paths; }

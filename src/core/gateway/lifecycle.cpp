@@ -24,7 +24,11 @@ void Lifecycle::advance(TimePoint now) {
   if (role != context_.role) change_role(now, role);
   // A draining gateway measures no reachability, so it keeps its last result.
   const bool is_isolated_rival = context_.is_draining ? is_isolated_rival_ : parts_.failover.is_isolated_rival(now);
-  if (std::exchange(is_isolated_rival_, is_isolated_rival) != is_isolated_rival) send_role_to_clients(now);
+  const ReachedClientCounts previous_counts = isolated_counts_;
+  if (!context_.is_draining)
+    isolated_counts_ = is_isolated_rival ? parts_.failover.count_reached_clients() : ReachedClientCounts();
+  if (std::exchange(is_isolated_rival_, is_isolated_rival) != is_isolated_rival || isolated_counts_ != previous_counts)
+    send_role_to_clients(now);
   check_invariants();
   if (parts_.failover.is_drained(now)) return stop_gateway(now);
   if (parts_.failover.take_site_departure()) parts_.membership.leave_space(now);
@@ -56,7 +60,7 @@ void Lifecycle::send_role(TimePoint now, PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
   if (entry.kind == PeerKind::kRemoteGateway) context_.send_state(now, peer, Topic::kGatewayRole, context_.role);
   if (!entry.is_client() || !context_.is_open_to_clients) return;
-  ClientGatewayRole claim{.role = context_.role};
+  ClientGatewayRole claim{.role = context_.role, .isolated_counts = isolated_counts_};
   // Only the clients may hear both rivals. With term 0, they follow this one only if they hear no other.
   if (is_isolated_rival_) claim.isolated_term = std::exchange(claim.role.term, 0);
   context_.send_state(now, peer, Topic::kGatewayRole, claim);

@@ -40,6 +40,7 @@ class Lifecycle {
   std::optional<TimePoint> start_time_;
   uint64_t takeover_count_ = 0;
   bool is_isolated_rival_ = false;
+  ReachedClientCounts isolated_counts_;  // Zero unless is_isolated_rival_.
   bool is_stopped_ = false;
 };
 

@@ -1,11 +1,15 @@
 #include "core/viewer/gateway_selector.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "core/wire/codec.h"
 
 namespace viewcast {
 namespace {
+
+// Two gateways report the arrival or the loss of one client less than this far apart.
+constexpr Duration kCountConfirmationTime = 220ms;
 
 bool is_valid_timing(const SpaceTiming& timing) {
   return timing.deadline > 0us && timing.deadline <= 60s && timing.frames_per_second >= kMinFramesPerSecond &&
@@ -31,6 +35,7 @@ void GatewaySelector::receive_message(PeerId peer, Topic topic, ByteSpan message
     if (!claim) return;
     gateway->role = claim->role;
     gateway->isolated_term = claim->isolated_term;
+    has_new_counts_ |= std::exchange(gateway->isolated_counts, claim->isolated_counts) != claim->isolated_counts;
   } else if (topic == Topic::kSpaceTiming) {
     const auto timing = decode_message<SpaceTiming>(message);
     if (timing && is_valid_timing(*timing)) gateway->timing = timing;
@@ -43,10 +48,14 @@ const GatewayState* GatewaySelector::get_active_gateway() const {
 }
 
 void GatewaySelector::select_active_gateway(TimePoint now) {
+  if (std::exchange(has_new_counts_, false)) count_change_time_ = now;
+  if (now >= count_change_time_ + kCountConfirmationTime) {
+    for (GatewayState& gateway : gateways_) gateway.confirmed_counts = gateway.isolated_counts;
+  }
   const auto get_precedence = [now](const GatewayState& gateway) {
     const bool is_recent = now - gateway.last_receive_time < kContestedHeartbeatInterval * 5 / 2;
     return std::tuple(gateway.role.is_active, gateway.is_responsive(now), is_recent, gateway.role.term,
-                      gateway.isolated_term, -gateway.index);
+                      gateway.confirmed_counts, gateway.isolated_term, -gateway.index);
   };
   const auto best = std::ranges::max_element(gateways_, {}, get_precedence);
   active_peer_ = best != gateways_.end() && best->role.is_active ? best->peer : PeerId::kNone;

@@ -3,6 +3,9 @@
 // Among the gateways that claim to be active, one that is responsive comes first, then one that keeps to
 // kContestedHeartbeatInterval, then the highest term, then the lowest index. A silent gateway is therefore followed
 // until another takes over, so a stall of the client or of a site's only gateway changes nothing.
+//
+// Gateways that reach no other site announce term 0, and no site gives the higher term to the one with more clients.
+// They are ordered by their client counts, and then by their real terms.
 #pragma once
 
 #include <optional>
@@ -20,7 +23,9 @@ struct GatewayState {
   PeerId peer = PeerId::kNone;
   uint16_t index = 0;
   GatewayRole role;
-  uint64_t isolated_term = 0;  // Orders the gateways that announce term 0.
+  uint64_t isolated_term = 0;
+  ReachedClientCounts isolated_counts;
+  ReachedClientCounts confirmed_counts;  // isolated_counts, once those of all gateways have stopped changing.
   std::optional<SpaceTiming> timing;
   TimePoint last_receive_time;
 
@@ -51,6 +56,8 @@ class GatewaySelector {
 
   std::vector<GatewayState> gateways_;
   PeerId active_peer_ = PeerId::kNone;
+  bool has_new_counts_ = false;  // Since select_gateway.
+  TimePoint count_change_time_ = kDistantPast;
 };
 
 }  // namespace viewcast

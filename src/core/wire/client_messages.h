@@ -28,14 +28,24 @@ struct GatewayRole {
   static auto tie_fields(auto& self) { return std::tie(self.is_active, self.term, self.is_handover); }
 };
 
-// What a client reads from kGatewayRole. An isolated rival announces term 0, and appends its real term.
+// How many of its site's clients a gateway reaches. The greater value is better.
+struct ReachedClientCounts {
+  uint8_t kind_count = 0;  // Of the two kinds, cameras and viewers.
+  uint32_t client_count = 0;
+
+  auto operator<=>(const ReachedClientCounts&) const = default;
+  static auto tie_fields(auto& self) { return std::tie(self.kind_count, self.client_count); }
+};
+
+// What a client reads from kGatewayRole. An isolated rival announces term 0, and appends its real term and its counts.
 struct ClientGatewayRole {
   GatewayRole role;
   uint64_t isolated_term = 0;
+  ReachedClientCounts isolated_counts;
 
   static constexpr bool kIsCompact = true;
   static auto tie_fields(auto& self) {
-    return std::tuple_cat(GatewayRole::tie_fields(self.role), std::tie(self.isolated_term));
+    return std::tuple_cat(GatewayRole::tie_fields(self.role), std::tie(self.isolated_term, self.isolated_counts));
   }
 };
 

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "core/gateway/election.h"
 #include "core/gateway/gateway_network.h"
 
 namespace viewcast::gateway_test {
@@ -449,6 +450,42 @@ TEST_F(PartialCutTest, AnIsolatedRivalAppendsItsRealTerm) {
   const auto claim = viewer.find_message<ClientGatewayRole>(Topic::kGatewayRole).value();
   EXPECT_EQ(claim.role.term, 0);
   EXPECT_GT(claim.isolated_term, 0);
+}
+
+// Only gateway 1 of site 1 reaches the viewer, and the site's gateways reach neither each other nor site 0.
+class IsolatedRivalsTest : public PartialCutTest {
+ protected:
+  IsolatedRivalsTest() {
+    start_sites({1, 2});
+    for (const GatewayNode* node : sites[1])
+      cameras.push_back(&network.connect_peer(*node, {.role = Role::kCamera, .site_name = "site1"}));
+    viewer = &network.connect_peer(*sites[1][1], {.role = Role::kViewer, .site_name = "site1"});
+    network.run_for(3s);
+    cut_pair(*sites[1][0], *sites[1][1]);
+    for (const GatewayNode* node : sites[1]) cut_pair(*node, *sites[0][0]);
+    network.run_for(2s);
+  }
+
+  [[nodiscard]] ClientGatewayRole get_claim(size_t index) const {
+    return cameras[index]->find_message<ClientGatewayRole>(Topic::kGatewayRole).value();
+  }
+
+  std::vector<const ScriptedPeer*> cameras;
+  const ScriptedPeer* viewer = nullptr;
+};
+
+TEST_F(IsolatedRivalsTest, EachAnnouncesItsCurrentClientCounts) {
+  EXPECT_EQ(get_claim(0).isolated_counts, (ReachedClientCounts{1, 1}));
+  EXPECT_EQ(get_claim(1).isolated_counts, (ReachedClientCounts{2, 2}));
+  network.kill_node(*viewer);
+  network.run_for(300ms);
+  EXPECT_EQ(get_claim(1).isolated_counts, get_claim(0).isolated_counts);
+}
+
+// A known issue: expect true once it is fixed. A camera of release 0.3.0 reads only `role`.
+TEST_F(IsolatedRivalsTest, ExpectedFailureOlderCameraFollowsTheRivalWithoutViewers) {
+  ASSERT_TRUE(get_claim(0).role.is_active && get_claim(1).role.is_active);
+  EXPECT_FALSE(outranks_claim(get_claim(1).role, 1, get_claim(0).role, 0));
 }
 
 TEST_F(PartialCutTest, DistantIdleViewerCausesNoTakeover) {
