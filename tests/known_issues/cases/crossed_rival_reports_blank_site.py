@@ -37,4 +37,4 @@ def check_recovery():
     return max(gaps_s) < 1, "gaps under 1 s", f"{gaps_s} s"
 
 
-run_case(check_recovery, expected_failure="intermittent")
+run_case(check_recovery)
