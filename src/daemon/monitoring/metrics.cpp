@@ -119,8 +119,9 @@ void add_problem_metrics(MetricSet& metrics, const SpaceStatus& status) {
                            {"problem_site", problem.site_name},
                            {"subject", problem.subject},
                            {"remedy", problem.remedy}};
-    metrics.add_sample("problem_duration_seconds", "Time since the problem began.",
-                       to_seconds(status.time - problem.start_time), labels);
+    const bool is_site_recovered = problem.is_recovered && problem.severity == Severity::kCritical;
+    metrics.add_sample("problem_duration_seconds", "Time since the problem began; 0 while a missing site is back.",
+                       is_site_recovered ? 0 : to_seconds(status.time - problem.start_time), labels);
     metrics.add_sample("problem_lost_views", "The sum over viewers of the share of the view that each loses.",
                        problem.cost.lost_share_sum, labels);
   }

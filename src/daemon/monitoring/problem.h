@@ -54,7 +54,8 @@ struct Problem {
   ProblemCost cost;
   Evidence evidence = Evidence::kSymptom;
   bool is_recurring = false;
-  bool is_logged = true;  // False for what is part of normal operation, and would flood the events.
+  bool is_recovered = false;  // A recurring problem, between its appearances.
+  bool is_logged = true;      // False for what is part of normal operation, and would flood the events.
   // For a setting that can end and return between two observations: the reporting gateway's count of its ends.
   uint16_t gateway_index = 0;
   std::optional<uint64_t> end_count;

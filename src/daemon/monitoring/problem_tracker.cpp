@@ -110,6 +110,7 @@ std::vector<Problem> ProblemTracker::list_problems() const {
     Problem& problem = problems.emplace_back(entry.problem);
     if (previous_time_ <= entry.observation_time + kMinClearDelay) continue;
     problem.description.insert(0, "recovered for now: ");
+    problem.is_recovered = true;
     problem.cost = {};
   }
   std::ranges::stable_sort(problems, {}, &Problem::start_time);

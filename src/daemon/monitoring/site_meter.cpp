@@ -11,6 +11,8 @@ namespace {
 
 // Just above the heartbeat interval of an idle session, which is at most 1.2 s.
 constexpr Duration kIsolationTimeout = 1300ms;
+// A running camera has connected to a gateway this long after that gateway became active.
+constexpr Duration kCameraConnectionTimeout = 2s;
 constexpr Duration kLostViewerLifetime = 1h;
 constexpr size_t kMaxLostViewerCount = 64;
 
@@ -70,9 +72,12 @@ void SiteMeter::record_cameras(TimePoint now, Duration elapsed, const GatewaySta
     Camera& camera = cameras_[entry.camera_index];
     if (std::exchange(camera.frame_count, entry.frame_count) != entry.frame_count) camera.frame_time = now;
     if (!status.is_active) camera.frame_time = kNever;
+    camera.start_time = status.is_active ? std::min(camera.start_time, now) : kNever;
     if (has_silent_sibling && entry.is_publishing) continue;
     const Duration period = entry.layers.empty() ? Duration() : entry.layers.front().period;
-    if (now - (2 * period) > camera.frame_time) camera.outage_duration += elapsed;
+    const bool is_missing_since_start =
+        camera.frame_time == kNever && !entry.is_publishing && now - kCameraConnectionTimeout > camera.start_time;
+    if (is_missing_since_start || now - (2 * period) > camera.frame_time) camera.outage_duration += elapsed;
   }
 }
 

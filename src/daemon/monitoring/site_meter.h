@@ -42,6 +42,7 @@ class SiteMeter {
   struct Camera {
     uint64_t frame_count = 0;
     TimePoint frame_time = kNever;  // Of the last sample in which frame_count had risen.
+    TimePoint start_time = kNever;  // Of the first sample with this camera since the gateway became active.
     Duration outage_duration{};
   };
   struct TimedHostSample {

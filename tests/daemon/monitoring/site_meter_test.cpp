@@ -73,6 +73,21 @@ TEST(SiteMeter, CountsNoOutageForACameraThatMayPublishToASilentSibling) {
   }
 }
 
+TEST(SiteMeter, CountsTheOutageOfACameraThatDiedBeforeTheTakeover) {
+  SiteMeter meter;
+  GatewayStatus status{.cameras = {{.camera_index = 0}, {.camera_index = 1}}};
+  TimePoint now;
+  for (int second = -10; second < 10; ++second) {
+    status.is_active = second >= 0;
+    status.cameras[1].is_publishing = second >= 2;
+    status.cameras[1].frame_count += second >= 5 ? 1 : 0;
+    meter.record_status(now += 1s, status);
+  }
+  meter.add_measurements(status);
+  EXPECT_EQ(status.cameras[0].outage_duration, 7s);
+  EXPECT_EQ(status.cameras[1].outage_duration, 0s);
+}
+
 TEST(SiteMeter, CountsAStreamThatNeverFinishesJoiningAsLost) {
   ViewerStatus viewer = make_viewer(0);
   viewer.streams = {{.state = StreamState::kJoining}};

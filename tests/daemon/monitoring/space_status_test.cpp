@@ -6,6 +6,7 @@
 
 #include "daemon/monitoring/diagnosis.h"
 #include "daemon/monitoring/monitored_run.h"
+#include "daemon/monitoring/problem_tracker.h"
 
 namespace viewcast {
 namespace {
@@ -152,6 +153,17 @@ TEST(Metrics, LabelEachProblemWithItsSiteAndRemedy) {
   EXPECT_THAT(format_metrics(add_problems(make_status())),
               ContainsRegex(R"(viewcast_problem_duration_seconds.kind="site_down",severity="critical",)"
                             R"(problem_site="ber",subject="",remedy="Check[^"]*". 42)"));
+}
+
+TEST(Metrics, GiveARecoveredSiteNoProblemDuration) {
+  const std::vector<Problem> outage{
+      {.kind = "site_down", .severity = Severity::kCritical, .evidence = Evidence::kOutage}};
+  ProblemTracker tracker;
+  SpaceStatus status = make_status();
+  for (int second = 0; second < 45; ++second)
+    tracker.record_problems(status.time += 1s, second % 15 < 3 ? outage : std::vector<Problem>(), 0s);
+  status.problems = tracker.list_problems();
+  EXPECT_THAT(format_metrics(status), ContainsRegex("problem_duration_seconds.kind=\"site_down\"[^ ]* 0\n"));
 }
 
 TEST(SpaceStatus, StandbyShowsTheFiguresOfTheActiveGatewayOrNone) {
