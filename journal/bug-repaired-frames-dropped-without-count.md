@@ -21,4 +21,9 @@
   viewer cannot tell a frame under repair from one that was dropped upstream, so a longer wait would stall the render
   after each such drop, which `PlayoutTest.WaitsOnlyBrieflyForALostFrameDespiteALongDeadline` forbids. A fix needs each
   hop to announce its pending repairs; that was not tried. The expected failure is `PlayoutTest.ExpectedFailureDrops*`.
+- **Failed attempt at the remainder.** `ReleaseTimer::get_release_limit` waited for a gap until its first frame's
+  deadline. The expected failure then dropped no frame, but one frame that was lost for good held back all later ones,
+  which failed `WaitsOnlyBrieflyForALostFrameDespiteALongDeadline`. With a deadline of 5 s, that wait also exceeds the
+  1 s in which a stream must be delivered or refused. Playout sees only a gap in both tests until the repairs arrive, so
+  no rule of the viewer alone can serve both. The change was undone.
 - **Tests.** `repaired_frames_are_overtaken`, `PlayoutTest.DeliversRepairedFramesThatALaterOneHasOvertaken`.

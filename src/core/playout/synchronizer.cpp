@@ -113,8 +113,13 @@ TimePoint Synchronizer::get_position(const StreamBuffer& buffer) const {
   const auto entry = stream_positions_.find(buffer.get_stream());
   if (entry != stream_positions_.end() && buffer.is_slower_than_ticks()) return entry->second;
   if (entry != stream_positions_.end() && is_tick_continued_) return std::max(entry->second, get_window_start(buffer));
-  if (!split_time_) return get_window_start(buffer);
-  return buffer.is_slower_than_ticks() ? *split_time_ : std::max(*split_time_, get_window_start(buffer));
+  const TimePoint window_start = get_window_start(buffer);
+  if (split_time_) return buffer.is_slower_than_ticks() ? *split_time_ : std::max(*split_time_, window_start);
+  // Two selected exposures of a slower camera can lie in one tick. The second one is left for the next instant.
+  const TimePoint delivered_time = buffer.get_delivered_capture_time();
+  if (buffer.is_slower_than_ticks() && delivered_time > window_start - settings_.tick_period)
+    return std::min(window_start, delivered_time + (settings_.tick_period / 2));
+  return window_start;
 }
 
 std::optional<Tick> Synchronizer::find_oldest_tick(PlayoutStreams streams) const {

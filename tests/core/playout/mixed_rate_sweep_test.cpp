@@ -103,7 +103,7 @@ void sweep_timing(const std::function<void(Duration, Duration)>& run_case) {
 
 TEST(MixedRateSweepTest, SelectedExposuresLoseNoFrameBesideAFasterInterCodedStream) {
   for (const SyncScope scope : {SyncScope::kSpace, SyncScope::kSite}) {
-    for (const double sensor_rate : {16, 20, 24, 25, 50}) {
+    for (const double sensor_rate : {16, 20, 24, 25, 26, 27, 28, 50}) {
       for (const double faster_rate : {25, 30, 60}) {
         sweep_timing([&](Duration phase, Duration latency) {
           const MixedRateRun run(
@@ -117,10 +117,10 @@ TEST(MixedRateSweepTest, SelectedExposuresLoseNoFrameBesideAFasterInterCodedStre
 }
 
 // After a fix, add the rate to the test above instead.
-TEST(MixedRateSweepTest, ExpectedFailureSensorOf28FpsLosesFramesBeside25Fps) {
+TEST(MixedRateSweepTest, ExpectedFailureSensorOf29FpsLosesFramesBeside25Fps) {
   size_t failure_count = 0;
   sweep_timing([&](Duration phase, Duration latency) {
-    const MixedRateRun run(SyncScope::kSpace, {{'A', 28, true, true, 3ms, latency}, {'P', 25, false, true, phase}});
+    const MixedRateRun run(SyncScope::kSpace, {{'A', 29, true, true, 3ms, latency}, {'P', 25, false, true, phase}});
     if (!run.has_every_frame('A') || !run.has_every_frame('P')) ++failure_count;
   });
   EXPECT_GT(failure_count, 0);
