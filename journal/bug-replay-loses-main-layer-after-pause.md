@@ -30,10 +30,28 @@
   layer 0, and awaits each layer that would be decodable for 3 s after one.
 - **Test.** `CameraPauseTest`, `ResumptionEdgesTest`, `PausedLayerTest`,
   `PlayoutTest.AnUndecodableStreamThatResumesFirstBreaksNoOtherChain`, and the first case.
-- **Remaining.** An instant waits for a stream that starts or pauses until 4 to 11 ms before its deadline. If the viewer
-  wakes later than that, its frames expire, and a replay cannot restart their chains. With eight cases at once on three
-  cores, that ended 3 of 56 runs of the last two cases, which remain expected failures, and none of 16 of the first. A
-  wider margin was not tried: it would refuse live streams that barely meet the deadline.
+
+## Late polls
+
+- **Cause.** An instant waits for a stream that starts or pauses until 4 to 11 ms before its deadline. If the viewer
+  wakes later than that, its frames expire, and a replay cannot restart their chains.
+- **Options.** Each stops waiting 30 ms earlier if the instant holds an inter-coded chain. Both versions ran at once, 24
+  cases beside eight busy loops on four cores. The table has the failed runs of the last two cases, before and after.
+
+| The shorter wait applies to | Short gap | Late stream |
+| --- | --- | --- |
+| A stream that is silent since its last delivered frame | 3, then 0 of 6 | 3, then 3 of 6 |
+| The same from its second missing tick on | 4, then 0 of 18 | 7, then 7 of 18 |
+| **That, and a frame whose layer 0 shows that a required layer will be undecodable** | 5, then 0 of 18 | 10, then 1 of 18 |
+
+- **Rejected.** The first option breaks the chain of a live stream whose latency jumps from 170 to 280 ms
+  (`AStreamWhoseLatencyJumpsIsAwaitedUntilTheDeadline`). Until that frame arrives, the viewer sees the same as in a pause.
+- **Partial fix.** The third option. A viewer's instants with an age of over 280 ms fell from 21 and 14 a take to 4.
+- **Cost.** A stream that resumes with over one period more latency loses its first frame if that starts to arrive
+  within the last 30 ms.
+- **Tests.** `PausedStreamTest`, and `PlayoutTest.ALatePollBesideAnUndecodableUpperLayerBreaksNoChain`.
+- **Remaining.** The first tick of a pause, an announced key frame and a stream that was just granted again are still
+  awaited until the deadline. Both cases remain expected failures, beside `PausedStreamTest.ExpectedFailure*`.
 
 ## A repetition of dependent frames
 

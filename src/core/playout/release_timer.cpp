@@ -16,6 +16,9 @@ constexpr Duration kMaxJoinStall = 330ms;
 // A key frame of which no packet has arrived needs at least this long. Waiting for it any further only risks a late
 // wake-up, which costs an inter-coded track every frame up to a key frame.
 constexpr Duration kMinTransferTime = 4ms;
+// Added to the wake-up margin while a tick that holds an inter-coded chain awaits only streams that have paused,
+// or frames that will be undecodable.
+constexpr Duration kEarlyReleaseMargin = 30ms;
 // A layer that is still arriving at a tick's first expiry is complete within this further time in half of the cases.
 constexpr Duration kMedianRemainingTime = 5ms;
 // A replay pauses its other streams for up to this long before it pauses the one that it has repeated.
@@ -60,13 +63,28 @@ TimePoint ReleaseTimer::get_completion_time(const Tick& tick, PlayoutStreams str
     if (synchronizer_.has_frame(tick, buffer)) {
       time = std::max({time, buffer.get_predecessor_wait_limit(), get_layer_wait_limit(buffer, is_switch)});
     } else {
-      time = std::max(time, buffer.get_wait_limit(synchronizer_.get_window_end(tick, buffer)));
+      time = std::max(time, get_frame_wait_limit(tick, buffer, streams));
       const Duration hold_time = buffer.get_next_capture_latency(tick.first_arrival_time) - kMaxCaptureStall;
       if (hold_time > 0us) time = std::max(time, tick.start + hold_time);
-      if (is_resumption_likely(buffer, streams)) time = std::max(time, tick.first_arrival_time + kMaxStragglerStall);
     }
   }
   return time;
+}
+
+TimePoint ReleaseTimer::get_frame_wait_limit(const Tick& tick, const StreamBuffer& buffer,
+                                             PlayoutStreams streams) const {
+  const TimePoint window_end = synchronizer_.get_window_end(tick, buffer);
+  TimePoint limit = buffer.get_wait_limit(window_end);
+  if (is_resumption_likely(buffer, streams)) limit = std::max(limit, tick.first_arrival_time + kMaxStragglerStall);
+  const TimePoint early_release_time = tick.useful_expiry_time - wakeup_.get_margin() - kEarlyReleaseMargin;
+  if (limit <= early_release_time) return limit;
+  const TimePoint reduced_limit = buffer.is_awaited_frame_undecodable(window_end)
+                                      ? early_release_time
+                                      : std::max(early_release_time, buffer.get_paused_wait_limit(window_end));
+  const auto holds_chain = [&](const PlayoutStream* stream) {
+    return synchronizer_.has_frame(tick, stream->buffer) && stream->buffer.has_intact_chain();
+  };
+  return reduced_limit < limit && std::ranges::any_of(streams, holds_chain) ? reduced_limit : limit;
 }
 
 TimePoint ReleaseTimer::get_layer_wait_limit(const StreamBuffer& buffer, bool is_switch) const {

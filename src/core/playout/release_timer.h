@@ -28,6 +28,9 @@ class ReleaseTimer {
   [[nodiscard]] TimePoint get_blank_limit(const Tick& tick, PlayoutStreams streams) const;
   // When the tick would be released if nothing trailed.
   [[nodiscard]] TimePoint get_turn_time(const Tick& tick) const;
+  // Until when the tick waits for `buffer`, which has no frame in it.
+  [[nodiscard]] TimePoint get_frame_wait_limit(const Tick& tick, const StreamBuffer& buffer,
+                                               PlayoutStreams streams) const;
   [[nodiscard]] TimePoint get_layer_wait_limit(const StreamBuffer& buffer, bool is_switch) const;
 
   const PlayoutSettings& settings_;

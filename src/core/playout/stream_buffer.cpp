@@ -149,7 +149,8 @@ std::optional<FrameDropCause> StreamBuffer::receive_layer(TimePoint now, uint8_t
       {.frame_number = frame.frame_number,
        .capture_time = frame.capture_time,
        .is_complete = true,
-       .content = {.is_keyframe = frame.is_keyframe, .payload = frame.payload, .owner = frame.owner}},
+       .content = {.is_keyframe = frame.is_keyframe, .payload = frame.payload, .owner = frame.owner},
+       .dependent_layer_mask = frame.dependent_layer_mask},
       is_skipped ? kNever : position, get_max_frame_count());
   if (!is_late) tracks_[layer].record_arrival(now, frame.capture_time, frame.is_keyframe);
   if (is_skipped && layer + 1U == required_count) {
@@ -318,6 +319,30 @@ TimePoint StreamBuffer::get_wait_limit(TimePoint window_end) const {
   TimePoint limit = kNever;
   for (const TrackBuffer& track : get_required_tracks()) limit = std::min(limit, get_expectation_limit(track));
   return limit;
+}
+
+TimePoint StreamBuffer::get_paused_wait_limit(TimePoint window_end) const {
+  if (delivered_capture_time_ <= get_base_track().get_request_time()) return kNever;  // Its latency is unknown.
+  // The first missing frame may only trail, and still meet the deadline.
+  if (has_intact_chain() || window_end <= delivered_capture_time_ + (2 * get_period())) return kNever;
+  Duration latency{};
+  for (const TrackBuffer& track : get_used_tracks()) {
+    if (track.get_newest_capture_time() > delivered_capture_time_ + (get_period() / 2)) return kNever;
+    latency = std::max({latency, track.get_latency(), track.get_last_latency()});
+  }
+  return window_end + (get_period() / 2) + latency;
+}
+
+bool StreamBuffer::is_awaited_frame_undecodable(TimePoint window_end) const {
+  const TrackFrame* base = get_base_track().find_oldest_frame();
+  // The window must have no room for a second frame, which might be a key frame.
+  if (base == nullptr || base->capture_time >= window_end || base->capture_time + get_period() < window_end)
+    return false;
+  for (size_t layer = 1; layer < get_required_tracks().size(); ++layer) {
+    if ((base->dependent_layer_mask >> layer & 1U) != 0 && !tracks_[layer].is_decodable(base->frame_number, false))
+      return true;
+  }
+  return false;
 }
 
 TimePoint StreamBuffer::get_predecessor_wait_limit() const {

@@ -114,6 +114,11 @@ class StreamBuffer {
 
   // Until when it is worth waiting for a frame captured in the tick before window_end, which is not queued.
   [[nodiscard]] TimePoint get_wait_limit(TimePoint window_end) const;
+  // A stream has paused if it has missed an earlier tick, and no packet has followed its last delivered frame. Returns
+  // when its frame of the tick before window_end is about one period overdue, or kNever for any other stream.
+  [[nodiscard]] TimePoint get_paused_wait_limit(TimePoint window_end) const;
+  // Whether layer 0 of the frame before window_end shows that a required upper layer will be undecodable.
+  [[nodiscard]] bool is_awaited_frame_undecodable(TimePoint window_end) const;
   // Until when loss repair may still supply the frame after the last delivered one, if a later one is queued.
   [[nodiscard]] TimePoint get_predecessor_wait_limit() const;
   [[nodiscard]] LayerWait get_layer_wait() const;

@@ -17,7 +17,8 @@ struct TrackFrame {
   uint32_t frame_number = 0;
   TimePoint capture_time;
   bool is_complete = false;
-  FrameLayer content;  // Without a payload until is_complete.
+  FrameLayer content;                // Without a payload until is_complete.
+  uint8_t dependent_layer_mask = 0;  // 0 until is_complete.
 };
 
 class TrackBuffer {

@@ -49,6 +49,65 @@ TEST_F(PlayoutTest, AnUndecodableStreamThatResumesFirstBreaksNoOtherChain) {
   EXPECT_THAT(get_instants(0, 30), Each("A"));
 }
 
+// A is inter-coded and never pauses. B has its usual latency up to tick 20.
+class PausedStreamTest : public PlayoutTest {
+ protected:
+  PausedStreamTest() {
+    request_view(0ms, "AB");
+    for (const char letter : {'A', 'B'}) describe_stream(2ms, letter, {{.is_inter_coded = true}});
+    send_frames("A", {.end_tick = 40, .latency = 170ms, .keyframe_interval = 100});
+    send_frames("B", {.end_tick = 20, .latency = 170ms, .keyframe_interval = 100});
+  }
+
+  // Continues the chain of B.
+  void send_dependent_frames(int first_tick, int end_tick, Duration latency) {
+    send_frames("B", {.first_tick = first_tick, .end_tick = end_tick, .latency = latency, .keyframe_interval = 100});
+  }
+};
+
+TEST_F(PausedStreamTest, ALatePollInTheSecondTickBreaksNoOtherChain) {
+  schedule_pause(get_tick_time(21) + 280ms, get_tick_time(21) + 305ms);
+  run_until(get_tick_time(50));
+  EXPECT_THAT(get_instants(20, 40), Each("A"));
+}
+
+TEST_F(PausedStreamTest, ExpectedFailureALatePollInTheFirstTickBreaksAnotherChain) {
+  schedule_pause(get_tick_time(20) + 280ms, get_tick_time(20) + 305ms);
+  run_until(get_tick_time(50));
+  EXPECT_THAT(get_instants(20, 40), Each(""));
+}
+
+TEST_F(PausedStreamTest, ARepairIsAwaitedUntilTheDeadline) {
+  send_dependent_frames(20, 21, 280ms);
+  send_dependent_frames(21, 40, 170ms);
+  run_until(get_tick_time(50));
+  EXPECT_THAT(get_instants(0, 40), Each("AB"));
+}
+
+TEST_F(PausedStreamTest, AStreamWithARisingLatencyIsAwaitedUntilTheDeadline) {
+  send_dependent_frames(20, 21, 230ms);
+  send_dependent_frames(21, 40, 280ms);
+  run_until(get_tick_time(50));
+  EXPECT_THAT(get_instants(0, 40), Each("AB"));
+}
+
+TEST_F(PausedStreamTest, AStreamWhoseLatencyJumpsIsAwaitedUntilTheDeadline) {
+  send_dependent_frames(20, 40, 280ms);
+  run_until(get_tick_time(50));
+  EXPECT_THAT(get_instants(0, 40), Each("AB"));
+}
+
+TEST_F(PlayoutTest, ALatePollBesideAnUndecodableUpperLayerBreaksNoChain) {
+  request_view(0ms, "AB");
+  describe_stream(2ms, 'A', {{.is_inter_coded = true}});
+  describe_stream(2ms, 'B', {{}, {.is_inter_coded = true}});
+  send_frames("A", {.end_tick = 20, .latency = 170ms, .keyframe_interval = 100});
+  send_frames("B", {.end_tick = 20, .latency = 170ms, .layer_count = 2, .dependent_layer_mask = 2});
+  schedule_pause(get_tick_time(10) + 280ms, get_tick_time(10) + 305ms);
+  run_until(get_tick_time(30));
+  EXPECT_THAT(get_instants(0, 20), Each("A"));
+}
+
 class PausedLayerTest : public PlayoutTest {
  protected:
   PausedLayerTest() : PlayoutTest(300ms, 66667us, {.accepts_partial_frames = true}) {}
