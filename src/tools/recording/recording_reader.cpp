@@ -272,6 +272,9 @@ void RecordingReader::open_chunk(FieldReader fields) {
     throw MalformedRecord(fmt::format("its compression \"{}\" is unknown", make_printable(compression)));
   ByteSpan records = fields.read_bytes(fields.read_integer<uint64_t>());
   search_offset_ = file_offset_ - fields.get_remaining_bytes().size();
+  // Zeroed fields are those of an empty chunk without a CRC.
+  if (records.empty() && !fields.get_remaining_bytes().empty())
+    throw MalformedRecord("the chunk states 0 bytes of records, but is not empty");
   if (compression == "zstd") {
     records = decompress_records(records, uncompressed_size);
   } else if (!compression.empty()) {

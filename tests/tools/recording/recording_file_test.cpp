@@ -168,6 +168,20 @@ TEST_F(RecordingFileTest, AZeroedStartCostsOnlyTheChunksThatItOverlaps) {
   }
 }
 
+TEST_F(RecordingFileTest, AZeroedRegionThatCostsAFrameIsAlwaysReported) {
+  constexpr size_t kRegionSize = 64;  // Smaller than a chunk, as a sector is.
+  for (const std::string& original : {file, read_sample("mcap_core_zstd.mcap")}) {
+    for (size_t offset = 0; offset + kRegionSize <= original.size(); ++offset) {
+      std::istringstream input(std::string(original).replace(offset, kRegionSize, kRegionSize, 0));
+      RecordingReader reader(input, "take.mcap");
+      size_t frame_count = 0;
+      while (reader.read_frame()) ++frame_count;
+      if (frame_count == kChunkCount * kFramesPerChunk) continue;
+      ASSERT_GT(reader.get_integrity(), FileIntegrity::kUnfinished) << offset;
+    }
+  }
+}
+
 TEST_F(RecordingFileTest, AnUnfinishedFileWithADamagedMagicNumberIsRead) {
   file[1] = 0;
   EXPECT_THAT(read_frames(file.substr(0, chunk_end_offsets[1])),
