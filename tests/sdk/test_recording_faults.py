@@ -156,6 +156,15 @@ class ReplayTest(SiteTestCase):
         ]
         self.assertAlmostEqual(statistics.median(intervals_us), 42_000, delta=2000)
 
+    def test_a_slower_stream_keeps_its_speed_without_tracks(self):
+        self.start_replay({"studio/0": 83_000})
+        self.wait_for_position(4_000_000)
+        speeds = [
+            (int(second.payload) - int(first.payload)) / (second.capture_time_us - first.capture_time_us)
+            for first, second in itertools.pairwise(self.frames)
+        ]
+        self.assertAlmostEqual(statistics.median(speeds), 1, delta=0.05)
+
     def test_a_stall_longer_than_the_deadline_does_not_end_a_take_without_tracks(self):
         self.start_replay({"studio/0": 33_333})
         self.wait_for_position(2_400_000)  # Until 2 s, a rewind would repair the loss.

@@ -19,16 +19,20 @@ class IntervalHistogram {
     ++total_count_;
   }
 
-  // Whether the median interval is a multiple of `period`, as that of a triggered camera is.
-  [[nodiscard]] bool fits_ticks(Duration period) const {
+  // 0 without an interval.
+  [[nodiscard]] Duration get_median() const {
     uint64_t cumulative_count = 0;
     for (const auto& [interval, count] : counts_) {
       cumulative_count += count;
-      if (2 * cumulative_count < total_count_) continue;
-      const double error_seconds = std::abs(std::remainder(to_seconds(interval), to_seconds(period)));
-      return from_seconds(error_seconds) <= std::max<Duration>(period / 32, 1ms);
+      if (2 * cumulative_count >= total_count_) return interval;
     }
-    return true;
+    return {};
+  }
+
+  // Whether the median interval is a multiple of `period`, as that of a triggered camera is.
+  [[nodiscard]] bool fits_ticks(Duration period) const {
+    const double error_seconds = std::abs(std::remainder(to_seconds(get_median()), to_seconds(period)));
+    return from_seconds(error_seconds) <= std::max<Duration>(period / 32, 1ms);
   }
 
  private:

@@ -43,7 +43,7 @@ struct ReplayOptions {
 };
 
 // Starts once every camera is connected, and publishes each recorded instant on one tick of the capture grid.
-// Returns false if a part of the file was damaged or cut off; all else is published in both cases.
+// Returns false if a part of the file was damaged or cut off, or was lost for lack of a session. All else is published.
 bool replay_recording(const ReplayOptions& given_options);
 
 struct ExportOptions {

@@ -5,7 +5,8 @@
 // decodable, and a recording of a higher frame rate than the space's plays slower. With audio or data tracks, which
 // keep their recorded times, each frame takes the tick nearest to its instant's recorded time instead. If a stream's
 // rate does not fit the ticks, all frames keep their own capture times: its frames move the instants' times back and
-// forth, and viewers break the chain of a stream whose intervals are irregular.
+// forth, and viewers break the chain of a stream whose intervals are irregular. They also keep them without tracks if
+// that stream is slower than the ticks.
 #include <algorithm>
 #include <cmath>
 #include <fstream>
@@ -53,7 +54,7 @@ std::vector<double> get_layer_utilities(const ReplayOptions& options, const Reco
 
 class Replayer {
  public:
-  Replayer(const ReplayOptions& options, const RecordingSummary& summary) {
+  Replayer(const ReplayOptions& options, const RecordingSummary& summary) : has_tracks_(!options.tracks.empty()) {
     for (const ReplayCamera& camera : options.cameras) {
       const ConnectionOptions connection = make_connection(options, camera.credential_path);
       const StreamId stream = *parse_stream_name(camera.stream_name);
@@ -73,7 +74,9 @@ class Replayer {
   void select_timing(const RecordingSummary& summary) {
     for (const auto& [name, intervals] : summary.capture_intervals) {
       const bool is_selected = std::ranges::count(cameras_, parse_stream_name(name), &Camera::stream) > 0;
-      keeps_capture_times_ |= is_selected && !intervals.fits_ticks(get_period());
+      if (!is_selected || intervals.fits_ticks(get_period())) continue;
+      keeps_capture_times_ = true;
+      needs_timeline_ |= intervals.get_median() > get_period();
     }
   }
 
@@ -85,7 +88,7 @@ class Replayer {
     return earliest_time_us + (phase_us < 0 ? phase_us + get_period().count() : phase_us);
   }
 
-  // `timeline` is null without tracks.
+  // `timeline` is null without tracks, unless needs_timeline.
   void publish_frames(RecordingSource& source, ReplayTimeline* timeline, const std::atomic<bool>& is_stopped) {
     if (cameras_.empty()) return;
     std::optional<RewindPolicy> policy;
@@ -99,6 +102,17 @@ class Replayer {
     }
   }
 
+  // Returns false, and logs an error, if a frame was lost for lack of a session.
+  bool check_sessions() {
+    record_session_states();
+    const bool has_loss = std::ranges::any_of(cameras_, &SessionLossDetector::has_loss, &Camera::session_loss);
+    if (has_loss) write_log_line("viewcast: a stream lost frames while it had no active gateway");
+    return !has_loss;
+  }
+
+  // Whether a selected stream is slower than the ticks and does not fit them. Rounding would change its speed.
+  [[nodiscard]] bool needs_timeline() const { return needs_timeline_; }
+  [[nodiscard]] int64_t get_time_us() const { return cameras_.front().publisher.get_time_us(); }
   [[nodiscard]] Duration get_period() const {
     return cameras_.empty() ? 1us : from_seconds(1 / cameras_.front().publisher.get_status().frames_per_second);
   }
@@ -115,7 +129,15 @@ class Replayer {
     uint64_t recorded_time_ns = 0;
     size_t decodable_layer_count = kMaxLayerCount;
     StreamOpening opening{0};
+    SessionLossDetector session_loss;
   };
+
+  void record_session_states() {
+    for (Camera& camera : cameras_) {
+      if (!camera.session_loss.is_undecided()) continue;
+      camera.session_loss.record_state(TimePoint(Duration(get_time_us())), camera.publisher.get_status().is_connected);
+    }
+  }
 
   // Returns false if `policy`, which may be null, asks for a rewind.
   bool publish_until_rewind(RecordingReader& reader, ReplayTimeline* timeline, const RewindPolicy* policy,
@@ -160,6 +182,10 @@ class Replayer {
 
   void publish_when_due(Camera& camera, const RecordedFrame& frame, ReplayTimeline* timeline,
                         std::optional<uint64_t>& previous_time_ns) {
+    if (timeline != nullptr && !has_tracks_) {
+      const Duration max_wait = previous_time_ns ? from_seconds(kMaxGapSeconds) : get_period();
+      timeline->advance_until(frame.instant_time_ns, get_time_us() + max_wait.count());
+    }
     const bool uses_capture_time = keeps_capture_times_ && frame.capture_time_ns - frame.instant_time_ns < kMaxSpreadNs;
     const uint64_t recorded_time_ns = uses_capture_time ? frame.capture_time_ns : frame.instant_time_ns;
     const int64_t time_us = timeline != nullptr ? wait_for_recorded_time(camera, *timeline, recorded_time_ns)
@@ -186,9 +212,11 @@ class Replayer {
     camera.decodable_layer_count =
         1 + trim_undecodable_layers(frame.upper_layers, std::max<size_t>(camera.decodable_layer_count, 1) - 1);
     publish_layers(camera.publisher, frame, time_us, time_us);
+    camera.session_loss.record_publication(TimePoint(Duration(time_us)), camera.publisher.get_status().is_connected);
   }
 
   void wait_for_tick() {
+    record_session_states();
     for (Camera& camera : cameras_) camera.tick_time_us = camera.publisher.take_tick_us();
     const int64_t latest_time_us = std::ranges::max_element(cameras_, {}, &Camera::tick_time_us)->tick_time_us;
     for (Camera& camera : cameras_) {
@@ -211,6 +239,7 @@ class Replayer {
     const bool is_faster =
         !is_rewound && std::cmp_less((recorded_time_ns - camera.recorded_time_ns) / 1000, period_us * 9 / 10);
     while (true) {
+      record_session_states();
       camera.connection_log.record_state(camera.publisher);
       const int64_t now_us = camera.publisher.get_time_us();
       if (camera.tick_time_us <= now_us) camera.tick_time_us = camera.publisher.take_tick_us();
@@ -244,6 +273,8 @@ class Replayer {
 
   std::vector<Camera> cameras_;
   bool keeps_capture_times_ = false;  // Only with a timeline.
+  bool needs_timeline_ = false;
+  bool has_tracks_;
 };
 
 // Each track has its own thread and reader, because the file is in order of arrival and not of capture.
@@ -272,6 +303,10 @@ void publish_recording(RecordingSource& source, const RecordingSummary& summary,
         source.read_recording([&](RecordingReader& reader) { track.publish_messages(reader, *timeline, is_stopped); });
       });
     }
+  } else if (replayer.needs_timeline()) {
+    const Duration period = replayer.get_period();
+    timeline.emplace(summary.first_instant_time_ns,
+                     replayer.align_start_time_us(replayer.get_time_us() + period.count(), 0us), period);
   }
   start_task([&] { replayer.publish_frames(source, timeline ? &*timeline : nullptr, is_stopped); });
   for (std::future<void>& task : tasks) task.get();
@@ -294,7 +329,9 @@ bool replay_recording(const ReplayOptions& given_options) {
     publish_recording(source, summary, replayer, tracks);
   } while (options.is_looping);
   std::this_thread::sleep_for(kLingerTime);
-  return check_integrity(options.file, summary) && !source.has_new_damage();
+  bool is_complete = replayer.check_sessions();
+  for (const TrackReplayer& track : tracks) is_complete &= track.check_session();
+  return check_integrity(options.file, summary) && !source.has_new_damage() && is_complete;
 }
 
 bool list_recording(const std::filesystem::path& file) {

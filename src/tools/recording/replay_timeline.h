@@ -36,6 +36,12 @@ class ReplayTimeline {
     return start_time_us + shift_us + offset_us;
   }
 
+  // Makes recorded_time_ns due less than a period after latest_time_us. Only for a timeline of a single thread.
+  void advance_until(uint64_t recorded_time_ns, int64_t latest_time_us) {
+    const int64_t excess_us = std::max<int64_t>(start_time_us_ + get_offset_us(recorded_time_ns) - latest_time_us, 0);
+    start_time_us_ -= excess_us / period_us_ * period_us_;
+  }
+
  private:
   static constexpr Duration kMaxLateness = 50ms;
 

@@ -70,14 +70,26 @@ void TrackReplayer::publish_messages(RecordingReader& reader, ReplayTimeline& ti
       last_time_us_ = std::max(last_time_us_, timeline.schedule_time_us(recorded_time_ns, now_us));
       if (now_us < last_time_us_) {
         std::this_thread::sleep_for(std::min(Duration(last_time_us_ - now_us), kStatusInterval));
+        record_session_state();
         continue;
       }
       if (publish_or_drop_message(client_, message->payload, last_time_us_)) break;
       if (++rejection_count == kMaxRejectionCount) throw std::runtime_error(viewcast_get_last_error());
       std::this_thread::sleep_for(kRetryInterval);
     }
+    session_loss_.record_publication(TimePoint(Duration(get_time_us())), client_.get_connection_error() == nullptr);
     connection_log_.record_state(client_);
   }
+  for (; session_loss_.is_undecided(); record_session_state()) std::this_thread::sleep_for(kRetryInterval);
+}
+
+void TrackReplayer::record_session_state() {
+  session_loss_.record_state(TimePoint(Duration(get_time_us())), client_.get_connection_error() == nullptr);
+}
+
+bool TrackReplayer::check_session() const {
+  if (session_loss_.has_loss()) write_log_line("viewcast: {} lost messages while it had no active gateway", name_);
+  return !session_loss_.has_loss();
 }
 
 }  // namespace viewcast::recording

@@ -12,5 +12,13 @@ TEST(ReplayTimelineTest, AStallPostponesAllLaterTimesByWholePeriods) {
   EXPECT_EQ(timeline.schedule_time_us(5'120'000'000, 2'090'000), 2'120'000);
 }
 
+TEST(ReplayTimelineTest, OnlyALongGapIsShortened) {
+  ReplayTimeline timeline(0, 0, 40ms);
+  timeline.advance_until(9'000'000'000, 10'000'000);
+  EXPECT_EQ(timeline.schedule_time_us(9'000'000'000, 0), 9'000'000);
+  timeline.advance_until(60'010'000'000, 10'000'000);
+  EXPECT_EQ(timeline.schedule_time_us(60'010'000'000, 0), 10'010'000);
+}
+
 }  // namespace
 }  // namespace viewcast::recording
