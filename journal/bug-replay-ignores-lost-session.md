@@ -3,7 +3,11 @@
 - **Found by:** An independent tester (a model).
 - **Symptom:** With the only gateway down for 3 s, 70 of 120 frames arrived. With the credential revoked during the
   replay, 65 of 180 did. The outage also cost a track's messages.
-- **Cause,** by reading: `Replayer` and `TrackReplayer` wait for a connection only at the start. Later they only log its
+- **Cause:** `Replayer` and `TrackReplayer` wait for a connection only at the start. Later they only log its
   state.
-- **Fix:** None yet.
-- **Test:** `replay_ignores_lost_session`.
+- **Fix:** `replay` logs an error and exits with 1 if no session follows within 300 ms of a frame or message. Waiting
+  for a session instead would never end after a revocation.
+- **Limit:** Frames that are lost before the library notices a crash go unreported if a
+  standby then answers within 300 ms. That timeout is the default deadline, whatever the space's is.
+- **Tests:** `SessionLossDetectorTest`,
+  and the case `replay_ignores_lost_session`.

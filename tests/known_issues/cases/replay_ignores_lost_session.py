@@ -26,4 +26,4 @@ def check_frame_count():
     return is_correct, f"85% of {total_count} frames or exit code 1", f"{frame_count} and exit code {exit_code}"
 
 
-run_case(check_frame_count, expected_failure="intermittent")
+run_case(check_frame_count)

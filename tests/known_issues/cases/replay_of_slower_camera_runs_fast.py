@@ -28,4 +28,4 @@ def check_frame_rate():
     return abs(frame_rate / FRAMES_PER_SECOND - 1) < 0.1, f"about {FRAMES_PER_SECOND} fps", f"{frame_rate:.1f} fps"
 
 
-run_case(check_frame_rate, expected_failure="intermittent")
+run_case(check_frame_rate)

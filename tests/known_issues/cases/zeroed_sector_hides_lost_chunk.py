@@ -35,4 +35,4 @@ def check_exit_code():
     return is_correct, f"{total_count} files or exit code 1", f"{file_count} files and exit code {exit_code}"
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)
