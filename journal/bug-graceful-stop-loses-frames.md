@@ -21,4 +21,13 @@
 - **A trace of the drops.** 144 simulated stops lost 5 frames, and the same windows without stops none. All were of rank 4,
   the last one admitted. `SendQueue::drop_if_late` dropped two of them unsent, 0.5 and 1.2 s after the signal, after they
   had been demoted in the send order. No send queue dropped the other three as late, and they were not traced further.
-- **Test.** `tests/known_issues/cases/graceful_stop_loses_frames.py`, an expected failure.
+- **More failed attempts,** with links of 226 to 236 ms instead of a publish delay. 288 simulated stops lost 50 frames, and
+  the same windows without stops 11. The losses begin 0.3 s after the signal and last to the window's end.
+  - The standby's handshakes get 2% of the uplink: 50. With the restart after the window: 49, so they are not the cause here.
+  - The successor sends no probes for 1.5 s: 45.
+  - The standby's clock never counts as ready, so that it keeps pinging: 45.
+  - As a diagnosis, the receiver takes a constant clock error: 49, and 8 without stops.
+
+  That leaves the successor's pacing and its estimate of the uplink's queue, which we did not trace.
+- **Test.** `tests/known_issues/cases/graceful_stop_loses_frames.py`, an expected failure. It is noisy: with four runs on four
+  cores, 1 of 3 showed the bug, and the control failed too, with 5 lost frames against 2.
