@@ -104,6 +104,8 @@ void DataAllocator::allocate_copies(TimePoint now, BitRate reserved_rate, const 
   for (const Demand& demand : list_demands(&DataSubscriptions::backup_tracks))
     raise_copy_count(*demand.edge, demand.neighbor->site, 1);
   idle_rate_ = remaining_rate;
+  total_copy_count_ = 0;
+  for (const Edge& edge : all_edges) total_copy_count_ += edge.copy_count;
 
   for (Edges& edges : std::views::values(edges_)) {
     std::erase_if(edges, [](const auto& entry) { return entry.second.copy_count == 0; });
@@ -122,6 +124,7 @@ void DataAllocator::allocate_viewer_copies(std::vector<ViewerRequest> requests) 
       if (copy_count > request.max_copy_count || request.wire_rate > remaining_rate) continue;
       remaining_rate -= request.wire_rate;
       viewer_copy_counts_[request.track][request.viewer] = copy_count;
+      ++total_copy_count_;
     }
   }
 }

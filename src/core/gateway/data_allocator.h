@@ -42,6 +42,8 @@ class DataAllocator {
   // In these two, each entry has at least one copy.
   [[nodiscard]] const ViewerCopyCounts& get_viewer_copy_counts(const DataTrackId& track) const;
   [[nodiscard]] const Edges& get_edges(const DataTrackId& track) const;
+  // Over all tracks, sites and viewers.
+  [[nodiscard]] int get_total_copy_count() const { return total_copy_count_; }
   // Whether `child` is admitted to the track, or would be.
   [[nodiscard]] bool can_admit(const DataTrackId& track, BitRate wire_rate, SiteId child) const;
 
@@ -60,6 +62,7 @@ class DataAllocator {
   std::map<DataTrackId, Edges> edges_;
   std::set<DataTrackId> unsubscribed_local_tracks_;
   std::map<DataTrackId, ViewerCopyCounts> viewer_copy_counts_;
+  int total_copy_count_ = 0;
 };
 
 }  // namespace viewcast

@@ -154,11 +154,22 @@ void DataSender::schedule_copies(TimePoint now, const std::shared_ptr<const Pack
   }
 }
 
+// A publisher's burst limit applies to the start of a message, so each copy of a track may be one message further
+// ahead.
+Duration DataSender::update_max_burst(TimePoint now) {
+  static const size_t kMaxWireSize = get_data_wire_size(std::string(kMaxNameLength, 'x'), kMaxDataMessageSize);
+  if (bucket_.get_backlog(now) == Duration()) peak_copy_count_ = 0;
+  peak_copy_count_ = std::max(peak_copy_count_, allocator_.get_total_copy_count());
+  return get_max_gateway_data_burst(context_.config.deadline) +
+         get_reserved_data_rate(context_.config)
+             .get_transfer_time(static_cast<double>(kMaxWireSize) * peak_copy_count_);
+}
+
 bool DataSender::schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer,
                                int copy_index) {
   if (context_.access->may_send(peer, packet->track.site, std::nullopt, packet->earliest_capture_time) &&
       charge_data_bytes(bucket_, now, packet->wire_size, get_reserved_data_rate(context_.config),
-                        get_max_gateway_data_burst(context_.config.deadline))) {
+                        update_max_burst(now))) {
     copies_.emplace(now + (copy_index * kCopySpacing), Copy{.packet = packet, .peer = peer});
     return true;
   }

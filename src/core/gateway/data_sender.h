@@ -72,6 +72,8 @@ class DataSender {
   void schedule_site_copies(TimePoint now, const std::shared_ptr<const Packet>& packet, SiteId site, int copy_count);
   void schedule_backlogs(TimePoint now);
   void record_backlog_packet(const std::shared_ptr<const Packet>& packet);
+  // Returns the backlog of bucket_ past which copies are dropped.
+  Duration update_max_burst(TimePoint now);
   // Returns whether the copy will be sent.
   bool schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer, int copy_index);
 
@@ -83,6 +85,7 @@ class DataSender {
   DataLinkLimiter uplink_limiter_;
   PathStatus uplink_status_;  // The links as one path.
   LeakyBucket bucket_;
+  int peak_copy_count_ = 0;  // The allocator's highest total since bucket_ was empty.
   std::map<DataTrackId, Backlog> backlogs_;
   TimePoint standby_time_ = kDistantPast;  // When this gateway last did not serve.
 };

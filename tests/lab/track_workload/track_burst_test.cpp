@@ -35,5 +35,21 @@ TEST_F(TrackBurstTest, ATakeoverLosesNoMessageOfManyFastTracks) {
   }
 }
 
+TEST_F(TrackBurstTest, LargeMessagesArriveWhenTheirCopiesFillTheUplinkShare) {
+  constexpr size_t kSiteCount = 4;
+  scenario_ = scenario::make_mesh_scenario(kSiteCount, 30);
+  for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+  scenario_.sites[0].uplink_mbps = 4.8;
+  start_scenario(13);
+  TrackWorkload workload(*simulation_);
+  const auto& publisher = workload.add_publisher({.payload_size = kMaxDataMessageSize, .messages_per_second = 1});
+  std::vector<const SubscriberRecord*> subscribers;
+  for (size_t index = 1; index < kSiteCount; ++index) subscribers.push_back(&workload.add_subscriber(index));
+  finish_scenario();
+
+  for (const SubscriberRecord* subscriber : subscribers)
+    EXPECT_EQ(workload.score_track(publisher, *subscriber, 2s, 12s).latencies.size(), 10) << subscriber->site_index;
+}
+
 }  // namespace
 }  // namespace viewcast::simulator
