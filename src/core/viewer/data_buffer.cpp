@@ -7,6 +7,8 @@ namespace {
 
 // A message that waits is released this long before its deadline, for the application to wake up.
 constexpr Duration kWakeupMargin = 10ms;
+// A wait that exceeds kReorderTimeout ends this long before the deadline, for an application that polls at 20 Hz.
+constexpr Duration kPollMargin = 50ms;
 
 // False for two messages of different publishers whose order is uncertain.
 bool is_ascending(const DataMessage& first, const DataMessage& second) {
@@ -41,8 +43,20 @@ void DataBuffer::record_published_message(TimePoint now, uint32_t epoch, uint64_
   if (std::ranges::none_of(entries_, is_received, &Entry::message)) lateness_.record_arrival(now, /*is_late=*/true);
 }
 
+void DataBuffer::record_idle_report(TimePoint now, uint32_t epoch, uint64_t last_sequence, TimePoint capture_time) {
+  if (!report_ || report_->epoch != epoch || report_->last_sequence != last_sequence)
+    report_ = Report{epoch, last_sequence, capture_time, now};
+}
+
 std::deque<DataBuffer::Entry>::const_iterator DataBuffer::find_complete_entry() const {
   return std::ranges::find_if(entries_, [](const Entry& entry) { return entry.completion_time != kNever; });
+}
+
+TimePoint DataBuffer::get_copy_time(const Entry& entry) const {
+  const DataMessage& message = entry.message;
+  const TimePoint time = std::max(entry.completion_time + backup_lag_, message.timing.capture_time + last_latency_);
+  if (!report_ || report_->epoch != message.epoch || report_->last_sequence + 1 != message.sequence) return time;
+  return std::min(time, std::max(report_->receive_time + backup_lag_, report_->capture_time + last_latency_));
 }
 
 TimePoint DataBuffer::get_release_time(Duration deadline) const {
@@ -51,11 +65,12 @@ TimePoint DataBuffer::get_release_time(Duration deadline) const {
   const DataMessage& message = entry->message;
   const bool follows_gap =
       last_message_ && last_message_->epoch == message.epoch && last_message_->sequence + 1 != message.sequence;
-  const TimePoint copy_time =
-      std::max(entry->completion_time + backup_lag_, message.timing.capture_time + last_latency_);
+  const TimePoint expiry_time = message.timing.earliest_time + deadline;
+  const TimePoint wait_end_time =
+      std::clamp(get_copy_time(*entry) + kReorderTimeout, entry->completion_time,
+                 std::max(entry->completion_time + kReorderTimeout, expiry_time - kPollMargin));
   const bool is_waiting = follows_gap && entries_.size() <= kMaxWaitingMessageCount;
-  return std::min(is_waiting ? copy_time + kReorderTimeout : entry->completion_time,
-                  message.timing.earliest_time + deadline - kWakeupMargin);
+  return std::min(is_waiting ? wait_end_time : entry->completion_time, expiry_time - kWakeupMargin);
 }
 
 std::optional<DataMessage> DataBuffer::take_message(TimePoint now, Duration deadline) {

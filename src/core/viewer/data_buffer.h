@@ -2,7 +2,7 @@
 //
 // A message is released as soon as it is complete, unless one before it is missing. It then waits until a copy of that
 // one would have arrived on the backup route or on the route of the last message, and kReorderTimeout longer. A copy
-// that arrives afterwards is dropped.
+// that arrives afterwards is dropped. The wait ends early enough for a render loop to poll before the deadline.
 #pragma once
 
 #include <deque>
@@ -32,6 +32,8 @@ class DataBuffer {
   void receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing);
   // An idle report has told of a new message. One that has not arrived counts as late.
   void record_published_message(TimePoint now, uint32_t epoch, uint64_t sequence);
+  // The messages up to `last_sequence` precede the report, so a later one waits only for copies as old as the report.
+  void record_idle_report(TimePoint now, uint32_t epoch, uint64_t last_sequence, TimePoint capture_time);
   // How much longer the backup route takes than the fastest.
   void set_backup_lag(Duration lag) { backup_lag_ = std::max(lag, 0us); }
   // When take_message is next due, or kNever.
@@ -51,12 +53,21 @@ class DataBuffer {
     uint8_t fragment_count = 1;
     TimePoint completion_time = kNever;
   };
+  struct Report {
+    uint32_t epoch = 0;
+    uint64_t last_sequence = 0;
+    TimePoint capture_time;
+    TimePoint receive_time;
+  };
 
   [[nodiscard]] std::deque<Entry>::const_iterator find_complete_entry() const;
+  // When the last copy of the message before `entry` is due.
+  [[nodiscard]] TimePoint get_copy_time(const Entry& entry) const;
 
   std::deque<Entry> entries_;                // In capture order.
   std::optional<DataMessage> last_message_;  // The newest that was taken or dropped, without its payload.
   Duration last_latency_{};                  // Of last_message_, from its capture to its completion.
+  std::optional<Report> report_;             // The first idle report of the newest silence.
   Duration backup_lag_{};
   LatenessDetector lateness_;
 };

@@ -55,6 +55,7 @@ void DataSubscriber::Track::receive_packet(TimePoint now, DataPacket packet, con
                                 timing.capture_time < idle_report->time + kMaxReportSpacing;
     if (is_consecutive && idle_report->last_sequence < *last_sequence)
       buffer.record_published_message(now, packet.epoch, *last_sequence);
+    buffer.record_idle_report(now, packet.epoch, *last_sequence, timing.capture_time);
     idle_report = IdleReport{.time = timing.capture_time, .epoch = packet.epoch, .last_sequence = *last_sequence};
     return;
   }

@@ -23,8 +23,8 @@ class DataSubscriberTest : public testing::Test, public GatewayChannel {
   }
 
   void set_patterns(const std::vector<std::string>& patterns) { EXPECT_FALSE(subscriber_.set_patterns(patterns)); }
-  void receive_catalog(const std::string& format, std::optional<uint32_t> epoch) {
-    const DataCatalog catalog{{{.descriptor = {"nyc", "cues", format, 1, 1, epoch}}}};
+  void receive_catalog(const std::string& format, std::optional<uint32_t> epoch, Duration backup_delay = {}) {
+    const DataCatalog catalog{{{.descriptor = {"nyc", "cues", format, 1, 1, epoch}, .backup_delay = backup_delay}}};
     subscriber_.receive_state(kGateway, Topic::kDataCatalog, encode_message(catalog));
     subscriber_.advance(now_, kGateway, 300ms);
   }
@@ -69,6 +69,48 @@ TEST_F(DataSubscriberTest, AwaitsAMessageThatAFasterRouteHasOvertaken) {
   receive_message(1, 49);
   now_ += 35ms;
   EXPECT_EQ(poll_messages(), "v1:49 v1:50 ");
+}
+
+TEST_F(DataSubscriberTest, ARenderLoopGetsAMessageThatAwaitsASlowBackupRoute) {
+  receive_catalog("v1", 1, 260ms);
+  receive_message(1, 1);
+  ASSERT_EQ(poll_messages(), "v1:1 ");
+  for (int period_ms = 5; period_ms <= 50; ++period_ms) {
+    const int sequence = 1000 * period_ms;
+    const TimePoint capture_time(10'040ms + (sequence * 1ms));
+    now_ = capture_time + 20ms;
+    receive_message(1, sequence);
+    std::string messages;
+    for (; now_ < capture_time + 500ms; now_ += period_ms * 1ms) messages += poll_messages();
+    EXPECT_EQ(messages, "v1:" + std::to_string(sequence) + " ");
+  }
+}
+
+TEST_F(DataSubscriberTest, TheWaitForAMissingMessageStartsAtItsFirstIdleReport) {
+  const auto receive_report = [this](Duration capture_time, uint64_t last_sequence) {
+    now_ = TimePoint(capture_time);
+    DataPacket report = make_idle_report(last_sequence);
+    report.track = make_data_track_id("nyc", "cues");
+    report.epoch = 1;
+    report.capture_time = now_;
+    subscriber_.receive_packet(now_, kGateway, report, {.capture_time = now_});
+  };
+  receive_catalog("v1", 1, 200ms);
+  receive_message(1, 1);
+  ASSERT_EQ(poll_messages(), "v1:1 ");
+  receive_report(10'540ms, 999);
+  receive_report(11'040ms, 999);
+  receive_message(1, 1000);
+  EXPECT_EQ(poll_messages(), "v1:1000 ");
+
+  // Message 1999 follows the reports, so its copy may still arrive.
+  receive_report(11'540ms, 1998);
+  receive_report(12'040ms, 1998);
+  receive_message(1, 2000);
+  now_ += 200ms;
+  EXPECT_EQ(poll_messages(), "");
+  receive_message(1, 1999);
+  EXPECT_EQ(poll_messages(), "v1:1999 v1:2000 ");
 }
 
 TEST_F(DataSubscriberTest, AGapAfterASlowMessageDoesNotStopAFastTrack) {
