@@ -17,13 +17,21 @@ class BrowserFrameForecast {
     TimePoint expiry_time = kNever;  // The earliest.
   };
 
-  void record_frame(TrackId track, size_t size, TimePoint expiry_time) {
+  void record_frame(TrackId track, size_t size, TimePoint expiry_time, bool is_keyframe) {
     const auto [entry, is_new] = tracks_.try_emplace(track, LastFrame{size, expiry_time});
+    const bool was_inter_coded = entry->second.is_inter_coded;
     if (is_new) {
       std::erase_if(tracks_, [&](const auto& other) { return expiry_time - other.second.expiry_time > kLifetime; });
     } else if (expiry_time > entry->second.expiry_time) {
       entry->second = {size, expiry_time, std::min(expiry_time - entry->second.expiry_time, kLifetime)};
     }
+    entry->second.is_inter_coded = was_inter_coded || !is_keyframe;
+  }
+
+  // Whether the track has had a frame that is not a key frame.
+  [[nodiscard]] bool is_inter_coded(TrackId track) const {
+    const auto entry = tracks_.find(track);
+    return entry != tracks_.end() && entry->second.is_inter_coded;
   }
 
   // Dates the arrival of the frames that were recorded since the last call. Returns the shortest time that a current
@@ -57,6 +65,7 @@ class BrowserFrameForecast {
     TimePoint expiry_time;
     Duration period{};  // 0 after the first frame.
     std::optional<Duration> time_left;
+    bool is_inter_coded = false;
   };
 
   std::map<TrackId, LastFrame> tracks_;

@@ -25,7 +25,7 @@ void BrowserOutbox::push_control(BridgeMessageType type, Topic topic, ByteSpan h
 void BrowserOutbox::push_frame(const FrameInfo& info, ByteVector bytes, TimePoint expiry_time) {
   if (viewer_deadline_ > Duration() && viewer_deadline_ < expiry_time - info.capture_time)
     expiry_time = info.capture_time + viewer_deadline_;
-  forecast_.record_frame(info.track, bytes.size(), expiry_time);
+  forecast_.record_frame(info.track, bytes.size(), expiry_time, info.is_keyframe);
   queued_size_ += bytes.size();
   frames_.push_back({info, std::move(bytes), expiry_time});
   while (queued_size_ > kMaxQueuedSize || frames_.size() > kMaxQueuedFrameCount) {
@@ -38,9 +38,9 @@ void BrowserOutbox::push_frame(const FrameInfo& info, ByteVector bytes, TimePoin
   }
 }
 
-void BrowserOutbox::push_data_packet(const CaptureStamp& stamp, ByteSpan bytes) {
+void BrowserOutbox::push_data_packet(const CaptureStamp& stamp, ByteSpan bytes, TimePoint expiry_time) {
   if (data_packets_.size() == kMaxQueuedFrameCount) data_packets_.pop_front();
-  data_packets_.emplace_back(stamp, ByteVector(bytes.begin(), bytes.end()));
+  data_packets_.push_back({stamp, ByteVector(bytes.begin(), bytes.end()), expiry_time});
 }
 
 void BrowserOutbox::receive_acknowledgment(TimePoint now, const BridgeAcknowledgment& acknowledgment) {
@@ -53,6 +53,7 @@ void BrowserOutbox::receive_acknowledgment(TimePoint now, const BridgeAcknowledg
   while (!frames_in_flight_.empty() && frames_in_flight_.front().first <= acknowledged_size_)
     frames_in_flight_.pop_front();
   window_.record_acknowledgment(now, acknowledged_size_, frames_in_flight_.size() < previous_frame_count);
+  limiter_.record_acknowledgment(now, acknowledged_size_, window_);
 }
 
 bool BrowserOutbox::start_due_ping(TimePoint now) {
@@ -75,7 +76,7 @@ std::optional<ByteVector> BrowserOutbox::take_message(TimePoint now) {
       window_.has_capacity(now, 0) ? Duration() : window_.get_round_trip_time() + BrowserWindow::kMaxQueueDelay;
   dropped_frame_count_ += std::erase_if(frames_, [&](const QueuedFrame& frame) {
     if (frame.expiry_time > now + transit_time) return false;
-    if (window_.is_congested(now)) drop_tracker_.record_drop(now, frame.info.track);
+    if (window_.is_congested(now) || limiter_.is_active(now)) drop_tracker_.record_drop(now, frame.info.track);
     queued_size_ -= frame.bytes.size();
     return true;
   });
@@ -100,8 +101,9 @@ std::optional<ByteVector> BrowserOutbox::take_message(TimePoint now) {
 
 std::optional<ByteVector> BrowserOutbox::take_data_message(TimePoint now) {
   if (data_packets_.empty() || !clock_.has_estimate()) return std::nullopt;
-  auto [stamp, bytes] = std::move(data_packets_.front());
+  auto [stamp, bytes, expiry_time] = std::move(data_packets_.front());
   data_packets_.pop_front();
+  limiter_.record_data_packet(now, sent_size_, expiry_time);
   stamp.capture_time = clock_.to_browser_time(now, stamp.capture_time);
   return encode_bridge_message(BridgeMessageType::kDataPacket, encode_message(BridgeCapture{stamp}), bytes);
 }
@@ -135,12 +137,17 @@ std::optional<ByteVector> BrowserOutbox::take_frame_message(TimePoint now) {
     return std::tuple(get_priority(info.track), info.capture_time, info.track.layer);
   });
   if (frame == frames_.end() || !clock_.has_estimate() || !has_capacity_for(now, *frame)) return std::nullopt;
+  // An inter-coded track loses all frames with a key frame, so a timely one may delay track packets.
+  const bool has_dependent_frames = frame->info.is_keyframe && forecast_.is_inter_coded(frame->info.track);
+  if (!limiter_.admit_frame(now, frame->bytes.size(), has_dependent_frames ? frame->expiry_time - now : Duration()))
+    return std::nullopt;
   BridgeFrame header{frame->info};
   header.info.capture_time = clock_.to_browser_time(now, frame->info.capture_time);
   ByteVector message = encode_bridge_message(BridgeMessageType::kFrame, encode_message(header), frame->bytes);
   queued_size_ -= frame->bytes.size();
   frames_.erase(frame);
   frames_in_flight_.emplace_back(sent_size_ + message.size(), now);
+  limiter_.record_frame(now, sent_size_, message.size());
   return message;
 }
 

@@ -15,6 +15,7 @@
 #include "daemon/web_bridge/browser_clock.h"
 #include "daemon/web_bridge/browser_drop_tracker.h"
 #include "daemon/web_bridge/browser_frame_forecast.h"
+#include "daemon/web_bridge/browser_frame_limiter.h"
 #include "daemon/web_bridge/browser_window.h"
 
 namespace viewcast {
@@ -33,7 +34,7 @@ class BrowserOutbox {
   // The frame is dropped if it is still queued at `expiry_time`.
   void push_frame(const FrameInfo& info, ByteVector bytes, TimePoint expiry_time);
   // Past kMaxQueuedFrameCount packets, the oldest is dropped.
-  void push_data_packet(const CaptureStamp& stamp, ByteSpan bytes);
+  void push_data_packet(const CaptureStamp& stamp, ByteSpan bytes, TimePoint expiry_time);
   // Best first. Other streams come last.
   void set_ranking(std::vector<StreamId> ranking) { ranking_ = std::move(ranking); }
   // As in ViewRequest.
@@ -62,6 +63,11 @@ class BrowserOutbox {
     ByteVector bytes;
     TimePoint expiry_time;
   };
+  struct QueuedPacket {
+    CaptureStamp stamp;
+    ByteVector bytes;
+    TimePoint expiry_time;
+  };
 
   // The layer, or 0 if the viewer needs whole frames, and then the index in the ranking. The lowest is sent first.
   [[nodiscard]] std::pair<uint8_t, ptrdiff_t> get_priority(TrackId track) const;
@@ -72,7 +78,7 @@ class BrowserOutbox {
 
   // The key's order is the order of sending: the hello, states by topic, the heartbeat.
   std::map<std::pair<BridgeMessageType, Topic>, ByteVector> control_messages_;
-  std::deque<std::pair<CaptureStamp, ByteVector>> data_packets_;
+  std::deque<QueuedPacket> data_packets_;
   std::deque<QueuedFrame> frames_;  // In order of arrival.
   size_t queued_size_ = 0;
   std::vector<StreamId> ranking_;
@@ -81,6 +87,7 @@ class BrowserOutbox {
   BrowserFrameForecast forecast_;
   BrowserClock clock_;
   BrowserWindow window_;
+  BrowserFrameLimiter limiter_;
   BrowserDropTracker drop_tracker_;
   // sent_size_ after each unacknowledged frame, and its send time. Bounded by kBridgeWindowSize.
   std::deque<std::pair<uint64_t, TimePoint>> frames_in_flight_;

@@ -197,7 +197,8 @@ class BridgeSession final : public WebSocketHandler, Endpoint, TransportListener
     const std::optional<DataPacket> packet = parse_data_packet(bytes);
     if (!packet) return;
     const CaptureStamp stamp = translate_capture(*packet, transport_, peer);
-    update_outbox([&](BrowserOutbox& outbox) { outbox.push_data_packet(stamp, bytes); });
+    const TimePoint expiry_time = stamp.capture_time - stamp.clock_error + deadline_;
+    update_outbox([&](BrowserOutbox& outbox) { outbox.push_data_packet(stamp, bytes, expiry_time); });
   }
 
   void on_message(TimePoint /*now*/, PeerId peer, Topic topic, ByteSpan message) override {

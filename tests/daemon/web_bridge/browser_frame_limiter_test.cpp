@@ -1,0 +1,109 @@
+// A BrowserOutbox sends a track and one stream over a modelled link, which is slow from 2 s to 28 s.
+#include <gtest/gtest.h>
+
+#include "daemon/web_bridge/browser_outbox.h"
+
+namespace viewcast {
+namespace {
+
+struct LinkOptions {
+  double slow_mbps = 4;
+  Duration round_trip_time = 2ms;
+  std::vector<size_t> layer_sizes{8000, 25000, 92000};
+  size_t keyframe_size = 0;  // Unless 0, the stream is inter-coded, with one key frame in 30.
+  bool accepts_partial_frames = false;
+  // These two exclude round_trip_time.
+  Duration frame_time_left = 115ms;
+  Duration packet_time_left = 115ms;
+  Duration start_time = 8s;  // Of the 20 s that are counted.
+};
+
+struct TimelyCounts {
+  int packet_count = 0;               // Of 1,000.
+  std::array<int, 3> frame_counts{};  // By layer, of 303.
+};
+
+void push_messages(BrowserOutbox& outbox, uint32_t time_ms, const LinkOptions& options) {
+  const TimePoint now(time_ms * 1ms);
+  if (time_ms % 20 == 0)
+    outbox.push_data_packet({.capture_time = now}, ByteVector(100),
+                            now + options.round_trip_time + options.packet_time_left);
+  for (size_t layer = 0; time_ms % 66 == 0 && layer < options.layer_sizes.size(); ++layer) {
+    const bool is_large = options.keyframe_size > 0 && time_ms / 66 % 30 == 0;
+    outbox.push_frame({.track = make_track_id({SiteId{1}, 0}, static_cast<uint8_t>(layer)),
+                       .frame_number = time_ms,
+                       .capture_time = now,
+                       .is_keyframe = is_large || options.keyframe_size == 0},
+                      ByteVector(is_large ? options.keyframe_size : options.layer_sizes[layer]),
+                      now + options.round_trip_time + options.frame_time_left);
+  }
+}
+
+TimelyCounts count_timely_messages(const LinkOptions& options) {
+  BrowserOutbox outbox;
+  outbox.set_viewer_options(options.accepts_partial_frames, {});
+  std::map<Duration, uint64_t> acknowledgments{{0s, 0}};
+  Duration idle_time{};
+  Duration acknowledgment_time{};
+  uint64_t received_size = 0;
+  TimelyCounts counts;
+  for (uint32_t time_ms = 0; time_ms * 1ms < options.start_time + 20s; ++time_ms) {
+    const Duration time = time_ms * 1ms;
+    const TimePoint now(time);
+    push_messages(outbox, time_ms, options);
+    while (!acknowledgments.empty() && acknowledgments.begin()->first <= time)
+      outbox.receive_acknowledgment(now, {now, acknowledgments.extract(acknowledgments.begin()).mapped()});
+    while (const auto bytes = outbox.take_message(now)) {
+      const double link_mbps = time >= 2s && time < 28s ? options.slow_mbps : 100;
+      idle_time = std::max(idle_time, time) + from_seconds(8e-6 * static_cast<double>(bytes->size()) / link_mbps);
+      received_size += bytes->size();
+      if (idle_time >= acknowledgment_time + 20ms) {
+        acknowledgment_time = idle_time;
+        acknowledgments[idle_time + options.round_trip_time] = received_size;
+      }
+      if (time < options.start_time) continue;
+      const auto message = parse_bridge_message(*bytes).value();
+      if (message.type == BridgeMessageType::kFrame) {
+        const FrameInfo info = decode_message<BridgeFrame>(message.header).value().info;
+        if (idle_time <= (info.frame_number * 1ms) + options.frame_time_left)
+          ++counts.frame_counts.at(info.track.layer);
+      } else if (idle_time <= time + options.packet_time_left) {
+        ++counts.packet_count;
+      }
+    }
+  }
+  return counts;
+}
+
+TEST(BrowserFrameLimiter, FramesThatExceedTheLinkDoNotMakeTrackPacketsLate) {
+  for (LinkOptions options :
+       {LinkOptions{}, {.frame_time_left = 290ms}, {.layer_sizes = {125000}}, {.round_trip_time = 60ms}}) {
+    for (const double link_mbps : {4.0, 6.0}) {
+      options.slow_mbps = link_mbps;
+      EXPECT_GE(count_timely_messages(options).packet_count, 970) << link_mbps;
+    }
+  }
+}
+
+TEST(BrowserFrameLimiter, LayersThatFitKeepTheirFrameRate) {
+  const TimelyCounts counts = count_timely_messages({.slow_mbps = 5, .accepts_partial_frames = true});
+  EXPECT_GE(counts.packet_count, 970);
+  EXPECT_GE(counts.frame_counts[0], 290);
+}
+
+TEST(BrowserFrameLimiter, AnInterCodedStreamThatFitsKeepsItsKeyFrames) {
+  EXPECT_EQ(
+      count_timely_messages({.layer_sizes = {8000}, .keyframe_size = 100000, .frame_time_left = 290ms}).frame_counts[0],
+      303);
+}
+
+TEST(BrowserFrameLimiter, AllFramesReturnAfterTheLinkRecovers) {
+  for (const auto& layer_sizes : {std::vector<size_t>{125000}, {500, 200000}, {8000, 25000, 92000}}) {
+    const TimelyCounts counts = count_timely_messages({.layer_sizes = layer_sizes, .start_time = 37s});
+    EXPECT_EQ(counts.packet_count, 1000);
+    EXPECT_EQ(counts.frame_counts.at(layer_sizes.size() - 1), 303);
+  }
+}
+
+}  // namespace
+}  // namespace viewcast
