@@ -35,4 +35,4 @@ def check_color():
     return abs(actual - expected) < 16, f"a red value of {expected} in the first point", actual
 
 
-run_case(check_color, expected_failure="intermittent")
+run_case(check_color)

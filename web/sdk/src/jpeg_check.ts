@@ -44,6 +44,8 @@ const MARKERS = {
   DNL: 0xdc,
   DRI: 0xdd,
   APP0: 0xe0,
+  APP1: 0xe1,
+  APP2: 0xe2,
   APP15: 0xef,
   COM: 0xfe,
 };
@@ -141,6 +143,7 @@ function makeProgressiveSkipper(
 }
 
 class JpegChecker {
+  readonly metadataSegments: Uint8Array[] = [];
   private offset = 0;
   private restartInterval = 0;
   private readonly tables = new Map(DEFAULT_HUFFMAN_TABLES);
@@ -167,6 +170,8 @@ class JpegChecker {
         if (++scanCount > MAX_SCAN_COUNT)
           throw new RangeError(`the colour image has more than ${MAX_SCAN_COUNT} scans`);
         this.checkScan(frame, segment);
+      } else if (marker === MARKERS.APP1 || marker === MARKERS.APP2) {
+        this.metadataSegments.push(segment);
       } else if (!isIgnoredMarker(marker)) {
         throw new RangeError(`the colour image has the unsupported marker 0x${marker.toString(16)}`);
       }
@@ -240,7 +245,12 @@ class JpegChecker {
   }
 }
 
-/** Throws RangeError if a scan of `jpeg` is truncated or corrupt. */
-export function checkJpeg(jpeg: Uint8Array): void {
-  new JpegChecker(jpeg).checkImage();
+/**
+ * Throws RangeError if a scan of `jpeg` is truncated or corrupt. `metadataSegments` are views of the segments that may
+ * hold an EXIF orientation or an ICC profile.
+ */
+export function checkJpeg(jpeg: Uint8Array): { metadataSegments: Uint8Array[] } {
+  const checker = new JpegChecker(jpeg);
+  checker.checkImage();
+  return { metadataSegments: checker.metadataSegments };
 }

@@ -43,7 +43,8 @@ function concatenateBytes(sections: readonly Bytes[]): Bytes {
 /** Returns 4 bytes per pixel. */
 async function decodeColors({ header: { width, height }, layers }: Payload): Promise<Uint8ClampedArray> {
   const jpeg = concatenateBytes([...layers.map(({ color }) => color), END_OF_IMAGE]);
-  checkJpeg(jpeg);
+  // A browser would apply the metadata, which the native decoder ignores. `jpeg` is a copy of the caller's bytes.
+  for (const segment of checkJpeg(jpeg).metadataSegments) segment.fill(0);
   const bitmap = await createImageBitmap(new Blob([jpeg], { type: "image/jpeg" }));
   const context = getSharedContext(width, height);
   context.drawImage(bitmap, 0, 0, width, height);
