@@ -36,6 +36,13 @@ void FrameQueue::record_delivery() {
   frames_.pop_front();
 }
 
+const QueuedFrame* FrameQueue::find_keyframe() const {
+  const auto keyframe = std::ranges::find_if(frames_, [](const QueuedFrame& frame) {
+    return frame.is_keyframe && std::ranges::all_of(frame.upper_layers, &FrameLayer::is_keyframe);
+  });
+  return keyframe == frames_.end() ? nullptr : &*keyframe;
+}
+
 bool FrameQueue::is_successor(const PlayoutFrame& frame) const {
   return delivered_ && frame.epoch == delivered_->epoch && frame.sequence == delivered_->sequence + 1;
 }

@@ -18,6 +18,8 @@ class FrameQueue {
   [[nodiscard]] bool is_duplicate(const PlayoutFrame& frame) const;
   // Returns false for a copy of one of the last max_frame_count frames of this function.
   bool record_arrival(const PlayoutFrame& frame, size_t max_frame_count);
+  // The oldest frame whose layers are all key frames; null if there is none.
+  [[nodiscard]] const QueuedFrame* find_keyframe() const;
   [[nodiscard]] size_t get_frame_count() const { return frames_.size(); }
   // `frame` must not be a duplicate.
   void insert_frame(TimePoint now, PlayoutFrame frame);

@@ -5,6 +5,7 @@
 // returned first. This class connects the parts, and owns only the poll schedule and the time of the last recovery.
 #pragma once
 
+#include "core/playout/backlog_monitor.h"
 #include "core/playout/instant_planner.h"
 #include "core/playout/keyframe_aligner.h"
 #include "core/playout/quality_meter.h"
@@ -68,6 +69,8 @@ class Playout {
   [[nodiscard]] bool can_answer_view(TimePoint now, const InstantPlan& plan) const;
   // Returns whether it has dropped a frame, which invalidates `plan`.
   bool drop_withheld_frames(const InstantPlan& plan);
+  // Whether an overloaded application would process `plan` while the key frame that a higher rank awaits is queued.
+  [[nodiscard]] bool delays_higher_rank(TimePoint now, const InstantPlan& plan) const;
   std::optional<InstantPlan> plan_due_tick(TimePoint now);
   std::optional<ViewerEvent> poll_tick(TimePoint now);
   std::optional<ViewerEvent> deliver_instant(TimePoint now, InstantPlan plan);
@@ -95,6 +98,7 @@ class Playout {
   ReleaseTimer release_timer_{settings_, views_, synchronizer_};
   EntryPause entry_pause_{settings_, gate_};
   KeyframeAligner keyframe_aligner_{settings_};
+  BacklogMonitor backlog_monitor_;
   CaptureTiming instant_timing_{.capture_time = kDistantPast};  // Of the last instant's earliest frame.
   PlayoutStatistics statistics_;
   QualityMeter quality_meter_{settings_};

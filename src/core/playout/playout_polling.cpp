@@ -8,6 +8,7 @@ namespace viewcast {
 
 std::optional<ViewerEvent> Playout::poll_event(TimePoint now) {
   if (!is_draining_ && next_poll_time_ <= now) release_timer_.record_wakeup_delay(now - next_poll_time_);
+  backlog_monitor_.record_poll(now, settings_.tick_period);
   std::optional<ViewerEvent> event = gate_.take_view_event();
   if (!event) event = poll_tick(now);
   if (!event) event = poll_refusal(now);
@@ -107,6 +108,19 @@ bool Playout::drop_withheld_frames(const InstantPlan& plan) {
   return has_dropped;
 }
 
+bool Playout::delays_higher_rank(TimePoint now, const InstantPlan& plan) const {
+  if (!backlog_monitor_.is_overloaded(now, settings_.tick_period)) return false;
+  double max_weight = 0;
+  for (const PlayoutStream* stream : plan.delivered) max_weight = std::max(max_weight, stream->buffer.get_weight());
+  return std::ranges::any_of(live_streams_, [&](const PlayoutStream* stream) {
+    const StreamBuffer& buffer = stream->buffer;
+    if (buffer.get_weight() <= max_weight || !buffer.awaits_keyframe() || stream->reporter.get_sync_failure_count() > 0)
+      return false;
+    const QueuedFrame* keyframe = buffer.find_queued_keyframe();
+    return keyframe != nullptr && keyframe->capture_time >= synchronizer_.get_window_end(plan.tick.end, buffer);
+  });
+}
+
 std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now) {
   while (const auto tick = synchronizer_.find_oldest_tick(live_streams_)) {
     const bool is_awaiting = now < release_timer_.get_completion_time(*tick, live_streams_);
@@ -126,6 +140,8 @@ std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now) {
     } else if (keyframe_aligner_.check_plan(now, plan, live_streams_) ||
                entry_pause_.check_tick(*tick, plan.delivered, live_streams_)) {
       skip_ticks(tick->end, FrameDropCause::kUnsynchronized);
+    } else if (delays_higher_rank(now, plan)) {
+      skip_ticks(tick->end, FrameDropCause::kExpired);
     } else {
       return plan;
     }
@@ -198,6 +214,7 @@ void Playout::record_instant(TimePoint now, const InstantPlan& plan, std::span<c
                       return frame.timing.earliest_time;
                     })->timing;
   release_timer_.record_instant(now);
+  backlog_monitor_.record_instant(now);
   if (plan.is_complete) {
     // The instant proves recovery from a crash before its capture and before the next view.
     const View* next_view = views_.find_view_after(plan.view_id);
@@ -215,6 +232,7 @@ void Playout::drop_expired_frames(TimePoint now) {
     if (now <= tick->expiry_time) return;
     const bool was_deliverable = empty_plan_time_ < tick->first_arrival_time;
     const auto cause = was_deliverable ? std::optional(FrameDropCause::kExpired) : std::nullopt;
+    if (was_deliverable) backlog_monitor_.record_expiry(now);
     // The rest of a tick that a paused application has partly missed is not worth a refusal.
     if (now - next_poll_time_ > WakeupEstimator::kMaxDelay) skip_ticks(tick->end, cause);
     for (PlayoutStream* stream : live_streams_) {

@@ -76,6 +76,7 @@ class StreamBuffer {
   // `frame` holds only the layer `layer`. Returns the cause if a capture is dropped.
   std::optional<FrameDropCause> receive_layer(TimePoint now, uint8_t layer, PlayoutFrame frame, TimePoint position);
   [[nodiscard]] const QueuedFrame* get_head() const { return queue_.get_head(); }
+  [[nodiscard]] const QueuedFrame* find_queued_keyframe() const { return queue_.find_keyframe(); }
   [[nodiscard]] bool has_frame_before(TimePoint end) const;
   // Only with a queued frame, like get_layer_wait and get_predecessor_wait_limit.
   [[nodiscard]] bool is_head_decodable() const;

@@ -79,6 +79,8 @@ class PlayoutDriver {
   void schedule_pause(TimePoint start, TimePoint end) {
     schedule_action(start, [=, this](TimePoint) { resume_time_ = end; });
   }
+  // The application does not poll for render_time after each instant.
+  void set_render_time(Duration render_time) { render_time_ = render_time; }
 
   void run_until(TimePoint end) {
     while (true) {
@@ -94,6 +96,10 @@ class PlayoutDriver {
       for (size_t event_count = 0; auto event = playout_.poll_event(now_); ++event_count) {
         if (event_count == kMaxEventCountPerWakeup) throw std::runtime_error("poll_event returns events without end");
         events_.push_back({.time = now_, .event = std::move(*event)});
+        if (render_time_ > 0us && events_.back().event.type == ViewerEvent::Type::kInstant) {
+          resume_time_ = now_ + render_time_;
+          break;
+        }
       }
       ++wakeup_count_;
     }
@@ -118,6 +124,7 @@ class PlayoutDriver {
   std::vector<TimedEvent> events_;
   TimePoint now_{-1s};
   TimePoint resume_time_ = kDistantPast;
+  Duration render_time_{};
   size_t wakeup_count_ = 0;
 };
 
