@@ -16,8 +16,8 @@ These stay open, without an attempt:
 - **91004104 and 91004800.** A camera whose phase changes captures two or three frames at twice its period, and its
   gateway takes that for its rate. A viewer that has just joined cannot contradict it, and says `between_captures` for
   about 40 ms. `TrackMeter` would have to confirm a longer period for a second, as viewers do.
-- **91009869.** The camera stops while the viewer's gateway is paused, and that gateway's first attempt is at a full relay.
-  Like [86000184](reason-replacement.md), it needs the source to announce that the camera is silent.
 - **91005384.** The stream's relay loses it as `path_too_long`, and it stays refused as `no_frames` to the end. The 5 s
   interval moves that change of reason into the time in which the checker expects none.
 - **91001028.** A path of 89 ms is stated as 120 ms while its link is slowed to 0.69 Mbps. Not traced.
+
+[Later traces and fixes](bug-false-reasons-by-cause.md).

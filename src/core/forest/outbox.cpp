@@ -41,14 +41,21 @@ bool has_urgent_change(const std::vector<Request>& requests, const std::vector<R
   return std::ranges::any_of(requests, is_urgent) || std::ranges::any_of(sent_requests, is_released);
 }
 
-// The start and the end of an `offline` refusal count too, even next to another refusal. `state` is the track's here.
-bool has_new_verdict(const ChildRequest& child, StreamState state, const std::vector<Answer>& sent_answers) {
+// Whether `state` of `node` says that the camera is offline, or that its own gateway gets no frames from it.
+bool is_camera_fault(const SiteState& site, const TreeNode& node, StreamState state) {
+  return state == StreamState::kOffline || (state == StreamState::kUnreachable && site.is_source(node));
+}
+
+// The start, a change and the end of a camera's fault count too, even next to another refusal.
+bool has_new_verdict(const SiteState& site, const TreeNode& node, const ChildRequest& child,
+                     const std::vector<Answer>& sent_answers) {
+  const StreamState state = site.get_status(node).state;
   const auto sent = std::ranges::find(sent_answers, child.request.id, &Answer::request_id);
-  if (sent != sent_answers.end()) {
-    const bool was_offline = sent->status && sent->status->state == StreamState::kOffline;
-    return child.verdict != sent->verdict || was_offline != (state == StreamState::kOffline);
-  }
-  return child.verdict != Verdict::kRefused || !child.request.is_standing;
+  if (sent == sent_answers.end())
+    return child.verdict != Verdict::kRefused || !child.request.is_standing || is_camera_fault(site, node, state);
+  const StreamState sent_state = sent->status.value_or(TrackStatus()).state;
+  return child.verdict != sent->verdict ||
+         (state != sent_state && (is_camera_fault(site, node, state) || is_camera_fault(site, node, sent_state)));
 }
 
 // In a small space, a site gets the adverts of every site to which it has a link.
@@ -171,7 +178,7 @@ void Outbox::collect_peerings() {
     for (const ChildRequest& child : node.child_requests) {
       Channel& channel = channels_[child.child];
       channel.has_new_verdict =
-          channel.has_new_verdict || has_new_verdict(child, site_.get_status(node).state, channel.sent_peering.answers);
+          channel.has_new_verdict || has_new_verdict(site_, node, child, channel.sent_peering.answers);
       channel.peering.answers.push_back(make_answer(site_, node, child));
       channel.use.is_in_use = channel.use.is_in_use || child.is_admitted() ||
                               site_.neighbors.at(child.child).requests_adverts.value_or(true);

@@ -17,6 +17,7 @@ constexpr Duration kPendingTimeout = 800ms;  // For a parent that is itself join
 // A full parent withholds the frames that its child cannot decode, and the source may delay the key frame.
 constexpr Duration kKeyframeTimeout = 600ms;
 constexpr double kMaxLossRatio = 0.3;
+constexpr size_t kMaxUnrepairedGapCount = 2;  // Each costs an inter-coded layer its frames up to the next key frame.
 constexpr Duration kRefusalBackoff = 400ms;
 constexpr Duration kFailureBackoff = 2s;  // Also after a refusal, if no quote will tell that the price has fallen.
 
@@ -54,6 +55,12 @@ bool has_failed(const SiteState& site, TimePoint now, const TreeNode& node, cons
       predict_position(site, node.descriptor, parent, request.answer.position).path_delay > node.demand.deadline_delay)
     return true;
   return is_stalled(now, node, std::max(request.verdict_time, request.request_time));
+}
+
+bool has_excess_loss(TimePoint now, const TreeNode& node) {
+  const ArrivalMeter& meter = node.subscription.get_meter();
+  return meter.get_loss_ratio() > kMaxLossRatio ||
+         (node.waits_for_keyframes() && meter.count_unrepaired_gaps(now) > kMaxUnrepairedGapCount);
 }
 
 void settle_move(const SiteState& site, TimePoint now, TreeNode& node, const ParentRequest& replacement) {
@@ -136,9 +143,8 @@ void settle_requests(const SiteState& site, RequestIssuer& issuer, TimePoint now
   if (const ParentRequest* replacement = subscription.get_replacement()) settle_move(site, now, node, *replacement);
   if (subscription.is_granted()) node.changes.record_grant(subscription.get_request()->verdict_time);
   if (node.descriptor.is_intermittent) subscription.clear_loss();
-  subscription.set_failed(subscription.is_active() &&
-                          (has_failed(site, now, node, *subscription.get_request()) ||
-                           (subscription.is_granted() && subscription.get_meter().get_loss_ratio() > kMaxLossRatio)));
+  subscription.set_failed(subscription.is_active() && (has_failed(site, now, node, *subscription.get_request()) ||
+                                                       (subscription.is_granted() && has_excess_loss(now, node))));
 }
 
 void refresh_requests(const SiteState& site, TreeNode& node) {

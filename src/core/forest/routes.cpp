@@ -99,6 +99,21 @@ std::map<SiteId, RouteEntry> select_routes(const SiteState& site, TimePoint now)
   return entries;
 }
 
+// The value of entry.direct_route. A route of one hop cannot form a loop.
+std::optional<Route> find_direct_route(const SiteState& site, TimePoint now, const RouteEntry& entry) {
+  const SiteId source = entry.route.source;
+  const Neighbor* neighbor = site.find_neighbor(source);
+  if (entry.last_hop == source || neighbor == nullptr || !is_link_up(*neighbor, now)) return std::nullopt;
+  std::optional route = extend_route(site, {.source = source}, source, *neighbor);
+  if (!route) return std::nullopt;
+  if (const auto known = site.routes.find(source); known != site.routes.end()) {
+    const std::optional<Route>& previous = known->second.direct_route;
+    if (previous && std::chrono::abs(previous->delay - route->delay) < kDelayHysteresis) route = previous;
+  }
+  route->price = get_route_price(site, *route, *neighbor);
+  return route;
+}
+
 }  // namespace
 
 void choose_preferred_neighbors(SiteState& site) {
@@ -141,6 +156,7 @@ bool update_routes(SiteState& site, TimePoint now) {
       }
     }
     entry.route.price = get_route_price(site, entry.route, site.neighbors.at(entry.last_hop));
+    entry.direct_route = find_direct_route(site, now, entry);
   }
   const bool has_lost_route = has_broken_route(site, now);
   site.routes = std::move(entries);
@@ -160,6 +176,7 @@ RoutesMessage make_routes_message(const SiteState& site, TimePoint now, SiteId r
   for (const auto& [source, entry] : site.routes) {
     if (entry.last_hop != receiver && source != receiver && now >= entry.hold_down_end_time)
       message.routes.push_back(entry.route);
+    if (entry.last_hop == receiver && entry.direct_route) message.routes.push_back(*entry.direct_route);
   }
   return message;
 }

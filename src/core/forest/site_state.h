@@ -69,6 +69,8 @@ struct RouteEntry {
   SiteId last_hop = SiteId::kNone;
   TimePoint change_time;         // Of route.delay.
   TimePoint hold_down_end_time;  // Until then, the route is not advertised.
+  // The link from the source, if it is up and `route` avoids it. It is advertised to last_hop instead of `route`.
+  std::optional<Route> direct_route;
 };
 
 struct SiteState {

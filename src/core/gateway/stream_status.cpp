@@ -51,6 +51,7 @@ TrackStatus restrict_to_viewer(TrackId track, const SiteLayer& layer, const View
         StreamState::kUnreachable, RefusalDetail::make_late_frames(track.site, viewer.site, delay, *viewer.deadline)});
   }
   if (track.layer < viewer.last_hop_limit) return find_slow_last_hop(layer, viewer).value_or(layer.status);
+  if (excess_delay) return *excess_delay;
   if (viewer.full_uplink_capacity) {
     return {StreamState::kNoBandwidth,
             RefusalDetail::make_uplink_full(viewer.site, round_rate(*viewer.full_uplink_capacity))};

@@ -13,6 +13,8 @@ constexpr Duration kBandwidthHoldExtension = 500ms;
 constexpr Duration kMaxUsualClockError = 15ms;
 // The shortest time between two changes from one marginal reason to another.
 constexpr Duration kReasonChangeInterval = 5s;
+// From a gateway's first packet after a silence until it has retransmitted its newest status.
+constexpr Duration kStatusUpdateDelay = 250ms;
 
 bool is_outage(const Refusal& refusal) {
   return refusal.reason == RefusalReason::kOffline || refusal.detail.cause == RefusalCause::kSiteDown;
@@ -179,6 +181,10 @@ TimePoint StatusReporter::get_detail_change_time(TimePoint now, const Refusal& r
 TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& refusal) const {
   const Refusal standing = get_refusal();
   if (refusal.reason == standing.reason) return get_detail_change_time(now, refusal);
+  // When a silent gateway is heard again, the viewer still has the status from before the silence.
+  if (refusal.detail.cause == RefusalCause::kCameraOffline &&
+      standing.detail == RefusalDetail::make_site_down(settings_.options.local_site))
+    return confirmation_time_ + kStatusUpdateDelay;
   if (is_outage(refusal) || exceeds_deadline_) return now;
   // A gateway that resumes or takes over first repeats the prices from before the outage.
   if (is_outage(standing) && refusal.reason == RefusalReason::kBandwidth) return get_expiry_time();
@@ -186,9 +192,14 @@ TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& ref
   // A full resource also explains late and missing frames, so that evidence does not wait for theirs to expire.
   if (refusal.reason == RefusalReason::kBandwidth && standing.reason == RefusalReason::kUnreachable) {
     // After a long silence, a full parent that the gateway is only trying does not show that the camera publishes.
-    const bool is_attempt = get_gateway_state() < StreamState::kFlowing &&
-                            bandwidth_start_time_ > get_record().status_time + kReasonHoldTime;
-    return std::max(is_attempt ? bandwidth_start_time_ + kReasonHoldTime : now, get_next_change_time(refusal.reason));
+    // Nor does a first grant without frames, after a silence of any length.
+    const bool is_first_grant =
+        get_gateway_state() == StreamState::kJoining && standing.detail.cause == RefusalCause::kNoFrames;
+    const bool is_attempt = is_first_grant || (get_gateway_state() < StreamState::kFlowing &&
+                                               bandwidth_start_time_ > get_record().status_time + kReasonHoldTime);
+    // The prices from before an outage are also held back if `no_frames` has already replaced that outage.
+    return std::max({is_attempt ? bandwidth_start_time_ + kReasonHoldTime : now, outage_time_ + kReasonHoldTime,
+                     get_next_change_time(refusal.reason)});
   }
   // The source's own gateway gets no frames from the camera, so no capacity would help.
   const bool is_camera_silent =

@@ -287,5 +287,19 @@ TEST_P(RandomForest, FormsNoLoopWithStaleMessagesAndComesToRest) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomForest, ::testing::Range<uint64_t>(0, 2 * kSeedCount));
 
+TEST(Forest, UsesARelayWhoseFastestRouteFromTheSourcePassesTheRequester) {
+  ForestNetwork network;
+  network.add_site("source", 20, 2);
+  network.add_site("relay", 20);
+  network.add_site("a", 20);
+  network.set_link("source", "a", 10ms, 1);
+  network.set_link("a", "relay", 5ms);
+  network.set_link("source", "relay", 40ms);
+  network.run_for(1s);
+  network.set_demand("a", {{"source/0", 1}, {"source/1", 0.5F}});
+  network.run_for(2s);
+  for (const char* track : {"source/0", "source/1"}) EXPECT_EQ(network.get_state("a", track), kFlowing) << track;
+}
+
 }  // namespace
 }  // namespace viewcast::testing

@@ -108,5 +108,26 @@ TEST_F(SubscriptionTest, WeightsAddUpOverViewsAndPredictionsStayBelowEveryRank) 
   EXPECT_TRUE(get_consumer(2).is_speculative);
 }
 
+TEST_F(SubscriptionTest, RepeatedUnrepairedGapsInAnInterCodedLayerFailItsParent) {
+  node_.track.layer = 1;
+  node_.descriptor = {.period = 33ms, .is_inter_coded = true};
+  subscription_.apply_answer(now_, kParent, {.request_id = 1, .verdict = Verdict::kGranted});
+  RequestIssuer issuer(1);
+  const TimePoint start_time = now_;
+  const auto record_frame = [&](uint32_t number) {
+    const FrameInfo info{.frame_number = number, .capture_time = start_time + (number * 33ms), .is_keyframe = false};
+    subscription_.record_frame(now_, info, true);
+  };
+  // Every 15th frame is missing. Those up to frame 90 are repaired five frames later.
+  for (uint32_t number = 1; number < 160; ++number) {
+    now_ += 33ms;
+    if (number % 15 != 0) record_frame(number);
+    if (number % 15 == 5 && number <= 95) record_frame(number - 5);
+    settle_requests(site_, issuer, now_, node_);
+    EXPECT_EQ(subscription_.get_state(), number <= 151 ? SubscriptionState::kFlowing : SubscriptionState::kFailed)
+        << number;
+  }
+}
+
 }  // namespace
 }  // namespace viewcast

@@ -90,5 +90,14 @@ TEST_F(StreamStatusTest, ViewersOwnDeadlineNamesThePathOrTheCamera) {
   EXPECT_EQ(get_status().detail, RefusalDetail::make_slow_camera(kSource, 110ms, 80ms));
 }
 
+TEST_F(StreamStatusTest, PathBeyondTheViewersOwnDeadlineOutweighsAFullLastHop) {
+  layers[0] = {.status = {StreamState::kJoining}, .descriptor = &descriptor};
+  layers[0].route_delay = 130ms;
+  layers.resize(1);
+  viewer.deadline = 120ms;
+  viewer.last_hop_limit = 0;
+  EXPECT_EQ(get_status().detail.cause, RefusalCause::kPathTooLong);
+}
+
 }  // namespace
 }  // namespace viewcast

@@ -107,5 +107,24 @@ TEST_F(StatusReporterTest, BandwidthIsNotReportedWithoutAFullResource) {
   EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
 }
 
+TEST_F(StatusReporterTest, AFirstGrantByAFullParentDoesNotExplainASilence) {
+  const RefusalDetail silence = RefusalDetail::make_no_frames(source_, {}, 0s);
+  schedule_refusal(10ms, StreamState::kUnreachable, silence);
+  schedule_refusal(300ms, StreamState::kJoining, RefusalDetail::make_uplink_full(source_, {}));
+  schedule_refusal(700ms, StreamState::kUnreachable, silence);
+  run_until(TimePoint(4s));
+  EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
+}
+
+TEST_F(StatusReporterTest, APriceFromBeforeAnOutageIsNotReportedAfterABriefSilence) {
+  schedule_refusal(10ms, StreamState::kUnreachable, RefusalDetail::make_site_down(source_));
+  schedule_refusal(2000ms, StreamState::kUnreachable, RefusalDetail::make_no_frames(source_, {}, 0s));
+  schedule_full_uplink(2020ms);
+  schedule_refusal(2300ms, StreamState::kOffline, RefusalDetail::make_camera_offline(source_));
+  run_until(TimePoint(4s));
+  EXPECT_THAT(get_refusals(), testing::Not(testing::Contains("A bandwidth")));
+  EXPECT_EQ(get_last_detail('A').cause, RefusalCause::kCameraOffline);
+}
+
 }  // namespace
 }  // namespace viewcast
