@@ -63,7 +63,7 @@ std::vector<uint16_t> list_isolated_standbys(const GatewayStatus& gateway,
   return indexes;
 }
 
-// The part of viewer.lost_share that the missing key frames or skipped ticks of `camera`, at `site`, can account for.
+// The share of its granted quality that `viewer` loses to the missing key frames or skipped ticks of `camera`.
 float get_explained_share(const ViewerStatus& viewer, SiteId site, const CameraStatus& camera) {
   const float missing_share = camera.is_keyframe_overdue ? 1 : camera.skipped_share;
   if (missing_share <= kMaxSkippedShare) return 0;
@@ -71,7 +71,11 @@ float get_explained_share(const ViewerStatus& viewer, SiteId site, const CameraS
   const float granted_quality = get_granted_quality(viewer);
   if (stream == viewer.streams.end() || is_refusal(stream->state) || granted_quality <= 0) return 0;
   const float stream_share = get_stream_share(viewer, static_cast<size_t>(stream - viewer.streams.begin()));
-  return std::min(viewer.lost_share, missing_share * stream_share / granted_quality);
+  // viewer.lost_share counts a wait for a key frame, but not the ticks that a camera skips.
+  const bool is_delivered =
+      !camera.is_keyframe_overdue && !viewer.is_paused &&
+      std::ranges::count(viewer.unsynchronized_streams, stream->stream, &StreamStatus::stream) == 0;
+  return std::min(is_delivered ? missing_share : viewer.lost_share, missing_share * stream_share / granted_quality);
 }
 
 class SiteDiagnosis {

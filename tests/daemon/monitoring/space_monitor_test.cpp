@@ -58,6 +58,15 @@ TEST(SpaceMonitor, BlamesTheCameraAndNotTheViewerForFramesThatItDoesNotSend) {
               Contains(HasSubstr("viewer_losing_frames b")));
 }
 
+TEST(SpaceMonitor, CountsTheCostOfSkippedTicksThatTheViewerDoesNotReport) {
+  const ViewerStatus viewer{.streams = {{.stream = {make_site_id("a"), 0}, .state = StreamState::kFlowing}}};
+  GatewayStatus destination{.site_name = "b", .viewers = {viewer, viewer}};
+  destination.viewers[1].is_paused = true;
+  const GatewayStatus source{.site_name = "a", .cameras = {{.is_publishing = true, .skipped_share = 0.5F}}};
+  EXPECT_THAT(describe_faults(diagnose_site(source, {&source, &destination})),
+              ElementsAre(ContainsRegex("^camera_skipping a: .*1 viewer loses 50%")));
+}
+
 TEST(SpaceMonitor, NamesAStandbyThatReachesNoOtherSiteButNotOneBehindANat) {
   MonitoredRun run(R"({"type": "cut_gateway", "site": "b", "gateway": 1, "peers": "sites", "duration_s": 20})");
   EXPECT_THAT(run.list_faults_at(22s), ElementsAre(HasSubstr("standby_isolated b: gateway 1 ")));

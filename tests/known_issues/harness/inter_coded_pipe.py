@@ -32,7 +32,7 @@ def check_lost_frames(
 ):
     """Writes one frame for each entry of `delays_s`, that long after it is due. Returns the result of a case."""
     start_single_site()
-    options = ["--input", "-", "--format", input_format, mode_option]
+    options = ["--input", "-", "--format", input_format, *mode_option.split()]
     arguments = [VIEWCAST, "camera", *get_connection_options("a", "camera-0"), *options]
     camera = start_process(arguments, "camera.log", stdin=subprocess.PIPE, bufsize=0)
     viewer = viewcast.Viewer([GATEWAY_ADDRESS], get_credential("a", "viewer-display"))
