@@ -110,6 +110,22 @@ TEST_F(NetworkChangesTest, AViewerOnASlowLastHopGetsItsTopRanksAndIsToldOfTheRes
   EXPECT_EQ(count_missed_frames("v1", "a/3", 1, 9.5), 0);
 }
 
+TEST_F(NetworkChangesTest, ALastHopWhoseQueueOverflowsAndDrainsInEveryFrameIsMeasured) {
+  for (const double mbps : {5, 8, 10}) {
+    SCOPED_TRACE(mbps);
+    scenario_ = scenario::make_mesh_scenario(2);
+    scenario_.rate_scale = 1;
+    scenario_.stream.mbps = 5.5;
+    scenario_.stream.layers = {
+        {.mbps = 0.5, .utility = 0.3}, {.mbps = 1.4, .utility = 0.6}, {.mbps = 3.6, .utility = 1}};
+    scenario_.sites[0].uplink_mbps = 5;  // The last hop does not pass the uplink.
+    add_viewer(scenario_, 0, {"a/0", "a/1"}).last_hop = {.mbps = mbps, .delay_ms = 8, .queue = {.queue_ms = 50}};
+    run_scenario(5);
+    const GatewayStatus status = simulation_->get_gateway_status(0, *simulation_->find_active_gateway(0));
+    EXPECT_NEAR(status.viewers.at(0).capacity.to_mbps() / mbps, 1, 0.2);
+  }
+}
+
 TEST_F(NetworkChangesTest, DuplicationReorderingCorruptionAndLossCostAlmostNothing) {
   link_.loss_percent = link_.corrupt_percent = 1;
   link_.duplicate_percent = link_.reorder_percent = 10;

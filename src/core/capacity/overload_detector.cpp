@@ -156,9 +156,10 @@ Duration respond_to_overload(TimePoint now, Path& path, Uplink& uplink, const Sa
 // Returns whether it lowered the link's capacity. If the bottleneck is the uplink, pacing at that rate makes the queue
 // stand, which the other paths then see.
 bool respond_to_burst_overflow(TimePoint now, Path& path, const Uplink& uplink) {
-  if (path.kind == PathKind::kLocal || path.pacer.is_downlink_policed()) return false;
+  if (path.pacer.is_downlink_policed()) return false;
   const std::optional<BurstOverflow> overflow = find_burst_overflow(path, get_evidence_time(uplink, path));
-  const BitRate estimated_rate = std::min(path.link.arbiter.get_rate(), uplink.arbiter.get_rate());
+  const BitRate uplink_rate = path.pacer.uses_uplink() ? uplink.arbiter.get_rate() : kMaxCapacity;
+  const BitRate estimated_rate = std::min(path.link.arbiter.get_rate(), uplink_rate);
   if (!overflow || overflow->delivery_rate > estimated_rate * 0.75) return false;
   path.link.arbiter.record_delivery_rate(now, overflow->delivery_rate, now);
   // The DropDetector would fit the same overflows as a policer's, whose recovery delays cannot show.
