@@ -129,6 +129,7 @@ void PublisherEndpoint::create_frames(TimePoint now, std::span<const viewcast_la
                          .size = static_cast<uint32_t>(header.size() + layer.payload_size),
                          .is_keyframe = layer.is_keyframe};
     get_transport().create_frame(info, header, {static_cast<const uint8_t*>(layer.payload), layer.payload_size});
+    advice_limiter_.record_frame(now, index, info.size);
   }
   layers_.record_sent_frame(frame_number, layers);
 }
@@ -150,7 +151,8 @@ viewcast_layer_advice PublisherEndpoint::get_layer_advice(size_t layer_index) co
         fmt::format("layer_index = {}, and the publisher has {} layers", layer_index, state_.layer_utilities.size()));
   }
   const std::vector<LayerAdvice>& layers = get_grant().layer_advice;
-  const LayerAdvice advice = layer_index < layers.size() ? layers[layer_index] : LayerAdvice{};
+  LayerAdvice advice = layer_index < layers.size() ? layers[layer_index] : LayerAdvice{};
+  if (is_connected()) advice = advice_limiter_.limit_advice(layer_index, advice);
   return {.is_requested = advice.is_requested,
           .target_bits_per_second = to_api_rate(advice.target_rate),
           .max_frame_size = std::min<uint32_t>(advice.max_frame_size, VIEWCAST_MAX_PAYLOAD_SIZE),
@@ -212,6 +214,7 @@ TimePoint PublisherEndpoint::advance_client(TimePoint now) {
     leave_gateways(now);
     return kNever;
   }
+  if (active != nullptr && now >= state_update_time_) update_advice_limits(now, active->peer);
   const TimePoint next_time = send_camera_state(now);
   if (active != nullptr) send_new_frames(now, *active);
   return next_time;
@@ -266,6 +269,12 @@ void PublisherEndpoint::send_new_frames(TimePoint now, const GatewayState& activ
     }
   }
   sent_capture_time_ = capture_time_;
+}
+
+void PublisherEndpoint::update_advice_limits(TimePoint now, PeerId gateway) {
+  const PathStatus path = get_transport().get_path_status(gateway);
+  const Duration frame_period = from_seconds(1 / aligner_.get_frames_per_second());
+  advice_limiter_.update_limits(now, path.capacity / path.wire_overhead, frame_period, deadline_);
 }
 
 void PublisherEndpoint::follow_grid(TimePoint now) {

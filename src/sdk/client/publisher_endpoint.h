@@ -8,6 +8,7 @@
 #include "core/viewer/gateway_selector.h"
 #include "core/wire/camera_messages.h"
 #include "core/wire/frame_envelope.h"
+#include "sdk/client/advice_limiter.h"
 #include "sdk/client/capture_aligner.h"
 #include "sdk/client/client_endpoint.h"
 #include "sdk/client/publisher_clock.h"
@@ -49,6 +50,7 @@ class PublisherEndpoint final : public ClientEndpoint {
   // Returns the time of the next update.
   TimePoint send_camera_state(TimePoint now);
   void send_new_frames(TimePoint now, const GatewayState& active);
+  void update_advice_limits(TimePoint now, PeerId gateway);
   void follow_grid(TimePoint now);
 
   StreamId stream_;
@@ -59,6 +61,7 @@ class PublisherEndpoint final : public ClientEndpoint {
   std::optional<CameraLookahead> lookahead_;
   TimePoint state_update_time_ = kDistantPast;
   PublisherLayers layers_;
+  AdviceLimiter advice_limiter_{state_.layer_utilities.size()};
   Duration deadline_ = TransportConfig{}.deadline;
   FrameEnvelope envelope_;  // Of the last frame that was created.
   uint32_t first_frame_number_ = 0;
