@@ -118,8 +118,9 @@ TEST_F(NetworkChangesTest, ALastHopWhoseQueueOverflowsAndDrainsInEveryFrameIsMea
     scenario_.stream.mbps = 5.5;
     scenario_.stream.layers = {
         {.mbps = 0.5, .utility = 0.3}, {.mbps = 1.4, .utility = 0.6}, {.mbps = 3.6, .utility = 1}};
-    scenario_.sites[0].uplink_mbps = 5;  // The last hop does not pass the uplink.
-    add_viewer(scenario_, 0, {"a/0", "a/1"}).last_hop = {.mbps = mbps, .delay_ms = 8, .queue = {.queue_ms = 50}};
+    scenario_.sites[0].uplink_mbps = 100;
+    add_viewer(scenario_, 0, {"a/0", "a/1"}).last_hop = {
+        .mbps = mbps, .delay_ms = 8, .jitter_ms = 0.3, .queue = {.queue_ms = 50}};
     run_scenario(5);
     const GatewayStatus status = simulation_->get_gateway_status(0, *simulation_->find_active_gateway(0));
     EXPECT_NEAR(status.viewers.at(0).capacity.to_mbps() / mbps, 1, 0.2);
