@@ -21,3 +21,9 @@ downlink collapses within 0.2 s of the fault, and the key frames wait for the ne
 - **Later.** Those two are fixed. On d63669e, 26 of the 10,000 fail. Four seeds, such as 91002100 and 91008893, newly state
   `uplink_full` for an uplink with spare capacity; the new cause for outside viewers is the suspect. Two, such as
   91005801, newly refuse a stream as `unsynchronized` without a cause. Neither kind is traced.
+
+## Lasting faults
+
+8 of the first 950 seeds of `--lasting` fail. 157, 597, 661, 712 and 718 are new files, and none is fixed. In 661 a
+site's link loses 52% of its packets, and its two gateways take over from each other. 712 and 718 have a lossy link to a
+relay. 661 and 718 pass on 7cbda5d0.
