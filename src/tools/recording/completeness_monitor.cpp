@@ -61,6 +61,7 @@ void CompletenessMonitor::record_layout(TimePoint now, std::span<const viewcast_
 void CompletenessMonitor::expect_stream(TimePoint now, StreamId id) {
   Stream& stream = streams_[id];
   if (stream.gaps.is_expected()) return;
+  stream.rank_time = now;
   if (!has_camera(id) || now - layout_absences_.at(id).end_time > kMaxRankingDelay)
     return stream.gaps.start_interval(now);
   const LayoutAbsence& absence = layout_absences_.at(id);
@@ -81,7 +82,13 @@ void CompletenessMonitor::record_event(TimePoint now, const viewcast_event& even
     get_stream(event.stream).gaps.set_cause(format_refusal(event));
   for (const viewcast_frame& frame : std::span(event.frames, event.frame_count)) {
     ++frame_count_;
-    get_stream(frame.stream).record_frame(now, frame);
+    const StreamId id = parse_stream_name(frame.stream).value();
+    const TimePoint capture_time{Duration(frame.capture_time_us)};
+    streams_[id].record_frame(now, frame);
+    site_gaps_[id.site].record_capture(now, capture_time);
+    if (capture_time <= newest_capture_time_) continue;  // Sites capture at different phases.
+    newest_capture_time_ = capture_time;
+    view_gaps_.record_capture(now, capture_time);
   }
 }
 
@@ -90,6 +97,7 @@ void CompletenessMonitor::record_ranking(TimePoint now, std::span<const char* co
   record_layout(now, layout);
   // A viewpoint has no ranking until a gateway answers, and that time is missing from the recording too.
   const bool is_first_ranking = ranked_streams_.empty();
+  const TimePoint request_time = is_first_ranking ? start_time_ : now;
   std::set<const Stream*> current_streams;
   std::set<SiteId> current_sites;
   for (const char* name : ranking) {
@@ -99,6 +107,7 @@ void CompletenessMonitor::record_ranking(TimePoint now, std::span<const char* co
     const StreamId id = parse_stream_name(name).value();
     current_sites.insert(id.site);
     expect_stream(now, id);
+    site_gaps_[id.site].start_interval(request_time);
     if (std::ranges::count(std::views::values(ranked_streams_), &stream) == 0)
       ranked_streams_.emplace_back(name, &stream);
   }
@@ -111,6 +120,10 @@ void CompletenessMonitor::record_ranking(TimePoint now, std::span<const char* co
     }
     stream.update_expectation(now);
   }
+  for (auto& [id, gaps] : site_gaps_) {
+    if (!current_sites.contains(id)) gaps.end_interval(now);
+  }
+  ranking.empty() ? view_gaps_.end_interval(now) : view_gaps_.start_interval(request_time);
 }
 
 std::vector<std::string> CompletenessMonitor::describe_streams() const {
@@ -126,16 +139,42 @@ std::vector<std::string> CompletenessMonitor::describe_streams() const {
 std::vector<std::string> CompletenessMonitor::find_missing_streams(TimePoint now, Duration max_gap) const {
   std::vector<std::string> messages;
   if (ranked_streams_.empty()) messages.emplace_back("the viewpoint ranks no stream");
+  struct SiteResult {
+    std::string name;
+    Duration max_gap{};
+    bool has_message = false;
+  };
+  std::map<SiteId, SiteResult> site_results;
   for (const auto& [name, stream] : ranked_streams_) {
+    const size_t message_count = messages.size();
     const Gap gap = stream->gaps.get_longest_gap(now);
-    if (stream->frame_count == 0 && stream->gaps.is_expected()) {
+    const Duration stream_max_gap = std::max(max_gap, stream->get_period() * 3 / 2);
+    const bool is_joining =
+        frame_count_ > 0 && now <= stream->rank_time + GapMeter::kJoinTime && stream->gaps.get_cause().empty();
+    if (stream->frame_count == 0 && stream->gaps.is_expected() && !is_joining) {
       const std::string& cause = stream->gaps.get_cause();
       messages.push_back(fmt::format("{} has no frame ({})", name, cause.empty() ? "still joining" : cause));
-    } else if (gap.duration > std::max(max_gap, stream->get_period() * 3 / 2)) {
+    } else if (gap.duration > stream_max_gap) {
       messages.push_back(fmt::format("{} has a gap of {:.1f} s", name, to_seconds(gap.duration)));
       if (!gap.cause.empty()) messages.back() += fmt::format(" ({})", gap.cause);
     }
+    SiteResult& site = site_results[parse_stream_name(name).value().site];
+    site = {.name = name.substr(0, name.find('/')),
+            .max_gap = std::max(site.max_gap, stream_max_gap),
+            .has_message = site.has_message || messages.size() > message_count};
   }
+  const auto check_gaps = [&](std::string_view subject, const GapMeter& gaps, Duration limit) {
+    const Gap gap = gaps.get_longest_gap(now);
+    // A gap after a frame may include the time for which another stream joined.
+    if (gap.duration > limit + (gap.follows_capture ? GapMeter::kJoinTime : 0s))
+      messages.push_back(fmt::format("{} has a gap of {:.1f} s", subject, to_seconds(gap.duration)));
+  };
+  Duration view_max_gap = max_gap;
+  for (const auto& [id, site] : site_results) {
+    if (!site.has_message) check_gaps(site.name, site_gaps_.at(id), site.max_gap);
+    view_max_gap = std::max(view_max_gap, site.max_gap);
+  }
+  if (messages.empty()) check_gaps("the view", view_gaps_, view_max_gap);
   return messages;
 }
 

@@ -5,6 +5,8 @@
 // has left the layout remains expected. So does an offline one while the ranking has another stream of its site: the
 // ranker replaces an offline stream only within its site. A stream that enters the ranking because its camera has
 // entered the layout was expected for as long as the layout lacked the camera.
+//
+// A gap may outlast every stream's time in the ranking, so gaps are also measured by site and for the whole view.
 #pragma once
 
 #include <map>
@@ -32,7 +34,7 @@ class CompletenessMonitor {
   [[nodiscard]] uint64_t get_frame_count() const { return frame_count_; }
   // One line for each stream that was ever ranked.
   [[nodiscard]] std::vector<std::string> describe_streams() const;
-  // One message for each of them that is missing.
+  // One message for each of them that is missing, and for each gap of a site or the view that has no such message.
   [[nodiscard]] std::vector<std::string> find_missing_streams(TimePoint now, Duration max_gap) const;
 
  private:
@@ -44,6 +46,7 @@ class CompletenessMonitor {
     // provisional_end_time, it was not needed, and earlier_gaps applies again.
     TimePoint provisional_end_time = kDistantPast;
     GapMeter earlier_gaps;
+    TimePoint rank_time = kDistantPast;  // When a change of the ranking last made it expected.
     bool is_offline = false;
     bool is_omitted = false;      // The layout has its camera, and the ranking does not.
     bool is_site_ranked = false;  // The ranking has a stream of its site.
@@ -74,6 +77,9 @@ class CompletenessMonitor {
 
   TimePoint start_time_;
   std::map<StreamId, Stream> streams_;
+  std::map<SiteId, GapMeter> site_gaps_;
+  GapMeter view_gaps_;
+  TimePoint newest_capture_time_ = kDistantPast;
   std::map<StreamId, LayoutAbsence> layout_absences_;
   std::vector<std::pair<std::string, const Stream*>> ranked_streams_;  // In the order of their first ranking.
   uint64_t frame_count_ = 0;

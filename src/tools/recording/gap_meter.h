@@ -13,7 +13,8 @@ namespace viewcast::recording {
 
 struct Gap {
   Duration duration{};
-  std::string cause;  // May be empty.
+  std::string cause;             // May be empty.
+  bool follows_capture = false;  // Otherwise it starts kJoinTime after a request.
 };
 
 class GapMeter {
@@ -28,10 +29,13 @@ class GapMeter {
   void end_interval(TimePoint now) {
     longest_gap_ = get_longest_gap(now);
     capture_time_ = delivery_time_ = kNever;
+    has_capture_ = false;
   }
   void record_capture(TimePoint now, TimePoint capture_time) {
     if (!is_expected()) return;
-    if (capture_time - capture_time_ > longest_gap_.duration) longest_gap_ = {capture_time - capture_time_, cause_};
+    if (capture_time - capture_time_ > longest_gap_.duration)
+      longest_gap_ = {capture_time - capture_time_, cause_, has_capture_};
+    has_capture_ = true;
     capture_time_ = capture_time;
     delivery_time_ = now;
     cause_.clear();
@@ -42,13 +46,14 @@ class GapMeter {
   [[nodiscard]] const std::string& get_cause() const { return cause_; }
   [[nodiscard]] bool is_expected() const { return capture_time_ != kNever; }
   [[nodiscard]] Gap get_longest_gap(TimePoint now) const {
-    return is_expected() && now - delivery_time_ > longest_gap_.duration ? Gap{now - delivery_time_, cause_}
-                                                                         : longest_gap_;
+    if (!is_expected() || now - delivery_time_ <= longest_gap_.duration) return longest_gap_;
+    return {now - delivery_time_, cause_, has_capture_};
   }
 
  private:
   TimePoint capture_time_ = kNever;
   TimePoint delivery_time_ = kNever;
+  bool has_capture_ = false;  // In the current interval.
   std::string cause_;
   Gap longest_gap_;
 };

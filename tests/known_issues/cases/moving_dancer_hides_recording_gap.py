@@ -22,4 +22,4 @@ def check_exit_code():
     return exit_code == 1, "exit code 1", f"{exit_code} after 28 s: {log[log.rfind('recorded ') :]}"
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

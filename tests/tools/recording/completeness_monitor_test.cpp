@@ -190,6 +190,55 @@ TEST_F(OfflineCameraTest, RemainsExpectedWhenItsSiteLeavesTheLayout) {
   EXPECT_THAT(find_missing_streams(), ElementsAre("sao/0 has no frame (offline)"));
 }
 
+class MovingDancerTest : public OfflineCameraTest {
+ protected:
+  static constexpr std::array kTwoSiteLayout{
+      kLayout[0], viewcast_site_layout{.site_name = "lon", .cameras = &kCamera, .camera_count = 1}};
+
+  MovingDancerTest() { monitor_ = CompletenessMonitor(TimePoint()); }
+
+  // The ranking changes between `streams` every 500 ms. They have no frame from gap_start_time to gap_end_time.
+  void alternate_streams(std::array<const char*, 2> streams, Duration start_time, Duration gap_start_time,
+                         Duration gap_end_time) {
+    for (Duration time = start_time; time < 60s; time += 500ms) {
+      const char* stream = streams.at(time / 500ms % 2);
+      set_ranking(time, {stream}, kTwoSiteLayout);
+      if (time < gap_start_time || time >= gap_end_time) deliver_frames(stream, time, time + 400ms);
+    }
+  }
+};
+
+TEST_F(MovingDancerTest, ASitesGapContinuesAcrossItsStreams) {
+  alternate_streams({"sao/0", "sao/1"}, 0s, 8s, 20s);
+  EXPECT_THAT(find_missing_streams(), ElementsAre("sao has a gap of 12.1 s"));
+}
+
+TEST_F(MovingDancerTest, TheViewsGapContinuesAcrossSites) {
+  alternate_streams({"sao/0", "lon/0"}, 0s, 50s, 60s);
+  EXPECT_THAT(find_missing_streams(), ElementsAre("the view has a gap of 10.1 s"));
+}
+
+TEST_F(MovingDancerTest, ASitesGapMayIncludeTheJoinTime) {
+  alternate_streams({"sao/0", "sao/1"}, 0s, 8s, 10500ms);
+  EXPECT_THAT(find_missing_streams(), ElementsAre());
+}
+
+TEST_F(MovingDancerTest, AStreamThatIsRankedJustBeforeTheEndMayStillBeJoining) {
+  set_ranking(0s, {"sao/0"}, kTwoSiteLayout);
+  deliver_frames("sao/0", 0s, 60s);
+  set_ranking(59500ms, {"sao/0", "lon/0"}, kTwoSiteLayout);
+  EXPECT_THAT(find_missing_streams(), ElementsAre());
+  EXPECT_THAT(monitor_.find_missing_streams(TimePoint(61s), 2s), ElementsAre("lon/0 has no frame (still joining)"));
+  set_reason(59900ms, VIEWCAST_REASON_BANDWIDTH);
+  EXPECT_THAT(find_missing_streams(), ElementsAre("lon/0 has no frame (bandwidth)"));
+}
+
+TEST_F(MovingDancerTest, AShortTakeNeedsAFrameOfEachStreamOfItsFirstRanking) {
+  set_ranking(0s, {"sao/0", "lon/0"}, kTwoSiteLayout);
+  deliver_frames("sao/0", 0s, 500ms);
+  EXPECT_THAT(monitor_.find_missing_streams(TimePoint(500ms), 2s), ElementsAre("lon/0 has no frame (still joining)"));
+}
+
 TEST_F(CompletenessMonitorTest, TheIntervalOfASlowCameraIsNoGap) {
   deliver_frames("lon/0", 0s, 60s, 3s);
   const viewcast_refusal_detail detail{.cause = VIEWCAST_CAUSE_BETWEEN_CAPTURES, .message = ""};
