@@ -81,7 +81,17 @@ bool CaptureAligner::claim_tick() {
 }
 
 bool CaptureAligner::is_exposure_needed_by_partner() const {
+  return is_needed_by_partner(exposures_.get_exposure_time());
+}
+
+bool CaptureAligner::selects_partner_exposures() const {
+  if (!is_application_selecting_) return false;
   const TimePoint time = exposures_.get_exposure_time();
+  return time < partner_exposure_time_ + kPartnerTimeout &&
+         is_needed_by_partner(find_nearest_tick(partner_exposure_time_, grid_.frames_per_second, time));
+}
+
+bool CaptureAligner::is_needed_by_partner(TimePoint time) const {
   if (!is_sensor_faster() || std::chrono::abs(time - partner_exposure_time_) > kPartnerTimeout + grid_.get_period())
     return false;
   const double period_s = exposures_.get_period_s();

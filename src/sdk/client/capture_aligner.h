@@ -35,6 +35,8 @@ class CaptureAligner {
   // Whether the last exposure coincides with one of the rig partner, and the one for its tick misses the sync window
   // with that partner. Viewers of the partner then need the former, and viewers of other rigs the latter.
   [[nodiscard]] bool is_exposure_needed_by_partner() const;
+  // Whether the application selects exposures, and currently gets a second one in each tick for the rig partner.
+  [[nodiscard]] bool selects_partner_exposures() const;
 
   // `capture_time` less its tick; 0 without a shared grid.
   [[nodiscard]] Duration get_grid_offset(TimePoint capture_time) const;
@@ -50,6 +52,7 @@ class CaptureAligner {
   void start_grid(TimePoint tick_time);
   // Assigns the last exposure to a tick, if it is the nearest one to a tick that has none yet.
   bool claim_tick();
+  [[nodiscard]] bool is_needed_by_partner(TimePoint time) const;
   [[nodiscard]] bool is_sensor_faster() const;
   [[nodiscard]] GridState classify_capture(std::optional<TimePoint> tick_time, TimePoint capture_time) const;
 

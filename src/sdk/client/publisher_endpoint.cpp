@@ -153,8 +153,10 @@ viewcast_layer_advice PublisherEndpoint::get_layer_advice(size_t layer_index) co
   const std::vector<LayerAdvice>& layers = get_grant().layer_advice;
   LayerAdvice advice = layer_index < layers.size() ? layers[layer_index] : LayerAdvice{};
   if (is_connected()) advice = advice_limiter_.limit_advice(layer_index, advice);
+  // Encoders size their frames for one exposure in each tick.
+  const double rate_factor = aligner_.selects_partner_exposures() ? 0.5 : 1;
   return {.is_requested = advice.is_requested,
-          .target_bits_per_second = to_api_rate(advice.target_rate),
+          .target_bits_per_second = to_api_rate(advice.target_rate * rate_factor),
           .max_frame_size = std::min<uint32_t>(advice.max_frame_size, VIEWCAST_MAX_PAYLOAD_SIZE),
           .max_keyframe_size = std::min<uint32_t>(advice.max_keyframe_size, VIEWCAST_MAX_PAYLOAD_SIZE)};
 }

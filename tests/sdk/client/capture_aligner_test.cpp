@@ -70,6 +70,21 @@ TEST(RigPartnerTest, NeedsItsExposuresUntilTheTimeoutIfTheTicksSelectDistantOnes
   EXPECT_NEAR(count_partner_exposures(60, 33ms), 46, 1);
 }
 
+TEST(RigPartnerTest, ReportsTwoSelectedExposuresPerTickAtEveryExposureUntilTheTimeout) {
+  for (const Duration offset : {0ms, 33ms}) {
+    CaptureAligner aligner({.sensor_frames_per_second = 30});
+    aligner.set_grid(kGrid);
+    const TimePoint start_time(1s + offset);
+    aligner.set_partner_exposure_time(start_time);
+    for (int index = 0; index < 60; ++index) {
+      aligner.select_exposure(start_time + (Duration(1s) * index / 30));
+      EXPECT_EQ(aligner.selects_partner_exposures(), offset > 0ms) << index;
+    }
+    aligner.select_exposure(start_time + 4s);
+    EXPECT_FALSE(aligner.selects_partner_exposures());
+  }
+}
+
 TEST(RigPartnerTest, NeedsNoExposureIfTheSelectedOnesFitTheWindow) {
   for (const Duration offset : {0ms, 15ms, 52ms}) EXPECT_EQ(count_partner_exposures(30, offset), 0);
   EXPECT_EQ(count_partner_exposures(60, 20ms), 0);
