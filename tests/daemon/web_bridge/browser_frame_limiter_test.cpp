@@ -105,5 +105,14 @@ TEST(BrowserFrameLimiter, AllFramesReturnAfterTheLinkRecovers) {
   }
 }
 
+// Known issues: expect 1,000 once they are fixed.
+TEST(BrowserFrameLimiter, ExpectedFailureProbesKeyFramesAndTheMinimumQueueMakePacketsLate) {
+  EXPECT_LT(count_timely_messages({.layer_sizes = {125000}}).packet_count, 1000);
+  EXPECT_LT(
+      count_timely_messages({.layer_sizes = {8000}, .keyframe_size = 100000, .frame_time_left = 290ms}).packet_count,
+      1000);
+  EXPECT_LT(count_timely_messages({.frame_time_left = 290ms, .packet_time_left = 50ms}).packet_count, 1000);
+}
+
 }  // namespace
 }  // namespace viewcast
