@@ -1,7 +1,8 @@
 // Limits the data tracks that a site subscribes to, to the downlink's share for them.
 //
 // Tracks for the site itself precede those that it only relays. Within each kind, an admitted track stays admitted,
-// except under a measured limit, where the smallest come first.
+// except under a measured limit, where the smallest come first. A successor first admits the tracks whose packets its
+// predecessor has lately passed to it.
 #pragma once
 
 #include <functional>
@@ -16,8 +17,10 @@ class DataDownlink {
   // The highest priority first.
   enum class Demand : uint8_t { kLocal, kRelay, kNone };
 
+  void record_sibling_packet(TimePoint now, const DataTrackId& track);
   // `capacity` is the configured one, and `rate_limit` that of the DataDownlinkLimiter.
-  void admit_tracks(BitRate capacity, std::optional<BitRate> rate_limit, const DataRouter::Selections& selections,
+  void admit_tracks(TimePoint now, BitRate capacity, std::optional<BitRate> rate_limit,
+                    const DataRouter::Selections& selections,
                     const std::function<Demand(const DataTrackId&)>& get_demand);
 
   [[nodiscard]] bool is_admitted(const DataTrackId& track) const { return tracks_.contains(track); }
@@ -26,6 +29,7 @@ class DataDownlink {
 
  private:
   std::set<DataTrackId> tracks_;
+  std::map<DataTrackId, TimePoint> sibling_packet_times_;  // The newest, of at most kMaxDataTrackCount tracks.
   BitRate free_rate_;
 };
 

@@ -64,6 +64,10 @@ bool DataTrackService::receive_state(PeerId peer, Topic topic, ByteSpan bytes) {
     if (!request || request->tracks.size() > kMaxDataTrackCount || !has_valid_names(request->tracks)) return false;
     if (request->patterns.size() > kMaxDataTrackCount || !std::ranges::all_of(request->patterns, is_valid_pattern))
       return false;
+    refused_tracks_[peer].clear();
+    for (const size_t index : request->refused_track_indices) {
+      if (index < request->tracks.size()) refused_tracks_[peer].insert(request->tracks[index]);
+    }
     subscribers_[peer] = {request->tracks.begin(), request->tracks.end()};
     patterns_[peer] = {request->patterns.begin(), request->patterns.end()};
     apply_patterns(peer);
@@ -89,6 +93,7 @@ void DataTrackService::remove_peer(PeerId peer) {
   remote_gateways_.erase(peer);
   subscribers_.erase(peer);
   patterns_.erase(peer);
+  refused_tracks_.erase(peer);
   viewer_limiters_.erase(peer);
 }
 
@@ -162,6 +167,7 @@ bool DataTrackService::authorize_packet(TimePoint now, PeerId peer, const DataPa
   const PeerKind kind = context_.peers.at(peer).kind;
   if (kind == PeerKind::kRemoteGateway) return packet.track.site != context_.site;
   if (kind == PeerKind::kSibling) publishers_.record_sibling_packet(packet);
+  if (kind == PeerKind::kSibling && !context_.is_serving()) downlink_.record_sibling_packet(now, packet.track);
   return kind == PeerKind::kSibling || publishers_.accept_packet(now, peer, packet);
 }
 
@@ -216,6 +222,8 @@ void DataTrackService::update_tracks(TimePoint now) {
   router_.select_routes(local_tracks, neighbors, context_.config.deadline);
   for (const PeerId peer : std::views::keys(patterns_)) apply_patterns(peer);
   allocator_.allocate_copies(now, sender_.get_uplink_share(), router_.get_selections(), neighbors);
+  // A standby keeps no admissions of its own, and follows what the viewers report of the active gateway's.
+  if (!context_.is_serving()) allocator_.allocate_viewer_copies({});
   allocator_.allocate_viewer_copies(list_outside_requests(now));
   // A packet overtakes the frames in this process, and not those that pacing has queued in the network.
   context_.transport.set_low_latency(
@@ -283,6 +291,9 @@ std::vector<DataAllocator::ViewerRequest> DataTrackService::list_outside_request
                           .max_copy_count = max_copy_count});
     }
   }
+  std::ranges::stable_partition(requests, [this](const DataAllocator::ViewerRequest& request) {
+    return !refused_tracks_.at(request.viewer).contains(request.track);
+  });
   return requests;
 }
 
@@ -351,8 +362,8 @@ std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoi
     if (requested_tracks.contains(track) || dancers_.needs_track(track)) return DataDownlink::Demand::kLocal;
     return allocator_.get_edges(track).empty() ? DataDownlink::Demand::kNone : DataDownlink::Demand::kRelay;
   };
-  downlink_.admit_tracks(context_.config.downlink_capacity, downlink_limiter_.get_limit(), router_.get_selections(),
-                         get_demand);
+  downlink_.admit_tracks(now, context_.config.downlink_capacity, downlink_limiter_.get_limit(),
+                         router_.get_selections(), get_demand);
   std::map<SiteId, DataSubscriptions> subscriptions;
   for (const auto& [track, selection] : router_.get_selections()) {
     if (!downlink_.is_admitted(track)) continue;

@@ -97,6 +97,7 @@ class DataTrackService {
   std::map<PeerId, RemoteGateway> remote_gateways_;
   std::map<PeerId, std::set<DataTrackId>> subscribers_;
   std::map<PeerId, std::set<DataTrackId>> patterns_;
+  std::map<PeerId, std::set<DataTrackId>> refused_tracks_;  // As in DataRequest.
   std::map<PeerId, DataViewerLimiter> viewer_limiters_;
   std::vector<PeerId> siblings_;
   std::map<std::pair<DataTrackId, uint32_t>, Epoch> epochs_;

@@ -123,6 +123,14 @@ void DataSubscriber::advance(TimePoint now, PeerId active_gateway, Duration dead
     for (auto& [packet, timing] : std::exchange(track.pending_packets, {}))
       track.receive_packet(now, std::move(packet), timing);
   }
+  if (catalog_) {
+    for (const DataRoute& route : catalog_->routes) {
+      if (route.state != DataTrackState::kBandwidth) continue;
+      const auto track = std::ranges::find(request.tracks, route.descriptor.get_id());
+      if (track != request.tracks.end())
+        request.refused_track_indices.push_back(static_cast<uint8_t>(track - request.tracks.begin()));
+    }
+  }
   const ByteVector value = encode_message(request);
   for (const auto& [gateway, catalog] : catalogs_) channel_.send_state(now, gateway, Topic::kDataRequest, value);
 }

@@ -231,8 +231,11 @@ struct DataRequest {
   std::vector<DataTrackId> tracks;
   // A new track that matches one is sent from its first message on. SiteId::kNone and kDataWildcard match all.
   std::vector<DataTrackId> patterns;
+  // Into `tracks`: those that the viewer's last active gateway listed as kBandwidth, which a successor admits last.
+  // A viewer before 0.4.0 omits the field.
+  std::vector<uint8_t> refused_track_indices;
 
-  static auto tie_fields(auto& self) { return std::tie(self.tracks, self.patterns); }
+  static auto tie_fields(auto& self) { return std::tie(self.tracks, self.patterns, self.refused_track_indices); }
 };
 
 }  // namespace viewcast

@@ -149,5 +149,43 @@ TEST(OutsideListenerTest, AnIdleShareGivesFourCopiesAgainstLoss) {
   EXPECT_EQ(allocator.get_viewer_copy_counts(track).at(PeerId{1}), 4);
 }
 
+TEST(OutsideSubscriberTakeoverTest, TheSuccessorServesTheSubscribersThatItsPredecessorAdmitted) {
+  constexpr size_t kRefusedCount = 8;
+  const DataTrackDescriptor descriptor{"site0", "music", "", 256'000, 50};
+  GatewayNetwork network;
+  const GatewayNode& active = network.start_gateway(0, make_config(0, 0, 2));
+  network.run_for(3s);
+  const GatewayNode& standby = network.start_gateway(0, make_config(0, 1, 2));
+  network.run_for(3s);
+  // The active gateway has as many clients, so that the standby has no reason to replace it.
+  std::array<ScriptedPeer*, kRefusedCount + 4> guests{};
+  const auto connect_client = [&](const Identity& identity, const SocketAddress& host) {
+    ScriptedPeer* client = nullptr;
+    for (const GatewayNode* node : {&active, &standby}) {
+      client = &network.connect_peer(*node, identity, host);
+      network.run_for(200ms);
+      client->transport.set_heartbeat_interval(client->gateway, 100ms);
+    }
+    return client;
+  };
+  for (ScriptedPeer*& guest : guests)
+    guest = connect_client({Role::kViewer, "site0"}, SocketAddress::from_ipv4(0xCB007105, 0));
+  connect_client({Role::kTrack, "site0", 0, "music"}, active.address)
+      ->send_state(Topic::kDataPublication, DataPublication{descriptor});
+  DataRequest request{.tracks = {descriptor.get_id()}};
+  for (ScriptedPeer* guest : guests) guest->send_state(Topic::kDataRequest, request);
+  network.run_for(1s);
+  request.refused_track_indices = {0};
+  for (ScriptedPeer* guest : std::span(guests).first(kRefusedCount)) guest->send_state(Topic::kDataRequest, request);
+  network.run_for(1s);
+  ASSERT_FALSE(guests[0]->find_message<DataCatalog>(Topic::kDataCatalog));
+  network.kill_node(active);
+  network.run_for(2s);
+
+  for (const ScriptedPeer* guest : std::span(guests).subspan(kRefusedCount))
+    EXPECT_EQ(guest->find_message<DataCatalog>(Topic::kDataCatalog).value().routes.at(0).state,
+              DataTrackState::kAvailable);
+}
+
 }  // namespace
 }  // namespace viewcast::gateway_test

@@ -9,7 +9,9 @@ namespace {
 
 class DataSubscriberTest : public testing::Test, public GatewayChannel {
  public:
-  void send_state(TimePoint /*now*/, PeerId /*gateway*/, Topic /*topic*/, ByteSpan /*value*/) override {}
+  void send_state(TimePoint /*now*/, PeerId /*gateway*/, Topic /*topic*/, ByteSpan value) override {
+    request_ = decode_message<DataRequest>(value);
+  }
   void send_event(TimePoint /*now*/, PeerId /*gateway*/, Topic /*topic*/, ByteSpan /*event*/) override {}
   [[nodiscard]] TimePoint get_last_receive_time(PeerId /*gateway*/) const override { return now_; }
 
@@ -45,6 +47,7 @@ class DataSubscriberTest : public testing::Test, public GatewayChannel {
   }
 
   TimePoint now_{10'100ms};
+  std::optional<DataRequest> request_;
   DataSubscriber subscriber_{make_site_id("nyc"), *this};
 };
 
@@ -189,6 +192,15 @@ TEST_F(DataSubscriberTest, MessagesOfOffPeriodsDoNotMakeATrackUnreachable) {
     report.epoch = 1;
     subscriber_.receive_packet(now_, kGateway, report, {.capture_time = now_});
     EXPECT_EQ(subscriber_.get_catalog().value().routes.at(0).state, DataTrackState::kAvailable);
+  }
+}
+
+TEST_F(DataSubscriberTest, ReportsTheTracksThatItsActiveGatewayRefuses) {
+  for (const DataTrackState state : {DataTrackState::kBandwidth, DataTrackState::kAvailable}) {
+    const DataCatalog catalog{{{.descriptor = {"nyc", "cues", "v1", 1, 1, 1}, .state = state}}};
+    subscriber_.receive_state(kGateway, Topic::kDataCatalog, encode_message(catalog));
+    subscriber_.advance(now_, kGateway, 300ms);
+    EXPECT_EQ(request_.value().refused_track_indices.size(), state == DataTrackState::kBandwidth ? 1 : 0);
   }
 }
 

@@ -113,5 +113,21 @@ TEST_F(TrackAdmissionTest, IdleReportsDisplaceNoMessageOfAnotherTrack) {
   EXPECT_EQ(workload.score_track(music, subscriber, 3s, 19s).latencies.size(), 160);
 }
 
+TEST_F(TrackAdmissionTest, ATakeoverKeepsTheTrackThatTheDownlinkAdmitted) {
+  scenario_ = scenario::make_mesh_scenario(2, 30);
+  for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+  scenario_.sites[1].downlink_mbps = 3;
+  for (const double time_s : {6, 12}) add_event(time_s, 1.5, scenario::GatewayFault{.site_index = 1});
+  start_scenario(17);
+  TrackWorkload workload(*simulation_);
+  const auto& running = workload.add_publisher({.name = "voice", .payload_size = 1000});
+  const auto& refused = workload.add_publisher({.name = "mesh", .payload_size = 1000, .start_time = 2s});
+  const auto& subscriber = workload.add_subscriber(1);
+  finish_scenario();
+
+  EXPECT_EQ(workload.score_track(running, subscriber, 2s, 16s).latencies.size(), 700);
+  EXPECT_EQ(workload.score_track(refused, subscriber, 2s, 16s).latencies.size(), 0);
+}
+
 }  // namespace
 }  // namespace viewcast::simulator
