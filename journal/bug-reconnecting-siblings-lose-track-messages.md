@@ -7,6 +7,6 @@
 - **Seen instead:**
   - One site once lost 32 messages 7.6 s into a cut of the source's standby from its sibling and from that site. Eight
     repetitions lost none.
-  - In the simulator, a subscriber loses 5 or 6 messages when its site's standby loses its sibling and its clients at
-    once. That is the trigger of [a standby's needless takeover](bug-standby-without-viewers-takes-over-late.md).
+  - In the simulator, a subscriber lost 5 or 6 messages when its site's standby lost its sibling and its clients at
+    once. That [is fixed](bug-replaced-gateway-misses-track-messages.md).
 - **Fix and test:** None.

@@ -16,12 +16,24 @@ constexpr size_t kMaxRetainedPacketCount = 4096;
 constexpr Duration kResubscriptionTime = 1s;
 // Two of a standby's heartbeats.
 constexpr Duration kStandbyTimeout = 2600ms;
+// Beyond a round trip: one of a standby's heartbeats.
+constexpr Duration kPredecessorMargin = 1200ms;
+// A low estimate may be stale, so pacing adds at most this delay per hop.
+constexpr Duration kMaxPacingDelay = 40ms;
+constexpr Duration kMaxPacingBurst = 1ms;
+// Such a message fits a queue of two full-size packets.
+constexpr int kMaxUnpacedFragmentCount = 3;
 
 }  // namespace
 
 void DataSender::set_link(TimePoint now, SiteId site, PeerId active_peer, std::span<const PeerId> sessions) {
   Link& link = links_[site];
-  if (link.peers[0] != PeerId::kNone && link.peers[0] != active_peer) link.takeover_time = now;
+  if (link.peers[0] != PeerId::kNone && link.peers[0] != active_peer) {
+    link.takeover_time = now;
+    link.predecessor = link.peers[0];
+    link.predecessor_end_time =
+        now + context_.transport.get_path_status(active_peer).round_trip_time + kPredecessorMargin;
+  }
   const auto previous_peers = std::exchange(link.peers, {active_peer, active_peer});
   // A replaced gateway counts as crashed until it is heard again.
   TimePoint newest_receive_time = std::max(link.takeover_time, now - kStandbyTimeout);
@@ -74,6 +86,8 @@ std::shared_ptr<const DataSender::Packet> DataSender::make_packet(TimePoint now,
                                          .receive_time = now,
                                          .expiry_time = packet.capture_time + context_.config.deadline,
                                          .wire_size = get_data_wire_size(packet.track.name, packet.payload.size()),
+                                         .delays_next_packet = packet.fragment_count > kMaxUnpacedFragmentCount &&
+                                                               packet.fragment_index + 1 < packet.fragment_count,
                                          .bytes = std::move(bytes)});
 }
 
@@ -110,6 +124,7 @@ TimePoint DataSender::advance(TimePoint now, TimePoint predecessor_time) {
     return now > packet.expiry_time || predecessor_time > packet.receive_time + kRetentionTime;
   };
   while (!packets_.empty() && is_obsolete(*packets_.front())) packets_.pop_front();
+  std::erase_if(next_send_times_, [now](const auto& entry) { return entry.second <= now; });
   for (; !copies_.empty() && copies_.begin()->first <= now; copies_.erase(copies_.begin())) {
     const Copy& copy = copies_.begin()->second;
     context_.transport.send_event(now, copy.peer, Topic::kDataPacket, copy.packet->bytes, /*is_redundant=*/false);
@@ -137,11 +152,31 @@ void DataSender::schedule_backlogs(TimePoint now) {
 void DataSender::schedule_site_copies(TimePoint now, const std::shared_ptr<const Packet>& packet, SiteId site,
                                       int copy_count) {
   Link& link = links_[site];
+  const Duration pacing_delay = pace_copies(now, *packet, link.peers[0], copy_count);
   for (int index = 0; index < copy_count; ++index) {
-    if (!schedule_copy(now, packet, link.peers.at(index % 2), index)) continue;
+    if (!schedule_copy(now, packet, link.peers.at(index % 2), index, pacing_delay)) continue;
     link.limiter.record_packet(packet->wire_size);
     uplink_limiter_.record_packet(packet->wire_size);
   }
+  // This copy has no allocation, so it must not displace one that has.
+  if (now < link.predecessor_end_time && link.predecessor != link.peers[1] && !get_rate_limit(site) &&
+      context_.peers.contains(link.predecessor) && bucket_.get_backlog(now) < kMaxDataBurst) {
+    schedule_copy(now, packet, link.predecessor, copy_count, pacing_delay);
+  }
+}
+
+Duration DataSender::pace_copies(TimePoint now, const Packet& packet, PeerId peer, int copy_count) {
+  if (!packet.delays_next_packet && next_send_times_.empty()) return {};
+  TimePoint& next_time = next_send_times_.try_emplace({peer, packet.track}, now).first->second;
+  const Duration max_delay = std::min(kMaxPacingDelay, context_.config.deadline / 8);
+  next_time = std::clamp(next_time, now, now + max_delay);
+  const Duration delay = std::max(next_time - now - kMaxPacingBurst, Duration());
+  if (packet.delays_next_packet && context_.peers.contains(peer)) {
+    const BitRate capacity = context_.transport.get_path_status(peer).capacity;
+    if (capacity > BitRate())
+      next_time += std::min(capacity.get_transfer_time(static_cast<double>(packet.wire_size) * copy_count), max_delay);
+  }
+  return delay;
 }
 
 void DataSender::schedule_copies(TimePoint now, const std::shared_ptr<const Packet>& packet) {
@@ -150,7 +185,8 @@ void DataSender::schedule_copies(TimePoint now, const std::shared_ptr<const Pack
   if (!context_.is_open_to_clients) return;
   for (const auto& [viewer, copy_count] : allocator_.get_viewer_copy_counts(packet->track)) {
     if (!context_.peers.contains(viewer)) continue;
-    for (int index = 0; index < copy_count; ++index) schedule_copy(now, packet, viewer, index);
+    const Duration pacing_delay = pace_copies(now, *packet, viewer, copy_count);
+    for (int index = 0; index < copy_count; ++index) schedule_copy(now, packet, viewer, index, pacing_delay);
   }
 }
 
@@ -165,12 +201,12 @@ Duration DataSender::update_max_burst(TimePoint now) {
              .get_transfer_time(static_cast<double>(kMaxWireSize) * peak_copy_count_);
 }
 
-bool DataSender::schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer,
-                               int copy_index) {
+bool DataSender::schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer, int copy_index,
+                               Duration pacing_delay) {
   if (context_.access->may_send(peer, packet->track.site, std::nullopt, packet->earliest_capture_time) &&
       charge_data_bytes(bucket_, now, packet->wire_size, get_reserved_data_rate(context_.config),
                         update_max_burst(now))) {
-    copies_.emplace(now + (copy_index * kCopySpacing), Copy{.packet = packet, .peer = peer});
+    copies_.emplace(now + pacing_delay + (copy_index * kCopySpacing), Copy{.packet = packet, .peer = peer});
     return true;
   }
   return false;

@@ -4,6 +4,9 @@
 // The copies of a packet are spaced in time, and alternate between the receiving site's active gateway and its standby.
 // The redundancy against loss therefore also covers the crash of that gateway, which this site would learn of only a
 // one-way delay after the takeover.
+//
+// The fragments of a large message are paced to the path's capacity, since all of them at once can exceed a line's
+// queue.
 #pragma once
 
 #include <deque>
@@ -47,6 +50,7 @@ class DataSender {
     TimePoint receive_time;
     TimePoint expiry_time;
     size_t wire_size = 0;
+    bool delays_next_packet = false;
     ByteVector bytes;
   };
   struct Copy {
@@ -56,6 +60,9 @@ class DataSender {
   struct Link {
     std::array<PeerId, 2> peers{};  // The active gateway, and a standby or else the same again.
     TimePoint takeover_time = kDistantPast;
+    // A replaced gateway may still serve the subscribers. It gets a further copy until it could have been heard again.
+    PeerId predecessor = PeerId::kNone;
+    TimePoint predecessor_end_time = kDistantPast;
     DataLinkLimiter limiter;
     int64_t lost_packet_count = 0;  // Toward both peers, at the last set_link.
   };
@@ -72,10 +79,13 @@ class DataSender {
   void schedule_site_copies(TimePoint now, const std::shared_ptr<const Packet>& packet, SiteId site, int copy_count);
   void schedule_backlogs(TimePoint now);
   void record_backlog_packet(const std::shared_ptr<const Packet>& packet);
+  // Returns how long the packet's first copy waits behind earlier fragments of its track.
+  Duration pace_copies(TimePoint now, const Packet& packet, PeerId peer, int copy_count);
   // Returns the backlog of bucket_ past which copies are dropped.
   Duration update_max_burst(TimePoint now);
   // Returns whether the copy will be sent.
-  bool schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer, int copy_index);
+  bool schedule_copy(TimePoint now, const std::shared_ptr<const Packet>& packet, PeerId peer, int copy_index,
+                     Duration pacing_delay = {});
 
   GatewayContext& context_;
   const DataAllocator& allocator_;
@@ -86,6 +96,7 @@ class DataSender {
   PathStatus uplink_status_;  // The links as one path.
   LeakyBucket bucket_;
   int peak_copy_count_ = 0;  // The allocator's highest total since bucket_ was empty.
+  std::map<std::pair<PeerId, DataTrackId>, TimePoint> next_send_times_;  // While they are in the future.
   std::map<DataTrackId, Backlog> backlogs_;
   TimePoint standby_time_ = kDistantPast;  // When this gateway last did not serve.
 };

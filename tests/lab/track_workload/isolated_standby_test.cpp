@@ -51,5 +51,26 @@ TEST_F(IsolatedStandbyTest, ItDoesNotTakeOverInASpaceOfOneSite) {
   for (const double outage_s : {1, 3, 8, 14}) EXPECT_TRUE(run_outage(1, outage_s)) << outage_s;
 }
 
+TEST_F(IsolatedStandbyTest, LosingItsSiblingAndClientsAtOnceCostsItsSiteNoTrackMessage) {
+  for (const auto& [site_count, delay_ms] : {std::pair(2, 20), {2, 80}, {3, 20}, {3, 80}}) {
+    for (const size_t site_index : {0, 1}) {
+      SCOPED_TRACE(testing::PrintToString(std::tuple(site_count, delay_ms, site_index)));
+      scenario_ = scenario::make_mesh_scenario(site_count, delay_ms);
+      for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+      add_event(4, 3, scenario::PartitionGateways{.site_index = site_index});
+      add_event(4, 3,
+                scenario::CutGateway{
+                    .site_index = site_index, .gateway_index = 1, .peers = scenario::CutGateway::Peers::kClients});
+      start_scenario(12);
+      TrackWorkload workload(*simulation_);
+      const auto& publisher = workload.add_publisher({.site_index = 1 - site_index});
+      const auto& subscriber = workload.add_subscriber(site_index);
+      finish_scenario();
+
+      EXPECT_EQ(workload.score_track(publisher, subscriber, 2s, 11s).latencies.size(), 450);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace viewcast::simulator

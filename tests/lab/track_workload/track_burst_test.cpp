@@ -51,5 +51,32 @@ TEST_F(TrackBurstTest, LargeMessagesArriveWhenTheirCopiesFillTheUplinkShare) {
     EXPECT_EQ(workload.score_track(publisher, *subscriber, 2s, 12s).latencies.size(), 10) << subscriber->site_index;
 }
 
+class ShortDownlinkQueueTrackTest : public SystemTest {
+ protected:
+  // Of 20 messages of the largest size.
+  size_t count_delivered_messages(double downlink_mbps, double queue_ms) {
+    scenario_ = scenario::make_mesh_scenario(2, 30);
+    for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+    scenario_.sites[1].downlink_mbps = downlink_mbps;
+    scenario_.sites[1].downlink_queue.queue_ms = queue_ms;
+    start_scenario(13);
+    TrackWorkload workload(*simulation_);
+    const auto& publisher = workload.add_publisher({.payload_size = kMaxDataMessageSize, .messages_per_second = 2});
+    const auto& subscriber = workload.add_subscriber(1);
+    finish_scenario();
+    return workload.score_track(publisher, subscriber, 2s, 12s).latencies.size();
+  }
+};
+
+TEST_F(ShortDownlinkQueueTrackTest, LargeMessagesPassAQueueThatIsShorterThanOneMessage) {
+  EXPECT_EQ(count_delivered_messages(5, 10), 20);
+  EXPECT_EQ(count_delivered_messages(10, 5), 20);
+}
+
+// A known issue: expect 20 once it is fixed.
+TEST_F(ShortDownlinkQueueTrackTest, ExpectedFailureLargeMessagesExceedThePacingDelayAndTheQueue) {
+  EXPECT_LT(count_delivered_messages(2, 20), 20);
+}
+
 }  // namespace
 }  // namespace viewcast::simulator
