@@ -100,6 +100,8 @@ TimePoint Synchronizer::get_window_start(const StreamBuffer& buffer) const {
   if (phase != nullptr) center = std::max(center + phase->offset, phase->resume_center);
   // Of a faster camera's frames, a tick takes the one nearest to its centre.
   const Duration frame_period = std::min(period, buffer.get_period());
+  if (phase != nullptr && phase->follows_tick_rate_streams && buffer.is_faster_than_ticks())
+    return center - (frame_period / 2);
   const TimePoint position = center - (frame_period / 2) - (frame_period / kGroupOverlapDivisor);
   if (phase != nullptr) return position;
   // The ticks follow the faster streams, so a slower camera's frame may lie between the last tick and the next.
@@ -280,11 +282,20 @@ void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStream
     range.add_time(frame.capture_time);
     if (sets_phase || !is_per_site) group_ranges[get_group(frame.stream)].add_time(frame.capture_time);
   }
+  std::map<StreamId, CaptureRange> ranges;
   if (is_per_site) {
     // A camera that is faster than the ticks has a frame near any phase, so it follows its site's other cameras.
-    std::map<StreamId, CaptureRange> ranges = measure_tick_rate_ranges(delivered);
-    ranges.merge(measure_tick_rate_ranges(unsynchronized));
+    ranges = measure_tick_rate_ranges(delivered);
+    for (const auto& [group, missed_range] : measure_tick_rate_ranges(unsynchronized)) {
+      CaptureRange joint_range = ranges.try_emplace(group, missed_range).first->second;
+      joint_range.add_time(missed_range.first);
+      joint_range.add_time(missed_range.last);
+      if (joint_range.last - joint_range.first < kSyncWindow) ranges[group] = joint_range;
+    }
+    // A site with only such cameras follows the other sites.
+    const std::optional<TimePoint> center = find_tick_rate_center(delivered);
     for (auto& [group, group_range] : group_ranges) {
+      if (center) ranges.try_emplace(group, CaptureRange{.first = *center, .last = *center});
       if (ranges.contains(group)) group_range = ranges[group];
     }
   } else if (const std::optional<TimePoint> center = find_tick_rate_center(delivered)) {
@@ -311,7 +322,9 @@ void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStream
   if (shift) return;
   for (auto& [group, phase] : phases_) phase.offset += tick.end - position_;
   for (const auto& [group, group_range] : group_ranges) {
-    phases_[group] = {.offset = group_range.get_center() + (period / 2) - position_, .delivery_time = now};
+    phases_[group] = {.offset = group_range.get_center() + (period / 2) - position_,
+                      .delivery_time = now,
+                      .follows_tick_rate_streams = ranges.contains(group)};
   }
   for (const auto& [group, center] : tick.deferred_group_centers)
     phases_[group] = {.offset = center - (period / 2) - position_, .delivery_time = now};

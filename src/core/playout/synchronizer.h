@@ -83,6 +83,7 @@ class Synchronizer {
     Duration offset{};  // From the centre of a tick.
     TimePoint delivery_time;
     TimePoint resume_center = kDistantPast;  // Of the next window of a site that is left out of one tick.
+    bool follows_tick_rate_streams = false;  // Cameras with the ticks' rate have set this site's offset.
   };
 
   [[nodiscard]] StreamId get_group(StreamId stream) const;

@@ -147,5 +147,27 @@ TEST(MixedRateSweepTest, AFasterIntraCodedTopRankContributesTheFrameThatFitsALat
   }
 }
 
+TEST(MixedRateSweepTest, WithSiteScopeAFasterIntraCodedCameraContributesTheFrameNearestToItsRig) {
+  for (const auto& rate_and_spread : {std::pair(20.0, 14ms), {24, 22ms}, {25, 24ms}}) {
+    sweep_timing([&](Duration phase, Duration latency) {
+      const MixedRateRun run(SyncScope::kSite, {{'A', rate_and_spread.first},
+                                                {'B', 15, false, false, phase, latency},
+                                                {'C', 15, false, false, phase + rate_and_spread.second, latency}});
+      run.expect_every_frame('B');
+      run.expect_complete_instants();
+    });
+  }
+}
+
+TEST(MixedRateSweepTest, WithSiteScopeASiteOfOneFasterIntraCodedCameraIsInEveryInstant) {
+  for (const double faster_rate : {20, 24, 25}) {
+    sweep_timing([&](Duration phase, Duration latency) {
+      const MixedRateRun run(SyncScope::kSite, {{'A', faster_rate}, {'P', 15, false, false, phase, latency}});
+      run.expect_every_frame('P');
+      run.expect_complete_instants();
+    });
+  }
+}
+
 }  // namespace
 }  // namespace viewcast

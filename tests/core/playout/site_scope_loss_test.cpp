@@ -28,7 +28,8 @@ class SiteScopeLossTest : public PlayoutTest, public testing::WithParamInterface
   }
 };
 
-// A and C are 20 ms apart. In two ticks of three, a frame of the 20 fps camera B is within 23 ms of both.
+// A and C are 20 ms apart. In two ticks of three, a frame of the 20 fps camera B is within 23 ms of both. In the third,
+// no frame of B fits the sync window with both.
 TEST_P(SiteScopeLossTest, ExpectedFailureCameraOf20FpsDisplacesARigCameraOfItsSite) {
   request_view(-50ms, "BAC");
   start_camera('B', GetParam() ? 50ms : kSpacePeriod, GetParam() ? 0ms : 11ms, 20ms);
@@ -36,7 +37,7 @@ TEST_P(SiteScopeLossTest, ExpectedFailureCameraOf20FpsDisplacesARigCameraOfItsSi
   start_camera('C', kSpacePeriod, 31ms, 50ms);
   run_until(TimePoint(6500ms));
   EXPECT_EQ(count_lost_frames('A'), 0);
-  EXPECT_EQ(count_lost_frames('C'), GetParam() ? kCountedTickCount * 2 / 3 : 0);
+  EXPECT_EQ(count_lost_frames('C'), GetParam() ? kCountedTickCount / 3 : 0);
 }
 
 // Every frame of P arrives 30 ms before its own deadline, as the frame of A expires.
