@@ -197,7 +197,7 @@ std::optional<ViewerEvent> Playout::deliver_instant(TimePoint now, InstantPlan p
     }
     if (std::ranges::count(plan.delivered, stream) == 0) stream->buffer.record_gap(window_end);
   }
-  synchronizer_.record_instant(now, plan.tick, plan.delivered, unsynchronized);
+  synchronizer_.record_instant(now, plan.tick, plan.delivered, unsynchronized, live_streams_);
   for (size_t index = 0; index < plan.delivered.size(); ++index) {
     plan.delivered[index]->buffer.record_delivery(now, event->frames[index]);
   }

@@ -143,6 +143,7 @@ std::optional<FrameDropCause> StreamBuffer::receive_layer(TimePoint now, uint8_t
   published_layer_count_ = frame.published_layer_count;
   reference_correction_ = frame.capture_time - frame.timing.viewer_stamp.capture_time;
   clock_error_ = frame.capture_time - frame.timing.earliest_time;
+  last_timing_ = frame.timing;
   const bool is_skipped = is_late || is_excluded_ || frame.capture_time < position;
   if (layer == 0) detect_pause(frame.frame_number, frame.capture_time);
   tracks_[layer].record_frame(

@@ -110,6 +110,7 @@ class StreamBuffer {
   [[nodiscard]] bool has_intact_chain() const;
   // That of the slowest layer that flows; 0 if none does.
   [[nodiscard]] Duration get_latency(TimePoint now) const;
+  [[nodiscard]] const CaptureTiming& get_last_timing() const { return last_timing_; }
   // The latency to expect of a slower camera's next frame; 0 for any other stream, or if that frame is not awaited.
   [[nodiscard]] Duration get_next_capture_latency(TimePoint now) const;
 
@@ -158,7 +159,8 @@ class StreamBuffer {
   size_t published_layer_count_ = 1;
   // What time references added to the last complete frame's capture time. A first packet has no reference stamp.
   Duration reference_correction_{};
-  Duration clock_error_{};  // By how much that frame's capture may have been earlier.
+  Duration clock_error_{};     // By how much that frame's capture may have been earlier.
+  CaptureTiming last_timing_;  // Of that frame.
   FrameQueue queue_;
   TimePoint delivery_time_ = kDistantPast;
   TimePoint delivered_capture_time_ = kDistantPast;

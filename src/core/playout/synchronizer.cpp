@@ -16,6 +16,10 @@ constexpr int kMaxTransientFailureCount = 2;
 constexpr Duration kWindowHysteresis = 500us;
 // A stream that has fitted for this long is not within that noise.
 constexpr Duration kHysteresisLifetime = 2s;
+// A frame should arrive this long before its instant expires, to allow for jitter and the application's wake-up.
+constexpr Duration kArrivalMargin = 15ms;
+// The boundary moves for a distant site only if that gains more time than this.
+constexpr Duration kOverrunHysteresis = 5ms;
 
 struct CaptureRange {
   TimePoint first = kNever;
@@ -252,7 +256,7 @@ Refusal Synchronizer::check_window(const PlayoutStream& candidate, const Playout
 }
 
 void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStreams delivered,
-                                  PlayoutStreams unsynchronized) {
+                                  PlayoutStreams unsynchronized, PlayoutStreams live_streams) {
   VIEWCAST_ASSERT(!delivered.empty());
   CaptureRange range;
   std::map<StreamId, CaptureRange> group_ranges;
@@ -328,7 +332,11 @@ void Synchronizer::record_instant(TimePoint now, const Tick& tick, PlayoutStream
   }
   for (const auto& [group, center] : tick.deferred_group_centers)
     phases_[group] = {.offset = center - (period / 2) - position_, .delivery_time = now};
-  if (is_per_site && !phases_.empty()) move_boundary_to_largest_gap();
+  if (!is_per_site || phases_.empty()) return;
+  // Beside a slower camera, defer_trailing_frames keeps the frames of distant sites instead.
+  const SiteArrivals arrivals =
+      tick.stream_windows.empty() ? list_site_arrivals(now, delivered, live_streams) : SiteArrivals();
+  if (!move_boundary_to_distant_site(now, arrivals)) move_boundary_to_largest_gap(arrivals);
 }
 
 // The planner chooses among the frames of one tick, so it misses a set that lies on both sides of the tick's boundary.
@@ -371,7 +379,7 @@ std::optional<Duration> Synchronizer::find_better_phase(TimePoint center, Playou
 
 // The deadline of an instant counts from its earliest frame, so its spread should be small. The sites after the new
 // boundary are absent from one instant, and lose no frame.
-void Synchronizer::move_boundary_to_largest_gap() {
+void Synchronizer::move_boundary_to_largest_gap(const SiteArrivals& arrivals) {
   std::vector<Duration> offsets;
   offsets.reserve(phases_.size());
   for (const auto& [group, phase] : phases_) offsets.push_back(phase.offset);
@@ -386,6 +394,74 @@ void Synchronizer::move_boundary_to_largest_gap() {
     largest_gap = offsets[index] - offsets[index - 1];
     boundary = offsets[index];
   }
+  if (boundary == Duration::max()) return;
+  // Phases that span more than a period always need the new boundary.
+  if (boundary_gap < 0us || measure_overrun(arrivals, boundary) <= measure_overrun(arrivals, Duration::max()))
+    move_boundary(boundary);
+}
+
+Synchronizer::SiteArrivals Synchronizer::list_site_arrivals(TimePoint now, PlayoutStreams delivered,
+                                                            PlayoutStreams streams) const {
+  const auto get_capture_time = [](const PlayoutStream* stream) { return stream->buffer.get_head()->capture_time; };
+  const PlayoutFrame& first_frame = *std::ranges::min(delivered, {}, get_capture_time)->buffer.get_head();
+  const Duration period = settings_.tick_period;
+  SiteArrivals arrivals;
+  for (const PlayoutStream* stream : streams) {
+    const StreamBuffer& buffer = stream->buffer;
+    if (!buffer.is_ranked() || !buffer.is_flowing(now) || buffer.is_slower_than_ticks() ||
+        stream->reporter.get_sync_failure_count() > 0)
+      continue;
+    const GroupPhase* phase = find_phase(buffer);
+    if (phase == nullptr && buffer.is_faster_than_ticks()) continue;
+    const TimePoint capture_time = buffer.get_base_track().get_newest_capture_time();
+    const Duration offset =
+        phase != nullptr ? phase->offset : wrap_phase(capture_time - position_, period) - (period / 2);
+    SiteArrival& arrival =
+        arrivals.try_emplace(get_group(buffer.get_stream()), SiteArrival{.offset = offset}).first->second;
+    arrival.latency = std::max(arrival.latency, buffer.get_latency(now));
+    const CaptureTiming& timing = buffer.get_last_timing();
+    arrival.clock_error = std::max(arrival.clock_error, timing.capture_time - timing.earliest_time);
+    const CaptureSpread spread = measure_spread(first_frame.timing, timing);
+    const Duration distance = position_ - (period / 2) + offset - first_frame.capture_time;
+    arrival.can_start_tick &=
+        distance > spread.worst_case - std::chrono::abs(spread.estimate) + (period / kGroupOverlapDivisor);
+  }
+  return arrivals;
+}
+
+Duration Synchronizer::measure_overrun(const SiteArrivals& arrivals, Duration boundary) const {
+  TimePoint arrival_time = kDistantPast;
+  TimePoint expiry_time = kNever;
+  for (const auto& [group, arrival] : arrivals) {
+    const TimePoint capture_time =
+        position_ + arrival.offset - (arrival.offset < boundary ? 0us : settings_.tick_period);
+    arrival_time = std::max(arrival_time, capture_time + arrival.latency + kArrivalMargin);
+    expiry_time = std::min(expiry_time, capture_time - arrival.clock_error + settings_.deadline);
+  }
+  return arrival_time > expiry_time ? arrival_time - expiry_time : 0us;
+}
+
+// For example, a site with 275 ms of latency that captures 32 ms after a local one misses a deadline of 300 ms. It
+// meets the deadline if it shares an instant with the local site's next frame.
+bool Synchronizer::move_boundary_to_distant_site(TimePoint now, const SiteArrivals& arrivals) {
+  Duration min_overrun = measure_overrun(arrivals, Duration::max()) - kOverrunHysteresis;
+  std::optional<Duration> boundary;
+  for (const auto& [group, arrival] : arrivals) {
+    if (min_overrun <= 0us) break;
+    const Duration overrun = measure_overrun(arrivals, arrival.offset);
+    if (!arrival.can_start_tick || overrun >= min_overrun) continue;
+    min_overrun = overrun;
+    boundary = arrival.offset;
+  }
+  if (!boundary) return false;
+  for (const auto& [group, arrival] : arrivals)
+    phases_.try_emplace(group, GroupPhase{.offset = arrival.offset, .delivery_time = now});
+  move_boundary(*boundary);
+  return true;
+}
+
+void Synchronizer::move_boundary(Duration boundary) {
+  const Duration period = settings_.tick_period;
   for (auto& [group, phase] : phases_) {
     if (phase.offset < boundary) continue;
     phase.resume_center = position_ + (period / 2) + phase.offset;

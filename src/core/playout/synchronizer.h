@@ -7,6 +7,7 @@
 // A *group* of the last instant has its own window, which is centred on its own phase and a little wider than a period,
 // so a rig that switches to its other exposures, half a period away, loses no frame. With SyncScope::kSpace a group is
 // one stream. With SyncScope::kSite it is one site, and a tick starts after the largest gap between the sites' phases.
+// It starts elsewhere if a distant site's frame would otherwise arrive after the tick's first frame has expired.
 //
 // A camera that is slower than the ticks may capture too far from the others' frames to share an instant with them. If
 // it outranks them, its tick is *split* into two instants, so that it costs them no frame. With SyncScope::kSite it
@@ -66,7 +67,8 @@ class Synchronizer {
   [[nodiscard]] Refusal check_window(const PlayoutStream& candidate, const PlayoutStream& selected) const;
 
   // Call it before the oldest frames of `delivered` leave their queues. Those of `unsynchronized` did not fit.
-  void record_instant(TimePoint now, const Tick& tick, PlayoutStreams delivered, PlayoutStreams unsynchronized);
+  void record_instant(TimePoint now, const Tick& tick, PlayoutStreams delivered, PlayoutStreams unsynchronized,
+                      PlayoutStreams live_streams);
   // The ticks before `end` have no instant.
   void skip_ticks(TimePoint end) {
     last_tick_end_ = position_ = std::max(position_, end);
@@ -86,6 +88,15 @@ class Synchronizer {
     bool follows_tick_rate_streams = false;  // Cameras with the ticks' rate have set this site's offset.
   };
 
+  struct SiteArrival {
+    Duration offset{};  // As in GroupPhase.
+    Duration latency{};
+    Duration clock_error{};
+    // Its frames are provably later than the tick's first, so they can enter the next instant.
+    bool can_start_tick = true;
+  };
+  using SiteArrivals = std::map<StreamId, SiteArrival>;
+
   [[nodiscard]] StreamId get_group(StreamId stream) const;
   [[nodiscard]] const GroupPhase* find_phase(const StreamBuffer& buffer) const;
   [[nodiscard]] TimePoint get_window_start(const StreamBuffer& buffer) const;
@@ -95,7 +106,15 @@ class Synchronizer {
   // `delivered`.
   [[nodiscard]] std::optional<Duration> find_better_phase(TimePoint center, PlayoutStreams delivered,
                                                           PlayoutStreams unsynchronized) const;
-  void move_boundary_to_largest_gap();
+  // Of the sites whose frames meet their own deadlines, whether or not they are delivered.
+  [[nodiscard]] SiteArrivals list_site_arrivals(TimePoint now, PlayoutStreams delivered, PlayoutStreams streams) const;
+  // By how much a tick's last frame would arrive too late for its instant after move_boundary(boundary); at least 0.
+  [[nodiscard]] Duration measure_overrun(const SiteArrivals& arrivals, Duration boundary) const;
+  // Returns whether it has moved the boundary.
+  bool move_boundary_to_distant_site(TimePoint now, const SiteArrivals& arrivals);
+  void move_boundary_to_largest_gap(const SiteArrivals& arrivals);
+  // The sites with an offset of at least `boundary` become the first of the following tick.
+  void move_boundary(Duration boundary);
 
   // The streams with a decodable frame in `tick`, in capture order.
   [[nodiscard]] std::vector<const PlayoutStream*> list_deliverable_streams(const Tick& tick,

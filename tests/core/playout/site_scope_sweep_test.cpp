@@ -147,6 +147,30 @@ TEST(SiteScopeSweepTest, FramesThatArriveNearTheDeadlineAreDelivered) {
   }
 }
 
+TEST(SiteScopeSweepTest, ALocalCamerasPhaseCostsADistantTopRankNoFrame) {
+  for (Duration phase = 0ms; phase < kSpacePeriod; phase += 2ms) {
+    const std::vector<SweepCamera> cameras{{'b', 15, phase, 275ms}, {'a', 15, 0ms, 1ms}};
+    EXPECT_TRUE(SweepRun({.cameras = cameras, .has_reference = true}).check_events());
+  }
+}
+
+// Without a reference, a frame that follows another site's by 16 ms could not enter the next instant.
+TEST(SiteScopeSweepTest, ADistantSiteKeepsItsInstantIfItIsNotProvablyLater) {
+  for (Duration latency = 250ms; latency <= 266ms; latency += 2ms) {
+    const std::vector<SweepCamera> cameras{{'a', 15, 0ms, 20ms}, {'b', 15, 16ms, latency}};
+    EXPECT_TRUE(SweepRun({.cameras = cameras, .is_inter_coded = true}).check_events());
+  }
+}
+
+// In either order, the later site's frame arrives after the earlier site's frame has expired.
+TEST(SiteScopeSweepTest, ExpectedFailureTwoDistantSitesHalfAPeriodApartLoseFrames) {
+  for (const Duration latency : {250ms, 275ms}) {
+    const std::vector<SweepCamera> cameras{{'b', 15, 33ms, latency}, {'c', 15, 0ms, latency}};
+    EXPECT_EQ(static_cast<bool>(SweepRun({.cameras = cameras, .has_reference = true}).check_events()),
+              latency == 250ms);
+  }
+}
+
 TEST(SiteScopeSweepTest, DefersAStreamThatHasNotBeenDeliveredYet) {
   // The two cameras of site b share an instant, so their distance must be less than the 25 ms before the deadline.
   for (Duration phase = 42ms; phase < kSpacePeriod; phase += 3ms) {
