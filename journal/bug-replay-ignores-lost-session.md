@@ -7,7 +7,6 @@
   state.
 - **Fix:** `replay` logs an error and exits with 1 if no session follows within 300 ms of a frame or message. Waiting
   for a session instead would never end after a revocation.
-- **Limit:** Frames that are lost before the library notices a crash go unreported if a
-  standby then answers within 300 ms. That timeout is the default deadline, whatever the space's is.
+- **Limit:** It missed [outages that the session outlasts](bug-replay-misses-short-outage.md).
 - **Tests:** `SessionLossDetectorTest`,
   and the case `replay_ignores_lost_session`.

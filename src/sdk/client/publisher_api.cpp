@@ -138,3 +138,8 @@ const char* viewcast_publisher_get_connection_error(viewcast_publisher* publishe
   const auto lock = publisher->endpoint.lock_state();
   return publisher->endpoint.is_replaced() ? kReplacedMessage : publisher->endpoint.get_connection_error();
 }
+
+GatewaySilence viewcast::get_gateway_silence(viewcast_publisher& publisher) {
+  const auto lock = publisher.endpoint.lock_state();
+  return publisher.endpoint.get_gateway_silence();
+}

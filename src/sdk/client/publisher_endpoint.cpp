@@ -134,6 +134,11 @@ void PublisherEndpoint::create_frames(TimePoint now, std::span<const viewcast_la
   layers_.record_sent_frame(frame_number, layers);
 }
 
+GatewaySilence PublisherEndpoint::get_gateway_silence() const {
+  const GatewayState* active = selector_.get_active_gateway();
+  return {.duration = active != nullptr ? get_time() - active->last_receive_time : 0us, .deadline = deadline_};
+}
+
 bool PublisherEndpoint::is_connected() const {
   const GatewayState* active = selector_.get_active_gateway();
   return active != nullptr && get_time() - active->last_receive_time < kConnectionTimeout;

@@ -12,6 +12,7 @@
 #include "sdk/client/capture_aligner.h"
 #include "sdk/client/client_endpoint.h"
 #include "sdk/client/publisher_clock.h"
+#include "sdk/client/publisher_inspection.h"
 #include "sdk/client/publisher_layers.h"
 
 namespace viewcast {
@@ -29,6 +30,7 @@ class PublisherEndpoint final : public ClientEndpoint {
   void publish_frame(int64_t capture_time_us, int64_t tick_time_us, std::span<const viewcast_layer> layers);
   [[nodiscard]] bool is_replaced() const { return is_replaced_; }
   [[nodiscard]] viewcast_publisher_status get_status() const;
+  [[nodiscard]] GatewaySilence get_gateway_silence() const;
   // Throws InputError for a layer that the publisher does not have.
   [[nodiscard]] viewcast_layer_advice get_layer_advice(size_t layer_index) const;
 

@@ -200,3 +200,8 @@ const char* viewcast_track_client_get_connection_error(viewcast_track_client* cl
   const char* error = client->endpoint.get_connection_error();
   return error != nullptr ? error : "no active gateway answers";
 }
+
+GatewaySilence viewcast::get_gateway_silence(viewcast_track_client& client) {
+  const auto lock = client.endpoint.lock_state();
+  return client.endpoint.get_gateway_silence();
+}

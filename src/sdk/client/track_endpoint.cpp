@@ -74,6 +74,11 @@ std::optional<ReferenceStamp> TrackEndpoint::read_space_clock(TimePoint now) con
   return stamps.reference_stamp;
 }
 
+GatewaySilence TrackEndpoint::get_gateway_silence() const {
+  const GatewayState* active = selector_.get_active_gateway();
+  return {.duration = active != nullptr ? get_time() - active->last_receive_time : 0us, .deadline = deadline_};
+}
+
 bool TrackEndpoint::is_connected() const {
   const GatewayState* active = selector_.get_active_gateway();
   return active != nullptr && active->is_responsive(get_time()) && (subscriber_ || find_active_grant() != nullptr);

@@ -5,6 +5,7 @@
 
 #include "core/viewer/data_subscriber.h"
 #include "sdk/client/client_endpoint.h"
+#include "sdk/client/publisher_inspection.h"
 #include "sdk/client/track_publisher.h"
 #include "viewcast/tracks.h"
 
@@ -32,6 +33,7 @@ class TrackEndpoint final : public ClientEndpoint, private GatewayChannel {
   [[nodiscard]] std::optional<ReferenceStamp> read_space_clock(TimePoint now) const;
   // Whether the active gateway is responsive, and has answered a publisher's declaration.
   [[nodiscard]] bool is_connected() const;
+  [[nodiscard]] GatewaySilence get_gateway_silence() const;
   [[nodiscard]] bool is_replaced() const { return is_replaced_; }
 
  private:

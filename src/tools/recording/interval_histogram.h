@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <span>
 #include <utility>
 
 #include "core/base/units.h"
@@ -13,11 +14,14 @@ namespace viewcast::recording {
 class IntervalHistogram {
  public:
   void record_capture(uint64_t capture_time_ns) {
+    first_time_ns_ = std::min(first_time_ns_, capture_time_ns);
     const uint64_t interval_ns = capture_time_ns - std::exchange(last_time_ns_, capture_time_ns);
     if (interval_ns == 0 || interval_ns > kMaxIntervalNs) return;
     ++counts_[std::chrono::round<std::chrono::milliseconds>(std::chrono::nanoseconds(interval_ns))];
     ++total_count_;
   }
+
+  [[nodiscard]] uint64_t get_first_time_ns() const { return first_time_ns_; }
 
   // 0 without an interval.
   [[nodiscard]] Duration get_median() const {
@@ -38,9 +42,20 @@ class IntervalHistogram {
  private:
   static constexpr uint64_t kMaxIntervalNs = 2'000'000'000;
 
+  uint64_t first_time_ns_ = UINT64_MAX;
   uint64_t last_time_ns_ = 0;
   uint64_t total_count_ = 0;
   std::map<Duration, uint64_t> counts_;  // By interval, in whole milliseconds.
 };
+
+// The recorded time that a replay of `streams` puts on a tick. If one does not fit the ticks, all keep their capture
+// times, so the result is a capture of one that does fit. Otherwise it is first_instant_time_ns.
+inline uint64_t select_tick_time_ns(std::span<const IntervalHistogram> streams, Duration period,
+                                    uint64_t first_instant_time_ns) {
+  const auto fits_ticks = [period](const IntervalHistogram& stream) { return stream.fits_ticks(period); };
+  if (std::ranges::all_of(streams, fits_ticks)) return first_instant_time_ns;
+  const auto stream = std::ranges::find_if(streams, fits_ticks);
+  return stream != streams.end() ? stream->get_first_time_ns() : first_instant_time_ns;
+}
 
 }  // namespace viewcast::recording

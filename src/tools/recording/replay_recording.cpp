@@ -36,6 +36,7 @@ namespace {
 constexpr Duration kLingerTime = 500ms;
 // A longer interval without frames is shortened to this.
 constexpr double kMaxGapSeconds = 10;
+constexpr Duration kSessionPollInterval = 20ms;
 constexpr int kMaxRewindCount = 8;
 constexpr Duration kMaxTickAge = 50ms;
 // Of an instant. A file of another writer may have unrelated capture times.
@@ -72,17 +73,21 @@ class Replayer {
 
   // Call it after wait_for_connections.
   void select_timing(const RecordingSummary& summary) {
+    std::vector<IntervalHistogram> selected_streams;
     for (const auto& [name, intervals] : summary.capture_intervals) {
       const bool is_selected = std::ranges::count(cameras_, parse_stream_name(name), &Camera::stream) > 0;
+      if (is_selected) selected_streams.push_back(intervals);
       if (!is_selected || intervals.fits_ticks(get_period())) continue;
       keeps_capture_times_ = true;
       needs_timeline_ |= intervals.get_median() > get_period();
     }
+    recorded_tick_time_ns_ = select_tick_time_ns(selected_streams, get_period(), summary.first_instant_time_ns);
   }
 
-  // The first time from `earliest_time_us` on that precedes a tick by `lead`.
-  int64_t align_start_time_us(int64_t earliest_time_us, Duration lead) {
+  // The first time from `earliest_time_us` on for recorded_start_time_ns that puts recorded_tick_time_ns_ on a tick.
+  int64_t align_start_time_us(int64_t earliest_time_us, uint64_t recorded_start_time_ns) {
     if (cameras_.empty()) return earliest_time_us;
+    const Duration lead((recorded_tick_time_ns_ - recorded_start_time_ns) / 1000);
     wait_for_tick();
     const int64_t phase_us = (cameras_.front().tick_time_us - lead.count() - earliest_time_us) % get_period().count();
     return earliest_time_us + (phase_us < 0 ? phase_us + get_period().count() : phase_us);
@@ -104,7 +109,10 @@ class Replayer {
 
   // Returns false, and logs an error, if a frame was lost for lack of a session.
   bool check_sessions() {
-    record_session_states();
+    while (std::ranges::any_of(cameras_, &SessionLossDetector::is_undecided, &Camera::session_loss)) {
+      std::this_thread::sleep_for(kSessionPollInterval);
+      record_session_states();
+    }
     const bool has_loss = std::ranges::any_of(cameras_, &SessionLossDetector::has_loss, &Camera::session_loss);
     if (has_loss) write_log_line("viewcast: a stream lost frames while it had no active gateway");
     return !has_loss;
@@ -132,9 +140,15 @@ class Replayer {
     SessionLossDetector session_loss;
   };
 
+  static void record_gateway_silence(Camera& camera) {
+    const TimePoint now{Duration(camera.publisher.get_time_us())};
+    camera.session_loss.record_silence(now, get_gateway_silence(*camera.publisher.get_handle()));
+  }
+
   void record_session_states() {
     for (Camera& camera : cameras_) {
       if (!camera.session_loss.is_undecided()) continue;
+      record_gateway_silence(camera);
       camera.session_loss.record_state(TimePoint(Duration(get_time_us())), camera.publisher.get_status().is_connected);
     }
   }
@@ -213,6 +227,7 @@ class Replayer {
         1 + trim_undecodable_layers(frame.upper_layers, std::max<size_t>(camera.decodable_layer_count, 1) - 1);
     publish_layers(camera.publisher, frame, time_us, time_us);
     camera.session_loss.record_publication(TimePoint(Duration(time_us)), camera.publisher.get_status().is_connected);
+    record_gateway_silence(camera);
   }
 
   void wait_for_tick() {
@@ -275,6 +290,7 @@ class Replayer {
   bool keeps_capture_times_ = false;  // Only with a timeline.
   bool needs_timeline_ = false;
   bool has_tracks_;
+  uint64_t recorded_tick_time_ns_ = 0;
 };
 
 // Each track has its own thread and reader, because the file is in order of arrival and not of capture.
@@ -294,10 +310,10 @@ void publish_recording(RecordingSource& source, const RecordingSummary& summary,
     }));
   };
   if (!tracks.empty()) {
-    const Duration lead((summary.first_instant_time_ns - summary.start_time_ns) / 1000);
-    timeline.emplace(summary.start_time_ns,
-                     replayer.align_start_time_us(tracks.front().get_time_us() + kTrackJoinTime.count(), lead),
-                     replayer.get_period());
+    timeline.emplace(
+        summary.start_time_ns,
+        replayer.align_start_time_us(tracks.front().get_time_us() + kTrackJoinTime.count(), summary.start_time_ns),
+        replayer.get_period());
     for (TrackReplayer& track : tracks) {
       start_task([&] {
         source.read_recording([&](RecordingReader& reader) { track.publish_messages(reader, *timeline, is_stopped); });
@@ -305,8 +321,9 @@ void publish_recording(RecordingSource& source, const RecordingSummary& summary,
     }
   } else if (replayer.needs_timeline()) {
     const Duration period = replayer.get_period();
-    timeline.emplace(summary.first_instant_time_ns,
-                     replayer.align_start_time_us(replayer.get_time_us() + period.count(), 0us), period);
+    timeline.emplace(
+        summary.first_instant_time_ns,
+        replayer.align_start_time_us(replayer.get_time_us() + period.count(), summary.first_instant_time_ns), period);
   }
   start_task([&] { replayer.publish_frames(source, timeline ? &*timeline : nullptr, is_stopped); });
   for (std::future<void>& task : tasks) task.get();
@@ -328,8 +345,8 @@ bool replay_recording(const ReplayOptions& given_options) {
   do {
     publish_recording(source, summary, replayer, tracks);
   } while (options.is_looping);
-  std::this_thread::sleep_for(kLingerTime);
   bool is_complete = replayer.check_sessions();
+  std::this_thread::sleep_for(kLingerTime);
   for (const TrackReplayer& track : tracks) is_complete &= track.check_session();
   return check_integrity(options.file, summary) && !source.has_new_damage() && is_complete;
 }

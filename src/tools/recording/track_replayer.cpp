@@ -78,13 +78,16 @@ void TrackReplayer::publish_messages(RecordingReader& reader, ReplayTimeline& ti
       std::this_thread::sleep_for(kRetryInterval);
     }
     session_loss_.record_publication(TimePoint(Duration(get_time_us())), client_.get_connection_error() == nullptr);
+    record_session_state();
     connection_log_.record_state(client_);
   }
   for (; session_loss_.is_undecided(); record_session_state()) std::this_thread::sleep_for(kRetryInterval);
 }
 
 void TrackReplayer::record_session_state() {
-  session_loss_.record_state(TimePoint(Duration(get_time_us())), client_.get_connection_error() == nullptr);
+  const TimePoint now{Duration(get_time_us())};
+  session_loss_.record_silence(now, get_gateway_silence(*client_.get_handle()));
+  session_loss_.record_state(now, client_.get_connection_error() == nullptr);
 }
 
 bool TrackReplayer::check_session() const {

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "tools/recording/interval_histogram.h"
+
 namespace viewcast::recording {
 namespace {
 
@@ -18,6 +20,17 @@ TEST(ReplayTimelineTest, OnlyALongGapIsShortened) {
   EXPECT_EQ(timeline.schedule_time_us(9'000'000'000, 0), 9'000'000);
   timeline.advance_until(60'010'000'000, 10'000'000);
   EXPECT_EQ(timeline.schedule_time_us(60'010'000'000, 0), 10'010'000);
+}
+
+TEST(ReplayPhaseTest, ATriggeredCameraStaysOnTheTicksBesideASlowerOneThatStartsFirst) {
+  std::vector<IntervalHistogram> streams(2);
+  for (uint64_t index = 0; index < 10; ++index) {
+    streams[0].record_capture(5'000'000'000 + (index * 125'000'000));
+    streams[1].record_capture(5'050'000'000 + (index * 100'000'000));
+  }
+  EXPECT_EQ(select_tick_time_ns(streams, 100ms, 5'000'000'000), 5'050'000'000U);
+  EXPECT_EQ(select_tick_time_ns(std::span(streams).first(1), 100ms, 5'000'000'000), 5'000'000'000U);
+  EXPECT_EQ(select_tick_time_ns(std::span(streams).last(1), 100ms, 5'000'000'000), 5'000'000'000U);
 }
 
 }  // namespace

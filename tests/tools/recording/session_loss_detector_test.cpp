@@ -23,5 +23,33 @@ TEST(SessionLossDetectorTest, AShortInterruptionAndAnIdleOneLoseNothing) {
   EXPECT_FALSE(detector.has_loss());
 }
 
+// Publishes every 100 ms for 2 s. The gateway is silent for silence_duration from 1 s on, and keeps its session.
+bool detect_silent_loss(Duration silence_duration, Duration deadline) {
+  SessionLossDetector detector;
+  for (Duration time = 0s; time < 2s; time += 100ms) {
+    detector.record_publication(TimePoint(time), true);
+    const bool is_silent = time > 1s && time < 1s + silence_duration;
+    detector.record_silence(TimePoint(time), {.duration = is_silent ? time - 1s : 50ms, .deadline = deadline});
+  }
+  return detector.has_loss();
+}
+
+TEST(SessionLossDetectorTest, APublicationIsLostIfTheGatewayIsSilentUntilItsDeadline) {
+  EXPECT_TRUE(detect_silent_loss(600ms, 300ms));
+  EXPECT_FALSE(detect_silent_loss(300ms, 300ms));
+  EXPECT_FALSE(detect_silent_loss(600ms, 1s));
+}
+
+TEST(SessionLossDetectorTest, ASuspendedProcessMayNotHaveReadTheAnswer) {
+  SessionLossDetector detector;
+  detector.record_publication(TimePoint(1s), true);
+  detector.record_silence(TimePoint(1s), {.duration = 50ms});
+  detector.record_silence(TimePoint(2s), {.duration = 1050ms});
+  EXPECT_TRUE(detector.is_undecided());
+  detector.record_silence(TimePoint(2020ms), {.duration = 19ms});
+  EXPECT_FALSE(detector.is_undecided());
+  EXPECT_FALSE(detector.has_loss());
+}
+
 }  // namespace
 }  // namespace viewcast::recording

@@ -1,0 +1,17 @@
+// What the project's own tools read of a publisher, beyond the C API.
+#pragma once
+
+#include "core/base/units.h"
+#include "viewcast/tracks.h"
+
+namespace viewcast {
+
+struct GatewaySilence {
+  Duration duration{};  // Since the active gateway's last packet. 0 without an active gateway.
+  Duration deadline{};  // Of the space.
+};
+
+GatewaySilence get_gateway_silence(viewcast_publisher& publisher);
+GatewaySilence get_gateway_silence(viewcast_track_client& client);
+
+}  // namespace viewcast
