@@ -187,6 +187,7 @@ std::optional<StatusReading> read_status(StatusPoll poll, Gateway& gateway, UdpH
   return call_on_gateway_thread(host, [poll = std::move(poll), &gateway, &host](TimePoint now) {
     StatusReading reading =
         poll_exchange(now, poll, get_host_status(now, gateway, host), gateway.get_status_exchange());
+    add_absent_sites(reading.status.gateway, gateway.get_membership());
     reading.status.has_successor = gateway.has_successor();
     reading.status.refuses_outside_viewers = gateway.get_air_switch().refuses_outside_viewers();
     return reading;

@@ -1,5 +1,7 @@
 #include "daemon/gateway_host/peer_credential_file.h"
 
+#include <algorithm>
+
 #include "core/base/error.h"
 #include "core/gateway/membership.h"
 #include "core/wire/codec.h"
@@ -32,6 +34,15 @@ void PeerCredentialFile::update_credentials(TimePoint now, Gateway& gateway) {
   if (bytes == stored_bytes_) return;
   writer_.request_write({bytes.begin(), bytes.end()});
   stored_bytes_ = std::move(bytes);
+}
+
+void add_absent_sites(GatewayStatus& status, const Membership& membership) {
+  const GatewayCredentials known = membership.list_credentials();
+  for (const GatewayCredential& credential : known.credentials) {
+    if (membership.get_directory().get_entries().contains(make_site_id(credential.site_name))) continue;
+    if (std::ranges::count(status.unknown_site_names, credential.site_name) == 0)
+      status.unknown_site_names.push_back(credential.site_name);
+  }
 }
 
 }  // namespace viewcast

@@ -1,5 +1,6 @@
 // Stores the credentials of other sites' gateways, so that a site that is down can still be removed from the space when
-// it is revoked after this gateway's restart. The file grants no access, so a damaged or unwritable one is no error.
+// it is revoked after this gateway's restart, and stays in the status until then. The file grants no access, so a
+// damaged or unwritable one is no error.
 #pragma once
 
 #include "core/gateway/gateway.h"
@@ -24,5 +25,8 @@ class PeerCredentialFile {
   ByteVector stored_bytes_;  // An encoded GatewayCredentials.
   StateFileWriter writer_;
 };
+
+// Adds each site that has credentials in `membership`, but no record in its directory, to status.unknown_site_names.
+void add_absent_sites(GatewayStatus& status, const Membership& membership);
 
 }  // namespace viewcast

@@ -45,7 +45,7 @@ std::vector<Problem> diagnose_absent_sites(const GatewayStatus& own, const std::
              "Unless the site has closed, run `systemctl start viewcast-gateway` on its gateways.");
   }
   for (const std::string& name : own.unknown_site_names) {
-    add_site("site_unknown", Severity::kWarning, name, "it is configured as a peer, but has not joined",
+    add_site("site_unknown", Severity::kWarning, name, "it is a configured or former peer, but has not joined",
              "Start its gateways, and run `viewcast doctor` there.");
   }
   if (reachable.size() == 1 && own.sites.size() > 1) {

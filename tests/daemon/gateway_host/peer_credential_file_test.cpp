@@ -58,6 +58,22 @@ TEST_F(PeerCredentialFileTest, ACrashedSiteLeavesWhenItIsRevokedAfterRestarts) {
   EXPECT_FALSE(is_site_listed_after_revocation());
 }
 
+TEST_F(PeerCredentialFileTest, ACrashedSiteThatEveryGatewayHasForgottenIsAbsentUntilItIsRevoked) {
+  const auto list_absent_sites = [&] {
+    GatewayStatus status = node_->get_status();
+    add_absent_sites(status, node_->gateway.get_membership());
+    return status.unknown_site_names;
+  };
+  network_.kill_node(*node_);
+  start_dialing_site(2);
+  restart_gateway();
+  EXPECT_EQ(list_absent_sites(), std::vector<std::string>{"site1"});
+  const std::array serials = {get_simulated_serial({.site_name = "site1"})};
+  node_->gateway.update_revocation_list(node_->get_time(), make_simulated_revocation_list(1, serials));
+  network_.run_for(2s);
+  EXPECT_TRUE(list_absent_sites().empty());
+}
+
 TEST_F(PeerCredentialFileTest, ADamagedFileActsAsAnEmptyOne) {
   ASSERT_EQ(write_state_file(path_, "damaged"), "");
   EXPECT_TRUE(is_site_listed_after_revocation());

@@ -26,4 +26,4 @@ def check_exit_code():
     return exit_code == expected_code, f"exit code {expected_code}", actual
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

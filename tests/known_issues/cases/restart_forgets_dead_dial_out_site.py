@@ -25,4 +25,4 @@ def check_problems():
     return any(site == "b" for _, site in problems), "a problem of site b", problems
 
 
-run_case(check_problems, expected_failure="intermittent")
+run_case(check_problems)
