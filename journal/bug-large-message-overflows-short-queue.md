@@ -14,4 +14,9 @@
   of 20 messages, and none before. By reading, an estimate that is too high, or several tracks at once, can do the same.
   With real processes, the case still got 0 or 1 of 12 messages in 3 of 5 runs, and 11 or 12 in the others. The cause of
   those failures was not traced.
+- **On real processes,** pacing to the estimate alone delivered no message in 4 of 9 runs, and in 2 of 9 runs of the
+  expected failure `large_message_overflows_slower_line`, whose downlink is slower than configured.
+- **Withdrawn attempt:** With the pacing rate limited to the configured downlink of the receiving site, the case
+  delivered 11 or 12 of 12 messages in all 9 runs. But `TrackBurstTest.LargeMessagesPassAQueueThatHoldsLessThanOne` then
+  delivered 16 of 20 with three sites. The likely cause is the copy on the backup route, which shares that downlink.
 - **Tests:** `ShortDownlinkQueueTrackTest`, with an expected failure, and `large_message_overflows_short_queue`.

@@ -19,6 +19,7 @@
   | 3.5 Mbps | 1 | 10 | 45 |
   | 3.5 Mbps | 2 | 119 | 58 |
 
-- **Remaining:** The cause of those losses was not examined. A parent of 0.3.0 ignores the field.
+- **Remaining:** The cause of those losses was not examined. A parent of 0.3.0 ignores the field. With seeds 1 to 24,
+  the scenario of the test below (2.8 Mbps) delivers fewer than 490 of 500 messages in six, and 23 in the worst.
 - **Tests:** `TrackOverloadTest.AFullDownlinkGetsNoExtraCopiesUntilItRecovers`, and `track_copies_overfill_downlink`,
   which stays an intermittent expected failure.

@@ -91,6 +91,59 @@ TEST_F(TrackAdmissionTest, TheRunningTrackResumesAfterALoneGatewaysOutage) {
   }
 }
 
+TEST_F(TrackAdmissionTest, TakeoversKeepTheTrackThatFillsTheDownlinkShare) {
+  for (const scenario::Signal signal : {scenario::Signal::kKill, scenario::Signal::kTerminate}) {
+    for (const size_t refused_site_index : {0, 2}) {
+      SCOPED_TRACE(refused_site_index);
+      scenario_ = scenario::make_mesh_scenario(3, 60);
+      for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+      scenario_.sites[1].downlink_mbps = 3;
+      for (const double time_s : {6, 10, 20})
+        add_event(time_s, 2.5, scenario::GatewayFault{.site_index = 1, .signal = signal});
+      start_scenario(29);
+      TrackWorkload workload(*simulation_);
+      const auto& running = workload.add_publisher({.payload_size = 1000});
+      const auto& refused = workload.add_publisher(
+          {.site_index = refused_site_index, .name = "mesh", .payload_size = 1000, .start_time = 2s});
+      const auto& subscriber = workload.add_subscriber(1);
+      finish_scenario();
+
+      EXPECT_EQ(subscriber.routes.at(workload.get_track_id(refused)).state, DataTrackState::kBandwidth);
+      for (const Duration time : {8s, 18s, 27s})
+        EXPECT_EQ(workload.score_track(running, subscriber, time, time + 1s).latencies.size(), 50);
+    }
+  }
+}
+
+// Site a's share holds the copies for one site, and the other shares hold none, so no site relays.
+TEST_F(TrackAdmissionTest, ATakeoverKeepsTheSiteThatFillsTheUplinkShare) {
+  for (const size_t served_site_index : {1, 2}) {
+    for (const size_t failed_site_index : {0, 1, 2}) {
+      SCOPED_TRACE(testing::Message() << served_site_index << ", " << failed_site_index);
+      scenario_ = scenario::make_mesh_scenario(3, 60);
+      for (scenario::Site& site : scenario_.sites) {
+        site.camera_count = 0;
+        site.uplink_mbps = 1;
+      }
+      scenario_.sites[0].uplink_mbps = 3;
+      // A successor's link to the refused site opens first.
+      for (scenario::Link& link : scenario_.links)
+        link.settings.delay_ms = std::ranges::count(link.site_indexes, served_site_index) > 0 ? 120 : 5;
+      add_event(8, 1.5, scenario::GatewayFault{.site_index = failed_site_index});
+      start_scenario(18);
+      TrackWorkload workload(*simulation_);
+      const auto& publisher = workload.add_publisher({});
+      const auto& served = workload.add_subscriber(served_site_index);
+      simulation_->run_until(3s);
+      const auto& refused = workload.add_subscriber(3 - served_site_index);
+      finish_scenario();
+
+      EXPECT_EQ(refused.routes.at(workload.get_track_id(publisher)).state, DataTrackState::kBandwidth);
+      EXPECT_EQ(workload.score_track(publisher, served, 9s, 17s).latencies.size(), 400);
+    }
+  }
+}
+
 // The declared rates of all 16 tracks fit the share, and their idle reports do not.
 TEST_F(TrackAdmissionTest, IdleReportsDisplaceNoMessageOfAnotherTrack) {
   scenario_ = scenario::make_mesh_scenario(2, 60);

@@ -51,6 +51,30 @@ TEST_F(TrackBurstTest, LargeMessagesArriveWhenTheirCopiesFillTheUplinkShare) {
     EXPECT_EQ(workload.score_track(publisher, *subscriber, 2s, 12s).latencies.size(), 10) << subscriber->site_index;
 }
 
+TEST_F(TrackBurstTest, LargeMessagesPassAQueueThatHoldsLessThanOne) {
+  for (const size_t site_count : {2, 3}) {
+    for (const bool is_uplink : {false, true}) {
+      SCOPED_TRACE(testing::Message() << site_count << ", " << is_uplink);
+      scenario_ = scenario::make_mesh_scenario(site_count, 30);
+      for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+      if (is_uplink) {
+        scenario_.sites[0].uplink_mbps = 10;
+        scenario_.sites[0].uplink_queue.queue_ms = 5;
+      } else {
+        scenario_.sites[1].downlink_mbps = 5;
+        scenario_.sites[1].downlink_queue.queue_ms = 10;
+      }
+      start_scenario(13);
+      TrackWorkload workload(*simulation_);
+      const auto& publisher = workload.add_publisher({.payload_size = kMaxDataMessageSize, .messages_per_second = 2});
+      const auto& subscriber = workload.add_subscriber(1);
+      finish_scenario();
+
+      EXPECT_EQ(workload.score_track(publisher, subscriber, 2s, 12s).latencies.size(), 20);
+    }
+  }
+}
+
 class ShortDownlinkQueueTrackTest : public SystemTest {
  protected:
   // Of 20 messages of the largest size.
