@@ -10,4 +10,5 @@ It did not show without a time source, or with pauses of 500 ms and more.
 **Likely cause.** Not traced. The pause exceeds the one-way delay, so delays turn negative. `ReferenceTracker::suspect_pause` widens the
 reference, but the packets' interval, with which a capture time is intersected, may exclude the true offset until the session follows the step.
 
-**Not fixed.** The case is `machine_pause_breaks_sync_on_short_links`.
+**Fix.** [Another file](bug-machine-pause-on-short-links.md) has the fix.
+The case is `machine_pause_breaks_sync_on_short_links`.

@@ -12,6 +12,12 @@ details.
 Independent testers (models) saw these on real processes, and did not reduce them to a case.
 
 - Siblings that reconnect sometimes lose 1 to 12 track messages.
-- A track of 0.8 Mbps beside a voice loses up to 10% of its messages on a downlink of 3.5 Mbps, and stays `available`.
-- `list_tracks` says `available` 18 s after the site's only gateway has died.
 - With chronyd at 64 s polls and no drift file, streams were still refused with `clock_error` after 90 s, in 1 of 3 runs.
+- A gateway without streams took 1.97 s to stop with a deadline of 1,000 ms; the limit is 2 s.
+- While `time.source = "none"` was rolled out, a viewer lost 6 to 11 frames of its own site, in 2 of 3 runs.
+- In a space with gateways of 0.3.0, a track that was off the air was once listed as `available` for 3.8 s.
+- A revoked, running gateway once reported itself as active, and a healthy site as down.
+- A standby still exported a critical `site_down` 5 s after the site had recovered.
+- `export` exits with 2 on a full disk, and `plan` does not warn of a site that has just died.
+- On overloaded cores, an inter-coded camera that resumed with 275 ms of latency had gaps of 2 s, in 3 of 6 runs, and in
+  none of 6 before [the earlier release of instants](bug-replay-loses-main-layer-after-pause.md).
