@@ -4,6 +4,9 @@
 // The limit starts when a congested link has made a packet late, and ends when no frame has exceeded it for a while. A
 // frame then waits unless the link, at its measured rate, carries it and the frames in flight within the time that
 // packets have left. A frame that is too large by itself is sent at growing intervals, to detect a faster link.
+//
+// With a long round trip, such a probe may measure only TCP's congestion window, which needs seconds of load to grow.
+// The limit is then suspended after a probe that was clearly faster, and otherwise at a fixed interval.
 #pragma once
 
 #include <deque>
@@ -36,18 +39,23 @@ class BrowserFrameLimiter {
     // Of the messages from the oldest frame that was in flight at send_time to the end of this one.
     uint64_t burst_size = 0;
     TimePoint burst_start_time;
+    bool is_probe = false;
   };
   // Of the frames that are too large by themselves.
   struct ProbeSchedule {
     size_t frame_size = 0;
     Duration interval{};
     TimePoint due_time;
+    TimePoint suspension_time;
+    TimePoint send_time = kDistantPast;
     TimePoint expiry_time = kDistantPast;
   };
 
   // rate_samples_ must not be empty.
   [[nodiscard]] Duration get_transfer_time(size_t size) const;
   bool start_due_probe(TimePoint now, size_t size);
+  // `rate` must not be in rate_samples_ yet.
+  void record_probe_rate(TimePoint now, BitRate rate);
 
   // Both are unacknowledged, and so bounded by kBridgeWindowSize.
   std::deque<Packet> packets_;
@@ -59,6 +67,7 @@ class BrowserFrameLimiter {
   TimePoint packet_send_time_ = kDistantPast;  // Of that packet.
   TimePoint last_packet_time_ = kDistantPast;
   TimePoint end_time_ = kDistantPast;
+  TimePoint suspension_end_time_ = kDistantPast;
   ProbeSchedule probe_;
 };
 

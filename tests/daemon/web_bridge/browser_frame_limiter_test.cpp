@@ -12,6 +12,7 @@ struct LinkOptions {
   std::vector<size_t> layer_sizes{8000, 25000, 92000};
   size_t keyframe_size = 0;  // Unless 0, the stream is inter-coded, with one key frame in 30.
   bool accepts_partial_frames = false;
+  bool has_congestion_window = false;
   // These two exclude round_trip_time.
   Duration frame_time_left = 115ms;
   Duration packet_time_left = 115ms;
@@ -21,6 +22,24 @@ struct LinkOptions {
 struct TimelyCounts {
   int packet_count = 0;               // Of 1,000.
   std::array<int, 3> frame_counts{};  // By layer, of 303.
+};
+
+// TCP's congestion avoidance: the window grows by one segment in a round trip, and restarts after 200 ms without load.
+class CongestionWindow {
+ public:
+  Duration send_message(Duration start_time, size_t size, Duration round_trip_time) {
+    if (size < kSegmentSize) return {};
+    if (start_time > end_time_ + 200ms) segment_count_ = 10;
+    const double round_count = static_cast<double>(size) / kSegmentSize / segment_count_;
+    segment_count_ += round_count;
+    end_time_ = start_time + from_seconds(round_count * to_seconds(round_trip_time));
+    return end_time_ - start_time;
+  }
+
+ private:
+  static constexpr size_t kSegmentSize = 1500;
+  double segment_count_ = 10;
+  Duration end_time_{};
 };
 
 void push_messages(BrowserOutbox& outbox, uint32_t time_ms, const LinkOptions& options) {
@@ -47,6 +66,7 @@ TimelyCounts count_timely_messages(const LinkOptions& options) {
   Duration acknowledgment_time{};
   uint64_t received_size = 0;
   TimelyCounts counts;
+  CongestionWindow window;
   for (uint32_t time_ms = 0; time_ms * 1ms < options.start_time + 20s; ++time_ms) {
     const Duration time = time_ms * 1ms;
     const TimePoint now(time);
@@ -55,7 +75,10 @@ TimelyCounts count_timely_messages(const LinkOptions& options) {
       outbox.receive_acknowledgment(now, {now, acknowledgments.extract(acknowledgments.begin()).mapped()});
     while (const auto bytes = outbox.take_message(now)) {
       const double link_mbps = time >= 2s && time < 28s ? options.slow_mbps : 100;
-      idle_time = std::max(idle_time, time) + from_seconds(8e-6 * static_cast<double>(bytes->size()) / link_mbps);
+      idle_time = std::max(idle_time, time);
+      const Duration window_time = window.send_message(idle_time, bytes->size(), options.round_trip_time);
+      idle_time += std::max(from_seconds(8e-6 * static_cast<double>(bytes->size()) / link_mbps),
+                            options.has_congestion_window ? window_time : Duration());
       received_size += bytes->size();
       if (idle_time >= acknowledgment_time + 20ms) {
         acknowledgment_time = idle_time;
@@ -102,6 +125,19 @@ TEST(BrowserFrameLimiter, AllFramesReturnAfterTheLinkRecovers) {
     const TimelyCounts counts = count_timely_messages({.layer_sizes = layer_sizes, .start_time = 37s});
     EXPECT_EQ(counts.packet_count, 1000);
     EXPECT_EQ(counts.frame_counts.at(layer_sizes.size() - 1), 303);
+  }
+}
+
+TEST(BrowserFrameLimiter, FramesReturnAlthoughProbesMeasureOnlyTheCongestionWindow) {
+  // After 8 Mbps, a probe is no faster than before.
+  for (const auto& [slow_mbps, start_time] : {std::pair(2.0, 42s), {8.0, 70s}}) {
+    const TimelyCounts counts = count_timely_messages({.slow_mbps = slow_mbps,
+                                                       .round_trip_time = 30ms,
+                                                       .layer_sizes = {125000},
+                                                       .has_congestion_window = true,
+                                                       .start_time = start_time});
+    EXPECT_EQ(counts.packet_count, 1000) << slow_mbps;
+    EXPECT_EQ(counts.frame_counts[0], 303) << slow_mbps;
   }
 }
 

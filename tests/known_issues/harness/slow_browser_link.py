@@ -27,13 +27,13 @@ START_VIEWER = """async (options, ranking) => {
 class RateLimitedProxy:
     """`rate_mbps` limits the bytes toward the browser, and may change at any time; 0 sets no limit."""
 
-    def __init__(self, http_port):
-        self.rate_mbps = 0
-        start_thread(self._accept_connections, socket.create_server(("127.0.0.1", PROXY_PORT)), http_port)
+    def __init__(self, http_port, http_host="127.0.0.1", listen_host="127.0.0.1"):
+        self.rate_mbps, self.server = 0, socket.create_server((listen_host, PROXY_PORT))
+        start_thread(self._accept_connections, (http_host, http_port))
 
-    def _accept_connections(self, server, http_port):
+    def _accept_connections(self, http_address):
         while True:
-            browser, gateway = server.accept()[0], socket.create_connection(("127.0.0.1", http_port))
+            browser, gateway = self.server.accept()[0], socket.create_connection(http_address)
             start_thread(self._forward_bytes, browser, gateway, False)
             start_thread(self._forward_bytes, gateway, browser, True)
 

@@ -1,0 +1,16 @@
+# Bug: a browser with a track subscription stays blank after its link recovers
+
+- **Found by** an independent tester (a model). The fix for [a slow browser's track messages](bug-slow-browser-loses-track-messages.md) caused it, so no release has it.
+- **Promise.** A browser loses frames only while its link is slow.
+- **Trigger.** The browser's TCP connection has a round trip of 30 to 60 ms and uses Reno. Its link falls from 100 to 2 or
+  8 Mbps for 4 s. One run with BBR recovered within 4 s; CUBIC was not tried.
+- **How it showed.** A stream of 15 Mbps stayed refused for 20 s in two runs, and for all 36 s of a third, as
+  `last_hop_full`. Without a subscription, or before that fix, frames returned within 4 s.
+- **Cause.** `BrowserFrameLimiter` measures the link with single frames. Their rate is that of TCP's congestion window,
+  which only lasting load opens.
+- **Fix.** If a probe carries at least an initial window in each round trip, the window may be its limit. Such a probe
+  suspends the limiter for 10 s if it is 25% faster than the recent frames, or if probing has lasted 30 s.
+- **Cost.** A distant browser whose link stays slow loses track messages during each suspension, as it did before the limiter.
+- **Limit.** If probes are no faster after the recovery, frames can take about 40 s to return.
+- **Tests.** `BrowserFrameLimiter.FramesReturnAlthoughProbesMeasureOnlyTheCongestionWindow`, and
+  `browser_stays_blank_after_dip`, which rose from 0 to 75 of 75 frames. It stays intermittent because it needs an idle core.
