@@ -135,8 +135,7 @@ VIEWCAST_API int64_t viewcast_publisher_take_tick_us(viewcast_publisher* publish
 VIEWCAST_API void viewcast_publisher_wait_until(viewcast_publisher* publisher, int64_t time_us);
 
 /* For a free-running sensor: tells whether an exposure is the one for a tick, and so should be encoded and published.
- * Call it once for every exposure, in order. The exposures also tell the space where to put its ticks.
- * A tick can get a second exposure, if a slower camera of the same rig lacks the first (docs/rigs.md). */
+ * Call it once for every exposure, in order. The exposures also tell the space where to put its ticks. */
 VIEWCAST_API viewcast_result viewcast_publisher_select_exposure(viewcast_publisher* publisher, int64_t capture_time_us,
                                                                 bool* is_selected);
 

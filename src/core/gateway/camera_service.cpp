@@ -1,11 +1,9 @@
 #include "core/gateway/camera_service.h"
 
 #include <algorithm>
-#include <cmath>
 #include <functional>
 #include <ranges>
 
-#include "core/clock/window_planner.h"
 #include "core/forest/local_camera.h"
 #include "core/gateway/access_control.h"
 #include "core/session/session_table.h"
@@ -26,10 +24,6 @@ constexpr Duration kKeyframeTimeout = 2500ms;
 // A viewer's mean quality shows a wait for a key frame for this long.
 constexpr Duration kOverdueHoldTime = 5s;
 constexpr Duration kSkippedShareTimeConstant = 3s;
-// Covers the stagger between the cameras of one sync master, and the errors of their measured phases.
-constexpr Duration kMaxPartnerOffset = 2ms;
-// Of a partner's period from the space's, relative. NTSC rates have 0.001.
-constexpr double kMaxPartnerPeriodError = 0.005;
 
 bool is_valid_state(const CameraState& state) {
   const std::vector<float>& utilities = state.layer_utilities;
@@ -93,7 +87,6 @@ void CameraService::advance(TimePoint now) {
   if (!renewal_timer_.poll_expiry(now)) return;
   read_time_ = std::min(now, std::min(read_time_, now) + (2 * kRenewalInterval));
   report_cameras(now);
-  if (context_.is_serving()) report_rig_partners(now);
   remove_revoked_cameras();
 }
 
@@ -139,29 +132,6 @@ void CameraService::report_camera(TimePoint now, uint16_t camera_index) {
     report.first_resting_layer = static_cast<uint8_t>(std::max<ptrdiff_t>(layer - advice.begin(), 1));
   }
   context_.forest->set_camera_report(now, camera_index, report);
-}
-
-void CameraService::report_rig_partners(TimePoint now) {
-  const double period_s = to_seconds(context_.frame_period);
-  std::vector<RigPhase> partners = get_rigs(now);
-  std::erase_if(partners, [period_s](const RigPhase& rig) {
-    return std::abs((rig.period_s / period_s) - 1) > kMaxPartnerPeriodError;
-  });
-  for (const Camera& camera : std::views::values(cameras_)) {
-    const Session* session = find_current_session(camera);
-    if (session == nullptr) continue;
-    const auto& [peer, state] = *session;
-    if (state.sensor_period_s <= 0 || std::round(period_s / state.sensor_period_s) < 2) continue;
-    const RigPhase rig{.offset = context_.transport.to_local_time(peer, state.exposure_time) - now,
-                       .period_s = state.sensor_period_s};
-    // Only a multiple of the space's rate keeps its phase to a partner.
-    if (std::abs(std::remainder(period_s, rig.period_s)) > kMaxPartnerPeriodError * period_s) continue;
-    const auto partner = std::ranges::find_if(partners, [&rig](const RigPhase& other) {
-      return std::chrono::abs(advance_rig_phase(rig, other.offset).offset) <= kMaxPartnerOffset;
-    });
-    if (partner != partners.end())
-      context_.send_state(now, peer, Topic::kRigPartner, RigPartner{.exposure_time = now + partner->offset});
-  }
 }
 
 uint16_t CameraService::get_camera_index(PeerId peer) const {

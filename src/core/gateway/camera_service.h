@@ -85,7 +85,6 @@ class CameraService {
   [[nodiscard]] bool has_newer_publisher(const Camera& camera, const Session& session) const;
   void update_skipped_share(Camera& camera, const FrameInfo& info) const;
   void report_camera(TimePoint now, uint16_t camera_index);
-  void report_rig_partners(TimePoint now);
 
   GatewayContext& context_;
   std::map<uint16_t, Camera> cameras_;

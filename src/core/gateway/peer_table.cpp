@@ -80,7 +80,6 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kViewStatus:
     case Topic::kSpaceLayout:
     case Topic::kCameraGrant:
-    case Topic::kRigPartner:
     case Topic::kDataGrant:
     case Topic::kDataCatalog:
     case Topic::kDancerPositions:

@@ -54,12 +54,4 @@ struct CameraGrant {
   static auto tie_fields(auto& self) { return std::tie(self.is_replaced, self.layer_advice, self.is_off_air); }
 };
 
-// Sent to a camera that is faster than the space, while a camera of its site has the space's rate and exposes together
-// with it. The gateway renews the message, and never withdraws it.
-struct RigPartner {
-  TimePoint exposure_time;  // A recent one of that partner, on the gateway's clock.
-
-  static auto tie_fields(auto& self) { return std::tie(self.exposure_time); }
-};
-
 }  // namespace viewcast

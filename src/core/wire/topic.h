@@ -25,7 +25,6 @@ enum class Topic : uint8_t {
   kCameraLookahead = 15,  // state: CameraLookahead
   // Gateway to camera.
   kCameraGrant = 14,  // state: CameraGrant
-  kRigPartner = 21,   // state: RigPartner
   // Toward a track's camera, hop by hop.
   kKeyframeRequest = 16,  // event: KeyframeRequest
   // Between the active gateways of two sites. Topics 24 to 31 belong to the Forest, and travel in a ForestEnvelope.

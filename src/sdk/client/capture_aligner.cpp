@@ -1,6 +1,5 @@
 #include "sdk/client/capture_aligner.h"
 
-#include <cmath>
 #include <utility>
 
 namespace viewcast {
@@ -12,10 +11,6 @@ constexpr Duration kMaxTriggerError = 4ms;
 constexpr double kMaxRateExcess = 0.002;
 // In sensor periods. claim_tick's range holds an exposure for every tick up to this interval.
 constexpr double kMaxIntervalRatio = 1.125;
-// Exceeds the partner's heartbeat interval and a failover.
-constexpr Duration kPartnerTimeout = 3s;
-// The sync window, less a margin for jitter and clock errors.
-constexpr Duration kMaxPartnerDistance = 28ms;
 
 }  // namespace
 
@@ -78,27 +73,6 @@ bool CaptureAligner::claim_tick() {
   }
   claimed_tick_time_ = tick_time;
   return true;
-}
-
-bool CaptureAligner::is_exposure_needed_by_partner() const {
-  return is_needed_by_partner(exposures_.get_exposure_time());
-}
-
-bool CaptureAligner::selects_partner_exposures() const {
-  if (!is_application_selecting_) return false;
-  const TimePoint time = exposures_.get_exposure_time();
-  return time < partner_exposure_time_ + kPartnerTimeout &&
-         is_needed_by_partner(find_nearest_tick(partner_exposure_time_, grid_.frames_per_second, time));
-}
-
-bool CaptureAligner::is_needed_by_partner(TimePoint time) const {
-  if (!is_sensor_faster() || std::chrono::abs(time - partner_exposure_time_) > kPartnerTimeout + grid_.get_period())
-    return false;
-  const double period_s = exposures_.get_period_s();
-  const TimePoint partner_time = find_nearest_tick(partner_exposure_time_, grid_.frames_per_second, time);
-  const double selected_distance_s = period_s * std::round(std::abs(to_seconds(get_grid_offset(time))) / period_s);
-  return std::abs(to_seconds(time - partner_time)) < period_s / 2 &&
-         selected_distance_s > to_seconds(kMaxPartnerDistance);
 }
 
 bool CaptureAligner::is_sensor_faster() const {

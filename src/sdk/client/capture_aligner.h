@@ -24,19 +24,12 @@ class CaptureAligner {
   explicit CaptureAligner(const CaptureConfig& config);
 
   void set_grid(const TickSchedule& grid);
-  // See RigPartner.
-  void set_partner_exposure_time(TimePoint time) { partner_exposure_time_ = time; }
   TimePoint take_tick(TimePoint now);
   // Whether the exposure is the one for a tick. From the first call on, the application does the selection.
   bool select_exposure(TimePoint capture_time);
   // Records a frame that the application publishes. Returns false for a surplus exposure of a sensor that is faster
   // than the space.
   bool record_frame(std::optional<TimePoint> tick_time, TimePoint capture_time);
-  // Whether the last exposure coincides with one of the rig partner, and the one for its tick misses the sync window
-  // with that partner. Viewers of the partner then need the former, and viewers of other rigs the latter.
-  [[nodiscard]] bool is_exposure_needed_by_partner() const;
-  // Whether the application selects exposures, and currently gets a second one in each tick for the rig partner.
-  [[nodiscard]] bool selects_partner_exposures() const;
 
   // `capture_time` less its tick; 0 without a shared grid.
   [[nodiscard]] Duration get_grid_offset(TimePoint capture_time) const;
@@ -52,7 +45,6 @@ class CaptureAligner {
   void start_grid(TimePoint tick_time);
   // Assigns the last exposure to a tick, if it is the nearest one to a tick that has none yet.
   bool claim_tick();
-  [[nodiscard]] bool is_needed_by_partner(TimePoint time) const;
   [[nodiscard]] bool is_sensor_faster() const;
   [[nodiscard]] GridState classify_capture(std::optional<TimePoint> tick_time, TimePoint capture_time) const;
 
@@ -65,7 +57,6 @@ class CaptureAligner {
   bool is_application_selecting_ = false;
   bool is_free_running_ = false;
   TimePoint claimed_tick_time_ = kDistantPast;
-  TimePoint partner_exposure_time_ = kDistantPast;
   GridState grid_state_ = GridState::kUnaligned;
 };
 

@@ -51,7 +51,7 @@ bool PublisherEndpoint::select_exposure(int64_t capture_time_us) {
   exposure_time_us_ = capture_time_us;
   exposure_time_ = std::max(from_api_time_us(capture_time_us), std::max(exposure_time_, capture_time_) + 1us);
   follow_grid(now);
-  const bool is_selected = aligner_.select_exposure(exposure_time_) || aligner_.is_exposure_needed_by_partner();
+  const bool is_selected = aligner_.select_exposure(exposure_time_);
   if (!is_selected) ++skipped_exposure_count_;
   return is_selected;
 }
@@ -76,7 +76,7 @@ void PublisherEndpoint::publish_frame(int64_t capture_time_us, int64_t tick_time
   capture_time_ = std::max(from_api_time_us(capture_time_us), capture_time_ + 1us);
   follow_grid(now);
   const auto tick_time = tick_time_us == 0 ? std::nullopt : std::optional(from_api_time_us(tick_time_us));
-  const bool is_needed = aligner_.record_frame(tick_time, capture_time_) || aligner_.is_exposure_needed_by_partner();
+  const bool is_needed = aligner_.record_frame(tick_time, capture_time_);
   measure_publication(now, capture_time_ - previous_capture_time);
   if (!is_needed && layers_.try_skip_frame(layers)) {
     ++skipped_exposure_count_;
@@ -158,10 +158,8 @@ viewcast_layer_advice PublisherEndpoint::get_layer_advice(size_t layer_index) co
   const std::vector<LayerAdvice>& layers = get_grant().layer_advice;
   LayerAdvice advice = layer_index < layers.size() ? layers[layer_index] : LayerAdvice{};
   if (is_connected()) advice = advice_limiter_.limit_advice(layer_index, advice);
-  // Encoders size their frames for one exposure in each tick.
-  const double rate_factor = aligner_.selects_partner_exposures() ? 0.5 : 1;
   return {.is_requested = advice.is_requested,
-          .target_bits_per_second = to_api_rate(advice.target_rate * rate_factor),
+          .target_bits_per_second = to_api_rate(advice.target_rate),
           .max_frame_size = std::min<uint32_t>(advice.max_frame_size, VIEWCAST_MAX_PAYLOAD_SIZE),
           .max_keyframe_size = std::min<uint32_t>(advice.max_keyframe_size, VIEWCAST_MAX_PAYLOAD_SIZE)};
 }
@@ -204,10 +202,6 @@ void PublisherEndpoint::on_gateway_message(TimePoint /*now*/, PeerId gateway, To
     clock_.receive_reference(gateway, message);
   } else if (topic == Topic::kCameraGrant) {
     grants_[gateway] = decode_message<CameraGrant>(message).value_or(CameraGrant{});
-  } else if (topic == Topic::kRigPartner) {
-    const auto partner = decode_message<RigPartner>(message);
-    if (partner && is_valid_clock_value(partner->exposure_time.time_since_epoch()))
-      aligner_.set_partner_exposure_time(get_transport().to_local_time(gateway, partner->exposure_time));
   }
 }
 

@@ -58,31 +58,6 @@ TEST(SlowSpaceCameraTest, IsNotSlowMerelyBecauseTheGatewayAwaitsItsFirstFrame) {
   EXPECT_EQ(get_cause(290ms, 1s), RefusalCause::kSlowCamera);
 }
 
-TEST_F(CameraSessionsTest, ReportsARigPartnerOnlyToAFasterCameraThatExposesWithIt) {
-  const auto connect_sensor = [this](uint16_t index) -> ScriptedPeer& {
-    return network.connect_peer(node, {.role = Role::kCamera, .site_name = "site0", .index = index});
-  };
-  const auto send_exposure = [](ScriptedPeer& camera, float sensor_rate, Duration age) {
-    camera.send_state(Topic::kCameraState, CameraState{.is_publishing = true,
-                                                       .exposure_time = camera.get_time() - age,
-                                                       .sensor_period_s = 1 / sensor_rate});
-  };
-  ScriptedPeer& partner = connect_sensor(0);
-  ScriptedPeer& wired_camera = connect_sensor(1);
-  ScriptedPeer& unwired_camera = connect_sensor(2);
-  ScriptedPeer& other_rate_camera = connect_sensor(3);
-  send_exposure(partner, 15, 33ms);
-  send_exposure(wired_camera, 30, 0ms);
-  send_exposure(unwired_camera, 30, 10ms);
-  send_exposure(other_rate_camera, 25, 33ms);
-  const TimePoint expected_time = wired_camera.get_time() - 33ms;
-  network.run_for(300ms);
-  const TimePoint gateway_time = wired_camera.find_message<RigPartner>(Topic::kRigPartner).value().exposure_time;
-  EXPECT_LT(abs(wired_camera.transport.to_local_time(wired_camera.gateway, gateway_time) - expected_time), 1ms);
-  for (const ScriptedPeer* camera : {&partner, &unwired_camera, &other_rate_camera})
-    EXPECT_FALSE(camera->find_message<RigPartner>(Topic::kRigPartner));
-}
-
 TEST_F(CameraSessionsTest, ReportsAKeyframeAsOverdueOnlyAfterLongRepeatedRequests) {
   ScriptedPeer& camera = connect_camera(1s);
   ScriptedPeer& viewer = network.connect_peer(node, {.role = Role::kViewer, .site_name = "site0"});

@@ -43,4 +43,4 @@ def check_delivery():
     return viewer.check_recent_delivery(["c/1"])
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)

@@ -14,4 +14,4 @@ CAMERAS = {
     "b/0": Camera(15, 0),
 }
 
-run_case(lambda: view_cameras(CAMERAS).check_recent_delivery(list(CAMERAS)))
+run_case(lambda: view_cameras(CAMERAS).check_recent_delivery(list(CAMERAS)), expected_failure="intermittent")

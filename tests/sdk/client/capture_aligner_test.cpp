@@ -49,46 +49,5 @@ TEST_P(CaptureAlignerTest, SelectsOnlyTheNearestExposureAfterAPause) {
 
 INSTANTIATE_TEST_SUITE_P(Phases, CaptureAlignerTest, testing::Values(3, 17, 30, 45, 60));
 
-// Of 5 s of exposures, which start partner_offset after a tick with the partner's only reported exposure.
-int count_partner_exposures(int sensor_rate, Duration partner_offset) {
-  CaptureAligner aligner({.sensor_frames_per_second = static_cast<double>(sensor_rate)});
-  aligner.set_grid(kGrid);
-  const TimePoint start_time(1s + partner_offset);
-  aligner.set_partner_exposure_time(start_time);
-  int exposure_count = 0;
-  for (int index = 0; index < 5 * sensor_rate; ++index) {
-    aligner.select_exposure(start_time + (Duration(1s) * index / sensor_rate));
-    if (!aligner.is_exposure_needed_by_partner()) continue;
-    EXPECT_EQ(index % (sensor_rate / 15), 0);
-    ++exposure_count;
-  }
-  return exposure_count;
-}
-
-TEST(RigPartnerTest, NeedsItsExposuresUntilTheTimeoutIfTheTicksSelectDistantOnes) {
-  for (const Duration offset : {18ms, 33ms, 48ms}) EXPECT_NEAR(count_partner_exposures(30, offset), 46, 1);
-  EXPECT_NEAR(count_partner_exposures(60, 33ms), 46, 1);
-}
-
-TEST(RigPartnerTest, ReportsTwoSelectedExposuresPerTickAtEveryExposureUntilTheTimeout) {
-  for (const Duration offset : {0ms, 33ms}) {
-    CaptureAligner aligner({.sensor_frames_per_second = 30});
-    aligner.set_grid(kGrid);
-    const TimePoint start_time(1s + offset);
-    aligner.set_partner_exposure_time(start_time);
-    for (int index = 0; index < 60; ++index) {
-      aligner.select_exposure(start_time + (Duration(1s) * index / 30));
-      EXPECT_EQ(aligner.selects_partner_exposures(), offset > 0ms) << index;
-    }
-    aligner.select_exposure(start_time + 4s);
-    EXPECT_FALSE(aligner.selects_partner_exposures());
-  }
-}
-
-TEST(RigPartnerTest, NeedsNoExposureIfTheSelectedOnesFitTheWindow) {
-  for (const Duration offset : {0ms, 15ms, 52ms}) EXPECT_EQ(count_partner_exposures(30, offset), 0);
-  EXPECT_EQ(count_partner_exposures(60, 20ms), 0);
-}
-
 }  // namespace
 }  // namespace viewcast
