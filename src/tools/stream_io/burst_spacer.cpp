@@ -9,7 +9,13 @@ namespace {
 // A held frame uses up its deadline. These limit the wait for one successor, and for a whole burst.
 constexpr Duration kSuccessorTimeout = 40ms;
 constexpr Duration kBurstTimeout = 80ms;
-constexpr size_t kIntervalCount = 9;
+constexpr size_t kIntervalCount = 10;
+constexpr int kHoldBudgetAfterBurst = 8;
+
+Duration compute_median(std::vector<Duration> intervals) {
+  std::ranges::sort(intervals);
+  return intervals[intervals.size() / 2];
+}
 
 }  // namespace
 
@@ -20,9 +26,15 @@ void BurstSpacer::add_frame(TimePoint now, EncodedFrame frame) {
   if (frames_.empty()) hold_start_time_ = now;
   frames_.push_back(std::move(frame));
   const Duration delay = capture_time - (released_capture_time_ + (std::ssize(frames_) * period_));
-  const bool is_overdue = is_dated_by_arrival && delay > period_ / 2;
-  const Duration timeout = is_overdue ? std::min(period_ / 2, kSuccessorTimeout) : 0us;
-  release_time_ = std::min(now + timeout, hold_start_time_ + kBurstTimeout);
+  const bool is_overdue = is_dated_by_arrival && period_ > 0us && delay > period_ / 2;
+  if (successor_deadline_ && now < *successor_deadline_) {
+    hold_budget_ = kHoldBudgetAfterBurst;
+  } else if (successor_deadline_ && !is_overdue && hold_budget_ > 0) {
+    --hold_budget_;
+  }
+  successor_deadline_ = is_overdue ? std::optional(now + std::min(period_ / 2, kSuccessorTimeout)) : std::nullopt;
+  const bool should_hold = is_overdue && hold_budget_ > 0;
+  release_time_ = should_hold ? std::min(*successor_deadline_, hold_start_time_ + kBurstTimeout) : now;
 }
 
 std::vector<EncodedFrame> BurstSpacer::take_frames(TimePoint now) {
@@ -43,9 +55,12 @@ void BurstSpacer::update_period(Duration interval) {
   if (intervals_.size() <= kIntervalCount) return;
   intervals_.pop_front();
   if (!frames_.empty()) return;  // The intervals within a long burst would be the majority.
-  std::vector<Duration> sorted_intervals(intervals_.begin(), intervals_.end());
-  std::ranges::sort(sorted_intervals);
-  period_ = sorted_intervals[kIntervalCount / 2];
+  // If frames arrive in pairs, long and short intervals alternate, and only the mean of two is the period.
+  std::vector<Duration> mean_intervals(kIntervalCount - 1);
+  for (size_t index = 0; index < mean_intervals.size(); ++index)
+    mean_intervals[index] = (intervals_[index] + intervals_[index + 1]) / 2;
+  // Each skipped exposure raises two means, but only one interval.
+  period_ = std::min(compute_median(mean_intervals), compute_median({intervals_.begin() + 1, intervals_.end()}));
 }
 
 }  // namespace viewcast

@@ -6,9 +6,13 @@
 //
 // For example, at 15 frames per second, the arrivals at 0, 117 and 133 ms give the times 0, 67 and 133 ms. Those at 0,
 // 117 and 183 ms stay as they are.
+//
+// A hold without a successor only delays the frame, which may then miss its deadline. Each such hold decrements
+// hold_budget_. At 0, no frame is held until a burst restores the budget.
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "tools/stream_io/frame_splitter.h"
@@ -30,10 +34,12 @@ class BurstSpacer {
 
   std::vector<EncodedFrame> frames_;
   std::deque<Duration> intervals_;  // Between the uncorrected times.
-  Duration period_{};               // Their median; 0 until there are enough.
+  Duration period_{};               // 0 until there are enough intervals.
   TimePoint released_capture_time_ = kDistantPast;
   TimePoint hold_start_time_;
   TimePoint release_time_ = kNever;
+  std::optional<TimePoint> successor_deadline_;  // Set if the last frame was overdue, even if it was not held.
+  int hold_budget_ = 2;
 };
 
 }  // namespace viewcast

@@ -12,4 +12,4 @@ def check_frames():
     return check_lost_frames("framed", "--free-running", 30, delays_s, max_lost_count=42)
 
 
-run_case(check_frames, expected_failure="intermittent")
+run_case(check_frames)

@@ -82,5 +82,29 @@ TEST_F(BurstSpacerTest, LimitsTheHoldOfASourceThatResumesAtAHigherRate) {
   EXPECT_THAT(release_times_ms_, ElementsAre(5080, 5080, 5080, 5080, 5100));
 }
 
+TEST_F(BurstSpacerTest, StopsHoldingTheFramesOfASourceThatOnlySkipsExposures) {
+  std::vector<int> held_indexes;
+  for (int index = 2; index < 100; ++index) {
+    if (index % 20 == 1) continue;
+    add_frames({index * kPeriodMs});
+    if (release_times_ms_.back() > capture_times_ms_.back()) held_indexes.push_back(index);
+  }
+  EXPECT_THAT(held_indexes, ElementsAre(2, 22));
+}
+
+TEST_F(BurstSpacerTest, ResumesHoldingAfterABurst) {
+  for (int index = 1; index <= 60; ++index) {
+    if (index % 15 != 1) add_frames({index * kPeriodMs});
+  }
+  capture_times_ms_.clear();
+  add_frames({3705, 3720, 3780, 3885, 3900});
+  EXPECT_THAT(capture_times_ms_, ElementsAre(3705, 3720, 3780, 3840, 3900));
+}
+
+TEST_F(BurstSpacerTest, SpacesFramesThatArriveInPairs) {
+  for (int index = 2; index <= 40; index += 2) add_frames({index * kPeriodMs, index * kPeriodMs});
+  for (int index = 0; index < 40; ++index) EXPECT_EQ(capture_times_ms_.at(index), (index + 1) * kPeriodMs);
+}
+
 }  // namespace
 }  // namespace viewcast
