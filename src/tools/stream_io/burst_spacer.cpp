@@ -9,6 +9,7 @@ namespace {
 // A held frame uses up its deadline. These limit the wait for one successor, and for a whole burst.
 constexpr Duration kSuccessorTimeout = 40ms;
 constexpr Duration kBurstTimeout = 80ms;
+constexpr Duration kDeliveryMargin = 10ms;  // From the release of a frame to a viewer at its site.
 constexpr size_t kIntervalCount = 10;
 constexpr int kHoldBudgetAfterBurst = 8;
 
@@ -33,7 +34,8 @@ void BurstSpacer::add_frame(TimePoint now, EncodedFrame frame) {
     --hold_budget_;
   }
   successor_deadline_ = is_overdue ? std::optional(now + std::min(period_ / 2, kSuccessorTimeout)) : std::nullopt;
-  const bool should_hold = is_overdue && hold_budget_ > 0;
+  const bool should_hold = is_overdue && hold_budget_ > 0 &&
+                           (!deadline_ || *successor_deadline_ + kDeliveryMargin < capture_time + *deadline_);
   release_time_ = should_hold ? std::min(*successor_deadline_, hold_start_time_ + kBurstTimeout) : now;
 }
 

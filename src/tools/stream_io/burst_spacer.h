@@ -21,6 +21,8 @@ namespace viewcast {
 
 class BurstSpacer {
  public:
+  // A frame is not held if the hold could make it older than `deadline`.
+  void set_deadline(Duration deadline) { deadline_ = deadline; }
   // `frame` has its estimated_capture_time. Call take_frames after each call.
   void add_frame(TimePoint now, EncodedFrame frame);
   // Returns the held frames in order, or none if `now` is before get_release_time.
@@ -40,6 +42,7 @@ class BurstSpacer {
   TimePoint release_time_ = kNever;
   std::optional<TimePoint> successor_deadline_;  // Set if the last frame was overdue, even if it was not held.
   int hold_budget_ = 2;
+  std::optional<Duration> deadline_;
 };
 
 }  // namespace viewcast

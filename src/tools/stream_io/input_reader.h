@@ -34,6 +34,7 @@ class InputReader {
   // Returns after `timeout`, or earlier if the backlog is full or the input has ended. With returns_on_frame, it also
   // returns when the backlog has a frame, and BurstSpacer corrects the times of late frames.
   void read_for(Duration timeout, bool returns_on_frame);
+  void set_deadline(Duration deadline) { spacer_.set_deadline(deadline); }
   [[nodiscard]] bool is_finished() const { return is_input_ended() && backlog_.is_empty(); }
   // Whether the last frame's header stated its capture time.
   [[nodiscard]] bool has_stated_times() const { return has_stated_times_; }

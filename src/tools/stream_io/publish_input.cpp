@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "platform/log/log.h"
+#include "sdk/client/publisher_inspection.h"
 #include "tools/stream_io/connection_log.h"
 #include "tools/stream_io/frame_layers.h"
 #include "tools/stream_io/input_monitor.h"
@@ -81,6 +82,7 @@ class InputPublisher {
   }
 
   void publish_on_arrival() {
+    reader_.set_deadline(get_gateway_silence(*publisher_.get_handle()).deadline);
     reader_.read_for(kStatusInterval, /*returns_on_frame=*/true);
     if (!has_connected_) reader_.get_backlog().drop_frames();
     while (const auto frame = reader_.get_backlog().take_frame()) publish_frame(*frame, 0);

@@ -28,14 +28,20 @@ def encode_framed_frame(index, keyframe_interval):
 
 
 def check_lost_frames(
-    input_format, mode_option, frames_per_second, delays_s, max_lost_count, keyframe_interval=KEYFRAME_INTERVAL
+    input_format,
+    mode_option,
+    frames_per_second,
+    delays_s,
+    max_lost_count,
+    keyframe_interval=KEYFRAME_INTERVAL,
+    deadline_us=0,
 ):
     """Writes one frame for each entry of `delays_s`, that long after it is due. Returns the result of a case."""
     start_single_site()
     options = ["--input", "-", "--format", input_format, *mode_option.split()]
     arguments = [VIEWCAST, "camera", *get_connection_options("a", "camera-0"), *options]
     camera = start_process(arguments, "camera.log", stdin=subprocess.PIPE, bufsize=0)
-    viewer = viewcast.Viewer([GATEWAY_ADDRESS], get_credential("a", "viewer-display"))
+    viewer = viewcast.Viewer([GATEWAY_ADDRESS], get_credential("a", "viewer-display"), deadline_us=deadline_us)
     viewer.set_ranking(["a/0"])
     delivered_indexes = set()
 

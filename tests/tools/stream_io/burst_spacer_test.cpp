@@ -92,6 +92,14 @@ TEST_F(BurstSpacerTest, StopsHoldingTheFramesOfASourceThatOnlySkipsExposures) {
   EXPECT_THAT(held_indexes, ElementsAre(2, 22));
 }
 
+TEST_F(BurstSpacerTest, HoldsNoFrameThatWouldMissItsDeadline) {
+  spacer_.set_deadline(30ms);
+  add_frames({120, 180});
+  spacer_.set_deadline(50ms);
+  add_frames({300});
+  EXPECT_THAT(release_times_ms_, ElementsAre(120, 180, 330));
+}
+
 TEST_F(BurstSpacerTest, ResumesHoldingAfterABurst) {
   for (int index = 1; index <= 60; ++index) {
     if (index % 15 != 1) add_frames({index * kPeriodMs});
