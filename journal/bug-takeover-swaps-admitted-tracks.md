@@ -10,9 +10,7 @@
 - **Fix:** A successor first admits the tracks whose packets its sibling passed to it in the last 3 s. A subscriber tells
   all gateways which tracks the active one refuses it, and a standby admits those subscriptions last.
 - **Cost:** The appended field `DataRequest::refused_track_indices`. Outside subscribers of 0.3.0 can still be swapped.
-- **Still open:** A site's only gateway has no sibling, so its restart still swaps the tracks: the expected failure
-  `lone_restart_swaps_admitted_tracks`. A second fix, which replicated the admissions in a topic, failed that case too.
-  Ordering the downlink's tracks by `refused_track_indices` was not tried.
+- **Without a sibling:** See [the restart of a site's only gateway](bug-lone-restart-swaps-admitted-tracks.md).
 - **Elsewhere:** The division of the uplink's share among sites survived simulated takeovers without a fix:
   `TrackAdmissionTest.ATakeoverKeepsTheSiteThatFillsTheUplinkShare`.
 - **Tests:** `TrackAdmissionTest.ATakeoverKeepsTheTrackThatTheDownlinkAdmitted`, `OutsideSubscriberTakeoverTest` and

@@ -48,7 +48,7 @@ void DataTrackService::receive_message(TimePoint now, PeerId peer, Topic topic, 
   is_in_use_ = true;
   if (topic != Topic::kDataPacket) {
     has_new_state_ = true;
-    if (!receive_state(peer, topic, bytes)) ++context_.rejections.malformed_message_count;
+    if (!receive_state(now, peer, topic, bytes)) ++context_.rejections.malformed_message_count;
   } else if (auto packet = parse_data_packet(bytes)) {
     receive_packet(now, peer, std::move(*packet));
   } else {
@@ -56,7 +56,7 @@ void DataTrackService::receive_message(TimePoint now, PeerId peer, Topic topic, 
   }
 }
 
-bool DataTrackService::receive_state(PeerId peer, Topic topic, ByteSpan bytes) {
+bool DataTrackService::receive_state(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes) {
   if (topic == Topic::kDataPublication) {
     publishers_.receive_publication(peer, bytes);
   } else if (topic == Topic::kDataRequest) {
@@ -67,6 +67,12 @@ bool DataTrackService::receive_state(PeerId peer, Topic topic, ByteSpan bytes) {
     refused_tracks_[peer].clear();
     for (const size_t index : request->refused_track_indices) {
       if (index < request->tracks.size()) refused_tracks_[peer].insert(request->tracks[index]);
+    }
+    if (!subscribers_.contains(peer)) {
+      for (const DataTrackId& track : request->tracks) {
+        if (context_.access->is_permitted(peer, track.site))
+          downlink_.record_initial_request(now, track, refused_tracks_[peer].contains(track));
+      }
     }
     subscribers_[peer] = {request->tracks.begin(), request->tracks.end()};
     patterns_[peer] = {request->patterns.begin(), request->patterns.end()};

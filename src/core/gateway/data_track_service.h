@@ -54,7 +54,7 @@ class DataTrackService {
   using SiteSessions = std::map<SiteId, std::vector<PeerId>>;
 
   // Returns false if the value is malformed.
-  bool receive_state(PeerId peer, Topic topic, ByteSpan bytes);
+  bool receive_state(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   void receive_packet(TimePoint now, PeerId peer, DataPacket packet);
   [[nodiscard]] bool is_lateness_monitored(const DataTrackId& track) const;
   // Forwards a few of the late packets, from which the sites downstream detect the lateness.

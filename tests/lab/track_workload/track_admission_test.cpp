@@ -115,6 +115,34 @@ TEST_F(TrackAdmissionTest, TakeoversKeepTheTrackThatFillsTheDownlinkShare) {
   }
 }
 
+// The restarted gateway learns the route of site 2's track first.
+TEST_F(TrackAdmissionTest, ALoneGatewaysRestartKeepsTheTrackThatFillsTheDownlinkShare) {
+  for (const scenario::Signal signal : {scenario::Signal::kKill, scenario::Signal::kTerminate}) {
+    for (const auto& [refused_site_index, outage_s] : {std::pair<size_t, double>(0, 0.2), {0, 12}, {2, 0.2}, {2, 12}}) {
+      SCOPED_TRACE(testing::Message() << refused_site_index << ", " << outage_s);
+      scenario_ = scenario::make_mesh_scenario(3, 60);
+      for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+      for (scenario::Link& link : scenario_.links) {
+        if (std::ranges::count(link.site_indexes, 0) == 0) link.settings.delay_ms = 5;
+      }
+      scenario_.sites[1].downlink_mbps = 3;
+      scenario_.sites[1].gateway_count = 1;
+      add_event(12, outage_s, scenario::GatewayFault{.site_index = 1, .signal = signal});
+      start_scenario(outage_s + 29);
+      TrackWorkload workload(*simulation_);
+      const auto& running = workload.add_publisher({.payload_size = 1000});
+      const auto& refused = workload.add_publisher(
+          {.site_index = refused_site_index, .name = "mesh", .payload_size = 1000, .start_time = 2s});
+      const auto& subscriber = workload.add_subscriber(1);
+      finish_scenario();
+
+      EXPECT_EQ(subscriber.routes.at(workload.get_track_id(refused)).state, DataTrackState::kBandwidth);
+      const Duration start_time = from_seconds(outage_s + 18);
+      EXPECT_EQ(workload.score_track(running, subscriber, start_time, start_time + 10s).latencies.size(), 500);
+    }
+  }
+}
+
 // Site a's share holds the copies for one site, and the other shares hold none, so no site relays.
 TEST_F(TrackAdmissionTest, ATakeoverKeepsTheSiteThatFillsTheUplinkShare) {
   for (const size_t served_site_index : {1, 2}) {
