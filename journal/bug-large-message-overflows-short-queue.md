@@ -5,18 +5,32 @@
   track's state is `available`. With 10 Mbps and 5 ms, 1 of 40 arrived.
 - **Cause:** `DataSender` sent a message's ten fragments back to back, and their next copies 3 ms later, so each copy
   lost its last fragments. The mean rate is far below the estimate, so no limiter refuses the track.
-- **Partial fix:** The fragments are paced to the path's estimate, for each track and receiver. The estimate may be stale, so the
-  delay is at most 40 ms per hop, and an eighth of the deadline.
-- **Cost:** That delay, for a message of over 2,496 bytes on a slow path.
-- **Failed attempt:** Pacing also messages of two or three fragments made a full downlink miss 16 frames, where
-  `TrackOverloadTest.AFullDownlinkGetsNoExtraCopiesUntilItRecovers` allows 15.
-- **Still open:** What does not fit that delay is sent at once. At 3 Mbps with a queue of 20 ms, the simulator delivered 17
-  of 20 messages, and none before. By reading, an estimate that is too high, or several tracks at once, can do the same.
-  With real processes, the case still got 0 or 1 of 12 messages in 3 of 5 runs, and 11 or 12 in the others. The cause of
-  those failures was not traced.
-- **On real processes,** pacing to the estimate alone delivered no message in 4 of 9 runs, and in 2 of 9 runs of the
-  expected failure `large_message_overflows_slower_line`, whose downlink is slower than configured.
-- **Withdrawn attempt:** With the pacing rate limited to the configured downlink of the receiving site, the case
-  delivered 11 or 12 of 12 messages in all 9 runs. But `TrackBurstTest.LargeMessagesPassAQueueThatHoldsLessThanOne` then
-  delivered 16 of 20 with three sites. The likely cause is the copy on the backup route, which shares that downlink.
-- **Tests:** `ShortDownlinkQueueTrackTest`, with an expected failure, and `large_message_overflows_short_queue`.
+- **First fix:** The fragments are paced to the path's estimate, for each track and receiver. The estimate may be stale, so
+  the delay is at most 40 ms per hop, and an eighth of the deadline. On real processes, this alone delivered no message in
+  4 of 9 runs, and in 2 of 9 with a downlink that is slower than configured. With three sites, the simulator delivered
+  none in three of four setups.
+- **Second fix:** The later copies of fragment `i` wait a further `i` × 8 ms, whatever the estimate. They reach the queue
+  after it has drained, and replace what it dropped. This spread takes at most a third of the slack before the deadline.
+  A subscriber waits only 30 ms for a missing message, so the track's next message shortens the interval to 2.5 ms.
+  Without that rule, 28 messages a second on a link with 2% loss lost 5 of 280, and with it none.
+- **Cost:** For a message of over 2,496 bytes: the pacing delay on a slow path, and up to 72 ms more per hop if the first
+  copy of a fragment is lost. By reading, the spreads of a relayed route near the deadline can make such a repair late.
+- **Failed attempts:**
+  - Pacing also messages of two or three fragments made a full downlink miss 16 frames, where
+    `TrackOverloadTest.AFullDownlinkGetsNoExtraCopiesUntilItRecovers` allows 15.
+  - With the pacing rate limited to the receiving site's configured downlink, the real case passed all 9 runs. But
+    `TrackBurstTest.LargeMessagesPassAQueueThatHoldsLessThanOne` delivered 16 of 20 with three sites.
+  - Spreads of 24 ms (also in reverse order), 37 ms and 50 ms still delivered nothing in some setups at 2 Mbps with a queue
+    of 20 ms. The spread of 72 ms delivered 20 of 20 in all 64 setups, from 1.5 Mbps with 30 ms to 20 Mbps with 2 ms.
+- **Still open,** in the simulator with three sites:
+
+  | Downlink and queue | Messages | First fix | Both fixes |
+  | --- | --- | --- | --- |
+  | 1 Mbps, 20 ms | 8,192 bytes | 0 of 20 | 1 of 20 |
+  | 2 Mbps, 5 ms (one packet) | 2,400 bytes | 0 of 20 | 0 of 20 |
+  | 5 Mbps, 10 ms | 8,192 bytes, over links of 240 ms | 15 of 20 | 18 of 20 |
+  | 5 Mbps, 10 ms | 8,192 bytes, from eight tracks at once | 22 of 80 | 79 of 80 |
+
+- **Tests:** `ShortDownlinkQueueTrackTest`, with an expected failure for the first row, and
+  `TrackBurstTest.ALostFragmentIsReplacedWhileTheNextMessageWaits`. On real processes, `large_message_overflows_short_queue`
+  and `large_message_overflows_slower_line`.

@@ -23,6 +23,12 @@ constexpr Duration kMaxPacingDelay = 40ms;
 constexpr Duration kMaxPacingBurst = 1ms;
 // Such a message fits a queue of two full-size packets.
 constexpr int kMaxUnpacedFragmentCount = 3;
+// Between the fragments of a later copy: about 0.9 Mbps, and 72 ms for the largest message.
+constexpr Duration kSpreadInterval = 8ms;
+// Once a further message follows. The largest message then fits a subscriber's reorder timeout of 30 ms.
+constexpr Duration kShortSpreadInterval = 2500us;
+// The spread takes at most a third of the slack before the deadline, since further hops may need the rest.
+constexpr int kSpreadSlackDivisor = 3;
 
 }  // namespace
 
@@ -81,14 +87,17 @@ std::optional<BitRate> DataSender::get_rate_limit(SiteId site) const {
 
 std::shared_ptr<const DataSender::Packet> DataSender::make_packet(TimePoint now, const DataPacket& packet,
                                                                   ByteVector bytes) const {
-  return std::make_shared<Packet>(Packet{.track = packet.track,
-                                         .earliest_capture_time = packet.capture_time - packet.clock_error,
-                                         .receive_time = now,
-                                         .expiry_time = packet.capture_time + context_.config.deadline,
-                                         .wire_size = get_data_wire_size(packet.track.name, packet.payload.size()),
-                                         .delays_next_packet = packet.fragment_count > kMaxUnpacedFragmentCount &&
-                                                               packet.fragment_index + 1 < packet.fragment_count,
-                                         .bytes = std::move(bytes)});
+  const bool is_large = packet.fragment_count > kMaxUnpacedFragmentCount;
+  return std::make_shared<Packet>(
+      Packet{.track = packet.track,
+             .sequence = packet.sequence,
+             .earliest_capture_time = packet.capture_time - packet.clock_error,
+             .receive_time = now,
+             .expiry_time = packet.capture_time + context_.config.deadline,
+             .wire_size = get_data_wire_size(packet.track.name, packet.payload.size()),
+             .delays_next_packet = is_large && packet.fragment_index + 1 < packet.fragment_count,
+             .spread_index = is_large ? packet.fragment_index : 0,
+             .bytes = std::move(bytes)});
 }
 
 void DataSender::send_packet(TimePoint now, const DataPacket& packet, ByteVector bytes) {
@@ -115,6 +124,7 @@ TimePoint DataSender::advance(TimePoint now, TimePoint predecessor_time) {
     schedule_backlogs(now);
     for (const auto& packet : packets_) {
       if (now > packet->expiry_time) continue;
+      shorten_spread(now, *packet);
       schedule_copies(now, packet);
       if (is_backlog_needed || backlogs_.contains(packet->track)) record_backlog_packet(packet);
     }
@@ -124,7 +134,9 @@ TimePoint DataSender::advance(TimePoint now, TimePoint predecessor_time) {
     return now > packet.expiry_time || predecessor_time > packet.receive_time + kRetentionTime;
   };
   while (!packets_.empty() && is_obsolete(*packets_.front())) packets_.pop_front();
-  std::erase_if(next_send_times_, [now](const auto& entry) { return entry.second <= now; });
+  const auto is_past = [now](const auto& entry) { return entry.second <= now; };
+  std::erase_if(next_send_times_, is_past);
+  std::erase_if(spread_end_times_, is_past);
   for (; !copies_.empty() && copies_.begin()->first <= now; copies_.erase(copies_.begin())) {
     const Copy& copy = copies_.begin()->second;
     context_.transport.send_event(now, copy.peer, Topic::kDataPacket, copy.packet->bytes, /*is_redundant=*/false);
@@ -179,6 +191,27 @@ Duration DataSender::pace_copies(TimePoint now, const Packet& packet, PeerId pee
   return delay;
 }
 
+Duration DataSender::get_spread_delay(const Packet& packet, PeerId peer, TimePoint first_copy_time) const {
+  if (packet.spread_index == 0 || !context_.peers.contains(peer)) return {};
+  const Duration slack = packet.expiry_time - first_copy_time - context_.transport.get_path_status(peer).one_way_delay;
+  constexpr int kMaxSpreadIndex = kMaxDataFragmentCount - 1;
+  return packet.spread_index * std::clamp(slack / (kSpreadSlackDivisor * kMaxSpreadIndex), Duration(), kSpreadInterval);
+}
+
+void DataSender::shorten_spread(TimePoint now, const Packet& packet) {
+  if (packet.spread_index > 0 || !spread_end_times_.contains(packet.track)) return;
+  for (auto next = copies_.upper_bound(now); next != copies_.end();) {
+    const auto entry = next++;
+    const Copy& copy = entry->second;
+    const TimePoint time = std::max(now, copy.first_copy_time) + (copy.index * kCopySpacing) +
+                           (copy.packet->spread_index * kShortSpreadInterval);
+    if (time >= entry->first || copy.packet->sequence >= packet.sequence || copy.packet->track != packet.track)
+      continue;
+    copies_.emplace(time, copy);
+    copies_.erase(entry);
+  }
+}
+
 void DataSender::schedule_copies(TimePoint now, const std::shared_ptr<const Packet>& packet) {
   for (const auto& [child, edge] : allocator_.get_edges(packet->track))
     schedule_site_copies(now, packet, child, edge.copy_count);
@@ -206,7 +239,15 @@ bool DataSender::schedule_copy(TimePoint now, const std::shared_ptr<const Packet
   if (context_.access->may_send(peer, packet->track.site, std::nullopt, packet->earliest_capture_time) &&
       charge_data_bytes(bucket_, now, packet->wire_size, get_reserved_data_rate(context_.config),
                         update_max_burst(now))) {
-    copies_.emplace(now + pacing_delay + (copy_index * kCopySpacing), Copy{.packet = packet, .peer = peer});
+    const TimePoint first_copy_time = now + pacing_delay;
+    const Duration spread_delay = copy_index > 0 ? get_spread_delay(*packet, peer, first_copy_time) : Duration();
+    const TimePoint time = first_copy_time + (copy_index * kCopySpacing) + spread_delay;
+    copies_.emplace(time,
+                    Copy{.packet = packet, .peer = peer, .first_copy_time = first_copy_time, .index = copy_index});
+    if (spread_delay > Duration()) {
+      TimePoint& end_time = spread_end_times_.try_emplace(packet->track, time).first->second;
+      end_time = std::max(end_time, time);
+    }
     return true;
   }
   return false;

@@ -6,7 +6,8 @@
 // one-way delay after the takeover.
 //
 // The fragments of a large message are paced to the path's capacity, since all of them at once can exceed a line's
-// queue.
+// queue. The estimate may be too high, and a backup route's copy may share the line, so the later copies of such a
+// message are also spread over a fixed time. They then replace the fragments that the queue dropped from the first.
 #pragma once
 
 #include <deque>
@@ -46,16 +47,20 @@ class DataSender {
  private:
   struct Packet {
     DataTrackId track;
+    uint64_t sequence = 0;
     TimePoint earliest_capture_time;
     TimePoint receive_time;
     TimePoint expiry_time;
     size_t wire_size = 0;
     bool delays_next_packet = false;
+    int spread_index = 0;  // The fragment index in a large message, and otherwise 0.
     ByteVector bytes;
   };
   struct Copy {
     std::shared_ptr<const Packet> packet;
     PeerId peer = PeerId::kNone;
+    TimePoint first_copy_time;
+    int index = 0;
   };
   struct Link {
     std::array<PeerId, 2> peers{};  // The active gateway, and a standby or else the same again.
@@ -81,6 +86,10 @@ class DataSender {
   void record_backlog_packet(const std::shared_ptr<const Packet>& packet);
   // Returns how long the packet's first copy waits behind earlier fragments of its track.
   Duration pace_copies(TimePoint now, const Packet& packet, PeerId peer, int copy_count);
+  // Returns how long the later copies of the packet wait behind the first, in addition to their spacing.
+  [[nodiscard]] Duration get_spread_delay(const Packet& packet, PeerId peer, TimePoint first_copy_time) const;
+  // Reschedules the spread copies of the messages before `packet`, for which a subscriber now waits only briefly.
+  void shorten_spread(TimePoint now, const Packet& packet);
   // Returns the backlog of bucket_ past which copies are dropped.
   Duration update_max_burst(TimePoint now);
   // Returns whether the copy will be sent.
@@ -97,6 +106,7 @@ class DataSender {
   LeakyBucket bucket_;
   int peak_copy_count_ = 0;  // The allocator's highest total since bucket_ was empty.
   std::map<std::pair<PeerId, DataTrackId>, TimePoint> next_send_times_;  // While they are in the future.
+  std::map<DataTrackId, TimePoint> spread_end_times_;  // Of each track's last spread copy, while in the future.
   std::map<DataTrackId, Backlog> backlogs_;
   TimePoint standby_time_ = kDistantPast;  // When this gateway last did not serve.
 };

@@ -75,13 +75,34 @@ TEST_F(TrackBurstTest, LargeMessagesPassAQueueThatHoldsLessThanOne) {
   }
 }
 
+TEST_F(TrackBurstTest, ALostFragmentIsReplacedWhileTheNextMessageWaits) {
+  scenario_ = scenario::make_mesh_scenario(2, 30);
+  for (scenario::Site& site : scenario_.sites) {
+    site.camera_count = 0;
+    site.uplink_mbps = site.downlink_mbps = 200;
+  }
+  scenario_.links[0].settings.loss_percent = 2;
+  start_scenario(13);
+  TrackWorkload workload(*simulation_);
+  const auto& publisher = workload.add_publisher({.payload_size = kMaxDataMessageSize, .messages_per_second = 28});
+  const auto& subscriber = workload.add_subscriber(1);
+  finish_scenario();
+
+  EXPECT_GE(workload.score_track(publisher, subscriber, 2s, 12s).latencies.size(), 279);
+}
+
 class ShortDownlinkQueueTrackTest : public SystemTest {
  protected:
   // Of 20 messages of the largest size.
-  size_t count_delivered_messages(double downlink_mbps, double queue_ms) {
-    scenario_ = scenario::make_mesh_scenario(2, 30);
+  size_t count_delivered_messages(double downlink_mbps, double queue_ms, size_t site_count = 2,
+                                  bool is_rate_configured = true) {
+    scenario_ = scenario::make_mesh_scenario(site_count, 30);
     for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
-    scenario_.sites[1].downlink_mbps = downlink_mbps;
+    if (is_rate_configured) {
+      scenario_.sites[1].downlink_mbps = downlink_mbps;
+    } else {
+      add_event(1, 20, scenario::SetSite{.site_index = 1, .downlink_mbps = downlink_mbps});
+    }
     scenario_.sites[1].downlink_queue.queue_ms = queue_ms;
     start_scenario(13);
     TrackWorkload workload(*simulation_);
@@ -97,9 +118,20 @@ TEST_F(ShortDownlinkQueueTrackTest, LargeMessagesPassAQueueThatIsShorterThanOneM
   EXPECT_EQ(count_delivered_messages(10, 5), 20);
 }
 
+TEST_F(ShortDownlinkQueueTrackTest, LargeMessagesPassDespiteABackupRouteAndAStaleEstimate) {
+  for (const auto& [downlink_mbps, queue_ms] : {std::pair(2, 20), {5, 10}, {10, 5}}) {
+    for (const size_t site_count : {2, 3}) {
+      for (const bool is_rate_configured : {true, false}) {
+        SCOPED_TRACE(testing::PrintToString(std::tuple(downlink_mbps, site_count, is_rate_configured)));
+        EXPECT_EQ(count_delivered_messages(downlink_mbps, queue_ms, site_count, is_rate_configured), 20);
+      }
+    }
+  }
+}
+
 // A known issue: expect 20 once it is fixed.
 TEST_F(ShortDownlinkQueueTrackTest, ExpectedFailureLargeMessagesExceedThePacingDelayAndTheQueue) {
-  EXPECT_LT(count_delivered_messages(2, 20), 20);
+  EXPECT_LT(count_delivered_messages(1, 20, 3), 20);
 }
 
 }  // namespace
