@@ -255,7 +255,7 @@ bool NeighborTable::check_path_health(TimePoint now, SiteId site, Neighbor& neig
                           .reached_client_count = reached_client_count_,
                           .reached_camera_count = reached_camera_count_,
                           .contested_claims = list_contested_claims(site),
-                          .superseded_claims = list_superseded_claims(session)};
+                          .superseded_claims = list_superseded_claims(peer, session)};
   if (std::exchange(session.own_health, health) != health) context_.send_state(now, peer, Topic::kPathHealth, health);
   return health.is_receiving && !health.is_full && peer_health.is_receiving && !peer_health.is_full;
 }
@@ -279,7 +279,8 @@ std::optional<std::vector<ContestedClaim>> NeighborTable::list_contested_claims(
   return claims.empty() ? std::nullopt : std::optional(std::move(claims));
 }
 
-std::optional<std::vector<ContestedClaim>> NeighborTable::list_superseded_claims(const Session& receiver) const {
+std::optional<std::vector<ContestedClaim>> NeighborTable::list_superseded_claims(PeerId receiver_peer,
+                                                                                 const Session& receiver) const {
   if (!receiver.peer_health.contested_claims) return std::nullopt;
   std::vector<ContestedClaim> claims;
   for (const ContestedClaim& claim :
@@ -290,7 +291,11 @@ std::optional<std::vector<ContestedClaim>> NeighborTable::list_superseded_claims
     // Terms restart with a site's last gateway, so a rival counts only once it has been heard after the claim.
     const bool is_alive = context_.transport.get_last_receive_time(peer) > receiver.health_time ||
                           contains_claim(receiver.own_health.superseded_claims, claim);
-    if (rival && is_alive && supersedes_claim(*rival, claim)) claims.push_back(claim);
+    if (!rival || !is_alive || !supersedes_claim(*rival, claim)) continue;
+    // The receiver closes its link, which carries tracks and its own streams, so this site must relay them in time.
+    const Duration relayed_delay = context_.transport.get_path_status(peer).inbound_delay +
+                                   context_.transport.get_path_status(receiver_peer).one_way_delay;
+    if (relayed_delay < context_.config.deadline) claims.push_back(claim);
   }
   return claims.empty() ? std::nullopt : std::optional(std::move(claims));
 }

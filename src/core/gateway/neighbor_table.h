@@ -123,7 +123,8 @@ class NeighborTable {
   bool check_path_health(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer);
   [[nodiscard]] static std::optional<ContestedClaim> get_contested_claim(SiteId site, const Session& session);
   [[nodiscard]] std::optional<std::vector<ContestedClaim>> list_contested_claims(SiteId receiver) const;
-  [[nodiscard]] std::optional<std::vector<ContestedClaim>> list_superseded_claims(const Session& receiver) const;
+  [[nodiscard]] std::optional<std::vector<ContestedClaim>> list_superseded_claims(PeerId receiver_peer,
+                                                                                  const Session& receiver) const;
   bool check_claim(TimePoint now, SiteId site, const Session& session);
   void update_link(TimePoint now, SiteId site, Neighbor& neighbor);
   void open_link(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer);

@@ -418,6 +418,14 @@ TEST_P(UnreachableRivalTest, LinkReturnsIfTheRelayCrashes) {
   expect_stable_link(true);
 }
 
+TEST_P(UnreachableRivalTest, LinkReturnsIfThePathThroughTheRelayExceedsTheDeadline) {
+  cut_pair(*camera, *reachable);
+  cut_site_path();
+  network.site_delay = 170ms;
+  network.run_for(25s);
+  expect_stable_link(true);
+}
+
 TEST_P(UnreachableRivalTest, SiteKeepsTheOnlyRivalWithCameras) {
   cut_pair(*camera, *unreachable);
   cut_pair(*viewer, *reachable);
