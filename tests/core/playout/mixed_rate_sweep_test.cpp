@@ -17,6 +17,7 @@ struct SensorCamera {
   bool is_inter_coded = false;
   Duration phase{};
   Duration latency = 30ms;
+  bool has_reference = true;
 };
 
 class MixedRateRun : public PlayoutDriver {
@@ -86,7 +87,7 @@ class MixedRateRun : public PlayoutDriver {
                       .sequence = sequence++,
                       .site_stamp = {static_cast<uint32_t>(stream.site), time + 1h},
                       .grid_state = GridState::kMissed,
-                      .reference_stamp = make_reference_stamp(time)});
+                      .reference_stamp = camera.has_reference ? make_reference_stamp(time) : ReferenceStamp()});
     }
   }
 
@@ -122,6 +123,17 @@ TEST(MixedRateSweepTest, ExpectedFailureSensorOf29FpsLosesFramesBeside25Fps) {
   sweep_timing([&](Duration phase, Duration latency) {
     const MixedRateRun run(SyncScope::kSpace, {{'A', 29, true, true, 3ms, latency}, {'P', 25, false, true, phase}});
     if (!run.has_every_frame('A') || !run.has_every_frame('P')) ++failure_count;
+  });
+  EXPECT_GT(failure_count, 0);
+}
+
+// A known issue: expect 0 once it is fixed. SelectedExposuresLoseNoFrame* has the same rates with time references.
+TEST(MixedRateSweepTest, ExpectedFailureSensorOf24FpsLosesFramesWithoutTimeReferences) {
+  size_t failure_count = 0;
+  sweep_timing([&](Duration phase, Duration latency) {
+    std::vector<SensorCamera> cameras{{'A', 24, true, true, 3ms, latency}, {'P', 30, false, true, phase}};
+    for (SensorCamera& camera : cameras) camera.has_reference = false;
+    if (!MixedRateRun(SyncScope::kSpace, cameras).has_every_frame('A')) ++failure_count;
   });
   EXPECT_GT(failure_count, 0);
 }

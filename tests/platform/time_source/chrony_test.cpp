@@ -240,6 +240,12 @@ TEST(ChronyProtocolTest, CorrectedOffsetDoesNotMultiplyTheDispersionOfTheServer)
   EXPECT_NEAR(to_milliseconds(make_tracking(0, 0.06, 0.006, 0.008, 25).error), 11.4, 0.002);
 }
 
+// A reply of chronyd after a route change, while its server kept answering. The wall clock was exact.
+TEST(ChronyProtocolTest, ExpectedFailureAnOvershootExceedsTheErrorAfterARouteChange) {
+  const ChronyTracking tracking = make_tracking(0.01354, 0.00164, 0.0216, 0.00035, 266);
+  EXPECT_LT(tracking.error, tracking.correction);
+}
+
 // A reply 40 s into an outage of the server, which began just after a route change had given chronyd a wrong frequency.
 TEST(ChronyProtocolTest, ExpectedFailureAWrongFrequencyExceedsTheErrorDuringAnOutage) {
   const ChronyTracking tracking = make_tracking(0.00559, 0.00177, 0.0049, 0.00065, 13);

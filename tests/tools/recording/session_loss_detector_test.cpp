@@ -23,10 +23,10 @@ TEST(SessionLossDetectorTest, AShortInterruptionAndAnIdleOneLoseNothing) {
   EXPECT_FALSE(detector.has_loss());
 }
 
-// Publishes every 100 ms for 2 s. The gateway is silent for silence_duration from 1 s on, and keeps its session.
-bool detect_silent_loss(Duration silence_duration, Duration deadline) {
+// Publishes once a period for 2 s. The gateway is silent for silence_duration from 1 s on, and keeps its session.
+bool detect_silent_loss(Duration silence_duration, Duration deadline, Duration period = 100ms) {
   SessionLossDetector detector;
-  for (Duration time = 0s; time < 2s; time += 100ms) {
+  for (Duration time = 0s; time < 2s; time += period) {
     detector.record_publication(TimePoint(time), true);
     const bool is_silent = time > 1s && time < 1s + silence_duration;
     detector.record_silence(TimePoint(time), {.duration = is_silent ? time - 1s : 50ms, .deadline = deadline});
@@ -38,6 +38,18 @@ TEST(SessionLossDetectorTest, APublicationIsLostIfTheGatewayIsSilentUntilItsDead
   EXPECT_TRUE(detect_silent_loss(600ms, 300ms));
   EXPECT_FALSE(detect_silent_loss(300ms, 300ms));
   EXPECT_FALSE(detect_silent_loss(600ms, 1s));
+}
+
+// A known issue: expect true once it is fixed. The publication at 1.1 s expires 90 ms before the silence ends.
+TEST(SessionLossDetectorTest, ExpectedFailureMissesASilenceThatEndsBetweenTwoPolls) {
+  ASSERT_TRUE(detect_silent_loss(490ms, 300ms, 20ms));
+  EXPECT_FALSE(detect_silent_loss(490ms, 300ms, 100ms));
+}
+
+// A known issue: expect true once it is fixed.
+TEST(SessionLossDetectorTest, ExpectedFailureMissesASilenceAtThreeFramesPerSecond) {
+  ASSERT_TRUE(detect_silent_loss(950ms, 300ms, 200ms));
+  EXPECT_FALSE(detect_silent_loss(950ms, 300ms, 320ms));
 }
 
 TEST(SessionLossDetectorTest, ASuspendedProcessMayNotHaveReadTheAnswer) {

@@ -305,6 +305,34 @@ TEST_F(RestoredSpaceTest, ExpectedFailureRevokingMissesARenewalByAFastClock) {
   EXPECT_FALSE(security->is_revoked({headset_, lost_serial}));
 }
 
+// A known issue: expect both serials once it is fixed. Release 0.3.0 ignores groups, and looks up only the serial.
+TEST_F(RestoredSpaceTest, ExpectedFailureRelease030AcceptsARenewalThatTheBackupLacks) {
+  const Credential first = load_headset();
+  const Credential lost = renew_headset();
+  ASSERT_TRUE(is_revoked_after_restore(lost));
+  const std::vector<CredentialSerial> serials = open_space().get_ledger().list_revoked_serials();
+  ASSERT_THAT(serials, testing::Contains(first.get_serial()));
+  EXPECT_THAT(serials, testing::Not(testing::Contains(lost.get_serial())));
+}
+
+// A known issue: expect true for both restores once it is fixed. Only newer bundles reveal a restore.
+TEST_F(RestoredSpaceTest, ExpectedFailureUnrecognizedRestoreMissesARenewalByRelease030) {
+  renew_headset();
+  const Authority authority = Authority::parse_pem(read_text(root_ / "space/authority.pem"), "authority.pem");
+  const Credential lost = authority.issue_credential(headset_, generate_serial());
+  for (const bool has_newer_bundles : {true, false}) {
+    // A restore in place keeps the birth time of authority.pem.
+    for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(root_ / "space"), {})) {
+      if (path.filename() != "authority.pem") fs::remove_all(path);
+    }
+    fs::copy(root_ / "backup", root_ / "space", fs::copy_options::recursive | fs::copy_options::skip_existing);
+    if (!has_newer_bundles) fs::remove_all(bundles_);
+    run_bundle();
+    renew_headset();
+    EXPECT_EQ(is_revoked_by_bundles(lost), has_newer_bundles);
+  }
+}
+
 TEST_F(RestoredSpaceTest, RevokingASiteEndsAMemberOfWhichNoRecordIsLeft) {
   const Identity guest{Role::kViewer, "nyc", 0, "guest"};
   open_space().issue_credentials({&guest, 1});
