@@ -95,6 +95,30 @@ The new `DefersAStreamThatHasNotBeenDeliveredYet` sweeps only phases from 42 ms,
 [remaining loss](bug-site-scope-never-defers-joining-stream.md). The new `downlink_limit_interrupts_small_track` and
 `refused_track_listed_available` check states, but require no delivery after the line falls.
 
+## Changes after 7cbda5d0
+
+Another reviewer (a model) read these, up to c34ecb63. Nothing had to be restored.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| The checker's `QualityScorer` | A slower camera's frame can score for several ticks | The same: only `plan` sets that option |
+| `CompletenessMonitorTest.ARecordedStreamThatTheViewpointAvoids*` | The ranking has a substitute camera | Confirmed: the ranker drops an offline camera for that reason only beside one. The expectations are the same, and `OfflineCameraTest` has a site that leaves the ranking |
+| `mixed_rate_sweep_test` | 26 to 28 fps must pass; the expected failure has 29 fps | Stricter |
+| `site_scope_loss_test` | The expected loss is a third, not two thirds | Stricter |
+| `ShortDownlinkQueueTrackTest` | 2 Mbps must pass; the expected failure has 1 Mbps and three sites | Stricter |
+| `data_subscriber_test`, `browser_frame_limiter_test`, `playout_driver.h`, `inter_coded_pipe.py`, `slow_browser_link.py` | New options | The same with their defaults |
+| `record_by_pose_blames_studio_out_of_view`, `takeover_swaps_admitted_tracks`, `large_message_overflows_short_queue` | The body is in a harness | The same steps, timing and limits |
+| `RigPartnerTest`, `CameraSessionsTest.ReportsARigPartner*`, `selected_exposures_miss_rig_partner` | Deleted with the revert of their fix; the case is an expected failure again | As at 7cbda5d0 |
+| Six schedules, and the cases of fixed bugs | No longer expected failures | Stricter |
+
+The 24 cases that became required, or were rewritten, ran on two cores of a busy machine, and none failed. Each ran 5 to
+65 times, at least once beside four busy loops and nine or more other cases. The exception is
+`sink_exits_after_suspension`, with 3 such runs. By reading, two have little margin:
+
+- `paused_publisher_loses_messages` (65 runs) allows no loss, and its `SIGSTOP` can fall between a publication and its
+  sending.
+- `arrival_jitter_breaks_chain` (25 runs) writes frames 17 ms before their successors, so a scheduling delay can pair them.
+
 ## Weaknesses from before 0.3.0
 
 | Id | Weakness | Verdict |
