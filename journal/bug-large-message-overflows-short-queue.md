@@ -14,7 +14,10 @@
   A subscriber waits only 30 ms for a missing message, so the track's next message shortens the interval to 2.5 ms.
   Without that rule, 28 messages a second on a link with 2% loss lost 5 of 280, and with it none.
 - **Cost:** For a message of over 2,496 bytes: the pacing delay on a slow path, and up to 72 ms more per hop if the first
-  copy of a fragment is lost. By reading, the spreads of a relayed route near the deadline can make such a repair late.
+  copy of a fragment is lost.
+- **A regression of the second fix:** With 2% loss on a first hop of 10 ms, and a second hop of 240 ms, 20 of 200 messages
+  missed the deadline. The spread now also takes at most half of the slack toward the most distant site, and all 200
+  arrive. One site near the deadline therefore shortens the spread toward all sites.
 - **Failed attempts:**
   - Pacing also messages of two or three fragments made a full downlink miss 16 frames, where
     `TrackOverloadTest.AFullDownlinkGetsNoExtraCopiesUntilItRecovers` allows 15.
@@ -32,5 +35,5 @@
   | 5 Mbps, 10 ms | 8,192 bytes, from eight tracks at once | 22 of 80 | 79 of 80 |
 
 - **Tests:** `ShortDownlinkQueueTrackTest`, with an expected failure for the first row, and
-  `TrackBurstTest.ALostFragmentIsReplacedWhileTheNextMessageWaits`. On real processes, `large_message_overflows_short_queue`
+  `TrackBurstTest.ALostFragmentIsReplaced*`. On real processes, `large_message_overflows_short_queue`
   and `large_message_overflows_slower_line`.

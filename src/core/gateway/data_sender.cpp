@@ -27,8 +27,6 @@ constexpr int kMaxUnpacedFragmentCount = 3;
 constexpr Duration kSpreadInterval = 8ms;
 // Once a further message follows. The largest message then fits a subscriber's reorder timeout of 30 ms.
 constexpr Duration kShortSpreadInterval = 2500us;
-// The spread takes at most a third of the slack before the deadline, since further hops may need the rest.
-constexpr int kSpreadSlackDivisor = 3;
 
 }  // namespace
 
@@ -193,9 +191,12 @@ Duration DataSender::pace_copies(TimePoint now, const Packet& packet, PeerId pee
 
 Duration DataSender::get_spread_delay(const Packet& packet, PeerId peer, TimePoint first_copy_time) const {
   if (packet.spread_index == 0 || !context_.peers.contains(peer)) return {};
-  const Duration slack = packet.expiry_time - first_copy_time - context_.transport.get_path_status(peer).one_way_delay;
+  const Duration remaining_time = packet.expiry_time - first_copy_time;
+  const Duration hop_slack = remaining_time - context_.transport.get_path_status(peer).one_way_delay;
+  // Queues and the pacing of further hops may need the rest of each slack.
+  const Duration max_delay = std::min(hop_slack / 3, (remaining_time - max_route_delay_) / 2);
   constexpr int kMaxSpreadIndex = kMaxDataFragmentCount - 1;
-  return packet.spread_index * std::clamp(slack / (kSpreadSlackDivisor * kMaxSpreadIndex), Duration(), kSpreadInterval);
+  return packet.spread_index * std::clamp(max_delay / kMaxSpreadIndex, Duration(), kSpreadInterval);
 }
 
 void DataSender::shorten_spread(TimePoint now, const Packet& packet) {

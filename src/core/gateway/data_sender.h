@@ -28,6 +28,8 @@ class DataSender {
 
   // `sessions` are those to all gateways of the site.
   void set_link(TimePoint now, SiteId site, PeerId active_peer, std::span<const PeerId> sessions);
+  // To the most distant site within the deadline, for which any receiver may relay.
+  void set_max_route_delay(Duration delay) { max_route_delay_ = delay; }
   // The links share the uplink, so their copies can overfill it while each fits its own link.
   void update_uplink_limit(TimePoint now, bool has_shared_queue);
   // For all copies: get_reserved_data_rate, or less on an uplink that they have overfilled.
@@ -108,6 +110,7 @@ class DataSender {
   std::map<std::pair<PeerId, DataTrackId>, TimePoint> next_send_times_;  // While they are in the future.
   std::map<DataTrackId, TimePoint> spread_end_times_;  // Of each track's last spread copy, while in the future.
   std::map<DataTrackId, Backlog> backlogs_;
+  Duration max_route_delay_{};
   TimePoint standby_time_ = kDistantPast;  // When this gateway last did not serve.
 };
 

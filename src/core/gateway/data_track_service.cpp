@@ -222,6 +222,7 @@ void DataTrackService::update_tracks(TimePoint now) {
   if (context_.is_draining) return;
 
   const bool has_shared_queue = detect_shared_queue(now);
+  sender_.set_max_route_delay(get_max_route_delay());
   sender_.update_uplink_limit(now, has_shared_queue);
   downlink_limiter_.update_limit(now, context_.transport.get_site_seed().downlink_rate, has_shared_queue);
   const std::vector<DataNeighbor> neighbors = list_neighbors(now, sessions);
@@ -327,6 +328,16 @@ std::vector<DataNeighbor> DataTrackService::list_neighbors(TimePoint now, const 
     neighbors.push_back(neighbor);
   }
   return neighbors;
+}
+
+Duration DataTrackService::get_max_route_delay() const {
+  Duration max_delay{};
+  if (!context_.forest) return max_delay;
+  for (const SiteId site : std::views::keys(directory_.get_entries())) {
+    const Duration delay = context_.forest->get_route_delay(site);
+    if (delay < context_.config.deadline) max_delay = std::max(max_delay, delay);
+  }
+  return max_delay;
 }
 
 bool DataTrackService::detect_shared_queue(TimePoint now) {

@@ -69,6 +69,8 @@ class DataTrackService {
 
   void update_tracks(TimePoint now);
   [[nodiscard]] std::vector<DataNeighbor> list_neighbors(TimePoint now, const SiteSessions& sessions) const;
+  // Of the sites whose fastest route meets the deadline.
+  [[nodiscard]] Duration get_max_route_delay() const;
   // Whether a queue delays every link, as that of a full uplink or downlink does. Also updates min_round_trip_time.
   [[nodiscard]] bool detect_shared_queue(TimePoint now);
   // Also updates downlink_ and subscription_history_.

@@ -91,6 +91,22 @@ TEST_F(TrackBurstTest, ALostFragmentIsReplacedWhileTheNextMessageWaits) {
   EXPECT_GE(workload.score_track(publisher, subscriber, 2s, 12s).latencies.size(), 279);
 }
 
+// The direct link exceeds the deadline, and the relayed route leaves 50 ms of it.
+TEST_F(TrackBurstTest, ALostFragmentIsReplacedInTimeForADistantSiteBehindARelay) {
+  scenario_ = scenario::make_mesh_scenario(3, 240);
+  for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+  scenario_.links[0].settings.delay_ms = 10;
+  scenario_.links[0].settings.loss_percent = 2;
+  scenario_.links[1].settings.delay_ms = 400;
+  start_scenario(45);
+  TrackWorkload workload(*simulation_);
+  const auto& publisher = workload.add_publisher({.payload_size = kMaxDataMessageSize, .messages_per_second = 5});
+  const auto& subscriber = workload.add_subscriber(2);
+  finish_scenario();
+
+  EXPECT_GE(workload.score_track(publisher, subscriber, 4s, 44s).latencies.size(), 198);
+}
+
 class ShortDownlinkQueueTrackTest : public SystemTest {
  protected:
   // Of 20 messages of the largest size.
