@@ -18,6 +18,8 @@ constexpr Duration kWindowHysteresis = 500us;
 constexpr Duration kHysteresisLifetime = 2s;
 // A frame should arrive this long before its instant expires, to allow for jitter and the application's wake-up.
 constexpr Duration kArrivalMargin = 15ms;
+// A boundary that favours a lower rank leaves this margin, which also covers an application that polls at 30 Hz.
+constexpr Duration kHigherRankMargin = 50ms;
 // The boundary moves for a distant site only if that gains more time than this.
 constexpr Duration kOverrunHysteresis = 5ms;
 
@@ -396,7 +398,8 @@ void Synchronizer::move_boundary_to_largest_gap(const SiteArrivals& arrivals) {
   }
   if (boundary == Duration::max()) return;
   // Phases that span more than a period always need the new boundary.
-  if (boundary_gap < 0us || measure_overrun(arrivals, boundary) <= measure_overrun(arrivals, Duration::max()))
+  if (boundary_gap < 0us || measure_overrun(arrivals, boundary) <= measure_overrun(arrivals, Duration::max()) ||
+      harms_higher_rank(arrivals, Duration::max(), boundary))
     move_boundary(boundary);
 }
 
@@ -419,6 +422,7 @@ Synchronizer::SiteArrivals Synchronizer::list_site_arrivals(TimePoint now, Playo
     SiteArrival& arrival =
         arrivals.try_emplace(get_group(buffer.get_stream()), SiteArrival{.offset = offset}).first->second;
     arrival.latency = std::max(arrival.latency, buffer.get_latency(now));
+    arrival.weight = std::max(arrival.weight, buffer.get_weight());
     const CaptureTiming& timing = buffer.get_last_timing();
     arrival.clock_error = std::max(arrival.clock_error, timing.capture_time - timing.earliest_time);
     const CaptureSpread spread = measure_spread(first_frame.timing, timing);
@@ -429,16 +433,33 @@ Synchronizer::SiteArrivals Synchronizer::list_site_arrivals(TimePoint now, Playo
   return arrivals;
 }
 
+Duration Synchronizer::measure_slack(const SiteArrival& site, const SiteArrivals& arrivals, Duration boundary) const {
+  const auto get_offset = [&](const SiteArrival& arrival) {
+    return arrival.offset - (arrival.offset < boundary ? 0us : settings_.tick_period);
+  };
+  Duration first_offset = get_offset(site);
+  for (const auto& [group, other] : arrivals)
+    first_offset = std::min(first_offset, get_offset(other) - other.clock_error);
+  return first_offset + settings_.deadline - get_offset(site) - site.latency;
+}
+
 Duration Synchronizer::measure_overrun(const SiteArrivals& arrivals, Duration boundary) const {
-  TimePoint arrival_time = kDistantPast;
-  TimePoint expiry_time = kNever;
-  for (const auto& [group, arrival] : arrivals) {
-    const TimePoint capture_time =
-        position_ + arrival.offset - (arrival.offset < boundary ? 0us : settings_.tick_period);
-    arrival_time = std::max(arrival_time, capture_time + arrival.latency + kArrivalMargin);
-    expiry_time = std::min(expiry_time, capture_time - arrival.clock_error + settings_.deadline);
+  Duration overrun{};
+  for (const auto& [group, site] : arrivals)
+    overrun = std::max(overrun, kArrivalMargin - measure_slack(site, arrivals, boundary));
+  return overrun;
+}
+
+bool Synchronizer::harms_higher_rank(const SiteArrivals& arrivals, Duration boundary, Duration alternative) const {
+  double gaining_weight = 0;
+  double losing_weight = 0;
+  for (const auto& [group, site] : arrivals) {
+    const Duration slack = measure_slack(site, arrivals, alternative);
+    const Duration new_slack = measure_slack(site, arrivals, boundary);
+    if (slack < std::min(new_slack, kArrivalMargin)) gaining_weight = std::max(gaining_weight, site.weight);
+    if (new_slack < std::min(slack, kHigherRankMargin)) losing_weight = std::max(losing_weight, site.weight);
   }
-  return arrival_time > expiry_time ? arrival_time - expiry_time : 0us;
+  return losing_weight > gaining_weight;
 }
 
 // For example, a site with 275 ms of latency that captures 32 ms after a local one misses a deadline of 300 ms. It
@@ -450,6 +471,7 @@ bool Synchronizer::move_boundary_to_distant_site(TimePoint now, const SiteArriva
     if (min_overrun <= 0us) break;
     const Duration overrun = measure_overrun(arrivals, arrival.offset);
     if (!arrival.can_start_tick || overrun >= min_overrun) continue;
+    if (harms_higher_rank(arrivals, arrival.offset, Duration::max())) continue;
     min_overrun = overrun;
     boundary = arrival.offset;
   }

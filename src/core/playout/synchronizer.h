@@ -92,6 +92,7 @@ class Synchronizer {
     Duration offset{};  // As in GroupPhase.
     Duration latency{};
     Duration clock_error{};
+    double weight = 0;  // Of its highest rank.
     // Its frames are provably later than the tick's first, so they can enter the next instant.
     bool can_start_tick = true;
   };
@@ -108,6 +109,10 @@ class Synchronizer {
                                                           PlayoutStreams unsynchronized) const;
   // Of the sites whose frames meet their own deadlines, whether or not they are delivered.
   [[nodiscard]] SiteArrivals list_site_arrivals(TimePoint now, PlayoutStreams delivered, PlayoutStreams streams) const;
+  // The time from the arrival of the frames of `site` until their instant expires, after move_boundary(boundary).
+  [[nodiscard]] Duration measure_slack(const SiteArrival& site, const SiteArrivals& arrivals, Duration boundary) const;
+  // Whether `boundary`, compared with `alternative`, takes needed slack from a site that outranks all that gain some.
+  [[nodiscard]] bool harms_higher_rank(const SiteArrivals& arrivals, Duration boundary, Duration alternative) const;
   // By how much a tick's last frame would arrive too late for its instant after move_boundary(boundary); at least 0.
   [[nodiscard]] Duration measure_overrun(const SiteArrivals& arrivals, Duration boundary) const;
   // Returns whether it has moved the boundary.

@@ -58,6 +58,14 @@ class SweepRun : public PlayoutDriver {
     return describe_failure(time, fmt::format("{} lost frames, one of camera {}", missing_frames_.size(), key.first));
   }
 
+  [[nodiscard]] int64_t count_frames(uint16_t camera_index) {
+    int64_t frame_count = 0;
+    for (const auto& [time, event] : get_events()) {
+      frame_count += std::ranges::count(event.frames, ranking_.at(camera_index), &PlayoutFrame::stream);
+    }
+    return frame_count;
+  }
+
  private:
   void schedule_camera(const SweepCamera& camera) {
     const StreamId stream{.site = make_site_id(std::string(1, camera.site)),
@@ -159,6 +167,15 @@ TEST(SiteScopeSweepTest, ADistantSiteKeepsItsInstantIfItIsNotProvablyLater) {
   for (Duration latency = 250ms; latency <= 266ms; latency += 2ms) {
     const std::vector<SweepCamera> cameras{{'a', 15, 0ms, 20ms}, {'b', 15, 16ms, latency}};
     EXPECT_TRUE(SweepRun({.cameras = cameras, .is_inter_coded = true}).check_events());
+  }
+}
+
+TEST(SiteScopeSweepTest, TheBoundaryDoesNotMoveForALowerRankAtTheCostOfAHigherOne) {
+  const SweepCamera top_camera{'b', 15, 0ms, 270ms};
+  const int64_t expected_count = SweepRun({.cameras = {top_camera}, .has_reference = true}).count_frames(0);
+  for (Duration phase = 24ms; phase <= 32ms; phase += 2ms) {
+    SweepRun run({.cameras = {top_camera, {'c', 15, phase, 285ms}}, .has_reference = true});
+    EXPECT_GE(run.count_frames(0), expected_count - 1) << phase.count();  // The last instant may be pending.
   }
 }
 
