@@ -12,5 +12,6 @@
   suspends the limiter for 10 s if it is 25% faster than the recent frames, or if probing has lasted 30 s.
 - **Cost.** A distant browser whose link stays slow loses track messages during each suspension, as it did before the limiter.
 - **Limit.** If probes are no faster after the recovery, frames can take about 40 s to return.
+  `BrowserFrameLimiter.ExpectedFailureADistant*` shows this and the cost.
 - **Tests.** `BrowserFrameLimiter.FramesReturnAlthoughProbesMeasureOnlyTheCongestionWindow`, and
   `browser_stays_blank_after_dip`, which rose from 0 to 75 of 75 frames. It stays intermittent because it needs an idle core.

@@ -7,5 +7,6 @@
   2 or 4 s apart. That happened in 3 of 13 runs before this release's fixes for large messages, and in 1 of 13 after the
   first two of them. In another of those, two sites got nothing of one large track; its state was not recorded.
   Single runs with 10 Mbps, or with messages of 1,000 bytes, lost nothing.
-- **Cause.** Not traced. No fix was tried.
-- **Test.** None yet.
+- **Cause.** Not traced.
+- **Test.** `large_messages_displace_small_track` showed it in 3 of 6 runs before those fixes, and in 0 of 6 once
+  [later copies were spread](bug-large-message-overflows-short-queue.md). That is too few runs to call it fixed.

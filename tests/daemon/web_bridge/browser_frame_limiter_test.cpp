@@ -1,4 +1,4 @@
-// A BrowserOutbox sends a track and one stream over a modelled link, which is slow from 2 s to 28 s.
+// A BrowserOutbox sends a track and one stream over a modelled link, which is slow from 2 s to slow_end_time.
 #include <gtest/gtest.h>
 
 #include "daemon/web_bridge/browser_outbox.h"
@@ -17,6 +17,7 @@ struct LinkOptions {
   Duration frame_time_left = 115ms;
   Duration packet_time_left = 115ms;
   Duration start_time = 8s;  // Of the 20 s that are counted.
+  Duration slow_end_time = 28s;
 };
 
 struct TimelyCounts {
@@ -74,7 +75,7 @@ TimelyCounts count_timely_messages(const LinkOptions& options) {
     while (!acknowledgments.empty() && acknowledgments.begin()->first <= time)
       outbox.receive_acknowledgment(now, {now, acknowledgments.extract(acknowledgments.begin()).mapped()});
     while (const auto bytes = outbox.take_message(now)) {
-      const double link_mbps = time >= 2s && time < 28s ? options.slow_mbps : 100;
+      const double link_mbps = time >= 2s && time < options.slow_end_time ? options.slow_mbps : 100;
       idle_time = std::max(idle_time, time);
       const Duration window_time = window.send_message(idle_time, bytes->size(), options.round_trip_time);
       idle_time += std::max(from_seconds(8e-6 * static_cast<double>(bytes->size()) / link_mbps),
@@ -148,6 +149,20 @@ TEST(BrowserFrameLimiter, ExpectedFailureProbesKeyFramesAndTheMinimumQueueMakePa
       count_timely_messages({.layer_sizes = {8000}, .keyframe_size = 100000, .frame_time_left = 290ms}).packet_count,
       1000);
   EXPECT_LT(count_timely_messages({.frame_time_left = 290ms, .packet_time_left = 50ms}).packet_count, 1000);
+}
+
+// Known issues: once they are fixed, each run meets the limit of the control before it.
+TEST(BrowserFrameLimiter, ExpectedFailureADistantBrowserLosesPacketsInASuspensionAndGetsFramesLate) {
+  LinkOptions options{.slow_mbps = 8, .round_trip_time = 30ms, .layer_sizes = {125000}, .has_congestion_window = true};
+  options.slow_end_time = 60s;
+  EXPECT_GE(count_timely_messages(options).packet_count, 970);
+  options.start_time = 32s;
+  EXPECT_LT(count_timely_messages(options).packet_count, 970);
+
+  options.start_time = 105s;
+  EXPECT_EQ(count_timely_messages(options).frame_counts[0], 303);
+  options.start_time = 70s;
+  EXPECT_LT(count_timely_messages(options).frame_counts[0], 303);
 }
 
 }  // namespace

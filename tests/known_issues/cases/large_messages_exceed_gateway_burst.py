@@ -36,4 +36,4 @@ def check_delivery():
     )
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)

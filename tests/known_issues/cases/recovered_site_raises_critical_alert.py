@@ -29,4 +29,4 @@ def check_metrics():
     return all(int(duration_s) <= 15 for _, duration_s in series), "no critical problem above 15 s", series
 
 
-run_case(check_metrics, expected_failure="intermittent")
+run_case(check_metrics)

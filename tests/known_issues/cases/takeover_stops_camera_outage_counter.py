@@ -33,4 +33,4 @@ def check_outage_counter():
     return increase_seconds > 3, "an increase of about 6 s", f"{increase_seconds:.1f} s"
 
 
-run_case(check_outage_counter, expected_failure="intermittent")
+run_case(check_outage_counter)

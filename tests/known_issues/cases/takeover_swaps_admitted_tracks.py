@@ -6,4 +6,4 @@ Expected: the running track is still delivered. In the control, no gateway resta
 from harness.case import run_case
 from harness.sized_tracks import check_admission_after_restarts
 
-run_case(lambda: check_admission_after_restarts(gateway_count=2), expected_failure="intermittent")
+run_case(lambda: check_admission_after_restarts(gateway_count=2))
