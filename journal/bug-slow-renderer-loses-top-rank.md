@@ -12,5 +12,8 @@
   frames have expired in the last 5 s. Playout then skips the instants of lower ranks while a higher rank's awaited key
   frame is queued. In 3 runs, the top rank got 114 to 116 frames and the local stream 175; the control got 109.
 - **Cost.** The skip breaks the lower ranks' chains before the backlog would have.
+- **Remaining,** found by another independent tester (a model), and not attempted. An application that takes 45 ms for
+  each of three frames gets 82 frames of a distant top rank, and 150 of each local stream. The distant frames have less
+  time left, so they probably expire first. `slow_decoder_favours_lower_ranks` is the expected failure.
 - **Tests.** `SlowRendererTest.*` covers every offset between the key frames; 21 of its 45 cases fail without the fix.
   `slow_renderer_loses_top_rank` depends on real time, so it stays `intermittent`.

@@ -10,7 +10,8 @@
 namespace viewcast {
 
 // Remedies that the diagnosis of a site's own figures and that of the viewers' refusals share.
-inline constexpr const char* kSlowCameraRemedy = "Shorten its capture or encoding, or raise the space's deadline_ms.";
+inline constexpr const char* kSlowCameraRemedy =
+    "Shorten its capture or encoding, check its link to the gateway, or raise the space's deadline_ms.";
 inline constexpr const char* kOfflineCameraRemedy = "Check the camera and its cable, and restart its capture program.";
 inline constexpr const char* kLossyPathRemedy = "Check both sites' cables and routers, and tell the providers.";
 
