@@ -8,6 +8,6 @@
 - **Fix:** Until it is heard, the replaced gateway gets a third copy, for at most a round trip and 1.2 s. All 72 simulated
   cuts then lost nothing.
 - **Failed attempt:** A round trip and 0.2 s left 3 of the 72 with 8 to 12 lost messages.
-- **Cost:** That copy is also sent after a real crash. It is omitted on a limited link, and once the uplink's share is
-  400 ms behind, so the loss remains there.
+- **Cost:** That copy is also sent after a real crash. It is omitted on a backup route, on a limited link, and once the
+  uplink's share is 400 ms behind, so the loss remains there.
 - **Test:** `IsolatedStandbyTest.LosingItsSiblingAndClientsAtOnceCostsItsSiteNoTrackMessage`.

@@ -9,7 +9,8 @@
   subscribers in the order of their sessions.
 - **Fix:** A successor first admits the tracks whose packets its sibling passed to it in the last 3 s. A subscriber tells
   all gateways which tracks the active one refuses it, and a standby admits those subscriptions last.
-- **Cost:** The appended field `DataRequest::refused_track_indices`. Outside subscribers of 0.3.0 can still be swapped.
+- **Cost:** The appended field `DataRequest::refused_track_indices`. Outside subscribers of 0.3.0 can still be swapped
+  by a gateway that started after they subscribed.
 - **Without a sibling:** See [the restart of a site's only gateway](bug-lone-restart-swaps-admitted-tracks.md).
 - **Elsewhere:** The division of the uplink's share among sites survived simulated takeovers without a fix:
   `TrackAdmissionTest.ATakeoverKeepsTheSiteThatFillsTheUplinkShare`.

@@ -115,7 +115,7 @@ void DataAllocator::allocate_copies(TimePoint now, BitRate reserved_rate, const 
 
 void DataAllocator::allocate_viewer_copies(std::vector<ViewerRequest> requests) {
   std::ranges::stable_partition(requests, [this](const ViewerRequest& request) {
-    return get_viewer_copy_counts(request.track).contains(request.viewer);
+    return !request.is_refused_by_sibling && get_viewer_copy_counts(request.track).contains(request.viewer);
   });
   viewer_copy_counts_.clear();
   BitRate remaining_rate = idle_rate_;

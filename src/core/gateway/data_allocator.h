@@ -32,6 +32,7 @@ class DataAllocator {
     DataTrackId track;
     BitRate wire_rate;  // Of one copy.
     int max_copy_count = kMaxDataCopyCount;
+    bool is_refused_by_sibling = false;  // Cancels the precedence of an earlier admission here.
   };
 
   void allocate_copies(TimePoint now, BitRate reserved_rate, const DataRouter::Selections& selections,

@@ -93,6 +93,7 @@ std::shared_ptr<const DataSender::Packet> DataSender::make_packet(TimePoint now,
              .receive_time = now,
              .expiry_time = packet.capture_time + context_.config.deadline,
              .wire_size = get_data_wire_size(packet.track.name, packet.payload.size()),
+             .fragment_count = packet.fragment_count,
              .delays_next_packet = is_large && packet.fragment_index + 1 < packet.fragment_count,
              .spread_index = is_large ? packet.fragment_index : 0,
              .bytes = std::move(bytes)});
@@ -168,24 +169,28 @@ void DataSender::schedule_site_copies(TimePoint now, const std::shared_ptr<const
     link.limiter.record_packet(packet->wire_size);
     uplink_limiter_.record_packet(packet->wire_size);
   }
-  // This copy has no allocation, so it must not displace one that has.
-  if (now < link.predecessor_end_time && link.predecessor != link.peers[1] && !get_rate_limit(site) &&
-      context_.peers.contains(link.predecessor) && bucket_.get_backlog(now) < kMaxDataBurst) {
+  // This copy has no allocation, so it must not displace one that has. With a second one on a backup route, the
+  // copies would exceed the downlink that admitted the track.
+  if (copy_count >= kMinDataCopyCount && now < link.predecessor_end_time && link.predecessor != link.peers[1] &&
+      !get_rate_limit(site) && context_.peers.contains(link.predecessor) && bucket_.get_backlog(now) < kMaxDataBurst) {
     schedule_copy(now, packet, link.predecessor, copy_count, pacing_delay);
   }
 }
 
 Duration DataSender::pace_copies(TimePoint now, const Packet& packet, PeerId peer, int copy_count) {
   if (!packet.delays_next_packet && next_send_times_.empty()) return {};
+  if (!context_.peers.contains(peer)) return {};
+  const PathStatus path = context_.transport.get_path_status(peer);
+  if (path.capacity <= BitRate()) return {};
+  const Duration transfer_time = path.capacity.get_transfer_time(static_cast<double>(packet.wire_size) * copy_count);
+  const TimePoint arrival_time = now + path.one_way_delay + (transfer_time * packet.fragment_count);
+  // The other half of the slack remains for further hops and their clock errors.
+  const Duration slack = packet.earliest_capture_time + context_.config.deadline - arrival_time;
+  const Duration max_delay = std::clamp(slack / 2, Duration(), std::min(kMaxPacingDelay, context_.config.deadline / 8));
   TimePoint& next_time = next_send_times_.try_emplace({peer, packet.track}, now).first->second;
-  const Duration max_delay = std::min(kMaxPacingDelay, context_.config.deadline / 8);
   next_time = std::clamp(next_time, now, now + max_delay);
   const Duration delay = std::max(next_time - now - kMaxPacingBurst, Duration());
-  if (packet.delays_next_packet && context_.peers.contains(peer)) {
-    const BitRate capacity = context_.transport.get_path_status(peer).capacity;
-    if (capacity > BitRate())
-      next_time += std::min(capacity.get_transfer_time(static_cast<double>(packet.wire_size) * copy_count), max_delay);
-  }
+  if (packet.delays_next_packet) next_time += std::min(transfer_time, max_delay);
   return delay;
 }
 

@@ -54,6 +54,7 @@ class DataSender {
     TimePoint receive_time;
     TimePoint expiry_time;
     size_t wire_size = 0;
+    int fragment_count = 1;  // Of its message.
     bool delays_next_packet = false;
     int spread_index = 0;  // The fragment index in a large message, and otherwise 0.
     ByteVector bytes;

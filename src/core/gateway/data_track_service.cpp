@@ -229,8 +229,6 @@ void DataTrackService::update_tracks(TimePoint now) {
   router_.select_routes(local_tracks, neighbors, context_.config.deadline);
   for (const PeerId peer : std::views::keys(patterns_)) apply_patterns(peer);
   allocator_.allocate_copies(now, sender_.get_uplink_share(), router_.get_selections(), neighbors);
-  // A standby keeps no admissions of its own, and follows what the viewers report of the active gateway's.
-  if (!context_.is_serving()) allocator_.allocate_viewer_copies({});
   allocator_.allocate_viewer_copies(list_outside_requests(now));
   // A packet overtakes the frames in this process, and not those that pacing has queued in the network.
   context_.transport.set_low_latency(
@@ -295,7 +293,8 @@ std::vector<DataAllocator::ViewerRequest> DataTrackService::list_outside_request
       requests.push_back({.viewer = peer,
                           .track = track,
                           .wire_rate = selection->second.route.descriptor.get_allocated_rate(),
-                          .max_copy_count = max_copy_count});
+                          .max_copy_count = max_copy_count,
+                          .is_refused_by_sibling = !context_.is_serving() && refused_tracks_.at(peer).contains(track)});
     }
   }
   std::ranges::stable_partition(requests, [this](const DataAllocator::ViewerRequest& request) {

@@ -149,7 +149,7 @@ TEST(OutsideListenerTest, AnIdleShareGivesFourCopiesAgainstLoss) {
   EXPECT_EQ(allocator.get_viewer_copy_counts(track).at(PeerId{1}), 4);
 }
 
-TEST(OutsideSubscriberTakeoverTest, TheSuccessorServesTheSubscribersThatItsPredecessorAdmitted) {
+void check_subscribers_after_takeover(bool reports_refusals) {
   constexpr size_t kRefusedCount = 8;
   const DataTrackDescriptor descriptor{"site0", "music", "", 256'000, 50};
   GatewayNetwork network;
@@ -173,9 +173,14 @@ TEST(OutsideSubscriberTakeoverTest, TheSuccessorServesTheSubscribersThatItsPrede
   connect_client({Role::kTrack, "site0", 0, "music"}, active.address)
       ->send_state(Topic::kDataPublication, DataPublication{descriptor});
   DataRequest request{.tracks = {descriptor.get_id()}};
+  if (!reports_refusals) {
+    for (ScriptedPeer* guest : std::span(guests).subspan(kRefusedCount))
+      guest->send_state(Topic::kDataRequest, request);
+    network.run_for(1s);
+  }
   for (ScriptedPeer* guest : guests) guest->send_state(Topic::kDataRequest, request);
   network.run_for(1s);
-  request.refused_track_indices = {0};
+  if (reports_refusals) request.refused_track_indices = {0};
   for (ScriptedPeer* guest : std::span(guests).first(kRefusedCount)) guest->send_state(Topic::kDataRequest, request);
   network.run_for(1s);
   ASSERT_FALSE(guests[0]->find_message<DataCatalog>(Topic::kDataCatalog));
@@ -185,6 +190,15 @@ TEST(OutsideSubscriberTakeoverTest, TheSuccessorServesTheSubscribersThatItsPrede
   for (const ScriptedPeer* guest : std::span(guests).subspan(kRefusedCount))
     EXPECT_EQ(guest->find_message<DataCatalog>(Topic::kDataCatalog).value().routes.at(0).state,
               DataTrackState::kAvailable);
+}
+
+TEST(OutsideSubscriberTakeoverTest, TheSuccessorServesTheSubscribersThatItsPredecessorAdmitted) {
+  check_subscribers_after_takeover(/*reports_refusals=*/true);
+}
+
+// A subscriber reports no refusal of a track that is off the air, and one of 0.3.0 reports none at all.
+TEST(OutsideSubscriberTakeoverTest, WithoutReportedRefusalsTheSuccessorServesTheEarliestSubscriptions) {
+  check_subscribers_after_takeover(/*reports_refusals=*/false);
 }
 
 }  // namespace

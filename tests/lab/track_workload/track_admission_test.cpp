@@ -210,5 +210,23 @@ TEST_F(TrackAdmissionTest, ATakeoverKeepsTheTrackThatTheDownlinkAdmitted) {
   EXPECT_EQ(workload.score_track(refused, subscriber, 2s, 16s).latencies.size(), 0);
 }
 
+TEST_F(TrackAdmissionTest, TheCopiesForACrashedGatewayFitTheDownlink) {
+  scenario_ = scenario::make_mesh_scenario(3, 120);
+  for (scenario::Site& site : scenario_.sites) {
+    site.camera_count = 0;
+    site.uplink_mbps = 200;
+  }
+  scenario_.sites[1].downlink_mbps = 5;
+  scenario_.sites[1].downlink_queue.queue_ms = 350;
+  add_event(8, 4, scenario::GatewayFault{.site_index = 1});
+  start_scenario(13);
+  TrackWorkload workload(*simulation_);
+  const auto& publisher = workload.add_publisher({.payload_size = 2490});
+  const auto& subscriber = workload.add_subscriber(1);
+  finish_scenario();
+
+  EXPECT_EQ(workload.score_track(publisher, subscriber, 7s, 12s).latencies.size(), 250);
+}
+
 }  // namespace
 }  // namespace viewcast::simulator

@@ -111,8 +111,8 @@ class ShortDownlinkQueueTrackTest : public SystemTest {
  protected:
   // Of 20 messages of the largest size.
   size_t count_delivered_messages(double downlink_mbps, double queue_ms, size_t site_count = 2,
-                                  bool is_rate_configured = true) {
-    scenario_ = scenario::make_mesh_scenario(site_count, 30);
+                                  bool is_rate_configured = true, double delay_ms = 30) {
+    scenario_ = scenario::make_mesh_scenario(site_count, delay_ms);
     for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
     if (is_rate_configured) {
       scenario_.sites[1].downlink_mbps = downlink_mbps;
@@ -143,6 +143,10 @@ TEST_F(ShortDownlinkQueueTrackTest, LargeMessagesPassDespiteABackupRouteAndAStal
       }
     }
   }
+}
+
+TEST_F(ShortDownlinkQueueTrackTest, PacingLeavesAMessageTimeToArrive) {
+  EXPECT_EQ(count_delivered_messages(5, 100, /*site_count=*/2, /*is_rate_configured=*/true, /*delay_ms=*/270), 20);
 }
 
 // A known issue: expect 20 once it is fixed.
