@@ -7,5 +7,7 @@
   which doubles the time until a message is complete, and it ignored the message's deadline.
 - **Fix:** `DataSender::pace_copies` takes at most half the time that remains after the hop's delay and transfer.
 - **Failed attempt:** Without counting the transfer, messages with 20 ms to spare were still lost.
-- **Still open,** by reading: A sender does not know the delay of later hops, so its pacing can make a relayed message late.
-- **Tests:** `ShortDownlinkQueueTrackTest.PacingLeavesAMessageTimeToArrive` and `pacing_makes_messages_late`.
+- **Still open:** A sender does not know the delay of later hops. Through a relay of 5 Mbps, 0 of 12 such messages arrive,
+  and 12 without pacing. Sending each copy whole before the next was not tried.
+- **Tests:** `ShortDownlinkQueueTrackTest.PacingLeavesAMessageTimeToArrive`, `pacing_makes_messages_late`, and the
+  expected failure `pacing_makes_relayed_messages_late`.

@@ -52,14 +52,18 @@ def check_short_queue_delivery(downlink_mbps):
     space = WanSpace()
     space.add_mesh("ab", downlink_mbps=downlink_mbps)
     space.limit_downlink("b", 5, queue_ms=50 if IS_CONTROL else 10)
+    return check_large_message_delivery(space, "b")
+
+
+def check_large_message_delivery(space, site, age_us=0):
     space.start_sites()
-    subscriber = space.open_subscriber("b", ["a/scene"])
+    subscriber = space.open_subscriber(site, ["a/scene"])
     credential = space.get_credential("track", "a", "scene")
     publisher = TrackClient(space.get_addresses("a"), credential, bits_per_second=8192 * 8 * 2, messages_per_second=2)
     wait_for_precondition(subscriber.client.list_tracks, "a/scene in the track list")
     time.sleep(2)
     for _ in range(12):
-        publisher.publish_message(bytes(8192), capture_time_us=publisher.get_time_us())
+        publisher.publish_message(bytes(8192), capture_time_us=publisher.get_time_us() - age_us)
         time.sleep(0.5)
     message_count = len(subscriber.messages["a/scene"])
     states = [track.state for track in subscriber.client.list_tracks()]

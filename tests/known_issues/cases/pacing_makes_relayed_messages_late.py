@@ -1,0 +1,20 @@
+"""Messages of 8,192 bytes are 90 ms old when published, and cross two links of 90 ms and a relay of 5 Mbps.
+
+Expected: they arrive within the deadline of 300 ms. In the control, they are published at once.
+"""
+
+from harness.case import IS_CONTROL, run_case
+from harness.sized_tracks import check_large_message_delivery
+from harness.wan_space import WanSpace
+
+
+def check_delivery():
+    space = WanSpace()
+    space.add_mesh("abc", delay_ms=90)
+    space.set_link("a", "c", loss_ratio=1)
+    space.sites["b"]["downlink_mbps"] = 5
+    space.limit_downlink("b", 5, queue_ms=100)
+    return check_large_message_delivery(space, "c", age_us=0 if IS_CONTROL else 90_000)
+
+
+run_case(check_delivery, expected_failure="intermittent")
