@@ -7,7 +7,8 @@
   which doubles the time until a message is complete, and it ignored the message's deadline.
 - **Fix:** `DataSender::pace_copies` takes at most half the time that remains after the hop's delay and transfer.
 - **Failed attempt:** Without counting the transfer, messages with 20 ms to spare were still lost.
-- **Still open:** A sender does not know the delay of later hops. Through a relay of 5 Mbps, 0 of 12 such messages arrive,
-  and 12 without pacing. Sending each copy whole before the next was not tried.
-- **Tests:** `ShortDownlinkQueueTrackTest.PacingLeavesAMessageTimeToArrive`, `pacing_makes_messages_late`, and the
-  expected failure `pacing_makes_relayed_messages_late`.
+- **Second fix:** Through a relay of 5 Mbps, still 0 of 12 such messages arrived. The sender now counts the delay to the
+  most distant site within the deadline, and three runs delivered 12, 10 and 12.
+- **Cost:** One site near the deadline shortens the pacing toward all sites.
+- **Tests:** `ShortDownlinkQueueTrackTest.PacingLeavesAMessageTimeToArrive`, `pacing_makes_messages_late`,
+  `TrackBurstTest.PacingTowardASlowRelayLeavesTimeForTheNextHop` and `pacing_makes_relayed_messages_late`.

@@ -183,8 +183,9 @@ Duration DataSender::pace_copies(TimePoint now, const Packet& packet, PeerId pee
   const PathStatus path = context_.transport.get_path_status(peer);
   if (path.capacity <= BitRate()) return {};
   const Duration transfer_time = path.capacity.get_transfer_time(static_cast<double>(packet.wire_size) * copy_count);
-  const TimePoint arrival_time = now + path.one_way_delay + (transfer_time * packet.fragment_count);
-  // The other half of the slack remains for further hops and their clock errors.
+  const TimePoint arrival_time =
+      now + std::max(path.one_way_delay, max_route_delay_) + (transfer_time * packet.fragment_count);
+  // The other half of the slack remains for the transfers and clock errors of further hops.
   const Duration slack = packet.earliest_capture_time + context_.config.deadline - arrival_time;
   const Duration max_delay = std::clamp(slack / 2, Duration(), std::min(kMaxPacingDelay, context_.config.deadline / 8));
   TimePoint& next_time = next_send_times_.try_emplace({peer, packet.track}, now).first->second;

@@ -107,6 +107,21 @@ TEST_F(TrackBurstTest, ALostFragmentIsReplacedInTimeForADistantSiteBehindARelay)
   EXPECT_GE(workload.score_track(publisher, subscriber, 4s, 44s).latencies.size(), 198);
 }
 
+TEST_F(TrackBurstTest, PacingTowardASlowRelayLeavesTimeForTheNextHop) {
+  scenario_ = scenario::make_mesh_scenario(3, 135);
+  for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+  scenario_.links[1].settings.delay_ms = 400;
+  scenario_.sites[1].downlink_mbps = 5;
+  scenario_.sites[1].downlink_queue.queue_ms = 100;
+  start_scenario(15);
+  TrackWorkload workload(*simulation_);
+  const auto& publisher = workload.add_publisher({.payload_size = kMaxDataMessageSize, .messages_per_second = 2});
+  const auto& subscriber = workload.add_subscriber(2);
+  finish_scenario();
+
+  EXPECT_EQ(workload.score_track(publisher, subscriber, 4s, 14s).latencies.size(), 20);
+}
+
 class ShortDownlinkQueueTrackTest : public SystemTest {
  protected:
   // Of 20 messages of the largest size.
