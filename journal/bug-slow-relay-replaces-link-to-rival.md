@@ -10,8 +10,8 @@ as the cut lasted, the two sites lost each other's tracks (435 messages), and th
 
 **Fix.** A neighbour reports a claim as superseded only if the delay through it is below the deadline.
 
-**Limits.** By reading, the link still closes for a relay that lacks the capacity, or whose delay leaves too little of
-the deadline for the transfer.
+**Limits.** By reading, the link still closes for a relay that lacks the capacity. [A later fix](bug-relay-leaves-no-time-for-encoding.md)
+reserves time for encoding and transfer.
 
 **Test.** `UnreachableRivalTest.LinkReturnsIfThePathThroughTheRelayExceedsTheDeadline`, and
 `tests/known_issues/cases/slow_relay_replaces_link_to_rival.py`, which measures after the lost gateway's session has ended.

@@ -293,9 +293,10 @@ std::optional<std::vector<ContestedClaim>> NeighborTable::list_superseded_claims
                           contains_claim(receiver.own_health.superseded_claims, claim);
     if (!rival || !is_alive || !supersedes_claim(*rival, claim)) continue;
     // The receiver closes its link, which carries tracks and its own streams, so this site must relay them in time.
+    // A third of the deadline is reserved for encoding and for the transfers.
     const Duration relayed_delay = context_.transport.get_path_status(peer).inbound_delay +
                                    context_.transport.get_path_status(receiver_peer).one_way_delay;
-    if (relayed_delay < context_.config.deadline) claims.push_back(claim);
+    if (relayed_delay < context_.config.deadline * 2 / 3) claims.push_back(claim);
   }
   return claims.empty() ? std::nullopt : std::optional(std::move(claims));
 }

@@ -426,6 +426,14 @@ TEST_P(UnreachableRivalTest, LinkReturnsIfThePathThroughTheRelayExceedsTheDeadli
   expect_stable_link(true);
 }
 
+TEST_P(UnreachableRivalTest, LinkReturnsIfThePathThroughTheRelayLeavesNoTimeForEncoding) {
+  cut_pair(*camera, *reachable);
+  cut_site_path();
+  network.site_delay = 140ms;
+  network.run_for(25s);
+  expect_stable_link(true);
+}
+
 TEST_P(UnreachableRivalTest, SiteKeepsTheOnlyRivalWithCameras) {
   cut_pair(*camera, *unreachable);
   cut_pair(*viewer, *reachable);
