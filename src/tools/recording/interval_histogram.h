@@ -49,13 +49,15 @@ class IntervalHistogram {
 };
 
 // The recorded time that a replay of `streams` puts on a tick. If one does not fit the ticks, all keep their capture
-// times, so the result is a capture of one that does fit. Otherwise it is first_instant_time_ns.
+// times, so the result is the earliest capture of those that do fit. Otherwise it is first_instant_time_ns.
 inline uint64_t select_tick_time_ns(std::span<const IntervalHistogram> streams, Duration period,
                                     uint64_t first_instant_time_ns) {
   const auto fits_ticks = [period](const IntervalHistogram& stream) { return stream.fits_ticks(period); };
   if (std::ranges::all_of(streams, fits_ticks)) return first_instant_time_ns;
-  const auto stream = std::ranges::find_if(streams, fits_ticks);
-  return stream != streams.end() ? stream->get_first_time_ns() : first_instant_time_ns;
+  const auto stream = std::ranges::min_element(streams, {}, [&](const IntervalHistogram& candidate) {
+    return std::pair(!fits_ticks(candidate), candidate.get_first_time_ns());
+  });
+  return fits_ticks(*stream) ? stream->get_first_time_ns() : first_instant_time_ns;
 }
 
 }  // namespace viewcast::recording

@@ -33,5 +33,15 @@ TEST(ReplayPhaseTest, ATriggeredCameraStaysOnTheTicksBesideASlowerOneThatStartsF
   EXPECT_EQ(select_tick_time_ns(std::span(streams).last(1), 100ms, 5'000'000'000), 5'000'000'000U);
 }
 
+TEST(ReplayPhaseTest, AStreamThatStartsLaterDoesNotMoveTheTicks) {
+  std::vector<IntervalHistogram> streams(3);
+  for (uint64_t index = 0; index < 10; ++index) {
+    streams[0].record_capture(6'050'000'000 + (index * 100'000'000));
+    streams[1].record_capture(6'000'000'000 + (index * 125'000'000));
+    streams[2].record_capture(5'000'000'000 + (index * 100'000'000));
+  }
+  EXPECT_EQ(select_tick_time_ns(streams, 100ms, 5'000'000'000), 5'000'000'000U);
+}
+
 }  // namespace
 }  // namespace viewcast::recording
