@@ -11,6 +11,7 @@
 - **Fix.** If a probe carries at least an initial window in each round trip, the window may be its limit. Such a probe
   suspends the limiter for 10 s if it is 25% faster than the recent frames, or if probing has lasted 30 s.
 - **Cost.** A distant browser whose link stays slow loses track messages during each suspension, as it did before the limiter.
+  With a round trip of 50 ms and a stream of 15 Mbps, that was about 55% of them at 4 Mbps, and 25% at 8 Mbps.
 - **Limit.** If probes are no faster after the recovery, frames can take about 40 s to return.
   `BrowserFrameLimiter.ExpectedFailureADistant*` shows this and the cost.
 - **Tests.** `BrowserFrameLimiter.FramesReturnAlthoughProbesMeasureOnlyTheCongestionWindow`, and
