@@ -31,6 +31,12 @@ bool is_valid_pattern(const DataTrackId& pattern) {
   return pattern.name == kDataWildcard || is_valid_name(pattern.name);
 }
 
+uint8_t count_preceding_packets(const ReplayWindow& window, uint64_t packet_number) {
+  uint8_t count = 0;
+  while (count < UINT8_MAX && count < packet_number && !window.is_acceptable(packet_number - count - 1)) ++count;
+  return count;
+}
+
 }  // namespace
 
 DataTrackService::DataTrackService(GatewayContext& context, const NeighborTable& neighbors,
@@ -135,6 +141,8 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
   if (downlink_.is_admitted(packet.track)) downlink_limiter_.record_packet(packet, is_delivered);
   if (!is_delivered) return;
 
+  packet.preceding_packet_count =
+      count_preceding_packets(epochs_.at({packet.track, packet.epoch}).window, packet.packet_number);
   ByteVector bytes = encode_message(packet);
   for (const auto& [subscriber, tracks] : subscribers_) {
     if (context_.is_open_to_clients && tracks.contains(packet.track) && is_client_alive(now, context_, subscriber) &&

@@ -31,6 +31,11 @@ void DataBuffer::receive_packet(TimePoint now, DataPacket packet, const CaptureT
     entry = entries_.insert(next, {.message = message, .fragment_count = packet.fragment_count});
   }
   if (packet.fragment_count != entry->fragment_count) return;
+  entry->end_packet_number = std::max(entry->end_packet_number, packet.packet_number + 1);
+  if (packet.preceding_packet_count > 0) {
+    entry->first_forwarded_number =
+        std::min(entry->first_forwarded_number, packet.packet_number - packet.preceding_packet_count);
+  }
   entry->fragments[packet.fragment_index] = std::move(packet.payload);
   if (entry->fragments.size() == entry->fragment_count) entry->completion_time = std::min(entry->completion_time, now);
 }
@@ -53,6 +58,7 @@ std::deque<DataBuffer::Entry>::const_iterator DataBuffer::find_complete_entry() 
 }
 
 TimePoint DataBuffer::get_copy_time(const Entry& entry) const {
+  if (entry.first_forwarded_number <= end_packet_number_) return entry.completion_time;
   const DataMessage& message = entry.message;
   const TimePoint time = std::max(entry.completion_time + backup_lag_, message.timing.capture_time + last_latency_);
   if (!report_ || report_->epoch != message.epoch || report_->last_sequence + 1 != message.sequence) return time;
@@ -85,6 +91,7 @@ std::optional<DataMessage> DataBuffer::take_message(TimePoint now, Duration dead
       message.timing.capture_time = std::max(message.timing.capture_time, last_message_->timing.capture_time);
     }
     last_message_ = message;
+    end_packet_number_ = entry.end_packet_number;
     last_latency_ = entry.completion_time - message.timing.capture_time;
     lateness_.record_arrival(entry.completion_time, entry.completion_time > message.timing.earliest_time + deadline);
     if (now > message.timing.earliest_time + deadline) continue;

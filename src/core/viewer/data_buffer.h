@@ -3,6 +3,7 @@
 // A message is released as soon as it is complete, unless one before it is missing. It then waits until a copy of that
 // one would have arrived on the backup route or on the route of the last message, and kReorderTimeout longer. A copy
 // that arrives afterwards is dropped. The wait ends early enough for a render loop to poll before the deadline.
+// If the gateway already had the missing packets, no route repairs their loss, and the wait is only kReorderTimeout.
 #pragma once
 
 #include <deque>
@@ -52,6 +53,9 @@ class DataBuffer {
     std::map<uint8_t, ByteVector> fragments;
     uint8_t fragment_count = 1;
     TimePoint completion_time = kNever;
+    uint64_t end_packet_number = 0;  // Follows the highest of the fragments.
+    // A gateway had every packet from this number up to the message.
+    uint64_t first_forwarded_number = UINT64_MAX;
   };
   struct Report {
     uint32_t epoch = 0;
@@ -67,6 +71,7 @@ class DataBuffer {
   std::deque<Entry> entries_;                // In capture order.
   std::optional<DataMessage> last_message_;  // The newest that was taken or dropped, without its payload.
   Duration last_latency_{};                  // Of last_message_, from its capture to its completion.
+  uint64_t end_packet_number_ = 0;           // Of last_message_.
   std::optional<Report> report_;             // The first idle report of the newest silence.
   Duration backup_lag_{};
   LatenessDetector lateness_;

@@ -86,6 +86,27 @@ TEST_F(DataTrackServiceTest, APatternSubscribesToANewTrackWithoutAnotherRequest)
   EXPECT_EQ(send_packets(publisher_, track_), 0);
 }
 
+TEST_F(DataTrackServiceTest, APacketStatesHowManyOfItsPredecessorsThisGatewayHas) {
+  ScriptedPeer& remote = network_.connect_peer(node_, {.site_name = "site1"});
+  const DataTrackId track = make_data_track_id("site1", "music");
+  viewer_.send_state(Topic::kDataRequest, DataRequest{{track}});
+  network_.run_for(2s);
+  const auto forward_packet = [&](uint64_t number) {
+    const DataPacket packet{
+        .track = track, .packet_number = number, .capture_time = remote.get_time(), .preceding_packet_count = 1};
+    remote.transport.send_event(remote.get_time(), remote.gateway, Topic::kDataPacket, encode_message(packet));
+    network_.run_for(100ms);
+    return viewer_.find_message<DataPacket>(Topic::kDataPacket).value().preceding_packet_count;
+  };
+  EXPECT_EQ(forward_packet(1), 0);
+  EXPECT_EQ(forward_packet(2), 1);
+  EXPECT_EQ(forward_packet(4), 0);
+  EXPECT_EQ(forward_packet(5), 1);
+  EXPECT_EQ(forward_packet(3), 2);
+  for (uint64_t number = 6; number < 260; ++number)
+    ASSERT_EQ(forward_packet(number), std::min<uint64_t>(number - 1, UINT8_MAX));
+}
+
 TEST_F(DataTrackServiceTest, DropsWhatExceedsTheDeclaredRate) {
   const size_t packet_count = send_packets(publisher_, track_, ByteVector(800), 100);
   EXPECT_GE(packet_count, 8);
@@ -139,7 +160,8 @@ TEST(DataPacketTest, LargestValidPacketFitsAnEvent) {
                           .reference_stamp = ReferenceStamp{kLargestTime, kMaxClockError, kMaxClockError},
                           .payload = ByteVector(kDataFragmentSize),
                           .site_stamp = CaptureStamp{UINT32_MAX, TimePoint(kLargestTime), kMaxClockError},
-                          .return_delay = kMaxClockError};
+                          .return_delay = kMaxClockError,
+                          .preceding_packet_count = UINT8_MAX};
   EXPECT_TRUE(packet.is_valid());
   EXPECT_LE(encode_message(packet).size(), kMaxEventSize);
 }

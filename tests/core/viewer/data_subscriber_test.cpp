@@ -30,13 +30,15 @@ class DataSubscriberTest : public testing::Test, public GatewayChannel {
     subscriber_.receive_state(kGateway, Topic::kDataCatalog, encode_message(catalog));
     subscriber_.advance(now_, kGateway, 300ms);
   }
-  void receive_message(uint32_t epoch, int sequence) {
+  void receive_message(uint32_t epoch, int sequence, uint8_t preceding_packet_count = 0) {
     const TimePoint time(10s + (epoch * 40ms) + (sequence * 1ms));
     subscriber_.receive_packet(now_, kGateway,
                                {.track = make_data_track_id("nyc", "cues"),
                                 .epoch = epoch,
+                                .packet_number = static_cast<uint64_t>(sequence),
                                 .sequence = static_cast<uint64_t>(sequence),
-                                .capture_time = time},
+                                .capture_time = time,
+                                .preceding_packet_count = preceding_packet_count},
                                {.capture_time = time});
   }
   std::string poll_messages() {
@@ -87,6 +89,24 @@ TEST_F(DataSubscriberTest, ARenderLoopGetsAMessageThatAwaitsASlowBackupRoute) {
     for (; now_ < capture_time + 500ms; now_ += period_ms * 1ms) messages += poll_messages();
     EXPECT_EQ(messages, "v1:" + std::to_string(sequence) + " ");
   }
+}
+
+TEST_F(DataSubscriberTest, DoesNotAwaitTheBackupRouteAfterALossOnTheLastHop) {
+  receive_catalog("v1", 1, 260ms);
+  receive_message(1, 1);
+  receive_message(1, 5, /*preceding_packet_count=*/3);
+  ASSERT_EQ(poll_messages(), "v1:1 ");
+  EXPECT_EQ(subscriber_.get_next_poll_time(), now_ + DataBuffer::kReorderTimeout);
+}
+
+TEST_F(DataSubscriberTest, AwaitsTheBackupRouteIfTheGatewayLacksOneOfTheMissingPackets) {
+  receive_catalog("v1", 1, 260ms);
+  receive_message(1, 1);
+  receive_message(1, 5, /*preceding_packet_count=*/2);
+  now_ += 150ms;
+  ASSERT_EQ(poll_messages(), "v1:1 ");
+  receive_message(1, 2, /*preceding_packet_count=*/1);
+  EXPECT_EQ(poll_messages(), "v1:2 v1:5 ");
 }
 
 TEST_F(DataSubscriberTest, TheWaitForAMissingMessageStartsAtItsFirstIdleReport) {

@@ -1,4 +1,4 @@
-"""`audio receive --delay-ms 150` loses its own link for 50 ms. The track's route takes 20 ms, and the backup 260 ms.
+"""`audio receive --delay-ms 100` loses its own link for 50 ms. The track's route takes 20 ms, and the backup 260 ms.
 
 Expected: the messages that arrive in time play at --delay-ms. The control has a backup route of 40 ms.
 """
@@ -20,7 +20,7 @@ def check_delay():
     send_options = ["--input", "/dev/zero", *space.get_connection_options("track", "a", "music")]
     start_process([VIEWCAST, "audio", "send", *send_options], "send.log")
     start_process(
-        f"exec {VIEWCAST} audio receive --track a/music --delay-ms 150 --output samples "
+        f"exec {VIEWCAST} audio receive --track a/music --delay-ms 100 --output samples "
         f"--gateway {space.get_addresses('b', 2)[0]} --credential {space.get_credential('viewer', 'b', 'display')}",
         "receive.log",
     )

@@ -164,9 +164,11 @@ TEST_F(ShortDownlinkQueueTrackTest, PacingLeavesAMessageTimeToArrive) {
   EXPECT_EQ(count_delivered_messages(5, 100, /*site_count=*/2, /*is_rate_configured=*/true, /*delay_ms=*/270), 20);
 }
 
-// A known issue: expect 20 once it is fixed.
+// A known issue: expect 60 once it is fixed. The result for one queue depends on the exact packet size.
 TEST_F(ShortDownlinkQueueTrackTest, ExpectedFailureLargeMessagesExceedThePacingDelayAndTheQueue) {
-  EXPECT_LT(count_delivered_messages(1, 20, 3), 20);
+  size_t message_count = 0;
+  for (const double queue_ms : {15, 20, 21}) message_count += count_delivered_messages(1, queue_ms, 3);
+  EXPECT_LT(message_count, 60);
 }
 
 }  // namespace
