@@ -8,7 +8,9 @@
 #include <mutex>
 
 #include "core/link/transport.h"
+#include "core/viewer/gateway_selector.h"
 #include "sdk/client/hosted_client.h"
+#include "sdk/client/publisher_inspection.h"
 
 namespace viewcast {
 
@@ -46,6 +48,8 @@ class ClientEndpoint : public Endpoint, protected TransportListener {
 
   [[nodiscard]] Transport& get_transport() { return transport_; }
   [[nodiscard]] const Transport& get_transport() const { return transport_; }
+  // active_gateway is null if there is none.
+  [[nodiscard]] GatewaySilence measure_gateway_silence(const GatewayState* active_gateway, Duration deadline) const;
   [[nodiscard]] const Identity& get_identity() const;
   [[nodiscard]] bool is_gateway(PeerId peer) const;
   // Ends every session, and dials no more.

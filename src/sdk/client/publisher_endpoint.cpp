@@ -135,8 +135,7 @@ void PublisherEndpoint::create_frames(TimePoint now, std::span<const viewcast_la
 }
 
 GatewaySilence PublisherEndpoint::get_gateway_silence() const {
-  const GatewayState* active = selector_.get_active_gateway();
-  return {.duration = active != nullptr ? get_time() - active->last_receive_time : 0us, .deadline = deadline_};
+  return measure_gateway_silence(selector_.get_active_gateway(), deadline_);
 }
 
 bool PublisherEndpoint::is_connected() const {

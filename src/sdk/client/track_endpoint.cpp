@@ -75,8 +75,7 @@ std::optional<ReferenceStamp> TrackEndpoint::read_space_clock(TimePoint now) con
 }
 
 GatewaySilence TrackEndpoint::get_gateway_silence() const {
-  const GatewayState* active = selector_.get_active_gateway();
-  return {.duration = active != nullptr ? get_time() - active->last_receive_time : 0us, .deadline = deadline_};
+  return measure_gateway_silence(selector_.get_active_gateway(), deadline_);
 }
 
 bool TrackEndpoint::is_connected() const {

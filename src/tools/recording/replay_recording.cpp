@@ -114,7 +114,7 @@ class Replayer {
       record_session_states();
     }
     const bool has_loss = std::ranges::any_of(cameras_, &SessionLossDetector::has_loss, &Camera::session_loss);
-    if (has_loss) write_log_line("viewcast: a stream lost frames while it had no active gateway");
+    if (has_loss) write_log_line("viewcast: a stream lost frames while it had no active gateway within the deadline");
     return !has_loss;
   }
 

@@ -2,7 +2,8 @@
 //
 // Publishing succeeds without an active gateway, and the library sends the payload if one answers within the deadline.
 // So a short interruption, as in a graceful handover, loses nothing. A session outlasts a silence of more than the
-// deadline, so a payload is also lost if no packet of the active gateway follows it in that time.
+// deadline, so a payload is also lost if no packet of the active gateway follows it in that time, or if that gateway
+// is too distant for the deadline.
 #pragma once
 
 #include <algorithm>
@@ -27,6 +28,7 @@ class SessionLossDetector {
   }
   // Call it after each publication, and several times a second while is_undecided.
   void record_silence(TimePoint now, const GatewaySilence& silence) {
+    has_loss_ |= silence.arrival_age > silence.deadline && publication_time_ != kDistantPast;
     const TimePoint receive_time = now - silence.duration;
     if (receive_time >= first_unanswered_time_) first_unanswered_time_ = kNever;
     if (receive_time < publication_time_) first_unanswered_time_ = std::min(first_unanswered_time_, publication_time_);

@@ -91,7 +91,8 @@ void TrackReplayer::record_session_state() {
 }
 
 bool TrackReplayer::check_session() const {
-  if (session_loss_.has_loss()) write_log_line("viewcast: {} lost messages while it had no active gateway", name_);
+  if (session_loss_.has_loss())
+    write_log_line("viewcast: {} lost messages while it had no active gateway within the deadline", name_);
   return !session_loss_.has_loss();
 }
 

@@ -20,4 +20,4 @@ def check_exit_code():
     return frame_count >= 30 or exit_code != 0, "30 frames, or a failure", f"{frame_count}, and exit code {exit_code}"
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

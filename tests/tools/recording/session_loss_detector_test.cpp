@@ -40,6 +40,15 @@ TEST(SessionLossDetectorTest, APublicationIsLostIfTheGatewayIsSilentUntilItsDead
   EXPECT_FALSE(detect_silent_loss(600ms, 1s));
 }
 
+TEST(SessionLossDetectorTest, APublicationIsLostIfTheGatewayIsTooDistantForTheDeadline) {
+  for (const auto& [arrival_age, has_loss] : {std::pair(290ms, false), {310ms, true}}) {
+    SessionLossDetector detector;
+    detector.record_publication(TimePoint(1s), true);
+    detector.record_silence(TimePoint(1s), {.deadline = 300ms, .arrival_age = arrival_age});
+    EXPECT_EQ(detector.has_loss(), has_loss);
+  }
+}
+
 // A known issue: expect true once it is fixed. The publication at 1.1 s expires 90 ms before the silence ends.
 TEST(SessionLossDetectorTest, ExpectedFailureMissesASilenceThatEndsBetweenTwoPolls) {
   ASSERT_TRUE(detect_silent_loss(490ms, 300ms, 20ms));
