@@ -28,6 +28,11 @@ constexpr Duration kSpreadInterval = 8ms;
 // Once a further message follows. The largest message then fits a subscriber's reorder timeout of 30 ms.
 constexpr Duration kShortSpreadInterval = 2500us;
 
+// A subscriber's clock error takes a further one-way delay from the deadline.
+Duration get_hop_delay(const PathStatus& path, PeerKind kind) {
+  return path.one_way_delay + (kind == PeerKind::kRemoteGateway ? Duration() : path.inbound_delay);
+}
+
 }  // namespace
 
 void DataSender::set_link(TimePoint now, SiteId site, PeerId active_peer, std::span<const PeerId> sessions) {
@@ -183,8 +188,8 @@ Duration DataSender::pace_copies(TimePoint now, const Packet& packet, PeerId pee
   const PathStatus path = context_.transport.get_path_status(peer);
   if (path.capacity <= BitRate()) return {};
   const Duration transfer_time = path.capacity.get_transfer_time(static_cast<double>(packet.wire_size) * copy_count);
-  const TimePoint arrival_time =
-      now + std::max(path.one_way_delay, max_route_delay_) + (transfer_time * packet.fragment_count);
+  const TimePoint arrival_time = now + std::max(get_hop_delay(path, context_.peers.at(peer).kind), max_route_delay_) +
+                                 (transfer_time * packet.fragment_count);
   // The other half of the slack remains for the transfers and clock errors of further hops.
   const Duration slack = packet.earliest_capture_time + context_.config.deadline - arrival_time;
   const Duration max_delay = std::clamp(slack / 2, Duration(), std::min(kMaxPacingDelay, context_.config.deadline / 8));
@@ -198,7 +203,8 @@ Duration DataSender::pace_copies(TimePoint now, const Packet& packet, PeerId pee
 Duration DataSender::get_spread_delay(const Packet& packet, PeerId peer, TimePoint first_copy_time) const {
   if (packet.spread_index == 0 || !context_.peers.contains(peer)) return {};
   const Duration remaining_time = packet.expiry_time - first_copy_time;
-  const Duration hop_slack = remaining_time - context_.transport.get_path_status(peer).one_way_delay;
+  const Duration hop_slack =
+      remaining_time - get_hop_delay(context_.transport.get_path_status(peer), context_.peers.at(peer).kind);
   // Queues and the pacing of further hops may need the rest of each slack.
   const Duration max_delay = std::min(hop_slack / 3, (remaining_time - max_route_delay_) / 2);
   constexpr int kMaxSpreadIndex = kMaxDataFragmentCount - 1;

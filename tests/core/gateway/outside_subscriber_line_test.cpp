@@ -76,6 +76,39 @@ TEST(OutsideSubscriberLineTest, AWideLossyLineGetsEnoughCopies) {
   EXPECT_GE(receive_track({.mbps = 20, .loss_ratio = 0.1}).message_count, kMessageCount - 2);
 }
 
+// The line's delay and the subscriber's clock error leave 20 ms of the deadline.
+TEST(OutsideSubscriberLineTest, AllCopiesOfALargeMessageLeaveInTimeForADistantSubscriber) {
+  constexpr SocketAddress kHome = SocketAddress::from_ipv4(0xCB007105, 0);
+  const DataTrackDescriptor descriptor{"site0", "data", "", 128'000, 2};
+  GatewayNetwork network;
+  network.site_delay = 140ms;
+  const GatewayNode& node = network.start_gateway(0, make_config(0));
+  ScriptedPeer& subscriber = network.connect_peer(node, {Role::kViewer, "site0"}, kHome);
+  ScriptedPeer& publisher = network.connect_peer(node, {Role::kTrack, "site0", 0, "data"});
+  network.run_for(5s);
+  publisher.send_state(Topic::kDataPublication, DataPublication{descriptor});
+  subscriber.send_state(Topic::kDataRequest, DataRequest{{descriptor.get_id()}});
+  network.run_for(3s);
+  std::vector<Duration> send_times;
+  network.enqueue_packet = [&](Duration now, const SocketAddress& destination, size_t size) -> std::optional<Duration> {
+    if (destination.ip == kHome.ip && size > kDataFragmentSize && size < 1100) send_times.push_back(now);
+    return 0us;
+  };
+  DataPacket packet{.track = descriptor.get_id(),
+                    .sequence = 1,
+                    .fragment_count = 9,
+                    .capture_time = publisher.get_time(),
+                    .payload = ByteVector(kDataFragmentSize)};
+  for (; packet.fragment_index < packet.fragment_count; ++packet.fragment_index) {
+    ++packet.packet_number;
+    publisher.transport.send_event(publisher.get_time(), publisher.gateway, Topic::kDataPacket, encode_message(packet));
+  }
+  network.run_for(300ms);
+
+  ASSERT_GE(send_times.size(), 18);
+  EXPECT_LT(send_times.back() - send_times.front(), 20ms);
+}
+
 // A known issue: expect a queue of under 260 ms once it is fixed.
 TEST(OutsideSubscriberLineTest, ExpectedFailureALineThatCarriesOneCopyMakesTheFirstMessagesLate) {
   EXPECT_GT(receive_track({.mbps = 2.2}).max_queue_delay, 300ms);
