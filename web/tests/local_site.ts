@@ -1,5 +1,6 @@
 // A space directory with the site "home" and one real gateway. Both end with the test.
 import { execFileSync, spawn, type ChildProcess } from "node:child_process";
+import { once } from "node:events";
 import { mkdtempSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { resolve } from "node:path";
@@ -16,10 +17,16 @@ http = { listen = "127.0.0.1:0", viewer_credential = "space/credentials/home/vie
 
 export class LocalSite {
   readonly directory = mkdtempSync(`${tmpdir()}/viewcast-web-`);
+  readonly #exits = new Map<ChildProcess, Promise<unknown>>();
   #log = "";
 
-  constructor(private readonly context: TestContext) {
-    context.after(() => rmSync(this.directory, { recursive: true }));
+  constructor(context: TestContext) {
+    context.after(async () => {
+      // A running process may be storing a revocation list in the directory.
+      for (const child of this.#exits.keys()) child.kill("SIGKILL");
+      await Promise.all(this.#exits.values());
+      rmSync(this.directory, { recursive: true });
+    });
     this.runCommand("init space");
     for (const member of ["site home", "viewer home/page", "track home/music"])
       this.runCommand(`credential issue space ${member}`);
@@ -51,7 +58,7 @@ export class LocalSite {
   #startCommand(command: string): ChildProcess {
     const child = spawn(resolve(EXECUTABLE), command.split(" "), { cwd: this.directory });
     child.stderr.on("data", (text: Buffer) => (this.#log += text.toString()));
-    this.context.after(() => child.kill("SIGKILL"));
+    this.#exits.set(child, once(child, "exit"));
     return child;
   }
 }
