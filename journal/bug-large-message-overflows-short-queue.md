@@ -34,6 +34,8 @@
   | 5 Mbps, 10 ms | 8,192 bytes, over links of 240 ms | 15 of 20 | 18 of 20 |
   | 5 Mbps, 10 ms | 8,192 bytes, from eight tracks at once | 22 of 80 | 79 of 80 |
 
+  The first row depends on the packet size. With one more byte in each packet, queues of 15, 20 and 21 ms deliver 4, 20
+  and 1.
 - **Tests:** `ShortDownlinkQueueTrackTest`, with an expected failure for the first row, and
   `TrackBurstTest.ALostFragmentIsReplaced*`. On real processes, `large_message_overflows_short_queue`
   and `large_message_overflows_slower_line`.
