@@ -5,6 +5,7 @@
   studio, a viewer got 80 or 81 of 120 replayed frames of the triggered camera. Before that fix it got 119.
 - **Cause:** `select_tick_time_ns` took the first stream by name whose rate fits the ticks.
 - **Fix:** It takes the one with the earliest capture. The viewer gets 119 of 120 frames.
+- **Insufficient:** The case [still fails](bug-replay-keeps-recorded-phase-change.md) in most runs.
 - **Limit:** By reading, a free-running camera at the space's rate still sets the phase if it starts first.
 - **Tests:** `ReplayPhaseTest.AStreamThatStartsLaterDoesNotMoveTheTicks`, and the case
   `replay_aligns_ticks_to_later_camera`.

@@ -145,3 +145,16 @@ The 24 cases that became required, or were rewritten, ran on two cores of a busy
 | Outdated reasons, and slow recoveries | The checker's rule stands. What breaks it is a known issue, not an exception |
 | `offline`, and a browser's slow link | The link is `last_hop_full`, fixed in code. The 10 s before `offline` are a known issue |
 | Sites that accept no packets; counts of tracks, dancers and sites; backups | Wording only, and corrected |
+
+## Changed tests from c34ecb63 to b2459057
+
+An independent tester (a model) read every change to an existing test or harness. b2459057 is the last commit reviewed.
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `backup_route_wait_delays_audio` | `--delay-ms` is 100 instead of 150 | Stricter |
+| `large_messages_exceed_gateway_burst`, `recovered_site_raises_critical_alert`, `replay_moves_triggered_camera_off_ticks`, `takeover_stops_camera_outage_counter`, `takeover_swaps_admitted_tracks` | They must pass | Stricter |
+| `DataPacketTest.LargestValidPacketFitsAnEvent` | The new field has its largest value | As strict |
+| `ShortDownlinkQueueTrackTest.ExpectedFailure*` | It sums three queues, since the original one of 20 ms now passes | A fix must pass all three, which is stricter. Nothing requires the queue of 20 ms to keep passing |
+| `OutsideSubscriberTakeoverTest`, `DataSubscriberTest`, `MixedRateSweepTest`, `SiteScopeSweepTest`, `BrowserFrameLimiter`, `SessionLossDetectorTest`, `ShortDownlinkQueueTrackTest`, `gateway_network.h`, `sized_tracks.py` | New parameters or functions; the existing tests keep their values | As strict |
+| `web/tests/local_site.ts` | It awaits its processes' exit before it removes their directory | As strict |
