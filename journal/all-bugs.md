@@ -1,6 +1,6 @@
 # Every bug of the work on 0.4.0
 
-One row for each of the 488 `bug-*` files, open ones first. Some files cover several bugs of one cause, and some a
+One row for each of the 490 `bug-*` files, open ones first. Some files cover several bugs of one cause, and some a
 regression that no release had. A model assigned each result from the file's text. "Shown impossible" means that the file
 gives an argument, usually two runs with the same input that need different answers. The
 [README](../README.md#known-issues) has the triggers and tests of the open bugs.
@@ -12,6 +12,7 @@ gives an argument, usually two runs with the same input that need different answ
 | [A dip of several seconds behind a short queue blanks the viewer after it has ended](bug-long-uplink-dip-blanks-viewer.md) | Tried and failed |
 | [Lower ranks get an upper layer that the top rank lacks](bug-lower-rank-admitted-instead-of-higher.md) | Tried and failed |
 | [A stream that barely fits displaces a small one that does](bug-marginal-stream-displaces-small-stream.md) | Tried and failed |
+| [A replay aligns the ticks to a free-running camera that started later](bug-replay-aligns-ticks-to-later-camera.md) | Tried and failed |
 | [Cameras of 15 and 30 fps on one sync master do not share an instant](bug-selected-exposures-miss-rig-partner.md) | Tried and failed |
 | [Site scope needs reference](bug-site-scope-needs-reference.md) | Tried and failed |
 | [Starved gateways lose frames of the top rank](bug-starved-gateways-lose-top-rank.md) | Tried and failed |
@@ -20,7 +21,9 @@ gives an argument, usually two runs with the same input that need different answ
 | [What the schedules with low quality or a false `uplink_full` wait for](bug-low-quality-schedules-by-cause.md) | Not reached |
 | [Open bugs that had no test](bug-open-without-tests.md) | Not reached |
 | [Siblings that reconnect lose track messages](bug-reconnecting-siblings-lose-track-messages.md) | Not reached |
+| [A replay leaves the ticks where the take's ticks moved](bug-replay-keeps-recorded-phase-change.md) | Not reached |
 | [A successor's resent track messages overfill a downlink](bug-resent-messages-fill-downlink.md) | Not reached |
+| [Scope `site` refuses a timely second rank](bug-site-scope-refuses-timely-second-rank.md) | Not reached |
 | [A camera's slow link is reported as late publication](bug-slow-link-is-blamed-on-camera.md) | Not reached |
 | [A takeover takes over 1 s in a large space](bug-slow-takeover-in-large-space.md) | Not reached |
 | [A takeover forgets the subscription to a stalled track](bug-takeover-forgets-stalled-track.md) | Not reached |
@@ -77,7 +80,6 @@ gives an argument, usually two runs with the same input that need different answ
 | [A site closes its link to a rival for a relay that leaves no time for encoding](bug-relay-leaves-no-time-for-encoding.md) | Partly fixed; the rest not reached |
 | [A render loop loses the first cue after a gap](bug-render-loop-loses-cue-after-gap.md) | Partly fixed; the rest not reached |
 | [A gateway that a rival replaces misses track messages](bug-replaced-gateway-misses-track-messages.md) | Partly fixed; the rest not reached |
-| [A replay aligns the ticks to a free-running camera that started later](bug-replay-aligns-ticks-to-later-camera.md) | Partly fixed; the rest not reached |
 | [`replay` exits with 0 after an outage of about a second](bug-replay-misses-short-outage.md) | Partly fixed; the rest not reached |
 | [A fallen uplink with a short queue is never measured, and its only stream stays blank](bug-short-queue-hides-uplink-drop.md) | Partly fixed; the rest not reached |
 | [A site follows a rival without cameras, instead of a relay](bug-site-keeps-rival-without-cameras.md) | Partly fixed; the rest not reached |

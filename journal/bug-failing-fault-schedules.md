@@ -27,3 +27,5 @@ downlink collapses within 0.2 s of the fault, and the key frames wait for the ne
 8 of the first 950 seeds of `--lasting` fail. 157, 597, 661, 712 and 718 are new files, and none is fixed. In 661 a
 site's link loses 52% of its packets, and its two gateways take over from each other. 712 and 718 have a lossy link to a
 relay. 661 and 718 pass on 7cbda5d0.
+- **The release.** On 97a34e1, 9 of the 48 files fail, and 11 of the 4,000 seeds from 96000000. Those are saved, and none
+  fails a check of integrity or synchronization.

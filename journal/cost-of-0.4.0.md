@@ -55,3 +55,17 @@ The same method, without the relay benchmark, on a virtual machine whose host wa
 | CPU seconds of both runs, with the emulator and clients | 443 (444) | 458 (462) |
 
 Only the ranges of the last row do not overlap.
+
+## The release
+
+The same method, without the relay benchmark. No source file changed after this commit.
+
+| | 0.3.0 | 97a34e1 |
+| --- | --- | --- |
+| `studio_day`, `view_quality` | 0.638 (0.638) | 0.635 (0.629) |
+| `studio_day`, `view_coverage` | 0.9955 (0.9949) | 0.9946 (0.9941) |
+| `studio_day`, longest blank in ms | 240 (246) | 304 (442) |
+| `gateway_crash`, longest blank in ms | 416 (419) | 398 (431) |
+| CPU seconds of both runs, with the emulator and clients | 399 (405) | 419 (428) |
+
+The ranges of `studio_day`'s quality and longest blank, and those of the last row, do not overlap.
