@@ -55,6 +55,8 @@ function(viewcast_add_tests directory)
     target_include_directories(${name}_tests PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_compile_definitions(${name}_tests PRIVATE VIEWCAST_SOURCE_DIRECTORY="${PROJECT_SOURCE_DIR}"
                                                      VIEWCAST_BINARY_DIRECTORY="${PROJECT_BINARY_DIR}")
+    # The tests spend their time in the optimized libraries, and compile much faster with little optimization.
+    target_compile_options(${name}_tests PRIVATE -Og)
     target_link_libraries(${name}_tests PRIVATE ${ARGN} viewcast_files GTest::gmock_main)
     gtest_discover_tests(${name}_tests DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES
                          PROPERTIES LABELS ${name} TIMEOUT 900)

@@ -2,8 +2,10 @@
 # this directory's codec, a higher version, a capability and two more topics.
 set(source_directory ${PROJECT_SOURCE_DIR}/src)
 set(edited_directory ${CMAKE_CURRENT_BINARY_DIR}/edited)
-file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${source_directory}/core/forest/*.cpp ${source_directory}/core/gateway/*.cpp
-     ${source_directory}/core/viewer/*.cpp ${source_directory}/sdk/client/*.cpp)
+set(source_patterns core/data_tracks core/failover core/forest core/forwarding core/gateway core/gateway_context
+    core/keyframes core/privacy core/viewer sdk/client)
+list(TRANSFORM source_patterns REPLACE ".+" "${source_directory}/\\0/*.cpp")
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${source_patterns})
 foreach(source IN LISTS sources)
   file(STRINGS ${source} codec_calls REGEX "(encode|decode|parse)_message|send_state")
   if(NOT codec_calls)

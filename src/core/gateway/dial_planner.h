@@ -13,9 +13,9 @@
 #include <set>
 
 #include "core/base/random.h"
-#include "core/gateway/failover.h"
-#include "core/gateway/neighbor_table.h"
-#include "core/gateway/site_directory.h"
+#include "core/failover/failover.h"
+#include "core/gateway_context/neighbor_table.h"
+#include "core/gateway_context/site_directory.h"
 
 namespace viewcast {
 

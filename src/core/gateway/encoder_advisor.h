@@ -4,10 +4,10 @@
 
 #include <map>
 
+#include "core/forwarding/camera_service.h"
+#include "core/forwarding/viewer_forwarder.h"
 #include "core/gateway/advice_model.h"
-#include "core/gateway/camera_service.h"
-#include "core/gateway/neighbor_table.h"
-#include "core/gateway/viewer_forwarder.h"
+#include "core/gateway_context/neighbor_table.h"
 
 namespace viewcast {
 

@@ -7,8 +7,8 @@
 
 #include "core/base/endpoint.h"
 #include "core/base/frame_info.h"
-#include "core/gateway/gateway_config.h"
-#include "core/gateway/gateway_status.h"
+#include "core/gateway_context/gateway_config.h"
+#include "core/gateway_context/gateway_status.h"
 #include "core/link/transport_statistics.h"
 #include "core/session/security_provider.h"
 

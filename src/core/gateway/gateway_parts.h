@@ -1,22 +1,22 @@
 // The parts of a running gateway, in the order of their dependencies.
 #pragma once
 
-#include "core/gateway/access_control.h"
-#include "core/gateway/camera_service.h"
-#include "core/gateway/child_forwarder.h"
-#include "core/gateway/data_track_service.h"
+#include "core/data_tracks/data_track_service.h"
+#include "core/failover/failover.h"
+#include "core/forwarding/camera_service.h"
+#include "core/forwarding/child_forwarder.h"
+#include "core/forwarding/track_monitor.h"
 #include "core/gateway/dial_planner.h"
 #include "core/gateway/encoder_advisor.h"
-#include "core/gateway/failover.h"
 #include "core/gateway/grid_service.h"
-#include "core/gateway/keyframe_router.h"
 #include "core/gateway/membership.h"
-#include "core/gateway/neighbor_table.h"
 #include "core/gateway/revocation_service.h"
 #include "core/gateway/status_exchange.h"
 #include "core/gateway/time_service.h"
-#include "core/gateway/track_monitor.h"
 #include "core/gateway/viewer_service.h"
+#include "core/gateway_context/neighbor_table.h"
+#include "core/keyframes/keyframe_router.h"
+#include "core/privacy/access_control.h"
 
 namespace viewcast {
 

@@ -13,10 +13,10 @@
 
 #include "core/clock/capture_grid.h"
 #include "core/clock/rig_window.h"
-#include "core/gateway/camera_service.h"
-#include "core/gateway/failover.h"
-#include "core/gateway/gateway_context.h"
+#include "core/failover/failover.h"
+#include "core/forwarding/camera_service.h"
 #include "core/gateway/time_service.h"
+#include "core/gateway_context/gateway_context.h"
 #include "core/wire/grid_messages.h"
 
 namespace viewcast {

@@ -2,7 +2,7 @@
 
 #include <ranges>
 
-#include "core/gateway/access_control.h"
+#include "core/privacy/access_control.h"
 
 namespace viewcast {
 namespace {

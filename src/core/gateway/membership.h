@@ -9,8 +9,8 @@
 #include <set>
 
 #include "core/base/random.h"
-#include "core/gateway/gateway_context.h"
-#include "core/gateway/site_directory.h"
+#include "core/gateway_context/gateway_context.h"
+#include "core/gateway_context/site_directory.h"
 #include "core/session/security_provider.h"
 #include "core/wire/gateway_credentials.h"
 

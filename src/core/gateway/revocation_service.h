@@ -3,7 +3,7 @@
 
 #include <ranges>
 
-#include "core/gateway/gateway_context.h"
+#include "core/gateway_context/gateway_context.h"
 #include "core/session/security_provider.h"
 
 namespace viewcast {

@@ -9,9 +9,9 @@
 #include <optional>
 #include <vector>
 
-#include "core/gateway/gateway_context.h"
-#include "core/gateway/gateway_status.h"
-#include "core/gateway/neighbor_table.h"
+#include "core/gateway_context/gateway_context.h"
+#include "core/gateway_context/gateway_status.h"
+#include "core/gateway_context/neighbor_table.h"
 
 namespace viewcast {
 

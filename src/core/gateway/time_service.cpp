@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
-#include "core/gateway/access_control.h"
+#include "core/privacy/access_control.h"
 
 namespace viewcast {
 namespace {

@@ -8,7 +8,7 @@
 
 #include "core/clock/clock_mesh.h"
 #include "core/clock/reference_tracker.h"
-#include "core/gateway/gateway_context.h"
+#include "core/gateway_context/gateway_context.h"
 
 namespace viewcast {
 

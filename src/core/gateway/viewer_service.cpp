@@ -4,11 +4,11 @@
 #include <ranges>
 
 #include "core/base/error.h"
-#include "core/gateway/access_control.h"
+#include "core/forwarding/site_demand.h"
 #include "core/gateway/guest_bids.h"
 #include "core/gateway/last_hop_admission.h"
-#include "core/gateway/site_demand.h"
 #include "core/gateway/stream_status.h"
+#include "core/privacy/access_control.h"
 
 namespace viewcast {
 namespace {

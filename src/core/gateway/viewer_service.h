@@ -8,12 +8,12 @@
 #include <map>
 #include <set>
 
-#include "core/gateway/gateway_context.h"
-#include "core/gateway/gateway_status.h"
+#include "core/forwarding/track_monitor.h"
+#include "core/forwarding/viewer_forwarder.h"
 #include "core/gateway/outside_viewer_budget.h"
-#include "core/gateway/site_directory.h"
-#include "core/gateway/track_monitor.h"
-#include "core/gateway/viewer_forwarder.h"
+#include "core/gateway_context/gateway_context.h"
+#include "core/gateway_context/gateway_status.h"
+#include "core/gateway_context/site_directory.h"
 #include "core/wire/view_messages.h"
 
 namespace viewcast {

@@ -17,10 +17,10 @@ inline constexpr uint64_t kAirGuardCapability = 1U << 1U;
 // A gateway takes no gap in a layer with TrackDescriptor::is_intermittent for a failure.
 inline constexpr uint64_t kIntermittentLayerCapability = 1U << 5U;
 
-// The defaults are this build's. Release 0.1.0 spoke version 1.
+// The defaults are this build's. Release 0.1.0 speaks version 1, and releases 0.2.0 to 0.4.0 version 2.
 struct ProtocolSupport {
-  uint32_t min_version = 2;
-  uint32_t max_version = 2;
+  uint32_t min_version = 3;
+  uint32_t max_version = 3;
   uint64_t capabilities = kAirLedgerCapability | kAirGuardCapability | kIntermittentLayerCapability;
 
   bool operator==(const ProtocolSupport&) const = default;

@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "core/gateway/gateway_config.h"
+#include "core/gateway_context/gateway_config.h"
 #include "platform/runtime/address_tracker.h"
 
 namespace viewcast {

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "core/gateway/gateway_config.h"
+#include "core/gateway_context/gateway_config.h"
 #include "daemon/config/gateway_addresses.h"
 #include "platform/time_source/time_source.h"
 

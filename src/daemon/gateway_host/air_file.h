@@ -5,7 +5,7 @@
 
 #include <filesystem>
 
-#include "core/gateway/air_switch.h"
+#include "core/privacy/air_switch.h"
 #include "core/session/revocation_set.h"
 #include "daemon/gateway_host/state_file_writer.h"
 

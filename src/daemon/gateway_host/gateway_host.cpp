@@ -6,8 +6,8 @@
 #include <nlohmann/json.hpp>
 
 #include "core/base/error.h"
-#include "core/gateway/air_switch.h"
-#include "core/gateway/gateway_context.h"
+#include "core/gateway_context/gateway_context.h"
+#include "core/privacy/air_switch.h"
 #include "daemon/gateway_host/air_endpoint.h"
 #include "daemon/gateway_host/camera_file.h"
 #include "daemon/gateway_host/config_follower.h"

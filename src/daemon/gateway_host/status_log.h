@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "core/gateway/gateway_status.h"
+#include "core/gateway_context/gateway_status.h"
 
 namespace viewcast {
 

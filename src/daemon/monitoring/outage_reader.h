@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "core/gateway/gateway_status.h"
+#include "core/gateway_context/gateway_status.h"
 
 namespace viewcast {
 

@@ -7,7 +7,7 @@
 #include <deque>
 #include <map>
 
-#include "core/gateway/gateway_status.h"
+#include "core/gateway_context/gateway_status.h"
 
 namespace viewcast {
 

@@ -7,7 +7,7 @@
 #include <string_view>
 #include <vector>
 
-#include "core/gateway/gateway_status.h"
+#include "core/gateway_context/gateway_status.h"
 #include "daemon/monitoring/problem.h"
 
 namespace viewcast {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "core/gateway/site_demand.h"
+#include "core/forwarding/site_demand.h"
 
 namespace viewcast {
 

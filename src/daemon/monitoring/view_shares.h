@@ -4,7 +4,7 @@
 #include <functional>
 #include <vector>
 
-#include "core/gateway/gateway_status.h"
+#include "core/gateway_context/gateway_status.h"
 #include "daemon/monitoring/problem.h"
 
 namespace viewcast {

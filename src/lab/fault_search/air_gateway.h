@@ -4,7 +4,7 @@
 #include <map>
 
 #include "core/base/random.h"
-#include "core/gateway/air_switch.h"
+#include "core/privacy/air_switch.h"
 #include "lab/simulator/program.h"
 
 namespace viewcast::fault_search {

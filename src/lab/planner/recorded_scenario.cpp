@@ -6,7 +6,7 @@
 #include <set>
 
 #include "core/base/error.h"
-#include "core/gateway/gateway_config.h"
+#include "core/gateway_context/gateway_config.h"
 #include "lab/planner/space_recording.h"
 #include "lab/scenario/file_format.h"
 #include "lab/scenario/scenario_file.h"

@@ -7,7 +7,7 @@
 
 #include "core/base/error.h"
 #include "core/base/identifiers.h"
-#include "core/gateway/gateway_status.h"
+#include "core/gateway_context/gateway_status.h"
 
 namespace viewcast::planner {
 namespace {

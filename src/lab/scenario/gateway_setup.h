@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "core/gateway/gateway_config.h"
+#include "core/gateway_context/gateway_config.h"
 #include "lab/scenario/scenario.h"
 
 namespace viewcast::scenario {

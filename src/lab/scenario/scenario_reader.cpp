@@ -6,7 +6,7 @@
 
 #include "core/base/error.h"
 #include "core/base/identifiers.h"
-#include "core/gateway/gateway_config.h"
+#include "core/gateway_context/gateway_config.h"
 #include "core/wire/view_messages.h"
 #include "lab/scenario/access_line_format.h"
 #include "lab/scenario/file_format.h"

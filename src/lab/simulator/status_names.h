@@ -5,7 +5,7 @@
 #include <array>
 #include <string>
 
-#include "core/gateway/gateway_status.h"
+#include "core/gateway_context/gateway_status.h"
 #include "core/wire/refusal_detail.h"
 
 namespace viewcast::simulator {

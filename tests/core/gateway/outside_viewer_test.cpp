@@ -1,8 +1,8 @@
 // Viewers outside a studio with an uplink of 20 Mbps, which another site needs too.
 #include <gtest/gtest.h>
 
-#include "core/gateway/data_allocator.h"
-#include "core/gateway/data_viewer_limiter.h"
+#include "core/data_tracks/data_allocator.h"
+#include "core/data_tracks/data_viewer_limiter.h"
 #include "core/gateway/gateway_network.h"
 #include "core/wire/data_messages.h"
 

@@ -1,9 +1,9 @@
 // The gateway's parts that need no network.
 #include <gtest/gtest.h>
 
-#include "core/gateway/site_demand.h"
-#include "core/gateway/site_directory.h"
-#include "core/gateway/track_monitor.h"
+#include "core/forwarding/site_demand.h"
+#include "core/forwarding/track_monitor.h"
+#include "core/gateway_context/site_directory.h"
 #include "core/wire/view_messages.h"
 
 namespace viewcast {

@@ -1,7 +1,7 @@
 #include <gmock/gmock.h>
 
+#include "core/forwarding/site_demand.h"
 #include "core/gateway/last_hop_admission.h"
-#include "core/gateway/site_demand.h"
 
 namespace viewcast {
 namespace {

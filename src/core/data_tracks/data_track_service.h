@@ -1,0 +1,113 @@
+// Audio and data tracks: a reserved class of traffic outside the Forest. docs/tracks.md explains the model.
+//
+// The serving gateway selects routes and allocates the uplink's share, and sends its routes and subscriptions to every
+// gateway of its neighbours, so a standby has all that it needs to take over. Every gateway passes each new packet to
+// its siblings and to the subscribers in the studio. A space without tracks exchanges no message.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "core/base/lateness_detector.h"
+#include "core/data_tracks/dancer_service.h"
+#include "core/data_tracks/data_downlink.h"
+#include "core/data_tracks/data_downlink_limiter.h"
+#include "core/data_tracks/data_publishers.h"
+#include "core/data_tracks/data_sender.h"
+#include "core/data_tracks/data_subscription_history.h"
+#include "core/data_tracks/data_viewer_limiter.h"
+#include "core/gateway_context/neighbor_table.h"
+#include "core/gateway_context/site_directory.h"
+#include "core/session/replay_window.h"
+
+namespace viewcast {
+
+class DataTrackService {
+ public:
+  DataTrackService(GatewayContext& context, const NeighborTable& neighbors, const SiteDirectory& directory);
+
+  // Takes the topics for which is_data_topic holds, and Topic::kLayoutRequest.
+  void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
+  void remove_peer(PeerId peer);
+  // Returns the time of the next call. predecessor_time is Election::get_predecessor_time.
+  TimePoint advance(TimePoint now, TimePoint predecessor_time);
+
+  [[nodiscard]] const std::map<PeerId, std::set<DataTrackId>>& get_subscribers() const { return subscribers_; }
+
+ private:
+  // What a gateway of another site has sent, and was sent.
+  struct RemoteGateway {
+    std::optional<DataRouteMap> routes;
+    std::optional<DataSubscriptions> subscriptions;
+    std::set<Topic> sent_topics;
+    TimePoint unlinked_time = kDistantPast;  // When it last was not the peer of a link.
+    Duration min_round_trip_time = Duration::max();
+  };
+  struct Epoch {
+    ReplayWindow window;
+    TimePoint receive_time;
+  };
+  struct Lateness {
+    LatenessDetector detector;
+    TimePoint capture_time = kDistantPast;  // Of the newest packet that was timely or forwarded as a sample.
+  };
+  using SiteSessions = std::map<SiteId, std::vector<PeerId>>;
+
+  // Returns false if the value is malformed.
+  bool receive_state(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
+  void receive_packet(TimePoint now, PeerId peer, DataPacket packet);
+  [[nodiscard]] bool is_lateness_monitored(const DataTrackId& track) const;
+  // Forwards a few of the late packets, from which the sites downstream detect the lateness.
+  void record_lateness(TimePoint now, const DataPacket& packet, bool is_late);
+  bool authorize_packet(TimePoint now, PeerId peer, const DataPacket& packet);
+  // Returns false for a duplicate.
+  bool record_packet(TimePoint now, const DataPacket& packet);
+
+  // Subscribes `peer` to the track if one of its patterns matches, before it learns of the track from the catalog.
+  void apply_patterns(PeerId peer, const DataTrackId& track);
+  void apply_patterns(PeerId peer);
+
+  void update_tracks(TimePoint now);
+  [[nodiscard]] std::vector<DataNeighbor> list_neighbors(TimePoint now, const SiteSessions& sessions) const;
+  // Of the sites whose fastest route meets the deadline.
+  [[nodiscard]] Duration get_max_route_delay() const;
+  // Whether a queue delays every link, as that of a full uplink or downlink does. Also updates min_round_trip_time.
+  [[nodiscard]] bool detect_shared_queue(TimePoint now);
+  // Also updates downlink_ and subscription_history_.
+  [[nodiscard]] std::map<SiteId, DataSubscriptions> make_subscriptions(TimePoint now,
+                                                                       std::span<const DataNeighbor> neighbors);
+  // Also updates viewer_limiters_.
+  [[nodiscard]] std::vector<DataAllocator::ViewerRequest> list_outside_requests(TimePoint now);
+  // For a neighbour, or with this site for its viewers.
+  [[nodiscard]] DataCatalog make_catalog(SiteId site) const;
+  // Of the configured peers and the sites of the directory that have not left. The Forest must exist.
+  [[nodiscard]] std::map<SiteId, std::string> list_unreachable_sites() const;
+  void send_remote_state(TimePoint now, std::span<const PeerId> peers, Topic topic, ByteSpan value, bool is_empty);
+
+  GatewayContext& context_;
+  const NeighborTable& neighbors_;
+  const SiteDirectory& directory_;
+  DataPublishers publishers_;
+  DataRouter router_;
+  DataAllocator allocator_;
+  DataDownlink downlink_;
+  DataDownlinkLimiter downlink_limiter_;
+  DataSubscriptionHistory subscription_history_;
+  DataSender sender_;
+  DancerService dancers_;
+
+  std::map<PeerId, RemoteGateway> remote_gateways_;
+  std::map<PeerId, std::set<DataTrackId>> subscribers_;
+  std::map<PeerId, std::set<DataTrackId>> patterns_;
+  std::map<PeerId, std::set<DataTrackId>> refused_tracks_;  // As in DataRequest.
+  std::map<PeerId, DataViewerLimiter> viewer_limiters_;
+  std::vector<PeerId> siblings_;
+  std::map<std::pair<DataTrackId, uint32_t>, Epoch> epochs_;
+  std::map<DataTrackId, Lateness> lateness_;
+  bool is_in_use_ = false;  // Since the first message about a track.
+  bool was_serving_ = false;
+  bool has_new_state_ = false;
+  TimePoint update_time_ = kDistantPast;
+};
+
+}  // namespace viewcast

@@ -1,0 +1,3 @@
+viewcast_add_module(failover
+  DEPENDS viewcast_base viewcast_gateway_context viewcast_wire
+  TEST_DEPENDS viewcast_simulated_security viewcast_simulator)

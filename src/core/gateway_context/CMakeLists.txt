@@ -1,0 +1,2 @@
+viewcast_add_module(gateway_context
+  DEPENDS viewcast_base viewcast_clock viewcast_forest viewcast_link viewcast_session viewcast_wire)

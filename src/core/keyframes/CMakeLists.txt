@@ -1,0 +1,3 @@
+viewcast_add_module(keyframes
+  DEPENDS viewcast_base viewcast_forwarding viewcast_gateway_context viewcast_link viewcast_privacy viewcast_wire
+  TEST_DEPENDS viewcast_simulated_security viewcast_simulator)

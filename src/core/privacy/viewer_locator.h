@@ -1,0 +1,59 @@
+// Decides from current evidence which viewers are inside the studio. In doubt, a viewer is outside.
+//
+// With site.local_networks, the viewer's address alone decides. Without it, a viewer needs all of:
+// - a credential without a guest's limits, which did not come in a guest's link;
+// - a loopback or private address, or one in the subnet of a gateway;
+// - LanEvidence from that address. The round trip reveals a VPN or a tunnel, whose addresses are private too.
+#pragma once
+
+#include <map>
+
+#include "core/base/lan_evidence.h"
+#include "core/gateway_context/gateway_context.h"
+#include "core/wire/viewer_origin.h"
+
+namespace viewcast {
+
+class ViewerLocator {
+ public:
+  explicit ViewerLocator(GatewayContext& context) : context_(context) {}
+
+  void add_viewer(TimePoint now, PeerId peer);
+  void remove_peer(PeerId peer);
+  void receive_origin(TimePoint now, PeerId peer, ByteSpan bytes);
+  // Returns whether any result of is_outside has changed since the previous call.
+  bool poll_changes(TimePoint now);
+
+  // Whether `viewer` may receive what is off the air.
+  [[nodiscard]] bool is_inside(PeerId viewer) const { return get_location(viewer) == Location::kInside; }
+  // Whether `viewer` is refused, listed and charged as an outside one. While the round trips of a probably near viewer
+  // are measured, at first or after an outage, neither this nor is_inside holds.
+  [[nodiscard]] bool is_outside(PeerId viewer) const { return get_location(viewer) == Location::kOutside; }
+
+ private:
+  enum class Location : uint8_t { kUndecided, kInside, kOutside };
+
+  struct Viewer {
+    TimePoint undecided_end_time;
+    std::optional<ViewerOrigin> origin;
+    std::array<uint8_t, 16> ip{};  // `evidence` and `location` apply only to this address.
+    LanEvidence evidence;
+    Location location = Location::kUndecided;
+    TimePoint next_probe_time = kDistantPast;
+    Duration probe_interval{};
+  };
+
+  void update_viewer(TimePoint now, PeerId peer, Viewer& viewer);
+  void start_due_probe(TimePoint now, PeerId peer, Viewer& viewer);
+  void finish_probes(TimePoint now);
+  [[nodiscard]] Location get_location(PeerId peer) const;
+  [[nodiscard]] const SocketAddress& get_address(PeerId peer, const Viewer& viewer) const;
+
+  GatewayContext& context_;
+  std::map<PeerId, Viewer> viewers_;
+  std::map<PeerId, TimePoint> probe_send_times_;  // Of the probes in flight.
+  bool is_changed_ = false;
+  IntervalTimer poll_timer_{50ms};
+};
+
+}  // namespace viewcast
