@@ -6,6 +6,7 @@ import collections
 import concurrent.futures
 import fnmatch
 import os
+import re
 import subprocess
 import sys
 import tempfile
@@ -44,16 +45,22 @@ def run_script(path, environment):
         return Outcome(exit_code), f"{output}\n{Path(directory, 'summary').read_text()}".strip()
 
 
-def replay_schedule(path, build_directory):
-    """`path` is named RULE_SEED.json. Any change of behaviour can make a schedule miss its bug."""
-    rule = path.stem.rpartition("_")[0]
-    exit_code, output = run_program([build_directory / "viewcast", "search-faults", "--replay", path])
-    if exit_code not in (0, 1):
+def select_schedule_outcome(rule, exit_code, output):
+    """Any change of behaviour can make a schedule miss its `rule`, or break a liveness rule instead, but no other."""
+    if exit_code == 0:
+        return Outcome.SKIPPED, f"{rule} did not show"
+    failure = re.search(r"^seed \d+: ([\w.]+): .* \[(liveness|false reason)\]$", output, re.MULTILINE)
+    if exit_code != 1 or not failure:
         return Outcome.FAILED, output
-    violations = [line.strip() for line in output.replace(str(path), "").splitlines() if f"{rule}:" in line]
-    if exit_code == 1 and violations:
-        return Outcome.EXPECTED_FAILURE, violations[0]
-    return Outcome.SKIPPED, f"{rule} did not show: {' '.join(output.split())}"
+    if failure[1] == rule:
+        return Outcome.EXPECTED_FAILURE, failure[0]
+    return Outcome.SKIPPED if failure[2] == "liveness" else Outcome.FAILED, f"{rule} did not show: {failure[0]}"
+
+
+def replay_schedule(path, build_directory):
+    """`path` is named RULE_SEED.json."""
+    exit_code, output = run_program([build_directory / "viewcast", "search-faults", "--replay", path])
+    return select_schedule_outcome(path.stem.rpartition("_")[0], exit_code, output)
 
 
 def main():

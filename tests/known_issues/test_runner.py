@@ -7,7 +7,7 @@ import unittest
 from pathlib import Path
 
 from harness.outcome import Outcome
-from run_cases import SUITE_DIRECTORY, run_script
+from run_cases import SUITE_DIRECTORY, run_script, select_schedule_outcome
 
 PASSED, EXPECTED_FAILURE, SKIPPED, FAILED = Outcome
 MARKERS = (None, "deterministic", "intermittent")
@@ -42,3 +42,16 @@ class RunnerTest(unittest.TestCase):
         for statement, (index, marker) in itertools.product(OUTCOMES_BY_STATEMENT, enumerate(MARKERS)):
             with self.subTest(statement=statement, marker=marker):
                 self.assertEqual(run_statement(statement, marker)[0], OUTCOMES_BY_STATEMENT[statement][index])
+
+    def test_schedule_outcomes(self):
+        for rule, exit_code, output, expected_outcome in (
+            ("liveness.quality", 0, "0 of 1 schedules failed", SKIPPED),
+            ("liveness.quality", 1, "seed 1: liveness.quality: low [liveness]", EXPECTED_FAILURE),
+            ("liveness.quality", 1, "seed 1: view_change.recovery: slow [liveness]", SKIPPED),
+            ("liveness.quality", 1, "seed 1: rank_order.false_cause: wrong [false reason]", FAILED),
+            ("liveness.quality", 1, "seed 1: integrity.late: late [safety]", FAILED),
+            ("integrity.late", 1, "seed 1: integrity.late: late [safety]", FAILED),
+            ("liveness.quality", -6, "", FAILED),
+        ):
+            with self.subTest(rule=rule, output=output):
+                self.assertEqual(select_schedule_outcome(rule, exit_code, output)[0], expected_outcome)

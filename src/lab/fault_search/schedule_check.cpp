@@ -16,6 +16,7 @@
 #include "lab/fault_search/lasting_faults.h"
 #include "lab/fault_search/path_check.h"
 #include "lab/fault_search/recovery_checks.h"
+#include "lab/fault_search/rule_severity.h"
 #include "lab/fault_search/schedule_generator.h"
 
 namespace viewcast::fault_search {
@@ -52,7 +53,9 @@ constexpr std::array<HistoryCheck, 4> kHistoryChecks{{
     {"recovery.unverified", find_unverified_instant},
 }};
 
-std::optional<Verdict> run_with_invariants(Simulation& simulation) {
+// Returns the first violation of each invariant, in the order of time. Only one of a safety rule ends the run early.
+std::vector<Verdict> run_with_invariants(Simulation& simulation) {
+  std::vector<Verdict> failures;
   const Duration end_time = from_seconds(simulation.get_scenario().duration_s);
   // By invariant: its latest result, and since when it has had that.
   std::map<std::string_view, std::pair<std::optional<std::string>, Duration>> results;
@@ -64,12 +67,18 @@ std::optional<Verdict> run_with_invariants(Simulation& simulation) {
       auto& [violation, start_time] = results[invariant.name];
       const auto previous_violation = std::exchange(violation, invariant.find_violation(simulation));
       if (violation != previous_violation) start_time = now;
-      if (violation && now - start_time >= invariant.tolerance) {
-        return Verdict{std::string(invariant.name), fmt::format("at {:.3f} s: {}", to_seconds(now), *violation)};
-      }
+      if (!violation || now - start_time < invariant.tolerance ||
+          std::ranges::count(failures, invariant.name, &Verdict::failure_kind) > 0)
+        continue;
+      failures.push_back({std::string(invariant.name), fmt::format("at {:.3f} s: {}", to_seconds(now), *violation)});
+      if (get_rule_severity(invariant.name) == RuleSeverity::kSafety) return failures;
     }
   }
-  return std::nullopt;
+  return failures;
+}
+
+RuleSeverity get_verdict_severity(const Verdict& verdict) {
+  return get_rule_severity(verdict.failure_kind);
 }
 
 double compute_recovered_quality(const scenario::Scenario& schedule, const checker::Report& report) {
@@ -156,9 +165,11 @@ void remove_impossible_recoveries(scenario::Scenario schedule, checker::CheckOpt
 
 }  // namespace
 
-Verdict describe_first_violation(const checker::Report& report) {
-  const checker::Violation first = std::ranges::min(report.violations, {}, &checker::Violation::time);
-  return {first.kind, fmt::format("at {:.3f} s: {}: {}", to_seconds(first.time), first.subject, first.detail)};
+Verdict describe_worst_violation(const checker::Report& report) {
+  const checker::Violation worst = std::ranges::max(report.violations, {}, [](const checker::Violation& violation) {
+    return std::pair(get_rule_severity(violation.kind), -violation.time);
+  });
+  return {worst.kind, fmt::format("at {:.3f} s: {}: {}", to_seconds(worst.time), worst.subject, worst.detail)};
 }
 
 Verdict check_schedule(const scenario::Scenario& schedule) {
@@ -168,20 +179,23 @@ Verdict check_schedule(const scenario::Scenario& schedule) {
                                  schedule.duration_s, min_duration_s));
   }
   Simulation simulation(schedule);
-  if (const auto verdict = run_with_invariants(simulation)) return *verdict;
+  std::vector<Verdict> failures = run_with_invariants(simulation);
+  if (!failures.empty() && get_verdict_severity(failures.back()) == RuleSeverity::kSafety) return failures.back();
   const history::RunHistory& history = simulation.collect_history();
   // An asymmetry that no gateway can measure also falsifies the delays and gaps that refusals state.
   const Duration asymmetry = get_unreferenced_asymmetry(schedule);
   const checker::CheckOptions options{.asymmetry_tolerance = asymmetry, .is_network_exact = asymmetry == 0us};
   checker::Report report = checker::check_run(schedule, history, options);
   remove_impossible_recoveries(schedule, options, report);
-  if (!report.violations.empty()) return describe_first_violation(report);
+  if (!report.violations.empty()) failures.push_back(describe_worst_violation(report));
   for (const HistoryCheck& check : kHistoryChecks) {
-    if (const auto violation = check.find_violation(schedule, history)) return {std::string(check.name), *violation};
+    if (const auto violation = check.find_violation(schedule, history))
+      failures.push_back({std::string(check.name), *violation});
   }
   constexpr uint64_t kAirCheckSeedInterval = 4;  // It needs a second run.
   if (const auto verdict = schedule.seed % kAirCheckSeedInterval == 0 ? check_air_promise(schedule) : std::nullopt)
-    return *verdict;
+    failures.push_back(*verdict);
+  if (!failures.empty()) return std::ranges::max(failures, {}, get_verdict_severity);
   return compare_with_fault_free_run(schedule, history, compute_recovered_quality(schedule, report));
 }
 

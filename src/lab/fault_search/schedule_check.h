@@ -20,8 +20,8 @@ struct Verdict {
   bool meets_recovery_target = true;
 };
 
-// `report` must hold a violation.
-Verdict describe_first_violation(const checker::Report& report);
+// The earliest of the most severe violations. `report` must hold one.
+Verdict describe_worst_violation(const checker::Report& report);
 
 // `schedule` has the phases of schedule_generator.h. Throws InputError if it is too short for them.
 Verdict check_schedule(const scenario::Scenario& schedule);

@@ -112,7 +112,7 @@ SoakResult run_soak(const SoakOptions& options) {
   for (size_t start = 0; start < qualities.size(); start += second_count) {
     result.qualities.push_back(compute_mean(std::span(qualities).subspan(start, second_count)));
   }
-  result.verdict = report.violations.empty() ? check_trends(result) : describe_first_violation(report);
+  result.verdict = report.violations.empty() ? check_trends(result) : describe_worst_violation(report);
   return result;
 }
 

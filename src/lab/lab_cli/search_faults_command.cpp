@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "lab/fault_search/fault_search.h"
+#include "lab/fault_search/rule_severity.h"
 #include "lab/fault_search/soak.h"
 #include "lab/scenario/scenario_file.h"
 #include "tools/command_line/command.h"
@@ -20,8 +21,12 @@ struct SearchArguments {
 
 void print_verdict(uint64_t seed, const fault_search::Verdict& verdict) {
   if (verdict.failure_kind.empty() && verdict.meets_recovery_target) return;
-  fmt::print("seed {}: {}: {}\n", seed,
-             verdict.failure_kind.empty() ? "below the recovery target" : verdict.failure_kind, verdict.detail);
+  if (verdict.failure_kind.empty()) {
+    fmt::print("seed {}: below the recovery target: {}\n", seed, verdict.detail);
+  } else {
+    fmt::print("seed {}: {}: {} [{}]\n", seed, verdict.failure_kind, verdict.detail,
+               format_severity(fault_search::get_rule_severity(verdict.failure_kind)));
+  }
   static_cast<void>(std::fflush(stdout));
 }
 
@@ -41,7 +46,7 @@ bool search_schedules(const fault_search::SearchOptions& options) {
   const fault_search::SearchSummary summary = search_faults(options, print_verdict);
   uint64_t failure_count = 0;
   for (const auto& [kind, count] : summary.failure_counts) {
-    fmt::print("{:>7} {}\n", count, kind);
+    fmt::print("{:>7} {} [{}]\n", count, kind, format_severity(fault_search::get_rule_severity(kind)));
     failure_count += count;
   }
   fmt::print("{} of {} schedules failed; {} recovered to less than {:.0f}% of the quality without faults\n",
