@@ -6,8 +6,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace viewcast;
   const std::string text(data, data + size);
   AccessPolicy policy({});
-  policy.check_request({}, "client", {.host = text}, false);
-  policy.check_request({}, "client", {.host = "localhost", .origin = text}, false);
+  policy.check_request({}, {.host = text}, false);
+  policy.check_request({}, {.host = "localhost", .origin = text}, false);
 
   const std::optional<BridgeMessage> message = parse_bridge_message({data, size});
   if (!message) return 0;

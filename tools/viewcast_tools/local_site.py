@@ -53,6 +53,7 @@ class LocalSite(contextlib.ExitStack):
         deadline_ms: int = 300,
         environment: Mapping[str, str] | None = None,
         extra_configuration: str = "",
+        site_configuration: str = "",
     ) -> None:
         super().__init__()
         self.executable = executable
@@ -67,6 +68,7 @@ class LocalSite(contextlib.ExitStack):
                 '[gateway]\nlisten = "127.0.0.1:0"\ncredential = "space/credentials/studio/gateway-0.pem"\n'
                 'revocations = "space/revocations.crl"\n'
                 '[site]\nname = "studio"\nuplink_mbps = 100\ndownlink_mbps = 100\n'
+                f"{site_configuration}"
                 f"[space]\nframes_per_second = {frames_per_second}\ndeadline_ms = {deadline_ms}\n"
                 '[time]\nsource = "none"\n'
                 "[[cameras]]\nindex = 0\nposition = [0.0, 1.5, 2.5]\norientation = [0.0, 0.0, 0.0, 1.0]\n"

@@ -87,6 +87,14 @@ std::array<float, 4> read_orientation(const TomlField& field) {
   return quaternion;
 }
 
+std::vector<IpNetwork> read_networks(const TomlField& table, const char* key) {
+  std::vector<IpNetwork> networks;
+  for (const TomlField& network : read_optional_array(table, key, kMaxListLength)) {
+    networks.push_back(parse_field(network, parse_ip_network));
+  }
+  return networks;
+}
+
 }  // namespace
 
 SocketAddress FileContext::read_local_address(const TomlField& field) const {
@@ -143,9 +151,7 @@ void read_site(const TomlField& table, std::vector<std::string_view> further_key
   }
   if (const auto field = table.find_field("dscp")) file.dscp = static_cast<uint8_t>(field->read_integer(0, 63));
   if (const auto field = table.find_field("starts_off_air")) config.starts_off_air = field->read_boolean();
-  for (const TomlField& network : read_optional_array(table, "local_networks", kMaxListLength)) {
-    config.local_networks.push_back(parse_field(network, parse_ip_network));
-  }
+  config.local_networks = read_networks(table, "local_networks");
   // An empty list means that nobody is inside, whereas an empty member means the default. No viewer has the address
   // "::".
   if (table.find_field("local_networks") && config.local_networks.empty()) config.local_networks.emplace_back();
@@ -215,7 +221,7 @@ TimeSourceConfig read_time(const TomlField& table, const FileContext& context) {
 
 HttpConfig read_http(const TomlField& table, const FileContext& context) {
   table.check_table({"listen", "tls_certificate", "tls_key", "token_file", "allowed_hosts", "allowed_origins",
-                     "site_urls", "viewer_credential"});
+                     "site_urls", "viewer_credential", "trusted_proxies"});
   return {.listen_address = context.read_local_address(table.get_field("listen")),
           .tls_certificate_file = context.read_path(table.find_field("tls_certificate")),
           .tls_key_file = context.read_path(table.find_field("tls_key")),
@@ -223,7 +229,8 @@ HttpConfig read_http(const TomlField& table, const FileContext& context) {
           .allowed_hosts = read_strings(table, "allowed_hosts"),
           .allowed_origins = read_strings(table, "allowed_origins"),
           .site_urls = read_strings(table, "site_urls"),
-          .viewer_credential_file = context.read_path(table.find_field("viewer_credential"))};
+          .viewer_credential_file = context.read_path(table.find_field("viewer_credential")),
+          .trusted_proxies = read_networks(table, "trusted_proxies")};
 }
 
 }  // namespace viewcast

@@ -26,6 +26,7 @@ struct HttpConfig {
   std::vector<std::string> site_urls;  // Where browsers reach each gateway of the site, for failover.
   // The credential with which browsers view. Without it the listener serves only status and metrics.
   std::filesystem::path viewer_credential_file;
+  std::vector<IpNetwork> trusted_proxies;  // Reverse proxies that may state a client's address.
 
   bool operator==(const HttpConfig&) const = default;
 };

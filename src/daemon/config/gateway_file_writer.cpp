@@ -98,6 +98,7 @@ void append_http(std::string& text, const HttpConfig& http) {
   append_field(text, "allowed_origins", http.allowed_origins);
   append_field(text, "site_urls", http.site_urls);
   append_field(text, "viewer_credential", http.viewer_credential_file);
+  append_field(text, "trusted_proxies", http.trusted_proxies);
 }
 
 float to_degrees(float radians) {

@@ -23,13 +23,13 @@ AccessPolicy::AccessPolicy(AccessConfig config) : config_(std::move(config)) {
   config_.host_names.insert({"localhost", "127.0.0.1", "[::1]"});
 }
 
-std::optional<HttpResponse> AccessPolicy::check_request(TimePoint now, const std::string& client_address,
-                                                        const HttpRequest& request, bool is_public_path) {
+std::optional<HttpResponse> AccessPolicy::check_request(TimePoint now, const HttpRequest& request,
+                                                        bool is_public_path) {
   std::optional<HttpResponse> rejection = check_authorization(request, is_public_path);
   // Clients without the token cannot use up the operator's requests, nor can polling use up its commands.
   const bool has_token = !rejection && (config_.token.empty() || (!is_public_path && request.token == config_.token));
   if (client_buckets_.size() >= kMaxTrackedClientCount) client_buckets_.clear();
-  const std::tuple key(client_address, has_token, has_token && request.is_put);
+  const std::tuple key(request.client_address.ip, has_token, has_token && request.is_put);
   if (!client_buckets_.try_emplace(key, kMaxRequestsPerSecond).first->second.take_token(now)) {
     return make_text_response(429, fmt::format("more than {} requests per second", kMaxRequestsPerSecond));
   }
@@ -52,6 +52,10 @@ std::optional<HttpResponse> AccessPolicy::check_authorization(const HttpRequest&
     return make_text_response(403, "a guest's link opens only the viewer");
   }
   const std::string& token = config_.token;
+  if (token.empty() && !is_public_path && request.is_forwarded) {
+    return make_text_response(
+        401, "a request through a proxy, or in HTTP/1.0, needs the token, and this gateway has no http.token_file");
+  }
   if (!token.empty() && !is_public_path &&
       (request.token.size() != token.size() || CRYPTO_memcmp(request.token.data(), token.data(), token.size()) != 0)) {
     return make_text_response(401, "the bearer token is missing or differs from http.token_file");

@@ -32,9 +32,10 @@ struct AccessConfig {
   bool is_secure = false;
   std::set<std::string> host_names;  // Besides localhost and the loopback addresses.
   std::vector<Origin> origins;       // Besides the request's own.
-  std::string token;                 // Empty for no authentication.
+  std::string token;                 // If it is empty, direct requests need none, and forwarded ones are refused.
   // The only path that takes a guest's token. The application must verify that token.
   std::string guest_path;
+  std::vector<IpNetwork> trusted_proxies;  // They may state a client's address.
 };
 
 class AccessPolicy {
@@ -45,15 +46,15 @@ class AccessPolicy {
   explicit AccessPolicy(AccessConfig config);
 
   // Returns the response that rejects the request, or nothing.
-  std::optional<HttpResponse> check_request(TimePoint now, const std::string& client_address,
-                                            const HttpRequest& request, bool is_public_path);
+  std::optional<HttpResponse> check_request(TimePoint now, const HttpRequest& request, bool is_public_path);
+  [[nodiscard]] const std::vector<IpNetwork>& get_trusted_proxies() const { return config_.trusted_proxies; }
 
  private:
   [[nodiscard]] std::optional<HttpResponse> check_authorization(const HttpRequest& request, bool is_public_path) const;
 
   AccessConfig config_;
   // By the client's address, whether the request has the token, and whether it is a command.
-  std::map<std::tuple<std::string, bool, bool>, TokenBucket> client_buckets_;
+  std::map<std::tuple<decltype(SocketAddress::ip), bool, bool>, TokenBucket> client_buckets_;
 };
 
 // The file holds one token of 16 to 256 letters, digits, '-', '_' or '.'. Throws InputError.

@@ -13,6 +13,7 @@
 
 #include "core/base/error.h"
 #include "platform/http/connection_table.h"
+#include "platform/http/forwarded_request.h"
 #include "platform/http/websocket_connection.h"
 #include "platform/log/log.h"
 
@@ -69,7 +70,21 @@ struct ServerState {
   AccessPolicy policy;
   HttpApplication& application;
   ConnectionTable connections{kMaxHttpConnectionCount};
+  bool has_logged_unknown_client = false;
 };
+
+// Replaces the socket's peer in `request` by the client for which a proxy has forwarded it.
+void add_proxy_state(HttpRequest& request, const http::request<http::empty_body>& message,
+                     std::span<const IpNetwork> trusted_proxies) {
+  RequestHead head{.peer_address = request.client_address, .is_http_1_0 = message.version() == 10};
+  for (const auto& field : message) {
+    head.headers.emplace_back(std::string_view(field.name_string().data(), field.name_string().size()),
+                              std::string_view(field.value().data(), field.value().size()));
+  }
+  const std::optional<SocketAddress> client_address = find_forwarded_client(head, trusted_proxies);
+  request.is_forwarded = client_address.has_value();
+  request.client_address = client_address.value_or(head.peer_address);
+}
 
 template <typename Stream>
 class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream>> {
@@ -115,9 +130,15 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection<Stream
     }
     HttpRequest request = convert_request(message);
     add_socket_state(request, beast::get_lowest_layer(stream_).socket());
+    add_proxy_state(request, message, server_.policy.get_trusted_proxies());
+    if (request.client_address == kUnknownClientAddress && !std::exchange(server_.has_logged_unknown_client, true)) {
+      write_log_line(
+          "warning: browsers behind the proxy at {} count as outside the studio, unless it is in http.trusted_proxies "
+          "and sets X-Forwarded-For",
+          slot_->client_address);
+    }
     const bool is_public_path = server_.application.is_public_path(request.path);
-    if (auto rejection =
-            server_.policy.check_request(read_steady_clock(), slot_->client_address, request, is_public_path)) {
+    if (auto rejection = server_.policy.check_request(read_steady_clock(), request, is_public_path)) {
       return write_response(std::move(*rejection));
     }
     if ((message.method() != http::verb::get && message.method() != http::verb::head && !request.is_put) ||
@@ -344,6 +365,9 @@ std::shared_ptr<LoadedHttpConfig> load_http_config(HttpServerConfig config) {
         fmt::format("http.listen \"{}\" is not a loopback address, so it needs http.tls_certificate, http.tls_key and "
                     "http.token_file",
                     origin.format_authority()));
+  }
+  if (!config.access.trusted_proxies.empty() && config.access.token.empty()) {
+    throw InputError("http.trusted_proxies opens the listener to other machines, so it needs http.token_file");
   }
   config.access.host_names.insert(origin.host_name);
   return std::make_shared<LoadedHttpConfig>(LoadedHttpConfig{config, load_tls_context(config)});

@@ -25,6 +25,7 @@ struct HttpRequest {
 
   // Only the server sets these.
   bool has_query = false;
+  bool is_forwarded = false;  // By a reverse proxy. client_address is then the result of find_forwarded_client.
   SocketAddress client_address;
   Duration queue_delay{};     // A lower bound on the time that the request has waited in the socket.
   bool is_abandoned = false;  // The client has closed at least its side of the connection.

@@ -154,7 +154,8 @@ class BundleBuilder {
       file.http->viewer_credential_file =
           add_file("browser.pem", read_credential({Role::kViewer, identity.site_name, 0, kBrowserViewerName}));
     }
-    if (file.http && !file.http->tls_certificate_file.empty() && file.http->token_file.empty()) {
+    if (file.http && file.http->token_file.empty() &&
+        (!file.http->tls_certificate_file.empty() || !file.http->trusted_proxies.empty())) {
       file.http->token_file = add_file("token", read_or_create_token(identity));
     }
     add_file("revocations.crl", revocation_list_);

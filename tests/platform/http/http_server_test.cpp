@@ -134,6 +134,20 @@ TEST_F(HttpServerTest, RefusesASecondHostOrOriginHeader) {
   }
 }
 
+TEST_F(HttpServerTest, AListenerWithoutATokenRefusesForwardedRequestsBeyondPublicPaths) {
+  const HttpServer server({.listen_address = kLoopback}, application_);
+  for (const std::string suffix :
+       {" HTTP/1.1\r\nHost: localhost\r\nX-Forwarded-For: 127.0.0.1\r\n\r\n", " HTTP/1.0\r\nHost: localhost\r\n\r\n"}) {
+    EXPECT_THAT(RawConnection(server).exchange_bytes("GET /private" + suffix), StartsWith("HTTP/1.1 401")) << suffix;
+    EXPECT_THAT(RawConnection(server).exchange_bytes("GET /public" + suffix), StartsWith("HTTP/1.1 200")) << suffix;
+  }
+}
+
+TEST_F(HttpServerTest, RefusesTrustedProxiesWithoutAToken) {
+  const HttpServerConfig config{.listen_address = kLoopback, .access = {.trusted_proxies = {{.ip = kLoopback.ip}}}};
+  EXPECT_THAT([&] { load_http_config(config); }, ThrowsMessage<InputError>(HasSubstr("needs http.token_file")));
+}
+
 TEST_F(HttpServerTest, RefusesAnAddressBeyondLoopbackWithoutBothTlsAndToken) {
   HttpServerConfig without_token = make_tls_config("server");
   without_token.access.token.clear();
@@ -264,7 +278,7 @@ TEST_F(HttpServerTest, ClosingWebSocketsExcludeNoOne) {
 TEST(AccessPolicy, PollingDoesNotUseUpTheOperatorsRequests) {
   AccessPolicy policy({.token = kToken});
   const auto get_status_code = [&](const HttpRequest& request) {
-    return policy.check_request({}, "client", request, false).value_or(HttpResponse{}).status_code;
+    return policy.check_request({}, request, false).value_or(HttpResponse{}).status_code;
   };
   for (const auto& [request, expected] : {std::pair(HttpRequest{.host = "localhost"}, 401U),
                                           {{.host = "localhost", .token = kToken}, 200},
@@ -276,14 +290,15 @@ TEST(AccessPolicy, PollingDoesNotUseUpTheOperatorsRequests) {
 
 TEST(AccessPolicy, LimitsEachClientsRequestRate) {
   AccessPolicy policy({});
-  const auto count_accepted = [&](Duration time, const std::string& client) {
+  const auto count_accepted = [&](Duration time, uint32_t client_ip) {
+    const HttpRequest request{.host = "localhost", .client_address = SocketAddress::from_ipv4(client_ip, 0)};
     int count = 0;
-    while (!policy.check_request(TimePoint(time), client, {.host = "localhost"}, false)) ++count;
+    while (!policy.check_request(TimePoint(time), request, false)) ++count;
     return count;
   };
-  EXPECT_EQ(count_accepted(0s, "first"), 200);
-  EXPECT_EQ(count_accepted(500ms, "first"), 50);
-  EXPECT_EQ(count_accepted(500ms, "second"), 200);
+  EXPECT_EQ(count_accepted(0s, 1), 200);
+  EXPECT_EQ(count_accepted(500ms, 1), 50);
+  EXPECT_EQ(count_accepted(500ms, 2), 200);
 }
 
 TEST_F(HttpServerTest, ReadsATokenFileAsEditorsSaveIt) {
