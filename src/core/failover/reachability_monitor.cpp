@@ -62,15 +62,12 @@ void ReachabilityMonitor::add_peer(TimePoint now, PeerId peer) {
                       .is_guest = entry.identity.limits != ViewerLimits{},
                       .connect_time = now};
   }
-  const uint64_t capabilities = context_.transport.get_session_table().get_protocol(peer).capabilities;
-  if (entry.kind == PeerKind::kSibling && (capabilities & kAirGuardCapability) == 0) old_siblings_.push_back(peer);
   if (entry.kind == PeerKind::kRemoteGateway) remote_gateways_.push_back(peer);
   knows_other_site_ |= !remote_gateways_.empty();
 }
 
 void ReachabilityMonitor::remove_peer(PeerId peer) {
   clients_.erase(peer);
-  std::erase(old_siblings_, peer);
   std::erase(remote_gateways_, peer);
   if (peer == nearest_gateway_) nearest_gateway_ = PeerId::kNone;
   if (peer == second_nearest_gateway_) second_nearest_gateway_ = PeerId::kNone;
@@ -159,7 +156,7 @@ bool ReachabilityMonitor::check_missing_clients(TimePoint now, const std::option
   for (const auto& [peer, client] : clients_) {
     if (!is_client_heard(now, peer)) continue;
     is_any_client_heard = true;
-    if (is_counted(client)) count_client(heard, client.is_camera);
+    if (!client.is_guest) count_client(heard, client.is_camera);
   }
   const bool lacks_cameras = active_reachability->camera_count > 0 && heard.camera_count == 0;
   const bool lacks_viewers = active_reachability->viewer_count > 0 && heard.viewer_count == 0;
@@ -206,7 +203,7 @@ bool ReachabilityMonitor::is_client_heard(TimePoint now, PeerId peer) const {
 Reachability ReachabilityMonitor::estimate_upper_bound(TimePoint now) const {
   Reachability bound{.reaches_other_sites = !remote_gateways_.empty()};
   for (const auto& [peer, client] : clients_) {
-    if (is_counted(client) && is_client_heard(now, peer) && now >= client.connect_time + kMaxConnectionSkew)
+    if (!client.is_guest && is_client_heard(now, peer) && now >= client.connect_time + kMaxConnectionSkew)
       count_client(bound, client.is_camera);
   }
   return bound;
@@ -215,7 +212,7 @@ Reachability ReachabilityMonitor::estimate_upper_bound(TimePoint now) const {
 Reachability ReachabilityMonitor::measure_clients(TimePoint now) {
   Reachability reachability;
   for (auto& [peer, client] : clients_) {
-    if (!is_counted(client) || (is_comparing_ && now < client.connect_time + kMaxConnectionSkew)) continue;
+    if (client.is_guest || (is_comparing_ && now < client.connect_time + kMaxConnectionSkew)) continue;
     if (check_client(now, peer, client)) count_client(reachability, client.is_camera);
   }
   return reachability;

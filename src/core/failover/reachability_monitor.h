@@ -18,8 +18,7 @@
 // If only the path between two standbys works, no single takeover helps. A standby whose active sibling reaches no site
 // therefore also takes over once a remote standby has replied for seconds, but only once until it reaches a site again.
 //
-// Guests do not count, because one could force takeovers by choosing its gateway. A sibling on release 0.3.0 counts
-// them, so beside one this gateway does too.
+// Guests do not count, because one could force takeovers by choosing its gateway.
 //
 // A peer that is gone answers neither gateway, and one that returns answers both within the confirmation time. And
 // reachability is totally ordered, so two gateways with different faults do not replace each other in turn.
@@ -81,7 +80,6 @@ class ReachabilityMonitor {
   [[nodiscard]] bool has_acknowledged_heartbeat(TimePoint now) const;
   [[nodiscard]] bool is_site_representative(TimePoint now, PeerId peer) const;
   [[nodiscard]] bool is_client_heard(TimePoint now, PeerId peer) const;
-  [[nodiscard]] bool is_counted(const Client& client) const { return !client.is_guest || !old_siblings_.empty(); }
   Reachability measure_clients(TimePoint now);
   bool check_client(TimePoint now, PeerId peer, Client& client);
   bool check_other_sites(TimePoint now);
@@ -104,7 +102,6 @@ class ReachabilityMonitor {
   TimePoint wait_start_time_ = kDistantPast;
   TimePoint comparison_start_time_ = kDistantPast;
   std::map<PeerId, Client> clients_;
-  std::vector<PeerId> old_siblings_;
   std::vector<PeerId> remote_gateways_;
   Evidence site_evidence_;  // Over all of remote_gateways_.
   std::optional<Reachability> reachability_;

@@ -77,8 +77,6 @@ class Forest::Implementation {
       const auto& [id, neighbor] = *entry++;
       if (now - neighbor.path_time > kPathTimeout) remove_neighbor(id);
     }
-    may_hold_omitted_layers_ = std::ranges::all_of(
-        site_.neighbors, [](const auto& entry) { return entry.second.path.supports_intermittent_layers; });
     choose_preferred_neighbors(site_);
     const bool has_lost_route = update_routes(site_, now);
     outbox_.send_routes(now, has_lost_route);
@@ -219,7 +217,6 @@ class Forest::Implementation {
   TimePoint update_time_ = kDistantPast;
   Duration min_update_interval_ = kMinUpdateInterval;
   TimePoint topology_time_ = kDistantPast;
-  bool may_hold_omitted_layers_ = true;
   bool is_topology_stale_ = false;
 };
 
@@ -303,8 +300,7 @@ void Forest::record_frame(TimePoint now, SiteId sender, const FrameInfo& info) {
   if (node.reported_status.state != StreamState::kFlowing) implementation_->request_update();
   site.capture_times[info.track.site] = info.capture_time;
   if (is_own) {
-    site.cameras[info.track.camera_index].record_frame(now, info, site.config,
-                                                       implementation_->may_hold_omitted_layers_);
+    site.cameras[info.track.camera_index].record_frame(now, info, site.config);
   } else {
     // A key frame takes longer than the others, and a new session starts with old frames.
     const Neighbor* parent = site.find_neighbor(sender);

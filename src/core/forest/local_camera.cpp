@@ -19,8 +19,7 @@ void LocalCamera::set_report(TimePoint now, const CameraReport& report) {
   report_.utilities = std::move(utilities);
 }
 
-void LocalCamera::record_frame(TimePoint now, const FrameInfo& info, const ForestConfig& config,
-                               bool may_hold_omitted_layers) {
+void LocalCamera::record_frame(TimePoint now, const FrameInfo& info, const ForestConfig& config) {
   const uint8_t layer = info.track.layer;
   if (layer >= kMaxLayerCount) return;
   if (now - std::ranges::max(frame_times_) >= get_timeout(0, config)) alive_time_ = now;
@@ -35,7 +34,6 @@ void LocalCamera::record_frame(TimePoint now, const FrameInfo& info, const Fores
   if (omission_times_.at(layer) > frame_times_.at(layer) && now - frame_times_.at(layer) <= kMaxOmissionDuration) {
     max_omission_durations_.at(layer) = std::max(max_omission_durations_.at(layer), now - frame_times_.at(layer));
   }
-  if (!may_hold_omitted_layers) max_omission_durations_ = {};
   frame_times_.at(layer) = now;
   for (size_t resting_layer = report_.first_resting_layer;
        resting_layer < std::min<size_t>(layer_count_, report_.utilities.size()); ++resting_layer) {

@@ -18,9 +18,7 @@ inline Duration get_publish_delay_limit(Duration deadline, Duration frame_period
 class LocalCamera {
  public:
   void set_report(TimePoint now, const CameraReport& report);
-  // Without may_hold_omitted_layers, an omitted layer is withdrawn after the camera timeout, even if it has returned
-  // before.
-  void record_frame(TimePoint now, const FrameInfo& info, const ForestConfig& config, bool may_hold_omitted_layers);
+  void record_frame(TimePoint now, const FrameInfo& info, const ForestConfig& config);
   // After a takeover, the camera counts as connecting, and sends its cached frames again.
   void resume_at(TimePoint now) { alive_time_ = resumption_time_ = now; }
 

@@ -120,13 +120,6 @@ std::vector<AdvertEntry> list_held_tracks(const SiteState& site) {
   return entries;
 }
 
-void remove_intermittent_layers(SiteCatalog& catalog) {
-  for (StreamDescription& stream : catalog.streams) {
-    stream.layers.erase(std::ranges::find_if(stream.layers, &TrackDescriptor::is_intermittent), stream.layers.end());
-    for (TrackDescriptor& layer : stream.layers) layer.layer_count = static_cast<uint8_t>(stream.layers.size());
-  }
-}
-
 }  // namespace
 
 void Outbox::send_changes(TimePoint now) {
@@ -243,11 +236,7 @@ size_t Outbox::send_catalogs(TimePoint now, SiteId id, Channel& channel) {
   const uint64_t revision = site_.catalog.get_revision();
   if (sites == channel.catalog_sites && (now < catalog_time_ || channel.catalog_revision == revision)) return 0;
   CatalogMessage message;
-  for (const SiteId site : sites) {
-    SiteCatalog& catalog = message.catalogs.emplace_back(*site_.catalog.find_site_catalog(site));
-    // A source knows only the capabilities of its own neighbours.
-    if (site != site_.config.site && !neighbor.path.supports_intermittent_layers) remove_intermittent_layers(catalog);
-  }
+  for (const SiteId site : sites) message.catalogs.push_back(*site_.catalog.find_site_catalog(site));
   channel.catalog_sites = std::move(sites);
   channel.catalog_revision = revision;
   if (message.catalogs.empty()) return 0;  // The receiver keeps the last ones.

@@ -56,7 +56,7 @@ struct SiteStatus {
   std::optional<LinkStatus> link;  // Empty without a working direct path.
   float frames_per_second = 0;
   Duration deadline{};
-  // Of its gateways that have a session with this one. A gateway before 0.4.0 omits them.
+  // Of its gateways that have a session with this one.
   std::vector<uint16_t> connected_gateway_indexes;
 
   static auto tie_fields(auto& self) {

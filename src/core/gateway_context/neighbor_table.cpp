@@ -395,7 +395,6 @@ void NeighborTable::report_path(TimePoint now, SiteId site, Neighbor& neighbor) 
   const Link& link = neighbor.link;
   const PathStatus path = context_.transport.get_path_status(link.peer);
   if (link.is_probing) path_seeds_[site] = path.seed;
-  const uint64_t capabilities = context_.transport.get_session_table().get_protocol(link.peer).capabilities;
   context_.forest->set_neighbor_path(
       now, site,
       {.one_way_delay = path.one_way_delay,
@@ -405,8 +404,7 @@ void NeighborTable::report_path(TimePoint now, SiteId site, Neighbor& neighbor) 
        .last_receive_time = std::max(path.last_receive_time, std::min(now, link.grace_end_time)),
        .inbound_delay = path.inbound_delay,
        .loss_ratio = path.loss_ratio,
-       .last_packet_time = path.last_receive_time,
-       .supports_intermittent_layers = (capabilities & kIntermittentLayerCapability) != 0});
+       .last_packet_time = path.last_receive_time});
   // The Forest learns of an idle link's timeout without waiting for the next periodic poll.
   if (const TimePoint timeout_time = path.last_receive_time + kIdleSilenceTimeout; now < timeout_time)
     neighbor.next_poll_time = std::min(neighbor.next_poll_time, timeout_time);

@@ -55,7 +55,7 @@ struct PathHealth {
   // active.
   uint8_t unreached_client_kind_count = 0;
   std::optional<uint32_t> reached_client_count;  // Empty while the sender knows that no sibling is active.
-  // The sender is a standby that leaves the repair of a cut to the other site. A gateway before 0.4.0 omits it.
+  // The sender is a standby that leaves the repair of a cut to the other site.
   bool declines_takeover = false;
   std::optional<uint32_t> reached_camera_count;  // The cameras among reached_client_count.
   // The claims that the sender has selected, and those of the receiver's for which the sender has a link to a better
@@ -132,7 +132,7 @@ struct Reachability {
   bool reaches_other_sites = false;  // At least one.
   uint32_t camera_count = 0;
   uint32_t viewer_count = 0;
-  std::vector<SiteId> sites;  // In ascending order. A gateway before 0.4.0 omits them.
+  std::vector<SiteId> sites;  // In ascending order.
 
   bool operator==(const Reachability&) const = default;
   static auto tie_fields(auto& self) {
@@ -146,7 +146,7 @@ struct SiblingState {
   bool is_caught_up = false;  // A standby that has the active gateway's state and sessions.
   bool is_stopping = false;
   std::optional<Reachability> reachability;  // Of an active gateway.
-  // The sender has reached no peer at some time since its role became contested. A gateway before 0.4.0 omits it.
+  // The sender has reached no peer at some time since its role became contested.
   bool was_isolated = false;
   bool declines_takeover = false;  // As in PathHealth.
 

@@ -96,7 +96,7 @@ class RefusalDiagnosis {
       return make_site_id(gateway->site_name) == site &&
              is_at_uplink_limit(gateway->uplink_capacity, gateway->uplink_limit);
     });
-    // A site that has not reported, or runs release 0.3.0, may have a limit too.
+    // A site that has not reported may have a limit too.
     return is_limited ? "Raise the site's uplink_limit_mbps, or lower the cameras' rates."
                       : "Raise the site's uplink_limit_mbps if it has one. Otherwise stop other uploads there, "
                         "lower the cameras' rates, or buy a faster uplink.";

@@ -117,18 +117,15 @@ TEST(ClientReachabilityTest, OnlyMembersThatConnectToTheStandbyAloneCauseATakeov
   }
 }
 
-TEST(ClientReachabilityTest, GuestsAreAnnouncedOnlyToASiblingOfARelease030WhichCountsItsOwn) {
-  for (const uint64_t capabilities : {kAirLedgerCapability, ProtocolSupport().capabilities}) {
-    GatewayNetwork network;
-    const GatewayNode& active = network.start_gateway(0, make_config(0, 0, 2));
-    network.run_for(3s);
-    network.connect_peer(active, {Role::kViewer, "site0", 0, "guest", {.site_names = {"site0"}}});
-    const ScriptedPeer& sibling = network.connect_peer(active, {.site_name = "site0", .index = 1}, active.address,
-                                                       {.capabilities = capabilities});
-    network.run_for(1s);
-    const SiblingState state = sibling.find_message<SiblingState>(Topic::kSiblingState).value();
-    EXPECT_EQ(state.reachability.value().viewer_count, capabilities == kAirLedgerCapability ? 1 : 0);
-  }
+TEST(ClientReachabilityTest, GuestsAreNotAnnouncedToASibling) {
+  GatewayNetwork network;
+  const GatewayNode& active = network.start_gateway(0, make_config(0, 0, 2));
+  network.run_for(3s);
+  network.connect_peer(active, {Role::kViewer, "site0", 0, "guest", {.site_names = {"site0"}}});
+  const ScriptedPeer& sibling = network.connect_peer(active, {.site_name = "site0", .index = 1}, active.address);
+  network.run_for(1s);
+  const SiblingState state = sibling.find_message<SiblingState>(Topic::kSiblingState).value();
+  EXPECT_EQ(state.reachability.value().viewer_count, 0);
 }
 
 TEST(ClientReachabilityTest, LossyOrSlowLastHopCausesNoTakeover) {

@@ -499,12 +499,6 @@ TEST_F(IsolatedRivalsTest, EachAnnouncesItsCurrentClientCounts) {
   EXPECT_EQ(get_claim(1).isolated_counts, get_claim(0).isolated_counts);
 }
 
-// A known issue: expect true once it is fixed. A camera of release 0.3.0 reads only `role`.
-TEST_F(IsolatedRivalsTest, ExpectedFailureOlderCameraFollowsTheRivalWithoutViewers) {
-  ASSERT_TRUE(get_claim(0).role.is_active && get_claim(1).role.is_active);
-  EXPECT_FALSE(outranks_claim(get_claim(1).role, 1, get_claim(0).role, 0));
-}
-
 TEST_F(PartialCutTest, DistantIdleViewerCausesNoTakeover) {
   network.site_delay = 150ms;
   start_sites({1, 2});

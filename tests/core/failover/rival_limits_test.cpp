@@ -2,7 +2,7 @@
 // fix, an ExpectedFailure test gets the expectation of its control.
 #include <gtest/gtest.h>
 
-#include "core/gateway/older_gateway_filter.h"
+#include "core/gateway/gateway_network.h"
 #include "core/privacy/air_switch.h"
 #include "core/viewer/gateway_selector.h"
 
@@ -15,9 +15,7 @@ class RivalLimitsTest : public testing::Test {
   // A client's sessions by gateway index. It has none with a gateway that it does not reach.
   using Sessions = std::map<uint16_t, ScriptedPeer*>;
 
-  void start_sites(const std::vector<uint16_t>& gateway_counts, const std::set<SocketAddress>& older_addresses = {},
-                   bool starts_off_air = false) {
-    network_.rewrite_datagram = OlderGatewayFilter(older_addresses);
+  void start_sites(const std::vector<uint16_t>& gateway_counts, bool starts_off_air = false) {
     network_.is_reachable = [this](const auto& source, const auto& destination) {
       return !cut_paths_.contains({source, destination});
     };
@@ -124,26 +122,11 @@ TEST_F(RivalWithoutCamerasTest, ExpectedFailureSiteKeepsTheRivalIfItHasMoreViewe
   EXPECT_TRUE(has_link_to_rival_without_cameras(/*has_more_viewers=*/true));
 }
 
-TEST_F(RivalWithoutCamerasTest, ExpectedFailureSiteKeepsTheRivalOfAnOlderStudio) {
-  start_sites({2, 1, 1}, {make_address(0, 0), make_address(0, 1)});
-  EXPECT_TRUE(has_link_to_rival_without_cameras(/*has_more_viewers=*/false));
-}
-
-TEST_F(RivalWithoutCamerasTest, ExpectedFailureSiteKeepsTheRivalBesideAnOlderRelay) {
-  start_sites({2, 1, 1}, {make_address(1, 0)});
-  EXPECT_TRUE(has_link_to_rival_without_cameras(/*has_more_viewers=*/false));
-}
-
-TEST_F(RivalWithoutCamerasTest, ExpectedFailureOlderSiteKeepsTheRival) {
-  start_sites({2, 1, 1}, {make_address(2, 0)});
-  EXPECT_TRUE(has_link_to_rival_without_cameras(/*has_more_viewers=*/false));
-}
-
 class InitialOffTest : public RivalLimitsTest {
  protected:
   // Gives `air on` to gateway 0, while site 1 follows gateway 1, which stays off the air.
-  bool is_ineffective_on_confirmed(const std::set<SocketAddress>& older_addresses) {
-    start_sites({2, 1}, older_addresses, /*starts_off_air=*/true);
+  bool is_ineffective_on_confirmed() {
+    start_sites({2, 1}, /*starts_off_air=*/true);
     cut_siblings();
     GatewayNode& node = *sites_[0][0];
     AirSwitch& air_switch = node.gateway.get_air_switch();
@@ -160,25 +143,16 @@ class InitialOffTest : public RivalLimitsTest {
 };
 
 TEST_F(InitialOffTest, IneffectiveOnIsNotConfirmed) {
-  EXPECT_FALSE(is_ineffective_on_confirmed({}));
+  EXPECT_FALSE(is_ineffective_on_confirmed());
 }
 
-TEST_F(InitialOffTest, ExpectedFailureIneffectiveOnIsConfirmedBesideAnOlderSibling) {
-  EXPECT_TRUE(is_ineffective_on_confirmed({make_address(0, 1)}));
-}
-
-TEST_F(InitialOffTest, ExpectedFailureOlderSiteConfirmsAnIneffectiveOn) {
-  EXPECT_TRUE(is_ineffective_on_confirmed({make_address(1, 0)}));
-}
-
-class OlderSiteTest : public RivalLimitsTest {
+class RemoteSiteTest : public RivalLimitsTest {
  protected:
   // The standby of the site with the lower id, which acts first, has no camera when the active gateways lose each
   // other.
-  bool does_standby_without_cameras_take_over(bool is_other_site_older) {
+  bool does_standby_without_cameras_take_over() {
     const size_t site_index = make_site_id("site0") < make_site_id("site1") ? 0 : 1;
-    const std::set other_addresses{make_address(1 - site_index, 0), make_address(1 - site_index, 1)};
-    start_sites({2, 2}, is_other_site_older ? other_addresses : std::set<SocketAddress>());
+    start_sites({2, 2});
     connect_client(Role::kCamera, {0}, site_index);
     connect_client(Role::kViewer, {0, 1}, site_index);
     cut_pair(make_address(0, 0), make_address(1, 0), 10s);
@@ -186,34 +160,24 @@ class OlderSiteTest : public RivalLimitsTest {
   }
 
   // Gateway 1 stops receiving site 1, which follows it. Returns the time until site 1 has a link to gateway 0.
-  Duration measure_recovery_time(bool is_site_older) {
-    start_sites({2, 1}, is_site_older ? std::set{make_address(1, 0)} : std::set<SocketAddress>());
+  Duration measure_recovery_time() {
+    start_sites({2, 1});
     cut_siblings();
     EXPECT_EQ(get_linked_index(1), 1);
     cut_paths_.insert({make_address(1, 0), make_address(0, 1)});
-    // Release 0.3.0 reports no loss of a gateway that it still hears, and so nothing to that gateway's rival.
-    network_.rewrite_datagram.target<OlderGatewayFilter>()->omit_lost_rival_term();
     Duration elapsed{};
     for (; elapsed < 30s && get_linked_index(1) != 0; elapsed += 100ms) network_.run_for(100ms);
     return elapsed;
   }
 };
 
-TEST_F(OlderSiteTest, CurrentSiteRepairsTheCutForAStandbyWithoutCameras) {
-  EXPECT_FALSE(does_standby_without_cameras_take_over(/*is_other_site_older=*/false));
-}
-
-TEST_F(OlderSiteTest, ExpectedFailureStandbyWithoutCamerasTakesOver) {
-  EXPECT_TRUE(does_standby_without_cameras_take_over(/*is_other_site_older=*/true));
+TEST_F(RemoteSiteTest, SiteRepairsTheCutForAStandbyWithoutCameras) {
+  EXPECT_FALSE(does_standby_without_cameras_take_over());
 }
 
 // The timeout of an idle link is 3.2 s.
-TEST_F(OlderSiteTest, CurrentSiteLeavesARivalThatDoesNotReceiveIt) {
-  EXPECT_LT(measure_recovery_time(/*is_site_older=*/false), 4s);
-}
-
-TEST_F(OlderSiteTest, ExpectedFailureRecoveryAwaitsTheSessionTimeout) {
-  EXPECT_NEAR(to_seconds(measure_recovery_time(/*is_site_older=*/true)), 11, 3);
+TEST_F(RemoteSiteTest, SiteLeavesARivalThatDoesNotReceiveIt) {
+  EXPECT_LT(measure_recovery_time(), 4s);
 }
 
 }  // namespace

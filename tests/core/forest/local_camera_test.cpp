@@ -14,9 +14,8 @@ class SlowLocalCameraTest : public testing::Test {
     camera_.set_report(now_, {.is_connected = true, .is_publishing = true});
     for (uint32_t frame_number = 0; frame_number < 20; ++frame_number) {
       now_ += kPeriod;
-      camera_.record_frame(now_,
-                           {.frame_number = frame_number, .capture_time = now_, .size = 1000, .is_keyframe = true},
-                           config_, /*may_hold_omitted_layers=*/true);
+      camera_.record_frame(
+          now_, {.frame_number = frame_number, .capture_time = now_, .size = 1000, .is_keyframe = true}, config_);
     }
   }
 

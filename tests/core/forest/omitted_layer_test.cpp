@@ -28,11 +28,7 @@ struct Site final : ForestListener {
   void request_neighbor(TimePoint /*now*/, SiteId /*site*/) override {}
 
   void exchange_messages(TimePoint now, Site& peer) {
-    forest.set_neighbor_path(now, peer.id,
-                             {.one_way_delay = kStep,
-                              .capacity = kCapacity,
-                              .last_receive_time = now,
-                              .supports_intermittent_layers = peer.supports_intermittent_layers});
+    forest.set_neighbor_path(now, peer.id, {.one_way_delay = kStep, .capacity = kCapacity, .last_receive_time = now});
     for (const auto& [topic, message] : std::exchange(peer.messages[id], {}))
       EXPECT_TRUE(forest.receive_message(now, peer.id, topic, message));
     forest.advance(now);
@@ -41,7 +37,6 @@ struct Site final : ForestListener {
   SiteId id;
   Forest forest;
   std::map<SiteId, std::vector<std::pair<Topic, ByteVector>>> messages;
-  bool supports_intermittent_layers = true;
   int refusal_count = 0;
 };
 
@@ -71,9 +66,6 @@ class OmittedLayerTest : public ::testing::Test {
       for (const TimePoint end_time = now_ + kPeriod; now_ < end_time; now_ += kStep) {
         source_.exchange_messages(now_, receiver_);
         receiver_.exchange_messages(now_, source_);
-        if (!indirect_receiver_) continue;
-        receiver_.exchange_messages(now_, *indirect_receiver_);
-        indirect_receiver_->exchange_messages(now_, receiver_);
       }
     }
     return complete_count;
@@ -83,7 +75,6 @@ class OmittedLayerTest : public ::testing::Test {
 
   Site source_{"a"};
   Site receiver_{"b"};
-  std::optional<Site> indirect_receiver_;  // Linked only to receiver_.
   TimePoint now_{1s};
   uint32_t frame_number_ = 0;
 };
@@ -107,27 +98,6 @@ TEST_F(OmittedLayerTest, ASparseLayerStaysGrantedBetweenItsFrames) {
   EXPECT_EQ(receiver_.refusal_count, 0);
   publish_frames(140, 1);
   EXPECT_EQ(get_layer_count(), 1);
-}
-
-TEST_F(OmittedLayerTest, NoOmittedLayerIsHeldForAnOlderNeighbor) {
-  receiver_.supports_intermittent_layers = false;
-  publish_frames(60, 1);
-  publish_frames(20, 2);
-  EXPECT_EQ(get_layer_count(), 2);
-  publish_frames(20, 1);
-  EXPECT_EQ(get_layer_count(), 1);
-}
-
-TEST_F(OmittedLayerTest, ARelayDescribesNoOmittedLayerToAnOlderSite) {
-  Site& older_site = indirect_receiver_.emplace("c");
-  older_site.supports_intermittent_layers = false;
-  older_site.forest.set_views(now_, {{.streams = {{{source_.id, 0}, 1}}}});
-  publish_frames(60, 1);
-  publish_frames(20, 2);
-  EXPECT_EQ(older_site.forest.get_layers({source_.id, 0}).size(), 2);
-  publish_frames(20, 1);
-  EXPECT_EQ(get_layer_count(), 2);
-  EXPECT_EQ(older_site.forest.get_layers({source_.id, 0}).size(), 1);
 }
 
 }  // namespace

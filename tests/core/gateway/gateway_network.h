@@ -176,9 +176,6 @@ class GatewayNetwork {
   // The time that a packet to another IP address waits in addition to site_delay; nothing if it is dropped.
   std::function<std::optional<Duration>(Duration now, const SocketAddress& destination, size_t wire_size)>
       enqueue_packet = [](Duration, const SocketAddress&, size_t) { return 0us; };
-  // Unless empty, it may change each datagram, also one that is then dropped.
-  std::function<void(const SocketAddress& source, const SocketAddress& destination, ByteVector& datagram)>
-      rewrite_datagram;
   size_t inter_site_byte_count = 0;
 
  private:
@@ -210,7 +207,6 @@ class GatewayNetwork {
     if (node.wake_time > now_) return;
     node.wake_time = node.get_endpoint().advance(node.get_time()).time_since_epoch() - node.clock_offset;
     for (auto& [destination, bytes] : node.outbox) {
-      if (rewrite_datagram) rewrite_datagram(node.address, destination, bytes);
       const bool is_local = destination.ip == node.address.ip;
       const size_t wire_size = bytes.size() + destination.get_header_size();
       if (!is_local) inter_site_byte_count += wire_size;
