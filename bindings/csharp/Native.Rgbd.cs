@@ -22,6 +22,12 @@ internal static unsafe partial class Native
         public float max_depth_meters;
     }
 
+    internal struct viewcast_rgbd_extractor_options
+    {
+        public System.Numerics.Vector3 volume_min_meters;
+        public System.Numerics.Vector3 volume_max_meters;
+    }
+
     internal struct viewcast_rgbd_camera
     {
         public SpacePose pose;
@@ -74,6 +80,16 @@ internal static unsafe partial class Native
     [DllImport(RgbdLibrary)]
     internal static extern Result viewcast_rgbd_encode_image(
         NativeHandle encoder, viewcast_rgbd_camera* camera, viewcast_rgbd_image* image, viewcast_rgbd_layers* layers);
+    [DllImport(RgbdLibrary)]
+    internal static extern Result viewcast_rgbd_extractor_create(
+        viewcast_rgbd_extractor_options* options, out IntPtr extractor);
+    [DllImport(RgbdLibrary)]
+    internal static extern void viewcast_rgbd_extractor_destroy(IntPtr extractor);
+    [DllImport(RgbdLibrary)]
+    internal static extern Result viewcast_rgbd_learn_background(NativeHandle extractor, viewcast_rgbd_image* image);
+    [DllImport(RgbdLibrary)]
+    internal static extern Result viewcast_rgbd_extract_foreground(
+        NativeHandle extractor, viewcast_rgbd_camera* camera, viewcast_rgbd_image* image, viewcast_rgbd_image* foreground);
     [DllImport(RgbdLibrary)]
     internal static extern Result viewcast_rgbd_decoder_create(out IntPtr decoder);
     [DllImport(RgbdLibrary)]

@@ -22,6 +22,18 @@ public ref struct RgbdImage
     public float DepthUnitMeters;
     public int DepthStride;
     public int ColorStride;
+
+    internal readonly unsafe viewcast_rgbd_image ToNative(ushort* depths, byte* colors) => new()
+    {
+        width = (uint)Width,
+        height = (uint)Height,
+        depths = depths,
+        colors = colors,
+        color_format = (uint)ColorFormat,
+        depth_unit_meters = DepthUnitMeters,
+        depth_stride = (nuint)DepthStride,
+        color_stride = (nuint)ColorStride,
+    };
 }
 
 /// <summary>An encoded image, valid until the encoder's next call.</summary>
@@ -86,30 +98,23 @@ public sealed unsafe class RgbdEncoder : IDisposable
     public RgbdLayers EncodeImage(RgbdCamera camera, RgbdImage image)
     {
         int colorSize = image.ColorFormat is RgbdColorFormat.Rgb or RgbdColorFormat.Bgr ? 3 : 4;
-        CheckPlane(image, nameof(image.Depths), 2L * image.Depths.Length, sizeof(ushort), image.DepthStride);
+        CheckDepths(image);
         CheckPlane(image, nameof(image.Colors), image.Colors.Length, colorSize, image.ColorStride);
         NativeHandle.Lease lease = _handle.RenewLease();
         viewcast_rgbd_layers layers;
         fixed (ushort* depths = image.Depths)
         fixed (byte* colors = image.Colors)
         {
-            var nativeImage = new viewcast_rgbd_image
-            {
-                width = (uint)image.Width,
-                height = (uint)image.Height,
-                depths = depths,
-                colors = colors,
-                color_format = (uint)image.ColorFormat,
-                depth_unit_meters = image.DepthUnitMeters,
-                depth_stride = (nuint)image.DepthStride,
-                color_stride = (nuint)image.ColorStride,
-            };
+            viewcast_rgbd_image nativeImage = image.ToNative(depths, colors);
             CheckRgbdResult(viewcast_rgbd_encode_image(_handle, (viewcast_rgbd_camera*)&camera, &nativeImage, &layers));
         }
         return new RgbdLayers(layers, lease);
     }
 
     public void Dispose() => _handle.Dispose();
+
+    internal static void CheckDepths(RgbdImage image) =>
+        CheckPlane(image, nameof(image.Depths), 2L * image.Depths.Length, sizeof(ushort), image.DepthStride);
 
     // The C API receives no buffer sizes, so it cannot check them.
     private static void CheckPlane(RgbdImage image, string name, long size, long pixelSize, long stride)

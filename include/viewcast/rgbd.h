@@ -122,6 +122,34 @@ static inline viewcast_result viewcast_rgbd_publish_layers(viewcast_publisher* p
   return viewcast_publisher_publish_frame(publisher, &frame);
 }
 
+/* ---- Foreground extraction ---- */
+
+typedef struct viewcast_rgbd_extractor viewcast_rgbd_extractor;
+
+/* The capture volume is a box in the coordinates of the camera's pose, and its bottom is the floor. Without one, all
+ * six values are 0. */
+typedef struct viewcast_rgbd_extractor_options {
+  float volume_min_meters[3];
+  float volume_max_meters[3];
+} viewcast_rgbd_extractor_options;
+
+/* An extractor serves one camera. */
+VIEWCAST_API viewcast_result viewcast_rgbd_extractor_create(const viewcast_rgbd_extractor_options* options,
+                                                            viewcast_rgbd_extractor** extractor);
+VIEWCAST_API void viewcast_rgbd_extractor_destroy(viewcast_rgbd_extractor* extractor);
+
+/* Adds an image of the empty room; about 30 show the sensor's noise. Its colours are not read. All later images must
+ * have its size and depth unit. A camera that has moved needs a new extractor. */
+VIEWCAST_API viewcast_result viewcast_rgbd_learn_background(viewcast_rgbd_extractor* extractor,
+                                                            const viewcast_rgbd_image* image);
+
+/* Sets `foreground` to `image`, but with a depth of 0 for the learned room, the floor, points outside the capture
+ * volume, flying pixels and specks of noise. Its depths are valid until the extractor's next call. */
+VIEWCAST_API viewcast_result viewcast_rgbd_extract_foreground(viewcast_rgbd_extractor* extractor,
+                                                              const viewcast_rgbd_camera* camera,
+                                                              const viewcast_rgbd_image* image,
+                                                              viewcast_rgbd_image* foreground);
+
 /* ---- Decoder ---- */
 
 typedef struct viewcast_rgbd_decoder viewcast_rgbd_decoder;

@@ -42,6 +42,29 @@ class Encoder {
                                                                                    viewcast_rgbd_encoder_destroy};
 };
 
+class Extractor {
+ public:
+  explicit Extractor(const viewcast_rgbd_extractor_options& options = {}) {
+    viewcast_rgbd_extractor* handle = nullptr;
+    throw_on_error(viewcast_rgbd_extractor_create(&options, &handle));
+    handle_.reset(handle);
+  }
+
+  void learn_background(const viewcast_rgbd_image& image) {
+    throw_on_error(viewcast_rgbd_learn_background(handle_.get(), &image));
+  }
+  // The result's depths are valid until the next call.
+  viewcast_rgbd_image extract_foreground(const viewcast_rgbd_camera& camera, const viewcast_rgbd_image& image) {
+    viewcast_rgbd_image foreground{};
+    throw_on_error(viewcast_rgbd_extract_foreground(handle_.get(), &camera, &image, &foreground));
+    return foreground;
+  }
+
+ private:
+  std::unique_ptr<viewcast_rgbd_extractor, void (*)(viewcast_rgbd_extractor*)> handle_{nullptr,
+                                                                                       viewcast_rgbd_extractor_destroy};
+};
+
 class Decoder {
  public:
   Decoder() {

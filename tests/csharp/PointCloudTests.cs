@@ -59,6 +59,18 @@ static class PointCloudTests
         AssertThrows<ViewcastException>(() => publisher.GetLayerAdvice(1));
     }
 
+    public static void ExtractsWhatWasNotInTheEmptyRoom(Site site)
+    {
+        using var extractor = new RgbdExtractor();
+        extractor.LearnBackground(MakeImage());
+        ushort[] depths = [.. Depths];
+        depths.AsSpan(0, 4 * Side).Fill(500);
+        RgbdImage foreground = extractor.ExtractForeground(Camera, MakeImage() with { Depths = depths }, depths);
+        AssertEqual(4 * Side, foreground.Depths.Count((ushort)500));
+        AssertEqual((Side - 4) * Side, foreground.Depths.Count((ushort)0));
+        AssertThrows<ArgumentException>(() => extractor.ExtractForeground(Camera, MakeImage(), new ushort[1]));
+    }
+
     public static void DecodesAPrefixAndRefusesInvalidBuffers(Site site)
     {
         using var encoder = new RgbdEncoder(layerCount: 4);

@@ -33,6 +33,16 @@ class CodecTest(unittest.TestCase):
         layers = rgbd.Encoder(max_depth_meters=1).encode_image(CAMERA, DEPTHS, COLORS)
         self.assertEqual(len(rgbd.Decoder().decode_layers(layers).positions), 0)
 
+    def test_the_extractor_leaves_only_what_was_not_in_the_empty_room(self):
+        extractor = rgbd.Extractor(volume_min_meters=(-9, 0, -9), volume_max_meters=(9, 3, 9))
+        extractor.learn_background(CAMERA, DEPTHS)
+        foreground = extractor.extract_foreground(CAMERA, array("H", [1500] * 64 + [2000] * 64))
+        self.assertEqual(foreground.tolist(), [[1500] * 16] * 4 + [[0] * 16] * 4)
+        layers = rgbd.Encoder().encode_image(CAMERA, foreground, COLORS)
+        self.assertEqual(rgbd.Decoder().decode_layers(layers).point_count, 64)
+        with self.assertRaisesRegex(viewcast.InvalidArgumentError, "volume_min_meters has 2 values"):
+            rgbd.Extractor(volume_min_meters=(1, 2))
+
     def test_a_payload_of_release_0_1_0_is_a_whole_dancer(self):
         payload = (SOURCE_DIRECTORY / "tests/compatibility/0.1.0/payload.bin").read_bytes()
         heights = rgbd.Decoder().decode_layers([payload]).positions[1::3]

@@ -17,7 +17,7 @@ from ._layout import Pose, Vector
 from ._native import Error, InvalidArgumentError, check_integer
 from ._publisher import Publisher
 
-__all__ = ["Camera", "Decoder", "Encoder", "PointCloud", "locate_dancers", "publish_layers"]
+__all__ = ["Camera", "Decoder", "Encoder", "Extractor", "PointCloud", "locate_dancers", "publish_layers"]
 
 try:
     _library = ctypes.CDLL("libviewcast-rgbd.so.1")
@@ -133,6 +133,50 @@ def _copy_image(name: str, image: Any, camera: Camera, item_format: str, pixel_s
     return view.tobytes()
 
 
+def _convert_depths(camera: Camera, depths: Any) -> _Image:
+    return _Image(
+        width=check_integer("width", camera.width, 1 << 32),
+        height=check_integer("height", camera.height, 1 << 32),
+        depths=_copy_image("depths", depths, camera, "H", 2),
+        depth_unit_meters=camera.depth_unit_meters,
+    )
+
+
+class Extractor:
+    """Removes everything but the dancers from one camera's depth images.
+
+    The capture volume is a box in the coordinates of the camera's pose, and its bottom is the floor.
+    """
+
+    def __init__(
+        self, *, volume_min_meters: Sequence[float] = (0, 0, 0), volume_max_meters: Sequence[float] = (0, 0, 0)
+    ) -> None:
+        for name, corner in (("volume_min_meters", volume_min_meters), ("volume_max_meters", volume_max_meters)):
+            if len(corner) != 3:
+                raise InvalidArgumentError(f"{name} has {len(corner)} values, expected 3")
+        options = (c_float * 6)(*volume_min_meters, *volume_max_meters)
+        self._handle = c_void_p()
+        self._lock = threading.Lock()
+        _check_result(_library.viewcast_rgbd_extractor_create(options, byref(self._handle)))
+        weakref.finalize(self, _library.viewcast_rgbd_extractor_destroy, self._handle).atexit = False
+
+    def learn_background(self, camera: Camera, depths: Any) -> None:
+        """Adds an image of the empty room; about 30 show the sensor's noise."""
+        image = _convert_depths(camera, depths)
+        with self._lock:
+            _check_result(_library.viewcast_rgbd_learn_background(self._handle, byref(image)))
+
+    def extract_foreground(self, camera: Camera, depths: Any) -> memoryview:
+        """Returns a copy of `depths` with 0 in the background, as camera.height rows of uint16."""
+        image, foreground = _convert_depths(camera, depths), _Image()
+        arguments = self._handle, _convert_camera(camera), byref(image), byref(foreground)
+        with self._lock:
+            _check_result(_library.viewcast_rgbd_extract_foreground(*arguments))
+            address = c_void_p.from_buffer(foreground, _Image.depths.offset)
+            result = ctypes.string_at(address, 2 * camera.width * camera.height)
+        return memoryview(result).cast("H", (int(camera.height), int(camera.width)))
+
+
 class Encoder:
     """0 selects a default: 3 layers, JPEG quality 70, steps of 2 mm and no depth limit."""
 
@@ -174,14 +218,9 @@ class Encoder:
         """Returns the layers, each a key frame. `depths` is uint16, and `colors` is registered to it."""
         if camera.color_format not in _COLOR_FORMATS:
             raise InvalidArgumentError(f"color_format = {camera.color_format!r}, expected one of {_COLOR_FORMATS}")
-        image = _Image(
-            check_integer("width", camera.width, 1 << 32),
-            check_integer("height", camera.height, 1 << 32),
-            _copy_image("depths", depths, camera, "H", 2),
-            _copy_image("colors", colors, camera, "B", len(camera.color_format)),
-            _COLOR_FORMATS.index(camera.color_format),
-            camera.depth_unit_meters,
-        )
+        image = _convert_depths(camera, depths)
+        image.colors = _copy_image("colors", colors, camera, "B", len(camera.color_format))
+        image.color_format = _COLOR_FORMATS.index(camera.color_format)
         layers = _Layers()
         with self._lock:
             _check_result(

@@ -8,26 +8,12 @@
 
 #include "core/base/error.h"
 #include "core/base/identifiers.h"
+#include "sdk/rgbd/image_input.h"
 
 namespace viewcast::rgbd {
 namespace {
 
-// What the header's 16 bits of micrometres can state.
-constexpr float kMinDepthUnitMeters = 1e-6F;
-constexpr float kMaxDepthUnitMeters = 0.065F;
 constexpr int kMaxPassCount = 5;
-
-// A value of 0 selects the default.
-template <typename Number>
-Number resolve_field(std::string_view name, Number value, Number default_value, Number minimum, Number maximum) {
-  if (value == 0) return default_value;
-  if (value >= minimum && value <= maximum) return value;
-  throw InputError(fmt::format("{} = {}, expected {} to {}", name, value, minimum, maximum));
-}
-
-size_t resolve_stride(std::string_view name, size_t stride, size_t row_size) {
-  return resolve_field<size_t>(name, stride, row_size, row_size, UINT32_MAX);
-}
 
 ColorView get_colors(const viewcast_rgbd_image& image) {
   const auto format = static_cast<ColorFormat>(
@@ -53,17 +39,14 @@ std::vector<ByteVector> PayloadEncoder::encode_image(const viewcast_rgbd_camera&
   ColorView colors = get_colors(image);
   PayloadHeader header;
   header.layer_count = options_.layer_count;
-  header.calibration = {std::to_array(camera.pose.position), std::to_array(camera.pose.orientation),
-                        std::to_array(camera.focal_length_pixels), std::to_array(camera.principal_point_pixels),
-                        std::to_array(camera.distortion)};
-  check_calibration(header.calibration);
+  header.calibration = read_calibration(camera);
   header.depth_unit_micrometers = quantize_depths(image);
 
   const Crop crop = crop_depths(image.width, image.height);
   header.width = static_cast<uint16_t>(crop.width);
   header.height = static_cast<uint16_t>(crop.height);
-  header.calibration.principal_point_pixels[0] += 0.5F - static_cast<float>(crop.left);
-  header.calibration.principal_point_pixels[1] += 0.5F - static_cast<float>(crop.top);
+  header.calibration.principal_point_pixels[0] -= static_cast<float>(crop.left);
+  header.calibration.principal_point_pixels[1] -= static_cast<float>(crop.top);
   colors.pixels += (crop.top * colors.stride) + (crop.left * get_pixel_size(colors.format));
 
   std::vector<ByteVector> layers = encode_layers(header, colors);
@@ -115,14 +98,7 @@ bool PayloadEncoder::record_sizes(std::span<const ByteVector> layers) {
 }
 
 uint16_t PayloadEncoder::quantize_depths(const viewcast_rgbd_image& image) {
-  const float input_unit =
-      resolve_field("depth_unit_meters", image.depth_unit_meters, 0.001F, kMinDepthUnitMeters, kMaxDepthUnitMeters);
-  const size_t row_size = image.width * sizeof(uint16_t);
-  const size_t stride = resolve_stride("depth_stride", image.depth_stride, row_size);
-  depths_.resize(size_t{image.width} * image.height);
-  for (size_t y = 0; y < image.height; ++y) {
-    std::memcpy(&depths_[y * image.width], static_cast<const uint8_t*>(image.depths) + (y * stride), row_size);
-  }
+  const float input_unit = read_depths(image, depths_).unit_meters;
   // A unit below the input's could not state the largest depths. The factor absorbs the rounding error of a float.
   const float unit_micrometers =
       std::max(std::ceil(input_unit * 1e6F * 0.999999F), std::round(options_.depth_step_meters * 1e6F));

@@ -17,6 +17,8 @@ struct Calibration {
   std::array<float, 2> focal_length_pixels{};
   std::array<float, 2> principal_point_pixels{};  // From the top left corner of the image, not of its first pixel.
   std::array<float, 8> distortion{};              // k1, k2, p1, p2, k3, k4, k5, k6.
+
+  bool operator==(const Calibration&) const = default;
 };
 
 struct PayloadHeader {

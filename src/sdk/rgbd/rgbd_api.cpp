@@ -7,12 +7,17 @@
 
 #include "core/base/error.h"
 #include "sdk/rgbd/dancer_locator.h"
+#include "sdk/rgbd/foreground_extractor.h"
 #include "sdk/rgbd/payload_decoder.h"
 #include "sdk/rgbd/payload_encoder.h"
 
 struct viewcast_rgbd_encoder {
   viewcast::rgbd::PayloadEncoder encoder;
   std::vector<viewcast::ByteVector> payloads;
+};
+
+struct viewcast_rgbd_extractor {
+  viewcast::rgbd::ForegroundExtractor extractor;
 };
 
 struct viewcast_rgbd_decoder {
@@ -77,6 +82,33 @@ viewcast_result viewcast_rgbd_encode_image(viewcast_rgbd_encoder* encoder, const
       layers->payloads[layers->layer_count] = payload.data();
       layers->payload_sizes[layers->layer_count++] = payload.size();
     }
+  });
+}
+
+viewcast_result viewcast_rgbd_extractor_create(const viewcast_rgbd_extractor_options* options,
+                                               viewcast_rgbd_extractor** extractor) {
+  return catch_errors([&] {
+    require_pointers("options or extractor", options, extractor);
+    *extractor = new viewcast_rgbd_extractor{viewcast::rgbd::ForegroundExtractor(*options)};
+  });
+}
+
+void viewcast_rgbd_extractor_destroy(viewcast_rgbd_extractor* extractor) {
+  delete extractor;
+}
+
+viewcast_result viewcast_rgbd_learn_background(viewcast_rgbd_extractor* extractor, const viewcast_rgbd_image* image) {
+  return catch_errors([&] {
+    require_pointers("extractor or image", extractor, image);
+    extractor->extractor.learn_background(*image);
+  });
+}
+
+viewcast_result viewcast_rgbd_extract_foreground(viewcast_rgbd_extractor* extractor, const viewcast_rgbd_camera* camera,
+                                                 const viewcast_rgbd_image* image, viewcast_rgbd_image* foreground) {
+  return catch_errors([&] {
+    require_pointers("extractor, camera, image or foreground", extractor, camera, image, foreground);
+    *foreground = extractor->extractor.extract_foreground(*camera, *image);
   });
 }
 

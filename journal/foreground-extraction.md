@@ -1,0 +1,28 @@
+# Foreground extraction
+
+**Problem.** With only `max_depth_meters`, 88% of the points of a real ten-camera capture were walls and floor. The simple
+remedy keeps what is 3% plus 30 mm nearer than the empty room, or 7 cm above the floor, and opens the mask by 3 by 3
+pixels. On the same capture it cut off both shoes, the bow and the neck of a cello.
+
+**Design.** Two thresholds for each pixel, as in Canny's hysteresis. The room, the volume and the floor all fold into
+three limit images, which are computed once for each camera pose. A frame then costs two vectorized passes and a flood
+fill of the foreground. OpenCV is not used, because the client library also builds for Windows and ARM, and its
+connected components cannot stop at a depth step.
+
+**Measurements.** Through the Python binding, on one core of a busy AMD EPYC. The reference is the simple remedy.
+
+| Input | Result |
+| --- | --- |
+| `walk` (Asus, 640x480, up to five persons), 45 frames, 18 learned | 99.7% of the reference's pixels, and 1.0% more. Median 1.2 ms; the first frame takes 12 ms |
+| Its empty room, 9 frames learned and 9 held out | 7 frames are empty with a volume, and 5 without. The others keep 52 to 166 pixels |
+| `cello` (ten Kinect v2, CMU Panoptic Studio), volume only | 99.4% to 100% of the reference's pixels, and 244 to 679 more: shoes, hair and bow. 4.7% of all points remain |
+
+**What failed.**
+
+- A second threshold of 0.3% plus 5 mm grew into the floor beside feet on `walk`, whose sensor has steps of about 1% of
+  the depth. 0.8% plus 3 mm lowered the extra pixels from 1.3% to 1.0%. This was tuned on `walk`.
+- Growing each region as soon as it was found stopped at specks that had not been examined yet, which cut off ankles in
+  the noisy unit test. All regions are now selected first.
+
+**Not solved.** A foot that something hides from its leg, and that stays below the first threshold, is removed. A
+lying dancer was tested only on rendered depths.

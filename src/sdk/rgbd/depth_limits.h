@@ -1,0 +1,40 @@
+// The depths between which each pixel is foreground, from the learned empty room and the capture volume.
+//
+// A margin that no sensor noise exceeds would cut off the feet. So each pixel has two far limits: a depth below
+// `certain` is foreground, and one below `possible` is foreground only close to a certain region.
+#pragma once
+
+#include <Eigen/Geometry>
+#include <optional>
+
+#include "sdk/rgbd/image_input.h"
+
+namespace viewcast::rgbd {
+
+// One entry for each pixel, in the image's depth unit. The limits are exclusive.
+struct DepthLimits {
+  std::vector<uint16_t> nearest;
+  std::vector<uint16_t> certain;
+  std::vector<uint16_t> possible;
+};
+
+// The range of each pixel's readings in images of the empty room.
+class Background {
+ public:
+  // Throws InputError if `format` differs from that of the earlier images.
+  void add_image(const DepthFormat& format, std::span<const uint16_t> depths);
+
+  // The bottom of `volume` is the floor. Throws as add_image does.
+  [[nodiscard]] DepthLimits compute_limits(const DepthFormat& format, const Calibration& calibration,
+                                           const std::optional<Eigen::AlignedBox3f>& volume) const;
+
+ private:
+  void check_format(const DepthFormat& format) const;
+  [[nodiscard]] uint16_t find_nearest_reading(size_t x, size_t y) const;
+
+  DepthFormat format_;
+  std::vector<uint16_t> min_depths_;  // UINT16_MAX without a reading.
+  std::vector<uint16_t> max_depths_;  // 0 without a reading.
+};
+
+}  // namespace viewcast::rgbd
