@@ -97,7 +97,7 @@ class Space:
             f'state_directory = "{site}-{index}.state"\n'
             f'[site]\nname = "{site}"\ngateways = {_format_addresses(siblings)}\n'
             f"public_addresses = {_format_addresses(siblings)}\n"
-            f"uplink_mbps = {run_plan.get_uplink_mbps(site)}\ndownlink_mbps = 400\n"
+            f"uplink_mbps = {run_plan.get_uplink_mbps(site)}\ndownlink_mbps = 400\nstarts_off_air = false\n"
             f"[space]\nframes_per_second = {plan.FRAMES_PER_SECOND}\ndeadline_ms = {plan.DEADLINE_MS}\n"
             f"[time]\n{time_setting}\n"
             '[http]\nlisten = "{}:{}"\n'.format(*self.get_http_address(gateway))

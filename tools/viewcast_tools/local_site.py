@@ -54,6 +54,7 @@ class LocalSite(contextlib.ExitStack):
         environment: Mapping[str, str] | None = None,
         extra_configuration: str = "",
         site_configuration: str = "",
+        starts_off_air: bool = False,
     ) -> None:
         super().__init__()
         self.executable = executable
@@ -68,7 +69,7 @@ class LocalSite(contextlib.ExitStack):
                 '[gateway]\nlisten = "127.0.0.1:0"\ncredential = "space/credentials/studio/gateway-0.pem"\n'
                 'revocations = "space/revocations.crl"\n'
                 '[site]\nname = "studio"\nuplink_mbps = 100\ndownlink_mbps = 100\n'
-                f"{site_configuration}"
+                f"starts_off_air = {str(starts_off_air).lower()}\n{site_configuration}"
                 f"[space]\nframes_per_second = {frames_per_second}\ndeadline_ms = {deadline_ms}\n"
                 '[time]\nsource = "none"\n'
                 "[[cameras]]\nindex = 0\nposition = [0.0, 1.5, 2.5]\norientation = [0.0, 0.0, 0.0, 1.0]\n"

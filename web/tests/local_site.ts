@@ -9,7 +9,7 @@ import { EXECUTABLE, waitUntil } from "./harness.js";
 
 const GATEWAY_FILE = `
 gateway = { listen = "127.0.0.1:0", credential = "space/credentials/home/gateway-0.pem", revocations = "space/revocations.crl" }
-site = { name = "home", uplink_mbps = 100, downlink_mbps = 100 }
+site = { name = "home", uplink_mbps = 100, downlink_mbps = 100, starts_off_air = false }
 space = { deadline_ms = 2000 }
 time = { source = "none" }
 http = { listen = "127.0.0.1:0", viewer_credential = "space/credentials/home/viewer-page.pem" }

@@ -65,7 +65,7 @@ void append_site(std::string& text, const GatewayFile& file) {
   append_field(text, "uplink_mbps", config.uplink_capacity.to_mbps());
   append_field(text, "downlink_mbps", config.downlink_capacity.to_mbps());
   if (config.uplink_limit) append_field(text, "uplink_limit_mbps", config.uplink_limit->to_mbps());
-  if (config.starts_off_air) text += "starts_off_air = true\n";
+  text += fmt::format("starts_off_air = {}\n", config.starts_off_air);
   append_field(text, "local_networks", config.local_networks);
   if (file.dscp != 0) append_field(text, "dscp", int{file.dscp});
   append_field(text, "stage", config.layout.stage);

@@ -6,7 +6,7 @@ import shutil
 import tomllib
 from pathlib import Path
 
-from harness.case import VIEWCAST, run_viewcast, start_process
+from harness.case import VIEWCAST, add_air_default, run_viewcast, start_process
 from harness.loopback_space import TIME_TABLE
 
 
@@ -14,7 +14,7 @@ def format_site(name, ports, extra_text="", uplink_mbps=200, ip="127.0.0.1"):
     addresses = json.dumps([f"{ip}:{port}" for port in ports])
     return (
         f'[[sites]]\nname = "{name}"\ngateways = {addresses}\npublic_addresses = {addresses}\n'
-        f"uplink_mbps = {uplink_mbps}\ndownlink_mbps = 200\n{extra_text}\n"
+        f"uplink_mbps = {uplink_mbps}\ndownlink_mbps = 200\n{add_air_default(extra_text)}\n"
     )
 
 

@@ -65,6 +65,11 @@ def run_command(*arguments, check=True, **options):
     return result
 
 
+def add_air_default(site_keys):
+    """A site starts on the air unless `site_keys`, the text of its table, states `starts_off_air`."""
+    return site_keys if "starts_off_air" in site_keys else f"starts_off_air = false\n{site_keys}"
+
+
 def run_viewcast(*arguments, **options):
     return run_command(VIEWCAST, *arguments, **options)
 

@@ -4,7 +4,7 @@ import math
 from pathlib import Path
 
 import viewcast
-from harness.case import VIEWCAST, run_viewcast, start_process
+from harness.case import VIEWCAST, add_air_default, run_viewcast, start_process
 from harness.clients import make_camera_command
 
 GATEWAY_ADDRESS = "127.0.0.1:7400"
@@ -50,7 +50,8 @@ def start_gateway(site, index, listen, site_keys="", tables="", uplink_mbps=200)
     Path(f"{name}.toml").write_text(
         f'[gateway]\nindex = {index}\nlisten = "{listen}"\nstate_directory = "{name}"\n'
         f'credential = "{get_credential(site, f"gateway-{index}")}"\n'
-        f'[site]\nname = "{site}"\nuplink_mbps = {uplink_mbps}\ndownlink_mbps = 400\n{site_keys}\n{tables}\n'
+        f'[site]\nname = "{site}"\nuplink_mbps = {uplink_mbps}\ndownlink_mbps = 400\n'
+        f"{add_air_default(site_keys)}\n{tables}\n"
     )
     return start_process([VIEWCAST, "gateway", f"{name}.toml"], f"{name}.log")
 

@@ -16,6 +16,7 @@ from pathlib import Path
 
 from harness.case import (
     VIEWCAST,
+    add_air_default,
     require_feature,
     run_command,
     run_viewcast,
@@ -108,7 +109,8 @@ class WanSpace:
             f'[gateway]\nindex = {index}\nlisten = "{self.get_addresses(site)[index]}"\nstate_directory = "{name}"\n'
             f'revocations = "{name}/revocations.crl"\ncredential = "{self.get_credential("gateway", site, index)}"\n'
             f'[site]\nname = "{site}"\ngateways = {json.dumps(self.get_addresses(site))}\n'
-            f"uplink_mbps = {entry['uplink_mbps']}\ndownlink_mbps = {entry['downlink_mbps']}\n{entry['site_keys']}\n"
+            f"uplink_mbps = {entry['uplink_mbps']}\ndownlink_mbps = {entry['downlink_mbps']}\n"
+            f"{add_air_default(entry['site_keys'])}\n"
             + (f"public_addresses = {json.dumps(self.get_addresses(site, 2))}\n" if entry["is_public"] else "")
             + f'[http]\nlisten = "127.0.0.1:{self.get_http_port(site, index)}"\n{entry["http_keys"]}\n'
             + f"[time]\n{entry['time_keys']}\n{entry['tables']}\n"
