@@ -1,4 +1,5 @@
-// A fixture that runs whole systems in the simulator. Every run is checked against the four promises.
+// A fixture that runs whole systems in the simulator. Every run is checked against the four promises. A scenario
+// with events runs a second time without a time source.
 #pragma once
 
 #include <gmock/gmock.h>
@@ -36,6 +37,20 @@ class SystemTest : public testing::Test {
     simulation_->run_to_end();
     report_ = checker::check_run(scenario_, simulation_->collect_history());
     EXPECT_TRUE(report_.violations.empty()) << format_report_text(report_);
+    const auto has_default_reference = [](const scenario::Site& site) {
+      return site.wall_clock_error_ms == scenario::kDefaultWallClockErrorMs;
+    };
+    if (!scenario_.events.empty() && std::ranges::all_of(scenario_.sites, has_default_reference))
+      check_promises_without_time_source(scenario_);
+  }
+
+  // Viewers get fewer streams then, so only the checker applies, and none of the test's own expectations.
+  static void check_promises_without_time_source(scenario::Scenario scenario) {
+    for (scenario::Site& site : scenario.sites) site.wall_clock_error_ms.reset();
+    simulator::Simulation simulation(scenario);
+    simulation.run_to_end();
+    const checker::Report report = checker::check_run(scenario, simulation.collect_history());
+    EXPECT_TRUE(report.violations.empty()) << "without a time source:\n" << format_report_text(report);
   }
 
   void run_scenario(double duration_s, const simulator::SimulationOptions& options = {}) {

@@ -373,11 +373,6 @@ Duration CapacityController::get_clock_error(TimePoint now, PathId path_id) cons
   return implementation_->get_path(path_id).clock.get_error_bound(now);
 }
 
-Duration CapacityController::get_return_delay(TimePoint now, PathId path_id) const {
-  const PeerClock& clock = implementation_->get_path(path_id).clock.get_peer_clock();
-  return clock.is_ready() ? clock.get_return_delay(now) : 0us;
-}
-
 PathEstimate CapacityController::get_path_estimate(PathId path_id) const {
   const Path& path = implementation_->get_path(path_id);
   const BitRate limit = path.kind == PathKind::kLocal ? path.link.arbiter.get_pacing_limit() : kMaxCapacity;

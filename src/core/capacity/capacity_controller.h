@@ -102,8 +102,6 @@ class CapacityController {
   [[nodiscard]] TimePoint to_local_time(PathId path, TimePoint peer_time) const;
   // The bound on to_local_time's error. Between sites it leaves out the path's asymmetry, which no packet shows.
   [[nodiscard]] Duration get_clock_error(TimePoint now, PathId path) const;
-  // As in PeerClock, or 0 before the first exchange.
-  [[nodiscard]] Duration get_return_delay(TimePoint now, PathId path) const;
   [[nodiscard]] PathEstimate get_path_estimate(PathId path) const;
   // What packets of kind kFrame may use.
   [[nodiscard]] BitRate get_uplink_capacity() const;

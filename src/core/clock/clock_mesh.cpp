@@ -372,7 +372,7 @@ std::vector<PeerClockBound> ClockMesh::list_relayed_bounds() const {
 std::vector<PeerClockBound> ClockMesh::list_peer_clocks(const TimeReference& own_reference) const {
   std::vector<PeerClockBound> bounds;
   for (const ClockSession& session : std::views::values(sessions_)) {
-    if (!is_remote_with_report(session) || !session.may_need_proof()) continue;
+    if (!is_remote_with_report(session)) continue;
     const auto references = session.compare_trusted_references(own_reference);
     if (!references || !session.get_estimate().causal_interval.contains(*references))
       bounds.push_back(session.make_bound());
@@ -383,9 +383,7 @@ std::vector<PeerClockBound> ClockMesh::list_peer_clocks(const TimeReference& own
 
 // Once its sessions have opened, the receiver's witnesses name some of the sites that it reaches itself.
 std::vector<PeerClockBound> ClockMesh::list_relayed_clocks(const ClockSession& receiver) const {
-  if (receiver.is_sibling() || !receiver.has_time_source() || are_peers_precise_ ||
-      !receiver.get_estimate().is_established)
-    return {};
+  if (receiver.is_sibling() || are_peers_precise_ || !receiver.get_estimate().is_established) return {};
   std::set<SiteId> reached_sites{site_, receiver.get_site()};
   for (const ClockWitness& witness : receiver.get_report().witnesses) {
     const auto entry = peers_by_clock_id_.find(witness.clock_id);
@@ -395,7 +393,7 @@ std::vector<PeerClockBound> ClockMesh::list_relayed_clocks(const ClockSession& r
   for (const ClockSession& third : std::views::values(sessions_)) {
     const bool are_verifying =
         receiver.get_report().reference.is_verifying() && third.get_report().reference.is_verifying();
-    if (third.has_time_source() && !are_verifying && !reached_sites.contains(third.get_site()) &&
+    if (third.has_report() && !are_verifying && !reached_sites.contains(third.get_site()) &&
         bounds.size() < ClockReport::kMaxWitnessCount)
       bounds.push_back(third.make_bound());
   }
@@ -434,10 +432,9 @@ std::map<SiteId, Duration> ClockMesh::compute_deadline_margins(const TimeReferen
   return margins;
 }
 
-// A site without a time source compares the sessions' translations, so the grid follows those while there is one.
 Duration ClockMesh::get_grid_correction(PeerId peer, const TimeReference& own_reference) const {
   const ClockSession& session = sessions_.at(peer);
-  if (!have_peers_time_sources_ || !is_remote_with_report(session)) return 0us;
+  if (!is_remote_with_report(session)) return 0us;
   // Only the references' middles agree around every loop of sites.
   const auto references = session.compare_trusted_references(own_reference);
   const bool are_verifying =

@@ -70,7 +70,6 @@ struct ClockReport {
   // What earlier sessions knew of the path to the receiver's site.
   std::optional<PathHistory> path_history;
   TimeSourceState source_state = TimeSourceState::kUnknown;
-  bool has_receiver_time_source = false;  // Whether the sender remembers the receiver's site as kPresent.
 
   [[nodiscard]] bool is_valid() const {
     const auto is_valid_witness = [](const ClockWitness& witness) {
@@ -83,7 +82,7 @@ struct ClockReport {
 
   static auto tie_fields(auto& self) {
     return std::tie(self.clock_id, self.reference, self.conflict_count, self.time, self.witnesses, self.path_history,
-                    self.source_state, self.has_receiver_time_source);
+                    self.source_state);
   }
 };
 

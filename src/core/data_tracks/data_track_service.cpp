@@ -133,7 +133,6 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
   const CaptureStamp stamp = translate_capture(packet, transport, peer);
   packet.capture_time = stamp.capture_time;
   packet.clock_error = stamp.clock_error;
-  packet.return_delay = std::min(packet.return_delay + transport.get_path_status(peer).return_delay, kMaxClockError);
   const Duration age = now - packet.capture_time;
   const bool is_late = age > context_.config.deadline;
   if (is_lateness_monitored(packet.track)) record_lateness(now, packet, is_late);

@@ -112,12 +112,11 @@ void TimeService::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   std::optional<ClockReport> report = context_.parse_message<ClockReport>(bytes);
   if (!report || !report->is_valid() || !recipients_.contains(peer)) return;
   const SiteId site = context_.peers.at(peer).site;
-  const bool is_present = report->source_state == TimeSourceState::kPresent;
-  if (report->source_state == TimeSourceState::kOff && !mesh_.has_other_time_source(site, peer))
-    sites_with_time_source_.erase(site);
-  if (is_present && sites_with_time_source_.size() < kMaxSiteCount) sites_with_time_source_.insert(site);
-  const bool is_remembered = report->has_receiver_time_source || (is_present && site == context_.site);
-  if (is_remembered && source_state_ == TimeSourceState::kUnknown) set_source_state(TimeSourceState::kPresent);
+  if (site == context_.site && report->source_state == TimeSourceState::kPresent &&
+      source_state_ == TimeSourceState::kUnknown)
+    set_source_state(TimeSourceState::kPresent);
+  // Viewers need the bound on a new gateway's clock ahead of its first frame.
+  if (!mesh_.get_session(peer).has_report()) update_timer_.expire_now();
   mesh_.receive_report(now, peer, std::move(*report), clock_.reference);
   if (site == context_.site && has_time_source()) follow_sibling(peer);
 }
@@ -308,8 +307,7 @@ bool TimeService::update_reference(TimePoint now) {
   update_store(now);
   const TimeReference current = get_current_reference(now);
   conflict_count_ = mesh_.assess_reference(current).conflict_count;
-  if (!is_outdated(clock_.reference, current, 0us) && clock_.source_state == source_state_) return false;
-  clock_.source_state = source_state_;
+  if (!is_outdated(clock_.reference, current, 0us)) return false;
   clock_.reference = current;
   if (current.state != ReferenceState::kNone) clock_.reference.error += get_error_slack(current);
   return true;
@@ -323,21 +321,16 @@ Duration TimeService::compute_pending_pause() const {
 }
 
 bool TimeService::update_peer_clocks(TimePoint now) {
-  // The clients of a gateway whose source is off still need proofs if a sibling has a source.
-  const bool needs_bounds = source_state_ == TimeSourceState::kOff && !sites_with_time_source_.empty();
-  if (!has_time_source() && !needs_bounds && clock_.sites_with_time_source.empty()) return false;
   std::vector<PeerClockBound> bounds = mesh_.list_peer_clocks(clock_.reference);
   const Duration pause = compute_pending_pause();
   for (PeerClockBound& bound : bounds) {
     bound.offset -= pause / 2;
     bound.error = std::min(bound.error + (pause / 2), kMaxClockError);
   }
-  if (std::ranges::equal(sites_with_time_source_, clock_.sites_with_time_source) &&
-      std::ranges::equal(clock_.peer_clocks, bounds, is_same_bound) &&
+  if (std::ranges::equal(clock_.peer_clocks, bounds, is_same_bound) &&
       (bounds.empty() || now < peer_clocks_time_ + kPeerClockInterval)) {
     return false;
   }
-  clock_.sites_with_time_source.assign(sites_with_time_source_.begin(), sites_with_time_source_.end());
   clock_.peer_clocks = std::move(bounds);
   peer_clocks_time_ = now;
   return true;
@@ -359,7 +352,7 @@ void TimeService::update_deadline_margins() {
 
 void TimeService::send_clock(TimePoint now, PeerId client) {
   const bool is_viewer = context_.peers.at(client).kind == PeerKind::kViewer;
-  const GatewayClock without_lists{.reference = clock_.reference, .source_state = clock_.source_state};
+  const GatewayClock without_lists{.reference = clock_.reference};
   context_.send_state(now, client, Topic::kTimeReference, is_viewer ? clock_ : without_lists);
 }
 
@@ -372,7 +365,6 @@ void TimeService::send_report(TimePoint now, PeerId peer, bool is_urgent) {
   report.reference = recipient.reference = clock_.reference;
   report.conflict_count = recipient.conflict_count = conflict_count_;
   report.source_state = recipient.source_state = source_state_;
-  report.has_receiver_time_source = sites_with_time_source_.contains(context_.peers.at(peer).site);
   context_.send_state(now, peer, Topic::kTimeReference, report, is_urgent);
 
   recipient.source_step = tracker_.get_source_step(now);

@@ -37,7 +37,7 @@ class TimeService {
   [[nodiscard]] Duration get_deadline_margin() const { return deadline_margin_; }
   // `peer` is a gateway.
   [[nodiscard]] Duration get_grid_correction(PeerId peer) const {
-    return has_time_source() ? mesh_.get_grid_correction(peer, clock_.reference) : 0us;
+    return mesh_.get_grid_correction(peer, clock_.reference);
   }
 
  private:
@@ -96,8 +96,7 @@ class TimeService {
   ReferenceTracker tracker_;
   ClockMesh mesh_;
   TimeSourceState source_state_ = TimeSourceState::kUnknown;
-  std::set<SiteId> sites_with_time_source_;  // They stay here after their sessions end, until they report kOff.
-  GatewayClock clock_;                       // As the viewers have it.
+  GatewayClock clock_;  // As the viewers have it.
   TimePoint peer_clocks_time_ = kDistantPast;
   std::map<SiteId, Duration> deadline_margins_;
   uint32_t conflict_count_ = 0;

@@ -156,7 +156,6 @@ PathStatus PeerLink::get_status(TimePoint now) const {
           .wire_overhead = wire_overhead,
           .repair_delay = estimate.capacity > BitRate() ? estimate.capacity.get_transfer_time(extra_bytes) : 0ms,
           .clock_error = host_.context.capacity.get_clock_error(now, path_.get_id()),
-          .return_delay = host_.context.capacity.get_return_delay(now, path_.get_id()),
           .last_receive_time = path_.get_last_receive_time(),
           .address = host_.context.sessions.get_address(path_.get_peer()),
           .mtu = mtu_prober_.get_mtu(),

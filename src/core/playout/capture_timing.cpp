@@ -8,11 +8,6 @@ namespace {
 // Per hop inside a site: rounding, and 200 ppm of unknown skew over the default deadline.
 constexpr Duration kLocalHopMargin = 62us;
 
-// What a frame's clock errors leave out.
-Duration get_margin(const CaptureTiming& timing) {
-  return timing.is_local ? 2 * kLocalHopMargin : kAsymmetryMargin;
-}
-
 TimeInterval get_interval(const CaptureStamp& stamp, Duration margin) {
   return TimeInterval::from_middle(stamp.capture_time.time_since_epoch(), stamp.clock_error + margin);
 }
@@ -21,10 +16,8 @@ TimeInterval get_viewer_interval(const CaptureTiming& timing) {
   return {timing.earliest_time.time_since_epoch(), timing.latest_time.time_since_epoch()};
 }
 
-// Every hop inside a site has a true bound, so the result is verified for a local frame.
-CaptureTiming estimate_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info, const FrameEnvelope& envelope) {
+CaptureTiming collect_stamps(SiteId viewer_site, const FrameInfo& info, const FrameEnvelope& envelope) {
   CaptureTiming timing{.capture_time = info.capture_time,
-                       .arrival_time = now,
                        .site = info.track.site,
                        .is_local = info.track.site == viewer_site,
                        .site_stamp = envelope.site_stamp,
@@ -34,11 +27,15 @@ CaptureTiming estimate_timing(TimePoint now, SiteId viewer_site, const FrameInfo
     timing.reference_interval =
         TimeInterval::from_middle(stamp->capture_time, stamp->reference_error + stamp->hop_error + kLocalHopMargin);
   }
-  timing.earliest_time = info.capture_time - info.clock_error - get_margin(timing);
-  timing.latest_time = info.capture_time + info.clock_error + get_margin(timing);
-  timing.gateway_interval = get_interval(info.sender_stamp, get_margin(timing));
-  timing.is_deadline_verified = timing.is_local;
   return timing;
+}
+
+// Every hop inside a site states a true bound, so the translated stamps are the proof.
+void prove_local_timing(CaptureTiming& timing) {
+  const TimeInterval interval = get_interval(timing.viewer_stamp, 2 * kLocalHopMargin);
+  timing.earliest_time = TimePoint(interval.minimum);
+  timing.latest_time = TimePoint(interval.maximum);
+  timing.gateway_interval = get_interval(timing.gateway_stamp, 2 * kLocalHopMargin);
 }
 
 bool are_verifying(const std::optional<ReferenceStamp>& stamp, const TimeReference* reference) {
@@ -46,9 +43,8 @@ bool are_verifying(const std::optional<ReferenceStamp>& stamp, const TimeReferen
          reference->is_verifying();
 }
 
-// Replaces the estimate of a remote frame by what is proved.
-void prove_timing(TimePoint now, const std::optional<ReferenceStamp>& stamp, const GatewayReferences& references,
-                  CaptureTiming& timing) {
+void prove_remote_timing(TimePoint now, const std::optional<ReferenceStamp>& stamp, const GatewayReferences& references,
+                         CaptureTiming& timing) {
   const CaptureStamp& gateway = timing.gateway_stamp;
   const PeerId gateway_id{gateway.clock_id};
   const TimeReference* reference = references.find_reference(gateway_id);
@@ -82,7 +78,6 @@ void prove_timing(TimePoint now, const std::optional<ReferenceStamp>& stamp, con
     }
   }
   if (estimated) timing.capture_time = TimePoint((*estimated + last_hop).get_middle());
-  timing.is_deadline_verified = true;
   timing.gateway_interval = proved;
   timing.earliest_time = TimePoint((proved + last_hop).minimum);
   timing.latest_time = TimePoint((proved + last_hop).maximum);
@@ -93,75 +88,42 @@ bool is_same_clock(const CaptureStamp& first, const CaptureStamp& second) {
   return first.clock_id != 0 && first.clock_id == second.clock_id;
 }
 
-// Contains the second capture time less the first. Empty if the two have no verified interval on a common clock.
-std::optional<TimeInterval> prove_difference(const CaptureTiming& first, const CaptureTiming& second) {
+// Contains the second capture time less the first.
+TimeInterval prove_difference(const CaptureTiming& first, const CaptureTiming& second) {
   if (first.site == second.site && is_same_clock(first.site_stamp, second.site_stamp)) {
     return get_interval(second.site_stamp, kLocalHopMargin) - get_interval(first.site_stamp, kLocalHopMargin);
   }
-  std::optional<TimeInterval> difference;
-  if (first.is_deadline_verified && second.is_deadline_verified) {
-    difference = is_same_clock(first.gateway_stamp, second.gateway_stamp)
-                     ? second.gateway_interval - first.gateway_interval
-                     : get_viewer_interval(second) - get_viewer_interval(first);
-  }
+  const TimeInterval difference = is_same_clock(first.gateway_stamp, second.gateway_stamp)
+                                      ? second.gateway_interval - first.gateway_interval
+                                      : get_viewer_interval(second) - get_viewer_interval(first);
   if (!first.reference_interval || !second.reference_interval || (first.is_local && second.is_local)) return difference;
   const TimeInterval by_references = *second.reference_interval - *first.reference_interval;
-  return by_references.intersect(difference.value_or(by_references));
-}
-
-CaptureSpread estimate_spread(const CaptureTiming& first, const CaptureTiming& second) {
-  const auto stamp = is_same_clock(first.gateway_stamp, second.gateway_stamp) ? &CaptureTiming::gateway_stamp
-                                                                              : &CaptureTiming::viewer_stamp;
-  const TimeInterval hops = get_interval(second.*stamp, 0us) - get_interval(first.*stamp, 0us);
-  const Duration distance = std::chrono::abs(hops.get_middle());
-  const Duration margin = get_margin(first) + get_margin(second);
-  const Duration worst_case = distance + hops.get_error() + margin;
-  return {.estimate = hops.get_middle(), .bound = worst_case, .worst_case = worst_case};
+  return by_references.intersect(difference);
 }
 
 }  // namespace
 
 CaptureTiming make_capture_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info,
                                   const FrameEnvelope& envelope, const GatewayReferences& references) {
-  CaptureTiming timing = estimate_timing(now, viewer_site, info, envelope);
-  const PeerId gateway{info.sender_stamp.clock_id};
-  const TimeReference* reference = references.find_reference(gateway);
-  const bool requires_proof =
-      !timing.is_local && (reference != nullptr || references.has_time_source()) &&
-      (envelope.reference_stamp || envelope.has_time_source || references.has_time_source(timing.site));
-  if (requires_proof) prove_timing(now, envelope.reference_stamp, references, timing);
+  CaptureTiming timing = collect_stamps(viewer_site, info, envelope);
+  if (timing.is_local) {
+    prove_local_timing(timing);
+  } else {
+    prove_remote_timing(now, envelope.reference_stamp, references, timing);
+  }
   return timing;
-}
-
-CaptureTiming make_message_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info,
-                                  const std::optional<CaptureStamp>& site_stamp,
-                                  const std::optional<ReferenceStamp>& stamp, const GatewayReferences& references) {
-  if (site_stamp) {
-    const FrameEnvelope envelope{.site_stamp = *site_stamp, .reference_stamp = stamp, .has_time_source = true};
-    return make_capture_timing(now, viewer_site, info, envelope, references);
-  }
-  const TimeReference* reference = references.find_reference(PeerId{info.sender_stamp.clock_id});
-  if (info.track.site != viewer_site && are_verifying(stamp, reference)) {
-    CaptureTiming timing = estimate_timing(now, viewer_site, info, {.reference_stamp = stamp});
-    prove_timing(now, stamp, references, timing);
-    if (timing.reference_interval) return timing;
-  }
-  return estimate_timing(now, viewer_site, info, {});
 }
 
 // No true delay is negative, so the estimate is too early by at most the delay that it implies for the message, and too
 // late by at most the one that it implies for the reverse route.
 Duration compute_max_capture_error(const CaptureTiming& timing) {
-  const Duration error = std::max(timing.capture_time - timing.earliest_time, timing.latest_time - timing.capture_time);
-  if (timing.is_deadline_verified) return error;
-  return error + std::max(timing.return_delay, timing.arrival_time - timing.capture_time);
+  return std::max(timing.capture_time - timing.earliest_time, timing.latest_time - timing.capture_time);
 }
 
 CaptureSpread measure_spread(const CaptureTiming& first, const CaptureTiming& second) {
-  const std::optional<TimeInterval> difference = prove_difference(first, second);
-  if (!difference) return estimate_spread(first, second);
-  const Duration bound = std::chrono::abs(difference->get_middle()) + difference->get_error();
-  return {.estimate = difference->get_middle(), .bound = bound, .worst_case = bound, .is_verified = true};
+  const TimeInterval difference = prove_difference(first, second);
+  return {.estimate = difference.get_middle(),
+          .worst_case = std::chrono::abs(difference.get_middle()) + difference.get_error()};
 }
 
 }  // namespace viewcast

@@ -1,11 +1,10 @@
 // When a frame was captured, and how far apart two frames were captured. docs/time.md explains the model.
 //
-// A capture time is an interval. It is *verified* if it holds on any routes: the intersection of what the time
-// references prove and what the packets prove. Only where a site has no time source is it the estimate that the hops
-// have translated, widened by the 20 ms of end-to-end asymmetry that the promises then allow.
+// A capture time is an interval that holds on any routes: the intersection of what the time references prove and what
+// the packets prove. The time that the hops have translated proves nothing about a frame of another site.
 //
-// Two frames are compared on every clock on which both have a verified interval, so that the errors of the later steps
-// cancel: that of their cameras' gateway, reference time, that of the viewer's gateway, and the viewer's own.
+// Two frames are compared on every clock on which both have an interval, so that the errors of the later steps cancel:
+// that of their cameras' gateway, reference time, that of the viewer's gateway, and the viewer's own.
 #pragma once
 
 #include <optional>
@@ -21,11 +20,8 @@ struct CaptureTiming {
   TimePoint capture_time;
   TimePoint earliest_time;
   TimePoint latest_time;
-  bool is_deadline_verified = false;  // Whether that interval and gateway_interval are.
 
   // For the functions below.
-  TimePoint arrival_time;
-  Duration return_delay{};  // As in DataPacket.
   SiteId site = SiteId::kNone;
   bool is_local = false;
   CaptureStamp site_stamp;     // On the clock of the publisher's gateway.
@@ -36,26 +32,19 @@ struct CaptureTiming {
 };
 
 // For a frame that is complete at `now`. The clock errors in `info` must be valid, and info.sender_stamp.clock_id must
-// be the PeerId under which `references` knows the sending gateway. If both sites have a time source and nothing proves
-// the capture time, its interval is kMaxClockError wide, so the frame meets no deadline.
+// be the PeerId under which `references` knows the sending gateway. If nothing proves the capture time, its interval is
+// kMaxClockError wide, so the frame meets no deadline. A message of an audio or data track has the same stamps.
 CaptureTiming make_capture_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info,
                                   const FrameEnvelope& envelope, const GatewayReferences& references);
-// The same for a message of an audio or data track, with the two stamps of its DataPacket. Version 0.2.0 neither writes
-// nor relays site_stamp. The estimate then stands unless both references are within kMaxVerifyingReferenceError.
-CaptureTiming make_message_timing(TimePoint now, SiteId viewer_site, const FrameInfo& info,
-                                  const std::optional<CaptureStamp>& site_stamp,
-                                  const std::optional<ReferenceStamp>& stamp, const GatewayReferences& references);
 
-// The most by which timing.capture_time is wrong. Unlike an unverified interval, it assumes no limit on asymmetry.
+// The most by which timing.capture_time is wrong.
 Duration compute_max_capture_error(const CaptureTiming& timing);
 
 struct CaptureSpread {
-  Duration estimate{};  // The second capture time less the first.
-  Duration bound{};     // What a window must hold. It equals worst_case if is_verified.
-  Duration worst_case{};
-  bool is_verified = false;
+  Duration estimate{};    // The second capture time less the first.
+  Duration worst_case{};  // The proved limit of their distance.
 
-  [[nodiscard]] bool fits_window(Duration window) const { return bound <= window; }
+  [[nodiscard]] bool fits_window(Duration window) const { return worst_case <= window; }
   // Whether the second frame was captured after the first, even in the worst case.
   [[nodiscard]] bool is_ascending() const { return estimate > worst_case / 2; }
 };

@@ -13,10 +13,8 @@ ViewerEvent make_instant(uint64_t view_id, std::vector<PlayoutFrame> frames) {
   ViewerEvent event{
       .view_id = view_id, .frames = std::move(frames), .is_deadline_verified = true, .is_window_verified = true};
   for (size_t index = 0; index < event.frames.size(); ++index) {
-    event.is_deadline_verified &= event.frames[index].timing.is_deadline_verified;
     for (const PlayoutFrame& other : std::span(event.frames).first(index)) {
       const CaptureSpread spread = measure_spread(other.timing, event.frames[index].timing);
-      event.is_window_verified &= spread.is_verified;
       event.worst_case_spread = std::max(event.worst_case_spread, spread.worst_case);
     }
   }

@@ -74,7 +74,7 @@ Duration wrap_phase(Duration phase, Duration period) {
 RefusalDetail describe_clock_error(const CaptureTiming& first, const CaptureTiming& second) {
   const CaptureSpread spread = measure_spread(first, second);
   return RefusalDetail::make_clock_error(find_coarser_site(first, second),
-                                         spread.bound - std::chrono::abs(spread.estimate));
+                                         spread.worst_case - std::chrono::abs(spread.estimate));
 }
 
 StreamId Synchronizer::get_group(StreamId stream) const {
@@ -212,7 +212,7 @@ Refusal Synchronizer::check_window(const PlayoutStream& candidate, const Playout
   const PlayoutFrame& selected_frame = *selected.buffer.get_head();
   const CaptureSpread spread = measure_spread(frame.timing, selected_frame.timing);
   const Duration distance = std::chrono::abs(spread.estimate);
-  const Duration error = spread.bound - distance;
+  const Duration error = spread.worst_case - distance;
   const Duration window = settings_.get_window(frame.stream, selected_frame.stream);
   const auto is_refused_for_phase = [](const PlayoutStream& stream) {
     return stream.reporter.get_refusal().reason == RefusalReason::kUnsynchronized;
@@ -220,8 +220,7 @@ Refusal Synchronizer::check_window(const PlayoutStream& candidate, const Playout
   const bool has_missed_grid = frame.grid_state == GridState::kMissed;
   const bool has_either_missed_grid = has_missed_grid || selected_frame.grid_state == GridState::kMissed;
   const bool is_error_larger = 2 * error > distance - error;
-  const bool is_reference_at_fault =
-      is_error_larger && spread.is_verified && frame.stream.site != selected_frame.stream.site;
+  const bool is_reference_at_fault = is_error_larger && frame.stream.site != selected_frame.stream.site;
   const auto has_missed_recently = [&](const PlayoutStream& stream) {
     return is_refused_for_phase(stream) && instant_time_ - stream.reporter.get_window_miss_time() < kHysteresisLifetime;
   };
@@ -365,7 +364,7 @@ std::optional<Duration> Synchronizer::find_better_phase(TimePoint center, Playou
       const Duration phase = stream->buffer.is_faster_than_ticks()
                                  ? wrap_phase(spread.estimate + (frame_period / 2), frame_period) - (frame_period / 2)
                                  : wrap_phase(spread.estimate, period);
-      const Duration error = spread.bound - std::chrono::abs(spread.estimate);
+      const Duration error = spread.worst_case - std::chrono::abs(spread.estimate);
       if (std::chrono::abs(phase) + error + kWindowHysteresis > kSyncWindow) continue;
       weight += stream->buffer.get_weight();
       first_phase = std::min(first_phase, phase);

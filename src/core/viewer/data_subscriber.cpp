@@ -102,8 +102,8 @@ void DataSubscriber::receive_packet(TimePoint now, PeerId gateway, DataPacket pa
                        .sender_stamp = {.clock_id = static_cast<uint32_t>(gateway),
                                         .capture_time = packet.capture_time,
                                         .clock_error = packet.clock_error}};
-  CaptureTiming timing = make_message_timing(now, site_, info, packet.site_stamp, packet.reference_stamp, references_);
-  timing.return_delay = packet.return_delay;
+  const FrameEnvelope stamps{.site_stamp = packet.site_stamp, .reference_stamp = packet.reference_stamp};
+  const CaptureTiming timing = make_capture_timing(now, site_, info, stamps, references_);
   track->second.receive_packet(now, std::move(packet), timing);
 }
 

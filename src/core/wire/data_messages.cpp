@@ -75,13 +75,13 @@ bool DataPacket::is_valid() const {
   const bool has_valid_stamp = !reference_stamp || (is_valid_clock_value(reference_stamp->capture_time) &&
                                                     is_valid_clock_error(reference_stamp->reference_error) &&
                                                     is_valid_clock_error(reference_stamp->hop_error));
-  const bool has_valid_site_stamp = !site_stamp || (is_valid_clock_value(site_stamp->capture_time.time_since_epoch()) &&
-                                                    is_valid_clock_error(site_stamp->clock_error));
+  const bool has_valid_site_stamp =
+      is_valid_clock_value(site_stamp.capture_time.time_since_epoch()) && is_valid_clock_error(site_stamp.clock_error);
   return has_valid_stamp && has_valid_site_stamp && is_valid_name(track.name) && packet_number < UINT64_MAX / 2 &&
          fragment_index < fragment_count && fragment_index <= packet_number &&
          preceding_packet_count <= packet_number && fragment_count <= kMaxDataFragmentCount &&
          is_valid_clock_value(capture_time.time_since_epoch()) && is_valid_clock_error(clock_error) &&
-         is_valid_clock_error(return_delay) && payload.size() <= kDataFragmentSize &&
+         payload.size() <= kDataFragmentSize &&
          (fragment_index * kDataFragmentSize) + payload.size() <= kMaxDataMessageSize;
 }
 

@@ -99,9 +99,7 @@ struct DataPacket {
   Duration clock_error{};
   std::optional<ReferenceStamp> reference_stamp;
   ByteVector payload;
-  std::optional<CaptureStamp> site_stamp;  // As in FrameEnvelope. Present if the publisher's site has a time source.
-  // The sum of PathStatus::return_delay over the hops so far. A gateway before 0.4.0 drops it.
-  Duration return_delay{};
+  CaptureStamp site_stamp;  // As in FrameEnvelope.
   // How many packets directly before packet_number the sending gateway has received, up to UINT8_MAX. It forwards no
   // further copy of those. 0 from a publisher and from a gateway before 0.4.0.
   uint8_t preceding_packet_count = 0;
@@ -110,7 +108,7 @@ struct DataPacket {
   static auto tie_fields(auto& self) {
     return std::tie(self.track, self.epoch, self.packet_number, self.sequence, self.fragment_index, self.fragment_count,
                     self.capture_time, self.clock_error, self.reference_stamp, self.payload, self.site_stamp,
-                    self.return_delay, self.preceding_packet_count);
+                    self.preceding_packet_count);
   }
 };
 

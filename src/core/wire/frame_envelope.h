@@ -29,12 +29,11 @@ struct FrameEnvelope {
   Duration grid_offset{};   // capture_time less its tick, which is the nearest one; 0 without a grid.
   uint8_t layer_count = 1;  // Of this capture. Each layer is a frame of its own track, with the same envelope.
   std::optional<ReferenceStamp> reference_stamp;  // Empty if the publisher's gateway has no time reference.
-  bool has_time_source = false;                   // Whether the publisher's site is TimeSourceState::kPresent.
   uint8_t dependent_layer_mask = 0;  // Bit i is set if layer i of this capture is known not to be a key frame.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.epoch, self.sequence, self.capture_time, self.site_stamp, self.grid_state, self.grid_offset,
-                    self.layer_count, self.reference_stamp, self.has_time_source, self.dependent_layer_mask);
+                    self.layer_count, self.reference_stamp, self.dependent_layer_mask);
   }
 };
 

@@ -29,14 +29,7 @@ void GatewayReferences::receive_reference(PeerId gateway, ByteSpan message) {
       !is_valid_clock_value(clock->reference_correction.value_or(0us))) {
     return remove_gateway(gateway);
   }
-  if (clock->source_state == TimeSourceState::kOff) has_time_source_ = false;
   clocks_[gateway] = std::move(*clock);
-  for (const auto& [peer, other] : clocks_) has_time_source_ |= other.source_state == TimeSourceState::kPresent;
-}
-
-bool GatewayReferences::has_time_source(SiteId site) const {
-  return std::ranges::any_of(
-      clocks_, [site](const auto& entry) { return std::ranges::count(entry.second.sites_with_time_source, site) > 0; });
 }
 
 const TimeReference* GatewayReferences::find_reference(PeerId gateway) const {

@@ -17,8 +17,8 @@ namespace viewcast {
 inline constexpr Duration kMaxPreciseReferenceError = 3ms;
 // A coarser reference still bounds a time, but its middle is no better an estimate than that of the packets.
 inline constexpr Duration kMaxVerifyingReferenceError = 25ms;
-// Without a time source, the promises allow 20 ms of end-to-end asymmetry, which shifts a capture time by half of that.
-// The rest covers rounding, and drift since the capture.
+// The two directions of an ordinary route differ by up to 20 ms, which shifts an estimated offset by half of that. The
+// rest covers rounding and drift. No proof relies on this figure.
 inline constexpr Duration kAsymmetryMargin = 10'500us;
 
 enum class ReferenceState : uint8_t {
@@ -29,7 +29,6 @@ enum class ReferenceState : uint8_t {
   kContradicted,  // Under this reference, packets would arrive before they were sent.
 };
 
-// Between two sites that are kPresent, a viewer delivers only the frames whose timing is proved.
 enum class TimeSourceState : uint8_t {
   kUnknown,  // As far as the gateway knows, its site has never had a time source.
   kPresent,  // The site has one or has had one, whether or not it gives readings now.
@@ -95,11 +94,9 @@ struct PeerClockBound {
   }
 };
 
-// What a gateway tells a client on Topic::kTimeReference. Only viewers get the last three fields.
+// What a gateway tells a client on Topic::kTimeReference. Only viewers get the last two fields.
 struct GatewayClock {
   TimeReference reference;
-  TimeSourceState source_state = TimeSourceState::kUnknown;
-  std::vector<SiteId> sites_with_time_source;
   std::vector<PeerClockBound> peer_clocks;  // Those that prove more than the two references do.
   // While `reference` is not verifying: what to add to a time that it has converted from reference time, by the
   // estimate of the sites whose references are. It proves nothing.
@@ -107,8 +104,7 @@ struct GatewayClock {
 
   static auto tie_fields(auto& self) {
     auto& [state, time, offset, skew, error] = self.reference;
-    return std::tie(state, time, offset, skew, error, self.source_state, self.sites_with_time_source, self.peer_clocks,
-                    self.reference_correction);
+    return std::tie(state, time, offset, skew, error, self.peer_clocks, self.reference_correction);
   }
 };
 
@@ -119,9 +115,6 @@ class GatewayReferences {
   void receive_reference(PeerId gateway, ByteSpan message);
   void remove_gateway(PeerId gateway) { clocks_.erase(gateway); }
 
-  // Whether the client's site has a time source. The value outlasts the gateway that stated it.
-  [[nodiscard]] bool has_time_source() const { return has_time_source_; }
-  [[nodiscard]] bool has_time_source(SiteId site) const;
   // Null unless the gateway's reference is_trusted.
   [[nodiscard]] const TimeReference* find_reference(PeerId gateway) const;
   [[nodiscard]] const PeerClockBound* find_peer_clock(PeerId gateway, uint32_t clock_id) const;
@@ -131,7 +124,6 @@ class GatewayReferences {
 
  private:
   std::map<PeerId, GatewayClock> clocks_;
-  bool has_time_source_ = false;
 };
 
 }  // namespace viewcast

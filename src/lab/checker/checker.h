@@ -72,9 +72,6 @@ struct CheckOptions {
   // The largest error between the true times of two clients, for a run on several machines. It widens the deadline
   // and the synchronization window.
   Duration clock_tolerance{};
-  // The same for the instants that involve a site without a time reference, in a scenario whose routes are more
-  // asymmetric than the promises allow there. An instant that claims verified timing gets no such tolerance.
-  Duration asymmetry_tolerance{};
   // Nothing but the scenario delayed or dropped a packet, so each refusal's cause can be refuted from it.
   bool is_network_exact = false;
   // The times from which recovery is required, in place of those of the scenario's single gateway faults.

@@ -7,21 +7,13 @@
 namespace viewcast::checker {
 namespace {
 
-// By how much a true capture time of `instant` may miss a limit.
-Duration get_tolerance(const ViewerState& state, const CheckOptions& options, const ResolvedInstant& instant,
-                       bool is_verified) {
-  const bool is_estimated = std::ranges::any_of(
-      instant.frames, [&](const ResolvedFrame& frame) { return state.has_estimated_times(frame.stream); });
-  return options.clock_tolerance + (is_estimated && !is_verified ? options.asymmetry_tolerance : 0us);
-}
-
 class IntegrityCheck final : public ViewerObserver {
  public:
   IntegrityCheck(const ViewerState& state, const CheckOptions& options)
       : ViewerObserver(state), options_(options), deadline_(state.run.get_scenario().get_deadline(state.viewer)) {}
 
   void on_instant(const ResolvedInstant& instant) override {
-    const Duration tolerance = get_tolerance(state_, options_, instant, instant.timing.is_deadline_verified);
+    const Duration tolerance = options_.clock_tolerance;
     for (const ResolvedFrame& frame : instant.frames) {
       if (!check_digests(frame)) continue;
       const Duration age = state_.now - frame.source->capture_time;
@@ -103,25 +95,23 @@ class SynchronizationCheck final : public ViewerObserver {
   void on_instant(const ResolvedInstant& instant) override {
     if (!instant.captures) return;
     const auto [earliest, latest] = *instant.captures;
-    const Duration tolerance = get_tolerance(state_, options_, instant, instant.timing.is_deadline_verified);
+    const Duration tolerance = options_.clock_tolerance;
     if (instant.timing.max_spread && latest - earliest > *instant.timing.max_spread + tolerance) {
       state_.report_violation("synchronization.claim", "capture times differ by {:.2f} ms, claimed at most {:.2f} ms",
                               to_milliseconds(latest - earliest), to_milliseconds(*instant.timing.max_spread));
     }
-    const Duration window_tolerance = get_tolerance(state_, options_, instant, instant.timing.is_window_verified);
     if (state_.viewer.sync_scope == scenario::SyncScope::kSite) {
       check_spread(measure_site_spread(instant), kSynchronizationWindow, options_.clock_tolerance);
       check_spread(latest - earliest, kSynchronizationWindow + from_seconds(1 / state_.run.get_scenario().stream.fps),
-                   window_tolerance);
+                   tolerance);
     } else {
-      check_spread(latest - earliest, kSynchronizationWindow, window_tolerance);
+      check_spread(latest - earliest, kSynchronizationWindow, tolerance);
     }
-    if (previous_capture_time_ >= earliest + std::max(tolerance, previous_tolerance_)) {
+    if (previous_capture_time_ >= earliest + tolerance) {
       state_.report_violation("synchronization.order", "earliest capture {} us follows {} us", earliest.count(),
                               previous_capture_time_.count());
     }
     previous_capture_time_ = earliest;
-    previous_tolerance_ = tolerance;
   }
 
  private:
@@ -146,7 +136,6 @@ class SynchronizationCheck final : public ViewerObserver {
   }
 
   CheckOptions options_;
-  Duration previous_tolerance_{};
   Duration previous_capture_time_ = Duration::min();
 };
 

@@ -17,7 +17,7 @@ std::unique_ptr<ViewerObserver> make_starvation_check(const ViewerState& state);
 std::unique_ptr<ViewerObserver> make_reason_check(const ViewerState& state);
 // `path_delays` has outages applied. `oracle` may be null.
 std::unique_ptr<ViewerObserver> make_standing_status_check(const ViewerState& state, PathDelays& path_delays,
-                                                           const CauseOracle* oracle, Duration asymmetry_tolerance);
+                                                           const CauseOracle* oracle);
 
 std::unique_ptr<ViewerObserver> make_view_change_check(const ViewerState& state);
 // `fault_times` is the result of find_single_gateway_faults.

@@ -69,7 +69,7 @@ class ReasonCheck final : public ViewerObserver {
     if (status.reason == "offline") return has_offline_cause(scenario, status.stream, state_.now);
     if (status.reason == "unsynchronized") {
       const auto may_exceed_window = [](const scenario::Site& site) {
-        return site.rig || site.wall_clock_error_ms > kMaxProvingErrorMs;
+        return site.rig || !site.wall_clock_error_ms || site.wall_clock_error_ms > kMaxProvingErrorMs;
       };
       return (state_.viewer.sync_scope == scenario::SyncScope::kSpace &&
               std::ranges::any_of(scenario.sites, may_exceed_window)) ||
@@ -106,13 +106,8 @@ class ReasonCheck final : public ViewerObserver {
 
 class StandingStatusCheck final : public ViewerObserver {
  public:
-  StandingStatusCheck(const ViewerState& state, PathDelays& path_delays, const CauseOracle* oracle,
-                      Duration asymmetry_tolerance)
-      : ViewerObserver(state),
-        scenario_(state.run.get_scenario()),
-        path_delays_(path_delays),
-        oracle_(oracle),
-        asymmetry_tolerance_(asymmetry_tolerance) {}
+  StandingStatusCheck(const ViewerState& state, PathDelays& path_delays, const CauseOracle* oracle)
+      : ViewerObserver(state), scenario_(state.run.get_scenario()), path_delays_(path_delays), oracle_(oracle) {}
 
   void on_time_advanced() override {
     const Ranking* ranking = state_.find_ranking(state_.latest_view_id);
@@ -176,13 +171,11 @@ class StandingStatusCheck final : public ViewerObserver {
     Duration publish_delay = record.camera.get_settings(time).publish_delay;
     if (publish_delay >= kLongPipelineDelay)
       publish_delay = std::min(publish_delay, record.camera.get_settings(time - publish_delay).publish_delay);
-    // A grant comes with a frame, which may have been captured up to one deadline earlier, and to which the
-    // integrity check grants asymmetry_tolerance_.
+    // A grant comes with a frame, which may have been captured up to one deadline earlier.
     const Duration deadline = scenario_.get_deadline(state_.viewer);
     if (status.is_granted)
       publish_delay = std::min(publish_delay, record.camera.get_settings(time - deadline).publish_delay);
-    const Duration time_budget = deadline - publish_delay +
-                                 (status.is_granted && state_.has_estimated_times(stream) ? asymmetry_tolerance_ : 0us);
+    const Duration time_budget = deadline - publish_delay;
     return path_delay_ms > to_milliseconds(time_budget) ||
            (!status.is_granted && is_camera_down(scenario_, record.name, time));
   }
@@ -205,7 +198,6 @@ class StandingStatusCheck final : public ViewerObserver {
   const scenario::Scenario& scenario_;
   PathDelays& path_delays_;
   const CauseOracle* oracle_;
-  Duration asymmetry_tolerance_;
   Duration next_sample_time_ = kReasonDelay;
   std::map<StreamIndex, Duration> status_times_;
   std::set<const history::StreamStatus*> reported_;
@@ -218,8 +210,8 @@ std::unique_ptr<ViewerObserver> make_reason_check(const ViewerState& state) {
 }
 
 std::unique_ptr<ViewerObserver> make_standing_status_check(const ViewerState& state, PathDelays& path_delays,
-                                                           const CauseOracle* oracle, Duration asymmetry_tolerance) {
-  return std::make_unique<StandingStatusCheck>(state, path_delays, oracle, asymmetry_tolerance);
+                                                           const CauseOracle* oracle) {
+  return std::make_unique<StandingStatusCheck>(state, path_delays, oracle);
 }
 
 }  // namespace viewcast::checker

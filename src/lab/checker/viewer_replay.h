@@ -59,14 +59,6 @@ struct ViewerState {
   [[nodiscard]] const Ranking* find_ranking(std::optional<uint64_t> view_id) const;
   [[nodiscard]] bool is_granted(StreamIndex stream) const;
   [[nodiscard]] bool is_refused(StreamIndex stream) const;
-  // Whether the stream is remote, and its site or the viewer's has no time reference.
-  [[nodiscard]] bool has_estimated_times(StreamIndex stream) const {
-    const auto lacks_reference = [this](std::optional<size_t> site_index) {
-      return site_index && !run.get_scenario().sites[*site_index].wall_clock_error_ms;
-    };
-    return is_remote(stream) &&
-           (lacks_reference(viewer.site_index) || lacks_reference(run.get_stream(stream).site_index));
-  }
   [[nodiscard]] bool is_remote(StreamIndex stream) const {
     return run.get_stream(stream).site_index != viewer.site_index;
   }

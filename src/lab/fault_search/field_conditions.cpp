@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "lab/checker/network_timeline.h"
 #include "lab/fault_search/draws.h"
 
 namespace viewcast::fault_search {
@@ -111,19 +110,15 @@ FaultMix add_mixed_references(Scenario& scenario, Random& random, std::vector<sc
 FaultMix add_time_conditions(Scenario& scenario, Random& random, std::vector<scenario::Event>& events) {
   const double choice = random.draw_uniform();
   if (choice < 0.35) return add_fine_references(scenario, random, events);
+  if (choice >= 0.8) return {};
+  for (scenario::Site& site : scenario.sites) site.wall_clock_error_ms.reset();
   if (choice < 0.5) return add_mixed_references(scenario, random, events);
   if (choice < 0.56) {
-    return {.network_weight = 0,
-            .route_weight = 3,
-            .earliest_start_s = kClockAcquisitionS,
-            .has_rolling_restarts = true,
-            .spares_one_gateway = true};
+    return {.network_weight = 0, .route_weight = 3, .has_rolling_restarts = true, .spares_one_gateway = true};
   }
   if (choice >= 0.66) return {};
-  // The other links of a full mesh outvote one asymmetric link.
-  const size_t site_count = scenario.sites.size();
-  if (site_count >= 4 && scenario.links.size() == site_count * (site_count - 1) / 2) {
-    add_asymmetry(scenario.links[random.draw_index(scenario.links.size())], random, events);
+  for (const scenario::Link& link : scenario.links) {
+    if (draw_boolean(random, 0.5)) add_asymmetry(link, random, events);
   }
   return {.network_weight = 0, .earliest_gateway_start_s = 1, .has_rolling_restarts = true};
 }
@@ -153,21 +148,6 @@ bool has_fine_references(const Scenario& scenario) {
   return std::ranges::all_of(scenario.sites, [](const scenario::Site& site) {
     return site.wall_clock_error_ms && *site.wall_clock_error_ms <= kMaxFineErrorMs;
   });
-}
-
-Duration get_unreferenced_asymmetry(const Scenario& scenario) {
-  const auto has_reference = [](const scenario::Site& site) { return site.wall_clock_error_ms.has_value(); };
-  if (std::ranges::all_of(scenario.sites, has_reference) || std::ranges::none_of(scenario.sites, has_reference))
-    return {};
-  const checker::NetworkTimeline network(scenario);
-  const auto get_delay_ms = [&](size_t sender, size_t receiver) {
-    return network.list_link_settings(sender, receiver, {}).front().delay_ms;
-  };
-  double asymmetry_ms = 0;
-  for (const auto& [sites, settings] : scenario.links)
-    asymmetry_ms += std::abs(get_delay_ms(sites[0], sites[1]) - get_delay_ms(sites[1], sites[0]));
-  constexpr double kPromisedAsymmetryMs = 20;
-  return from_milliseconds(std::max(0.0, asymmetry_ms - kPromisedAsymmetryMs) / 2);
 }
 
 }  // namespace viewcast::fault_search

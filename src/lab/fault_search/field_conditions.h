@@ -7,9 +7,6 @@
 
 namespace viewcast::fault_search {
 
-// Without references, gateways need this long to learn the delays from which a later step departs.
-inline constexpr double kClockAcquisitionS = 6;
-
 struct FieldConditions {
   std::vector<scenario::Event> initial_events;  // All at time 0.
   FaultMix fault_mix;
@@ -24,10 +21,5 @@ void add_synchronized_conditions(scenario::Scenario& scenario, Random& random);
 
 // Whether every site has a reference with which the promises hold at any asymmetry.
 bool has_fine_references(const scenario::Scenario& scenario);
-
-// By how much the packets' estimate of a clock offset can exceed its margin, in a space where only some sites have a
-// time reference: half of what the sum of the links' initial asymmetries exceeds the promised 20 ms by. It is 0 in
-// every other space.
-Duration get_unreferenced_asymmetry(const scenario::Scenario& scenario);
 
 }  // namespace viewcast::fault_search

@@ -91,12 +91,6 @@ double compute_recovered_quality(const scenario::Scenario& schedule, const check
 // Has the schedule's final links and cameras from time 0. A viewer that leaves for good changes the demand, so it
 // leaves here too. A lasting schedule also keeps its other faults that never heal, and its changes of capacity.
 scenario::Scenario remove_faults(scenario::Scenario schedule) {
-  const bool has_unreferenced_route_steps =
-      std::ranges::none_of(schedule.sites, [](const auto& site) { return site.wall_clock_error_ms.has_value(); }) &&
-      std::ranges::all_of(schedule.events, [](const scenario::Event& event) {
-        const auto* link = std::get_if<scenario::SetLink>(&event.action);
-        return link == nullptr || (link->is_one_way && event.time_s >= kClockAcquisitionS);
-      });
   const auto is_kept_fault = [is_lasting = is_lasting_schedule(schedule)](const scenario::Event& event) {
     return is_lasting && (is_lasting_outage(event) || event.is_any_of<scenario::SetSite>());
   };
@@ -105,11 +99,7 @@ scenario::Scenario remove_faults(scenario::Scenario schedule) {
     return event.duration_s || !event.is_any_of<scenario::ViewerFault, scenario::SetLink, scenario::SetCamera>();
   });
   for (scenario::Event& event : schedule.events) {
-    // Without references, gateways take an asymmetry that exists from the start for a clock offset, and deliver late
-    // frames.
-    const bool is_route_step = event.is_any_of<scenario::SetLink>() && has_unreferenced_route_steps;
-    if (!event.is_any_of<scenario::ViewerFault>() && !is_lasting_outage(event))
-      event.time_s = std::min(event.time_s, is_route_step ? kClockAcquisitionS : 0);
+    if (!event.is_any_of<scenario::ViewerFault>() && !is_lasting_outage(event)) event.time_s = 0;
   }
   std::ranges::stable_sort(schedule.events, {}, &scenario::Event::time_s);
   return schedule;
@@ -182,9 +172,7 @@ Verdict check_schedule(const scenario::Scenario& schedule) {
   std::vector<Verdict> failures = run_with_invariants(simulation);
   if (!failures.empty() && get_verdict_severity(failures.back()) == RuleSeverity::kSafety) return failures.back();
   const history::RunHistory& history = simulation.collect_history();
-  // An asymmetry that no gateway can measure also falsifies the delays and gaps that refusals state.
-  const Duration asymmetry = get_unreferenced_asymmetry(schedule);
-  const checker::CheckOptions options{.asymmetry_tolerance = asymmetry, .is_network_exact = asymmetry == 0us};
+  const checker::CheckOptions options{.is_network_exact = true};
   checker::Report report = checker::check_run(schedule, history, options);
   remove_impossible_recoveries(schedule, options, report);
   if (!report.violations.empty()) failures.push_back(describe_worst_violation(report));

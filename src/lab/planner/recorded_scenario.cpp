@@ -61,7 +61,8 @@ std::optional<double> find_slower_fps(const SiteSamples& samples, int camera_ind
 StreamNames add_site(const std::string& name, const SiteSamples& samples, scenario::Scenario& scenario) {
   scenario::Site site{.name = name,
                       .uplink_mbps = compute_median(samples.uplinks_mbps),
-                      .downlink_mbps = compute_median(samples.downlinks_mbps)};
+                      .downlink_mbps = compute_median(samples.downlinks_mbps),
+                      .wall_clock_error_ms = std::nullopt};
   // Without its time reference, a site could not tell the two directions' delays apart.
   if (!samples.reference_errors_ms.empty()) site.wall_clock_error_ms = compute_median(samples.reference_errors_ms);
   StreamNames streams;

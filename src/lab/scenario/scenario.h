@@ -62,6 +62,8 @@ struct HostSettings {
   double delivery_delay_ms = 0;  // Datagrams from other sites arrive in batches, at this mean interval.
 };
 
+inline constexpr double kDefaultWallClockErrorMs = 2;
+
 struct Site {
   std::string name;
   double uplink_mbps = 0;
@@ -71,8 +73,9 @@ struct Site {
   Vector3 stage{};
   std::optional<double> clock_offset_ms;  // Drawn from the seed if absent: see site_clock.h.
   std::optional<double> clock_skew_ppm;
-  bool is_behind_nat = false;                 // Receives only from addresses that it has sent to.
-  std::optional<double> wall_clock_error_ms;  // The error bound of the site's time reference, if it has one.
+  bool is_behind_nat = false;  // Receives only from addresses that it has sent to.
+  // The error bound of the site's time reference. Empty if the site has no time source.
+  std::optional<double> wall_clock_error_ms = kDefaultWallClockErrorMs;
   std::optional<Rig> rig;
   QueueSettings uplink_queue;
   QueueSettings downlink_queue;

@@ -112,7 +112,9 @@ Site read_site(const JsonField& object, std::set<SiteId>& used_hashes) {
   site.clock_offset_ms = object.find_number("clock_offset_ms", kClockOffsetRangeMs);
   site.clock_skew_ppm = object.find_number("clock_skew_ppm", kSkewRangePpm);
   site.is_behind_nat = object.find_boolean("behind_nat").value_or(false);
-  site.wall_clock_error_ms = object.find_number("wall_clock_error_ms", {0, 1000});
+  if (const auto error = object.find_member("wall_clock_error_ms"))
+    site.wall_clock_error_ms =
+        error->get_value().is_null() ? std::nullopt : std::optional(error->get_number({0, 1000}));
   if (const auto rig = object.find_member("rig")) site.rig = read_rig(*rig);
   site.uplink_queue = read_queue_settings(object, "uplink_queue");
   site.downlink_queue = read_queue_settings(object, "downlink_queue");

@@ -195,7 +195,7 @@ Json format_site(const Site& site) {
   write_optional(object, "clock_offset_ms", site.clock_offset_ms);
   write_optional(object, "clock_skew_ppm", site.clock_skew_ppm);
   if (site.is_behind_nat) object["behind_nat"] = true;
-  write_optional(object, "wall_clock_error_ms", site.wall_clock_error_ms);
+  object["wall_clock_error_ms"] = site.wall_clock_error_ms ? Json(*site.wall_clock_error_ms) : Json(nullptr);
   write_queue_settings(object, "uplink_queue", site.uplink_queue);
   write_queue_settings(object, "downlink_queue", site.downlink_queue);
   if (site.host) object["host"] = format_host_settings(*site.host);

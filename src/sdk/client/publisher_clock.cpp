@@ -20,7 +20,6 @@ std::optional<TickSchedule> PublisherClock::find_grid(TimePoint now) const {
 void PublisherClock::stamp_capture(TimePoint now, TimePoint capture_time, FrameEnvelope& envelope) const {
   envelope.site_stamp = {};
   envelope.reference_stamp.reset();
-  envelope.has_time_source = references_.has_time_source();
   const GatewayState* source = find_source(now);
   if (source == nullptr) return;
   envelope.site_stamp = {.clock_id = source->timing->clock_id,

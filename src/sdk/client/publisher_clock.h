@@ -22,7 +22,7 @@ class PublisherClock {
 
   // Empty unless a responsive gateway has stated it.
   [[nodiscard]] std::optional<TickSchedule> find_grid(TimePoint now) const;
-  // Sets the envelope's site_stamp, reference_stamp and has_time_source.
+  // Sets the envelope's site_stamp and reference_stamp.
   void stamp_capture(TimePoint now, TimePoint capture_time, FrameEnvelope& envelope) const;
 
  private:

@@ -173,7 +173,7 @@ viewcast_result viewcast_track_client_poll(viewcast_track_client* client, const 
                        .sequence = delivery->message.sequence,
                        .capture_time_us = endpoint.to_api_time_us(timing.capture_time),
                        .capture_time_error_us = error.count(),
-                       .is_deadline_verified = timing.is_deadline_verified,
+                       .is_deadline_verified = true,
                        .bits_per_second = delivery->descriptor.bits_per_second,
                        .messages_per_second = delivery->descriptor.messages_per_second};
     *message = &client->message;

@@ -130,7 +130,7 @@ TimePoint TrackPublisher::send_new_packets(TimePoint now) {
     FrameEnvelope stamps;
     clock_.stamp_capture(now, packet.capture_time, stamps);
     packet.reference_stamp = stamps.reference_stamp;
-    if (stamps.has_time_source) packet.site_stamp = stamps.site_stamp;
+    packet.site_stamp = stamps.site_stamp;
     const SentPacket& sent = sent_packets_[packet.packet_number] = {packet.capture_time, encode_message(packet)};
     for (auto& [peer, gateway] : gateways_) {
       // A standby before 0.4.0 would charge an idle report to the track's rate.

@@ -160,7 +160,6 @@ TEST(DataPacketTest, LargestValidPacketFitsAnEvent) {
                           .reference_stamp = ReferenceStamp{kLargestTime, kMaxClockError, kMaxClockError},
                           .payload = ByteVector(kDataFragmentSize),
                           .site_stamp = CaptureStamp{UINT32_MAX, TimePoint(kLargestTime), kMaxClockError},
-                          .return_delay = kMaxClockError,
                           .preceding_packet_count = UINT8_MAX};
   EXPECT_TRUE(packet.is_valid());
   EXPECT_LE(encode_message(packet).size(), kMaxEventSize);

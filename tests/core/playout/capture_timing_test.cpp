@@ -18,15 +18,13 @@ struct Capture {
   Duration hop_bias{};  // What asymmetry adds to the time that the hops translate.
   std::optional<Duration> source_error = 2ms;
   std::optional<Duration> viewer_error = 2ms;
-  bool has_time_source = false;          // Of both sites, though their references may be missing.
   std::optional<Duration> packet_error;  // Of the offset that packets prove, whose middle has hop_bias.
-  bool is_message = false;               // Of an audio or data track.
   std::optional<Duration> reference_correction;
 };
 
 CaptureTiming make_timing(const Capture& capture) {
   GatewayReferences references;
-  GatewayClock clock{.source_state = capture.has_time_source ? TimeSourceState::kPresent : TimeSourceState::kUnknown};
+  GatewayClock clock;
   if (capture.viewer_error) {
     clock.reference = {.state = ReferenceState::kTracking,
                        .offset = kReferenceOrigin - kGatewayOrigin.time_since_epoch(),
@@ -39,54 +37,37 @@ CaptureTiming make_timing(const Capture& capture) {
   }
   clock.reference_correction = capture.reference_correction;
   references.receive_reference(PeerId{7}, encode_message(clock));
-  FrameEnvelope envelope{.site_stamp = {capture.site, TimePoint(capture.time)},
-                         .has_time_source = capture.has_time_source};
+  FrameEnvelope envelope{.site_stamp = {capture.site, TimePoint(capture.time)}};
   if (capture.source_error) envelope.reference_stamp = {kReferenceOrigin + capture.time, *capture.source_error, 0us};
   const Duration hop_time = capture.time + capture.hop_bias;
   const FrameInfo info{.track = {.site = SiteId{capture.site}},
                        .capture_time = kOrigin + hop_time,
                        .clock_error = 1500us,
                        .sender_stamp = {7, kGatewayOrigin + hop_time, 1ms}};
-  if (capture.is_message) {
-    return make_message_timing(kOrigin + 200ms, kViewerSite, info, envelope.site_stamp, envelope.reference_stamp,
-                               references);
-  }
   return make_capture_timing(kOrigin + 200ms, kViewerSite, info, envelope, references);
 }
 
-// The message takes 200 ms, and the reverse route from 600 ms down to 0 ms.
-TEST(CaptureTimingTest, StatedErrorOfAMessageHoldsAtAnyAsymmetry) {
-  for (const Duration hop_bias : {-200ms, -19ms, 19ms, 100ms}) {
+TEST(CaptureTimingTest, StatedErrorHoldsAtAnyAsymmetry) {
+  for (const Duration hop_bias : {-200ms, -19ms, 19ms, 100ms, 190ms}) {
     const CaptureTiming timing = make_timing(
-        {.hop_bias = hop_bias, .source_error = std::nullopt, .viewer_error = std::nullopt, .is_message = true});
-    EXPECT_EQ(timing.capture_time, kOrigin + hop_bias);
-    EXPECT_GE(compute_max_capture_error(timing), std::chrono::abs(hop_bias));
+        {.hop_bias = hop_bias, .source_error = std::nullopt, .viewer_error = std::nullopt, .packet_error = 200ms});
+    EXPECT_GE(compute_max_capture_error(timing), std::chrono::abs(timing.capture_time - kOrigin));
   }
-  EXPECT_LT(compute_max_capture_error(make_timing({.hop_bias = 19ms, .is_message = true})), 5ms);
-}
-
-// The message seems to take 10 ms, and the reverse route 200 ms.
-TEST(CaptureTimingTest, StatedErrorOfAMessageCoversTheReturnDelay) {
-  CaptureTiming timing =
-      make_timing({.hop_bias = 190ms, .source_error = std::nullopt, .viewer_error = std::nullopt, .is_message = true});
-  timing.return_delay = 200ms;
-  EXPECT_GE(compute_max_capture_error(timing), 200ms);
+  EXPECT_LT(compute_max_capture_error(make_timing({.hop_bias = 19ms})), 5ms);
 }
 
 TEST(CaptureTimingTest, ReferencesBoundTheCaptureEndToEnd) {
   const CaptureTiming timing = make_timing({.hop_bias = 50ms});
-  EXPECT_TRUE(timing.is_deadline_verified);
   EXPECT_EQ(timing.capture_time, kOrigin);
   EXPECT_NEAR(to_milliseconds(kOrigin - timing.earliest_time), 2 + 2 + 0.5, 0.15);
 }
 
-TEST(CaptureTimingTest, RemoteDeadlineNeedsBothReferencesAndALocalOneNone) {
-  EXPECT_FALSE(make_timing({.source_error = std::nullopt}).is_deadline_verified);
-  EXPECT_FALSE(make_timing({.viewer_error = std::nullopt}).is_deadline_verified);
+TEST(CaptureTimingTest, RemoteDeadlineNeedsAProofAndALocalOneNoReference) {
+  EXPECT_LT(make_timing({.source_error = std::nullopt}).earliest_time, kOrigin - 59s);
+  EXPECT_LT(make_timing({.viewer_error = std::nullopt}).earliest_time, kOrigin - 59s);
   EXPECT_LT(make_timing({.viewer_error = 100ms}).earliest_time, kOrigin - 102ms);
-  EXPECT_EQ(make_timing({.viewer_error = std::nullopt}).earliest_time, kOrigin - 12ms);
-  EXPECT_TRUE(
-      make_timing({.site = 1, .source_error = std::nullopt, .viewer_error = std::nullopt}).is_deadline_verified);
+  EXPECT_GT(make_timing({.site = 1, .source_error = std::nullopt, .viewer_error = std::nullopt}).earliest_time,
+            kOrigin - 2ms);
 }
 
 TEST(CaptureTimingTest, StampFromTheFutureProvesNothing) {
@@ -95,19 +76,15 @@ TEST(CaptureTimingTest, StampFromTheFutureProvesNothing) {
   EXPECT_EQ(timing.capture_time, kOrigin);
 }
 
-TEST(CaptureTimingTest, SiteThatHasLostItsReferenceGetsOnlyWhatPacketsProve) {
-  Capture capture{
-      .hop_bias = 40ms, .source_error = std::nullopt, .viewer_error = std::nullopt, .has_time_source = true};
+TEST(CaptureTimingTest, SiteWithoutAReferenceGetsOnlyWhatPacketsProve) {
+  Capture capture{.hop_bias = 40ms, .source_error = std::nullopt, .viewer_error = std::nullopt};
   EXPECT_LT(make_timing(capture).earliest_time, kOrigin - 59s);
   capture.packet_error = 100ms;
-  EXPECT_TRUE(make_timing(capture).is_deadline_verified);
   EXPECT_NEAR(to_milliseconds(kOrigin - make_timing(capture).earliest_time), 60.5, 0.15);
 }
 
-TEST(CaptureTimingTest, PacketsProveAMessageWhileTheReferencesConverge) {
-  const CaptureTiming timing = make_timing(
-      {.hop_bias = 50ms, .source_error = 2s, .has_time_source = true, .packet_error = 100ms, .is_message = true});
-  EXPECT_TRUE(timing.is_deadline_verified);
+TEST(CaptureTimingTest, PacketsProveACaptureWhileTheReferencesConverge) {
+  const CaptureTiming timing = make_timing({.hop_bias = 50ms, .source_error = 2s, .packet_error = 100ms});
   EXPECT_NEAR(to_milliseconds(kOrigin - timing.earliest_time), 50.5, 0.15);
 }
 
@@ -128,23 +105,12 @@ TEST(CaptureTimingTest, SitesWithAndWithoutASessionShareTheCorrectionOfACoarseVi
   EXPECT_EQ(make_timing(capture).capture_time, kOrigin + 38ms);
 }
 
-TEST(CaptureTimingTest, ClientRemembersTheTimeSourceUntilItIsTurnedOff) {
-  GatewayReferences references;
-  references.receive_reference(PeerId{1}, encode_message(GatewayClock{.source_state = TimeSourceState::kPresent}));
-  references.remove_gateway(PeerId{1});
-  references.receive_reference(PeerId{2}, encode_message(GatewayClock{}));
-  EXPECT_TRUE(references.has_time_source());
-  references.receive_reference(PeerId{2}, encode_message(GatewayClock{.source_state = TimeSourceState::kOff}));
-  EXPECT_FALSE(references.has_time_source());
-}
-
 TEST(CaptureTimingTest, PreciseReferencesAloneDecideTheWindow) {
   const CaptureTiming first = make_timing({.viewer_error = 20ms});
   const auto measure = [&](Duration time, Duration hop_bias) {
     return measure_spread(first, make_timing({.site = 3, .time = time, .hop_bias = hop_bias, .viewer_error = 20ms}));
   };
   EXPECT_TRUE(measure(28800us, 50ms).fits_window(33ms));
-  EXPECT_TRUE(measure(28800us, 50ms).is_verified);
   EXPECT_FALSE(measure(29100us, -29ms).fits_window(33ms));
   EXPECT_TRUE(measure(5ms, -50ms).is_ascending());
   EXPECT_FALSE(measure(3ms, 50ms).is_ascending());
@@ -160,11 +126,11 @@ TEST(CaptureTimingTest, CoarseReferencesAdmitOnlyWhatTheyProve) {
   EXPECT_FALSE(measure_spread(first, biased).fits_window(33ms));
 }
 
-TEST(CaptureTimingTest, WithoutReferencesBothAsymmetryMarginsCount) {
-  const CaptureTiming first = make_timing({.source_error = std::nullopt});
-  const CaptureSpread spread = measure_spread(first, make_timing({.site = 3, .time = 10ms}));
-  EXPECT_EQ(spread.bound, 33ms);
-  EXPECT_FALSE(spread.is_verified);
+TEST(CaptureTimingTest, WithoutReferencesTheErrorsOfBothSessionsCount) {
+  const CaptureTiming first = make_timing({.source_error = std::nullopt, .packet_error = 12ms});
+  const CaptureTiming second =
+      make_timing({.site = 3, .time = 10ms, .source_error = std::nullopt, .packet_error = 15ms});
+  EXPECT_NEAR(to_milliseconds(measure_spread(first, second).worst_case), 37, 0.15);
 }
 
 }  // namespace

@@ -89,8 +89,7 @@ class ArbitraryRun : private RandomChoices {
                        .capture_time = earliest_time,
                        .timing = {.capture_time = earliest_time,
                                   .earliest_time = earliest_time,
-                                  .latest_time = capture_time + draw_duration(0ms, max_error),
-                                  .is_deadline_verified = true},
+                                  .latest_time = capture_time + draw_duration(0ms, max_error)},
                        .is_keyframe = base.is_keyframe,
                        .payload = base.payload,
                        .owner = base.owner,
@@ -170,7 +169,7 @@ class TwoStreamGateTest : public testing::Test {
     return {.stream = stream,
             .sequence = static_cast<uint64_t>(tick),
             .capture_time = time,
-            .timing = {.capture_time = time, .earliest_time = time, .latest_time = time, .is_deadline_verified = true}};
+            .timing = {.capture_time = time, .earliest_time = time, .latest_time = time}};
   }
 
   size_t count_admitted_frames(Duration age, std::vector<PlayoutFrame> frames) {

@@ -23,13 +23,11 @@ class PlayoutDriver {
   static constexpr uint32_t kGatewayClockId = 1;
   static constexpr Duration kGatewayClockOffset = 2h;
   static constexpr Duration kReferenceError = 2ms;
+  static constexpr Duration kPacketError = 10'438us;  // 10.5 ms with the last hop's margin.
 
   explicit PlayoutDriver(Duration deadline = 300ms, Duration period = 66667us, PlayoutOptions options = {})
       : period_(period), playout_(complete_options(options)) {
     playout_.set_timing(deadline, period);
-    const TimeReference reference{
-        .state = ReferenceState::kTracking, .offset = -kGatewayClockOffset, .error = kReferenceError};
-    references_.receive_reference(PeerId{kGatewayClockId}, encode_message(reference));
   }
 
   [[nodiscard]] Playout& get_playout() { return playout_; }
@@ -52,17 +50,18 @@ class PlayoutDriver {
   void schedule_state(TimePoint time, StreamId stream, StreamState state) {
     schedule_status(time, {.stream = stream, .state = state});
   }
-  // The first packet arrives transfer_time before the last.
-  void schedule_frame(TimePoint arrival_time, FrameInfo info, const FrameEnvelope& envelope,
+  // The first packet arrives transfer_time before the last. A remote frame without a clock id gets one of its own.
+  void schedule_frame(TimePoint arrival_time, FrameInfo info, FrameEnvelope envelope,
                       Duration transfer_time = 0us) {
     info.frame_number = (envelope.epoch * 100'000) + static_cast<uint32_t>(envelope.sequence);
+    if (info.track.site != kLocalSite && !envelope.reference_stamp && envelope.site_stamp.clock_id == 0) envelope.site_stamp.clock_id = ++last_clock_id_;
     if (transfer_time > 0us) {
       schedule_action(arrival_time - transfer_time, [=, this](TimePoint) { playout_.record_frame_start(info); });
     }
     schedule_action(arrival_time, [=, this](TimePoint now) {
       const auto digest =
           std::make_shared<DigestBytes>(std::bit_cast<DigestBytes>(get_digest(envelope.sequence, info.track.layer)));
-      playout_.receive_frame(now, info, {.envelope = envelope, .payload = *digest}, digest, references_);
+      playout_.receive_frame(now, info, {.envelope = envelope, .payload = *digest}, digest, make_references(info, envelope));
     });
   }
   // A payload is the bytes of this value.
@@ -111,6 +110,18 @@ class PlayoutDriver {
   using DigestBytes = std::array<uint8_t, sizeof(uint64_t)>;
   static constexpr size_t kMaxEventCountPerWakeup = 1000;
 
+  // Packets prove a frame without a reference stamp to within kPacketError of the interval that the hops state.
+  static GatewayReferences make_references(const FrameInfo& info, const FrameEnvelope& envelope) {
+    GatewayClock clock{.reference = {.state = ReferenceState::kTracking, .offset = -kGatewayClockOffset, .error = kReferenceError}};
+    if (const CaptureStamp& stamp = envelope.site_stamp; !envelope.reference_stamp && stamp.clock_id != 0) {
+      clock.peer_clocks.push_back({.clock_id = stamp.clock_id, .peer_time = stamp.capture_time,
+          .offset = info.sender_stamp.capture_time - stamp.capture_time, .error = info.sender_stamp.clock_error + kPacketError});
+    }
+    GatewayReferences references;
+    references.receive_reference(PeerId{kGatewayClockId}, encode_message(clock));
+    return references;
+  }
+
   static PlayoutOptions complete_options(PlayoutOptions options) {
     options.local_site = kLocalSite;
     options.min_wakeup_margin = 2ms;
@@ -119,7 +130,7 @@ class PlayoutDriver {
 
   Duration period_;
   Playout playout_;
-  GatewayReferences references_;
+  uint32_t last_clock_id_ = 1000;
   std::multimap<TimePoint, std::function<void(TimePoint)>> actions_;
   std::vector<TimedEvent> events_;
   TimePoint now_{-1s};

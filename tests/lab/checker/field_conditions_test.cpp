@@ -90,14 +90,10 @@ TEST_F(RecordedRun, ViewerDeadlineReplacesThatOfTheSpace) {
   EXPECT_THAT(get_violation_kinds(), ElementsAre("integrity.late"));
 }
 
-TEST_F(RecordedRun, AsymmetryToleranceCoversOnlyUnverifiedInstantsOfSitesWithoutAReference) {
+TEST_F(RecordedRun, DeadlineAppliesToSitesWithoutATimeSource) {
   scenario_.viewers[0].deadline_ms = 79;
-  EXPECT_THAT(check_run(scenario_, history_, {.asymmetry_tolerance = 1ms}).violations, IsEmpty());
-  get_instant(50).timing.is_deadline_verified = true;
-  EXPECT_EQ(check_run(scenario_, history_, {.asymmetry_tolerance = 1ms}).violations.size(), 3);
-  EXPECT_EQ(check_run(scenario_, history_, {.asymmetry_tolerance = 999us}).violations.size(), kMaxViolationsPerKind);
-  for (scenario::Site& site : scenario_.sites) site.wall_clock_error_ms = 50;
-  EXPECT_EQ(check_run(scenario_, history_, {.asymmetry_tolerance = 1ms}).violations.size(), kMaxViolationsPerKind);
+  for (scenario::Site& site : scenario_.sites) site.wall_clock_error_ms.reset();
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("integrity.late"));
 }
 
 TEST_F(RecordedRun, ClaimedSpreadMustContainTheTrueOne) {
