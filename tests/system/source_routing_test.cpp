@@ -77,6 +77,7 @@ TEST_F(SourceRoutingTest, AdmitsOnlyTheCopiesThatCanLeaveInTime) {
   create_space(2);
   scenario_.sites[0].uplink_mbps = 18;
   scenario_.links[0].settings.delay_ms = 215;
+  for (scenario::Site& site : scenario_.sites) site.wall_clock_error_ms = 5;
   add_viewer(scenario_, 1, {"a/0", "a/1", "a/2", "a/3"});
   run_scenario(10);
   EXPECT_GT(get_quality(3, 9), 0.75);
@@ -192,6 +193,7 @@ TEST_F(SourceRoutingTest, AKeyFrameThatBarelyFitsTheDeadlineIsAdmitted) {
   scenario_.stream.layers[1].keyframe_size_ratio = 21;
   scenario_.sites[0].uplink_mbps = 25;
   scenario_.links[0].settings.delay_ms = 165;
+  for (scenario::Site& site : scenario_.sites) site.wall_clock_error_ms = 4;
   add_viewer(scenario_, 1, {"a/0", "a/1", "a/2", "a/3"});
   // With its headers this takes 111 ms. The link, the first hop and the rest of the tick take the other 177 ms until
   // the viewer's release.

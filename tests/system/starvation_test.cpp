@@ -12,6 +12,7 @@ TEST_F(StarvationTest, StallsCostQualityAndNoPromise) {
   scenario_.stream.mbps = 0.1;
   scenario_.deadline_ms = 500;
   for (size_t site_index = 0; site_index < 3; ++site_index) {
+    scenario_.sites[site_index].wall_clock_error_ms.reset();
     add_viewer(scenario_, site_index, {"a/0", "a/1"});
     add_viewer(scenario_, site_index, {"a/0", "b/0", "c/0"});
   }

@@ -1,6 +1,4 @@
 // Asymmetric routes and wrong clocks. Four sites each watch all four, and the faults are at site a.
-#include <gtest/gtest-spi.h>
-
 #include "system/system_test.h"
 
 namespace viewcast {
@@ -25,7 +23,7 @@ class TimeTest : public SystemTest {
     }
   }
 
-  void set_references(double error_ms) {
+  void set_references(std::optional<double> error_ms) {
     for (scenario::Site& site : scenario_.sites) site.wall_clock_error_ms = error_ms;
   }
 
@@ -188,8 +186,57 @@ TEST_F(ReferenceTimeTest, ReferenceThatLiesFromTheStartIsNotUsed) {
 TEST_F(ReferenceTimeTest, SiteWithoutAReferenceStillTakesPart) {
   scenario_.sites[0].wall_clock_error_ms.reset();
   set_delays(0, 100, 80);
+  run_with_top_streams(1, 2, 10);
+  for (const char* stream : {"b/0", "c/0", "d/0"}) EXPECT_LE(count_missed_frames("v0", stream, 2, 9), 3);
+  EXPECT_EQ(get_stream_status("v1", "a/0", 10), "unsynchronized");
+}
+
+class SourcelessTimeTest : public TimeTest {
+ protected:
+  SourcelessTimeTest() { set_references(std::nullopt); }
+};
+
+TEST_F(SourcelessTimeTest, StandingAsymmetryBreaksNoPromise) {
+  set_delays(0, 180, 100);
+  run_with_top_streams(1, 3, 12);
+  EXPECT_EQ(get_stream_status("v0", "a/0", 12), "unsynchronized");
+}
+
+TEST_F(SourcelessTimeTest, AsymmetryThatEndsGraduallyBreaksNoPromise) {
+  for (int step = 0; step <= 20; ++step) set_delays(step == 0 ? 0 : 6 + (step / 2.0), 110, 10 + (5 * step));
+  run_with_top_streams(1, 20, 30);
+}
+
+TEST_F(SourcelessTimeTest, PacketsProveTheWindowBetweenNearbySites) {
+  for (scenario::Link& link : scenario_.links) link.settings.delay_ms = 10;
   run_with_all_streams(2, 10);
 }
+
+TEST_F(SourcelessTimeTest, RelayProvesASiteAfterItsDirectLinkFails) {
+  add_link_change(4, &LinkSettings::loss_percent, 100);
+  run_scenario(30);
+  EXPECT_LE(count_missed_frames("v0", "b/0", 7, 29), 2);
+}
+
+// With references, and without.
+class RouteChangeTest : public TimeTest, public testing::WithParamInterface<bool> {
+ protected:
+  RouteChangeTest() {
+    if (!GetParam()) set_references(std::nullopt);
+  }
+
+  // Packets alone prove no frame across a round trip above the deadline, so only the other sites' streams are required.
+  void run_with_distant_site(double start_s, double duration_s) {
+    if (GetParam()) return run_with_all_streams(start_s, duration_s);
+    run_scenario(duration_s);
+    EXPECT_LE(count_missed_frames("v1", "c/0", start_s, duration_s - 1), 0.03 * 15 * (duration_s - 1 - start_s));
+  }
+
+  // Packets alone prove only the top rank at these delays.
+  void run_with_provable_streams(double start_s, double duration_s) {
+    run_with_top_streams(GetParam() ? streams_.size() : 1, start_s, duration_s);
+  }
+};
 
 TEST_F(TimeTest, CoarseReferencesRefuseOnlyTheRigsThatMayNotFit) {
   set_references(10);
@@ -231,7 +278,7 @@ TEST_F(TimeTest, CoarseReferencesKeepThePromisesForTriggeredCameras) {
   run_with_all_streams(3, 10);
 }
 
-TEST_F(TimeTest, VotesWithinThePromisedAsymmetryDoNotSpoilASymmetricRoute) {
+TEST_F(TimeTest, AsymmetryOfOtherRoutesDoesNotAffectASymmetricRoute) {
   add_evenly_phased_rigs();
   for (const size_t voter : {1U, 2U}) {
     for (const std::array<size_t, 2> sites : {std::array<size_t, 2>{3, voter}, {voter, 0}})
@@ -247,16 +294,14 @@ TEST_F(TimeTest, VotesWithinThePromisedAsymmetryDoNotSpoilASymmetricRoute) {
   }
 }
 
-// A link that gets shorter plays the queue, which is constant and loses nothing. No viewer watches while it stands.
+// A link that gets shorter plays the queue, which is constant and loses nothing.
 TEST_F(TimeTest, QueueThatStoodSinceTheStartLeavesNoLastingError) {
   set_delays(0, 60, 160);
   set_delays(8, 60, 60);
-  for (scenario::Viewer& viewer : scenario_.viewers) viewer.rankings.front().time_s = 20;
   run_scenario(30);
   EXPECT_LE(count_missed_frames("v0", "b/0", 23, 29), 2);
 }
 
-// No viewer watches while the route is asymmetric.
 TEST_F(TimeTest, RouteThatHealsLeavesNoLastingError) {
   for (const int gateway_count : {2, 1}) {
     scenario_.events.clear();
@@ -265,7 +310,6 @@ TEST_F(TimeTest, RouteThatHealsLeavesNoLastingError) {
     set_delays(8, 140, 140);
     for (int index = 0; index < gateway_count; ++index)
       restart_gateway(22 + (7 * index), index, scenario::Signal::kKill);
-    for (scenario::Viewer& viewer : scenario_.viewers) viewer.rankings.front().time_s = 19;
     run_scenario(43);
     EXPECT_LE(count_missed_frames("v0", "b/0", 35, 42), 2);
   }
@@ -296,7 +340,6 @@ TEST_F(TimeTest, OppositeChangesOfOneLinkAreNoPause) {
   run_with_all_streams(22, 28);
 }
 
-// Other sites remember the round trip without the queue, which may rest for longer than a session's acquisition.
 TEST_F(TimeTest, SiteThatRestartsBehindARestingQueueKeepsThePromises) {
   for (const int gateway_index : {0, 1}) add_event(3, 12, scenario::GatewayFault{.gateway_index = gateway_index});
   set_delays(5, 50, 150);
@@ -317,8 +360,6 @@ TEST_F(TimeTest, SiteThatStartsDuringADownloadKeepsThePromisesAndRecovers) {
   scenario_.sites[0].downlink_mbps = 50;
   for (const int gateway_index : {0, 1}) add_event(0, 14, scenario::GatewayFault{.gateway_index = gateway_index});
   add_event(1, 29, scenario::TcpTransfer{.site_index = 0, .is_download = true});
-  // In a session's first second, the queue may not have varied yet.
-  for (scenario::Viewer& viewer : scenario_.viewers) viewer.rankings.front().time_s = 17;
   run_with_all_streams(36, 44);
 }
 
@@ -342,8 +383,8 @@ TEST_F(SystemTest, HandshakesOfManySitesRaiseNoUplinkEstimate) {
 }
 
 // Without references, a detour from 80 and 80 ms to 180 and 80 ms has the packet times of routes of 30 and 130 ms that
-// heal to 130 and 130 ms. Delivering every stream during the first therefore breaks the promises after the second.
-class DetourOrHealingTest : public TimeTest {
+// change to 130 and 130 ms. The promises must hold in both cases.
+class RestartDuringDetourTest : public RouteChangeTest {
  protected:
   void add_rolling_restart(double outbound_bias_ms) {
     set_delays(0, 80 + outbound_bias_ms, 80 - outbound_bias_ms);
@@ -358,115 +399,53 @@ class DetourOrHealingTest : public TimeTest {
     set_delays(6, 180 + outbound_bias_ms, 80 - outbound_bias_ms);
     restart_gateway(9, 0, scenario::Signal::kKill);
   }
-
-  // Expects run_with_all_streams to fail, without a broken promise.
-  void expect_refused_streams(double start_s, double duration_s) {
-    testing::TestPartResultArray failures;
-    {
-      const testing::ScopedFakeTestPartResultReporter reporter(&failures);
-      run_with_all_streams(start_s, duration_s);
-    }
-    EXPECT_GT(failures.size(), 0);
-    EXPECT_TRUE(report_.violations.empty()) << format_report_text(report_);
-  }
-
-  // No viewer watches before start_s, while the error does not yet cover the healing.
-  void expect_kept_promises(double start_s, double duration_s) {
-    for (scenario::Viewer& viewer : scenario_.viewers) viewer.rankings.front().time_s = start_s;
-    run_scenario(duration_s);
-    EXPECT_LE(count_missed_frames("v1", "c/0", start_s + 3, duration_s - 1), 2);
-  }
 };
 
-TEST_F(DetourOrHealingTest, ExpectedFailureDetourWithARollingRestartRefusesStreams) {
-  add_rolling_restart(0);
-  expect_refused_streams(8, 32);
-}
-
-TEST_F(DetourOrHealingTest, HealingWithARollingRestartKeepsThePromises) {
-  add_rolling_restart(-50);
-  expect_kept_promises(23, 32);
-}
-
-TEST_F(DetourOrHealingTest, ExpectedFailureDetourWithARestartOfTheOnlyGatewayRefusesStreams) {
-  add_only_gateway_restart(0);
-  expect_refused_streams(12, 27);
-}
-
-TEST_F(DetourOrHealingTest, HealingWithARestartOfTheOnlyGatewayKeepsThePromises) {
-  add_only_gateway_restart(-50);
-  expect_kept_promises(18, 27);
-}
-
-// With references, and without.
-class RouteChangeTest : public TimeTest, public testing::WithParamInterface<bool> {
- protected:
-  RouteChangeTest() {
-    if (GetParam()) set_references(2);
+TEST_P(RestartDuringDetourTest, RollingRestartKeepsTheProvableStreams) {
+  for (const double outbound_bias_ms : {0, -50}) {
+    scenario_.events.clear();
+    add_rolling_restart(outbound_bias_ms);
+    run_with_provable_streams(8, 32);
   }
-};
+}
+
+TEST_P(RestartDuringDetourTest, RestartOfTheOnlyGatewayKeepsTheProvableStreams) {
+  for (const double outbound_bias_ms : {0, -50}) {
+    scenario_.events.clear();
+    add_only_gateway_restart(outbound_bias_ms);
+    run_with_provable_streams(GetParam() ? 11 : 12, 27);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(References, RestartDuringDetourTest, testing::Bool(), testing::PrintToStringParamName());
 
 TEST_P(RouteChangeTest, DirectionThatIsShorterForSomeSecondsHasNoEffect) {
   set_delays(0, 180, 180);
   set_delays(5, 180, 80);
   set_delays(10, 180, 180);
-  run_with_all_streams(4, 35);
+  run_with_distant_site(4, 35);
 }
 
 TEST_P(RouteChangeTest, DirectionsThatGetShorterOneAfterTheOtherHaveNoEffect) {
   set_delays(0, 180, 180);
   set_delays(8, 180, 80);
   set_delays(11, 80, 80);
-  run_with_all_streams(7, 28);
+  run_with_distant_site(7, 28);
 }
 
-TEST_P(RouteChangeTest, OneAsymmetricLinkIsCorrected) {
+TEST_P(RouteChangeTest, OneAsymmetricLinkHasNoEffect) {
   set_delays(0, 140, 40, 1);
-  run_with_all_streams(3, 15);
+  run_with_provable_streams(3, 15);
 }
 
-TEST_P(RouteChangeTest, OneAsymmetricLinkStaysCorrectedWhenAVoterIsGone) {
+TEST_P(RouteChangeTest, OneAsymmetricLinkHasNoEffectWhenAThirdSiteIsGone) {
   set_delays(0, 140, 40, 1);
   for (const int gateway_index : {0, 1})
     add_event(5, {}, scenario::GatewayFault{.site_index = 3, .gateway_index = gateway_index});
   run_scenario(25);
-  EXPECT_LE(count_missed_frames("v1", "a/0", 8, 24), 7);
-}
-
-TEST_P(RouteChangeTest, RestartedGatewaysInheritTheOffsetFromTheirSiblings) {
-  set_delays(0, 80, 80);
-  set_delays(8, 180, 80);
-  restart_gateway(11, 0, scenario::Signal::kTerminate);
-  restart_gateway(15, 1, scenario::Signal::kTerminate);
-  if (GetParam()) return run_with_all_streams(8, 32);
-  // Routes of 30 and 130 ms that heal give the same packets. Once the detour has rested for 5 s, viewers may therefore
-  // refuse one of its sides, until 10 s after it has ended.
-  set_delays(32, 80, 80);
-  run_scenario(61);
-  for (const scenario::Viewer& viewer : scenario_.viewers) {
-    for (const std::string& stream : streams_) {
-      // The top ranks of v0 and v3 cross the detour.
-      const bool is_unaffected = (viewer.name == "v1" || viewer.name == "v2") && stream != "a/0";
-      const int64_t missed_count = is_unaffected ? count_missed_frames(viewer.name, stream, 8, 31)
-                                                 : count_missed_frames(viewer.name, stream, 8, 13) +
-                                                       count_missed_frames(viewer.name, stream, 42, 60);
-      EXPECT_LE(missed_count, 0.03 * 15 * 23) << viewer.name << " " << stream;
-    }
-  }
-}
-
-TEST_P(RouteChangeTest, OnlyGatewayOfASiteInheritsTheOffsetFromItsPeers) {
-  scenario_.sites[0].gateway_count = 1;
-  set_delays(0, 80, 80);
-  set_delays(6, 180, 80);
-  restart_gateway(9, 0, scenario::Signal::kKill);
-  if (GetParam()) return run_with_all_streams(11, 27);
-  // As above, viewers may refuse one side of the detour once the new sessions are established.
-  set_delays(27, 80, 80);
-  run_with_all_streams(37, 52);
-  for (const std::string viewer_name : {"v1", "v2"}) {
-    for (const std::string stream : {"b/0", "c/0", "d/0"})
-      EXPECT_LE(count_missed_frames(viewer_name, stream, 12, 26), 0.03 * 15 * 14) << viewer_name << " " << stream;
+  EXPECT_LE(count_missed_frames("v0", "b/0", 8, 24), 7);
+  if (GetParam()) {
+    EXPECT_LE(count_missed_frames("v1", "a/0", 8, 24), 7);
   }
 }
 
@@ -478,7 +457,7 @@ TEST_P(RouteChangeTest, OnlyGatewayThatRestartsBehindAOneWayDelayRecoversWhenItE
   for (const double inbound_ms : {100, 250, 650}) {
     scenario_.events = events;
     set_delays(5.5, 50, inbound_ms);
-    run_with_all_streams(29, 36);
+    run_with_provable_streams(29, 36);
   }
 }
 
@@ -488,7 +467,7 @@ TEST_P(RouteChangeTest, DelaysThatDriftFrom180To20MillisecondsAndBackHaveNoEffec
     const double delay_ms = 20 + (4 * std::abs(step - 40));
     set_delays(6 + (step / 2.0), delay_ms, delay_ms);
   }
-  run_with_all_streams(6, 70);
+  run_with_distant_site(6, 70);
 }
 
 INSTANTIATE_TEST_SUITE_P(References, RouteChangeTest, testing::Bool(), testing::PrintToStringParamName());

@@ -92,7 +92,6 @@ class CapacityController::Implementation {
   std::vector<Path*> local_paths_;
   FeedbackScheduler scheduler_;
   SendDelayLog send_delays_;
-  SiteRoundTrips site_round_trips_;
   ReceiveBufferAllocator receive_buffer_;
   uint64_t handshake_byte_count_ = 0;
   Duration paced_backlog_ = kPacedBacklog;
@@ -116,7 +115,7 @@ PathId CapacityController::add_path(TimePoint now, PeerId peer, PathKind kind) {
            .start_time = now,
            .link = {CapacityArbiter(is_remote ? get_prior_capacity(self.uplink_) : kLocalPriorCapacity)},
            .pacer = PathPacer(is_remote ? &self.uplink_ : nullptr),
-           .clock = PathClock(now, kind)});
+           .clock = PathClock(kind)});
   if (is_remote) (*slot)->link.arbiter.set_paced_backlog(self.paced_backlog_);
   if (!is_remote) (*slot)->pacer.set_peak_rate(kInitialBurstLimit);
   self.get_paths(kind).push_back(slot->get());
@@ -220,7 +219,6 @@ void CapacityController::record_received_packet(TimePoint now, PathId path_id, u
   if (is_remote && kind == PacketKind::kControl) {
     self.received_control_.record_packet(now, wire_size, self.downlink_.get_capacity());
   }
-  path.clock.get_peer_clock().record_inbound_losses(1, path.arrivals.follows_loss(packet_number) ? 1 : 0);
   path.arrivals.record_packet(now, packet_number, kind, is_contended);
   const bool needs_credit = !is_remote && kind == PacketKind::kFrame &&
                             self.receive_buffer_.record_frame_packet(now, path.buffer_use, wire_size);
@@ -297,7 +295,7 @@ bool CapacityController::read_feedback(TimePoint now, PathId path_id, ByteSpan b
   }
   const std::optional<Duration> excess_delay =
       apply_feedback(now, *feedback, path, self.send_delays_, find_contested_arbiter(self.uplink_, path) != nullptr);
-  path.clock.update_readiness(now, self.site_round_trips_);
+  path.clock.update_readiness();
   if (!excess_delay) return true;
   if (feedback->credit_size > 0)
     path.pacer.set_credit(now, feedback->credit_size, path.log.get_unreported_byte_count());

@@ -100,7 +100,7 @@ class CapacityController {
   [[nodiscard]] PeerClock& get_peer_clock(PathId path);
   // The path must be ready.
   [[nodiscard]] TimePoint to_local_time(PathId path, TimePoint peer_time) const;
-  // The bound on to_local_time's error. Between sites it leaves out the path's asymmetry, which no packet shows.
+  // The bound on to_local_time's error inside a site. It is 0 between sites, where that time serves only scheduling.
   [[nodiscard]] Duration get_clock_error(TimePoint now, PathId path) const;
   [[nodiscard]] PathEstimate get_path_estimate(PathId path) const;
   // What packets of kind kFrame may use.

@@ -62,7 +62,6 @@ std::optional<Duration> apply_feedback(TimePoint now, const Feedback& feedback, 
     excess_delay = std::min(excess_delay.value_or(Duration::max()), sample->transit_time - predicted_time);
     if (samples.size() > 1) add_losses(path, samples[samples.get_end_index() - 2], *sample, totals);
   }
-  clock.record_outbound_losses(totals.packet_count, totals.lost_count);
   clock.record_inbound_packet(now, feedback.send_time);
   if (!excess_delay) return std::nullopt;
   update_loss(now, feedback, totals, path);

@@ -3,38 +3,22 @@
 #include <ranges>
 #include <set>
 
+#include "core/base/error.h"
+
 namespace viewcast {
 namespace {
 
-// With the direct path they make seven votes, which outvote three bad paths.
-constexpr size_t kVoterCount = 6;
-// Two sessions on one path differ by up to this much under load (journal/peer-clock.md).
-constexpr Duration kInheritanceTolerance = 5ms;
 // Covers the reboot of a site's only gateway.
-constexpr Duration kPathRetentionTime = 10min;
+constexpr Duration kReferenceRetentionTime = 10min;
 // A gateway whose clock has paused reports that within this time.
 constexpr Duration kMaxPauseReportDelay = 10s;
-
-// The direct path has a vote too. It is the median of all votes unless it lies outside the result.
-std::optional<TimeInterval> find_majority_interval(std::vector<TimeInterval>& votes) {
-  if (votes.size() < 2) return std::nullopt;
-  const auto pivot = votes.begin() + (std::ssize(votes) / 2) - 1;
-  std::ranges::nth_element(votes, pivot, std::less{}, &TimeInterval::minimum);
-  const Duration minimum = pivot->minimum;
-  std::ranges::nth_element(votes, pivot, std::greater{}, &TimeInterval::maximum);
-  return TimeInterval{minimum, pivot->maximum};
-}
 
 bool is_remote_with_report(const ClockSession& session) {
   return !session.is_sibling() && session.has_report();
 }
 
-bool lacks_precise_reference(const ClockSession& session) {
-  return is_remote_with_report(session) && !session.get_report().reference.is_precise();
-}
-
-bool lacks_time_source(const ClockSession& session) {
-  return is_remote_with_report(session) && !session.has_time_source();
+bool lacks_verifying_reference(const ClockSession& session) {
+  return is_remote_with_report(session) && !session.get_report().reference.is_verifying();
 }
 
 // `third` is a relay's bound on a third gateway, and `relay` the own bound on that relay.
@@ -54,37 +38,21 @@ Duration get_trusted_error(const TimeReference& reference) {
 }  // namespace
 
 void ClockMesh::add_peer(TimePoint now, PeerId peer, SiteId site) {
-  const auto path = known_paths_.find(site);
-  const auto path_history = path == known_paths_.end() ? std::nullopt : std::optional(path->second.history);
-  read_clock(now, peer, sessions_.try_emplace(peer, site, site == site_, path_history).first->second);
+  read_clock(now, peer, sessions_.try_emplace(peer, site, site == site_).first->second);
 }
 
 void ClockMesh::remove_peer(PeerId peer) {
-  if (sessions_.erase(peer) == 0) return;
-  const auto is_of_peer = [peer](const auto& entry) { return entry.second == peer; };
-  std::erase_if(peers_by_clock_id_, is_of_peer);
-  std::erase_if(voters_, is_of_peer);
+  sessions_.erase(peer);
 }
 
 void ClockMesh::receive_report(TimePoint now, PeerId peer, ClockReport report, const TimeReference& own_reference) {
   ClockSession& session = sessions_.at(peer);
-  peers_by_clock_id_.erase(session.get_report().clock_id);
-  peers_by_clock_id_[report.clock_id] = peer;
+  VIEWCAST_ASSERT(report.is_valid());
   if (report.source_state == TimeSourceState::kOff && !has_other_time_source(session.get_site(), peer))
     known_references_.erase(session.get_site());
   session.record_report(std::move(report));
-  are_peers_precise_ &= !lacks_precise_reference(session);
   read_clock(now, peer, session);
   correct_clock(peer, session, own_reference);
-}
-
-void ClockMesh::receive_details(TimePoint now, PeerId peer, const ClockDetails& details,
-                                const TimeReference& own_reference) {
-  ClockSession& session = sessions_.at(peer);
-  session.record_details(details);
-  if (PeerClock* clock = find_clock_(peer)) clock->set_peer_inflation(details.inflation);
-  read_clock(now, peer, session);
-  if (details.disputed_step > 0us || details.inflation > 0us) correct_clock(peer, session, own_reference);
 }
 
 void ClockMesh::read_clock(TimePoint now, PeerId peer, ClockSession& session) {
@@ -93,24 +61,9 @@ void ClockMesh::read_clock(TimePoint now, PeerId peer, ClockSession& session) {
 
 void ClockMesh::read_clocks(TimePoint now) {
   for (auto& [peer, session] : sessions_) read_clock(now, peer, session);
-  are_peers_precise_ = std::ranges::none_of(std::views::values(sessions_), lacks_precise_reference);
-  have_peers_time_sources_ = std::ranges::none_of(std::views::values(sessions_), lacks_time_source);
-  select_voters();
-  const auto is_expired = [now](const auto& entry) { return now > entry.second.time + kPathRetentionTime; };
-  std::erase_if(known_paths_, is_expired);
+  is_relaying_clocks_ = std::ranges::any_of(std::views::values(sessions_), lacks_verifying_reference);
+  const auto is_expired = [now](const auto& entry) { return now > entry.second.time + kReferenceRetentionTime; };
   std::erase_if(known_references_, is_expired);
-}
-
-// The best session to each of the sites with the lowest ids. One site more is kept, as one may be a report's receiver.
-void ClockMesh::select_voters() {
-  voters_.clear();
-  for (const auto& [peer, session] : sessions_) {
-    const bool is_full = voters_.size() > kVoterCount;
-    if (!is_remote_with_report(session) || (is_full && session.get_site() > voters_.rbegin()->first)) continue;
-    PeerId& voter = voters_.try_emplace(session.get_site(), peer).first->second;
-    if (session.get_estimate().excess_error < sessions_.at(voter).get_estimate().excess_error) voter = peer;
-    if (voters_.size() > kVoterCount + 1) voters_.erase(std::prev(voters_.end()));
-  }
 }
 
 void ClockMesh::correct_clocks(const TimeReference& own_reference) {
@@ -120,27 +73,8 @@ void ClockMesh::correct_clocks(const TimeReference& own_reference) {
 void ClockMesh::correct_clock(PeerId peer, ClockSession& session, const TimeReference& own_reference) {
   PeerClock* clock = find_clock_(peer);
   if (clock == nullptr || session.is_sibling()) return;
-  OffsetEvidence evidence = collect_evidence(session);
-  evidence.own_reference = own_reference;
-  evidence.is_space_precise = are_peers_precise_ && own_reference.is_precise();
-  clock->set_correction(session.apply_evidence(evidence));
-  clock->set_timing_proved(have_peers_time_sources_ && session.compare_trusted_references(own_reference));
+  clock->set_correction(session.update_correction(own_reference));
   remember_reference(session, own_reference);
-
-  if (!session.get_estimate().is_established || session.get_path_history()) return;
-  if (session.has_standing_queue()) return;
-  if (session.may_have_drained_queue()) {
-    known_paths_.erase(session.get_site());  // A new session would recall the offset without its error.
-    return;
-  }
-  const PathDelays delays = session.get_corrected_delays();
-  KnownPath& path =
-      known_paths_.try_emplace(session.get_site(), KnownPath{.history = {.fastest = delays}}).first->second;
-  path.time = session.get_estimate().time;
-  path.history.latest = delays;
-  path.history.may_have_healed = session.may_have_healed();
-  clock->mark_path_remembered();
-  if (delays.get_round_trip() < path.history.fastest.get_round_trip()) path.history.fastest = delays;
 }
 
 void ClockMesh::remember_reference(const ClockSession& session, const TimeReference& own_reference) {
@@ -189,49 +123,6 @@ std::optional<TimeInterval> ClockMesh::recall_reference_shift(const TimeReferenc
   return disagreeing_sites.size() > agreeing_sites.size() ? result : std::nullopt;
 }
 
-// Each witness closes a triangle. If it belongs to the site of either end, one side is inside a site and exact, and the
-// other is a parallel session between the same two sites.
-OffsetEvidence ClockMesh::collect_evidence(const ClockSession& session) const {
-  const PacketEstimate& estimate = session.get_estimate();
-  OffsetEvidence evidence;
-  std::vector<TimeInterval> votes;
-  Duration least_error = Duration::max();
-  for (const ClockWitness& witness : session.get_report().witnesses) {
-    const auto entry = peers_by_clock_id_.find(witness.clock_id);
-    if (entry == peers_by_clock_id_.end()) continue;
-    const ClockSession& third = sessions_.at(entry->second);
-    const ClockWitness own_side = third.get_site() == session.get_site() ? third.make_parallel_witness(estimate.time)
-                                                                         : third.make_witness(estimate.time);
-    const ClockWitness peer_side = session.update_witness(witness);
-    const Duration offset = own_side.offset - peer_side.offset;
-    const Duration error = own_side.error + peer_side.error;
-    const auto interval = TimeInterval::from_middle(offset, error);
-    if (!interval.overlaps(estimate.causal_interval)) continue;
-    if (!third.is_sibling() && third.get_site() != session.get_site()) {
-      votes.push_back(interval);
-      evidence.are_voters_established &= own_side.is_established && peer_side.is_established;
-      continue;
-    }
-    const ClockWitness& local_side = third.is_sibling() ? own_side : peer_side;
-    const ClockWitness& parallel_side = third.is_sibling() ? peer_side : own_side;
-    // In a rolling restart, the older session may itself be young.
-    const bool knows_more = parallel_side.is_established || (parallel_side.has_inherited && !session.has_inherited());
-    if (!knows_more || session.has_refuted_older_sessions() || estimate.is_established || error >= least_error)
-      continue;
-    least_error = error;
-    evidence.inherited = TimeInterval::from_middle(offset, local_side.error + kInheritanceTolerance);
-    if (parallel_side.is_established)
-      evidence.parallel = ClockWitness{.offset = offset, .error = error + kInheritanceTolerance};
-  }
-  if (const auto offset = session.recall_offset(); offset && !evidence.inherited) {
-    evidence.inherited = TimeInterval::from_middle(*offset, kInheritanceTolerance);
-    evidence.is_recalled = true;
-  }
-  if (votes.size() == 1) evidence.sole_vote = votes.front();
-  evidence.voted = find_majority_interval(votes);
-  return evidence;
-}
-
 // A conflict proves that one of two references is wrong, but not which. It is not the one that most sites find
 // plausible, nor the one with fewer conflicts. Where neither rule decides, both gateways give up their references.
 ReferenceAssessment ClockMesh::assess_reference(const TimeReference& own_reference) const {
@@ -270,7 +161,7 @@ StepEvidence ClockMesh::assess_step(const TimeReference& later, Duration step_si
     const ClockReport& report = session.get_report();
     const auto by_later = session.compare_references(later);
     if (!by_later) continue;
-    const Duration peer_step = session.get_details().source_step;
+    const Duration peer_step = session.get_report().source_step;
     const bool is_shared = std::chrono::abs(peer_step - step_size) <= later.error && peer_step != 0us;
     evidence.is_held_by_peer |= is_shared && report.reference.state == ReferenceState::kStepped &&
                                 2 * report.reference.error < std::chrono::abs(step_size) - later.error;
@@ -289,56 +180,24 @@ StepEvidence ClockMesh::assess_step(const TimeReference& later, Duration step_si
   return evidence;
 }
 
-std::vector<const ClockSession*> ClockMesh::list_voters(SiteId receiver_site) const {
-  std::vector<const ClockSession*> voters;
-  for (const auto& [site, voter] : voters_) {
-    if (site != receiver_site && voters.size() < kVoterCount) voters.push_back(&sessions_.at(voter));
-  }
-  return voters;
-}
-
-// A session's first exchanges give a vote so wide that it also contains the offset of an asymmetric direct path.
-bool ClockMesh::has_quorum(PeerId peer) const {
-  const std::vector<const ClockSession*> voters = list_voters(sessions_.at(peer).get_site());
-  const auto accurate_count = std::ranges::count_if(
-      voters, [](const ClockSession* voter) { return voter->get_estimate().excess_error <= kAsymmetryMargin; });
-  return 2 * accurate_count > std::ssize(voters) + 1;
-}
-
-ClockReport ClockMesh::make_report(TimePoint now, PeerId peer) const {
-  const ClockSession& receiver = sessions_.at(peer);
-  ClockReport report{.time = now, .path_history = receiver.get_path_history()};
-  for (const ClockSession* voter : list_voters(receiver.get_site()))
-    report.witnesses.push_back(voter->make_witness(now));
-  if (receiver.get_estimate().is_established) return report;
-  for (const auto& [third_peer, third] : sessions_) {
-    const bool is_parallel = third_peer != peer && (third.is_sibling() || third.get_site() == receiver.get_site());
-    if (is_parallel && third.has_report() && report.witnesses.size() < ClockReport::kMaxWitnessCount) {
-      report.witnesses.push_back(third.make_parallel_witness(now));
-    }
-  }
-  return report;
-}
-
 TimeStatus ClockMesh::get_status(const TimeReference& own_reference, bool has_time_source) const {
   TimeStatus status{.reference_state = own_reference.state,
                     .reference_error = own_reference.error,
                     .has_time_source = has_time_source};
   std::set<SiteId> sites;
-  std::set<SiteId> unverified_sites;
-  std::map<SiteId, Duration> errors;  // The largest among the gateways of each site that has a time source.
-  if (has_time_source) errors[site_] = get_trusted_error(own_reference);
+  std::map<SiteId, Duration> errors;  // The largest among the gateways of each site.
+  errors[site_] = get_trusted_error(own_reference);
   for (const ClockSession& session : std::views::values(sessions_)) {
     if (!is_remote_with_report(session)) continue;
     const SiteId site = *sites.insert(session.get_site()).first;
-    if (!has_time_source || !session.has_time_source()) unverified_sites.insert(site);
     if (session.has_time_source())
       errors[site] = std::max(errors[site], get_trusted_error(session.get_report().reference));
     status.max_asymmetry =
         std::max(status.max_asymmetry, std::chrono::abs(session.get_corrected_delays().get_asymmetry()));
   }
-  status.unverified_site_count = static_cast<uint32_t>(unverified_sites.size());
-  status.verified_site_count = static_cast<uint32_t>(sites.size() - unverified_sites.size());
+  status.connected_site_count = static_cast<uint32_t>(sites.size());
+  for (const SiteId site : sites)
+    status.sourceless_site_count += errors.try_emplace(site, kMaxClockError).second ? 1 : 0;
   Duration max_error{};
   Duration max_trusted_error{};
   for (const auto& [site, error] : errors) {
@@ -347,7 +206,6 @@ TimeStatus ClockMesh::get_status(const TimeReference& own_reference, bool has_ti
     status.window_error = std::max(status.window_error, max_trusted_error + error);
     max_trusted_error = std::max(max_trusted_error, error);
   }
-  if (!has_time_source || !unverified_sites.empty()) return status;
   status.deadline_proof = max_error <= kMaxVerifyingReferenceError ? TimingProof::kPrecise : TimingProof::kCoarse;
   status.window_proof = max_error <= kMaxPreciseReferenceError ? TimingProof::kPrecise : TimingProof::kCoarse;
   return status;
@@ -355,10 +213,11 @@ TimeStatus ClockMesh::get_status(const TimeReference& own_reference, bool has_ti
 
 std::vector<PeerClockBound> ClockMesh::list_relayed_bounds() const {
   std::map<uint32_t, PeerClockBound> relayed_bounds;
+  const ConnectedClocks connected = list_connected_clocks();
   for (const ClockSession& session : std::views::values(sessions_)) {
     if (!is_remote_with_report(session)) continue;
-    for (const PeerClockBound& third : session.get_details().relayed_clocks) {
-      if (peers_by_clock_id_.contains(third.clock_id)) continue;
+    for (const PeerClockBound& third : session.get_report().relayed_clocks) {
+      if (std::ranges::binary_search(connected.clock_ids, third.clock_id)) continue;
       const PeerClockBound bound = chain_bounds(third, session.make_bound());
       if (!bound.is_valid()) continue;
       PeerClockBound& best = relayed_bounds.try_emplace(bound.clock_id, bound).first->second;
@@ -381,20 +240,25 @@ std::vector<PeerClockBound> ClockMesh::list_peer_clocks(const TimeReference& own
   return bounds;
 }
 
-// Once its sessions have opened, the receiver's witnesses name some of the sites that it reaches itself.
-std::vector<PeerClockBound> ClockMesh::list_relayed_clocks(const ClockSession& receiver) const {
-  if (receiver.is_sibling() || are_peers_precise_ || !receiver.get_estimate().is_established) return {};
-  std::set<SiteId> reached_sites{site_, receiver.get_site()};
-  for (const ClockWitness& witness : receiver.get_report().witnesses) {
-    const auto entry = peers_by_clock_id_.find(witness.clock_id);
-    if (entry != peers_by_clock_id_.end()) reached_sites.insert(sessions_.at(entry->second).get_site());
+ConnectedClocks ClockMesh::list_connected_clocks() const {
+  ConnectedClocks connected;
+  for (const ClockSession& session : std::views::values(sessions_)) {
+    if (is_remote_with_report(session)) connected.clock_ids.push_back(session.get_report().clock_id);
   }
+  std::ranges::sort(connected.clock_ids);
+  return connected;
+}
+
+std::vector<PeerClockBound> ClockMesh::list_relayed_clocks(const ClockSession& receiver,
+                                                           const ConnectedClocks& connected) const {
+  if (!is_relaying_clocks_) return {};
   std::vector<PeerClockBound> bounds;
   for (const ClockSession& third : std::views::values(sessions_)) {
-    const bool are_verifying =
-        receiver.get_report().reference.is_verifying() && third.get_report().reference.is_verifying();
-    if (third.has_report() && !are_verifying && !reached_sites.contains(third.get_site()) &&
-        bounds.size() < ClockReport::kMaxWitnessCount)
+    if (!is_remote_with_report(third) || third.get_site() == receiver.get_site() ||
+        std::ranges::binary_search(connected.clock_ids, third.get_report().clock_id))
+      continue;
+    if ((lacks_verifying_reference(receiver) || lacks_verifying_reference(third)) &&
+        bounds.size() < ClockReport::kMaxRelayedClockCount)
       bounds.push_back(third.make_bound());
   }
   return bounds;
@@ -419,15 +283,14 @@ std::optional<Duration> ClockMesh::estimate_reference_correction(const TimeRefer
   return count == 0 ? std::nullopt : std::optional(sum / count);
 }
 
-std::map<SiteId, Duration> ClockMesh::compute_deadline_margins(const TimeReference& own_reference,
-                                                               bool has_time_source) const {
+std::map<SiteId, Duration> ClockMesh::compute_deadline_margins(const TimeReference& own_reference) const {
   std::map<SiteId, Duration> margins;
   for (const ClockSession& session : std::views::values(sessions_)) {
     if (!is_remote_with_report(session)) continue;
-    Duration& margin = margins[session.get_site()];
-    margin = std::max(margin, has_time_source && session.has_time_source()
-                                  ? session.prove_offset(own_reference).maximum - session.get_corrected_offset()
-                                  : kAsymmetryMargin);
+    // A larger margin may be that of a standby's session, and would refuse frames that the viewers can prove.
+    const Duration margin = session.prove_offset(own_reference).maximum - session.get_corrected_offset();
+    Duration& least_margin = margins.try_emplace(session.get_site(), margin).first->second;
+    least_margin = std::min(least_margin, margin);
   }
   return margins;
 }

@@ -1,10 +1,9 @@
-// One gateway's sessions to all other gateways, seen together: it gathers the evidence that corrects each session's
-// offset, and judges the own reference by the others.
+// One gateway's sessions to all other gateways, seen together: it lists what their packets prove, corrects their
+// offsets by the references, and judges the own reference by the others.
 #pragma once
 
 #include <functional>
 #include <map>
-#include <unordered_map>
 
 #include "core/clock/clock_session.h"
 #include "core/clock/reference_tracker.h"
@@ -28,8 +27,6 @@ class ClockMesh {
   void remove_peer(PeerId peer);
   // Corrects the peer's clock at once, ahead of its first frame. `report` must be valid.
   void receive_report(TimePoint now, PeerId peer, ClockReport report, const TimeReference& own_reference);
-  void receive_details(TimePoint now, PeerId peer, const ClockDetails& details, const TimeReference& own_reference);
-  void set_disputed_step(PeerId peer, Duration size) { sessions_.at(peer).set_disputed_step(size); }
   // Reads every packet estimate. The functions below use the last ones read.
   void read_clocks(TimePoint now);
   void correct_clocks(const TimeReference& own_reference);
@@ -40,36 +37,27 @@ class ClockMesh {
   // What to add to own_reference, if more sites remember another reference of this site than remember this one.
   // Empty after the first established session with a verifying reference at both ends.
   [[nodiscard]] std::optional<TimeInterval> recall_reference_shift(const TimeReference& own_reference) const;
-  // As in ClockDetails.
+  // As in ClockReport.
   [[nodiscard]] std::optional<ReferenceDelays> find_earlier_delays(const ClockSession& receiver) const;
   [[nodiscard]] const ClockSession& get_session(PeerId peer) const { return sessions_.at(peer); }
-  // Whether a report to `peer` has enough accurate witnesses of third sites to outvote the direct path.
-  [[nodiscard]] bool has_quorum(PeerId peer) const;
-  // Fills in the time, the witnesses and the previous delays.
-  [[nodiscard]] ClockReport make_report(TimePoint now, PeerId peer) const;
   [[nodiscard]] TimeStatus get_status(const TimeReference& own_reference, bool has_time_source) const;
-  // Whether a gateway of `site` other than `peer` reports a time source.
-  [[nodiscard]] bool has_other_time_source(SiteId site, PeerId peer) const;
   // Of the gateways whose packets prove more than the references, and of those that only a third site reaches.
   [[nodiscard]] std::vector<PeerClockBound> list_peer_clocks(const TimeReference& own_reference) const;
   // Those of them that a relay has proved, for gateways without a session.
   [[nodiscard]] std::vector<PeerClockBound> list_relayed_bounds() const;
-  // As in ClockDetails.
-  [[nodiscard]] std::vector<PeerClockBound> list_relayed_clocks(const ClockSession& receiver) const;
+  [[nodiscard]] ConnectedClocks list_connected_clocks() const;
+  // These two are as in ClockReport. `connected` is the receiver's.
+  [[nodiscard]] bool is_relaying_clocks() const { return is_relaying_clocks_; }
+  [[nodiscard]] std::vector<PeerClockBound> list_relayed_clocks(const ClockSession& receiver,
+                                                                const ConnectedClocks& connected) const;
   // As in GatewayClock. Empty without a session to a site with a verifying reference.
   [[nodiscard]] std::optional<Duration> estimate_reference_correction(const TimeReference& own_reference) const;
-  // For each site, the most by which a viewer takes a capture to be earlier than FrameInfo's time and error say.
-  [[nodiscard]] std::map<SiteId, Duration> compute_deadline_margins(const TimeReference& own_reference,
-                                                                    bool has_time_source) const;
+  // For each site, by how much a viewer takes a capture to be earlier than FrameInfo's time and error say.
+  [[nodiscard]] std::map<SiteId, Duration> compute_deadline_margins(const TimeReference& own_reference) const;
   // What to add to a time that the peer's session has translated, to get the one that viewers compare.
   [[nodiscard]] Duration get_grid_correction(PeerId peer, const TimeReference& own_reference) const;
 
  private:
-  struct KnownPath {
-    PathHistory history;
-    TimePoint time;
-  };
-
   struct KnownReference {
     ReferenceDelays delays;
     TimePoint time;
@@ -78,20 +66,15 @@ class ClockMesh {
   void remember_reference(const ClockSession& session, const TimeReference& own_reference);
   void read_clock(TimePoint now, PeerId peer, ClockSession& session);
   void correct_clock(PeerId peer, ClockSession& session, const TimeReference& own_reference);
-  void select_voters();
-  [[nodiscard]] std::vector<const ClockSession*> list_voters(SiteId receiver_site) const;
-  [[nodiscard]] OffsetEvidence collect_evidence(const ClockSession& session) const;
+  // Whether a gateway of `site` other than `peer` reports a time source.
+  [[nodiscard]] bool has_other_time_source(SiteId site, PeerId peer) const;
 
   SiteId site_;
   ClockFinder find_clock_;
   std::map<PeerId, ClockSession> sessions_;
-  std::unordered_map<uint32_t, PeerId> peers_by_clock_id_;
-  std::map<SiteId, PeerId> voters_;
-  std::map<SiteId, KnownPath> known_paths_;            // They outlast their sessions.
-  std::map<SiteId, KnownReference> known_references_;  // So do these.
+  std::map<SiteId, KnownReference> known_references_;  // They outlast their sessions.
   bool has_compared_reference_ = false;  // Since then, this process has itself noticed every step and pause.
-  bool are_peers_precise_ = true;
-  bool have_peers_time_sources_ = true;
+  bool is_relaying_clocks_ = false;
 };
 
 }  // namespace viewcast

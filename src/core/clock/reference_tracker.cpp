@@ -56,6 +56,12 @@ ReferenceModel cover_both(ReferenceModel first, const ReferenceModel& second) {
   return first;
 }
 
+ReferenceModel cover_pause(ReferenceModel model, Duration pause) {
+  model.offset += pause / 2;
+  model.error += pause / 2;
+  return model;
+}
+
 ReferenceStep make_step(const ReferenceSnapshot& state, Duration size) {
   return {.time = state.reading_time, .earlier = state.source, .initial_error = state.source.error, .size = size};
 }
@@ -324,17 +330,6 @@ void ReferenceTracker::inherit_step(const ReferenceStep& step, const ReferenceMo
   state_->step->size = size;
 }
 
-void ReferenceTracker::inherit_reference(const TimeReference& sibling) {
-  ReferenceModel model{.time = sibling.time, .offset = sibling.offset, .error = sibling.error};
-  inherit_source({.source = model, .reading_time = sibling.time});
-  if (!state_ || state_->tracking_start_time || sibling.state != ReferenceState::kStepped) return;
-  const ReferenceModel own = state_->source.extrapolate_to(sibling.time);
-  // If `sibling` covers both times of a small step, the earlier one is at the end that is farther from the own time.
-  if (std::chrono::abs(sibling.offset - own.offset) <= sibling.error) model.error = std::min(own.error, sibling.error);
-  model.offset += (sibling.error - model.error) * (sibling.offset < own.offset ? -1 : 1);
-  inherit_step({.time = sibling.time, .earlier = model, .initial_error = model.error}, model);
-}
-
 void ReferenceTracker::judge_step(TimePoint now, const Judge& judge_reference, const StepEvidence& evidence) {
   const ReferenceStep& step = *state_->step;
   const auto judge_model = [&](const ReferenceModel& model) {
@@ -368,7 +363,8 @@ void ReferenceTracker::update_trust(TimePoint now, const Judge& judge_reference,
     conflict.is_corroborated = judge_reference(reference) == ReferenceVerdict::kCorroborated;
   }
   const ReferenceVerdict verdict =
-      judge_reference(cover_alternatives(now, state_->step.has_value()).make_reference(ReferenceState::kTracking));
+      judge_reference(cover_pause(cover_alternatives(now, state_->step.has_value()), suspected_pause_)
+                          .make_reference(ReferenceState::kTracking));
   if (verdict == ReferenceVerdict::kRefuted) state_->distrust_end_time = now + kDistrustTime;
   if (verdict == ReferenceVerdict::kCorroborated || now >= state_->distrust_end_time) state_->distrust_end_time.reset();
 }
@@ -396,9 +392,7 @@ ReferenceModel ReferenceTracker::cover_alternatives(TimePoint now, bool has_larg
 
 TimeReference ReferenceTracker::get_reference(TimePoint now) const {
   if (!state_ || is_expired(state_->reading_time, now)) return {};
-  ReferenceModel model = cover_alternatives(now, true);
-  model.offset += suspected_pause_ / 2;
-  model.error += suspected_pause_ / 2;
+  const ReferenceModel model = cover_pause(cover_alternatives(now, true), suspected_pause_);
   if (state_->distrust_end_time || model.error > kMaxClockError * 3 / 4)
     return state_->source.extrapolate_to(now).make_reference(ReferenceState::kContradicted);
   const bool is_stepped = state_->step || model.error > state_->source.extrapolate_to(now).error + 1us;

@@ -70,8 +70,6 @@ class ReferenceTracker {
   // is_first_report, also takes over a step that this gateway has missed.
   void record_sibling(uint16_t gateway_index, const ReferenceSnapshot& sibling, bool is_first_report);
   void distrust_sibling(uint16_t gateway_index) { sibling_conflicts_.erase(gateway_index); }
-  // For the first report of a sibling that has sent no snapshot, as release 0.3.0. `sibling` is as above.
-  void inherit_reference(const TimeReference& sibling);
   void update_trust(TimePoint now, const Judge& judge_reference, const StepEvidence& evidence = {});
 
   // Its error holds at `now`.

@@ -7,7 +7,7 @@ namespace {
 
 std::string describe_proof(TimingProof proof, const char* refused_streams) {
   if (proof == TimingProof::kCoarse) return std::string("verified, but clock errors may refuse ") + refused_streams;
-  return proof == TimingProof::kPrecise ? "verified" : "unverified";
+  return "verified";
 }
 
 }  // namespace
@@ -19,8 +19,7 @@ const char* get_reference_state_name(ReferenceState state) {
 }
 
 const char* get_timing_proof_name(TimingProof proof) {
-  if (proof == TimingProof::kCoarse) return "coarse";
-  return proof == TimingProof::kPrecise ? "precise" : "unverified";
+  return proof == TimingProof::kPrecise ? "precise" : "coarse";
 }
 
 std::string describe_time_reference(const TimeStatus& status) {
@@ -47,8 +46,8 @@ std::string describe_time_status(const TimeStatus& status) {
                      describe_proof(status.window_proof, "all but one site");
   if (status.reference_state != ReferenceState::kTracking || status.reference_error > kMaxVerifyingReferenceError) {
     text += "; " + describe_time_reference(status);
-  } else if (status.unverified_site_count > 0) {
-    text += "; another site has no time source";
+  } else if (status.sourceless_site_count > 0) {
+    text += "; another site has no time source: run chronyd on its gateways";
   }
   return text;
 }

@@ -8,33 +8,27 @@
 
 namespace viewcast {
 
-// On what the deadline or the 33 ms window rests at this site's viewers.
+// How tightly the deadline or the 33 ms window is proved at this site's viewers. They get only proved frames.
 enum class TimingProof : uint8_t {
-  kUnverified,  // A site has no time source, so the promise holds only up to 20 ms of path asymmetry.
-  kCoarse,      // Only proved frames are delivered, and clock errors may refuse others.
-  kPrecise,     // The same, with errors so small that they refuse next to nothing.
+  kCoarse,   // A site's reference is coarse or missing, so clock errors may refuse streams.
+  kPrecise,  // The errors are so small that they refuse next to nothing.
 };
 
 struct TimeStatus {
   ReferenceState reference_state = ReferenceState::kNone;
   Duration reference_error{};
-  // Of the other sites that have a session: those whose frames are delivered only with a proof, and the others.
-  uint32_t verified_site_count = 0;
-  uint32_t unverified_site_count = 0;
-  Duration max_asymmetry{};  // The largest known difference between the two directions of a link.
+  uint32_t connected_site_count = 0;   // The other sites that have a session.
+  uint32_t sourceless_site_count = 0;  // Those of them without a time source.
+  Duration max_asymmetry{};            // The largest known difference between the two directions of a link.
   bool has_time_source = false;
-  TimingProof deadline_proof = TimingProof::kUnverified;
-  TimingProof window_proof = TimingProof::kUnverified;
+  TimingProof deadline_proof = TimingProof::kCoarse;
+  TimingProof window_proof = TimingProof::kCoarse;
   Duration window_error{};  // The sum of the errors of the two coarsest references in use.
-  // Of the sites with a time source, the one whose reference is missing or has the largest error.
+  // The site whose reference is missing or has the largest error.
   SiteId coarsest_site = SiteId::kNone;
 
-  [[nodiscard]] bool is_deadline_verified() const { return deadline_proof != TimingProof::kUnverified; }
-  [[nodiscard]] bool is_window_verified() const { return window_proof != TimingProof::kUnverified; }
-  [[nodiscard]] bool is_verified() const { return is_deadline_verified() && is_window_verified(); }
-
   static auto tie_fields(auto& self) {
-    return std::tie(self.reference_state, self.reference_error, self.verified_site_count, self.unverified_site_count,
+    return std::tie(self.reference_state, self.reference_error, self.connected_site_count, self.sourceless_site_count,
                     self.max_asymmetry, self.has_time_source, self.deadline_proof, self.window_proof, self.window_error,
                     self.coarsest_site);
   }
@@ -42,7 +36,7 @@ struct TimeStatus {
 
 // "none", "tracking", "holdover", "stepped" or "contradicted".
 const char* get_reference_state_name(ReferenceState state);
-// "unverified", "coarse" or "precise".
+// "coarse" or "precise".
 const char* get_timing_proof_name(TimingProof proof);
 // These two have no figure that changes while the state lasts.
 // The state of the gateway's own reference, and the remedy if it is not tracking.

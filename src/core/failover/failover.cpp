@@ -30,7 +30,6 @@ Failover::Failover(GatewayContext& context, NeighborTable& neighbors)
       neighbors_(neighbors),
       election_(context.config.gateway_index, context.config.site_gateways.size()),
       reachability_monitor_(context, neighbors),
-      clock_sampler_(context, neighbors),
       uplink_sharing_(context),
       path_timer_(kPathReplicaInterval) {
   update_handshake_limit();
@@ -89,7 +88,6 @@ GatewayRole Failover::advance_election(TimePoint now) {
   for (const PeerId peer : siblings_) {
     election_.set_last_receive_time(peer, context_.transport.get_last_receive_time(peer));
   }
-  if (!announced_state_.role.is_active && !is_stopping()) clock_sampler_.advance(now, path_replica_.paths);
   election_.set_caught_up(is_caught_up(now));
   if (context_.config.site_gateways.size() > 1) {
     reachability_monitor_.advance(now, election_.get_active_reachability(), election_.has_only_declining_candidates());
@@ -145,8 +143,9 @@ void Failover::announce_state(TimePoint now, PeerId peer) {
 bool Failover::is_caught_up(TimePoint now) const {
   if (announced_state_.role.is_active || now > replica_receive_time_ + kMaxReplicaAge) return false;
   return announced_state_.is_caught_up || now > first_replica_time_ + kMaxCatchUpTime ||
-         std::ranges::all_of(path_replica_.paths,
-                             [this](const ReplicatedPath& path) { return clock_sampler_.is_path_ready(path); });
+         std::ranges::all_of(path_replica_.paths, [this](const ReplicatedPath& path) {
+           return neighbors_.find_active_gateway(path.site) != PeerId::kNone;
+         });
 }
 
 void Failover::advance_stop(TimePoint now) {

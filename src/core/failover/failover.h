@@ -9,7 +9,6 @@
 
 #include "core/failover/election.h"
 #include "core/failover/reachability_monitor.h"
-#include "core/failover/standby_clock_sampler.h"
 #include "core/failover/uplink_sharing.h"
 #include "core/gateway_context/gateway_context.h"
 #include "core/gateway_context/gateway_status.h"
@@ -70,7 +69,6 @@ class Failover {
   NeighborTable& neighbors_;
   Election election_;
   ReachabilityMonitor reachability_monitor_;
-  StandbyClockSampler clock_sampler_;
   UplinkSharing uplink_sharing_;
   SiblingState announced_state_;
   std::set<PeerId> siblings_;

@@ -163,8 +163,8 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
         return parts_.status_exchange.receive_message(now, peer, topic, message);
       case Topic::kKeyframeRequest:
         return parts_.keyframes.receive_request(now, peer, message);
-      case Topic::kClockDetails:
-        return parts_.time.receive_details(now, peer, message);
+      case Topic::kConnectedClocks:
+        return parts_.time.receive_connected_clocks(now, peer, message);
       case Topic::kTimeReference:
         return parts_.time.receive_report(now, peer, message);
       case Topic::kGridPhase:

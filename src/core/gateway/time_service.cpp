@@ -2,13 +2,14 @@
 
 #include <algorithm>
 #include <ranges>
+#include <set>
 
 #include "core/privacy/access_control.h"
 
 namespace viewcast {
 namespace {
 
-// An unknown skew of 250 ppm moves a witness by 1 ms in this time.
+// An unknown skew of 250 ppm widens a relayed bound by 1 ms in this time.
 constexpr Duration kMaxReportInterval = 4s;
 // A viewer widens a PeerClockBound by 0.25 ms in this time.
 constexpr Duration kPeerClockInterval = 1s;
@@ -52,6 +53,11 @@ bool is_same_bound(const PeerClockBound& published, const PeerClockBound& curren
   return published.clock_id == current.clock_id &&
          std::chrono::abs(first.minimum - second.minimum) <= kBoundTolerance &&
          std::chrono::abs(first.maximum - second.maximum) <= kBoundTolerance;
+}
+
+bool has_same_relayed_clocks(const ClockReport& first, const ClockReport& second) {
+  return std::ranges::equal(first.relayed_clocks, second.relayed_clocks, {}, &PeerClockBound::clock_id,
+                            &PeerClockBound::clock_id);
 }
 
 }  // namespace
@@ -99,7 +105,7 @@ void TimeService::add_peer(TimePoint now, PeerId peer) {
   if (entry.is_client()) return send_clock(now, peer);
   mesh_.add_peer(now, peer, entry.site);
   recipients_[peer].start_time = now;
-  send_report(now, peer, true);
+  send_report(now, peer, make_report(now, peer), true);
 }
 
 void TimeService::remove_peer(PeerId peer) {
@@ -115,33 +121,34 @@ void TimeService::receive_report(TimePoint now, PeerId peer, ByteSpan bytes) {
   if (site == context_.site && report->source_state == TimeSourceState::kPresent &&
       source_state_ == TimeSourceState::kUnknown)
     set_source_state(TimeSourceState::kPresent);
-  // Viewers need the bound on a new gateway's clock ahead of its first frame.
-  if (!mesh_.get_session(peer).has_report()) update_timer_.expire_now();
+  const ClockSession& session = mesh_.get_session(peer);
+  const bool has_new_clock = !session.has_report() || !has_same_relayed_clocks(*report, session.get_report());
   mesh_.receive_report(now, peer, std::move(*report), clock_.reference);
-  if (site == context_.site && has_time_source()) follow_sibling(peer);
-}
-
-void TimeService::receive_details(TimePoint now, PeerId peer, ByteSpan bytes) {
-  const std::optional<ClockDetails> details = context_.parse_message<ClockDetails>(bytes);
-  if (!details || !details->is_valid() || !recipients_.contains(peer)) return;
-  mesh_.receive_details(now, peer, *details, clock_.reference);
+  if (site == context_.site) return follow_sibling(peer);
   // The reference must cover a recalled shift ahead of the first frames.
-  if (mesh_.get_session(peer).recall_reference_shift(clock_.reference) &&
+  if (session.recall_reference_shift(clock_.reference) &&
       !std::exchange(recipients_.at(peer).has_recalled_reference, true))
     update_timer_.expire_now();
-  if (context_.peers.at(peer).site == context_.site && has_time_source()) follow_sibling(peer);
+  // So must the viewers have the bound on a new gateway's clock.
+  if (has_new_clock) update_clients(now, false);
+}
+
+void TimeService::receive_connected_clocks(TimePoint now, PeerId peer, ByteSpan bytes) {
+  std::optional<ConnectedClocks> connected = context_.parse_message<ConnectedClocks>(bytes);
+  if (!connected || !std::ranges::is_sorted(connected->clock_ids) || !recipients_.contains(peer)) return;
+  recipients_.at(peer).received_clocks = std::move(connected);
+  update_report(now, peer, get_current_reference(now));
 }
 
 void TimeService::follow_sibling(PeerId sibling) {
+  if (!has_time_source()) return;
   const ClockSession& session = mesh_.get_session(sibling);
   const uint16_t gateway_index = context_.peers.at(sibling).identity.index;
-  if (!session.get_report().reference.is_trusted()) return tracker_.distrust_sibling(gateway_index);
-  const bool is_first_report = !std::exchange(recipients_.at(sibling).has_reported, true);
-  const bool has_snapshot = session.get_details().snapshot.has_value();
-  const bool is_first_snapshot = has_snapshot && !std::exchange(recipients_.at(sibling).has_sent_snapshot, true);
-  if (is_first_report && !has_snapshot) tracker_.inherit_reference(session.translate_reference());
-  tracker_.record_sibling(gateway_index, session.translate_snapshot(), is_first_snapshot);
-  if (is_first_report || is_first_snapshot) update_timer_.expire_now();
+  const std::optional<ReferenceSnapshot> snapshot = session.translate_snapshot();
+  if (!snapshot || !session.get_report().reference.is_trusted()) return tracker_.distrust_sibling(gateway_index);
+  const bool is_first_snapshot = !std::exchange(recipients_.at(sibling).has_sent_snapshot, true);
+  tracker_.record_sibling(gateway_index, *snapshot, is_first_snapshot);
+  if (is_first_snapshot) update_timer_.expire_now();
 }
 
 void TimeService::update_session_steps(TimePoint now) {
@@ -152,7 +159,6 @@ void TimeService::update_session_steps(TimePoint now) {
     if (now >= steps.unexplained.time + kMaxClockStepAge) steps.unexplained = {};
     const ClockStep& step = clock->get_last_step();
     if (std::exchange(steps.last_step, step) == step) continue;
-    steps.uncorroborated += step.size;
     if (step.size > 0us) steps.unexplained = add_clock_steps(steps.unexplained, step);
   }
 }
@@ -212,28 +218,8 @@ std::optional<ClockStep> TimeService::find_local_majority_step() const {
   return std::ssize(followed_steps) > stepless_count ? std::optional(step) : std::nullopt;
 }
 
-// A session that has yet to confirm a pause which the others have shown takes part in it when it does.
-void TimeService::update_disputed_steps(TimePoint now, const PauseEvidence& evidence) {
-  if (evidence.is_site_majority || (!evidence.local_steps.empty() && !evidence.remote_steps.empty()))
-    corroboration_time_ = now;
-  for (const PeerId peer : std::views::keys(recipients_)) {
-    const PeerClock* clock = context_.transport.find_peer_clock(peer);
-    if (clock == nullptr || context_.peers.at(peer).kind != PeerKind::kRemoteGateway) continue;
-    SessionSteps& steps = session_steps_.at(peer);
-    const bool is_corroborated = now < corroboration_time_ + kMaxClockStepAge;
-    if (is_corroborated) steps.uncorroborated = 0us;
-    // The peer must know of it before its own session follows the step.
-    const bool is_pending = !is_corroborated && clock->is_suspected_step_matched();
-    const Duration size =
-        steps.uncorroborated + (is_pending ? clock->get_suspected_step().value_or(ClockStep{}).size : 0us);
-    steps.disputed = size > kAsymmetryMargin ? std::min(size, kMaxClockError) : 0us;
-    mesh_.set_disputed_step(peer, steps.disputed);
-  }
-}
-
 void TimeService::detect_pause(TimePoint now) {
   update_session_steps(now);
-  update_disputed_steps(now, collect_pause_evidence(now, true));
   if (const std::optional<ClockStep> pause = tracker_.detect_pause(now, collect_pause_evidence(now, false))) {
     // The sum of a session that has yet to confirm `pause` is negative until it does.
     for (auto& [peer, steps] : session_steps_) {
@@ -261,6 +247,16 @@ void TimeService::advance(TimePoint now) {
   mesh_.read_clocks(now);
   const bool has_new_reference = update_reference(now);
   mesh_.correct_clocks(clock_.reference);
+  update_clients(now, has_new_reference);
+  const TimeReference current_reference = get_current_reference(now);
+  const ConnectedClocks connected = mesh_.list_connected_clocks();
+  for (const PeerId peer : std::views::keys(recipients_)) {
+    update_report(now, peer, current_reference);
+    send_connected_clocks(now, peer, connected);
+  }
+}
+
+void TimeService::update_clients(TimePoint now, bool has_new_reference) {
   clock_.reference_correction = mesh_.estimate_reference_correction(clock_.reference);
   const bool has_new_peer_clocks = update_peer_clocks(now);
   for (const auto& [peer, entry] : context_.peers) {
@@ -269,20 +265,6 @@ void TimeService::advance(TimePoint now) {
     }
   }
   update_deadline_margins();
-  const TimeReference current = get_current_reference(now);
-  for (const auto& [peer, recipient] : recipients_) {
-    const bool is_urgent = recipient.reference.state != current.state || recipient.conflict_count != conflict_count_ ||
-                           recipient.source_state != source_state_ ||
-                           recipient.source_step != tracker_.get_source_step(now) ||
-                           recipient.disputed_step != session_steps_.at(peer).disputed ||
-                           recipient.is_inflated != (mesh_.get_session(peer).get_estimate().inflation > 0us);
-    // The first accurate votes must arrive ahead of the frames, whatever the budget.
-    const bool has_first_votes = mesh_.has_quorum(peer) && !recipient.has_votes;
-    if (is_urgent || has_first_votes || is_outdated(recipient.reference, current, get_report_tolerance(current)) ||
-        now >= recipient.report_time + get_report_interval(now, recipient)) {
-      send_report(now, peer, is_urgent);
-    }
-  }
 }
 
 // Clients extrapolate the result until the next update, with a skew that is uncertain while the source converges.
@@ -337,7 +319,7 @@ bool TimeService::update_peer_clocks(TimePoint now) {
 }
 
 void TimeService::update_deadline_margins() {
-  deadline_margins_ = mesh_.compute_deadline_margins(clock_.reference, has_time_source());
+  deadline_margins_ = mesh_.compute_deadline_margins(clock_.reference);
   std::vector<Duration> margins;
   margins.reserve(deadline_margins_.size());
   for (const auto& [site, margin] : deadline_margins_) margins.push_back(margin);
@@ -356,39 +338,62 @@ void TimeService::send_clock(TimePoint now, PeerId client) {
   context_.send_state(now, client, Topic::kTimeReference, is_viewer ? clock_ : without_lists);
 }
 
-void TimeService::send_report(TimePoint now, PeerId peer, bool is_urgent) {
-  ClockReport report = mesh_.make_report(now, peer);
-  Recipient& recipient = recipients_.at(peer);
-  recipient.report_time = now;
-  recipient.has_votes = mesh_.has_quorum(peer);
-  report.clock_id = clock_id_;
-  report.reference = recipient.reference = clock_.reference;
-  report.conflict_count = recipient.conflict_count = conflict_count_;
-  report.source_state = recipient.source_state = source_state_;
-  context_.send_state(now, peer, Topic::kTimeReference, report, is_urgent);
-
-  recipient.source_step = tracker_.get_source_step(now);
-  ClockDetails details{.source_step = recipient.source_step,
-                       .relayed_clocks = mesh_.list_relayed_clocks(mesh_.get_session(peer)),
-                       .earlier_delays = mesh_.find_earlier_delays(mesh_.get_session(peer)),
-                       .disputed_step = session_steps_.at(peer).disputed,
-                       .inflation = std::min(mesh_.get_session(peer).get_estimate().inflation, kMaxClockError)};
-  recipient.is_inflated = details.inflation > 0us;
-  recipient.disputed_step = details.disputed_step;
-  recipient.relayed_clock_count = details.relayed_clocks.size();
-  if (context_.peers.at(peer).kind == PeerKind::kSibling) details.snapshot = tracker_.get_snapshot();
-  if (std::exchange(recipient.has_details, !details.is_empty()) || recipient.has_details)
-    context_.send_state(now, peer, Topic::kClockDetails, details, is_urgent);
+ClockReport TimeService::make_report(TimePoint now, PeerId peer) const {
+  const ClockSession& session = mesh_.get_session(peer);
+  ClockReport report{.clock_id = clock_id_,
+                     .send_time = now,
+                     .reference = clock_.reference,
+                     .source_state = source_state_,
+                     .conflict_count = conflict_count_,
+                     .source_step = tracker_.get_source_step(now),
+                     .snapshot = session.is_sibling() ? tracker_.get_snapshot() : std::nullopt,
+                     .earlier_delays = mesh_.find_earlier_delays(session),
+                     .is_relaying_clocks = !session.is_sibling() && mesh_.is_relaying_clocks()};
+  if (const std::optional<ConnectedClocks>& connected = recipients_.at(peer).received_clocks)
+    report.relayed_clocks = mesh_.list_relayed_clocks(session, *connected);
+  return report;
 }
 
-// Estimates change most while they are young.
+void TimeService::update_report(TimePoint now, PeerId peer, const TimeReference& current_reference) {
+  const Recipient& recipient = recipients_.at(peer);
+  const ClockReport& sent = recipient.sent_report;
+  ClockReport report = make_report(now, peer);
+  const bool is_urgent = sent.reference.state != current_reference.state ||
+                         sent.conflict_count != report.conflict_count || sent.source_state != report.source_state ||
+                         sent.source_step != report.source_step;
+  // Viewers cannot prove a relayed site's frames without its bound, so a change of that list ignores the budget.
+  const bool has_new_relay_state =
+      sent.is_relaying_clocks != report.is_relaying_clocks || !has_same_relayed_clocks(sent, report);
+  if (is_urgent || has_new_relay_state ||
+      is_outdated(sent.reference, current_reference, get_report_tolerance(current_reference)) ||
+      now >= recipient.report_time + get_report_interval(now, recipient)) {
+    send_report(now, peer, std::move(report), is_urgent);
+  }
+}
+
+void TimeService::send_report(TimePoint now, PeerId peer, ClockReport report, bool is_urgent) {
+  Recipient& recipient = recipients_.at(peer);
+  recipient.report_time = now;
+  recipient.sent_report = std::move(report);
+  context_.send_state(now, peer, Topic::kTimeReference, recipient.sent_report, is_urgent);
+}
+
+void TimeService::send_connected_clocks(TimePoint now, PeerId peer, const ConnectedClocks& connected) {
+  std::optional<ConnectedClocks>& sent = recipients_.at(peer).sent_clocks;
+  if (!mesh_.get_session(peer).get_report().is_relaying_clocks || sent == connected) return;
+  sent = connected;
+  context_.send_state(now, peer, Topic::kConnectedClocks, connected);
+}
+
+// Bounds and snapshots change most while a session is young.
 Duration TimeService::get_report_interval(TimePoint now, const Recipient& recipient) const {
   const Duration session_age = now - recipient.start_time;
   const BitRate budget = context_.config.uplink_capacity * kMaxReportUplinkShare;
-  return std::max(std::min(session_age / 4, kMaxReportInterval),
-                  budget.get_transfer_time(
-                      (kReportWireSize + (kBoundWireSize * static_cast<double>(recipient.relayed_clock_count))) *
-                      static_cast<double>(recipients_.size())));
+  return std::max(
+      std::min(session_age / 4, kMaxReportInterval),
+      budget.get_transfer_time(
+          (kReportWireSize + (kBoundWireSize * static_cast<double>(recipient.sent_report.relayed_clocks.size()))) *
+          static_cast<double>(recipients_.size())));
 }
 
 }  // namespace viewcast

@@ -4,7 +4,6 @@
 
 #include <functional>
 #include <map>
-#include <set>
 
 #include "core/clock/clock_mesh.h"
 #include "core/clock/reference_tracker.h"
@@ -25,13 +24,13 @@ class TimeService {
   void remove_peer(PeerId peer);
   // Takes Topic::kTimeReference from a sibling or a remote gateway.
   void receive_report(TimePoint now, PeerId peer, ByteSpan bytes);
-  void receive_details(TimePoint now, PeerId peer, ByteSpan bytes);
+  void receive_connected_clocks(TimePoint now, PeerId peer, ByteSpan bytes);
   void advance(TimePoint now);
 
   // Random for each start of the gateway.
   [[nodiscard]] uint32_t get_clock_id() const { return clock_id_; }
   [[nodiscard]] TimeStatus get_status() const { return mesh_.get_status(clock_.reference, has_time_source()); }
-  // The most by which a viewer takes a capture to be earlier than FrameInfo's time and error say: for each site that
+  // By how much a viewer takes a capture to be earlier than FrameInfo's time and error say: for each site that
   // has a session, and their median for any other.
   [[nodiscard]] const std::map<SiteId, Duration>& get_deadline_margins() const { return deadline_margins_; }
   [[nodiscard]] Duration get_deadline_margin() const { return deadline_margin_; }
@@ -41,22 +40,15 @@ class TimeService {
   }
 
  private:
-  // What another gateway was last told.
+  // Another gateway.
   struct Recipient {
     TimePoint start_time;
     TimePoint report_time;
-    TimeReference reference;
-    uint32_t conflict_count = 0;
-    Duration source_step{};
-    Duration disputed_step{};
-    bool is_inflated = false;
-    bool has_details = false;
+    ClockReport sent_report;
+    std::optional<ConnectedClocks> sent_clocks;
+    std::optional<ConnectedClocks> received_clocks;
     bool has_sent_snapshot = false;
     bool has_recalled_reference = false;
-    size_t relayed_clock_count = 0;
-    bool has_votes = false;
-    bool has_reported = false;  // Whether it is a sibling that has reported a trusted reference.
-    TimeSourceState source_state = TimeSourceState::kUnknown;
   };
 
   // What one session has shown of pauses of the own clock.
@@ -64,9 +56,7 @@ class TimeService {
     TimePoint detection_start_time = kNever;  // Since when PeerClock::can_detect_steps has been true.
     TimePoint start_time;
     ClockStep last_step;
-    ClockStep unexplained;      // The sum of its recent steps, less the detected pauses.
-    Duration uncorroborated{};  // The signed sum of its steps since other sessions last showed a pause too.
-    Duration disputed{};        // As in ClockDetails.
+    ClockStep unexplained;  // The sum of its recent steps, less the detected pauses.
   };
 
   [[nodiscard]] bool has_time_source() const { return source_state_ == TimeSourceState::kPresent; }
@@ -74,13 +64,12 @@ class TimeService {
   // Each returns whether it has changed clock_.
   bool update_reference(TimePoint now);
   bool update_peer_clocks(TimePoint now);
+  void update_clients(TimePoint now, bool has_new_reference);
   void update_deadline_margins();
   void follow_sibling(PeerId sibling);
   void update_session_steps(TimePoint now);
   [[nodiscard]] PauseEvidence collect_pause_evidence(TimePoint now, bool includes_suspected_steps) const;
   [[nodiscard]] std::optional<ClockStep> find_local_majority_step() const;
-  // `evidence` includes the suspected steps.
-  void update_disputed_steps(TimePoint now, const PauseEvidence& evidence);
   // Whether a suspected step has appeared, matched or ended in a session with a gateway.
   bool poll_suspected_steps(TimePoint now);
   void detect_pause(TimePoint now);
@@ -88,7 +77,11 @@ class TimeService {
   [[nodiscard]] Duration compute_pending_pause() const;
   void update_store(TimePoint now);
   void send_clock(TimePoint now, PeerId client);
-  void send_report(TimePoint now, PeerId peer, bool is_urgent);
+  [[nodiscard]] ClockReport make_report(TimePoint now, PeerId peer) const;
+  // Sends a report if the last one is outdated.
+  void update_report(TimePoint now, PeerId peer, const TimeReference& current_reference);
+  void send_report(TimePoint now, PeerId peer, ClockReport report, bool is_urgent);
+  void send_connected_clocks(TimePoint now, PeerId peer, const ConnectedClocks& connected);
   [[nodiscard]] Duration get_report_interval(TimePoint now, const Recipient& recipient) const;
 
   GatewayContext& context_;
@@ -103,7 +96,6 @@ class TimeService {
   Duration deadline_margin_ = kAsymmetryMargin;
   std::map<PeerId, Recipient> recipients_;
   std::map<PeerId, SessionSteps> session_steps_;
-  TimePoint corroboration_time_ = kDistantPast;  // When several sessions last showed a pause.
   std::function<void(ByteSpan)> store_snapshot_;
   TimePoint store_time_ = kDistantPast;
   ReferenceSnapshot stored_snapshot_;

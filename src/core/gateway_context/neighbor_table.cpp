@@ -5,6 +5,8 @@
 
 #include "core/base/error.h"
 
+#include "core/clock/peer_clock.h"
+
 namespace viewcast {
 namespace {
 
@@ -479,13 +481,14 @@ std::optional<LinkStatus> NeighborTable::get_link_status(TimePoint now, SiteId s
   // An idle link stays open until kIdleTimeout, but after two missed heartbeats it no longer shows that the site is up.
   if (context_.forest && now > path.last_receive_time + kIdleHeartbeatInterval + kIdleSilenceTimeout)
     return std::nullopt;
+  const PeerClock* clock = context_.transport.find_peer_clock(peer);
   return LinkStatus{.gateway_index = neighbor.sessions.at(peer).gateway_index,
                     .address = path.address,
                     .one_way_delay = path.one_way_delay,
                     .queue_delay = path.queue_delay,
                     .capacity = path.capacity,
                     .loss_ratio = static_cast<float>(path.loss_ratio),
-                    .clock_error = path.clock_error,
+                    .clock_error = clock != nullptr ? clock->get_absolute_error_bound(now) : kMaxClockError,
                     .is_in_use = neighbor.link.fast_start_time != kNever};
 }
 
@@ -514,9 +517,7 @@ std::vector<ReplicatedPath> NeighborTable::save_paths() const {
   std::vector<ReplicatedPath> paths;
   for (const SiteId site : get_linked_sites()) {
     const auto seed = path_seeds_.find(site);
-    paths.push_back({.site = site,
-                     .seed = seed == path_seeds_.end() ? std::nullopt : std::optional(seed->second),
-                     .clock_error = context_.transport.get_path_status(get_link_peer(site)).clock_error});
+    paths.push_back({.site = site, .seed = seed == path_seeds_.end() ? std::nullopt : std::optional(seed->second)});
   }
   return paths;
 }

@@ -67,7 +67,7 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kRevocationList:
     case Topic::kDivergentRevocationLists:
     case Topic::kTimeReference:
-    case Topic::kClockDetails:
+    case Topic::kConnectedClocks:
     case Topic::kGridPhase:
     case Topic::kSiteRecord:
     case Topic::kDirectoryDigest:

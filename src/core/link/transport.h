@@ -43,7 +43,7 @@ struct PathStatus {
   // The time that a frame's parity and headers take. Retransmissions need no reserve: they use only a frame's own
   // slack.
   Duration repair_delay{};
-  Duration clock_error{};  // The bound on to_local_time's error, apart from the asymmetry of a path between sites.
+  Duration clock_error{};  // The bound on to_local_time's error inside a site, and 0 between sites.
   TimePoint last_receive_time;
   SocketAddress address;
   size_t mtu = 0;

@@ -180,9 +180,8 @@ struct ForestReplica {
 struct ReplicatedPath {
   SiteId site = SiteId::kNone;
   std::optional<PathSeed> seed;  // None for a path that was never probed.
-  Duration clock_error{};
 
-  static auto tie_fields(auto& self) { return std::tie(self.site, self.seed, self.clock_error); }
+  static auto tie_fields(auto& self) { return std::tie(self.site, self.seed); }
 };
 
 // Lists every site to which the active gateway has a working path.

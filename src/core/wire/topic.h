@@ -45,7 +45,7 @@ enum class Topic : uint8_t {
   kDirectoryDigest = 42,    // state: DirectoryDigest
   kDirectoryRequest = 43,   // state: DirectoryRequest
   kDirectoryResponse = 44,  // state: DirectoryResponse
-  kClockDetails = 45,       // state, between any two gateways: ClockDetails
+  kConnectedClocks = 45,    // state, between any two gateways: ConnectedClocks
   // Between the gateways of one site.
   kSiblingState = 48,        // state: SiblingState
   kForestReplica = 49,       // state: ForestReplica

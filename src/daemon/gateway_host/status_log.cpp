@@ -38,7 +38,7 @@ std::vector<std::string> StatusLog::describe_changes(const GatewayStatus& status
   };
   record_state("role", describe_role(status));
   if (status.time.has_time_source) record_state("time source", describe_time_reference(status.time));
-  if (status.time.verified_site_count + status.time.unverified_site_count > 0) {
+  if (status.time.connected_site_count > 0) {
     record_state("timing", describe_time_status(status.time));
   }
   for (const SiblingStatus& sibling : status.siblings) {

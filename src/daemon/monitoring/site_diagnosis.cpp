@@ -207,16 +207,15 @@ class SiteDiagnosis {
     }
   }
 
-  // A site that is unverified only because of another site's reference has nothing to fix.
+  // A site that loses streams only because of another site's reference has nothing to fix.
   void check_timing() {
-    TimeStatus time = gateway_.time;
-    time.unverified_site_count = 0;
+    const TimeStatus& time = gateway_.time;
     if (TimeReference{.state = time.reference_state, .error = time.reference_error}.is_verifying()) return;
     const bool is_wrong = time.reference_state == ReferenceState::kContradicted;
-    add_problem(
-        is_wrong ? "clock_wrong" : "timing_unverified", is_wrong ? Severity::kWarning : Severity::kNotice, "",
-        describe_time_status(time),
-        "Check `chronyc tracking` on the site's gateways. `viewcast doctor` says what reference the space needs.")
+    add_problem(is_wrong ? "clock_wrong" : "timing_unverified", is_wrong ? Severity::kWarning : Severity::kNotice, "",
+                describe_time_status(time),
+                "Run chronyd on the site's gateways, and check `chronyc tracking`. `viewcast doctor` says what "
+                "reference the space needs.")
         .is_logged = time.has_time_source;
   }
 

@@ -82,20 +82,14 @@ TEST(CapacityControllerTest, ALocalPathIsNotReadyWithAnOffsetFromAStalledExchang
   EXPECT_LT(session.get_error(), 200us);
 }
 
-TEST(CapacityControllerTest, ASessionThatOpensThroughAStandingQueueWaitsUntilItDrains) {
+TEST(CapacityControllerTest, ASessionWithALongerRoundTripThanEarlierOnesIsReadyAtOnce) {
   CapacityController controller(kConfig);
   TimePoint now = kNow;
   Session old_session(controller, now, PathKind::kRemote);
   for (int index = 0; index < 100; ++index) old_session.exchange_blocks(25ms, 25ms);
   Session new_session(controller, now, PathKind::kRemote);
-  for (int index = 0; index < 10; ++index) {
-    old_session.exchange_blocks(25ms, 125ms);
-    new_session.exchange_blocks(25ms, 125ms);
-    ASSERT_FALSE(new_session.is_ready());
-  }
-  for (int index = 0; index < 12 && !new_session.is_ready(); ++index) new_session.exchange_blocks(25ms, 25ms);
-  ASSERT_TRUE(new_session.is_ready());
-  EXPECT_LT(new_session.get_error(), 1ms);
+  new_session.exchange_blocks(25ms, 125ms);
+  EXPECT_TRUE(new_session.is_ready());
 }
 
 TEST(CapacityControllerTest, TheAllowanceStartsExactlyAtTheNextSendTime) {

@@ -30,8 +30,8 @@ class PeerClockTest : public ::testing::Test {
     return std::abs(to_milliseconds(clock_.to_local_time(get_peer_time(time_s_)) - TimePoint{from_seconds(time_s_)}));
   }
 
-  [[nodiscard]] double get_excess_bound_ms() const {
-    return to_milliseconds(clock_.get_excess_error_bound(get_receive_time()));
+  [[nodiscard]] double get_bound_ms() const {
+    return to_milliseconds(clock_.get_absolute_error_bound(get_receive_time()));
   }
   [[nodiscard]] TimePoint get_receive_time() const {
     return TimePoint{from_seconds(time_s_ + ((outbound_ms_ + inbound_ms_) / 1e3))};
@@ -45,6 +45,16 @@ class PeerClockTest : public ::testing::Test {
       max_error_ms = std::max(max_error_ms, get_error_ms());
     }
     return max_error_ms;
+  }
+
+  // Returns whether the causal interval has contained the true offset after every exchange.
+  bool run_within_bounds(double duration_s) {
+    for (const double end_s = time_s_ + duration_s; time_s_ < end_s;) {
+      exchange_packets();
+      const Duration offset = get_peer_time(time_s_) - TimePoint{from_seconds(time_s_)};
+      if (!clock_.get_packet_estimate(get_receive_time()).causal_interval.contains({offset, offset})) return false;
+    }
+    return true;
   }
 
   PeerClock clock_;
@@ -80,7 +90,7 @@ TEST_F(PeerClockTest, CorrectsAOneWayQueueThatStoodDuringTheFirstSeconds) {
   outbound_ms_ = 90;
   run_exchanges(4);
   outbound_ms_ = 40;
-  run_exchanges(0.6);
+  run_exchanges(12);
   EXPECT_LT(run_exchanges(20), 1.5);
 }
 
@@ -102,7 +112,7 @@ TEST_F(PeerClockTest, TracksOppositeSkewsOf400PpmForHours) {
     skew_ = 790e-6 + (10e-6 * std::cos(2 * std::numbers::pi * minute / 30));
     ASSERT_LT(run_exchanges(60), 2) << "minute " << minute;
   }
-  EXPECT_NEAR(clock_.get_skew_ppm(), 800, 30);
+  EXPECT_NEAR(clock_.get_packet_estimate(get_receive_time()).skew * 1e6, 800, 30);
 }
 
 TEST_F(PeerClockTest, IgnoresQueueingInOneDirection) {
@@ -139,30 +149,16 @@ TEST_F(PeerClockTest, IgnoresAPausedProcess) {
   EXPECT_LT(run_exchanges(10), 0.5);
 }
 
-TEST_F(PeerClockTest, DelayStepsDoNotMoveTheOffset) {
-  run_exchanges(10);
-  const std::vector<std::pair<double, double>> delays_ms{{190, 190}, {40, 40}, {190, 40}, {40, 40}, {20, 40},
-                                                         {60, 20},   {46, 40}, {40, 140}, {40, 40}};
-  for (const auto& [outbound_ms, inbound_ms] : delays_ms) {
-    outbound_ms_ = outbound_ms;
-    inbound_ms_ = inbound_ms;
-    EXPECT_LT(run_exchanges(20), 1) << outbound_ms << " ms out, " << inbound_ms << " ms in";
-  }
-}
-
-TEST_F(PeerClockTest, ErrorsDoNotAccumulateOverHoursOfRouteChanges) {
+TEST_F(PeerClockTest, BoundsContainTheOffsetOverHoursOfAsymmetricRouteChanges) {
   interval_s_ = 0.2;
-  run_exchanges(10);
-  double late_error_sum_ms = 0;
   for (int step = 0; step < 1500; ++step) {
-    outbound_ms_ = random_.draw_uniform(40, 100);
-    inbound_ms_ = outbound_ms_ + (step % 3 == 0 ? random_.draw_uniform(-20, 20) : 0);
-    const double error_ms = run_exchanges(random_.draw_uniform(1, 15));
-    // The midpoint of the round trip would err by up to 10 ms.
-    ASSERT_LT(error_ms, 5.5) << "step " << step;
-    if (step >= 1000) late_error_sum_ms += error_ms;
+    if (step % 3 != 1) outbound_ms_ = random_.draw_uniform(20, 100);
+    if (step % 3 != 2) inbound_ms_ = random_.draw_uniform(20, 100);
+    ASSERT_TRUE(run_within_bounds(random_.draw_uniform(1, 15))) << "step " << step;
   }
-  EXPECT_LT(late_error_sum_ms / 500, 1.5);
+  outbound_ms_ = inbound_ms_ = 20;
+  run_exchanges(20);
+  EXPECT_LT(run_exchanges(20), 1);
 }
 
 TEST_F(PeerClockTest, FollowsAClockThatStoppedDuringSuspend) {
@@ -179,7 +175,7 @@ TEST_F(PeerClockTest, FollowsAClockStepThatLeavesBothDelaysPositive) {
     offset_s_ += step_s;
     for (int index = 0; index < 20; ++index) {
       exchange_packets();
-      ASSERT_LE(get_error_ms(), get_excess_bound_ms() + 1) << step_s;
+      ASSERT_LE(get_error_ms(), get_bound_ms() + 1) << step_s;
     }
     EXPECT_LT(run_exchanges(20), 1) << step_s;
   }
@@ -209,16 +205,6 @@ TEST_F(PeerClockTest, CausalIntervalContainsTheOffsetAfterAStepAboveTheOneWayDel
   }
 }
 
-TEST_F(PeerClockTest, FollowedStepStaysCoveredUntilTheNextCorrection) {
-  run_exchanges(10);
-  offset_s_ += 0.03;
-  for (int index = 0; index < 20 && clock_.get_last_step().size == 0us; ++index) exchange_packets();
-  ASSERT_LT(get_error_ms(), 1);
-  EXPECT_GT(get_excess_bound_ms(), 29);
-  clock_.set_correction(std::nullopt);
-  EXPECT_LT(get_excess_bound_ms(), 5);
-}
-
 TEST_F(PeerClockTest, FollowsASecondClockStepBeforeTheFirstIsConfirmed) {
   outbound_ms_ = inbound_ms_ = 150;
   run_exchanges(10);
@@ -231,41 +217,23 @@ TEST_F(PeerClockTest, FollowsASecondClockStepBeforeTheFirstIsConfirmed) {
   }
 }
 
-TEST_F(PeerClockTest, ErrorBoundCoversTheErrorAndShrinks) {
-  outbound_noise_ms_ = inbound_noise_ms_ = 5;
-  for (int index = 0; index < 2000; ++index) {
-    exchange_packets();
-    ASSERT_LE(get_error_ms(), get_excess_bound_ms()) << "exchange " << index;
-  }
-  EXPECT_LT(get_excess_bound_ms(), 2);
-}
-
-TEST_F(PeerClockTest, ErrorBoundCoversStallsInOneDirectionAndRecoversAfterThem) {
+TEST_F(PeerClockTest, BoundsCoverStallsInOneDirectionAndShrinkAfterThem) {
   inbound_noise_ms_ = 200;
-  int large_error_count = 0;
-  int uncovered_count = 0;
   for (int session = 0; session < 100; ++session) {
     clock_ = {};
-    for (int index = 0; index < 200; ++index) {
-      exchange_packets();
-      if (get_error_ms() > 10) ++large_error_count;
-      if (get_error_ms() > get_excess_bound_ms()) ++uncovered_count;
-    }
+    ASSERT_TRUE(run_within_bounds(10)) << "session " << session;
   }
-  EXPECT_GT(large_error_count, 1000);
-  // A few stalls of equal length cannot be told from a longer path.
-  EXPECT_LT(uncovered_count, large_error_count / 50);
   inbound_noise_ms_ = 1;
-  run_exchanges(2);
+  run_exchanges(10);
   EXPECT_LT(run_exchanges(10), 1);
-  EXPECT_LT(get_excess_bound_ms(), 2);
+  EXPECT_LT(get_bound_ms(), 42);
 }
 
 TEST_F(PeerClockTest, ErrorBoundGrowsWhileNoPacketArrives) {
   run_exchanges(10);
-  EXPECT_LT(get_excess_bound_ms(), 1);
+  EXPECT_LT(get_bound_ms(), 41);
   time_s_ += 20;
-  EXPECT_GT(get_excess_bound_ms(), 4);
+  EXPECT_GT(get_bound_ms(), 44);
 }
 
 TEST_F(PeerClockTest, AbsoluteErrorBoundCoversAConstantDelayInOneDirection) {
@@ -278,123 +246,18 @@ TEST_F(PeerClockTest, AbsoluteErrorBoundCoversAConstantDelayInOneDirection) {
   EXPECT_LT(bound_ms, 16);
 }
 
-// Only the losses of its overflow tell a constant queue from the routes of
-// OneDirectionThatGetsShorterNeverMovesTheOffset.
-TEST_F(PeerClockTest, CorrectsAConstantOneWayQueueThatStoodForTheFirstMinute) {
-  outbound_ms_ = 90;
-  for (int second = 0; second < 60; ++second) {
-    clock_.record_outbound_losses(20, 1);
-    run_exchanges(1);
-  }
-  outbound_ms_ = 40;
-  run_exchanges(1.1);
-  EXPECT_LE(get_error_ms(), get_excess_bound_ms());
-  run_exchanges(1.1);
-  EXPECT_LT(run_exchanges(20), 1.5);
-}
-
-TEST_F(PeerClockTest, LossInBothDirectionsIsNoEvidenceOfAQueue) {
-  outbound_ms_ = inbound_ms_ = 90;
-  clock_.record_outbound_losses(200, 12);
-  clock_.record_inbound_losses(200, 8);
-  run_exchanges(20);
-  outbound_ms_ = 40;
-  EXPECT_LT(run_exchanges(20), 1.5);
-}
-
 // The queue rises and falls as a TCP transfer's does.
-TEST_F(PeerClockTest, CorrectsAOneWayQueueThatStoodForTheFirstMinute) {
+TEST_F(PeerClockTest, BoundsCoverAOneWayQueueThatStoodForTheFirstMinute) {
   for (double* delay_ms : {&outbound_ms_, &inbound_ms_}) {
     for (const double period_s : {3.0, 7.0, 15.0}) {
       clock_ = {};
       for (int step = 0; step < 600; ++step) {
         *delay_ms = 80 + (20 * std::fmod(step / (10 * period_s), 1));
-        run_exchanges(0.099);
+        ASSERT_TRUE(run_within_bounds(0.099)) << period_s;
       }
       *delay_ms = 40;
-      run_exchanges(1.1);
-      EXPECT_LE(get_error_ms(), get_excess_bound_ms()) << period_s;
-      run_exchanges(1.1);
+      EXPECT_TRUE(run_within_bounds(12)) << period_s;
       EXPECT_LT(run_exchanges(20), 1.5) << period_s;
-    }
-  }
-}
-
-// The session opens on delays of 130 and 30 ms, so its offset is 50 ms wrong when both are 130 ms.
-class HealedRouteTest : public PeerClockTest {
- protected:
-  HealedRouteTest() {
-    outbound_ms_ = 130;
-    run_with_inbound_delays({30}, 10);
-  }
-
-  void run_with_inbound_delays(const std::vector<double>& delays_ms, double duration_s) {
-    for (const double delay_ms : delays_ms) {
-      inbound_ms_ = delay_ms;
-      run_exchanges(duration_s);
-    }
-  }
-  [[nodiscard]] double get_bias_ms() const {
-    return std::abs(to_milliseconds(clock_.get_packet_estimate(get_receive_time()).healed_route_bias));
-  }
-};
-
-TEST_F(HealedRouteTest, QueueBeforeTheRouteHasRestedDoesNotHideIt) {
-  run_with_inbound_delays({130, 150, 170}, 2.1);
-  run_with_inbound_delays({130}, 7);
-  EXPECT_NEAR(get_bias_ms(), get_error_ms(), 2);
-  EXPECT_GT(get_error_ms(), 45);
-}
-
-TEST_F(HealedRouteTest, QueueInTheOtherDirectionDoesNotEndTheBias) {
-  run_with_inbound_delays({130}, 7);
-  for (const double delay_ms : {170, 230, 270, 300, 330, 260, 130}) {
-    outbound_ms_ = delay_ms;
-    run_exchanges(2.1);
-    EXPECT_NEAR(get_bias_ms(), 50, 2) << delay_ms;
-  }
-}
-
-TEST_F(HealedRouteTest, BiasReturnsAfterALongQueueInTheOtherDirectionAndEndsWithTheRoute) {
-  run_with_inbound_delays({130}, 7);
-  outbound_ms_ = 230;
-  run_exchanges(7);
-  EXPECT_EQ(get_bias_ms(), 0);
-  outbound_ms_ = 130;
-  run_exchanges(1.2);
-  EXPECT_NEAR(get_bias_ms(), 50, 2);
-  run_with_inbound_delays({30}, 1.2);
-  EXPECT_EQ(get_bias_ms(), 0);
-}
-
-TEST_F(HealedRouteTest, QueueThatGrowsGraduallyAndRestsIsNoRoute) {
-  run_with_inbound_delays({60, 80, 100, 115}, 1.1);
-  run_with_inbound_delays({130}, 10);
-  EXPECT_EQ(get_bias_ms(), 0);
-}
-
-TEST_F(PeerClockTest, ReturnDelayCoversTheErrorAfterTheSlowerDirectionGetsShorter) {
-  outbound_ms_ = 20;
-  inbound_ms_ = 200;
-  run_exchanges(10);
-  inbound_ms_ = 110;
-  for (int count = 0; count < 40; ++count) {
-    run_exchanges(0.5);
-    EXPECT_NEAR(get_error_ms(), 90, 2);
-    EXPECT_NEAR(to_milliseconds(clock_.get_return_delay(get_receive_time())), 112, 3);
-  }
-}
-
-TEST_F(PeerClockTest, OneDirectionThatGetsShorterNeverMovesTheOffset) {
-  for (const double step_ms : {25.0, 60.0, 100.0}) {
-    for (const double duration_s : {5.0, 3600.0}) {
-      clock_ = {};
-      outbound_ms_ = inbound_ms_ = 180;
-      run_exchanges(6);
-      inbound_ms_ -= step_ms;
-      EXPECT_LT(run_exchanges(duration_s), 1.5) << step_ms << " ms for " << duration_s << " s";
-      inbound_ms_ += step_ms;
-      EXPECT_LT(run_exchanges(60), 1.5) << "after " << step_ms << " ms for " << duration_s << " s";
     }
   }
 }

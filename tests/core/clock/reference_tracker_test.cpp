@@ -28,6 +28,11 @@ class ReferenceTrackerTest : public testing::Test {
     }
   }
 
+  void record_sibling(const TimeReference& reference) {
+    const ReferenceModel source{.time = reference.time, .offset = reference.offset, .error = reference.error};
+    tracker_.record_sibling(1, {.source = source, .reading_time = reference.time}, true);
+  }
+
   ReferenceTracker tracker_;
   TimePoint now_{1000s};
   std::optional<Duration> source_error_ = 1ms;
@@ -66,7 +71,7 @@ TEST_F(ReferenceTrackerTest, RestoredSkewOutlastsASiblingsReportWithoutOne) {
   tracker_ = {};
   tracker_.restore_snapshot(snapshot);
   run_tracker(5s);
-  tracker_.inherit_reference(get_reference());
+  record_sibling(get_reference());
   run_tracker(60s);
   EXPECT_LT(get_reference().error, 4ms);
   EXPECT_TRUE(is_true(get_reference()));
@@ -105,8 +110,7 @@ TEST_F(ReferenceTrackerTest, HoldoverOfASourceThatHasNotConvergedStaysValid) {
 TEST_F(ReferenceTrackerTest, InheritsAFinerReferenceOfASibling) {
   source_bound_ = 1s;
   run_tracker(kReferenceReadingInterval);
-  tracker_.inherit_reference(
-      {.state = ReferenceState::kHoldover, .time = now_, .offset = get_true_offset(), .error = 3ms});
+  record_sibling({.state = ReferenceState::kHoldover, .time = now_, .offset = get_true_offset(), .error = 3ms});
   run_tracker(5s);
   EXPECT_LE(get_reference().error, 8ms);
   EXPECT_TRUE(is_true(get_reference()));
@@ -210,8 +214,7 @@ TEST_F(ReferenceTrackerTest, SourceThatMovesWhileItIsCoarseHasNotStepped) {
 }
 
 TEST_F(ReferenceTrackerTest, CoarseSteppedSiblingGivesNothingToAGatewayWithoutReadings) {
-  tracker_.inherit_reference(
-      {.state = ReferenceState::kStepped, .time = now_, .offset = get_true_offset() + 1s, .error = 30ms});
+  record_sibling({.state = ReferenceState::kStepped, .time = now_, .offset = get_true_offset() + 1s, .error = 30ms});
   run_tracker(1s);
   EXPECT_EQ(get_reference().state, ReferenceState::kTracking);
 }

@@ -51,17 +51,18 @@ class PlayoutDriver {
     schedule_status(time, {.stream = stream, .state = state});
   }
   // The first packet arrives transfer_time before the last. A remote frame without a clock id gets one of its own.
-  void schedule_frame(TimePoint arrival_time, FrameInfo info, FrameEnvelope envelope,
-                      Duration transfer_time = 0us) {
+  void schedule_frame(TimePoint arrival_time, FrameInfo info, FrameEnvelope envelope, Duration transfer_time = 0us) {
     info.frame_number = (envelope.epoch * 100'000) + static_cast<uint32_t>(envelope.sequence);
-    if (info.track.site != kLocalSite && !envelope.reference_stamp && envelope.site_stamp.clock_id == 0) envelope.site_stamp.clock_id = ++last_clock_id_;
+    if (info.track.site != kLocalSite && !envelope.reference_stamp && envelope.site_stamp.clock_id == 0)
+      envelope.site_stamp.clock_id = ++last_clock_id_;
     if (transfer_time > 0us) {
       schedule_action(arrival_time - transfer_time, [=, this](TimePoint) { playout_.record_frame_start(info); });
     }
     schedule_action(arrival_time, [=, this](TimePoint now) {
       const auto digest =
           std::make_shared<DigestBytes>(std::bit_cast<DigestBytes>(get_digest(envelope.sequence, info.track.layer)));
-      playout_.receive_frame(now, info, {.envelope = envelope, .payload = *digest}, digest, make_references(info, envelope));
+      playout_.receive_frame(now, info, {.envelope = envelope, .payload = *digest}, digest,
+                             make_references(info, envelope));
     });
   }
   // A payload is the bytes of this value.
@@ -112,10 +113,13 @@ class PlayoutDriver {
 
   // Packets prove a frame without a reference stamp to within kPacketError of the interval that the hops state.
   static GatewayReferences make_references(const FrameInfo& info, const FrameEnvelope& envelope) {
-    GatewayClock clock{.reference = {.state = ReferenceState::kTracking, .offset = -kGatewayClockOffset, .error = kReferenceError}};
+    GatewayClock clock{
+        .reference = {.state = ReferenceState::kTracking, .offset = -kGatewayClockOffset, .error = kReferenceError}};
     if (const CaptureStamp& stamp = envelope.site_stamp; !envelope.reference_stamp && stamp.clock_id != 0) {
-      clock.peer_clocks.push_back({.clock_id = stamp.clock_id, .peer_time = stamp.capture_time,
-          .offset = info.sender_stamp.capture_time - stamp.capture_time, .error = info.sender_stamp.clock_error + kPacketError});
+      clock.peer_clocks.push_back({.clock_id = stamp.clock_id,
+                                   .peer_time = stamp.capture_time,
+                                   .offset = info.sender_stamp.capture_time - stamp.capture_time,
+                                   .error = info.sender_stamp.clock_error + kPacketError});
     }
     GatewayReferences references;
     references.receive_reference(PeerId{kGatewayClockId}, encode_message(clock));

@@ -298,7 +298,8 @@ TEST_F(PlayoutTest, DoesNotBlameCamerasOnTheGridWhenTheirSitesGridsDisagree) {
   send_frames("x", {.end_tick = 30});
   send_frames("A", {.end_tick = 30, .clock_error = 28ms});
   run_until(get_tick_time(32));
-  EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
+  EXPECT_THAT(get_refusals(), ElementsAre("A unsynchronized"));
+  EXPECT_EQ(select_events(Type::kStreamStatus).back().event.detail.cause, RefusalCause::kClockError);
 }
 
 TEST_F(PlayoutTest, ReplacesAWithdrawnReasonByTheTrueOne) {
@@ -365,7 +366,10 @@ TEST_F(PlayoutTest, DeliversARestartedCameraAtOnceAndIgnoresDuplicates) {
 
 TEST_F(PlayoutTest, IgnoresAFrameFromTheFuture) {
   request_view(0ms, "A");
-  schedule_frame(TimePoint(5ms), {.track = make_track_id(get_stream('A'), 0), .capture_time = TimePoint(1h)},
+  schedule_frame(TimePoint(5ms),
+                 {.track = make_track_id(get_stream('A'), 0),
+                  .capture_time = TimePoint(1h),
+                  .sender_stamp = {kGatewayClockId, TimePoint(1h + kGatewayClockOffset)}},
                  {.epoch = 7});
   send_frames("A", {.end_tick = 5});
   run_until(get_tick_time(6));

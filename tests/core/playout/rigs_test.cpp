@@ -28,12 +28,12 @@ TEST_F(RigsTest, VerifiesRigsThatSpanNearlyTheWholeWindowOnAsymmetricRoutes) {
   EXPECT_EQ(instant.worst_case_spread / 1ms, 32);
 }
 
-TEST_F(RigsTest, SaysThatTimingIsUnverifiedWithoutReferences) {
+TEST_F(RigsTest, PacketsVerifyTimingWithoutReferences) {
   request_view(0ms, "PQ");
   send_frames("PQ", {.end_tick = 1});
   run_until(get_tick_time(1));
   const ViewerEvent instant = select_events(Type::kInstant).at(0).event;
-  EXPECT_FALSE(instant.is_deadline_verified || instant.is_window_verified);
+  EXPECT_TRUE(instant.is_deadline_verified && instant.is_window_verified);
 }
 
 TEST_F(RigsTest, LosesNoFrameWhenARigSwitchesToItsOtherExposures) {

@@ -52,16 +52,19 @@ class ViewerCoreTest : public testing::Test, public GatewayChannel {
   void connect_gateway(PeerId gateway, const GatewayRole& role) {
     core_.add_gateway(now_, gateway, static_cast<uint16_t>(gateway));
     receive_message(gateway, Topic::kGatewayRole, role);
+    receive_message(gateway, Topic::kTimeReference, GatewayClock{.reference = {.state = ReferenceState::kTracking}});
   }
   void acknowledge_everywhere(uint64_t view_id) {
     for (const PeerId gateway : {kFirst, kSecond}) receive_message(gateway, Topic::kViewStatus, ViewStatus{view_id});
   }
   void set_ranking(const std::vector<std::string>& names) { ASSERT_EQ(core_.set_ranking(now_, names), std::nullopt); }
   void receive_frame(std::string_view stream, uint32_t sequence, bool is_keyframe, Duration age = 20ms) {
-    const auto bytes =
-        std::make_shared<ByteVector>(encode_frame_envelope({.sequence = sequence, .grid_state = grid_state_}));
-    const FrameInfo info{make_track_id(get_stream(stream), 0), sequence, now_ - age,
-                         static_cast<uint32_t>(bytes->size()), is_keyframe};
+    const ReferenceStamp stamp{.capture_time = (now_ - age).time_since_epoch(), .reference_error = 5ms};
+    const auto bytes = std::make_shared<ByteVector>(
+        encode_frame_envelope({.sequence = sequence, .grid_state = grid_state_, .reference_stamp = stamp}));
+    FrameInfo info{make_track_id(get_stream(stream), 0), sequence, now_ - age, static_cast<uint32_t>(bytes->size()),
+                   is_keyframe};
+    info.sender_stamp = {.clock_id = static_cast<uint32_t>(kFirst), .capture_time = info.capture_time};
     core_.receive_frame(now_, info, *bytes, bytes);
   }
 
@@ -396,10 +399,13 @@ TEST_F(ViewerCoreTest, AppliesALayerLimitToAStreamThatIsLeavingTheView) {
   uint32_t sequence = 0;
   const auto count_delivered_layers = [&] {
     run_for(67ms);
-    const auto bytes = std::make_shared<ByteVector>(encode_frame_envelope({.sequence = ++sequence, .layer_count = 2}));
+    const ReferenceStamp stamp{.capture_time = (now_ - 20ms).time_since_epoch(), .reference_error = 10ms};
+    const auto bytes = std::make_shared<ByteVector>(
+        encode_frame_envelope({.sequence = ++sequence, .layer_count = 2, .reference_stamp = stamp}));
     for (const uint8_t layer : {0, 1}) {
-      const FrameInfo info{make_track_id(get_stream("a/0"), layer), sequence, now_ - 20ms,
-                           static_cast<uint32_t>(bytes->size()), true};
+      FrameInfo info{make_track_id(get_stream("a/0"), layer), sequence, now_ - 20ms,
+                     static_cast<uint32_t>(bytes->size()), true};
+      info.sender_stamp = {.clock_id = static_cast<uint32_t>(kFirst), .capture_time = info.capture_time};
       core_.receive_frame(now_, info, *bytes, bytes);
     }
     for (const TimePoint end = now_ + 250ms; now_ < end; now_ += 1ms) {

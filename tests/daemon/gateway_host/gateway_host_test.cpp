@@ -31,15 +31,15 @@ TEST(GatewayHostTest, CredentialOfAnotherGatewayIsRefused) {
 TEST(StatusLogTest, TimingIsLoggedWithItsRemedy) {
   StatusLog log;
   GatewayStatus status{.time = {.reference_state = ReferenceState::kTracking,
-                                .verified_site_count = 1,
+                                .connected_site_count = 1,
                                 .deadline_proof = TimingProof::kPrecise,
                                 .window_proof = TimingProof::kCoarse}};
   EXPECT_THAT(
       log.describe_changes(status),
       testing::Contains("timing: deadline verified; window verified, but clock errors may refuse all but one site"));
-  status.time = {.unverified_site_count = 1};
+  status.time = {.connected_site_count = 1, .sourceless_site_count = 1};
   EXPECT_THAT(log.describe_changes(status),
-              testing::ElementsAre(testing::HasSubstr("unverified; no time reference: run chronyd")));
+              testing::ElementsAre(testing::HasSubstr("all but one site; no time reference: run chronyd")));
 }
 
 TEST(StatusLogTest, ReferenceThatAppearsIsLoggedWithoutAnotherSite) {

@@ -103,23 +103,23 @@ TEST(SpaceStatus, NamesTheCauseOfARefusalAndASlowCamera) {
   EXPECT_THAT(format_metrics(status), HasSubstr("viewcast_camera_slow{camera=\"4\"} 1"));
 }
 
-TEST(SpaceStatus, ShowsUnverifiedTimingAndIncompatibleVersions) {
+TEST(SpaceStatus, ShowsAMissingTimeSourceAndIncompatibleVersions) {
   SpaceStatus status = make_status();
-  status.gateway.time.unverified_site_count = 2;
+  status.gateway.time.sourceless_site_count = 2;
   status.gateway.version_mismatches = {{.remote = {.min_version = 7, .max_version = 8}}};
   const std::string text = format_diagnosed_text(status);
   EXPECT_THAT(text, HasSubstr(describe_time_status(status.gateway.time)));
   EXPECT_THAT(text, HasSubstr(format_version_mismatch(status.gateway.version_mismatches[0])));
-  EXPECT_THAT(format_metrics(status), HasSubstr("\nviewcast_timing_verified 0\n"));
+  EXPECT_THAT(text, HasSubstr("run chronyd"));
+  EXPECT_THAT(format_status_json(status), HasSubstr(R"("sourceless_site_count":2)"));
 }
 
 TEST(SpaceStatus, ShowsTheDeadlineAndTheWindowApart) {
   SpaceStatus status = make_status();
-  status.gateway.time.deadline_proof = TimingProof::kCoarse;
+  status.gateway.time.deadline_proof = TimingProof::kPrecise;
   EXPECT_THAT(format_status_json(status),
-              HasSubstr(R"("is_deadline_verified":true,"is_window_verified":false,"deadline_proof":"coarse")"));
+              HasSubstr(R"("is_window_verified":true,"deadline_proof":"precise","window_proof":"coarse")"));
   EXPECT_THAT(format_metrics(status), HasSubstr("\nviewcast_deadline_verified 1\n"));
-  EXPECT_THAT(format_metrics(status), HasSubstr("\nviewcast_window_verified 0\n"));
 }
 
 TEST(StatusText, NamesTheRemedyForARigThatDoesNotFit) {

@@ -10,6 +10,7 @@ class ShortQueueTrackTest : public SystemTest, public testing::WithParamInterfac
 
 TEST_P(ShortQueueTrackTest, ProbesDropFewPacketsAndTheEstimateRecovers) {
   scenario_ = scenario::make_mesh_scenario(2, 40);
+  for (scenario::Site& site : scenario_.sites) site.wall_clock_error_ms.reset();
   scenario_.seed = GetParam();
   scenario_.stream.mbps = 3.6;
   scenario_.links[0].settings.mbps = 1000;
