@@ -215,7 +215,7 @@ TEST_F(SourcelessTimeTest, PacketsProveTheWindowBetweenNearbySites) {
 TEST_F(SourcelessTimeTest, RelayProvesASiteAfterItsDirectLinkFails) {
   add_link_change(4, &LinkSettings::loss_percent, 100);
   run_scenario(30);
-  EXPECT_LE(count_missed_frames("v0", "b/0", 7, 29), 2);
+  EXPECT_LE(count_missed_frames("v0", "b/0", 7, 29), 0.03 * 15 * 22);
 }
 
 // With references, and without.

@@ -2,6 +2,7 @@
 
 import argparse
 import collections
+import dataclasses
 import gc
 import multiprocessing
 import os
@@ -29,8 +30,9 @@ def _parse_options() -> argparse.Namespace:
         "--workload",
         choices=("field", "basic"),
         default="field",
-        help="with or without time references, asymmetric routes, layers and rigs",
+        help="with or without asymmetric routes, layers and rigs",
     )
+    parser.add_argument("--no-time-source", action="store_true", help="also omits the checks that require streams")
     parser.add_argument("--uplink-scale", type=float, default=1, help="from 3, no uplink is overloaded")
     parser.add_argument("--rate-scale", type=float, default=1, help="multiplies the rates of streams and uplinks")
     parser.add_argument("--faults", nargs="+", metavar="KIND", help="the default is every kind of the workload")
@@ -76,6 +78,9 @@ def _print_result(directory: Path, run_plan: Plan) -> bool:
     print("\n".join(result.summary))
     counts: collections.Counter[str] = collections.Counter()
     for violation in result.violations:
+        # Packets alone prove few streams, so only the safety checks apply without a time source.
+        if not run_plan.has_time_source and violation.check.startswith("liveness."):
+            continue
         counts[violation.check] += 1
         if counts[violation.check] <= _PRINTED_VIOLATIONS_PER_CHECK:
             print(f"{violation.time_us / 1e6:8.3f}  {violation.check}  {violation.subject}: {violation.detail}")
@@ -98,6 +103,7 @@ def main() -> int:
         rate_scale=options.rate_scale,
         is_field=is_field,
     )
+    run_plan = dataclasses.replace(run_plan, has_time_source=not options.no_time_source)
     # Loopback addresses derived from the process id keep concurrent runs apart.
     hosts = options.hosts or [f"127.{1 + os.getpid() % 250}.0.{index + 1}" for index in range(len(SITES))]
     space = Space(

@@ -15,9 +15,8 @@ from .viewer_checks import Capture, Timeline, Violation, check_view_timers, inde
 
 _SINGLE_GATEWAY_FAULTS = ("crash", "crash_standby", "pause", "stop", "upgrade", "clock_step_and_crash")
 _STOP_DURATION_US = 2 * SECOND_US
-# How much of the sync window the clock errors leave to frames of two remote sites.
-_UNVERIFIED_SPREAD_US = 11_000
-_VERIFIED_SPREAD_US = 30_000
+# How much of the sync window the local hops' errors leave to frames of two remote sites.
+_WINDOW_US = 32_000
 _MAX_LOST_MESSAGE_COUNT = 1  # Of one track's 50 messages in a recovery window, at one subscriber.
 _REVOCATION_DELAY_US = 3 * SECOND_US
 _ISOLATION_TAKEOVER_US = 1_300_000
@@ -99,7 +98,7 @@ def _check_recovered_instants(
 ) -> Iterator[Violation]:
     """Late in a slot, references verify every instant, and ample uplinks bring every layer."""
     instants = timeline.get_instants(start_us, end_us)
-    if run_plan.is_field and (count := sum(not instant.is_verified for instant in instants)):
+    if count := sum(not instant.is_verified for instant in instants):
         yield Violation("liveness.unverified", timeline.name, start_us, f"{count} of {len(instants)} instants")
     if not run_plan.is_overloaded() and instants and all(instant.missing_layer_count for instant in instants):
         yield Violation("liveness.layers", timeline.name, start_us, "no instant with all layers for 1 s")
@@ -202,7 +201,7 @@ def _check_fault(
     start_us = fault["time_us"]
     end_us = start_us + plan.SLOT_US - 100_000
     recovery_window_us = end_us - 1_400_000, end_us - 400_000
-    max_spread_us = _VERIFIED_SPREAD_US if run_plan.is_field else _UNVERIFIED_SPREAD_US
+    max_spread_us = _WINDOW_US - 2 * run_plan.get_wall_clock_error_us()
     missed_count = 0
     for subject, count in _count_message_losses(message_losses, *recovery_window_us).items():
         if count > _MAX_LOST_MESSAGE_COUNT:

@@ -36,6 +36,7 @@ SUBSCRIBER_NAME = "subscriber"
 
 # The field workload.
 WALL_CLOCK_ERROR_US = 1000
+_BASIC_WALL_CLOCK_ERROR_US = 2000
 LAYER_SIZE_SHARES = (0.15, 0.3, 0.55)
 LAYER_UTILITIES = (0.5, 0.8, 1.0)
 SENSOR_FRAMES_PER_SECOND = {"nyc": 30.02, "lon": 29.97, "tyo": 30.0}
@@ -117,6 +118,10 @@ class Plan:
     seed: int
     # Multiplies the rates of all streams and uplinks, so the overload stays the same.
     rate_scale: float = 1
+    has_time_source: bool = True
+
+    def get_wall_clock_error_us(self) -> int:
+        return WALL_CLOCK_ERROR_US if self.is_field else _BASIC_WALL_CLOCK_ERROR_US
 
     def make_generator(self, purpose: str) -> random.Random:
         return random.Random(f"{self.seed} {purpose}")

@@ -89,8 +89,8 @@ class Space:
     def _format_configuration(self, gateway: Gateway, run_plan: plan.Plan) -> str:
         site, index = gateway
         siblings = [self.get_gateway_address((site, sibling)) for sibling in GATEWAY_INDEXES]
-        error_ms = plan.WALL_CLOCK_ERROR_US / 1000 + self.host_clock_error_ms
-        time_setting = f"wall_clock_error_ms = {error_ms}" if run_plan.is_field else 'source = "none"'
+        error_ms = run_plan.get_wall_clock_error_us() / 1000 + self.host_clock_error_ms
+        time_setting = f"wall_clock_error_ms = {error_ms}" if run_plan.has_time_source else 'source = "none"'
         text = (
             f'[gateway]\nindex = {index}\nlisten = "{self.get_client_addresses(site)[index]}"\n'
             f'credential = "../space/credentials/{site}/gateway-{index}.pem"\nrevocations = "{site}-{index}.crl"\n'

@@ -111,7 +111,6 @@ def index_captures(frames: list[Record]) -> dict[str, Capture]:
 
 class _Replay:
     def __init__(self, timeline: Timeline, captures: dict[str, Capture], run_plan: Plan, clock_error_us: int) -> None:
-        self._has_references = run_plan.is_field
         self._options = run_plan.get_viewer_options(timeline.name)
         self._timeline = timeline
         self._captures = captures
@@ -259,14 +258,8 @@ class _Replay:
     def _check_timing_claims(self, record: Record, captures: list[Capture]) -> None:
         times_us = [capture.time_us for capture in captures]
         spread_us, claimed_us = max(times_us) - min(times_us), record["worst_case_spread_us"]
-        if record["is_deadline_verified"] or record["is_window_verified"]:
-            is_bounded = spread_us <= claimed_us + self._clock_error_us
-            self._require(is_bounded, "timing.spread_claim", f"{spread_us} us; claimed at most {claimed_us}")
-        if not self._has_references:
-            sites = {get_site(capture.stream) for capture in captures}
-            is_local = sites == {get_site(self._timeline.name)}
-            self._require(is_local or not record["is_deadline_verified"], "timing.unfounded", f"deadline of {sites}")
-            self._require(len(sites) == 1 or not record["is_window_verified"], "timing.unfounded", f"window of {sites}")
+        is_bounded = spread_us <= claimed_us + self._clock_error_us
+        self._require(is_bounded, "timing.spread_claim", f"{spread_us} us; claimed at most {claimed_us}")
 
     def _check_synchronization(self, captures: list[Capture]) -> None:
         times_us = [capture.time_us for capture in captures]

@@ -399,7 +399,7 @@ TEST_F(ViewerCoreTest, AppliesALayerLimitToAStreamThatIsLeavingTheView) {
   uint32_t sequence = 0;
   const auto count_delivered_layers = [&] {
     run_for(67ms);
-    const ReferenceStamp stamp{.capture_time = (now_ - 20ms).time_since_epoch(), .reference_error = 10ms};
+    const ReferenceStamp stamp{.capture_time = (now_ - 20ms).time_since_epoch(), .reference_error = 10'400us};
     const auto bytes = std::make_shared<ByteVector>(
         encode_frame_envelope({.sequence = ++sequence, .layer_count = 2, .reference_stamp = stamp}));
     for (const uint8_t layer : {0, 1}) {

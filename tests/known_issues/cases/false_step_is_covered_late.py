@@ -9,7 +9,7 @@ from harness.simulation import Simulation, add_event, add_viewer, make_mesh_scen
 
 
 def count_false_claims(seed):
-    scenario = make_mesh_scenario("ab", 18, delay_ms=60, gateway_count=1)
+    scenario = make_mesh_scenario("ab", 18, delay_ms=60, gateway_count=1, wall_clock_error_ms=None)
     add_viewer(scenario, "b", {13.5: ["b/0", "a/0"]}, sync_scope="site")
     add_event(scenario, 9.3, "set_link", sites=["a", "b"], delay_ms=60 if IS_CONTROL else 41, one_way=True)
     add_event(scenario, 9.3, "set_link", sites=["b", "a"], delay_ms=79, one_way=True)
@@ -22,4 +22,4 @@ def check_claims():
     return not any(counts), "no false claim", f"{counts} in the runs"
 
 
-run_case(check_claims, expected_failure="intermittent")
+run_case(check_claims)

@@ -3,20 +3,18 @@
 Expected (promise 1): b gets no frame of a, since each is older than the deadline of 300 ms.
 """
 
-from harness.case import IS_CONTROL, require_condition, run_case
+from harness.case import IS_CONTROL, run_case
 from harness.simulation import Simulation, add_event, add_viewer, make_mesh_scenario
 
 
 def check_deadline():
-    scenario = make_mesh_scenario("ab", 18, delay_ms=320)
+    scenario = make_mesh_scenario("ab", 18, delay_ms=320, wall_clock_error_ms=None)
     scenario["warmup_s"] = 0
     add_viewer(scenario, "b", {0: ["a/0"]})
     add_event(scenario, 0, "set_link", sites=["b", "a"], delay_ms=320 if IS_CONTROL else 120, one_way=True)
     add_event(scenario, 8, "set_link", sites=["b", "a"], delay_ms=320, one_way=True)
     times_us = [instant["time_us"] for instant in Simulation(scenario).list_events("instant")]
-    require_condition(IS_CONTROL or times_us, "the asymmetric route delivered no frame")
-    late_count = sum(time_us > 15e6 for time_us in times_us)
-    return late_count == 0, "no late frame 7 s after the route healed", late_count
+    return not times_us, "no frame", len(times_us)
 
 
 run_case(check_deadline)

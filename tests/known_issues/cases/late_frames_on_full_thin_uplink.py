@@ -12,7 +12,7 @@ SEEDS = (170, 224, 371, 422, 608, 679)  # About 1 seed in 130 shows the bug.
 
 
 def count_late_frames(seed):
-    scenario = make_mesh_scenario("abc", 24, delay_ms=60, gateway_count=1)
+    scenario = make_mesh_scenario("abc", 24, delay_ms=60, gateway_count=1, wall_clock_error_ms=None)
     scenario["sites"][0].update(uplink_mbps=0.6, camera_count=len(STREAMS))
     scenario["stream"]["mbps"] = 0.15
     for site in "bc":
@@ -30,4 +30,4 @@ def check_deadline():
     return not any(counts), "no late frame", f"{counts} in the runs"
 
 
-run_case(check_deadline, expected_failure="intermittent")
+run_case(check_deadline)

@@ -8,7 +8,7 @@ from harness.simulation import Simulation, add_event, add_viewer, make_mesh_scen
 
 
 def check_deadline():
-    scenario = make_mesh_scenario("ab", 14, delay_ms=320)
+    scenario = make_mesh_scenario("ab", 14, delay_ms=320, wall_clock_error_ms=None)
     scenario["warmup_s"] = 0
     add_viewer(scenario, "b", {9: ["a/0"]})
     add_event(scenario, 0, "set_link", sites=["b", "a"], delay_ms=320 if IS_CONTROL else 120, one_way=True)
@@ -17,4 +17,4 @@ def check_deadline():
     return late_count == 0, "no late frame 1 s after the route healed", late_count
 
 
-run_case(check_deadline, expected_failure="intermittent")
+run_case(check_deadline)

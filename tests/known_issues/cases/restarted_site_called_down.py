@@ -8,7 +8,7 @@ from harness.simulation import Simulation, add_event, add_viewer, make_mesh_scen
 
 
 def check_reasons():
-    scenario = make_mesh_scenario("ab", 20, delay_ms=20, gateway_count=1)
+    scenario = make_mesh_scenario("ab", 20, delay_ms=20, gateway_count=1, wall_clock_error_ms=None)
     add_viewer(scenario, "b", {0: ["a/0"]})
     add_event(scenario, 8, "kill_gateway", site="a", gateway=0, restart_after_s=0.5)
     if not IS_CONTROL:

@@ -8,7 +8,7 @@ from harness.simulation import Simulation, add_event, add_viewer, make_mesh_scen
 
 
 def check_synchronization():
-    scenario = make_mesh_scenario("ab", 32, delay_ms=130)
+    scenario = make_mesh_scenario("ab", 32, delay_ms=130, wall_clock_error_ms=None)
     add_viewer(scenario, "b", {23: ["b/0", "a/0"]})
     for time_s, delay_ms in ((0, 30), (8, 130)):
         add_event(scenario, time_s, "set_link", sites=["a", "b"], delay_ms=delay_ms, one_way=True)

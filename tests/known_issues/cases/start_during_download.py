@@ -8,7 +8,7 @@ from harness.simulation import Simulation, add_event, add_viewer, make_mesh_scen
 
 
 def check_promises():
-    scenario = make_mesh_scenario("abc", 30, delay_ms=60)
+    scenario = make_mesh_scenario("abc", 30, delay_ms=60, wall_clock_error_ms=None)
     scenario["sites"][0]["downlink_queue"] = {"queue_ms": 250}
     for site in "abc":
         add_viewer(scenario, site, {0: ["a/0", "b/0", "c/0"]})
