@@ -3,7 +3,7 @@
 #include "core/base/error.h"
 #include "core/clock/clock_mesh.h"
 #include "core/wire/codec.h"
-#include "platform/time_source/chrony_protocol.h"
+#include "platform/time_source/chrony_error_bound.h"
 
 namespace viewcast {
 namespace {
@@ -26,7 +26,10 @@ void receive_report(const ClockReport& report) {
 }
 
 void run_input(ByteSpan bytes) {
-  if (const auto tracking = parse_tracking_reply(bytes, 0)) VIEWCAST_ASSERT(tracking->error >= 0us);
+  if (const auto tracking = parse_tracking_reply(bytes, 0)) VIEWCAST_ASSERT(is_valid_clock_value(tracking->correction));
+  if (const auto sample = parse_source_reply(bytes, 0, {}); sample && sample->is_used) {
+    VIEWCAST_ASSERT(ChronyErrorBound().update_bound(kNow, 0us, 0, std::array{*sample}) >= sample->error);
+  }
   GatewayReferences references;
   references.receive_reference(PeerId{1}, bytes);
   if (const auto stamp = references.make_stamp(PeerId{1}, {.clock_id = 1, .capture_time = kNow})) {

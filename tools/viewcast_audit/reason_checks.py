@@ -51,14 +51,14 @@ def _is_cause_true(refusal: Refusal, viewer: str, faults: list[Record]) -> bool:
     )
 
 
-def _is_reason_true(refusal: Refusal, frames: list[Record], faults: list[Record], has_phase_gaps: bool) -> bool:
+def _is_reason_true(refusal: Refusal, frames: list[Record], faults: list[Record], may_miss_window: bool) -> bool:
     match refusal.reason:
         case "offline":
             return _is_offline(refusal, frames, faults)
         case "keyframe":
             return refusal.stream.endswith(f"/{plan.INTER_CODED_CAMERA_INDEX}")
         case "unsynchronized":
-            return has_phase_gaps or any(
+            return may_miss_window or any(
                 frame["time_us"] - frame["tick_time_us"] > _MAX_GRID_OFFSET_US
                 for frame in frames
                 if 0 <= refusal.start_time_us - frame["time_us"] <= _REPORT_DELAY_US
@@ -71,11 +71,12 @@ def check_reasons(
 ) -> Iterator[Violation]:
     """Rigs can be unsynchronized until the grid moves. The liveness check limits for how long."""
     has_phase_gaps = run_plan.is_field and not run_plan.get_viewer_options(timeline.name).has_site_scope
+    may_miss_window = has_phase_gaps or not run_plan.has_time_source
     for refusal in timeline.refusals:
         if refusal.reason == "offline" and refusal.cause in ("off_air", "not_permitted"):
             continue  # See check_access.
         detail = f"{refusal.stream} {refusal.reason}, {refusal.cause} at {refusal.cause_site}"
-        if not _is_reason_true(refusal, frames, faults, has_phase_gaps):
+        if not _is_reason_true(refusal, frames, faults, may_miss_window):
             yield Violation("reason.untrue", timeline.name, refusal.start_time_us, detail)
         if timeline.name != plan.REVOKED_VIEWER and not _is_cause_true(refusal, timeline.name, faults):
             yield Violation("reason.cause", timeline.name, refusal.start_time_us, detail)

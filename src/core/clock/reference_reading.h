@@ -7,6 +7,8 @@ namespace viewcast {
 
 // A host that has a time reference reads it this often.
 inline constexpr Duration kReferenceReadingInterval = 250ms;
+// The frequency tolerance of a disciplined oscillator: PHI in RFC 5905.
+inline constexpr double kMaxOscillatorWander = 15e-6;
 
 // When the process's clock read local_time, UTC since 1970 was within `error` of reference_time.
 struct ReferenceReading {

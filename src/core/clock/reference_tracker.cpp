@@ -10,8 +10,6 @@ namespace {
 constexpr size_t kMaxReadingCount = 32;
 // With fewer readings, one jump of the source could be the median slope.
 constexpr size_t kMinHoldoverReadingCount = 5;
-// The frequency tolerance of a disciplined oscillator: PHI in RFC 5905.
-constexpr double kMaxWander = 15e-6;
 // Per second: how fast a fine measurement of the skew loses its precedence over a coarser one.
 constexpr double kSkewAgingRate = 2e-6;
 constexpr double kMaxUnknownSkew = ReferenceModel::kMaxUnknownSkew;
@@ -103,9 +101,9 @@ void fit_skew(const std::deque<ReferenceReading>& readings, ReferenceModel& mode
   const double skew = slopes[slopes.size() / 2];
   const double spread = slopes[slopes.size() - 1 - (slopes.size() / 4)] - slopes[slopes.size() / 4];
   // The measured skew includes the source's own estimate, whose uncertainty it states as the growth of its error.
-  const double skew_error = kMaxWander + spread + std::max(0.0, error_slopes[error_slopes.size() / 2]);
+  const double skew_error = kMaxOscillatorWander + spread + std::max(0.0, error_slopes[error_slopes.size() / 2]);
   // A source that moves faster than any oscillator drifts says nothing about the oscillator.
-  const bool is_measured = std::abs(skew) <= kMaxUnknownSkew + kMaxWander;
+  const bool is_measured = std::abs(skew) <= kMaxUnknownSkew + kMaxOscillatorWander;
   model.skew = static_cast<float>(is_measured ? skew : 0);
   model.skew_error =
       static_cast<float>(is_measured ? std::min(skew_error, kMaxUnknownSkew + std::abs(skew)) : kMaxUnknownSkew);

@@ -71,7 +71,7 @@ void apply_result(const TimeSourceResult& result, Gateway& gateway) {
 
 TimeSourceReader::TimeSourceReader(const TimeSourceConfig& config, const std::filesystem::path& marker_path,
                                    Gateway& gateway, UdpHost& host)
-    : config_(config) {
+    : config_(config), source_(config) {
   const auto snapshot_path = std::filesystem::path(marker_path).replace_extension(kReferenceSnapshotExtension);
   if (!config.chrony_address && !config.wall_clock_error) {
     gateway.set_time_source_state(TimeSourceState::kOff);
@@ -97,7 +97,7 @@ TimeSourceReader::TimeSourceReader(const TimeSourceConfig& config, const std::fi
 }
 
 TimeSourceResult TimeSourceReader::take_reading() {
-  TimeSourceResult result = read_time_source(config_);
+  TimeSourceResult result = source_.take_reading();
   if (std::exchange(problem_, result.problem) != result.problem && !result.reading) {
     write_log_line("time source: {}", problem_);
   }

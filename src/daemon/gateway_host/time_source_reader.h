@@ -30,6 +30,7 @@ class TimeSourceReader {
   void log_write_errors();
 
   TimeSourceConfig config_;
+  TimeSource source_;
   std::optional<StateFileWriter> marker_writer_;
   std::optional<StateFileWriter> snapshot_writer_;
   bool has_chronyd_answered_ = false;

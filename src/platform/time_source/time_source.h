@@ -6,6 +6,7 @@
 
 #include "core/base/socket_address.h"
 #include "core/clock/reference_reading.h"
+#include "platform/time_source/chrony_error_bound.h"
 
 namespace viewcast {
 
@@ -26,7 +27,18 @@ struct TimeSourceResult {
   bool is_present = true;  // False if the source is turned off or does not answer.
 };
 
-// Waits for chronyd for at most kReferenceReadingInterval.
-TimeSourceResult read_time_source(const TimeSourceConfig& config);
+class TimeSource {
+ public:
+  explicit TimeSource(const TimeSourceConfig& config) : config_(config) {}
+
+  // Waits for chronyd for at most kReferenceReadingInterval. Earlier readings tighten the error of later ones.
+  TimeSourceResult take_reading();
+
+ private:
+  TimeSourceResult read_chrony(const SocketAddress& address);
+
+  TimeSourceConfig config_;
+  ChronyErrorBound chrony_error_bound_;
+};
 
 }  // namespace viewcast

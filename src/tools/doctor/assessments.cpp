@@ -133,7 +133,8 @@ Finding assess_time_reference(const TimeSourceResult& result) {
       "studios appear together if each is within {} ms with triggered cameras, or {} ms with free-running rigs",
       kMaxTriggeredReferenceError / 1ms, kMaxPreciseReferenceError / 1ms);
   if (!result.reading) {
-    finding.observation = result.problem + "; timing is unverified, and holds only up to 20 ms of route asymmetry";
+    finding.observation =
+        result.problem + "; viewers get one distant studio at a time, and only if its round trip fits the deadline";
     finding.remedy = "run chronyd, or set time.wall_clock_error_ms if PTP or GPS sets the clock: " + needs;
     return finding;
   }
@@ -146,7 +147,9 @@ Finding assess_time_reference(const TimeSourceResult& result) {
   }
   finding.observation += error <= kMaxTriggeredReferenceError ? ", but may refuse free-running rigs of other studios"
                                                               : ", but shows one studio at a time";
-  finding.remedy = "set sync_scope = site, or use a nearer NTP server, a GPS receiver or PTP: " + needs;
+  finding.remedy =
+      "set sync_scope = site, or poll a nearer NTP server more often (maxpoll 4), or use a GPS receiver or PTP: " +
+      needs;
   return finding;
 }
 

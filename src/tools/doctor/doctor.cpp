@@ -269,7 +269,7 @@ std::vector<Finding> diagnose_gateway(const std::filesystem::path& configuration
     }
     findings.push_back({Severity::kOk, subject, configuration_path.string() + " is valid"});
     findings.push_back(assess_layout(file.gateway.layout));
-    findings.push_back(assess_time_reference(read_time_source(file.time)));
+    findings.push_back(assess_time_reference(TimeSource(file.time).take_reading()));
     findings.push_back(
         check_state_directory(std::filesystem::absolute(get_state_path(file, configuration_path, "")).parent_path()));
     subject = "credential";

@@ -116,17 +116,19 @@ def forward_packets(tun):
 
 
 def serve_chrony_tracking(port, is_synchronized):
-    """A mock of chronyd, which answers tracking requests with a root dispersion of 1 ms."""
+    """A mock of chronyd, which has one source whose latest sample is new, and has an error of 1 ms."""
     exponent = math.frexp(0.001)[1] + 1
-    words = [0] * 26
-    words[0], words[1], words[7], words[13] = 0x06020000, 33 << 16 | 5, 0xC0000201, 0 if is_synchronized else 3
-    words[24] = (exponent & 0x7F) << 25 | int(math.ldexp(0.001, 25 - exponent))
+    error_word = (exponent & 0x7F) << 25 | int(math.ldexp(0.001, 25 - exponent))
+    # By command: the code of the reply, and its words that are not 0.
+    replies = {14: (2, {7: 1}), 15: (3, {18: error_word}), 33: (5, {7: 0xC0000201, 13: 0 if is_synchronized else 3})}
     server = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
     server.bind(("127.0.0.1", port))
     while True:
         request, address = server.recvfrom(1024)
-        (words[4],) = struct.unpack_from("!I", request, 8)
-        server.sendto(struct.pack("!26I", *words), address)
+        command, sequence = struct.unpack_from("!4xH2xI", request)
+        reply_code, fields = replies[command]
+        words = {0: 0x06020000, 1: command << 16 | reply_code, 4: sequence, **fields}
+        server.sendto(struct.pack("!26I", *(words.get(index, 0) for index in range(26))), address)
 
 
 if __name__ == "__main__":

@@ -103,7 +103,7 @@ class ChronyTest : public testing::Test {
   // Passes each reading to the tracker.
   bool read_until(const std::function<bool()>& is_done) {
     for (const TimePoint end_time = read_process_clock() + 60s; read_process_clock() < end_time;) {
-      result_ = read_time_source({.chrony_address = address_});
+      result_ = source_.take_reading();
       if (result_.reading) tracker_.record_reading(*result_.reading);
       if (is_done()) return true;
       std::this_thread::sleep_for(50ms);
@@ -128,6 +128,7 @@ class ChronyTest : public testing::Test {
   TemporaryDirectory directory_;
   MockNtpServer server_;
   SocketAddress address_ = UdpHost(kLoopback).get_local_address();
+  TimeSource source_{{.chrony_address = address_}};
   pid_t process_id_ = 0;
   TimeSourceResult result_;
   ReferenceTracker tracker_;
@@ -153,13 +154,31 @@ TEST_F(ChronyTest, ItsOwnClockIsNoReference) {
 }
 
 TEST_F(ChronyTest, ErrorGrowsAfterTheLossOfItsSourceAndStillHolds) {
-  start_chronyd("maxclockerror 1000");
+  start_chronyd();
   ASSERT_TRUE(read_until_settled(0ms));
   const Duration error = result_.reading.value().error;
   server_.is_answering = false;
   ASSERT_TRUE(read_until([&] { return result_.reading && result_.reading->error > error + 1ms; }));
   const ReferenceReading reading = result_.reading.value();
   EXPECT_LE(std::chrono::abs(reading.get_offset() - sample_wall_clock().get_offset()), reading.error);
+}
+
+// The server's time moves within its stated error of 1 ms, as when the asymmetry of its route changes.
+TEST_F(ChronyTest, ErrorCoversAWrongFrequencyWhileTheServerIsDown) {
+  start_chronyd("maxsamples 16");
+  ASSERT_TRUE(read_until_settled(0ms));
+  const TimePoint start_time = read_process_clock();
+  int uncovered_count = 0;
+  ASSERT_TRUE(read_until([&] {
+    const Duration elapsed_time = read_process_clock() - start_time;
+    server_.is_answering = elapsed_time < 3s;
+    server_.offset = std::min<Duration>(elapsed_time, 3s) * 3 / 10'000;
+    const auto& reading = result_.reading;
+    if (reading && std::chrono::abs(reading->get_offset() - sample_wall_clock().get_offset()) > reading->error)
+      ++uncovered_count;
+    return elapsed_time > 15s && reading;
+  }));
+  EXPECT_EQ(uncovered_count, 0);
 }
 
 TEST_F(ChronyTest, ReferenceIsHeldOverWhileChronydIsStalled) {
@@ -209,47 +228,16 @@ TEST(ChronyProtocolTest, OnlyASuccessfulReplyToTheRequestIsAccepted) {
   }
 }
 
-// The parsed reply with these values in seconds, at an update interval of 1 s.
-ChronyTracking make_tracking(double correction, double rms_offset, double root_delay, double root_dispersion,
-                             double skew_ppm = 250) {
-  ChronyPacket reply{6, 2, 0, 0, 0, 33, 0, 5};
-  const std::vector<std::pair<size_t, double>> words{{17, correction},      {19, rms_offset}, {23, root_delay},
-                                                     {24, root_dispersion}, {22, skew_ppm},   {25, 1}};
-  for (const auto& [word_index, value] : words) {
-    int exponent = 0;
-    const auto fraction = static_cast<int32_t>(std::ldexp(std::frexp(value, &exponent), 24));
-    const uint32_t word = (static_cast<uint32_t>(exponent + 1) << 25) | (static_cast<uint32_t>(fraction) & 0x1FF'FFFF);
-    for (size_t index = 0; index < 4; ++index)
-      reply.at((4 * word_index) + index) = static_cast<uint8_t>(word >> (24 - (8 * index)));
+TEST(ChronyProtocolTest, OnlyASampleOfASelectedCombinedOrTrackedSourceIsUsed) {
+  std::array<uint8_t, 76> reply{6, 2, 0, 0, 0, 15, 0, 3};
+  EXPECT_FALSE(parse_source_reply(ByteSpan(reply).first(75), 0, {}));
+  for (const uint8_t state : {1, 2, 3, 4, 5, 0}) {
+    reply.at(53) = state;
+    EXPECT_EQ(parse_source_reply(reply, 0, {.source_id = {1}}).value().is_used, state == 0 || state == 4);
+    EXPECT_EQ(parse_source_reply(reply, 0, {}).value().is_used, state <= 1 || state == 4);
   }
-  return parse_tracking_reply(reply, 0).value();
-}
-
-// Replies of chronyd 4.3 after the delays to and from its server had swapped. The wall clock was exact.
-TEST(ChronyProtocolTest, ErrorCoversTheOvershootAfterARouteChange) {
-  for (const ChronyTracking& tracking :
-       {make_tracking(0.01856, 0.00428, 0.0176, 0.00409, 4756), make_tracking(-0.01731, 0.00985, 0.0306, 0.00095)}) {
-    EXPECT_GT(std::chrono::abs(tracking.correction), 14ms);
-    EXPECT_GE(tracking.error, std::chrono::abs(tracking.correction));
-  }
-  EXPECT_NEAR(to_milliseconds(make_tracking(0.008, 0.00005, 0.0184, 0.003).error), 12.3, 0.002);
-  EXPECT_NEAR(to_milliseconds(make_tracking(0.008, 0.005, 0.0184, 0.0001).error), 9.5, 0.002);
-}
-
-TEST(ChronyProtocolTest, CorrectedOffsetDoesNotMultiplyTheDispersionOfTheServer) {
-  EXPECT_NEAR(to_milliseconds(make_tracking(0, 0.06, 0.006, 0.008, 25).error), 11.4, 0.002);
-}
-
-// A reply of chronyd after a route change, while its server kept answering. The wall clock was exact.
-TEST(ChronyProtocolTest, ExpectedFailureAnOvershootExceedsTheErrorAfterARouteChange) {
-  const ChronyTracking tracking = make_tracking(0.01354, 0.00164, 0.0216, 0.00035, 266);
-  EXPECT_LT(tracking.error, tracking.correction);
-}
-
-// A reply 40 s into an outage of the server, which began just after a route change had given chronyd a wrong frequency.
-TEST(ChronyProtocolTest, ExpectedFailureAWrongFrequencyExceedsTheErrorDuringAnOutage) {
-  const ChronyTracking tracking = make_tracking(0.00559, 0.00177, 0.0049, 0.00065, 13);
-  EXPECT_LT(tracking.error, tracking.correction);
+  std::ranges::fill(std::span(reply).subspan(60, 4), 0xFF);  // The age of a source without a sample.
+  EXPECT_FALSE(parse_source_reply(reply, 0, {}).value().is_used);
 }
 
 }  // namespace

@@ -124,7 +124,7 @@ class DoctorTest : public testing::Test {
 };
 
 TEST_F(DoctorTest, SaysWhatTheTimeReferenceVerifies) {
-  EXPECT_THAT(run_doctor(), has_finding(Severity::kWarning, "time reference", "timing is unverified"));
+  EXPECT_THAT(run_doctor(), has_finding(Severity::kWarning, "time reference", "one distant studio at a time"));
   for (const auto& [error, severity, expected] : {std::tuple(2ms, Severity::kOk, "the deadline and the 33 ms window"),
                                                   std::tuple(6ms, Severity::kWarning, "may refuse free-running rigs"),
                                                   std::tuple(15ms, Severity::kWarning, "may refuse free-running rigs"),
