@@ -305,8 +305,8 @@ typedef struct viewcast_event {
   const viewcast_refusal_detail* detail; /* With a reason; NULL if there is nothing to add to it. */
   /* Of an instant: the largest difference that two of its true capture times can have. */
   int64_t worst_case_spread_us;
-  /* Of an instant: whether true bounds on its capture times prove its deadline, and its 33 ms window. Otherwise they
-   * hold if the two directions of each path differ by at most 20 ms. */
+  /* Of an instant: whether true bounds on its capture times prove its deadline, and its 33 ms window. Both are always
+   * true, since no other instant is delivered. */
   bool is_deadline_verified;
   bool is_window_verified;
 } viewcast_event;

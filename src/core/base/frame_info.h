@@ -38,7 +38,7 @@ struct FrameInfo {
   TimePoint capture_time;
   uint32_t size = 0;
   bool is_keyframe = true;
-  // Bounds the error of capture_time, apart from the asymmetry of the paths between sites. Each hop adds its own.
+  // Bounds what the hops inside sites add to the error of capture_time. Between sites, that time is an estimate.
   Duration clock_error{};
   CaptureStamp sender_stamp;  // Before the last hop's translation. Its clock_id is the sender's PeerId.
 };

@@ -62,13 +62,16 @@ void ReachabilityMonitor::add_peer(TimePoint now, PeerId peer) {
                       .is_guest = entry.identity.limits != ViewerLimits{},
                       .connect_time = now};
   }
-  if (entry.kind == PeerKind::kRemoteGateway) remote_gateways_.push_back(peer);
+  if (entry.kind == PeerKind::kRemoteGateway) {
+    remote_gateways_.push_back(peer);
+    reconnect_time_ = std::min(reconnect_time_, now);
+  }
   knows_other_site_ |= !remote_gateways_.empty();
 }
 
 void ReachabilityMonitor::remove_peer(PeerId peer) {
   clients_.erase(peer);
-  std::erase(remote_gateways_, peer);
+  if (std::erase(remote_gateways_, peer) > 0 && remote_gateways_.empty()) reconnect_time_ = kNever;
   if (peer == nearest_gateway_) nearest_gateway_ = PeerId::kNone;
   if (peer == second_nearest_gateway_) second_nearest_gateway_ = PeerId::kNone;
 }
@@ -128,8 +131,9 @@ void ReachabilityMonitor::compare_reachability(TimePoint now, const std::optiona
   }
   Reachability measured = measure_clients(now);
   // An advantage in clients does not wait for the round trip to another site.
-  measured.reaches_other_sites =
-      active_reachability->reaches_other_sites ? has_acknowledged_heartbeat(now) : check_other_sites(now);
+  measured.reaches_other_sites = active_reachability->reaches_other_sites
+                                     ? has_acknowledged_heartbeat(now)
+                                     : check_other_sites(now) && now - kMaxConnectionSkew >= reconnect_time_;
   const bool has_only_standby_path =
       !measured.reaches_other_sites && !active_reachability->reaches_other_sites && has_standby_path(now);
   standby_reply_start_time_ = has_only_standby_path ? std::min(standby_reply_start_time_, now) : kNever;

@@ -100,6 +100,8 @@ class ReachabilityMonitor {
   Duration nearest_round_trip_time_{};
   // When this gateway last replaced an isolated sibling, or was in an outage while its standbys declined.
   TimePoint wait_start_time_ = kDistantPast;
+  // When the first remote session opened after all had ended. The active sibling's redial may succeed later.
+  TimePoint reconnect_time_ = kDistantPast;
   TimePoint comparison_start_time_ = kDistantPast;
   std::map<PeerId, Client> clients_;
   std::vector<PeerId> remote_gateways_;

@@ -299,10 +299,9 @@ TEST_F(TotalOutageTest, AnOutageOfAllPathsBetweenNearbySitesCausesNoTakeover) {
   EXPECT_EQ(count_takeovers(), 0);
 }
 
-// A known issue: expect 0 once it is fixed.
-TEST_F(TotalOutageTest, ExpectedFailureOutagesBetweenDistantSitesCauseTakeovers) {
+TEST_F(TotalOutageTest, AnOutageOfAllPathsBetweenDistantSitesCausesNoTakeover) {
   run_outages(180ms);
-  EXPECT_GT(count_takeovers(), 0);
+  EXPECT_EQ(count_takeovers(), 0);
 }
 
 TEST_F(PartialCutTest, OtherSiteFollowsTheRivalThatReachesMoreClients) {
