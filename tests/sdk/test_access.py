@@ -4,6 +4,7 @@ import base64
 import collections
 import datetime
 import http.client
+import json
 import secrets
 import shutil
 import signal
@@ -106,6 +107,38 @@ class AccessTest(unittest.TestCase):
         self.site.run_command("credential", "issue", "space", "gateway", "studio/0")
         self.site.gateway.process.send_signal(signal.SIGHUP)
         self.site.gateway.wait_for_log("reload refused.*new credential.*needs a restart")
+
+    def test_the_status_names_a_client_that_was_stopped_during_a_revocation(self):
+        options = [
+            "--token-file",
+            self.key_directory / "token_file",
+            "--ca-file",
+            self.key_directory / "tls_certificate",
+        ]
+
+        def read_gateway():
+            result = self.run_viewcast("status", f"https://127.0.0.1:{self.port}", "--json", *options)
+            return json.loads(result.stdout)["gateways"][0]
+
+        def wait_for_members(*members):
+            expected = {
+                "list_version": 2,
+                "unconfirmed_members": list(members),
+                "unconfirmed_member_count": len(members),
+            }
+            wait_until(lambda: read_gateway()["revocations"] == expected, lambda: str(read_gateway()))
+
+        def open_camera(index):
+            return viewcast.Publisher([self.site.address], self.site.get_credential(f"camera-{index}"))
+
+        self.open_viewer_socket(self.token)
+        self.enterContext(open_camera(0))
+        with open_camera(1):
+            self.site.gateway.wait_for_log("camera studio/1: connected")
+        self.site.run_command("credential", "revoke", "space", "serial", "1123456789ABCDEF")
+        wait_for_members("camera studio/1")
+        with open_camera(1):
+            wait_for_members()
 
     def test_a_guests_link_opens_only_the_viewer_until_it_is_revoked(self):
         token = self.issue_guest_token("guest", "--sites", "studio", "--expires", "1d")

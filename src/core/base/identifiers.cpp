@@ -40,4 +40,19 @@ std::optional<StreamId> parse_stream_name(std::string_view stream_name) {
   return stream;
 }
 
+std::string_view format_role(Role role) {
+  if (role == Role::kGateway) return "gateway";
+  if (role == Role::kTrack) return "track";
+  return role == Role::kCamera ? "camera" : "viewer";
+}
+
+std::string format_member_name(const Identity& identity) {
+  return identity.site_name + "/" +
+         (is_named_role(identity.role) ? identity.viewer_name : std::to_string(identity.index));
+}
+
+std::string format_identity(const Identity& identity) {
+  return std::string(format_role(identity.role)) + " " + format_member_name(identity);
+}
+
 }  // namespace viewcast

@@ -16,6 +16,9 @@
 
 namespace viewcast {
 
+// Identifies one revocation of a member or a site; see core/session/revocation_record.h.
+enum class RevocationId : uint32_t {};
+
 inline constexpr size_t kMaxNameLength = 63;
 
 enum class SiteId : uint32_t { kNone = 0 };
@@ -80,12 +83,19 @@ struct Identity {
   uint16_t index = 0;       // Gateway index within the site, or camera index. 0 for a named role.
   std::string viewer_name;  // Of the viewer, or of the data track that a kTrack may publish.
   ViewerLimits limits;      // Comparisons ignore it: a member stays the same when its credential is replaced.
+  std::vector<RevocationId> revocation_ids;  // The records that the credential's issuer knew. Also ignored.
 
   [[nodiscard]] SiteId get_site_id() const { return make_site_id(site_name); }
   [[nodiscard]] auto tie_member() const { return std::tie(role, site_name, index, viewer_name); }
   auto operator<=>(const Identity& other) const { return tie_member() <=> other.tie_member(); }
   bool operator==(const Identity& other) const { return tie_member() == other.tie_member(); }
 };
+
+// "gateway", "camera", "viewer" or "track".
+std::string_view format_role(Role role);
+std::string format_member_name(const Identity& identity);
+// "gateway nyc/0", "camera nyc/3" or "viewer nyc/headset-1".
+std::string format_identity(const Identity& identity);
 
 // One authenticated connection. A process never reuses a value, and a peer that restarts gets a new one.
 enum class PeerId : uint32_t { kNone = 0 };

@@ -89,7 +89,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
       return;
     }
     context_.peers[peer] = *entry;
-    parts_.revocations.send_list(now, peer);
+    parts_.revocations.add_peer(now, peer);
     if (!entry->is_client()) parts_.air_switch.add_gateway(now, peer);
     parts_.time.add_peer(now, peer);
     lifecycle_.send_role(now, peer);
@@ -99,7 +99,6 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
       case PeerKind::kSibling:
         return parts_.membership.add_partner(now, peer);
       case PeerKind::kRemoteGateway:
-        parts_.membership.add_remote_gateway(peer);
         return parts_.neighbors.add_session(now, peer);
       case PeerKind::kCamera:
         return parts_.cameras.add_camera(now, peer);
@@ -124,6 +123,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     parts_.time.remove_peer(peer);
     parts_.grid.remove_peer(peer);
     parts_.membership.remove_peer(peer);
+    parts_.revocations.remove_peer(peer);
     parts_.status_exchange.remove_peer(peer);
     parts_.data_tracks.remove_peer(peer);
     context_.peers.erase(entry);
@@ -150,8 +150,8 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
       case Topic::kAirLedgers:
         return parts_.air_switch.receive_message(now, peer, topic, message);
       case Topic::kViewerOrigin:
+        parts_.revocations.ignore_peer(peer);
         return parts_.access.receive_origin(now, peer, message);
-      case Topic::kGatewayCredentials:
       case Topic::kSiteRecord:
       case Topic::kDirectoryDigest:
       case Topic::kDirectoryRequest:
@@ -170,10 +170,9 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
       case Topic::kGridPhase:
         return parts_.grid.receive_phase(now, peer, message);
       case Topic::kDivergentRevocationLists:
-        return parts_.revocations.update_divergent_lists(now, message);
       case Topic::kRevocationList:
-        parts_.revocations.update_list(now, message);
-        return;
+      case Topic::kRevocationDigest:
+        return parts_.revocations.receive_message(now, peer, topic, message);
       default:
         return parts_.neighbors.receive_message(now, peer, topic, message);
     }

@@ -42,19 +42,24 @@ std::vector<SiteStatus> collect_sites(TimePoint now, const GatewayContext& conte
   return sites;
 }
 
-void add_absent_sites(GatewayStatus& status, const GatewayConfig& config, const SiteDirectory& directory) {
+void add_absent_sites(GatewayStatus& status, const GatewayConfig& config, const Membership& membership) {
+  const SiteDirectory& directory = membership.get_directory();
   for (const auto& [site, entry] : directory.get_entries()) {
     const std::string& name = entry.record.layout.site_name;
     const auto is_listed = [&name, &addresses = entry.record.addresses](const PeerSiteConfig& peer) {
       return peer.site_name.empty() ? std::ranges::find_first_of(peer.addresses, addresses) != peer.addresses.end()
                                     : peer.site_name == name;
     };
-    const bool is_removed = entry.record.is_revoked && std::ranges::none_of(config.peers, is_listed);
+    const bool is_removed = entry.is_removed && std::ranges::none_of(config.peers, is_listed);
     if (entry.record.has_left && !is_removed && name != status.site_name) status.departed_site_names.push_back(name);
   }
   for (const PeerSiteConfig& peer : config.peers) {
     if (peer.site_name.empty() || directory.get_entries().contains(make_site_id(peer.site_name))) continue;
     status.unknown_site_names.push_back(peer.site_name);
+  }
+  for (const KnownSite& site : membership.list_former_sites()) {
+    if (std::ranges::count(status.unknown_site_names, site.site_name) > 0) continue;
+    status.unknown_site_names.push_back(site.site_name);
   }
 }
 
@@ -109,10 +114,11 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
                        .downlink_condition = context.transport.get_downlink_condition(),
                        .address_problems = context.config.address_problems,
                        .uplink_limit = context.config.uplink_limit.value_or(BitRate())};
-  add_absent_sites(status, context.config, parts.membership.get_directory());
+  add_absent_sites(status, context.config, parts.membership);
   for (const uint16_t camera_index : context.expected_camera_indexes) add_missing_camera(status, camera_index);
   add_air_state(status, parts.air_switch);
   status.remote_silence = parts.status_exchange.get_remote_silence(now);
+  status.revocations = parts.revocations.get_status(status, parts.membership.get_directory());
   if (!context.is_serving()) return status;
   status.tree_nodes = context.forest->get_tree_nodes();
   for (CameraStatus& camera : status.cameras) {

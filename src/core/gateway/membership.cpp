@@ -40,37 +40,31 @@ Membership::Membership(GatewayContext& context, const AirState& air_state, uint6
       published_digest_(directory_.get_digest()),
       publish_timer_(kPublishInterval) {}
 
-void Membership::add_remote_gateway(PeerId peer) {
-  const PeerCredential& credential = context_.transport.get_session_table().get_credential(peer);
-  gateway_credentials_[context_.peers.at(peer).site][credential.identity.index] = credential;
-}
-
-GatewayCredentials Membership::list_credentials() const {
-  GatewayCredentials message;
-  for (const auto& site_credentials : std::views::values(gateway_credentials_)) {
-    for (const auto& [identity, serial] : std::views::values(site_credentials))
-      message.credentials.push_back({identity.site_name, identity.index, static_cast<uint64_t>(serial)});
+KnownSites Membership::list_known_sites() const {
+  KnownSites known;
+  for (const auto& [site, entry] : directory_.get_entries()) {
+    if (site == context_.site || entry.is_removed) continue;
+    known.sites.push_back({.site_name = entry.record.layout.site_name, .removal_ids = entry.record.removal_ids});
   }
-  return message;
+  std::ranges::move(list_former_sites(), std::back_inserter(known.sites));
+  return known;
 }
 
-void Membership::send_credentials(TimePoint now, PeerId sibling) {
-  const GatewayCredentials message = list_credentials();
-  if (!message.credentials.empty()) context_.send_state(now, sibling, Topic::kGatewayCredentials, message, false);
-}
-
-void Membership::merge_credentials(const GatewayCredentials& message) {
-  for (const auto& [site_name, gateway_index, serial] : message.credentials) {
-    const PeerCredential credential{{.site_name = site_name, .index = gateway_index}, CredentialSerial{serial}};
-    const SiteId site = credential.identity.get_site_id();
-    if (site == context_.site || gateway_credentials_.size() >= kMaxSiteCount) continue;
-    gateway_credentials_[site].try_emplace(gateway_index, credential);
-  }
+std::vector<KnownSite> Membership::list_former_sites() const {
+  std::vector<KnownSite> sites = former_sites_.sites;
+  std::erase_if(sites, [this](const KnownSite& former) {
+    const SiteId site = make_site_id(former.site_name);
+    const PeerCredential credential{{.site_name = former.site_name, .index = former.gateway_index}, former.serial};
+    return directory_.get_entries().contains(site) ||
+           has_unlisted_record(security_.get_revocations().get_serials(), make_removal_record_name(site),
+                               former.removal_ids) ||
+           (former.serial != CredentialSerial::kNone && security_.is_revoked(credential));
+  });
+  return sites;
 }
 
 void Membership::add_partner(TimePoint now, PeerId peer) {
   partners_.insert(peer);
-  if (context_.peers.at(peer).kind == PeerKind::kSibling) send_credentials(now, peer);
   send_directory_state(now, peer);
   is_pull_due_ = true;
 }
@@ -97,8 +91,6 @@ void Membership::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSp
     }
   } else if (topic == Topic::kDirectoryResponse) {
     if (const auto response = context_.parse_message<DirectoryResponse>(bytes)) receive_response(peer, *response);
-  } else if (topic == Topic::kGatewayCredentials) {
-    if (const auto message = context_.parse_message<GatewayCredentials>(bytes)) merge_credentials(*message);
   } else if (!bytes.empty() && bytes.front() != 0) {
     layout_viewers_.try_emplace(peer, false);
     is_layout_due_ = true;
@@ -136,7 +128,14 @@ void Membership::mark_absorbed(uint64_t hash) {
 }
 
 void Membership::update_own_record() {
-  directory_.set_own_record(make_own_record(context_.config, air_state_));
+  SiteRecord record = make_own_record(context_.config, air_state_);
+  const RevocationSet& revocations = security_.get_revocations();
+  record.revocation_digest = revocations.get_digest();
+  // A valid gateway disproves a removal record, which is then older than its credential or from an incomplete ledger.
+  if (!security_.is_revoked({security_.get_identity(), security_.get_serial()})) {
+    record.removal_ids = list_current_records(revocations.get_serials(), make_removal_record_name(context_.site));
+  }
+  directory_.set_own_record(std::move(record));
 }
 
 void Membership::leave_space(TimePoint now) {
@@ -144,20 +143,18 @@ void Membership::leave_space(TimePoint now) {
   publish_directory(now);
 }
 
-// A site that still has a valid gateway announces its record again. Forgetting its credentials ends that exchange.
-void Membership::remove_revoked_sites() {
-  const SecurityProvider& security = context_.transport.get_session_table().get_security();
-  std::erase_if(gateway_credentials_, [&](const auto& entry) {
-    const auto is_revoked = [&](const PeerCredential& credential) { return security.is_revoked(credential); };
-    const bool is_removed = std::ranges::all_of(std::views::values(entry.second), is_revoked);
-    // Another gateway may know only the credentials that the site had before a renewal.
-    directory_.set_site_revoked(entry.first, is_removed);
-    return is_removed;
-  });
+void Membership::apply_revocations() {
+  const uint64_t version = security_.get_revocation_version();
+  const bool has_new_list = std::exchange(applied_revocation_version_, version) != version;
+  const SerialSet& serials = security_.get_revocations().get_serials();
+  if (serials.empty() || (!has_new_list && directory_.get_digest().hash == applied_directory_hash_)) return;
+  if (has_new_list) update_own_record();
+  directory_.apply_removal_records(serials);
+  applied_directory_hash_ = directory_.get_digest().hash;
 }
 
 void Membership::advance(TimePoint now) {
-  if (revocation_timer_.poll_expiry(now)) remove_revoked_sites();
+  apply_revocations();
   if (is_pull_due_ && now >= pull_.timeout_time) pull_records(now);
   if (directory_.get_digest().hash != published_digest_.hash && publish_timer_.poll_expiry(now)) publish_directory(now);
   if (is_layout_due_ && context_.is_serving()) send_layouts(now);

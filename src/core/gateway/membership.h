@@ -12,15 +12,32 @@
 #include "core/gateway_context/gateway_context.h"
 #include "core/gateway_context/site_directory.h"
 #include "core/session/security_provider.h"
-#include "core/wire/gateway_credentials.h"
 
 namespace viewcast {
+
+// A site of the space, as a gateway stores it across restarts.
+struct KnownSite {
+  std::string site_name;
+  // A file of release 0.4.0 has an entry with these two for each gateway of the site.
+  uint16_t gateway_index = 0;
+  CredentialSerial serial = CredentialSerial::kNone;
+  std::vector<RevocationId> removal_ids;  // As in SiteRecord.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.site_name, self.gateway_index, self.serial, self.removal_ids);
+  }
+};
+
+struct KnownSites {
+  std::vector<KnownSite> sites;
+
+  static auto tie_fields(auto& self) { return std::tie(self.sites); }
+};
 
 class Membership {
  public:
   Membership(GatewayContext& context, const AirState& air_state, uint64_t seed);
 
-  void add_remote_gateway(PeerId peer);
   // A partner is a sibling, or the peer of a link that is up.
   void add_partner(TimePoint now, PeerId peer);
   void remove_partner(PeerId peer);
@@ -32,10 +49,12 @@ class Membership {
   void advance(TimePoint now);
 
   [[nodiscard]] const SiteDirectory& get_directory() const { return directory_; }
-  // Of the remote gateways. The host stores them, and merges them after a restart.
-  [[nodiscard]] GatewayCredentials list_credentials() const;
-  // Adds those of gateways that are unknown so far.
-  void merge_credentials(const GatewayCredentials& message);
+  // The other sites that are not removed, with the former ones.
+  [[nodiscard]] KnownSites list_known_sites() const;
+  // The sites that were known before a restart, are not removed, and have no record in the directory.
+  [[nodiscard]] std::vector<KnownSite> list_former_sites() const;
+  // Takes the result of list_known_sites() from before a restart.
+  void set_former_sites(KnownSites sites) { former_sites_ = std::move(sites); }
 
  private:
   struct PeerDigest {
@@ -53,16 +72,14 @@ class Membership {
   void merge_record(ByteSpan bytes);
   void receive_response(PeerId peer, const DirectoryResponse& response);
   void mark_absorbed(uint64_t hash);
-  // A restarted sibling has had no session with a site that is down, so it could not tell when that site is revoked.
-  void send_credentials(TimePoint now, PeerId sibling);
-  // Announces the departure of each site whose known gateways are all revoked, since it cannot do so itself.
-  void remove_revoked_sites();
+  void apply_revocations();
   void pull_records(TimePoint now);
   void publish_directory(TimePoint now);
   void send_directory_state(TimePoint now, PeerId peer);
   void send_layouts(TimePoint now);
 
   GatewayContext& context_;
+  const SecurityProvider& security_ = context_.transport.get_session_table().get_security();
   const AirState& air_state_;
   Random random_;
   SiteDirectory directory_;
@@ -72,9 +89,10 @@ class Membership {
   bool is_pull_due_ = false;
   DirectoryDigest published_digest_;
   IntervalTimer publish_timer_;
-  IntervalTimer revocation_timer_{1s};
-  // The credential of the last session with each remote gateway, by site and gateway index.
-  std::map<SiteId, std::map<uint16_t, PeerCredential>> gateway_credentials_;
+  // The revocation version and the directory's hash after the last apply_revocations().
+  uint64_t applied_revocation_version_ = 0;
+  uint64_t applied_directory_hash_ = 0;
+  KnownSites former_sites_;
   // Each viewer that asked for the layout, and whether it has the current one.
   std::map<PeerId, bool> layout_viewers_;
   bool is_layout_due_ = false;

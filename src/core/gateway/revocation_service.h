@@ -1,43 +1,49 @@
-// Passes the authority's revocation lists on to every peer.
+// Passes the authority's revocation lists on to every peer, and tracks which members have confirmed them.
+//
+// The clients and gateways of the own site confirm with Topic::kRevocationDigest, and other sites in their SiteRecord.
 #pragma once
 
-#include <ranges>
+#include <map>
 
 #include "core/gateway_context/gateway_context.h"
+#include "core/gateway_context/gateway_status.h"
+#include "core/gateway_context/site_directory.h"
 #include "core/session/security_provider.h"
 
 namespace viewcast {
 
 class RevocationService {
  public:
+  // A further member is reported only while it is connected.
+  static constexpr size_t kMaxAbsentMemberCount = 4096;
+
   RevocationService(GatewayContext& context, SecurityProvider& security) : context_(context), security_(security) {}
 
+  void add_peer(TimePoint now, PeerId peer);
+  void remove_peer(PeerId peer);
+  // For the session of a browser, which verifies no gateway's credential and needs no list.
+  void ignore_peer(PeerId peer) { connected_members_.erase(peer); }
+  void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   // Returns false unless the list adds to those in force, and is signed by the space's authority.
-  bool update_list(TimePoint now, ByteSpan signed_list) {
-    if (!security_.update_revocation_list(signed_list)) return false;
-    broadcast_lists(now);
-    return true;
-  }
+  bool update_list(TimePoint now, ByteSpan signed_list);
 
-  void update_divergent_lists(TimePoint now, ByteSpan message) {
-    if (security_.update_divergent_lists(message)) broadcast_lists(now);
-  }
-
-  void send_list(TimePoint now, PeerId peer) {
-    const ByteSpan signed_list = security_.get_revocation_list();
-    if (!signed_list.empty()) context_.transport.set_state(now, peer, Topic::kRevocationList, signed_list, false);
-    if (security_.count_sendable_lists() < 2) return;
-    context_.transport.set_state(now, peer, Topic::kDivergentRevocationLists, security_.encode_divergent_lists(),
-                                 false);
-  }
+  // The siblings, cameras and unknown sites in `gateway` count as members even if they have never connected.
+  [[nodiscard]] RevocationStatus get_status(const GatewayStatus& gateway, const SiteDirectory& directory) const;
 
  private:
-  void broadcast_lists(TimePoint now) {
-    for (const PeerId peer : std::views::keys(context_.peers)) send_list(now, peer);
-  }
+  struct Member {
+    PeerCredential credential;
+    RevocationDigest digest;
+  };
+
+  void send_lists(TimePoint now, PeerId peer);
+  void broadcast_lists(TimePoint now);
+  [[nodiscard]] std::vector<std::string> list_unconfirmed_local_members(const GatewayStatus& gateway) const;
 
   GatewayContext& context_;
   SecurityProvider& security_;
+  std::map<PeerId, Member> connected_members_;  // Of the own site.
+  std::map<Identity, Member> absent_members_;   // As they were when their last session ended.
 };
 
 }  // namespace viewcast

@@ -30,6 +30,19 @@ struct SiblingStatus {
   static auto tie_fields(auto& self) { return std::tie(self.gateway_index, self.is_alive, self.is_active); }
 };
 
+struct RevocationStatus {
+  static constexpr size_t kMaxNameCount = 256;
+
+  uint64_t list_version = 0;  // 0 without a list.
+  // Who has not confirmed every revocation that this gateway knows, as "site lon" or "camera nyc/3".
+  std::vector<std::string> unconfirmed_members;
+  uint32_t unconfirmed_member_count = 0;  // Includes those beyond kMaxNameCount.
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.list_version, self.unconfirmed_members, self.unconfirmed_member_count);
+  }
+};
+
 // The path from this site to another site's active gateway.
 struct LinkStatus {
   uint16_t gateway_index = 0;
@@ -174,6 +187,7 @@ struct GatewayStatus {
   std::vector<DialFailure> dial_failures;
   std::vector<VersionMismatch> version_mismatches;
   TimeStatus time;
+  RevocationStatus revocations;
   LineCondition uplink_condition;
   LineCondition downlink_condition;
   std::vector<std::string> address_problems;     // As in GatewayConfig.
@@ -193,7 +207,7 @@ struct GatewayStatus {
     return std::tie(self.site_name, self.gateway_index, self.is_active, self.is_stopping, self.term,
                     self.takeover_count, self.uptime, self.deadline, self.frames_per_second, self.uplink_capacity,
                     self.downlink_capacity, self.clock_error, self.siblings, self.sites, self.tree_nodes, self.viewers,
-                    self.cameras, self.drops, self.dial_failures, self.version_mismatches, self.time,
+                    self.cameras, self.drops, self.dial_failures, self.version_mismatches, self.time, self.revocations,
                     self.uplink_condition, self.downlink_condition, self.address_problems, self.departed_site_names,
                     self.unknown_site_names, self.report_age, self.is_off_air, self.remote_silence, self.is_isolated,
                     self.isolation_duration, self.lost_viewer_names, self.host_load, self.on_air_count,

@@ -37,13 +37,14 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kCameraState:
     case Topic::kCameraLookahead:
       return kind == PeerKind::kCamera;
+    case Topic::kRevocationDigest:
+      return kind != PeerKind::kRemoteGateway;
     case Topic::kKeyframeRequest:
       return kind == PeerKind::kViewer || kind == PeerKind::kRemoteGateway;
     case Topic::kSiblingState:
     case Topic::kForestReplica:
     case Topic::kPathReplica:
     case Topic::kUplinkUsage:
-    case Topic::kGatewayCredentials:
     case Topic::kAirReport:
       return kind == PeerKind::kSibling;
     case Topic::kGatewayRole:

@@ -16,8 +16,11 @@ uint64_t mix_bits(uint64_t bits) {
   return Random(bits).draw_bits();
 }
 
-uint64_t hash_stamp(const RecordStamp& stamp) {
-  return mix_bits(mix_bits((uint64_t{static_cast<uint32_t>(stamp.site)} << 32) | stamp.version) + stamp.checksum);
+uint64_t hash_entry(const SiteDirectory::Entry& entry) {
+  const RecordStamp& stamp = entry.stamp;
+  const uint64_t hash =
+      mix_bits(mix_bits((uint64_t{static_cast<uint32_t>(stamp.site)} << 32) | stamp.version) + stamp.checksum);
+  return entry.is_removed ? mix_bits(hash) : hash;
 }
 
 SiteDirectory::Entry make_entry(SiteRecord record, ByteSpan bytes) {
@@ -77,14 +80,16 @@ void SiteDirectory::mark_own_site_left() {
   announce_own_record(std::move(record), get_own_record().version);
 }
 
-void SiteDirectory::set_site_revoked(SiteId site, bool is_revoked) {
-  const auto entry = entries_.find(site);
-  if (entry == entries_.end() || entry->second.record.is_revoked == is_revoked) return;
-  SiteRecord record = entry->second.record;
-  record.has_left = is_revoked || entry->second.had_left;
-  record.is_revoked = is_revoked;
-  ++record.version;
-  store_entry(make_entry(record, encode_message(record)));
+void SiteDirectory::apply_removal_records(const SerialSet& serials) {
+  for (const auto& [site, entry] : entries_) {
+    const bool is_removed = has_unlisted_record(serials, make_removal_record_name(site), entry.record.removal_ids);
+    if (site == own_site_ || is_removed == entry.is_removed) continue;
+    Entry changed_entry = entry;
+    changed_entry.is_removed = is_removed;
+    changed_entry.record.has_left =
+        is_removed || decode_message<SiteRecord>(entry.bytes).value_or(entry.record).has_left;
+    store_entry(std::move(changed_entry));
+  }
 }
 
 void SiteDirectory::announce_own_record(SiteRecord record, uint32_t previous_version) {
@@ -94,10 +99,8 @@ void SiteDirectory::announce_own_record(SiteRecord record, uint32_t previous_ver
 
 void SiteDirectory::store_entry(Entry entry) {
   const auto [position, is_new] = entries_.try_emplace(entry.stamp.site);
-  if (!is_new) hash_ ^= hash_stamp(position->second.stamp);
-  hash_ ^= hash_stamp(entry.stamp);
-  const Entry& previous = position->second;
-  entry.had_left = previous.record.is_revoked ? previous.had_left : previous.record.has_left;
+  if (!is_new) hash_ ^= hash_entry(position->second);
+  hash_ ^= hash_entry(entry);
   position->second = std::move(entry);
 }
 

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "core/gateway_context/gateway_config.h"
+#include "core/session/revocation_record.h"
 #include "core/wire/gateway_messages.h"
 
 namespace viewcast {
@@ -16,8 +17,9 @@ class SiteDirectory {
   struct Entry {
     SiteRecord record;
     RecordStamp stamp;
-    ByteVector bytes;       // As the site encoded the record. They are relayed, so that unknown fields are kept.
-    bool had_left = false;  // Before the record became revoked.
+    ByteVector bytes;  // As the site encoded the record. They are relayed, so that unknown fields are kept.
+    // A revocation list has removed the site. record.has_left is then true, whatever `bytes` say.
+    bool is_removed = false;
   };
 
   explicit SiteDirectory(SiteRecord own_record);
@@ -27,8 +29,8 @@ class SiteDirectory {
   // Raises the version if the content differs.
   void set_own_record(SiteRecord record);
   void mark_own_site_left();
-  // Announces that another site has left for its revocation, or contradicts that. Ignores an unknown site.
-  void set_site_revoked(SiteId site, bool is_revoked);
+  // Sets Entry::is_removed of the other sites. Each gateway derives it from its own lists, and announces nothing.
+  void apply_removal_records(const SerialSet& serials);
 
   [[nodiscard]] DirectoryResponse answer_request(const DirectoryRequest& request) const;
   [[nodiscard]] std::vector<RecordStamp> get_stamps() const;

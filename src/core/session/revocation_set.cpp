@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "core/base/random.h"
+
 namespace viewcast {
 
 bool RevocationSet::add_list(RevocationList list) {
@@ -11,6 +13,10 @@ bool RevocationSet::add_list(RevocationList list) {
   std::erase_if(lists_, [&](const RevocationList& other) {
     return other.version <= list.version && std::ranges::includes(list.serials, other.serials);
   });
+  for (const CredentialSerial serial : list.serials) {
+    if (serials_.insert(serial).second) digest_.hash ^= Random(static_cast<uint64_t>(serial)).draw_bits();
+  }
+  digest_.serial_count = static_cast<uint32_t>(serials_.size());
   version_ = std::max(version_ + 1, list.version);
   const auto position = std::ranges::upper_bound(lists_, list.version, std::greater(), &RevocationList::version);
   lists_.insert(position, std::move(list));
@@ -20,10 +26,6 @@ bool RevocationSet::add_list(RevocationList list) {
 bool RevocationSet::has_list(ByteSpan signed_bytes) const {
   return std::ranges::any_of(
       lists_, [&](const RevocationList& list) { return std::ranges::equal(list.signed_bytes, signed_bytes); });
-}
-
-bool RevocationSet::is_revoked(CredentialSerial serial) const {
-  return std::ranges::any_of(lists_, [&](const RevocationList& list) { return list.serials.contains(serial); });
 }
 
 }  // namespace viewcast

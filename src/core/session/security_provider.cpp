@@ -1,6 +1,6 @@
 #include "core/session/security_provider.h"
 
-#include "core/session/serial_groups.h"
+#include "core/session/legacy_groups.h"
 #include "core/wire/codec.h"
 
 namespace viewcast {
@@ -12,8 +12,11 @@ bool SecurityProvider::update_revocation_list(ByteSpan signed_list) {
 }
 
 bool SecurityProvider::is_revoked(const PeerCredential& credential) const {
+  if (revocations_.get_serials().empty()) return false;
+  if (is_revoked(credential.serial) || is_revoked_by_record(revocations_.get_serials(), credential.identity))
+    return true;
   return std::ranges::any_of(revocations_.get_lists(), [&](const RevocationList& list) {
-    return contains_credential(list.serials, credential.identity, credential.serial);
+    return is_revoked_by_legacy_group(list.serials, credential.identity, credential.serial);
   });
 }
 

@@ -13,8 +13,8 @@
 namespace viewcast {
 
 inline constexpr size_t kAuthenticationTagSize = 16;
-// Every flight fits one datagram on a path with an MTU of 1,280 bytes.
-inline constexpr size_t kMaxFlightSize = 1150;
+// Flight 3 of the largest credential. Its datagram fits a path with an MTU of 1,280 bytes.
+inline constexpr size_t kMaxFlightSize = 1175;
 inline constexpr size_t kMaxDivergentListCount = 64;
 
 struct PeerCredential {
@@ -81,7 +81,7 @@ class SecurityProvider {
   [[nodiscard]] const RevocationSet& get_revocations() const { return revocations_; }
   [[nodiscard]] uint64_t get_revocation_version() const { return revocations_.get_version(); }
   [[nodiscard]] bool is_revoked(const PeerCredential& credential) const;
-  // Misses a credential of which only a group is revoked; see serial_groups.h.
+  // Misses a credential that is revoked only by name; see revocation_record.h.
   [[nodiscard]] bool is_revoked(CredentialSerial serial) const { return revocations_.is_revoked(serial); }
 
  private:

@@ -91,7 +91,7 @@ void SessionContext::send_replacement_notice(Session& session) {
 
 bool SessionContext::needs_revocation_notice(const Session& session) const {
   return security.get_identity().role == Role::kGateway && session.credential.identity.role == Role::kGateway &&
-         (session.remote.protocol.capabilities & kAirGuardCapability) != 0 && security.is_revoked(session.credential);
+         security.is_revoked(session.credential);
 }
 
 bool SessionContext::record_replacement_notice(const Session& session, ByteSpan message) {

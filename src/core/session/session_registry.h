@@ -130,7 +130,7 @@ struct SessionContext {
   }
   // Closes `session`, and tells its process that a newer gateway has its credential.
   void send_replacement_notice(Session& session);
-  // Whether `session` is with a revoked gateway that understands kRevocationNotice from this process.
+  // Whether `session` is with a revoked gateway, and this process is a gateway.
   [[nodiscard]] bool needs_revocation_notice(const Session& session) const;
   // `message` is the content of a kClose from `session`, or the rest of its kFinish. Returns whether that is a notice
   // of either kind.

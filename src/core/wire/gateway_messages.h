@@ -9,6 +9,7 @@
 #include "core/wire/air_state.h"
 #include "core/wire/client_messages.h"
 #include "core/wire/path_seed.h"
+#include "core/wire/revocation_digest.h"
 #include "core/wire/topic.h"
 #include "core/wire/uplink_usage.h"
 
@@ -82,11 +83,12 @@ struct SiteRecord {
   float frames_per_second = 0;
   Duration deadline{};
   AirState air_state;
-  bool is_revoked = false;  // Another site has set has_left.
+  RevocationDigest revocation_digest;
+  std::vector<RevocationId> removal_ids;  // The site's removal records that its gateway knew while it was valid.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.version, self.has_left, self.layout, self.addresses, self.frames_per_second, self.deadline,
-                    self.air_state, self.is_revoked);
+                    self.air_state, self.revocation_digest, self.removal_ids);
   }
 };
 

@@ -47,12 +47,12 @@ enum class Topic : uint8_t {
   kDirectoryResponse = 44,  // state: DirectoryResponse
   kConnectedClocks = 45,    // state, between any two gateways: ConnectedClocks
   // Between the gateways of one site.
-  kSiblingState = 48,        // state: SiblingState
-  kForestReplica = 49,       // state: ForestReplica
-  kPathReplica = 50,         // state: PathReplica
-  kUplinkUsage = 51,         // event: UplinkUsage
-  kAirReport = 52,           // state: AirReport
-  kGatewayCredentials = 55,  // state: GatewayCredentials
+  kSiblingState = 48,      // state: SiblingState
+  kForestReplica = 49,     // state: ForestReplica
+  kPathReplica = 50,       // state: PathReplica
+  kUplinkUsage = 51,       // event: UplinkUsage
+  kAirReport = 52,         // state: AirReport
+  kRevocationDigest = 55,  // state: RevocationDigest, also from a client
   // Audio and data tracks (wire/data_messages.h).
   kDataPacket = 56,         // event, from a track's publisher to its subscribers, hop by hop: DataPacket
   kDataPublication = 57,    // state, publisher to gateway: DataPublication

@@ -4,32 +4,45 @@
 
 #include <algorithm>
 #include <fstream>
+#include <sstream>
 
 namespace viewcast {
 
 CameraFile::CameraFile(const std::filesystem::path& path) : writer_(path) {
   std::ifstream stream(path);
-  uint16_t camera_index = 0;
-  for (uint64_t serial = 0; serials_.size() < kMaxCamerasPerSite && stream >> camera_index >> serial;) {
-    serials_[camera_index] = CredentialSerial{serial};
+  for (std::string line; credentials_.size() < kMaxCamerasPerSite && std::getline(stream, line);) {
+    std::istringstream fields(line);
+    uint16_t camera_index = 0;
+    uint64_t serial = 0;
+    if (!(fields >> camera_index >> serial)) break;
+    std::vector<RevocationId> ids;
+    for (uint32_t id = 0; fields >> id;) ids.push_back(RevocationId{id});
+    credentials_[camera_index] = {CredentialSerial{serial}, std::move(ids)};
   }
 }
 
 void CameraFile::update_cameras(Gateway& gateway, const SiteLayout& layout, const SecurityProvider& security) {
-  const std::map<uint16_t, CredentialSerial> stored_serials = serials_;
-  for (const auto& [identity, serial] : gateway.list_camera_credentials()) serials_[identity.index] = serial;
-  std::erase_if(serials_, [&](const auto& entry) {
-    return security.is_revoked({{Role::kCamera, layout.site_name, entry.first}, entry.second}) ||
+  const auto stored_credentials = credentials_;
+  for (const auto& [identity, serial] : gateway.list_camera_credentials()) {
+    credentials_[identity.index] = {serial, identity.revocation_ids};
+  }
+  std::erase_if(credentials_, [&](const auto& entry) {
+    const auto& [serial, ids] = entry.second;
+    const Identity camera{
+        .role = Role::kCamera, .site_name = layout.site_name, .index = entry.first, .revocation_ids = ids};
+    return security.is_revoked({camera, serial}) ||
            std::ranges::count(layout.cameras, entry.first, &CameraLayout::camera_index) > 0;
   });
   std::vector<uint16_t> camera_indexes;
   std::string text;
-  for (const auto& [camera_index, serial] : serials_) {
+  for (const auto& [camera_index, credential] : credentials_) {
     camera_indexes.push_back(camera_index);
-    text += fmt::format("{} {}\n", camera_index, static_cast<uint64_t>(serial));
+    text += fmt::format("{} {}", camera_index, static_cast<uint64_t>(credential.first));
+    for (const RevocationId id : credential.second) text += fmt::format(" {}", static_cast<uint32_t>(id));
+    text += '\n';
   }
   gateway.set_expected_cameras(std::move(camera_indexes));
-  if (serials_ != stored_serials) writer_.request_write(std::move(text));
+  if (credentials_ != stored_credentials) writer_.request_write(std::move(text));
 }
 
 }  // namespace viewcast

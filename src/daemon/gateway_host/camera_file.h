@@ -1,6 +1,6 @@
 // Stores which cameras without a pose have connected, so that the status still misses them after a restart. Each line
-// has a camera's index and the serial of its credential. A camera is forgotten once that is revoked, or it has a pose.
-// The file only serves diagnosis, so a damaged or unwritable one is no error.
+// has a camera's index, and the serial and revocation ids of its credential. A camera is forgotten once that is
+// revoked, or it has a pose. The file only serves diagnosis, so a damaged or unwritable one is no error.
 #pragma once
 
 #include <map>
@@ -19,7 +19,7 @@ class CameraFile {
   void update_cameras(Gateway& gateway, const SiteLayout& layout, const SecurityProvider& security);
 
  private:
-  std::map<uint16_t, CredentialSerial> serials_;  // By camera index.
+  std::map<uint16_t, std::pair<CredentialSerial, std::vector<RevocationId>>> credentials_;  // By camera index.
   StateFileWriter writer_;
 };
 

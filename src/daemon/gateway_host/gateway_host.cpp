@@ -13,7 +13,7 @@
 #include "daemon/gateway_host/config_follower.h"
 #include "daemon/gateway_host/credential_check.h"
 #include "daemon/gateway_host/gateway_call.h"
-#include "daemon/gateway_host/peer_credential_file.h"
+#include "daemon/gateway_host/known_site_file.h"
 #include "daemon/gateway_host/revocation_worker.h"
 #include "daemon/gateway_host/status_log.h"
 #include "daemon/gateway_host/time_source_reader.h"
@@ -109,7 +109,7 @@ class HostedGateway final : public Endpoint {
         air_file_(read_process_clock(), get_state_path(file, path, "air"), gateway_.get_air_switch(),
                   make_air_file_owner(file, path, host, security.get_serial())),
         camera_file_(get_state_path(file, path, "cameras")),
-        peer_credential_file_(read_process_clock(), get_state_path(file, path, "peers")),
+        known_site_file_(read_process_clock(), get_state_path(file, path, "peers")),
         start_time_(read_process_clock()) {}
 
   void receive_datagram(TimePoint now, const SocketAddress& source, MutableByteSpan datagram) override {
@@ -147,7 +147,7 @@ class HostedGateway final : public Endpoint {
     for (const std::string& line : follower_.take_log_lines()) write_log(now, line);
     for (const std::string& line : air_file_.take_log_lines()) write_log(now, line);
     camera_file_.update_cameras(gateway_, follower_.get_config().layout, security_);
-    peer_credential_file_.update_credentials(now, gateway_);
+    known_site_file_.update_sites(now, gateway_.get_membership());
     gateway_.set_wall_time(read_wall_time());
     const GatewayStatus status = gateway_.get_status(now);
     status_recorder_.record_status(now, status);
@@ -164,7 +164,7 @@ class HostedGateway final : public Endpoint {
   RevocationWorker revocation_worker_;
   AirFile air_file_;
   CameraFile camera_file_;
-  PeerCredentialFile peer_credential_file_;
+  KnownSiteFile known_site_file_;
   AirEndpoint air_endpoint_{gateway_, air_file_, host_};
   StatusLog status_log_;
   StatusRecorder status_recorder_{gateway_, host_};
@@ -187,7 +187,6 @@ std::optional<StatusReading> read_status(StatusPoll poll, Gateway& gateway, UdpH
   return call_on_gateway_thread(host, [poll = std::move(poll), &gateway, &host](TimePoint now) {
     StatusReading reading =
         poll_exchange(now, poll, get_host_status(now, gateway, host), gateway.get_status_exchange());
-    add_absent_sites(reading.status.gateway, gateway.get_membership());
     reading.status.has_successor = gateway.has_successor();
     reading.status.refuses_outside_viewers = gateway.get_air_switch().refuses_outside_viewers();
     return reading;

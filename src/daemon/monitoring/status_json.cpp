@@ -178,6 +178,7 @@ class StatusConverter {
             {"downlink_use_mbps", round_to_thousandths(usage.get_downlink_rate().to_mbps())},
             {"clock_error_ms", to_milliseconds(gateway.clock_error)},
             {"time", convert_time(gateway.time)},
+            {"revocations", convert_revocations(gateway.revocations)},
             {"siblings", convert_elements(gateway.siblings, convert_sibling)},
             {"sites", convert_elements(gateway.sites, [&](const auto& site) { return convert_site(site, usage); })},
             {"viewers",
@@ -185,6 +186,12 @@ class StatusConverter {
             {"cameras", convert_elements(gateway.cameras, std::bind_front(convert_camera, std::cref(gateway)))},
             {"drops", std::move(drops)},
             {"version_mismatches", convert_elements(gateway.version_mismatches, convert_version_mismatch)}};
+  }
+
+  static Json convert_revocations(const RevocationStatus& revocations) {
+    return {{"list_version", revocations.list_version},
+            {"unconfirmed_members", revocations.unconfirmed_members},
+            {"unconfirmed_member_count", revocations.unconfirmed_member_count}};
   }
 
   static Json convert_version_mismatch(const VersionMismatch& mismatch) {

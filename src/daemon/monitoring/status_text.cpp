@@ -122,6 +122,22 @@ std::string format_added_number(const Json& object, const char* name, int precis
   return get_added_field(object, name).is_null() ? "" : format_number(object.at(name), precision);
 }
 
+std::string format_unconfirmed_members(const Json& status) {
+  std::vector<Row> rows = {{"reported by", "list", "member"}};
+  for (const Json& gateway : status.at("gateways")) {
+    const Json& revocations = get_added_field(gateway, "revocations");
+    if (revocations.is_null()) continue;
+    const auto add_row = [&](const std::string& member) {
+      rows.push_back({get_text(gateway.at("site")), format_number(revocations.at("list_version"), 0), member});
+    };
+    const Json& members = revocations.at("unconfirmed_members");
+    for (const Json& member : members) add_row(get_text(member));
+    const auto member_count = revocations.at("unconfirmed_member_count").get<size_t>();
+    if (member_count > members.size()) add_row(fmt::format("({} more)", member_count - members.size()));
+  }
+  return format_table("Members that have not confirmed the newest revocation list", rows);
+}
+
 std::string format_watchers(const Json& status) {
   std::vector<Row> rows = {{"site", "viewer", "cameras", "tracks"}};
   for (const Json& watcher : get_added_field(status, "watchers")) {
@@ -241,7 +257,7 @@ std::string format_status_text(std::string_view status_json) try {
   GatewayTables tables;
   for (const Json& gateway : status.at("gateways")) tables.add_gateway(gateway);
   std::string text = format_problems(get_added_field(status, "problems")) + format_watchers(status) +
-                     tables.format_tables() + format_trees(status.at("trees"));
+                     tables.format_tables() + format_unconfirmed_members(status) + format_trees(status.at("trees"));
   const Json& gateway = status.at("gateways").at(0);
   if (const Json& index = get_added_field(gateway, "active_index"); !index.is_null() && index != gateway.at("index")) {
     text += fmt::format("\nThis gateway is a standby, and shows the figures of gateway {}.\n", format_number(index, 0));

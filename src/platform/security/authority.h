@@ -8,9 +8,11 @@
 namespace viewcast {
 
 // Keeps a revocation list under kMaxRevocationListSize.
-inline constexpr size_t kMaxRevocationCount = 20'000;
+inline constexpr size_t kMaxRevocationCount = 30'000;
 // Of a viewer's site names with commas between them. It keeps the handshake's flight under kMaxFlightSize.
 inline constexpr size_t kMaxSiteListLength = 400;
+// In one credential, for the same reason.
+inline constexpr size_t kMaxRevocationIdCount = 14;
 
 class Authority {
  public:

@@ -13,7 +13,11 @@ namespace {
 
 constexpr const char* kNoExpiry = "99991231235959Z";  // RFC 5280, section 4.1.2.5.
 
-// An identifier under the arc of UUIDs (ITU-T X.667), which needs no registration.
+// Both identifiers are under the arc of UUIDs (ITU-T X.667), which needs no registration.
+OpenSslPointer<ASN1_OBJECT> make_revocations_extension_id() {
+  return adopt_object(OBJ_txt2obj("2.25.120211137894626111548300776971009136629", 1));
+}
+
 OpenSslPointer<ASN1_OBJECT> make_limits_extension_id() {
   return adopt_object(OBJ_txt2obj("2.25.203681920247472555630385576613435150108", 1));
 }
@@ -55,15 +59,50 @@ OpenSslPointer<X509> create_unsigned_certificate(EVP_PKEY& key, CredentialSerial
   return certificate;
 }
 
+void add_string_extension(X509& certificate, const ASN1_OBJECT& extension_id, const ASN1_ITEM* type, bool is_critical,
+                          std::string_view content) {
+  const auto text = adopt_object(ASN1_STRING_new());
+  check_openssl(ASN1_STRING_set(text.get(), content.data(), static_cast<int>(content.size())) == 1);
+  const auto value = adopt_object(ASN1_item_pack(text.get(), type, nullptr));
+  const auto extension =
+      adopt_object(X509_EXTENSION_create_by_OBJ(nullptr, &extension_id, is_critical ? 1 : 0, value.get()));
+  check_openssl(X509_add_ext(&certificate, extension.get(), -1) == 1);
+}
+
+// Returns null unless the value of the extension at `index` is a string of that type.
+OpenSslPointer<ASN1_STRING> read_string_extension(const X509& certificate, int index, const ASN1_ITEM* type) {
+  return OpenSslPointer<ASN1_STRING>(
+      static_cast<ASN1_STRING*>(ASN1_item_unpack(X509_EXTENSION_get_data(X509_get_ext(&certificate, index)), type)));
+}
+
+void add_revocation_ids(X509& certificate, std::span<const RevocationId> ids) {
+  std::string bytes;
+  for (const RevocationId id : ids) {
+    for (const int shift : {24, 16, 8, 0}) bytes += static_cast<char>(static_cast<uint32_t>(id) >> shift);
+  }
+  add_string_extension(certificate, *make_revocations_extension_id(), ASN1_ITEM_rptr(ASN1_OCTET_STRING),
+                       /*is_critical=*/false, bytes);
+}
+
+std::optional<std::vector<RevocationId>> read_revocation_ids(const X509& certificate) {
+  std::vector<RevocationId> ids;
+  const int index = X509_get_ext_by_OBJ(&certificate, make_revocations_extension_id().get(), -1);
+  if (index < 0) return ids;
+  const auto value = read_string_extension(certificate, index, ASN1_ITEM_rptr(ASN1_OCTET_STRING));
+  if (!value || ASN1_STRING_length(value.get()) % sizeof(RevocationId) != 0) return std::nullopt;
+  const ByteSpan bytes(ASN1_STRING_get0_data(value.get()), ASN1_STRING_length(value.get()));
+  for (size_t offset = 0; offset < bytes.size(); offset += sizeof(RevocationId)) {
+    uint32_t id = 0;
+    for (const uint8_t byte : bytes.subspan(offset, sizeof(RevocationId))) id = (id << 8) | byte;
+    ids.push_back(RevocationId{id});
+  }
+  return ids;
+}
+
 // The extension's value is a UTF8String of site names, separated by commas.
 void add_limits(X509& certificate, const ViewerLimits& limits) {
-  const std::string names = fmt::format("{}", fmt::join(limits.site_names, ","));
-  const auto text = adopt_object(ASN1_UTF8STRING_new());
-  check_openssl(ASN1_STRING_set(text.get(), names.data(), static_cast<int>(names.size())) == 1);
-  const auto value = adopt_object(ASN1_item_pack(text.get(), ASN1_ITEM_rptr(ASN1_UTF8STRING), nullptr));
-  const auto extension =
-      adopt_object(X509_EXTENSION_create_by_OBJ(nullptr, make_limits_extension_id().get(), /*crit=*/1, value.get()));
-  check_openssl(X509_add_ext(&certificate, extension.get(), -1) == 1);
+  add_string_extension(certificate, *make_limits_extension_id(), ASN1_ITEM_rptr(ASN1_UTF8STRING), /*is_critical=*/true,
+                       fmt::format("{}", fmt::join(limits.site_names, ",")));
   if (!limits.expiry_time) return;
   check_openssl(ASN1_TIME_set(X509_getm_notAfter(&certificate), limits.expiry_time->time_since_epoch().count()) !=
                 nullptr);
@@ -73,8 +112,7 @@ std::optional<ViewerLimits> read_limits(const X509& certificate) {
   ViewerLimits limits;
   const int index = X509_get_ext_by_OBJ(&certificate, make_limits_extension_id().get(), -1);
   if (index < 0) return limits;
-  const OpenSslPointer<ASN1_STRING> text(static_cast<ASN1_STRING*>(
-      ASN1_item_unpack(X509_EXTENSION_get_data(X509_get_ext(&certificate, index)), ASN1_ITEM_rptr(ASN1_UTF8STRING))));
+  const auto text = read_string_extension(certificate, index, ASN1_ITEM_rptr(ASN1_UTF8STRING));
   if (!text) return std::nullopt;
   const ByteSpan names(ASN1_STRING_get0_data(text.get()), ASN1_STRING_length(text.get()));
   for (const auto name : std::views::split(names, uint8_t{','})) {
@@ -105,10 +143,14 @@ int refuse_passphrase(char* /*buffer*/, int /*size*/, int /*is_writing*/, void* 
 
 }  // namespace
 
-CredentialSerial generate_serial() {
+uint64_t generate_random_bits() {
   uint64_t bits = 0;
   check_openssl(RAND_bytes(reinterpret_cast<uint8_t*>(&bits), sizeof(bits)) == 1);
-  return CredentialSerial{(bits >> 2) | (uint64_t{1} << 62)};  // Always 8 bytes in DER, so flights have fixed sizes.
+  return bits;
+}
+
+CredentialSerial generate_serial() {
+  return make_credential_serial(generate_random_bits());  // Always 8 bytes in DER, so flights have fixed sizes.
 }
 
 OpenSslPointer<EVP_PKEY> generate_signing_key() {
@@ -142,6 +184,7 @@ OpenSslPointer<X509> create_member_certificate(const Identity& identity, EVP_PKE
     add_extension(*certificate, authority_certificate, NID_authority_key_identifier, "keyid:always");
   }
   if (identity.limits != ViewerLimits{}) add_limits(*certificate, identity.limits);
+  if (!identity.revocation_ids.empty()) add_revocation_ids(*certificate, identity.revocation_ids);
   sign_certificate(*certificate, authority_certificate, authority_key);
   return certificate;
 }
@@ -153,7 +196,9 @@ std::optional<PeerCredential> read_member_certificate(const X509& certificate) {
   std::optional<Identity> identity = parse_identity(*role, read_subject_field(certificate, NID_organizationName) + "/" +
                                                                read_subject_field(certificate, NID_commonName));
   std::optional<ViewerLimits> limits = read_limits(certificate);
-  if (!identity || !limits) return std::nullopt;
+  std::optional<std::vector<RevocationId>> revocation_ids = read_revocation_ids(certificate);
+  if (!identity || !limits || !revocation_ids) return std::nullopt;
+  identity->revocation_ids = std::move(*revocation_ids);
   identity->limits = std::move(*limits);
   return PeerCredential{std::move(*identity), CredentialSerial{serial}};
 }

@@ -2,7 +2,8 @@
 //
 // A member's subject is O = site name, OU = role, CN = index or viewer name. A viewer with limits has a critical
 // extension that lists its sites, and its expiry in notAfter. A gateway that cannot enforce them therefore refuses it.
-// No other certificate expires, so no other process needs a correct wall clock.
+// No other certificate expires, so no other process needs a correct wall clock. Identity::revocation_ids are in a
+// second extension, 4 bytes each in big-endian order, which is absent if there are none.
 #pragma once
 
 #include <vector>
@@ -20,6 +21,7 @@ struct Credential::KeyMaterial {
   OpenSslPointer<X509> authority_certificate;
 };
 
+uint64_t generate_random_bits();
 CredentialSerial generate_serial();
 OpenSslPointer<EVP_PKEY> generate_signing_key();
 OpenSslPointer<X509> create_authority_certificate(std::string_view space_name, EVP_PKEY& authority_key);

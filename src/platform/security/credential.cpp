@@ -45,12 +45,6 @@ std::string format_serial(CredentialSerial serial) {
   return fmt::format("{:016X}", static_cast<uint64_t>(serial));
 }
 
-std::string_view format_role(Role role) {
-  if (role == Role::kGateway) return "gateway";
-  if (role == Role::kTrack) return "track";
-  return role == Role::kCamera ? "camera" : "viewer";
-}
-
 std::optional<Role> parse_role(std::string_view text) {
   for (const Role role : {Role::kGateway, Role::kCamera, Role::kViewer, Role::kTrack}) {
     if (text == format_role(role)) return role;
@@ -71,15 +65,6 @@ std::optional<Identity> parse_identity(Role role, std::string_view member_name) 
     identity.index = stream->camera_index;
   }
   return identity;
-}
-
-std::string format_member_name(const Identity& identity) {
-  return identity.site_name + "/" +
-         (is_named_role(identity.role) ? identity.viewer_name : std::to_string(identity.index));
-}
-
-std::string format_identity(const Identity& identity) {
-  return fmt::format("{} {}", format_role(identity.role), format_member_name(identity));
 }
 
 std::string format_utc_time(std::chrono::sys_seconds time) {

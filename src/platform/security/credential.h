@@ -35,14 +35,9 @@ class Credential {
   std::shared_ptr<const KeyMaterial> key_material_;
 };
 
-// "gateway", "camera" or "viewer".
-std::string_view format_role(Role role);
 std::optional<Role> parse_role(std::string_view text);
 // Parses "SITE/INDEX", or "SITE/NAME" for a viewer.
 std::optional<Identity> parse_identity(Role role, std::string_view member_name);
-std::string format_member_name(const Identity& identity);
-// "gateway nyc/0", "camera nyc/3" or "viewer nyc/headset-1".
-std::string format_identity(const Identity& identity);
 // 16 hexadecimal digits, as `openssl x509 -serial` prints them.
 std::string format_serial(CredentialSerial serial);
 // The time against which credentials expire.

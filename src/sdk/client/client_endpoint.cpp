@@ -9,6 +9,8 @@
 #include "core/wire/client_messages.h"
 #include "sdk/client/gateway_resolver.h"
 
+#include "core/wire/codec.h"
+
 namespace viewcast {
 namespace {
 
@@ -121,6 +123,10 @@ void ClientEndpoint::on_message(TimePoint now, PeerId peer, Topic topic, ByteSpa
   if (!is_gateway(peer)) return;
   if (topic == Topic::kRevocationList) host_.security->update_revocation_list(message);
   if (topic == Topic::kDivergentRevocationLists) host_.security->update_divergent_lists(message);
+  if (topic == Topic::kRevocationList || topic == Topic::kDivergentRevocationLists) {
+    const ByteVector digest = encode_message(host_.security->get_revocations().get_digest());
+    for (const PeerId gateway : gateways_) transport_.set_state(now, gateway, Topic::kRevocationDigest, digest, false);
+  }
   has_unhandled_input_ = true;
   on_gateway_message(now, peer, topic, message);
 }

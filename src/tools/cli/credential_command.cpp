@@ -4,7 +4,6 @@
 #include <sstream>
 
 #include "core/base/error.h"
-#include "core/session/serial_groups.h"
 #include "platform/http/url.h"
 #include "platform/security/guest_token.h"
 #include "tools/command_line/command.h"
@@ -106,7 +105,7 @@ void revoke_credentials(const CredentialOptions& options) {
 void list_credentials(const CredentialOptions& options) {
   const SpaceDirectory space = SpaceDirectory::open_space(options.directory);
   for (const auto& [credential, is_revoked] : space.get_ledger().get_entries()) {
-    if (is_group_serial(credential.serial)) continue;
+    if (!is_credential_serial(credential.serial)) continue;
     const ViewerLimits& limits = credential.identity.limits;
     const char* unrevoked_state = limits.is_expired(read_wall_time()) ? "expired" : "valid";
     fmt::print("{}  {:7}  {}", format_serial(credential.serial), is_revoked ? "revoked" : unrevoked_state,

@@ -38,28 +38,18 @@ void issue_missing_credentials(const SpaceFile& space, SpaceDirectory& directory
     last_limits[credential.identity] = credential.identity.limits;
   }
   std::vector<Identity> new_members;
-  std::vector<Identity> expired_members;
   for (Identity member : list_members(space)) {
     // The space file states no limits, so a renewal keeps those of the member's last credential.
     const auto valid_credential = unlisted.extract(member);
     member.limits = valid_credential ? valid_credential.key().limits : last_limits[member];
-    const bool is_expired = member.limits.is_expired(read_wall_time());
-    if (is_expired) {
-      member.limits.expiry_time.reset();
-      if (valid_credential) expired_members.push_back(member);
-      report.warnings.push_back(
-          fmt::format("the credential of {} has expired; since the space file lists it, its bundle has a new one that "
-                      "does not expire",
-                      format_identity(member)));
-    }
-    if (!valid_credential || is_expired) new_members.push_back(member);
+    if (!valid_credential) new_members.push_back(member);
     if (!member.limits.expiry_time) continue;
     report.warnings.push_back(
-        fmt::format("the access of {0} ends at {1}; to lift that limit, run: {2} && viewcast credential issue {3} {0}",
+        fmt::format("the access of {0} {4} at {1}; to lift that limit, run: {2} && viewcast credential issue {3} {0}",
                     format_identity(member), format_utc_time(*member.limits.expiry_time),
-                    directory.format_revoke_command(member), directory.get_revocation_path().parent_path().string()));
+                    directory.format_revoke_command(member), directory.get_revocation_path().parent_path().string(),
+                    member.limits.is_expired(read_wall_time()) ? "ended" : "ends"));
   }
-  if (!expired_members.empty()) directory.revoke_members(expired_members);
   if (!new_members.empty()) directory.issue_credentials(new_members);
   report.issued_credential_count = new_members.size();
   for (const auto& [identity, serial] : unlisted) {
@@ -237,8 +227,6 @@ BundleReport write_bundles(const BundleOptions& options) {
   for (const fs::path& bundle : BundleDirectory(options.output_directory).store_files(files)) {
     report.changed_bundles.push_back(options.output_directory / bundle);
   }
-  history.merge_history(directory.get_history());
-  history.store_file(options.output_directory);
   for (const SiteDescription& site : space.sites) {
     const SiteLayout& layout = site.file.gateway.layout;
     if (const auto problem = find_layout_problem(layout)) {

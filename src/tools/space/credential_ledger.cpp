@@ -9,8 +9,10 @@
 #include <utility>
 
 #include "core/base/error.h"
-#include "core/session/serial_groups.h"
+#include "core/session/legacy_groups.h"
 #include "platform/files/bounded_json.h"
+#include "platform/security/authority.h"
+#include "platform/security/certificate.h"
 #include "tools/space/expiry_text.h"
 
 namespace viewcast {
@@ -100,19 +102,30 @@ void CredentialLedger::restore_limits(std::span<const PeerCredential> credential
 
 std::vector<PeerCredential> CredentialLedger::merge_records(const std::set<CredentialSerial>& revoked_serials,
                                                             std::span<const PeerCredential> credentials) {
-  std::set<CredentialSerial> known_serials;
+  SerialSet known_serials;
   std::set<Identity> valid_members;
-  std::set<CredentialSerial> listed_serials = revoked_serials;
-  for (const CredentialSerial serial : list_revoked_serials()) listed_serials.insert(serial);
+  SerialSet listed_serials = collect_revoked_serials();
+  SerialSet new_serials;
+  std::ranges::set_difference(revoked_serials, listed_serials, std::inserter(new_serials, new_serials.end()));
+  listed_serials.insert(new_serials.begin(), new_serials.end());
+  std::map<CredentialSerial, const Identity*> signed_holders;
+  for (const auto& [identity, serial] : credentials) signed_holders[serial] = &identity;
   const auto is_listed = [&](const PeerCredential& credential) {
-    return contains_credential(listed_serials, credential.identity, credential.serial);
+    const auto& [identity, serial] = credential;
+    if (listed_serials.contains(serial) || is_revoked_by_legacy_group(listed_serials, identity, serial)) return true;
+    // Only its file has a credential's ids. Without the file, it lists the records that this ledger had.
+    const auto holder = signed_holders.find(serial);
+    return holder == signed_holders.end() ? is_revoked_by_record(new_serials, identity)
+                                          : is_revoked_by_record(listed_serials, *holder->second);
   };
+  std::vector<PeerCredential> superseded_credentials;
   for (auto& [credential, is_revoked] : entries_) {
     known_serials.insert(credential.serial);
-    is_revoked |= is_listed(credential);
+    if (is_revoked) continue;
+    is_revoked = is_listed(credential);
     if (!is_revoked) valid_members.insert(credential.identity);
+    if (is_revoked && !listed_serials.contains(credential.serial)) superseded_credentials.push_back(credential);
   }
-  std::vector<PeerCredential> superseded_credentials;
   for (const PeerCredential& credential : credentials) {
     if (revoked_serials.contains(credential.serial) || !known_serials.insert(credential.serial).second) continue;
     const bool is_valid = !is_listed(credential) && valid_members.insert(credential.identity).second;
@@ -122,21 +135,75 @@ std::vector<PeerCredential> CredentialLedger::merge_records(const std::set<Crede
   for (const PeerCredential& credential : credentials) {
     if (known_serials.insert(credential.serial).second) entries_.push_back({credential, true});
   }
-  const Identity placeholder{Role::kViewer, "unknown.invalid", 0, "unknown"};
   for (const CredentialSerial serial : revoked_serials) {
-    if (!known_serials.contains(serial)) entries_.push_back({{placeholder, serial}, true});
+    if (!known_serials.contains(serial)) add_placeholder(serial);
   }
   return superseded_credentials;
 }
 
-uint32_t CredentialLedger::find_open_generation(const Identity& member) const {
-  std::set<CredentialSerial> groups;
-  for (const LedgerEntry& entry : entries_) {
-    if (is_group_serial(entry.credential.serial)) groups.insert(entry.credential.serial);
+void CredentialLedger::add_placeholder(CredentialSerial serial) {
+  entries_.push_back({{{Role::kViewer, "unknown.invalid", 0, "unknown"}, serial}, true});
+}
+
+SerialSet CredentialLedger::collect_revoked_serials() const {
+  const std::vector<CredentialSerial> serials = list_revoked_serials();
+  return {serials.begin(), serials.end()};
+}
+
+void CredentialLedger::supersede_records(std::span<const RecordName> names) {
+  const SerialSet serials = collect_revoked_serials();
+  for (const RecordName name : std::set(names.begin(), names.end())) {
+    for (const RevocationId id : list_current_records(serials, name)) add_placeholder(make_superseded_mark(name, id));
   }
-  const uint32_t generation = find_last_revoked_generation(groups, member);
-  if (generation < kMaxSerialGeneration) return generation + 1;
-  throw InputError(fmt::format("every generation of {} is revoked; use another name", format_identity(member)));
+}
+
+void CredentialLedger::add_records(std::span<const RecordName> names) {
+  supersede_records(names);
+  SerialSet serials = collect_revoked_serials();
+  for (const RecordName name : std::set(names.begin(), names.end())) {
+    CredentialSerial serial = make_record_serial(name, generate_random_bits());
+    while (!serials.insert(serial).second) serial = make_record_serial(name, generate_random_bits());
+    add_placeholder(serial);
+  }
+}
+
+void CredentialLedger::update_removal_records() {
+  std::map<RecordName, bool> has_valid_gateway;
+  for (const auto& [credential, is_revoked] : entries_) {
+    if (credential.identity.role != Role::kGateway) continue;
+    has_valid_gateway[make_removal_record_name(credential.identity.get_site_id())] |= !is_revoked;
+  }
+  const SerialSet serials = collect_revoked_serials();
+  std::vector<RecordName> present_sites;
+  std::vector<RecordName> removed_sites;
+  for (const auto& [name, is_present] : has_valid_gateway) {
+    if (is_present) present_sites.push_back(name);
+    if (!is_present && list_current_records(serials, name).empty()) removed_sites.push_back(name);
+  }
+  supersede_records(present_sites);
+  add_records(removed_sites);
+}
+
+void CredentialLedger::assign_revocation_ids(std::span<Identity> identities) const {
+  const SerialSet serials = collect_revoked_serials();
+  for (Identity& identity : identities) {
+    const std::array names{make_member_record_name(identity), make_site_record_name(identity.get_site_id())};
+    std::vector<RevocationId> ids;
+    for (const RecordName name : names) std::ranges::copy(list_current_records(serials, name), std::back_inserter(ids));
+    if (ids.size() > kMaxRevocationIdCount) {
+      throw InputError(
+          fmt::format("{} has {} revocations from different copies of the space, and the limit is {}; revoke it or its "
+                      "site once more",
+                      format_identity(identity), ids.size(), kMaxRevocationIdCount));
+    }
+    for (auto entry = entries_.rbegin(); entry != entries_.rend() && ids.size() < kMaxRevocationIdCount; ++entry) {
+      for (const RecordName name : names) {
+        const std::optional<RevocationId> id = find_record_id(entry->credential.serial, name);
+        if (id && std::ranges::count(ids, *id) == 0) ids.push_back(*id);
+      }
+    }
+    identity.revocation_ids = std::move(ids);
+  }
 }
 
 void CredentialLedger::add_credentials(std::span<const PeerCredential> credentials) {

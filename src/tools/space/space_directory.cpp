@@ -4,13 +4,9 @@
 #include <fmt/core.h>
 #include <sys/file.h>
 
-#include <thread>
-
 #include "core/base/error.h"
-#include "core/session/serial_groups.h"
 #include "platform/files/birth_time.h"
 #include "platform/files/sync_file.h"
-#include "platform/security/certificate.h"
 #include "platform/security/private_file.h"
 #include "tools/space/signed_records.h"
 #include "tools/space/space_file.h"
@@ -35,26 +31,6 @@ FileDescriptor lock_directory(const std::filesystem::path& path) {
 
 CredentialLedger read_ledger(const std::filesystem::path& path) {
   return CredentialLedger::parse_json(read_private_file(path, kMaxFileSize), path.string());
-}
-
-// The upper bound leaves generations for later revocations, even if the clock is decades ahead.
-uint32_t read_current_generation() {
-  constexpr std::chrono::sys_days kEpoch = std::chrono::year(2024) / 1 / 1;
-  constexpr int64_t kMaxClockGeneration = kMaxSerialGeneration - CredentialLedger::kMaxEntryCount;
-  const int64_t elapsed_s = (std::chrono::system_clock::now() - kEpoch) / std::chrono::seconds(1);
-  return static_cast<uint32_t>(std::clamp<int64_t>(elapsed_s, 1, kMaxClockGeneration));
-}
-
-// After a revocation, this gives every later credential a later generation, even in a restored space.
-void wait_for_next_generation() {
-  const auto now = std::chrono::system_clock::now();
-  std::this_thread::sleep_for(std::chrono::ceil<std::chrono::seconds>(now) - now);
-}
-
-// The generation in which `member` is revoked now. The ledger keeps it rising if the clock was set back. A revocation
-// also lists the current generation's group, because a backup's ledger can repeat the result of a lost revocation.
-uint32_t select_generation(const CredentialLedger& ledger, const Identity& member, uint32_t current_generation) {
-  return std::max(current_generation, ledger.find_open_generation(member));
 }
 
 }  // namespace
@@ -87,7 +63,6 @@ SpaceDirectory SpaceDirectory::create_space(const std::filesystem::path& path, s
   // In this order, an interrupted call leaves either no space or one that opens.
   write_private_file(path / kLedgerFileName, space.ledger_.format_json());
   write_private_file(path / kAuthorityFileName, space.authority_.format_pem());
-  space.history_.add_authority_file(read_birth_time_ns(path / kAuthorityFileName));
   space.store_ledger({});
   return space;
 }
@@ -118,35 +93,19 @@ void SpaceDirectory::recover_records(const std::filesystem::path& bundle_directo
     warnings_.push_back(fmt::format("{}: ignored, because another authority signed it; remove it", path.string()));
   }
   history_ = SpaceHistory::load_file(path_);
-  history_.add_authority_file(read_birth_time_ns(path_ / kAuthorityFileName));
   SignedRecords bundled_records = find_signed_records(bundle_directory, authority_);
   records.revoked_serials.merge(bundled_records.revoked_serials);
   list_versions_.merge(records.list_versions);
   list_versions_.merge(bundled_records.list_versions);
-  // This also shows a restore that kept the birth time, as of a disk image.
-  if (!std::ranges::includes(stored_revoked_serials_, records.revoked_serials)) history_.add_restore();
   for (const auto& [serial, credential] : bundled_records.credentials) {
     if (records.credentials.emplace(serial, credential).second) bundled_credentials_.push_back(credential);
   }
   std::vector<PeerCredential> subjects;
   subjects.reserve(records.credentials.size());
   for (const auto& [serial, credential] : records.credentials) subjects.push_back({credential.get_identity(), serial});
-  // A revoke command that is newer than the bundles also ends their credentials that the ledger lacked.
-  const SpaceHistory bundled_history = SpaceHistory::load_file(bundle_directory);
-  std::set<CredentialSerial> known_serials = records.revoked_serials;
-  for (const LedgerEntry& entry : ledger_.get_entries()) known_serials.insert(entry.credential.serial);
-  std::vector<PeerCredential> superseded_credentials;
-  for (const Credential& credential : bundled_credentials_) {
-    if (known_serials.contains(credential.get_serial())) continue;
-    if (!history_.has_revocation_since(bundled_history, credential.get_identity())) continue;
-    records.revoked_serials.insert(credential.get_serial());
-    superseded_credentials.push_back({credential.get_identity(), credential.get_serial()});
-  }
-  std::ranges::move(ledger_.merge_records(records.revoked_serials, subjects),
-                    std::back_inserter(superseded_credentials));
-  for (const auto& [identity, serial] : superseded_credentials) {
+  for (const auto& [identity, serial] : ledger_.merge_records(records.revoked_serials, subjects)) {
     warnings_.push_back(fmt::format(
-        "the ledger lacked credential {} of {}; it is now revoked, because that member was revoked or renewed",
+        "credential {} of {} is now revoked, because that member was revoked or renewed and the ledger was incomplete",
         format_serial(serial), format_identity(identity)));
   }
   if (std::filesystem::exists(path_ / kLimitsFileName)) {
@@ -183,9 +142,9 @@ void SpaceDirectory::withdraw_shared_secrets(const std::string& site_name, const
 }
 
 void SpaceDirectory::store_ledger(CredentialLedger ledger) {
-  // A gateway of release 0.3.0 or earlier keeps only the highest version, so that must be the longest list.
+  ledger.update_removal_records();
   const std::vector<CredentialSerial> serials = ledger.list_revoked_serials();
-  uint64_t version = serials.size() - std::ranges::count_if(serials, is_group_serial) + 1;
+  uint64_t version = std::ranges::count_if(serials, is_credential_serial) + 1;
   for (const auto& [earlier_version, serial_count] : list_versions_) {
     version = std::max(version, earlier_version + (serial_count < serials.size() ? 1 : 0));
   }
@@ -203,7 +162,6 @@ void SpaceDirectory::store_ledger(CredentialLedger ledger) {
       withdraw_shared_secrets(credential.identity.site_name, ledger);
     }
   }
-  history_.store_file(path_);
   write_private_file(path_ / kLimitsFileName, ledger.format_limits_json());
   write_private_file(path_ / kLedgerFileName, ledger.format_json());
   ledger_ = std::move(ledger);
@@ -219,16 +177,10 @@ void SpaceDirectory::store_credential(const Credential& credential) const {
 void SpaceDirectory::issue_credentials(std::span<const Identity> identities) {
   std::vector<Credential> credentials;
   std::vector<PeerCredential> subjects;
-  std::set<CredentialSerial> used_serials{CredentialSerial::kNone};
-  for (const LedgerEntry& entry : ledger_.get_entries()) used_serials.insert(entry.credential.serial);
-  const std::vector<CredentialSerial> serials = ledger_.list_revoked_serials();
-  const std::set revoked_serials(serials.begin(), serials.end());
-  for (const Identity& identity : identities) {
-    CredentialSerial serial = CredentialSerial::kNone;
-    while (!used_serials.insert(serial).second) {
-      serial = make_credential_serial(generate_serial(), read_current_generation(), identity, revoked_serials);
-    }
-    const Credential& credential = credentials.emplace_back(authority_.issue_credential(identity, serial));
+  std::vector<Identity> holders(identities.begin(), identities.end());
+  ledger_.assign_revocation_ids(holders);
+  for (const Identity& holder : holders) {
+    const Credential& credential = credentials.emplace_back(authority_.issue_credential(holder));
     subjects.push_back({credential.get_identity(), credential.get_serial()});
   }
   CredentialLedger ledger = ledger_;
@@ -288,22 +240,19 @@ void SpaceDirectory::revoke_members(std::span<const Identity> identities) {
           path_.string(), format_identity(identity)));
     }
   }
-  std::set<CredentialSerial> groups;
-  const uint32_t current_generation = read_current_generation();
+  std::vector<RecordName> member_names;
+  std::vector<RecordName> removal_names;
   for (const Identity& member : identities) {
-    groups.insert(make_member_group_serial(member, select_generation(ledger, member, current_generation)));
-    groups.insert(make_member_group_serial(member, current_generation));
-    // This group also has the credentials that release 0.3.0 issues after a rollback, so only a restore justifies it.
-    if (history_.has_restore()) groups.insert(make_member_group_serial(member, 0));
+    member_names.push_back(make_member_record_name(member));
+    if (member.role == Role::kGateway) removal_names.push_back(make_removal_record_name(member.get_site_id()));
   }
-  ledger.merge_records(groups, {});
-  for (const Identity& identity : identities) history_.add_member_revocation(identity);
-  history_.store_file(path_);
+  ledger.add_records(member_names);
+  // A gateway that the ledger lacks may have listed the site's current removal record, so it needs a new one.
+  ledger.supersede_records(removal_names);
   store_ledger(std::move(ledger));
   for (const Identity& identity : identities) {
     if (identity.role == Role::kGateway) withdraw_shared_secrets(identity.site_name, ledger_);
   }
-  wait_for_next_generation();
 }
 
 void SpaceDirectory::revoke_site(std::string_view site_name) {
@@ -311,21 +260,10 @@ void SpaceDirectory::revoke_site(std::string_view site_name) {
   if (ledger.revoke_credentials([&](const Identity& holder) { return holder.site_name == site_name; }) == 0) {
     throw InputError(fmt::format(R"({}: no credential was issued at site "{}")", path_.string(), site_name));
   }
-  const uint32_t current_generation = read_current_generation();
-  uint32_t generation = 0;
-  for (const auto& [credential, is_revoked] : ledger.get_entries()) {
-    if (credential.identity.site_name != site_name) continue;
-    generation = std::max(generation, select_generation(ledger, credential.identity, current_generation));
-  }
-  std::set groups{make_site_group_serial(make_site_id(site_name), generation),
-                  make_site_group_serial(make_site_id(site_name), current_generation)};
-  if (history_.has_restore()) groups.insert(make_site_group_serial(make_site_id(site_name), 0));
-  ledger.merge_records(groups, {});
-  history_.add_site_revocation(site_name);
-  history_.store_file(path_);
+  const SiteId site = make_site_id(site_name);
+  ledger.add_records(std::array{make_site_record_name(site), make_removal_record_name(site)});
   store_ledger(std::move(ledger));
   withdraw_shared_secrets(std::string(site_name), ledger_);
-  wait_for_next_generation();
 }
 
 std::filesystem::path SpaceDirectory::get_credential_path(const Identity& identity) const {

@@ -3,7 +3,7 @@
 //   authority.pem                     the authority's key and certificate
 //   ledger.json                       every credential issued
 //   limits.json                       the entries of the ledger that have --sites or --expires, with those
-//   history.txt                       the revoke commands and the confirmed tokens; see space_history.h
+//   history.txt                       the confirmed tokens; see space_history.h
 //   revocations.crl                   the signed revocation list, derived from the ledger
 //   credentials/SITE/ROLE-NAME.pem    the credentials, to be copied to their machines
 //
@@ -32,7 +32,7 @@ class SpaceDirectory {
   // Issues all or none.
   void issue_credentials(std::span<const Identity> identities);
   // Both throw, and revoke nothing, if a member or the site never had a credential. Repeating them is harmless.
-  // In a space that was ever restored, they also end the credentials that the ledger lacks; see serial_groups.h.
+  // They also end the credentials that the ledger lacks; see revocation_record.h.
   // Every revocation of a gateway, also by serial or from a recovered list, removes its site's token.
   void revoke_members(std::span<const Identity> identities);
   void revoke_site(std::string_view site_name);
@@ -51,7 +51,6 @@ class SpaceDirectory {
   [[nodiscard]] bool is_copied_since(const std::filesystem::path& file) const;
 
   [[nodiscard]] const std::vector<std::string>& get_warnings() const { return warnings_; }
-  [[nodiscard]] const SpaceHistory& get_history() const { return history_; }
   [[nodiscard]] const CredentialLedger& get_ledger() const { return ledger_; }
   [[nodiscard]] std::filesystem::path get_credential_path(const Identity& identity) const;
   [[nodiscard]] std::filesystem::path get_revocation_path() const { return path_ / "revocations.crl"; }

@@ -14,16 +14,7 @@ namespace viewcast {
 namespace {
 
 constexpr const char* kFileName = "history.txt";
-constexpr const char* kRestoreLine = "restored";
 constexpr size_t kMaxFileSize = size_t{32} << 20;
-
-std::string format_member_prefix(const Identity& member) {
-  return fmt::format("revoke {} ", format_identity(member));
-}
-
-std::string format_site_prefix(std::string_view site_name) {
-  return fmt::format("revoke site {} ", site_name);
-}
 
 std::string format_token_line(std::string_view site_name, std::string_view token) {
   return fmt::format("token {} {}", site_name, format_hash(token));
@@ -58,23 +49,6 @@ void SpaceHistory::store_file(const std::filesystem::path& directory) const {
   write_private_file(directory / kFileName, fmt::format("{}\n", fmt::join(lines_, "\n")));
 }
 
-void SpaceHistory::add_member_revocation(const Identity& member) {
-  lines_.insert(format_member_prefix(member) + generate_random_text());
-}
-
-void SpaceHistory::add_site_revocation(std::string_view site_name) {
-  lines_.insert(format_site_prefix(site_name) + generate_random_text());
-}
-
-bool SpaceHistory::has_revocation_since(const SpaceHistory& other, const Identity& member) const {
-  for (const std::string& prefix : {format_member_prefix(member), format_site_prefix(member.site_name)}) {
-    for (auto line = lines_.lower_bound(prefix); line != lines_.end() && line->starts_with(prefix); ++line) {
-      if (!other.lines_.contains(*line)) return true;
-    }
-  }
-  return false;
-}
-
 void SpaceHistory::add_replaced_token(std::string_view site_name, std::string_view token) {
   lines_.insert(format_token_line(site_name, token));
 }
@@ -83,31 +57,12 @@ bool SpaceHistory::has_replaced_token(std::string_view site_name, std::string_vi
   return lines_.contains(format_token_line(site_name, token));
 }
 
-void SpaceHistory::add_authority_file(int64_t birth_time_ns) {
-  const std::string prefix = "authority-file ";
-  const std::string line = prefix + std::to_string(birth_time_ns);
-  const auto recorded_line = lines_.lower_bound(prefix);
-  if (recorded_line == lines_.end() || !recorded_line->starts_with(prefix)) {
-    lines_.insert(line);
-  } else if (*recorded_line != line) {
-    add_restore();
-  }
-}
-
 void SpaceHistory::add_bundled_copy(int64_t birth_time_ns) {
   lines_.insert(format_bundled_copy_line(birth_time_ns));
 }
 
 bool SpaceHistory::has_bundled_copy(int64_t birth_time_ns) const {
   return lines_.contains(format_bundled_copy_line(birth_time_ns));
-}
-
-void SpaceHistory::add_restore() {
-  lines_.insert(kRestoreLine);
-}
-
-bool SpaceHistory::has_restore() const {
-  return lines_.contains(kRestoreLine);
 }
 
 void SpaceHistory::add_token_file(std::string_view site_name, int64_t birth_time_ns) {

@@ -13,6 +13,14 @@ namespace {
 
 using testing::UnorderedElementsAre;
 
+constexpr RevocationId kRemovalId{1};
+
+// What the authority lists after revoking the only gateway of a site.
+std::array<CredentialSerial, 2> list_removal_serials(const std::string& site_name) {
+  return {get_simulated_serial({.site_name = site_name}),
+          make_record_serial(make_removal_record_name(make_site_id(site_name)), static_cast<uint64_t>(kRemovalId))};
+}
+
 class MembershipTest : public testing::Test {
  protected:
   GatewayNode& start_site(size_t site_index, size_t known_site_index, bool is_behind_nat = false) {
@@ -135,7 +143,7 @@ TEST_F(MembershipTest, ACrashedSiteLeavesTheSpaceWhenItIsRevoked) {
   network.kill_node(*nodes[2]);
   network.run_for(15s);
   ASSERT_THAT(get_site_names(0, false), UnorderedElementsAre("site1", "site2"));
-  const std::array serials = {get_simulated_serial({.site_name = "site2"})};
+  const std::array serials = list_removal_serials("site2");
   nodes[0]->gateway.update_revocation_list(nodes[0]->get_time(), make_simulated_revocation_list(1, serials));
   network.run_for(15s);
   EXPECT_THAT(get_site_names(0, false), UnorderedElementsAre("site1"));
@@ -167,7 +175,7 @@ class RevocationAfterRestartTest : public MembershipTest {
       return std::ranges::any_of(node->get_status().sites, [](const auto& site) { return site.site_name == "site1"; });
     };
     EXPECT_TRUE(is_listed());
-    const std::array serials = {get_simulated_serial({.site_name = "site1"})};
+    const std::array serials = list_removal_serials("site1");
     node->gateway.update_revocation_list(node->get_time(), make_simulated_revocation_list(1, serials));
     network.run_for(15s);
     return is_listed();
@@ -178,9 +186,8 @@ TEST_F(RevocationAfterRestartTest, SiblingsThatRestartInTurnRemoveTheSite) {
   EXPECT_FALSE(is_revoked_site_listed(2));
 }
 
-// A known issue: expect false once it is fixed.
-TEST_F(RevocationAfterRestartTest, ExpectedFailureGatewaysWithoutSiblingsKeepTheSite) {
-  EXPECT_TRUE(is_revoked_site_listed(1));
+TEST_F(RevocationAfterRestartTest, GatewaysWithoutSiblingsRemoveTheSite) {
+  EXPECT_FALSE(is_revoked_site_listed(1));
 }
 
 class CrashAfterRenewalTest : public MembershipTest {
@@ -199,13 +206,14 @@ class CrashAfterRenewalTest : public MembershipTest {
     const GatewayNode& renewed_node = network.start_gateway(2, config);
     network.run_for(6s);
     network.kill_node(renewed_node);
-    // Without stored credentials, a gateway contradicts no departure, like one of 0.3.0.
     if (is_new_credential_forgotten) {
       config = make_config(1);
       config.peers = {{.site_name = "site2", .addresses = {make_address(2, 1)}}};
       nodes[1] = &network.start_gateway(1, config);
     }
-    const std::array serials = {get_simulated_serial({.site_name = "site2"})};
+    const auto [old_serial, removal_record] = list_removal_serials("site2");
+    const std::array serials = {old_serial, removal_record,
+                                make_superseded_mark(make_removal_record_name(make_site_id("site2")), kRemovalId)};
     nodes[0]->gateway.update_revocation_list(nodes[0]->get_time(), make_simulated_revocation_list(1, serials));
     network.is_reachable = [](const SocketAddress& /*source*/, const SocketAddress& /*destination*/) { return true; };
     network.run_for(30s);
@@ -219,9 +227,38 @@ TEST_F(CrashAfterRenewalTest, AGatewayThatKnowsTheNewCredentialKeepsTheSite) {
   EXPECT_THAT(get_site_names(1, false), UnorderedElementsAre("site0", "site2"));
 }
 
-// A known issue: expect no site once it is fixed.
-TEST_F(CrashAfterRenewalTest, ExpectedFailureCrashedSiteIsCalledStopped) {
-  EXPECT_THAT(list_stopped_sites(true), UnorderedElementsAre("site2"));
+TEST_F(CrashAfterRenewalTest, TheSiteIsNotCalledStoppedIfEveryGatewayHasForgottenTheRenewal) {
+  EXPECT_THAT(list_stopped_sites(true), testing::IsEmpty());
+  EXPECT_THAT(get_site_names(1, false), UnorderedElementsAre("site0", "site2"));
+}
+
+TEST_F(MembershipTest, AValidGatewayThatTheLedgerLacksKeepsItsSiteInTheSpace) {
+  start_chain(3);
+  network.run_for(2s);
+  const std::array serials = {list_removal_serials("site2")[1]};
+  nodes[0]->gateway.update_revocation_list(nodes[0]->get_time(), make_simulated_revocation_list(1, serials));
+  network.run_for(2s);
+  network.kill_node(*nodes[2]);
+  network.run_for(15s);
+  EXPECT_THAT(get_site_names(0, false), UnorderedElementsAre("site1", "site2"));
+}
+
+TEST_F(MembershipTest, TheStatusNamesASiteUntilItHasTheNewestList) {
+  start_chain(3);
+  const auto list_unconfirmed_sites = [&](uint64_t version) {
+    const std::array serials = {make_credential_serial(version)};
+    nodes[0]->gateway.update_revocation_list(nodes[0]->get_time(), make_simulated_revocation_list(version, serials));
+    network.run_for(3s);
+    std::vector<std::string> names = nodes[0]->get_status().revocations.unconfirmed_members;
+    std::erase_if(names, [](const std::string& name) { return !name.starts_with("site "); });
+    return names;
+  };
+  EXPECT_THAT(list_unconfirmed_sites(1), testing::IsEmpty());
+  network.kill_node(*nodes[2]);
+  EXPECT_THAT(list_unconfirmed_sites(1), testing::IsEmpty());
+  EXPECT_THAT(list_unconfirmed_sites(2), UnorderedElementsAre("site site2"));
+  start_site(2, 1);
+  EXPECT_THAT(list_unconfirmed_sites(2), testing::IsEmpty());
 }
 
 TEST_F(MembershipTest, SiteWithOneRevokedGatewayStaysInTheSpace) {

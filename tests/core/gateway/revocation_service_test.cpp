@@ -31,6 +31,18 @@ TEST(RevocationService, DivergentListsAccumulateAtEveryGateway) {
   }
 }
 
+TEST(RevocationService, TheStatusNamesASiblingUntilItHasTheNewestList) {
+  GatewayNetwork network;
+  GatewayNode& node = network.start_gateway(0, make_config(0, 0, 2));
+  node.gateway.update_revocation_list(node.get_time(), make_list(2, 1));
+  network.run_for(3s);
+  const auto names_sibling = testing::Contains("gateway site0/1");
+  EXPECT_THAT(node.get_status().revocations.unconfirmed_members, names_sibling);
+  network.start_gateway(0, make_config(0, 1, 2));
+  network.run_for(3s);
+  EXPECT_THAT(node.get_status().revocations.unconfirmed_members, testing::Not(names_sibling));
+}
+
 TEST(RevocationService, ListsBeyondTheMessageLimitStayInForceLocally) {
   const auto sender = create_simulated_security_provider({});
   const auto receiver = create_simulated_security_provider({});

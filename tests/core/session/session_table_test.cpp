@@ -193,6 +193,25 @@ TEST_F(SessionTableTest, DialerRefusesARevokedGateway) {
   EXPECT_EQ(camera_.table.get_dial_status(gateway_.address), DialStatus::kPeerNotTrusted);
 }
 
+TEST_F(SessionTableTest, HandshakeOfTheLargestCredentialFitsTheSmallestMtu) {
+  const std::string name(kMaxNameLength, 'n');
+  Identity viewer{.role = Role::kViewer, .site_name = name, .viewer_name = name};
+  viewer.limits.site_names.assign(kMaxSiteListLength / (name.size() + 1), name);
+  viewer.limits.site_names.emplace_back(kMaxSiteListLength % (name.size() + 1), 'b');
+  viewer.revocation_ids.resize(kMaxRevocationIdCount);
+  const Authority authority = Authority::create_space(name);
+  Node& initiator = network_.add_node(3, create_tls_security_provider(authority.issue_credential(viewer)));
+  Node& responder = network_.add_node(4, create_tls_security_provider(authority.issue_credential({.site_name = name})));
+  network_.filter_datagram = [](Datagram& datagram) {
+    constexpr size_t kRedialExtraSize = 9;  // The HandshakeId of an existing session.
+    EXPECT_LE(datagram.bytes.size() + kRedialExtraSize, 1232);
+    return true;
+  };
+  initiator.dial_node(responder);
+  network_.run_for(41ms);
+  EXPECT_EQ(initiator.events, "+");
+}
+
 TEST_F(SessionTableTest, ResponseWithTheLongestNamesIsAtMostThreeTimesTheHello) {
   const std::string name(kMaxNameLength, 'n');
   const Credential credential =

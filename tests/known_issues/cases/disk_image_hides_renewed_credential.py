@@ -8,7 +8,7 @@ import os
 import shutil
 from pathlib import Path
 
-from harness.bundled_space import format_site, write_bundles
+from harness.bundled_space import copy_gateway_bundle, format_site, write_bundles
 from harness.case import IS_CONTROL, run_case, run_viewcast
 
 
@@ -23,7 +23,7 @@ def check_revocation():
     os.rename("backup", "space")
     run_viewcast("credential", "revoke", "space", "viewer", "nyc/critic")
     # A gateway's check refuses a revoked credential for its browsers.
-    path = Path("bundles/gateways/nyc-gateway-0/gateway.toml")
+    path = copy_gateway_bundle("nyc-gateway-0")
     shutil.copy("space/revocations.crl", path.parent)
     path.write_text(path.read_text().replace("[http]\n", f'[http]\nviewer_credential = "{Path.cwd()}/lost.pem"\n'))
     result = run_viewcast("gateway", path, "--check", check=False)

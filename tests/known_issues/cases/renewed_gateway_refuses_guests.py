@@ -26,7 +26,7 @@ def check_guest():
     run_viewcast("credential", "issue", "space", "gateway", "a/0")
     if not IS_CONTROL:
         shutil.copy("space/revocations.crl", "a-0")
-        wait_for_precondition(lambda: "list 2 is in force" in Path("a-0.log").read_text(), "the revocation list")
+        wait_for_precondition(lambda: "list 3 is in force" in Path("a-0.log").read_text(), "the revocation list")
         time.sleep(0.5)
     space.stop_process("a-0", signal.SIGTERM)
     shutil.copy("space/revocations.crl", "a-0")

@@ -1,14 +1,15 @@
 """`space/` was once copied, as to a new computer. After a backup, a viewer is issued and revoked. The backup is
 restored, and the viewer is issued again before the gateways' lists are copied into it.
 
-Expected: the gateway accepts the new credential, which nobody revoked. The control omits the first copy.
+Expected: the gateway refuses that credential, because its issuer lacked the revocation. With the gateway's list, the
+space reports that and issues one that the gateway accepts. The control omits the first copy.
 """
 
 import os
 import shutil
 from pathlib import Path
 
-from harness.bundled_space import format_site, write_bundles
+from harness.bundled_space import copy_gateway_bundle, format_site, write_bundles
 from harness.case import IS_CONTROL, run_case, run_viewcast
 
 
@@ -24,14 +25,18 @@ def check_credential():
     shutil.copytree("space", "backup")
     run_viewcast("credential", "issue", "space", "viewer", "nyc/critic")
     run_viewcast("credential", "revoke", "space", "viewer", "nyc/critic")
-    path = Path("bundles/gateways/nyc-gateway-0/gateway.toml")
+    path = copy_gateway_bundle("nyc-gateway-0")
     shutil.copy("space/revocations.crl", path.parent)
     replace_space("backup")
     credential = Path(run_viewcast("credential", "issue", "space", "viewer", "nyc/critic").stdout.strip()).absolute()
     # A gateway's check refuses a revoked credential for its browsers.
     path.write_text(path.read_text().replace("[http]\n", f'[http]\nviewer_credential = "{credential}"\n'))
-    result = run_viewcast("gateway", path, "--check", check=False)
-    return result.returncode == 0, "exit code 0", f"{result.returncode} {result.stderr.strip()}"
+    refusal = run_viewcast("gateway", path, "--check", check=False).stderr
+    shutil.copy(path.with_name("revocations.crl"), "space/nyc-gateway-0.crl")
+    warning = run_viewcast("credential", "issue", "space", "viewer", "nyc/critic", check=False).stderr
+    exit_code = run_viewcast("gateway", path, "--check", check=False).returncode
+    is_expected = "is revoked" in refusal and "is now revoked" in warning and exit_code == 0
+    return is_expected, "a refusal, a warning, and exit code 0", f"{refusal!r}, {warning!r}, {exit_code}"
 
 
 run_case(check_credential)

@@ -8,7 +8,7 @@ import os
 import shutil
 from pathlib import Path
 
-from harness.bundled_space import format_site, write_bundles
+from harness.bundled_space import copy_gateway_bundle, format_site, write_bundles
 from harness.case import IS_CONTROL, run_case, run_viewcast
 
 
@@ -26,8 +26,8 @@ def check_revocation():
     run_viewcast("credential", "revoke", "space", "viewer", "nyc/critic")
     shutil.copy(run_viewcast("credential", "issue", "space", "viewer", "nyc/critic").stdout.strip(), "lost.pem")
     replace_space("backup")
-    path = Path("bundles/gateways/nyc-gateway-0/gateway.toml")
-    shutil.copy(path.with_name("revocations.crl"), "space/nyc-gateway-0.crl")
+    path = copy_gateway_bundle("nyc-gateway-0")
+    shutil.copy(path.parent / "state/revocations.crl", "space/nyc-gateway-0.crl")
     run_viewcast("bundle", "space.toml")
     run_viewcast("credential", "revoke", "space", "viewer", "nyc/critic")
     # A gateway's check refuses a revoked credential for its browsers.

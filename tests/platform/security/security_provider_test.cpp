@@ -165,11 +165,15 @@ TEST_F(SecurityProviderTest, TheLongestLimitsOfAViewerReachTheGatewayAndAForeign
       .expiry_time = std::chrono::sys_days(std::chrono::year(2060) / 2 / 29) + std::chrono::seconds(61)};
   limits.site_names.emplace_back(kMaxSiteListLength % (name.size() + 1), 'b');
   const Authority authority = Authority::create_space(name);
-  const auto viewer = create_tls_security_provider(authority.issue_credential({Role::kViewer, name, 0, name, limits}));
-  const auto gateway = create_tls_security_provider(authority.issue_credential({Role::kGateway, name}));
+  const std::vector ids(kMaxRevocationIdCount, RevocationId{0x07A1B2C3});
+  const auto viewer =
+      create_tls_security_provider(authority.issue_credential({Role::kViewer, name, 0, name, limits, ids}));
+  const auto gateway =
+      create_tls_security_provider(authority.issue_credential({.site_name = name, .revocation_ids = ids}));
   const HandshakeRun run(*viewer, *gateway);
   ASSERT_TRUE(run.is_complete);
   EXPECT_EQ(run.responder->get_peer_credential().identity.limits, limits);
+  EXPECT_EQ(run.responder->get_peer_credential().identity.revocation_ids, ids);
   const Credential credential = authority.issue_credential({Role::kViewer, "nyc", 0, "guest", {.site_names = {"nyc"}}});
   const Credential::KeyMaterial& material = credential.get_key_material();
   EXPECT_TRUE(PlainClientRun(*gateway, material.certificate.get(), material.private_key.get(), nullptr).is_accepted);

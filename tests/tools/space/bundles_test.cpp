@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "core/base/error.h"
-#include "core/session/serial_groups.h"
 #include "daemon/config/gateway_file.h"
 #include "platform/files/read_file.h"
 #include "platform/files/write_file.h"
@@ -281,45 +280,16 @@ TEST_F(RestoredSpaceTest, RevokingEndsAFifthRenewal) {
   EXPECT_TRUE(is_revoked_by_bundles(fourth));
 }
 
-TEST_F(RestoredSpaceTest, RevokingEndsARenewalThatFollowedARevocationByAFastClock) {
-  const uint32_t future_generation = get_serial_generation(load_headset().get_serial()) + 3600;
-  for (const bool is_in_backup : {false, true}) {
-    open_space().revoke_serials({make_member_group_serial(headset_, future_generation)});
-    if (is_in_backup) create_backup();
-    const Credential lost = renew_headset();
-    EXPECT_FALSE(is_revoked_by_bundles(lost));
-    EXPECT_TRUE(is_revoked_after_restore(lost));
-    EXPECT_FALSE(is_revoked_by_bundles(load_headset()));
-  }
+TEST_F(RestoredSpaceTest, RevokingEndsARenewalThatRelease040IssuedWithAFastClock) {
+  constexpr CredentialSerial kLastGenerationSerial{0x3FFF'FFFF'C000'0001};
+  const Authority authority = Authority::parse_pem(read_text(root_ / "space/authority.pem"), "authority.pem");
+  EXPECT_TRUE(is_revoked_after_restore(authority.issue_credential(headset_, kLastGenerationSerial)));
 }
 
-// A known issue: expect that the lost credential is revoked once it is fixed.
-TEST_F(RestoredSpaceTest, ExpectedFailureRevokingMissesARenewalByAFastClock) {
-  const Credential first = load_headset();
-  const uint32_t future_generation = get_serial_generation(first.get_serial()) + 3600;
-  const CredentialSerial lost_serial = make_credential_serial(first.get_serial(), future_generation, headset_, {});
-  ASSERT_TRUE(is_revoked_after_restore(first));
-  const std::string list = read_text(bundles_ / "gateways/lon-gateway-0/revocations.crl");
-  const auto security = create_tls_security_provider(first);
-  ASSERT_TRUE(security->update_revocation_list(ByteVector(list.begin(), list.end())));
-  EXPECT_FALSE(security->is_revoked({headset_, lost_serial}));
-}
-
-// A known issue: expect both serials once it is fixed. Release 0.3.0 ignores groups, and looks up only the serial.
-TEST_F(RestoredSpaceTest, ExpectedFailureRelease030AcceptsARenewalThatTheBackupLacks) {
-  const Credential first = load_headset();
-  const Credential lost = renew_headset();
-  ASSERT_TRUE(is_revoked_after_restore(lost));
-  const std::vector<CredentialSerial> serials = open_space().get_ledger().list_revoked_serials();
-  ASSERT_THAT(serials, testing::Contains(first.get_serial()));
-  EXPECT_THAT(serials, testing::Not(testing::Contains(lost.get_serial())));
-}
-
-// A known issue: expect true for both restores once it is fixed. Only newer bundles reveal a restore.
-TEST_F(RestoredSpaceTest, ExpectedFailureUnrecognizedRestoreMissesARenewalByRelease030) {
+TEST_F(RestoredSpaceTest, RevokingEndsARenewalByRelease030AfterARestoreInPlace) {
   renew_headset();
   const Authority authority = Authority::parse_pem(read_text(root_ / "space/authority.pem"), "authority.pem");
-  const Credential lost = authority.issue_credential(headset_, generate_serial());
+  const Credential lost = authority.issue_credential(headset_, CredentialSerial{0x4000'0000'0000'0001});
   for (const bool has_newer_bundles : {true, false}) {
     // A restore in place keeps the birth time of authority.pem.
     for (const fs::path& path : std::vector<fs::path>(fs::directory_iterator(root_ / "space"), {})) {
@@ -329,7 +299,7 @@ TEST_F(RestoredSpaceTest, ExpectedFailureUnrecognizedRestoreMissesARenewalByRele
     if (!has_newer_bundles) fs::remove_all(bundles_);
     run_bundle();
     renew_headset();
-    EXPECT_EQ(is_revoked_by_bundles(lost), has_newer_bundles);
+    EXPECT_TRUE(is_revoked_by_bundles(lost));
   }
 }
 
@@ -348,13 +318,21 @@ TEST_F(RestoredSpaceTest, RevokingASiteEndsAMemberOfWhichNoRecordIsLeft) {
   EXPECT_FALSE(is_revoked_by_bundles(Credential::load_file(bundles_ / "gateways/lon-gateway-0/gateway.pem")));
 }
 
-TEST_F(RestoredSpaceTest, ASpaceThatWasNotRestoredAcceptsARenewalByRelease030) {
-  const Credential lost = load_headset();
-  renew_headset();
-  EXPECT_THAT(open_space().get_ledger().list_revoked_serials(),
-              ElementsAre(lost.get_serial(), testing::Truly(is_group_serial)));
-  const Authority authority = Authority::parse_pem(read_text(root_ / "space/authority.pem"), "authority.pem");
-  EXPECT_FALSE(is_revoked_by_bundles(authority.issue_credential(headset_, generate_serial())));
+TEST_F(RestoredSpaceTest, ARenewalIsValidWithEachOfTheLast14Lists) {
+  std::vector<std::unique_ptr<SecurityProvider>> verifiers;
+  std::vector<PeerCredential> renewals;
+  for (int count = 0; count < 20; ++count) {
+    const Credential renewed = renew_headset();
+    renewals.push_back({renewed.get_identity(), renewed.get_serial()});
+    const std::string list = read_text(root_ / "space/revocations.crl");
+    verifiers.push_back(create_tls_security_provider(load_gateway()));
+    ASSERT_TRUE(verifiers.back()->update_revocation_list(ByteVector(list.begin(), list.end())));
+  }
+  for (size_t index = 0; index < 20; ++index) {
+    EXPECT_EQ(verifiers[index]->is_revoked(renewals.back()), index < 6) << index;
+    // With a serial that no list has, only the records decide.
+    EXPECT_EQ(verifiers.back()->is_revoked({renewals[index].identity, generate_serial()}), index < 19) << index;
+  }
 }
 
 TEST_F(RestoredSpaceTest, EachChangeOfTheListRaisesItsVersion) {
@@ -473,16 +451,16 @@ TEST_F(RestoredSpaceTest, ARenewalKeepsLimitsThatTheLedgerFileOmits) {
   EXPECT_THAT(read_text(root_ / "space/ledger.json"), testing::Not(testing::ContainsRegex("sites|expires")));
 }
 
-TEST_F(RestoredSpaceTest, AListedViewerWhoseCredentialHasExpiredGetsOneWithoutExpiry) {
+TEST_F(RestoredSpaceTest, AListedViewerWhoseCredentialHasExpiredKeepsItsExpiry) {
   for (const bool is_revoked : {false, true}) {
     revoke_headset();
     headset_.limits = {{"lon"}, std::chrono::sys_seconds(1'000'000'000s)};
     open_space().issue_credentials({&headset_, 1});
     const Credential expired = Credential::load_file(open_space().get_credential_path(headset_));
     if (is_revoked) revoke_headset();
-    EXPECT_THAT(run_bundle().warnings, ElementsAre(HasSubstr("viewer nyc/headset")));
-    EXPECT_EQ(load_headset().get_identity().limits, ViewerLimits{.site_names = {"lon"}});
-    EXPECT_TRUE(is_revoked_by_bundles(expired));
+    EXPECT_THAT(run_bundle().warnings, ElementsAre(HasSubstr("viewer nyc/headset ended at 2001-")));
+    EXPECT_EQ(load_headset().get_identity().limits, headset_.limits);
+    EXPECT_EQ(is_revoked_by_bundles(expired), is_revoked);
     EXPECT_FALSE(is_revoked_by_bundles(load_headset()));
     EXPECT_THAT(run_bundle().changed_bundles, IsEmpty());
   }

@@ -6,7 +6,6 @@
 #include <ranges>
 
 #include "core/base/error.h"
-#include "core/session/serial_groups.h"
 #include "platform/security/tls_security_provider.h"
 #include "support/temporary_directory.h"
 
@@ -89,8 +88,12 @@ TEST_F(SpaceDirectoryTest, RevokingASiteRevokesAllItsMembersAndNoOthers) {
   EXPECT_THROW(open_space().revoke_members(parse_names(Role::kCamera, {"lon/0", "lon/1"})), InputError);
   open_space().revoke_site("nyc");
   const SpaceDirectory space = open_space();
-  ASSERT_EQ(space.get_ledger().get_entries().size(), 6);
-  EXPECT_TRUE(is_group_serial(space.get_ledger().get_entries().back().credential.serial));
+  ASSERT_EQ(space.get_ledger().get_entries().size(), 7);
+  const SiteId site = make_site_id("nyc");
+  const std::vector<CredentialSerial> serials = space.get_ledger().list_revoked_serials();
+  for (const RecordName name : {make_site_record_name(site), make_removal_record_name(site)}) {
+    EXPECT_EQ(list_current_records({serials.begin(), serials.end()}, name).size(), 1);
+  }
   for (const auto& [credential, is_revoked] : space.get_ledger().get_entries() | std::views::take(5)) {
     EXPECT_EQ(is_revoked, credential.identity.site_name == "nyc");
   }

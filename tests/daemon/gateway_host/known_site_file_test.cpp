@@ -1,4 +1,4 @@
-#include "daemon/gateway_host/peer_credential_file.h"
+#include "daemon/gateway_host/known_site_file.h"
 
 #include <gtest/gtest.h>
 
@@ -9,9 +9,9 @@ namespace viewcast::gateway_test {
 namespace {
 
 // Sites 1 and 2 dial site 0. Site 1 crashes, and the other two restart in turn.
-class PeerCredentialFileTest : public testing::Test {
+class KnownSiteFileTest : public testing::Test {
  protected:
-  PeerCredentialFileTest() {
+  KnownSiteFileTest() {
     const GatewayNode& crashed_node = start_dialing_site(1);
     start_dialing_site(2);
     restart_gateway();
@@ -26,11 +26,16 @@ class PeerCredentialFileTest : public testing::Test {
 
   void restart_gateway() {
     node_ = &network_.start_gateway(0, make_config(0));
-    PeerCredentialFile file(node_->get_time(), path_);
+    KnownSiteFile file(node_->get_time(), path_);
     for (int second = 0; second < 12; ++second) {
       network_.run_for(1s);
-      file.update_credentials(node_->get_time(), node_->gateway);
+      file.update_sites(node_->get_time(), node_->gateway.get_membership());
     }
+  }
+
+  void remove_crashed_site() {
+    const std::array serials = {make_record_serial(make_removal_record_name(make_site_id("site1")), 1)};
+    node_->gateway.update_revocation_list(node_->get_time(), make_simulated_revocation_list(1, serials));
   }
 
   bool is_site_listed_after_revocation() {
@@ -41,8 +46,7 @@ class PeerCredentialFileTest : public testing::Test {
       return std::ranges::count(node_->get_status().sites, "site1", &SiteStatus::site_name) > 0;
     };
     EXPECT_TRUE(is_listed());
-    const std::array serials = {get_simulated_serial({.site_name = "site1"})};
-    node_->gateway.update_revocation_list(node_->get_time(), make_simulated_revocation_list(1, serials));
+    remove_crashed_site();
     network_.run_for(15s);
     return is_listed();
   }
@@ -53,30 +57,28 @@ class PeerCredentialFileTest : public testing::Test {
   GatewayNode* node_ = nullptr;
 };
 
-TEST_F(PeerCredentialFileTest, ACrashedSiteLeavesWhenItIsRevokedAfterRestarts) {
+TEST_F(KnownSiteFileTest, ACrashedSiteLeavesWhenItIsRevokedAfterRestarts) {
   restart_gateway();
   EXPECT_FALSE(is_site_listed_after_revocation());
 }
 
-TEST_F(PeerCredentialFileTest, ACrashedSiteThatEveryGatewayHasForgottenIsAbsentUntilItIsRevoked) {
-  const auto list_absent_sites = [&] {
-    GatewayStatus status = node_->get_status();
-    add_absent_sites(status, node_->gateway.get_membership());
-    return status.unknown_site_names;
-  };
+TEST_F(KnownSiteFileTest, ACrashedSiteThatEveryGatewayHasForgottenIsAbsentUntilItIsRevoked) {
+  const auto list_absent_sites = [&] { return node_->get_status().unknown_site_names; };
   network_.kill_node(*node_);
   start_dialing_site(2);
   restart_gateway();
   EXPECT_EQ(list_absent_sites(), std::vector<std::string>{"site1"});
-  const std::array serials = {get_simulated_serial({.site_name = "site1"})};
-  node_->gateway.update_revocation_list(node_->get_time(), make_simulated_revocation_list(1, serials));
+  remove_crashed_site();
   network_.run_for(2s);
   EXPECT_TRUE(list_absent_sites().empty());
 }
 
-TEST_F(PeerCredentialFileTest, ADamagedFileActsAsAnEmptyOne) {
+TEST_F(KnownSiteFileTest, ADamagedFileActsAsAnEmptyOne) {
   ASSERT_EQ(write_state_file(path_, "damaged"), "");
-  EXPECT_TRUE(is_site_listed_after_revocation());
+  network_.kill_node(*node_);
+  start_dialing_site(2);
+  restart_gateway();
+  EXPECT_TRUE(node_->get_status().unknown_site_names.empty());
 }
 
 }  // namespace
