@@ -165,7 +165,10 @@ TEST(LinkEstimationTest, DelayStepsAndRandomLossLeaveTheCapacityAlone) {
   network.run_until(6.5, expect_true_capacity);
   EXPECT_NEAR(to_milliseconds(network.get_estimate(0, 1).one_way_delay), 190, 3);
   network.run_until(15, expect_true_capacity);
-  EXPECT_NEAR(to_milliseconds(network.get_estimate(0, 1).one_way_delay), 30, 3);
+  // Without time references, the delays of 30 and 40 ms converge to their mean.
+  const PathEstimate estimate = network.get_estimate(0, 1);
+  EXPECT_NEAR(to_milliseconds(estimate.one_way_delay), 35, 3);
+  EXPECT_NEAR(to_milliseconds(estimate.one_way_delay + estimate.inbound_delay), 70, 3);
 }
 
 TEST(LinkEstimationTest, AnOutageIsNeitherCongestionNorRandomLoss) {
