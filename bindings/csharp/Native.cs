@@ -40,6 +40,7 @@ internal static unsafe partial class Native
         public byte is_keyframe;
         public viewcast_layer* upper_layers;
         public nuint upper_layer_count;
+        public long capture_time_error_us;
     }
 
     internal struct viewcast_publisher_status

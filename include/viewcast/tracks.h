@@ -87,6 +87,12 @@ VIEWCAST_API viewcast_result viewcast_track_client_get_space_clock(viewcast_trac
  * rate or the gateway has no room for it. A later call may succeed. */
 VIEWCAST_API viewcast_result viewcast_track_client_publish_message(viewcast_track_client* client, const void* payload,
                                                                    size_t payload_size, int64_t capture_time_us);
+/* The same for a message whose true capture time is up to capture_time_error_us from capture_time_us, as in
+ * viewcast_outgoing_frame. */
+VIEWCAST_API viewcast_result viewcast_track_client_publish_message_with_error(viewcast_track_client* client,
+                                                                              const void* payload, size_t payload_size,
+                                                                              int64_t capture_time_us,
+                                                                              int64_t capture_time_error_us);
 
 /* Replaces the subscriptions. Each is "SITE/NAME", where either part may be an asterisk, which matches all. A track
  * need not exist yet. */

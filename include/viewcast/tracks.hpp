@@ -28,8 +28,10 @@ class TrackClient {
     }
     return clock;
   }
-  void publish_message(const void* payload, size_t payload_size, int64_t capture_time_us) {
-    detail::check_result(viewcast_track_client_publish_message(get_handle(), payload, payload_size, capture_time_us));
+  void publish_message(const void* payload, size_t payload_size, int64_t capture_time_us,
+                       int64_t capture_time_error_us = 0) {
+    detail::check_result(viewcast_track_client_publish_message_with_error(get_handle(), payload, payload_size,
+                                                                          capture_time_us, capture_time_error_us));
   }
   void set_subscriptions(const std::vector<std::string>& tracks) {
     const std::vector<const char*> names = detail::get_c_strings(tracks);

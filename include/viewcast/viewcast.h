@@ -32,6 +32,7 @@ extern "C" {
 #define VIEWCAST_MAX_RANKING_LENGTH 64
 #define VIEWCAST_MAX_PAYLOAD_SIZE ((8 << 20) - 64) /* Of all layers of a frame together. */
 #define VIEWCAST_MAX_LAYER_COUNT 4
+#define VIEWCAST_MAX_CAPTURE_TIME_ERROR_US 10000000
 
 /* Errors are negative. */
 typedef enum viewcast_result {
@@ -94,6 +95,9 @@ typedef struct viewcast_outgoing_frame {
   /* Layers 1 and up: at most layer_count - 1. A layer that the previous frame omitted must be a key frame. */
   const viewcast_layer* upper_layers;
   size_t upper_layer_count;
+  /* The true capture time is at most this far from capture_time_us: 0 to VIEWCAST_MAX_CAPTURE_TIME_ERROR_US. Like a
+   * clock error, it counts against the deadline and the 33 ms window. */
+  int64_t capture_time_error_us;
 } viewcast_outgoing_frame;
 
 typedef struct viewcast_publisher_status {

@@ -116,6 +116,7 @@ class Publisher(Client):
         is_keyframe: bool,
         tick_time_us: int = 0,
         upper_layers: Sequence[Layer] = (),
+        capture_time_error_us: int = 0,
     ) -> None:
         """Copies `payload`, which is layer 0, and `upper_layers`. For a NumPy array, pass `array.data`."""
         owners: list[object] = []
@@ -127,6 +128,7 @@ class Publisher(Client):
             is_keyframe,
             (_structs.Layer * len(layers))(*layers),
             len(layers),
+            _native.check_integer("capture_time_error_us", capture_time_error_us, 1 << 63),
         )
         _native.check_result(_native.publisher_publish_frame(self._get_handle(), ctypes.byref(frame)))
 

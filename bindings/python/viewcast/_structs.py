@@ -46,6 +46,7 @@ class OutgoingFrame(Structure):
         ("is_keyframe", c_bool),
         ("upper_layers", POINTER(Layer)),
         ("upper_layer_count", c_size_t),
+        ("capture_time_error_us", c_int64),
     )
 
 

@@ -26,7 +26,9 @@ _create = _declare_function(
 _destroy = _declare_function("track_client_destroy", None, c_void_p, library=_blocking_library)
 _get_time_us = _declare_function("track_client_get_time_us", c_int64, c_void_p)
 _get_space_clock = _declare_function("track_client_get_space_clock", c_int, c_void_p, c_void_p, c_void_p)
-_publish_message = _declare_function("track_client_publish_message", c_int, c_void_p, c_char_p, c_size_t, c_int64)
+_publish_message = _declare_function(
+    "track_client_publish_message_with_error", c_int, c_void_p, c_char_p, c_size_t, c_int64, c_int64
+)
 _set_subscriptions = _declare_function("track_client_set_subscriptions", c_int, c_void_p, c_void_p, c_size_t)
 _list_unreachable_sites = _declare_function("track_client_list_unreachable_sites", c_int, c_void_p, c_void_p, c_void_p)
 _list_tracks = _declare_function("track_client_list_tracks", c_int, c_void_p, c_void_p, c_void_p)
@@ -150,13 +152,20 @@ class TrackClient(Client):
         is_known = _native.check_result(_get_space_clock(self._get_handle(), byref(offset_us), byref(error_us)))
         return SpaceClock(offset_us.value, error_us.value) if is_known else None
 
-    def publish_message(self, payload: bytes | bytearray | memoryview, *, capture_time_us: int | None = None) -> None:
+    def publish_message(
+        self,
+        payload: bytes | bytearray | memoryview,
+        *,
+        capture_time_us: int | None = None,
+        capture_time_error_us: int = 0,
+    ) -> None:
         """The default capture time is the current time."""
         data = bytes(memoryview(payload))
         with self._publish_lock:
             time_us = self.get_time_us() if capture_time_us is None else capture_time_us
             _native.check_integer("capture_time_us", time_us, 1 << 63)
-            result = _publish_message(self._get_handle(), data, len(data), time_us)
+            error_us = _native.check_integer("capture_time_error_us", capture_time_error_us, 1 << 63)
+            result = _publish_message(self._get_handle(), data, len(data), time_us, error_us)
         if result == _ERROR_LIMIT:
             raise LimitError(_native.get_last_error().decode(errors="replace"))
         _native.check_result(result)

@@ -122,7 +122,8 @@ viewcast_result viewcast_publisher_get_layer_advice(viewcast_publisher* publishe
 viewcast_result viewcast_publisher_publish_frame(viewcast_publisher* publisher, const viewcast_outgoing_frame* frame) {
   return submit_capture(publisher, [&](PublisherEndpoint& endpoint) {
     const viewcast_outgoing_frame copy = publisher->abi.read_struct(frame, "frame");
-    endpoint.publish_frame(copy.capture_time_us, copy.tick_time_us, read_layers(publisher->abi, copy));
+    endpoint.publish_frame(copy.capture_time_us, copy.capture_time_error_us, copy.tick_time_us,
+                           read_layers(publisher->abi, copy));
   });
 }
 

@@ -17,14 +17,15 @@ std::optional<TickSchedule> PublisherClock::find_grid(TimePoint now) const {
                       .move = {.time = timing.move.time + clock_offset, .shift = timing.move.shift}};
 }
 
-void PublisherClock::stamp_capture(TimePoint now, TimePoint capture_time, FrameEnvelope& envelope) const {
+void PublisherClock::stamp_capture(TimePoint now, TimePoint capture_time, Duration capture_error,
+                                   FrameEnvelope& envelope) const {
   envelope.site_stamp = {};
   envelope.reference_stamp.reset();
   const GatewayState* source = find_source(now);
   if (source == nullptr) return;
   envelope.site_stamp = {.clock_id = source->timing->clock_id,
                          .capture_time = to_gateway_time(*source, capture_time),
-                         .clock_error = transport_.get_path_status(source->peer).clock_error};
+                         .clock_error = capture_error + transport_.get_path_status(source->peer).clock_error};
   envelope.reference_stamp = references_.make_stamp(source->peer, envelope.site_stamp);
 }
 

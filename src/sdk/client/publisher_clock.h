@@ -23,7 +23,7 @@ class PublisherClock {
   // Empty unless a responsive gateway has stated it.
   [[nodiscard]] std::optional<TickSchedule> find_grid(TimePoint now) const;
   // Sets the envelope's site_stamp and reference_stamp.
-  void stamp_capture(TimePoint now, TimePoint capture_time, FrameEnvelope& envelope) const;
+  void stamp_capture(TimePoint now, TimePoint capture_time, Duration capture_error, FrameEnvelope& envelope) const;
 
  private:
   // Null if no gateway has stated its timing.

@@ -64,13 +64,14 @@ void PublisherEndpoint::set_lookahead(int64_t lookahead_us) {
   state_update_time_ = std::min(state_update_time_, get_time());
 }
 
-void PublisherEndpoint::publish_frame(int64_t capture_time_us, int64_t tick_time_us,
+void PublisherEndpoint::publish_frame(int64_t capture_time_us, int64_t capture_time_error_us, int64_t tick_time_us,
                                       std::span<const viewcast_layer> layers) {
   const TimePoint now = get_time();
   validate_layers(layers, state_.layer_utilities.size());
   layers_.validate_dependencies(layers);
   validate_capture_time(capture_time_us, capture_time_us_, get_api_time_us());
   validate_tick_time(tick_time_us, get_api_time_us());
+  const Duration capture_error = read_capture_time_error(capture_time_error_us);
   capture_time_us_ = capture_time_us;
   const TimePoint previous_capture_time = capture_time_;
   capture_time_ = std::max(from_api_time_us(capture_time_us), capture_time_ + 1us);
@@ -82,7 +83,7 @@ void PublisherEndpoint::publish_frame(int64_t capture_time_us, int64_t tick_time
     ++skipped_exposure_count_;
   } else {
     ++published_frame_count_;
-    create_frames(now, layers);
+    create_frames(now, capture_error, layers);
   }
 }
 
@@ -107,11 +108,11 @@ void PublisherEndpoint::measure_publication(TimePoint now, Duration capture_inte
   publishing_end_time_ = now + expected_interval + kPublishingTimeout;
 }
 
-void PublisherEndpoint::create_frames(TimePoint now, std::span<const viewcast_layer> layers) {
+void PublisherEndpoint::create_frames(TimePoint now, Duration capture_error, std::span<const viewcast_layer> layers) {
   // A gap in the sequence tells every receiver that the frame's reference is missing.
   envelope_.sequence += layers_.depends_on_skipped_frame(layers) ? 2 : 1;
   envelope_.capture_time = TimePoint(Duration(capture_time_us_));
-  clock_.stamp_capture(now, capture_time_, envelope_);
+  clock_.stamp_capture(now, capture_time_, capture_error, envelope_);
   envelope_.grid_state = aligner_.get_grid_state();
   envelope_.grid_offset = aligner_.get_grid_offset(capture_time_);
   envelope_.layer_count = static_cast<uint8_t>(layers.size());
@@ -127,7 +128,8 @@ void PublisherEndpoint::create_frames(TimePoint now, std::span<const viewcast_la
                          .frame_number = frame_number,
                          .capture_time = capture_time_,
                          .size = static_cast<uint32_t>(header.size() + layer.payload_size),
-                         .is_keyframe = layer.is_keyframe};
+                         .is_keyframe = layer.is_keyframe,
+                         .clock_error = capture_error};
     get_transport().create_frame(info, header, {static_cast<const uint8_t*>(layer.payload), layer.payload_size});
     advice_limiter_.record_frame(now, index, info.size);
   }

@@ -27,7 +27,8 @@ class PublisherEndpoint final : public ClientEndpoint {
   // These two take times of the C API, and throw InputError for an invalid argument.
   bool select_exposure(int64_t capture_time_us);
   void set_lookahead(int64_t lookahead_us);
-  void publish_frame(int64_t capture_time_us, int64_t tick_time_us, std::span<const viewcast_layer> layers);
+  void publish_frame(int64_t capture_time_us, int64_t capture_time_error_us, int64_t tick_time_us,
+                     std::span<const viewcast_layer> layers);
   [[nodiscard]] bool is_replaced() const { return is_replaced_; }
   [[nodiscard]] viewcast_publisher_status get_status() const;
   [[nodiscard]] GatewaySilence get_gateway_silence() const;
@@ -48,7 +49,7 @@ class PublisherEndpoint final : public ClientEndpoint {
   [[nodiscard]] const CameraGrant& get_grant() const;
   void detect_suspension(TimePoint now);
   void measure_publication(TimePoint now, Duration capture_interval);
-  void create_frames(TimePoint now, std::span<const viewcast_layer> layers);
+  void create_frames(TimePoint now, Duration capture_error, std::span<const viewcast_layer> layers);
   // Returns the time of the next update.
   TimePoint send_camera_state(TimePoint now);
   void send_new_frames(TimePoint now, const GatewayState& active);

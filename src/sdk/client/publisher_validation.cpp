@@ -94,6 +94,14 @@ void validate_capture_time(int64_t capture_time_us, int64_t previous_capture_tim
   }
 }
 
+Duration read_capture_time_error(int64_t capture_time_error_us) {
+  if (capture_time_error_us < 0 || capture_time_error_us > VIEWCAST_MAX_CAPTURE_TIME_ERROR_US) {
+    throw InputError(fmt::format("capture_time_error_us = {} is not in [0, {}]", capture_time_error_us,
+                                 VIEWCAST_MAX_CAPTURE_TIME_ERROR_US));
+  }
+  return Duration(capture_time_error_us);
+}
+
 void validate_tick_time(int64_t tick_time_us, int64_t now_us) {
   if (tick_time_us != 0 &&
       (tick_time_us > now_us + kMaxCaptureAge.count() || tick_time_us < now_us - kMaxCaptureAge.count())) {

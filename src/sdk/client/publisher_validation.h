@@ -16,6 +16,7 @@ std::vector<float> read_layer_utilities(const viewcast_publisher_options& option
 void validate_layers(std::span<const viewcast_layer> layers, size_t declared_layer_count);
 // All times are on the C API's clock.
 void validate_capture_time(int64_t capture_time_us, int64_t previous_capture_time_us, int64_t now_us);
+Duration read_capture_time_error(int64_t capture_time_error_us);
 void validate_tick_time(int64_t tick_time_us, int64_t now_us);
 
 }  // namespace viewcast

@@ -81,11 +81,17 @@ viewcast_result viewcast_track_client_get_space_clock(viewcast_track_client* cli
 
 viewcast_result viewcast_track_client_publish_message(viewcast_track_client* client, const void* payload,
                                                       size_t payload_size, int64_t capture_time_us) {
+  return viewcast_track_client_publish_message_with_error(client, payload, payload_size, capture_time_us, 0);
+}
+
+viewcast_result viewcast_track_client_publish_message_with_error(viewcast_track_client* client, const void* payload,
+                                                                 size_t payload_size, int64_t capture_time_us,
+                                                                 int64_t capture_time_error_us) {
   return guard_call([&] {
     check_array("payload", payload, payload_size, kMaxDataMessageSize);
     auto lock = require_argument(client, "client").endpoint.lock_state();
-    const auto error =
-        client->endpoint.publish_message({static_cast<const uint8_t*>(payload), payload_size}, capture_time_us);
+    const auto error = client->endpoint.publish_message({static_cast<const uint8_t*>(payload), payload_size},
+                                                        capture_time_us, capture_time_error_us);
     lock.unlock();
     if (error) return report_error(error->result, error->message.c_str());
     client->socket_host.run_turn();

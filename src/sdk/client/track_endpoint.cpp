@@ -43,18 +43,20 @@ TrackEndpoint::TrackEndpoint(const ClientHost& host, const viewcast_track_client
   }
 }
 
-std::optional<TrackEndpoint::PublishError> TrackEndpoint::publish_message(ByteSpan payload, int64_t capture_time_us) {
+std::optional<TrackEndpoint::PublishError> TrackEndpoint::publish_message(ByteSpan payload, int64_t capture_time_us,
+                                                                          int64_t capture_time_error_us) {
   if (!publisher_) throw InputError("publishing needs a track's credential, and this is a viewer's");
   if (capture_time_us != last_capture_time_us_ || capture_time_us == INT64_MIN) {
     validate_capture_time(capture_time_us, last_capture_time_us_, get_api_time_us());
   }
+  const Duration capture_error = read_capture_time_error(capture_time_error_us);
   last_capture_time_us_ = capture_time_us;
   if (is_replaced_) return PublishError{VIEWCAST_ERROR_REPLACED, kReplacedMessage};
   const DataGrant* grant = find_active_grant();
   const std::optional<std::string> error =
       grant != nullptr && !grant->error.empty()
           ? grant->error
-          : publisher_->queue_message(get_time(), payload, from_api_time_us(capture_time_us), deadline_);
+          : publisher_->queue_message(get_time(), payload, from_api_time_us(capture_time_us), capture_error, deadline_);
   return error ? std::optional(PublishError{.message = *error}) : std::nullopt;
 }
 
@@ -70,7 +72,7 @@ void TrackEndpoint::update_poll_time() {
 std::optional<ReferenceStamp> TrackEndpoint::read_space_clock(TimePoint now) const {
   FrameEnvelope stamps;
   // A silent gateway no longer replaces a reference that has stopped being true.
-  if (clock_.find_grid(now)) clock_.stamp_capture(now, now, stamps);
+  if (clock_.find_grid(now)) clock_.stamp_capture(now, now, 0us, stamps);
   return stamps.reference_stamp;
 }
 

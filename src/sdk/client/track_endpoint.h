@@ -24,7 +24,8 @@ class TrackEndpoint final : public ClientEndpoint, private GatewayChannel {
   TrackEndpoint(const ClientHost& host, const viewcast_track_client_options& options, PollTimeHandler on_poll_time);
 
   // Throws InputError for an invalid argument, or without a track's credential.
-  [[nodiscard]] std::optional<PublishError> publish_message(ByteSpan payload, int64_t capture_time_us);
+  [[nodiscard]] std::optional<PublishError> publish_message(ByteSpan payload, int64_t capture_time_us,
+                                                            int64_t capture_time_error_us = 0);
   // Throws InputError without a viewer's credential. Call update_poll_time after each change to the result.
   [[nodiscard]] DataSubscriber& get_subscriber();
   void update_poll_time();

@@ -65,7 +65,7 @@ const DataGrant* TrackPublisher::find_grant(PeerId gateway) const {
 }
 
 std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan payload, TimePoint capture_time,
-                                                         Duration deadline) {
+                                                         Duration capture_error, Duration deadline) {
   const DataTrackDescriptor& descriptor = publication_.descriptor;
   // What a stalled source delivers too late does not count against the rate.
   if (now > capture_time + get_retention_time(deadline)) {
@@ -90,6 +90,7 @@ std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan
                         .fragment_index = index,
                         .fragment_count = fragment_count,
                         .capture_time = capture_time,
+                        .clock_error = capture_error,
                         .payload = {fragment.begin(), fragment.end()}});
   }
   return std::nullopt;
@@ -128,7 +129,7 @@ TimePoint TrackPublisher::send_new_packets(TimePoint now) {
     if (count == kMaxBurstPacketCount) return now + kBurstInterval;
     DataPacket& packet = packets_.front();
     FrameEnvelope stamps;
-    clock_.stamp_capture(now, packet.capture_time, stamps);
+    clock_.stamp_capture(now, packet.capture_time, packet.clock_error, stamps);
     packet.reference_stamp = stamps.reference_stamp;
     packet.site_stamp = stamps.site_stamp;
     const SentPacket& sent = sent_packets_[packet.packet_number] = {packet.capture_time, encode_message(packet)};

@@ -32,7 +32,7 @@ class TrackPublisher {
 
   // Returns an error message, and drops the message, if it is over the track's rate.
   [[nodiscard]] std::optional<std::string> queue_message(TimePoint now, ByteSpan payload, TimePoint capture_time,
-                                                         Duration deadline);
+                                                         Duration capture_error, Duration deadline);
   // Returns the time of the next call.
   TimePoint send_packets(TimePoint now, Duration deadline);
 
