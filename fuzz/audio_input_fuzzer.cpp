@@ -1,28 +1,30 @@
-// The input of `audio send` is arbitrary bytes. NoiseGuard must reject them, or leave each packet unchanged or silent.
+// The input of `audio send` is arbitrary bytes. NoiseGuard must reject them, or they reach the encoder unchanged.
 #include <algorithm>
 #include <cstring>
-#include <vector>
 
 #include "core/base/error.h"
 #include "tools/audio/input_checks.h"
+#include "tools/audio/sample_packetizer.h"
 
 namespace viewcast::audio {
 namespace {
 
-constexpr size_t kSamplesPerChannel = 120;  // The shortest Opus packet.
-
 void run_input(std::span<const uint8_t> input, int channel_count) {
   NoiseGuard guard(channel_count);
-  std::vector<int16_t> packet(kSamplesPerChannel * channel_count);
-  const size_t packet_size = std::span(packet).size_bytes();
+  SamplePacketizer packetizer(channel_count, 5ms, 2500us);
+  const uint8_t* expected_bytes = input.data();
   try {
-    for (; input.size() >= packet_size; input = input.subspan(packet_size)) {
-      std::memcpy(packet.data(), input.data(), packet_size);
-      const std::vector<int16_t> original_packet = packet;
-      const bool is_muted = guard.mute_noise(packet);
-      VIEWCAST_ASSERT(packet == (is_muted ? std::vector<int16_t>(packet.size()) : original_packet));
+    while (!input.empty()) {
+      const size_t block_size = std::min<size_t>(input.size(), 1 + input[0]);
+      packetizer.append_block(input.first(block_size), {});
+      input = input.subspan(block_size);
+      while (const auto packet = packetizer.take_packet()) {
+        guard.detect_noise(packet->samples);
+        const size_t size = std::span(packet->samples).size_bytes();
+        VIEWCAST_ASSERT(std::memcmp(packet->samples.data(), expected_bytes, size) == 0);
+        expected_bytes += size;
+      }
     }
-    guard.finish_input();
   } catch (const InputError& error) {
     VIEWCAST_ASSERT(*error.what() != '\0');
   }

@@ -74,16 +74,18 @@ public sealed unsafe class Publisher : IDisposable
         return isSelected != 0;
     }
 
-    public void PublishFrame(ReadOnlySpan<byte> payload, long captureTimeUs, long tickTimeUs = 0, bool isKeyframe = true)
+    public void PublishFrame(ReadOnlySpan<byte> payload, long captureTimeUs, long tickTimeUs = 0, bool isKeyframe = true,
+        long captureTimeErrorUs = 0)
     {
         fixed (byte* bytes = payload)
         {
             viewcast_layer layer = MakeLayer(bytes, payload.Length, isKeyframe);
-            PublishLayers(&layer, 1, captureTimeUs, tickTimeUs);
+            PublishLayers(&layer, 1, captureTimeUs, tickTimeUs, captureTimeErrorUs);
         }
     }
 
-    public void PublishLayers(ReadOnlySpan<OutgoingLayer> layers, long captureTimeUs, long tickTimeUs = 0)
+    public void PublishLayers(ReadOnlySpan<OutgoingLayer> layers, long captureTimeUs, long tickTimeUs = 0,
+        long captureTimeErrorUs = 0)
     {
         if (layers.Length is < 1 or > Library.MaxLayerCount)
             throw new ArgumentException($"layers.Length = {layers.Length} is not in [1, {Library.MaxLayerCount}]");
@@ -97,12 +99,13 @@ public sealed unsafe class Publisher : IDisposable
             {
                 list[index] = MakeLayer(bytes, source[index].Payload.Length, source[index].IsKeyframe);
                 if (index + 1 < source.Length) PinAndPublish(source, index + 1);
-                else PublishLayers(list, source.Length, captureTimeUs, tickTimeUs);
+                else PublishLayers(list, source.Length, captureTimeUs, tickTimeUs, captureTimeErrorUs);
             }
         }
     }
 
-    public void PublishLayers(RgbdLayers layers, long captureTimeUs, long tickTimeUs = 0)
+    public void PublishLayers(RgbdLayers layers, long captureTimeUs, long tickTimeUs = 0,
+        long captureTimeErrorUs = 0)
     {
         viewcast_layer* list = stackalloc viewcast_layer[Library.MaxLayerCount];
         for (int index = 0; index < layers.LayerCount; ++index)
@@ -110,7 +113,7 @@ public sealed unsafe class Publisher : IDisposable
             ReadOnlySpan<byte> payload = layers.GetPayload(index); // Native memory, which does not move.
             fixed (byte* bytes = payload) list[index] = MakeLayer(bytes, payload.Length, isKeyframe: true);
         }
-        PublishLayers(list, layers.LayerCount, captureTimeUs, tickTimeUs);
+        PublishLayers(list, layers.LayerCount, captureTimeUs, tickTimeUs, captureTimeErrorUs);
     }
 
     public void Dispose() => _handle.Dispose();
@@ -118,7 +121,8 @@ public sealed unsafe class Publisher : IDisposable
     private static viewcast_layer MakeLayer(byte* payload, int size, bool isKeyframe) =>
         new() { payload = payload, payload_size = (nuint)size, is_keyframe = Convert.ToByte(isKeyframe) };
 
-    private void PublishLayers(viewcast_layer* layers, int layerCount, long captureTimeUs, long tickTimeUs)
+    private void PublishLayers(viewcast_layer* layers, int layerCount, long captureTimeUs, long tickTimeUs,
+        long captureTimeErrorUs)
     {
         var frame = new viewcast_outgoing_frame
         {
@@ -129,6 +133,7 @@ public sealed unsafe class Publisher : IDisposable
             is_keyframe = layers->is_keyframe,
             upper_layers = layers + 1,
             upper_layer_count = (nuint)(layerCount - 1),
+            capture_time_error_us = captureTimeErrorUs,
         };
         CheckResult(viewcast_publisher_publish_frame(_handle, &frame));
     }

@@ -10,6 +10,8 @@ namespace viewcast::gstreamer {
 namespace {
 
 constexpr std::chrono::microseconds kMonitorInterval{100'000};
+// A stall between the readings of the two clocks would shift a capture time by its length.
+constexpr int64_t kMaxClockReadUs = 500;
 // Fewer misses in a row are a busy machine.
 constexpr size_t kMaxMissCount = 8;
 
@@ -59,7 +61,9 @@ PublisherSession::PublisherSession(GstElement* element, std::span<GstPad* const>
     : element_(element),
       properties_(element),
       publisher_(create_publisher(properties_, pads.size())),
-      capture_delay_us_(int64_t{1000} * properties_.get_integer("capture-delay-ms")),
+      capture_error_us_(int64_t{500} * std::max(0, properties_.get_integer("max-capture-delay-ms") -
+                                                       properties_.get_integer("capture-delay-ms"))),
+      capture_delay_us_((int64_t{1000} * properties_.get_integer("capture-delay-ms")) + capture_error_us_),
       follows_advice_(properties_.get_integer("follow-advice") != FALSE),
       has_intra_preview_(pads.size() > 1 && properties_.get_integer("intra-preview") != FALSE) {
   for (GstPad* pad : pads) {
@@ -142,9 +146,10 @@ bool PublisherSession::wait_for_picture(Lock& lock, int64_t running_time, bool b
     if (blocks_in_pause) state_changed_.wait(lock, [this] { return is_playing_ || is_stopped_; });
     if (is_stopped_ || !is_playing_) return false;
     if (!assembler_.is_new_picture(running_time)) return true;
+    const int64_t now_us = publisher_.get_time_us();
     const GstClockTime clock_time = gst_element_get_current_running_time(element_);
     if (!GST_CLOCK_TIME_IS_VALID(clock_time)) throw std::runtime_error("the pipeline has no clock");
-    const int64_t now_us = publisher_.get_time_us();
+    if (publisher_.get_time_us() > now_us + kMaxClockReadUs) continue;
     const int64_t age_ns = static_cast<int64_t>(clock_time) - running_time;
     if (age_ns < 0) {
       state_changed_.wait_for(lock, std::chrono::nanoseconds(-age_ns));
@@ -179,7 +184,7 @@ GstFlowReturn PublisherSession::publish_buffer(size_t layer_index, GstBuffer* bu
   const int64_t now_us = publisher_.get_time_us();
   assembler_.add_layer(now_us, running_time, layer_index, std::move(layer));
   while (const auto frame = assembler_.take_frame(now_us))
-    publish_layers(publisher_, *frame, frame->capture_time_us, 0);
+    publish_layers(publisher_, *frame, frame->capture_time_us, 0, capture_error_us_);
   const bool needs_keyframe = !has_encoders_ && take_keyframe_request(layer_index);
   lock.unlock();
   if (needs_keyframe) gst_pad_push_event(pad, create_keyframe_event());

@@ -61,7 +61,8 @@ class PublisherSession : public std::enable_shared_from_this<PublisherSession> {
   GstElement* element_;
   Properties properties_;
   Publisher publisher_;
-  int64_t capture_delay_us_;
+  int64_t capture_error_us_;
+  int64_t capture_delay_us_;  // The middle of the declared range.
   bool follows_advice_;
   bool has_intra_preview_;
   std::vector<Layer> layers_;

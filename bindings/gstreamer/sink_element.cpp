@@ -129,6 +129,9 @@ void initialize_class(gpointer type_class, gpointer /*data*/) {
            G_PARAM_READWRITE),
        g_param_spec_int("capture-delay-ms", "Capture delay", "From the middle of an exposure to its buffer's timestamp",
                         0, 10'000, 0, G_PARAM_READWRITE),
+       g_param_spec_int("max-capture-delay-ms", "Maximum capture delay",
+                        "If that delay varies or is unknown, its upper bound; capture-delay-ms is then the lower one",
+                        0, 10'000, 0, G_PARAM_READWRITE),
        g_param_spec_boolean(
            "follow-advice", "Follow advice",
            "Lower the encoders' rates and buffers to what the paths carry, and rest unrequested layers", TRUE,

@@ -26,6 +26,7 @@ struct TimeInterval {
     if (!overlaps(other)) return compute_hull(other);
     return {std::max(minimum, other.minimum), std::min(maximum, other.maximum)};
   }
+  bool operator==(const TimeInterval&) const = default;
   TimeInterval operator+(const TimeInterval& other) const { return {minimum + other.minimum, maximum + other.maximum}; }
   TimeInterval operator-(const TimeInterval& other) const { return {minimum - other.maximum, maximum - other.minimum}; }
   [[nodiscard]] bool overlaps(const TimeInterval& other) const {

@@ -5,9 +5,12 @@
 #include <optional>
 
 #include "core/base/units.h"
+#include "tools/stream_io/capture_clock.h"
 #include "viewcast/tracks.hpp"
 
 namespace viewcast::audio {
+
+enum class SampleFormat : uint8_t { kRaw, kFramed };
 
 struct SendOptions {
   ConnectionOptions connection;
@@ -15,8 +18,8 @@ struct SendOptions {
   int channel_count = 2;
   int kilobits_per_second = 96;
   int packet_duration_ms = 20;
-  bool is_live = false;  // The input sets the pace. Otherwise it is read at its sample rate.
-  double capture_delay_ms = 0;
+  SampleFormat format = SampleFormat::kRaw;
+  InputTiming timing;  // A live input sets the pace. Any other is read at its sample rate.
 };
 
 struct ReceiveOptions {

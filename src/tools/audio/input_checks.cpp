@@ -18,20 +18,13 @@ constexpr double kMaxResidual = 12'000;
 // Those formats also cover the whole range of a sample: 8% of random values exceed this magnitude.
 constexpr int kMinNoisePeak = 30'000;
 // A compressed file has short stretches of padding between its noise.
-constexpr int64_t kMuteHoldCount = to_sample_count(100ms);
-// Noise is an error only after this many samples. A microphone's initial pop mutes less than half of them, so it is
-// tolerated.
-constexpr int64_t kMinRefusedCount = 4 * kMuteHoldCount;
+constexpr int64_t kNoiseHoldCount = to_sample_count(100ms);
+// A microphone's initial pop, with the hold, counts as fewer samples of noise.
+constexpr int64_t kMinNoiseCount = 2 * kNoiseHoldCount;
 constexpr Duration kRateWindow = 2s;
 constexpr size_t kRateWindowCount = 3;
 // Half of the difference between 44.1 and 48 kHz.
 constexpr double kMaxRateError = 0.04;
-
-[[noreturn]] void reject_input(std::string_view observation) {
-  throw InputError(
-      fmt::format("expected raw samples, but the input {}; convert it with ffmpeg -i FILE -f s16le -ar 48000 -ac 2 -",
-                  observation));
-}
 
 bool has_container_signature(std::span<const int16_t> samples) {
   constexpr std::array kSignatures = {"RIFF",
@@ -78,25 +71,20 @@ double measure_residual(std::span<const int16_t> samples, size_t channel, size_t
 
 }  // namespace
 
-bool NoiseGuard::mute_noise(std::span<int16_t> packet) {
-  if (sample_count_ == 0 && has_container_signature(packet)) reject_input("begins with the header of a container");
+bool NoiseGuard::detect_noise(std::span<const int16_t> packet) {
+  if (sample_count_ == 0 && has_container_signature(packet)) {
+    throw InputError(fmt::format("expected raw samples, but the input begins with the header of a container; {}",
+                                 kConversionAdvice));
+  }
   const int64_t start_index = sample_count_;
   sample_count_ += std::ssize(packet) / channel_count_;
   const bool has_peak = std::ranges::any_of(packet, [](int sample) { return std::abs(sample) > kMinNoisePeak; });
   for (int channel = 0; has_peak && channel < channel_count_; ++channel) {
     if (measure_residual(packet, channel, channel_count_) > kMaxResidual)
-      mute_end_index_ = sample_count_ + kMuteHoldCount;
+      noise_end_index_ = sample_count_ + kNoiseHoldCount;
   }
-  if (start_index >= mute_end_index_) return false;
-  std::ranges::fill(packet, 0);
-  muted_sample_count_ += sample_count_ - start_index;
-  if (sample_count_ >= kMinRefusedCount) finish_input();
-  return true;
-}
-
-void NoiseGuard::finish_input() const {
-  if (2 * muted_sample_count_ > sample_count_)
-    reject_input("reads as full-scale noise, as encoded audio and other sample formats do");
+  if (start_index < noise_end_index_) noise_sample_count_ += sample_count_ - start_index;
+  return noise_sample_count_ > std::max(kMinNoiseCount, sample_count_ / 2);
 }
 
 void SampleRateMonitor::record_arrival(Duration now, int64_t sample_count) {

@@ -9,23 +9,23 @@
 
 namespace viewcast::audio {
 
+inline constexpr const char* kConversionAdvice = "convert it with ffmpeg -i FILE -f s16le -ar 48000 -ac 2 -";
+
 // Compressed audio, and samples of another width or byte order, read as white noise near full scale. No list of file
 // signatures covers all of them, so the guard also measures each packet.
 class NoiseGuard {
  public:
   explicit NoiseGuard(int channel_count) : channel_count_(channel_count) {}
 
-  // Replaces a packet of such noise by silence, and returns whether it did. Throws InputError if the input begins with
-  // the signature of a container, or if most of it has been noise.
-  bool mute_noise(std::span<int16_t> packet);
-  // Throws InputError if most of the input was noise, however short it was.
-  void finish_input() const;
+  // Returns whether most of the input so far has been such noise. Valid audio can be, so that is no error. Throws
+  // InputError if the input begins with the signature of a container.
+  bool detect_noise(std::span<const int16_t> packet);
 
  private:
   int channel_count_;
   int64_t sample_count_ = 0;
-  int64_t muted_sample_count_ = 0;
-  int64_t mute_end_index_ = 0;  // Of the first sample that may be audible again.
+  int64_t noise_sample_count_ = 0;
+  int64_t noise_end_index_ = 0;  // Of the first sample that no longer counts as noise.
 };
 
 // Measures the sample rate of a live input, which reveals a wrong rate or channel count. Gaps in the capture also lower

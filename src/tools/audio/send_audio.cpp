@@ -1,24 +1,20 @@
-#include <poll.h>
-
-#include <cstring>
+#include <array>
 #include <thread>
 
+#include "sdk/client/publisher_inspection.h"
 #include "tools/audio/audio_commands.h"
 #include "tools/audio/input_checks.h"
 #include "tools/audio/opus_codec.h"
-#include "tools/audio/sample_clock.h"
-#include "tools/audio/sample_file.h"
+#include "tools/audio/sample_packetizer.h"
 #include "tools/stream_io/connection_log.h"
+#include "tools/stream_io/input_file.h"
+#include "tools/stream_io/input_monitor.h"
 #include "tools/stream_io/stream_commands.h"
 #include "tools/stream_io/track_calls.h"
 
 namespace viewcast::audio {
 namespace {
 
-// Empties a Linux pipe, so that the last sample of a read is the newest one that the source has written.
-constexpr size_t kReadSize = 65'536;
-// A Linux pipe blocks its writer when every page is more than half full.
-constexpr size_t kMinFullPipeSize = kReadSize / 2;
 // A file that was not read for this long continues from the present, instead of catching up.
 constexpr Duration kMaxFileBacklog = 200ms;
 // A live source may deliver this much at once, as after its start. The part over the track's rate is dropped.
@@ -39,125 +35,130 @@ class AudioSender {
   explicit AudioSender(const SendOptions& options)
       : options_(options),
         period_(from_milliseconds(options.packet_duration_ms)),
-        file_(open_sample_file(options.path, O_RDONLY, STDIN_FILENO)),
+        file_(run_with_file_name(options.path, [&] { return InputFile(options.path, options.timing); })),
         client_(create_client<TrackClient>(options.connection, make_track_options(options))),
         connection_log_(options.connection),
         encoder_(options.channel_count, options.kilobits_per_second * 1000),
-        noise_guard_(options.channel_count) {}
+        packetizer_(options.channel_count, period_, encoder_.get_lookahead()),
+        noise_guard_(options.channel_count) {
+    if (options.format == SampleFormat::kFramed)
+      splitter_ = create_framed_splitter([this](const EncodedFrame& block) { send_block(block); });
+  }
 
   void send_input() {
-    if (!options_.is_live) {
+    if (!options_.timing.is_live) {
       connection_log_.wait_for_connection(client_);
       std::this_thread::sleep_for(kTrackJoinTime);
     }
-    for (size_t remainder_size = 0; read_chunk(); remainder_size = buffer_.size()) {
-      if (options_.is_live) {
-        const Duration buffer_time = estimate_buffer_time();
-        if (buffer_time > buffer_time_ + SampleClock::kMinPauseDuration) send_remainder(remainder_size);
-        buffer_time_ = buffer_time;
-      }
-      while (buffer_.size() >= to_sample_count(period_) * get_sample_size()) send_packet();
-    }
-    if (!buffer_.empty()) send_packet();
-    noise_guard_.finish_input();
+    run_with_file_name(options_.path, [this] { send_chunks(); });
     std::this_thread::sleep_for(kStatusInterval);  // The library's thread sends the last packet's second copy.
   }
 
  private:
-  [[nodiscard]] size_t get_sample_size() const { return options_.channel_count * sizeof(int16_t); }
-
-  // Returns false at the end of the input.
-  bool read_chunk() {
-    const size_t previous_size = buffer_.size();
-    buffer_.resize(previous_size + kReadSize);
-    const ssize_t size = TEMP_FAILURE_RETRY(read(file_.get(), &buffer_[previous_size], kReadSize));
-    if (size < 0)
-      throw InputError(fmt::format("{}: cannot read: {}", options_.path, std::generic_category().message(errno)));
-    buffer_.resize(previous_size + size);
-    read_size_ += size;
-    if (options_.is_live && size > 0) {
-      const Duration now(client_.get_time_us());
-      rate_monitor_.record_arrival(now, static_cast<int64_t>(read_size_ / get_sample_size()));
-      clock_.record_read(TimePoint(now), get_duration(read_size_), std::cmp_greater(size, kMinFullPipeSize));
+  void send_chunks() {
+    for (ByteSpan chunk = read_chunk(); !chunk.empty(); chunk = read_chunk()) {
+      if (splitter_) {
+        splitter_->append_bytes(chunk);
+      } else {
+        send_block({.payload = {chunk.begin(), chunk.end()}});
+      }
     }
-    return size > 0;
+    if (splitter_) splitter_->finish_stream();
+    packetizer_.pad_packet();
+    send_packets();
   }
 
-  [[nodiscard]] Duration get_duration(size_t size) const {
-    return std::chrono::round<Duration>(SampleDuration(size / get_sample_size()));
+  ByteSpan read_chunk() {
+    while (!file_.poll_readable()) wait_for_input(std::array{file_.get_file_descriptor()}, 1s, options_.timing);
+    return file_.read_chunk();
   }
 
-  // Returns the capture time of the first sample of buffer_. Reads on while the clock holds the samples.
-  Duration estimate_buffer_time() {
-    while (const auto end_time = clock_.get_hold_end_time()) {
-      const auto timeout =
-          std::chrono::ceil<std::chrono::milliseconds>(*end_time - TimePoint(Duration(client_.get_time_us())));
-      pollfd request{.fd = file_.get(), .events = POLLIN};
-      if (poll(&request, 1, static_cast<int>(std::max(timeout, 0ms).count())) <= 0 || !read_chunk())
-        clock_.finish_hold();
+  void send_block(const EncodedFrame& block) {
+    if (!block.upper_layers.empty())
+      throw InputError(fmt::format("remaining_layer_count = {}; expected 0 for samples", block.upper_layers.size()));
+    TimeInterval first_sample_interval;
+    if (options_.timing.is_live) {
+      read_size_ += block.payload.size();
+      rate_monitor_.record_arrival(read_api_clock(), to_sample_count(packetizer_.get_duration(read_size_)));
+      first_sample_interval = bound_first_sample(block);
     }
-    return clock_.get_end_time().time_since_epoch() - get_duration(buffer_.size());
+    packetizer_.append_block(block.payload, first_sample_interval);
+    send_packets();
   }
 
-  // The first remainder_size bytes of buffer_, and the encoder's lookahead, precede a pause of the source. They may be
-  // from an off period, so no packet with a later capture time may hold them.
-  void send_remainder(size_t remainder_size) {
-    const size_t size = remainder_size - (remainder_size % get_sample_size());
-    if (size > 0) {
-      const size_t packet_size = to_sample_count(period_) * get_sample_size();
-      buffer_.insert(buffer_.begin() + static_cast<ptrdiff_t>(size), packet_size - size, {});
-      send_packet();
+  TimeInterval bound_first_sample(const EncodedFrame& block) {
+    if (const auto stated_interval = file_.get_clock().read_stated_interval(block)) return *stated_interval;
+    const auto interval = file_.get_clock().get_declared_interval();
+    if (!interval) reject_undated_input("a block's header states none");
+    // The block's last sample was captured before the read.
+    const Duration latest_time = interval->maximum - packetizer_.get_duration(block.payload.size());
+    if (latest_time >= interval->minimum) return {interval->minimum, latest_time};
+    monitor_.log_warning(
+        "the source writes more than --max-capture-delay-ms of samples at once, so that bound is too low");
+    return {latest_time - (interval->maximum - interval->minimum), latest_time};
+  }
+
+  void send_packets() {
+    while (const auto packet = packetizer_.take_packet()) {
+      if (noise_guard_.detect_noise(packet->samples)) {
+        monitor_.log_warning(
+            fmt::format("the input reads as full-scale noise; if it is encoded audio or has another sample format, {}",
+                        kConversionAdvice));
+      }
+      if (packet->follows_pause) encoder_.reset_state();
+      const TimeInterval interval = options_.timing.is_live ? packet->capture_interval : wait_for_playback();
+      publish_packet(encoder_.encode_samples(packet->samples), interval);
     }
-    encoder_.reset_state();
   }
 
-  void wait_for_packet_end() {
-    const Duration now(client_.get_time_us());
-    if (now > buffer_time_ + kMaxFileBacklog) buffer_time_ = now - period_;
-    std::this_thread::sleep_for(buffer_time_ + period_ - now);
+  // Waits for the end of a file's next packet, and returns its capture time.
+  TimeInterval wait_for_playback() {
+    const Duration now = read_api_clock();
+    playback_end_time_ = now > playback_end_time_ + kMaxFileBacklog ? now : playback_end_time_ + period_;
+    std::this_thread::sleep_for(playback_end_time_ - now);
+    return TimeInterval::from_middle(
+        playback_end_time_ - period_ - encoder_.get_lookahead() - options_.timing.min_capture_delay, 0us);
   }
 
-  // Pads the last packet with silence.
-  void send_packet() {
-    std::vector<int16_t> samples(to_sample_count(period_) * options_.channel_count);
-    const auto size = std::min(std::ssize(buffer_), std::ssize(std::as_bytes(std::span(samples))));
-    std::memcpy(samples.data(), buffer_.data(), size);
-    buffer_.erase(buffer_.begin(), buffer_.begin() + size);
-    const bool is_muted = noise_guard_.mute_noise(samples);
-    if (!std::exchange(is_muted_, is_muted) && is_muted)
-      write_log_line("warning: muting full-scale noise in the input");
-    if (!options_.is_live) wait_for_packet_end();
-
-    capture_time_ = std::max(buffer_time_ - encoder_.get_lookahead() - from_milliseconds(options_.capture_delay_ms),
-                             capture_time_ + 1us);
-    buffer_time_ += period_;
-    const bool is_published = publish_or_drop_message(client_, encoder_.encode_samples(samples), capture_time_.count());
+  void publish_packet(ByteSpan payload, const TimeInterval& interval) {
+    // Receivers play packets by their capture times. So a packet follows the one before without a gap, as long as that
+    // time is in the middle half of its interval.
+    const TimeInterval range = TimeInterval::from_middle(interval.get_middle(), interval.get_error() / 2);
+    const Duration next_time = capture_time_ + period_;
+    const bool is_contiguous = range.minimum <= next_time && next_time <= range.maximum;
+    capture_time_ = is_contiguous ? next_time : std::max(interval.get_middle(), capture_time_ + 1us);
+    const Duration error = compute_capture_error(capture_time_, interval);
+    if (error > kMaxCaptureTimeError) return;  // The packet is past every deadline.
+    const bool is_published = publish_or_drop_message(client_, payload, capture_time_.count(), error.count());
     dropped_duration_ = is_published ? 0s : dropped_duration_ + period_;
-    if (dropped_duration_ > (options_.is_live ? kMaxLiveBacklog : 0s))
+    if (dropped_duration_ > (options_.timing.is_live ? kMaxLiveBacklog : 0s))
       throw std::runtime_error(viewcast_get_last_error());
     connection_log_.record_state(client_);
+    monitor_.check_age(read_api_clock() - interval.minimum, get_gateway_silence(*client_.get_handle()).deadline);
   }
 
   SendOptions options_;
   Duration period_;
-  FileDescriptor file_;
+  InputFile file_;
+  std::unique_ptr<FrameSplitter> splitter_;  // Null for raw samples.
   TrackClient client_;
   ConnectionLog connection_log_;
   AudioEncoder encoder_;
+  SamplePacketizer packetizer_;
   NoiseGuard noise_guard_;
   SampleRateMonitor rate_monitor_;
-  SampleClock clock_;
-  ByteVector buffer_;                                       // Read and not yet sent.
-  Duration buffer_time_ = kDistantPast.time_since_epoch();  // When the first sample of buffer_ was due at the input.
-  Duration capture_time_{};                                 // Of the last packet.
+  InputMonitor monitor_;
+  Duration playback_end_time_ = kDistantPast.time_since_epoch();
+  Duration capture_time_ = kDistantPast.time_since_epoch();  // Of the last packet.
   size_t read_size_ = 0;
   Duration dropped_duration_{};
-  bool is_muted_ = false;
 };
 
 }  // namespace
 
 void send_audio(const SendOptions& options) {
+  if (options.timing.is_live && options.format == SampleFormat::kRaw && !options.timing.max_capture_delay)
+    reject_undated_input("raw samples have none");
   AudioSender(options).send_input();
 }
 

@@ -2,7 +2,7 @@
 #include <fmt/core.h>
 
 #include "tools/audio/audio_commands.h"
-#include "tools/command_line/client_options.h"
+#include "tools/cli/input_timing_options.h"
 
 namespace viewcast {
 namespace {
@@ -22,9 +22,10 @@ void add_send_command(CLI::App& group) {
   command->add_option("--kbps", options->kilobits_per_second, "The rate of Opus")->check(CLI::Range(6, 510));
   command->add_option("--packet-ms", options->packet_duration_ms, "Shorter packets lower the latency and add headers")
       ->check(CLI::IsMember({5, 10, 20, 40, 60}));
-  command->add_flag("--live", options->is_live, "The input is a microphone, which sets the pace");
-  command->add_option("--capture-delay-ms", options->capture_delay_ms, "From the microphone to the input")
-      ->check(CLI::Range(0.0, 10'000.0));
+  add_choice_option(*command, "--format", options->format,
+                    {{"raw", audio::SampleFormat::kRaw}, {"framed", audio::SampleFormat::kFramed}},
+                    "Only samples (the default), or blocks of samples whose headers state their capture times");
+  add_live_options(*command, options->timing, "--live");
   command->callback([options] { send_audio(*options); });
 }
 

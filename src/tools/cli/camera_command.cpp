@@ -1,5 +1,5 @@
 #include "core/base/error.h"
-#include "tools/command_line/client_options.h"
+#include "tools/cli/input_timing_options.h"
 #include "tools/stream_io/stream_commands.h"
 
 namespace viewcast {
@@ -26,23 +26,16 @@ void add_input_options(CLI::App& command, InputOptions& options) {
                     "H.264 Annex B (the default), H.264 in FLV, frames with a size header, or one frame per file")
       ->needs(input);
   CLI::Option* loop = command.add_flag("--loop", options.is_looping, "Repeat the input files")->needs(input);
-  command.add_flag("--live", options.is_live, "Never block the pipe's writer; skip to a key frame if it is ahead")
-      ->needs(input)
-      ->excludes(loop);
-  CLI::Option* free_running =
-      command
-          .add_flag("--free-running", options.is_free_running,
-                    "Publish each frame of a pipe as it arrives, with its own capture time instead of a tick's")
-          ->needs(input)
-          ->excludes(loop);
-  command
-      .add_option("--capture-delay-ms", options.capture_delay_ms,
-                  "The time from exposure to the pipe, for frames without a capture time")
-      ->check(CLI::Range(0.0, 10'000.0))
-      ->needs(free_running);
+  add_live_options(command, options.timing, "--live,--free-running");
+  add_choice_option(command, "--timestamp-clock", options.timing.timestamp_clock,
+                    {{"monotonic", TimestampClock::kMonotonic}, {"realtime", TimestampClock::kRealtime}},
+                    "The FLV timestamps are capture times on this clock; implies --live")
+      ->each([&options](const std::string& /*name*/) { options.timing.is_live = true; })
+      ->excludes("--max-capture-delay-ms");
+  loop->excludes("--live", "--max-capture-delay-ms", "--timestamp-clock");
   command
       .add_option("--sensor-fps", options.sensor_frames_per_second, "The sensor's nominal rate; measured by default")
-      ->needs(free_running);
+      ->needs("--live");
   command.add_option("--preview", options.preview_paths, "A smaller encoding of the same captures, sent as layer 0")
       ->needs(input);
   add_layer_utilities_option(command, options.layer_utilities)->needs(input);

@@ -1,1 +1,2 @@
-viewcast_add_module(stream_io DEPENDS viewcast_base viewcast_client viewcast_files viewcast_log viewcast_runtime)
+viewcast_add_module(stream_io
+  DEPENDS viewcast_base viewcast_client viewcast_files viewcast_log viewcast_runtime viewcast_wire)

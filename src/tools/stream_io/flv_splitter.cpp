@@ -70,7 +70,7 @@ class FlvSplitter final : public FrameSplitter {
   explicit FlvSplitter(FrameHandler on_frame)
       : h264_(create_h264_splitter([this, handler = std::move(on_frame)](EncodedFrame frame) {
           frame.timestamp = timestamp_;
-          frame.is_reordered = is_reordered_;
+          frame.composition_offset = composition_offset_;
           frame.audio_delay = audio_delay_;
           handler(std::move(frame));
         })) {}
@@ -137,7 +137,8 @@ class FlvSplitter final : public FrameSplitter {
       throw InputError(fmt::format("FLV video tag header = {:#04x} is not H.264 (ffmpeg: -c:v libx264)", first_byte));
     }
     const uint32_t packet_type = take_big_endian(body, 1);
-    is_reordered_ = take_big_endian(body, 3) != 0;  // The composition time.
+    // A signed field of 24 bits.
+    composition_offset_ = std::chrono::milliseconds(static_cast<int32_t>(take_big_endian(body, 3) << 8) >> 8);
     // A muxer that does not yet know the parameter sets writes an empty record.
     if (packet_type == kConfigurationPacket && !body.empty()) read_configuration(body);
     if (packet_type != kPicturePacket) return;
@@ -168,11 +169,11 @@ class FlvSplitter final : public FrameSplitter {
   std::unique_ptr<FrameSplitter> h264_;
   ByteVector buffer_;
   Duration timestamp_{};
+  Duration composition_offset_{};
   Duration audio_delay_{};
   size_t length_size_ = 4;
   size_t matched_size_ = 0;  // Of kFileHeader, by the last bytes.
   bool has_file_header_ = false;
-  bool is_reordered_ = false;
 };
 
 }  // namespace

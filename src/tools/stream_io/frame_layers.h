@@ -16,13 +16,14 @@ inline std::vector<viewcast_layer> get_layers(const viewcast_frame& frame) {
 
 // `frame` and each of its upper_layers have a contiguous `payload`, and `is_keyframe`.
 template <typename Frame>
-void publish_layers(Publisher& publisher, const Frame& frame, int64_t capture_time_us, int64_t tick_time_us) {
+void publish_layers(Publisher& publisher, const Frame& frame, int64_t capture_time_us, int64_t tick_time_us,
+                    int64_t capture_time_error_us = 0) {
   std::vector<viewcast_layer> layers;
   layers.reserve(frame.upper_layers.size());
   for (const auto& layer : frame.upper_layers)
     layers.push_back({layer.payload.data(), layer.payload.size(), layer.is_keyframe});
   publisher.publish_frame({frame.payload.data(), frame.payload.size(), capture_time_us, tick_time_us, frame.is_keyframe,
-                           layers.data(), layers.size()});
+                           layers.data(), layers.size(), capture_time_error_us});
 }
 
 // Removes the first layer that depends on one that the previous frame lacked, and all above it. The previous frame had

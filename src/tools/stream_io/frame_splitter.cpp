@@ -88,6 +88,7 @@ class WholeFileSplitter final : public FrameSplitter {
   }
 
   void finish_stream() override { on_frame_({std::move(payload_), true}); }
+  [[nodiscard]] bool has_pending_picture() const override { return !payload_.empty(); }
 
  private:
   FrameHandler on_frame_;

@@ -7,6 +7,7 @@
 
 #include "core/base/bytes.h"
 #include "core/base/units.h"
+#include "core/wire/time_interval.h"
 
 namespace viewcast {
 
@@ -22,13 +23,12 @@ struct EncodedFrame {
   ByteVector payload;
   bool is_keyframe = false;
   std::optional<Duration> timestamp;      // On the encoder's timeline.
-  std::optional<TimePoint> capture_time;  // On CLOCK_MONOTONIC.
+  std::optional<TimePoint> capture_time;  // As a FrameHeader states it.
   std::vector<EncodedLayer> upper_layers;
-  bool is_recovery_point = false;    // Intra refresh or an open GOP starts here.
-  bool is_reordered = false;         // The encoder uses B-frames.
-  TimePoint estimated_capture_time;  // From its arrival; InputReader sets it.
-  Duration audio_delay{};            // Of the encoder of the file's sound, if it has any.
-  Duration completion_delay{};       // See CompletionDelayMeter; InputSource sets it.
+  bool is_recovery_point = false;  // Intra refresh or an open GOP starts here.
+  Duration composition_offset{};   // From `timestamp` to the presentation. 0 unless the encoder uses B-frames.
+  Duration audio_delay{};          // Of the encoder of the file's sound, if it has any.
+  std::optional<TimeInterval> capture_interval;  // Contains the capture time. InputSource sets it for a live input.
 
   // Of all layers.
   [[nodiscard]] size_t get_size() const;
@@ -43,7 +43,7 @@ class FrameSplitter {
   virtual ~FrameSplitter() = default;
   virtual void append_bytes(ByteSpan chunk) = 0;
   virtual void finish_stream() = 0;
-  // Whether it holds a picture that only the start of the next frame will complete.
+  // Whether it holds a picture that only the start of the next frame, or the end of the stream, will complete.
   [[nodiscard]] virtual bool has_pending_picture() const { return false; }
 };
 

@@ -13,16 +13,10 @@ namespace {
 constexpr double kMaxKeyframeIntervalSeconds = 0.5;
 constexpr Duration kStallTimeout = 5s;
 constexpr Duration kWarningInterval = 1min;
-constexpr size_t kIntervalCount = 9;
 
 }  // namespace
 
-void InputMonitor::record_capture(TimePoint capture_time) {
-  capture_intervals_.push_back(capture_time - std::exchange(capture_time_, capture_time));
-  if (capture_intervals_.size() > kIntervalCount) capture_intervals_.pop_front();
-}
-
-void InputMonitor::record_frame(const EncodedFrame& frame, uint64_t dropped_frame_count, double frames_per_second) {
+void InputMonitor::record_frame(const EncodedFrame& frame, double frames_per_second) {
   progress_time_ = read_process_clock();
   // The interval is judged at its end, because only then is it known whether the encoder makes key frames at all.
   const bool is_keyframe = frame.upper_layers.empty() ? frame.is_keyframe : frame.upper_layers.back().is_keyframe;
@@ -38,12 +32,17 @@ void InputMonitor::record_frame(const EncodedFrame& frame, uint64_t dropped_fram
         "key frames are over {} s apart, and a viewer starts only at one (ffmpeg: -g, without intra refresh)",
         kMaxKeyframeIntervalSeconds));
   }
-  if (frame.is_reordered) {
-    log_warning("the input has B-frames, which delay it and give pictures the capture times of others (ffmpeg: -bf 0)");
+  if (frame.composition_offset != 0us) {
+    log_warning("the input has B-frames, which delay it and widen the error of its capture times (ffmpeg: -bf 0)");
   }
-  if (dropped_frame_count > std::exchange(dropped_frame_count_, dropped_frame_count).value_or(dropped_frame_count)) {
-    log_warning("skipped frames because the input was ahead of the space's ticks");
-  }
+}
+
+void InputMonitor::check_age(Duration max_age, Duration deadline) {
+  if (max_age <= deadline) return;
+  log_warning(
+      fmt::format("the input may be older than the deadline of {} ms, and is then not delivered; check the "
+                  "source's delay, and --max-capture-delay-ms or --timestamp-clock",
+                  to_milliseconds(deadline)));
 }
 
 void InputMonitor::check_stall() {
@@ -57,11 +56,6 @@ void InputMonitor::log_warning(const std::string& message) {
   const TimePoint now = read_process_clock();
   TimePoint& last_time = warning_times_.try_emplace(message, kDistantPast).first->second;
   if (now > std::exchange(last_time, now) + kWarningInterval) write_log_line("warning: {}", message);
-}
-
-bool InputMonitor::is_faster_than(double frames_per_second) const {
-  const auto is_short = [&](Duration interval) { return 1.1 * to_seconds(interval) * frames_per_second < 1; };
-  return std::ranges::count_if(capture_intervals_, is_short) > 2 * std::ssize(capture_intervals_) / 3;
 }
 
 }  // namespace viewcast

@@ -1,7 +1,7 @@
 #include "tools/stream_io/input_reader.h"
 
 #include <fmt/core.h>
-#include <poll.h>
+#include <unistd.h>
 
 #include <filesystem>
 
@@ -19,81 +19,72 @@ void validate_path(const std::string& path, const InputOptions& options) {
   if (options.is_looping && (path == "-" || !is_file)) {
     throw InputError(fmt::format("{}: --loop needs the path of a regular file", path));
   }
-  if ((options.is_live || options.is_free_running) && is_file) {
-    throw InputError(
-        fmt::format("{}: {} needs a pipe, not a regular file", path, options.is_live ? "--live" : "--free-running"));
+}
+
+void validate_timing(const InputOptions& options) {
+  const InputTiming& timing = options.timing;
+  if (!timing.is_live && timing.min_capture_delay > 0us) throw InputError("--capture-delay-ms needs --live");
+  if (timing.timestamp_clock != TimestampClock::kUndeclared) {
+    if (options.format != InputFormat::kFlv) throw InputError("--timestamp-clock needs --format flv");
+  } else if (timing.is_live && !timing.max_capture_delay && options.format != InputFormat::kFramed) {
+    reject_undated_input(options.format == InputFormat::kFlv ? "the clock of its timestamps is not declared"
+                                                             : "its format has none");
   }
 }
 
 }  // namespace
 
 InputReader::InputReader(const InputOptions& options, InputMonitor& monitor)
-    : may_block_writer_(!options.is_live && !options.is_free_running),
-      monitor_(monitor),
-      backlog_(options.is_live && !options.is_free_running),
-      pairer_(!may_block_writer_),
-      estimator_(from_milliseconds(options.capture_delay_ms)) {
+    : timing_(options.timing), monitor_(monitor), pairer_(timing_.is_live) {
   if (!options.preview_paths.empty()) add_source(options.preview_paths, options);
   add_source(options.paths, options);
+  validate_timing(options);
 }
 
 void InputReader::add_source(const std::vector<std::string>& paths, const InputOptions& options) {
   for (const std::string& path : paths) validate_path(path, options);
   const auto on_frame = [this, layer = sources_.size()](EncodedFrame frame, uint64_t segment_index) {
-    const TimePoint now(read_api_clock());
-    if (sources_.size() == 1) return queue_frame(now, std::move(frame));
-    pairer_.add_frame(now, layer, std::move(frame), segment_index);
+    if (sources_.size() == 1) return queue_frame(std::move(frame));
+    pairer_.add_frame(TimePoint(read_api_clock()), layer, std::move(frame), segment_index);
   };
-  sources_.emplace_back(paths, options.format, options.is_looping, on_frame);
+  sources_.emplace_back(paths, options.format, options.is_looping, timing_, on_frame);
 }
 
-void InputReader::queue_frame(TimePoint now, EncodedFrame frame) {
-  frame.estimated_capture_time = estimator_.estimate_capture_time(now - frame.completion_delay, frame.timestamp);
-  has_stated_times_ = frame.capture_time.has_value();
-  spacer_.add_frame(now, std::move(frame));
-  release_frames(now);
+void InputReader::queue_frame(EncodedFrame frame) {
+  // Half of the library's limit leaves room for InputPublisher, which widens the error to keep the times rising.
+  if (frame.capture_interval && frame.capture_interval->get_error() > kMaxCaptureTimeError / 2)
+    return backlog_.skip_frame();
+  backlog_.add_frame(std::move(frame));
 }
 
-void InputReader::release_frames(TimePoint now) {
-  for (EncodedFrame& frame : spacer_.take_frames(may_hold_frames_ ? now : kNever)) {
-    monitor_.record_capture(frame.estimated_capture_time);
-    lookahead_estimator_.record_frame(frame);
-    backlog_.add_frame(std::move(frame));
-  }
-}
-
-void InputReader::read_for(Duration timeout, bool returns_on_frame) {
-  may_hold_frames_ = returns_on_frame;
+void InputReader::read_for(Duration timeout) {
   const TimePoint end_time = read_process_clock() + timeout;
-  while (!is_input_ended() && !backlog_.is_full() && (!returns_on_frame || backlog_.is_empty())) {
+  while (!is_input_ended() && backlog_.is_empty()) {
     const Duration remaining_time = std::max(end_time - read_process_clock(), 0us);
-    poll_sources(std::clamp(spacer_.get_release_time() - TimePoint(read_api_clock()), 0us, remaining_time));
+    poll_sources(remaining_time);
     if (remaining_time == 0us) return;
   }
 }
 
 void InputReader::poll_sources(Duration timeout) {
-  std::vector<pollfd> requests(sources_.size());
+  std::vector<int> descriptors(sources_.size());
+  for (size_t layer = 0; layer < sources_.size(); ++layer)
+    descriptors[layer] = pairer_.is_full(layer) ? -1 : sources_[layer].get_file_descriptor();
+  wait_for_input(descriptors, timeout, timing_);
   for (size_t layer = 0; layer < sources_.size(); ++layer) {
-    requests[layer] = {.fd = pairer_.is_full(layer) ? -1 : sources_[layer].get_file_descriptor(), .events = POLLIN};
-  }
-  const timespec limit{.tv_sec = timeout / 1s, .tv_nsec = std::chrono::nanoseconds(timeout % 1s).count()};
-  ppoll(requests.data(), requests.size(), &limit, nullptr);
-  for (size_t layer = 0; layer < sources_.size(); ++layer) {
-    if (requests[layer].revents != 0) sources_[layer].read_chunk();
+    if (descriptors[layer] >= 0) sources_[layer].read_chunk();
     if (sources_[layer].get_file_descriptor() < 0) pairer_.end_input(layer);
   }
   queue_joined_frames();
-  release_frames(TimePoint(read_api_clock()));
 }
 
 void InputReader::queue_joined_frames() {
   const TimePoint now(read_api_clock());
   while (auto frame = pairer_.take_frame(now)) {
     if (!pairer_.get_warning().empty()) monitor_.log_warning(pairer_.get_warning());
-    queue_frame(now, *std::move(frame));
+    queue_frame(*std::move(frame));
   }
-  if (may_block_writer_ || (!pairer_.is_full(0) && !pairer_.is_full(1))) return;
+  if (!timing_.is_live || (!pairer_.is_full(0) && !pairer_.is_full(1))) return;
   throw InputError(
       fmt::format("{} has a lower frame rate, or other timestamps", pairer_.is_full(0) ? "--input" : "--preview"));
 }
@@ -101,7 +92,7 @@ void InputReader::queue_joined_frames() {
 // A live camera does not wait for the end of its preview, whose writer may never have opened the pipe.
 bool InputReader::is_input_ended() const {
   return sources_.back().get_file_descriptor() < 0 && !pairer_.has_frames(0) && !pairer_.has_frames(1) &&
-         spacer_.is_empty() && (!may_block_writer_ || sources_.front().get_file_descriptor() < 0);
+         spacer_.is_empty() && (timing_.is_live || sources_.front().get_file_descriptor() < 0);
 }
 
 }  // namespace viewcast

@@ -18,6 +18,9 @@ constexpr Duration kMaxAudioDelay = 65ms;
 constexpr Duration kNominalInterval = 1s;
 // A frame that waits longer for its partner has used half of the default deadline.
 constexpr Duration kMaxWaitTime = 150ms;
+// The limits of the frames of one input that wait for partners.
+constexpr size_t kMaxFrameCount = 256;
+constexpr size_t kMaxByteCount = size_t{64} << 20;
 constexpr std::array kInputNames = {"--preview", "--input"};
 
 // Any further offset of the first timestamp means that the input lacks its first frames.
@@ -79,7 +82,7 @@ std::optional<EncodedFrame> PreviewPairer::take_frame(TimePoint now) {
 
 bool PreviewPairer::is_full(size_t layer) const {
   const Input& input = inputs_.at(layer);
-  return input.frames.size() >= FrameBacklog::kMaxFrameCount || input.byte_count >= FrameBacklog::kMaxByteCount;
+  return input.frames.size() >= kMaxFrameCount || input.byte_count >= kMaxByteCount;
 }
 
 // Whether the input of `layer` has stalled. Requires a queued frame in the other input.
@@ -132,7 +135,8 @@ EncodedFrame PreviewPairer::take_unpaired_frame(size_t layer, bool has_partner_s
                   has_partner_stalled ? stall_text : "has a lower frame rate or other timestamps", kInputNames[layer]);
   taken_position_ = inputs_[layer].frames.front().position;
   EncodedFrame frame = inputs_[layer].take_frame();
-  EncodedFrame partner{.timestamp = frame.timestamp, .capture_time = frame.capture_time};
+  EncodedFrame partner{
+      .timestamp = frame.timestamp, .capture_time = frame.capture_time, .capture_interval = frame.capture_interval};
   if (layer == 1) std::swap(frame, partner);
   return join_frames(std::move(frame), std::move(partner));
 }
@@ -145,14 +149,15 @@ EncodedFrame PreviewPairer::join_frames(EncodedFrame preview, EncodedFrame main)
   // Viewers start only at a key frame of layer 0. Those who start at an empty one lack the preview's reference picture.
   if (preview.payload.empty() && main.is_keyframe) preview.is_keyframe = inputs_[0].needs_keyframe = true;
   preview.is_recovery_point |= main.is_recovery_point;
-  preview.is_reordered |= main.is_reordered;
-  preview.completion_delay = std::max(preview.completion_delay, main.completion_delay);
+  preview.composition_offset = std::max(preview.composition_offset, main.composition_offset);
+  if (preview.capture_interval && main.capture_interval)
+    preview.capture_interval = preview.capture_interval->compute_hull(*main.capture_interval);
   if (!inputs_[1].needs_keyframe) preview.upper_layers.push_back({std::move(main.payload), main.is_keyframe});
   return preview;
 }
 
 void PreviewPairer::count_unpaired_frame() {
-  if (++unpaired_count_ < FrameBacklog::kMaxFrameCount) return;
+  if (++unpaired_count_ < kMaxFrameCount) return;
   throw InputError(fmt::format(
       "the timestamps of --input and --preview differ for {} frames; write both from one process", unpaired_count_));
 }

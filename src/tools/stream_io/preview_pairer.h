@@ -10,7 +10,7 @@
 #include <deque>
 #include <string>
 
-#include "tools/stream_io/frame_backlog.h"
+#include "tools/stream_io/frame_splitter.h"
 
 namespace viewcast {
 
@@ -25,7 +25,7 @@ class PreviewPairer {
   void end_input(size_t layer) { inputs_.at(layer).is_ended = true; }
   // Call it after add_frame until it is empty. Throws InputError if the inputs cannot be of the same captures.
   std::optional<EncodedFrame> take_frame(TimePoint now);
-  // Whether the frames of `layer` that wait for partners have reached a limit of FrameBacklog.
+  // Whether the frames of `layer` that wait for partners have reached their limit in count or bytes.
   [[nodiscard]] bool is_full(size_t layer) const;
   [[nodiscard]] bool has_frames(size_t layer) const { return !inputs_.at(layer).frames.empty(); }
   // What was wrong with the inputs at the last frame that was taken. Empty if nothing was.

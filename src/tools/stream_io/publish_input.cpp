@@ -5,7 +5,6 @@
 #include "tools/stream_io/connection_log.h"
 #include "tools/stream_io/frame_layers.h"
 #include "tools/stream_io/input_monitor.h"
-#include "tools/stream_io/live_tick.h"
 #include "tools/stream_io/stream_commands.h"
 
 namespace viewcast {
@@ -30,8 +29,7 @@ class InputPublisher {
       : reader_(options, monitor_),
         publisher_(create_publisher(connection, options)),
         connection_log_(connection),
-        is_live_(options.is_live),
-        is_free_running_(options.is_free_running) {}
+        is_live_(options.timing.is_live) {}
 
   void publish_frames() {
     while (!reader_.is_finished()) {
@@ -41,12 +39,10 @@ class InputPublisher {
       if (status.is_connected && std::exchange(is_off_air_, status.is_off_air) != status.is_off_air) {
         write_log_line("the camera is {} the air", is_off_air_ ? "off" : "on");
       }
-      // Ticks cannot carry a live input that is faster, because an inter-coded frame cannot be left out.
-      if (is_free_running_ ||
-          (is_live_ && (reader_.has_stated_times() || monitor_.is_faster_than(status.frames_per_second)))) {
+      if (is_live_) {
         publish_on_arrival();
       } else {
-        publish_on_tick(status.frames_per_second);
+        publish_on_tick();
       }
       if (has_connected_) monitor_.check_stall();
     }
@@ -57,52 +53,29 @@ class InputPublisher {
   }
 
  private:
-  void publish_on_tick(double frames_per_second) {
+  void publish_on_tick() {
     const int64_t tick_time_us = publisher_.take_tick_us();
-    reader_.read_for(Duration(tick_time_us - publisher_.get_time_us()), /*returns_on_frame=*/false);
+    reader_.read_for(Duration(tick_time_us - publisher_.get_time_us()));
     publisher_.wait_until(tick_time_us);
     if (!has_connected_) return;
-    const TimePoint tick_time{Duration(tick_time_us)};
-    // A frame that may be from before an `air on` keeps its own time, by which the gateway withholds it.
-    const bool is_off_air = publisher_.get_status().is_off_air;
-    if (std::exchange(was_off_air_at_tick_, is_off_air) && !is_off_air) on_air_time_ = tick_time;
-    while (const auto frame = reader_.get_backlog().take_frame()) {
-      if (!is_live_) return publish_frame(*frame, tick_time_us);
-      if (frame->capture_time || frame->estimated_capture_time < on_air_time_) {
-        publish_frame(*frame, 0);
-        continue;
-      }
-      const LiveTick tick = select_live_tick(frame->estimated_capture_time, TimePoint(Duration(capture_time_us_)),
-                                             tick_time, frames_per_second);
-      if (tick.wait_periods > kMaxWaitPeriods && reader_.get_backlog().omit_taken_frame()) continue;
-      const bool has_tick = tick.wait_periods <= kMaxDependencyWaitPeriods;
-      publish_frame(*frame, has_tick ? tick.time.time_since_epoch().count() : 0);
-      if (has_tick && tick.time == tick_time) return;
-    }
+    if (const auto frame = reader_.get_backlog().take_frame()) publish_frame(*frame, tick_time_us, tick_time_us, 0us);
   }
 
   void publish_on_arrival() {
-    reader_.set_deadline(get_gateway_silence(*publisher_.get_handle()).deadline);
-    reader_.read_for(kStatusInterval, /*returns_on_frame=*/true);
-    if (!has_connected_) reader_.get_backlog().drop_frames();
-    while (const auto frame = reader_.get_backlog().take_frame()) publish_frame(*frame, 0);
+    reader_.read_for(kStatusInterval);
+    if (!has_connected_ && !publisher_.get_status().is_connected) reader_.get_backlog().drop_frames();
+    while (const auto frame = reader_.get_backlog().take_frame()) {
+      VIEWCAST_ASSERT(frame->capture_interval.has_value());
+      const TimeInterval& interval = *frame->capture_interval;
+      capture_time_ = std::max(interval.get_middle(), capture_time_ + 1us);
+      publish_frame(*frame, capture_time_.count(), 0, compute_capture_error(capture_time_, interval));
+      monitor_.check_age(read_api_clock() - interval.minimum, get_gateway_silence(*publisher_.get_handle()).deadline);
+    }
   }
 
-  void declare_lookahead() {
-    const Duration lookahead = reader_.get_lookahead_estimator().get_lookahead(
-        TimePoint(Duration(publisher_.get_time_us())), publisher_.get_status().frames_per_second);
-    if (std::exchange(lookahead_, lookahead) != lookahead) publisher_.set_lookahead(lookahead.count());
-  }
-
-  // With a tick_time_us of 0, the frame has its own capture time.
-  void publish_frame(const EncodedFrame& frame, int64_t tick_time_us) {
-    const int64_t time_us = tick_time_us != 0
-                                ? tick_time_us
-                                : frame.capture_time.value_or(frame.estimated_capture_time).time_since_epoch().count();
-    capture_time_us_ = is_free_running_ ? time_us : std::max(time_us, capture_time_us_ + 1);
+  void publish_frame(const EncodedFrame& frame, int64_t capture_time_us, int64_t tick_time_us, Duration capture_error) {
     try {
-      if (is_live_ || is_free_running_) declare_lookahead();
-      publish_layers(publisher_, frame, capture_time_us_, tick_time_us);
+      publish_layers(publisher_, frame, capture_time_us, tick_time_us, capture_error.count());
     } catch (const Error& error) {
       connection_log_.record_state(publisher_);
       if (error.get_result() != VIEWCAST_ERROR_INVALID_ARGUMENT) throw;
@@ -110,8 +83,7 @@ class InputPublisher {
                                    frame.upper_layers.empty() ? "" : " (--layer-utilities declares the layers)"));
     }
     const viewcast_publisher_status status = publisher_.get_status();
-    monitor_.record_frame(frame, reader_.get_backlog().get_dropped_frame_count(),
-                          std::max(status.frames_per_second, status.sensor_frames_per_second));
+    monitor_.record_frame(frame, std::max(status.frames_per_second, status.sensor_frames_per_second));
   }
 
   InputMonitor monitor_;
@@ -119,13 +91,9 @@ class InputPublisher {
   Publisher publisher_;
   ConnectionLog connection_log_;
   bool is_live_;
-  bool is_free_running_;
   bool has_connected_ = false;  // Nothing is published before the first connection.
   bool is_off_air_ = false;
-  bool was_off_air_at_tick_ = false;
-  Duration lookahead_{};                  // As last declared.
-  TimePoint on_air_time_ = kDistantPast;  // The first tick after the last `air on`.
-  int64_t capture_time_us_ = 0;           // Of the last published frame.
+  Duration capture_time_ = kDistantPast.time_since_epoch();  // Of the last frame of a live input.
 };
 
 }  // namespace

@@ -21,9 +21,10 @@ inline void set_subscriptions(TrackClient& client, const std::vector<std::string
 }
 
 // Returns false for VIEWCAST_ERROR_LIMIT, whose message viewcast_get_last_error has.
-inline bool publish_or_drop_message(TrackClient& client, ByteSpan payload, int64_t capture_time_us) {
-  const viewcast_result result =
-      viewcast_track_client_publish_message(client.get_handle(), payload.data(), payload.size(), capture_time_us);
+inline bool publish_or_drop_message(TrackClient& client, ByteSpan payload, int64_t capture_time_us,
+                                    int64_t capture_time_error_us = 0) {
+  const viewcast_result result = viewcast_track_client_publish_message_with_error(
+      client.get_handle(), payload.data(), payload.size(), capture_time_us, capture_time_error_us);
   return result != VIEWCAST_ERROR_LIMIT && detail::check_result(result);
 }
 

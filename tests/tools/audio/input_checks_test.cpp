@@ -11,25 +11,24 @@
 namespace viewcast::audio {
 namespace {
 
-// Returns the number of muted packets in one second of mono input.
-int count_muted_packets(const std::function<double(int sample_index)>& get_sample) {
+// Returns the number of reported packets in one second of mono input.
+int count_reported_packets(const std::function<double(int sample_index)>& get_sample) {
   NoiseGuard guard(1);
-  int muted_count = 0;
+  int reported_count = 0;
   for (int index = 0; index < 48'000;) {
     std::vector<int16_t> packet(960);
     for (int16_t& sample : packet) sample = static_cast<int16_t>(std::clamp(get_sample(index++), -32768.0, 32767.0));
-    muted_count += guard.mute_noise(packet) ? 1 : 0;
+    reported_count += guard.detect_noise(packet) ? 1 : 0;
   }
-  guard.finish_input();
-  return muted_count;
+  return reported_count;
 }
 
 TEST(NoiseGuardTest, PassesSilenceFullScaleTonesClippingAndLoudNoise) {
   Random random(1);
-  EXPECT_EQ(count_muted_packets([](int) { return 0; }), 0);
-  EXPECT_EQ(count_muted_packets([](int index) { return 32767 * std::sin(2 * index); }), 0);
-  EXPECT_EQ(count_muted_packets([](int index) { return 2e5 * std::sin(0.1 * index); }), 0);
-  EXPECT_EQ(count_muted_packets([&](int) { return random.draw_uniform(-1e4, 1e4); }), 0);
+  EXPECT_EQ(count_reported_packets([](int) { return 0; }), 0);
+  EXPECT_EQ(count_reported_packets([](int index) { return 32767 * std::sin(2 * index); }), 0);
+  EXPECT_EQ(count_reported_packets([](int index) { return 2e5 * std::sin(0.1 * index); }), 0);
+  EXPECT_EQ(count_reported_packets([&](int) { return random.draw_uniform(-1e4, 1e4); }), 0);
 }
 
 TEST(NoiseGuardTest, PassesCymbalsThatPeakAtFullScale) {
@@ -38,24 +37,18 @@ TEST(NoiseGuardTest, PassesCymbalsThatPeakAtFullScale) {
     const double noise = random.draw_uniform(-1, 1) + random.draw_uniform(-1, 1) + random.draw_uniform(-1, 1);
     return 32767 * noise / 3 * std::exp(-(index % 12'000) / 20'000.0);
   };
-  EXPECT_EQ(count_muted_packets(get_sample), 0);
+  EXPECT_EQ(count_reported_packets(get_sample), 0);
 }
 
 TEST(NoiseGuardTest, PassesWhiteNoiseThatStaysBelowFullScale) {
   Random random(1);
-  EXPECT_EQ(count_muted_packets([&](int) { return random.draw_uniform(-29'000, 29'000); }), 0);
+  EXPECT_EQ(count_reported_packets([&](int) { return random.draw_uniform(-29'000, 29'000); }), 0);
 }
 
-// A known issue: expect no muted packet once it is fixed.
-TEST(NoiseGuardTest, ExpectedFailureABurstOfWhiteNoiseNearFullScaleIsMuted) {
+TEST(NoiseGuardTest, ReportsRandomBytesButNotABurstOfWhiteNoiseAtFullScale) {
   Random random(1);
-  EXPECT_GT(count_muted_packets([&](int index) { return index < 960 ? random.draw_uniform(-31'000, 31'000) : 0; }), 0);
-}
-
-TEST(NoiseGuardTest, RefusesRandomBytesAndOnlyMutesAPop) {
-  Random random(1);
-  EXPECT_THROW(count_muted_packets([&](int) { return random.draw_uniform(-32768, 32767); }), InputError);
-  EXPECT_EQ(count_muted_packets([&](int index) { return index < 960 ? random.draw_uniform(-32768, 32767) : 0; }), 6);
+  EXPECT_GT(count_reported_packets([&](int) { return random.draw_uniform(-32768, 32767); }), 0);
+  EXPECT_EQ(count_reported_packets([&](int index) { return index < 960 ? random.draw_uniform(-32768, 32767) : 0; }), 0);
 }
 
 void feed_monitor(int samples_per_block, int gap_block_count) {

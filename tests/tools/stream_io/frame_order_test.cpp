@@ -6,10 +6,16 @@
 namespace viewcast {
 namespace {
 
-// Each letter is a frame, and a capital is a key frame. Returns the frames that remain.
-std::string pass_through_backlog(bool is_live, std::string_view letters) {
-  FrameBacklog backlog(is_live);
-  for (const uint8_t letter : letters) backlog.add_frame({{letter}, letter < 'a'});
+// Each letter is a frame, and a capital is a key frame. "-" is a skipped frame. Returns the frames that remain.
+std::string pass_through_backlog(std::string_view letters) {
+  FrameBacklog backlog;
+  for (const uint8_t letter : letters) {
+    if (letter == '-') {
+      backlog.skip_frame();
+    } else {
+      backlog.add_frame({{letter}, letter < 'a'});
+    }
+  }
   std::string remaining;
   while (const auto frame = backlog.take_frame()) remaining += static_cast<char>(frame->payload[0]);
   EXPECT_EQ(backlog.get_dropped_frame_count(), letters.size() - remaining.size());
@@ -17,40 +23,11 @@ std::string pass_through_backlog(bool is_live, std::string_view letters) {
 }
 
 TEST(FrameBacklogTest, AFileLosesNothingAfterItsFirstKeyframe) {
-  EXPECT_EQ(pass_through_backlog(false, "aBcdEf"), "BcdEf");
+  EXPECT_EQ(pass_through_backlog("aBcdEf"), "BcdEf");
 }
 
-TEST(FrameBacklogTest, ALiveInputSkipsToItsNewestKeyframeUnlessItIsOnlyOneFrameAhead) {
-  EXPECT_EQ(pass_through_backlog(true, "AbcDe"), "De");
-  EXPECT_EQ(pass_through_backlog(true, "ABc"), "ABc");
-}
-
-// Returns how many of frame_count key frames with timestamps or capture times a live backlog drops.
-uint64_t count_burst_drops(int frame_count, Duration interval, bool has_capture_times) {
-  FrameBacklog backlog(/*is_live=*/true);
-  for (int index = 0; index < frame_count; ++index) {
-    EncodedFrame frame{.is_keyframe = true};
-    if (has_capture_times) {
-      frame.capture_time = TimePoint(index * interval);
-    } else {
-      frame.timestamp = index * interval;
-    }
-    backlog.add_frame(std::move(frame));
-  }
-  return backlog.get_dropped_frame_count();
-}
-
-TEST(FrameBacklogTest, ALiveInputKeepsAShortBurstOfFramesThatStateTheirTimes) {
-  for (const bool has_capture_times : {false, true}) {
-    EXPECT_EQ(count_burst_drops(4, 67ms, has_capture_times), 0);
-    EXPECT_EQ(count_burst_drops(5, 67ms, has_capture_times), 4);
-    EXPECT_EQ(count_burst_drops(3, 0ms, has_capture_times), 2);
-    EXPECT_EQ(count_burst_drops(17, 1ms, has_capture_times), 16);
-  }
-}
-
-TEST(FrameBacklogTest, ALiveInputWithoutKeyframesIsBounded) {
-  EXPECT_EQ(pass_through_backlog(true, "A" + std::string(1000, 'b')).size(), FrameBacklog::kMaxFrameCount);
+TEST(FrameBacklogTest, ASkippedFrameDropsItsDependents) {
+  EXPECT_EQ(pass_through_backlog("Ab-cDe"), "AbDe");
 }
 
 TEST(StreamSelectorTest, ChangesStreamsAndResumesAfterAGapOnlyAtKeyframes) {
@@ -99,11 +76,13 @@ TEST(StreamSelectorTest, StaysWithAnAbsentTopRankUntilItIsUndecodableOrUnranked)
 }
 
 TEST(FrameBacklogTest, AfterASkipAnUpperLayerWaitsForItsOwnKeyframe) {
-  FrameBacklog backlog(true);
+  FrameBacklog backlog;
   const auto add_frame = [&](bool is_upper_keyframe) {
     backlog.add_frame({.is_keyframe = true, .upper_layers = {{{}, is_upper_keyframe}}});
   };
-  for (const bool is_upper_keyframe : {true, false, false, true}) add_frame(is_upper_keyframe);
+  add_frame(true);
+  backlog.drop_frames();
+  for (const bool is_upper_keyframe : {false, true}) add_frame(is_upper_keyframe);
   EXPECT_EQ(backlog.take_frame()->upper_layers.size(), 0);
   EXPECT_EQ(backlog.take_frame()->upper_layers.size(), 1);
   add_frame(false);

@@ -3,9 +3,8 @@
 #include <fstream>
 
 #include "core/base/error.h"
-#include "core/base/random.h"
+#include "platform/runtime/process_clock.h"
 #include "support/temporary_directory.h"
-#include "tools/stream_io/capture_time_estimator.h"
 #include "tools/stream_io/input_reader.h"
 #include "tools/stream_io/preview_pairer.h"
 
@@ -125,163 +124,34 @@ TEST(InputReaderTest, EitherInputContinuesAfterTheOtherHasEnded) {
                        monitor);
     int frame_count = 0;
     while (!reader.is_finished()) {
-      reader.read_for(1s, /*returns_on_frame=*/true);
+      reader.read_for(1s);
       while (reader.get_backlog().take_frame()) ++frame_count;
     }
     EXPECT_EQ(frame_count, 5);
   }
 }
 
-TEST(InputReaderTest, ALiveInputKeepsItsStatedTimesAndItsRateIncludesDroppedFrames) {
+// Returns the capture interval of a `framed` key frame that a live input has read from a pipe.
+std::optional<TimeInterval> read_live_frame(Duration stated_time) {
   std::array<int, 2> descriptors{};
-  ASSERT_EQ(pipe(descriptors.data()), 0);
+  EXPECT_EQ(pipe(descriptors.data()), 0);
   const FileDescriptor read_end(descriptors[0]);
   const FileDescriptor write_end(descriptors[1]);
-  const std::vector headers(12, FrameHeader{.version = 2, .is_keyframe = 1, .capture_time_us = 7});
-  ASSERT_GT(write(write_end.get(), headers.data(), std::span(headers).size_bytes()), 0);
+  const FrameHeader header{.version = 2, .is_keyframe = 1, .capture_time_us = stated_time.count()};
+  EXPECT_GT(write(write_end.get(), &header, sizeof header), 0);
   InputMonitor monitor;
-  InputReader reader(
-      {.paths = {"/dev/fd/" + std::to_string(read_end.get())}, .format = InputFormat::kFramed, .is_live = true},
-      monitor);
-  reader.read_for(60s, /*returns_on_frame=*/true);
-  EXPECT_GT(reader.get_backlog().get_dropped_frame_count(), 0);
-  EXPECT_TRUE(monitor.is_faster_than(1));
-  EXPECT_EQ(reader.get_backlog().take_frame().value().capture_time, TimePoint(7us));
+  InputReader reader({.paths = {"/dev/fd/" + std::to_string(read_end.get())},
+                      .format = InputFormat::kFramed,
+                      .timing = {.is_live = true}},
+                     monitor);
+  reader.read_for(60s);
+  return reader.get_backlog().take_frame().value().capture_interval;
 }
 
-TEST(CompletionDelayMeterTest, ReportsAPauseButNotJitterOrASlowSource) {
-  for (const Duration period : {67ms, 500ms}) {
-    CompletionDelayMeter meter;
-    TimePoint now;
-    const auto complete_frame = [&](Duration interval) {
-      meter.record_pending_picture(now);
-      meter.record_pending_picture(now + 1ms);
-      return meter.finish_frame(now += interval);
-    };
-    for (int index = 0; index < 20; ++index) EXPECT_EQ(complete_frame(index == 5 ? 2 * period : period), 0us);
-    for (int index = 0; index < 3; ++index) EXPECT_EQ(complete_frame(2s), 2s - period);
-    EXPECT_EQ(complete_frame(period), 0us);
-  }
-}
-
-TEST(CaptureTimeEstimatorTest, FollowsASourceThatPausesOrIsSlowerThanItsTimestamps) {
-  for (const Duration period : {40ms, 44ms, 67ms}) {
-    CaptureTimeEstimator estimator(0ms);
-    for (int index = 0; index < 100; ++index) {
-      const TimePoint arrival_time((index * period) + (index < 50 ? 0ms : 400ms));
-      EXPECT_LT(arrival_time - estimator.estimate_capture_time(arrival_time, index * 40ms), index == 50 ? 460ms : 60ms);
-    }
-  }
-}
-
-TEST(CaptureTimeEstimatorTest, FollowsASourceThatIsFasterThanItsTimestampsAcrossPauses) {
-  for (const Duration period : {16ms, 33ms, 37ms}) {
-    CaptureTimeEstimator estimator(0ms);
-    TimePoint arrival_time;
-    for (int index = 0; index < 200; ++index) {
-      const bool has_paused = index == 100 || index == 110;
-      arrival_time += has_paused ? 2s : period;
-      const Duration age = arrival_time - estimator.estimate_capture_time(arrival_time, index * 40ms);
-      ASSERT_EQ(age > 0ms, has_paused) << index;
-    }
-  }
-}
-
-TEST(CaptureTimeEstimatorTest, StalledFramesOfASourceThatIsFasterThanItsTimestampsKeepTheirAge) {
-  CaptureTimeEstimator estimator(0ms);
-  for (int index = 0; index < 300; ++index) {
-    const TimePoint capture_time(index * 33ms);
-    const Duration lag = index < 100 ? 0ms : std::max(0ms, 1s - ((index - 100) * 10ms));
-    ASSERT_LT(abs(estimator.estimate_capture_time(capture_time + lag, index * 40ms) - capture_time), 10ms) << index;
-  }
-}
-
-TEST(CaptureTimeEstimatorTest, FramesBehindAStalledPipeKeepTheirAge) {
-  CaptureTimeEstimator estimator(0ms);
-  for (int index = 0; index < 50; ++index) {
-    const TimePoint capture_time(index * 40ms);
-    const TimePoint arrival_time = index < 10 ? capture_time : std::max(capture_time, TimePoint(1s + (index * 1ms)));
-    EXPECT_EQ(estimator.estimate_capture_time(arrival_time, index * 40ms), capture_time);
-  }
-}
-
-TEST(CaptureTimeEstimatorTest, FramesOfAnEncoderThatCatchesUpSlowlyKeepTheirAge) {
-  for (const Duration gain : {3ms, 13ms, 25ms}) {
-    CaptureTimeEstimator estimator(0ms);
-    for (int index = 0; index < 400; ++index) {
-      const TimePoint capture_time(index * 40ms);
-      const Duration lag = index < 10 ? 0us : std::max(0us, 1s - ((index - 10) * gain));
-      ASSERT_EQ(estimator.estimate_capture_time(capture_time + lag, index * 40ms), capture_time) << index;
-    }
-  }
-}
-
-TEST(CaptureTimeEstimatorTest, FramesOfAnEncoderThatFallsBehindAndRecoversKeepTheirAge) {
-  for (const Duration loss : {5ms, 20ms, 67ms}) {
-    CaptureTimeEstimator estimator(0ms);
-    for (int index = 0; index < 300; ++index) {
-      const TimePoint capture_time(index * 67ms);
-      const Duration lag = std::max(0us, std::min((index - 100) * loss, (50 * loss) - ((index - 150) * 30ms)));
-      ASSERT_EQ(estimator.estimate_capture_time(capture_time + lag, index * 67ms), capture_time) << index;
-    }
-  }
-}
-
-TEST(CaptureTimeEstimatorTest, FollowsASourceThatSlowsDownAfterOneWindow) {
-  CaptureTimeEstimator estimator(0ms);
-  for (int index = 0; index < 400; ++index) {
-    const TimePoint arrival_time((index * 40ms) + (std::max(0, index - 100) * 10ms));
-    const Duration age = arrival_time - estimator.estimate_capture_time(arrival_time, index * 40ms);
-    if (index > 170) ASSERT_LT(age, 60ms) << index;
-  }
-}
-
-TEST(CaptureTimeEstimatorTest, FollowsAPauseBesideALateFrame) {
-  for (const auto& [first_step, second_step] :
-       {std::pair(40ms, 1000ms), {67ms, 100ms}, {1000ms, 300ms}, {400ms, 110ms}, {1000ms, 1000ms}}) {
-    CaptureTimeEstimator estimator(0ms);
-    for (int index = 0; index < 200; ++index) {
-      const TimePoint arrival_time((index * 67ms) + (index < 100 ? 0ms : first_step) +
-                                   (index < 101 ? 0ms : second_step));
-      const Duration age = arrival_time - estimator.estimate_capture_time(arrival_time, index * 67ms);
-      if (index > 101) ASSERT_EQ(age, 0ms) << first_step.count() << ", " << index;
-    }
-  }
-}
-
-TEST(CaptureTimeEstimatorTest, FollowsASourceThatSkipsSingleFrames) {
-  CaptureTimeEstimator estimator(0ms);
-  for (int index = 0; index < 400; ++index) {
-    const TimePoint arrival_time((index + (index / 50)) * 40ms);
-    ASSERT_LE(arrival_time - estimator.estimate_capture_time(arrival_time, index * 40ms), index % 50 == 0 ? 40ms : 0ms);
-  }
-}
-
-TEST(CaptureTimeEstimatorTest, FollowsASourceThatCatchesUpOnlyInPart) {
-  CaptureTimeEstimator estimator(0ms);
-  for (int index = 0; index < 50; ++index) {
-    const TimePoint arrival_time(index < 10 ? index * 40ms : 2s + (std::max(index, 20) * 40ms));
-    const Duration age = arrival_time - estimator.estimate_capture_time(arrival_time, index * 40ms);
-    EXPECT_EQ(age > 0ms, index >= 10 && index <= 26) << index;
-  }
-}
-
-TEST(CaptureTimeEstimatorTest, TimestampsRemoveTheEncodersJitterAcrossDriftAndARestart) {
-  CaptureTimeEstimator estimator(68ms);
-  Random random(1);
-  for (int index = 0; index < 6000; ++index) {
-    const TimePoint capture_time(from_seconds(index / 29.97));
-    const TimePoint arrival_time = capture_time + 68ms + from_milliseconds(random.draw_uniform(0, 20));
-    const Duration error = estimator.estimate_capture_time(arrival_time, 1ms * (index % 3000 * 100 / 3)) - capture_time;
-    ASSERT_LT(abs(error), index % 3000 < 30 ? 21ms : 4ms) << index;
-  }
-}
-
-TEST(CaptureTimeEstimatorTest, FramesWithoutTimestampsThatArriveTogetherGetRisingTimes) {
-  CaptureTimeEstimator estimator(10ms);
-  EXPECT_EQ(estimator.estimate_capture_time(TimePoint(1s), {}), TimePoint(990ms));
-  EXPECT_EQ(estimator.estimate_capture_time(TimePoint(1s), {}), TimePoint(990'001us));
-  EXPECT_EQ(estimator.estimate_capture_time(TimePoint(2s), {}), TimePoint(1990ms));
+TEST(InputReaderTest, ALiveFrameKeepsItsStatedTimeAndIsRefusedWithoutOne) {
+  const Duration time = read_api_clock() - 1s;
+  EXPECT_EQ(read_live_frame(time), (TimeInterval{time, time}));
+  EXPECT_THAT([] { read_live_frame(0us); }, testing::ThrowsMessage<InputError>(HasSubstr("--max-capture-delay-ms")));
 }
 
 }  // namespace
