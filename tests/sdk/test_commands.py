@@ -14,6 +14,9 @@ from viewcast_tools.local_site import TIMEOUT_S, LocalSite, wait_until
 HEADER = struct.Struct("<IBBH")
 # Parameter sets only at the start, as some hardware encoders write them, and 3 slices per picture.
 ENCODER_OPTIONS = "-c:v libx264 -pix_fmt yuv420p -tune zerolatency -g 5 -x264-params slices=3 -flags +global_header"
+# Paces a generated source, and dates its pictures on CLOCK_REALTIME.
+LIVE_FILTERS = "realtime,settb=AVTB,setpts=RTCSTART+PTS"
+LIVE_OPTIONS = f"-fps_mode passthrough -enc_time_base 1:1000 {ENCODER_OPTIONS}"
 
 
 def parse_frames(data):
@@ -80,10 +83,7 @@ class CommandTest(SiteTestCase):
         self.assertRegex("".join(map(str, cameras)), "^0{12,}1{12,}0{12,}$")
 
     def test_a_live_flv_pipe_at_twice_the_rate_of_the_space_stays_decodable(self):
-        options = f"-nostdin -v error -re -f lavfi -i testsrc2=size=160x120:rate=60 {ENCODER_OPTIONS} -f flv -"
-        encoder = self.site.start_process(["ffmpeg", *options.split()], stdout=subprocess.PIPE)
-        arguments = ["--input", "-", "--live", "--format", "flv"]
-        self.site.start_client("camera", "camera-0", *arguments, stdin=encoder.process.stdout)
+        self.start_live_camera(60, "")
         path = self.site.directory / "received.h264"
         viewer = self.site.start_client(
             "viewer", "viewer-lobby", "--stream", "studio/0", "--output", path, "--frame-count", "20"
@@ -92,10 +92,10 @@ class CommandTest(SiteTestCase):
         self.assertEqual(len(hash_pictures(path)), 20)
 
     def start_live_camera(self, frames_per_second, extra_options):
-        source = f"-nostdin -v error -re -f lavfi -i testsrc2=size=160x120:rate={frames_per_second}"
-        options = f"{source} {ENCODER_OPTIONS} {extra_options} -f flv -"
+        source = f"-nostdin -v error -copyts -f lavfi -i testsrc2=size=160x120:rate={frames_per_second},{LIVE_FILTERS}"
+        options = f"{source} {LIVE_OPTIONS} {extra_options} -f flv -"
         encoder = self.site.start_process(["ffmpeg", *options.split()], stdout=subprocess.PIPE)
-        arguments = ["--input", "-", "--live", "--format", "flv"]
+        arguments = ["--input", "-", "--live", "--format", "flv", "--timestamp-clock", "realtime"]
         return self.site.start_client("camera", "camera-0", *arguments, stdin=encoder.process.stdout)
 
     def test_a_live_pipe_at_twice_the_rate_of_the_space_keeps_its_speed_and_every_frame(self):
@@ -141,12 +141,23 @@ class CommandTest(SiteTestCase):
 
     def test_a_second_encoder_is_the_preview_of_a_free_running_camera(self):
         os.mkfifo(self.site.directory / "preview")
-        output = f"{ENCODER_OPTIONS} -f flv"
+        output = f"{LIVE_OPTIONS} -f flv"
         options = (
-            f"-nostdin -y -v error -re -f lavfi -i testsrc2=size=320x240:rate=30 {output} - -s 80x60 {output} preview"
+            f"-nostdin -y -v error -copyts -f lavfi -i testsrc2=size=320x240:rate=30,{LIVE_FILTERS} "
+            f"{output} - -s 80x60 {output} preview"
         )
         encoder = self.site.start_process(["ffmpeg", *options.split()], stdout=subprocess.PIPE)
-        arguments = ["--input", "-", "--preview", "preview", "--free-running", "--format", "flv"]
+        arguments = [
+            "--input",
+            "-",
+            "--preview",
+            "preview",
+            "--free-running",
+            "--format",
+            "flv",
+            "--timestamp-clock",
+            "realtime",
+        ]
         self.site.start_client("camera", "camera-0", *arguments, stdin=encoder.process.stdout)
         path = self.site.directory / "received.h264"
         for extra_arguments, width in [([], "320"), (["--max-layers", "1"], "80")]:

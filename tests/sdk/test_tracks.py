@@ -207,7 +207,15 @@ class TrackTest(SiteTestCase):
         self.start_tone()
         source = "-v error -re -f lavfi -i aevalsrc=0.244*sin(800*PI*t):s=48000 -f s16le -"
         microphone = self.site.start_process(["ffmpeg", "-nostdin", *source.split()], stdout=subprocess.PIPE)
-        arguments = [*self.get_connection("track-copy"), "--live", "--channels", "1", "--packet-ms", "10"]
+        arguments = [
+            *self.get_connection("track-copy"),
+            "--max-capture-delay-ms",
+            "200",
+            "--channels",
+            "1",
+            "--packet-ms",
+            "10",
+        ]
         self.site.start_process([EXECUTABLE, "audio", "send", *arguments], stdin=microphone.process.stdout)
         self.wait_for_tone("--track", "*/copy")
         path = self.site.directory / "silence"
@@ -225,15 +233,16 @@ class TrackTest(SiteTestCase):
         run_program(EXECUTABLE, "audio", "receive", *self.get_connection("viewer-lobby"), *arguments)
         self.assertEqual(set(path.read_bytes()), {0})
 
-    def test_encoded_audio_and_other_sample_formats_are_refused(self):
+    def test_containers_are_refused_and_other_sample_formats_get_a_warning(self):
         for output_format in ["webm", "aiff", "adts", "mp3 -id3v2_version 0", "ac3", "s16be", "s24le", "f32le"]:
             with self.subTest(output_format):
                 options = f"-y -f lavfi -i aevalsrc=0.1*sin(2777*t):d=1:s=48000 -ac 2 -f {output_format} input"
                 run_program("ffmpeg", *options.split(), cwd=self.site.directory)
-                arguments = ["audio", "send", "--live", "--input", "input", *self.get_connection("track-music")]
+                arguments = ["audio", "send", "--input", "input", *self.get_connection("track-music")]
                 command = self.site.start_process([EXECUTABLE, *arguments])
-                self.assertEqual(command.process.wait(TIMEOUT_S), 2, command.read_log())
-                self.assertIn("expected raw samples", command.read_log())
+                is_container = output_format in ("webm", "aiff")
+                self.assertEqual(command.process.wait(TIMEOUT_S), 2 if is_container else 0, command.read_log())
+                self.assertIn("expected raw samples" if is_container else "full-scale noise", command.read_log())
 
     def test_commands_report_bad_input(self):
         (self.site.directory / "music.wav").write_bytes(b"RIFF" + bytes(4000))

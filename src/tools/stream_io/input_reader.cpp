@@ -92,7 +92,7 @@ void InputReader::queue_joined_frames() {
 // A live camera does not wait for the end of its preview, whose writer may never have opened the pipe.
 bool InputReader::is_input_ended() const {
   return sources_.back().get_file_descriptor() < 0 && !pairer_.has_frames(0) && !pairer_.has_frames(1) &&
-         spacer_.is_empty() && (timing_.is_live || sources_.front().get_file_descriptor() < 0);
+         (timing_.is_live || sources_.front().get_file_descriptor() < 0);
 }
 
 }  // namespace viewcast

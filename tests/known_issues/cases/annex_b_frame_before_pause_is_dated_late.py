@@ -13,7 +13,15 @@ from harness.loopback_space import GATEWAY_ADDRESS, get_connection_options, get_
 
 def check_capture_times():
     start_single_site()
-    arguments = [VIEWCAST, "camera", *get_connection_options("a", "camera-0"), "--input", "-", "--live"]
+    arguments = [
+        VIEWCAST,
+        "camera",
+        *get_connection_options("a", "camera-0"),
+        "--input",
+        "-",
+        "--max-capture-delay-ms",
+        20,
+    ]
     camera = start_process(arguments, "camera.log", stdin=subprocess.PIPE, bufsize=0)
     viewer = viewcast.Viewer([GATEWAY_ADDRESS], get_credential("a", "viewer-display"))
     viewer.set_ranking(["a/0"])

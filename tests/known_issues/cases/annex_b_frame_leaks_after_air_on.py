@@ -50,7 +50,7 @@ def check_case():
     viewer = viewcast.Viewer(space.get_addresses("a"), space.get_credential("viewer", "a", "display"))
     viewer.set_ranking(["b/0"])
     start_thread(record_frames, viewer, records)
-    options = ["--input", "-", "--live", "--format", "framed" if IS_CONTROL else "h264"]
+    options = ["--input", "-", "--max-capture-delay-ms", 20, "--format", "framed" if IS_CONTROL else "h264"]
     command = [VIEWCAST, "camera", *space.get_connection_options("camera", "b", 0), *options]
     camera = start_process(command, "camera.log", stdin=subprocess.PIPE, bufsize=0)
     url = f"http://127.0.0.1:{space.get_http_port('b', 0)}"

@@ -28,7 +28,7 @@ def check_case():
     subscriber = space.open_subscriber("a", ["b/voice"])
     options = [*space.get_connection_options("viewer", "a", "lobby"), "--track", "b/voice", "--duration-s", 10]
     receiver = start_process([VIEWCAST, "audio", "receive", *options, "--output", "output.raw"], "receive.log")
-    options = [*space.get_connection_options("track", "b", "voice"), "--live", "--packet-ms", 60]
+    options = [*space.get_connection_options("track", "b", "voice"), "--max-capture-delay-ms", 40, "--packet-ms", 60]
     sender = start_process([VIEWCAST, "audio", "send", *options], "send.log", stdin=subprocess.PIPE, bufsize=0)
     url = f"http://127.0.0.1:{space.get_http_port('b', 0)}"
     write_chunks(sender, 0, 240)

@@ -1,4 +1,4 @@
-"""`audio send` reads 2 s of valid 16-bit samples: a tone, and then white noise at -7 dBFS RMS.
+"""`audio send` reads 2 s of valid 16-bit samples: a tone, and then white noise that peaks near full scale.
 
 Expected: it mutes nothing, and exits with 0.
 """
@@ -11,7 +11,7 @@ from pathlib import Path
 from harness.case import IS_CONTROL, run_case, run_viewcast
 from harness.loopback_space import get_connection_options, start_single_site
 
-AMPLITUDE = 6000 if IS_CONTROL else 25_000
+AMPLITUDE = 6000 if IS_CONTROL else 32_000
 
 
 def check_exit_code():

@@ -1,4 +1,4 @@
-"""An encoder holds 10 pictures back, and feeds `camera --live` without capture times. It is off the air for 2 s.
+"""An encoder holds 10 pictures back, and feeds `camera --live` with a declared delay. It is off the air for 2 s.
 
 Expected: a viewer at another site gets no picture that was exposed between `air off` and `air on`.
 """

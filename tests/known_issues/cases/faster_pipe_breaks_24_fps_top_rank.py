@@ -6,8 +6,9 @@ Expected (docs/rigs.md): rank 1 delivers its 15 frames a second. In the control,
 
 import time
 
-from harness.case import IS_CONTROL, VIEWCAST, require_programs, run_case, start_process
+from harness.case import IS_CONTROL, require_programs, run_case, start_process
 from harness.gstreamer_camera import X264, require_plugin
+from harness.inter_coded_pipe import make_ffmpeg_camera_command
 from harness.wan_space import WanSpace
 
 
@@ -24,9 +25,11 @@ def check_delivery():
         "a-camera.log",
     )
     start_process(
-        "ffmpeg -v error -f lavfi -i testsrc=s=160x120:r=30,realtime -pix_fmt yuv420p -c:v libx264 -preset veryfast "
-        f"-tune zerolatency -g 7 -f flv - | {VIEWCAST} camera --input - --format flv --free-running "
-        + " ".join(space.get_connection_options("camera", "b", 0)),
+        make_ffmpeg_camera_command(
+            "testsrc=s=160x120:r=30",
+            "-preset veryfast -tune zerolatency -g 7",
+            space.get_connection_options("camera", "b", 0),
+        ),
         "b-camera.log",
     )
     viewer = space.open_viewer("b", ["a/0", "b/0"])

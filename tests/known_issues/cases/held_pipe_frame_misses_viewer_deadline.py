@@ -1,5 +1,5 @@
-"""A 15 fps `framed` pipe without capture times skips two exposures, each before a key frame. Its frames reach
-`camera --free-running` 200 ms after their exposure. The viewer's deadline is 230 ms, and the space's is 300 ms.
+"""A 15 fps `framed` pipe with capture times skips two exposures, each before a key frame. Its frames reach
+`camera --live` 200 ms after their exposure. The viewer's deadline is 230 ms, and the space's is 300 ms.
 In the control, they take 130 ms.
 
 Expected: every frame is delivered, since all arrive in time.
@@ -10,9 +10,9 @@ from harness.inter_coded_pipe import check_lost_frames
 
 
 def check_frames():
-    options = f"--free-running --capture-delay-ms {130 if IS_CONTROL else 200}"
+    age_s = 0.13 if IS_CONTROL else 0.2
     delays_s = [index // 21 / 15 for index in range(63)]
-    return check_lost_frames("framed", options, 15, delays_s, max_lost_count=3, deadline_us=230_000)
+    return check_lost_frames("framed", 15, delays_s, max_lost_count=3, fixed_age_s=age_s, deadline_us=230_000)
 
 
-run_case(check_frames, expected_failure="intermittent")
+run_case(check_frames)

@@ -12,7 +12,7 @@ def check_frames():
     delays_s = [0] * 280
     if not IS_CONTROL:
         delays_s[1::35] = [delay_ms / 1000 for delay_ms in range(70, 190, 15)]
-    return check_lost_frames("flv", "--live", 14.95, delays_s, max_lost_count=8)
+    return check_lost_frames("flv", 14.95, delays_s, max_lost_count=8)
 
 
 run_case(check_frames)

@@ -10,6 +10,4 @@ from harness.inter_coded_pipe import check_lost_frames
 FRAMES_PER_SECOND = 14.9
 DELAYS_S = [0] * 3 if IS_CONTROL else [2 / FRAMES_PER_SECOND, 1 / FRAMES_PER_SECOND, 0]
 
-run_case(
-    lambda: check_lost_frames("flv", "--live", FRAMES_PER_SECOND, DELAYS_S * 60, max_lost_count=18, keyframe_interval=1)
-)
+run_case(lambda: check_lost_frames("flv", FRAMES_PER_SECOND, DELAYS_S * 60, max_lost_count=18, keyframe_interval=1))

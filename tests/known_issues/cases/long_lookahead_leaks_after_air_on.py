@@ -1,4 +1,4 @@
-"""An encoder holds 40 pictures back, and feeds `camera --live` without capture times. It is off the air for 2 s.
+"""An encoder holds 40 pictures back, and feeds `camera --live` with a declared delay. It is off the air for 2 s.
 
 Expected: a viewer at another site gets no picture that was exposed between `air off` and `air on`.
 """
@@ -6,4 +6,4 @@ Expected: a viewer at another site gets no picture that was exposed between `air
 from harness.case import run_case
 from harness.lookahead_encoder import check_hidden_pictures
 
-run_case(lambda: check_hidden_pictures(lookahead_frame_count=40), expected_failure="intermittent")
+run_case(lambda: check_hidden_pictures(lookahead_frame_count=40))

@@ -6,13 +6,11 @@ Expected: a viewer at another site has no gap of over 1 s.
 import signal
 import time
 
-from harness.case import IS_CONTROL, VIEWCAST, require_programs, run_case, run_viewcast, start_process
+from harness.case import IS_CONTROL, require_programs, run_case, run_viewcast, start_process
+from harness.inter_coded_pipe import make_ffmpeg_camera_command
 from harness.wan_space import WanSpace
 
-ENCODER_COMMAND = (
-    "ffmpeg -v error -re -f lavfi -i testsrc=size=160x120:rate=15 -pix_fmt yuv420p"
-    " -c:v libx264 -bf 0 -g 45 -flush_packets 1 -f flv -"
-)
+ENCODER_OPTIONS = "-tune zerolatency -g 45"
 
 
 def check_gap():
@@ -20,8 +18,8 @@ def check_gap():
     space = WanSpace()
     space.add_mesh("ab", gateway_count=2)
     space.start_sites()
-    options = " ".join([*space.get_connection_options("camera", "a", 0), "--gateway", space.get_addresses("a")[1]])
-    start_process(f"{ENCODER_COMMAND} | {VIEWCAST} camera {options} --input - --format flv --live", "camera.log")
+    options = [*space.get_connection_options("camera", "a", 0), "--gateway", space.get_addresses("a")[1]]
+    start_process(make_ffmpeg_camera_command("testsrc=size=160x120:rate=15", ENCODER_OPTIONS, options), "camera.log")
     log = space.open_viewer("b", ["a/0"])
     log.require_frames("a/0")
     for command in [] if IS_CONTROL else ["off", "on"]:

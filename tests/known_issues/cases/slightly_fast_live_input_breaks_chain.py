@@ -8,5 +8,5 @@ from harness.case import IS_CONTROL, run_case
 from harness.inter_coded_pipe import check_lost_frames
 
 run_case(
-    lambda: check_lost_frames("flv", "--live", 18 if IS_CONTROL else 16, [0] * 240, max_lost_count=17),
+    lambda: check_lost_frames("flv", 18 if IS_CONTROL else 16, [0] * 240, max_lost_count=17),
 )

@@ -1,8 +1,9 @@
-"""`audio send --live` gets writes of 125 ms. Their source stalls for 1 s, and catches up at twice real time.
+"""`audio send --live` gets `framed` blocks of 125 ms. Their source stalls for 1 s, and catches up at twice real time.
 
-Expected (tracks.md): the samples behind the stall keep their age, and so are dropped at their deadline.
+Expected (audio.md): the samples behind the stall keep their age, and so are dropped at their deadline.
 """
 
+import struct
 import subprocess
 import time
 
@@ -23,14 +24,15 @@ def check_capture_times():
     client, messages = TrackClient([GATEWAY_ADDRESS], get_credential("a", "viewer-display")), []
     client.set_subscriptions(["a/music"])
     start_thread(record_messages, client, messages)
-    command = [VIEWCAST, "audio", "send", "--live", *get_connection_options("a", "track-music")]
+    command = [VIEWCAST, "audio", "send", "--live", "--format", "framed", *get_connection_options("a", "track-music")]
     sender = start_process(command, "send.log", stdin=subprocess.PIPE, bufsize=0)
     start_time = write_time = time.monotonic() + 3
     for index in range(64):
         write_time = max(start_time + (index + 1) * WRITE_DURATION_S, write_time + WRITE_DURATION_S / CATCH_UP_SPEED)
         write_time += index == STALL_INDEX
         time.sleep(max(0, write_time - time.monotonic()))
-        sender.stdin.write(bytes(24_000))
+        time_us = round((start_time + index * WRITE_DURATION_S) * 1e6)
+        sender.stdin.write(struct.pack("<IBBHq", 24_000, 2, 1, 0, time_us) + bytes(24_000))
     require_condition(messages and abs(messages[0][1] - start_time) < 0.015, "the first message is missing or late")
     # A message that the sender drops has no sequence number, so only the first ones after the stall are compared.
     error_s = max(

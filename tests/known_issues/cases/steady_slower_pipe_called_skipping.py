@@ -1,11 +1,12 @@
-"""ffmpeg feeds `camera --live` a steady 12 fps in a space of 15 fps. The control has `--free-running`.
+"""ffmpeg feeds `camera --live` a steady 12 fps in a space of 15 fps. The control has 15 fps.
 
 Expected (docs/monitoring.md): no `camera_skipping` warning, whose remedy is "a lower, steady frame rate".
 """
 
 import time
 
-from harness.case import IS_CONTROL, VIEWCAST, require_condition, require_programs, run_case, start_process
+from harness.case import IS_CONTROL, require_condition, require_programs, run_case, start_process
+from harness.inter_coded_pipe import make_ffmpeg_camera_command
 from harness.wan_space import WanSpace
 
 
@@ -14,12 +15,9 @@ def check_problems():
     space = WanSpace()
     space.add_mesh(["a", "b"])
     space.start_sites()
-    options = ["--free-running" if IS_CONTROL else "--live", *space.get_connection_options("camera", "b", 0)]
-    start_process(
-        "ffmpeg -v error -f lavfi -i testsrc=s=160x120:r=12,realtime -pix_fmt yuv420p -c:v libx264 -preset veryfast "
-        f"-tune zerolatency -g 12 -f flv - | {VIEWCAST} camera --input - --format flv {' '.join(options)}",
-        "camera.log",
-    )
+    source = f"testsrc=s=160x120:r={15 if IS_CONTROL else 12}"
+    options = space.get_connection_options("camera", "b", 0)
+    start_process(make_ffmpeg_camera_command(source, "-preset veryfast -tune zerolatency -g 12", options), "camera.log")
     viewer = space.open_viewer("a", ["b/0"])
     viewer.require_frames("b/0")
     time.sleep(18)

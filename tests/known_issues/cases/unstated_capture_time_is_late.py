@@ -1,16 +1,15 @@
-"""A 15 fps source writes frames to `camera --live` 50 ms after their exposure, and their headers state no time.
+"""A source writes a frame to `camera --live` 50 ms after its exposure, and its header states no time.
 
-Expected: the capture time, from which the deadline and the 33 ms window count, is that of the exposure.
+Expected: the command exits with 2 and names the remedy, instead of guessing a time. The control states the time.
 """
 
-import statistics
 import struct
 import subprocess
 import time
+from pathlib import Path
 
-import viewcast
-from harness.case import IS_CONTROL, VIEWCAST, require_condition, run_case, start_process
-from harness.loopback_space import GATEWAY_ADDRESS, get_connection_options, get_credential, start_single_site
+from harness.case import IS_CONTROL, VIEWCAST, run_case, start_process
+from harness.loopback_space import get_connection_options, start_single_site
 
 
 def check_case():
@@ -18,19 +17,11 @@ def check_case():
     options = ["--input", "-", "--format", "framed", "--live"]
     arguments = [VIEWCAST, "camera", *get_connection_options("a", "camera-0"), *options]
     camera = start_process(arguments, "camera.log", stdin=subprocess.PIPE, bufsize=0)
-    viewer = viewcast.Viewer([GATEWAY_ADDRESS], get_credential("a", "viewer-display"))
-    viewer.set_ranking(["a/0"])
-    errors_ms = []
-    for _ in range(90):
-        exposure_time_us = viewer.get_time_us() - 50_000
-        camera.stdin.write(struct.pack("<IBBHqq", 8, 2, 1, 0, exposure_time_us if IS_CONTROL else 0, exposure_time_us))
-        time.sleep(1 / 15)
-        for event in iter(viewer.poll_event, None):
-            for frame in getattr(event, "frames", []):
-                errors_ms.append(abs(frame.capture_time_us - struct.unpack("<q", frame.payload)[0]) / 1000)
-    require_condition(errors_ms, "no frame arrived")
-    error_ms = statistics.median(errors_ms)
-    return error_ms < 10, "capture times within 10 ms of the exposures", f"{error_ms:.0f} ms"
+    exposure_time_us = time.monotonic_ns() // 1000 - 50_000
+    camera.communicate(struct.pack("<IBBHq", 0, 2, 1, 0, exposure_time_us if IS_CONTROL else 0))
+    expected = (0, False) if IS_CONTROL else (2, True)
+    actual = (camera.returncode, "--max-capture-delay-ms" in Path("camera.log").read_text())
+    return actual == expected, f"(exit code, has remedy) = {expected}", actual
 
 
-run_case(check_case, expected_failure="deterministic")
+run_case(check_case)

@@ -9,6 +9,7 @@ import time
 
 from harness.case import IS_CONTROL, VIEWCAST, require_condition, run_case, start_process
 from harness.clients import read_picture_widths
+from harness.inter_coded_pipe import make_ffmpeg_camera_command
 from harness.loopback_space import get_connection_options, start_single_site
 
 RATES = (15, 15 if IS_CONTROL else 30)
@@ -20,10 +21,11 @@ def check_case():
     time.sleep(2.5)
     for index, (rate, width) in enumerate(zip(RATES, WIDTHS, strict=True)):
         start_process(
-            f"ffmpeg -nostdin -v error -re -f lavfi -i testsrc2=rate={rate}:size={width}x90 -pix_fmt yuv420p "
-            "-c:v libx264 -preset veryfast -tune zerolatency -g 7 -f flv - | "
-            f"'{VIEWCAST}' camera {' '.join(get_connection_options('a', f'camera-{index}'))} "
-            f"--input - --format flv --live",
+            make_ffmpeg_camera_command(
+                f"testsrc2=rate={rate}:size={width}x90",
+                "-preset veryfast -tune zerolatency -g 7",
+                get_connection_options("a", f"camera-{index}"),
+            ),
             "camera.log",
         )
     time.sleep(5)

@@ -1,4 +1,4 @@
-"""An encoder with lookahead feeds `camera --live` without capture times, and is off the air for 2 s."""
+"""An encoder with lookahead feeds `camera --live` with a declared delay, and is off the air for 2 s."""
 
 import collections
 import struct
@@ -33,12 +33,14 @@ def record_exposure_times(viewer, exposure_times):
 
 
 def check_hidden_pictures(lookahead_frame_count):
+    held_count = 0 if IS_CONTROL else lookahead_frame_count
     space = WanSpace()
-    space.add_mesh("ab")
+    space.add_mesh("ab", tables="[space]\ndeadline_ms = 5000")
     space.start_sites()
     options = [*space.get_connection_options("camera", "a", 0), "--input", "-", "--format", "framed", "--live"]
+    options += ["--max-capture-delay-ms", 70 * held_count + 100]
     camera = start_process([VIEWCAST, "camera", *options], "camera.log", stdin=subprocess.PIPE, bufsize=0)
-    start_thread(write_frames, camera.stdin, 0 if IS_CONTROL else lookahead_frame_count)
+    start_thread(write_frames, camera.stdin, held_count)
     viewer = viewcast.Viewer(space.get_addresses("b"), space.get_credential("viewer", "b", "display"))
     viewer.set_ranking(["a/0"])
     exposure_times = []
