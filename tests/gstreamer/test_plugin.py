@@ -179,6 +179,10 @@ class PluginTest(SiteTestCase):
         self.assertLess(statistics.median(abs(index - round(index)) for index in indices), 0.01)
         self.assertAlmostEqual(statistics.median(b - a for a, b in itertools.pairwise(indices)), 2, delta=0.01)
 
+    def test_a_declared_delay_counts_against_the_deadline_of_a_viewer(self) -> None:
+        camera = self.start_pipeline(f"{SOURCE} ! {X264} ! viewcastsink max-capture-delay-ms=2000")
+        self.check_deadline_excludes_camera(1_500_000, camera.read_log)
+
     def test_an_encoder_rests_until_it_is_requested_and_then_fits_a_thin_uplink(self) -> None:
         self.site.run_command("credential", "issue", "space", "site", "wings", "--cameras", "1")
         (self.site.directory / "wings.toml").write_text(

@@ -3,9 +3,11 @@
 import os
 import subprocess
 import unittest
+from collections.abc import Callable
 from pathlib import Path
 
-from viewcast_tools.local_site import TIMEOUT_S, LocalSite
+import viewcast
+from viewcast_tools.local_site import TIMEOUT_S, LocalSite, wait_until
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 EXECUTABLE = Path(os.environ["VIEWCAST_EXECUTABLE"])
@@ -34,3 +36,16 @@ def hash_pictures(path):
 class SiteTestCase(unittest.TestCase):
     def setUp(self):
         self.site = self.enterContext(LocalSite(EXECUTABLE, deadline_ms=DEADLINE_MS))
+
+    def check_deadline_excludes_camera(self, deadline_us: int, read_log: Callable[[], str]) -> None:
+        """Asserts that studio/0 reaches a viewer with the deadline of the space, but none with `deadline_us`."""
+        connection = [self.site.address], self.site.get_credential("viewer-lobby")
+        with (
+            viewcast.Viewer(*connection) as viewer,
+            viewcast.Viewer(*connection, deadline_us=deadline_us) as strict_viewer,
+        ):
+            viewer.set_ranking(["studio/0"])
+            strict_viewer.set_ranking(["studio/0"])
+            for _ in range(60):
+                wait_until(lambda: getattr(viewer.poll_event(), "frames", None), read_log)
+            self.assertFalse([event for event in iter(strict_viewer.poll_event, None) if getattr(event, "frames", [])])

@@ -38,7 +38,7 @@ class LiveInputTest(SiteTestCase):
         self.subscriber.set_subscriptions(["*/*"])
 
     def start_recipe(self, page: str, marker: str, prelude: str = "") -> LoggedProcess:
-        """Runs the page's variables and its pipeline that contains `marker`, with this site's gateway."""
+        """Runs the page's setup lines and its pipeline that contains `marker`, with this site's gateway."""
         script = "\n".join(re.findall(r"```sh\n(.*?)```", (SOURCE_DIRECTORY / "docs" / page).read_text(), re.DOTALL))
         (pipeline,) = (text for text in re.findall(r"^.* \|\n.*", script, re.MULTILINE) if marker in text)
         # Like a V4L2 device, this source stamps each picture with CLOCK_MONOTONIC. Its pictures are 700 ms old.
@@ -46,7 +46,7 @@ class LiveInputTest(SiteTestCase):
         source = f"-f lavfi -i testsrc2=r=15:s=640x360,realtime,settb=AVTB,setpts=RTCTIME-{offset_us}"
         lines = [
             f"PATH={EXECUTABLE.parent}:$PATH; cp space/credentials/studio/*.pem .",
-            *re.findall(r"^\w+=.*", script, re.MULTILINE),
+            *re.findall(r"^(?:\w+=|mkfifo ).*", script, re.MULTILINE),
             f"gateways='--gateway {self.site.address}'",
             prelude,
             re.sub(r"-f v4l2 .*-i /dev/video0", source, pipeline),
@@ -155,12 +155,7 @@ class LiveInputTest(SiteTestCase):
         self.start_writer(
             camera.process.stdin.fileno(), lambda time_us: struct.pack("<IBBHq", 8, 1, 1, 0, time_us), 33_333
         )
-        credential = self.site.get_credential("viewer-lobby")
-        with viewcast.Viewer([self.site.address], credential, deadline_us=1_500_000) as strict_viewer:
-            strict_viewer.set_ranking(["studio/0"])
-            for _ in range(60):
-                self.receive_frame(camera)
-            self.assertFalse([event for event in iter(strict_viewer.poll_event, None) if getattr(event, "frames", [])])
+        self.check_deadline_excludes_camera(1_500_000, camera.read_log)
 
     def test_a_live_input_without_times_or_a_bound_exits_with_the_remedy(self) -> None:
         clients = [self.start_sender("--live")]

@@ -84,7 +84,7 @@ bool NoiseGuard::detect_noise(std::span<const int16_t> packet) {
       noise_end_index_ = sample_count_ + kNoiseHoldCount;
   }
   if (start_index < noise_end_index_) noise_sample_count_ += sample_count_ - start_index;
-  return noise_sample_count_ > std::max(kMinNoiseCount, sample_count_ / 2);
+  return noise_sample_count_ > kMinNoiseCount && is_mostly_noise();
 }
 
 void SampleRateMonitor::record_arrival(Duration now, int64_t sample_count) {

@@ -20,6 +20,8 @@ class NoiseGuard {
   // Returns whether most of the input so far has been such noise. Valid audio can be, so that is no error. Throws
   // InputError if the input begins with the signature of a container.
   bool detect_noise(std::span<const int16_t> packet);
+  // The same for the end of the input, however short that was.
+  [[nodiscard]] bool is_mostly_noise() const { return 2 * noise_sample_count_ > sample_count_; }
 
  private:
   int channel_count_;

@@ -66,6 +66,13 @@ class AudioSender {
     if (splitter_) splitter_->finish_stream();
     packetizer_.pad_packet();
     send_packets();
+    if (noise_guard_.is_mostly_noise()) log_noise_warning();
+  }
+
+  void log_noise_warning() {
+    monitor_.log_warning(
+        fmt::format("the input reads as full-scale noise; if it is encoded audio or has another sample format, {}",
+                    kConversionAdvice));
   }
 
   ByteSpan read_chunk() {
@@ -100,11 +107,7 @@ class AudioSender {
 
   void send_packets() {
     while (const auto packet = packetizer_.take_packet()) {
-      if (noise_guard_.detect_noise(packet->samples)) {
-        monitor_.log_warning(
-            fmt::format("the input reads as full-scale noise; if it is encoded audio or has another sample format, {}",
-                        kConversionAdvice));
-      }
+      if (noise_guard_.detect_noise(packet->samples)) log_noise_warning();
       if (packet->follows_pause) encoder_.reset_state();
       const TimeInterval interval = options_.timing.is_live ? packet->capture_interval : wait_for_playback();
       publish_packet(encoder_.encode_samples(packet->samples), interval);

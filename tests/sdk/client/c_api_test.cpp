@@ -185,6 +185,7 @@ TEST_F(CApiTest, RejectsAnInvalidFrame) {
       {"library's clock", {.capture_time_us = INT64_MAX}},
       {"payload is NULL", {.payload_size = 1}},
       {"exceeds", {.payload = "", .payload_size = VIEWCAST_MAX_PAYLOAD_SIZE + 1}},
+      {"capture_time_error_us", {.capture_time_us = now_us + 1, .capture_time_error_us = -1}},
       {"tick_time_us", {.capture_time_us = now_us + 1, .tick_time_us = INT64_MIN}}};
   for (const auto& entry : frames_by_message) {
     EXPECT_THAT([&] { publisher.publish_frame(entry.second); }, ThrowsMessage<Error>(HasSubstr(entry.first)));
