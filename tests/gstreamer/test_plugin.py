@@ -187,7 +187,8 @@ class PluginTest(SiteTestCase):
         self.site.run_command("credential", "issue", "space", "site", "wings", "--cameras", "1")
         (self.site.directory / "wings.toml").write_text(
             '[gateway]\nlisten = "127.0.0.1:0"\ncredential = "space/credentials/wings/gateway-0.pem"\n'
-            '[site]\nname = "wings"\nuplink_mbps = 2\nuplink_limit_mbps = 2\nstarts_off_air = false\ndownlink_mbps = 100\n'
+            '[site]\nname = "wings"\nuplink_mbps = 2\nuplink_limit_mbps = 2\nstarts_off_air = false\n'
+            "downlink_mbps = 100\n"
             f'[space]\nframes_per_second = 30\ndeadline_ms = {DEADLINE_MS}\n[time]\nsource = "none"\n'
             f'[[peers]]\nname = "studio"\naddresses = ["{self.site.address}"]\n'
         )
