@@ -1,4 +1,4 @@
-"""A 15 fps `framed` pipe with capture times skips two exposures, each before a key frame. Its frames reach
+"""A 15 fps `framed` pipe without capture times skips two exposures, each before a key frame. Its frames reach
 `camera --live` 270 ms after their exposure, and the deadline is 300 ms. In the control, they take 200 ms.
 
 Expected: every frame is delivered, since all arrive in time.
@@ -9,9 +9,13 @@ from harness.inter_coded_pipe import check_lost_frames
 
 
 def check_frames():
-    age_s = 0.2 if IS_CONTROL else 0.27
+    delay_ms = 200 if IS_CONTROL else 270
     return check_lost_frames(
-        "framed", 15, [index // 21 / 15 for index in range(63)], max_lost_count=3, fixed_age_s=age_s
+        "framed",
+        15,
+        [index // 21 / 15 for index in range(63)],
+        max_lost_count=3,
+        delay_range_ms=(delay_ms - 10, delay_ms),
     )
 
 

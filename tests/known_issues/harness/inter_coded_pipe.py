@@ -44,15 +44,17 @@ def check_lost_frames(
     max_lost_count,
     keyframe_interval=KEYFRAME_INTERVAL,
     deadline_us=0,
-    fixed_age_s=None,
+    delay_range_ms=None,
 ):
     """Writes one frame for each entry of `delays_s`, that long after it is due. Returns the result of a case.
 
-    A frame states that it was captured when it was due, or `fixed_age_s` before its write.
+    A frame states that it was captured when it was due, unless `delay_range_ms` declares its delay instead.
     """
     start_single_site()
     is_flv = input_format == "flv"
     options = ["--input", "-", "--format", input_format, "--timestamp-clock=monotonic" if is_flv else "--live"]
+    if delay_range_ms:
+        options += ["--capture-delay-ms", delay_range_ms[0], "--max-capture-delay-ms", delay_range_ms[1]]
     arguments = [VIEWCAST, "camera", *get_connection_options("a", "camera-0"), *options]
     camera = start_process(arguments, "camera.log", stdin=subprocess.PIPE, bufsize=0)
     viewer = viewcast.Viewer([GATEWAY_ADDRESS], get_credential("a", "viewer-display"), deadline_us=deadline_us)
@@ -71,7 +73,7 @@ def check_lost_frames(
     for index, delay_s in enumerate([0] * WARMUP_FRAME_COUNT + delays_s):
         due_time = start_time + index / frames_per_second
         time.sleep(max(0, due_time + delay_s - time.monotonic()))
-        capture_time = due_time if fixed_age_s is None else due_time + delay_s - fixed_age_s
+        capture_time = 0 if delay_range_ms else due_time
         camera.stdin.write(encode_frame(index, capture_time, keyframe_interval))
     time.sleep(0.5)
     require_condition(delivered_indexes, "no frame arrived")
