@@ -35,5 +35,6 @@ add_library(next_version SHARED ${sources} ${edited_directory}/core/gateway/gate
 set_target_properties(next_version PROPERTIES EXPORT_COMPILE_COMMANDS OFF)
 target_include_directories(next_version BEFORE PRIVATE . ${edited_directory})
 target_compile_options(next_version PRIVATE -O1)
+target_compile_definitions(next_version PRIVATE VIEWCAST_VERSION="${PROJECT_VERSION}")
 target_link_libraries(next_version PRIVATE viewcast_simulator)
 viewcast_add_tests(upgrade viewcast_simulator next_version)
