@@ -1,0 +1,1 @@
+viewcast_add_module(wavelet)
