@@ -1,6 +1,7 @@
 #include "core/link/send_queue.h"
 
 #include <algorithm>
+#include <set>
 #include <utility>
 
 #include "core/link/frame_sender.h"
@@ -12,19 +13,42 @@ namespace {
 
 constexpr Duration kPlanLifetime = 4ms;
 
+// The transfer with the highest key is evicted first. Among equals that is the newest, on which no queued frame
+// depends.
+auto get_eviction_key(const TransferPointer& transfer) {
+  return std::tuple(transfer->service_class == ServiceClass::kSpeculative, transfer->options.exceeds_outside_share,
+                    transfer->service_class == ServiceClass::kDeferred, transfer->frame->get_info().track.layer,
+                    -transfer->options.priority, transfer->sequence);
+}
+
 }  // namespace
 
 void SendQueue::add_transfer(const TransferPointer& transfer) {
-  if (transfers_.size() == kMaxTransferCount) {
-    const auto oldest = std::ranges::min_element(
-        transfers_, {}, [](const TransferPointer& other) { return other->options.arrival_deadline; });
-    drop_transfer(**oldest, DropCause::kSendQueueFull);
-    transfers_.erase(oldest);
-  }
+  if (transfers_.size() >= transfer_limit_) enforce_transfer_limit();
   transfer->is_queued = true;
   transfer->sequence = next_sequence_++;
   transfers_.push_back(transfer);
   plan_expiry_time_ = kDistantPast;
+}
+
+size_t SendQueue::count_subscriptions() const {
+  std::set<std::pair<PeerId, TrackId>> subscriptions;
+  for (const TransferPointer& transfer : transfers_)
+    subscriptions.emplace(transfer->sender->get_path().get_peer(), transfer->frame->get_info().track);
+  return subscriptions.size();
+}
+
+// Leaves an eighth of the limit free, so that a full queue is not scanned for every added transfer.
+void SendQueue::enforce_transfer_limit() {
+  transfer_limit_ = kBaseTransferLimit + (kTransfersPerSubscription * count_subscriptions());
+  const size_t retained_count = transfer_limit_ - (transfer_limit_ / 8);
+  if (transfers_.size() <= retained_count) return;
+  std::ranges::sort(transfers_, {}, get_eviction_key);
+  for (const TransferPointer& transfer : std::span(transfers_).subspan(retained_count)) {
+    transfer->sender->get_decode_state().record_dropped_frame(transfer->frame->get_info());
+    drop_transfer(*transfer, DropCause::kSendQueueFull);
+  }
+  transfers_.resize(retained_count);
 }
 
 void SendQueue::cancel_transfers(const std::function<bool(const Transfer&)>& is_cancelled) {

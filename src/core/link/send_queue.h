@@ -3,6 +3,9 @@
 // The first transfer in the send order that has bytes to send, on a path that has an allowance, sends a train. So a
 // slow link or a frame that is still arriving never idles the uplink. A transfer is dropped as soon as it cannot
 // arrive by its deadline.
+//
+// One tick adds a transfer for each admitted subscription, which is a pair of peer and track. The queue's size limit
+// therefore grows with the subscriptions that have transfers in it. A full queue evicts its least valuable transfers.
 #pragma once
 
 #include <functional>
@@ -15,7 +18,9 @@ namespace viewcast {
 
 class SendQueue {
  public:
-  static constexpr size_t kMaxTransferCount = 2048;
+  // The size limit is kBaseTransferLimit, plus kTransfersPerSubscription for each subscription.
+  static constexpr size_t kBaseTransferLimit = 2048;
+  static constexpr size_t kTransfersPerSubscription = 4;
 
   SendQueue(LinkContext& context, PathKind kind) : context_(context), is_uplink_(kind == PathKind::kRemote) {}
 
@@ -27,6 +32,8 @@ class SendQueue {
 
  private:
   [[nodiscard]] std::optional<BitRate> get_uplink_rate() const;
+  [[nodiscard]] size_t count_subscriptions() const;
+  void enforce_transfer_limit();
   void update_plan(TimePoint now);
   void measure_backlogs(TimePoint now);
   void defer_undecodable_transfers();
@@ -38,6 +45,7 @@ class SendQueue {
   LinkContext& context_;
   bool is_uplink_;
   std::vector<TransferPointer> transfers_;
+  size_t transfer_limit_ = kBaseTransferLimit;  // Recomputed when the queue reaches it.
   uint64_t next_sequence_ = 0;
   TimePoint uplink_resume_time_ = kNever;  // While the queue waits for the uplink.
   TimePoint plan_expiry_time_ = kDistantPast;

@@ -172,6 +172,38 @@ TEST_F(SchedulingTest, SpeculativeFramesGetOnlyWhatIsLeft) {
   EXPECT_GE(speculative_count, kPeriodCount);
 }
 
+TEST_F(SchedulingTest, TheQueueHoldsOneTickOfEverySubscription) {
+  constexpr uint16_t kTrackCount = 100;
+  TestNode& source = add_source();
+  std::vector<TestNode*> children;
+  for (int index = 0; index < 32; ++index) {
+    children.push_back(&add_gateway());
+    connect_nodes(source, *children.back(), {.mbps = 400, .delay_ms = 10});
+    subscribe_tracks(source, {children.back()}, kTrackCount);
+  }
+  run_for(3s);
+  publish_frames(source, 3, kTrackCount, 50);
+  run_for(400ms);
+  EXPECT_EQ(source.transport.get_statistics().get_drop_count(DropCause::kSendQueueFull), 0);
+  for (const TestNode* child : children) EXPECT_EQ(child->get_frame_count(make_track(0)), 3);
+}
+
+TEST_F(SchedulingTest, AFullQueueEvictsByServiceClassAndPriority) {
+  TestNode& source = add_source();
+  TestNode& child = add_child(source, 20);
+  source.subscriptions = {{make_track(0), {.child = &child, .priority = 2, .deadline_delay = 200ms}},
+                          {make_track(1), {.child = &child, .priority = 9, .is_speculative = true}},
+                          {make_track(2), {.child = &child, .priority = 1}}};
+  for (const auto& [index, frame_count] : {std::pair<uint16_t, int>{0, 10}, {1, 10}, {2, 2500}}) {
+    for (int count = 0; count < frame_count; ++count, ++source.next_frame_number)
+      source.publish_frame(make_track(index), 50);
+  }
+  run_for(400ms);
+  EXPECT_GT(source.transport.get_statistics().get_drop_count(DropCause::kSendQueueFull), 450);
+  EXPECT_EQ(child.get_frame_count(make_track(0)), 10);
+  EXPECT_EQ(child.get_frame_count(make_track(1)), 0);
+}
+
 TEST_F(SchedulingTest, Layer0LeavesFirstAndSurvivesAnOverloadOfUpperLayers) {
   TestNode& source = add_source();
   TestNode& child = add_child(source, 40);
