@@ -381,7 +381,8 @@ PathEstimate CapacityController::get_path_estimate(PathId path_id) const {
           .capacity = std::min(path.link.arbiter.get_committed_rate(), limit),
           .loss_ratio = path.loss.get_loss_ratio(),
           .mean_loss_burst_length = path.loss.get_mean_burst_length(),
-          .lost_packet_count = path.log.get_samples().empty() ? 0 : path.log.get_samples().back().lost_count};
+          .lost_packet_count = path.log.get_samples().empty() ? 0 : path.log.get_samples().back().lost_count,
+          .loss_counts = path.loss_counts};
 }
 
 BitRate CapacityController::get_uplink_capacity() const {

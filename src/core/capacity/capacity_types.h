@@ -5,6 +5,7 @@
 
 #include "core/base/identifiers.h"
 #include "core/base/units.h"
+#include "core/wire/line_condition.h"
 
 namespace viewcast {
 
@@ -52,6 +53,7 @@ struct PathEstimate {
   double loss_ratio = 0;       // Random loss. Loss in a full queue is left out.
   double mean_loss_burst_length = 1;
   int64_t lost_packet_count = 0;  // For any reason, since the session began.
+  LossCounts loss_counts;
 };
 
 }  // namespace viewcast

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kOverflowDelay = 2 * kCongestedDelay;
 // A longer run of losses is an outage, which no loss repair covers.
 constexpr int64_t kMaxRandomBurstLength = 24;
+// For LossCounts, an outage is a gap of this length between two packets that have arrived.
+constexpr Duration kMinOutageDuration = 1s;
 
 struct LossTotals {
   int64_t packet_count = 0;
@@ -16,7 +18,7 @@ struct LossTotals {
   bool is_random = true;
 };
 
-void add_losses(const Path& path, const DelaySample& previous, DelaySample& sample, LossTotals& totals) {
+void add_losses(Path& path, const DelaySample& previous, DelaySample& sample, LossTotals& totals) {
   const auto packet_count = static_cast<int64_t>(sample.packet_number - previous.packet_number);
   const int64_t lost_count = std::min(sample.lost_count - previous.lost_count, packet_count);
   const Duration queue_delay =
@@ -27,7 +29,12 @@ void add_losses(const Path& path, const DelaySample& previous, DelaySample& samp
   if (queue_delay >= kOverflowDelay) sample.overflow_count = std::max<int64_t>(0, lost_count);
   const auto& trains = path.log.get_trains();
   const bool is_overshoot = trains[previous.train_index].is_overshoot || trains[sample.train_index].is_overshoot;
-  if (queue_delay >= kOverflowDelay || is_outage || is_overshoot) {
+  const bool may_have_overflowed = queue_delay >= kOverflowDelay || is_overshoot;
+  if (!may_have_overflowed && sample.send_time - previous.send_time < kMinOutageDuration) {
+    path.loss_counts.packet_count += packet_count;
+    path.loss_counts.lost_count += lost_count;
+  }
+  if (may_have_overflowed || is_outage) {
     totals.is_random = false;
     return;
   }

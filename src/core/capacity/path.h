@@ -38,6 +38,7 @@ struct Path {
   SendLog log;
   DelayEstimator delays;
   LossEstimator loss;
+  LossCounts loss_counts;
   OverloadDetector overload;
   FitHistory fits;
   ProbeHistory probes;

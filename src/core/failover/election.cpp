@@ -109,14 +109,14 @@ void Election::restart_after_stall() {
   }
 }
 
-bool Election::is_any_sibling_unheard() const {
+bool Election::is_any_sibling_silent() const {
   return std::ranges::count_if(std::views::values(siblings_), &Sibling::is_alive) + 1 <
          static_cast<ptrdiff_t>(gateway_count_);
 }
 
 bool Election::is_role_contested() const {
   return state_.role.is_active &&
-         (is_any_sibling_unheard() || std::ranges::any_of(std::views::values(siblings_), &Sibling::is_serving));
+         (is_any_sibling_silent() || std::ranges::any_of(std::views::values(siblings_), &Sibling::is_serving));
 }
 
 std::optional<Reachability> Election::get_active_reachability() const {
@@ -161,7 +161,7 @@ bool Election::is_takeover_due() const {
                                                                              : sibling.gateway_index < gateway_index_;
     if (sibling.is_serving() || (sibling.is_candidate() && is_better)) return false;
   }
-  return !is_any_sibling_unheard() || start_wait_ >= kStartTimeout;
+  return !is_any_sibling_silent() || start_wait_ >= kStartTimeout;
 }
 
 }  // namespace viewcast

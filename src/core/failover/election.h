@@ -63,6 +63,7 @@ class Election {
     is_replacement_due_ = is_replacement_due;
   }
   void set_takeover_declined(bool is_declined) { state_.declines_takeover = is_declined; }
+  void set_connected_sites(std::vector<SiteId> sites) { state_.connected_sites = std::move(sites); }
   // This gateway no longer takes over.
   void set_stopping() { state_.is_stopping = true; }
 
@@ -71,6 +72,7 @@ class Election {
 
   [[nodiscard]] const SiblingState& get_state() const { return state_; }
   [[nodiscard]] const std::map<PeerId, Sibling>& get_siblings() const { return siblings_; }
+  [[nodiscard]] bool is_any_sibling_silent() const;
   // Whether this gateway is active, and a sibling is too or may be.
   [[nodiscard]] bool is_role_contested() const;
   // What the only active sibling has announced. Empty unless this gateway could take over.
@@ -86,7 +88,6 @@ class Election {
   void observe_silence(TimePoint now);
   void record_stall(Duration stall);
   void restart_after_stall();
-  [[nodiscard]] bool is_any_sibling_unheard() const;
   [[nodiscard]] bool is_isolated_rival(const Sibling& sibling) const;
   [[nodiscard]] bool is_outranked() const;
   [[nodiscard]] bool is_takeover_due() const;

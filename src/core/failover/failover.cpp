@@ -31,6 +31,7 @@ Failover::Failover(GatewayContext& context, NeighborTable& neighbors)
       election_(context.config.gateway_index, context.config.site_gateways.size()),
       reachability_monitor_(context, neighbors),
       uplink_sharing_(context),
+      limit_divider_(context, neighbors, election_),
       path_timer_(kPathReplicaInterval) {
   update_handshake_limit();
 }
@@ -95,6 +96,7 @@ GatewayRole Failover::advance_election(TimePoint now) {
     neighbors_.announce_declined_takeover(now, reachability_monitor_.declines_takeover());
     election_.set_reachability(reachability_monitor_.get_reachability(), reachability_monitor_.is_replacement_due());
   }
+  limit_divider_.advance(now);
   election_.record_lost_rival(neighbors_.get_lost_rival_term());
   poll_time_ = election_.advance(now);
   if (election_.get_state() != announced_state_) {
@@ -107,6 +109,11 @@ GatewayRole Failover::advance_election(TimePoint now) {
   report_client_reachability(now);
   if (stop_request_time_ && drain_end_time_ == kNever) advance_stop(now);
   return announced_state_.role;
+}
+
+void Failover::apply_config(TimePoint now) {
+  limit_divider_.apply_rates(now);
+  update_handshake_limit();
 }
 
 void Failover::update_handshake_limit() {

@@ -9,6 +9,7 @@
 
 #include "core/failover/election.h"
 #include "core/failover/reachability_monitor.h"
+#include "core/failover/uplink_limit_divider.h"
 #include "core/failover/uplink_sharing.h"
 #include "core/gateway_context/gateway_context.h"
 #include "core/gateway_context/gateway_status.h"
@@ -24,7 +25,7 @@ class Failover {
   void remove_peer(PeerId peer);
   void receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes);
   // Call it when the configuration has changed.
-  void update_handshake_limit();
+  void apply_config(TimePoint now);
   void request_stop(TimePoint now);
   // The Forest changed in a way that a successor must know.
   void mark_forest_changed() { is_forest_changed_ = true; }
@@ -60,6 +61,7 @@ class Failover {
   void announce_state(TimePoint now, PeerId peer);
   void send_forest_replica(TimePoint now, bool is_final);
   void keep_own_state(TimePoint now);
+  void update_handshake_limit();
   void update_client_heartbeats();
   void report_client_reachability(TimePoint now);
   void advance_stop(TimePoint now);
@@ -70,6 +72,7 @@ class Failover {
   Election election_;
   ReachabilityMonitor reachability_monitor_;
   UplinkSharing uplink_sharing_;
+  UplinkLimitDivider limit_divider_;
   SiblingState announced_state_;
   std::set<PeerId> siblings_;
   TimePoint poll_time_ = kDistantPast;

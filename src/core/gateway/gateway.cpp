@@ -275,13 +275,12 @@ void Gateway::update_config(TimePoint now, const GatewayConfig& config) {
   Implementation& self = *implementation_;
   self.config_ = config;
   self.transport_.set_deadline(config.deadline);
-  self.transport_.set_configured_rates(now, config.uplink_capacity, config.downlink_capacity, config.uplink_limit);
   if (self.context_.forest) self.context_.forest->set_deadline(config.deadline);
   self.parts_.cameras.update_layout();
   self.parts_.grid.mark_timing_changed();
   self.parts_.membership.update_own_record();
   self.parts_.viewers.mark_viewers_changed();
-  self.parts_.failover.update_handshake_limit();
+  self.parts_.failover.apply_config(now);
   self.parts_.dial_planner.mark_addresses_changed();
 }
 

@@ -34,7 +34,8 @@ std::vector<SiteStatus> collect_sites(TimePoint now, const GatewayContext& conte
                      .link = parts.neighbors.get_link_status(now, site),
                      .frames_per_second = entry.record.frames_per_second,
                      .deadline = entry.record.deadline,
-                     .connected_gateway_indexes = std::move(gateway_indexes[site])});
+                     .connected_gateway_indexes = std::move(gateway_indexes[site]),
+                     .follows_sibling = parts.neighbors.is_following_sibling(site)});
     if (auto& link = sites.back().link) {
       link->condition = context.transport.get_path_status(parts.neighbors.get_link_peer(site)).condition;
     }

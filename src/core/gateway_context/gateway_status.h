@@ -50,10 +50,11 @@ struct LinkStatus {
   Duration one_way_delay{};
   Duration queue_delay{};
   BitRate capacity;
-  float loss_ratio = 0;
+  float loss_ratio = 0;  // Metered, unless the link carries too few packets.
   Duration clock_error{};
   bool is_in_use = false;
   LineCondition condition;
+  LossCounts loss_counts;  // For the SiteMeter. It is not sent to other gateways.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.gateway_index, self.address, self.one_way_delay, self.queue_delay, self.capacity,
@@ -71,10 +72,11 @@ struct SiteStatus {
   Duration deadline{};
   // Of its gateways that have a session with this one.
   std::vector<uint16_t> connected_gateway_indexes;
+  bool follows_sibling = false;  // As in its PathHealth.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.site, self.site_name, self.camera_count, self.link, self.frames_per_second, self.deadline,
-                    self.connected_gateway_indexes);
+                    self.connected_gateway_indexes, self.follows_sibling);
   }
 };
 

@@ -313,10 +313,20 @@ bool NeighborTable::check_claim(TimePoint now, SiteId site, const Session& sessi
   });
 }
 
+// check_path_health resets follows_sibling for selected_peer. A standby has it unset, ready for its takeover.
+void NeighborTable::notify_unselected_gateways(TimePoint now, Neighbor& neighbor, PeerId selected_peer) {
+  for (auto& [peer, session] : neighbor.sessions) {
+    const bool follows_sibling = session.role.is_active && selected_peer != PeerId::kNone;
+    if (peer != selected_peer && std::exchange(session.own_health.follows_sibling, follows_sibling) != follows_sibling)
+      context_.send_state(now, peer, Topic::kPathHealth, session.own_health, false);
+  }
+}
+
 void NeighborTable::update_link(TimePoint now, SiteId site, Neighbor& neighbor) {
   if (!context_.forest) return;
   watch_rivals(now, neighbor);
   const PeerId peer = select_active_gateway(neighbor);
+  notify_unselected_gateways(now, neighbor, peer);
   contested_claims_.erase(site);
   if (peer == PeerId::kNone || !check_path_health(now, site, neighbor, peer) ||
       !check_claim(now, site, neighbor.sessions.at(peer))) {
@@ -489,7 +499,18 @@ std::optional<LinkStatus> NeighborTable::get_link_status(TimePoint now, SiteId s
                     .capacity = path.capacity,
                     .loss_ratio = static_cast<float>(path.loss_ratio),
                     .clock_error = clock != nullptr ? clock->get_absolute_error_bound(now) : kMaxClockError,
-                    .is_in_use = neighbor.link.fast_start_time != kNever};
+                    .is_in_use = neighbor.link.fast_start_time != kNever,
+                    .loss_counts = path.loss_counts};
+}
+
+bool NeighborTable::is_following_sibling(SiteId site) const {
+  const PeerId peer = find_active_gateway(site);
+  return peer != PeerId::kNone && neighbors_.at(site).sessions.at(peer).peer_health.follows_sibling;
+}
+
+std::vector<SiteId> NeighborTable::get_connected_sites() const {
+  const auto sites = std::views::keys(neighbors_);
+  return {sites.begin(), sites.end()};
 }
 
 std::vector<SiteId> NeighborTable::get_linked_sites() const {

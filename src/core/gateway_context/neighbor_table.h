@@ -66,6 +66,7 @@ class NeighborTable {
   // Closes the sessions to each site that was in the previous set and is not in this one. A site that needs such a
   // session dials it again.
   void set_dialed_sites(TimePoint now, std::set<SiteId> sites);
+  [[nodiscard]] const std::set<SiteId>& get_dialed_sites() const { return dialed_sites_; }
   [[nodiscard]] bool is_site_dialed(SiteId site) const { return dialed_sites_.contains(site); }
 
   // PeerId::kNone unless the link is up.
@@ -79,6 +80,10 @@ class NeighborTable {
   // The highest PathHealth::lost_rival_term that another site has reported.
   [[nodiscard]] uint64_t get_lost_rival_term() const { return lost_rival_term_; }
   [[nodiscard]] std::optional<LinkStatus> get_link_status(TimePoint now, SiteId site) const;
+  // Whether `site` reports that it has selected another active gateway of this site.
+  [[nodiscard]] bool is_following_sibling(SiteId site) const;
+  // The sites with which this gateway has a session, in ascending order.
+  [[nodiscard]] std::vector<SiteId> get_connected_sites() const;
   // The sites whose link is up.
   [[nodiscard]] std::vector<SiteId> get_linked_sites() const;
   // Also those whose active gateway replies without a link, as when one side is full. In ascending order.
@@ -132,6 +137,7 @@ class NeighborTable {
   [[nodiscard]] std::optional<std::vector<ContestedClaim>> list_superseded_claims(PeerId receiver_peer,
                                                                                   const Session& receiver) const;
   bool check_claim(TimePoint now, SiteId site, const Session& session);
+  void notify_unselected_gateways(TimePoint now, Neighbor& neighbor, PeerId selected_peer);
   void update_link(TimePoint now, SiteId site, Neighbor& neighbor);
   void open_link(TimePoint now, SiteId site, Neighbor& neighbor, PeerId peer);
   void close_link(Neighbor& neighbor, bool is_peer_draining);

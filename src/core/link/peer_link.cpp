@@ -153,6 +153,7 @@ PathStatus PeerLink::get_status(TimePoint now) const {
           .capacity = host_.context.capacity.get_admissible_capacity(now, path_.get_id()),
           .loss_ratio = estimate.loss_ratio,
           .lost_packet_count = estimate.lost_packet_count,
+          .loss_counts = estimate.loss_counts,
           .wire_overhead = wire_overhead,
           .repair_delay = estimate.capacity > BitRate() ? estimate.capacity.get_transfer_time(extra_bytes) : 0ms,
           .clock_error = host_.context.capacity.get_clock_error(now, path_.get_id()),

@@ -39,7 +39,8 @@ struct PathStatus {
   BitRate capacity;            // Toward the peer, of this path alone; the uplink may be smaller.
   double loss_ratio = 0;
   int64_t lost_packet_count = 0;  // Toward the peer, for any reason, since the session began.
-  double wire_overhead = 1;       // Bytes on the wire per frame byte: headers and loss repair.
+  LossCounts loss_counts;
+  double wire_overhead = 1;  // Bytes on the wire per frame byte: headers and loss repair.
   // The time that a frame's parity and headers take. Retransmissions need no reserve: they use only a frame's own
   // slack.
   Duration repair_delay{};

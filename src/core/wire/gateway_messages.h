@@ -63,12 +63,13 @@ struct PathHealth {
   // rival. An empty list is absent.
   std::optional<std::vector<ContestedClaim>> contested_claims;
   std::optional<std::vector<ContestedClaim>> superseded_claims;
+  bool follows_sibling = false;  // The sender has selected another active gateway of the receiver's site.
 
   bool operator==(const PathHealth&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.is_receiving, self.is_full, self.needs_link, self.lost_rival_term,
                     self.unreached_client_kind_count, self.reached_client_count, self.declines_takeover,
-                    self.reached_camera_count, self.contested_claims, self.superseded_claims);
+                    self.reached_camera_count, self.contested_claims, self.superseded_claims, self.follows_sibling);
   }
 };
 
@@ -150,12 +151,13 @@ struct SiblingState {
   std::optional<Reachability> reachability;  // Of an active gateway.
   // The sender has reached no peer at some time since its role became contested.
   bool was_isolated = false;
-  bool declines_takeover = false;  // As in PathHealth.
+  bool declines_takeover = false;       // As in PathHealth.
+  std::vector<SiteId> connected_sites;  // With which the sender has a session. Empty without an uplink limit.
 
   bool operator==(const SiblingState&) const = default;
   static auto tie_fields(auto& self) {
     return std::tie(self.role, self.highest_term, self.is_caught_up, self.is_stopping, self.reachability,
-                    self.was_isolated, self.declines_takeover);
+                    self.was_isolated, self.declines_takeover, self.connected_sites);
   }
 };
 

@@ -9,6 +9,12 @@
 
 namespace viewcast {
 
+// Totals of one path's reported packets. They include bursts of loss, but neither outages nor overflows of a queue.
+struct LossCounts {
+  int64_t packet_count = 0;
+  int64_t lost_count = 0;
+};
+
 struct LineCondition {
   Duration competing_delay{};  // The queue that the traffic of other programs, such as TCP, keeps in the line.
   uint32_t burst_size = 0;     // The bytes above its rate that a shaper or a policer passes at once, as far as tested.

@@ -36,4 +36,4 @@ def check_rate():
     return rate_mbps <= LIMIT_MBPS, f"at most {LIMIT_MBPS} Mbps", f"{rate_mbps:.2f} Mbps"
 
 
-run_case(check_rate, expected_failure="intermittent")
+run_case(check_rate)
