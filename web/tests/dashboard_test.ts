@@ -199,17 +199,47 @@ void describe("the dashboard of 32 sites", () => {
     assert.deepEqual(tags, ['"a.1"']);
   });
 
-  void test("a selected air state follows the gateway, and an outdated confirmation disappears", async () => {
+  async function confirmOnCommand(): Promise<void> {
     await page.route("**/api/air/on", (route) => route.fulfill());
     await page.locator('button[data-key="api/air/on"]').click();
     await waitForText("#air-result", /was confirmed/);
-    await waitForRedraw();
-    await page.locator("#air b").selectText();
+  }
+
+  async function serveOffAirStatus(): Promise<void> {
     await page.route("**/api/space", (route) => {
       const status = makeStatus(++gateway.pollCount);
       status.gateways[0].is_off_air = true;
       return route.fulfill({ json: status });
     });
+  }
+
+  void test("a selected air state follows the gateway, and an outdated confirmation disappears", async () => {
+    await confirmOnCommand();
+    await waitForRedraw();
+    await page.locator("#air b").selectText();
+    await serveOffAirStatus();
+    await waitForText("#air b", /its sound off the air/);
+    assert.equal(await page.locator("#air-result").textContent(), "");
+  });
+
+  void test("the result of an unconfirmed command disappears when the air state changes", async () => {
+    await page.locator('button[data-key="api/air/off"]').click();
+    await waitForText("#air-result", /NOT confirmed/);
+    await waitForRedraw();
+    await waitForText("#air-result", /NOT confirmed/);
+    await serveOffAirStatus();
+    await waitForText("#air b", /its sound off the air/);
+    assert.equal(await page.locator("#air-result").textContent(), "");
+  });
+
+  void test("a confirmation disappears if the air state changed before the next poll of a hidden tab", async () => {
+    const setHidden = (isHidden: boolean) =>
+      page.evaluate((value) => void Object.defineProperty(document, "hidden", { value, configurable: true }), isHidden);
+    await setHidden(true);
+    await waitForText("body", /Paused while the tab is hidden/);
+    await confirmOnCommand();
+    await serveOffAirStatus();
+    await setHidden(false);
     await waitForText("#air b", /its sound off the air/);
     assert.equal(await page.locator("#air-result").textContent(), "");
   });

@@ -123,6 +123,24 @@ void describe("the viewer page with mock workers", () => {
   });
   afterEach(() => page.close());
 
+  void test("a second guest link in the same tab does not keep the studio of the first", async () => {
+    await loadPage("#token=guest.0123");
+    await setStatus([LONDON]);
+    await Promise.all([page.waitForEvent("load"), page.evaluate(() => (location.hash = "token=guest.4567"))]);
+    await setStatus([makeSite("ber", LONDON.stage)]);
+    assert.deepEqual(await page.locator("#sites button").allTextContents(), ["Tour", "ber"]);
+  });
+
+  void test("a studio whose cameras have no poses is not called offline", async () => {
+    await loadPage("?stage=lon");
+    await setStatus(SITES.slice(1));
+    await page.evaluate((site) => (mocks.status as { sites: SiteLayout[] }).sites.push(site), {
+      ...LONDON,
+      cameras: [],
+    });
+    await page.getByText("lon cannot be shown: it has no camera poses").waitFor();
+  });
+
   void test("a phone shows the buttons of all 8 studios, also with sound", async () => {
     await page.setViewportSize({ width: 360, height: 640 });
     await loadPage("");

@@ -33,6 +33,7 @@ class DataTrackService {
   TimePoint advance(TimePoint now, TimePoint predecessor_time);
 
   [[nodiscard]] const std::map<PeerId, std::set<DataTrackId>>& get_subscribers() const { return subscribers_; }
+  [[nodiscard]] bool has_route(const DataTrackId& track) const { return router_.get_selections().contains(track); }
 
  private:
   // What a gateway of another site has sent, and was sent.

@@ -114,7 +114,10 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
                        .uplink_condition = context.transport.get_uplink_condition(),
                        .downlink_condition = context.transport.get_downlink_condition(),
                        .address_problems = context.config.address_problems,
-                       .uplink_limit = context.config.uplink_limit.value_or(BitRate())};
+                       .uplink_limit = context.config.uplink_limit.value_or(BitRate()),
+                       .refuses_outside_viewers = parts.access.refuses_outside_viewers()};
+  for (ViewerStatus& viewer : status.viewers)
+    std::erase_if(viewer.data_tracks, [&](const DataTrackId& track) { return !parts.data_tracks.has_route(track); });
   add_absent_sites(status, context.config, parts.membership);
   for (const uint16_t camera_index : context.expected_camera_indexes) add_missing_camera(status, camera_index);
   add_air_state(status, parts.air_switch);

@@ -94,7 +94,7 @@ struct ViewerStatus {
   std::vector<uint8_t> layer_limits;                 // As in ViewRequest.
   float lost_share = 0;                  // Metered: the share of the granted quality that the viewer did not deliver.
   bool is_outside = false;               // It connects from outside the studio.
-  std::vector<DataTrackId> data_tracks;  // Its subscriptions.
+  std::vector<DataTrackId> data_tracks;  // Its subscriptions to tracks that have a publisher.
   SyncScope sync_scope = SyncScope::kSpace;
   Duration deadline{};  // Its own; 0 for the space's.
   bool needs_whole_frames = false;
@@ -202,8 +202,9 @@ struct GatewayStatus {
   Duration isolation_duration{};                 // Metered: the total time of is_isolated.
   std::vector<std::string> lost_viewer_names;    // Metered: their sessions timed out, and they have not returned.
   HostLoad host_load;                            // Metered.
-  uint64_t on_air_count = 0;  // How often the whole site has returned to the air since this gateway started.
-  BitRate uplink_limit;       // As in GatewayConfig; 0 without one.
+  uint64_t on_air_count = 0;             // How often the whole site has returned to the air since this gateway started.
+  BitRate uplink_limit;                  // As in GatewayConfig; 0 without one.
+  bool refuses_outside_viewers = false;  // As in AirSwitch.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.site_name, self.gateway_index, self.is_active, self.is_stopping, self.term,
@@ -213,7 +214,7 @@ struct GatewayStatus {
                     self.uplink_condition, self.downlink_condition, self.address_problems, self.departed_site_names,
                     self.unknown_site_names, self.report_age, self.is_off_air, self.remote_silence, self.is_isolated,
                     self.isolation_duration, self.lost_viewer_names, self.host_load, self.on_air_count,
-                    self.uplink_limit);
+                    self.uplink_limit, self.refuses_outside_viewers);
   }
 };
 

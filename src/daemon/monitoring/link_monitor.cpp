@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "daemon/monitoring/problem_tracker.h"
+#include "daemon/monitoring/site_usage.h"
 
 namespace viewcast {
 namespace {
@@ -12,6 +13,10 @@ constexpr Duration kDelayTolerance = 4ms;
 constexpr Duration kMinRouteChange = 10ms;
 // A link that has been down for this long counts as removed.
 constexpr Duration kFailedLinkTimeout = 1h;
+// The estimates of a link fall within this time of the queue that misleads them, and recover within
+// kUplinkFaultTimeout.
+constexpr Duration kEstimateDelay = 3s;
+constexpr Duration kUplinkFaultTimeout = 30s;
 
 bool has_competing_traffic(const GatewayStatus& sender, const LinkStatus& link, const GatewayStatus* receiver) {
   return link.condition.competing_delay > 0us || sender.uplink_condition.competing_delay > 0us ||
@@ -30,10 +35,13 @@ LinkFindings LinkMonitor::record_status(const SpaceStatus& status) {
   for (const GatewayStatus* gateway : status.list_gateways()) {
     const std::string& name = gateway->site_name;
     const TimePoint report_time = status.time - gateway->report_age;
+    const bool is_uplink_queued = has_uplink_queue(*gateway);
     for (const SiteStatus& site : gateway->sites) {
       Link& link = links_[{make_site_id(name), site.site}];
       const GatewayStatus* peer = status.find_gateway(site.site_name);
       if (site.link && site.link->is_in_use) link.use_time = report_time;
+      if (is_uplink_queued) link.uplink_queue_time = report_time;
+      if (site.link) record_degradation(report_time, *site.link, link);
       if (!site.link || has_competing_traffic(*gateway, *site.link, peer)) {
         link.candidate_time = kNever;
       } else if (auto event = find_route_change(report_time, name, site.site_name, site.link->one_way_delay, link)) {
@@ -51,13 +59,64 @@ LinkFindings LinkMonitor::record_status(const SpaceStatus& status) {
   return findings;
 }
 
+bool LinkMonitor::has_uplink_queue(const GatewayStatus& gateway) const {
+  size_t link_count = 0;
+  for (const SiteStatus& site : gateway.sites) {
+    const auto entry = links_.find({make_site_id(gateway.site_name), site.site});
+    if (!site.link || entry == links_.end()) continue;
+    const Duration delay = site.link->one_way_delay;
+    if (delay < entry->second.route_delay.value_or(delay) + kMinRouteChange) return false;
+    ++link_count;
+  }
+  return link_count > 1;
+}
+
+void LinkMonitor::record_degradation(TimePoint report_time, const LinkStatus& status, Link& link) {
+  const bool is_degraded = status.capacity < link.capacity || status.loss_ratio > link.loss_ratio;
+  if (is_degraded && report_time <= link.uplink_queue_time + kEstimateDelay) link.uplink_fault_time = report_time;
+  link.capacity = status.capacity;
+  link.loss_ratio = status.loss_ratio;
+}
+
+void LinkMonitor::attribute_faults_to_uplinks(SpaceStatus& status) const {
+  const auto is_uplink_fault = [&](SiteId sender, SiteId receiver) {
+    const auto entry = links_.find({sender, receiver});
+    return entry != links_.end() && status.time < entry->second.uplink_fault_time + kUplinkFaultTimeout;
+  };
+  const auto correct_detail = [&](RefusalDetail& detail) {
+    const bool names_link = detail.cause == RefusalCause::kLinkFull || detail.cause == RefusalCause::kPathLossy;
+    if (names_link && is_uplink_fault(detail.site, detail.peer_site))
+      detail = RefusalDetail::make_uplink_full(detail.site, detail.capacity);
+  };
+  const auto correct_report = [&](GatewayStatus& gateway) {
+    for (SiteStatus& site : gateway.sites) {
+      if (!site.link || !is_uplink_fault(make_site_id(gateway.site_name), site.site)) continue;
+      site.link->loss_ratio = 0;
+      const SiteUsage usage(gateway);
+      const BitRate other_rate = usage.get_uplink_rate() - usage.get_link_rate(site.site);
+      gateway.uplink_capacity = std::min(gateway.uplink_capacity, site.link->capacity + other_rate);
+    }
+    for (ViewerStatus& viewer : gateway.viewers) {
+      for (StreamStatus& stream : viewer.streams) {
+        correct_detail(stream.detail);
+        for (LayerStatus& layer : stream.layers) correct_detail(layer.detail);
+      }
+    }
+  };
+  correct_report(status.gateway);
+  std::ranges::for_each(status.remote_gateways, correct_report);
+}
+
 std::optional<Problem> LinkMonitor::find_route_change(TimePoint report_time, const std::string& site_name,
                                                       const std::string& peer_name, Duration delay, Link& link) {
   if (link.candidate_time == kNever || std::chrono::abs(delay - link.candidate_delay) > kDelayTolerance) {
     link.candidate_delay = delay;
     link.candidate_time = report_time;
   }
-  if (report_time < link.candidate_time + ProblemTracker::kConfirmationDelay) return std::nullopt;
+  // A full uplink has a constant delay too, until the gateway lowers its rate.
+  const Duration confirmation_delay =
+      link.uplink_queue_time >= link.candidate_time ? kUplinkFaultTimeout : ProblemTracker::kConfirmationDelay;
+  if (report_time < link.candidate_time + confirmation_delay) return std::nullopt;
   const Duration previous_delay = link.route_delay.value_or(delay);
   const bool is_changed = std::chrono::abs(delay - previous_delay) >= kMinRouteChange;
   link.route_delay = is_changed ? delay : previous_delay;

@@ -1,4 +1,7 @@
 // Finds the changes of links that one moment's status cannot show: another route, and the failure of a direct path.
+//
+// A sender whose frames all take one link cannot tell a full uplink from a full link by that link's figures. But the
+// uplink's queue delays its idle links too. A link that degrades during such a queue is therefore not at fault.
 #pragma once
 
 #include <map>
@@ -15,6 +18,8 @@ struct LinkFindings {
 class LinkMonitor {
  public:
   LinkFindings record_status(const SpaceStatus& status);
+  // Replaces the refusals and the loss that `status` attributes to such links by refusals for their uplinks.
+  void attribute_faults_to_uplinks(SpaceStatus& status) const;
 
  private:
   struct Link {
@@ -22,7 +27,14 @@ class LinkMonitor {
     Duration candidate_delay{};  // The one-way delay has stayed near it since candidate_time.
     TimePoint candidate_time = kNever;
     TimePoint use_time = kDistantPast;
+    BitRate capacity;
+    float loss_ratio = 0;
+    TimePoint uplink_queue_time = kDistantPast;  // When all links of the sender were last delayed.
+    TimePoint uplink_fault_time = kDistantPast;  // When it last degraded during such a queue.
   };
+
+  [[nodiscard]] bool has_uplink_queue(const GatewayStatus& gateway) const;
+  static void record_degradation(TimePoint report_time, const LinkStatus& status, Link& link);
 
   static std::optional<Problem> find_route_change(TimePoint report_time, const std::string& site_name,
                                                   const std::string& peer_name, Duration delay, Link& link);

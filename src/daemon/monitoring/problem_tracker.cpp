@@ -39,6 +39,7 @@ void ProblemTracker::record_observation(TimePoint now, Problem problem, Duration
   if (entry.is_confirmed && entry.problem.end_count && problem.end_count > entry.problem.end_count &&
       problem.gateway_index == entry.problem.gateway_index) {
     end_if_cleared(now, entry);
+    entry.appearance_time = now;
   }
   if (is_new || entry.observation_time < previous_time_) {
     if (!is_new) entry.max_gap = std::max(entry.max_gap, now - entry.observation_time);

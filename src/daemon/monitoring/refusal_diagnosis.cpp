@@ -25,8 +25,23 @@ struct ViewerRefusal {
   float lost_share = 0;
 };
 
-std::string format_usage(BitRate rate, BitRate capacity) {
-  return fmt::format(", with {:.1f} of {:.1f} Mbps in use", rate.to_mbps(), capacity.to_mbps());
+struct LineUsage {
+  std::string name;
+  BitRate rate;
+  BitRate capacity;
+};
+
+// The line's figures may be newer than the refusal of refused_rate.
+std::string describe_full_line(const LineUsage& line, BitRate refused_rate) {
+  // Packet headers, loss repair and the reserve for bursts take the remainder.
+  constexpr double kPayloadShare = 0.8;
+  const std::string usage =
+      fmt::format("with {:.1f} of {:.1f} Mbps in use", line.rate.to_mbps(), line.capacity.to_mbps());
+  if (refused_rate == BitRate()) return fmt::format("{} is full, {}", line.name, usage);
+  if (line.rate + refused_rate < line.capacity * kPayloadShare)
+    return fmt::format("{} was full, but its newest estimate has room, {}", line.name, usage);
+  return fmt::format("{} is full: another {:.1f} Mbps and packet overhead do not fit, {}", line.name,
+                     refused_rate.to_mbps(), usage);
 }
 
 // A line that has room for the track's rate, and is too slow for its largest frames.
@@ -176,16 +191,17 @@ class RefusalDiagnosis {
   }
 
   [[nodiscard]] std::string describe_cause(const ViewerRefusal& refusal) const {
-    RefusalDetail detail = refusal.detail;
+    const RefusalDetail& detail = refusal.detail;
     const std::string site_name = names_.get_name(detail.site);
     const std::string peer_name = names_.get_name(detail.peer_site);
     if (is_slow_transfer(detail))
       return describe_large_frames(refusal) + ": " + format_refusal_text(detail, site_name, peer_name);
     switch (detail.cause) {
       case RefusalCause::kLastHopFull:
-        return fmt::format(
-            "the last hop to viewer {} is full{}", refusal.viewer->viewer_name,
-            format_usage(SiteUsage(*refusal.gateway).get_last_hop_rate(*refusal.viewer), refusal.viewer->capacity));
+        return describe_full_line(
+            {"the last hop to viewer " + refusal.viewer->viewer_name,
+             SiteUsage(*refusal.gateway).get_last_hop_rate(*refusal.viewer), refusal.viewer->capacity},
+            refusal.descriptor.rate);
       case RefusalCause::kPhaseGap:
         return fmt::format("camera {} captures {} ms away from one at {}", refusal.track.camera_index,
                            detail.delay / 1ms, peer_name);
@@ -196,9 +212,9 @@ class RefusalDiagnosis {
         return fmt::format("viewer {} requests {}/{}, which does not arrive", refusal.viewer->viewer_name,
                            names_.get_name(refusal.track.site), refusal.track.camera_index);
       default:
-        const std::string usage = describe_line_usage(detail);
-        if (!usage.empty()) detail.capacity = {};  // The line's own site has the newer figure.
-        return format_refusal_text(detail, site_name, peer_name) + usage;
+        const std::optional<LineUsage> line = find_line_usage(detail);
+        return line ? describe_full_line(*line, refusal.descriptor.rate)
+                    : format_refusal_text(detail, site_name, peer_name);
     }
   }
 
@@ -211,20 +227,22 @@ class RefusalDiagnosis {
   }
 
   // Empty unless the cause is a full line of a site that has reported.
-  [[nodiscard]] std::string describe_line_usage(const RefusalDetail& detail) const {
+  [[nodiscard]] std::optional<LineUsage> find_line_usage(const RefusalDetail& detail) const {
     const auto entry = std::ranges::find(gateways_, names_.get_name(detail.site), &GatewayStatus::site_name);
-    if (entry == gateways_.end()) return "";
+    if (entry == gateways_.end()) return std::nullopt;
     const GatewayStatus& gateway = **entry;
     const SiteUsage usage(gateway);
     if (detail.cause == RefusalCause::kUplinkFull)
-      return format_usage(usage.get_uplink_rate(), gateway.uplink_capacity);
+      return LineUsage{"the uplink of " + gateway.site_name, usage.get_uplink_rate(), gateway.uplink_capacity};
     if (detail.cause == RefusalCause::kDownlinkFull) {
-      return format_usage(usage.get_downlink_rate(), gateway.downlink_capacity);
+      return LineUsage{"the downlink of " + gateway.site_name, usage.get_downlink_rate(), gateway.downlink_capacity};
     }
     const auto peer = std::ranges::find(gateway.sites, detail.peer_site, &SiteStatus::site);
-    if (detail.cause != RefusalCause::kLinkFull || peer == gateway.sites.end()) return "";
+    if (detail.cause != RefusalCause::kLinkFull || peer == gateway.sites.end()) return std::nullopt;
     const std::optional<LinkStatus>& link = peer->link;
-    return link ? format_usage(usage.get_link_rate(detail.peer_site), link->capacity) : "";
+    if (!link) return std::nullopt;
+    return LineUsage{fmt::format("the link from {} to {}", gateway.site_name, peer->site_name),
+                     usage.get_link_rate(detail.peer_site), link->capacity};
   }
 
   const std::vector<const GatewayStatus*>& gateways_;

@@ -165,6 +165,15 @@ class SiteDiagnosis {
     for (const SiblingStatus& sibling : gateway_.siblings) {
       if (sibling.is_alive) continue;
       const std::string subject = fmt::format("gateway {}", sibling.gateway_index);
+      if (has_serving_sibling(gateway_)) {
+        add_problem("gateway_down", Severity::kWarning, subject,
+                    fmt::format("{} does not respond, but another gateway is serving the site, so the figures of "
+                                "gateway {} are incomplete",
+                                subject, gateway_.gateway_index),
+                    "Check the network between the site's gateways, and open the other gateway's dashboard.")
+            .evidence = Evidence::kOutage;
+        continue;
+      }
       add_problem("gateway_down", Severity::kWarning, subject, subject + " does not respond, so it cannot take over",
                   "Check that machine and its cable, then `systemctl status viewcast-gateway` on it.")
           .evidence = Evidence::kOutage;

@@ -15,6 +15,14 @@ constexpr Duration kIsolationTimeout = 1300ms;
 constexpr Duration kCameraConnectionTimeout = 2s;
 constexpr Duration kLostViewerLifetime = 1h;
 constexpr size_t kMaxLostViewerCount = 64;
+// A newly granted stream waits up to 2 s for a key frame, and a viewer's report covers the second before it.
+constexpr Duration kMaxJoinDuration = 3s;
+// The loss ratio covers at least kWindow, and more time up to kMaxLossWindow until it has kLossPacketCount packets.
+constexpr Duration kMaxLossWindow = 15s;
+constexpr int64_t kLossPacketCount = 3000;
+constexpr int64_t kMinLossPacketCount = 100;
+// Below this estimate of random loss, a burst is a single short outage.
+constexpr float kMinRandomLossRatio = 0.01F;
 
 template <typename Sample>
 void add_to_window(std::deque<Sample>& samples, const Sample& sample) {
@@ -32,6 +40,7 @@ void SiteMeter::record_status(TimePoint now, const GatewayStatus& status, const 
   const Duration elapsed = host_samples_.empty() ? Duration() : now - host_samples_.back().time;
   add_to_window(host_samples_, {now, host});
   record_cameras(now, elapsed, status);
+  record_links(now, status.sites);
   if (!status.is_active) {
     viewers_.clear();
     return;
@@ -50,7 +59,13 @@ void SiteMeter::record_viewers(TimePoint now, const std::vector<ViewerStatus>& v
     viewer.is_paused = status.is_paused;
     if (is_viewing(status)) {
       if (viewer.samples.empty()) viewer.start_time = now;
-      add_to_window(viewer.samples, {now, std::clamp(status.quality, 0.0F, 1.0F), get_granted_quality(status)});
+      const float granted_quality = get_granted_quality(status);
+      float expected_quality = granted_quality;
+      for (const QualitySample& sample : viewer.samples) {
+        if (sample.time >= now - kMaxJoinDuration)
+          expected_quality = std::min(expected_quality, sample.granted_quality);
+      }
+      add_to_window(viewer.samples, {now, std::clamp(status.quality, 0.0F, 1.0F), granted_quality, expected_quality});
     } else {
       viewer.samples.clear();
     }
@@ -63,6 +78,35 @@ void SiteMeter::record_viewers(TimePoint now, const std::vector<ViewerStatus>& v
     return now > loss.second + kLostViewerLifetime ||
            std::ranges::count(viewers, loss.first, &ViewerStatus::viewer_name) > 0;
   });
+}
+
+void SiteMeter::record_links(TimePoint now, const std::vector<SiteStatus>& sites) {
+  std::map<SiteId, Link> previous_links = std::exchange(links_, {});
+  for (const SiteStatus& site : sites) {
+    if (!site.link) continue;
+    links_.insert(previous_links.extract(site.site));
+    auto& [gateway_index, samples] = links_[site.site];
+    const LossCounts& counts = site.link->loss_counts;
+    const bool is_new_session = std::exchange(gateway_index, site.link->gateway_index) != site.link->gateway_index ||
+                                (!samples.empty() && counts.packet_count < samples.back().counts.packet_count);
+    if (is_new_session) samples.clear();
+    samples.push_back({now, counts});
+    std::erase_if(samples, [&](const LossSample& sample) {
+      const bool has_enough_packets = counts.packet_count - sample.counts.packet_count > kLossPacketCount;
+      return now - sample.time > (has_enough_packets ? kWindow : kMaxLossWindow);
+    });
+  }
+}
+
+// link.loss_ratio is the estimate for loss repair, which leaves out the bursts that are too long to repair.
+float SiteMeter::get_loss_ratio(SiteId site, const LinkStatus& link) const {
+  const auto entry = links_.find(site);
+  if (entry == links_.end() || link.loss_ratio < kMinRandomLossRatio) return link.loss_ratio;
+  const LossCounts& first = entry->second.samples.front().counts;
+  const LossCounts& last = entry->second.samples.back().counts;
+  const int64_t packet_count = last.packet_count - first.packet_count;
+  if (packet_count < kMinLossPacketCount) return link.loss_ratio;
+  return std::max(0.0F, static_cast<float>(last.lost_count - first.lost_count) / static_cast<float>(packet_count));
 }
 
 void SiteMeter::record_cameras(TimePoint now, Duration elapsed, const GatewayStatus& status) {
@@ -109,6 +153,9 @@ void SiteMeter::add_measurements(GatewayStatus& status) const {
   status.is_isolated = is_isolated(status);
   status.isolation_duration = isolation_duration_;
   for (const std::string& name : std::views::keys(viewer_loss_times_)) status.lost_viewer_names.push_back(name);
+  for (SiteStatus& site : status.sites) {
+    if (site.link) site.link->loss_ratio = get_loss_ratio(site.site, *site.link);
+  }
   for (CameraStatus& camera : status.cameras) {
     const auto entry = cameras_.find(camera.camera_index);
     if (entry != cameras_.end()) camera.outage_duration = entry->second.outage_duration;
@@ -118,10 +165,10 @@ void SiteMeter::add_measurements(GatewayStatus& status) const {
     if (entry == viewers_.end() || entry->second.samples.empty()) continue;
     const std::deque<QualitySample>& samples = entry->second.samples;
     float reported_sum = 0;
-    float granted_sum = 0;
+    float expected_sum = 0;
     for (const QualitySample& sample : samples) {
       reported_sum += sample.reported_quality;
-      granted_sum += sample.granted_quality;
+      expected_sum += sample.expected_quality;
     }
     const auto sample_count = static_cast<float>(samples.size());
     viewer.quality = reported_sum / sample_count;
@@ -130,7 +177,7 @@ void SiteMeter::add_measurements(GatewayStatus& status) const {
     // The divisor is the peak of granted_quality, not its mean. A refusal lowers the mean, which would exaggerate the
     // share of the frames lost just before it.
     const float peak = std::ranges::max(samples, {}, &QualitySample::granted_quality).granted_quality;
-    if (granted_sum > reported_sum) viewer.lost_share = (granted_sum - reported_sum) / (peak * sample_count);
+    if (expected_sum > reported_sum) viewer.lost_share = (expected_sum - reported_sum) / (peak * sample_count);
   }
 }
 

@@ -33,6 +33,7 @@ class SiteMeter {
     TimePoint time;
     float reported_quality = 0;
     float granted_quality = 0;
+    float expected_quality = 0;  // The part of granted_quality that the viewer has had time to join.
   };
   struct Viewer {
     std::deque<QualitySample> samples;
@@ -45,6 +46,14 @@ class SiteMeter {
     TimePoint start_time = kNever;  // Of the first sample with this camera since the gateway became active.
     Duration outage_duration{};
   };
+  struct LossSample {
+    TimePoint time;
+    LossCounts counts;
+  };
+  struct Link {
+    uint16_t gateway_index = 0;
+    std::deque<LossSample> samples;
+  };
   struct TimedHostSample {
     TimePoint time;
     HostSample host;
@@ -53,6 +62,8 @@ class SiteMeter {
 
   void record_viewers(TimePoint now, const std::vector<ViewerStatus>& viewers);
   void record_cameras(TimePoint now, Duration elapsed, const GatewayStatus& status);
+  void record_links(TimePoint now, const std::vector<SiteStatus>& sites);
+  [[nodiscard]] float get_loss_ratio(SiteId site, const LinkStatus& link) const;
   [[nodiscard]] bool is_isolated(const GatewayStatus& status) const;
   [[nodiscard]] HostLoad get_host_load() const;
 
@@ -60,6 +71,7 @@ class SiteMeter {
   std::map<ViewerKey, Viewer> viewers_;
   std::map<std::string, TimePoint> viewer_loss_times_;
   std::map<uint16_t, Camera> cameras_;
+  std::map<SiteId, Link> links_;
   std::optional<Duration> link_use_uptime_;  // The uptime of the last sample with a link in use.
   Duration isolation_duration_{};
 };

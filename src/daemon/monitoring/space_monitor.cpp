@@ -58,6 +58,7 @@ void SpaceMonitor::record_status(SpaceStatus status) {
   const std::set<StreamId> stopped_streams =
       mark_outages(status, status.time - max_report_age - ProblemTracker::kConfirmationDelay);
   auto [problems, link_events] = link_monitor_.record_status(status);
+  link_monitor_.attribute_faults_to_uplinks(status);
   for (Problem& event : link_events) tracker_.add_event(std::move(event));
   std::ranges::move(diagnose_space(status, stopped_streams), std::back_inserter(problems));
   remove_isolation_symptoms(status, problems);

@@ -9,6 +9,8 @@
 namespace viewcast {
 namespace {
 
+constexpr float kQualityTolerance = 0.01F;
+
 // What remains describes the process: its role, siblings, drops, configuration and time reference.
 void adopt_site_figures(GatewayStatus& standby, GatewayStatus active) {
   standby.uplink_capacity = active.uplink_capacity;
@@ -22,6 +24,7 @@ void adopt_site_figures(GatewayStatus& standby, GatewayStatus active) {
   standby.cameras = std::move(active.cameras);
   standby.is_off_air = active.is_off_air;
   standby.on_air_count = active.on_air_count;
+  standby.refuses_outside_viewers = active.refuses_outside_viewers;
   standby.is_isolated = active.is_isolated;
   standby.isolation_duration = active.isolation_duration;
   standby.lost_viewer_names = std::move(active.lost_viewer_names);
@@ -29,7 +32,20 @@ void adopt_site_figures(GatewayStatus& standby, GatewayStatus active) {
   standby.report_age = active.report_age;
 }
 
+// A viewer has a session with every gateway of its site. One that shows more than this gateway grants follows a
+// sibling.
+void remove_viewers_of_sibling(GatewayStatus& gateway) {
+  if (!has_serving_sibling(gateway)) return;
+  std::erase_if(gateway.viewers, [](const ViewerStatus& viewer) {
+    return viewer.quality > get_granted_quality(viewer) + kQualityTolerance;
+  });
+}
+
 }  // namespace
+
+bool has_serving_sibling(const GatewayStatus& gateway) {
+  return std::ranges::any_of(gateway.sites, &SiteStatus::follows_sibling);
+}
 
 std::vector<const GatewayStatus*> SpaceStatus::list_gateways() const {
   std::vector<const GatewayStatus*> gateways{&gateway};
@@ -46,6 +62,8 @@ const GatewayStatus* SpaceStatus::find_gateway(const std::string& site_name) con
 SpaceStatus merge_reports(TimePoint now, GatewayStatus own_status, std::vector<GatewayStatus> reports) {
   SpaceStatus status{.gateway = std::move(own_status), .time = now};
   if (status.gateway.is_active) status.active_index = status.gateway.gateway_index;
+  remove_viewers_of_sibling(status.gateway);
+  std::ranges::for_each(reports, remove_viewers_of_sibling);
   std::ranges::sort(reports, {}, &GatewayStatus::site_name);
   for (GatewayStatus& report : reports) {
     if (std::ranges::count(status.gateway.departed_site_names, report.site_name) > 0) continue;

@@ -38,6 +38,9 @@ struct SpaceStatus {
 // A standby measures nothing, so it takes the site's figures from the active gateway's entry in `reports`.
 SpaceStatus merge_reports(TimePoint now, GatewayStatus own_status, std::vector<GatewayStatus> reports);
 
+// Whether another site follows a sibling of the active `gateway`, which is then active too.
+bool has_serving_sibling(const GatewayStatus& gateway);
+
 // The refusal of viewer.streams[index] by the gateway or by the viewer itself, or null.
 const StreamStatus* find_refusal(const ViewerStatus& viewer, size_t index);
 std::vector<StreamStatus> list_refusals(const ViewerStatus& viewer);

@@ -77,6 +77,13 @@ TEST_F(DataTrackServiceTest, OnlyAnOutsideSubscriberIsToldThatATrackIsOffTheAir)
   EXPECT_EQ(get_state(viewer_), DataTrackState::kAvailable);
 }
 
+TEST_F(DataTrackServiceTest, TheStatusListsOnlySubscriptionsThatHaveAPublisher) {
+  EXPECT_EQ(node_.get_status().viewers.at(0).data_tracks, std::vector{track_});
+  network_.kill_node(publisher_);
+  network_.run_for(3s);
+  EXPECT_TRUE(node_.get_status().viewers.at(0).data_tracks.empty());
+}
+
 TEST_F(DataTrackServiceTest, APatternSubscribesToANewTrackWithoutAnotherRequest) {
   viewer_.send_state(Topic::kDataRequest, DataRequest{.patterns = {{.name = "music"}}});
   ScriptedPeer& publisher = connect_client(Role::kTrack, "music");

@@ -38,6 +38,24 @@ export function createAirControls({ site, is_off_air, cameras }: Gateway): HTMLE
   ];
 }
 
+/**
+ * Returns a predicate for the polls after a command's result. It is false if the air state differs from that of the
+ * first poll, or contradicts the command of `confirmedPath`. A hidden tab's first poll may come long after the result.
+ */
+export function createAirResultCheck(confirmedPath: string | undefined): (gateway: Gateway) => boolean {
+  const [command, cameraIndex] = confirmedPath?.split("/").slice(2) ?? [];
+  let firstState: string | undefined;
+  return ({ is_off_air, cameras }) => {
+    const exceptions = cameras.filter((camera) => camera.is_off_air !== is_off_air);
+    const state = JSON.stringify([is_off_air, exceptions.map((camera) => camera.index)]);
+    firstState ??= state;
+    const sources = cameraIndex
+      ? cameras.filter(({ index }) => index === Number(cameraIndex))
+      : [{ is_off_air }, ...cameras];
+    return state === firstState && (!command || sources.every((source) => source.is_off_air === (command === "off")));
+  };
+}
+
 function createWatcherItem({ site, viewer, is_outside, camera_indexes, tracks }: Watcher): HTMLElement {
   const cameras = `camera${camera_indexes.length > 1 ? "s" : ""} ${camera_indexes.join(", ")}`;
   return createElement(

@@ -1,11 +1,11 @@
 // The operator's dashboard. It polls only while it is visible, because each poll makes the other sites send a report.
 import { createElement, getElement, getErrorMessage, setText } from "../dom.js";
 import { loadToken } from "../token.js";
-import { createAirControls, createWatcherList } from "./air_panel.js";
+import { createAirControls, createAirResultCheck, createWatcherList } from "./air_panel.js";
 import { createGraphs } from "./graphs.js";
 import { patchElement } from "./patch.js";
 import { createEventList, createProblemGroups, getVerdict } from "./problems.js";
-import { filterBySite, getSiteNames, type SpaceHistory, type SpaceStatus } from "./status.js";
+import { type Gateway, filterBySite, getSiteNames, type SpaceHistory, type SpaceStatus } from "./status.js";
 import { StatusSource, TokenError } from "./status_source.js";
 import { createStreamButtons, createTree, searchTrees } from "./streams.js";
 import { createDropTable, createLinkTable, createSiteTable, createViewerTable } from "./tables.js";
@@ -26,8 +26,8 @@ let staleTimer: ReturnType<typeof setTimeout> | undefined;
 let selectedStream: string | undefined;
 let isPointerDown = false;
 let airCommandCount = 0;
-/** Of the displayed confirmation: when it arrived, and the air state of the first poll after that. */
-let airResult: { timeMs: number; state?: string } | undefined;
+/** Of the displayed result: when it arrived, and whether it still describes the gateway of a later poll. */
+let airResult: { timeMs: number; isCurrent: (gateway: Gateway) => boolean } | undefined;
 
 function renderVerdict(): void {
   const age = spaceStatus ? `. The figures are from ${formatTime(spaceStatus.time_unix_s)}` : "";
@@ -90,10 +90,7 @@ function showFailure(message: string): void {
 
 function expireAirResult(pollTimeMs: number, { gateways: [own] }: SpaceStatus): void {
   if (!airResult || pollTimeMs < airResult.timeMs) return;
-  const exceptions = own.cameras.filter((camera) => camera.is_off_air !== own.is_off_air);
-  const state = JSON.stringify([own.is_off_air, exceptions.map((camera) => camera.index)]);
-  airResult.state ??= state;
-  if (airResult.state !== state) setText(getElement("air-result"), "");
+  if (!airResult.isCurrent(own)) setText(getElement("air-result"), "");
 }
 
 async function refreshPage(needsHistory: boolean): Promise<void> {
@@ -128,13 +125,16 @@ async function runAirCommand(path: string, label: string): Promise<void> {
   };
   airResult = undefined;
   showResult("warning", `"${label}" is not confirmed yet`);
-  await source.sendCommand(path).then(
-    () => {
-      showResult("muted", `"${label}" was confirmed at ${formatTime(Date.now() / 1000)}`);
-      if (commandIndex === airCommandCount) airResult = { timeMs: performance.now() };
-    },
-    (error: unknown) => showResult("bad", `"${label}" is NOT confirmed: ${getErrorMessage(error)}`),
-  );
+  let confirmedPath: string | undefined;
+  try {
+    await source.sendCommand(path);
+    confirmedPath = path;
+    showResult("muted", `"${label}" was confirmed at ${formatTime(Date.now() / 1000)}`);
+  } catch (error) {
+    showResult("bad", `"${label}" is NOT confirmed: ${getErrorMessage(error)}`);
+  }
+  if (commandIndex === airCommandCount)
+    airResult = { timeMs: performance.now(), isCurrent: createAirResultCheck(confirmedPath) };
 }
 
 getElement("air").onclick = ({ target }) => {

@@ -66,8 +66,6 @@ export class Connection {
   constructor(private readonly listener: ConnectionListener) {
     this.#startWorkers();
     setInterval(() => void this.#checkToken(), TOKEN_CHECK_INTERVAL_MS);
-    // Adding "#token=" to the address does not reload the page.
-    addEventListener("hashchange", () => this.#restartWorkers(0));
   }
 
   sendRequest(request: WorkerRequest, transfer: Transferable[] = []): void {
@@ -93,17 +91,17 @@ export class Connection {
       this.#decodeWorker.postMessage("acknowledgment" satisfies DecoderRequest);
       this.listener.onInstant(data);
     };
-    this.#viewerWorker.onerror = this.#decodeWorker.onerror = () => this.#restartWorkers(RESTART_DELAY_MS);
+    this.#viewerWorker.onerror = this.#decodeWorker.onerror = () => this.#restartWorkers();
     const { port1, port2 } = new MessageChannel();
     this.#decodeWorker.postMessage(port1 satisfies DecoderRequest, [port1]);
     this.sendRequest({ options: getViewerOptions(), framePort: port2 }, [port2]);
   }
 
-  #restartWorkers(delayMs: number): void {
+  #restartWorkers(): void {
     this.#viewerWorker.terminate();
     this.#decodeWorker.terminate();
     this.listener.onFailure();
     clearTimeout(this.#restartTimer);
-    this.#restartTimer = setTimeout(() => this.#startWorkers(), delayMs);
+    this.#restartTimer = setTimeout(() => this.#startWorkers(), RESTART_DELAY_MS);
   }
 }

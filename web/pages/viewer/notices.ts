@@ -18,6 +18,16 @@ const CAUSE_TEXTS: Partial<Record<RefusalCause, string>> = {
   camera_offline: REASON_TEXTS.offline,
 };
 
+export const POSE_REMEDY = "This page needs them in the studio's gateway file.";
+
+/** A site has a stage only if one of its cameras has a pose. */
+export function describeUnknownStage(name: string, layout: SiteLayout[]): string {
+  const site = layout.find((candidate) => candidate.name.toLowerCase() === name.toLowerCase());
+  return site
+    ? `${site.name} cannot be shown: it has no camera poses. ${POSE_REMEDY}`
+    : `There is no stage "${name}": it is offline, mistyped or not open to this screen.`;
+}
+
 /** `layout` is the current one, which lacks a site that has left. */
 export function describeMissingSite(
   name: string,

@@ -6,7 +6,7 @@ import { isGuestToken, loadToken } from "../token.js";
 import { formatAddress, getParameter, setParameters } from "./address.js";
 import { Connection } from "./connection.js";
 import { Navigation } from "./navigation.js";
-import { DelayedText, describeCoarseSite, describeMissingSite } from "./notices.js";
+import { DelayedText, describeCoarseSite, describeMissingSite, describeUnknownStage, POSE_REMEDY } from "./notices.js";
 import { renderPanel } from "./panel.js";
 import { PointCloudLayer } from "./point_clouds.js";
 import { RankingCone } from "./ranking_cone.js";
@@ -63,11 +63,11 @@ function describeProblems(layout: SiteLayout[], status: ViewerStatus, navigation
   if (!status.gateways.some(({ isActive }) => isActive))
     return tokenRejection ?? "This screen is not connected. Reconnecting.";
   if (layout.length === 0) return "Connecting";
-  if (shownSites.length === 0) return "No studio has cameras yet.";
   const unknownName = navigation.getUnknownStageName();
+  if (shownSites.length === 0 && !unknownName) return `No studio has camera poses yet. ${POSE_REMEDY}`;
   const names = listSitesInView(camera, shownSites).map(({ name }) => name);
   return [
-    ...(unknownName ? [`There is no stage "${unknownName}": it is offline, mistyped or not open to this screen.`] : []),
+    ...(unknownName ? [describeUnknownStage(unknownName, layout)] : []),
     ...names.flatMap((name) => describeMissingSite(name, layout, view, streamCountInput.valueAsNumber) ?? []),
     ...describeStreamCountChange(),
     ...[...decodeErrors]
@@ -226,6 +226,9 @@ function setUpWallDisplay(): void {
   requestWakeLock();
   document.addEventListener("visibilitychange", requestWakeLock);
 }
+
+// A link that differs only in "#token=" does not reload the page, whose stages are those of the previous token.
+addEventListener("hashchange", () => location.reload());
 
 try {
   streamCountInput.value = getParameter("streams") ?? streamCountInput.defaultValue;
