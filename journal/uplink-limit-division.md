@@ -13,6 +13,10 @@
 `PathHealth::follows_sibling`. The siblings exchange the sites that they have sessions with, so that a site that was
 already down costs nothing, while one that only the sibling reached does count.
 
+**Failures.** That rule alone passed its unit tests, but the case on real processes still had 2.4 and 3.6 Mbps. Its cut comes
+at the start, so each gateway had met only one other site. A further cap by the share of the configured cameras left 2.4 Mbps in one run,
+because that site configures none. Without 3 s of contact, every configured peer now counts as a site.
+
 **Remaining.** A site that was down at the last contact, or is new, and then reaches only one gateway is unknown to
 the other. The shares can then exceed 1 by that site's part. A gateway without followers keeps an equal share, because a
 share of 0 would cut off the guests of a survivor whose only other site has failed.

@@ -23,7 +23,9 @@ void UplinkLimitDivider::apply_rates(TimePoint now) {
 }
 
 void UplinkLimitDivider::record_down_sites() {
-  if (!election_.is_any_sibling_silent()) {
+  const bool is_in_contact = !election_.is_any_sibling_silent();
+  if (is_in_contact) contact_duration_ += kPollInterval;
+  if (is_in_contact && contact_duration_ >= kMinContactDuration) {
     down_sites_ = neighbors_.get_dialed_sites();
     for (const Election::Sibling& sibling : std::views::values(election_.get_siblings())) {
       for (const SiteId site : sibling.state.connected_sites) down_sites_.erase(site);
@@ -36,10 +38,11 @@ double UplinkLimitDivider::compute_share(TimePoint now) const {
   const std::vector<SiteId> reached_sites = neighbors_.get_reached_sites(now);
   const auto follower_count =
       std::ranges::count_if(reached_sites, [this](SiteId site) { return !neighbors_.is_following_sibling(site); });
-  const auto site_count =
-      std::ssize(reached_sites) + std::ranges::count_if(neighbors_.get_dialed_sites(), [&](SiteId site) {
-        return !down_sites_.contains(site) && !std::ranges::binary_search(reached_sites, site);
-      });
+  auto site_count = std::ssize(reached_sites) + std::ranges::count_if(neighbors_.get_dialed_sites(), [&](SiteId site) {
+                      return !down_sites_.contains(site) && !std::ranges::binary_search(reached_sites, site);
+                    });
+  if (contact_duration_ < kMinContactDuration)
+    site_count = std::max(site_count, std::ranges::count(context_.config.peers, false, &PeerSiteConfig::is_sibling));
   if (site_count == 0) return 1;
   // Without followers, this gateway sends no frames to other sites, and only its outside viewers use the share.
   if (follower_count == 0) return 1 / static_cast<double>(context_.config.site_gateways.size());

@@ -6,6 +6,9 @@
 //
 // A site that this gateway does not reach may follow the sibling, so its share stays unused. The exception is a site
 // with which no gateway had a session when the siblings last reached each other: it counts as down.
+//
+// Siblings that were apart from the start may each serve sites that the other has never met. Until they have been in
+// contact, every configured peer therefore counts as a site.
 #pragma once
 
 #include <optional>
@@ -27,6 +30,10 @@ class UplinkLimitDivider {
   void apply_rates(TimePoint now);
 
  private:
+  static constexpr Duration kPollInterval = 100ms;
+  // Running sites have connected by then.
+  static constexpr Duration kMinContactDuration = 3s;
+
   void record_down_sites();
   [[nodiscard]] double compute_share(TimePoint now) const;
 
@@ -34,8 +41,9 @@ class UplinkLimitDivider {
   const NeighborTable& neighbors_;
   Election& election_;
   std::set<SiteId> down_sites_;
+  Duration contact_duration_{};  // In which all siblings responded.
   double share_ = 1;
-  IntervalTimer poll_timer_{100ms};
+  IntervalTimer poll_timer_{kPollInterval};
 };
 
 }  // namespace viewcast

@@ -92,5 +92,18 @@ TEST_F(UplinkLimitDividerTest, TheSurvivorOfACrashHasTheWholeLimitAlthoughASiteI
   EXPECT_TRUE(gateways_[1]->gateway.is_active());
 }
 
+TEST(UplinkLimitDivider, AGatewayThatNeverReachedItsSiblingCountsEveryConfiguredPeer) {
+  GatewayConfig config = make_config(0, 0, 2);
+  config.uplink_limit = BitRate::from_mbps(6);
+  config.peers = {{.addresses = {make_address(1, 0)}}, {.addresses = {make_address(2, 0)}}};
+  GatewayNetwork network;
+  const GatewayNode& node = network.start_gateway(0, config);
+  for (const int site_index : {1, 2}) {
+    network.start_gateway(site_index, make_config(site_index));
+    network.run_for(10s);
+    EXPECT_NEAR(node.get_status().uplink_capacity.to_mbps(), 3 * site_index, 0.2);
+  }
+}
+
 }  // namespace
 }  // namespace viewcast::gateway_test
