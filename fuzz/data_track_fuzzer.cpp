@@ -19,22 +19,23 @@ struct SilentChannel final : GatewayChannel {
 
 class Client {
  public:
-  Client() {
+  explicit Client(DataDeliveryMode mode) : mode_(mode) {
     subscriber_.add_gateway(kGateway);
-    VIEWCAST_ASSERT(!subscriber_.set_patterns(std::array{std::string("*/*")}));
+    VIEWCAST_ASSERT(!subscriber_.set_patterns({}, std::array{std::string("*/*")}, mode));
     source_.set_layout({}, {.sites = {make_config(0).layout}});
     source_.set_viewpoint({},
                           {.position = {0, 1, 3}, .fov_radians = 2, .max_stream_count = 2, .resolution_pixels = 1000});
   }
 
   void receive_message(TimePoint now, Topic topic, ByteSpan bytes) {
-    subscriber_.receive_state(kGateway, topic == Topic::kDataRoutes ? Topic::kDataCatalog : topic, bytes);
+    subscriber_.receive_message(now, kGateway, topic == Topic::kDataRoutes ? Topic::kDataCatalog : topic, bytes);
     subscriber_.advance(now, kGateway, 300ms);
     if (const auto packet = parse_data_packet(bytes)) {
       subscriber_.receive_packet(now, kGateway, *packet, {.capture_time = packet->capture_time});
     }
     while (const auto delivery = subscriber_.poll_message(now)) {
-      VIEWCAST_ASSERT(now <= delivery->message.timing.earliest_time + 300ms);
+      VIEWCAST_ASSERT(delivery->is_late ? mode_ == DataDeliveryMode::kReliable
+                                        : now <= delivery->message.timing.earliest_time + 300ms);
       VIEWCAST_ASSERT(delivery->message.payload.size() <= kMaxDataMessageSize);
     }
     if (const auto dancers = decode_message<SpaceDancers>(bytes)) source_.set_live_dancers(now, *dancers);
@@ -43,6 +44,7 @@ class Client {
  private:
   static constexpr PeerId kGateway{1};
 
+  DataDeliveryMode mode_;
   SilentChannel channel_;
   DataSubscriber subscriber_{SiteId::kNone, channel_};
   RankingSource source_{create_ranker("")};
@@ -67,6 +69,7 @@ void run_input(ByteSpan input) {
                                      .reference_stamp = ReferenceStamp{},
                                      .payload = ByteVector(12)});
   };
+  const DataRepairRequest remote_request{remote_track.get_id(), 0, 1s, {{1}, {2}}, {PeerId{1}}};
   const auto make_messages = [&] {
     return std::vector<std::tuple<ScriptedPeer*, Topic, ByteVector>>{
         {&publisher, Topic::kDataPublication, encode_message(DataPublication{local_track})},
@@ -77,12 +80,19 @@ void run_input(ByteSpan input) {
         {&viewer, Topic::kLayoutRequest, {1}},
         {&viewer, Topic::kDancerPositions, encode_message(SpaceDancers{{{make_site_id("site0"), {{1, 0, 1}}}}})},
         {&publisher, Topic::kDataPacket, make_packet(local_track, publisher)},
-        {&remote, Topic::kDataPacket, make_packet(remote_track, remote)}};
+        {&remote, Topic::kDataPacket, make_packet(remote_track, remote)},
+        {&viewer, Topic::kDataRepairRequest,
+         encode_message(DataRepairRequest{local_track.get_id(), 0, 1s, {{1}, {2}}})},
+        {&remote, Topic::kDataRepairRequest, encode_message(remote_request)},
+        {&remote, Topic::kDataRepair, encode_message(make_gap_repair(remote_request, 1, 3, DataGapReason::kLost))},
+        {&remote, Topic::kDataRepair,
+         encode_message(DataRepair{remote_request.return_path, parse_data_packet(make_packet(remote_track, remote))})}};
   };
-  Client client;
+  Client live_client(DataDeliveryMode::kLive);
+  Client reliable_client(DataDeliveryMode::kReliable);
   const auto send_message = [&](ScriptedPeer* peer, Topic topic, const ByteVector& bytes) {
     peer->transport.set_state(peer->get_time(), peer->gateway, topic, bytes);
-    client.receive_message(remote.get_time(), topic, bytes);
+    for (Client* client : {&live_client, &reliable_client}) client->receive_message(remote.get_time(), topic, bytes);
   };
   for (const auto& message : make_messages()) std::apply(send_message, message);
   network.run_for(2s);

@@ -62,6 +62,14 @@ public enum TrackState
     Bandwidth = 1,
     Unreachable = 2,
     OffAir = 3,
+    Lossy = 4,
+}
+
+public enum TrackGap
+{
+    None = 0,
+    Lost = 1,
+    Withheld = 2,
 }
 
 /// <summary>See viewcast_rgbd_color_format.</summary>

@@ -24,6 +24,8 @@ internal static unsafe partial class Native
         public long idle_report_time_us;
         public ulong idle_report_epoch;
         public ulong idle_report_sequence;
+        public ulong pending_message_count;
+        public long complete_time_us;
     }
 
     internal struct viewcast_track_message
@@ -39,6 +41,9 @@ internal static unsafe partial class Native
         public byte is_deadline_verified;
         public uint bits_per_second;
         public uint messages_per_second;
+        public byte is_late;
+        public TrackGap gap;
+        public ulong gap_message_count;
     }
 
     [DllImport(ClientLibrary)]
@@ -58,6 +63,9 @@ internal static unsafe partial class Native
     internal static extern Result viewcast_track_client_set_subscriptions(
         NativeHandle client, byte** tracks, nuint track_count);
     [DllImport(ClientLibrary)]
+    internal static extern Result viewcast_track_client_set_reliable_subscriptions(
+        NativeHandle client, byte** tracks, nuint track_count);
+    [DllImport(ClientLibrary)]
     internal static extern Result viewcast_track_client_list_tracks(
         NativeHandle client, viewcast_track_info*** tracks, nuint* track_count);
     [DllImport(ClientLibrary)]
@@ -65,6 +73,8 @@ internal static unsafe partial class Native
         NativeHandle client, byte*** site_names, nuint* site_count);
     [DllImport(ClientLibrary)]
     internal static extern byte* viewcast_get_track_state_name(TrackState state);
+    [DllImport(ClientLibrary)]
+    internal static extern byte* viewcast_get_track_gap_name(TrackGap gap);
     [DllImport(ClientLibrary)]
     internal static extern Result viewcast_track_client_poll(NativeHandle client, viewcast_track_message** message);
     [DllImport(ClientLibrary)]

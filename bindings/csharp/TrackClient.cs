@@ -46,6 +46,13 @@ public sealed unsafe class TrackClient : IDisposable
         CheckResult(viewcast_track_client_set_subscriptions(_handle, arena.EncodeTexts(tracks), (nuint)tracks.Length));
     }
 
+    public void SetReliableSubscriptions(params string[] tracks)
+    {
+        using var arena = new NativeArena();
+        CheckResult(
+            viewcast_track_client_set_reliable_subscriptions(_handle, arena.EncodeTexts(tracks), (nuint)tracks.Length));
+    }
+
     /// <summary>Null until a gateway has listed the tracks.</summary>
     public TrackInfo[]? ListTracks() => _handle.CopyResult(() =>
     {
@@ -91,6 +98,7 @@ public sealed class TrackInfo
         (Track, Format) = (InternText(info->track)!, InternText(info->format)!);
         (BitsPerSecond, MessagesPerSecond) = (info->bits_per_second, info->messages_per_second);
         (State, RouteDelayUs) = (info->state, info->route_delay_us);
+        (PendingMessageCount, CompleteTimeUs) = (info->pending_message_count, info->complete_time_us);
     }
 
     public string Track { get; }
@@ -99,6 +107,8 @@ public sealed class TrackInfo
     public uint MessagesPerSecond { get; }
     public TrackState State { get; }
     public long RouteDelayUs { get; }
+    public ulong PendingMessageCount { get; }
+    public long CompleteTimeUs { get; }
 }
 
 /// <summary>See viewcast_track_message.</summary>
@@ -119,4 +129,7 @@ public readonly unsafe ref struct TrackMessage
     public bool IsDeadlineVerified => _message.is_deadline_verified != 0;
     public uint BitsPerSecond => _message.bits_per_second;
     public uint MessagesPerSecond => _message.messages_per_second;
+    public bool IsLate => _message.is_late != 0;
+    public TrackGap Gap => _message.gap;
+    public ulong GapMessageCount => _message.gap_message_count;
 }

@@ -29,8 +29,15 @@ typedef enum viewcast_track_state {
   VIEWCAST_TRACK_AVAILABLE = 0,
   VIEWCAST_TRACK_BANDWIDTH = 1,   /* Every route passes an uplink or downlink whose share for tracks is full. */
   VIEWCAST_TRACK_UNREACHABLE = 2, /* No route meets the deadline, or no active gateway has answered for 2 s. */
-  VIEWCAST_TRACK_OFF_AIR = 3      /* Its site sends nothing to other sites. */
+  VIEWCAST_TRACK_OFF_AIR = 3,     /* Its site sends nothing to other sites. */
+  VIEWCAST_TRACK_LOSSY = 4        /* This client has lost a message of the track within the last 2 s. */
 } viewcast_track_state;
+
+typedef enum viewcast_track_gap {
+  VIEWCAST_TRACK_GAP_NONE = 0,    /* A message. */
+  VIEWCAST_TRACK_GAP_LOST = 1,    /* Neither the publisher nor a gateway could resend the messages within 60 s. */
+  VIEWCAST_TRACK_GAP_WITHHELD = 2 /* The messages were published off the air, and this client is outside that studio. */
+} viewcast_track_gap;
 
 /* The library owns these two structs, and a later version may append fields to them. */
 typedef struct viewcast_track_info {
@@ -46,6 +53,12 @@ typedef struct viewcast_track_info {
   int64_t idle_report_time_us;
   uint64_t idle_report_epoch;
   uint64_t idle_report_sequence;
+  /* These two describe a reliable subscription. The count is of the messages that are known to be published, and have
+   * been polled neither as a message nor in a gap. Every message that was captured up to complete_time_us has been
+   * polled. That time is on this library's clock, also advances while the track is silent, and is INT64_MIN at first.
+   */
+  uint64_t pending_message_count;
+  int64_t complete_time_us;
 } viewcast_track_info;
 
 typedef struct viewcast_track_message {
@@ -60,6 +73,12 @@ typedef struct viewcast_track_message {
   bool is_deadline_verified;     /* As in viewcast_event. */
   uint32_t bits_per_second;      /* These two are as its publisher declared them. */
   uint32_t messages_per_second;
+  /* Only a reliable subscription sets the fields below. */
+  bool is_late; /* The message is not proved to be within its deadline. It is also true for a gap. */
+  /* Unless `gap` is VIEWCAST_TRACK_GAP_NONE, this struct reports that gap_message_count messages from `sequence` on
+   * will never arrive. It then has no payload and no capture time. */
+  viewcast_track_gap gap;
+  uint64_t gap_message_count;
 } viewcast_track_message;
 
 VIEWCAST_API viewcast_result viewcast_track_client_create_with_size(const viewcast_track_client_options* options,
@@ -94,10 +113,18 @@ VIEWCAST_API viewcast_result viewcast_track_client_publish_message_with_error(vi
                                                                               int64_t capture_time_us,
                                                                               int64_t capture_time_error_us);
 
-/* Replaces the subscriptions. Each is "SITE/NAME", where either part may be an asterisk, which matches all. A track
- * need not exist yet. */
+/* Replaces the live subscriptions, which drop a message that misses its deadline. Each is "SITE/NAME", where either
+ * part may be an asterisk, which matches all. A track need not exist yet. */
 VIEWCAST_API viewcast_result viewcast_track_client_set_subscriptions(viewcast_track_client* client,
                                                                      const char* const* tracks, size_t track_count);
+
+/* Replaces the reliable subscriptions, which suit cues and recordings. Such a subscription covers every message that is
+ * captured from this call on. viewcast_track_client_poll returns each sequence number of an epoch once and in order:
+ * as a message, however late, or within a gap. Later messages wait behind a missing one. A track that matches both
+ * kinds of subscription is reliable. */
+VIEWCAST_API viewcast_result viewcast_track_client_set_reliable_subscriptions(viewcast_track_client* client,
+                                                                              const char* const* tracks,
+                                                                              size_t track_count);
 
 /* Returns VIEWCAST_OK and every published track of the space, or VIEWCAST_NO_EVENT until a gateway has listed them. The
  * pointers are valid until the next call of this function or viewcast_track_client_destroy. */
@@ -110,8 +137,10 @@ VIEWCAST_API viewcast_result viewcast_track_client_list_tracks(viewcast_track_cl
 VIEWCAST_API viewcast_result viewcast_track_client_list_unreachable_sites(viewcast_track_client* client,
                                                                           const char* const** site_names,
                                                                           size_t* site_count);
-/* "available", "bandwidth", "unreachable" or "off_air". */
+/* "available", "bandwidth", "unreachable", "off_air" or "lossy". */
 VIEWCAST_API const char* viewcast_get_track_state_name(viewcast_track_state state);
+/* "none", "lost" or "withheld". */
+VIEWCAST_API const char* viewcast_get_track_gap_name(viewcast_track_gap gap);
 
 /* Returns VIEWCAST_OK and the next message, or VIEWCAST_NO_EVENT. A track's messages are byte-identical, in order and
  * without duplicates. Their deadline is checked in this call. The message is valid until the next call of this function

@@ -37,6 +37,10 @@ class TrackClient {
     const std::vector<const char*> names = detail::get_c_strings(tracks);
     detail::check_result(viewcast_track_client_set_subscriptions(get_handle(), names.data(), names.size()));
   }
+  void set_reliable_subscriptions(const std::vector<std::string>& tracks) {
+    const std::vector<const char*> names = detail::get_c_strings(tracks);
+    detail::check_result(viewcast_track_client_set_reliable_subscriptions(get_handle(), names.data(), names.size()));
+  }
   // The tracks' pointers are valid until the next call.
   std::optional<std::vector<viewcast_track_info>> list_tracks() {
     const viewcast_track_info* const* tracks = nullptr;

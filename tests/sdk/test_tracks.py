@@ -7,7 +7,7 @@ import subprocess
 import threading
 import time
 
-from support import EXECUTABLE, SiteTestCase, run_program
+from support import DEADLINE_MS, EXECUTABLE, SiteTestCase, run_program
 
 import viewcast
 from viewcast import tracks
@@ -79,6 +79,19 @@ class TrackTest(SiteTestCase):
         self.assertIn(
             "studio/music: available", run_program(EXECUTABLE, "tracks", *self.get_connection("viewer-lobby")).stdout
         )
+
+    def test_a_reliable_subscription_delivers_late_messages_and_states_its_progress(self):
+        self.subscriber.set_reliable_subscriptions(["studio/music"])
+        publisher = self.create_client("track-music")
+        start_time_us = publisher.get_time_us()
+        publisher.publish_message(b"unpolled")
+        wait_until(lambda: [info.pending_message_count for info in self.subscriber.list_tracks() or []] == [1], str)
+        time.sleep(DEADLINE_MS / 1000)
+        message = self.subscriber.poll_message()
+        self.assertEqual((message.payload, message.sequence, message.gap), (b"unpolled", 1, None))
+        self.assertEqual((message.is_late, message.is_deadline_verified), (True, False))
+        wait_until(lambda: self.subscriber.list_tracks()[0].complete_time_us > start_time_us + 400_000, str)
+        self.assertEqual(self.subscriber.list_tracks()[0].pending_message_count, 0)
 
     def test_credentials_and_arguments_are_checked(self):
         publisher = self.create_client("track-music")

@@ -48,7 +48,7 @@ std::optional<std::string> BrowserViewer::receive_message(TimePoint now, PeerId 
     const auto header = decode_message<BridgeTopic>(message->header);
     if (!header) return "the gateway sent a malformed state header";
     core_->receive_message(now, socket, header->topic, message->body);
-    subscriber_->receive_state(socket, header->topic, message->body);
+    subscriber_->receive_message(now, socket, header->topic, message->body);
   } else if (message->type == BridgeMessageType::kDataPacket) {
     const auto header = decode_message<BridgeCapture>(message->header);
     std::optional<DataPacket> packet = parse_data_packet(message->body);
@@ -95,8 +95,9 @@ std::optional<std::string> BrowserViewer::receive_hello(TimePoint now, PeerId so
 TimePoint BrowserViewer::advance(TimePoint now) {
   if (!core_) return kNever;
   const TimePoint timer_time = core_->advance(now);
-  if (uses_tracks_) subscriber_->advance(now, core_->get_active_gateway(), core_->get_deadline());
-  return std::min({timer_time, core_->get_next_poll_time(now), subscriber_->get_next_poll_time()});
+  const TimePoint repair_time =
+      uses_tracks_ ? subscriber_->advance(now, core_->get_active_gateway(), core_->get_deadline()) : kNever;
+  return std::min({timer_time, repair_time, core_->get_next_poll_time(now), subscriber_->get_next_poll_time()});
 }
 
 DataSubscriber& BrowserViewer::get_subscriber() {

@@ -33,7 +33,9 @@ void VIEWCAST_IMPORT(addTrack)(const char* site_name, const char* name, const ch
                                double route_delay_ms);
 void VIEWCAST_IMPORT(finishTrackMessage)(const char* site_name, const char* name, const char* format,
                                          const uint8_t* payload, size_t size, uint64_t epoch, uint64_t sequence,
-                                         double capture_time_ms);
+                                         double capture_time_ms, bool is_late);
+void VIEWCAST_IMPORT(finishTrackGap)(const char* site_name, const char* name, const char* format, uint64_t epoch,
+                                     uint64_t sequence, double message_count, const char* reason);
 }
 
 namespace {
@@ -174,18 +176,24 @@ void VIEWCAST_EXPORT(pollEvent)(double now_ms) {
 }
 
 // Input: patterns of tracks, each followed by a zero byte.
-const char* VIEWCAST_EXPORT(setSubscriptions)() {
-  return store_error(viewer->get_subscriber().set_patterns(split_input()));
+const char* VIEWCAST_EXPORT(setSubscriptions)(double now_ms, bool is_reliable) {
+  const DataDeliveryMode mode = is_reliable ? DataDeliveryMode::kReliable : DataDeliveryMode::kLive;
+  return store_error(viewer->get_subscriber().set_patterns(to_time_point(now_ms), split_input(), mode));
 }
 
-// Calls finishTrackMessage at most once.
+// Calls finishTrackMessage or finishTrackGap, at most once.
 void VIEWCAST_EXPORT(pollTrackMessage)(double now_ms) {
   const std::optional<DataDelivery> delivery = viewer->get_subscriber().poll_message(to_time_point(now_ms));
   if (!delivery) return;
-  const auto& [track, message] = *delivery;
+  const auto& [track, message, is_late] = *delivery;
+  if (message.is_gap()) {
+    return finishTrackGap(track.site_name.c_str(), track.name.c_str(), track.format.c_str(), message.epoch,
+                          message.sequence, static_cast<double>(message.gap_message_count),
+                          get_gap_name(message.gap_reason));
+  }
   finishTrackMessage(track.site_name.c_str(), track.name.c_str(), track.format.c_str(), message.payload.data(),
                      message.payload.size(), message.epoch, message.sequence,
-                     to_milliseconds(message.timing.capture_time.time_since_epoch()));
+                     to_milliseconds(message.timing.capture_time.time_since_epoch()), is_late);
 }
 
 void VIEWCAST_EXPORT(reportTracks)() {

@@ -17,6 +17,7 @@ from ._native import _blocking_library, _declare_function
 __all__ = ["LimitError", "SpaceClock", "TrackClient", "TrackInfo", "TrackMessage", "encode_dancer_positions"]
 
 _ERROR_LIMIT = -5
+_UNKNOWN_TIME_US = -(1 << 63)
 # How soon a waiting thread notices that another one closed the client.
 _MAX_WAIT_S = 0.1
 
@@ -30,9 +31,13 @@ _publish_message = _declare_function(
     "track_client_publish_message_with_error", c_int, c_void_p, c_char_p, c_size_t, c_int64, c_int64
 )
 _set_subscriptions = _declare_function("track_client_set_subscriptions", c_int, c_void_p, c_void_p, c_size_t)
+_set_reliable_subscriptions = _declare_function(
+    "track_client_set_reliable_subscriptions", c_int, c_void_p, c_void_p, c_size_t
+)
 _list_unreachable_sites = _declare_function("track_client_list_unreachable_sites", c_int, c_void_p, c_void_p, c_void_p)
 _list_tracks = _declare_function("track_client_list_tracks", c_int, c_void_p, c_void_p, c_void_p)
 _get_state_name = _declare_function("get_track_state_name", c_char_p, c_int)
+_get_gap_name = _declare_function("get_track_gap_name", c_char_p, c_int)
 _poll = _declare_function("track_client_poll", c_int, c_void_p, c_void_p)
 _wait = _declare_function("track_client_wait", c_int, c_void_p, c_int64, library=_blocking_library)
 _get_file_descriptor = _declare_function("track_client_get_file_descriptor", c_int, c_void_p)
@@ -59,6 +64,8 @@ class _Info(ctypes.Structure):
         ("idle_report_time_us", c_int64),
         ("idle_report_epoch", c_uint64),
         ("idle_report_sequence", c_uint64),
+        ("pending_message_count", c_uint64),
+        ("complete_time_us", c_int64),
     )
 
 
@@ -73,6 +80,11 @@ class _Message(ctypes.Structure):
         ("capture_time_us", c_int64),
         ("capture_time_error_us", c_int64),
         ("is_deadline_verified", c_bool),
+        ("bits_per_second", c_uint32),
+        ("messages_per_second", c_uint32),
+        ("is_late", c_bool),
+        ("gap", c_int),
+        ("gap_message_count", c_uint64),
     )
 
 
@@ -90,7 +102,10 @@ class SpaceClock:
 
 @dataclass(frozen=True)
 class TrackInfo:
-    """`state` is "available", "bandwidth", "unreachable" or "off_air"."""
+    """`state` is "available", "bandwidth", "unreachable", "off_air" or "lossy".
+
+    The last two fields describe a reliable subscription.
+    """
 
     track: str
     format: str
@@ -98,10 +113,14 @@ class TrackInfo:
     messages_per_second: int
     state: str
     route_delay_us: int
+    pending_message_count: int = 0
+    complete_time_us: int | None = None
 
 
 @dataclass(frozen=True)
 class TrackMessage:
+    """A reliable subscription also yields gaps: `gap` is then "lost" or "withheld", and there is no payload."""
+
     track: str
     format: str
     payload: bytes
@@ -110,6 +129,9 @@ class TrackMessage:
     capture_time_us: int
     capture_time_error_us: int
     is_deadline_verified: bool
+    is_late: bool = False
+    gap: str | None = None
+    gap_message_count: int = 0
 
 
 def encode_dancer_positions(positions: Sequence[Vector]) -> bytes:
@@ -175,6 +197,11 @@ class TrackClient(Client):
         names = _native.encode_strings("tracks", tracks)
         _native.check_result(_set_subscriptions(self._get_handle(), names, len(names)))
 
+    def set_reliable_subscriptions(self, tracks: Sequence[str]) -> None:
+        """As set_subscriptions, but each message is delivered however late it is, or is reported in a gap."""
+        names = _native.encode_strings("tracks", tracks)
+        _native.check_result(_set_reliable_subscriptions(self._get_handle(), names, len(names)))
+
     def list_tracks(self) -> list[TrackInfo] | None:
         """Returns None until a gateway has listed them."""
         handle, pointers, count = self._get_handle(), POINTER(POINTER(_Info))(), c_size_t()
@@ -219,7 +246,8 @@ class TrackClient(Client):
 def _copy_info(info: _Info) -> TrackInfo:
     state = _get_state_name(info.state).decode()
     rates = info.bits_per_second, info.messages_per_second
-    return TrackInfo(info.track.decode(), info.format.decode(), *rates, state, info.route_delay_us)
+    progress = info.pending_message_count, None if info.complete_time_us == _UNKNOWN_TIME_US else info.complete_time_us
+    return TrackInfo(info.track.decode(), info.format.decode(), *rates, state, info.route_delay_us, *progress)
 
 
 def _copy_message(message: _Message) -> TrackMessage:
@@ -232,4 +260,7 @@ def _copy_message(message: _Message) -> TrackMessage:
         message.capture_time_us,
         message.capture_time_error_us,
         message.is_deadline_verified,
+        message.is_late,
+        _get_gap_name(message.gap).decode() if message.gap else None,
+        message.gap_message_count,
     )

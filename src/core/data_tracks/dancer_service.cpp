@@ -10,7 +10,7 @@ void DancerService::receive_layout_request(PeerId peer, ByteSpan bytes) {
 }
 
 void DancerService::receive_packet(const DataPacket& packet) {
-  if (packet.track.name != kDancerTrackName) return;
+  if (packet.track.name != kDancerTrackName || parse_idle_report(packet)) return;
   std::optional<DancerPositions> positions = parse_dancer_positions(packet.payload);
   if (!positions || packet.fragment_count > 1) {
     ++context_.rejections.malformed_message_count;

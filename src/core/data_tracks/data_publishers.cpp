@@ -101,6 +101,23 @@ void DataPublishers::record_sibling_packet(const DataPacket& packet) {
     publisher.is_running |= publisher.track == packet.track && publisher.publication.epoch == packet.epoch;
 }
 
+PeerId DataPublishers::find_peer(const DataTrackId& track, uint32_t epoch) const {
+  PeerId newest_peer = PeerId::kNone;
+  for (const auto& [peer, publisher] : publishers_) {
+    if (publisher.track == track && publisher.publication.epoch == epoch &&
+        context_.transport.get_last_receive_time(peer) > context_.transport.get_last_receive_time(newest_peer)) {
+      newest_peer = peer;
+    }
+  }
+  return newest_peer;
+}
+
+bool DataPublishers::is_replaced(const DataTrackId& track, uint32_t epoch) const {
+  return std::ranges::any_of(publishers_, [&](const auto& entry) {
+    return entry.second.is_admitted && entry.second.track == track && entry.second.publication.epoch != epoch;
+  });
+}
+
 void DataPublishers::send_grant(TimePoint now, PeerId peer, DataGrant grant) {
   grant.deadline = context_.config.deadline;
   grant.receipt = publishers_.at(peer).receipt;

@@ -33,6 +33,10 @@ class DataPublishers {
   // Whether the packet is of the peer's own admitted track, and within its rate. It must not be a duplicate.
   bool accept_packet(TimePoint now, PeerId peer, const DataPacket& packet);
   void record_sibling_packet(const DataPacket& packet);
+  // The newest session of that epoch's publisher, or PeerId::kNone.
+  [[nodiscard]] PeerId find_peer(const DataTrackId& track, uint32_t epoch) const;
+  // Whether the track's admitted publisher has another epoch.
+  [[nodiscard]] bool is_replaced(const DataTrackId& track, uint32_t epoch) const;
 
  private:
   struct Publisher {

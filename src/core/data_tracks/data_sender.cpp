@@ -14,6 +14,8 @@ constexpr Duration kRetentionTime = 2 * ElectionTimeout::kMaxTimeout;
 constexpr size_t kMaxRetainedPacketCount = 4096;
 // After a takeover, a closed link opens and its site subscribes again within two round trips.
 constexpr Duration kResubscriptionTime = 1s;
+// The subscriber has repeated its request by then.
+constexpr Duration kRepairTimeout = 300ms;
 // Two of a standby's heartbeats.
 constexpr Duration kStandbyTimeout = 2600ms;
 // Beyond a round trip: one of a standby's heartbeats.
@@ -145,7 +147,43 @@ TimePoint DataSender::advance(TimePoint now, TimePoint predecessor_time) {
     const Copy& copy = copies_.begin()->second;
     context_.transport.send_event(now, copy.peer, Topic::kDataPacket, copy.packet->bytes, /*is_redundant=*/false);
   }
-  return copies_.empty() ? kNever : copies_.begin()->first;
+  return std::min(send_due_repairs(now), copies_.empty() ? kNever : copies_.begin()->first);
+}
+
+void DataSender::send_repair(TimePoint now, PeerId peer, const DataRepair& repair) {
+  const std::optional<DataPacket>& packet = repair.packet;
+  const bool is_plain_packet = packet && repair.return_path.empty();
+  Repair entry{.source = repair.get_track().site,
+               .earliest_capture_time = packet ? packet->capture_time - packet->clock_error : now,
+               .expiry_time = now + kRepairTimeout,
+               .topic = is_plain_packet ? Topic::kDataPacket : Topic::kDataRepair,
+               .wire_size = get_data_wire_size(repair.get_track().name, packet ? packet->payload.size() : 0),
+               .bytes = is_plain_packet ? encode_message(*packet) : encode_message(repair)};
+  std::deque<Repair>& repairs = repair_queues_[peer].repairs;
+  if (repairs.size() < kMaxRetainedPacketCount) repairs.push_back(std::move(entry));
+}
+
+TimePoint DataSender::send_due_repairs(TimePoint now) {
+  TimePoint next_time = kNever;
+  std::erase_if(repair_queues_, [this](const auto& entry) { return !context_.peers.contains(entry.first); });
+  for (auto& [peer, queue] : repair_queues_) {
+    const bool is_inside = context_.peers.at(peer).kind == PeerKind::kViewer && !context_.access->is_outside(peer);
+    for (; !queue.repairs.empty() && queue.send_time <= now; queue.repairs.pop_front()) {
+      const Repair& repair = queue.repairs.front();
+      if (now > repair.expiry_time ||
+          !context_.access->may_send(peer, repair.source, std::nullopt, repair.earliest_capture_time)) {
+        continue;
+      }
+      if (!is_inside) {
+        if (!charge_data_bytes(bucket_, now, repair.wire_size, get_uplink_share(), kMaxDataBurst / 4)) continue;
+        const BitRate rate = std::min(get_uplink_share(), context_.transport.get_path_status(peer).capacity * 0.5);
+        queue.send_time = now + rate.get_transfer_time(static_cast<double>(repair.wire_size));
+      }
+      context_.transport.send_event(now, peer, repair.topic, repair.bytes, /*is_redundant=*/false);
+    }
+    if (!queue.repairs.empty()) next_time = std::min(next_time, queue.send_time);
+  }
+  return next_time;
 }
 
 void DataSender::record_backlog_packet(const std::shared_ptr<const Packet>& packet) {

@@ -19,6 +19,7 @@
 #include "core/data_tracks/data_allocator.h"
 #include "core/data_tracks/data_link_limiter.h"
 #include "core/gateway_context/gateway_context.h"
+#include "core/wire/data_repair_messages.h"
 
 namespace viewcast {
 
@@ -43,6 +44,8 @@ class DataSender {
   void start_backlog(TimePoint now, const DataTrackId& track);
   // Sends one copy of a packet that has missed its deadline to each site that subscribes here.
   void send_late_sample(TimePoint now, const DataPacket& packet);
+  // Repairs for a peer outside the studio take what the live copies leave of the uplink's share.
+  void send_repair(TimePoint now, PeerId peer, const DataRepair& repair);
   // Returns the time of the next call. An active sibling was last heard at predecessor_time.
   TimePoint advance(TimePoint now, TimePoint predecessor_time);
 
@@ -65,6 +68,18 @@ class DataSender {
     TimePoint first_copy_time;
     int index = 0;
   };
+  struct Repair {
+    SiteId source = SiteId::kNone;
+    TimePoint earliest_capture_time;
+    TimePoint expiry_time;
+    Topic topic = Topic::kDataRepair;
+    size_t wire_size = 0;
+    ByteVector bytes;
+  };
+  struct RepairQueue {
+    std::deque<Repair> repairs;
+    TimePoint send_time = kDistantPast;  // Of the next one.
+  };
   struct Link {
     std::array<PeerId, 2> peers{};  // The active gateway, and a standby or else the same again.
     TimePoint takeover_time = kDistantPast;
@@ -85,6 +100,8 @@ class DataSender {
                                                           ByteVector bytes) const;
   void schedule_copies(TimePoint now, const std::shared_ptr<const Packet>& packet);
   void schedule_site_copies(TimePoint now, const std::shared_ptr<const Packet>& packet, SiteId site, int copy_count);
+  // Returns the time of the next call.
+  TimePoint send_due_repairs(TimePoint now);
   void schedule_backlogs(TimePoint now);
   void record_backlog_packet(const std::shared_ptr<const Packet>& packet);
   // Returns how long the packet's first copy waits behind earlier fragments of its track.
@@ -104,6 +121,7 @@ class DataSender {
   std::map<SiteId, Link> links_;
   std::deque<std::shared_ptr<const Packet>> packets_;  // Whose copies are not scheduled yet.
   std::multimap<TimePoint, Copy> copies_;              // Bounded by bucket_.
+  std::map<PeerId, RepairQueue> repair_queues_;
   DataLinkLimiter uplink_limiter_;
   PathStatus uplink_status_;  // The links as one path.
   LeakyBucket bucket_;

@@ -47,11 +47,14 @@ DataTrackService::DataTrackService(GatewayContext& context, const NeighborTable&
       publishers_(context),
       router_(context.site),
       sender_(context, allocator_),
+      repairs_(context, neighbors, publishers_, router_, sender_),
       dancers_(context) {}
 
 void DataTrackService::receive_message(TimePoint now, PeerId peer, Topic topic, ByteSpan bytes) {
   if (topic == Topic::kLayoutRequest) return dancers_.receive_layout_request(peer, bytes);
   is_in_use_ = true;
+  if (topic == Topic::kDataRepairRequest) return repairs_.receive_request(now, peer, bytes);
+  if (topic == Topic::kDataRepair) return repairs_.receive_repair(now, peer, bytes);
   if (topic != Topic::kDataPacket) {
     has_new_state_ = true;
     if (!receive_state(now, peer, topic, bytes)) ++context_.rejections.malformed_message_count;
@@ -102,6 +105,7 @@ bool DataTrackService::receive_state(TimePoint now, PeerId peer, Topic topic, By
 void DataTrackService::remove_peer(PeerId peer) {
   publishers_.remove_peer(peer);
   dancers_.remove_peer(peer);
+  repairs_.remove_peer(peer);
   remote_gateways_.erase(peer);
   subscribers_.erase(peer);
   patterns_.erase(peer);
@@ -135,6 +139,7 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
   packet.clock_error = stamp.clock_error;
   const Duration age = now - packet.capture_time;
   const bool is_late = age > context_.config.deadline;
+  if (age >= -kMaxCaptureLead) repairs_.cache_packet(packet);
   if (is_lateness_monitored(packet.track)) record_lateness(now, packet, is_late);
   const bool is_delivered = !is_late && age >= -kMaxCaptureLead && record_packet(now, packet);
   if (downlink_.is_admitted(packet.track)) downlink_limiter_.record_packet(packet, is_delivered);
@@ -205,6 +210,7 @@ TimePoint DataTrackService::advance(TimePoint now, TimePoint predecessor_time) {
     has_new_state_ = false;
     update_time_ = now;
     update_tracks(now);
+    repairs_.remove_expired_packets(now);
     // Any later copy is past its deadline.
     const TimePoint oldest_time = now - (2 * context_.config.deadline) - kMaxCaptureLead;
     std::erase_if(epochs_, [oldest_time](const auto& entry) { return entry.second.receive_time < oldest_time; });

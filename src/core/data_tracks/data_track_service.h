@@ -13,6 +13,7 @@
 #include "core/data_tracks/data_downlink.h"
 #include "core/data_tracks/data_downlink_limiter.h"
 #include "core/data_tracks/data_publishers.h"
+#include "core/data_tracks/data_repair_service.h"
 #include "core/data_tracks/data_sender.h"
 #include "core/data_tracks/data_subscription_history.h"
 #include "core/data_tracks/data_viewer_limiter.h"
@@ -95,6 +96,7 @@ class DataTrackService {
   DataDownlinkLimiter downlink_limiter_;
   DataSubscriptionHistory subscription_history_;
   DataSender sender_;
+  DataRepairService repairs_;
   DancerService dancers_;
 
   std::map<PeerId, RemoteGateway> remote_gateways_;

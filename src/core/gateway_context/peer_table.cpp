@@ -33,6 +33,7 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kDataPublication:
       return kind == PeerKind::kTrack;
     case Topic::kDataPacket:
+    case Topic::kDataRepair:
       return kind != PeerKind::kCamera && kind != PeerKind::kViewer;
     case Topic::kCameraState:
     case Topic::kCameraLookahead:
@@ -40,6 +41,7 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kRevocationDigest:
       return kind != PeerKind::kRemoteGateway;
     case Topic::kKeyframeRequest:
+    case Topic::kDataRepairRequest:
       return kind == PeerKind::kViewer || kind == PeerKind::kRemoteGateway;
     case Topic::kSiblingState:
     case Topic::kForestReplica:

@@ -28,7 +28,7 @@ class PeerClock;
 class SecurityProvider;
 
 inline constexpr size_t kMaxStateSize = 1 << 20;
-inline constexpr size_t kMaxEventSize = 1000;
+inline constexpr size_t kMaxEventSize = 1060;
 
 // Rates count IP and UDP headers.
 struct PathStatus {

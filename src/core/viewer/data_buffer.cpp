@@ -1,14 +1,17 @@
 #include "core/viewer/data_buffer.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace viewcast {
 namespace {
 
 // A message that waits is released this long before its deadline, for the application to wake up.
 constexpr Duration kWakeupMargin = 10ms;
-// A wait that exceeds kReorderTimeout ends this long before the deadline, for an application that polls at 20 Hz.
+// A wait that exceeds kDataReorderTimeout ends this long before the deadline, for an application that polls at 20 Hz.
 constexpr Duration kPollMargin = 50ms;
+// A message delays the next idle report by at most half an interval, and a missing report by a whole one.
+constexpr Duration kMaxReportSpacing = kIdleReportInterval * 7 / 4;
 
 // False for two messages of different publishers whose order is uncertain.
 bool is_ascending(const DataMessage& first, const DataMessage& second) {
@@ -28,29 +31,40 @@ void DataBuffer::receive_packet(TimePoint now, DataPacket packet, const CaptureT
     if (entries_.size() == kMaxMessageCount) entries_.pop_front();
     const auto next =
         std::ranges::find_if(entries_, [&](const Entry& other) { return is_ascending(message, other.message); });
-    entry = entries_.insert(next, {.message = message, .fragment_count = packet.fragment_count});
+    entry = entries_.insert(next, {.message = message, .last_private_sequence = packet.last_private_sequence});
   }
-  if (packet.fragment_count != entry->fragment_count) return;
   entry->end_packet_number = std::max(entry->end_packet_number, packet.packet_number + 1);
   if (packet.preceding_packet_count > 0) {
     entry->first_forwarded_number =
         std::min(entry->first_forwarded_number, packet.packet_number - packet.preceding_packet_count);
   }
-  entry->fragments[packet.fragment_index] = std::move(packet.payload);
-  if (entry->fragments.size() == entry->fragment_count) entry->completion_time = std::min(entry->completion_time, now);
+  entry->fragments.add_packet(std::move(packet));
+  if (entry->fragments.is_complete()) entry->completion_time = std::min(entry->completion_time, now);
 }
 
-void DataBuffer::record_published_message(TimePoint now, uint32_t epoch, uint64_t sequence) {
-  const auto is_received = [&](const DataMessage& message) {
-    return message.epoch == epoch && message.sequence >= sequence;
-  };
-  if (last_message_ && is_received(*last_message_)) return;
-  if (std::ranges::none_of(entries_, is_received, &Entry::message)) lateness_.record_arrival(now, /*is_late=*/true);
+bool DataBuffer::detect_loss(TimePoint now, uint32_t epoch, uint64_t end_sequence, uint64_t last_private_sequence) {
+  if (!checked_position_ || checked_position_->first != epoch) checked_position_ = {epoch, end_sequence - 1};
+  uint64_t& checked_sequence = checked_position_->second;
+  const bool has_loss = std::max(checked_sequence, last_private_sequence) < end_sequence - 1;
+  checked_sequence = std::max(checked_sequence, end_sequence - 1);
+  if (has_loss) loss_time_ = std::max(loss_time_, now);
+  return has_loss;
 }
 
-void DataBuffer::record_idle_report(TimePoint now, uint32_t epoch, uint64_t last_sequence, TimePoint capture_time) {
-  if (!report_ || report_->epoch != epoch || report_->last_sequence != last_sequence)
-    report_ = Report{epoch, last_sequence, capture_time, now};
+void DataBuffer::record_idle_report(TimePoint now, const IdleReport& report) {
+  // After an outage, which has also taken a report, a missing message shows nothing about the route's delay.
+  const bool is_consecutive = report.time < std::exchange(last_report_time_, report.time) + kMaxReportSpacing;
+  // take_message checks the messages up to the newest complete one.
+  const bool has_last_message = std::ranges::any_of(entries_, [&report](const Entry& entry) {
+    return entry.message.epoch == report.epoch && entry.message.sequence >= report.last_sequence &&
+           entry.fragments.is_complete();
+  });
+  if (!has_last_message && detect_loss(now, report.epoch, report.last_sequence + 1, report.last_private_sequence) &&
+      is_consecutive) {
+    lateness_.record_arrival(now, /*is_late=*/true);
+  }
+  if (!report_ || report_->epoch != report.epoch || report_->last_sequence != report.last_sequence)
+    report_ = Report{report.epoch, report.last_sequence, report.time, now};
 }
 
 std::deque<DataBuffer::Entry>::const_iterator DataBuffer::find_complete_entry() const {
@@ -73,8 +87,8 @@ TimePoint DataBuffer::get_release_time(Duration deadline) const {
       last_message_ && last_message_->epoch == message.epoch && last_message_->sequence + 1 != message.sequence;
   const TimePoint expiry_time = message.timing.earliest_time + deadline;
   const TimePoint wait_end_time =
-      std::clamp(get_copy_time(*entry) + kReorderTimeout, entry->completion_time,
-                 std::max(entry->completion_time + kReorderTimeout, expiry_time - kPollMargin));
+      std::clamp(get_copy_time(*entry) + kDataReorderTimeout, entry->completion_time,
+                 std::max(entry->completion_time + kDataReorderTimeout, expiry_time - kPollMargin));
   const bool is_waiting = follows_gap && entries_.size() <= kMaxWaitingMessageCount;
   return std::min(is_waiting ? wait_end_time : entry->completion_time, expiry_time - kWakeupMargin);
 }
@@ -93,10 +107,13 @@ std::optional<DataMessage> DataBuffer::take_message(TimePoint now, Duration dead
     last_message_ = message;
     end_packet_number_ = entry.end_packet_number;
     last_latency_ = entry.completion_time - message.timing.capture_time;
-    lateness_.record_arrival(entry.completion_time, entry.completion_time > message.timing.earliest_time + deadline);
+    detect_loss(entry.completion_time, message.epoch, message.sequence, entry.last_private_sequence);
+    checked_position_ = {message.epoch, std::max(checked_position_.value().second, message.sequence)};
+    const bool is_late = entry.completion_time > message.timing.earliest_time + deadline;
+    lateness_.record_arrival(entry.completion_time, is_late);
+    if (is_late) loss_time_ = std::max(loss_time_, entry.completion_time);
     if (now > message.timing.earliest_time + deadline) continue;
-    for (const auto& [index, bytes] : entry.fragments)
-      message.payload.insert(message.payload.end(), bytes.begin(), bytes.end());
+    message.payload = entry.fragments.join_payloads();
     return std::move(message);
   }
   return std::nullopt;

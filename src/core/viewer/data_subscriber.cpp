@@ -8,9 +8,8 @@
 namespace viewcast {
 namespace {
 
-constexpr size_t kMaxDescriptorCount = 32;
-// A message delays the next idle report by at most half an interval, and a missing report by a whole one.
-constexpr Duration kMaxReportSpacing = kIdleReportInterval * 7 / 4;
+// A track is kLossy for this time after a loss, so that a program that lists the tracks every second notices it.
+constexpr Duration kLossStateDuration = 2s;
 // Longer than a takeover.
 constexpr Duration kGatewayTimeout = 4 * kClientHeartbeatInterval;
 
@@ -32,36 +31,60 @@ std::optional<DataTrackId> parse_pattern(std::string_view pattern) {
 const char* get_state_name(DataTrackState state) {
   if (state == DataTrackState::kAvailable) return "available";
   if (state == DataTrackState::kBandwidth) return "bandwidth";
+  if (state == DataTrackState::kLossy) return "lossy";
   return state == DataTrackState::kOffAir ? "off_air" : "unreachable";
 }
 
+const char* get_gap_name(DataGapReason reason) {
+  return reason == DataGapReason::kWithheld ? "withheld" : "lost";
+}
+
 const DataTrackDescriptor* DataSubscriber::Track::find_descriptor(uint32_t epoch) const {
-  const auto descriptor = std::ranges::find(descriptors, std::optional(epoch), &DataTrackDescriptor::epoch);
-  if (descriptor != descriptors.end()) return &*descriptor;
-  return descriptors.empty() || descriptors.front().epoch ? nullptr : &descriptors.front();
+  const auto descriptor = std::ranges::find(descriptors, epoch, &DataTrackDescriptor::epoch);
+  return descriptor != descriptors.end() ? &*descriptor : nullptr;
 }
 
 void DataSubscriber::Track::add_descriptor(const DataTrackDescriptor& descriptor) {
   std::erase_if(descriptors, [&](const DataTrackDescriptor& other) { return other.epoch == descriptor.epoch; });
   descriptors.push_front(descriptor);
-  if (descriptors.size() > kMaxDescriptorCount) descriptors.pop_back();
+  if (descriptors.size() > DataReliableSubscription::kMaxEpochCount) descriptors.pop_back();
 }
 
 void DataSubscriber::Track::receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing) {
-  if (const std::optional<uint64_t> last_sequence = parse_idle_report(packet)) {
+  const DataTrackDescriptor* descriptor = find_descriptor(packet.epoch);
+  if (descriptor == nullptr) {
+    if (pending_packets.size() == DataBuffer::kMaxMessageCount) pending_packets.pop_front();
+    pending_packets.emplace_back(std::move(packet), timing);
+  } else if (packet.sequence > 0) {
+    reliable_subscription
+        ? reliable_subscription->get_buffer(*descriptor).receive_packet(now, std::move(packet), timing)
+        : buffer.receive_packet(now, std::move(packet), timing);
+  } else if (const std::optional<uint64_t> last_sequence = parse_idle_report(packet)) {
     if (idle_report && timing.capture_time <= idle_report->time) return;
-    // An outage or an off period explains a missing message, and has taken a report too.
-    const bool is_consecutive = idle_report && idle_report->epoch == packet.epoch &&
-                                timing.capture_time < idle_report->time + kMaxReportSpacing;
-    if (is_consecutive && idle_report->last_sequence < *last_sequence)
-      buffer.record_published_message(now, packet.epoch, *last_sequence);
-    buffer.record_idle_report(now, packet.epoch, *last_sequence, timing.capture_time);
-    idle_report = IdleReport{.time = timing.capture_time, .epoch = packet.epoch, .last_sequence = *last_sequence};
-    return;
+    idle_report = IdleReport{timing.capture_time, packet.epoch, *last_sequence, packet.last_private_sequence};
+    reliable_subscription ? reliable_subscription->get_buffer(*descriptor).receive_idle_report(now, *idle_report)
+                          : buffer.record_idle_report(now, *idle_report);
   }
-  if (find_descriptor(packet.epoch) != nullptr) return buffer.receive_packet(now, std::move(packet), timing);
-  if (pending_packets.size() == DataBuffer::kMaxMessageCount) pending_packets.pop_front();
-  pending_packets.emplace_back(std::move(packet), timing);
+}
+
+TimePoint DataSubscriber::Track::get_release_time(Duration deadline) const {
+  return reliable_subscription ? reliable_subscription->get_release_time() : buffer.get_release_time(deadline);
+}
+
+std::optional<DataMessage> DataSubscriber::Track::take_message(TimePoint now, Duration deadline) {
+  std::optional<DataMessage> message =
+      reliable_subscription ? reliable_subscription->take_message(now) : buffer.take_message(now, deadline);
+  if (!message) return std::nullopt;
+  const std::pair position(message->epoch, message->get_end_sequence() - 1);
+  if (position.first == delivered_position.first && position <= delivered_position) return std::nullopt;
+  delivered_position = position;
+  return message;
+}
+
+DataTrackState DataSubscriber::Track::get_state(TimePoint now) const {
+  if (buffer.is_late()) return DataTrackState::kUnreachable;
+  const TimePoint loss_time = reliable_subscription ? reliable_subscription->get_loss_time() : buffer.get_loss_time();
+  return now < loss_time + kLossStateDuration ? DataTrackState::kLossy : DataTrackState::kAvailable;
 }
 
 void DataSubscriber::Track::discard_messages() {
@@ -80,20 +103,29 @@ void DataSubscriber::remove_gateway(PeerId gateway) {
 }
 
 void DataSubscriber::discard_messages() {
-  for (auto& [id, track] : tracks_) track.discard_messages();
+  for (auto& [id, track] : tracks_) {
+    if (!track.reliable_subscription) track.discard_messages();
+  }
 }
 
-void DataSubscriber::receive_state(PeerId gateway, Topic topic, ByteSpan value) {
+void DataSubscriber::receive_message(TimePoint now, PeerId gateway, Topic topic, ByteSpan value) {
   if (!catalogs_.contains(gateway)) return;
   if (topic == Topic::kTimeReference) references_.receive_reference(gateway, value);
+  if (const auto repair = topic == Topic::kDataRepair ? parse_repair(value) : std::nullopt; repair && repair->gap) {
+    const auto track = tracks_.find(repair->gap->track);
+    if (track != tracks_.end() && track->second.reliable_subscription)
+      track->second.reliable_subscription->receive_gap(now, *repair->gap);
+  }
   if (topic != Topic::kDataCatalog) return;
   catalogs_[gateway] = parse_data_catalog(value);
   is_request_stale_ = true;
 }
 
 void DataSubscriber::receive_packet(TimePoint now, PeerId gateway, DataPacket packet, const CaptureStamp& local_stamp) {
-  if (tracks_.size() < kMaxDataTrackCount && matches_data_pattern(patterns_, packet.track))
-    tracks_[packet.track].is_subscribed = true;
+  if (!tracks_.contains(packet.track) && tracks_.size() < kMaxDataTrackCount &&
+      matches_data_pattern(patterns_, packet.track)) {
+    apply_patterns(packet.track, tracks_[packet.track]);
+  }
   const auto track = tracks_.find(packet.track);
   if (track == tracks_.end() || !track->second.is_subscribed) return;
   const FrameInfo info{.track = {.site = packet.track.site},
@@ -107,14 +139,32 @@ void DataSubscriber::receive_packet(TimePoint now, PeerId gateway, DataPacket pa
   track->second.receive_packet(now, std::move(packet), timing);
 }
 
-void DataSubscriber::advance(TimePoint now, PeerId active_gateway, Duration deadline) {
+TimePoint DataSubscriber::advance(TimePoint now, PeerId active_gateway, Duration deadline) {
+  advance_time_ = now;
   deadline_ = deadline;
   if (active_gateway != PeerId::kNone)
     active_receive_time_ = std::max(active_receive_time_, channel_.get_last_receive_time(active_gateway));
   is_gateway_lost_ = now >= active_receive_time_ + kGatewayTimeout;
   is_request_stale_ |= std::exchange(active_gateway_, active_gateway) != active_gateway;
-  if (!std::exchange(is_request_stale_, false)) return;
-  const auto active_catalog = catalogs_.find(active_gateway);
+  if (std::exchange(is_request_stale_, false)) send_request(now);
+  return send_repair_requests(now);
+}
+
+TimePoint DataSubscriber::send_repair_requests(TimePoint now) {
+  TimePoint next_time = kNever;
+  for (auto& [id, track] : tracks_) {
+    if (!track.reliable_subscription) continue;
+    for (const DataRepairRequest& request : track.reliable_subscription->poll_requests(now)) {
+      if (active_gateway_ != PeerId::kNone)
+        channel_.send_event(now, active_gateway_, Topic::kDataRepairRequest, encode_message(request));
+    }
+    next_time = std::min(next_time, track.reliable_subscription->get_request_time());
+  }
+  return next_time;
+}
+
+void DataSubscriber::send_request(TimePoint now) {
+  const auto active_catalog = catalogs_.find(active_gateway_);
   if (active_catalog != catalogs_.end() && active_catalog->second) catalog_ = active_catalog->second;
   update_tracks();
   DataRequest request{.patterns = {patterns_.begin(), patterns_.end()}};
@@ -135,11 +185,25 @@ void DataSubscriber::advance(TimePoint now, PeerId active_gateway, Duration dead
   for (const auto& [gateway, catalog] : catalogs_) channel_.send_state(now, gateway, Topic::kDataRequest, value);
 }
 
+void DataSubscriber::apply_patterns(const DataTrackId& id, Track& track) const {
+  TimePoint subscription_time = kNever;
+  for (const auto& [pattern, time] : reliable_patterns_) {
+    if (matches_data_pattern({pattern}, id)) subscription_time = std::min(subscription_time, time);
+  }
+  track.is_subscribed = matches_data_pattern(patterns_, id);
+  if (!track.is_subscribed) track.discard_messages();
+  if (subscription_time == kNever) {
+    track.reliable_subscription.reset();
+  } else if (!track.reliable_subscription) {
+    track.buffer.discard_messages();
+    track.reliable_subscription.emplace(subscription_time);
+  }
+}
+
 void DataSubscriber::update_tracks() {
   for (auto& [id, track] : tracks_) {
     track.is_listed = false;
-    track.is_subscribed = matches_data_pattern(patterns_, id);
-    if (!track.is_subscribed) track.discard_messages();
+    apply_patterns(id, track);
   }
   if (!catalog_) return;
   for (const DataRoute& route : catalog_->routes) {
@@ -148,13 +212,16 @@ void DataSubscriber::update_tracks() {
     Track& track = tracks_[id];
     track.add_descriptor(route.descriptor);
     track.buffer.set_backup_lag(route.backup_delay - route.delay);
-    track.is_listed = track.is_subscribed = true;
+    track.is_listed = true;
+    apply_patterns(id, track);
+    if (track.reliable_subscription) track.reliable_subscription->set_route_delay(route.delay);
   }
   if (tracks_.size() > kMaxDataTrackCount)
     std::erase_if(tracks_, [](const auto& entry) { return !entry.second.is_listed; });
 }
 
-std::optional<std::string> DataSubscriber::set_patterns(std::span<const std::string> patterns) {
+std::optional<std::string> DataSubscriber::set_patterns(TimePoint now, std::span<const std::string> patterns,
+                                                        DataDeliveryMode mode) {
   if (patterns.size() > kMaxDataTrackCount) {
     return "tracks has " + std::to_string(patterns.size()) + " entries; the limit is " +
            std::to_string(kMaxDataTrackCount);
@@ -169,7 +236,14 @@ std::optional<std::string> DataSubscriber::set_patterns(std::span<const std::str
     }
     parsed_patterns.insert(std::move(*id));
   }
-  patterns_ = std::move(parsed_patterns);
+  if (mode == DataDeliveryMode::kLive) {
+    live_patterns_ = std::move(parsed_patterns);
+  } else {
+    std::erase_if(reliable_patterns_, [&](const auto& entry) { return !parsed_patterns.contains(entry.first); });
+    for (const DataTrackId& pattern : parsed_patterns) reliable_patterns_.try_emplace(pattern, now);
+  }
+  patterns_ = live_patterns_;
+  for (const auto& [pattern, time] : reliable_patterns_) patterns_.insert(pattern);
   update_tracks();
   is_request_stale_ = true;
   return std::nullopt;
@@ -181,8 +255,12 @@ std::optional<DataCatalog> DataSubscriber::get_catalog() const {
   for (DataRoute& route : catalog.routes) {
     if (is_gateway_lost_) route.state = DataTrackState::kUnreachable;
     const auto track = tracks_.find(route.descriptor.get_id());
-    if (route.state == DataTrackState::kAvailable && track != tracks_.end() && track->second.buffer.is_late())
-      route.state = DataTrackState::kUnreachable;
+    if (route.state == DataTrackState::kAvailable && track != tracks_.end())
+      route.state = track->second.get_state(advance_time_);
+  }
+  for (const auto& [id, track] : tracks_) {
+    if (!track.is_listed && get_progress(id).pending_message_count > 0)
+      catalog.routes.push_back({.descriptor = track.descriptors.front(), .state = DataTrackState::kUnreachable});
   }
   return catalog;
 }
@@ -192,13 +270,20 @@ std::optional<IdleReport> DataSubscriber::find_idle_report(const DataTrackId& id
   return track == tracks_.end() ? std::nullopt : track->second.idle_report;
 }
 
+DataProgress DataSubscriber::get_progress(const DataTrackId& id) const {
+  const auto track = tracks_.find(id);
+  if (track == tracks_.end() || !track->second.reliable_subscription) return {};
+  return track->second.reliable_subscription->get_progress();
+}
+
 std::optional<DataDelivery> DataSubscriber::poll_message(TimePoint now) {
-  const auto get_release_time = [this](const auto& entry) { return entry.second.buffer.get_release_time(deadline_); };
+  const auto get_release_time = [this](const auto& entry) { return entry.second.get_release_time(deadline_); };
   while (get_next_poll_time() <= now) {
     Track& track = std::ranges::min_element(tracks_, {}, get_release_time)->second;
-    auto message = track.buffer.take_message(now, deadline_);
+    auto message = track.take_message(now, deadline_);
     if (const DataTrackDescriptor* descriptor = message ? track.find_descriptor(message->epoch) : nullptr) {
-      return DataDelivery{.descriptor = *descriptor, .message = std::move(*message)};
+      const bool is_late = message->is_gap() || now > message->timing.earliest_time + deadline_;
+      return DataDelivery{.descriptor = *descriptor, .message = std::move(*message), .is_late = is_late};
     }
   }
   return std::nullopt;
@@ -206,7 +291,7 @@ std::optional<DataDelivery> DataSubscriber::poll_message(TimePoint now) {
 
 TimePoint DataSubscriber::get_next_poll_time() const {
   TimePoint time = kNever;
-  for (const auto& [id, track] : tracks_) time = std::min(time, track.buffer.get_release_time(deadline_));
+  for (const auto& [id, track] : tracks_) time = std::min(time, track.get_release_time(deadline_));
   return time;
 }
 

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "core/wire/codec.h"
-#include "core/wire/dancer_messages.h"
 
 namespace viewcast {
 namespace {
@@ -56,7 +55,6 @@ BitRate DataTrackDescriptor::get_wire_rate() const {
 }
 
 BitRate DataTrackDescriptor::get_allocated_rate() const {
-  if (get_id().name == kDancerTrackName) return get_wire_rate();
   const auto report_size = static_cast<double>(get_data_wire_size(name, kMaxIdleReportSize));
   return get_wire_rate() + BitRate::from_bps(8 * report_size / to_seconds(kIdleReportInterval));
 }
@@ -78,7 +76,7 @@ bool DataPacket::is_valid() const {
   const bool has_valid_site_stamp =
       is_valid_clock_value(site_stamp.capture_time.time_since_epoch()) && is_valid_clock_error(site_stamp.clock_error);
   return has_valid_stamp && has_valid_site_stamp && is_valid_name(track.name) && packet_number < UINT64_MAX / 2 &&
-         fragment_index < fragment_count && fragment_index <= packet_number &&
+         sequence < kMaxDataSequence && fragment_index < fragment_count && fragment_index <= packet_number &&
          preceding_packet_count <= packet_number && fragment_count <= kMaxDataFragmentCount &&
          is_valid_clock_value(capture_time.time_since_epoch()) && is_valid_clock_error(clock_error) &&
          payload.size() <= kDataFragmentSize &&
@@ -96,11 +94,10 @@ DataPacket make_idle_report(uint64_t last_sequence) {
 }
 
 std::optional<uint64_t> parse_idle_report(const DataPacket& packet) {
-  if (packet.sequence != 0 || packet.fragment_index != 0 || packet.fragment_count != 2 ||
-      packet.payload.size() > kMaxIdleReportSize)
+  if (packet.sequence != 0 || packet.fragment_count != 2 || packet.payload.size() > kMaxIdleReportSize)
     return std::nullopt;
   const auto payload = decode_message<IdleReportPayload>(packet.payload);
-  return payload ? std::optional(payload->last_sequence) : std::nullopt;
+  return payload && payload->last_sequence < kMaxDataSequence ? std::optional(payload->last_sequence) : std::nullopt;
 }
 
 bool DataReceipt::has_number(uint64_t number) const {

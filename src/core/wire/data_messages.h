@@ -22,11 +22,13 @@ inline constexpr size_t kMaxDataMessageSize = 8192;
 // With the largest header, a packet fits one event.
 inline constexpr size_t kDataFragmentSize = 832;
 inline constexpr size_t kMaxDataFragmentCount = (kMaxDataMessageSize + kDataFragmentSize - 1) / kDataFragmentSize;
+inline constexpr uint64_t kMaxDataSequence = UINT64_MAX / 2;  // Exclusive.
 inline constexpr uint32_t kMaxDataBitsPerSecond = 2'000'000;
 inline constexpr uint32_t kMaxDataMessagesPerSecond = 500;
 
 constexpr bool is_data_topic(Topic topic) {
-  return topic >= Topic::kDataPacket && topic <= Topic::kDancerPositions;
+  return (topic >= Topic::kDataPacket && topic <= Topic::kDancerPositions) || topic == Topic::kDataRepairRequest ||
+         topic == Topic::kDataRepair;
 }
 
 struct DataTrackId {
@@ -52,8 +54,7 @@ struct DataTrackDescriptor {
   std::string format;            // Tells applications how to read the payloads, such as "opus". May be empty.
   uint32_t bits_per_second = 0;  // Of payloads.
   uint32_t messages_per_second = 0;
-  // Of the publisher that declared the other fields. Its gateway sets it, and a gateway before 0.4.0 omits it.
-  std::optional<uint32_t> epoch;
+  uint32_t epoch = 0;  // Of the publisher that declared the other fields. Its gateway sets it.
 
   [[nodiscard]] DataTrackId get_id() const { return make_data_track_id(site_name, name); }
   // Returns an error message unless every field is within its limits.
@@ -101,14 +102,17 @@ struct DataPacket {
   ByteVector payload;
   CaptureStamp site_stamp;  // As in FrameEnvelope.
   // How many packets directly before packet_number the sending gateway has received, up to UINT8_MAX. It forwards no
-  // further copy of those. 0 from a publisher and from a gateway before 0.4.0.
+  // further copy of those. It is 0 from a publisher.
   uint8_t preceding_packet_count = 0;
+  // Of the newest private message, or 0. A subscriber that lacks the messages up to it cannot infer a loss.
+  uint64_t last_private_sequence = 0;
+  bool is_private = false;  // Only subscribers inside the publisher's studio may get it.
 
   [[nodiscard]] bool is_valid() const;
   static auto tie_fields(auto& self) {
     return std::tie(self.track, self.epoch, self.packet_number, self.sequence, self.fragment_index, self.fragment_count,
                     self.capture_time, self.clock_error, self.reference_stamp, self.payload, self.site_stamp,
-                    self.preceding_packet_count);
+                    self.preceding_packet_count, self.last_private_sequence, self.is_private);
   }
 };
 
@@ -116,8 +120,8 @@ struct DataPacket {
 std::optional<DataPacket> parse_data_packet(ByteSpan bytes);
 
 // An idle report tells subscribers the last sequence number of a track that publishes nothing, so that they can tell
-// silence from loss. It is the first of two fragments of message 0, which a peer before 0.4.0 forwards and never
-// delivers. A publisher sends at most one in this interval, in addition to its declared rates.
+// silence from loss. It is a packet with sequence number 0. A publisher sends at most one in this interval, in addition
+// to its declared rates.
 inline constexpr Duration kIdleReportInterval = 500ms;
 // The caller sets the track, epoch, packet number and times.
 DataPacket make_idle_report(uint64_t last_sequence);
@@ -135,9 +139,9 @@ struct DataPublication {
   DataTrackDescriptor descriptor;
   uint32_t epoch = 0;
   TimePoint start_time;
-  bool is_refused = false;  // By the publisher's last active gateway. A publisher before 0.4.0 omits it.
+  bool is_refused = false;  // By the publisher's last active gateway.
   // The send time of the newest packet that an active gateway acknowledged while it admitted the track, before this
-  // session. A publisher before 0.4.0 omits it.
+  // session.
   std::optional<TimePoint> confirmation_time;
 
   static auto tie_fields(auto& self) {
@@ -169,9 +173,8 @@ struct DataReceipt {
 struct DataGrant {
   bool is_replaced = false;  // A newer publisher has the credential.
   std::string error;         // Empty if the track is admitted.
-  // A gateway before 0.4.0 omits these two.
-  std::optional<Duration> deadline;
-  std::optional<DataReceipt> receipt;
+  Duration deadline{};
+  DataReceipt receipt;
 
   static auto tie_fields(auto& self) { return std::tie(self.is_replaced, self.error, self.deadline, self.receipt); }
 };
@@ -182,6 +185,7 @@ enum class DataTrackState : uint8_t {
   kBandwidth,    // Every route passes a link whose share for data tracks is full.
   kUnreachable,  // No route meets the deadline.
   kOffAir,
+  kLossy,  // Set only by a subscriber, from the sequence numbers that it has received.
 };
 
 // How the sender gets a track, and whether the receiver can get it from the sender.
@@ -203,7 +207,7 @@ struct DataCatalog {
 
   std::vector<DataRoute> routes;
   // To a viewer: the sites whose tracks the gateway cannot know, at most kMaxUnreachableSiteCount. An empty name
-  // stands for the configured peers without one. A gateway before 0.4.0 omits the field.
+  // stands for the configured peers without one.
   std::vector<std::string> unreachable_site_names;
 
   static auto tie_fields(auto& self) { return std::tie(self.routes, self.unreachable_site_names); }
@@ -219,7 +223,7 @@ struct DataSubscriptions {
   std::vector<DataTrackId> backup_tracks;  // One copy of each, if the receiver has room.
   // Of the tracks above, those that the receiver is to get on its own backup route too.
   std::vector<DataTrackId> dual_route_tracks;
-  // The receiver is to add no copies against loss, since they cause it. A gateway before 0.4.0 ignores the field.
+  // The receiver is to add no copies against loss, since they cause it.
   bool is_downlink_full = false;
 
   static auto tie_fields(auto& self) {
@@ -233,7 +237,6 @@ struct DataRequest {
   // A new track that matches one is sent from its first message on. SiteId::kNone and kDataWildcard match all.
   std::vector<DataTrackId> patterns;
   // Into `tracks`: those that the viewer's last active gateway listed as kBandwidth, which a successor admits last.
-  // A viewer before 0.4.0 omits the field.
   std::vector<uint8_t> refused_track_indices;
 
   static auto tie_fields(auto& self) { return std::tie(self.tracks, self.patterns, self.refused_track_indices); }

@@ -64,6 +64,9 @@ enum class Topic : uint8_t {
   kDancerPositions = 63,    // state, gateway to viewer: SpaceDancers
   kAirLedgers = 64,         // state, between any two gateways: AirLedgers
   kViewerOrigin = 65,       // state, web bridge to gateway and back: ViewerOrigin
+  // Reliable subscriptions to data tracks (wire/data_repair_messages.h).
+  kDataRepairRequest = 72,  // event, from a subscriber toward the publisher, hop by hop: DataRepairRequest
+  kDataRepair = 73,         // event, back along the path of the request: DataRepair
   // Between a popular source's Forest and its neighbours', in a ForestEnvelope.
   kAudiencePlan = 80,    // state: AudiencePlan
   kAudienceReport = 81,  // state: AudienceReport

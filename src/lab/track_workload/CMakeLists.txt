@@ -1,1 +1,1 @@
-viewcast_add_module(track_workload DEPENDS viewcast_base viewcast_client viewcast_scenario viewcast_simulator viewcast_wire)
+viewcast_add_module(track_workload DEPENDS viewcast_base viewcast_client viewcast_scenario viewcast_simulator viewcast_viewer viewcast_wire)

@@ -100,11 +100,13 @@ class SubscriberProgram final : public Program {
 
  private:
   void set_patterns(const std::vector<std::string>& patterns) {
-    if (const auto error = endpoint_.get_subscriber().set_patterns(patterns)) throw InputError(*error);
+    if (const auto error = endpoint_.get_subscriber().set_patterns(endpoint_.get_time(), patterns, record_.mode))
+      throw InputError(*error);
   }
 
   void record_delivery(Duration now, const DataDelivery& delivery) {
     const DataMessage& message = delivery.message;
+    if (message.is_gap()) return record_.gaps[delivery.descriptor.get_id()].push_back(message);
     record_.deliveries[delivery.descriptor.get_id()].push_back(
         {.time = now,
          .epoch = message.epoch,
@@ -112,7 +114,8 @@ class SubscriberProgram final : public Program {
          .is_intact = message.payload == make_payload(message.sequence, delivery.descriptor.bits_per_second / 8 /
                                                                             delivery.descriptor.messages_per_second),
          .earliest_capture_time = environment_.clock.to_true_time(message.timing.earliest_time),
-         .latest_capture_time = environment_.clock.to_true_time(message.timing.latest_time)});
+         .latest_capture_time = environment_.clock.to_true_time(message.timing.latest_time),
+         .is_late = delivery.is_late});
   }
 
   ProgramEnvironment environment_;
@@ -134,8 +137,8 @@ const PublisherRecord& TrackWorkload::add_publisher(const TrackSource& source) {
 }
 
 const SubscriberRecord& TrackWorkload::add_subscriber(size_t site_index, const std::vector<std::string>& patterns,
-                                                      Duration end_time) {
-  SubscriberRecord& record = subscribers_.emplace_back(SubscriberRecord{.site_index = site_index});
+                                                      Duration end_time, DataDeliveryMode mode) {
+  SubscriberRecord& record = subscribers_.emplace_back(SubscriberRecord{.site_index = site_index, .mode = mode});
   const std::string& site_name = simulation_.get_scenario().sites.at(site_index).name;
   simulation_.add_program(site_index, {.role = Role::kViewer, .site_name = site_name, .viewer_name = "subscriber"},
                           [&record, patterns, end_time](ProgramEnvironment environment) {
@@ -161,7 +164,9 @@ TrackScore TrackWorkload::score_track(const PublisherRecord& publisher, const Su
   for (const TrackDelivery& delivery :
        entry != subscriber.deliveries.end() ? entry->second : std::span<const TrackDelivery>()) {
     const Duration capture_time = publisher.capture_times.at(delivery.sequence - 1);
-    const bool is_correct = delivery.is_intact && delivery.time <= capture_time + deadline &&
+    const bool is_correct = delivery.is_intact &&
+                            (delivery.time <= capture_time + deadline ||
+                             (delivery.is_late && subscriber.mode == DataDeliveryMode::kReliable)) &&
                             (previous == nullptr || previous->sequence < delivery.sequence) &&
                             capture_time >= delivery.earliest_capture_time &&
                             capture_time <= delivery.latest_capture_time;

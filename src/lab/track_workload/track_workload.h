@@ -5,7 +5,7 @@
 #include <deque>
 #include <map>
 
-#include "core/wire/data_messages.h"
+#include "core/viewer/data_subscriber.h"
 #include "lab/simulator/simulation.h"
 
 namespace viewcast::simulator {
@@ -37,11 +37,14 @@ struct TrackDelivery {
   bool is_intact = false;
   Duration earliest_capture_time{};
   Duration latest_capture_time{};
+  bool is_late = false;
 };
 
 struct SubscriberRecord {
   size_t site_index = 0;
+  DataDeliveryMode mode = DataDeliveryMode::kLive;
   std::map<DataTrackId, std::vector<TrackDelivery>> deliveries;
+  std::map<DataTrackId, std::vector<DataMessage>> gaps;
   std::map<DataTrackId, DataRoute> routes;  // The newest catalog.
   // The last reading of the space's clock less the truth, and its stated bound.
   std::optional<std::pair<Duration, Duration>> clock_deviation;
@@ -52,7 +55,8 @@ struct TrackScore {
   size_t published_count = 0;
   std::vector<Duration> latencies;  // Of the delivered messages, in ascending order.
   Duration max_gap{};               // Between two deliveries, or between the captures of two delivered messages.
-  // Messages that were altered, late, out of order or duplicated, or whose stated capture time was wrong.
+  // Messages that were altered, late without being marked, out of order or duplicated, or whose stated capture time was
+  // wrong.
   size_t violation_count = 0;
 };
 
@@ -64,7 +68,11 @@ class TrackWorkload {
   const PublisherRecord& add_publisher(const TrackSource& source);
   // It unsubscribes at end_time.
   const SubscriberRecord& add_subscriber(size_t site_index, const std::vector<std::string>& patterns = {"*/*"},
-                                         Duration end_time = Duration::max());
+                                         Duration end_time = Duration::max(),
+                                         DataDeliveryMode mode = DataDeliveryMode::kLive);
+  const SubscriberRecord& add_reliable_subscriber(size_t site_index) {
+    return add_subscriber(site_index, {"*/*"}, Duration::max(), DataDeliveryMode::kReliable);
+  }
 
   [[nodiscard]] DataTrackId get_track_id(const PublisherRecord& publisher) const;
   // The track must have no other publisher.

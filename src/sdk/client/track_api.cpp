@@ -4,6 +4,7 @@
 #include "sdk/client/caller_abi.h"
 #include "sdk/client/socket_host.h"
 #include "sdk/client/track_endpoint.h"
+#include "sdk/client/track_inspection.h"
 
 using namespace viewcast;  // NOLINT(google-build-using-namespace): the C API is in the global namespace.
 
@@ -99,17 +100,38 @@ viewcast_result viewcast_track_client_publish_message_with_error(viewcast_track_
   });
 }
 
-viewcast_result viewcast_track_client_set_subscriptions(viewcast_track_client* client, const char* const* tracks,
-                                                        size_t track_count) {
+namespace {
+
+viewcast_result set_subscriptions(viewcast_track_client* client, const char* const* tracks, size_t track_count,
+                                  DataDeliveryMode mode) {
   return guard_call([&] {
     check_array("tracks", static_cast<const void*>(tracks), track_count, kMaxDataTrackCount);
     std::vector<std::string> patterns;
     for (const char* track : std::span(tracks, track_count)) patterns.emplace_back(&require_argument(track, "a track"));
     auto lock = require_argument(client, "client").endpoint.lock_state();
-    if (const auto error = client->endpoint.get_subscriber().set_patterns(patterns)) throw InputError(*error);
+    if (const auto error = client->endpoint.get_subscriber().set_patterns(client->endpoint.get_time(), patterns, mode))
+      throw InputError(*error);
+    client->endpoint.update_poll_time();
     lock.unlock();
     client->socket_host.request_advance();
   });
+}
+
+viewcast_track_gap get_gap(const DataMessage& message) {
+  if (!message.is_gap()) return VIEWCAST_TRACK_GAP_NONE;
+  return message.gap_reason == DataGapReason::kWithheld ? VIEWCAST_TRACK_GAP_WITHHELD : VIEWCAST_TRACK_GAP_LOST;
+}
+
+}  // namespace
+
+viewcast_result viewcast_track_client_set_subscriptions(viewcast_track_client* client, const char* const* tracks,
+                                                        size_t track_count) {
+  return set_subscriptions(client, tracks, track_count, DataDeliveryMode::kLive);
+}
+
+viewcast_result viewcast_track_client_set_reliable_subscriptions(viewcast_track_client* client,
+                                                                 const char* const* tracks, size_t track_count) {
+  return set_subscriptions(client, tracks, track_count, DataDeliveryMode::kReliable);
 }
 
 viewcast_result viewcast_track_client_list_tracks(viewcast_track_client* client,
@@ -128,6 +150,10 @@ viewcast_result viewcast_track_client_list_tracks(viewcast_track_client* client,
               .state = static_cast<viewcast_track_state>(route.state),
               .route_delay_us = route.delay.count(),
               .idle_report_time_us = INT64_MIN};
+      const DataProgress progress = client->endpoint.get_subscriber().get_progress(route.descriptor.get_id());
+      info.pending_message_count = progress.pending_message_count;
+      info.complete_time_us =
+          progress.complete_time == kDistantPast ? INT64_MIN : client->endpoint.to_api_time_us(progress.complete_time);
       if (const auto report = client->endpoint.get_subscriber().find_idle_report(route.descriptor.get_id())) {
         info.idle_report_time_us = client->endpoint.to_api_time_us(report->time);
         info.idle_report_epoch = report->epoch;
@@ -159,6 +185,11 @@ const char* viewcast_get_track_state_name(viewcast_track_state state) {
   return get_state_name(static_cast<DataTrackState>(state));
 }
 
+const char* viewcast_get_track_gap_name(viewcast_track_gap gap) {
+  if (gap == VIEWCAST_TRACK_GAP_NONE) return "none";
+  return get_gap_name(gap == VIEWCAST_TRACK_GAP_WITHHELD ? DataGapReason::kWithheld : DataGapReason::kLost);
+}
+
 viewcast_result viewcast_track_client_poll(viewcast_track_client* client, const viewcast_track_message** message) {
   return guard_call([&] {
     require_argument(message, "message") = nullptr;
@@ -177,11 +208,14 @@ viewcast_result viewcast_track_client_poll(viewcast_track_client* client, const 
                        .payload_size = client->payload.size(),
                        .epoch = delivery->message.epoch,
                        .sequence = delivery->message.sequence,
-                       .capture_time_us = endpoint.to_api_time_us(timing.capture_time),
+                       .capture_time_us = delivery->message.is_gap() ? 0 : endpoint.to_api_time_us(timing.capture_time),
                        .capture_time_error_us = error.count(),
-                       .is_deadline_verified = true,
+                       .is_deadline_verified = !delivery->is_late,
                        .bits_per_second = delivery->descriptor.bits_per_second,
-                       .messages_per_second = delivery->descriptor.messages_per_second};
+                       .messages_per_second = delivery->descriptor.messages_per_second,
+                       .is_late = delivery->is_late,
+                       .gap = get_gap(delivery->message),
+                       .gap_message_count = delivery->message.gap_message_count};
     *message = &client->message;
     return VIEWCAST_OK;
   });
@@ -210,4 +244,9 @@ const char* viewcast_track_client_get_connection_error(viewcast_track_client* cl
 GatewaySilence viewcast::get_gateway_silence(viewcast_track_client& client) {
   const auto lock = client.endpoint.lock_state();
   return client.endpoint.get_gateway_silence();
+}
+
+uint64_t viewcast::count_unacknowledged_messages(viewcast_track_client& client) {
+  const auto lock = client.endpoint.lock_state();
+  return client.endpoint.count_unacknowledged_messages();
 }

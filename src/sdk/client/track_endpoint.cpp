@@ -56,7 +56,7 @@ std::optional<TrackEndpoint::PublishError> TrackEndpoint::publish_message(ByteSp
   const std::optional<std::string> error =
       grant != nullptr && !grant->error.empty()
           ? grant->error
-          : publisher_->queue_message(get_time(), payload, from_api_time_us(capture_time_us), capture_error, deadline_);
+          : publisher_->queue_message(get_time(), payload, from_api_time_us(capture_time_us), capture_error);
   return error ? std::optional(PublishError{.message = *error}) : std::nullopt;
 }
 
@@ -106,8 +106,9 @@ void TrackEndpoint::on_gateway_message(TimePoint now, PeerId gateway, Topic topi
   if (topic == Topic::kTimeReference) clock_.receive_reference(gateway, message);
   if (publisher_) {
     if (topic == Topic::kDataGrant) publisher_->receive_grant(gateway, message);
+    if (topic == Topic::kDataRepairRequest) publisher_->receive_repair_request(now, gateway, message);
   } else if (topic != Topic::kDataPacket) {
-    subscriber_->receive_state(gateway, topic, message);
+    subscriber_->receive_message(now, gateway, topic, message);
   } else if (auto packet = parse_data_packet(message)) {
     const CaptureStamp stamp = translate_capture(*packet, get_transport(), gateway);
     subscriber_->receive_packet(now, gateway, std::move(*packet), stamp);
@@ -119,15 +120,17 @@ TimePoint TrackEndpoint::advance_client(TimePoint now) {
   const GatewayState* active = selector_.get_active_gateway();
   if (active != nullptr && active->timing) deadline_ = active->timing->deadline;
   if (subscriber_) {
-    subscriber_->advance(now, active != nullptr ? active->peer : PeerId::kNone, deadline_);
+    const TimePoint next_time = subscriber_->advance(now, active != nullptr ? active->peer : PeerId::kNone, deadline_);
     update_poll_time();
-  } else if (const DataGrant* grant = find_active_grant(); grant != nullptr && grant->is_replaced) {
+    return next_time;
+  }
+  if (const DataGrant* grant = find_active_grant(); grant != nullptr && grant->is_replaced) {
     is_replaced_ = true;
     leave_gateways(now);
   } else {
     if (grant != nullptr) publisher_->report_refusal(now, !grant->error.empty());
     if (grant != nullptr && grant->error.empty()) publisher_->record_admission(active->peer);
-    return publisher_->send_packets(now, deadline_);
+    return publisher_->send_packets(now);
   }
   return kNever;
 }

@@ -35,6 +35,9 @@ class TrackEndpoint final : public ClientEndpoint, private GatewayChannel {
   // Whether the active gateway is responsive, and has answered a publisher's declaration.
   [[nodiscard]] bool is_connected() const;
   [[nodiscard]] GatewaySilence get_gateway_silence() const;
+  [[nodiscard]] uint64_t count_unacknowledged_messages() const {
+    return publisher_ ? publisher_->count_unacknowledged_messages() : 0;
+  }
   [[nodiscard]] bool is_replaced() const { return is_replaced_; }
 
  private:

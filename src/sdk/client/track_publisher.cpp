@@ -7,7 +7,6 @@
 
 #include "core/base/error.h"
 #include "core/wire/codec.h"
-#include "core/wire/dancer_messages.h"
 #include "sdk/client/client_endpoint.h"
 
 namespace viewcast {
@@ -54,9 +53,29 @@ void TrackPublisher::record_admission(PeerId gateway) {
 
 void TrackPublisher::receive_grant(PeerId gateway, ByteSpan value) {
   auto grant = decode_message<DataGrant>(value);
-  if (!grant || (grant->deadline && (*grant->deadline <= 0us || *grant->deadline > 1min))) return;
+  if (!grant || grant->deadline <= 0us || grant->deadline > 1min) return;
   retention_time_ = grant->deadline;
+  for (auto& [number, packet] : sent_packets_) {
+    if (grant->receipt.has_number(number)) packet.unacknowledged_sequence = 0;
+  }
   gateways_[gateway].grant = std::move(*grant);
+}
+
+void TrackPublisher::receive_repair_request(TimePoint now, PeerId gateway, ByteSpan bytes) {
+  std::optional<DataRepairRequest> request = parse_repair_request(bytes);
+  if (!request || request->epoch != publication_.epoch) return;
+  for (DataRepair& repair : history_.answer_request(now, std::move(*request))) {
+    // A message that was published without a gateway has no stamp yet.
+    if (repair.packet && repair.packet->site_stamp.clock_id == 0) stamp_packet(now, *repair.packet);
+    transport_.send_event(now, gateway, Topic::kDataRepair, encode_message(repair), /*is_redundant=*/false);
+  }
+}
+
+void TrackPublisher::stamp_packet(TimePoint now, DataPacket& packet) const {
+  FrameEnvelope stamps;
+  clock_.stamp_capture(now, packet.capture_time, packet.clock_error, stamps);
+  packet.reference_stamp = stamps.reference_stamp;
+  packet.site_stamp = stamps.site_stamp;
 }
 
 const DataGrant* TrackPublisher::find_grant(PeerId gateway) const {
@@ -65,42 +84,68 @@ const DataGrant* TrackPublisher::find_grant(PeerId gateway) const {
 }
 
 std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan payload, TimePoint capture_time,
-                                                         Duration capture_error, Duration deadline) {
+                                                         Duration capture_error) {
   const DataTrackDescriptor& descriptor = publication_.descriptor;
   // What a stalled source delivers too late does not count against the rate.
-  if (now > capture_time + get_retention_time(deadline)) {
-    ++last_sequence_;
-    return std::nullopt;
-  }
-  if (!rate_limiter_.charge_message(now, descriptor, payload.size())) {
+  const bool is_late = now > capture_time + retention_time_;
+  if (!is_late && !rate_limiter_.charge_message(now, descriptor, payload.size())) {
     return fmt::format("track {}/{} exceeds its bits_per_second = {} or its messages_per_second = {}",
                        descriptor.site_name, descriptor.name, descriptor.bits_per_second,
                        descriptor.messages_per_second);
   }
   ++last_sequence_;
-  idle_report_time_ = std::max(idle_report_time_, now + kIdleReportDelay);
+  if (is_late) {
+    ++expired_message_count_;
+  } else {
+    idle_report_time_ = std::max(idle_report_time_, now + kIdleReportDelay);
+  }
   const auto fragment_count = static_cast<uint8_t>(count_data_fragments(payload.size()));
   for (uint8_t index = 0; index < fragment_count; ++index) {
     const ByteSpan fragment = payload.first(std::min(payload.size(), kDataFragmentSize));
     payload = payload.subspan(fragment.size());
-    packets_.push_back({.track = descriptor.get_id(),
-                        .epoch = publication_.epoch,
-                        .packet_number = ++last_packet_number_,
-                        .sequence = last_sequence_,
-                        .fragment_index = index,
-                        .fragment_count = fragment_count,
-                        .capture_time = capture_time,
-                        .clock_error = capture_error,
-                        .payload = {fragment.begin(), fragment.end()}});
+    DataPacket packet{.track = descriptor.get_id(),
+                      .epoch = publication_.epoch,
+                      .packet_number = ++last_packet_number_,
+                      .sequence = last_sequence_,
+                      .fragment_index = index,
+                      .fragment_count = fragment_count,
+                      .capture_time = capture_time,
+                      .clock_error = capture_error,
+                      .payload = {fragment.begin(), fragment.end()},
+                      .last_private_sequence = last_private_sequence_};
+    if (packet.is_private) last_private_sequence_ = last_sequence_;
+    stamp_packet(now, packet);
+    history_.add_packet(packet);
+    if (!is_late) packets_.push_back(std::move(packet));
   }
   return std::nullopt;
 }
 
-TimePoint TrackPublisher::send_packets(TimePoint now, Duration deadline) {
-  const TimePoint oldest_time = now - get_retention_time(deadline);
-  while (!packets_.empty() && packets_.front().capture_time < oldest_time) packets_.pop_front();
-  while (!sent_packets_.empty() && sent_packets_.begin()->second.capture_time < oldest_time)
+void TrackPublisher::remove_expired_packets(TimePoint now) {
+  const TimePoint oldest_time = now - retention_time_;
+  const auto count_message = [this](uint64_t sequence) {
+    if (sequence <= last_expired_sequence_) return;
+    last_expired_sequence_ = sequence;
+    ++expired_message_count_;
+  };
+  while (!sent_packets_.empty() && sent_packets_.begin()->second.capture_time < oldest_time) {
+    count_message(sent_packets_.begin()->second.unacknowledged_sequence);
     sent_packets_.erase(sent_packets_.begin());
+  }
+  for (; !packets_.empty() && packets_.front().capture_time < oldest_time; packets_.pop_front())
+    count_message(packets_.front().sequence);
+  history_.remove_expired_packets(now);
+}
+
+uint64_t TrackPublisher::count_unacknowledged_messages() const {
+  std::set<uint64_t> sequences;
+  for (const SentPacket& packet : std::views::values(sent_packets_)) sequences.insert(packet.unacknowledged_sequence);
+  for (const DataPacket& packet : packets_) sequences.insert(packet.sequence);
+  return expired_message_count_ + std::distance(sequences.upper_bound(last_expired_sequence_), sequences.end());
+}
+
+TimePoint TrackPublisher::send_packets(TimePoint now) {
+  remove_expired_packets(now);
   auto gateways = gateways_ | std::views::filter([](const auto& entry) { return entry.second.grant.error.empty(); });
   if (gateways.empty()) return kNever;
   TimePoint next_time = queue_idle_report(now);
@@ -114,9 +159,8 @@ TimePoint TrackPublisher::queue_idle_report(TimePoint now) {
   idle_report_time_ = now + kIdleReportInterval;
   DataPacket report = make_idle_report(last_sequence_);
   report.track = publication_.descriptor.get_id();
-  // A gateway before 0.4.0 reserves nothing for reports, and counts that of the dancers' track as malformed.
-  const DataGrant* grant = find_grant(admitting_gateway_);
-  if (report.track.name == kDancerTrackName || grant == nullptr || !grant->receipt) return idle_report_time_;
+  if (find_grant(admitting_gateway_) == nullptr) return idle_report_time_;
+  report.last_private_sequence = last_private_sequence_;
   report.epoch = publication_.epoch;
   report.packet_number = ++last_packet_number_;
   report.capture_time = now;
@@ -128,14 +172,11 @@ TimePoint TrackPublisher::send_new_packets(TimePoint now) {
   for (size_t count = 0; !packets_.empty(); packets_.pop_front(), ++count) {
     if (count == kMaxBurstPacketCount) return now + kBurstInterval;
     DataPacket& packet = packets_.front();
-    FrameEnvelope stamps;
-    clock_.stamp_capture(now, packet.capture_time, packet.clock_error, stamps);
-    packet.reference_stamp = stamps.reference_stamp;
-    packet.site_stamp = stamps.site_stamp;
-    const SentPacket& sent = sent_packets_[packet.packet_number] = {packet.capture_time, encode_message(packet)};
+    stamp_packet(now, packet);
+    const SentPacket& sent =
+        sent_packets_[packet.packet_number] = {packet.capture_time, packet.sequence, encode_message(packet)};
     for (auto& [peer, gateway] : gateways_) {
-      // A standby before 0.4.0 would charge an idle report to the track's rate.
-      if (!gateway.grant.error.empty() || (!gateway.grant.receipt && parse_idle_report(packet))) continue;
+      if (!gateway.grant.error.empty()) continue;
       transport_.send_event(now, peer, Topic::kDataPacket, sent.bytes);
       gateway.newest_packet_send_time = now;
     }
@@ -144,8 +185,8 @@ TimePoint TrackPublisher::send_new_packets(TimePoint now) {
 }
 
 TimePoint TrackPublisher::resend_packets(TimePoint now, PeerId peer, Gateway& gateway) {
-  if (!gateway.grant.receipt || sent_packets_.empty()) return kNever;
-  const DataReceipt& receipt = *gateway.grant.receipt;
+  if (sent_packets_.empty()) return kNever;
+  const DataReceipt& receipt = gateway.grant.receipt;
   const Duration timeout = transport_.get_path_status(peer).round_trip_time + kResendDelay;
   if (now >= gateway.repair_round_time + timeout) gateway.next_repair_number = 0;
   if (gateway.next_repair_number == 0) gateway.repair_round_time = now;

@@ -2,7 +2,8 @@
 // gateway of the site that has admitted the track.
 //
 // A packet is kept until its deadline, and is resent to a gateway that reports it missing. A gateway notices a loss
-// only from a later packet, so the newest one is repeated until it is acknowledged.
+// only from a later packet, so the newest one is repeated until it is acknowledged. Reliable subscribers can
+// also request older packets, which the TrackHistory keeps.
 #pragma once
 
 #include <deque>
@@ -11,6 +12,7 @@
 
 #include "core/wire/data_messages.h"
 #include "sdk/client/publisher_clock.h"
+#include "sdk/client/track_history.h"
 #include "sdk/client/track_rate_limiter.h"
 
 namespace viewcast {
@@ -23,6 +25,7 @@ class TrackPublisher {
   void add_gateway(TimePoint now, PeerId gateway);
   void remove_gateway(PeerId gateway);
   void receive_grant(PeerId gateway, ByteSpan value);
+  void receive_repair_request(TimePoint now, PeerId gateway, ByteSpan bytes);
   // Tells every gateway whether the active one refuses the track.
   void report_refusal(TimePoint now, bool is_refused);
   // Call it while `gateway` is active and admits the track. See DataPublication::confirmation_time.
@@ -32,9 +35,11 @@ class TrackPublisher {
 
   // Returns an error message, and drops the message, if it is over the track's rate.
   [[nodiscard]] std::optional<std::string> queue_message(TimePoint now, ByteSpan payload, TimePoint capture_time,
-                                                         Duration capture_error, Duration deadline);
+                                                         Duration capture_error);
   // Returns the time of the next call.
-  TimePoint send_packets(TimePoint now, Duration deadline);
+  TimePoint send_packets(TimePoint now);
+  // Of the published messages, those of which no gateway has acknowledged some packet, before or at its deadline.
+  [[nodiscard]] uint64_t count_unacknowledged_messages() const;
 
  private:
   struct Gateway {
@@ -46,11 +51,12 @@ class TrackPublisher {
   };
   struct SentPacket {
     TimePoint capture_time;
+    uint64_t unacknowledged_sequence = 0;  // Of its message; 0 once a gateway has acknowledged the packet.
     ByteVector bytes;
   };
 
-  // `deadline` is a default until the gateway's ticks are confirmed, so that of a grant takes precedence.
-  [[nodiscard]] Duration get_retention_time(Duration deadline) const { return retention_time_.value_or(deadline); }
+  void stamp_packet(TimePoint now, DataPacket& packet) const;
+  void remove_expired_packets(TimePoint now);
   // These three return the time of their next call.
   TimePoint queue_idle_report(TimePoint now);
   TimePoint send_new_packets(TimePoint now);
@@ -62,14 +68,18 @@ class TrackPublisher {
   std::set<PeerId> connected_gateways_;
   std::map<PeerId, Gateway> gateways_;        // Those that have answered.
   PeerId admitting_gateway_ = PeerId::kNone;  // The last one of record_admission.
-  std::optional<Duration> retention_time_;
+  Duration retention_time_;  // Of packets_ and sent_packets_: the deadline, once a gateway has stated it.
   uint64_t last_sequence_ = 0;
+  uint64_t last_private_sequence_ = 0;
   uint64_t last_packet_number_ = 0;
   TimePoint idle_report_time_ = kDistantPast;  // Of the next one.
   TrackRateLimiter rate_limiter_;
+  TrackHistory history_;
   // These two are bounded by the rate and the deadline.
   std::deque<DataPacket> packets_;
   std::map<uint64_t, SentPacket> sent_packets_;  // By packet number.
+  uint64_t expired_message_count_ = 0;           // Of those that were unacknowledged at their deadline.
+  uint64_t last_expired_sequence_ = 0;
 };
 
 }  // namespace viewcast

@@ -4,7 +4,7 @@
 #include "core/gateway/gateway_network.h"
 #include "core/privacy/air_switch.h"
 #include "core/wire/dancer_messages.h"
-#include "core/wire/data_messages.h"
+#include "core/wire/data_repair_messages.h"
 
 namespace viewcast::gateway_test {
 namespace {
@@ -161,15 +161,18 @@ TEST(DataPacketTest, LargestValidPacketFitsAnEvent) {
   const DataPacket packet{.track = {.name = std::string(kMaxNameLength, 'a')},
                           .epoch = UINT32_MAX,
                           .packet_number = (UINT64_MAX / 2) - 1,
-                          .sequence = UINT64_MAX,
+                          .sequence = kMaxDataSequence - 1,
                           .capture_time = TimePoint(kLargestTime),
                           .clock_error = kMaxClockError,
                           .reference_stamp = ReferenceStamp{kLargestTime, kMaxClockError, kMaxClockError},
                           .payload = ByteVector(kDataFragmentSize),
                           .site_stamp = CaptureStamp{UINT32_MAX, TimePoint(kLargestTime), kMaxClockError},
-                          .preceding_packet_count = UINT8_MAX};
+                          .preceding_packet_count = UINT8_MAX,
+                          .last_private_sequence = UINT64_MAX,
+                          .is_private = true};
   EXPECT_TRUE(packet.is_valid());
-  EXPECT_LE(encode_message(packet).size(), kMaxEventSize);
+  const DataRepair repair{std::vector(kMaxDataHopCount + 1, PeerId{UINT32_MAX}), packet};
+  EXPECT_LE(encode_message(repair).size(), kMaxEventSize);
 }
 
 TEST(DataTrackCatalogTest, NamesTheSitesThatNoRouteReaches) {

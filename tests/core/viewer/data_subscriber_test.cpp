@@ -24,14 +24,16 @@ class DataSubscriberTest : public testing::Test, public GatewayChannel {
     receive_catalog("v1", 1);
   }
 
-  void set_patterns(const std::vector<std::string>& patterns) { EXPECT_FALSE(subscriber_.set_patterns(patterns)); }
-  void receive_catalog(const std::string& format, std::optional<uint32_t> epoch, Duration backup_delay = {}) {
+  void set_patterns(const std::vector<std::string>& patterns) {
+    EXPECT_FALSE(subscriber_.set_patterns(now_, patterns, DataDeliveryMode::kLive));
+  }
+  void receive_catalog(const std::string& format, uint32_t epoch, Duration backup_delay = {}) {
     const DataCatalog catalog{{{.descriptor = {"nyc", "cues", format, 1, 1, epoch}, .backup_delay = backup_delay}}};
-    subscriber_.receive_state(kGateway, Topic::kDataCatalog, encode_message(catalog));
+    subscriber_.receive_message(now_, kGateway, Topic::kDataCatalog, encode_message(catalog));
     subscriber_.advance(now_, kGateway, 300ms);
   }
   void receive_message(uint32_t epoch, int sequence, uint8_t preceding_packet_count = 0) {
-    const TimePoint time(10s + (epoch * 40ms) + (sequence * 1ms));
+    const TimePoint time(10s + (epoch * 40ms) + (sequence * message_interval_));
     subscriber_.receive_packet(now_, kGateway,
                                {.track = make_data_track_id("nyc", "cues"),
                                 .epoch = epoch,
@@ -41,6 +43,20 @@ class DataSubscriberTest : public testing::Test, public GatewayChannel {
                                 .preceding_packet_count = preceding_packet_count},
                                {.capture_time = time});
   }
+  DataTrackState get_state() {
+    subscriber_.advance(now_, kGateway, 300ms);
+    return subscriber_.get_catalog().value().routes.at(0).state;
+  }
+  DataTrackState receive_idle_report(uint64_t last_sequence, uint64_t last_private_sequence = 0) {
+    now_ += kIdleReportInterval;
+    DataPacket report = make_idle_report(last_sequence);
+    report.track = make_data_track_id("nyc", "cues");
+    report.epoch = 1;
+    report.capture_time = now_;
+    report.last_private_sequence = last_private_sequence;
+    subscriber_.receive_packet(now_, kGateway, report, {.capture_time = now_});
+    return get_state();
+  }
   std::string poll_messages() {
     std::string text;
     while (const auto delivery = subscriber_.poll_message(now_))
@@ -49,6 +65,7 @@ class DataSubscriberTest : public testing::Test, public GatewayChannel {
   }
 
   TimePoint now_{10'100ms};
+  Duration message_interval_ = 1ms;
   std::optional<DataRequest> request_;
   DataSubscriber subscriber_{make_site_id("nyc"), *this};
 };
@@ -96,7 +113,7 @@ TEST_F(DataSubscriberTest, DoesNotAwaitTheBackupRouteAfterALossOnTheLastHop) {
   receive_message(1, 1);
   receive_message(1, 5, /*preceding_packet_count=*/3);
   ASSERT_EQ(poll_messages(), "v1:1 ");
-  EXPECT_EQ(subscriber_.get_next_poll_time(), now_ + DataBuffer::kReorderTimeout);
+  EXPECT_EQ(subscriber_.get_next_poll_time(), now_ + kDataReorderTimeout);
 }
 
 TEST_F(DataSubscriberTest, AwaitsTheBackupRouteIfTheGatewayLacksOneOfTheMissingPackets) {
@@ -159,66 +176,56 @@ TEST_F(DataSubscriberTest, EachMessageHasTheFormatOfItsOwnPublisher) {
   EXPECT_EQ(poll_messages(), "v1:2 v2:1 ");
 }
 
-TEST_F(DataSubscriberTest, TheCatalogOfAnOlderGatewayAppliesToEveryEpoch) {
-  receive_catalog("v2", std::nullopt);
-  receive_message(2, 1);
-  EXPECT_EQ(poll_messages(), "v2:1 ");
-}
-
 TEST_F(DataSubscriberTest, ATrackIsUnreachableOnlyWhileItsMessagesKeepArrivingLate) {
+  message_interval_ = 1s;
   const auto poll_state = [this](int sequence, Duration age, Duration poll_delay = {}) {
-    now_ = TimePoint(10'040ms + (sequence * 1ms) + age);
+    now_ = TimePoint(10'040ms + (sequence * message_interval_) + age);
     receive_message(1, sequence);
     now_ += poll_delay;
     poll_messages();
-    return subscriber_.get_catalog().value().routes.at(0).state;
+    return get_state();
   };
-  for (const int sequence : {1000, 2000, 3000})
-    EXPECT_EQ(poll_state(sequence, 10ms, 500ms), DataTrackState::kAvailable);
-  EXPECT_EQ(poll_state(4000, 310ms), DataTrackState::kAvailable);
-  EXPECT_EQ(poll_state(5000, 310ms), DataTrackState::kUnreachable);
-  EXPECT_EQ(poll_state(6000, 290ms), DataTrackState::kAvailable);
+  for (const int sequence : {1, 2, 3}) EXPECT_EQ(poll_state(sequence, 10ms, 500ms), DataTrackState::kAvailable);
+  EXPECT_EQ(poll_state(4, 310ms), DataTrackState::kLossy);
+  EXPECT_EQ(poll_state(5, 310ms), DataTrackState::kUnreachable);
+  EXPECT_EQ(poll_state(6, 290ms), DataTrackState::kLossy);
+  EXPECT_EQ(poll_state(7, 290ms, 20ms), DataTrackState::kAvailable);
 }
 
-// A publisher discards a message that is already late, and reports only its sequence number.
+// A publisher does not send a message that is already late, and reports only its sequence number.
 TEST_F(DataSubscriberTest, ATrackIsUnreachableWhileOnlyIdleReportsTellOfItsMessages) {
-  const auto report_sequence = [this](uint64_t last_sequence) {
-    now_ += kIdleReportInterval;
-    DataPacket report = make_idle_report(last_sequence);
-    report.track = make_data_track_id("nyc", "cues");
-    report.epoch = 1;
-    report.capture_time = now_;
-    subscriber_.receive_packet(now_, kGateway, report, {.capture_time = now_});
-    poll_messages();
-    return subscriber_.get_catalog().value().routes.at(0).state;
-  };
-  // The messages before the subscription are no loss, and one lost message is no evidence.
-  for (const uint64_t sequence : {7, 7, 7, 8, 8, 8, 8})
-    EXPECT_EQ(report_sequence(sequence), DataTrackState::kAvailable);
-  EXPECT_EQ(report_sequence(9), DataTrackState::kUnreachable);
-  for (const int sequence : {4050, 4650, 5250, 5850}) {
+  // The messages before the subscription are no loss.
+  for (int index = 0; index < 3; ++index) EXPECT_EQ(receive_idle_report(7), DataTrackState::kAvailable);
+  for (int index = 0; index < 4; ++index) EXPECT_EQ(receive_idle_report(8), DataTrackState::kLossy);
+  EXPECT_EQ(receive_idle_report(8), DataTrackState::kAvailable);
+  EXPECT_EQ(receive_idle_report(9), DataTrackState::kUnreachable);
+  message_interval_ = 700ms;
+  for (const int sequence : {10, 11, 12, 13}) {
+    now_ = TimePoint(10'100ms + (sequence * message_interval_));
     receive_message(1, sequence);
-    now_ += 100ms;
     EXPECT_EQ(poll_messages(), "v1:" + std::to_string(sequence) + " ");
-    EXPECT_EQ(report_sequence(sequence), DataTrackState::kAvailable);
+    EXPECT_EQ(receive_idle_report(sequence), DataTrackState::kAvailable);
   }
 }
 
-TEST_F(DataSubscriberTest, MessagesOfOffPeriodsDoNotMakeATrackUnreachable) {
-  for (const uint64_t last_sequence : {1, 2, 3}) {
-    now_ += 2 * kIdleReportInterval;
-    DataPacket report = make_idle_report(last_sequence);
-    report.track = make_data_track_id("nyc", "cues");
-    report.epoch = 1;
-    subscriber_.receive_packet(now_, kGateway, report, {.capture_time = now_});
-    EXPECT_EQ(subscriber_.get_catalog().value().routes.at(0).state, DataTrackState::kAvailable);
+// Each off period falls between two consecutive reports.
+TEST_F(DataSubscriberTest, MessagesOfOffPeriodsAreNoLoss) {
+  for (const uint64_t sequence : {1, 2, 3, 4, 5})
+    EXPECT_EQ(receive_idle_report(sequence, sequence), DataTrackState::kAvailable);
+}
+
+TEST_F(DataSubscriberTest, MessagesOfOutagesDoNotMakeATrackUnreachable) {
+  EXPECT_EQ(receive_idle_report(0), DataTrackState::kAvailable);
+  for (const uint64_t sequence : {1, 2, 3}) {
+    now_ += kIdleReportInterval;
+    EXPECT_EQ(receive_idle_report(sequence), DataTrackState::kLossy);
   }
 }
 
 TEST_F(DataSubscriberTest, ReportsTheTracksThatItsActiveGatewayRefuses) {
   for (const DataTrackState state : {DataTrackState::kBandwidth, DataTrackState::kAvailable}) {
     const DataCatalog catalog{{{.descriptor = {"nyc", "cues", "v1", 1, 1, 1}, .state = state}}};
-    subscriber_.receive_state(kGateway, Topic::kDataCatalog, encode_message(catalog));
+    subscriber_.receive_message(now_, kGateway, Topic::kDataCatalog, encode_message(catalog));
     subscriber_.advance(now_, kGateway, 300ms);
     EXPECT_EQ(request_.value().refused_track_indices.size(), state == DataTrackState::kBandwidth ? 1 : 0);
   }

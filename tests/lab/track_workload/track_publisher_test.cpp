@@ -7,13 +7,12 @@
 namespace viewcast::gateway_test {
 namespace {
 
-// Counts the idle reports that one gateway gets in 2 s. Of it and its sibling, one grants as release 0.3.0 does.
-size_t count_idle_reports(bool is_active, bool is_older) {
+TEST(TrackPublisherTest, CountsTheMessagesThatNoGatewayHasAcknowledged) {
   GatewayNetwork network;
   const GatewayNode& node = network.start_gateway(0, make_config(0));
   ScriptedPeer& peer = network.connect_peer(node, {Role::kTrack, "site0", 0, "cues"});
   ScriptedPeer& viewer = network.connect_peer(node, {Role::kViewer, "site0"});
-  const DataTrackDescriptor descriptor{"site0", "cues", "", 1000, 1};
+  const DataTrackDescriptor descriptor{"site0", "cues", "", 64'000, 50};
   const GatewaySelector selector;
   const PublisherClock clock(peer.transport, selector);
   TrackPublisher publisher({.descriptor = descriptor}, peer.transport, clock);
@@ -21,27 +20,30 @@ size_t count_idle_reports(bool is_active, bool is_older) {
   viewer.send_state(Topic::kDataRequest, DataRequest{{descriptor.get_id()}});
   network.run_for(3s);
 
-  constexpr PeerId kSibling{1000};
-  const DataGrant grant{.deadline = 300ms, .receipt = DataReceipt{.next_number = 100}};
-  publisher.receive_grant(is_older ? peer.gateway : kSibling, encode_message(DataGrant{}));
-  publisher.receive_grant(is_older ? kSibling : peer.gateway, encode_message(grant));
-  publisher.record_admission(is_active ? peer.gateway : kSibling);
+  const auto publish_message = [&](size_t size) {
+    EXPECT_FALSE(publisher.queue_message(peer.get_time(), ByteVector(size), peer.get_time(), 0us));
+    publisher.send_packets(peer.get_time());
+  };
+  publisher.receive_grant(peer.gateway, encode_message(DataGrant{.deadline = 300ms}));
+  publish_message(10);
+  publish_message(2 * kDataFragmentSize);
+  EXPECT_EQ(publisher.count_unacknowledged_messages(), 2);
+  publisher.receive_grant(peer.gateway, encode_message(DataGrant{.deadline = 300ms, .receipt = {.next_number = 3}}));
+  EXPECT_EQ(publisher.count_unacknowledged_messages(), 1);
+  network.run_for(1s);
+  publisher.send_packets(peer.get_time());
+  EXPECT_EQ(publisher.count_unacknowledged_messages(), 1);
+
+  // A silent publisher sends only idle reports.
+  network.run_for(kIdleReportInterval);
+  viewer.data_packets.clear();
+  publisher.record_admission(peer.gateway);
   for (int index = 0; index < 4; ++index) {
-    publisher.send_packets(peer.get_time(), 300ms);
+    publisher.send_packets(peer.get_time());
     network.run_for(kIdleReportInterval);
   }
-  return viewer.data_packets.size();
-}
-
-TEST(TrackPublisherTest, AnOlderStandbyStopsNoIdleReport) {
-  EXPECT_EQ(count_idle_reports(/*is_active=*/true, /*is_older=*/false), 4);
-  EXPECT_EQ(count_idle_reports(/*is_active=*/false, /*is_older=*/true), 0);
-  EXPECT_EQ(count_idle_reports(/*is_active=*/false, /*is_older=*/false), 0);
-}
-
-// A known issue: expect 4 once it is fixed. `record` reports a gap for a track whose idle reports stop.
-TEST(TrackPublisherTest, ExpectedFailureAnOlderActiveGatewayStopsTheIdleReports) {
-  EXPECT_EQ(count_idle_reports(/*is_active=*/true, /*is_older=*/true), 0);
+  EXPECT_EQ(viewer.data_packets.size(), 4);
+  EXPECT_EQ(publisher.count_unacknowledged_messages(), 1);
 }
 
 }  // namespace

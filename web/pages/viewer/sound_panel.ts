@@ -13,6 +13,7 @@ const STATE_TEXTS: Record<string, string> = {
   bandwidth: "the network is full",
   unreachable: "unreachable",
   off_air: "off the air",
+  lossy: "losing packets",
 };
 
 interface TrackRow {

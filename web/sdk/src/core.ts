@@ -10,6 +10,7 @@ import type {
   RefusalDetail,
   RefusalReason,
   SiteLayout,
+  TrackGap,
   TrackInfo,
   TrackMessage,
   ViewerEvent,
@@ -33,7 +34,7 @@ interface CoreExports {
   setViewpoint(nowMs: number, ...values: number[]): Pointer;
   setLayerLimit(nowMs: number, maxLayerCount: number): Pointer;
   pollEvent(nowMs: number): void;
-  setSubscriptions(): Pointer;
+  setSubscriptions(nowMs: number, isReliable: number): Pointer;
   pollTrackMessage(nowMs: number): void;
   reportTracks(): void;
   reportLayout(): void;
@@ -86,7 +87,7 @@ export class Core {
   #event: ViewerEvent | undefined;
   #sites: SiteLayout[] = [];
   #tracks: TrackInfo[] = [];
-  #trackMessages: TrackMessage[] = [];
+  #trackMessages: (TrackMessage | TrackGap)[] = [];
 
   static async load(options: ViewerOptions, host: CoreHost): Promise<Core> {
     const { ranker = "", syncScope, deadlineMs = 0, acceptsPartialFrames = false } = options;
@@ -148,12 +149,12 @@ export class Core {
     return this.#event;
   }
 
-  setSubscriptions(tracks: readonly string[]): void {
+  setSubscriptions(tracks: readonly string[], isReliable: boolean): void {
     this.#writeNames("track", tracks);
-    this.#throwIfError(this.exports.setSubscriptions());
+    this.#throwIfError(this.exports.setSubscriptions(performance.now(), Number(isReliable)));
   }
 
-  pollTrackMessage(): TrackMessage | undefined {
+  pollTrackMessage(): TrackMessage | TrackGap | undefined {
     this.exports.pollTrackMessage(performance.now());
     return this.#trackMessages.pop();
   }
@@ -297,6 +298,7 @@ export class Core {
         epoch: bigint,
         sequence: bigint,
         captureTimeMs: number,
+        isLate: number,
       ) =>
         this.#trackMessages.push({
           ...readTrack(site, name, format),
@@ -304,6 +306,15 @@ export class Core {
           epoch,
           sequence: BigInt.asUintN(64, sequence),
           captureTimeMs,
+          isLate: isLate !== 0,
+        }),
+      finishTrackGap: (site: Pointer, name: Pointer, format: Pointer, epoch: bigint, sequence: bigint, messageCount: number, reason: Pointer) =>
+        this.#trackMessages.push({
+          ...readTrack(site, name, format),
+          epoch,
+          sequence,
+          messageCount,
+          reason: this.#readString(reason) as TrackGap["reason"],
         }),
     };
   }

@@ -78,14 +78,25 @@ export interface TrackInfo {
   track: string;
   /** How to read its payloads, such as "opus". */
   format: string;
-  state: "available" | "bandwidth" | "unreachable" | "off_air";
+  /** It is "lossy" if this viewer has lost a message within the last 2 s. */
+  state: "available" | "bandwidth" | "unreachable" | "off_air" | "lossy";
   /** From the gateway of its site to that of the viewer's. */
   routeDelayMs: number;
 }
 
-/** A track's messages are byte-identical, in order, without duplicates and within the deadline. */
+/** A track's messages are byte-identical, in order and without duplicates. */
 export interface TrackMessage
-  extends Pick<TrackInfo, "track" | "format">, Pick<Frame, "payload" | "epoch" | "sequence" | "captureTimeMs"> {}
+  extends Pick<TrackInfo, "track" | "format">, Pick<Frame, "payload" | "epoch" | "sequence" | "captureTimeMs"> {
+  /** The message is not proved to be within the deadline. Only a reliable subscription delivers such a message. */
+  isLate: boolean;
+}
+
+/** Messages of a reliable subscription that will never arrive: `messageCount` of them, from `sequence` on. */
+export interface TrackGap extends Pick<TrackMessage, "track" | "format" | "epoch" | "sequence"> {
+  messageCount: number;
+  /** "withheld" messages were published off the air. */
+  reason: "lost" | "withheld";
+}
 
 export type ViewerEvent =
   | { type: "view_sent"; viewId: number; ranking: string[] }
@@ -106,6 +117,7 @@ export interface ViewerOptions {
   onEvent: (event: ViewerEvent, pollTimeMs: number) => void;
   /** Receives the messages of the tracks that `setSubscriptions` selects. */
   onTrackMessage?: (message: TrackMessage) => void;
+  onTrackGap?: (gap: TrackGap) => void;
   /** The contents of the gateways' `http.token_file`. */
   token?: string;
   /** The ranker for `setViewpoint`, such as "contribution". Omit it for the default. */

@@ -73,8 +73,17 @@ export class Viewer {
 
   /** Selects audio and data tracks, as "SITE/NAME", where either part may be an asterisk. They need not exist yet. */
   setSubscriptions(tracks: readonly string[]): void {
-    this.#core.setSubscriptions(tracks);
-    this.#hasSubscriptions = tracks.length > 0;
+    this.#setSubscriptions(tracks, false);
+  }
+
+  /** The same for cues: each message is delivered however late it is, or is reported to `onTrackGap`. */
+  setReliableSubscriptions(tracks: readonly string[]): void {
+    this.#setSubscriptions(tracks, true);
+  }
+
+  #setSubscriptions(tracks: readonly string[], isReliable: boolean): void {
+    this.#core.setSubscriptions(tracks, isReliable);
+    this.#hasSubscriptions ||= tracks.length > 0;
     queueMicrotask(() => this.#deliverEvents());
   }
 
@@ -185,7 +194,7 @@ export class Viewer {
       this.#core.exports.advance(performance.now());
       const message = this.#hasSubscriptions ? this.#core.pollTrackMessage() : undefined;
       if (message !== undefined) {
-        callListener(() => this.#options.onTrackMessage?.(message));
+        callListener(() => "reason" in message ? this.#options.onTrackGap?.(message) : this.#options.onTrackMessage?.(message));
         continue;
       }
       const pollTimeMs = performance.now();

@@ -1,0 +1,161 @@
+#include "core/viewer/data_reliable_buffer.h"
+
+#include <algorithm>
+#include <utility>
+
+#include "core/base/error.h"
+
+namespace viewcast {
+namespace {
+
+// A running publisher sends a message or an idle report more often.
+constexpr Duration kSilenceTimeout = 2 * kIdleReportInterval;
+
+size_t get_memory_size(const DataMessage& message) {
+  return sizeof message + message.payload.size();
+}
+
+}  // namespace
+
+// A window of 2 s of messages per round trip catches up on any route that meets a deadline.
+DataReliableBuffer::DataReliableBuffer(const DataTrackDescriptor& descriptor, TimePoint subscription_time)
+    : descriptor_(descriptor),
+      subscription_time_(subscription_time),
+      window_size_(std::max<uint64_t>(uint64_t{2} * descriptor.messages_per_second, kMaxRequestedMessageCount)) {}
+
+void DataReliableBuffer::record_arrival(TimePoint now, uint64_t next_sequence, uint64_t published_sequence) {
+  arrival_time_ = now;
+  request_time_ = std::min(request_time_, now + kDataReorderTimeout);
+  end_sequence_ = std::max(end_sequence_, published_sequence + 1);
+  if (is_start_known_) return;
+  next_sequence_ = std::min(next_sequence_, next_sequence);
+  is_start_known_ = next_sequence_ == 1;
+}
+
+void DataReliableBuffer::receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing) {
+  const uint64_t sequence = packet.sequence;
+  if (sequence == 0) return;
+  record_arrival(now, sequence, sequence);
+  const bool is_full = entry_byte_count_ + (entries_.size() * sizeof(Entry)) >= kMaxByteCount;
+  if (sequence < next_sequence_ || (is_full && sequence >= next_sequence_ + window_size_)) return;
+  Entry& entry = entries_[sequence];
+  if (entry.fragments.get_received_mask() == 0) entry.timing = timing;
+  entry_byte_count_ -= entry.fragments.get_byte_count();
+  entry.fragments.add_packet(std::move(packet));
+  entry_byte_count_ += entry.fragments.get_byte_count();
+  release_messages(now);
+}
+
+void DataReliableBuffer::receive_idle_report(TimePoint now, const IdleReport& report) {
+  record_arrival(now, report.last_sequence + 1, report.last_sequence);
+  report_ = report;
+  release_messages(now);
+}
+
+void DataReliableBuffer::receive_gap(TimePoint now, const DataGap& gap) {
+  if (gap.reason != DataGapReason::kBeforeSubscription) {
+    DataGap& stored_gap = gaps_.try_emplace(gap.end_sequence, gap).first->second;
+    if (gap.first_sequence < stored_gap.first_sequence) stored_gap = gap;
+    if (gaps_.size() > window_size_) gaps_.erase(std::prev(gaps_.end()));
+  } else if (!std::exchange(is_start_known_, true)) {
+    next_sequence_ = std::min(next_sequence_, gap.end_sequence);
+  }
+  request_time_ = now;
+  release_messages(now);
+}
+
+const DataGap* DataReliableBuffer::find_gap(uint64_t sequence) const {
+  const auto gap = std::find_if(gaps_.upper_bound(sequence), gaps_.end(),
+                                [sequence](const auto& entry) { return entry.second.first_sequence <= sequence; });
+  return gap != gaps_.end() ? &gap->second : nullptr;
+}
+
+std::optional<DataMessage> DataReliableBuffer::extract_next_message(TimePoint now) {
+  DataMessage message{.epoch = descriptor_.epoch, .sequence = next_sequence_};
+  const auto complete_entry =
+      std::ranges::find_if(entries_, [](const auto& entry) { return entry.second.fragments.is_complete(); });
+  const uint64_t complete_sequence = complete_entry != entries_.end() ? complete_entry->first : end_sequence_;
+  if (complete_sequence == next_sequence_) {
+    message.timing = complete_entry->second.timing;
+    message.payload = complete_entry->second.fragments.join_payloads();
+  } else if (const DataGap* gap = find_gap(next_sequence_)) {
+    message.gap_message_count = std::min(gap->end_sequence, complete_sequence) - next_sequence_;
+    message.gap_reason = gap->reason;
+  } else if (is_expired(now)) {
+    message.gap_message_count = complete_sequence - next_sequence_;
+  } else {
+    return std::nullopt;
+  }
+  next_sequence_ = message.get_end_sequence();
+  for (; !entries_.empty() && entries_.begin()->first < next_sequence_; entries_.erase(entries_.begin()))
+    entry_byte_count_ -= entries_.begin()->second.fragments.get_byte_count();
+  gaps_.erase(gaps_.begin(), gaps_.upper_bound(next_sequence_));
+  return message;
+}
+
+void DataReliableBuffer::release_messages(TimePoint now) {
+  while (is_start_known_ && next_sequence_ < end_sequence_ && released_byte_count_ < kMaxByteCount) {
+    std::optional<DataMessage> message = extract_next_message(now);
+    if (!message) break;
+    if (message->is_gap() && message->gap_reason == DataGapReason::kLost) loss_time_ = now;
+    released_byte_count_ += get_memory_size(*message);
+    released_.emplace_back(now, std::move(*message));
+  }
+  VIEWCAST_ASSERT(next_sequence_ <= end_sequence_);
+  if (is_start_known_ && report_ && report_->last_sequence < end_sequence_ - get_pending_count())
+    complete_time_ = std::max(complete_time_, report_->time);
+}
+
+DataMessage DataReliableBuffer::take_message(TimePoint now) {
+  VIEWCAST_ASSERT(!released_.empty());
+  DataMessage message = std::move(released_.front().second);
+  released_.pop_front();
+  released_byte_count_ -= get_memory_size(message);
+  if (!message.is_gap()) {
+    // Messages take different routes, whose translations of the capture time differ slightly.
+    message.timing.capture_time = last_capture_time_ = std::max(last_capture_time_, message.timing.capture_time);
+    complete_time_ = std::max(complete_time_, last_capture_time_);
+  }
+  release_messages(now);
+  return message;
+}
+
+uint64_t DataReliableBuffer::get_pending_count() const {
+  return end_sequence_ - (released_.empty() ? next_sequence_ : released_.front().second.sequence);
+}
+
+std::vector<DataRepairRequest> DataReliableBuffer::poll_requests(TimePoint now, Duration retry_interval) {
+  if (now < request_time_) return {};
+  if (is_expired(now)) {
+    is_start_known_ = true;
+    release_messages(now);
+    request_time_ = kNever;
+    return {};
+  }
+  const bool is_silent = now >= arrival_time_ + kSilenceTimeout;
+  request_time_ = (is_silent ? now : arrival_time_) + kSilenceTimeout;
+  // Returns whether a request that was last sent at send_time is due, and schedules its repetition.
+  const auto poll_retry = [&](TimePoint& send_time) {
+    const bool is_due = now >= send_time + retry_interval;
+    if (is_due) send_time = now;
+    if (!is_silent) request_time_ = std::min(request_time_, send_time + retry_interval);
+    return is_due;
+  };
+  DataRepairRequest empty_request{.track = descriptor_.get_id(), .epoch = descriptor_.epoch};
+  std::vector<DataRepairRequest> requests;
+  if (!is_start_known_ && poll_retry(start_request_time_))
+    requests.emplace_back(empty_request).subscription_age = now - subscription_time_;
+  const uint64_t end_sequence = end_sequence_ + (is_silent ? window_size_ : 0);
+  for (uint64_t sequence = next_sequence_; sequence < std::min(end_sequence, next_sequence_ + window_size_);
+       ++sequence) {
+    if (find_gap(sequence) != nullptr) continue;
+    Entry& entry = entries_[sequence];
+    if (entry.fragments.is_complete() || !poll_retry(entry.request_time)) continue;
+    if (requests.empty() || requests.back().messages.size() == kMaxRequestedMessageCount)
+      requests.push_back(empty_request);
+    requests.back().messages.push_back({sequence, entry.fragments.get_received_mask()});
+  }
+  return requests;
+}
+
+}  // namespace viewcast

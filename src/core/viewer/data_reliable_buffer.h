@@ -1,0 +1,85 @@
+// Turns the packets of one epoch of a data track into a complete sequence, for a reliable subscription.
+//
+// Invariant: from the subscription's first message on, every sequence number is released exactly once and in order,
+// as a message or within a gap. No deadline applies.
+//
+// The buffer first asks which message is the subscription's first. It then requests each message that a later message
+// or an idle report shows to be missing, and repeats the request until the message or a DataGap arrives. If the epoch
+// falls silent, it also requests the messages after the newest, which a gateway may have from a publisher that has
+// exited. After kDataLogDuration of silence nobody has the missing messages, and they are released as lost.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/viewer/data_message.h"
+
+namespace viewcast {
+
+class DataReliableBuffer {
+ public:
+  // For the released messages, and again for those behind a missing one. Later messages are dropped and requested.
+  static constexpr size_t kMaxByteCount = size_t{16} << 20;
+
+  DataReliableBuffer(const DataTrackDescriptor& descriptor, TimePoint subscription_time);
+
+  void receive_packet(TimePoint now, DataPacket packet, const CaptureTiming& timing);
+  void receive_idle_report(TimePoint now, const IdleReport& report);
+  void receive_gap(TimePoint now, const DataGap& gap);
+
+  // Returns the requests that are due. One that has no answer is repeated after retry_interval.
+  std::vector<DataRepairRequest> poll_requests(TimePoint now, Duration retry_interval);
+  [[nodiscard]] TimePoint get_request_time() const { return request_time_; }
+
+  // Since when take_message has a result, or kNever.
+  [[nodiscard]] TimePoint get_release_time() const { return released_.empty() ? kNever : released_.front().first; }
+  // get_release_time must not be kNever.
+  DataMessage take_message(TimePoint now);
+
+  [[nodiscard]] uint32_t get_epoch() const { return descriptor_.epoch; }
+  // Of the messages that are known to be published, and have not been taken.
+  [[nodiscard]] uint64_t get_pending_count() const;
+  // Every message that was captured up to this time has been taken. It is kDistantPast at first.
+  [[nodiscard]] TimePoint get_complete_time() const { return complete_time_; }
+  // When a lost message was last released.
+  [[nodiscard]] TimePoint get_loss_time() const { return loss_time_; }
+
+ private:
+  struct Entry {
+    CaptureTiming timing;
+    DataFragments fragments;
+    TimePoint request_time = kDistantPast;
+  };
+
+  // `next_sequence` is that of a message that the subscription covers.
+  void record_arrival(TimePoint now, uint64_t next_sequence, uint64_t published_sequence);
+  void release_messages(TimePoint now);
+  // The message or gap at next_sequence_, if it is known.
+  std::optional<DataMessage> extract_next_message(TimePoint now);
+  [[nodiscard]] const DataGap* find_gap(uint64_t sequence) const;
+  [[nodiscard]] bool is_expired(TimePoint now) const { return now >= arrival_time_ + kDataLogDuration; }
+
+  DataTrackDescriptor descriptor_;
+  TimePoint subscription_time_;
+  uint64_t window_size_;  // Only this many messages from next_sequence_ on are requested.
+
+  bool is_start_known_ = false;
+  // The first message that is not released. Until is_start_known_, the subscription may start earlier.
+  uint64_t next_sequence_ = kMaxDataSequence;
+  uint64_t end_sequence_ = 1;  // Follows the newest message that is known to be published.
+  std::map<uint64_t, Entry> entries_;
+  std::map<uint64_t, DataGap> gaps_;  // By end_sequence; at most window_size_.
+  std::deque<std::pair<TimePoint, DataMessage>> released_;
+  size_t entry_byte_count_ = 0;  // Of the payloads.
+  size_t released_byte_count_ = 0;
+
+  std::optional<IdleReport> report_;
+  TimePoint arrival_time_ = kDistantPast;  // Of the newest packet or idle report.
+  TimePoint request_time_ = kNever;
+  TimePoint start_request_time_ = kDistantPast;
+  TimePoint complete_time_ = kDistantPast;
+  TimePoint last_capture_time_ = kDistantPast;  // Of the messages that were taken.
+  TimePoint loss_time_ = kDistantPast;
+};
+
+}  // namespace viewcast

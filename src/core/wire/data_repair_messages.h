@@ -1,0 +1,81 @@
+// The messages with which a reliable subscriber fetches the messages of a data track that it lacks.
+//
+// A request travels toward the publisher until a gateway's cache or the publisher's log answers it. Each gateway
+// appends the peer that sent the request to return_path, and removes that entry from each answer, so it keeps no state
+// for a request. Requests and answers may be lost; the subscriber then repeats its request.
+#pragma once
+
+#include "core/wire/data_messages.h"
+
+namespace viewcast {
+
+// For this time after its capture, publishers and gateways keep a message.
+inline constexpr Duration kDataLogDuration = 60s;
+inline constexpr size_t kMaxRequestedMessageCount = 32;
+
+struct MissingDataMessage {
+  uint64_t sequence = 0;
+  uint16_t received_fragment_mask = 0;  // Bit N is set if the fragment with index N is not needed.
+
+  static auto tie_fields(auto& self) { return std::tie(self.sequence, self.received_fragment_mask); }
+};
+
+struct DataRepairRequest {
+  static constexpr bool kIsCompact = true;
+
+  DataTrackId track;
+  uint32_t epoch = 0;
+  // If present, the request asks which messages precede a subscription of this age. Each hop adds its round-trip time,
+  // so the answer excludes no message that was captured during the subscription.
+  std::optional<Duration> subscription_age;
+  std::vector<MissingDataMessage> messages;  // In ascending order.
+  std::vector<PeerId> return_path;
+  bool is_from_outside = false;  // Set by each gateway: the requester may get no private message.
+
+  [[nodiscard]] bool is_answered() const { return !subscription_age && messages.empty(); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.track, self.epoch, self.subscription_age, self.messages, self.return_path,
+                    self.is_from_outside);
+  }
+};
+
+enum class DataGapReason : uint8_t {
+  kBeforeSubscription,  // Answers DataRepairRequest::subscription_age.
+  kLost,                // The messages have left the publisher's log, or a newer publisher has replaced it.
+  kWithheld,            // The messages are private.
+};
+
+// Messages that the subscriber will never get.
+struct DataGap {
+  DataTrackId track;
+  uint32_t epoch = 0;
+  uint64_t first_sequence = 0;
+  uint64_t end_sequence = 0;  // Exclusive. It is kMaxDataSequence if the epoch's last sequence number is unknown.
+  DataGapReason reason = DataGapReason::kLost;
+
+  static auto tie_fields(auto& self) {
+    return std::tie(self.track, self.epoch, self.first_sequence, self.end_sequence, self.reason);
+  }
+};
+
+// Has either a packet or a gap. The last gateway sends a packet to the subscriber as Topic::kDataPacket.
+struct DataRepair {
+  static constexpr bool kIsCompact = true;
+
+  std::vector<PeerId> return_path;
+  std::optional<DataPacket> packet;
+  std::optional<DataGap> gap;
+
+  [[nodiscard]] const DataTrackId& get_track() const { return packet ? packet->track : gap.value().track; }
+  [[nodiscard]] uint32_t get_epoch() const { return packet ? packet->epoch : gap.value().epoch; }
+  static auto tie_fields(auto& self) { return std::tie(self.return_path, self.packet, self.gap); }
+};
+
+DataRepair make_gap_repair(const DataRepairRequest& request, uint64_t first_sequence, uint64_t end_sequence,
+                           DataGapReason reason);
+
+// These two return nothing if the message is malformed or breaks a limit.
+std::optional<DataRepairRequest> parse_repair_request(ByteSpan bytes);
+std::optional<DataRepair> parse_repair(ByteSpan bytes);
+
+}  // namespace viewcast

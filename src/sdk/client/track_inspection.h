@@ -1,0 +1,13 @@
+// What the project's own tools need to know of a track client, beyond the C API.
+#pragma once
+
+#include <cstdint>
+
+#include "viewcast/tracks.h"
+
+namespace viewcast {
+
+// As TrackPublisher::count_unacknowledged_messages. A gateway acknowledges a message within about 100 ms.
+uint64_t count_unacknowledged_messages(viewcast_track_client& client);
+
+}  // namespace viewcast

@@ -1,0 +1,150 @@
+// Reliable subscriptions through production gateways and clients, in the simulator. Site b relays from a to c.
+#include <gmock/gmock.h>
+
+#include "lab/track_workload/track_workload.h"
+#include "system/system_test.h"
+
+namespace viewcast::simulator {
+namespace {
+
+class ReliableTrackTest : public SystemTest {
+ protected:
+  ReliableTrackTest() {
+    scenario_ = scenario::make_mesh_scenario(3, 60);
+    for (scenario::Site& site : scenario_.sites) site.camera_count = 0;
+    scenario_.links.at(1).settings.delay_ms = 180;
+  }
+
+  void isolate_source(double start_time_s, double duration_s) {
+    add_event(start_time_s, duration_s, scenario::Partition{{std::vector<size_t>{0}, std::vector<size_t>{1, 2}}});
+  }
+
+  void start_workload(double duration_s, const TrackSource& source = {}) {
+    start_scenario(duration_s);
+    workload_ = std::make_unique<TrackWorkload>(*simulation_);
+    publisher_ = &workload_->add_publisher(source);
+    subscriber_ = &workload_->add_reliable_subscriber(2);
+  }
+
+  [[nodiscard]] const std::vector<TrackDelivery>& get_deliveries() const {
+    return subscriber_->deliveries.at(workload_->get_track_id(*publisher_));
+  }
+
+  // Returns the highest latency.
+  Duration expect_every_message(Duration end_time) {
+    const TrackScore score = workload_->score_track(*publisher_, *subscriber_, 0s, end_time);
+    EXPECT_EQ(score.violation_count, 0);
+    EXPECT_GT(score.published_count, 0);
+    EXPECT_EQ(score.latencies.size(), score.published_count);
+    EXPECT_TRUE(subscriber_->gaps.empty());
+    return score.latencies.empty() ? 0us : score.latencies.back();
+  }
+
+  std::unique_ptr<TrackWorkload> workload_;
+  const PublisherRecord* publisher_ = nullptr;
+  const SubscriberRecord* subscriber_ = nullptr;
+};
+
+TEST_F(ReliableTrackTest, DeliversTheMessagesOfAPartitionLateAndThenCatchesUp) {
+  isolate_source(3, 10);
+  start_workload(25);
+  finish_scenario();
+
+  EXPECT_GT(expect_every_message(24s), 10s);
+  EXPECT_FALSE(get_deliveries().back().is_late);
+}
+
+TEST_F(ReliableTrackTest, LosesNothingWhenEveryGatewayOfTheRouteRestarts) {
+  for (size_t index = 0; index < 3; ++index) {
+    scenario_.sites[index].gateway_count = 1;
+    add_event(3, 2, scenario::GatewayFault{.site_index = index});
+  }
+  start_workload(25);
+  finish_scenario();
+
+  EXPECT_GT(expect_every_message(24s), 2s);
+}
+
+TEST_F(ReliableTrackTest, RepairsTheFragmentsOfLargeMessagesUnderHeavyLoss) {
+  for (scenario::Link& link : scenario_.links) link.settings.loss_percent = 30;
+  isolate_source(3, 1);
+  start_workload(30, {.payload_size = kMaxDataMessageSize, .messages_per_second = 5});
+  finish_scenario();
+
+  expect_every_message(15s);
+}
+
+TEST_F(ReliableTrackTest, DeliversEveryMessageOfAPublisherThatExitsBeforeTheSiteSubscribes) {
+  start_workload(10, {.start_time = 2s, .end_time = 2300ms});
+  finish_scenario();
+
+  expect_every_message(3s);
+}
+
+TEST_F(ReliableTrackTest, FetchesTheLastMessagesOfAPublisherThatExitsInAPartition) {
+  isolate_source(3, 8);
+  start_workload(25, {.end_time = 6s});
+  finish_scenario();
+
+  expect_every_message(6s);
+}
+
+TEST_F(ReliableTrackTest, ReportsTheMessagesThatHaveLeftTheLogAsLost) {
+  isolate_source(3, 70);
+  start_workload(90, {.messages_per_second = 5});
+  finish_scenario();
+
+  std::vector<uint64_t> sequences;
+  for (const TrackDelivery& delivery : get_deliveries()) sequences.push_back(delivery.sequence);
+  for (const DataMessage& gap : subscriber_->gaps.at(workload_->get_track_id(*publisher_))) {
+    EXPECT_EQ(gap.gap_reason, DataGapReason::kLost);
+    for (uint64_t sequence = gap.sequence; sequence < gap.get_end_sequence(); ++sequence) {
+      EXPECT_LT(publisher_->capture_times.at(sequence - 1), 18s);
+      sequences.push_back(sequence);
+    }
+  }
+  std::ranges::sort(sequences);
+  EXPECT_GE(sequences.size(), publisher_->capture_times.size() - 1);
+  for (size_t index = 0; index < sequences.size(); ++index) ASSERT_EQ(sequences[index], index + 1);
+}
+
+TEST_F(ReliableTrackTest, StartsWithTheMessagesThatFollowTheSubscription) {
+  start_workload(12);
+  simulation_->run_until(5s);
+  const SubscriberRecord& subscriber = workload_->add_reliable_subscriber(1);
+  finish_scenario();
+
+  const TrackScore score = workload_->score_track(*publisher_, subscriber, 5s, 11s);
+  EXPECT_EQ(score.latencies.size(), score.published_count);
+  EXPECT_THAT(workload_->score_track(*publisher_, subscriber, 0s, 4700ms).latencies, testing::IsEmpty());
+}
+
+TEST_F(ReliableTrackTest, DeliversBothEpochsOfAPublisherThatRestartsInAPartition) {
+  isolate_source(3, 8);
+  start_workload(25, {.end_time = 5s});
+  const PublisherRecord& successor = workload_->add_publisher({.start_time = 6s, .end_time = 20s});
+  finish_scenario();
+
+  EXPECT_EQ(get_deliveries().size(), publisher_->capture_times.size() + successor.capture_times.size());
+  EXPECT_TRUE(subscriber_->gaps.empty());
+}
+
+TEST_F(ReliableTrackTest, ALiveSubscriberListsATrackAsLossyForTwoSecondsAfterALoss) {
+  isolate_source(3, 0.2);
+  start_workload(8);
+  const SubscriberRecord& live_subscriber = workload_->add_subscriber(2);
+  const auto get_state = [&](const SubscriberRecord& subscriber, Duration time) {
+    simulation_->run_until(time);
+    return subscriber.routes.at(workload_->get_track_id(*publisher_)).state;
+  };
+  EXPECT_EQ(get_state(live_subscriber, 3s), DataTrackState::kAvailable);
+  EXPECT_EQ(get_state(live_subscriber, 4s), DataTrackState::kLossy);
+  EXPECT_EQ(get_state(*subscriber_, 4s), DataTrackState::kAvailable);
+  EXPECT_EQ(get_state(live_subscriber, 6s), DataTrackState::kAvailable);
+  finish_scenario();
+
+  expect_every_message(7s);
+}
+
+}  // namespace
+}  // namespace viewcast::simulator
