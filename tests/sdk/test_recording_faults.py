@@ -76,7 +76,7 @@ class OutputFaultTest(SiteTestCase):
     def test_the_recorder_polls_while_the_disk_is_stalled(self):
         (self.site.directory / "stall").touch()
         recorder = self.start_with_fault("stall", "record", self.path, *self.view)
-        recorder.wait_for_log("timing:")
+        recorder.wait_for_log("granted")
         self.assertEqual(self.count_frames(), 0)
         recorder.process.terminate()
         (self.site.directory / "stall").unlink()

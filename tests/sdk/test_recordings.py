@@ -102,7 +102,7 @@ class RecordingTest(SiteTestCase):
         header, body = (directory / largest["file"]).read_bytes().split(b"end_header\n", 1)
         self.assertIn(b"element vertex 512\n", header)
         points = list(struct.iter_unpack("<3f3B", body))
-        self.assertEqual([round(point[2], 3) for point in points], [-1] * 256 + [-3] * 256)
+        self.assertEqual([round(point[2], 3) for point in points], [-3] * 256 + [-1] * 256)
         self.assertTrue(all(red > 240 and green < 15 and blue < 15 for *_, red, green, blue in points))
 
         sites = json.loads((directory / "layout.json").read_text())["sites"]

@@ -4,6 +4,7 @@
 
 #include "core/link/frame.h"
 #include "core/link/transport.h"
+#include "core/wire/camera_messages.h"
 #include "core/wire/client_messages.h"
 #include "core/wire/codec.h"
 #include "core/wire/grid_messages.h"
@@ -14,7 +15,7 @@
 
 namespace viewcast {
 
-// Active from the start. Acknowledges every view, and sends every frame to every viewer.
+// Active from the start. Acknowledges every view and frame, and sends every frame to every viewer.
 class LoopbackGateway final : public TransportListener {
  public:
   // Long enough that a slow machine loses no frame.
@@ -49,7 +50,10 @@ class LoopbackGateway final : public TransportListener {
     frames_.push_back(frame);
     forward_frame(now, frame);
   }
-  void on_frame_completed(TimePoint /*now*/, PeerId /*peer*/, const FramePointer& /*frame*/) override {}
+  void on_frame_completed(TimePoint now, PeerId peer, const FramePointer& frame) override {
+    receipt_.add_frame(frame->get_info().track.layer, frame->get_info().frame_number);
+    transport_.set_state(now, peer, Topic::kCameraGrant, encode_message(CameraGrant{.receipt = receipt_}));
+  }
 
  private:
   void forward_frame(TimePoint now, const FramePointer& frame) {
@@ -63,6 +67,7 @@ class LoopbackGateway final : public TransportListener {
   Transport transport_;
   PeerId viewer_ = PeerId::kNone;
   std::vector<FramePointer> frames_;
+  FrameReceipt receipt_;
   std::thread thread_;
 };
 

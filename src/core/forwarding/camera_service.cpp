@@ -82,7 +82,20 @@ void CameraService::report_cameras(TimePoint now) {
   for (const uint16_t camera_index : std::views::keys(cameras_)) report_camera(now, camera_index);
 }
 
+// The time of the turn counts, and not that of a frame's arrival: a stalled gateway has forwarded nothing.
+void CameraService::acknowledge_frames(TimePoint now) {
+  for (const FrameInfo& info : completed_frames_) {
+    if (!context_.forest || now + info.clock_error > info.capture_time + context_.config.deadline) continue;
+    Camera& camera = cameras_[info.track.camera_index];
+    camera.receipt.add_frame(info.track.layer, info.frame_number);
+    if (std::ranges::any_of(std::views::values(camera.sessions), &CameraState::needs_receipt))
+      changed_cameras_.push_back(info.track.camera_index);
+  }
+  completed_frames_.clear();
+}
+
 void CameraService::advance(TimePoint now) {
+  acknowledge_frames(now);
   for (const uint16_t camera_index : std::exchange(changed_cameras_, {})) report_camera(now, camera_index);
   if (!renewal_timer_.poll_expiry(now)) return;
   read_time_ = std::min(now, std::min(read_time_, now) + (2 * kRenewalInterval));
@@ -106,10 +119,12 @@ void CameraService::report_camera(TimePoint now, uint16_t camera_index) {
   for (const Session& session : camera.sessions) {
     // A handle that does not publish neither replaces another nor is replaced.
     const bool is_replaced = session.second.is_publishing && has_newer_publisher(camera, session);
-    context_.send_state(now, session.first, Topic::kCameraGrant,
-                        CameraGrant{.is_replaced = is_replaced,
-                                    .layer_advice = advice,
-                                    .is_off_air = context_.access->is_off_air(camera_index)});
+    context_.send_state(
+        now, session.first, Topic::kCameraGrant,
+        CameraGrant{.is_replaced = is_replaced,
+                    .layer_advice = advice,
+                    .is_off_air = context_.access->is_off_air(camera_index),
+                    .receipt = session.second.needs_receipt ? std::optional(camera.receipt) : std::nullopt});
   }
   if (!context_.is_serving() || camera.sessions.empty()) camera.wait_start_time = now;
   if (!context_.is_serving()) return;
@@ -198,6 +213,7 @@ void CameraService::update_skipped_share(Camera& camera, const FrameInfo& info) 
 
 void CameraService::record_frame(TimePoint now, const FrameInfo& info, Duration grid_offset) {
   Camera& camera = cameras_[info.track.camera_index];
+  completed_frames_.push_back(info);
   if (info.is_keyframe) camera.unanswered_requests.erase(info.track.layer);
   if (info.track.layer > 0) return;
   update_skipped_share(camera, info);

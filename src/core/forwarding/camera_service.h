@@ -71,8 +71,10 @@ class CameraService {
     TimePoint keyframe_overdue_time = kDistantPast;
     TimePoint base_capture_time = kDistantPast;  // Of the newest complete frame of layer 0.
     CameraStatus status;
+    FrameReceipt receipt;
   };
 
+  void acknowledge_frames(TimePoint now);
   // A camera without a pose is expected until its credential is revoked.
   void remove_revoked_cameras();
   [[nodiscard]] uint16_t get_camera_index(PeerId peer) const;
@@ -89,6 +91,7 @@ class CameraService {
   GatewayContext& context_;
   std::map<uint16_t, Camera> cameras_;
   std::vector<uint16_t> changed_cameras_;
+  std::vector<FrameInfo> completed_frames_;  // Since the last advance.
   IntervalTimer renewal_timer_;
   // The time up to which the cameras' packets have surely been read. After a stall it catches up at double speed.
   TimePoint read_time_ = kNever;

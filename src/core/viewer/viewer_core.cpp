@@ -434,10 +434,6 @@ const SpaceLayout& ViewerCore::get_layout() const {
   return implementation_->source_.get_layout();
 }
 
-const std::vector<StreamId>& ViewerCore::get_avoided_streams() const {
-  return implementation_->source_.get_avoided_streams();
-}
-
 Duration ViewerCore::get_deadline() const {
   return implementation_->playout_.get_settings().deadline;
 }

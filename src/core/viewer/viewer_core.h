@@ -90,8 +90,6 @@ class ViewerCore {
   // Such as "the uplink of nyc is full"; empty for RefusalCause::kNone.
   [[nodiscard]] std::string format_refusal_detail(const RefusalDetail& detail) const;
   [[nodiscard]] const SpaceLayout& get_layout() const;
-  // Those that the ranking of the viewpoint avoids because they are offline.
-  [[nodiscard]] const std::vector<StreamId>& get_avoided_streams() const;
   [[nodiscard]] Duration get_deadline() const;
   [[nodiscard]] const PlayoutStatistics& get_statistics() const;
   // PeerId::kNone while no responsive gateway claims to be active.

@@ -1,10 +1,12 @@
 // Control messages between a camera and the gateways of its site.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "core/base/identifiers.h"
 #include "core/base/units.h"
+#include "core/wire/frame_receipt.h"
 
 namespace viewcast {
 
@@ -18,10 +20,11 @@ struct CameraState {
   TimePoint exposure_time;
   float sensor_period_s = 0;
   bool is_capturing = false;  // The camera captures, and its frames may still be in its pipeline.
+  bool needs_receipt = false;
 
   static auto tie_fields(auto& self) {
     return std::tie(self.is_publishing, self.start_time, self.layer_utilities, self.publish_delay, self.exposure_time,
-                    self.sensor_period_s, self.is_capturing);
+                    self.sensor_period_s, self.is_capturing, self.needs_receipt);
   }
 };
 
@@ -49,9 +52,12 @@ struct CameraGrant {
   bool is_replaced = false;  // A newer publisher has the same credential.
   // From layer 0. Only the active gateway gives advice. A layer without an entry has the default LayerAdvice.
   std::vector<LayerAdvice> layer_advice;
-  bool is_off_air = false;  // The site keeps the camera's stream to itself.
+  bool is_off_air = false;              // The site keeps the camera's stream to itself.
+  std::optional<FrameReceipt> receipt;  // Only for CameraState::needs_receipt.
 
-  static auto tie_fields(auto& self) { return std::tie(self.is_replaced, self.layer_advice, self.is_off_air); }
+  static auto tie_fields(auto& self) {
+    return std::tie(self.is_replaced, self.layer_advice, self.is_off_air, self.receipt);
+  }
 };
 
 }  // namespace viewcast

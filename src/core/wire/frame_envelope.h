@@ -30,10 +30,14 @@ struct FrameEnvelope {
   uint8_t layer_count = 1;  // Of this capture. Each layer is a frame of its own track, with the same envelope.
   std::optional<ReferenceStamp> reference_stamp;  // Empty if the publisher's gateway has no time reference.
   uint8_t dependent_layer_mask = 0;  // Bit i is set if layer i of this capture is known not to be a key frame.
+  // No frame has the number sequence - 1: the publisher left out the exposure on which this frame depends.
+  bool follows_skipped_frame = false;
+  uint32_t private_frame_count = 0;  // Of the epoch's earlier frames, those that were off the air.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.epoch, self.sequence, self.capture_time, self.site_stamp, self.grid_state, self.grid_offset,
-                    self.layer_count, self.reference_stamp, self.dependent_layer_mask);
+                    self.layer_count, self.reference_stamp, self.dependent_layer_mask,
+                    self.follows_skipped_frame, self.private_frame_count);
   }
 };
 

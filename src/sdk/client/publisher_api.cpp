@@ -140,6 +140,16 @@ const char* viewcast_publisher_get_connection_error(viewcast_publisher* publishe
   return publisher->endpoint.is_replaced() ? kReplacedMessage : publisher->endpoint.get_connection_error();
 }
 
+void viewcast::request_receipts(viewcast_publisher& publisher) {
+  const auto lock = publisher.endpoint.lock_state();
+  publisher.endpoint.request_receipts();
+}
+
+uint64_t viewcast::count_unacknowledged_frames(viewcast_publisher& publisher) {
+  const auto lock = publisher.endpoint.lock_state();
+  return publisher.endpoint.count_unacknowledged_frames();
+}
+
 GatewaySilence viewcast::get_gateway_silence(viewcast_publisher& publisher) {
   const auto lock = publisher.endpoint.lock_state();
   return publisher.endpoint.get_gateway_silence();

@@ -110,7 +110,8 @@ void PublisherEndpoint::measure_publication(TimePoint now, Duration capture_inte
 
 void PublisherEndpoint::create_frames(TimePoint now, Duration capture_error, std::span<const viewcast_layer> layers) {
   // A gap in the sequence tells every receiver that the frame's reference is missing.
-  envelope_.sequence += layers_.depends_on_skipped_frame(layers) ? 2 : 1;
+  envelope_.follows_skipped_frame = layers_.depends_on_skipped_frame(layers);
+  envelope_.sequence += envelope_.follows_skipped_frame ? 2 : 1;
   envelope_.capture_time = TimePoint(Duration(capture_time_us_));
   clock_.stamp_capture(now, capture_time_, capture_error, envelope_);
   envelope_.grid_state = aligner_.get_grid_state();
@@ -134,6 +135,8 @@ void PublisherEndpoint::create_frames(TimePoint now, Duration capture_error, std
     advice_limiter_.record_frame(now, index, info.size);
   }
   layers_.record_sent_frame(frame_number, layers);
+  if (get_grant().is_off_air) ++envelope_.private_frame_count;
+  if (state_.needs_receipt) unacknowledged_frames_.add_frame(frame_number, envelope_.layer_count);
 }
 
 GatewaySilence PublisherEndpoint::get_gateway_silence() const {
@@ -203,6 +206,7 @@ void PublisherEndpoint::on_gateway_message(TimePoint /*now*/, PeerId gateway, To
     clock_.receive_reference(gateway, message);
   } else if (topic == Topic::kCameraGrant) {
     grants_[gateway] = decode_message<CameraGrant>(message).value_or(CameraGrant{});
+    if (const auto& receipt = grants_[gateway].receipt) unacknowledged_frames_.apply_receipt(*receipt);
   }
 }
 

@@ -14,6 +14,7 @@
 #include "sdk/client/publisher_clock.h"
 #include "sdk/client/publisher_inspection.h"
 #include "sdk/client/publisher_layers.h"
+#include "sdk/client/unacknowledged_frames.h"
 
 namespace viewcast {
 
@@ -29,6 +30,11 @@ class PublisherEndpoint final : public ClientEndpoint {
   void set_lookahead(int64_t lookahead_us);
   void publish_frame(int64_t capture_time_us, int64_t capture_time_error_us, int64_t tick_time_us,
                      std::span<const viewcast_layer> layers);
+  void request_receipts() {
+    state_.needs_receipt = true;
+    state_update_time_ = std::min(state_update_time_, get_time());
+  }
+  [[nodiscard]] uint64_t count_unacknowledged_frames() const { return unacknowledged_frames_.get_frame_count(); }
   [[nodiscard]] bool is_replaced() const { return is_replaced_; }
   [[nodiscard]] viewcast_publisher_status get_status() const;
   [[nodiscard]] GatewaySilence get_gateway_silence() const;
@@ -68,6 +74,7 @@ class PublisherEndpoint final : public ClientEndpoint {
   Duration deadline_ = TransportConfig{}.deadline;
   FrameEnvelope envelope_;  // Of the last frame that was created.
   uint32_t first_frame_number_ = 0;
+  UnacknowledgedFrames unacknowledged_frames_;
   // The last arguments of select_exposure and publish_frame.
   int64_t exposure_time_us_ = INT64_MIN;
   int64_t capture_time_us_ = INT64_MIN;

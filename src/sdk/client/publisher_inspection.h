@@ -16,4 +16,9 @@ struct GatewaySilence {
 GatewaySilence get_gateway_silence(viewcast_publisher& publisher);
 GatewaySilence get_gateway_silence(viewcast_track_client& client);
 
+// Makes the gateways acknowledge the publisher's frames. Call it before the first frame.
+void request_receipts(viewcast_publisher& publisher);
+// The frames since then that no active gateway has acknowledged as complete within the deadline.
+uint64_t count_unacknowledged_frames(viewcast_publisher& publisher);
+
 }  // namespace viewcast

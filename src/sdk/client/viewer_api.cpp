@@ -4,7 +4,6 @@
 #include "sdk/client/socket_host.h"
 #include "sdk/client/viewer_conversion.h"
 #include "sdk/client/viewer_endpoint.h"
-#include "sdk/client/viewer_inspection.h"
 #include "sdk/client/viewer_storage.h"
 
 using namespace viewcast;  // NOLINT(google-build-using-namespace): the C API is in the global namespace.
@@ -58,11 +57,6 @@ Endpoint& viewcast::get_endpoint(viewcast_viewer& viewer) {
 TimePoint viewcast::get_next_poll_time(viewcast_viewer& viewer) {
   const auto lock = viewer.endpoint.lock_state();
   return viewer.endpoint.get_core().get_next_poll_time(viewer.endpoint.get_time());
-}
-
-std::vector<StreamId> viewcast::list_avoided_streams(viewcast_viewer& viewer) {
-  const auto lock = viewer.endpoint.lock_state();
-  return viewer.endpoint.get_core().get_avoided_streams();
 }
 
 const char* viewcast_get_reason_name(viewcast_reason reason) {

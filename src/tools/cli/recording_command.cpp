@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "core/base/error.h"
+#include "core/base/identifiers.h"
 #include "core/view/look_at.h"
 #include "platform/runtime/ignored_signal.h"
 #include "platform/runtime/process_clock.h"
@@ -37,6 +38,13 @@ void run_record(RecordArguments& arguments, bool has_viewpoint) {
   if (!has_viewpoint && arguments.options.ranking.empty() && arguments.options.tracks.empty()) {
     throw InputError("record needs --stream or --position, or --track");
   }
+  for (const std::string& name : arguments.options.site_names) {
+    if (!is_valid_name(name)) throw InputError(fmt::format("--site is {:?}, expected a site's name", name));
+  }
+  for (const auto& [pattern, max_silence] : arguments.options.tolerances.max_silences) {
+    if (pattern.find('/') == std::string::npos)
+      throw InputError(fmt::format("--max-silence-s names {:?}, expected SITE/NAME or SITE/INDEX", pattern));
+  }
   for (const int signal_number : {SIGINT, SIGTERM, SIGHUP}) {
     if (signal_number == SIGHUP && is_signal_ignored(SIGHUP)) continue;
     std::signal(signal_number, [](int received_number) { stop_signal_number = received_number; });
@@ -60,17 +68,35 @@ const CommandRegistration kRecordRegistration([](CLI::App& application) {
   command->add_option("file", options.file, "The file to create")->required();
   add_connection_options(*command, options.connection.gateway_addresses, options.connection.credential_path);
   add_playout_options(*command, options.viewer);
+  command->get_option("--sync-scope")->description("Has no effect: a recording keeps every frame")->default_str("");
   command->add_flag_callback(
       "--whole-frames", [&options] { options.viewer.accepts_partial_frames = false; },
       "Record a frame with all its layers or not at all");
-  command->add_option("--max-gap-s", options.max_gap_seconds, "Exit with code 1 if a stream or track has a longer gap")
-      ->capture_default_str()
+  command
+      ->add_option_function<double>(
+          "--max-gap-s", [&options](double seconds) { options.tolerances.max_gap = from_seconds(seconds); },
+          "Tolerate each loss or unverified interval that is shorter; by default none")
       ->check(CLI::Range(0.0, 1e9));
+  command
+      ->add_option_function<std::vector<std::pair<std::string, double>>>(
+          "--max-silence-s",
+          [&options](const auto& limits) {
+            for (const auto& [pattern, seconds] : limits)
+              options.tolerances.max_silences[pattern] = from_seconds(seconds);
+          },
+          "SITE/NAME SECONDS: exit with code 1 if a matching track or stream is silent for longer")
+      ->allow_extra_args(false)
+      ->check(CLI::Range(0.0, 1e9).application_index(1));
   CLI::Option* position =
       command->add_option("--position", arguments->position, "X Y Z of a viewpoint that ranks the streams");
   command->add_option("--stream", options.ranking, "The ranking: SITE/INDEX of each stream, best first")
       ->excludes(position);
-  command->add_option("--track", options.tracks, "SITE/NAME of audio and data tracks; either part may be *");
+  CLI::Option* track =
+      command->add_option("--track", options.tracks, "SITE/NAME of audio and data tracks; either part may be *");
+  command
+      ->add_option("--site", options.site_names,
+                   "The sites that a wildcard must cover; by default all that the gateway knows")
+      ->needs(track);
   position->needs(command->add_option("--look-at", arguments->look_at, "X Y Z of its target")->needs(position));
   command->add_option("--fov-deg", arguments->fov_degrees, "The full angle of its cone")
       ->capture_default_str()

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <map>
 
 #include "daemon/config/gateway_file.h"
 #include "platform/files/sync_file.h"
@@ -22,12 +23,14 @@ class PlyWriter {
   PlyWriter(fs::path directory, uint64_t start_time_ns)
       : directory_(std::move(directory)), start_time_ns_(start_time_ns) {}
 
-  void add_points(uint64_t instant_time_ns, const viewcast_rgbd_point_cloud& cloud) {
-    if (instant_time_ns != instant_time_ns_) write_instant();
-    instant_time_ns_ = instant_time_ns;
+  // A camera that is faster than the space has several frames in one tick, and each gets a file.
+  void add_points(const RecordedFrame& frame, const viewcast_rgbd_point_cloud& cloud) {
+    if (frame.instant_time_ns != instant_time_ns_ || vertices_.contains(frame.stream_name)) write_instant();
+    instant_time_ns_ = frame.instant_time_ns;
+    std::string& vertices = vertices_[std::string(frame.stream_name)];
     for (size_t index = 0; index < cloud.point_count; ++index) {
-      vertices_.append(reinterpret_cast<const char*>(cloud.positions + (3 * index)), kPositionSize);
-      vertices_.append(reinterpret_cast<const char*>(cloud.colors + (3 * index)), kColorSize);
+      vertices.append(reinterpret_cast<const char*>(cloud.positions + (3 * index)), kPositionSize);
+      vertices.append(reinterpret_cast<const char*>(cloud.colors + (3 * index)), kColorSize);
     }
   }
 
@@ -46,13 +49,15 @@ class PlyWriter {
   void write_instant() {
     if (!instant_time_ns_) return;
     const std::string name = fmt::format("{:06}.ply", file_count_++);
-    const size_t point_count = vertices_.size() / (kPositionSize + kColorSize);
+    std::string vertices;
+    for (const auto& [stream_name, stream_vertices] : vertices_) vertices += stream_vertices;
+    const size_t point_count = vertices.size() / (kPositionSize + kColorSize);
     write_text_file(directory_ / name,
                     fmt::format("ply\nformat binary_little_endian 1.0\nelement vertex {}\n"
                                 "property float x\nproperty float y\nproperty float z\n"
                                 "property uchar red\nproperty uchar green\nproperty uchar blue\nend_header\n",
                                 point_count) +
-                        vertices_,
+                        vertices,
                     SyncMode::kDeferred);
     table_ +=
         fmt::format("{},{:.6f},{}\n", name, static_cast<double>(*instant_time_ns_ - start_time_ns_) / 1e9, point_count);
@@ -62,7 +67,7 @@ class PlyWriter {
   fs::path directory_;
   uint64_t start_time_ns_;
   std::optional<uint64_t> instant_time_ns_;
-  std::string vertices_;
+  std::map<std::string, std::string, std::less<>> vertices_;  // Of that instant, by stream.
   size_t file_count_ = 0;
   std::string table_ = "file,time_s,point_count\n";
 };
@@ -109,7 +114,7 @@ bool write_point_clouds(RecordingReader& reader, const ExportOptions& options, u
       failure = {failure.first + 1, error.what()};
       continue;
     }
-    writer.add_points(frame->instant_time_ns, cloud);
+    writer.add_points(*frame, cloud);
   }
   const size_t file_count = writer.finish_sequence();
   write_log_line("wrote {} PLY files to {}", file_count, options.output_directory.string());

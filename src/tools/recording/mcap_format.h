@@ -69,6 +69,8 @@ struct RecordedFrame {
   ByteSpan payload;
   std::vector<RecordedLayer> upper_layers;
   std::optional<TrackDeclaration> track;  // For a message of a track, whose instant_time_ns is its capture time.
+  // Of the space's ticks, if instant_time_ns is the frame's tick. If it is 0, that is the instant's earliest capture.
+  uint32_t tick_period_us = 0;
 };
 
 inline uint32_t compute_crc32(ByteSpan bytes, uint32_t previous_crc = 0) {

@@ -1,149 +1,170 @@
-// Writes each instant that a viewer receives, with a chunk at least once a second.
+// Writes the subscribed frames and messages, with a chunk at least once a second, and then the verdict.
 #include <algorithm>
-#include <map>
+#include <thread>
 
 #include "platform/log/log.h"
-#include "sdk/client/viewer_inspection.h"
-#include "tools/recording/completeness_monitor.h"
+#include "sdk/client/socket_host.h"
 #include "tools/recording/output_file.h"
 #include "tools/recording/recorded_layout.h"
 #include "tools/recording/recording_commands.h"
 #include "tools/recording/recording_writer.h"
+#include "tools/recording/stream_recorder.h"
 #include "tools/recording/track_recorder.h"
 #include "tools/stream_io/connection_log.h"
-#include "tools/stream_io/stream_commands.h"
-#include "tools/stream_io/view_log.h"
 
 namespace viewcast::recording {
 namespace {
 
 constexpr Duration kChunkInterval = 1s;
-constexpr Duration kPollTimeout = 50ms;
-constexpr Duration kLayoutPollInterval = 100ms;
+constexpr Duration kPollInterval = 10ms;
+// Beyond the deadline, for the frame or report that ends a source: the slowest camera's period, and a failover.
+constexpr Duration kDrainTimeout = 2s;
 
-void request_view(Viewer& viewer, const RecordOptions& options) {
-  try {
-    options.viewpoint ? viewer.set_pose(*options.viewpoint) : viewer.set_ranking(options.ranking);
-  } catch (const Error& error) {
-    throw InputError(error.what());
-  }
+SocketHost create_socket_host(const ConnectionOptions& connection) {
+  const std::vector<const char*> addresses = detail::get_c_strings(connection.gateway_addresses);
+  return SocketHost({addresses.data(), addresses.size(), connection.credential_path.c_str()});
 }
 
-// Events spell a site as the ranking does. The file has the layout's spelling, by which `replay` finds credentials.
-class TopicNames {
+class Recorder {
  public:
-  explicit TopicNames(Viewer& viewer) : viewer_(viewer) {}
+  explicit Recorder(const RecordOptions& options)
+      : options_(options),
+        host_(create_socket_host(options.connection)),
+        streams_(host_.get_client_host(), options, read_process_clock()),
+        tracks_(options),
+        file_(options.file),
+        connection_log_(options.connection) {
+    host_.start_thread(streams_);
+  }
+  ~Recorder() {
+    streams_.request_leave();
+    host_.stop_thread();
+  }
 
-  const std::string& get_topic(const std::string& stream_name) {
-    const auto [entry, is_new] = topics_.try_emplace(stream_name, stream_name);
-    if (!is_new) return entry->second;
-    const size_t separator = stream_name.find('/');
-    for (const viewcast_site_layout& site : viewer_.get_layout()) {
-      if (make_site_id(site.site_name) == make_site_id(stream_name.substr(0, separator)))
-        entry->second = site.site_name + stream_name.substr(separator);
+  [[nodiscard]] uint64_t get_frame_count() const { return frame_count_; }
+
+  // The client's thread keeps receiving while the disk or the log blocks this one, so neither is used under its mutex.
+  void poll_sources() {
+    std::this_thread::sleep_for(kPollInterval);
+    auto lock = streams_.lock_state();
+    const std::vector<Capture> captures = streams_.take_captures();
+    const std::vector<std::string> log_lines = streams_.take_log_lines();
+    const bool is_connected = streams_.get_subscription().get_active_gateway() != PeerId::kNone;
+    const char* connection_error = streams_.get_connection_error();
+    std::vector<std::string> site_names;
+    for (const SiteLayout& site : streams_.get_layout().sites) site_names.push_back(site.site_name);
+    lock.unlock();
+    if (const char* error = host_.get_thread_error()) throw std::runtime_error(error);
+    host_.request_advance();
+    connection_log_.record_state(is_connected, connection_error);
+    for (const std::string& line : log_lines) write_log_line("{}", line);
+    for (const Capture& capture : captures) write_capture(capture);
+    tracks_.write_messages(writer_, unix_offset_us_, site_names);
+    if (read_process_clock() >= flush_time_) {
+      flush_time_ = read_process_clock() + kChunkInterval;
+      write_changed_layout();
+      writer_.flush_chunk();
     }
-    return entry->second;
+    file_.poll_tasks();
+  }
+
+  // Receives what was captured until now, and finishes the file.
+  Verdict finish_recording() {
+    const TimePoint stop_time = read_process_clock();
+    tracks_.stop_recording();
+    auto lock = streams_.lock_state();
+    streams_.stop_recording(stop_time);
+    const TimePoint timeout_time = stop_time + streams_.get_subscription().get_deadline() + kDrainTimeout;
+    do {
+      lock.unlock();
+      poll_sources();
+      lock.lock();
+    } while ((streams_.expects_frames() || tracks_.get_completeness().expects_messages()) &&
+             read_process_clock() < timeout_time);
+    const std::vector<Capture> captures = streams_.take_remaining_captures();
+    Verdict verdict;
+    streams_.append_verdict(options_.tolerances, verdict);
+    lock.unlock();
+    for (const Capture& capture : captures) write_capture(capture);
+    if (frame_count_ == 0 && verdict.failures.empty() && (options_.viewpoint || !options_.ranking.empty()))
+      verdict.failures.emplace_back(verdict.details.empty() ? "the viewpoint ranks no stream" : "it has no frame");
+    tracks_.get_completeness().append_verdict(options_.tolerances, verdict);
+    write_changed_layout();
+    writer_.finish_file();
+    file_.finish_file();
+    return verdict;
   }
 
  private:
-  Viewer& viewer_;
-  std::map<std::string, std::string> topics_;
-};
-
-// Adding `unix_offset_us` converts the library's clock to Unix time.
-void write_instant(RecordingWriter& writer, TopicNames& topics, std::span<const viewcast_frame> frames,
-                   int64_t unix_offset_us) {
-  const auto to_unix_ns = [&](int64_t time_us) { return static_cast<uint64_t>(time_us + unix_offset_us) * 1000; };
-  for (const viewcast_frame& frame : frames) {
-    std::vector<RecordedLayer> upper_layers;
-    for (const viewcast_layer& layer : std::span(frame.upper_layers, frame.upper_layer_count)) {
-      upper_layers.push_back({layer.is_keyframe, {static_cast<const uint8_t*>(layer.payload), layer.payload_size}});
-    }
-    writer.write_frame(
-        {.stream_name = topics.get_topic(frame.stream),
-         .instant_time_ns = to_unix_ns(std::ranges::min(frames, {}, &viewcast_frame::capture_time_us).capture_time_us),
-         .capture_time_ns = to_unix_ns(frame.capture_time_us),
-         .epoch = frame.epoch,
-         .sequence = frame.sequence,
-         .is_keyframe = frame.is_keyframe,
-         .payload = {static_cast<const uint8_t*>(frame.payload), frame.payload_size},
-         .upper_layers = std::move(upper_layers)});
+  [[nodiscard]] uint64_t to_unix_ns(TimePoint time) const {
+    return static_cast<uint64_t>(to_api_time(time).count() + unix_offset_us_) * 1000;
   }
-}
 
-// Writes the layout if it differs from the last one in more than its dancers, which may move all the time.
-void write_changed_layout(RecordingWriter& writer, Viewer& viewer, int64_t unix_offset_us,
-                          std::string& last_fixed_layout) {
-  const std::vector<viewcast_site_layout> sites = viewer.get_layout();
-  std::vector<viewcast_site_layout> fixed_sites = sites;
-  for (viewcast_site_layout& site : fixed_sites) site.dancer_count = 0;
-  const std::string fixed_layout = format_layout(fixed_sites);
-  if (sites.empty() || std::exchange(last_fixed_layout, fixed_layout) == fixed_layout) return;
-  writer.write_layout(static_cast<uint64_t>(viewer.get_time_us() + unix_offset_us) * 1000, format_layout(sites));
-}
+  // The sites' ticks differ by their clock errors, so the first capture of a tick states the time of its instant.
+  void write_capture(const Capture& capture) {
+    auto lock = streams_.lock_state();
+    const std::string stream_name = streams_.get_stream_name(capture.stream);
+    const Duration period = streams_.get_subscription().get_tick_period();
+    lock.unlock();
+    if (std::chrono::abs(capture.get_tick_time() - instant_time_) >= period / 2) {
+      instant_time_ = capture.get_tick_time();
+      instant_time_ns_ = to_unix_ns(instant_time_);
+    }
+    std::vector<RecordedLayer> layers;
+    for (const auto& layer : capture.layers) {
+      if (layer) layers.push_back({layer->is_keyframe, layer->payload});
+    }
+    writer_.write_frame({.stream_name = stream_name,
+                         .instant_time_ns = instant_time_ns_,
+                         .capture_time_ns = to_unix_ns(capture.capture_time),
+                         .epoch = capture.envelope.epoch,
+                         .sequence = capture.envelope.sequence,
+                         .is_keyframe = layers.front().is_keyframe,
+                         .payload = layers.front().payload,
+                         .upper_layers = {layers.begin() + 1, layers.end()},
+                         .tick_period_us = static_cast<uint32_t>(period.count())});
+    ++frame_count_;
+  }
+
+  // Writes the layout if it differs from the last one in more than its dancers, which may move all the time.
+  void write_changed_layout() {
+    auto lock = streams_.lock_state();
+    const SpaceLayout layout = streams_.get_layout();
+    lock.unlock();
+    SpaceLayout fixed_layout = layout;
+    for (SiteLayout& site : fixed_layout.sites) site.dancer_positions.clear();
+    const std::string fixed_text = format_layout(fixed_layout);
+    if (layout.sites.empty() || std::exchange(fixed_layout_text_, fixed_text) == fixed_text) return;
+    writer_.write_layout(to_unix_ns(read_process_clock()), format_layout(layout));
+  }
+
+  const RecordOptions& options_;
+  SocketHost host_;
+  StreamRecorder streams_;
+  TrackRecorder tracks_;
+  OutputFile file_;
+  RecordingWriter writer_{[this](ByteSpan bytes) { file_.append_bytes(bytes); }};
+  ConnectionLog connection_log_;
+  // Adding it converts the library's clock to Unix time.
+  int64_t unix_offset_us_ = (std::chrono::system_clock::now().time_since_epoch() - read_api_clock()) / Duration(1);
+  TimePoint flush_time_ = read_process_clock() + kChunkInterval;
+  TimePoint instant_time_ = kDistantPast;
+  uint64_t instant_time_ns_ = 0;
+  std::string fixed_layout_text_;
+  uint64_t frame_count_ = 0;
+};
 
 }  // namespace
 
 bool record_view(const RecordOptions& options, const std::function<bool(uint64_t)>& should_stop) {
-  auto viewer = create_client<Viewer>(options.connection, options.viewer);
-  request_view(viewer, options);
-  const auto get_time = [&viewer] { return TimePoint(Duration(viewer.get_time_us())); };
-  TrackRecorder track_recorder(options.connection, options.tracks, get_time());
-  OutputFile file(options.file);
-  RecordingWriter writer([&file](ByteSpan bytes) { file.append_bytes(bytes); });
-  ConnectionLog connection_log(options.connection);
-  const int64_t unix_offset_us =
-      (std::chrono::system_clock::now().time_since_epoch() / Duration(1)) - viewer.get_time_us();
-  int64_t flush_time_us = viewer.get_time_us() + kChunkInterval.count();
-  ViewLog view_log;
-  TopicNames topics(viewer);
-  CompletenessMonitor monitor(get_time());
-  TimePoint layout_poll_time = get_time();
-  std::string last_fixed_layout;
-  write_changed_layout(writer, viewer, unix_offset_us, last_fixed_layout);
-  const auto update_offline_streams = [&] {
-    monitor.set_offline_streams(get_time(), list_avoided_streams(*viewer.get_handle()));
-  };
-  while (!should_stop(monitor.get_frame_count())) {
-    viewer.wait_for(options.tracks.empty() ? kPollTimeout : TrackRecorder::kPollInterval);
-    track_recorder.write_messages(writer, unix_offset_us);
-    connection_log.record_state(viewer);
-    update_offline_streams();
-    if (get_time() >= layout_poll_time) {
-      layout_poll_time = get_time() + kLayoutPollInterval;
-      monitor.record_layout(get_time(), viewer.get_layout());
-    }
-    while (const auto event = viewer.poll_event()) {
-      view_log.record_event(*event);
-      if (event->type == VIEWCAST_EVENT_VIEW_SENT) update_offline_streams();
-      monitor.record_event(
-          get_time(), *event,
-          event->type == VIEWCAST_EVENT_VIEW_SENT ? viewer.get_layout() : std::vector<viewcast_site_layout>());
-      write_instant(writer, topics, {event->frames, event->frame_count}, unix_offset_us);
-    }
-    if (viewer.get_time_us() >= flush_time_us) {
-      flush_time_us = viewer.get_time_us() + kChunkInterval.count();
-      write_changed_layout(writer, viewer, unix_offset_us, last_fixed_layout);
-      writer.flush_chunk();
-    }
-    file.poll_tasks();
-  }
-  const uint64_t expired_frame_count = viewer.get_status().expired_frame_count;
-  const Duration max_gap = from_seconds(options.max_gap_seconds);
-  std::vector<std::string> failures;
-  if (options.viewpoint || !options.ranking.empty()) failures = monitor.find_missing_streams(get_time(), max_gap);
-  const TrackCompleteness& tracks = track_recorder.get_completeness();
-  std::ranges::move(tracks.find_missing_tracks(get_time(), max_gap), std::back_inserter(failures));
-  write_changed_layout(writer, viewer, unix_offset_us, last_fixed_layout);
-  writer.finish_file();
-  file.finish_file();
-  write_log_line("recorded {} frames; {} more expired before they were polled", monitor.get_frame_count(),
-                 expired_frame_count);
-  for (const std::string& line : monitor.describe_streams()) write_log_line("{}", line);
-  for (const std::string& line : tracks.describe_tracks()) write_log_line("{}", line);
-  for (const std::string& failure : failures)
+  Recorder recorder(options);
+  while (!should_stop(recorder.get_frame_count())) recorder.poll_sources();
+  const Verdict verdict = recorder.finish_recording();
+  write_log_line("recorded {} frames", recorder.get_frame_count());
+  for (const std::string& line : verdict.details) write_log_line("{}", line);
+  for (const std::string& failure : verdict.failures)
     write_log_line("viewcast: {} is incomplete: {}", options.file.string(), failure);
-  return failures.empty();
+  return verdict.failures.empty();
 }
 
 }  // namespace viewcast::recording

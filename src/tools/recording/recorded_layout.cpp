@@ -46,22 +46,21 @@ nlohmann::json& find_or_append(nlohmann::json& array, const nlohmann::json& elem
 
 }  // namespace
 
-std::string format_layout(std::span<const viewcast_site_layout> sites) {
+std::string format_layout(const SpaceLayout& layout) {
   nlohmann::json::array_t entries;
-  for (const viewcast_site_layout& site : sites) {
+  for (const SiteLayout& site : layout.sites) {
     nlohmann::json::array_t cameras;
-    for (const viewcast_camera_layout& camera : std::span(site.cameras, site.camera_count)) {
+    for (const CameraLayout& camera : site.cameras) {
       cameras.push_back({{"index", camera.camera_index},
-                         {"position", camera.pose.position},
-                         {"orientation", camera.pose.orientation},
+                         {"position", camera.position},
+                         {"orientation", camera.orientation},
                          {"horizontal_fov_radians", camera.horizontal_fov_radians},
                          {"vertical_fov_radians", camera.vertical_fov_radians}});
     }
-    nlohmann::json::array_t dancers(site.dancer_count);
-    for (size_t index = 0; index < 3 * site.dancer_count; ++index)
-      dancers[index / 3].push_back(site.dancer_positions[index]);
-    entries.push_back(
-        {{"name", site.site_name}, {"stage", site.stage}, {"cameras", cameras}, {"dancer_positions", dancers}});
+    entries.push_back({{"name", site.site_name},
+                       {"stage", site.stage},
+                       {"cameras", cameras},
+                       {"dancer_positions", site.dancer_positions}});
   }
   return nlohmann::json{{"sites", entries}}.dump();
 }

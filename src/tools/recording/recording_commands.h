@@ -6,6 +6,7 @@
 #include <limits>
 #include <optional>
 
+#include "tools/recording/source_report.h"
 #include "viewcast/viewcast.hpp"
 
 namespace viewcast::recording {
@@ -16,13 +17,14 @@ struct RecordOptions {
   std::vector<std::string> ranking;
   std::optional<viewcast_viewpoint> viewpoint;  // Replaces `ranking`.
   std::vector<std::string> tracks;              // Patterns of audio and data tracks.
-  // By default neither a rig's phase nor a lack of bandwidth for upper layers removes a stream.
-  viewcast_viewer_options viewer{.sync_scope = VIEWCAST_SYNC_SCOPE_SITE, .accepts_partial_frames = true};
-  double max_gap_seconds = 2;
+  std::vector<std::string> site_names;          // That a wildcard must cover. Empty selects all that the gateway knows.
+  // Only deadline_us and accepts_partial_frames apply.
+  viewcast_viewer_options viewer{.accepts_partial_frames = true};
+  Tolerances tolerances;
 };
 
-// Records until should_stop(recorded frame count), which is called at least every 50 ms. Returns whether the
-// recording has every requested stream; the file is finished in both cases.
+// Records until should_stop(recorded frame count), which is called about every 10 ms. Returns whether the recording is
+// complete; the file is finished in both cases.
 bool record_view(const RecordOptions& options, const std::function<bool(uint64_t)>& should_stop);
 
 // A camera, or the publisher of a track.
@@ -43,7 +45,7 @@ struct ReplayOptions {
 };
 
 // Starts once every camera is connected, and publishes each recorded instant on one tick of the capture grid.
-// Returns false if a part of the file was damaged or cut off, or was lost for lack of a session. All else is published.
+// Returns false if a part of the file was damaged or cut off, or no gateway acknowledged it. All else is published.
 bool replay_recording(const ReplayOptions& given_options);
 
 struct ExportOptions {

@@ -57,19 +57,20 @@ size_t get_size(const RecordedFrame& frame) {
   return size;
 }
 
-TrackDeclaration decode_metadata(FieldReader metadata) {
-  TrackDeclaration track;
-  while (!metadata.get_remaining_bytes().empty()) {
-    const std::string key = metadata.read_string();
-    const std::string value = metadata.read_string();
-    const auto parse_rate = [&value](uint32_t& rate) {
-      std::from_chars(value.data(), value.data() + value.size(), rate);
-    };
-    if (key == "format") track.format = make_printable(value);
-    if (key == "bits_per_second") parse_rate(track.bits_per_second);
-    if (key == "messages_per_second") parse_rate(track.messages_per_second);
+std::map<std::string, std::string> decode_metadata(FieldReader entries) {
+  std::map<std::string, std::string> metadata;
+  while (!entries.get_remaining_bytes().empty()) {
+    const std::string key = entries.read_string();
+    metadata[key] = entries.read_string();
   }
-  return track;
+  return metadata;
+}
+
+// Returns 0 if `text` is not a number.
+uint32_t parse_number(std::string_view text) {
+  uint32_t number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  return number;
 }
 
 bool is_track_name(std::string_view name) {
@@ -304,8 +305,11 @@ void RecordingReader::add_channel(FieldReader fields) {
   if (encoding == kTrackEncoding) {
     if (!is_track_name(topic))
       throw MalformedRecord(fmt::format("topic \"{}\" is not of the form SITE/NAME", make_printable(topic)));
-    channels_.try_emplace(channel_id, Channel{.stream_name = std::move(topic),
-                                              .track = decode_metadata(FieldReader(fields.read_sized_bytes()))});
+    auto metadata = decode_metadata(FieldReader(fields.read_sized_bytes()));
+    const TrackDeclaration track{.format = make_printable(metadata["format"]),
+                                 .bits_per_second = parse_number(metadata["bits_per_second"]),
+                                 .messages_per_second = parse_number(metadata["messages_per_second"])};
+    channels_.try_emplace(channel_id, Channel{.stream_name = std::move(topic), .track = track});
     return;
   }
   if (!encoding.starts_with("viewcast.frame.")) {
@@ -319,7 +323,10 @@ void RecordingReader::add_channel(FieldReader fields) {
   if (!parse_stream_name(topic)) {
     throw MalformedRecord(fmt::format("topic \"{}\" is not of the form SITE/INDEX", make_printable(topic)));
   }
-  channels_.try_emplace(channel_id, Channel{std::move(topic), encoding == kLayeredFrameEncoding});
+  auto metadata = decode_metadata(FieldReader(fields.read_sized_bytes()));
+  channels_.try_emplace(channel_id, Channel{.stream_name = std::move(topic),
+                                            .is_layered = encoding == kLayeredFrameEncoding,
+                                            .tick_period_us = parse_number(metadata["tick_period_us"])});
 }
 
 std::optional<RecordedFrame> RecordingReader::decode_message(FieldReader fields) {
@@ -336,7 +343,9 @@ std::optional<RecordedFrame> RecordingReader::decode_message(FieldReader fields)
   }
   if (channel->second.stream_name.empty()) return std::nullopt;
   fields.read_integer<uint32_t>();  // The low half of the sequence number.
-  RecordedFrame frame{.stream_name = channel->second.stream_name, .track = channel->second.track};
+  RecordedFrame frame{.stream_name = channel->second.stream_name,
+                      .track = channel->second.track,
+                      .tick_period_us = channel->second.tick_period_us};
   frame.instant_time_ns = fields.read_integer<uint64_t>();
   frame.capture_time_ns = fields.read_integer<uint64_t>();
   const std::bitset<8> keyframe_flags(fields.read_integer<uint8_t>());
@@ -371,6 +380,7 @@ RecordingSummary summarize_recording(RecordingReader& reader) {
     StreamSummary& stream = summary.streams[std::string(frame->stream_name)];
     summary.capture_intervals[std::string(frame->stream_name)].record_capture(frame->capture_time_ns);
     ++stream.frame_count;
+    summary.tick_period = Duration(frame->tick_period_us);
     stream.keyframe_count += frame->is_keyframe ? 1 : 0;
     stream.byte_count += get_size(*frame);
     stream.max_layer_count = std::max(stream.max_layer_count, 1 + frame->upper_layers.size());

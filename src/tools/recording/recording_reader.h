@@ -51,6 +51,7 @@ class RecordingReader {
     bool is_layered = false;
     std::optional<TrackDeclaration> track;
     bool is_layout = false;
+    uint32_t tick_period_us = 0;
   };
 
   std::optional<RecordedFrame> process_record(const Record& record);
@@ -120,6 +121,7 @@ struct RecordingSummary {
   uint64_t start_time_ns = UINT64_MAX;
   uint64_t first_instant_time_ns = UINT64_MAX;
   double duration_seconds = 0;
+  Duration tick_period{};  // As in RecordedFrame, of the last frame.
 };
 
 // Reads all remaining frames.

@@ -12,14 +12,17 @@ constexpr std::string_view kNoCompression;
 constexpr uint16_t kNoSchema = 0;
 constexpr uint32_t kNoCrc = 0;
 
-ByteVector encode_metadata(const TrackDeclaration& track) {
+ByteVector encode_metadata(const RecordedFrame& frame) {
   ByteVector bytes;
   const auto append_entry = [&bytes](std::string_view key, std::string_view value) {
     append_fields(bytes, key, value);
   };
-  append_entry("format", track.format);
-  append_entry("bits_per_second", std::to_string(track.bits_per_second));
-  append_entry("messages_per_second", std::to_string(track.messages_per_second));
+  if (frame.tick_period_us != 0) append_entry("tick_period_us", std::to_string(frame.tick_period_us));
+  if (const auto& track = frame.track) {
+    append_entry("format", track->format);
+    append_entry("bits_per_second", std::to_string(track->bits_per_second));
+    append_entry("messages_per_second", std::to_string(track->messages_per_second));
+  }
   return bytes;
 }
 
@@ -73,9 +76,9 @@ void RecordingWriter::write_frame(const RecordedFrame& frame) {
     if (frame.upper_layers[index].is_keyframe) keyframe_flags |= 2 << index;
     append_field(layers, SizedBytes{frame.upper_layers[index].payload});
   }
-  Channel& channel = frame.track
-                         ? declare_channel(frame.stream_name, kTrackEncoding, encode_metadata(*frame.track))
-                         : declare_channel(frame.stream_name, is_layered ? kLayeredFrameEncoding : kFrameEncoding, {});
+  const std::string_view frame_encoding = is_layered ? kLayeredFrameEncoding : kFrameEncoding;
+  Channel& channel =
+      declare_channel(frame.stream_name, frame.track ? kTrackEncoding : frame_encoding, encode_metadata(frame));
   index_message(channel, frame.instant_time_ns);
   append_record(chunk_records_, Opcode::kMessage, channel.id, static_cast<uint32_t>(frame.sequence),
                 frame.instant_time_ns, frame.capture_time_ns, keyframe_flags, frame.epoch, frame.sequence,

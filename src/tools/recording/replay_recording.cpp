@@ -1,7 +1,10 @@
 // Publishes a recording's streams as cameras.
 //
-// The frames of one recorded instant go out on the same tick, so viewers get them as one instant again. The time
-// between two instants is rounded to whole ticks, and is at least one: no frame is skipped, so every stream stays
+// If the file has the ticks of a space of the same frame rate, each recorded tick becomes a live one, and each frame
+// keeps its offset from that tick.
+//
+// Otherwise the frames of one recorded instant go out on the same tick, so viewers get them as one instant again. The
+// time between two instants is rounded to whole ticks, and is at least one: no frame is skipped, so every stream stays
 // decodable, and a recording of a higher frame rate than the space's plays slower. With audio or data tracks, which
 // keep their recorded times, each frame takes the tick nearest to its instant's recorded time instead. If a stream's
 // rate does not fit the ticks, all frames keep their own capture times: its frames move the instants' times back and
@@ -18,6 +21,7 @@
 
 #include "core/base/identifiers.h"
 #include "platform/log/log.h"
+#include "sdk/client/publisher_inspection.h"
 #include "tools/recording/recording_commands.h"
 #include "tools/recording/recording_file.h"
 #include "tools/recording/replay_selection.h"
@@ -36,13 +40,20 @@ namespace {
 constexpr Duration kLingerTime = 500ms;
 // A longer interval without frames is shortened to this.
 constexpr double kMaxGapSeconds = 10;
-constexpr Duration kSessionPollInterval = 20ms;
+constexpr Duration kReceiptPollInterval = 20ms;
 constexpr int kMaxRewindCount = 8;
 constexpr Duration kMaxTickAge = 50ms;
 // Of an instant. A file of another writer may have unrelated capture times.
 constexpr uint64_t kMaxSpreadNs = 1'000'000'000;
 // Without any frame, after a repetition. See StreamBuffer::is_head_after_pause.
 constexpr int kJointPauseTickCount = 3;
+
+// Where a frame's capture time comes from.
+enum class Timing : uint8_t {
+  kRecordedTicks,  // The live tick for its recorded one, plus its recorded offset.
+  kInstants,       // A live tick for its instant.
+  kCaptureTimes,   // Its own recorded one. Without a timeline, this equals kInstants.
+};
 
 std::vector<double> get_layer_utilities(const ReplayOptions& options, const RecordingSummary& summary,
                                         StreamId stream) {
@@ -63,6 +74,8 @@ class Replayer {
       const viewcast_publisher_options publisher_options{.layer_utilities = utilities.data(),
                                                          .layer_count = utilities.size()};
       cameras_.push_back({stream, create_client<Publisher>(connection, publisher_options), ConnectionLog(connection)});
+      cameras_.back().name = camera.stream_name;
+      request_receipts(*cameras_.back().publisher.get_handle());
     }
   }
 
@@ -73,12 +86,18 @@ class Replayer {
 
   // Call it after wait_for_connections.
   void select_timing(const RecordingSummary& summary) {
+    if (std::chrono::abs(summary.tick_period - get_period()) <= get_period() / 1000) {
+      timing_ = Timing::kRecordedTicks;
+      needs_timeline_ = true;
+      recorded_tick_time_ns_ = summary.first_instant_time_ns;
+      return;
+    }
     std::vector<IntervalHistogram> selected_streams;
     for (const auto& [name, intervals] : summary.capture_intervals) {
       const bool is_selected = std::ranges::count(cameras_, parse_stream_name(name), &Camera::stream) > 0;
       if (is_selected) selected_streams.push_back(intervals);
       if (!is_selected || intervals.fits_ticks(get_period())) continue;
-      keeps_capture_times_ = true;
+      timing_ = Timing::kCaptureTimes;
       needs_timeline_ |= intervals.get_median() > get_period();
     }
     recorded_tick_time_ns_ = select_tick_time_ns(selected_streams, get_period(), summary.first_instant_time_ns);
@@ -107,18 +126,31 @@ class Replayer {
     }
   }
 
-  // Returns false, and logs an error, if a frame was lost for lack of a session.
-  bool check_sessions() {
-    while (std::ranges::any_of(cameras_, &SessionLossDetector::is_undecided, &Camera::session_loss)) {
-      std::this_thread::sleep_for(kSessionPollInterval);
-      record_session_states();
+  // Waits for the last acknowledgements. Returns false, and logs an error, if a frame has none.
+  bool check_receipts() {
+    const TimePoint start_time = read_process_clock();
+    bool is_complete = true;
+    for (Camera& camera : cameras_) {
+      viewcast_publisher& handle = *camera.publisher.get_handle();
+      const TimePoint timeout_time = start_time + get_gateway_silence(handle).deadline + kLingerTime;
+      while (count_unacknowledged_frames(handle) > 0 && read_process_clock() < timeout_time)
+        std::this_thread::sleep_for(kReceiptPollInterval);
+      const viewcast_publisher_status status = camera.publisher.get_status();
+      if (const uint64_t frame_count = count_unacknowledged_frames(handle)) {
+        write_log_line("viewcast: no active gateway acknowledged {} of the {} frames of {} within the deadline",
+                       frame_count, status.published_frame_count, camera.name);
+        is_complete = false;
+      }
+      if (status.skipped_exposure_count > 0) {
+        write_log_line("viewcast: {} frames of {} were not sent, because the stream is faster than the space",
+                       status.skipped_exposure_count, camera.name);
+        is_complete = false;
+      }
     }
-    const bool has_loss = std::ranges::any_of(cameras_, &SessionLossDetector::has_loss, &Camera::session_loss);
-    if (has_loss) write_log_line("viewcast: a stream lost frames while it had no active gateway within the deadline");
-    return !has_loss;
+    return is_complete;
   }
 
-  // Whether a selected stream is slower than the ticks and does not fit them. Rounding would change its speed.
+  // Whether frames need a timeline even without tracks, because rounding their intervals would change their speed.
   [[nodiscard]] bool needs_timeline() const { return needs_timeline_; }
   [[nodiscard]] int64_t get_time_us() const { return cameras_.front().publisher.get_time_us(); }
   [[nodiscard]] Duration get_period() const {
@@ -137,21 +169,11 @@ class Replayer {
     uint64_t recorded_time_ns = 0;
     size_t decodable_layer_count = kMaxLayerCount;
     StreamOpening opening{0};
-    SessionLossDetector session_loss;
+    std::string name;  // In the recording.
+    // Of the last frame, as recorded.
+    uint64_t epoch = 0;
+    uint64_t sequence = 0;
   };
-
-  static void record_gateway_silence(Camera& camera) {
-    const TimePoint now{Duration(camera.publisher.get_time_us())};
-    camera.session_loss.record_silence(now, get_gateway_silence(*camera.publisher.get_handle()));
-  }
-
-  void record_session_states() {
-    for (Camera& camera : cameras_) {
-      if (!camera.session_loss.is_undecided()) continue;
-      record_gateway_silence(camera);
-      camera.session_loss.record_state(TimePoint(Duration(get_time_us())), camera.publisher.get_status().is_connected);
-    }
-  }
 
   // Returns false if `policy`, which may be null, asks for a rewind.
   bool publish_until_rewind(RecordingReader& reader, ReplayTimeline* timeline, const RewindPolicy* policy,
@@ -200,10 +222,17 @@ class Replayer {
       const Duration max_wait = previous_time_ns ? from_seconds(kMaxGapSeconds) : get_period();
       timeline->advance_until(frame.instant_time_ns, get_time_us() + max_wait.count());
     }
-    const bool uses_capture_time = keeps_capture_times_ && frame.capture_time_ns - frame.instant_time_ns < kMaxSpreadNs;
+    const bool uses_capture_time =
+        timing_ == Timing::kCaptureTimes && frame.capture_time_ns - frame.instant_time_ns < kMaxSpreadNs;
     const uint64_t recorded_time_ns = uses_capture_time ? frame.capture_time_ns : frame.instant_time_ns;
-    const int64_t time_us = timeline != nullptr ? wait_for_recorded_time(camera, *timeline, recorded_time_ns)
-                                                : wait_for_instant(camera, previous_time_ns, frame.instant_time_ns);
+    int64_t time_us = 0;
+    if (timeline == nullptr) {
+      time_us = wait_for_instant(camera, previous_time_ns, frame.instant_time_ns);
+    } else if (timing_ == Timing::kRecordedTicks) {
+      time_us = wait_for_recorded_tick(camera, *timeline, frame);
+    } else {
+      time_us = wait_for_recorded_time(camera, *timeline, recorded_time_ns);
+    }
     previous_time_ns = frame.instant_time_ns;
     camera.recorded_time_ns = recorded_time_ns;
     publish_decodable_layers(camera, frame, time_us);
@@ -219,19 +248,19 @@ class Replayer {
     return should_rewind;
   }
 
-  // After a damaged chunk, each layer resumes at its next key frame.
+  // After a damaged chunk or a missing sequence number, each layer resumes at its next key frame.
   static void publish_decodable_layers(Camera& camera, RecordedFrame frame, int64_t time_us) {
     camera.capture_time_us = time_us;
+    if (frame.epoch == camera.epoch && frame.sequence > camera.sequence + 1) camera.decodable_layer_count = 0;
+    camera.epoch = frame.epoch;
+    camera.sequence = frame.sequence;
     if (camera.decodable_layer_count == 0 && !frame.is_keyframe) return;
     camera.decodable_layer_count =
         1 + trim_undecodable_layers(frame.upper_layers, std::max<size_t>(camera.decodable_layer_count, 1) - 1);
     publish_layers(camera.publisher, frame, time_us, time_us);
-    camera.session_loss.record_publication(TimePoint(Duration(time_us)), camera.publisher.get_status().is_connected);
-    record_gateway_silence(camera);
   }
 
   void wait_for_tick() {
-    record_session_states();
     for (Camera& camera : cameras_) camera.tick_time_us = camera.publisher.take_tick_us();
     const int64_t latest_time_us = std::ranges::max_element(cameras_, {}, &Camera::tick_time_us)->tick_time_us;
     for (Camera& camera : cameras_) {
@@ -246,6 +275,31 @@ class Replayer {
     }
   }
 
+  // Keeps camera.tick_time_us at the next tick, and returns the current time.
+  static int64_t follow_ticks(Camera& camera) {
+    camera.connection_log.record_state(camera.publisher);
+    const int64_t now_us = camera.publisher.get_time_us();
+    if (camera.tick_time_us <= now_us) camera.tick_time_us = camera.publisher.take_tick_us();
+    return now_us;
+  }
+
+  // Returns the frame's capture time.
+  int64_t wait_for_recorded_tick(Camera& camera, ReplayTimeline& timeline, const RecordedFrame& frame) const {
+    const int64_t period_us = get_period().count();
+    const int64_t offset_us =
+        std::clamp(static_cast<int64_t>(frame.capture_time_ns - frame.instant_time_ns) / 1000, -period_us, period_us);
+    if (frame.epoch == camera.epoch && frame.sequence <= camera.sequence)  // A rewind or a repetition.
+      timeline.postpone_until(frame.instant_time_ns,
+                              camera.capture_time_us - offset_us - timeline.get_tick_shift_us() + (period_us / 2));
+    while (true) {
+      const int64_t now_us = follow_ticks(camera);
+      const int64_t tick_time_us = timeline.schedule_tick_us(frame.instant_time_ns, now_us, camera.tick_time_us);
+      const int64_t time_us = std::max(tick_time_us + offset_us, camera.capture_time_us + 1);
+      if (time_us <= now_us) return time_us;
+      camera.publisher.wait_until(std::min(time_us, camera.tick_time_us));
+    }
+  }
+
   // Returns the frame's capture time.
   int64_t wait_for_recorded_time(Camera& camera, ReplayTimeline& timeline, uint64_t recorded_time_ns) {
     const int64_t period_us = get_period().count();
@@ -254,15 +308,11 @@ class Replayer {
     const bool is_faster =
         !is_rewound && std::cmp_less((recorded_time_ns - camera.recorded_time_ns) / 1000, period_us * 9 / 10);
     while (true) {
-      record_session_states();
-      camera.connection_log.record_state(camera.publisher);
-      const int64_t now_us = camera.publisher.get_time_us();
-      if (camera.tick_time_us <= now_us) camera.tick_time_us = camera.publisher.take_tick_us();
+      const int64_t now_us = follow_ticks(camera);
       const int64_t due_time_us = timeline.schedule_time_us(recorded_time_ns, now_us);
-      const int64_t nearest_tick_us =
-          due_time_us - std::llround(std::remainder(due_time_us - camera.tick_time_us, period_us));
+      const int64_t nearest_tick_us = timeline.find_nearest_tick_us(due_time_us, camera.tick_time_us);
       const bool uses_tick =
-          !keeps_capture_times_ && !is_faster && nearest_tick_us > camera.capture_time_us + (period_us / 2);
+          timing_ == Timing::kInstants && !is_faster && nearest_tick_us > camera.capture_time_us + (period_us / 2);
       const int64_t time_us = std::max(uses_tick ? nearest_tick_us : due_time_us, camera.capture_time_us + 1);
       if (time_us <= now_us) return time_us;
       camera.publisher.wait_until(std::min(time_us, camera.tick_time_us));
@@ -287,7 +337,7 @@ class Replayer {
   }
 
   std::vector<Camera> cameras_;
-  bool keeps_capture_times_ = false;  // Only with a timeline.
+  Timing timing_ = Timing::kInstants;
   bool needs_timeline_ = false;
   bool has_tracks_;
   uint64_t recorded_tick_time_ns_ = 0;
@@ -345,7 +395,7 @@ bool replay_recording(const ReplayOptions& given_options) {
   do {
     publish_recording(source, summary, replayer, tracks);
   } while (options.is_looping);
-  bool is_complete = replayer.check_sessions();
+  bool is_complete = replayer.check_receipts();
   std::this_thread::sleep_for(kLingerTime);
   for (const TrackReplayer& track : tracks) is_complete &= track.check_session();
   return check_integrity(options.file, summary) && !source.has_new_damage() && is_complete;

@@ -6,6 +6,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <cmath>
 
 #include "core/base/units.h"
 
@@ -23,6 +24,22 @@ class ReplayTimeline {
     return now_us - time_us > kMaxLateness.count() + (period_us_ / 2) ? postpone_until(recorded_time_ns, now_us)
                                                                       : time_us;
   }
+
+  // `tick_time_us` is any live tick.
+  [[nodiscard]] int64_t find_nearest_tick_us(int64_t time_us, int64_t tick_time_us) const {
+    return time_us - std::llround(std::remainder(time_us - tick_time_us, period_us_));
+  }
+
+  // The live tick for a recorded one. Only one thread may call it. Ticks may have moved in the take or since its replay
+  // began, so the nearest one could alternate with jitter. The previous choice is preferred by up to a quarter period.
+  int64_t schedule_tick_us(uint64_t recorded_tick_ns, int64_t now_us, int64_t tick_time_us) {
+    const int64_t due_time_us = schedule_time_us(recorded_tick_ns, now_us - tick_shift_us_);
+    const int64_t bias_us = std::clamp(tick_shift_us_, -period_us_ / 4, period_us_ / 4);
+    tick_shift_us_ = find_nearest_tick_us(due_time_us + bias_us, tick_time_us) - due_time_us;
+    return due_time_us + tick_shift_us_;
+  }
+  // The last result of schedule_tick_us, less the time at which its recorded tick was due.
+  [[nodiscard]] int64_t get_tick_shift_us() const { return tick_shift_us_; }
 
   // Makes recorded_time_ns due no earlier than earliest_time_us, and returns its time.
   int64_t postpone_until(uint64_t recorded_time_ns, int64_t earliest_time_us) {
@@ -52,6 +69,7 @@ class ReplayTimeline {
   uint64_t recorded_start_time_ns_;
   std::atomic<int64_t> start_time_us_;
   int64_t period_us_;
+  int64_t tick_shift_us_ = 0;
 };
 
 }  // namespace viewcast::recording

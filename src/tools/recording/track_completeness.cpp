@@ -1,177 +1,152 @@
 #include "tools/recording/track_completeness.h"
 
-#include <fmt/core.h>
-#include <fnmatch.h>
-#include <strings.h>
+#include <fmt/format.h>
 
+#include <algorithm>
+#include <ranges>
 #include <utility>
-
-#include "core/wire/data_messages.h"
 
 namespace viewcast::recording {
 namespace {
 
-// A track is continuous once a run of messages has followed each other this closely. A burst of cues is shorter.
-constexpr Duration kMaxContinuousInterval = 300ms;
-constexpr Duration kMinContinuousDuration = 2s;
-constexpr uint64_t kMinContinuousMessageCount = 50;
-
-bool matches_name(const std::string& pattern, const std::string& name) {
-  return fnmatch(pattern.c_str(), name.c_str(), FNM_CASEFOLD) == 0;
+std::string get_site_part(const std::string& pattern) {
+  return pattern.substr(0, pattern.find('/'));
 }
 
 }  // namespace
 
-void TrackCompleteness::Track::confirm_sequence(TimePoint now, uint64_t publisher_epoch, uint64_t last_sequence) {
-  confirmed_epoch = publisher_epoch;
-  confirmed_sequence = last_sequence;
-  confirmation_time = available_time = now;
-  longest_outage = {};
-}
-
-Duration TrackCompleteness::Track::get_outage(TimePoint now) const {
-  const Duration report_delay = report_epoch ? now - confirmation_time - kIdleReportInterval : Duration();
-  return std::max({longest_outage, now - available_time, report_delay});
-}
-
-Duration TrackCompleteness::get_unlisted_duration(const Track& track) const {
-  return track.discovery_time - start_time_ - GapMeter::kJoinTime;
-}
-
-Duration TrackCompleteness::get_initial_loss(const Track& track, TimePoint next_message_time) const {
-  if (track.earlier_message_count == 0 || track.message_count > 1) return {};
-  // The declared rate is only a maximum, so the first interval dates the messages before the first.
-  const double missed_seconds = track.message_count == 0 ? to_seconds(next_message_time - track.discovery_time)
-                                                         : to_seconds(next_message_time - track.capture_time) *
-                                                               static_cast<double>(track.earlier_message_count);
-  return from_seconds(std::min(std::max(missed_seconds, 0.0), to_seconds(get_unlisted_duration(track))));
-}
-
-TrackCompleteness::Track& TrackCompleteness::find_or_add_track(TimePoint now, const std::string& name,
-                                                               std::string_view format) {
-  Track& track = tracks_.try_emplace(name, Track{.discovery_time = now, .available_time = now}).first->second;
-  track.is_continuous |= format == "opus";
-  return track;
-}
-
-void TrackCompleteness::record_message(TimePoint now, const viewcast_track_message& message) {
-  const TimePoint capture_time{Duration(message.capture_time_us)};
-  Track& track = find_or_add_track(now, message.track, message.format);
-  record_availability(now, message.track);
-  if (track.message_count == 0 && message.sequence > 1) track.earlier_message_count = message.sequence - 1;
-  track.longest_loss = std::max(track.longest_loss, get_initial_loss(track, capture_time));
-  if (track.message_count == 0 || track.epoch != message.epoch) {
-    track.longest_loss = std::max(track.longest_loss, track.get_outage(now));
-  }
-  // The next publisher may be of a release without idle reports.
-  if (track.report_epoch != message.epoch) track.report_epoch.reset();
-  track.period = Duration(1s) / std::max<int64_t>(message.messages_per_second, 1);
-  if (track.message_count++ == 0) {
-    // A wildcard also matches tracks that start later. Those lack only the messages before this one.
-    const bool is_named = std::ranges::any_of(
-        patterns_, [&](const std::string& pattern) { return strcasecmp(pattern.c_str(), message.track) == 0; });
-    const double age_seconds = std::min(to_seconds(track.period) * static_cast<double>(message.sequence),
-                                        to_seconds(capture_time - start_time_));
-    track.gaps.start_interval(is_named ? start_time_ : capture_time - from_seconds(age_seconds));
-    if (is_named && message.sequence > 1)
-      track.longest_loss = std::max(track.longest_loss, get_unlisted_duration(track));
-  } else {
-    const Duration interval = capture_time - track.capture_time;
-    if (track.epoch == message.epoch) track.lost_count += message.sequence - track.sequence - 1;
-    const uint64_t expected_sequence = track.epoch == message.epoch ? track.sequence + 1 : 1;
-    if (message.sequence != expected_sequence) track.longest_loss = std::max(track.longest_loss, interval);
-    if (interval > kMaxContinuousInterval) track.run_message_count = 0;
-  }
-  if (track.run_message_count++ == 0) track.run_start_time = capture_time;
-  track.is_continuous |= track.run_message_count >= kMinContinuousMessageCount &&
-                         capture_time - track.run_start_time >= kMinContinuousDuration;
-  track.gaps.record_capture(now, capture_time);
-  track.epoch = message.epoch;
-  track.sequence = message.sequence;
-  track.capture_time = capture_time;
-  track.confirm_sequence(now, message.epoch, message.sequence);
-}
-
-void TrackCompleteness::record_idle_report(TimePoint now, const viewcast_track_info& info) {
-  const auto entry = tracks_.find(info.track);
-  if (entry == tracks_.end() || info.idle_report_time_us <= entry->second.report_time_us) return;
-  Track& track = entry->second;
-  const uint64_t epoch = info.idle_report_epoch;
-  uint64_t known_sequence = track.epoch == epoch ? track.sequence : 0;
-  if (track.confirmed_epoch == epoch) known_sequence = std::max(known_sequence, track.confirmed_sequence);
-  // get_initial_loss accounts for the messages before a track's first report.
-  if (!track.confirmed_epoch) known_sequence = track.earlier_message_count = info.idle_report_sequence;
-  if (info.idle_report_sequence <= known_sequence) {
-    if (track.confirmed_epoch != epoch) track.longest_loss = std::max(track.longest_loss, track.get_outage(now));
-    track.confirm_sequence(now, epoch, known_sequence);
-  }
-  track.report_epoch = epoch;
-  track.report_time_us = info.idle_report_time_us;
-}
-
-void TrackCompleteness::record_listing(TimePoint now, const viewcast_track_info& info) {
-  if (std::ranges::any_of(patterns_, [&](const std::string& pattern) { return matches_name(pattern, info.track); })) {
-    find_or_add_track(now, info.track, info.format);
+void TrackCompleteness::Track::verify_until(TimePoint time) {
+  if (time <= verified_time) return;
+  verified_time = time;
+  for (Gap& gap : std::exchange(open_gaps, {})) {
+    gap.end_time = time;
+    report.add_gap(std::move(gap));
   }
 }
 
-void TrackCompleteness::record_availability(TimePoint now, const std::string& name) {
-  const auto entry = tracks_.find(name);
-  if (entry == tracks_.end()) return;
-  Track& track = entry->second;
-  track.longest_outage = std::max(track.longest_outage, now - std::exchange(track.available_time, now));
+void TrackCompleteness::Track::follow_epoch(uint64_t new_epoch) {
+  if (std::exchange(epoch, new_epoch).value_or(new_epoch) == new_epoch) return;
+  open_gaps.push_back({.kind = GapKind::kUnverified, .start_time = verified_time, .cause = "the publisher restarted"});
+  next_sequence = 1;
 }
 
-void TrackCompleteness::record_unreachable_sites(TimePoint now, const std::vector<std::string>& site_names) {
-  std::erase_if(site_outage_start_times_,
-                [&](const auto& entry) { return std::ranges::count(site_names, entry.first) == 0; });
-  for (const std::string& name : site_names) {
-    Duration& longest_outage = longest_site_outages_[name];
-    longest_outage = std::max(longest_outage, now - site_outage_start_times_.try_emplace(name, now).first->second);
-  }
-}
-
-std::vector<std::string> TrackCompleteness::find_missing_tracks(TimePoint now, Duration max_gap) const {
-  std::vector<std::string> lines;
+TrackCompleteness::TrackCompleteness(std::vector<std::string> patterns, std::span<const std::string> site_names,
+                                     TimePoint start_time)
+    : patterns_(std::move(patterns)), has_site_list_(!site_names.empty()), start_time_(start_time) {
+  for (const std::string& name : site_names) add_site(name);
   for (const std::string& pattern : patterns_) {
-    const auto matches_pattern = [&](const auto& entry) {
-      return entry.second.message_count > 0 && matches_name(pattern, entry.first);
-    };
-    if (std::ranges::none_of(tracks_, matches_pattern))
-      lines.push_back(fmt::format("track {} has no message", pattern));
-    if (pattern.find('*') == std::string::npos) continue;
-    for (const auto& [site_name, outage] : longest_site_outages_) {
-      if (outage <= max_gap || !matches_name(pattern.substr(0, pattern.find('/')), site_name)) continue;
-      const std::string subject = site_name.empty() ? "a [[peers]] entry without a name" : "site " + site_name;
-      lines.push_back(fmt::format("{} was unreachable for {:.1f} s, and may have had a track {}", subject,
-                                  to_seconds(outage), pattern));
-    }
+    if (get_site_part(pattern) != "*") add_site(get_site_part(pattern));
   }
-  for (const auto& [name, track] : tracks_) {
-    const Duration loss = std::max(track.longest_loss, get_initial_loss(track, now));
-    const Duration outage = std::max(loss, track.get_outage(now));
-    if (track.message_count == 0) {
-      const std::string line = fmt::format("track {} has no message", name);
-      const bool is_missing = (track.is_continuous ? now - track.discovery_time : outage) > max_gap;
-      if (is_missing && std::ranges::count(lines, line) == 0) lines.push_back(line);
-      continue;
-    }
-    const Duration gap = std::max(loss, track.is_continuous ? track.gaps.get_longest_gap(now).duration : outage);
-    if (gap > std::max(max_gap, track.period * 3 / 2))
-      lines.push_back(fmt::format("track {} has a gap of {:.1f} s", name, to_seconds(gap)));
-  }
-  return lines;
 }
 
-std::vector<std::string> TrackCompleteness::describe_tracks() const {
-  std::vector<std::string> lines;
-  lines.reserve(tracks_.size());
-  for (const auto& [name, track] : tracks_) {
-    lines.push_back(fmt::format("{}: {} messages, {} lost", name, track.message_count, track.lost_count));
-    if (track.earlier_message_count > 0 && get_unlisted_duration(track) > Duration())
-      lines.back() += fmt::format(", {} published before the subscription", track.earlier_message_count);
+TrackCompleteness::Track& TrackCompleteness::find_or_add_track(const std::string& name) {
+  return tracks_.try_emplace(name, Track{.report{"message", start_time_}, .verified_time = start_time_}).first->second;
+}
+
+void TrackCompleteness::add_site(const std::string& name) {
+  sites_.try_emplace(make_site_id(name), Site{.name = name, .reachable_time = start_time_});
+}
+
+bool TrackCompleteness::record_message(const viewcast_track_message& message) {
+  Track& track = find_or_add_track(message.track);
+  if (track.verified_time > stop_time_) return false;
+  if (!track.epoch && TimePoint(Duration(message.capture_time_us)) - start_time_ < kJoinTimeout)
+    track.next_sequence = message.sequence;
+  track.follow_epoch(message.epoch);
+  track.pending_count = 0;
+  if (message.sequence > track.next_sequence)
+    track.open_gaps.push_back(
+        {GapKind::kLost, track.verified_time, {}, track.next_sequence, message.sequence - track.next_sequence});
+  const TimePoint capture_time{Duration(message.capture_time_us)};
+  track.next_sequence = message.sequence + 1;
+  track.verify_until(capture_time);
+  if (capture_time > stop_time_) return false;
+  track.report.add_item(capture_time);
+  return true;
+}
+
+void TrackCompleteness::record_listing(const viewcast_track_info& info) {
+  if (std::ranges::none_of(patterns_, [&](const std::string& pattern) { return matches_pattern(pattern, info.track); }))
+    return;
+  Track& track = find_or_add_track(info.track);
+  if (track.verified_time > stop_time_) return;
+  const TimePoint report_time{Duration(info.idle_report_time_us)};
+  if (report_time <= track.verified_time) return;
+  if (!track.epoch && report_time - start_time_ < kJoinTimeout) track.next_sequence = info.idle_report_sequence + 1;
+  track.follow_epoch(info.idle_report_epoch);
+  track.pending_count = std::max(info.idle_report_sequence + 1, track.next_sequence) - track.next_sequence;
+  if (track.pending_count == 0) track.verify_until(report_time);
+}
+
+void TrackCompleteness::record_sites(TimePoint now, std::span<const std::string> known_names,
+                                     std::span<const std::string> unreachable_names) {
+  if (now > stop_time_) return;
+  for (const auto names : {known_names, unreachable_names}) {
+    for (const std::string& name : names) {
+      if (!has_site_list_) add_site(name);
+    }
   }
-  return lines;
+  for (auto& [id, site] : sites_) {
+    const bool is_known = site.name.empty() || std::ranges::count(known_names, id, make_site_id) > 0;
+    const bool is_reachable = is_known && std::ranges::count(unreachable_names, id, make_site_id) == 0;
+    // A stall of this process between two calls is no outage.
+    if (!std::exchange(site.is_reachable, is_reachable) && has_open_pattern(site.name))
+      site.longest_outage = std::max(site.longest_outage, now - site.reachable_time);
+    if (is_reachable) site.reachable_time = now;
+  }
+}
+
+bool TrackCompleteness::has_track(const std::string& pattern) const {
+  return std::ranges::any_of(std::views::keys(tracks_),
+                             [&](const std::string& name) { return matches_pattern(pattern, name); });
+}
+
+bool TrackCompleteness::has_open_pattern(const std::string& site_name) const {
+  return std::ranges::any_of(patterns_, [&](const std::string& pattern) {
+    return matches_pattern(get_site_part(pattern), site_name) &&
+           (pattern.ends_with('*') || !has_track(site_name + pattern.substr(pattern.find('/'))));
+  });
+}
+
+bool TrackCompleteness::expects_messages() const {
+  return std::ranges::any_of(std::views::values(tracks_),
+                             [this](const Track& track) { return track.verified_time <= stop_time_; });
+}
+
+void TrackCompleteness::append_site_verdict(Duration max_gap, Verdict& verdict) const {
+  std::vector<std::string> covered_names;
+  for (const Site& site : std::views::values(sites_)) {
+    if (site.longest_outage <= std::max(kMaxSiteOutage, max_gap)) {
+      if (!site.name.empty() && site.reachable_time > start_time_) covered_names.push_back(site.name);
+    } else if (site.name.empty()) {
+      verdict.failures.emplace_back(
+          "a [[peers]] entry without a name did not answer, and may be a site with a matching track; list the "
+          "expected sites with --site");
+    } else {
+      verdict.failures.push_back(fmt::format("site {} was unreachable for {:.1f} s, and may have had a matching track",
+                                             site.name, to_seconds(site.longest_outage)));
+    }
+  }
+  if (std::ranges::count(patterns_, "*", get_site_part) == 0) return;
+  std::ranges::sort(covered_names);
+  verdict.details.push_back(fmt::format("the wildcards cover only these sites: {}", fmt::join(covered_names, ", ")));
+}
+
+void TrackCompleteness::append_verdict(const Tolerances& tolerances, Verdict& verdict) {
+  for (auto& [name, track] : tracks_) {
+    if (track.verified_time <= stop_time_) {
+      const GapKind kind = track.pending_count > 0 ? GapKind::kLost : GapKind::kUnverified;
+      track.open_gaps.push_back({kind, track.verified_time, stop_time_, track.next_sequence, track.pending_count,
+                                 "the publisher did not confirm the end"});
+      track.verify_until(stop_time_ + 1us);
+    }
+    track.report.append_verdict(name, stop_time_, tolerances, verdict);
+  }
+  for (const std::string& pattern : patterns_) {
+    if (!has_track(pattern))
+      verdict.failures.push_back(fmt::format("{} has no message: the gateway listed no such track", pattern));
+  }
+  append_site_verdict(tolerances.max_gap, verdict);
 }
 
 }  // namespace viewcast::recording

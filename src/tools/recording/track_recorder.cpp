@@ -1,21 +1,31 @@
 #include "tools/recording/track_recorder.h"
 
+#include "core/base/error.h"
+#include "platform/runtime/process_clock.h"
 #include "tools/stream_io/stream_commands.h"
-#include "tools/stream_io/track_calls.h"
 
 namespace viewcast::recording {
 
-TrackRecorder::TrackRecorder(const ConnectionOptions& connection, const std::vector<std::string>& patterns,
-                             TimePoint start_time)
-    : completeness_(patterns, start_time) {
-  if (patterns.empty()) return;
-  set_subscriptions(client_.emplace(create_client<TrackClient>(connection, viewcast_track_client_options{})), patterns);
+TrackRecorder::TrackRecorder(const RecordOptions& options)
+    : completeness_(options.tracks, options.site_names, TimePoint(read_api_clock())) {
+  if (options.tracks.empty()) return;
+  client_.emplace(create_client<TrackClient>(options.connection, viewcast_track_client_options{}));
+  try {
+    client_->set_subscriptions(options.tracks);
+  } catch (const Error& error) {
+    throw InputError(error.what());
+  }
 }
 
-void TrackRecorder::write_messages(RecordingWriter& writer, int64_t unix_offset_us) {
+void TrackRecorder::stop_recording() {
+  completeness_.stop_recording(TimePoint(read_api_clock()));
+}
+
+void TrackRecorder::write_messages(RecordingWriter& writer, int64_t unix_offset_us,
+                                   std::span<const std::string> site_names) {
   if (!client_) return;
-  const auto get_time = [this] { return TimePoint(Duration(client_->get_time_us())); };
   while (const viewcast_track_message* message = client_->poll_message()) {
+    if (!completeness_.record_message(*message)) continue;
     const uint64_t time_ns = static_cast<uint64_t>(message->capture_time_us + unix_offset_us) * 1000;
     writer.write_frame({.stream_name = message->track,
                         .instant_time_ns = time_ns,
@@ -26,16 +36,13 @@ void TrackRecorder::write_messages(RecordingWriter& writer, int64_t unix_offset_
                         .track = TrackDeclaration{.format = message->format,
                                                   .bits_per_second = message->bits_per_second,
                                                   .messages_per_second = message->messages_per_second}});
-    completeness_.record_message(get_time(), *message);
   }
-  if (client_->get_connection_error() != nullptr) return;
-  completeness_.record_unreachable_sites(get_time(),
-                                         client_->list_unreachable_sites().value_or(std::vector<std::string>()));
-  for (const viewcast_track_info& track : client_->list_tracks().value_or(std::vector<viewcast_track_info>())) {
-    completeness_.record_listing(get_time(), track);
-    if (track.state == VIEWCAST_TRACK_AVAILABLE) completeness_.record_availability(get_time(), track.track);
-    completeness_.record_idle_report(get_time(), track);
-  }
+  for (const viewcast_track_info& track : client_->list_tracks().value_or(std::vector<viewcast_track_info>()))
+    completeness_.record_listing(track);
+  const TimePoint now(read_api_clock());
+  const auto unreachable_names = client_->list_unreachable_sites();
+  if (!unreachable_names || client_->get_connection_error() != nullptr) return completeness_.record_sites(now, {}, {});
+  completeness_.record_sites(now, site_names, *unreachable_names);
 }
 
 }  // namespace viewcast::recording

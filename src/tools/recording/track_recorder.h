@@ -1,7 +1,7 @@
 // Subscribes to audio and data tracks, and writes their messages to a recording.
 #pragma once
 
-#include "core/base/units.h"
+#include "tools/recording/recording_commands.h"
 #include "tools/recording/recording_writer.h"
 #include "tools/recording/track_completeness.h"
 #include "viewcast/tracks.hpp"
@@ -10,15 +10,14 @@ namespace viewcast::recording {
 
 class TrackRecorder {
  public:
-  // A message that is this close to its deadline on arrival may be lost.
-  static constexpr Duration kPollInterval = 5ms;
+  // Without options.tracks it connects to nothing. Throws InputError.
+  explicit TrackRecorder(const RecordOptions& options);
 
-  // Without patterns it connects to nothing. Throws InputError.
-  TrackRecorder(const ConnectionOptions& connection, const std::vector<std::string>& patterns, TimePoint start_time);
-
-  // Adding `unix_offset_us` converts the library's clock to Unix time.
-  void write_messages(RecordingWriter& writer, int64_t unix_offset_us);
-  [[nodiscard]] const TrackCompleteness& get_completeness() const { return completeness_; }
+  // Adding `unix_offset_us` converts the library's clock to Unix time. `site_names` are those of the layout.
+  void write_messages(RecordingWriter& writer, int64_t unix_offset_us, std::span<const std::string> site_names);
+  // No later message is recorded.
+  void stop_recording();
+  [[nodiscard]] TrackCompleteness& get_completeness() { return completeness_; }
 
  private:
   std::optional<TrackClient> client_;

@@ -23,17 +23,21 @@ class ConnectionLog {
   // `client` is a Publisher, Viewer or TrackClient. Throws std::runtime_error if a newer publisher has replaced it.
   template <typename Client>
   void record_state(const Client& client) {
-    const TimePoint now = read_process_clock();
     if constexpr (std::is_same_v<Client, Publisher>) {
       if (client.get_status().is_replaced) {
         throw std::runtime_error(subject_ + ": a newer camera with the same credential has replaced this one");
       }
     }
-    if (is_connected(client)) {
+    record_state(is_connected(client), client.get_connection_error());
+  }
+
+  // `error` is the client's connection error, and may be null.
+  void record_state(bool has_active_gateway, const char* error) {
+    const TimePoint now = read_process_clock();
+    if (has_active_gateway) {
       state_ = "connected";
       report_time_ = now + kReportDelay;
     } else {
-      const char* error = client.get_connection_error();
       state_ = error != nullptr ? error : "no active gateway answers";
       if (now < report_time_) return;
     }

@@ -1,6 +1,6 @@
 """A pose tracker sends 30 messages a second for 5 s, one more after 0.4 s, and then hangs while it stays connected.
 
-Expected: `record` exits with 1, because most of the take lacks a continuous track. The control omits the last message.
+Expected: `record` exits with 1, because the silence exceeds the limit of 2 s. The control omits the last message.
 """
 
 import time
@@ -16,6 +16,7 @@ def check_exit_code():
     client = TrackClient([GATEWAY_ADDRESS], get_credential("a", "track-pose"), payload_format="text")
     time.sleep(3)
     options = [*get_connection_options("a", "viewer-display"), "--track", "a/pose", "--duration-s", 14]
+    options += ["--max-silence-s", "a/pose", 2]
     recorder = start_process([VIEWCAST, "record", "take.mcap", *options], "record.log")
     for pause_s in [0.033] * 150 + ([] if IS_CONTROL else [0.4]):
         time.sleep(pause_s)

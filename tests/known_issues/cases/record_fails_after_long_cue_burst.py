@@ -29,4 +29,4 @@ def check_exit_code():
     return exit_code == 0, "exit code 0", f"{exit_code}: {Path('record.log').read_text()}"
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

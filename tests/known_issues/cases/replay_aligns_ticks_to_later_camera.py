@@ -32,4 +32,4 @@ def check_frame_count():
     return frame_count >= 0.85 * total_count, f"85% of {total_count} frames", frame_count
 
 
-run_case(check_frame_count, expected_failure="intermittent")
+run_case(check_frame_count)

@@ -57,7 +57,7 @@ TEST_F(RecordingCommandsTest, ReplayedStreamIsRecordedUnderItsNewNameWithItsPayl
   auto replay_result = std::async(std::launch::async, replay_recording, replay);
   int remaining_poll_count = 1200;
   record_view(record, [&](uint64_t frame_count) { return frame_count == kFrameCount || --remaining_poll_count == 0; });
-  replay_result.get();
+  EXPECT_TRUE(replay_result.get());
 
   std::ifstream input(record.file, std::ios::binary);
   RecordingReader reader(input, record.file);
@@ -81,7 +81,7 @@ TEST_F(RecordingCommandsTest, LayersAreReplayedAndRecordedAndAnAbsentStreamFails
   auto replay_result = std::async(std::launch::async, replay_recording, replay);
   EXPECT_FALSE(record_view(
       record, [&](uint64_t) { return replay_result.wait_for(std::chrono::seconds(0)) == std::future_status::ready; }));
-  replay_result.get();
+  EXPECT_TRUE(replay_result.get());
 
   std::ifstream input(record.file, std::ios::binary);
   RecordingReader reader(input, record.file);
@@ -106,7 +106,7 @@ TEST(ExportRecordingTest, KeepsTheLayoutOfASiteThatLeftAndFailsForADamagedChunk)
   std::string content;
   RecordingWriter writer([&](ByteSpan bytes) { content.append(bytes.begin(), bytes.end()); });
   for (const char* site_name : {"lon", "nyc"}) {
-    writer.write_layout(0, format_layout(std::array{viewcast_site_layout{.site_name = site_name}}));
+    writer.write_layout(0, format_layout({.sites = {{.site_name = site_name}}}));
     writer.write_frame({.stream_name = "lon/0", .payload = ByteVector(10, 'x')});
     writer.flush_chunk();
   }

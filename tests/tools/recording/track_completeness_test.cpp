@@ -5,161 +5,156 @@
 namespace viewcast::recording {
 namespace {
 
+using testing::Contains;
 using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using Names = std::vector<std::string>;
+
+constexpr Duration kStopTime = 10s;
 
 class TrackCompletenessTest : public testing::Test {
  protected:
-  void deliver_messages(Duration first_time, Duration last_time, Duration period = 20ms) {
-    for (Duration time = first_time; time <= last_time; time += period) {
-      completeness_.record_message(TimePoint(time), {.track = "lon/music",
-                                                     .format = "",
-                                                     .epoch = epoch_,
-                                                     .sequence = ++sequence_,
-                                                     .capture_time_us = time.count(),
-                                                     .messages_per_second = 50});
-    }
-  }
-  // Lists the track as available. Its idle report advances only if has_reports.
-  void list_track(Duration first_time, Duration last_time, bool has_reports = true) {
-    for (Duration time = first_time; time <= last_time; time += 500ms) {
-      if (has_reports) {
-        info_.idle_report_time_us = time.count();
-        info_.idle_report_epoch = epoch_;
-        info_.idle_report_sequence = sequence_;
-      }
-      completeness_.record_listing(TimePoint(time), info_);
-      completeness_.record_availability(TimePoint(time), info_.track);
-      completeness_.record_idle_report(TimePoint(time), info_);
-    }
-  }
-  std::vector<std::string> find_missing_tracks() { return completeness_.find_missing_tracks(TimePoint(60s), 2s); }
+  TrackCompletenessTest() { record_idle_report(1ms); }
 
-  TrackCompleteness completeness_{{"lon/*"}, TimePoint()};
-  viewcast_track_info info_{.track = "lon/music", .format = "", .idle_report_time_us = INT64_MIN};
-  uint64_t epoch_ = 0;
-  uint64_t sequence_ = 0;
+  void start_recording(const Names& patterns, const Names& site_names = {}) {
+    completeness = TrackCompleteness(patterns, site_names, TimePoint());
+    record_idle_report(1ms);
+  }
+
+  bool record_message(Duration time) {
+    return completeness.record_message(
+        {.track = "a/cues", .epoch = epoch, .sequence = ++sequence, .capture_time_us = time.count()});
+  }
+
+  void lose_messages(uint64_t message_count) { sequence += message_count; }
+
+  void record_idle_report(Duration time) {
+    completeness.record_listing({.track = "a/cues",
+                                 .idle_report_time_us = time.count(),
+                                 .idle_report_epoch = epoch,
+                                 .idle_report_sequence = sequence});
+  }
+
+  void record_sites(Duration start_time, Duration end_time, const Names& known_names, const Names& unreachable_names) {
+    for (Duration time = start_time; time <= end_time; time += 100ms)
+      completeness.record_sites(TimePoint(time), known_names, unreachable_names);
+  }
+
+  Verdict finish_recording(bool has_later_report = true) {
+    completeness.stop_recording(TimePoint(kStopTime));
+    if (has_later_report) record_idle_report(kStopTime + 100ms);
+    Verdict verdict;
+    completeness.append_verdict(tolerances, verdict);
+    return verdict;
+  }
+
+  TrackCompleteness completeness{{"a/cues"}, {}, TimePoint()};
+  Tolerances tolerances;
+  uint64_t epoch = 1;
+  uint64_t sequence = 20;
 };
 
-TEST_F(TrackCompletenessTest, AContinuousTrackHasAGapWhereItHasNoCapture) {
-  deliver_messages(0s, 3s);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 57.0 s"));
-  deliver_messages(13s, 60s);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 10.0 s"));
+TEST_F(TrackCompletenessTest, SilenceAfterALongBurstIsNoLoss) {
+  for (int index = 1; index <= 80; ++index) record_message(index * 50ms);
+  record_message(9s);
+  EXPECT_THAT(finish_recording().failures, IsEmpty());
 }
 
-TEST_F(TrackCompletenessTest, ATrackThatStartsLateIsCompleteOnlyForAWildcard) {
-  deliver_messages(30s, 60s);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre());
-  completeness_ = {{"LON/music"}, TimePoint()};
-  deliver_messages(30s, 60s);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 29.0 s"));
+TEST_F(TrackCompletenessTest, ATrackThatConfirmsItsSilenceIsComplete) {
+  const Verdict verdict = finish_recording();
+  EXPECT_THAT(verdict.details, ElementsAre("a/cues: 0 messages, 0 lost"));
+  EXPECT_THAT(verdict.failures, IsEmpty());
 }
 
-TEST_F(TrackCompletenessTest, ASparseTrackHasAGapOnlyWithALossOrAFinalOutage) {
-  deliver_messages(10s, 50s, 10s);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 10.0 s"));
-  for (Duration time = 50s; time <= 60s; time += 1s) completeness_.record_availability(TimePoint(time), "lon/music");
-  EXPECT_THAT(find_missing_tracks(), ElementsAre());
-  ++sequence_;
-  deliver_messages(60s, 60s);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 10.0 s"));
+TEST_F(TrackCompletenessTest, AStatedLimitFindsAStalledTrack) {
+  tolerances.max_silences = {{"*/cues", 2s}};
+  record_message(1s);
+  EXPECT_THAT(finish_recording().failures, ElementsAre(HasSubstr("a/cues has no message for 9.00 s")));
 }
 
-TEST_F(TrackCompletenessTest, AnIdleReportRevealsTheLossOfTheLastCues) {
-  deliver_messages(0s, 0s);
-  list_track(0s, 50s);
-  ++sequence_;
-  list_track(50500ms, 60s);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 9.5 s"));
+TEST_F(TrackCompletenessTest, AShortLossFailsTheRecording) {
+  record_message(1s);
+  lose_messages(2);
+  record_message(1100ms);
+  EXPECT_THAT(finish_recording().failures,
+              ElementsAre("a/cues has a gap, lost from 1.00 to 1.10 s: messages 22 to 23"));
 }
 
-TEST_F(TrackCompletenessTest, AListedTrackWhoseIdleReportsStopHasAGap) {
-  deliver_messages(0s, 0s);
-  list_track(0s, 57s);
-  list_track(57s, 60s, /*has_reports=*/false);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 2.5 s"));
+TEST_F(TrackCompletenessTest, TheLossOfTheLastMessageFailsTheRecording) {
+  record_message(9800ms);
+  lose_messages(1);
+  EXPECT_THAT(finish_recording().failures, ElementsAre(HasSubstr("messages 22 to 22")));
 }
 
-TEST_F(TrackCompletenessTest, AnIdleReportExcludesALossOnlyForItsOwnEpoch) {
-  deliver_messages(0s, 0s);
-  list_track(20s, 50s);
-  EXPECT_THAT(completeness_.find_missing_tracks(TimePoint(50s), 2s), ElementsAre());
-  ++epoch_;
-  sequence_ = 0;
-  list_track(55s, 60s);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 5.0 s"));
+TEST_F(TrackCompletenessTest, AMessageAfterTheStopConfirmsTheEndAndIsNotRecorded) {
+  EXPECT_TRUE(record_message(1s));
+  completeness.stop_recording(TimePoint(kStopTime));
+  EXPECT_TRUE(record_message(kStopTime));
+  EXPECT_TRUE(completeness.expects_messages());
+  EXPECT_FALSE(record_message(kStopTime + 1ms));
+  EXPECT_FALSE(completeness.expects_messages());
+  lose_messages(1);
+  EXPECT_THAT(finish_recording().failures, IsEmpty());
 }
 
-TEST_F(TrackCompletenessTest, ABurstOfCuesDoesNotMakeATrackContinuous) {
-  deliver_messages(0s, 3s, 250ms);
-  deliver_messages(60s, 60s);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre());
+TEST_F(TrackCompletenessTest, TheEndIsUnverifiedWithoutALaterReport) {
+  record_message(1s);
+  record_idle_report(9s);
+  EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures,
+              ElementsAre(HasSubstr("unverified from 9.00 to 10.00 s")));
 }
 
-TEST_F(TrackCompletenessTest, AnOutageBeforeTheFirstCueIsAGap) {
-  for (const char* pattern : {"lon/music", "lon/*"}) {
-    completeness_ = {{pattern}, TimePoint()};
-    sequence_ = 10;
-    deliver_messages(8s, 60s, 1s);
-    EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 7.0 s"));
+TEST_F(TrackCompletenessTest, TheTimeBetweenTwoPublishersIsUnverified) {
+  record_message(1s);
+  record_idle_report(4s);
+  ++epoch;
+  sequence = 0;
+  record_idle_report(5s);
+  EXPECT_THAT(finish_recording().failures,
+              ElementsAre("a/cues has a gap, unverified from 4.00 to 5.00 s (the publisher restarted)"));
+}
+
+TEST_F(TrackCompletenessTest, APatternWithoutATrackFails) {
+  start_recording({"*/cues", "*/music"});
+  EXPECT_THAT(finish_recording().failures, ElementsAre(HasSubstr("*/music has no message")));
+}
+
+TEST_F(TrackCompletenessTest, AWildcardLacksAListedTrackThatDeliversNothing) {
+  start_recording({"*/cues"});
+  completeness.record_listing({.track = "b/cues"});
+  completeness.record_listing({.track = "b/music"});
+  EXPECT_THAT(finish_recording().failures, ElementsAre(HasSubstr("b/cues has no message")));
+}
+
+TEST_F(TrackCompletenessTest, AnUnreachableSiteFailsOnlyAPatternThatMayMatchAnUnknownTrack) {
+  for (const auto& [pattern, site_name, failure_count] :
+       {std::tuple("*/cues", "b", 1U), {"a/*", "a", 1U}, {"a/*", "b", 0U}, {"a/cues", "a", 0U}}) {
+    start_recording({pattern});
+    record_message(1s);
+    record_sites(0s, 2s, {"a", "b"}, {});
+    record_sites(2s, 4100ms, {"a", "b"}, {site_name});
+    EXPECT_EQ(finish_recording().failures.size(), failure_count) << pattern << " " << site_name;
   }
 }
 
-TEST_F(TrackCompletenessTest, AnIdleReportRevealsTheLossOfANewTracksFirstCue) {
-  sequence_ = 1;
-  list_track(54s, 59s);
-  EXPECT_THAT(find_missing_tracks(), testing::Contains("track lon/music has no message"));
-  deliver_messages(59s, 60s, 500ms);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 5.0 s"));
-  EXPECT_THAT(completeness_.describe_tracks(),
-              ElementsAre("lon/music: 3 messages, 0 lost, 1 published before the subscription"));
+TEST_F(TrackCompletenessTest, TheVerdictNamesTheSitesThatAWildcardCovers) {
+  start_recording({"*/cues"});
+  record_sites(0s, kStopTime, {"b", "a", "c"}, {"c"});
+  EXPECT_THAT(finish_recording().details, Contains("the wildcards cover only these sites: a, b"));
 }
 
-TEST_F(TrackCompletenessTest, ANewTracksOnlyMessageRevealsTheLossOfItsFirstCue) {
-  sequence_ = 1;
-  deliver_messages(50s, 50s);
-  list_track(50s, 60s);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 10.0 s"));
+TEST_F(TrackCompletenessTest, AListedSiteThatTheGatewayDoesNotKnowFails) {
+  start_recording({"*/cues"}, {"A", "b"});
+  record_sites(0s, kStopTime, {"a"}, {});
+  EXPECT_THAT(finish_recording().failures, ElementsAre(HasSubstr("site b was unreachable for 10.0 s")));
 }
 
-TEST_F(TrackCompletenessTest, CuesBeforeTheRecordingAreNoLossAfterASlowJoin) {
-  sequence_ = 10;
-  list_track(2s, 30s);
-  deliver_messages(30s, 30s);
-  list_track(30s, 60s);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre());
-}
-
-TEST_F(TrackCompletenessTest, AnOutageBeforeARestartIsAGap) {
-  deliver_messages(0s, 3s, 1s);
-  ++epoch_;
-  sequence_ = 0;
-  deliver_messages(11s, 60s, 1s);
-  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/music has a gap of 8.0 s"));
-}
-
-TEST_F(TrackCompletenessTest, AWildcardLacksAListedTrackThatIsUnavailable) {
-  deliver_messages(0s, 60s);
-  for (const char* name : {"lon/unreachable", "lon/idle", "nyc/unmatched"}) {
-    completeness_.record_listing(TimePoint(), {.track = name, .format = ""});
-  }
-  for (Duration time = 0s; time <= 60s; time += 1s) completeness_.record_availability(TimePoint(time), "lon/idle");
-  EXPECT_THAT(find_missing_tracks(), ElementsAre("track lon/unreachable has no message"));
-}
-
-TEST(TrackCompletenessSiteTest, OnlyAWildcardLacksTheTracksOfAnUnreachableSite) {
-  for (const auto& [pattern, is_incomplete] :
-       {std::pair("*/music", true), {"NYC/*", true}, {"lon/*", false}, {"lon/music", false}}) {
-    TrackCompleteness completeness({pattern}, TimePoint());
-    for (const Duration time : {0s, 1s, 2s, 3s, 4s, 5s}) {
-      std::vector<std::string> site_names{"nyc"};
-      if (time != 2s) site_names.emplace_back("syd");
-      completeness.record_unreachable_sites(TimePoint(time), site_names);
-    }
-    completeness.record_unreachable_sites(TimePoint(6s), {});
-    const std::vector<std::string> lines = completeness.find_missing_tracks(TimePoint(6s), 2s);
-    EXPECT_THAT(lines, testing::Contains(testing::StartsWith("site ")).Times(is_incomplete ? 1 : 0)) << pattern;
-    if (is_incomplete) EXPECT_THAT(lines.back(), testing::StartsWith("site nyc was unreachable for 5.0 s"));
+TEST_F(TrackCompletenessTest, APeerWithoutANameFailsOnlyWithoutAListOfSites) {
+  for (const Names& site_names : {Names{}, Names{"a", "b"}}) {
+    start_recording({"*/cues"}, site_names);
+    record_sites(0s, kStopTime, {"a", "b"}, {""});
+    EXPECT_EQ(finish_recording().failures.size(), site_names.empty() ? 1 : 0);
   }
 }
 

@@ -1,0 +1,143 @@
+#include "tools/recording/stream_completeness.h"
+
+#include <algorithm>
+#include <ranges>
+
+namespace viewcast::recording {
+namespace {
+
+// From the last public frame to the gateway's report that the source is off the air.
+constexpr Duration kMaxRefusalDelay = 1s;
+
+// The frames that the publisher sent between two of one epoch.
+uint64_t count_missing_frames(const FrameEnvelope& previous, const FrameEnvelope& next) {
+  const uint64_t expected_sequence = previous.sequence + (next.follows_skipped_frame ? 2 : 1);
+  return next.sequence - std::min(next.sequence, expected_sequence);
+}
+
+}  // namespace
+
+void StreamCompleteness::set_required_streams(TimePoint now, std::span<const StreamId> streams) {
+  for (const StreamId id : streams) {
+    reports_.try_emplace(id, "frame", start_time_);
+    intervals_.try_emplace(id, Interval{.start_time = now}).first->second.end_time = kNever;
+  }
+  std::erase_if(intervals_, [&](const auto& entry) {
+    // A new site is ranked by its configured dancers until the live ones arrive, and may then leave the view.
+    const auto& [id, interval] = entry;
+    return interval.end_time == kNever && !interval.envelope && now - interval.start_time <= kJoinTimeout &&
+           !streams.empty() && std::ranges::count(streams, id.site, &StreamId::site) == 0;
+  });
+  for (auto& [id, interval] : intervals_) {
+    if (std::ranges::count(streams, id) == 0) interval.end_time = std::min(interval.end_time, now);
+  }
+}
+
+void StreamCompleteness::record_late_camera(StreamId stream, TimePoint layout_entry_time) {
+  if (layout_entry_time - start_time_ <= kJoinTimeout) return;
+  reports_.at(stream).add_gap({.kind = GapKind::kUnverified,
+                               .start_time = start_time_,
+                               .end_time = layout_entry_time,
+                               .cause = "the layout lacked the camera"});
+}
+
+void StreamCompleteness::record_refusal(TimePoint now, StreamId id, const StreamRefusal& refusal) {
+  Interval& interval = intervals_.at(id);
+  if (refusal.is_off_air && now <= interval.end_time) interval.off_air_duration += now - interval.report_time;
+  interval.report_time = now;
+  if (refusal.text.empty()) return;
+  interval.cause = refusal.text;
+  interval.refusal_time = now;
+}
+
+void StreamCompleteness::add_unverified_gap(StreamId id, TimePoint end_time, std::string_view default_cause) {
+  const Interval& interval = intervals_.at(id);
+  const Duration max_delay = interval.envelope ? kMaxRefusalDelay : kJoinTimeout;
+  const bool is_withheld =
+      interval.off_air_duration > 0us && end_time - interval.capture_time <= interval.off_air_duration + max_delay;
+  reports_.at(id).add_gap({.kind = is_withheld ? GapKind::kWithheld : GapKind::kUnverified,
+                           .start_time = interval.capture_time,
+                           .end_time = end_time,
+                           .cause = interval.cause.empty() ? std::string(default_cause) : interval.cause});
+}
+
+void StreamCompleteness::add_preceding_gaps(const Capture& capture) {
+  const Interval& interval = intervals_.at(capture.stream);
+  // The gateway's cache may supply frames from before the interval, and need not have those that follow them.
+  if (!interval.envelope || interval.capture_time < interval.start_time) {
+    const bool is_consecutive = interval.envelope && interval.envelope->epoch == capture.envelope.epoch &&
+                                count_missing_frames(*interval.envelope, capture.envelope) == 0;
+    if (!is_consecutive && capture.capture_time - interval.start_time > kJoinTimeout)
+      add_unverified_gap(capture.stream, capture.capture_time, "no key frame arrived");
+    return;
+  }
+  if (interval.envelope->epoch != capture.envelope.epoch)
+    return add_unverified_gap(capture.stream, capture.capture_time, "the camera restarted");
+  const uint64_t missing_count = count_missing_frames(*interval.envelope, capture.envelope);
+  // A recorder within the site is sent the private frames too.
+  const uint32_t private_count = capture.envelope.private_frame_count - interval.envelope->private_frame_count;
+  const uint64_t withheld_count =
+      interval.off_air_duration > 0us ? std::min<uint64_t>(missing_count, private_count) : 0;
+  // The order of the two kinds within the gap is unknown. Losses usually follow, while the stream is joined again.
+  uint64_t sequence = interval.envelope->sequence + 1;
+  for (const auto& [kind, count] :
+       {std::pair(GapKind::kWithheld, withheld_count), std::pair(GapKind::kLost, missing_count - withheld_count)}) {
+    if (count == 0) continue;
+    reports_.at(capture.stream)
+        .add_gap({kind, interval.capture_time, capture.capture_time, sequence, count, interval.cause});
+    sequence += count;
+  }
+}
+
+size_t StreamCompleteness::record_capture(const Capture& capture) {
+  const auto entry = intervals_.find(capture.stream);
+  if (entry == intervals_.end()) return 0;
+  Interval& interval = entry->second;
+  if (capture.capture_time > interval.end_time) {
+    add_preceding_gaps(capture);
+    intervals_.erase(entry);
+    return 0;
+  }
+  size_t layer_count = capture.count_layers();
+  if (interval.phase == Phase::kJoining) {
+    // Each layer starts with a key frame.
+    const bool is_consecutive = interval.envelope && capture.envelope.sequence == interval.envelope->sequence + 1;
+    size_t& count = interval.decodable_layer_count;
+    count = is_consecutive ? std::min(count, layer_count) : 0;
+    while (count < layer_count && capture.layers.at(count).value().is_keyframe) ++count;
+    layer_count = count;
+  }
+  if (layer_count == 0) return 0;
+  add_preceding_gaps(capture);
+  const bool is_complete = layer_count == capture.envelope.layer_count;
+  if (capture.capture_time - interval.start_time > (is_complete ? Duration() : kJoinTimeout))
+    interval.phase = Phase::kRecording;
+  SourceReport& report = reports_.at(capture.stream);
+  if (!is_complete && interval.phase == Phase::kRecording) {
+    report.add_gap(
+        {GapKind::kPartial, interval.capture_time, capture.capture_time, capture.envelope.sequence, 1, interval.cause});
+  }
+  report.add_item(capture.capture_time);
+  interval.envelope = capture.envelope;
+  interval.capture_time = capture.capture_time;
+  // A capture waits in the queue, so a refusal that follows it is reported first.
+  if (capture.capture_time > interval.refusal_time) {
+    interval.cause.clear();
+    interval.off_air_duration = {};
+  }
+  return layer_count;
+}
+
+std::vector<StreamId> StreamCompleteness::list_subscribed_streams() const {
+  const auto streams = std::views::keys(intervals_);
+  return {streams.begin(), streams.end()};
+}
+
+void StreamCompleteness::append_verdict(TimePoint stop_time, const Tolerances& tolerances,
+                                        const std::function<std::string(StreamId)>& get_name, Verdict& verdict) {
+  for (const auto& [id, interval] : intervals_) add_unverified_gap(id, stop_time, "no later frame arrived");
+  intervals_.clear();
+  for (const auto& [id, report] : reports_) report.append_verdict(get_name(id), stop_time, tolerances, verdict);
+}
+
+}  // namespace viewcast::recording
