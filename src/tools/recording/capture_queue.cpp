@@ -36,7 +36,8 @@ void CaptureQueue::add_frame(const SubscribedFrame& frame, TimePoint expiry_time
   queued_size_ += frame.payload.size();
 }
 
-std::optional<Capture> CaptureQueue::take_capture(TimePoint now, std::span<const StreamId> flowing_streams) {
+std::optional<Capture> CaptureQueue::take_capture(TimePoint now, Duration tick_period,
+                                                  std::span<const StreamId> flowing_streams) {
   std::erase_if(streams_,
                 [now](const auto& entry) { return entry.second.entries.empty() && entry.second.expiry_time < now; });
   auto candidates =
