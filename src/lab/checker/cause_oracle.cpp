@@ -29,7 +29,7 @@ constexpr double kLossMargin = 2;
 // Below this, loss repair delivers nearly every frame. From the second figure, heartbeats may time out.
 constexpr double kHarmfulLossPercent = 1;
 constexpr double kSilencingLossPercent = 10;
-// Half the delay asymmetry that the promises allow without a time reference.
+// What jitter and the hops inside both sites add to a clock error that packets prove.
 constexpr double kUnreferencedErrorMs = 10;
 
 }  // namespace
@@ -120,12 +120,21 @@ class CauseOracle::Query {
     return 2 * (get_error_ms(site_index) + get_error_ms(claim_.viewer.site_index));
   }
 
+  // Unless both sites have a time source, a capture time of `site_index` is also uncertain by the return delay.
+  [[nodiscard]] double get_packet_error_ms(size_t site_index) const {
+    const size_t viewer_site = claim_.viewer.site_index;
+    const bool have_sources =
+        scenario_.sites[site_index].wall_clock_error_ms && scenario_.sites[viewer_site].wall_clock_error_ms;
+    return have_sources ? 0 : get_max_path_delay_ms(site_index, viewer_site);
+  }
+
   // Whether the stream's largest frame crosses the fastest path at `mbps` with time to spare.
   [[nodiscard]] bool is_timely(double mbps) const {
     const double size = scenario_.get_max_frame_size(get_max_camera_setting(&CameraSettings::rate_factor));
     const double transfer_ms = size * 8 / (mbps * 1e3);
     return get_publish_delay_ms() + get_max_path_delay_ms(source_, claim_.viewer.site_index) +
-               (transfer_ms * kCapacityMargin) + get_clock_error_ms(source_) + kDelayMarginMs <
+               (transfer_ms * kCapacityMargin) + get_clock_error_ms(source_) + get_packet_error_ms(source_) +
+               kDelayMarginMs <
            to_milliseconds(scenario_.get_deadline(claim_.viewer));
   }
 
@@ -254,6 +263,11 @@ class CauseOracle::Query {
       max_error_ms += get_clock_error_ms(site_index) +
                       (has_references ? 0 : 2 * get_max_path_delay_ms(site_index, claim_.viewer.site_index));
     }
+    // A local stream is compared with a higher rank of any other site, which the detail does not name.
+    double max_packet_error_ms = 0;
+    for (size_t index = 0; source_ == claim_.viewer.site_index && index < scenario_.sites.size(); ++index)
+      max_packet_error_ms = std::max(max_packet_error_ms, get_packet_error_ms(index));
+    max_error_ms += max_packet_error_ms;
     // A reference that has stepped is really wrong by that much.
     for (const size_t site_index : {source_, claim_.viewer.site_index})
       max_error_ms += get_reference_step_ms(site_index);
