@@ -38,7 +38,8 @@ int64_t get_running_time(GstPad* pad, GstBuffer* buffer) {
     gst_event_unref(event);
   }
   if (segment.format != GST_FORMAT_TIME || !GST_BUFFER_PTS_IS_VALID(buffer)) {
-    throw std::runtime_error("a buffer has no timestamp; set the source's do-timestamp=true and format=time");
+    throw std::runtime_error(
+        "a buffer has no timestamp; set the source's do-timestamp=true and format=time, and max-capture-delay-ms");
   }
   return static_cast<int64_t>(gst_segment_to_running_time(&segment, GST_FORMAT_TIME, GST_BUFFER_PTS(buffer)));
 }
@@ -178,6 +179,7 @@ GstFlowReturn PublisherSession::publish_buffer(size_t layer_index, GstBuffer* bu
   GstPad* pad = layers_.at(layer_index).pad.get();
   EncodedLayer layer = copy_layer(pad, buffer);
   const int64_t running_time = get_running_time(pad, buffer);
+  if (layer.is_keyframe && properties_.get_integer("max-capture-delay-ms") == 0) check_source_timestamps(pad);
   if (running_time < 0) return GST_FLOW_OK;
   Lock lock(mutex_);
   if (!wait_for_picture(lock, running_time, /*blocks_in_pause=*/true)) return GST_FLOW_FLUSHING;

@@ -7,6 +7,20 @@
 
 namespace viewcast::gstreamer {
 
+void check_source_timestamps(GstPad* pad) {
+  Owned<GstElement> source;
+  for (Owned<GstPad> peer(gst_pad_get_peer(pad)); peer;) {
+    source.reset(gst_pad_get_parent_element(peer.get()));
+    const Owned<GstPad> input(gst_pad_get_single_internal_link(peer.get()));
+    peer.reset(input ? gst_pad_get_peer(input.get()) : nullptr);
+  }
+  if (!source || g_object_class_find_property(G_OBJECT_GET_CLASS(source.get()), "do-timestamp") == nullptr) return;
+  if (Properties(source.get()).get_integer("do-timestamp") == FALSE) return;
+  throw std::runtime_error(
+      "the source has do-timestamp=true, so its timestamps are arrival times; set "
+      "max-capture-delay-ms to the longest time from an exposure to its timestamp");
+}
+
 void check_caps(const GstCaps* caps) {
   const Owned<GstCaps> supported_caps(gst_caps_from_string(kSupportedCaps));
   if (caps != nullptr && gst_caps_can_intersect(caps, supported_caps.get()) != FALSE) return;

@@ -1,4 +1,4 @@
-// Checks that viewers can decode what a pad of viewcastsink receives. Both functions throw std::runtime_error.
+// Checks the encoding and the timestamps of what a pad of viewcastsink receives. All throw std::runtime_error.
 #pragma once
 
 #include <span>
@@ -7,6 +7,8 @@
 
 namespace viewcast::gstreamer {
 
+// Refuses a source upstream of `pad` that has do-timestamp=true. The search ends at an element with several inputs.
+void check_source_timestamps(GstPad* pad);
 void check_caps(const GstCaps* caps);
 // Returns whether a viewer can start at `payload`, which is flagged as a key frame. h264parse also flags the plain I
 // picture of a scene change.

@@ -183,6 +183,12 @@ class PluginTest(SiteTestCase):
         camera = self.start_pipeline(f"{SOURCE} ! {X264} ! viewcastsink max-capture-delay-ms=2000")
         self.check_deadline_excludes_camera(1_500_000, camera.read_log)
 
+    def test_a_source_that_stamps_on_arrival_needs_a_declared_delay(self) -> None:
+        source = "fakesrc is-live=true do-timestamp=true format=time sizetype=fixed sizemax=6144 filltype=zero"
+        caps = "video/x-raw,format=I420,width=64,height=64,framerate=30/1"
+        camera = self.start_pipeline(f"{source} ! {caps} ! {X264} ! viewcastsink")
+        camera.wait_for_log("arrival times; set max-capture-delay-ms")
+
     def test_an_encoder_rests_until_it_is_requested_and_then_fits_a_thin_uplink(self) -> None:
         self.site.run_command("credential", "issue", "space", "site", "wings", "--cameras", "1")
         (self.site.directory / "wings.toml").write_text(

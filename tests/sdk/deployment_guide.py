@@ -27,7 +27,7 @@ STREAM_CHECK = """
 ssh lon-gateway-1 'install -m 600 /dev/stdin viewer.pem' < space/credentials/lon/viewer-headset.pem
 ssh nyc-gateway-1 'install -m 600 /dev/stdin camera.pem' < space/credentials/nyc/camera-1.pem
 ssh nyc-gateway-1 "viewcast camera --gateway {nyc-gateway-0}:7400 --gateway {nyc-gateway-1}:7400 \\
-  --credential camera.pem --input -" < pattern.h264 &
+  --credential camera.pem --input - --playback" < pattern.h264 &
 ssh lon-gateway-1 "viewcast viewer --gateway {lon-gateway-0}:7400 --gateway {lon-gateway-1}:7400 \\
   --credential viewer.pem --stream nyc/1 --frame-count 10 --timeout-s 90 --output -" > upgraded.h264
 """
@@ -48,7 +48,7 @@ REVOCATION_CHECK = """
 timeout 90 bash -c "until ssh lon-gateway-0 'cmp -s - /var/lib/viewcast/revocations.crl' < space/revocations.crl; do
   sleep 0.1; done"
 tar -c -C bundles/clients/nyc camera-3 | ssh nyc-gateway-0 'tar -x'
-ssh nyc-gateway-0 'cd camera-3 && viewcast camera $(cat options) --input -' < pattern.h264 2> revoked.log &
+ssh nyc-gateway-0 'cd camera-3 && viewcast camera $(cat options) --input - --playback' < pattern.h264 2> revoked.log &
 timeout 90 bash -c 'until grep -q revoked revoked.log; do sleep 0.1; done'
 """
 # A guest and two cameras are revoked after the backup, and the revocation of nyc/8 reaches no gateway. After the

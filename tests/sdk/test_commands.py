@@ -66,7 +66,7 @@ class CommandTest(SiteTestCase):
         repeater = self.site.start_process(
             ["sh", "-c", 'while cat "$0"; do :; done', sources[1]], stdout=subprocess.PIPE
         )
-        self.site.start_client("camera", "camera-1", "--input", "-", stdin=repeater.process.stdout)
+        self.site.start_client("camera", "camera-1", "--input", "-", "--playback", stdin=repeater.process.stdout)
         viewer = self.start_viewer("--rankings-from-stdin", stdin=subprocess.PIPE, bufsize=0)
 
         for index in (0, 1, 0):

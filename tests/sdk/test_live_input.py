@@ -166,3 +166,15 @@ class LiveInputTest(SiteTestCase):
         for client in clients:
             self.assertEqual(client.process.wait(TIMEOUT_S), 2)
             self.assertRegex(client.read_log(), "needs capture times.*framed.*--max-capture-delay-ms")
+
+    def test_an_undeclared_pipe_exits_with_both_remedies(self) -> None:
+        camera = self.site.start_client("camera", "camera-0", "--input", "-", stdin=subprocess.PIPE)
+        for client in [camera, self.start_sender()]:
+            self.assertEqual(client.process.wait(TIMEOUT_S), 2)
+            self.assertRegex(client.read_log(), "a pipe needs --playback.*--live")
+
+    def test_timestamps_accept_a_range_of_delays(self) -> None:
+        options = "--input - --format flv --timestamp-clock monotonic --capture-delay-ms 10 --max-capture-delay-ms 30"
+        self.site.start_client("camera", "camera-0", *options.split(), stdin=subprocess.PIPE).wait_for_log(
+            ": connected"
+        )

@@ -31,7 +31,7 @@ void add_input_options(CLI::App& command, InputOptions& options) {
                     {{"monotonic", TimestampClock::kMonotonic}, {"realtime", TimestampClock::kRealtime}},
                     "The FLV timestamps are capture times on this clock; implies --live")
       ->each([&options](const std::string& /*name*/) { options.timing.is_live = true; })
-      ->excludes("--max-capture-delay-ms");
+      ->excludes("--playback");
   loop->excludes("--live", "--max-capture-delay-ms", "--timestamp-clock");
   command
       .add_option("--sensor-fps", options.sensor_frames_per_second, "The sensor's nominal rate; measured by default")

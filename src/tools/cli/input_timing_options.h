@@ -1,4 +1,4 @@
-// The options with which `camera` and `audio send` declare a live input.
+// The options with which `camera` and `audio send` declare whether a pipe is live, and its delay.
 #pragma once
 
 #include "tools/command_line/client_options.h"
@@ -24,6 +24,10 @@ inline void add_live_options(CLI::App& command, InputTiming& timing, const std::
           "--capture-delay-ms", [&timing](double delay_ms) { timing.min_capture_delay = from_milliseconds(delay_ms); },
           "The shortest such time; 0 by default")
       ->check(CLI::Range(0.0, 5000.0));
+  command
+      .add_flag("--playback", timing.allows_piped_file,
+                "The input is a pipe that carries a file. Its capture times are the times of playback")
+      ->excludes("--live", "--max-capture-delay-ms");
 }
 
 }  // namespace viewcast

@@ -23,6 +23,7 @@ enum class TimestampClock : uint8_t { kUndeclared, kMonotonic, kRealtime };
 // The operator's declarations about an input.
 struct InputTiming {
   bool is_live = false;
+  bool allows_piped_file = false;  // Without it, a pipe that is not live is refused.
   TimestampClock timestamp_clock = TimestampClock::kUndeclared;
   // The range of the delay from a capture to its timestamp, or without a timestamp_clock to its write.
   Duration min_capture_delay{};

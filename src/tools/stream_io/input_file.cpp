@@ -4,7 +4,6 @@
 #include <poll.h>
 #include <sys/stat.h>
 
-#include "platform/log/log.h"
 #include "platform/runtime/process_clock.h"
 
 namespace viewcast {
@@ -33,8 +32,12 @@ InputFile::InputFile(const std::string& path, const InputTiming& timing)
     throw InputError("cannot open: " + std::generic_category().message(errno));
   if (isatty(file_.get()) != 0) throw InputError("the input is a terminal; use a pipe or a file");
   if (timing.is_live && S_ISREG(status.st_mode)) throw InputError("--live needs a pipe, not a regular file");
-  if (!timing.is_live && !S_ISREG(status.st_mode))
-    write_log_line("playing the pipe like a file, with the times of playback; a camera or microphone needs --live");
+  // The data of a pipe, socket or capture device does not tell whether it comes from a sensor or from a file.
+  if (!timing.is_live && !timing.allows_piped_file && lseek(file_.get(), 0, SEEK_CUR) < 0) {
+    throw InputError(
+        "a pipe needs --playback if it carries a file, or --live with capture times or "
+        "--max-capture-delay-ms if it carries a camera or microphone");
+  }
   chunk_.resize(kChunkSize);
   poll_readable();
 }

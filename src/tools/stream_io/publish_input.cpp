@@ -2,6 +2,7 @@
 
 #include "platform/log/log.h"
 #include "sdk/client/publisher_inspection.h"
+#include "tools/stream_io/capture_time_selector.h"
 #include "tools/stream_io/connection_log.h"
 #include "tools/stream_io/frame_layers.h"
 #include "tools/stream_io/input_monitor.h"
@@ -29,7 +30,7 @@ class InputPublisher {
       : reader_(options, monitor_),
         publisher_(create_publisher(connection, options)),
         connection_log_(connection),
-        is_live_(options.timing.is_live) {}
+        timing_(options.timing) {}
 
   void publish_frames() {
     while (!reader_.is_finished()) {
@@ -39,7 +40,7 @@ class InputPublisher {
       if (status.is_connected && std::exchange(is_off_air_, status.is_off_air) != status.is_off_air) {
         write_log_line("the camera is {} the air", is_off_air_ ? "off" : "on");
       }
-      if (is_live_) {
+      if (timing_.is_live) {
         publish_on_arrival();
       } else {
         publish_on_tick();
@@ -64,11 +65,12 @@ class InputPublisher {
   void publish_on_arrival() {
     reader_.read_for(kStatusInterval);
     if (!has_connected_ && !publisher_.get_status().is_connected) reader_.get_backlog().drop_frames();
+    const Duration tick_period = from_seconds(1 / publisher_.get_status().frames_per_second);
     while (const auto frame = reader_.get_backlog().take_frame()) {
       VIEWCAST_ASSERT(frame->capture_interval.has_value());
       const TimeInterval& interval = *frame->capture_interval;
-      capture_time_ = std::max(interval.get_middle(), capture_time_ + 1us);
-      publish_frame(*frame, capture_time_.count(), 0, compute_capture_error(capture_time_, interval));
+      const Duration capture_time = time_selector_.select_time(interval, timing_.has_write_bound() ? tick_period : 0us);
+      publish_frame(*frame, capture_time.count(), 0, compute_capture_error(capture_time, interval));
       monitor_.check_age(read_api_clock() - interval.minimum, get_gateway_silence(*publisher_.get_handle()).deadline);
     }
   }
@@ -90,10 +92,10 @@ class InputPublisher {
   InputReader reader_;
   Publisher publisher_;
   ConnectionLog connection_log_;
-  bool is_live_;
+  InputTiming timing_;
   bool has_connected_ = false;  // Nothing is published before the first connection.
   bool is_off_air_ = false;
-  Duration capture_time_ = kDistantPast.time_since_epoch();  // Of the last frame of a live input.
+  CaptureTimeSelector time_selector_;
 };
 
 }  // namespace

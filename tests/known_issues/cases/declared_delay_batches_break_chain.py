@@ -9,7 +9,4 @@ from harness.inter_coded_pipe import check_lost_frames
 DELAYS_S = [2 / 30, 1 / 30, 0] * 140
 DELAY_RANGE_MS = None if IS_CONTROL else (0, 80)
 
-run_case(
-    lambda: check_lost_frames("framed", 30, DELAYS_S, max_lost_count=42, delay_range_ms=DELAY_RANGE_MS),
-    expected_failure="intermittent",
-)
+run_case(lambda: check_lost_frames("framed", 30, DELAYS_S, max_lost_count=42, delay_range_ms=DELAY_RANGE_MS))

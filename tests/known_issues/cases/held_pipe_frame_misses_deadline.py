@@ -1,7 +1,8 @@
 """A 15 fps `framed` pipe without capture times skips every 21st exposure. Its frames reach `camera --live`
-270 ms after their exposure, and the deadline is 300 ms. In the control, they take 200 ms.
+200 ms after their exposure, and the deadline is 300 ms. The control skips none.
 
-Expected: every frame is delivered, since all arrive in time.
+Expected: every frame is delivered, since all arrive in time. InputReaderTest.AFrameAfterASkippedExposureIsNotDelayed
+detects a delay below the 100 ms that remain here.
 """
 
 from harness.case import IS_CONTROL, run_case
@@ -9,13 +10,12 @@ from harness.inter_coded_pipe import check_lost_frames
 
 
 def check_frames():
-    delay_ms = 200 if IS_CONTROL else 270
     return check_lost_frames(
         "framed",
         15,
-        [index // 20 / 15 for index in range(210)],
+        [0 if IS_CONTROL else index // 20 / 15 for index in range(210)],
         max_lost_count=8,
-        delay_range_ms=(delay_ms - 10, delay_ms),
+        delay_range_ms=(190, 200),
     )
 
 

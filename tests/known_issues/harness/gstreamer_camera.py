@@ -35,6 +35,7 @@ def format_connection_properties(credential_name):
 def start_piped_camera(encoder):
     camera = start_process(
         f"exec gst-launch-1.0 viewcastsink name=sink {format_connection_properties('camera-0')} "
+        "max-capture-delay-ms=20 "
         f"fdsrc do-timestamp=true blocksize={WIDTH * HEIGHT * 3 // 2} ! "
         f"video/x-raw,format=I420,width={WIDTH},height={HEIGHT},framerate=15/1 ! rawvideoparse use-sink-caps=true ! "
         f"queue ! {encoder} ! sink.sink_0",

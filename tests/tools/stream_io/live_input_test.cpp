@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <thread>
 
 #include "core/base/error.h"
 #include "platform/runtime/process_clock.h"
@@ -131,27 +132,48 @@ TEST(InputReaderTest, EitherInputContinuesAfterTheOtherHasEnded) {
   }
 }
 
-// Returns the capture interval of a `framed` key frame that a live input has read from a pipe.
-std::optional<TimeInterval> read_live_frame(Duration stated_time) {
-  std::array<int, 2> descriptors{};
-  EXPECT_EQ(pipe(descriptors.data()), 0);
-  const FileDescriptor read_end(descriptors[0]);
-  const FileDescriptor write_end(descriptors[1]);
-  const FrameHeader header{.version = 2, .is_keyframe = 1, .capture_time_us = stated_time.count()};
-  EXPECT_GT(write(write_end.get(), &header, sizeof header), 0);
-  InputMonitor monitor;
-  InputReader reader({.paths = {"/dev/fd/" + std::to_string(read_end.get())},
-                      .format = InputFormat::kFramed,
-                      .timing = {.is_live = true}},
-                     monitor);
-  reader.read_for(60s);
-  return reader.get_backlog().take_frame().value().capture_interval;
+// A live input that reads `framed` key frames from a pipe.
+class LivePipe {
+ public:
+  explicit LivePipe(std::optional<Duration> max_capture_delay = std::nullopt) {
+    std::array<int, 2> descriptors{};
+    EXPECT_EQ(pipe(descriptors.data()), 0);
+    const FileDescriptor read_end(descriptors[0]);
+    write_end_ = std::make_unique<FileDescriptor>(descriptors[1]);
+    reader_ =
+        std::make_unique<InputReader>(InputOptions{.paths = {"/dev/fd/" + std::to_string(read_end.get())},
+                                                   .format = InputFormat::kFramed,
+                                                   .timing = {.is_live = true, .max_capture_delay = max_capture_delay}},
+                                      monitor_);
+  }
+
+  // Writes a frame, and reads without waiting. Empty if the reader withholds the frame.
+  std::optional<TimeInterval> read_capture_interval(Duration stated_time) {
+    const FrameHeader header{.version = 2, .is_keyframe = 1, .capture_time_us = stated_time.count()};
+    EXPECT_GT(write(write_end_->get(), &header, sizeof header), 0);
+    reader_->read_for(0us);
+    return reader_->get_backlog().take_frame().value_or(EncodedFrame{}).capture_interval;
+  }
+
+ private:
+  InputMonitor monitor_;
+  std::unique_ptr<FileDescriptor> write_end_;
+  std::unique_ptr<InputReader> reader_;
+};
+
+TEST(InputReaderTest, AFrameAfterASkippedExposureIsNotDelayed) {
+  LivePipe input(270ms);
+  for (int index = 1; index <= 63; ++index) {
+    std::this_thread::sleep_for(index % 21 == 0 ? 20ms : 10ms);
+    EXPECT_TRUE(input.read_capture_interval(0us)) << index;
+  }
 }
 
 TEST(InputReaderTest, ALiveFrameKeepsItsStatedTimeAndIsRefusedWithoutOne) {
   const Duration time = read_api_clock() - 1s;
-  EXPECT_EQ(read_live_frame(time), (TimeInterval{time, time}));
-  EXPECT_THAT([] { read_live_frame(0us); }, testing::ThrowsMessage<InputError>(HasSubstr("--max-capture-delay-ms")));
+  EXPECT_EQ(LivePipe().read_capture_interval(time), (TimeInterval{time, time}));
+  EXPECT_THAT([] { LivePipe().read_capture_interval(0us); },
+              testing::ThrowsMessage<InputError>(HasSubstr("--max-capture-delay-ms")));
 }
 
 }  // namespace
