@@ -2,7 +2,8 @@
 restored, and the viewer is issued again before the gateways' lists are copied into it.
 
 Expected: the gateway refuses that credential, because its issuer lacked the revocation. With the gateway's list, the
-space reports that and issues one that the gateway accepts. The control omits the first copy.
+space reports that and issues one that the gateway accepts. The space's new list still revokes the first credential.
+The control omits the first copy.
 """
 
 import os
@@ -23,7 +24,7 @@ def check_credential():
     if not IS_CONTROL:
         replace_space(shutil.copytree("space", "copy"))
     shutil.copytree("space", "backup")
-    run_viewcast("credential", "issue", "space", "viewer", "nyc/critic")
+    shutil.copy(run_viewcast("credential", "issue", "space", "viewer", "nyc/critic").stdout.strip(), "first.pem")
     run_viewcast("credential", "revoke", "space", "viewer", "nyc/critic")
     path = copy_gateway_bundle("nyc-gateway-0")
     shutil.copy("space/revocations.crl", path.parent)
@@ -35,8 +36,16 @@ def check_credential():
     shutil.copy(path.with_name("revocations.crl"), "space/nyc-gateway-0.crl")
     warning = run_viewcast("credential", "issue", "space", "viewer", "nyc/critic", check=False).stderr
     exit_code = run_viewcast("gateway", path, "--check", check=False).returncode
-    is_expected = "is revoked" in refusal and "is now revoked" in warning and exit_code == 0
-    return is_expected, "a refusal, a warning, and exit code 0", f"{refusal!r}, {warning!r}, {exit_code}"
+    shutil.copy("space/revocations.crl", path.parent)
+    run_viewcast("gateway", path, "--check")
+    shutil.copy("first.pem", credential)
+    first_refusal = run_viewcast("gateway", path, "--check", check=False).stderr
+    are_refused = "is revoked" in refusal and "is revoked" in first_refusal
+    return (
+        are_refused and "is now revoked" in warning and exit_code == 0,
+        "a refusal, a warning, exit code 0, and a refusal",
+        f"{refusal!r}, {warning!r}, {exit_code}, {first_refusal!r}",
+    )
 
 
 run_case(check_credential)
