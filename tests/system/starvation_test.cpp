@@ -12,14 +12,17 @@ TEST_F(StarvationTest, StallsCostQualityAndNoPromise) {
   scenario_.stream.mbps = 0.1;
   scenario_.deadline_ms = 500;
   for (size_t site_index = 0; site_index < 3; ++site_index) {
-    scenario_.sites[site_index].wall_clock_error_ms.reset();
     add_viewer(scenario_, site_index, {"a/0", "a/1"});
     add_viewer(scenario_, site_index, {"a/0", "b/0", "c/0"});
   }
   add_event(0, {}, scenario::SetCamera{.stream = "a/0", .publish_delay_ms = 300});
   for (scenario_.seed = 1; scenario_.seed <= 20; ++scenario_.seed) {
     SCOPED_TRACE(scenario_.seed);
-    run_scenario(6, {.stalls = {.probability = 0.8, .max_duration_ms = 60}});
+    // The limits on quality apply to the run with references.
+    for (const auto error_ms : {std::optional<double>(), std::optional(6.0)}) {
+      for (scenario::Site& site : scenario_.sites) site.wall_clock_error_ms = error_ms;
+      run_scenario(6, {.stalls = {.probability = 0.8, .max_duration_ms = 60}});
+    }
     EXPECT_GT(report_.scores.view_quality, 0.1);
     EXPECT_LT(report_.scores.view_quality, 0.9);
   }

@@ -1,6 +1,7 @@
 // The first frames of a layer that a camera adds, at a relay and at the site behind it.
 #include <gmock/gmock.h>
 
+#include "core/clock/reference_reading.h"
 #include "core/gateway/gateway_network.h"
 #include "core/wire/view_messages.h"
 
@@ -20,7 +21,11 @@ class NewLayerTest : public testing::Test {
       if (site_index != 1) config.peers = {{.addresses = {make_address(1, 0)}}};
       nodes_.push_back(&network_.start_gateway(site_index, config));
     }
-    network_.run_for(5s);
+    // Packets alone cannot prove a round trip of 480 ms. The references are held over after these readings.
+    for (int count = 0; count < 20; ++count) {
+      for (GatewayNode* node : nodes_) node->gateway.record_reference_reading({node->get_time(), node->true_time, 2ms});
+      network_.run_for(kReferenceReadingInterval);
+    }
     camera_ = &network_.connect_peer(*nodes_[0], {.role = Role::kCamera, .site_name = "site0"});
   }
 
