@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cmath>
 #include <map>
 
 #include "daemon/config/gateway_file.h"
@@ -99,6 +100,12 @@ bool is_selected(const RecordedFrame& frame, const ExportOptions& options, uint6
 }
 
 bool write_point_clouds(RecordingReader& reader, const ExportOptions& options, uint64_t start_time_ns) {
+  const auto to_log_time_ns = [start_time_ns](double seconds) {
+    constexpr double kMaxSeconds = 4e9;
+    return start_time_ns + static_cast<uint64_t>(std::min(seconds, kMaxSeconds) * 1e9);
+  };
+  reader.skip_chunks_outside(
+      {to_log_time_ns(options.start_seconds), to_log_time_ns(options.start_seconds + options.duration_seconds)});
   PlyWriter writer(options.output_directory, start_time_ns);
   rgbd::PayloadDecoder decoder;
   std::map<std::string, std::pair<size_t, std::string>> failures;  // Each stream's count, and its last error.
@@ -130,8 +137,9 @@ bool write_point_clouds(RecordingReader& reader, const ExportOptions& options, u
 
 bool export_recording(const ExportOptions& options) {
   std::string layout;
-  const RecordingSummary summary =
-      summarize_file(options.file, [&](std::string_view text) { layout = merge_layouts(layout, text, options.file); });
+  const RecordingSummary summary = summarize_file(
+      options.file, [&](std::string_view text) { layout = merge_layouts(layout, text, options.file); },
+      /*uses_index=*/options.start_seconds > 0 || std::isfinite(options.duration_seconds));
   for (const std::string& stream : options.streams) check_stream(options.file, summary, stream);
   if (options.is_layout_only && layout.empty())
     throw InputError(fmt::format("{}: has no layout", options.file.string()));

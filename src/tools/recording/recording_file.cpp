@@ -10,11 +10,12 @@ std::ifstream open_recording(const std::filesystem::path& file) {
   return input;
 }
 
-RecordingSummary summarize_file(const std::filesystem::path& file,
-                                std::function<void(std::string_view)> layout_handler) {
+RecordingSummary summarize_file(const std::filesystem::path& file, std::function<void(std::string_view)> layout_handler,
+                                bool uses_index) {
   std::ifstream input = open_recording(file);
   RecordingReader reader(input, file);
   reader.set_layout_handler(std::move(layout_handler));
+  if (uses_index) reader.skip_chunks_outside({});
   RecordingSummary summary = summarize_recording(reader);
   if (!reader.get_damage().empty()) write_log_line("warning: {}", reader.get_damage());
   if (summary.streams.empty() && summary.tracks.empty())

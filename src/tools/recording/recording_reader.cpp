@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <bitset>
 #include <charconv>
+#include <ranges>
+#include <set>
 #include <utility>
 
 #include "core/base/error.h"
@@ -162,7 +164,7 @@ void RecordingReader::skip_damage(std::string_view cause, uint64_t search_end_of
   const bool is_at_end = input_.eof();
   const bool is_between_records = is_at_end && input_.gcount() == 0 && file_offset_ == record_offset_;
   chunk_records_ = FieldReader();
-  if (search_count_++ == 0) read_summary_channels();
+  if (search_count_++ == 0) read_summary_section();
   is_finished_ = search_count_ > kMaxSearchCount || !seek_next_chunk(search_end_offset);
   const FileIntegrity end_integrity = is_between_records ? FileIntegrity::kUnfinished : FileIntegrity::kTruncated;
   record_damage(cause, is_at_end && is_finished_ ? end_integrity : FileIntegrity::kCorrupt);
@@ -209,7 +211,7 @@ bool RecordingReader::seek_next_chunk(uint64_t end_offset) {
   return false;
 }
 
-void RecordingReader::read_summary_channels() {
+void RecordingReader::read_summary_section() {
   constexpr size_t kTrailerSize = kFooterSize + kMagic.size();
   input_.clear();
   const std::streamoff file_size = input_.seekg(0, std::ios::end).tellg();
@@ -228,9 +230,45 @@ void RecordingReader::read_summary_channels() {
     for (Opcode opcode{}; (opcode = Opcode{records.read_integer<uint8_t>()}) != Opcode::kFooter;) {
       const FieldReader fields(records.read_bytes(records.read_integer<uint64_t>()));
       if (opcode == Opcode::kChannel) add_channel(fields);
+      if (opcode == Opcode::kChunkIndex) add_chunk_index(fields);
     }
   } catch (const MalformedRecord&) {
     return;  // decode_message reports each channel that stays unknown.
+  }
+}
+
+void RecordingReader::add_chunk_index(FieldReader fields) {
+  ChunkIndex chunk{.times = {fields.read_integer<uint64_t>(), fields.read_integer<uint64_t>()}};
+  const auto offset = fields.read_integer<uint64_t>();
+  const auto chunk_size = fields.read_integer<uint64_t>();
+  for (FieldReader entries(fields.read_sized_bytes()); !entries.get_remaining_bytes().empty();) {
+    chunk.channel_ids.push_back(entries.read_integer<uint16_t>());
+    entries.read_integer<uint64_t>();  // The offset of the channel's message index.
+  }
+  chunk.end_offset = offset + chunk_size + fields.read_integer<uint64_t>();
+  // file_offset_ is the end of the summary section.
+  if (offset < chunk.end_offset && chunk.end_offset < file_offset_)
+    chunk_indexes_.try_emplace(offset, std::move(chunk));
+}
+
+void RecordingReader::skip_chunks_outside(LogTimeRange range) {
+  const uint64_t offset = file_offset_;
+  read_summary_section();
+  seek_file(offset);
+  std::set<uint16_t> used_channel_ids;
+  uint64_t latest_start_time_ns = UINT64_MAX;  // The earliest frame is not later.
+  for (ChunkIndex& chunk : std::views::values(chunk_indexes_)) {
+    const auto [start_time_ns, end_time_ns] = chunk.times;
+    chunk.is_skipped = !chunk.channel_ids.empty() && start_time_ns > latest_start_time_ns &&
+                       (start_time_ns > range.end_time_ns || end_time_ns < range.start_time_ns);
+    for (const uint16_t channel_id : chunk.channel_ids) {
+      const auto channel = channels_.find(channel_id);
+      const bool is_known = channel != channels_.end();
+      if (used_channel_ids.insert(channel_id).second || !is_known || channel->second.is_layout)
+        chunk.is_skipped = false;
+      if (is_known && !channel->second.stream_name.empty())
+        latest_start_time_ns = std::min(latest_start_time_ns, end_time_ns);
+    }
   }
 }
 
@@ -239,6 +277,10 @@ RecordingReader::Record RecordingReader::read_record() {
     const Opcode opcode{chunk_records_.read_integer<uint8_t>()};
     if (opcode == Opcode::kChunk) throw MalformedRecord("a chunk contains a chunk");
     return {opcode, FieldReader(chunk_records_.read_bytes(chunk_records_.read_integer<uint64_t>()))};
+  }
+  while (chunk_indexes_.contains(file_offset_) && chunk_indexes_.at(file_offset_).is_skipped) {
+    seek_file(chunk_indexes_.at(file_offset_).end_offset);
+    search_offset_ = file_offset_;
   }
   record_offset_ = file_offset_;
   FieldReader header = read_file_bytes(kRecordHeaderSize);

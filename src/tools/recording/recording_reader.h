@@ -23,6 +23,12 @@ enum class FileIntegrity : uint8_t {
   kCorrupt,
 };
 
+// Of log times, including both ends. By default it is empty.
+struct LogTimeRange {
+  uint64_t start_time_ns = UINT64_MAX;
+  uint64_t end_time_ns = 0;
+};
+
 class RecordingReader {
  public:
   // Throws InputError if `input`, which must outlive the reader, has neither MCAP's initial magic number nor a chunk.
@@ -32,6 +38,9 @@ class RecordingReader {
   // The frame's views are valid until the next call. Throws InputError for a chunk with lz4 compression, or another
   // format version.
   std::optional<RecordedFrame> read_frame();
+  // If the file has an intact index, read_frame skips the chunks outside `range`, except those that describe the file:
+  // with a layout, with the first message of a channel, or possibly with the earliest frame. Call it before read_frame.
+  void skip_chunks_outside(LogTimeRange range);
   // Describes the first damage. After the last frame, it is empty if the data section was complete.
   [[nodiscard]] const std::string& get_damage() const { return damage_; }
   // Rises wherever records are missing.
@@ -54,6 +63,13 @@ class RecordingReader {
     uint32_t tick_period_us = 0;
   };
 
+  struct ChunkIndex {
+    LogTimeRange times;
+    uint64_t end_offset = 0;            // After its message indexes.
+    std::vector<uint16_t> channel_ids;  // Empty if they are unknown.
+    bool is_skipped = false;
+  };
+
   std::optional<RecordedFrame> process_record(const Record& record);
   void record_damage(std::string_view cause, FileIntegrity integrity);
   bool has_final_magic();
@@ -61,7 +77,8 @@ class RecordingReader {
   void seek_file(uint64_t offset);
   ByteSpan read_search_block(MutableByteSpan block);
   bool seek_next_chunk(uint64_t end_offset);
-  void read_summary_channels();
+  void read_summary_section();
+  void add_chunk_index(FieldReader fields);
   Record read_record();
   FieldReader read_file_bytes(size_t size);
   void open_chunk(FieldReader fields);
@@ -77,7 +94,8 @@ class RecordingReader {
   ByteVector decompressed_;
   FieldReader chunk_records_;  // What is left of the open chunk, in one of the two buffers.
   std::map<uint16_t, Channel> channels_;
-  bool follows_chunk_ = false;  // The last record of the file was a chunk or its index.
+  std::map<uint64_t, ChunkIndex> chunk_indexes_;  // By offset.
+  bool follows_chunk_ = false;                    // The last record of the file was a chunk or its index.
   bool is_finished_ = false;
   std::string damage_;
   size_t damage_count_ = 0;

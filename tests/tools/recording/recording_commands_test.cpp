@@ -5,6 +5,7 @@
 
 #include <fstream>
 #include <future>
+#include <sstream>
 
 #include "core/base/error.h"
 #include "platform/files/read_file.h"
@@ -121,6 +122,27 @@ TEST(ExportRecordingTest, KeepsTheLayoutOfASiteThatLeftAndFailsForADamagedChunk)
   options.output_directory = directory.get_path() / "damaged";
   EXPECT_FALSE(export_recording(options));
   EXPECT_TRUE(exists(options.output_directory / "nyc-cameras.toml"));
+}
+
+TEST(RecordingIndexTest, AReaderSkipsTheChunksThatNeitherDescribeTheFileNorOverlapItsRange) {
+  std::string content;
+  RecordingWriter writer([&](ByteSpan bytes) { content.append(bytes.begin(), bytes.end()); });
+  for (uint64_t time_ns = 1; time_ns <= 9; ++time_ns) {
+    if (time_ns == 3) writer.write_layout(time_ns, "{}");
+    writer.write_frame({.stream_name = time_ns == 8 ? "lon/1" : "lon/0", .instant_time_ns = time_ns});
+    writer.flush_chunk();
+  }
+  const auto read_times_ns = [&content] {
+    std::istringstream input(content);
+    RecordingReader reader(input, "take.mcap");
+    reader.skip_chunks_outside({5, 6});
+    std::vector<uint64_t> times_ns;
+    while (const auto frame = reader.read_frame()) times_ns.push_back(frame->instant_time_ns);
+    return times_ns;
+  };
+  EXPECT_EQ(read_times_ns().size(), 9);  // It has no index yet.
+  writer.finish_file();
+  EXPECT_THAT(read_times_ns(), testing::ElementsAre(1, 3, 5, 6, 8));
 }
 
 TEST_F(RecordingCommandsTest, ExistingFileIsNotOverwritten) {
