@@ -468,9 +468,14 @@ std::map<SiteId, std::string> DataTrackService::list_unreachable_sites() const {
   for (const SiteDirectory::Entry& entry : std::views::values(directory_.get_entries())) {
     if (!entry.record.has_left) add_site(entry.record.layout.site_name);
   }
+  const std::vector<std::string>& listed_names = context_.config.site_names;
+  for (const std::string& name : listed_names) {
+    if (!directory_.get_entries().contains(make_site_id(name))) add_site(name);
+  }
   for (const PeerSiteConfig& peer : context_.config.peers) {
     if (!directory_.get_entries().contains(make_site_id(peer.site_name))) add_site(peer.site_name);
-    if (peer.site_name.empty() && !peer.is_sibling && std::ranges::none_of(peer.addresses, has_known_site))
+    if (listed_names.empty() && peer.site_name.empty() && !peer.is_sibling &&
+        std::ranges::none_of(peer.addresses, has_known_site))
       names.emplace(SiteId::kNone, "");
   }
   for (const DataTrackId& track : std::views::keys(router_.get_selections())) names.erase(track.site);

@@ -49,6 +49,7 @@ struct GatewayConfig {
   float frames_per_second = 15;
   SyncScope sync_scope = SyncScope::kSpace;  // Of the viewers that set none.
   Policy policy = Policy::kViewcast;
+  std::vector<std::string> site_names;  // Of the whole space; empty if they are not stated.
 
   std::vector<PeerSiteConfig> peers;
 

@@ -36,8 +36,8 @@ struct FrameEnvelope {
 
   static auto tie_fields(auto& self) {
     return std::tie(self.epoch, self.sequence, self.capture_time, self.site_stamp, self.grid_state, self.grid_offset,
-                    self.layer_count, self.reference_stamp, self.dependent_layer_mask,
-                    self.follows_skipped_frame, self.private_frame_count);
+                    self.layer_count, self.reference_stamp, self.dependent_layer_mask, self.follows_skipped_frame,
+                    self.private_frame_count);
   }
 };
 

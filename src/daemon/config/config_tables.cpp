@@ -165,7 +165,9 @@ void read_site(const TomlField& table, std::vector<std::string_view> further_key
 }
 
 void read_space(const TomlField& table, GatewayConfig& config) {
-  table.check_table({"frames_per_second", "deadline_ms", "sync_scope", "policy"});
+  table.check_table({"frames_per_second", "deadline_ms", "sync_scope", "policy", "sites"});
+  for (const TomlField& field : read_optional_array(table, "sites", kMaxSiteCount))
+    config.site_names.push_back(read_name(field));
   if (const auto field = table.find_field("frames_per_second")) {
     config.frames_per_second = static_cast<float>(field->read_number(0.1, kMaxFramesPerSecond));
   }

@@ -75,6 +75,7 @@ void append_site(std::string& text, const GatewayFile& file) {
   append_field(text, "deadline_ms", to_milliseconds(config.deadline));
   if (config.sync_scope == SyncScope::kSite) append_field(text, "sync_scope", std::string("site"));
   append_field(text, "policy", std::string(get_policy_name(config.policy)));
+  append_field(text, "sites", config.site_names);
 }
 
 void append_time(std::string& text, const TimeSourceConfig& time) {

@@ -182,6 +182,7 @@ GatewayFile make_gateway_file(const SpaceFile& space, const SiteDescription& sit
   file.gateway.gateway_index = gateway_index;
   file.listen_address = site.listen_addresses.at(gateway_index);
   for (const SiteDescription& peer : space.sites) {
+    file.gateway.site_names.push_back(peer.file.gateway.layout.site_name);
     const std::vector<std::string>& addresses = peer.file.addresses.public_addresses;
     if (&peer != &site && !addresses.empty())
       file.addresses.peers.push_back({peer.file.gateway.layout.site_name, addresses});

@@ -1,4 +1,5 @@
 """Two studios are connected and play music. One also lists a former address of the other under `[[peers]]`.
+Its file names both sites, as a bundle does.
 
 Expected (configuration.md: one reachable member is enough): `record --track '*/music'` has both, and exits with 0.
 """
@@ -14,7 +15,8 @@ def check_exit_code():
     space = WanSpace()
     space.add_mesh("ab")
     if not IS_CONTROL:
-        space.sites["b"] |= {"peers": [], "tables": '[[peers]]\naddresses = ["10.2.1.9:7400"]'}
+        tables = '[space]\nsites = ["a", "b"]\n[[peers]]\naddresses = ["10.2.1.9:7400"]'
+        space.sites["b"] |= {"peers": [], "tables": tables}
     space.start_sites()
     for site in "ab":
         options = space.get_connection_options("track", site, "music")
@@ -26,4 +28,4 @@ def check_exit_code():
     return result.returncode == 0, "exit code 0", f"{result.returncode}: {result.stderr.splitlines()[-1]}"
 
 
-run_case(check_exit_code, expected_failure="intermittent")
+run_case(check_exit_code)

@@ -22,7 +22,7 @@ def start_recorder(space, streams, duration_s):
 
 def count_recorded_frames(stream):
     lines = run_viewcast("replay", "take.mcap").stdout.splitlines()
-    return next(int(line.split()[1]) for line in lines if line.startswith(f"{stream}:"))
+    return sum(int(line.split()[1]) for line in lines if line.startswith(f"{stream}:"))
 
 
 def start_replay(space):

@@ -21,8 +21,8 @@ def publish_exposures(publisher, start_time_us, camera):
         publisher.publish_frame(bytes(500), capture_time_us=time_us, is_keyframe=is_keyframe)
 
 
-def view_cameras(cameras, delay_ms=20):
-    """`cameras` maps each stream, by rank, to its Camera. Returns the viewer after 13 s."""
+def start_cameras(cameras, delay_ms):
+    """`cameras` maps each stream, by rank, to its Camera. Returns the space."""
     space = WanSpace()
     space.add_mesh(sorted({stream.split("/")[0] for stream in cameras}), delay_ms=delay_ms, camera_count=2)
     space.start_sites()
@@ -35,6 +35,12 @@ def view_cameras(cameras, delay_ms=20):
     for publisher, camera in zip(publishers, cameras.values(), strict=True):
         start_thread(publish_exposures, publisher, start_time_us, camera)
     time.sleep(4)
+    return space
+
+
+def view_cameras(cameras, delay_ms=20):
+    """Returns a viewer of start_cameras after 13 s."""
+    space = start_cameras(cameras, delay_ms)
     viewer = space.open_viewer("a", list(cameras), sync_scope="site")
     time.sleep(13)
     return viewer

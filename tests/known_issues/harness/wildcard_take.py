@@ -7,11 +7,11 @@ from harness.case import VIEWCAST, require_condition, run_viewcast, start_proces
 from harness.wan_space import WanSpace
 
 
-def check_wildcard_take(recorder_peers, is_cut_off=True):
+def check_wildcard_take(recorder_peers, is_cut_off=True, tables=""):
     """Returns the result of a case that expects exit code 0 exactly if the recording has a/music."""
     space = WanSpace()
     space.add_mesh("ab")
-    space.sites["b"]["peers"] = recorder_peers
+    space.sites["b"] |= {"peers": recorder_peers, "tables": tables}
     space.set_link("a", "b", loss_ratio=1 if is_cut_off else 0)
     space.start_sites()
     for site in "ab":

@@ -7,6 +7,17 @@
 namespace viewcast::recording {
 namespace {
 
+TEST(ReplayTimelineTest, TicksThatMovedByHalfAPeriodGetConsecutiveLiveTicks) {
+  constexpr int64_t kPeriodUs = 60'000;
+  ReplayTimeline timeline(0, 0, Duration(kPeriodUs));
+  EXPECT_EQ(timeline.schedule_tick_us(0, 0, 0), 0);
+  for (int64_t index = 1; index < 10; ++index) {
+    const int64_t jitter_us = index % 2 == 0 ? -100 : 100;
+    const int64_t recorded_time_us = (index * kPeriodUs) + (kPeriodUs / 2) + jitter_us;
+    EXPECT_EQ(timeline.schedule_tick_us(1000 * recorded_time_us, 0, 0), (index + 1) * kPeriodUs);
+  }
+}
+
 TEST(ReplayTimelineTest, AStallPostponesAllLaterTimesByWholePeriods) {
   ReplayTimeline timeline(5'000'000'000, 1'000'000, 40ms);
   EXPECT_EQ(timeline.schedule_time_us(5'100'000'000, 1'150'000), 1'100'000);

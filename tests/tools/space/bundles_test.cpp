@@ -59,6 +59,7 @@ TEST_F(BundlesTest, EachMachineGetsItsOwnFiles) {
   const GatewayFile lon = load_gateway_file(bundles_ / "gateways/lon-gateway-0/gateway.toml");
   EXPECT_EQ(lon.gateway.deadline, 350ms);
   EXPECT_EQ(lon.gateway.sync_scope, SyncScope::kSite);
+  EXPECT_THAT(lon.gateway.site_names, testing::UnorderedElementsAre("lon", "nyc"));
   EXPECT_EQ(lon.time, TimeSourceConfig{});
   EXPECT_EQ(lon.http, HttpConfig{.listen_address = SocketAddress::from_ipv4(0x7F000001, 7480)});
   EXPECT_THAT(lon.addresses.peers, ElementsAre(AddressTexts::Peer{"nyc", {"nyc.test:7400", "[2001:db8::1]:7401"}}));
