@@ -131,13 +131,4 @@ void ClientEndpoint::on_message(TimePoint now, PeerId peer, Topic topic, ByteSpa
   on_gateway_message(now, peer, topic, message);
 }
 
-GatewaySilence ClientEndpoint::measure_gateway_silence(const GatewayState* active_gateway, Duration deadline) const {
-  if (active_gateway == nullptr) return {.deadline = deadline};
-  const PathStatus path = transport_.get_path_status(active_gateway->peer);
-  // The part of clock_error that exceeds inbound_delay is transient.
-  return {.duration = get_time() - active_gateway->last_receive_time,
-          .deadline = deadline,
-          .arrival_age = path.one_way_delay + std::min(path.clock_error, path.inbound_delay)};
-}
-
 }  // namespace viewcast

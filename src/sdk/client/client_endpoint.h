@@ -48,8 +48,6 @@ class ClientEndpoint : public Endpoint, protected TransportListener {
 
   [[nodiscard]] Transport& get_transport() { return transport_; }
   [[nodiscard]] const Transport& get_transport() const { return transport_; }
-  // active_gateway is null if there is none.
-  [[nodiscard]] GatewaySilence measure_gateway_silence(const GatewayState* active_gateway, Duration deadline) const;
   [[nodiscard]] const Identity& get_identity() const;
   [[nodiscard]] bool is_gateway(PeerId peer) const;
   // Ends every session, and dials no more.

@@ -150,7 +150,7 @@ uint64_t viewcast::count_unacknowledged_frames(viewcast_publisher& publisher) {
   return publisher.endpoint.count_unacknowledged_frames();
 }
 
-GatewaySilence viewcast::get_gateway_silence(viewcast_publisher& publisher) {
+Duration viewcast::get_space_deadline(viewcast_publisher& publisher) {
   const auto lock = publisher.endpoint.lock_state();
-  return publisher.endpoint.get_gateway_silence();
+  return publisher.endpoint.get_space_deadline();
 }

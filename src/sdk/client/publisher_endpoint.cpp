@@ -139,10 +139,6 @@ void PublisherEndpoint::create_frames(TimePoint now, Duration capture_error, std
   if (state_.needs_receipt) unacknowledged_frames_.add_frame(frame_number, envelope_.layer_count);
 }
 
-GatewaySilence PublisherEndpoint::get_gateway_silence() const {
-  return measure_gateway_silence(selector_.get_active_gateway(), deadline_);
-}
-
 bool PublisherEndpoint::is_connected() const {
   const GatewayState* active = selector_.get_active_gateway();
   return active != nullptr && get_time() - active->last_receive_time < kConnectionTimeout;

@@ -37,7 +37,7 @@ class PublisherEndpoint final : public ClientEndpoint {
   [[nodiscard]] uint64_t count_unacknowledged_frames() const { return unacknowledged_frames_.get_frame_count(); }
   [[nodiscard]] bool is_replaced() const { return is_replaced_; }
   [[nodiscard]] viewcast_publisher_status get_status() const;
-  [[nodiscard]] GatewaySilence get_gateway_silence() const;
+  [[nodiscard]] Duration get_space_deadline() const { return deadline_; }
   // Throws InputError for a layer that the publisher does not have.
   [[nodiscard]] viewcast_layer_advice get_layer_advice(size_t layer_index) const;
 

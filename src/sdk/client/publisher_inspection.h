@@ -6,15 +6,9 @@
 
 namespace viewcast {
 
-struct GatewaySilence {
-  Duration duration{};  // Since the active gateway's last packet. 0 without an active gateway.
-  Duration deadline{};  // Of the space.
-  // The least age that the active gateway can prove for a payload: the path's delay plus its clock error.
-  Duration arrival_age{};
-};
-
-GatewaySilence get_gateway_silence(viewcast_publisher& publisher);
-GatewaySilence get_gateway_silence(viewcast_track_client& client);
+// The space's deadline, or its default until a gateway has stated it.
+Duration get_space_deadline(viewcast_publisher& publisher);
+Duration get_space_deadline(viewcast_track_client& client);
 
 // Makes the gateways acknowledge the publisher's frames. Call it before the first frame.
 void request_receipts(viewcast_publisher& publisher);

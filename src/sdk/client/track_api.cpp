@@ -241,9 +241,9 @@ const char* viewcast_track_client_get_connection_error(viewcast_track_client* cl
   return error != nullptr ? error : "no active gateway answers";
 }
 
-GatewaySilence viewcast::get_gateway_silence(viewcast_track_client& client) {
+Duration viewcast::get_space_deadline(viewcast_track_client& client) {
   const auto lock = client.endpoint.lock_state();
-  return client.endpoint.get_gateway_silence();
+  return client.endpoint.get_space_deadline();
 }
 
 uint64_t viewcast::count_unacknowledged_messages(viewcast_track_client& client) {

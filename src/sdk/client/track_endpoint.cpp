@@ -76,10 +76,6 @@ std::optional<ReferenceStamp> TrackEndpoint::read_space_clock(TimePoint now) con
   return stamps.reference_stamp;
 }
 
-GatewaySilence TrackEndpoint::get_gateway_silence() const {
-  return measure_gateway_silence(selector_.get_active_gateway(), deadline_);
-}
-
 bool TrackEndpoint::is_connected() const {
   const GatewayState* active = selector_.get_active_gateway();
   return active != nullptr && active->is_responsive(get_time()) && (subscriber_ || find_active_grant() != nullptr);

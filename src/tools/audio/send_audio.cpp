@@ -137,7 +137,7 @@ class AudioSender {
     if (dropped_duration_ > (options_.timing.is_live ? kMaxLiveBacklog : 0s))
       throw std::runtime_error(viewcast_get_last_error());
     connection_log_.record_state(client_);
-    monitor_.check_age(read_api_clock() - interval.minimum, get_gateway_silence(*client_.get_handle()).deadline);
+    monitor_.check_age(read_api_clock() - interval.minimum, get_space_deadline(*client_.get_handle()));
   }
 
   SendOptions options_;

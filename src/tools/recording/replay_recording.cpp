@@ -22,6 +22,7 @@
 #include "core/base/identifiers.h"
 #include "platform/log/log.h"
 #include "sdk/client/publisher_inspection.h"
+#include "tools/recording/acknowledgement_wait.h"
 #include "tools/recording/recording_commands.h"
 #include "tools/recording/recording_file.h"
 #include "tools/recording/replay_selection.h"
@@ -40,7 +41,6 @@ namespace {
 constexpr Duration kLingerTime = 500ms;
 // A longer interval without frames is shortened to this.
 constexpr double kMaxGapSeconds = 10;
-constexpr Duration kReceiptPollInterval = 20ms;
 constexpr int kMaxRewindCount = 8;
 constexpr Duration kMaxTickAge = 50ms;
 // Of an instant. A file of another writer may have unrelated capture times.
@@ -126,17 +126,19 @@ class Replayer {
     }
   }
 
-  // Waits for the last acknowledgements. Returns false, and logs an error, if a frame has none.
+  uint64_t count_unacknowledged_frames() {
+    uint64_t frame_count = 0;
+    for (Camera& camera : cameras_)
+      frame_count += viewcast::count_unacknowledged_frames(*camera.publisher.get_handle());
+    return frame_count;
+  }
+
+  // Returns false, and logs an error, if a frame has no acknowledgement.
   bool check_receipts() {
-    const TimePoint start_time = read_process_clock();
     bool is_complete = true;
     for (Camera& camera : cameras_) {
-      viewcast_publisher& handle = *camera.publisher.get_handle();
-      const TimePoint timeout_time = start_time + get_gateway_silence(handle).deadline + kLingerTime;
-      while (count_unacknowledged_frames(handle) > 0 && read_process_clock() < timeout_time)
-        std::this_thread::sleep_for(kReceiptPollInterval);
       const viewcast_publisher_status status = camera.publisher.get_status();
-      if (const uint64_t frame_count = count_unacknowledged_frames(handle)) {
+      if (const uint64_t frame_count = viewcast::count_unacknowledged_frames(*camera.publisher.get_handle())) {
         write_log_line("viewcast: no active gateway acknowledged {} of the {} frames of {} within the deadline",
                        frame_count, status.published_frame_count, camera.name);
         is_complete = false;
@@ -395,9 +397,19 @@ bool replay_recording(const ReplayOptions& given_options) {
   do {
     publish_recording(source, summary, replayer, tracks);
   } while (options.is_looping);
-  bool is_complete = replayer.check_receipts();
   std::this_thread::sleep_for(kLingerTime);
-  for (const TrackReplayer& track : tracks) is_complete &= track.check_session();
+  wait_for_acknowledgements([&] {
+    uint64_t count = replayer.count_unacknowledged_frames();
+    for (TrackReplayer& track : tracks) count += track.count_unacknowledged_messages();
+    return count;
+  });
+  bool is_complete = replayer.check_receipts();
+  for (TrackReplayer& track : tracks) {
+    if (const uint64_t message_count = track.count_unacknowledged_messages()) {
+      write_log_line("viewcast: no gateway acknowledged {} messages of {}", message_count, track.get_name());
+      is_complete = false;
+    }
+  }
   return check_integrity(options.file, summary) && !source.has_new_damage() && is_complete;
 }
 

@@ -50,13 +50,15 @@ void TrackCompleteness::add_site(const std::string& name) {
 bool TrackCompleteness::record_message(const viewcast_track_message& message) {
   Track& track = find_or_add_track(message.track);
   if (track.verified_time > stop_time_) return false;
-  if (!track.epoch && TimePoint(Duration(message.capture_time_us)) - start_time_ < kJoinTimeout)
-    track.next_sequence = message.sequence;
   track.follow_epoch(message.epoch);
-  track.pending_count = 0;
-  if (message.sequence > track.next_sequence)
-    track.open_gaps.push_back(
-        {GapKind::kLost, track.verified_time, {}, track.next_sequence, message.sequence - track.next_sequence});
+  if (message.gap != VIEWCAST_TRACK_GAP_NONE) {
+    track.open_gaps.push_back({.kind = message.gap == VIEWCAST_TRACK_GAP_WITHHELD ? GapKind::kWithheld : GapKind::kLost,
+                               .start_time = track.verified_time,
+                               .first_sequence = message.sequence,
+                               .sequence_count = message.gap_message_count});
+    track.next_sequence = message.sequence + message.gap_message_count;
+    return false;
+  }
   const TimePoint capture_time{Duration(message.capture_time_us)};
   track.next_sequence = message.sequence + 1;
   track.verify_until(capture_time);
@@ -70,12 +72,11 @@ void TrackCompleteness::record_listing(const viewcast_track_info& info) {
     return;
   Track& track = find_or_add_track(info.track);
   if (track.verified_time > stop_time_) return;
-  const TimePoint report_time{Duration(info.idle_report_time_us)};
-  if (report_time <= track.verified_time) return;
-  if (!track.epoch && report_time - start_time_ < kJoinTimeout) track.next_sequence = info.idle_report_sequence + 1;
-  track.follow_epoch(info.idle_report_epoch);
-  track.pending_count = std::max(info.idle_report_sequence + 1, track.next_sequence) - track.next_sequence;
-  if (track.pending_count == 0) track.verify_until(report_time);
+  track.pending_count = info.pending_message_count;
+  const TimePoint complete_time{Duration(info.complete_time_us)};
+  if (complete_time <= track.verified_time) return;
+  if (TimePoint(Duration(info.idle_report_time_us)) > track.verified_time) track.follow_epoch(info.idle_report_epoch);
+  track.verify_until(complete_time);
 }
 
 void TrackCompleteness::record_sites(TimePoint now, std::span<const std::string> known_names,

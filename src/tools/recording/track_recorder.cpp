@@ -11,7 +11,7 @@ TrackRecorder::TrackRecorder(const RecordOptions& options)
   if (options.tracks.empty()) return;
   client_.emplace(create_client<TrackClient>(options.connection, viewcast_track_client_options{}));
   try {
-    client_->set_subscriptions(options.tracks);
+    client_->set_reliable_subscriptions(options.tracks);
   } catch (const Error& error) {
     throw InputError(error.what());
   }

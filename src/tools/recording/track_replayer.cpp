@@ -6,6 +6,8 @@
 #include <ranges>
 
 #include "core/wire/data_messages.h"
+#include "sdk/client/track_inspection.h"
+#include "tools/recording/acknowledgement_wait.h"
 #include "tools/recording/replay_selection.h"
 #include "tools/stream_io/stream_commands.h"
 #include "tools/stream_io/track_calls.h"
@@ -53,6 +55,8 @@ TrackReplayer::TrackReplayer(const ReplayOptions& options, const ReplayCamera& t
 
 void TrackReplayer::set_format(const std::string& format) {
   if (std::exchange(declaration_.format, format) == format) return;
+  wait_for_acknowledgements([this] { return viewcast::count_unacknowledged_messages(*client_.get_handle()); });
+  earlier_unacknowledged_count_ = count_unacknowledged_messages();
   client_ = create_client<TrackClient>(connection_, make_options(declaration_));
   wait_for_connection();
   std::this_thread::sleep_for(kTrackJoinTime);
@@ -70,30 +74,18 @@ void TrackReplayer::publish_messages(RecordingReader& reader, ReplayTimeline& ti
       last_time_us_ = std::max(last_time_us_, timeline.schedule_time_us(recorded_time_ns, now_us));
       if (now_us < last_time_us_) {
         std::this_thread::sleep_for(std::min(Duration(last_time_us_ - now_us), kStatusInterval));
-        record_session_state();
         continue;
       }
       if (publish_or_drop_message(client_, message->payload, last_time_us_)) break;
       if (++rejection_count == kMaxRejectionCount) throw std::runtime_error(viewcast_get_last_error());
       std::this_thread::sleep_for(kRetryInterval);
     }
-    session_loss_.record_publication(TimePoint(Duration(get_time_us())), client_.get_connection_error() == nullptr);
-    record_session_state();
     connection_log_.record_state(client_);
   }
-  for (; session_loss_.is_undecided(); record_session_state()) std::this_thread::sleep_for(kRetryInterval);
 }
 
-void TrackReplayer::record_session_state() {
-  const TimePoint now{Duration(get_time_us())};
-  session_loss_.record_silence(now, get_gateway_silence(*client_.get_handle()));
-  session_loss_.record_state(now, client_.get_connection_error() == nullptr);
-}
-
-bool TrackReplayer::check_session() const {
-  if (session_loss_.has_loss())
-    write_log_line("viewcast: {} lost messages while it had no active gateway within the deadline", name_);
-  return !session_loss_.has_loss();
+uint64_t TrackReplayer::count_unacknowledged_messages() {
+  return earlier_unacknowledged_count_ + viewcast::count_unacknowledged_messages(*client_.get_handle());
 }
 
 }  // namespace viewcast::recording

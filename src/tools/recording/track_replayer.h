@@ -6,7 +6,6 @@
 #include "tools/recording/recording_commands.h"
 #include "tools/recording/recording_reader.h"
 #include "tools/recording/replay_timeline.h"
-#include "tools/recording/session_loss_detector.h"
 #include "tools/stream_io/connection_log.h"
 
 namespace viewcast::recording {
@@ -23,11 +22,10 @@ class TrackReplayer {
   [[nodiscard]] int64_t get_time_us() const { return client_.get_time_us(); }
   // Returns at the end of the recording, or soon after is_stopped is set. Throws if the gateway refuses the track.
   void publish_messages(RecordingReader& reader, ReplayTimeline& timeline, const std::atomic<bool>& is_stopped);
-  // Returns false, and logs an error, if a message was lost for lack of a session.
-  [[nodiscard]] bool check_session() const;
+  [[nodiscard]] uint64_t count_unacknowledged_messages();
+  [[nodiscard]] const std::string& get_name() const { return name_; }
 
  private:
-  void record_session_state();
   // A publisher has one format, so a recorded change of it takes a new client.
   void set_format(const std::string& format);
 
@@ -36,7 +34,7 @@ class TrackReplayer {
   TrackDeclaration declaration_;
   TrackClient client_;
   ConnectionLog connection_log_;
-  SessionLossDetector session_loss_;
+  uint64_t earlier_unacknowledged_count_ = 0;  // Of the clients for earlier formats.
   int64_t last_time_us_ = 0;
 };
 

@@ -71,7 +71,7 @@ class InputPublisher {
       const TimeInterval& interval = *frame->capture_interval;
       const Duration capture_time = time_selector_.select_time(interval, timing_.has_write_bound() ? tick_period : 0us);
       publish_frame(*frame, capture_time.count(), 0, compute_capture_error(capture_time, interval));
-      monitor_.check_age(read_api_clock() - interval.minimum, get_gateway_silence(*publisher_.get_handle()).deadline);
+      monitor_.check_age(read_api_clock() - interval.minimum, get_space_deadline(*publisher_.get_handle()));
     }
   }
 

@@ -27,13 +27,18 @@ class TrackCompletenessTest : public testing::Test {
         {.track = "a/cues", .epoch = epoch, .sequence = ++sequence, .capture_time_us = time.count()});
   }
 
-  void lose_messages(uint64_t message_count) { sequence += message_count; }
+  void lose_messages(uint64_t message_count, viewcast_track_gap gap = VIEWCAST_TRACK_GAP_LOST) {
+    EXPECT_FALSE(completeness.record_message(
+        {.track = "a/cues", .epoch = epoch, .sequence = sequence + 1, .gap = gap, .gap_message_count = message_count}));
+    sequence += message_count;
+  }
 
   void record_idle_report(Duration time) {
     completeness.record_listing({.track = "a/cues",
                                  .idle_report_time_us = time.count(),
                                  .idle_report_epoch = epoch,
-                                 .idle_report_sequence = sequence});
+                                 .idle_report_sequence = sequence,
+                                 .complete_time_us = time.count()});
   }
 
   void record_sites(Duration start_time, Duration end_time, const Names& known_names, const Names& unreachable_names) {
@@ -85,6 +90,22 @@ TEST_F(TrackCompletenessTest, TheLossOfTheLastMessageFailsTheRecording) {
   record_message(9800ms);
   lose_messages(1);
   EXPECT_THAT(finish_recording().failures, ElementsAre(HasSubstr("messages 22 to 22")));
+}
+
+TEST_F(TrackCompletenessTest, AMessageThatIsStillPendingAtTheEndIsLost) {
+  record_message(1s);
+  completeness.record_listing({.track = "a/cues", .pending_message_count = 3});
+  EXPECT_THAT(finish_recording(/*has_later_report=*/false).failures,
+              ElementsAre(HasSubstr("lost from 1.00 to 10.00 s: messages 22 to 24")));
+}
+
+TEST_F(TrackCompletenessTest, WithheldMessagesAreNamedAndAreNoLoss) {
+  record_message(1s);
+  lose_messages(2, VIEWCAST_TRACK_GAP_WITHHELD);
+  record_message(5s);
+  const Verdict verdict = finish_recording();
+  EXPECT_THAT(verdict.details, Contains("  withheld from 1.00 to 5.00 s: messages 22 to 23"));
+  EXPECT_THAT(verdict.failures, IsEmpty());
 }
 
 TEST_F(TrackCompletenessTest, AMessageAfterTheStopConfirmsTheEndAndIsNotRecorded) {
