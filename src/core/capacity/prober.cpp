@@ -185,6 +185,11 @@ void Prober::start_next_probe(TimePoint now, Uplink& uplink, std::span<Path* con
 
 void Prober::start_probe(TimePoint now, const Uplink& uplink) {
   start_budget_ = budget_;
+  // Data tracks are not paced by the estimate. If they fill a stale one, only a probe on top of them can raise it.
+  const Duration backlog = path_->link.queue.get_backlog(now);
+  const bool is_filled_by_tracks = is_low_latency_ && is_idle(now, *path_) &&
+                                   path_->log.get_mean_rate(now) > path_->link.arbiter.get_rate() * kBusyUtilization;
+  track_backlog_ = is_filled_by_tracks ? backlog + kPacedBacklog : 0us;
   path_->probes.record_probe(now);
   path_->link.arbiter.record_probe();
   const BottleneckModel& model = (uplink_probe_time_ == now ? uplink.arbiter : path_->link.arbiter).get_model();
@@ -204,7 +209,7 @@ BacklogExtension Prober::get_extension(TimePoint now) const {
   // No frame waits behind the padding on an idle path, but a longer backlog could overflow a queue that tracks share.
   const bool has_tracks = is_low_latency_ && path_->pacer.uses_uplink();
   const Duration idle_extension = is_idle(now, *path_) && !has_tracks ? link.paced_backlog * 3 / 2 : 0us;
-  return {.link = link.drop_backlog ? overshoot : idle_extension,
+  return {.link = track_backlog_ + (link.drop_backlog ? overshoot : idle_extension),
           .uplink = uplink_probe_time_ == start_time ? overshoot : 0us};
 }
 

@@ -49,6 +49,7 @@ class Prober {
   Random random_;
   std::map<SiteId, ClosedLink> closed_links_;  // Of the probed sessions that ended within kEvidenceLifetime.
   Path* path_ = nullptr;                       // Of the running probe.
+  Duration track_backlog_{};  // The link's backlog of data tracks, on top of which the current probe is sent.
   bool is_overshooting_ = false;
   bool is_low_latency_ = false;
   TimePoint end_time_;

@@ -98,14 +98,18 @@ void DataAllocator::allocate_copies(TimePoint now, BitRate reserved_rate, const 
     if (now < edge.admission_time + kLingerTime) raise_copy_count(edge, child, kMinDataCopyCount);
   }
   for (const Demand& demand : demands) {
-    if (demand.edge->is_admitted && !demand.neighbor->subscriptions->is_downlink_full)
+    if (demand.edge->is_admitted)
       raise_copy_count(*demand.edge, demand.neighbor->site, choose_copy_count(*demand.neighbor));
   }
   for (const Demand& demand : list_demands(&DataSubscriptions::backup_tracks))
     raise_copy_count(*demand.edge, demand.neighbor->site, 1);
   idle_rate_ = remaining_rate;
   total_copy_count_ = 0;
-  for (const Edge& edge : all_edges) total_copy_count_ += edge.copy_count;
+  site_rates_.clear();
+  for (const auto& [child, edge] : edges_ | std::views::values | std::views::join) {
+    total_copy_count_ += edge.copy_count;
+    site_rates_[child] += edge.wire_rate * edge.copy_count;
+  }
 
   for (Edges& edges : std::views::values(edges_)) {
     std::erase_if(edges, [](const auto& entry) { return entry.second.copy_count == 0; });
@@ -118,12 +122,14 @@ void DataAllocator::allocate_viewer_copies(std::vector<ViewerRequest> requests) 
     return !request.is_refused_by_sibling && get_viewer_copy_counts(request.track).contains(request.viewer);
   });
   viewer_copy_counts_.clear();
+  viewer_rates_.clear();
   BitRate remaining_rate = idle_rate_;
   for (int copy_count = 1; copy_count <= kMaxDataCopyCount; ++copy_count) {
     for (const ViewerRequest& request : requests) {
       if (copy_count > request.max_copy_count || request.wire_rate > remaining_rate) continue;
       remaining_rate -= request.wire_rate;
       viewer_copy_counts_[request.track][request.viewer] = copy_count;
+      viewer_rates_[request.viewer] += request.wire_rate;
       ++total_copy_count_;
     }
   }
@@ -133,6 +139,11 @@ const DataAllocator::ViewerCopyCounts& DataAllocator::get_viewer_copy_counts(con
   static const ViewerCopyCounts kNoCopies;
   const auto entry = viewer_copy_counts_.find(track);
   return entry == viewer_copy_counts_.end() ? kNoCopies : entry->second;
+}
+
+BitRate DataAllocator::get_site_rate(SiteId child) const {
+  const auto entry = site_rates_.find(child);
+  return entry == site_rates_.end() ? BitRate() : entry->second;
 }
 
 const DataAllocator::Edges& DataAllocator::get_edges(const DataTrackId& track) const {

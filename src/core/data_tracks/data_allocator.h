@@ -43,6 +43,9 @@ class DataAllocator {
   // In these two, each entry has at least one copy.
   [[nodiscard]] const ViewerCopyCounts& get_viewer_copy_counts(const DataTrackId& track) const;
   [[nodiscard]] const Edges& get_edges(const DataTrackId& track) const;
+  // These two are of all copies of all tracks.
+  [[nodiscard]] BitRate get_site_rate(SiteId child) const;
+  [[nodiscard]] const std::map<PeerId, BitRate>& get_viewer_rates() const { return viewer_rates_; }
   // Over all tracks, sites and viewers.
   [[nodiscard]] int get_total_copy_count() const { return total_copy_count_; }
   // Whether `child` is admitted to the track, or would be.
@@ -63,6 +66,8 @@ class DataAllocator {
   std::map<DataTrackId, Edges> edges_;
   std::set<DataTrackId> unsubscribed_local_tracks_;
   std::map<DataTrackId, ViewerCopyCounts> viewer_copy_counts_;
+  std::map<SiteId, BitRate> site_rates_;
+  std::map<PeerId, BitRate> viewer_rates_;
   int total_copy_count_ = 0;
 };
 

@@ -21,7 +21,7 @@ class DataDownlink {
   void record_sibling_packet(TimePoint now, const DataTrackId& track);
   // For each track in the first request of a subscriber's session.
   void record_initial_request(TimePoint now, const DataTrackId& track, bool was_refused);
-  // `capacity` is the configured one, and `rate_limit` that of the DataDownlinkLimiter.
+  // `capacity` is the configured one, and `rate_limit` that of the downlink's DataLineLimit.
   void admit_tracks(TimePoint now, BitRate capacity, std::optional<BitRate> rate_limit,
                     const DataRouter::Selections& selections,
                     const std::function<Demand(const DataTrackId&)>& get_demand);

@@ -17,10 +17,10 @@ constexpr Duration kPredecessorTimeout = 2s;
 constexpr Duration kMaxCaptureLead = 100ms;
 // Between a late packet that is forwarded and the capture of the last forwarded one, whether late or not.
 constexpr Duration kLateSampleInterval = 250ms;
-// Above the queue that pacing keeps.
-constexpr Duration kMinSharedQueueDelay = 10ms;
-// The delays of a link that has been silent for two heartbeats are outdated.
-constexpr Duration kMaxDelayAge = 2s;
+// The downlink's estimate rises by this ratio whenever the line is not full, without a measurement.
+constexpr double kMaxDownlinkOverestimate = 4.0 / 3;
+// A longer run of lost packets is an outage, and no sign of a full downlink.
+constexpr uint64_t kMaxOverflowPacketCount = 8;
 constexpr size_t kMaxEpochCount = 4 * kMaxDataTrackCount;
 
 bool has_valid_names(std::span<const DataTrackId> tracks) {
@@ -110,7 +110,7 @@ void DataTrackService::remove_peer(PeerId peer) {
   subscribers_.erase(peer);
   patterns_.erase(peer);
   refused_tracks_.erase(peer);
-  viewer_limiters_.erase(peer);
+  sender_.remove_peer(peer);
 }
 
 void DataTrackService::apply_patterns(PeerId peer, const DataTrackId& track) {
@@ -141,9 +141,7 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
   const bool is_late = age > context_.config.deadline;
   if (age >= -kMaxCaptureLead) repairs_.cache_packet(packet);
   if (is_lateness_monitored(packet.track)) record_lateness(now, packet, is_late);
-  const bool is_delivered = !is_late && age >= -kMaxCaptureLead && record_packet(now, packet);
-  if (downlink_.is_admitted(packet.track)) downlink_limiter_.record_packet(packet, is_delivered);
-  if (!is_delivered) return;
+  if (is_late || age < -kMaxCaptureLead || !record_packet(now, packet)) return;
 
   packet.preceding_packet_count =
       count_preceding_packets(epochs_.at({packet.track, packet.epoch}).window, packet.packet_number);
@@ -200,6 +198,12 @@ bool DataTrackService::record_packet(TimePoint now, const DataPacket& packet) {
   if (!epoch.window.is_acceptable(packet.packet_number)) return false;
   epoch.window.record_number(packet.packet_number);
   epoch.receive_time = now;
+  if (packet.packet_number > epoch.max_packet_number && packet.track.site != context_.site) {
+    const uint64_t packet_count = std::min(packet.packet_number - epoch.max_packet_number, kMaxOverflowPacketCount);
+    downlink_meter_.add_bytes(
+        now, static_cast<double>(packet_count * get_data_wire_size(packet.track.name, packet.payload.size())));
+    epoch.max_packet_number = packet.packet_number;
+  }
   return true;
 }
 
@@ -234,10 +238,9 @@ void DataTrackService::update_tracks(TimePoint now) {
   // The neighbours use a draining gateway's last state until they have its successor's.
   if (context_.is_draining) return;
 
-  const bool has_shared_queue = detect_shared_queue(now);
   sender_.set_max_route_delay(get_max_route_delay());
-  sender_.update_uplink_limit(now, has_shared_queue);
-  downlink_limiter_.update_limit(now, context_.transport.get_site_seed().downlink_rate, has_shared_queue);
+  downlink_limit_.update_limit(now, downlink_meter_.get_rate(now) * kMaxDownlinkOverestimate,
+                               context_.transport.get_site_seed().downlink_rate);
   const std::vector<DataNeighbor> neighbors = list_neighbors(now, sessions);
   router_.select_routes(local_tracks, neighbors, context_.config.deadline);
   for (const PeerId peer : std::views::keys(patterns_)) apply_patterns(peer);
@@ -264,6 +267,7 @@ void DataTrackService::update_tracks(TimePoint now) {
     send_remote_state(now, peers, Topic::kDataSubscriptions, encode_message(message),
                       message.tracks.empty() && message.backup_tracks.empty());
   }
+  sender_.update_rates(now);
   if (!context_.is_serving() || !context_.is_open_to_clients) return;
   const DataCatalog whole_catalog = make_catalog(context_.site);
   if (subscribers_.empty()) return;
@@ -294,12 +298,13 @@ void DataTrackService::update_tracks(TimePoint now) {
   }
 }
 
-std::vector<DataAllocator::ViewerRequest> DataTrackService::list_outside_requests(TimePoint now) {
+std::vector<DataAllocator::ViewerRequest> DataTrackService::list_outside_requests(TimePoint now) const {
   std::vector<DataAllocator::ViewerRequest> requests;
   for (const auto& [peer, tracks] : subscribers_) {
     if (!context_.access->is_outside(peer) || !is_client_alive(now, context_, peer)) continue;
-    const int max_copy_count =
-        viewer_limiters_[peer].update_limit(now, context_.transport.get_path_status(peer), context_.config.deadline);
+    // Copies serve only against loss.
+    const bool has_loss = context_.transport.get_path_status(peer).loss_ratio > 0;
+    const int max_copy_count = has_loss ? kMaxDataCopyCount : kMinDataCopyCount;
     for (const DataTrackId& track : tracks) {
       const auto selection = router_.get_selections().find(track);
       if (selection == router_.get_selections().end() || !context_.access->is_permitted(peer, track.site)) continue;
@@ -332,7 +337,7 @@ std::vector<DataNeighbor> DataTrackService::list_neighbors(TimePoint now, const 
       const bool is_link = peer == link_peer;
       if (entry == remote_gateways_.end()) continue;
       if (!is_link && now > context_.transport.get_last_receive_time(peer) + kPredecessorTimeout) continue;
-      const auto& [routes, subscriptions, sent_topics, unlinked_time, min_round_trip_time] = entry->second;
+      const auto& [routes, subscriptions, sent_topics, unlinked_time] = entry->second;
       if (is_link) neighbor.is_link_new = now < unlinked_time + kPredecessorTimeout;
       if (routes && (is_link || neighbor.routes == nullptr)) neighbor.routes = &*routes;
       if (subscriptions && (is_link || neighbor.subscriptions == nullptr)) neighbor.subscriptions = &*subscriptions;
@@ -350,23 +355,6 @@ Duration DataTrackService::get_max_route_delay() const {
     if (delay < context_.config.deadline) max_delay = std::max(max_delay, delay);
   }
   return max_delay;
-}
-
-bool DataTrackService::detect_shared_queue(TimePoint now) {
-  int link_count = 0;
-  int delayed_link_count = 0;
-  for (const SiteId site : neighbors_.get_linked_sites()) {
-    const PeerId peer = neighbors_.get_link_peer(site);
-    const PathStatus path = context_.transport.get_path_status(peer);
-    if (now > path.last_receive_time + kMaxDelayAge) continue;
-    // These two delays include a queue that never drains, and fall as soon as it does.
-    const Duration round_trip_time = path.one_way_delay + path.inbound_delay;
-    Duration& min_round_trip_time = remote_gateways_[peer].min_round_trip_time;
-    min_round_trip_time = std::min(min_round_trip_time, round_trip_time);
-    ++link_count;
-    if (round_trip_time >= min_round_trip_time + kMinSharedQueueDelay) ++delayed_link_count;
-  }
-  return link_count > 1 && delayed_link_count == link_count;
 }
 
 // A backup route serves only subscribers of this site or of a neighbour. Two relays could otherwise keep each other
@@ -391,8 +379,8 @@ std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoi
     if (requested_tracks.contains(track) || dancers_.needs_track(track)) return DataDownlink::Demand::kLocal;
     return allocator_.get_edges(track).empty() ? DataDownlink::Demand::kNone : DataDownlink::Demand::kRelay;
   };
-  downlink_.admit_tracks(now, context_.config.downlink_capacity, downlink_limiter_.get_limit(),
-                         router_.get_selections(), get_demand);
+  downlink_.admit_tracks(now, context_.config.downlink_capacity, downlink_limit_.get_limit(), router_.get_selections(),
+                         get_demand);
   std::map<SiteId, DataSubscriptions> subscriptions;
   for (const auto& [track, selection] : router_.get_selections()) {
     if (!downlink_.is_admitted(track)) continue;
@@ -404,8 +392,6 @@ std::map<SiteId, DataSubscriptions> DataTrackService::make_subscriptions(TimePoi
       subscriptions[selection.parent].backup_tracks.push_back(track);
     }
     if (is_requested && selection.is_indirect) subscriptions[selection.parent].dual_route_tracks.push_back(track);
-    subscriptions[selection.parent].is_downlink_full = downlink_limiter_.is_full();
-    if (downlink_limiter_.is_full()) continue;
     const bool needs_backup = is_requested || (dual_route_tracks.contains(track) && !selection.is_backup_indirect);
     if (!needs_backup || selection.backup_parent == SiteId::kNone) continue;
     DataSubscriptions& backup = subscriptions[selection.backup_parent];

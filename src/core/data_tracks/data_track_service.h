@@ -11,12 +11,10 @@
 #include "core/base/lateness_detector.h"
 #include "core/data_tracks/dancer_service.h"
 #include "core/data_tracks/data_downlink.h"
-#include "core/data_tracks/data_downlink_limiter.h"
 #include "core/data_tracks/data_publishers.h"
 #include "core/data_tracks/data_repair_service.h"
 #include "core/data_tracks/data_sender.h"
 #include "core/data_tracks/data_subscription_history.h"
-#include "core/data_tracks/data_viewer_limiter.h"
 #include "core/gateway_context/neighbor_table.h"
 #include "core/gateway_context/site_directory.h"
 #include "core/session/replay_window.h"
@@ -43,11 +41,11 @@ class DataTrackService {
     std::optional<DataSubscriptions> subscriptions;
     std::set<Topic> sent_topics;
     TimePoint unlinked_time = kDistantPast;  // When it last was not the peer of a link.
-    Duration min_round_trip_time = Duration::max();
   };
   struct Epoch {
     ReplayWindow window;
     TimePoint receive_time;
+    uint64_t max_packet_number = 0;
   };
   struct Lateness {
     LatenessDetector detector;
@@ -73,13 +71,10 @@ class DataTrackService {
   [[nodiscard]] std::vector<DataNeighbor> list_neighbors(TimePoint now, const SiteSessions& sessions) const;
   // Of the sites whose fastest route meets the deadline.
   [[nodiscard]] Duration get_max_route_delay() const;
-  // Whether a queue delays every link, as that of a full uplink or downlink does. Also updates min_round_trip_time.
-  [[nodiscard]] bool detect_shared_queue(TimePoint now);
   // Also updates downlink_ and subscription_history_.
   [[nodiscard]] std::map<SiteId, DataSubscriptions> make_subscriptions(TimePoint now,
                                                                        std::span<const DataNeighbor> neighbors);
-  // Also updates viewer_limiters_.
-  [[nodiscard]] std::vector<DataAllocator::ViewerRequest> list_outside_requests(TimePoint now);
+  [[nodiscard]] std::vector<DataAllocator::ViewerRequest> list_outside_requests(TimePoint now) const;
   // For a neighbour, or with this site for its viewers.
   [[nodiscard]] DataCatalog make_catalog(SiteId site) const;
   // Of the configured peers and the sites of the directory that have not left. The Forest must exist.
@@ -93,7 +88,8 @@ class DataTrackService {
   DataRouter router_;
   DataAllocator allocator_;
   DataDownlink downlink_;
-  DataDownlinkLimiter downlink_limiter_;
+  DataLineLimit downlink_limit_;
+  RateMeter downlink_meter_;  // Of the first copies that were sent to this site, including the lost ones.
   DataSubscriptionHistory subscription_history_;
   DataSender sender_;
   DataRepairService repairs_;
@@ -103,7 +99,6 @@ class DataTrackService {
   std::map<PeerId, std::set<DataTrackId>> subscribers_;
   std::map<PeerId, std::set<DataTrackId>> patterns_;
   std::map<PeerId, std::set<DataTrackId>> refused_tracks_;  // As in DataRequest.
-  std::map<PeerId, DataViewerLimiter> viewer_limiters_;
   std::vector<PeerId> siblings_;
   std::map<std::pair<DataTrackId, uint32_t>, Epoch> epochs_;
   std::map<DataTrackId, Lateness> lateness_;

@@ -109,9 +109,10 @@ TEST(OutsideSubscriberLineTest, AllCopiesOfALargeMessageLeaveInTimeForADistantSu
   EXPECT_LT(send_times.back() - send_times.front(), 20ms);
 }
 
-// A known issue: expect a queue of under 260 ms once it is fixed.
-TEST(OutsideSubscriberLineTest, ExpectedFailureALineThatCarriesOneCopyMakesTheFirstMessagesLate) {
-  EXPECT_GT(receive_track({.mbps = 2.2}).max_queue_delay, 300ms);
+TEST(OutsideSubscriberLineTest, ALineThatCarriesOneCopyMakesNoMessageLate) {
+  const Reception reception = receive_track({.mbps = 2.2});
+  EXPECT_EQ(reception.message_count, kMessageCount);
+  EXPECT_LT(reception.max_queue_delay, 260ms);
 }
 
 // A known issue: expect DataTrackState::kBandwidth once it is fixed.

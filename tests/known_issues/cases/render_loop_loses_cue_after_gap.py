@@ -1,4 +1,4 @@
-"""A subscriber polls at 30 Hz. Its track's route takes 20 ms, and the backup route 260 ms.
+"""A reliable subscriber polls at 30 Hz. Its track's route takes 20 ms, and the backup route 260 ms.
 
 Expected: it gets each cue that is published 1.5 s after `air on`. The control publishes no cue while off the air.
 """
@@ -25,7 +25,7 @@ def check_cues():
     space.start_sites()
     publisher = TrackClient(space.get_addresses("a"), space.get_credential("track", "a", "cues"))
     subscriber = TrackClient(space.get_addresses("b"), space.get_credential("viewer", "b", "display"))
-    subscriber.set_subscriptions(["a/cues"])
+    subscriber.set_reliable_subscriptions(["a/cues"])
     payloads = []
     start_thread(poll_payloads, subscriber, payloads)
     time.sleep(8)
@@ -44,4 +44,4 @@ def check_cues():
     return payloads.count(b"cue") == CUE_COUNT, f"{CUE_COUNT} cues", payloads.count(b"cue")
 
 
-run_case(check_cues, expected_failure="intermittent")
+run_case(check_cues)

@@ -117,6 +117,18 @@ INSTANTIATE_TEST_SUITE_P(SourceRelayAndReceiver, GatewayFaultTest,
                                           testing::Values(scenario::Signal::kKill, scenario::Signal::kTerminate,
                                                           scenario::Signal::kStop)));
 
+TEST_F(DataTracksTest, LosesNothingInACrashAtEitherEndOfALongLink) {
+  for (const size_t site_index : {0, 1}) {
+    for (const double delay_ms : {168, 178}) {
+      SCOPED_TRACE(testing::Message() << site_index << ", " << delay_ms);
+      make_sites(2);
+      scenario_.links[0].settings.delay_ms = delay_ms;
+      for (const double time_s : {3, 9}) add_event(time_s, 1.5, scenario::GatewayFault{.site_index = site_index});
+      expect_lossless_run(12, 1);
+    }
+  }
+}
+
 TEST_F(DataTracksTest, BackupRouteCoversTheCrashOfARelayWithoutStandby) {
   make_sites(3);
   scenario_.sites[1].gateway_count = 1;

@@ -1,0 +1,48 @@
+// Refuses data tracks on a line that cannot carry even one copy of them. The line is a link, the uplink or the
+// downlink.
+//
+// A DataHop drops the redundant copies that a line has no room for, so only the first copies can overfill it. Once they
+// have exceeded their share of the frames' capacity estimate for kMinOverloadDuration, the tracks are limited to that
+// share. The limit follows the estimate, and ends when those tracks would fit with their usual number of copies.
+#pragma once
+
+#include <algorithm>
+#include <optional>
+#include <utility>
+
+#include "core/data_tracks/data_allocator.h"
+
+namespace viewcast {
+
+// Of a line's estimate. The rest is left to frames, and to the probes that raise the estimate.
+inline constexpr double kDataLineShare = 0.75;
+
+class DataLineLimit {
+ public:
+  // Longer than a short outage and a track's permitted burst. An estimate that is only stale has risen by then.
+  static constexpr Duration kMinOverloadDuration = 2s;
+
+  void update_limit(TimePoint now, BitRate first_copy_rate, BitRate capacity) {
+    share_ = capacity * kDataLineShare;
+    const Duration interval = std::min<Duration>(now - std::exchange(update_time_, now), kMinOverloadDuration / 4);
+    if (first_copy_rate > share_) {
+      overload_duration_ = std::min(overload_duration_ + interval, kMinOverloadDuration);
+      if (overload_duration_ == kMinOverloadDuration) overload_rate_ = std::max(overload_rate_, first_copy_rate);
+    } else if (!get_limit()) {
+      overload_duration_ = std::max(overload_duration_ - interval, 0us);
+    }
+    if (overload_rate_ * kMinDataCopyCount <= share_) overload_rate_ = {};
+  }
+
+  [[nodiscard]] std::optional<BitRate> get_limit() const {
+    return overload_rate_ > BitRate() ? std::optional(share_) : std::nullopt;
+  }
+
+ private:
+  BitRate share_;
+  BitRate overload_rate_;         // Of the first copies that caused the limit, or 0.
+  Duration overload_duration_{};  // Falls only without a limit, so a failed retry soon restores the limit.
+  TimePoint update_time_ = kDistantPast;
+};
+
+}  // namespace viewcast
