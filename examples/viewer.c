@@ -3,8 +3,10 @@
 #include <viewcast/viewcast.h>
 
 static void print_event(const viewcast_event* event) {
-  /* A slower camera is healthy between its frames. A renderer keeps showing the last one. */
-  if (event->detail != NULL && event->detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES) return;
+  /* The stream's next frame is expected. A renderer keeps showing the last one. */
+  if (event->detail != NULL &&
+      (event->detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES || event->detail->cause == VIEWCAST_CAUSE_FRAME_MISSING))
+    return;
   if (event->type == VIEWCAST_EVENT_STREAM_STATUS && !event->is_granted) {
     fprintf(stderr, "%s is refused: %s\n", event->stream,
             event->detail != NULL ? event->detail->message : viewcast_get_reason_name(event->reason));

@@ -23,8 +23,10 @@ int main(int argc, char** argv) try {
     }
     while (const auto event = viewer.poll_event()) {
       if (event->type == VIEWCAST_EVENT_VIEW_SENT) has_view = event->ranking_length > 0;
-      // A slower camera is healthy between its frames. A renderer keeps showing the last one.
-      if (event->detail != nullptr && event->detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES) continue;
+      // The stream's next frame is expected. A renderer keeps showing the last one.
+      if (event->detail != nullptr && (event->detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES ||
+                                       event->detail->cause == VIEWCAST_CAUSE_FRAME_MISSING))
+        continue;
       if (event->type == VIEWCAST_EVENT_STREAM_STATUS && !event->is_granted) {
         std::cerr << event->stream << " is refused: "
                   << (event->detail != nullptr ? event->detail->message : viewcast_get_reason_name(event->reason))

@@ -4,6 +4,8 @@ import sys
 
 import viewcast
 
+TRANSIENT_CAUSES = (viewcast.Cause.BETWEEN_CAPTURES, viewcast.Cause.FRAME_MISSING)
+
 if len(sys.argv) < 3:
     sys.exit(__doc__)
 
@@ -18,8 +20,8 @@ with viewcast.Viewer(sys.argv[2:], sys.argv[1], accepts_partial_frames=True) as 
                 for frame in frames:
                     upper_sizes = "".join(f" + {len(layer.payload)}" for layer in frame.upper_layers)
                     print(f"{frame.stream}: {len(frame.payload)}{upper_sizes} bytes", flush=True)
-            case viewcast.StreamStatus(detail=detail) if detail and detail.cause == viewcast.Cause.BETWEEN_CAPTURES:
-                pass  # A slower camera is healthy between its frames. A renderer keeps showing the last one.
+            case viewcast.StreamStatus(detail=detail) if detail and detail.cause in TRANSIENT_CAUSES:
+                pass  # The stream's next frame is expected. A renderer keeps showing the last one.
             case viewcast.StreamStatus(stream=stream, is_granted=False, reason=reason, detail=detail):
                 print(f"{stream} is refused: {detail.message if detail else reason.name.lower()}", file=sys.stderr)
             case None if error := viewer.get_connection_error():

@@ -53,6 +53,10 @@ public enum RefusalCause
     LayerLimit = 16,
     NotPermitted = 17,
     BetweenCaptures = 18,
+    FrameMissing = 19,
+    MissedInstants = 20,
+    CameraStalled = 21,
+    OutsideShareFull = 22,
 }
 
 /// <summary>See viewcast_track_state.</summary>

@@ -26,8 +26,6 @@ public sealed class PointCloudReceiver : IDisposable
     private readonly Viewer _viewer;
     private readonly RgbdDecoder _decoder = new();
     private readonly ConcurrentDictionary<string, string> _refusals = new();
-    private readonly HashSet<string> _streamsBetweenCaptures = new();
-    private readonly HashSet<string> _slowerStreams = new(); // Those that have been between captures.
     // From the view in effect to the latest one.
     private readonly List<(ulong Id, HashSet<string> Streams)> _views = new() { (0, new HashSet<string>()) };
     private readonly object _swapLock = new();
@@ -97,24 +95,13 @@ public sealed class PointCloudReceiver : IDisposable
         switch (viewerEvent.Type)
         {
             case ViewerEventType.Instant:
-                bool hasOnlySlowerStreams = true;
-                for (int index = 0; index < viewerEvent.FrameCount; ++index)
-                {
-                    Frame frame = viewerEvent.GetFrame(index);
-                    hasOnlySlowerStreams &= _slowerStreams.Contains(frame.Stream);
-                    DecodeFrame(frame);
-                }
+                for (int index = 0; index < viewerEvent.FrameCount; ++index) DecodeFrame(viewerEvent.GetFrame(index));
                 if (_views[0].Id < viewerEvent.ViewId) SetEffectiveView(viewerEvent.ViewId);
-                foreach (string stream in _streamsBetweenCaptures) _decoding.AppendStream(_previous, stream);
-                if (hasOnlySlowerStreams) KeepGrantedStreams();
+                KeepGrantedStreams();
                 SwapBuffers(_viewer.TimeUs + StaleTimeoutUs);
                 break;
-            case ViewerEventType.StreamStatus when viewerEvent.Cause == RefusalCause.BetweenCaptures:
-                _streamsBetweenCaptures.Add(viewerEvent.Stream!);
-                _slowerStreams.Add(viewerEvent.Stream!);
-                break;
             case ViewerEventType.StreamStatus:
-                _streamsBetweenCaptures.Remove(viewerEvent.Stream!);
+                if (viewerEvent.Cause is RefusalCause.BetweenCaptures or RefusalCause.FrameMissing) break;
                 if (viewerEvent.IsGranted) _refusals.TryRemove(viewerEvent.Stream!, out _);
                 else _refusals[viewerEvent.Stream!] = viewerEvent.Detail?.Message ?? viewerEvent.Reason.GetName();
                 break;
@@ -129,7 +116,7 @@ public sealed class PointCloudReceiver : IDisposable
         }
     }
 
-    // A slower camera's frame can have an instant of its own, between two instants of the other streams.
+    // A stream keeps its last frame over a dropped frame, and between the captures of a slower camera.
     private void KeepGrantedStreams()
     {
         foreach (string stream in _views[0].Streams)
@@ -149,8 +136,6 @@ public sealed class PointCloudReceiver : IDisposable
     {
         bool IsUnranked(string stream) =>
             !_views[0].Streams.Contains(stream) && !_views[_views.Count - 1].Streams.Contains(stream);
-        _streamsBetweenCaptures.RemoveWhere(IsUnranked);
-        _slowerStreams.RemoveWhere(IsUnranked);
         foreach (string stream in _refusals.Keys)
         {
             if (IsUnranked(stream)) _refusals.TryRemove(stream, out _);

@@ -36,9 +36,7 @@ class ViewerSession {
   GstBuffer* poll_buffer() {
     while (const auto event = viewer_.poll_event()) {
       selector_.record_event(*event);
-      const bool is_between_captures =
-          event->detail != nullptr && event->detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES;
-      if (event->type == VIEWCAST_EVENT_STREAM_STATUS && !event->is_granted && !is_between_captures &&
+      if (event->type == VIEWCAST_EVENT_STREAM_STATUS && !event->is_granted && !is_transient_refusal(*event) &&
           event->reason != VIEWCAST_REASON_KEYFRAME) {
         const char* cause = event->detail != nullptr ? event->detail->message : viewcast_get_reason_name(event->reason);
         post_message(element_, GST_MESSAGE_WARNING, std::string(event->stream) + " is refused: " + cause);

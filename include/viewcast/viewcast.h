@@ -250,10 +250,10 @@ typedef enum viewcast_cause {
   VIEWCAST_CAUSE_LAST_HOP_FULL = 4,   /* From the gateway of site to the viewer. */
   VIEWCAST_CAUSE_SITE_DOWN = 5,       /* No gateway of site can be reached. */
   VIEWCAST_CAUSE_PATH_TOO_LONG = 6,   /* The fastest path from site to peer_site takes delay_us. */
-  VIEWCAST_CAUSE_SLOW_CAMERA = 7,     /* The camera at site publishes delay_us after capture. */
+  VIEWCAST_CAUSE_SLOW_CAMERA = 7,     /* The camera at site needs delay_us from capture to its gateway. */
   VIEWCAST_CAUSE_PATH_LOSSY = 8,      /* The path from site to peer_site loses loss_percent of its packets. */
   VIEWCAST_CAUSE_CLOCK_ERROR = 9,     /* The capture times of site are uncertain by delay_us. */
-  VIEWCAST_CAUSE_CAMERA_OFFLINE = 10, /* At site. */
+  VIEWCAST_CAUSE_CAMERA_OFFLINE = 10, /* The camera does not publish to the reachable gateway of site. */
   VIEWCAST_CAUSE_PHASE_GAP = 11,      /* The camera at site captures delay_us from a delivered one at peer_site. */
   VIEWCAST_CAUSE_OFF_AIR = 12,        /* site keeps the stream to itself. */
   VIEWCAST_CAUSE_NO_FRAMES = 13,      /* peer_site has had no usable frame from site for delay_us. No cause is known. */
@@ -262,7 +262,14 @@ typedef enum viewcast_cause {
   VIEWCAST_CAUSE_LAYER_LIMIT = 16,    /* An upper layer is not requested, for the dancer's distance or a layer limit. */
   VIEWCAST_CAUSE_NOT_PERMITTED = 17,  /* The viewer's credential excludes site, or has expired. */
   /* The camera at site is healthy, but captures only every delay_us. Keep its last frame until the next. */
-  VIEWCAST_CAUSE_BETWEEN_CAPTURES = 18
+  VIEWCAST_CAUSE_BETWEEN_CAPTURES = 18,
+  /* The next instant has no frame of the stream, which was delivered delay_us ago. Keep its last frame. */
+  VIEWCAST_CAUSE_FRAME_MISSING = 19,
+  /* Frames from site arrive delay_us after capture: within the deadline, but after their instants. */
+  VIEWCAST_CAUSE_MISSED_INSTANTS = 20,
+  VIEWCAST_CAUSE_CAMERA_STALLED = 21, /* The camera at site reports that it captures, but publishes no frames. */
+  /* The viewer counts as outside the studio, and such viewers have used their share of the uplink of site. */
+  VIEWCAST_CAUSE_OUTSIDE_SHARE_FULL = 22
 } viewcast_cause;
 
 /* The cause behind a reason, and where it is. No string is NULL; a site that is unused or unknown is empty. */
@@ -271,11 +278,11 @@ typedef struct viewcast_refusal_detail {
   const char* site;
   const char* peer_site;
   int64_t delay_us;
-  const char* message; /* For people, such as "the uplink of nyc is full". */
+  const char* message; /* For people, such as "no gateway of nyc can be reached". */
   /* The evidence, which is 0 where it is unused or unknown. If a cause that ends in _FULL has a delay_us, the largest
    * frame would be complete that long after capture. */
   int64_t delay_limit_us;            /* What delay_us exceeds. */
-  uint64_t capacity_bits_per_second; /* Of what is full. */
+  uint64_t capacity_bits_per_second; /* The estimate at which the stream is not admitted. */
   uint32_t loss_percent;
 } viewcast_refusal_detail;
 

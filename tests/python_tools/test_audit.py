@@ -165,8 +165,7 @@ PLANTED_FAULTS: list[tuple[str, Callable[[Run], object]]] = [
     ("rank.unranked", lambda run: get_instant(run, 20)["frames"].append(["lon/0", "lon/0@20"])),
     ("rank.not_granted", lambda run: insert_record(run, "status", SECOND_US, stream="nyc/0", state="bandwidth")),
     ("rank.missing", lambda run: remove_frames(run, range(1), ["nyc/0"])),
-    ("rank.absences", lambda run: remove_frames(run, range(20, 23), ["nyc/0"])),
-    ("rank.absences", lambda run: remove_frames(run, range(20, 100, 20), ["nyc/0"])),
+    ("rank.missing", lambda run: remove_frames(run, range(20, 21), ["nyc/0"])),
     ("rank.silence", lambda run: remove_frames(run, range(20, 36), ["tyo/0"])),
     ("view.id_order", lambda run: insert_record(run, "view_sent", SECOND_US, view_id=1, ranking=RANKING)),
     ("view.regression", lambda run: get_instant(run, 20).update(view_id=0)),
@@ -234,11 +233,6 @@ PLANTED_FAULTS: list[tuple[str, Callable[[Run], object]]] = [
 class AuditCheckerTest(unittest.TestCase):
     def test_passes_a_faultless_record(self) -> None:
         self.assertEqual(check_run(make_run(), PLAN).violations, [])
-
-    def test_allows_two_absences_in_a_row(self) -> None:
-        run = make_run()
-        remove_frames(run, range(20, 22), ["nyc/0"])
-        self.assertEqual(check_run(run, PLAN).violations, [])
 
     def test_does_not_blame_a_stop_for_a_tick_that_the_cameras_missed(self) -> None:
         run = make_run()

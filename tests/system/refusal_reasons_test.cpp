@@ -46,8 +46,13 @@ TEST_F(RefusalReasonsTest, ACameraWhosePublishDelayJumpsIsSlowAndNeverOffline) {
       scenario_.sites[0].rig = rig;
       scenario_.events = {{2, {}, scenario::SetCamera{.stream = "a/1", .publish_delay_ms = delay_ms}}};
       run_scenario(8);
-      for (const char* viewer_name : {"v0", "v1"})
-        EXPECT_THAT(list_causes(viewer_name, 2, 8), testing::ElementsAre("no_frames", "slow_camera"));
+      for (const char* viewer_name : {"v0", "v1"}) {
+        auto causes = list_causes(viewer_name, 2, 8);
+        EXPECT_EQ(causes.at(causes.size() - 1), "slow_camera");
+        std::erase(causes, "no_frames");
+        EXPECT_THAT(causes, testing::Conditional(delay_ms > 2000, testing::ElementsAre("camera_stalled", "slow_camera"),
+                                                 testing::ElementsAre("slow_camera")));
+      }
     }
   }
 }

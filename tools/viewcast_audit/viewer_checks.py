@@ -14,7 +14,6 @@ from .plan import DEADLINE_MS, FRAMES_PER_SECOND, SECOND_US, Plan, get_site
 from .records import Record
 
 _SYNC_WINDOW_US = 33_000
-_ABSENCE_AGE_US = 250_000
 _VIEW_TIMEOUT_US = 500_000
 
 
@@ -122,8 +121,6 @@ class _Replay:
         self._refused: dict[str, Refusal] = {}
         # For each stream and layer index: the index of the last delivered frame.
         self._last_indexes: dict[tuple[str, int], int] = {}
-        self._delivery_times_us: dict[str, int] = {}
-        self._absence_times_us: dict[str, list[int]] = collections.defaultdict(list)
         # For each stream of the latest view: when it was last requested, delivered or standing refused.
         self._answer_times_us: dict[str, int] = {}
 
@@ -169,7 +166,7 @@ class _Replay:
 
     def _check_silence(self) -> None:
         for stream, time_us in self._answer_times_us.items():
-            if stream in self._refused:
+            if stream in self._refused and self._refused[stream].cause != "frame_missing":
                 self._answer_times_us[stream] = self._time_us
             elif self._time_us - time_us > SECOND_US and self._time_us > self._timeline.extend_by_stalls(
                 time_us, SECOND_US
@@ -191,7 +188,6 @@ class _Replay:
         ranking = self._rankings.get(view_id, [])
         self._check_rank_order(streams, ranking)
         for stream in streams:
-            self._delivery_times_us[stream] = self._time_us
             if stream in self._answer_times_us:
                 self._answer_times_us[stream] = self._time_us
         if captures:
@@ -235,17 +231,8 @@ class _Replay:
         self._require(all(stream in ranking for stream in streams), "rank.unranked", f"{streams} for {ranking}")
         self._require(self._granted.issuperset(streams), "rank.not_granted", f"{set(streams) - self._granted}")
         lowest_rank = max((rank for rank, stream in enumerate(ranking) if stream in streams), default=0)
-        previous_times_us = [instant.time_us for instant in self._timeline.instants[-2:]]
         for stream in ranking[:lowest_rank]:
-            if stream in streams or stream in self._refused:
-                continue
-            delivery_time_us = self._delivery_times_us.get(stream, -SECOND_US)
-            self._require(self._time_us - delivery_time_us <= _ABSENCE_AGE_US, "rank.missing", stream)
-            absences_us = self._absence_times_us[stream]
-            recent_count = sum(self._time_us - time_us < 10 * SECOND_US for time_us in absences_us)
-            is_third_in_a_row = len(absences_us) >= 2 and absences_us[-2:] == previous_times_us
-            self._require(recent_count < 3 and not is_third_in_a_row, "rank.absences", stream)
-            absences_us.append(self._time_us)
+            self._require(stream in streams or stream in self._refused, "rank.missing", stream)
 
     def _measure_scoped_spread_us(self, captures: list[Capture]) -> int:
         """Returns the largest distance between two captures to which the viewer's sync window applies."""

@@ -193,6 +193,18 @@ void describe("the viewer page with mock workers", () => {
     assert.equal(await page.getByLabel("Stages in view: lon", { exact: true }).count(), 1);
   });
 
+  void test("a stream stays in the picture over a dropped frame", async () => {
+    await loadPage("?stage=lon");
+    await setStatus([LONDON]);
+    await showFrame();
+    const detail = makeDetail("frame_missing", "the next instant has no frame of the camera at lon");
+    await sendEvent({ type: "stream_status", stream: "lon/0", state: "refused", reason: "unreachable", detail });
+    await page.evaluate(() => mocks.decode.onmessage?.({ data: { clouds: new Map(), errors: new Map() } }));
+    await waitForRendering();
+    assert.equal(await page.getByLabel("Stages in view: lon", { exact: true }).count(), 1);
+    assert.equal(await page.getByText("cannot be shown").count(), 0);
+  });
+
   void test("a faster camera stays in the picture beside a slower one's own instant", async () => {
     await loadPage("?stage=lon");
     await setStatus(SITES);

@@ -55,7 +55,7 @@ void test("walking and spinning round a studio never leaves its stage empty", as
   await page.getByRole("button", { name: "away" }).click();
   await page.getByLabel("Stages in view: away", { exact: true }).waitFor();
   await page
-    .locator("#ranking li:has(.coarse)", { hasText: /\d of 3 layersthe (uplink of|link from) away.* is full/ })
+    .locator("#ranking li:has(.coarse)", { hasText: /\d of 3 layersthe (uplink of|link from) away.* does not admit/ })
     .first()
     .waitFor();
 

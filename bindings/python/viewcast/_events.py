@@ -39,6 +39,10 @@ class Cause(enum.Enum):
     LAYER_LIMIT = 16
     NOT_PERMITTED = 17
     BETWEEN_CAPTURES = 18
+    FRAME_MISSING = 19
+    MISSED_INSTANTS = 20
+    CAMERA_STALLED = 21
+    OUTSIDE_SHARE_FULL = 22
 
     @classmethod
     def _missing_(cls, value: object) -> "Cause":

@@ -11,7 +11,11 @@ void Catalog::set_site_catalog(SiteCatalog catalog) {
   }
   SiteCatalog& known = sites_[catalog.site];
   if (known == catalog) return;
-  if (catalog.streams.size() < known.streams.size()) ++withdrawal_count_;
+  const auto count_flowing_streams = [](const SiteCatalog& each) {
+    return std::ranges::count_if(each.streams, &StreamDescription::has_recent_frames);
+  };
+  if (catalog.streams.size() < known.streams.size() || count_flowing_streams(catalog) < count_flowing_streams(known))
+    ++withdrawal_count_;
   known = std::move(catalog);
   ++revision_;
 }
@@ -31,13 +35,17 @@ const SiteCatalog* Catalog::find_site_catalog(SiteId site) const {
   return entry == sites_.end() ? nullptr : &entry->second;
 }
 
-std::span<const TrackDescriptor> Catalog::get_layers(StreamId stream) const {
+const StreamDescription* Catalog::find_stream(StreamId stream) const {
   const SiteCatalog* catalog = find_site_catalog(stream.site);
-  if (catalog == nullptr) return {};
+  if (catalog == nullptr) return nullptr;
   const auto entry =
       std::ranges::lower_bound(catalog->streams, stream.camera_index, {}, &StreamDescription::camera_index);
-  if (entry == catalog->streams.end() || entry->camera_index != stream.camera_index) return {};
-  return entry->layers;
+  return entry == catalog->streams.end() || entry->camera_index != stream.camera_index ? nullptr : &*entry;
+}
+
+std::span<const TrackDescriptor> Catalog::get_layers(StreamId stream) const {
+  const StreamDescription* description = find_stream(stream);
+  return description == nullptr ? std::span<const TrackDescriptor>() : description->layers;
 }
 
 const TrackDescriptor* Catalog::find_descriptor(TrackId track) const {

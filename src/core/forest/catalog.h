@@ -21,13 +21,14 @@ class Catalog {
   }
 
   [[nodiscard]] const SiteCatalog* find_site_catalog(SiteId site) const;
+  [[nodiscard]] const StreamDescription* find_stream(StreamId stream) const;
   [[nodiscard]] std::span<const TrackDescriptor> get_layers(StreamId stream) const;
   [[nodiscard]] const TrackDescriptor* find_descriptor(TrackId track) const;
   [[nodiscard]] bool has_inter_coded_upper_layers() const;
   [[nodiscard]] BitRate get_max_track_rate(SiteId site) const;
   // Rises with each change.
   [[nodiscard]] uint64_t get_revision() const { return revision_; }
-  // Rises with each change that leaves a site fewer streams.
+  // Rises with each change that leaves a site fewer streams, or fewer with recent frames.
   [[nodiscard]] uint64_t get_withdrawal_count() const { return withdrawal_count_; }
 
  private:

@@ -9,7 +9,7 @@
 namespace viewcast {
 namespace {
 
-// A viewer refuses a stream that misses more than 3 frames in 10 s.
+// At 15 frames per second, this is 3 frames in 10 s.
 constexpr double kMinFrameLossRatio = 0.02;
 // The loss estimate of a slow link also counts the few packets that an outage or a full queue drops at its start, and
 // loss repair delivers nearly every frame below this figure. The dashboard has the same threshold.

@@ -365,6 +365,11 @@ std::span<const TrackDescriptor> Forest::get_layers(StreamId stream) const {
   return implementation_->site_.catalog.get_layers(stream);
 }
 
+bool Forest::has_recent_source_frames(StreamId stream) const {
+  const StreamDescription* description = implementation_->site_.catalog.find_stream(stream);
+  return description != nullptr && description->has_recent_frames;
+}
+
 const TrackDescriptor* Forest::find_descriptor(TrackId track) const {
   return implementation_->site_.catalog.find_descriptor(track);
 }

@@ -60,6 +60,8 @@ class Forest {
   // Both results are valid until the next call of a function that is not const.
   [[nodiscard]] std::span<const TrackDescriptor> get_layers(StreamId stream) const;
   [[nodiscard]] const TrackDescriptor* find_descriptor(TrackId track) const;
+  // Whether the source's catalog states that its gateway receives the camera's frames.
+  [[nodiscard]] bool has_recent_source_frames(StreamId stream) const;
   // SiteId::kNone without a parent.
   [[nodiscard]] SiteId get_parent(TrackId track) const;
   // At the source: the price of the capacity that one more key frame takes on the known edges of the track's tree, in

@@ -57,6 +57,7 @@ struct CameraReport {
   Duration publish_delay{};  // As the camera states it.
   // The camera has been told that nobody requests the layers from this one on. They stay described without frames.
   uint8_t first_resting_layer = kMaxLayerCount;
+  bool is_stalled = false;  // The camera states that it captures, but has published no recent frame.
 };
 
 struct TrackStatus {

@@ -93,6 +93,7 @@ TrackStatus LocalCamera::get_status(TimePoint now, uint8_t layer, const ForestCo
       now - alive_time_ < get_timeout(layer, config) || (!report_.is_connected && now < config.first_offline_time);
   const bool are_frames_missing = report_.is_publishing && !has_frames(0);
   if (is_starting || (are_frames_missing && frame_times_[0] == kDistantPast)) return {.state = StreamState::kJoining};
+  if (report_.is_stalled) return {StreamState::kUnreachable, RefusalDetail::make_camera_stalled(config.site)};
   if (are_frames_missing) {
     return {StreamState::kUnreachable, RefusalDetail::make_no_frames(config.site, config.site, now - frame_times_[0])};
   }

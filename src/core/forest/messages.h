@@ -215,9 +215,10 @@ struct RoutesMessage {
 struct StreamDescription {
   uint16_t camera_index = 0;
   std::vector<TrackDescriptor> layers;
+  bool has_recent_frames = false;  // The source's gateway has had one within the camera timeout.
 
   bool operator==(const StreamDescription&) const = default;
-  static auto tie_fields(auto& self) { return std::tie(self.camera_index, self.layers); }
+  static auto tie_fields(auto& self) { return std::tie(self.camera_index, self.layers, self.has_recent_frames); }
 };
 
 // The streams that one site publishes, sorted by camera_index.

@@ -98,12 +98,11 @@ void restore_node(SiteState& site, TimePoint now, SavedNode saved) {
   }
 }
 
-void add_description(std::vector<SiteCatalog>& catalogs, StreamId stream, std::span<const TrackDescriptor> layers) {
-  if (layers.empty()) return;
+void add_description(std::vector<SiteCatalog>& catalogs, StreamId stream, const StreamDescription* description) {
+  if (description == nullptr || description->layers.empty()) return;
   if (catalogs.empty() || catalogs.back().site != stream.site) catalogs.push_back({stream.site});
   std::vector<StreamDescription>& streams = catalogs.back().streams;
-  if (streams.empty() || streams.back().camera_index != stream.camera_index)
-    streams.push_back({stream.camera_index, {layers.begin(), layers.end()}});
+  if (streams.empty() || streams.back().camera_index != stream.camera_index) streams.push_back(*description);
 }
 
 }  // namespace
@@ -125,7 +124,7 @@ ByteVector encode_snapshot(const SiteState& site, const RequestIssuer& issuer, s
     snapshot.nodes.push_back({track, node.reported_status, CoarseNumber(change_count),
                               request != nullptr ? std::optional(*request) : std::nullopt, node.child_requests,
                               change_count - CoarseNumber(change_count).get_value()});
-    add_description(snapshot.catalogs, track.get_stream(), site.catalog.get_layers(track.get_stream()));
+    add_description(snapshot.catalogs, track.get_stream(), site.catalog.find_stream(track.get_stream()));
   }
   return encode_message(snapshot);
 }

@@ -10,7 +10,7 @@ SiteCatalog describe_cameras(const SiteState& site, TimePoint now) {
     const TrackStatus status = camera.get_status(now, 0, site.config);
     if (is_refusal(status.state) && status.detail.cause != RefusalCause::kNoFrames) continue;
 
-    catalog.streams.push_back({index, camera.describe_layers()});
+    catalog.streams.push_back({index, camera.describe_layers(), status.state == StreamState::kFlowing});
   }
   return catalog;
 }

@@ -7,9 +7,6 @@
 namespace viewcast {
 namespace {
 
-// A search tries one parent after another, each of which may give another reason.
-constexpr Duration kReasonHoldTime = 1200ms;
-
 bool lacks_bandwidth(const TrackStatus& status) {
   return status.state == StreamState::kNoBandwidth || status.state == StreamState::kRejoining;
 }
@@ -119,10 +116,14 @@ void Subscription::report_refusal(TimePoint now, const TrackStatus& refusal) {
   VIEWCAST_ASSERT(is_refusal(refusal.state) && state_ != SubscriptionState::kFlowing);
   const bool is_same = refusal.state == status_.state && refusal.detail.cause == status_.detail.cause &&
                        refusal.detail.site == status_.detail.site;
-  const bool adds_evidence = refusal.state == status_.state && status_.detail.cause == RefusalCause::kNoFrames;
-  const bool is_held =
-      is_refusal(status_.state) && !is_conclusive(refusal) && !adds_evidence && now - refusal_time_ < kReasonHoldTime;
-  if (!is_same && is_held && status_.detail.cause != RefusalCause::kSiteDown) return;
+  // A search tries one parent after another, and the result at one does not disprove a fresh observation at another.
+  // `no_frames` is such an observation only if a parent has delivered the track before.
+  const bool is_generic = status_.detail.cause == RefusalCause::kNoFrames &&
+                          (refusal.state == status_.state || meter_.get_arrival_time() == kDistantPast);
+  const bool is_observed = is_refusal(status_.state) && !is_generic &&
+                           status_.detail.cause != RefusalCause::kSiteDown &&
+                           now - refusal_time_ < kObservationLifetime;
+  if (!is_same && is_observed && !is_conclusive(refusal)) return;
   if (!is_same || !status_.detail.is_equivalent(refusal.detail)) status_ = refusal;
   refusal_time_ = now;
 }

@@ -141,7 +141,8 @@ void CameraService::report_camera(TimePoint now, uint16_t camera_index) {
         (state.publish_delay > get_publish_delay_limit(context_.config.deadline, context_.frame_period) &&
          now > std::max(camera.last_frame_time, camera.wait_start_time) + context_.frame_period + kPublishingTimeout);
     if (report.is_publishing && is_late) report.late_publish_delay = state.publish_delay;
-    report.is_publishing = report.is_publishing || (state.is_capturing && is_heard(session->first));
+    report.is_stalled = !report.is_publishing && state.is_capturing && is_heard(session->first);
+    report.is_publishing |= report.is_stalled;
   }
   if (const auto layer = std::ranges::find(advice, false, &LayerAdvice::is_requested); layer != advice.end()) {
     report.first_resting_layer = static_cast<uint8_t>(std::max<ptrdiff_t>(layer - advice.begin(), 1));
@@ -276,6 +277,7 @@ std::vector<CameraStatus> CameraService::get_statuses(TimePoint now) const {
     status.sensor_period_s = state.sensor_period_s;
     status.is_publishing = has_frames || (is_publishing(*session) && state.publish_delay < context_.config.deadline);
     if (!has_frames && is_publishing(*session)) status.publish_delay = state.publish_delay;
+    if (is_publishing(*session)) status.link_delay = std::max(status.publish_delay - state.publish_delay, 0us);
     // A sensor that is faster than the space may also send the exposures between ticks.
     const Duration offset =
         std::min(std::chrono::abs(status.grid_offset), std::chrono::abs(camera.previous_grid_offset));

@@ -54,7 +54,7 @@ TrackStatus restrict_to_viewer(TrackId track, const SiteLayer& layer, const View
   if (excess_delay) return *excess_delay;
   if (viewer.full_uplink_capacity) {
     return {StreamState::kNoBandwidth,
-            RefusalDetail::make_uplink_full(viewer.site, round_rate(*viewer.full_uplink_capacity))};
+            RefusalDetail::make_outside_share_full(viewer.site, round_rate(*viewer.full_uplink_capacity))};
   }
   return {StreamState::kNoBandwidth,
           RefusalDetail::make_last_hop_full(viewer.site, round_rate(viewer.last_hop_capacity))};
@@ -73,7 +73,12 @@ StreamStatus make_stream_status(StreamId stream, std::span<const SiteLayer> laye
   for (size_t index = 0; index < layers.size(); ++index) {
     const TrackId track = make_track_id(stream, static_cast<uint8_t>(index));
     const SiteLayer& layer = layers[track.layer];
-    const TrackStatus status = restrict_to_viewer(track, layer, viewer);
+    TrackStatus status = restrict_to_viewer(track, layer, viewer);
+    // A lack of capacity explains missing frames only while the source has frames to send. It does not explain the
+    // wait for the first frame of a track that was never refused.
+    const bool are_frames_due = layer.has_recent_source_frames && status.state != StreamState::kJoining;
+    if (is_capacity_cause(status.detail.cause) && !are_frames_due)
+      status.detail = RefusalDetail::make_no_frames(stream.site, viewer.site, 0s);
     const bool is_required = track.layer == 0 || !viewer.accepts_partial_frames;
     if (layer.descriptor != nullptr)
       result.layers.push_back({status.state, *layer.descriptor, is_required ? RefusalDetail() : status.detail});
@@ -84,8 +89,6 @@ StreamStatus make_stream_status(StreamId stream, std::span<const SiteLayer> laye
     result.state = status.state;
     result.detail = status.detail;
   }
-  result.exceeds_deadline = result.state == StreamState::kUnreachable && is_delay_cause(result.detail.cause) &&
-                            find_excess_delay(stream.site, layers.front(), viewer);
   return result;
 }
 

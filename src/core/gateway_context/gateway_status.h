@@ -128,12 +128,14 @@ struct CameraStatus {
   std::vector<BitRate> unadvised_rates;
   bool is_keyframe_overdue = false;  // In the last seconds, it has left repeated key frame requests unanswered.
   float skipped_share = 0;  // Of the last seconds: the time by which intervals between captures exceeded its period.
+  Duration link_delay{};    // The part of publish_delay after the publication, whose time the camera states.
 
   static auto tie_fields(auto& self) {
     return std::tie(self.camera_index, self.is_connected, self.is_publishing, self.rate, self.grid_offset,
                     self.publish_delay, self.is_off_grid, self.frame_count, self.keyframe_request_count, self.layers,
                     self.is_slow, self.sensor_period_s, self.is_off_air, self.outage_duration, self.advice,
-                    self.on_air_count, self.unadvised_rates, self.is_keyframe_overdue, self.skipped_share);
+                    self.on_air_count, self.unadvised_rates, self.is_keyframe_overdue, self.skipped_share,
+                    self.link_delay);
   }
 };
 

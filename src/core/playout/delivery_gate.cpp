@@ -23,11 +23,6 @@ ViewerEvent make_instant(uint64_t view_id, std::vector<PlayoutFrame> frames) {
 
 }  // namespace
 
-bool DeliveryRecord::can_be_absent(TimePoint now) const {
-  if (now - absence_times.front() <= kAbsenceWindow) return false;
-  return now - delivery_time <= kAbsenceHoldTime && consecutive_absence_count < kMaxConsecutiveAbsences;
-}
-
 void DeliveryGate::add_view(TimePoint now, std::vector<StreamId> ranking) {
   for (const StreamId stream : ranking) {
     if (!contains_stream(views_.get_latest_view().ranking, stream)) records_[stream].wait_start_time = now;
@@ -38,12 +33,7 @@ void DeliveryGate::add_view(TimePoint now, std::vector<StreamId> ranking) {
 
 ViewerEvent DeliveryGate::report_status(TimePoint now, StreamId stream, const Refusal& status) {
   DeliveryRecord& record = records_[stream];
-  if (record.is_refused()) record.wait_start_time = now;
-  if (!record.is_interrupted() || record.get_refusal().reason == RefusalReason::kKeyframe) {
-    record.reason_change_time = kDistantPast;
-  } else if (record.status.value_or(status).reason != status.reason) {
-    record.reason_change_time = now;
-  }
+  if (record.is_exempt_from_timeout()) record.wait_start_time = now;
   record.status = status;
   record.status_time = now;
   return {.type = ViewerEvent::Type::kStreamStatus, .stream = stream, .reason = status.reason, .detail = status.detail};
@@ -55,7 +45,7 @@ std::optional<ViewerEvent> DeliveryGate::admit_instant(TimePoint now, uint64_t v
   if (view == views_.get_views().end() || view_id > views_.get_acknowledged_id() || views_.has_event())
     return std::nullopt;
   frames = select_frames(now, view->ranking, std::move(frames));
-  apply_rank_order(now, view->ranking, frames);
+  apply_rank_order(view->ranking, frames);
   if (frames.empty()) return std::nullopt;
   record_instant(now, *view, frames);
   return make_instant(view_id, std::move(frames));
@@ -89,14 +79,13 @@ std::vector<PlayoutFrame> DeliveryGate::select_frames(TimePoint now, std::span<c
   return selected;
 }
 
-void DeliveryGate::apply_rank_order(TimePoint now, std::span<const StreamId> ranking,
-                                    std::vector<PlayoutFrame>& frames) const {
+void DeliveryGate::apply_rank_order(std::span<const StreamId> ranking, std::vector<PlayoutFrame>& frames) const {
   size_t frame_count = 0;
   for (const StreamId stream : ranking) {
     const DeliveryRecord& record = get_record(stream);
     if (frame_count < frames.size() && frames[frame_count].stream == stream) {
       ++frame_count;
-    } else if (!record.is_refused() && !record.can_be_absent(now)) {
+    } else if (!record.is_refused()) {
       break;
     }
   }
@@ -112,30 +101,26 @@ void DeliveryGate::record_instant(TimePoint now, const View& view, std::span<con
     if (frame != frames.end() && frame->stream == stream) {
       record.last_frame = {frame->epoch, frame->sequence, frame->get_layer_count(), frame->timing};
       record.delivery_time = record.wait_start_time = now;
-      record.consecutive_absence_count = 0;
       last_instant_.emplace_back(stream, frame->timing);
       ++frame;
     } else if (!record.is_refused()) {
       is_complete = false;
-      if (frame == frames.end()) continue;
-      std::shift_left(record.absence_times.begin(), record.absence_times.end(), 1);
-      record.absence_times.back() = now;
-      ++record.consecutive_absence_count;
     }
   }
   views_.record_instant(view.id, is_complete);
   expire_records(now);
 }
 
-// A status ends when the view in effect and the latest view both omit its stream. The rest of a record counts for as
-// long as its absences do, and a frame before its last one can meet the deadline.
+// A status ends when the view in effect and the latest view both omit its stream. The rest of a record is kept at least
+// while a frame before its last one can meet the deadline.
 void DeliveryGate::expire_records(TimePoint now) {
   for (auto entry = records_.begin(); entry != records_.end();) {
     auto& [stream, record] = *entry;
     const bool is_ranked = contains_stream(views_.get_latest_view().ranking, stream) ||
                            contains_stream(views_.get_effective_ranking(), stream);
     if (!is_ranked) record.status.reset();
-    const bool is_obsolete = !is_ranked && now - record.delivery_time > std::max(kAbsenceWindow, settings_.deadline);
+    const bool is_obsolete =
+        !is_ranked && now - record.delivery_time > std::max(kStreamRetentionTime, settings_.deadline);
     entry = is_obsolete ? records_.erase(entry) : std::next(entry);
   }
 }
@@ -167,7 +152,7 @@ TimePoint DeliveryGate::get_view_timeout() const {
 
 TimePoint DeliveryGate::get_stream_timeout(StreamId stream) const {
   const DeliveryRecord& record = get_record(stream);
-  if (record.is_refused()) return kNever;
+  if (record.is_exempt_from_timeout()) return kNever;
   return record.wait_start_time + settings_.extend_timeout(kStarvationTimeout, 0us);
 }
 

@@ -1,5 +1,5 @@
 // The viewer's only exit. Every event that the application gets is made here, from the gate's own record of what the
-// application has seen: views, statuses, absences, and the last frame and capture interval of each stream.
+// application has seen: views, statuses, and the last frame and capture interval of each stream.
 //
 // The rest of playout proposes statuses and instants. The gate passes the part of an instant that keeps the promises,
 // and refuses a view or stream itself when its time is up. A wrong proposal therefore costs quality, and no promise.
@@ -13,6 +13,9 @@
 
 namespace viewcast {
 
+// The state of a stream outlives its last view by this time, so that a stream that returns keeps its measurements.
+inline constexpr Duration kStreamRetentionTime = 10s;
+
 // What the application has seen of one stream.
 struct DeliveryRecord {
   struct Frame {
@@ -24,24 +27,20 @@ struct DeliveryRecord {
 
   std::optional<Refusal> status;
   TimePoint status_time = kDistantPast;
-  // When the standing refusal last replaced one with another reason, other than `keyframe`.
-  TimePoint reason_change_time = kDistantPast;
   std::optional<Frame> last_frame;
   TimePoint delivery_time = kDistantPast;
-  // Since when the stream has been in the latest view, and neither delivered nor refused.
+  // Since when the stream has been in the latest view, and neither delivered nor exempt from the timeout.
   TimePoint wait_start_time = kDistantPast;
-  std::array<TimePoint, kMaxAbsencesInWindow> absence_times{kDistantPast, kDistantPast, kDistantPast};  // Oldest first.
-  int consecutive_absence_count = 0;
 
   [[nodiscard]] Refusal get_refusal() const { return status.value_or(Refusal{}); }
   [[nodiscard]] bool is_granted() const { return status && status->reason == RefusalReason::kNone; }
   [[nodiscard]] bool is_refused() const { return status && !is_granted(); }
-  // Whether the stream is refused for more than the interval between two captures of its camera.
-  [[nodiscard]] bool is_interrupted() const {
-    return is_refused() && get_refusal().detail.cause != RefusalCause::kBetweenCaptures;
+  // Whether the stream is refused, and its next frame is not expected.
+  [[nodiscard]] bool is_interrupted() const { return is_refused() && !is_transient_cause(get_refusal().detail.cause); }
+  // `frame_missing` describes single instants, so it does not suspend the 1 s of promise 2.
+  [[nodiscard]] bool is_exempt_from_timeout() const {
+    return is_refused() && get_refusal().detail.cause != RefusalCause::kFrameMissing;
   }
-  // Whether promise 2 lets an instant at `now` hold a lower rank without this stream, though it is not refused.
-  [[nodiscard]] bool can_be_absent(TimePoint now) const;
 };
 
 class DeliveryGate {
@@ -82,8 +81,8 @@ class DeliveryGate {
   // Promises 1 and 4. The result is in the order of `ranking`.
   [[nodiscard]] std::vector<PlayoutFrame> select_frames(TimePoint now, std::span<const StreamId> ranking,
                                                         std::vector<PlayoutFrame> frames) const;
-  // Promise 2. Removes the frames below the first stream that may not be absent.
-  void apply_rank_order(TimePoint now, std::span<const StreamId> ranking, std::vector<PlayoutFrame>& frames) const;
+  // Promise 2. Removes the frames below the first stream that is neither present nor refused.
+  void apply_rank_order(std::span<const StreamId> ranking, std::vector<PlayoutFrame>& frames) const;
   void record_instant(TimePoint now, const View& view, std::span<const PlayoutFrame> frames);
   void expire_records(TimePoint now);
   [[nodiscard]] TimePoint get_view_timeout() const;

@@ -22,7 +22,7 @@ struct Slot {
   [[nodiscard]] TimePoint get_capture_time() const { return stream->buffer.get_head()->capture_time; }
 };
 
-std::vector<Slot> collect_slots(TimePoint now, const View& view, const Tick& tick, const Synchronizer& synchronizer,
+std::vector<Slot> collect_slots(const View& view, const Tick& tick, const Synchronizer& synchronizer,
                                 PlayoutStreamMap& streams) {
   std::vector<Slot> slots;
   slots.reserve(view.ranking.size());
@@ -36,19 +36,7 @@ std::vector<Slot> collect_slots(TimePoint now, const View& view, const Tick& tic
   const auto has_faster_frame = [](const Slot& slot) {
     return slot.has_frame && !slot.stream->buffer.is_slower_than_ticks();
   };
-  if (tick.stream_windows.empty() && std::ranges::any_of(slots, has_faster_frame)) {
-    if (synchronizer.get_sync_scope() != SyncScope::kSite) return slots;
-    // Sites whose rates differ slightly pass each other, which leaves an instant between two frames of one. A gap of
-    // two periods is a missed exposure instead.
-    for (Slot& slot : slots) {
-      if (slot.stream->reporter.get_record().can_be_absent(now)) continue;
-      const StreamBuffer& buffer = slot.stream->buffer;
-      const auto missed_time = buffer.get_delivered_capture_time() + (tick.period * (2 / kPeriodTolerance));
-      slot.is_in_adjacent_instant = buffer.is_delivered_until(synchronizer.get_window_end(tick, buffer)) &&
-                                    (buffer.get_head() == nullptr || buffer.get_head()->capture_time < missed_time);
-    }
-    return slots;
-  }
+  if (tick.stream_windows.empty() && std::ranges::any_of(slots, has_faster_frame)) return slots;
   for (Slot& slot : slots) {
     const StreamBuffer& buffer = slot.stream->buffer;
     const TimePoint window_end = synchronizer.get_window_end(tick, buffer);
@@ -117,10 +105,11 @@ bool excludes_top_frame_for_clock_error(std::span<const Slot> slots) {
 // The frames of an unsynchronized stream would fit a tick in which the others' are lost. Delivering them would flip its
 // status twice, and might not leave the others' next frames provably later.
 void hold_unsynchronized_streams(std::span<Slot> slots, TimePoint now) {
-  const auto has_lost_frame = [now](const Slot& slot) {
+  constexpr Duration kMaxLossDuration = 484ms;
+  const auto has_lost_frame = [&](const Slot& slot) {
     const DeliveryRecord& record = slot.stream->reporter.get_record();
-    return !slot.has_frame && !slot.is_between_captures && record.is_granted() &&
-           now - record.delivery_time <= 2 * kAbsenceHoldTime;
+    return !slot.has_frame && !slot.is_between_captures && record.status && !record.is_exempt_from_timeout() &&
+           now - record.delivery_time <= kMaxLossDuration;
   };
   if (std::ranges::none_of(slots, has_lost_frame)) return;
   for (Slot& slot : slots)
@@ -138,16 +127,14 @@ Refusal find_refusal(const Slot& slot, TimePoint now, Completion completion) {
 // of them if the instant is to be complete.
 size_t count_covered_slots(std::span<const Slot> slots, TimePoint now, Completion completion) {
   size_t covered_count = 0;
-  bool can_complete = completion != Completion::kOptional;
   for (size_t index = 0; index < slots.size(); ++index) {
     const Slot& slot = slots[index];
     if (slot.is_selected) covered_count = index + 1;
     if (slot.is_selected || slot.is_between_captures || slot.stream->reporter.is_refused()) continue;
-    if (find_refusal(slot, now, completion).reason != RefusalReason::kNone) continue;
-    if (!slot.stream->reporter.get_record().can_be_absent(now)) return covered_count;
-    can_complete = false;
+    if (slot.stream->reporter.is_next_frame_expected(now)) continue;
+    if (find_refusal(slot, now, completion).reason == RefusalReason::kNone) return covered_count;
   }
-  return can_complete ? slots.size() : covered_count;
+  return completion == Completion::kOptional ? covered_count : slots.size();
 }
 
 void plan_missing_stream(const Slot& slot, bool is_covered, TimePoint now, Completion completion, InstantPlan& plan) {
@@ -163,17 +150,14 @@ void plan_missing_stream(const Slot& slot, bool is_covered, TimePoint now, Compl
   if (slot.fits_window && !slot.is_selected && slot.entry_failure.detail.delay <= kSyncWindow &&
       !buffer.is_slower_than_ticks())
     plan.blocked.push_back(slot.stream);
-  if (reporter.is_refused()) {
-    if (reporter.is_reason_superseded(now, refusal.status.reason)) plan.status_changes.push_back(refusal);
-    return;
-  }
-  const bool prefers_refusal = completion != Completion::kOptional && refusal.status.reason != RefusalReason::kNone;
-  if (is_covered && (prefers_refusal || !reporter.get_record().can_be_absent(now))) {
+  if (reporter.is_refused()) return;
+  if (!is_covered) {
+    plan.is_complete = false;
+  } else if (!reporter.is_next_frame_expected(now)) {
     plan.status_changes.push_back(refusal);
-    return;
+  } else if (!reporter.get_record().is_refused()) {
+    plan.status_changes.push_back({.stream = slot.stream, .status = reporter.describe_missing_frame(now)});
   }
-  if (is_covered) plan.absent.push_back(slot.stream);
-  plan.is_complete = false;
 }
 
 InstantPlan build_plan(std::span<const Slot> slots, TimePoint now, Completion completion) {
@@ -212,7 +196,7 @@ InstantPlan find_best_plan(const PlanRequest& request, Completion max_completion
   for (const View& view : gate.get_views().get_views()) {
     if (view.id > gate.get_views().get_acknowledged_id()) break;
     const Completion completion = view.id >= request.min_complete_view_id ? max_completion : Completion::kOptional;
-    std::vector<Slot> slots = collect_slots(request.now, view, request.tick, synchronizer, streams);
+    std::vector<Slot> slots = collect_slots(view, request.tick, synchronizer, streams);
     hold_unsynchronized_streams(slots, request.now);
     refuse_harmful_entries(slots, gate);
     for (const Slot& anchor : slots) {

@@ -1,10 +1,9 @@
 // Chooses what to deliver from the frames of one tick. It changes nothing.
 //
 // A plan is one acknowledged view and one set of frames that fits the sync window despite clock errors. It follows the
-// view's ranking downward. A missing stream is passed if it stands refused, may use its
-// absence allowance, or can be refused for a true reason; any other missing stream ends the instant. The plan with the
-// most weight in the *latest* view wins, so during a view change the previous view competes with the prefix of the new
-// one.
+// view's ranking downward. A missing stream is passed if it stands refused, or can be refused for a true reason; any
+// other missing stream ends the instant. The plan with the most weight in the *latest* view wins, so during a view
+// change the previous view competes with the prefix of the new one.
 #pragma once
 
 #include "core/playout/synchronizer.h"
@@ -34,7 +33,6 @@ struct InstantPlan {
   uint64_t view_id = 0;
   Tick tick;
   std::vector<PlayoutStream*> delivered;     // In rank order. Empty if nothing can be delivered.
-  std::vector<PlayoutStream*> absent;        // These use their allowance.
   std::vector<PlayoutStream*> blocked;       // A short pause before their key frame would have let these enter.
   std::vector<StatusChange> unsynchronized;  // These have a frame outside the sync window.
   std::vector<StatusChange> status_changes;  // To be reported before the instant.

@@ -128,7 +128,8 @@ void KeyframeAligner::append_requests(TimePoint now, const StreamBuffer& buffer,
     return;
   }
   // Without instants, nothing blocks a stream.
-  if (!blocked_streams_.contains(stream) || now >= plan_time_ + kAbsenceHoldTime)
+  constexpr Duration kPlanLifetime = 242ms;
+  if (!blocked_streams_.contains(stream) || now >= plan_time_ + kPlanLifetime)
     buffer.append_keyframe_requests(now, requests);
 }
 

@@ -41,6 +41,8 @@ void Playout::add_view(TimePoint now, std::vector<StreamId> ranking) {
   }
   for (size_t index = 0; index < ranking.size(); ++index) {
     PlayoutStream& stream = streams_.try_emplace(ranking[index], ranking[index], gate_, settings_).first->second;
+    // The gateway has not renewed the status of a stream that was in no view.
+    if (std::ranges::count(live_streams_, &stream) == 0) set_gateway_status(now, {.stream = ranking[index]});
     stream.buffer.set_weight(now, 1 / static_cast<double>(index + 1));
   }
   // A viewer that is not being served has nothing to recover.
@@ -136,8 +138,7 @@ void Playout::receive_frame(TimePoint now, const FrameInfo& info, const Envelope
   if (cause == FrameDropCause::kLate && has_time) stream.reporter.record_late_frame(now, timing);
   if (cause == FrameDropCause::kOvertaken &&
       timing.capture_time < instant_timing_.capture_time + (2 * settings_.tick_period))
-    stream.reporter.record_missed_instant(now,
-                                          std::ranges::min(timing, instant_timing_, {}, &CaptureTiming::earliest_time));
+    stream.reporter.record_missed_instant(now, timing, instant_timing_);
   if (stream.buffer.is_excluded()) update_exclusions(now);  // The streams that it yields to may have stopped.
   pending_plan_.reset();
   is_poll_time_stale_ = true;
@@ -193,8 +194,7 @@ void Playout::update_live_streams(TimePoint now) {
       stream.buffer.set_gateway_status(now, {});
       stream.reporter.set_sync_failure(now, {});
     }
-    // A stream outlives its views, because its absences count for the whole window.
-    const bool is_obsolete = !is_live && (is_full || now - stream.buffer.get_last_use_time() > kAbsenceWindow);
+    const bool is_obsolete = !is_live && (is_full || now - stream.buffer.get_last_use_time() > kStreamRetentionTime);
     entry = is_obsolete ? streams_.erase(entry) : std::next(entry);
   }
 }

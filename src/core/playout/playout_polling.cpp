@@ -67,6 +67,7 @@ Refusal Playout::get_whole_view_refusal() const {
 }
 
 PlanRequest Playout::make_plan_request(TimePoint now, const Tick& tick) const {
+  constexpr int kMaxIncompleteTickCount = 3;
   PlanRequest request{.now = now, .tick = tick};
   const ViewTimer* unanswered = views_.find_unanswered_view();
   const Duration extension = get_timeout_extension(settings_.tick_period);
@@ -78,7 +79,7 @@ PlanRequest Playout::make_plan_request(TimePoint now, const Tick& tick) const {
   } else if (unanswered != nullptr && now >= unanswered->send_time + kViewCompletionAge) {
     request.completion = Completion::kPreferred;
     request.min_complete_view_id = unanswered->view_id;
-  } else if (tick.start > recovered_time_ + (kMaxConsecutiveAbsences + 1) * settings_.tick_period) {
+  } else if (tick.start > recovered_time_ + kMaxIncompleteTickCount * settings_.tick_period) {
     // The streams that still flow may stop too, and then no later instant can prove recovery.
     request.completion = Completion::kPreferred;
     request.min_complete_view_id = views_.get_latest_view().id;
@@ -152,10 +153,7 @@ std::optional<InstantPlan> Playout::plan_due_tick(TimePoint now) {
 
 std::optional<ViewerEvent> Playout::poll_tick(TimePoint now) {
   drop_expired_frames(now);
-  const auto can_be_absent = [now](const PlayoutStream* stream) {
-    return stream->reporter.get_record().can_be_absent(now);
-  };
-  if (!pending_plan_ || !std::ranges::all_of(pending_plan_->absent, can_be_absent)) pending_plan_ = plan_due_tick(now);
+  if (!pending_plan_) pending_plan_ = plan_due_tick(now);
   if (!pending_plan_) return std::nullopt;
   std::vector<StatusChange>& changes = pending_plan_->status_changes;
   if (changes.empty()) return deliver_instant(now, *std::exchange(pending_plan_, std::nullopt));

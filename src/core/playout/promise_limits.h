@@ -14,12 +14,8 @@ inline constexpr Duration kViewTimeout = 500ms - kSchedulingMargin;
 // From this age of an unanswered view, missing streams are refused if that makes its instant complete.
 inline constexpr Duration kViewCompletionAge = 350ms;
 
-// A granted stream that was delivered within 250 ms may be absent from 3 instants in 10 s, 2 of them in a row. The
-// margins cover the difference between the library's and the application's clock readings.
-inline constexpr Duration kAbsenceHoldTime = 242ms;
-inline constexpr Duration kAbsenceWindow = 10100ms;
-inline constexpr size_t kMaxAbsencesInWindow = 3;
-inline constexpr int kMaxConsecutiveAbsences = 2;
+// A stream whose next frame is overdue by at most this only misses frames. After that it is interrupted.
+inline constexpr Duration kInterruptionTimeout = 200ms;
 
 // No ranked stream goes 1 s neither delivered nor refused. A stream that has not arrived is refused first, so that the
 // lower ranks that it held back are delivered before their own timeout.

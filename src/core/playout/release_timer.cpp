@@ -6,7 +6,7 @@ namespace viewcast {
 namespace {
 
 // How much later than its turn an instant may be released. A stream that starts to trail by 150 ms is still awaited,
-// and at 15 frames per second the gap stays within the absence allowance. Each further tick may add as much again.
+// and the wait ends before kInterruptionTimeout. Each further tick may add as much again.
 constexpr Duration kMaxStragglerStall = 170ms;
 // Between a slower camera's captures, instants have at most this much less latency than its frames, so that the wait
 // for its next frame stays within kMaxStragglerStall.

@@ -5,43 +5,14 @@
 namespace viewcast {
 namespace {
 
-// A refusal outlasts its evidence by this time, so that the gap between two late frames or two answers does not end it.
-constexpr Duration kReasonHoldTime = 1s;
-// `bandwidth` stands this much longer, which covers a gateway's attempt at another parent.
-constexpr Duration kBandwidthHoldExtension = 500ms;
 // Healthy clocks take up to this much from the deadline.
 constexpr Duration kMaxUsualClockError = 15ms;
-// The shortest time between two changes from one marginal reason to another.
-constexpr Duration kReasonChangeInterval = 5s;
-// From a gateway's first packet after a silence until it has retransmitted its newest status.
-constexpr Duration kStatusUpdateDelay = 250ms;
-
-bool is_outage(const Refusal& refusal) {
-  return refusal.reason == RefusalReason::kOffline || refusal.detail.cause == RefusalCause::kSiteDown;
-}
-
-bool is_marginal(const Refusal& refusal) {
-  return !is_outage(refusal) && refusal.reason != RefusalReason::kKeyframe;
-}
-
-// Most figures vary from frame to frame. Those of a camera's or a path's delay are steady, so a change is reported.
-bool is_new_evidence(const RefusalDetail& detail, const RefusalDetail& standing) {
-  return is_delay_cause(detail.cause) ? !standing.is_equivalent(detail) : !detail.has_same_cause(standing);
-}
 
 }  // namespace
 
 void StatusReporter::set_gateway_status(TimePoint now, const StreamStatus& status) {
-  const Refusal previous = diagnose_path(now);
-  const bool was_from_gateway = has_gateway_reason() || gateway_detail_.cause != RefusalCause::kNone;
-  if (was_from_gateway && previous.reason == get_refusal().reason &&
-      (previous.reason == RefusalReason::kBandwidth || previous.detail.has_same_cause(get_refusal().detail))) {
-    confirmation_time_ = now;
-  }
-  if (is_outage(previous)) outage_time_ = now;
-  if (previous.reason != RefusalReason::kBandwidth) bandwidth_start_time_ = now;
+  if (has_gateway_reason() || gateway_detail_.cause != RefusalCause::kNone) gateway_cause_time_ = now;
   gateway_detail_ = status.detail;
-  exceeds_deadline_ = status.exceeds_deadline;
 }
 
 void StatusReporter::record_late_frame(TimePoint now, const CaptureTiming& timing) {
@@ -52,32 +23,35 @@ void StatusReporter::record_late_frame(TimePoint now, const CaptureTiming& timin
       .last_hop_error = std::max(0us, timing.viewer_stamp.clock_error - timing.gateway_stamp.clock_error)};
 }
 
-void StatusReporter::record_missed_instant(TimePoint now, const CaptureTiming& instant_timing) {
-  if (now - instant_timing.earliest_time + kMaxUsualClockError > settings_.deadline)
-    record_late_frame(now, instant_timing);
+// An instant's deadline counts from its earliest frame, so it may be unable to wait for a frame that is in time.
+void StatusReporter::record_missed_instant(TimePoint now, const CaptureTiming& timing,
+                                           const CaptureTiming& instant_timing) {
+  if (now - std::min(timing.earliest_time, instant_timing.earliest_time) + kMaxUsualClockError > settings_.deadline)
+    last_overtaken_frame_ = {.arrival_time = now, .age = now - timing.capture_time};
 }
 
 void StatusReporter::set_sync_failure(TimePoint now, const Refusal& failure) {
   constexpr int kMaxCount = 1000;
-  if (is_refused() && failure.reason == get_refusal().reason &&
-      (failure.reason == RefusalReason::kUnsynchronized || failure.detail.has_same_cause(get_refusal().detail))) {
-    confirmation_time_ = now;
-  }
+  if (failure.reason != RefusalReason::kNone) sync_failure_time_ = now;
   sync_failure_ = failure;
   sync_failure_count_ = failure.reason == RefusalReason::kNone ? 0 : std::min(sync_failure_count_ + 1, kMaxCount);
 }
 
-bool StatusReporter::is_reason_superseded(TimePoint now, RefusalReason reason) const {
-  if (reason == get_refusal().reason || is_refusal(get_gateway_state())) return false;
-  if (is_marginal(get_refusal()) && now < get_next_change_time(reason)) return false;
-  return reason == RefusalReason::kUnsynchronized ||
-         (reason == RefusalReason::kKeyframe && get_refusal().reason == RefusalReason::kOffline);
+bool StatusReporter::is_next_frame_expected(TimePoint now) const {
+  const DeliveryRecord& record = get_record();
+  return now <= record.delivery_time + std::max(buffer_.get_period(), settings_.tick_period) + kInterruptionTimeout;
+}
+
+Refusal StatusReporter::describe_missing_frame(TimePoint now) const {
+  return {RefusalReason::kUnreachable,
+          RefusalDetail::make_frame_missing(buffer_.get_stream().site, settings_.options.local_site,
+                                            now - get_record().delivery_time)};
 }
 
 Refusal StatusReporter::diagnose_absence(TimePoint now) const {
   if (is_refusal(get_gateway_state()) || buffer_.is_excluded()) return diagnose_path(now);
   if (buffer_.is_flowing(now)) {
-    if (sync_failure_.reason != RefusalReason::kNone) return sync_failure_;
+    if (sync_failure_.reason != RefusalReason::kNone && now < get_expiry_time(sync_failure_time_)) return sync_failure_;
     if (buffer_.has_late_keyframes(now)) return diagnose_path(now);
     if (buffer_.awaits_keyframe()) return {.reason = RefusalReason::kKeyframe};
   }
@@ -122,9 +96,9 @@ RefusalDetail StatusReporter::diagnose_delay(TimePoint now) const {
   if (buffer_.is_excluded()) return RefusalDetail::make_slow_camera(site, publish_delay, {});
   if (publish_delay > settings_.deadline)
     return RefusalDetail::make_slow_camera(site, publish_delay, settings_.deadline);
-  const Duration hold_time = buffer_.has_late_keyframes(now) ? TrackBuffer::kLateKeyframeLifetime : kReasonHoldTime;
+  const Duration lifetime = buffer_.has_late_keyframes(now) ? TrackBuffer::kLateKeyframeLifetime : kObservationLifetime;
   if (const auto& [arrival_time, age, clock_error, last_hop_error] = last_late_frame_;
-      now < arrival_time + hold_time + buffer_.get_timeout_extension()) {
+      now < arrival_time + lifetime + buffer_.get_timeout_extension()) {
     // No time reference reduces last_hop_error, so it counts as delay.
     if (age + last_hop_error + kMaxUsualClockError <= settings_.deadline)
       return RefusalDetail::make_clock_error(site, clock_error - last_hop_error);
@@ -134,6 +108,8 @@ RefusalDetail StatusReporter::diagnose_delay(TimePoint now) const {
                ? RefusalDetail::make_slow_camera(site, publish_delay, std::max(0us, max_age - path_delay))
                : RefusalDetail::make_late_frames(site, settings_.options.local_site, age, std::max(0us, max_age));
   }
+  if (now < get_expiry_time(last_overtaken_frame_.arrival_time))
+    return RefusalDetail::make_missed_instants(site, settings_.options.local_site, last_overtaken_frame_.age);
   return describe_silence(now);
 }
 
@@ -148,68 +124,20 @@ FrameDropCause StatusReporter::diagnose_drop() const {
   return sync_failure_.reason == RefusalReason::kNone ? FrameDropCause::kRankOrder : FrameDropCause::kUnsynchronized;
 }
 
-TimePoint StatusReporter::get_next_change_time(RefusalReason reason) const {
-  const TimePoint change_time = get_record().reason_change_time;
-  // The reason that follows an outage describes the stream's return, and the next one need not wait.
-  if (change_time <= outage_time_ + kReasonHoldTime + kSchedulingMargin) return kDistantPast;
-  // Frames that arrive in time and miss the window prove that there is bandwidth.
-  const bool is_disproved =
-      get_refusal().reason == RefusalReason::kBandwidth && reason == RefusalReason::kUnsynchronized;
-  return std::min(change_time + kReasonChangeInterval, is_disproved ? get_expiry_time() : kNever);
-}
-
-TimePoint StatusReporter::get_expiry_time() const {
-  return std::max(get_record().status_time, confirmation_time_) + buffer_.get_timeout_extension() + kReasonHoldTime;
-}
-
-TimePoint StatusReporter::get_detail_change_time(TimePoint now, const Refusal& refusal) const {
-  const RefusalDetail standing = get_refusal().detail;
-  const RefusalCause cause = refusal.detail.cause;
-  if (cause == RefusalCause::kNone || !is_new_evidence(refusal.detail, standing)) return kNever;
-  if (standing.cause == RefusalCause::kNoFrames || (is_outage(refusal) && cause != standing.cause)) return now;
-  const bool has_newer_frames =
-      refusal.reason == RefusalReason::kUnsynchronized ||
-      (cause == RefusalCause::kClockError && last_late_frame_.arrival_time > confirmation_time_);
-  // A gateway withdraws these two causes only when they have ended.
-  const bool is_withdrawn = standing.cause == RefusalCause::kSiteDown ||
-                            (standing.cause == RefusalCause::kSlowCamera && is_refusal(get_gateway_state()));
-  const bool has_evidence = cause != RefusalCause::kNoFrames || is_withdrawn;
-  const bool is_superseded = has_evidence && (has_gateway_reason() || has_newer_frames);
-  return is_superseded ? get_record().status_time + kReasonHoldTime : get_expiry_time();
+TimePoint StatusReporter::get_expiry_time(TimePoint observation_time) const {
+  return observation_time + kObservationLifetime + buffer_.get_timeout_extension();
 }
 
 TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& refusal) const {
   const Refusal standing = get_refusal();
-  if (refusal.reason == standing.reason) return get_detail_change_time(now, refusal);
-  // When a silent gateway is heard again, the viewer still has the status from before the silence.
-  if (refusal.detail.cause == RefusalCause::kCameraOffline &&
-      standing.detail == RefusalDetail::make_site_down(settings_.options.local_site))
-    return confirmation_time_ + kStatusUpdateDelay;
-  if (is_outage(refusal) || exceeds_deadline_) return now;
-  // A gateway that resumes or takes over first repeats the prices from before the outage.
-  if (is_outage(standing) && refusal.reason == RefusalReason::kBandwidth) return get_expiry_time();
-  if (!is_marginal(standing) || !is_marginal(refusal)) return has_gateway_reason() ? now : get_expiry_time();
-  // A full resource also explains late and missing frames, so that evidence does not wait for theirs to expire.
-  if (refusal.reason == RefusalReason::kBandwidth && standing.reason == RefusalReason::kUnreachable) {
-    // After a long silence, a full parent that the gateway is only trying does not show that the camera publishes.
-    // Nor does a first grant without frames, after a silence of any length.
-    const bool is_first_grant =
-        get_gateway_state() == StreamState::kJoining && standing.detail.cause == RefusalCause::kNoFrames;
-    const bool is_attempt = is_first_grant || (get_gateway_state() < StreamState::kFlowing &&
-                                               bandwidth_start_time_ > get_record().status_time + kReasonHoldTime);
-    // The prices from before an outage are also held back if `no_frames` has already replaced that outage.
-    return std::max({is_attempt ? bandwidth_start_time_ + kReasonHoldTime : now, outage_time_ + kReasonHoldTime,
-                     get_next_change_time(refusal.reason)});
+  const TimePoint status_time = get_record().status_time;
+  if (refusal.reason == standing.reason && refusal.detail.has_same_cause(standing.detail)) {
+    // Most figures vary from frame to frame. A camera's or a path's delay is steady, so its change is reported.
+    const bool has_changed = is_delay_cause(refusal.detail.cause) && !standing.detail.is_equivalent(refusal.detail);
+    return has_changed ? get_expiry_time(status_time) : kNever;
   }
-  // The source's own gateway gets no frames from the camera, so no capacity would help.
-  const bool is_camera_silent =
-      gateway_detail_.cause == RefusalCause::kNoFrames && gateway_detail_.site == gateway_detail_.peer_site;
-  if (standing.reason == RefusalReason::kBandwidth && is_camera_silent)
-    return std::max(now, get_next_change_time(refusal.reason));
-  // Phases and clock errors change slowly, and frames that are late or refused show nothing about them.
-  Duration extension = standing.reason == RefusalReason::kBandwidth ? kBandwidthHoldExtension : 0s;
-  if (standing.reason == RefusalReason::kUnsynchronized) extension = kReasonChangeInterval - kReasonHoldTime;
-  return std::max(get_expiry_time() + extension, get_next_change_time(refusal.reason));
+  if (refusal.detail.cause != RefusalCause::kNoFrames || is_refusal(get_gateway_state())) return now;
+  return get_expiry_time(std::max({status_time, gateway_cause_time_, sync_failure_time_}));
 }
 
 PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
@@ -230,7 +158,8 @@ PendingRefusal StatusReporter::get_pending_refusal(TimePoint now) const {
   }
   const TimePoint delivery_time = buffer_.get_delivery_time();
   if (has_gateway_reason() && !has_frame && (is_refusal(state) || delivery_time >= buffer_.get_rank_time())) {
-    return {.time = delivery_time + kAbsenceHoldTime, .refusal = refusal};
+    return {.time = delivery_time + std::min(settings_.tick_period + kInterruptionTimeout, kJoinTimeout),
+            .refusal = refusal};
   }
   // A joining stream holds back the lower ranks, so its own period does not extend the join.
   const bool has_joined = delivery_time >= buffer_.get_rank_time();

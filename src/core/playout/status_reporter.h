@@ -1,9 +1,9 @@
-// Finds the true reason for a stream's missing frame, and the time at which its refusal is due.
+// Derives the refusal of a stream from fresh observations, and the time at which it is due.
 //
-// An *outage* (the camera is offline, or a site is down) and a path that exceeds the deadline by itself exclude every
-// other reason, and replace it at once. The remaining reasons are *marginal*: a stream at the edge of the deadline can
-// be late, outside the window and outbid in turn. One of those replaces another at most every 5 s, so that the
-// application does not see them alternate. Only a reason that frames have disproved ends sooner.
+// There are two observers. The gateway's status is renewed by each of its packets, and ViewerCore withdraws it when
+// they stop. The viewer itself observes frames that are late, miss their instant or miss the window. A refused stream
+// states the current observation at once. If there is none, its last one stands until it expires, and `no_frames`
+// follows.
 #pragma once
 
 #include "core/playout/delivery_gate.h"
@@ -25,9 +25,8 @@ class StatusReporter {
   // Call it before the buffer gets the same status.
   void set_gateway_status(TimePoint now, const StreamStatus& status);
   void record_late_frame(TimePoint now, const CaptureTiming& timing);
-  // The stream's frame has arrived after its instant, whose earliest frame has instant_timing. An instant's deadline
-  // counts from that frame, so the stream's frame is late if the instant could not have waited for it.
-  void record_missed_instant(TimePoint now, const CaptureTiming& instant_timing);
+  // The frame with `timing` has arrived after its instant, whose earliest frame has instant_timing.
+  void record_missed_instant(TimePoint now, const CaptureTiming& timing, const CaptureTiming& instant_timing);
   // Why the stream's frame did not fit the last instant's window; kNone if it did.
   void set_sync_failure(TimePoint now, const Refusal& failure);
   // The stream's frame missed an instant's window, hysteresis aside.
@@ -37,12 +36,13 @@ class StatusReporter {
   [[nodiscard]] int get_sync_failure_count() const { return sync_failure_count_; }
 
   [[nodiscard]] const DeliveryRecord& get_record() const { return gate_.get_record(buffer_.get_stream()); }
-  // In both, a refusal between two captures does not count: the stream is healthy, and its next frame is awaited.
+  // In both, a transient refusal does not count, because the stream's next frame is awaited.
   [[nodiscard]] bool is_refused() const { return get_record().is_interrupted(); }
   [[nodiscard]] Refusal get_refusal() const { return is_refused() ? get_record().get_refusal() : Refusal{}; }
 
-  // Whether a refused stream should be refused again at once, because its frames show `reason` to be the true one.
-  [[nodiscard]] bool is_reason_superseded(TimePoint now, RefusalReason reason) const;
+  // Whether the stream was delivered so recently that a missing frame is no interruption.
+  [[nodiscard]] bool is_next_frame_expected(TimePoint now) const;
+  [[nodiscard]] Refusal describe_missing_frame(TimePoint now) const;
   // The true reason for a missing frame; kNone if the stream is merely joining or leaving.
   [[nodiscard]] Refusal diagnose_absence(TimePoint now) const;
   // The refusal of a camera that is slower than the instants, until its next frame.
@@ -63,21 +63,15 @@ class StatusReporter {
   [[nodiscard]] TimePoint get_offline_time() const;
   [[nodiscard]] RefusalDetail diagnose_delay(TimePoint now) const;
   [[nodiscard]] RefusalDetail describe_silence(TimePoint now) const;
-  // From when the marginal `reason` may replace the standing one.
-  [[nodiscard]] TimePoint get_next_change_time(RefusalReason reason) const;
-  // When the evidence of the standing refusal expires, unless it is confirmed again.
-  [[nodiscard]] TimePoint get_expiry_time() const;
-  // From when `refusal` may replace the standing one. The first function is for a refusal with the same reason.
-  [[nodiscard]] TimePoint get_detail_change_time(TimePoint now, const Refusal& refusal) const;
+  [[nodiscard]] TimePoint get_expiry_time(TimePoint observation_time) const;
+  // From when `refusal` replaces the standing one.
   [[nodiscard]] TimePoint get_replacement_time(TimePoint now, const Refusal& refusal) const;
 
   const StreamBuffer& buffer_;
   const DeliveryGate& gate_;
   const PlayoutSettings& settings_;
   RefusalDetail gateway_detail_;
-  bool exceeds_deadline_ = false;                  // As in StreamStatus.
-  TimePoint outage_time_ = kDistantPast;           // When the gateway's status last showed an outage.
-  TimePoint bandwidth_start_time_ = kDistantPast;  // Since when it has named a full resource, if it does.
+  TimePoint gateway_cause_time_ = kDistantPast;  // When the gateway last withdrew or changed a cause.
   struct LateFrame {
     TimePoint arrival_time = kDistantPast;
     Duration age{};
@@ -85,10 +79,11 @@ class StatusReporter {
     Duration last_hop_error{};  // The part of clock_error that the round trip to the viewer's gateway causes.
   };
   LateFrame last_late_frame_;
+  LateFrame last_overtaken_frame_;
   Refusal sync_failure_;
+  TimePoint sync_failure_time_ = kDistantPast;
   TimePoint window_miss_time_ = kDistantPast;
   int sync_failure_count_ = 0;
-  TimePoint confirmation_time_ = kDistantPast;  // When the reported cause was last known to be true.
 };
 
 }  // namespace viewcast

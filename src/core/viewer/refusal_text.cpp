@@ -24,8 +24,8 @@ std::string format_limit(const RefusalDetail& detail) {
 }
 
 std::string format_full_resource(std::string resource_name, const RefusalDetail& detail) {
-  if (detail.capacity > BitRate()) resource_name += " (about " + format_rate(detail.capacity) + ")";
-  if (detail.delay <= Duration()) return resource_name + " is full";
+  if (detail.capacity > BitRate()) resource_name += " (estimated at " + format_rate(detail.capacity) + ")";
+  if (detail.delay <= Duration()) return resource_name + " does not admit the requested rate";
   return resource_name + " would complete the largest frames " + format_delay(detail.delay) + " after capture" +
          format_limit(detail);
 }
@@ -49,34 +49,40 @@ std::string format_refusal_text(const RefusalDetail& detail, std::string site_na
       return format_full_resource("the downlink of " + site_name, detail);
     case RefusalCause::kLastHopFull:
       return format_full_resource("the connection from the gateway of " + site_name + " to this viewer", detail);
+    case RefusalCause::kOutsideShareFull:
+      return "the viewer counts as outside the studio, and " +
+             format_full_resource("the share for such viewers of the uplink of " + site_name, detail);
     case RefusalCause::kSiteDown:
       return "no gateway of " + site_name + " can be reached";
     case RefusalCause::kPathTooLong:
       return "the fastest path " + path + " takes " + delay + format_limit(detail);
     case RefusalCause::kSlowCamera:
-      return camera + " publishes " + delay + " after capture" + format_limit(detail);
+      return camera + " needs " + delay + " from capture to its gateway" + format_limit(detail);
     case RefusalCause::kPathLossy:
-      return "the link " + path + " loses " +
-             (detail.loss_percent > 0 ? std::to_string(detail.loss_percent) + "% of its packets" : "or delays frames");
+      return std::to_string(detail.loss_percent) + "% of the recent packets " + path + " were lost";
     case RefusalCause::kLateFrames:
       return "frames of " + camera + " arrive " + delay + " after capture" + format_limit(detail);
+    case RefusalCause::kMissedInstants:
+      return "frames of " + camera + " arrive " + delay + " after capture, and miss their instants";
+    case RefusalCause::kFrameMissing:
+      return "the next instant has no frame of " + camera + "; keep its last frame";
     case RefusalCause::kNoFrames:
       return detail.delay > Duration() ? "no frames from " + camera + " for " + delay
                                        : "the requested frames from " + camera + " have not arrived";
     case RefusalCause::kClockError:
       return "the capture times of " + site_name +
              (detail.delay > kMaxClockError / 2 ? " are unknown" : " are uncertain by " + delay) +
-             "; it needs a better time reference";
+             "; it needs a better time reference, or its camera a tighter bound on the capture delay";
     case RefusalCause::kCameraOffline:
-      return camera + " is not publishing";
+      return "the camera is not publishing to the reachable gateway of " + site_name;
+    case RefusalCause::kCameraStalled:
+      return camera + " reports that it captures, but publishes no frames";
     case RefusalCause::kOffAir:
       return site_name + " has taken the camera off the air";
     case RefusalCause::kNotPermitted:
       return "the credential of this viewer excludes " + site_name + ", or has expired";
     case RefusalCause::kPhaseGap:
-      return camera + " captures " + delay + " away from one at " + peer_site_name +
-             (detail.site == detail.peer_site ? "; wire both to one sync master"
-                                              : "; run the sensors at 30 fps or more, or set sync_scope to site");
+      return "the selected exposure of " + camera + " is " + delay + " away from one at " + peer_site_name;
     case RefusalCause::kBetweenCaptures:
       return camera + " captures only every " + delay + "; keep its last frame until the next";
     case RefusalCause::kKeyframeWait:

@@ -21,8 +21,8 @@ namespace {
 
 // A gateway that has not acknowledged a view after this long counts as down, however responsive it seems.
 constexpr Duration kAcknowledgementTimeout = 100ms;
-// The refusals of a gateway that has been silent for this long are void.
-constexpr Duration kStatusTimeout = 1s;
+// From a gateway's first packet after a silence until it has retransmitted its newest status.
+constexpr Duration kStatusUpdateDelay = 250ms;
 constexpr Duration kKeyframeRequestInterval = 100ms;
 constexpr Duration kReportInterval = 1s;
 constexpr Duration kBusyTimerInterval = 20ms;
@@ -56,6 +56,7 @@ class ViewerCore::Implementation {
   TimePoint advance();
   void update_view();
   void update_layer_limits();
+  void expire_statuses();
   void follow_active_gateway();
   void apply_stream_states(const ViewStatus* status);
   void acknowledge_views();
@@ -76,6 +77,8 @@ class ViewerCore::Implementation {
   TimePoint now_ = kDistantPast;
 
   std::map<PeerId, ViewStatus> statuses_;
+  // For each gateway whose status has expired: from when its packets renew that status.
+  std::map<PeerId, TimePoint> status_renewal_times_;
   bool is_site_down_ = true;
   PeerId followed_gateway_ = PeerId::kNone;
   bool are_stream_states_stale_ = false;
@@ -103,6 +106,7 @@ void ViewerCore::Implementation::receive_message(PeerId gateway, Topic topic, By
     if (!decoded || decoded->view_id > playout_.get_views().get_latest_view().id) return;
     for (const std::string& name : decoded->site_names) source_.record_site_name(name);
     status->second = std::move(*decoded);
+    status_renewal_times_.erase(gateway);
     are_stream_states_stale_ = true;
   } else if (topic == Topic::kTimeReference) {
     references_.receive_reference(gateway, message);
@@ -117,6 +121,7 @@ void ViewerCore::Implementation::receive_message(PeerId gateway, Topic topic, By
 
 TimePoint ViewerCore::Implementation::advance() {
   selector_.select_gateway(now_, [this](PeerId peer) { return channel_.get_last_receive_time(peer); });
+  expire_statuses();
   follow_active_gateway();
   acknowledge_views();
   drop_expired_frames();
@@ -159,19 +164,31 @@ void ViewerCore::Implementation::update_layer_limits() {
   layer_limits_ = std::move(limits);
 }
 
+void ViewerCore::Implementation::expire_statuses() {
+  for (const GatewayState& gateway : selector_.get_gateways()) {
+    if (now_ - gateway.last_receive_time > kObservationLifetime) {
+      status_renewal_times_[gateway.peer] = kNever;
+    } else if (const auto entry = status_renewal_times_.find(gateway.peer); entry != status_renewal_times_.end()) {
+      entry->second = std::min(entry->second, now_ + kStatusUpdateDelay);
+    }
+  }
+  are_stream_states_stale_ |=
+      std::erase_if(status_renewal_times_, [this](const auto& entry) { return now_ >= entry.second; }) > 0;
+}
+
 void ViewerCore::Implementation::follow_active_gateway() {
   const GatewayState* active = selector_.get_active_gateway();
-  if (active != nullptr && now_ - active->last_receive_time > kStatusTimeout) active = nullptr;
+  if (active != nullptr && now_ - active->last_receive_time > kObservationLifetime) active = nullptr;
   const PeerId peer = active == nullptr ? PeerId::kNone : active->peer;
   // A starting gateway answers before it states a role.
   const bool is_site_down = std::ranges::none_of(selector_.get_gateways(), [this](const GatewayState& gateway) {
-    return now_ - gateway.last_receive_time <= kStatusTimeout;
+    return now_ - gateway.last_receive_time <= kObservationLifetime;
   });
   are_stream_states_stale_ |= std::exchange(is_site_down_, is_site_down) != is_site_down;
   if (peer != followed_gateway_ || are_stream_states_stale_) {
     followed_gateway_ = peer;
     are_stream_states_stale_ = false;
-    apply_stream_states(active == nullptr ? nullptr : &statuses_[peer]);
+    apply_stream_states(active == nullptr || status_renewal_times_.contains(peer) ? nullptr : &statuses_[peer]);
   }
   if (active == nullptr) return;
   if (source_.record_statuses(now_, statuses_[peer].streams)) update_view();
@@ -311,6 +328,7 @@ void ViewerCore::remove_gateway(TimePoint now, PeerId gateway) {
   self.selector_.remove_gateway(gateway);
   self.references_.remove_gateway(gateway);
   self.statuses_.erase(gateway);
+  self.status_renewal_times_.erase(gateway);
   self.layouts_.erase(gateway);
   self.dancers_.erase(gateway);
 }

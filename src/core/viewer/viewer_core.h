@@ -87,7 +87,7 @@ class ViewerCore {
   [[nodiscard]] std::string get_stream_name(StreamId stream) const;
   // Empty for SiteId::kNone, and for a site that no ranking, layout or status has named.
   [[nodiscard]] std::string get_site_name(SiteId site) const;
-  // Such as "the uplink of nyc is full"; empty for RefusalCause::kNone.
+  // Such as "no gateway of nyc can be reached"; empty for RefusalCause::kNone.
   [[nodiscard]] std::string format_refusal_detail(const RefusalDetail& detail) const;
   [[nodiscard]] const SpaceLayout& get_layout() const;
   [[nodiscard]] Duration get_deadline() const;

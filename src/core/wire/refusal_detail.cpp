@@ -36,6 +36,10 @@ RefusalDetail RefusalDetail::make_slow_transfer(RefusalDetail bottleneck, Durati
   return bottleneck;
 }
 
+RefusalDetail RefusalDetail::make_outside_share_full(SiteId viewer_site, BitRate uplink_capacity) {
+  return {RefusalCause::kOutsideShareFull, viewer_site, SiteId::kNone, {}, {}, uplink_capacity};
+}
+
 RefusalDetail RefusalDetail::make_site_down(SiteId site) {
   return {RefusalCause::kSiteDown, site};
 }
@@ -64,12 +68,24 @@ RefusalDetail RefusalDetail::make_late_frames(SiteId source, SiteId receiver, Du
   return {RefusalCause::kLateFrames, source, receiver, delay, delay_limit};
 }
 
+RefusalDetail RefusalDetail::make_missed_instants(SiteId source, SiteId receiver, Duration delay) {
+  return {RefusalCause::kMissedInstants, source, receiver, delay};
+}
+
+RefusalDetail RefusalDetail::make_frame_missing(SiteId source, SiteId receiver, Duration duration) {
+  return {RefusalCause::kFrameMissing, source, receiver, duration};
+}
+
 RefusalDetail RefusalDetail::make_no_frames(SiteId source, SiteId receiver, Duration duration) {
   return {RefusalCause::kNoFrames, source, receiver, duration};
 }
 
 RefusalDetail RefusalDetail::make_camera_offline(SiteId source) {
   return {RefusalCause::kCameraOffline, source};
+}
+
+RefusalDetail RefusalDetail::make_camera_stalled(SiteId source) {
+  return {RefusalCause::kCameraStalled, source};
 }
 
 RefusalDetail RefusalDetail::make_off_air(SiteId source) {
@@ -149,6 +165,14 @@ const char* get_cause_name(RefusalCause cause) {
       return "not_permitted";
     case RefusalCause::kBetweenCaptures:
       return "between_captures";
+    case RefusalCause::kFrameMissing:
+      return "frame_missing";
+    case RefusalCause::kMissedInstants:
+      return "missed_instants";
+    case RefusalCause::kCameraStalled:
+      return "camera_stalled";
+    case RefusalCause::kOutsideShareFull:
+      return "outside_share_full";
   }
   return "unknown";
 }

@@ -1,8 +1,8 @@
-// The cause of a refusal, with the measurements that prove it.
+// The cause of a refusal: an observation, with its measurements.
 //
-// Each cause has one factory function, whose parameters are its evidence. Only the part that holds that evidence calls
-// it. Relays, the viewer's gateway and the viewer pass the result on unchanged. A part without evidence calls
-// make_no_frames, which states an observation and names no cause.
+// Each cause has one factory function, whose parameters are its evidence. Only the observer calls it. Relays, the
+// viewer's gateway and the viewer pass the result on unchanged. A part without an observation of the last
+// kObservationLifetime calls make_no_frames, the generic cause.
 #pragma once
 
 #include <tuple>
@@ -11,6 +11,9 @@
 #include "core/base/units.h"
 
 namespace viewcast {
+
+// An observation that is not renewed for this long expires.
+inline constexpr Duration kObservationLifetime = 1s;
 
 // The values equal those of viewcast_cause.
 enum class RefusalCause : uint8_t {
@@ -33,11 +36,16 @@ enum class RefusalCause : uint8_t {
   kLayerLimit,
   kNotPermitted,
   kBetweenCaptures,
+  kFrameMissing,
+  kMissedInstants,
+  kCameraStalled,
+  kOutsideShareFull,
 };
-inline constexpr RefusalCause kLastRefusalCause = RefusalCause::kBetweenCaptures;
+inline constexpr RefusalCause kLastRefusalCause = RefusalCause::kOutsideShareFull;
 
 constexpr bool is_capacity_cause(RefusalCause cause) {
-  return cause >= RefusalCause::kUplinkFull && cause <= RefusalCause::kLastHopFull;
+  return (cause >= RefusalCause::kUplinkFull && cause <= RefusalCause::kLastHopFull) ||
+         cause == RefusalCause::kOutsideShareFull;
 }
 
 // Whether the cause is a steady delay, which no capacity can remove.
@@ -45,12 +53,17 @@ constexpr bool is_delay_cause(RefusalCause cause) {
   return cause == RefusalCause::kPathTooLong || cause == RefusalCause::kSlowCamera;
 }
 
+// Whether the stream's next frame is expected, so that a renderer keeps its last one.
+constexpr bool is_transient_cause(RefusalCause cause) {
+  return cause == RefusalCause::kBetweenCaptures || cause == RefusalCause::kFrameMissing;
+}
+
 // Whether a studio or the space's operator chose the refusal, so that it is no fault.
 constexpr bool is_intended_refusal(RefusalCause cause) {
   return cause == RefusalCause::kOffAir || cause == RefusalCause::kNotPermitted;
 }
 
-// A field that its cause does not use is 0 or kNone. So is a figure that a process of version 0.2.0 did not send.
+// A field that its cause does not use is 0 or kNone.
 struct RefusalDetail {
   RefusalCause cause = RefusalCause::kNone;
   SiteId site = SiteId::kNone;
@@ -70,12 +83,14 @@ struct RefusalDetail {
   // The same for a burst: at the capacity of `bottleneck`, which is one of the four above, the track's largest frame
   // would be complete `delay` after its capture.
   static RefusalDetail make_slow_transfer(RefusalDetail bottleneck, Duration delay, Duration delay_limit);
+  // The viewer counts as outside its studio, and such viewers have used their share of uplink_capacity.
+  static RefusalDetail make_outside_share_full(SiteId viewer_site, BitRate uplink_capacity);
 
   // No gateway of `site` is heard, and no neighbour has a route from it.
   static RefusalDetail make_site_down(SiteId site);
   // The fastest path takes `delay` at any capacity.
   static RefusalDetail make_path_too_long(SiteId source, SiteId receiver, Duration delay, Duration delay_limit);
-  // The camera publishes `delay` after capture.
+  // The camera's frames need `delay` from capture to its gateway.
   static RefusalDetail make_slow_camera(SiteId source, Duration delay, Duration delay_limit);
   // publish_delay and path_delay together exceed `deadline`. Returns whichever of the two causes above is the larger.
   static RefusalDetail make_excess_delay(SiteId source, SiteId receiver, Duration publish_delay, Duration path_delay,
@@ -84,10 +99,16 @@ struct RefusalDetail {
   static RefusalDetail make_path_lossy(SiteId sender, SiteId receiver, uint8_t loss_percent);
   // Frames are complete at `receiver` `delay` after capture, and nothing shows where they lose the time.
   static RefusalDetail make_late_frames(SiteId source, SiteId receiver, Duration delay, Duration delay_limit);
+  // Frames arrive `delay` after capture, which meets the deadline, but their instants could not wait for them.
+  static RefusalDetail make_missed_instants(SiteId source, SiteId receiver, Duration delay);
+  // The next instant has no frame of a stream that was delivered `duration` ago.
+  static RefusalDetail make_frame_missing(SiteId source, SiteId receiver, Duration duration);
   // `receiver` has had no usable frame for `duration`, counted from the last one or else from the request.
   static RefusalDetail make_no_frames(SiteId source, SiteId receiver, Duration duration);
 
   static RefusalDetail make_camera_offline(SiteId source);
+  // The camera reports that it captures, but publishes no frames.
+  static RefusalDetail make_camera_stalled(SiteId source);
   static RefusalDetail make_off_air(SiteId source);
   // The viewer's credential excludes `source`, or has expired.
   static RefusalDetail make_not_permitted(SiteId source);

@@ -60,11 +60,8 @@ struct StreamStatus {
   StreamState state = StreamState::kJoining;
   RefusalDetail detail;
   std::vector<LayerStatus> layers;  // From layer 0. Empty until the source has described the stream.
-  bool exceeds_deadline = false;    // The publish delay and the fastest path do, without any transfer time or margin.
 
-  static auto tie_fields(auto& self) {
-    return std::tie(self.stream, self.state, self.detail, self.layers, self.exceeds_deadline);
-  }
+  static auto tie_fields(auto& self) { return std::tie(self.stream, self.state, self.detail, self.layers); }
 };
 
 // Acknowledges view_id. `streams` covers its ranking and retained streams; a standby leaves it empty.

@@ -152,6 +152,7 @@ class RefusalDiagnosis {
     const std::string camera = fmt::format("camera {}", refusal.track.camera_index);
     switch (detail.cause) {
       case RefusalCause::kUplinkFull:
+      case RefusalCause::kOutsideShareFull:
         return make_problem("uplink_full", "uplink", get_uplink_remedy(detail.site));
       case RefusalCause::kDownlinkFull:
         return make_problem("downlink_full", "downlink",
@@ -203,8 +204,8 @@ class RefusalDiagnosis {
              SiteUsage(*refusal.gateway).get_last_hop_rate(*refusal.viewer), refusal.viewer->capacity},
             refusal.descriptor.rate);
       case RefusalCause::kPhaseGap:
-        return fmt::format("camera {} captures {} ms away from one at {}", refusal.track.camera_index,
-                           detail.delay / 1ms, peer_name);
+        return fmt::format("the selected exposure of camera {} is {} ms away from one at {}",
+                           refusal.track.camera_index, detail.delay / 1ms, peer_name);
       case RefusalCause::kSiteDown:
         return refusal.gateway->site_name + " cannot reach it";
       case RefusalCause::kNone:

@@ -267,10 +267,17 @@ class SiteDiagnosis {
 
   void check_camera(const CameraStatus& camera) {
     const std::string subject = fmt::format("camera {}", camera.camera_index);
-    if (camera.is_slow) {
+    const Duration stated_delay = camera.publish_delay - camera.link_delay;
+    if (camera.is_slow && camera.link_delay > stated_delay) {
+      add_problem(
+          "camera_slow", Severity::kWarning, subject,
+          fmt::format("the frames of {} take {} ms from their publication to the gateway, of a deadline of {} ms",
+                      subject, camera.link_delay / 1ms, gateway_.deadline / 1ms),
+          "Give it a faster link to the gateway, or lower its rate as the library advises.");
+    } else if (camera.is_slow) {
       add_problem("camera_slow", Severity::kWarning, subject,
-                  fmt::format("{} publishes {} ms after capture, of a deadline of {} ms", subject,
-                              camera.publish_delay / 1ms, gateway_.deadline / 1ms),
+                  fmt::format("{} publishes {} ms after capture, of a deadline of {} ms", subject, stated_delay / 1ms,
+                              gateway_.deadline / 1ms),
                   kSlowCameraRemedy);
     } else if (!camera.is_publishing) {
       add_problem("camera_offline", Severity::kWarning, subject,

@@ -14,7 +14,7 @@ namespace {
 
 using namespace scenario;
 
-// The time within which an estimate must follow a change, and for which a viewer keeps a marginal reason.
+// The time within which an estimate must follow a change.
 constexpr Duration kEvidenceLifetime = 5s;
 // Headers, parity and control traffic add up to a quarter to a stream's rate, and an estimate may be a sixth too low.
 constexpr double kCapacityMargin = 1.5;
@@ -56,6 +56,7 @@ class CauseOracle::Query {
     if (cause == "downlink_full") return refute_full(network_.get_min_downlink_mbps(site_, window_), site_);
     if (cause == "link_full") return refute_full(get_min_path_mbps(site_, peer_site_), peer_site_);
     if (cause == "last_hop_full") return claim_.viewer.last_hop ? "" : "the viewer has no shaped last hop";
+    if (cause == "outside_share_full") return refute_outside_share();
     if (cause == "site_down") return refute_site_down();
     if (cause == "path_too_long") return refute_path_delay();
     if (cause == "slow_camera") return refute_delay(get_publish_delay_ms(), kPublishDelayErrorMs);
@@ -171,6 +172,12 @@ class CauseOracle::Query {
     return fmt::format("it has {:.1f} Mbps for a demand of at most {:.1f} Mbps", mbps, get_demand_mbps(receiver, mbps));
   }
 
+  // A gateway counts a viewer as outside unless its round trips are those of a LAN.
+  [[nodiscard]] std::string refute_outside_share() const {
+    const bool is_possible = claim_.viewer.last_hop || claim_.viewer.uses_access_line || has_recent_outage();
+    return is_possible ? "" : "the viewer is on its gateway's LAN";
+  }
+
   [[nodiscard]] std::string refute_site_down() const {
     const bool is_possible = has_recent_outage() ||
                              std::isinf(get_max_path_delay_ms(site_, claim_.viewer.site_index)) ||
@@ -188,7 +195,14 @@ class CauseOracle::Query {
   // While sessions fail over, the fastest path that works may be a detour.
   [[nodiscard]] std::string refute_path_delay() const {
     if (has_recent_outage()) return "";
-    return refute_delay(get_max_path_delay_ms(site_, peer_site_) + get_standing_queue_ms());
+    const double path_delay_ms = get_max_path_delay_ms(site_, peer_site_);
+    // The space's own traffic can fill a queue, which a measured delay includes. That may raise the figure of a path
+    // that is too long without it, but must not be the cause.
+    const bool may_include_own_queue =
+        path_delay_ms > to_milliseconds(scenario_.get_deadline(claim_.viewer)) - get_publish_delay_ms() &&
+        may_be_full(get_min_path_mbps(site_, peer_site_), std::nullopt);
+    return refute_delay(path_delay_ms +
+                        std::max(get_standing_queue_ms(), may_include_own_queue ? scenario_.queue_ms : 0));
   }
 
   [[nodiscard]] std::string refute_loss() const {
@@ -211,7 +225,30 @@ class CauseOracle::Query {
     return is_possible ? "" : fmt::format("the link loses {}% of its packets", percent);
   }
 
+  [[nodiscard]] bool has_recent_interval(const StreamRecord& stream, const auto& is_match) const {
+    const auto is_matching_pair = [&](const history::CapturedFrame* first, const history::CapturedFrame* second) {
+      return window_.contains(second->capture_time) && is_match(second->capture_time - first->capture_time);
+    };
+    return std::ranges::adjacent_find(stream.frames, is_matching_pair) != stream.frames.end();
+  }
+
+  // A change of phase gives a camera other intervals than its frame rate does. Returns whether the histories have
+  // `interval` for the stream, and a clearly shorter one for another camera.
+  [[nodiscard]] bool is_recorded_interval(Duration interval) const {
+    const auto is_close = [&](Duration other) { return std::chrono::abs(other - interval) <= interval / 16; };
+    const auto is_shorter = [&](Duration other) { return other <= interval * 3 / 4; };
+    if (!has_recent_interval(claim_.stream, is_close)) return false;
+    for (size_t site_index = 0; site_index < scenario_.sites.size(); ++site_index) {
+      for (int index = 0; index < scenario_.sites[site_index].camera_count; ++index) {
+        const StreamRecord& other = oracle_.run_.get_stream(oracle_.run_.get_first_stream(site_index) + index);
+        if (&other != &claim_.stream && has_recent_interval(other, is_shorter)) return true;
+      }
+    }
+    return false;
+  }
+
   [[nodiscard]] std::string refute_capture_interval() const {
+    if (is_recorded_interval(detail_.delay)) return "";
     const double period_ms = get_max_camera_setting([](const CameraSettings& settings) { return 1000 / settings.fps; });
     double max_fps = scenario_.stream.fps;
     for (const Event& event : scenario_.events) {

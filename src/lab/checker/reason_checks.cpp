@@ -15,24 +15,14 @@ constexpr Duration kStatusSampleInterval = 100ms;
 // Not longer than the shortest fault that matters.
 constexpr Duration kTruthSampleInterval = 10ms;
 
-constexpr std::array<std::pair<std::string_view, std::string_view>, 17> kCauseReasonPairs{{
-    {"uplink_full", "bandwidth"},
-    {"link_full", "bandwidth"},
-    {"downlink_full", "bandwidth"},
-    {"last_hop_full", "bandwidth"},
-    {"site_down", "unreachable"},
-    {"path_too_long", "unreachable"},
-    {"slow_camera", "unreachable"},
-    {"path_lossy", "unreachable"},
-    {"clock_error", "unreachable"},
-    {"camera_offline", "offline"},
-    {"phase_gap", "unsynchronized"},
-    {"between_captures", "unsynchronized"},
-    {"clock_error", "unsynchronized"},
-    {"off_air", "offline"},
-    {"not_permitted", "offline"},
-    {"late_frames", "unreachable"},
-    {"no_frames", "unreachable"},
+constexpr std::array<std::pair<std::string_view, std::string_view>, 21> kCauseReasonPairs{{
+    {"uplink_full", "bandwidth"},           {"outside_share_full", "bandwidth"}, {"link_full", "bandwidth"},
+    {"downlink_full", "bandwidth"},         {"last_hop_full", "bandwidth"},      {"site_down", "unreachable"},
+    {"path_too_long", "unreachable"},       {"slow_camera", "unreachable"},      {"path_lossy", "unreachable"},
+    {"clock_error", "unreachable"},         {"camera_offline", "offline"},       {"phase_gap", "unsynchronized"},
+    {"between_captures", "unsynchronized"}, {"clock_error", "unsynchronized"},   {"off_air", "offline"},
+    {"not_permitted", "offline"},           {"late_frames", "unreachable"},      {"no_frames", "unreachable"},
+    {"frame_missing", "unreachable"},       {"missed_instants", "unreachable"},  {"camera_stalled", "unreachable"},
 }};
 
 class ReasonCheck final : public ViewerObserver {
@@ -90,7 +80,8 @@ class ReasonCheck final : public ViewerObserver {
     if (is_known && std::ranges::count(kCauseReasonPairs,
                                        std::pair<std::string_view, std::string_view>(detail.cause, status.reason)) == 0)
       return false;
-    const bool is_at_camera = detail.cause == "camera_offline" || detail.cause == "slow_camera";
+    const bool is_at_camera =
+        detail.cause == "camera_offline" || detail.cause == "slow_camera" || detail.cause == "camera_stalled";
     return !is_at_camera || detail.site.empty() || status.stream.starts_with(detail.site + '/');
   }
 
@@ -189,7 +180,7 @@ class StandingStatusCheck final : public ViewerObserver {
     if (status.reason == "unreachable" && is_site_down(scenario_, *record.site_index, time)) return true;
     if (cause == "last_hop_full") return !state_.viewer.last_hop;
     const Duration publish_delay = record.camera.get_settings(time).publish_delay;
-    if (cause == "slow_camera") return record.camera.get_pipeline_delay(time) == 0us;
+    if (cause == "slow_camera" || cause == "camera_stalled") return record.camera.get_pipeline_delay(time) == 0us;
     const Duration deadline = scenario_.get_deadline(state_.viewer);
     return cause == "path_too_long" && publish_delay > deadline &&
            get_path_delay_ms(*record.site_index, time) < to_milliseconds(deadline / 2);

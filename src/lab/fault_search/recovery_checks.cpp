@@ -57,23 +57,6 @@ std::optional<std::string> find_statuses(const scenario::Scenario& schedule, con
 
 }  // namespace
 
-std::optional<std::string> find_unstable_reason(const scenario::Scenario& schedule,
-                                                const history::RunHistory& history) {
-  return find_statuses(schedule, history, [](const Statuses& statuses) {
-    // A wait for a key frame follows any other refusal.
-    const auto is_lasting = [&](size_t index) {
-      return !statuses[index]->is_granted && statuses[index]->reason != "keyframe";
-    };
-    int change_count = 0;
-    for (size_t index = 1; index < statuses.size() && change_count < 2; ++index) {
-      if (statuses[index]->is_granted) change_count = 0;
-      if (is_lasting(index - 1) && is_lasting(index) && statuses[index - 1]->reason != statuses[index]->reason)
-        ++change_count;
-    }
-    return change_count == 2;
-  });
-}
-
 std::optional<std::string> find_missing_detail(const scenario::Scenario& schedule, const history::RunHistory& history) {
   return find_statuses(schedule, history, [](const Statuses& statuses) {
     const history::StreamStatus& status = *statuses.front();

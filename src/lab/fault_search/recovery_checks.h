@@ -11,9 +11,6 @@
 
 namespace viewcast::fault_search {
 
-// No stream that stays refused changes its reason twice.
-std::optional<std::string> find_unstable_reason(const scenario::Scenario& schedule, const history::RunHistory& history);
-
 // Each refusal that stands throughout has a detail.
 std::optional<std::string> find_missing_detail(const scenario::Scenario& schedule, const history::RunHistory& history);
 

@@ -16,7 +16,7 @@ enum class RuleSeverity : uint8_t {
 // `rule` is a Verdict::failure_kind that is not empty.
 constexpr RuleSeverity get_rule_severity(std::string_view rule) {
   if (rule.starts_with("liveness.") || rule.starts_with("load.") || rule == "view_change.recovery" ||
-      rule == "recovery.unstable_reason" || rule == "invariant.role_conflict" || rule == "invariant.useless_layer") {
+      rule == "invariant.role_conflict" || rule == "invariant.useless_layer") {
     return RuleSeverity::kLiveness;
   }
   if (rule == "rank_order.false_reason" || rule == "rank_order.false_cause" || rule == "rank_order.detail")

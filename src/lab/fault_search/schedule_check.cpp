@@ -46,9 +46,8 @@ struct HistoryCheck {
   std::optional<std::string> (*find_violation)(const scenario::Scenario& schedule, const history::RunHistory& history);
 };
 
-constexpr std::array<HistoryCheck, 4> kHistoryChecks{{
+constexpr std::array<HistoryCheck, 3> kHistoryChecks{{
     {"liveness.idle_path", find_unused_path},
-    {"recovery.unstable_reason", find_unstable_reason},
     {"recovery.missing_detail", find_missing_detail},
     {"recovery.unverified", find_unverified_instant},
 }};

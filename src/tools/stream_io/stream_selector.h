@@ -2,7 +2,7 @@
 //
 // The choice is the highest layer of the best-ranked frame that is a key frame or follows the previous choice in its
 // track. The output therefore changes streams and layers, and resumes after a gap, only at key frames. It stays with a
-// stream that an instant omits, unless that stream is refused for more than the interval between its captures.
+// stream that an instant omits, unless that stream has a refusal that is not transient.
 #pragma once
 
 #include <algorithm>
@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "tools/stream_io/frame_layers.h"
+#include "tools/stream_io/transient_refusal.h"
 
 namespace viewcast {
 
@@ -20,8 +21,7 @@ class StreamSelector {
   void record_event(const viewcast_event& event) {
     if (event.type == VIEWCAST_EVENT_VIEW_SENT) ranking_.assign(event.ranking, event.ranking + event.ranking_length);
     if (event.type == VIEWCAST_EVENT_STREAM_STATUS && event.stream == stream_) {
-      is_next_frame_expected_ =
-          event.is_granted || (event.detail != nullptr && event.detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES);
+      is_next_frame_expected_ = event.is_granted || is_transient_refusal(event);
     }
   }
 

@@ -14,10 +14,6 @@ std::string format_refusal(const viewcast_event& event) {
   return event.detail == nullptr ? reason : fmt::format("{}: {}", reason, event.detail->message);
 }
 
-bool is_between_captures(const viewcast_event& event) {
-  return event.detail != nullptr && event.detail->cause == VIEWCAST_CAUSE_BETWEEN_CAPTURES;
-}
-
 void ViewLog::record_event(const viewcast_event& event) {
   if (event.type == VIEWCAST_EVENT_VIEW_SENT) {
     write_log_line("view {}: {}", event.view_id, fmt::join(std::span(event.ranking, event.ranking_length), " "));
@@ -30,13 +26,13 @@ void ViewLog::record_event(const viewcast_event& event) {
   }
 }
 
-// A slower camera is refused and granted again for each of its frames, which is not logged.
+// A transient refusal and the grant that follows it can recur with each frame, so they are not logged.
 void ViewLog::record_status(const viewcast_event& status) {
-  if (is_between_captures(status)) {
-    streams_between_captures_.insert(status.stream);
+  if (is_transient_refusal(status)) {
+    transient_streams_.insert(status.stream);
     return;
   }
-  if (streams_between_captures_.erase(status.stream) > 0 && status.is_granted) return;
+  if (transient_streams_.erase(status.stream) > 0 && status.is_granted) return;
   write_log_line("stream {}: {}", status.stream,
                  status.is_granted ? "granted" : fmt::format("refused ({})", format_refusal(status)));
 }

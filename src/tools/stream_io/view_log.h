@@ -4,14 +4,12 @@
 #include <set>
 #include <string>
 
-#include "viewcast/viewcast.h"
+#include "tools/stream_io/transient_refusal.h"
 
 namespace viewcast {
 
 // The reason, and the detail if there is one.
 std::string format_refusal(const viewcast_event& event);
-// Whether `event` refuses a healthy stream only until the next frame of its slower camera.
-bool is_between_captures(const viewcast_event& event);
 
 class ViewLog {
  public:
@@ -21,7 +19,7 @@ class ViewLog {
   void record_timing(const viewcast_event& instant);
   void record_status(const viewcast_event& status);
 
-  std::set<std::string> streams_between_captures_;
+  std::set<std::string> transient_streams_;
   std::string_view timing_;
   std::string_view reported_timing_;
   uint64_t repeat_count_ = 0;

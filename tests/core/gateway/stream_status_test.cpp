@@ -68,13 +68,11 @@ TEST_F(StreamStatusTest, PathBeyondTheViewersOwnDeadlineOutweighsAFullUplink) {
   EXPECT_EQ(get_status().detail.cause, RefusalCause::kPathTooLong);
 }
 
-TEST_F(StreamStatusTest, OnlyAPathBeyondTheDeadlineItselfExceedsIt) {
-  viewer.space_deadline = 300ms;
-  layers[0].status = {StreamState::kUnreachable, RefusalDetail::make_path_too_long(kSource, kViewerSite, 275ms, 265ms)};
-  layers[0].route_delay = 275ms;
-  EXPECT_FALSE(get_status().exceeds_deadline);
-  layers[0].route_delay = 285ms;
-  EXPECT_TRUE(get_status().exceeds_deadline);
+TEST_F(StreamStatusTest, CapacityExplainsNothingWhileTheSourceHasNoFrames) {
+  layers[0].status = {StreamState::kNoBandwidth, RefusalDetail::make_uplink_full(kSource, {})};
+  EXPECT_EQ(get_status().detail.cause, RefusalCause::kUplinkFull);
+  layers[0].has_recent_source_frames = false;
+  EXPECT_EQ(get_status().detail.cause, RefusalCause::kNoFrames);
 }
 
 TEST_F(StreamStatusTest, ViewersOwnDeadlineNamesThePathOrTheCamera) {

@@ -187,10 +187,10 @@ TEST_F(TwoStreamGateTest, DeadlineAndWindowHaveNoMargin) {
   EXPECT_EQ(count_admitted_frames(300001us, {make_frame(kTop, 2)}), 0);
 }
 
-TEST_F(TwoStreamGateTest, OnlyARefusalPermitsALongAbsence) {
+TEST_F(TwoStreamGateTest, OnlyARefusalPermitsAnAbsence) {
   settings_.tick_period = kPeriod / 2;
   EXPECT_EQ(count_admitted_frames(10ms, {make_frame(kTop, 0)}), 1);
-  EXPECT_EQ(count_admitted_frames(290ms, {make_frame(kSecond, 0, 30ms)}), 0);
+  EXPECT_EQ(count_admitted_frames(10ms, {make_frame(kSecond, 0, 30ms)}), 0);
   gate_.report_status(TimePoint(320ms), kTop, {.reason = RefusalReason::kUnsynchronized});
   EXPECT_EQ(count_admitted_frames(290ms, {make_frame(kSecond, 0, 30ms)}), 1);
 }

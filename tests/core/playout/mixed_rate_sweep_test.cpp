@@ -39,7 +39,8 @@ class MixedRateRun : public PlayoutDriver {
   // Expects every frame of the camera `letter`, and no refusal other than between_captures.
   void expect_every_frame(char letter) const { EXPECT_TRUE(has_every_frame(letter)); }
 
-  [[nodiscard]] testing::AssertionResult has_every_frame(char letter) const {
+  [[nodiscard]] testing::AssertionResult has_every_frame(
+      char letter, RefusalCause other_cause = RefusalCause::kBetweenCaptures) const {
     size_t frame_count = 0;
     size_t refusal_count = 0;
     for (const auto& [time, event] : get_events()) {
@@ -47,7 +48,7 @@ class MixedRateRun : public PlayoutDriver {
         if (frame.stream == get_stream(letter) && is_checked(frame.capture_time)) ++frame_count;
       }
       if (is_checked(time) && event.stream == get_stream(letter) && event.reason != RefusalReason::kNone &&
-          event.detail.cause != RefusalCause::kBetweenCaptures)
+          event.detail.cause != RefusalCause::kBetweenCaptures && event.detail.cause != other_cause)
         ++refusal_count;
     }
     return testing::AssertionResult(frame_count == frame_counts_.at(letter) && refusal_count == 0)
@@ -138,13 +139,13 @@ TEST(MixedRateSweepTest, ExpectedFailureSensorOf24FpsLosesFramesWithoutTimeRefer
   EXPECT_GT(failure_count, 0);
 }
 
-TEST(MixedRateSweepTest, ATopRankNearTheSpacesRateIsRefusedOnlyBetweenCaptures) {
+TEST(MixedRateSweepTest, ATopRankNearTheSpacesRateHasOnlyTransientRefusals) {
   for (const auto& rates : {std::pair(14.3, 30.0), {14.5, 30}, {14.8, 30}, {16, 30}, {30, 16}, {30, 14.5}, {20, 24}}) {
     sweep_timing([&](Duration phase, Duration latency) {
       const MixedRateRun run(SyncScope::kSite,
                              {{'A', rates.first, true, true, 3ms, latency}, {'P', rates.second, true, true, phase}});
-      run.expect_every_frame('A');
-      run.expect_every_frame('P');
+      EXPECT_TRUE(run.has_every_frame('A', RefusalCause::kFrameMissing));
+      EXPECT_TRUE(run.has_every_frame('P', RefusalCause::kFrameMissing));
     });
   }
 }

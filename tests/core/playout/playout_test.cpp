@@ -42,16 +42,16 @@ TEST_F(PlayoutTest, GoesOnWithoutAStreamThatMissesTheDeadlineAndSaysSo) {
   EXPECT_EQ(get_drop_count(FrameDropCause::kLate), 40);
 }
 
-TEST_F(PlayoutTest, RefusesAStreamOnlyWhenItsAbsenceAllowanceIsUsedUp) {
+TEST_F(PlayoutTest, AStatusPrecedesEachInstantThatLacksAHigherRank) {
   request_view(0ms, "AB");
-  send_frames("B", {.end_tick = 100});
+  send_frames("B", {.end_tick = 99});
   for (int tick = 0; tick < 100; tick += 20) send_frames("A", {.first_tick = tick, .end_tick = tick + 19});
-  run_until(get_tick_time(75));
-  EXPECT_THAT(get_instants(58, 61), ElementsAre("AB", "B", "AB"));
-  EXPECT_THAT(get_refusals(), IsEmpty());
+  run_until(get_tick_time(25));
+  EXPECT_THAT(get_instants(18, 21), ElementsAre("AB", "B", "AB"));
+  EXPECT_THAT(list_status_causes('A'), ElementsAre("none", "frame_missing", "none"));
   run_until(get_tick_time(90));
-  EXPECT_THAT(get_instants(78, 81), ElementsAre("AB", "B", "AB"));
-  EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
+  EXPECT_THAT(list_status_causes('A'), testing::Contains("frame_missing").Times(4));
+  EXPECT_THAT(get_refusals(), IsEmpty());
 }
 
 TEST_F(PlayoutTest, RefusesAMissingLowestRankAtItsThirdAbsence) {
@@ -151,14 +151,13 @@ TEST_F(PlayoutTest, RefusesTheViewAndThenItsStreamsWhenNothingAnswers) {
 }
 
 TEST_F(PlayoutTest, AnswersAViewWithAnOverdueInstantRatherThanATimeout) {
-  request_view(1000ms, "AB");
-  send_frames("A", {.first_tick = 13, .end_tick = 15, .latency = 200ms});
-  send_frames("A", {.first_tick = 19, .end_tick = 22, .latency = 180ms});
-  send_frames("B", {.first_tick = 15, .end_tick = 16, .latency = 200ms});
+  request_view(1000ms, "ABC");
+  send_frames("AB", {.first_tick = 15, .end_tick = 16, .latency = 200ms});
+  send_frames("AC", {.first_tick = 19, .end_tick = 22, .latency = 180ms});
   run_until(TimePoint(1500ms));
   EXPECT_THAT(select_events(Type::kViewRefused), IsEmpty());
-  EXPECT_THAT(get_instants(19, 20), ElementsAre("A"));
-  EXPECT_THAT(get_refusals(), ElementsAre("B unreachable"));
+  EXPECT_THAT(get_instants(19, 20), ElementsAre("AC"));
+  EXPECT_THAT(list_status_causes('B'), ElementsAre("none", "frame_missing"));
 }
 
 TEST_F(PlayoutTest, TakesEachFramesErrorBoundFromItsDeadline) {

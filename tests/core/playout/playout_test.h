@@ -119,10 +119,20 @@ class PlayoutTest : public testing::Test, public PlayoutDriver {
     return detail;
   }
 
+  [[nodiscard]] std::vector<std::string> list_status_causes(char letter) const {
+    std::vector<std::string> causes;
+    for (const TimedEvent& timed : select_events(Type::kStreamStatus)) {
+      if (timed.event.stream == get_stream(letter)) causes.emplace_back(get_cause_name(timed.event.detail.cause));
+    }
+    return causes;
+  }
+
+  // Omits the statuses of single missing frames.
   [[nodiscard]] std::vector<std::string> get_refusals() const {
     std::vector<std::string> refusals;
     for (const TimedEvent& timed : select_events(Type::kStreamStatus)) {
-      if (timed.event.reason == RefusalReason::kNone) continue;
+      if (timed.event.reason == RefusalReason::kNone || timed.event.detail.cause == RefusalCause::kFrameMissing)
+        continue;
       refusals.push_back(static_cast<char>(timed.event.stream.camera_index) + std::string(" ") +
                          get_reason_name(timed.event.reason));
     }

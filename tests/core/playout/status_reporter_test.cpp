@@ -10,32 +10,35 @@ class StatusReporterTest : public PlayoutTest {
  protected:
   StatusReporterTest() { request_view(0ms, "A"); }
 
-  void schedule_refusal(Duration time, StreamState state, const RefusalDetail& detail, bool exceeds_deadline = false) {
-    schedule_status(
-        TimePoint(time),
-        {.stream = get_stream('A'), .state = state, .detail = detail, .exceeds_deadline = exceeds_deadline});
+  void schedule_refusal(Duration time, StreamState state, const RefusalDetail& detail) {
+    schedule_status(TimePoint(time), {.stream = get_stream('A'), .state = state, .detail = detail});
   }
   void schedule_full_uplink(Duration time) {
     schedule_refusal(time, StreamState::kNoBandwidth, RefusalDetail::make_uplink_full(source_, {}));
   }
-  void schedule_long_path(Duration time, bool exceeds_deadline = false) {
-    schedule_refusal(time, StreamState::kUnreachable, RefusalDetail::make_path_too_long(source_, {}, 290ms, 285ms),
-                     exceeds_deadline);
+  void schedule_long_path(Duration time) {
+    schedule_refusal(time, StreamState::kUnreachable, RefusalDetail::make_path_too_long(source_, {}, 290ms, 285ms));
   }
 
   SiteId source_ = get_stream('A').site;
 };
 
-TEST_F(StatusReporterTest, MarginalReasonsReplaceEachOtherAtMostEveryFiveSeconds) {
-  for (Duration time = 10ms; time < 30s; time += 4s) {
+TEST_F(StatusReporterTest, EachObservationReplacesTheLastAtOnce) {
+  for (Duration time = 10ms; time < 400ms; time += 200ms) {
     schedule_long_path(time);
-    schedule_full_uplink(time + 2s);
+    schedule_full_uplink(time + 100ms);
   }
-  run_until(TimePoint(30s));
-  const auto statuses = select_events(ViewerEvent::Type::kStreamStatus);
-  ASSERT_GE(statuses.size(), 4);
-  for (size_t index = 2; index < statuses.size(); ++index)
-    EXPECT_GE(statuses[index].time - statuses[index - 1].time, 5s);
+  run_until(TimePoint(320ms));
+  EXPECT_THAT(list_status_causes('A'), ElementsAre("path_too_long", "uplink_full", "path_too_long", "uplink_full"));
+}
+
+TEST_F(StatusReporterTest, AnObservationExpiresASecondAfterItsLastRenewal) {
+  schedule_full_uplink(10ms);
+  schedule_state(TimePoint(3s), get_stream('A'), StreamState::kJoining);
+  run_until(TimePoint(3990ms));
+  EXPECT_THAT(list_status_causes('A'), ElementsAre("uplink_full"));
+  run_until(TimePoint(4010ms));
+  EXPECT_THAT(list_status_causes('A'), ElementsAre("uplink_full", "no_frames"));
 }
 
 TEST_F(StatusReporterTest, KeyFramesThatAreAlwaysLateAreReportedAsLateFrames) {
@@ -56,23 +59,6 @@ TEST_F(StatusReporterTest, AnOutageReplacesANewReasonAtOnce) {
   schedule_refusal(200ms, StreamState::kUnreachable, RefusalDetail::make_site_down(source_));
   run_until(TimePoint(210ms));
   EXPECT_THAT(get_refusals(), ElementsAre("A unreachable", "A bandwidth", "A unreachable"));
-}
-
-TEST_F(StatusReporterTest, APathBeyondTheDeadlineReplacesANewReasonAtOnce) {
-  schedule_long_path(10ms);
-  schedule_full_uplink(100ms);
-  schedule_long_path(200ms, /*exceeds_deadline=*/true);
-  run_until(TimePoint(210ms));
-  EXPECT_THAT(get_refusals(), ElementsAre("A unreachable", "A bandwidth", "A unreachable"));
-}
-
-TEST_F(StatusReporterTest, ABriefAttemptAtAFullParentDoesNotExplainALongSilence) {
-  const RefusalDetail silence = RefusalDetail::make_no_frames(source_, {}, 0s);
-  schedule_refusal(10ms, StreamState::kUnreachable, silence);
-  schedule_refusal(1500ms, StreamState::kRejoining, RefusalDetail::make_uplink_full(source_, {}));
-  schedule_refusal(2300ms, StreamState::kUnreachable, silence);
-  run_until(TimePoint(4s));
-  EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
 }
 
 TEST_F(StatusReporterTest, ASilentCameraEndsARefusalForBandwidthAtOnce) {
@@ -107,23 +93,19 @@ TEST_F(StatusReporterTest, BandwidthIsNotReportedWithoutAFullResource) {
   EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
 }
 
-TEST_F(StatusReporterTest, AFirstGrantByAFullParentDoesNotExplainASilence) {
-  const RefusalDetail silence = RefusalDetail::make_no_frames(source_, {}, 0s);
-  schedule_refusal(10ms, StreamState::kUnreachable, silence);
-  schedule_refusal(300ms, StreamState::kJoining, RefusalDetail::make_uplink_full(source_, {}));
-  schedule_refusal(700ms, StreamState::kUnreachable, silence);
-  run_until(TimePoint(4s));
-  EXPECT_THAT(get_refusals(), ElementsAre("A unreachable"));
-}
+class MissedInstantsTest : public PlayoutTest {
+ protected:
+  MissedInstantsTest() : PlayoutTest(300ms, 66667us, {.sync_scope = SyncScope::kSite}) {}
+};
 
-TEST_F(StatusReporterTest, APriceFromBeforeAnOutageIsNotReportedAfterABriefSilence) {
-  schedule_refusal(10ms, StreamState::kUnreachable, RefusalDetail::make_site_down(source_));
-  schedule_refusal(2000ms, StreamState::kUnreachable, RefusalDetail::make_no_frames(source_, {}, 0s));
-  schedule_full_uplink(2020ms);
-  schedule_refusal(2300ms, StreamState::kOffline, RefusalDetail::make_camera_offline(source_));
-  run_until(TimePoint(4s));
-  EXPECT_THAT(get_refusals(), testing::Not(testing::Contains("A bandwidth")));
-  EXPECT_EQ(get_last_detail('A').cause, RefusalCause::kCameraOffline);
+TEST_F(MissedInstantsTest, StatesTheAgeOfTheStreamsOwnFrames) {
+  request_view(0ms, "APx");
+  send_frames("A", {.end_tick = 90, .latency = 220ms, .phase = 32ms, .has_reference = true});
+  send_frames("P", {.end_tick = 90, .latency = 270ms, .phase = 63ms, .has_reference = true});
+  send_frames("x", {.end_tick = 90, .latency = 1ms, .phase = 60ms, .has_reference = true});
+  run_until(TimePoint(5s));
+  EXPECT_STREQ(get_cause_name(get_last_detail('P').cause), "missed_instants");
+  EXPECT_EQ(get_last_detail('P').delay, 270ms);
 }
 
 }  // namespace

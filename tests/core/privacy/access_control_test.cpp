@@ -142,7 +142,7 @@ TEST_F(AccessControlTest, AnOutsideViewerIsToldThatTheUplinkIsFull) {
   node_.gateway.update_config(node_.get_time(), config);
   ScriptedPeer& viewer = connect_viewer(kPublicHost);
   count_frames(viewer, 3 * kFrameCount);
-  EXPECT_EQ(get_cause(viewer, 1), RefusalCause::kUplinkFull);
+  EXPECT_EQ(get_cause(viewer, 1), RefusalCause::kOutsideShareFull);
 }
 
 TEST(LanEvidenceTest, RoundTripsThatSpanOneClockPauseAreNoEvidence) {

@@ -436,7 +436,7 @@ TEST_F(ViewerCoreTest, NamesTheSitesOfARefusalFromTheRankingAndTheStatus) {
   set_ranking({"nyc/0"});
   receive_message(kFirst, Topic::kViewStatus, ViewStatus{.view_id = 1, .site_names = {"lon"}});
   EXPECT_EQ(core_.format_refusal_detail(RefusalDetail::make_link_full(make_site_id("nyc"), make_site_id("lon"), {})),
-            "the link from nyc to lon is full");
+            "the link from nyc to lon does not admit the requested rate");
   EXPECT_EQ(core_.format_refusal_detail({}), "");
 }
 

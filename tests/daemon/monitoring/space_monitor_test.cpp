@@ -86,7 +86,7 @@ TEST(SpaceMonitor, NamesARigThatTheViewerRefusesForItsPhase) {
   }
   scenario.viewers[0].rankings[0].streams = {"a/0", "c/0", "b/2"};
   EXPECT_THAT(MonitoredRun(scenario).list_faults_at(12s),
-              Contains(ContainsRegex("^rig_out_of_phase .: camera . captures .*1 stream refused")));
+              Contains(ContainsRegex("^rig_out_of_phase .: the selected exposure of camera .*1 stream refused")));
 }
 
 TEST(SpaceMonitor, NamesTheQueueOfATcpTransfer) {

@@ -24,4 +24,4 @@ def check_cause():
     return not any("after capture" in text for text in problems), "no late publication", str(problems)
 
 
-run_case(check_cause, expected_failure="intermittent")
+run_case(check_cause)

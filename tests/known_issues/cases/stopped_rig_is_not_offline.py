@@ -1,6 +1,6 @@
 """A rig keeps selecting exposures, but its encoder stops, so it publishes no more frames.
 
-Expected: like a rig that disconnects, it is `offline` within 3 s.
+Expected: within 3 s the cause is `camera_stalled`. In the control, the rig disconnects, and is `camera_offline`.
 """
 
 import threading
@@ -32,9 +32,10 @@ def check_reason():
     log.require_frames("a/0", 75)
     stop_event.set()
     stop_time = time.monotonic()
-    wait_until(lambda: log.statuses["a/0"].startswith("offline"), 15)
+    cause = "camera_offline" if IS_CONTROL else "camera_stalled"
+    wait_until(lambda: any(refusal.cause == cause for refusal in log.list_refusals("a/0", stop_time)), 15)
     delay_s = time.monotonic() - stop_time
-    return delay_s < 3, "offline within 3 s", f"{log.statuses['a/0']} after {delay_s:.1f} s"
+    return delay_s < 3, f"{cause} within 3 s", f"{log.statuses['a/0']} after {delay_s:.1f} s"
 
 
-run_case(check_reason, expected_failure="intermittent")
+run_case(check_reason)

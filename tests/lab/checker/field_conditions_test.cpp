@@ -127,7 +127,7 @@ TEST_F(RecordedRun, SlowerCameraMayNotBeAbsentWithoutARefusal) {
   scenario_.events.push_back({.action = scenario::SetCamera{.stream = "b/0", .fps = 2}});
   std::erase_if(history_.frames, [](const auto& frame) { return frame.stream == "b/0" && frame.digest % 5 != 0; });
   for (int tick = 0; tick < kTickCount; tick += 5) remove_frames("b/0", tick + 1, tick + 5);
-  EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.absences", "rank_order.gap"));
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.gap"));
 }
 
 TEST_F(RecordedRun, ReplacedCameraProcessDoesNotReturn) {

@@ -48,7 +48,7 @@ TEST_F(PromisesTest, FindsCapturesMoreThan33MillisecondsApart) {
 TEST_F(PromisesTest, FindsSecondInstantOfOneCaptureTime) {
   remove_frames("b/2", 50, 51);
   add_event(get_delivery_time(50) + 1ms, make_instant(1, 50, {"b/2"}));
-  EXPECT_THAT(get_violation_kinds(), ElementsAre("synchronization.order"));
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.gap", "synchronization.order"));
 }
 
 TEST_F(PromisesTest, FindsUnrankedStream) {
@@ -78,30 +78,24 @@ TEST_F(PromisesTest, GrantExpiresWhenNoViewRanksTheStream) {
 TEST_F(PromisesTest, FindsMissingHigherRankUnlessRefused) {
   remove_frames("b/0", 50, 55);
   EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.gap"));
-  refuse_stream(5200ms, "b/0", "unreachable");
+  refuse_stream(5s, "b/0", "unreachable");
   grant_stream(5500ms, "b/0");
   EXPECT_THAT(get_violation_kinds(), IsEmpty());
 }
 
-TEST_F(PromisesTest, FindsFourthDroppedFrameInTenSeconds) {
-  for (const int tick : {10, 40, 70, 111}) remove_frames("b/0", tick, tick + 1);
+TEST_F(PromisesTest, FindsASingleDroppedFrameWithoutAStatus) {
+  remove_frames("b/0", 50, 51);
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.gap"));
+  add_event(5s, history::StreamStatus{"b/0", false, "unreachable", {"frame_missing", "b"}});
+  grant_stream(5100ms, "b/0");
   EXPECT_THAT(get_violation_kinds(), IsEmpty());
-  remove_frames("b/0", 120, 121);
-  EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.absences"));
 }
 
-TEST_F(PromisesTest, RestartButNotPauseClearsTheDroppedFrames) {
-  for (const int tick : {10, 20, 30, 70}) remove_frames("b/0", tick, tick + 1);
-  scenario_.events.push_back({5, 0.01, scenario::ViewerFault{}});
-  EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.absences"));
-  scenario_.events[0].action = scenario::ViewerFault{.signal = scenario::Signal::kKill};
-  add_event(5020ms, history::ViewSent{2, ranking_});
-  add_event(5021ms, history::ViewAcked{2});
-  for (history::ViewerEvent& event : events_) {
-    if (auto* instant = std::get_if<history::Instant>(&event.detail); instant && event.time > 5021ms)
-      instant->view_id = 2;
-  }
-  EXPECT_THAT(get_violation_kinds(), IsEmpty());
+TEST_F(PromisesTest, AMissingFrameDoesNotExplainASecondWithoutFrames) {
+  remove_frames("b/0", 50, 62);
+  add_event(5s, history::StreamStatus{"b/0", false, "unreachable", {"frame_missing", "b"}});
+  grant_stream(6200ms, "b/0");
+  EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.starved"));
 }
 
 TEST_F(PromisesTest, FindsRestartedViewerThatSendsNoViewUnlessItRanksNothing) {
@@ -112,12 +106,6 @@ TEST_F(PromisesTest, FindsRestartedViewerThatSendsNoViewUnlessItRanksNothing) {
   EXPECT_THAT(get_violation_kinds(), IsEmpty());
   scenario_.viewers[0].rankings.push_back({10, {"b/0"}});
   EXPECT_THAT(get_violation_kinds(), ElementsAre("load.viewer"));
-}
-
-TEST_F(PromisesTest, FindsThirdDroppedFrameInARow) {
-  remove_frames("b/0", 50, 53);
-  std::ranges::find(events_, get_delivery_time(52), &history::ViewerEvent::time)->time -= 60ms;
-  EXPECT_THAT(get_violation_kinds(), ElementsAre("rank_order.absences"));
 }
 
 TEST_F(PromisesTest, FindsStreamNeitherDeliveredNorRefusedForASecond) {

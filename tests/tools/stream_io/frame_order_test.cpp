@@ -52,7 +52,7 @@ TEST(StreamSelectorTest, StaysWithASlowerTopRankBetweenItsCaptures) {
       {{.stream = "a/0", .is_keyframe = true}, {.stream = "a/1", .is_keyframe = true}}};
   selector.record_event({.type = VIEWCAST_EVENT_VIEW_SENT, .ranking = ranking.data(), .ranking_length = 2});
   EXPECT_EQ(selector.select_frame(frames), frames.data());
-  for (const auto cause : {VIEWCAST_CAUSE_BETWEEN_CAPTURES, VIEWCAST_CAUSE_NO_FRAMES}) {
+  for (const auto cause : {VIEWCAST_CAUSE_BETWEEN_CAPTURES, VIEWCAST_CAUSE_FRAME_MISSING, VIEWCAST_CAUSE_NO_FRAMES}) {
     const viewcast_refusal_detail detail{.cause = cause};
     selector.record_event({.type = VIEWCAST_EVENT_STREAM_STATUS, .stream = "a/0", .detail = &detail});
     EXPECT_EQ(selector.select_frame(std::span(frames).last(1)) != nullptr, cause == VIEWCAST_CAUSE_NO_FRAMES);

@@ -5,7 +5,7 @@ import { getElement, setText } from "../dom.js";
 import type { ViewState } from "./view_state.js";
 
 const REASON_TEXTS: Record<RefusalReason, string> = {
-  bandwidth: "cannot be shown: the network is full",
+  bandwidth: "cannot be shown: it exceeds the network's estimated capacity",
   unreachable: "cannot be shown: its frames do not arrive",
   offline: "has its cameras off",
   unsynchronized: "cannot be shown in time with the others",

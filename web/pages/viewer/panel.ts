@@ -4,9 +4,9 @@ import { createElement, createStatistic, getElement } from "../dom.js";
 import type { StreamState, ViewState } from "./view_state.js";
 
 const REASON_DESCRIPTIONS: Record<RefusalReason, string> = {
-  bandwidth: "the paths that meet the deadline have no capacity at this rank",
-  unreachable: "no path meets the deadline, or the current path has failed",
-  offline: "the camera is not publishing",
+  bandwidth: "the paths that meet the deadline have no estimated capacity at this rank",
+  unreachable: "frames do not arrive in time",
+  offline: "the camera is not publishing to the reachable gateway",
   unsynchronized: "the camera captures outside the 33 ms window",
   keyframe: "the stream waits for a key frame",
   timeout: "the change did not take effect in time",

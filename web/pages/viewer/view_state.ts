@@ -5,6 +5,8 @@ export type StreamState =
   { state: "joining" | "granted" } | { state: "refused"; reason: RefusalReason; detail?: RefusalDetail };
 
 const WINDOW_MS = 2000;
+// With these, the stream's next frame is expected, so the stream counts as granted.
+const TRANSIENT_CAUSES: (RefusalDetail["cause"] | undefined)[] = ["between_captures", "frame_missing"];
 
 export class ViewState {
   /** Of the last instant. */
@@ -13,7 +15,6 @@ export class ViewState {
   layers = new Map<string, { deliveredCount: number; publishedCount: number; missingLayer?: RefusalDetail }>();
   readonly #rankings = new Map<number, string[]>(); // By view, from the one in effect to the latest.
   readonly #states = new Map<string, StreamState>();
-  readonly #slowerStreams = new Set<string>();
   #effectiveRanking: string[] = [];
   #latestRanking: string[] = [];
   #instants: { timeMs: number; latencyMs: number; size: number }[] = [];
@@ -21,10 +22,7 @@ export class ViewState {
   applyEvent(event: ViewerEvent, pollTimeMs: number, payloadSize: number): void {
     const timeMs = performance.now();
     if (event.type === "stream_status") {
-      if (event.state === "refused" && event.detail?.cause === "between_captures") {
-        this.#slowerStreams.add(event.stream);
-        return;
-      }
+      if (event.state === "refused" && TRANSIENT_CAUSES.includes(event.detail?.cause)) return;
       this.#states.set(event.stream, event);
       if (event.state === "refused") this.layers.delete(event.stream);
     } else if (event.type === "view_sent") {
@@ -60,14 +58,9 @@ export class ViewState {
     return new Map(this.#latestRanking.map((stream) => [stream, this.#states.get(stream) ?? { state: "joining" }]));
   }
 
-  /**
-   * Whether the stream's last frame stays in the picture beside an instant of `instantStreams`. The stream must be
-   * healthy, and either its camera or all of theirs slower than the other instants.
-   */
-  keepsLastFrame(stream: string, instantStreams: string[]): boolean {
-    const isSlower = (name: string) => this.#slowerStreams.has(name);
-    const isBetweenCaptures = isSlower(stream) || (instantStreams.length > 0 && instantStreams.every(isSlower));
-    return isBetweenCaptures && this.#states.get(stream)?.state === "granted";
+  /** Whether the stream's last frame stays in the picture beside an instant that lacks it. */
+  keepsLastFrame(stream: string): boolean {
+    return this.#effectiveRanking.includes(stream) && this.#states.get(stream)?.state === "granted";
   }
 
   getRefusalReason(stream: string): RefusalReason | undefined {
@@ -108,7 +101,6 @@ export class ViewState {
     for (const stream of this.#states.keys()) {
       if (!this.#latestRanking.includes(stream) && !this.#effectiveRanking.includes(stream)) {
         this.#states.delete(stream);
-        this.#slowerStreams.delete(stream);
       }
     }
   }

@@ -182,8 +182,7 @@ function startViewer(navigation: Navigation, renderer: THREE.WebGLRenderer): voi
       if (rejection) showNotice(rejection);
     },
     onInstant: (instant) => {
-      const streams = [...instant.clouds.keys()];
-      const keptClouds = [...clouds.shownClouds].filter(([stream]) => view.keepsLastFrame(stream, streams));
+      const keptClouds = [...clouds.shownClouds].filter(([stream]) => view.keepsLastFrame(stream));
       showCurrentClouds(new Map([...keptClouds, ...instant.clouds]));
       decodeErrors = instant.errors;
     },

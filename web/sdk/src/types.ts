@@ -24,6 +24,10 @@ export type RefusalCause =
   | "layer_limit"
   | "not_permitted"
   | "between_captures"
+  | "frame_missing"
+  | "missed_instants"
+  | "camera_stalled"
+  | "outside_share_full"
   | "unknown";
 
 /** What is behind a refusal's reason, and where. */
