@@ -14,8 +14,9 @@ constexpr double kMinFrameLossRatio = 0.02;
 // The loss estimate of a slow link also counts the few packets that an outage or a full queue drops at its start, and
 // loss repair delivers nearly every frame below this figure. The dashboard has the same threshold.
 constexpr uint8_t kMinHarmfulLossPercent = 5;
-// A quote states its spare rate without headers, so an idle uplink seems to be used by up to this share.
-constexpr double kMinBusyUplinkShare = 0.25;
+// A quote states its spare rate without headers, so an idle uplink seems to be used by up to a quarter. Copies that
+// occupy it for less than a further quarter of a period do not explain a late frame.
+constexpr double kMinBusyUplinkShare = 0.5;
 constexpr Duration kLastQuoteLifetime = 10s;    // For about this long, its price keeps a site from asking again.
 constexpr Duration kRouteSendDelay = 100ms;     // For the neighbour's next update of the topology.
 constexpr Duration kRouteSettlingTime = 700ms;  // Two updates of the topology in a large space.
@@ -89,6 +90,19 @@ std::optional<RefusalDetail> find_full_neighbor(const SiteState& site, const Tre
   return std::nullopt;
 }
 
+// For a min_delay above `limit`. Coarse time references make the measured delay uncertain, and only the remainder
+// proves that the path is too long.
+TrackStatus describe_excess_delay(const SiteState& site, const TreeNode& node, Duration min_delay, Duration limit) {
+  const Duration margin = site.get_clock_margin(node.track.site);
+  const Duration publish_delay = node.descriptor.publish_delay;
+  const Duration uncertainty = margin > kAsymmetryMargin ? margin : 0us;
+  const Duration path_delay = std::max(min_delay - publish_delay - uncertainty, 0us);
+  if (uncertainty > 0us && publish_delay + path_delay <= std::max(limit, uncertainty))
+    return {StreamState::kUnreachable, RefusalDetail::make_clock_error(node.track.site, margin)};
+  return {StreamState::kUnreachable,
+          RefusalDetail::make_excess_delay(node.track.site, site.config.site, publish_delay, path_delay, limit)};
+}
+
 // The refusal if frames that `parent` has at parent_position would be late only for their transfer time on its hop.
 std::optional<TrackStatus> find_slow_transfer(const SiteState& site, const TreeNode& node, SiteId parent,
                                               const TreePosition& parent_position) {
@@ -100,16 +114,13 @@ std::optional<TrackStatus> find_slow_transfer(const SiteState& site, const TreeN
   const Duration fixed_delay = parent_position.path_delay + parent_position.burst_delay + neighbor.path.inbound_delay;
   if (is_timely(node, position) || fixed_delay > limit) return std::nullopt;
   const Duration delay = position.arrival_delay + position.burst_delay;
-  if (delay - fixed_delay >= node.descriptor.period / 4)
+  if (delay - fixed_delay - quote->repair_delay >= node.descriptor.period / 4)
     return TrackStatus{StreamState::kNoBandwidth,
                        RefusalDetail::make_slow_transfer(describe_bottleneck(site, parent, *quote), delay, limit)};
   // A hop that carries the largest frame in a quarter of a period is ample, so the distance is the cause.
-  const Duration publish_delay = node.descriptor.publish_delay;
   const Duration min_delay = get_min_delay(site, node.track.site, node.descriptor).value_or(fixed_delay);
   if (min_delay + (delay - fixed_delay) <= limit) return std::nullopt;
-  return TrackStatus{StreamState::kUnreachable,
-                     RefusalDetail::make_excess_delay(node.track.site, site.config.site, publish_delay,
-                                                      min_delay - publish_delay, limit - (delay - fixed_delay))};
+  return describe_excess_delay(site, node, min_delay, limit - (delay - fixed_delay));
 }
 
 // The uplink of the granting parent, if the track's frames are late once they wait behind that parent's other
@@ -126,7 +137,7 @@ std::optional<RefusalDetail> find_slow_queue(const SiteState& site, const TreeNo
   const double other_share = std::max(used_share - (node.descriptor.rate / quote->uplink_capacity), 0.0);
   const Duration delay = position.arrival_delay + position.burst_delay +
                          std::chrono::round<Duration>(node.descriptor.period * other_share);
-  if (used_share < kMinBusyUplinkShare || delay <= node.demand.deadline_delay) return std::nullopt;
+  if (other_share < kMinBusyUplinkShare || delay <= node.demand.deadline_delay) return std::nullopt;
   return describe_resource(site, request.parent, *quote, /*is_link=*/false);
 }
 
@@ -157,16 +168,7 @@ std::optional<TrackStatus> find_path_fault(const SiteState& site, const TreeNode
   const std::optional min_delay = get_min_delay(site, node.track.site, node.descriptor);
   if (!min_delay) return TrackStatus{StreamState::kUnreachable, describe_missing_route(site, node)};
   if (*min_delay <= node.demand.deadline_delay) return std::nullopt;
-  // Coarse time references make the measured delay uncertain, and only the remainder proves that the path is too long.
-  const Duration margin = site.get_clock_margin(node.track.site);
-  const Duration publish_delay = node.descriptor.publish_delay;
-  const Duration uncertainty = margin > kAsymmetryMargin ? margin : 0us;
-  const Duration path_delay = std::max(*min_delay - publish_delay - uncertainty, 0us);
-  if (uncertainty > 0us && publish_delay + path_delay <= std::max(node.demand.deadline_delay, uncertainty))
-    return TrackStatus{StreamState::kUnreachable, RefusalDetail::make_clock_error(node.track.site, margin)};
-  return TrackStatus{StreamState::kUnreachable,
-                     RefusalDetail::make_excess_delay(node.track.site, site.config.site, publish_delay, path_delay,
-                                                      node.demand.deadline_delay)};
+  return describe_excess_delay(site, node, *min_delay, node.demand.deadline_delay);
 }
 
 std::optional<TrackStatus> find_camera_fault(const TreeNode& node) {

@@ -357,6 +357,10 @@ RefusalDetail Forest::get_refusal_detail(TrackId track) const {
   return node != nullptr ? node->reported_status.detail : RefusalDetail();
 }
 
+Duration Forest::get_clock_margin(SiteId source) const {
+  return implementation_->site_.get_clock_margin(source);
+}
+
 Duration Forest::get_route_delay(SiteId source) const {
   return get_min_delay(implementation_->site_, source, {}).value_or(Duration());
 }

@@ -29,6 +29,7 @@ class Forest {
   // What a viewer takes off a remote frame's deadline for clock error, beyond FrameInfo::clock_error. `margin` holds
   // for the sources that source_margins lacks.
   void set_clock_margins(Duration margin, const std::map<SiteId, Duration>& source_margins);
+  [[nodiscard]] Duration get_clock_margin(SiteId source) const;
   // Replaces ForestConfig::deadline.
   void set_deadline(Duration deadline);
   // The session to the neighbour's active gateway is new: all state is sent again. Grants and requests stay.

@@ -9,14 +9,18 @@ namespace {
 // A coarse figure changes rarely, so that the status is rarely sent.
 using ReportedDelay = std::chrono::duration<int64_t, std::centi>;
 
-// The refusal if the camera and the fastest route alone exceed the viewer's deadline. No capacity can end it.
+// The refusal if the camera and the fastest route alone exceed the viewer's deadline, or leave less than the clock
+// margin. No capacity can end it.
 std::optional<TrackStatus> find_excess_delay(SiteId source, const SiteLayer& layer, const ViewerConstraints& viewer) {
   // A camera that drops its late frames has no descriptor, and its gateway's refusal states the delay.
   const RefusalDetail& detail = layer.status.detail;
   const Duration publish_delay = std::max(layer.descriptor == nullptr ? Duration() : layer.descriptor->publish_delay,
                                           detail.cause == RefusalCause::kSlowCamera ? detail.delay : Duration());
   const Duration deadline = viewer.deadline.value_or(viewer.space_deadline);
-  if (publish_delay + layer.route_delay <= deadline) return std::nullopt;
+  if (const Duration slack = deadline - publish_delay - layer.route_delay; slack >= 0us) {
+    if (layer.status.state != StreamState::kNoBandwidth || layer.clock_margin <= slack) return std::nullopt;
+    return TrackStatus{StreamState::kUnreachable, RefusalDetail::make_clock_error(source, layer.clock_margin)};
+  }
   return TrackStatus{StreamState::kUnreachable,
                      RefusalDetail::make_excess_delay(source, viewer.site, publish_delay, layer.route_delay, deadline)};
 }

@@ -259,6 +259,7 @@ StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, co
     layer.status = {.state = forest.get_track_state(track), .detail = forest.get_refusal_detail(track)};
     const TrackHistory* history = monitor_.find_history(track);
     layer.has_recent_source_frames = forest.has_recent_source_frames(stream);
+    if (stream.site != context_.site) layer.clock_margin = forest.get_clock_margin(stream.site);
     layer.route_delay = forest.get_route_delay(stream.site);
     // A site that is heard is not down, though its path fails in one direction or a queue defers its new session.
     if (layer.status.detail.cause == RefusalCause::kSiteDown &&

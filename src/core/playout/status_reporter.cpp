@@ -132,8 +132,9 @@ TimePoint StatusReporter::get_replacement_time(TimePoint now, const Refusal& ref
   const Refusal standing = get_refusal();
   const TimePoint status_time = get_record().status_time;
   if (refusal.reason == standing.reason && refusal.detail.has_same_cause(standing.detail)) {
-    // Most figures vary from frame to frame. A camera's or a path's delay is steady, so its change is reported.
-    const bool has_changed = is_delay_cause(refusal.detail.cause) && !standing.detail.is_equivalent(refusal.detail);
+    // Figures vary from frame to frame, so they are replaced when they expire. That of `no_frames` only grows.
+    const bool has_changed =
+        refusal.detail.cause != RefusalCause::kNoFrames && !standing.detail.is_equivalent(refusal.detail);
     return has_changed ? get_expiry_time(status_time) : kNever;
   }
   if (refusal.detail.cause != RefusalCause::kNoFrames || is_refusal(get_gateway_state())) return now;

@@ -73,8 +73,10 @@ Duration wrap_phase(Duration phase, Duration period) {
 
 RefusalDetail describe_clock_error(const CaptureTiming& first, const CaptureTiming& second) {
   const CaptureSpread spread = measure_spread(first, second);
-  return RefusalDetail::make_clock_error(find_coarser_site(first, second),
-                                         spread.worst_case - std::chrono::abs(spread.estimate));
+  RefusalDetail detail = RefusalDetail::make_clock_error(find_coarser_site(first, second),
+                                                         spread.worst_case - std::chrono::abs(spread.estimate));
+  if (first.site != second.site) detail.peer_site = detail.site == first.site ? second.site : first.site;
+  return detail;
 }
 
 StreamId Synchronizer::get_group(StreamId stream) const {

@@ -72,6 +72,7 @@ std::string format_refusal_text(const RefusalDetail& detail, std::string site_na
     case RefusalCause::kClockError:
       return "the capture times of " + site_name +
              (detail.delay > kMaxClockError / 2 ? " are unknown" : " are uncertain by " + delay) +
+             (detail.peer_site == SiteId::kNone ? "" : " relative to those of " + peer_site_name) +
              "; it needs a better time reference, or its camera a tighter bound on the capture delay";
     case RefusalCause::kCameraOffline:
       return "the camera is not publishing to the reachable gateway of " + site_name;

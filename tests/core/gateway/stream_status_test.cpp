@@ -68,6 +68,13 @@ TEST_F(StreamStatusTest, PathBeyondTheViewersOwnDeadlineOutweighsAFullUplink) {
   EXPECT_EQ(get_status().detail.cause, RefusalCause::kPathTooLong);
 }
 
+TEST_F(StreamStatusTest, CapacityDoesNotExplainADeadlineThatCannotBeProved) {
+  viewer.deadline = 120ms;
+  layers[0].status = {StreamState::kNoBandwidth, RefusalDetail::make_uplink_full(kSource, {})};
+  layers[0].route_delay = layers[0].clock_margin = 80ms;
+  EXPECT_EQ(get_status().detail, RefusalDetail::make_clock_error(kSource, 80ms));
+}
+
 TEST_F(StreamStatusTest, CapacityExplainsNothingWhileTheSourceHasNoFrames) {
   layers[0].status = {StreamState::kNoBandwidth, RefusalDetail::make_uplink_full(kSource, {})};
   EXPECT_EQ(get_status().detail.cause, RefusalCause::kUplinkFull);

@@ -41,6 +41,13 @@ TEST_F(StatusReporterTest, AnObservationExpiresASecondAfterItsLastRenewal) {
   EXPECT_THAT(list_status_causes('A'), ElementsAre("uplink_full", "no_frames"));
 }
 
+TEST_F(StatusReporterTest, AnExpiredFigureIsReplaced) {
+  schedule_refusal(10ms, StreamState::kUnreachable, RefusalDetail::make_clock_error(source_, 60s));
+  schedule_refusal(100ms, StreamState::kUnreachable, RefusalDetail::make_clock_error(source_, 90ms));
+  run_until(TimePoint(1020ms));
+  EXPECT_EQ(get_last_detail('A').delay, 90ms);
+}
+
 TEST_F(StatusReporterTest, KeyFramesThatAreAlwaysLateAreReportedAsLateFrames) {
   constexpr int kInterval = 30;
   describe_stream(1ms, 'A', {{.is_inter_coded = true}});
