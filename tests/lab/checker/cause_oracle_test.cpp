@@ -52,6 +52,22 @@ TEST_F(CauseOracleTest, RefutesPathTooLong) {
   expect_true_only_with("unreachable", {"path_too_long", "b", "a", 310ms}, [&] { link_.delay_ms = 305; });
 }
 
+TEST_F(CauseOracleTest, AcceptsAQueueInALongPathOnlyIfTheDemandCanFillIt) {
+  link_.delay_ms = 305;
+  expect_true_only_with("unreachable", {"path_too_long", "b", "a", 360ms}, [&] { link_.mbps = 2; });
+}
+
+TEST_F(CauseOracleTest, RefutesAPathThatIsTooLongOnlyWithItsQueue) {
+  link_.delay_ms = 280;
+  link_.mbps = 2;
+  expect_true_only_with("unreachable", {"path_too_long", "b", "a", 330ms}, [&] { link_.delay_ms = 305; });
+}
+
+TEST_F(CauseOracleTest, RefutesOutsideShareFull) {
+  expect_true_only_with("bandwidth", {"outside_share_full", "a"},
+                        [&] { scenario_.viewers[0].last_hop = {.mbps = 40}; });
+}
+
 TEST_F(CauseOracleTest, RefutesSlowCamera) {
   scenario_.events = {{1, {}, SetCamera{"b/2", 40}}};
   expect_true_only_with("unreachable", {"slow_camera", "b", "", 310ms},
