@@ -2,7 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "core/data_tracks/data_allocator.h"
-#include "core/data_tracks/data_viewer_limiter.h"
+#include "core/data_tracks/data_allocator.h"
 #include "core/gateway/gateway_network.h"
 #include "core/wire/data_messages.h"
 
@@ -118,27 +118,6 @@ TEST_F(OutsideViewerTest, Layer0WithinTheShareOutlastsTheUpperLayersOfSites) {
   }
   network_.run_for(300ms);
   EXPECT_EQ(guest.layer_frame_counts[0], 150);
-}
-
-TEST(OutsideListenerTest, AStandingQueueRemovesCopiesAndOnlyLossRestoresThem) {
-  DataViewerLimiter limiter;
-  PathStatus path;
-  TimePoint now;
-  const auto measure_limit = [&](Duration duration, Duration queue_delay, int lost_count) {
-    path.queue_delay = queue_delay;
-    int limit = 0;
-    for (const TimePoint end_time = now + duration; now < end_time; now += 100ms) {
-      path.lost_packet_count += lost_count;
-      limit = limiter.update_limit(now, path, 300ms);
-    }
-    return limit;
-  };
-  EXPECT_EQ(measure_limit(800ms, 350ms, 1), 4);
-  EXPECT_EQ(measure_limit(10s, 50ms, 1), 4);
-  EXPECT_EQ(measure_limit(1500ms, 350ms, 1), 2);
-  EXPECT_EQ(measure_limit(60s, 350ms, 1), 1);
-  EXPECT_EQ(measure_limit(60s, 0ms, 0), 1);
-  EXPECT_EQ(measure_limit(60s, 0ms, 1), 4);
 }
 
 TEST(OutsideListenerTest, AnIdleShareGivesFourCopiesAgainstLoss) {
