@@ -55,6 +55,7 @@ class SourceReport {
   void add_item(TimePoint capture_time);
   // Extends the previous gap if `gap` has the same kind, and continues its sequence numbers.
   void add_gap(Gap gap);
+  [[nodiscard]] bool is_empty() const { return item_count_ == 0 && gaps_.empty(); }
 
   [[nodiscard]] uint64_t get_item_count() const { return item_count_; }
   void append_verdict(const std::string& name, TimePoint stop_time, const Tolerances& tolerances,

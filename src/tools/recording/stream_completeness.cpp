@@ -6,9 +6,6 @@
 namespace viewcast::recording {
 namespace {
 
-// From the last public frame to the gateway's report that the source is off the air.
-constexpr Duration kMaxRefusalDelay = 1s;
-
 // The frames that the publisher sent between two of one epoch.
 uint64_t count_missing_frames(const FrameEnvelope& previous, const FrameEnvelope& next) {
   const uint64_t expected_sequence = previous.sequence + (next.follows_skipped_frame ? 2 : 1);
@@ -52,9 +49,10 @@ void StreamCompleteness::record_refusal(TimePoint now, StreamId id, const Stream
 
 void StreamCompleteness::add_unverified_gap(StreamId id, TimePoint end_time, std::string_view default_cause) {
   const Interval& interval = intervals_.at(id);
-  const Duration max_delay = interval.envelope ? kMaxRefusalDelay : kJoinTimeout;
-  const bool is_withheld =
-      interval.off_air_duration > 0us && end_time - interval.capture_time <= interval.off_air_duration + max_delay;
+  // An off-air refusal only postpones the join. After a frame, it excludes no loss: public frames may have been lost
+  // just before it, and it outlasts an `air on` of an unreachable site.
+  const bool is_withheld = !interval.envelope && interval.off_air_duration > 0us &&
+                           end_time - interval.capture_time <= interval.off_air_duration + kJoinTimeout;
   reports_.at(id).add_gap({.kind = is_withheld ? GapKind::kWithheld : GapKind::kUnverified,
                            .start_time = interval.capture_time,
                            .end_time = end_time,
@@ -137,7 +135,16 @@ void StreamCompleteness::append_verdict(TimePoint stop_time, const Tolerances& t
                                         const std::function<std::string(StreamId)>& get_name, Verdict& verdict) {
   for (const auto& [id, interval] : intervals_) add_unverified_gap(id, stop_time, "no later frame arrived");
   intervals_.clear();
-  for (const auto& [id, report] : reports_) report.append_verdict(get_name(id), stop_time, tolerances, verdict);
+  for (auto& [id, report] : reports_) {
+    // The whole take may lie within a stream's time to join.
+    if (report.is_empty() && stop_time - start_time_ <= kJoinTimeout) {
+      report.add_gap({.kind = GapKind::kUnverified,
+                      .start_time = start_time_,
+                      .end_time = stop_time,
+                      .cause = "the stream was still joining"});
+    }
+    report.append_verdict(get_name(id), stop_time, tolerances, verdict);
+  }
 }
 
 }  // namespace viewcast::recording

@@ -179,12 +179,35 @@ TEST_F(StreamCompletenessTest, APrivateFrameIsLostForARecorderThatMayReceiveIt) 
   EXPECT_THAT(finish_recording().details, Contains("a/0: 99 frames, 1 lost"));
 }
 
-TEST_F(StreamCompletenessTest, AnEndOffTheAirIsWithheld) {
+TEST_F(StreamCompletenessTest, AnEndOffTheAirIsUnverified) {
   record_ticks(1, 20);
   refuse_stream(21, 100, {.text = "off the air", .is_off_air = true});
   const Verdict verdict = finish_recording(/*has_later_frame=*/false);
-  EXPECT_THAT(verdict.details, Contains("  withheld from 2.00 to 10.00 s (off the air)"));
+  EXPECT_THAT(verdict.failures, ElementsAre("a/0 has a gap, unverified from 2.00 to 10.00 s (off the air)"));
+}
+
+TEST_F(StreamCompletenessTest, AStartOffTheAirIsWithheld) {
+  refuse_stream(0, 50, {.text = "off the air", .is_off_air = true});
+  record_ticks(51, 100);
+  const Verdict verdict = finish_recording();
+  EXPECT_THAT(verdict.details, Contains("  withheld from 0.00 to 5.10 s (off the air)"));
   EXPECT_THAT(verdict.failures, IsEmpty());
+}
+
+TEST_F(StreamCompletenessTest, AShortTakeNeedsAFrameOfEachStream) {
+  require_streams(20, {});
+  record_ticks(21, 21);
+  Verdict verdict;
+  completeness.append_verdict(get_tick_time(20), tolerances, [](StreamId) { return "a/0"; }, verdict);
+  EXPECT_THAT(verdict.failures, ElementsAre(HasSubstr("a/0 has no frame")));
+}
+
+TEST_F(StreamCompletenessTest, AStreamWhoseSiteLeavesTheRankingWithoutALaterFrameIsUnverified) {
+  record_ticks(1, 40);
+  stream = make_stream("b", 1);
+  require_streams(40, {stream});
+  record_ticks(41, 100);
+  EXPECT_THAT(finish_recording().failures, ElementsAre(HasSubstr("a/0 has a gap, unverified from 4.00 to 10.00 s")));
 }
 
 TEST_F(StreamCompletenessTest, AnEndOffTheAirHidesNoEarlierOutage) {
