@@ -6,7 +6,6 @@ import unittest
 from collections.abc import Callable
 from pathlib import Path
 
-import viewcast
 from viewcast_tools.local_site import TIMEOUT_S, LocalSite, wait_until
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
@@ -39,6 +38,8 @@ class SiteTestCase(unittest.TestCase):
 
     def check_deadline_excludes_camera(self, deadline_us: int, read_log: Callable[[], str]) -> None:
         """Asserts that studio/0 reaches a viewer with the deadline of the space, but none with `deadline_us`."""
+        import viewcast
+
         connection = [self.site.address], self.site.get_credential("viewer-lobby")
         with (
             viewcast.Viewer(*connection) as viewer,

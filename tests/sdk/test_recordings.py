@@ -35,7 +35,8 @@ class RecordingTest(SiteTestCase):
         self.site.run_command("credential", "issue", "space", "site", "annex", "--cameras", "1")
         (self.site.directory / "annex.toml").write_text(
             'gateway = { listen = "127.0.0.1:0", credential = "space/credentials/annex/gateway-0.pem" }\n'
-            'site = { name = "annex", uplink_mbps = 100, downlink_mbps = 100, stage = [8, 0, 0], starts_off_air = false }\n'
+            'site = { name = "annex", uplink_mbps = 100, downlink_mbps = 100, stage = [8, 0, 0], '
+            "starts_off_air = false }\n"
             f"space = {{ frames_per_second = 30, deadline_ms = {DEADLINE_MS} }}\n"
             f'time = {{ source = "none" }}\npeers = [{{ addresses = ["{self.site.address}"] }}]\n'
         )

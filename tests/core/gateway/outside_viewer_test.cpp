@@ -2,7 +2,6 @@
 #include <gtest/gtest.h>
 
 #include "core/data_tracks/data_allocator.h"
-#include "core/data_tracks/data_allocator.h"
 #include "core/gateway/gateway_network.h"
 #include "core/wire/data_messages.h"
 

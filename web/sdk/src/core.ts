@@ -308,7 +308,15 @@ export class Core {
           captureTimeMs,
           isLate: isLate !== 0,
         }),
-      finishTrackGap: (site: Pointer, name: Pointer, format: Pointer, epoch: bigint, sequence: bigint, messageCount: number, reason: Pointer) =>
+      finishTrackGap: (
+        site: Pointer,
+        name: Pointer,
+        format: Pointer,
+        epoch: bigint,
+        sequence: bigint,
+        messageCount: number,
+        reason: Pointer,
+      ) =>
         this.#trackMessages.push({
           ...readTrack(site, name, format),
           epoch,

@@ -194,7 +194,9 @@ export class Viewer {
       this.#core.exports.advance(performance.now());
       const message = this.#hasSubscriptions ? this.#core.pollTrackMessage() : undefined;
       if (message !== undefined) {
-        callListener(() => "reason" in message ? this.#options.onTrackGap?.(message) : this.#options.onTrackMessage?.(message));
+        callListener(() =>
+          "reason" in message ? this.#options.onTrackGap?.(message) : this.#options.onTrackMessage?.(message),
+        );
         continue;
       }
       const pollTimeMs = performance.now();
