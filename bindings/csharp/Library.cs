@@ -17,6 +17,7 @@ public static unsafe class Library
 
     public static string GetName(this RefusalReason reason) => DecodeText(viewcast_get_reason_name(reason))!;
     public static string GetName(this RefusalCause cause) => DecodeText(viewcast_get_cause_name(cause))!;
+    public static string GetName(this TrackGap gap) => DecodeText(viewcast_get_track_gap_name(gap))!;
     public static string GetName(this TrackState state) => DecodeText(viewcast_get_track_state_name(state))!;
 
     /// <summary>Rounds up, and keeps a negative timeout negative.</summary>

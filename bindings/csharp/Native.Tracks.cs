@@ -57,6 +57,9 @@ internal static unsafe partial class Native
     internal static extern Result viewcast_track_client_get_space_clock(
         NativeHandle client, long* offset_us, long* error_us);
     [DllImport(ClientLibrary)]
+    internal static extern Result viewcast_track_client_publish_message(
+        NativeHandle client, void* payload, nuint payload_size, long capture_time_us);
+    [DllImport(ClientLibrary)]
     internal static extern Result viewcast_track_client_publish_message_with_error(
         NativeHandle client, void* payload, nuint payload_size, long capture_time_us, long capture_time_error_us);
     [DllImport(ClientLibrary)]

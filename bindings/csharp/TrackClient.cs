@@ -33,7 +33,13 @@ public sealed unsafe class TrackClient : IDisposable
             return CheckResult(viewcast_track_client_get_space_clock(_handle, offset, error));
     }
 
-    public void PublishMessage(ReadOnlySpan<byte> payload, long captureTimeUs, long captureTimeErrorUs = 0)
+    public void PublishMessage(ReadOnlySpan<byte> payload, long captureTimeUs)
+    {
+        fixed (byte* bytes = payload)
+            CheckResult(viewcast_track_client_publish_message(_handle, bytes, (nuint)payload.Length, captureTimeUs));
+    }
+
+    public void PublishMessage(ReadOnlySpan<byte> payload, long captureTimeUs, long captureTimeErrorUs)
     {
         fixed (byte* bytes = payload)
             CheckResult(viewcast_track_client_publish_message_with_error(

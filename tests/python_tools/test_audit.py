@@ -237,6 +237,9 @@ class AuditCheckerTest(unittest.TestCase):
     def test_does_not_blame_a_stop_for_a_tick_that_the_cameras_missed(self) -> None:
         run = make_run()
         remove_frames(run, range(STOP_TICK, STOP_TICK + 1), ["nyc/0"])
+        delivery_time_us = get_instant(run, STOP_TICK)["time_us"]
+        insert_record(run, "status", delivery_time_us - 1, stream="nyc/0", state="late", cause=["frame_missing", "nyc"])
+        insert_record(run, "status", delivery_time_us + 1, stream="nyc/0", state="granted")
         get_frame(run, f"tyo/0@{STOP_TICK}")["time_us"] += 30_001
         self.assertEqual(check_run(run, PLAN).violations, [])
 

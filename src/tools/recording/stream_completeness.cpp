@@ -6,6 +6,9 @@
 namespace viewcast::recording {
 namespace {
 
+// A first frame that is merely slow can be reported as a path failure for up to a deadline.
+constexpr Duration kMaxJoinOutage = 500ms;
+
 // The frames that the publisher sent between two of one epoch.
 uint64_t count_missing_frames(const FrameEnvelope& previous, const FrameEnvelope& next) {
   const uint64_t expected_sequence = previous.sequence + (next.follows_skipped_frame ? 2 : 1);
@@ -40,7 +43,11 @@ void StreamCompleteness::record_late_camera(StreamId stream, TimePoint layout_en
 
 void StreamCompleteness::record_refusal(TimePoint now, StreamId id, const StreamRefusal& refusal) {
   Interval& interval = intervals_.at(id);
-  if (refusal.is_off_air && now <= interval.end_time) interval.off_air_duration += now - interval.report_time;
+  if (now <= interval.end_time) {
+    if (refusal.cause == RefusalCause::kOffAir) interval.off_air_duration += now - interval.report_time;
+    if (refusal.cause == RefusalCause::kSiteDown || refusal.cause == RefusalCause::kNoFrames)
+      interval.outage_duration += now - interval.report_time;
+  }
   interval.report_time = now;
   if (refusal.text.empty()) return;
   interval.cause = refusal.text;
@@ -65,8 +72,9 @@ void StreamCompleteness::add_preceding_gaps(const Capture& capture) {
   if (!interval.envelope || interval.capture_time < interval.start_time) {
     const bool is_consecutive = interval.envelope && interval.envelope->epoch == capture.envelope.epoch &&
                                 count_missing_frames(*interval.envelope, capture.envelope) == 0;
-    if (!is_consecutive && capture.capture_time - interval.start_time > kJoinTimeout)
-      add_unverified_gap(capture.stream, capture.capture_time, "no key frame arrived");
+    const bool is_late =
+        capture.capture_time - interval.start_time > kJoinTimeout || interval.outage_duration > kMaxJoinOutage;
+    if (!is_consecutive && is_late) add_unverified_gap(capture.stream, capture.capture_time, "no key frame arrived");
     return;
   }
   if (interval.envelope->epoch != capture.envelope.epoch)
@@ -122,6 +130,7 @@ size_t StreamCompleteness::record_capture(const Capture& capture) {
   if (capture.capture_time > interval.refusal_time) {
     interval.cause.clear();
     interval.off_air_duration = {};
+    interval.outage_duration = {};
   }
   return layer_count;
 }

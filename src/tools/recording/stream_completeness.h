@@ -7,13 +7,14 @@
 //     ^                                                                        |
 //     +------ a frame captured after the stream ceased to be required ---------+
 //
-// Time that no two such frames enclose is unverified.
+// Time that no two such frames enclose is unverified. So is a join during which the path to the camera has failed.
 #pragma once
 
 #include <functional>
 #include <map>
 #include <span>
 
+#include "core/wire/refusal_detail.h"
 #include "tools/recording/capture_queue.h"
 #include "tools/recording/source_report.h"
 
@@ -21,7 +22,7 @@ namespace viewcast::recording {
 
 struct StreamRefusal {
   std::string text;  // Empty if the gateway refuses nothing.
-  bool is_off_air = false;
+  RefusalCause cause = RefusalCause::kNone;
 };
 
 class StreamCompleteness {
@@ -56,6 +57,7 @@ class StreamCompleteness {
     // What the gateway has reported since that frame.
     std::string cause;
     Duration off_air_duration{};
+    Duration outage_duration{};  // Of a path failure.
     TimePoint refusal_time = kDistantPast;
     TimePoint report_time = start_time;
   };

@@ -137,8 +137,7 @@ StreamRefusal StreamRecorder::describe_refusal(StreamState state, const RefusalD
   if (!is_refusal(state)) return {};
   const std::string text =
       format_refusal_text(detail, source_.get_site_name(detail.site), source_.get_site_name(detail.peer_site));
-  return {.text = text.empty() ? "the gateway states no cause" : text,
-          .is_off_air = detail.cause == RefusalCause::kOffAir};
+  return {.text = text.empty() ? "the gateway states no cause" : text, .cause = detail.cause};
 }
 
 void StreamRecorder::report_refusals(TimePoint now) {

@@ -124,8 +124,9 @@ void TrackCompleteness::append_site_verdict(Duration max_gap, Verdict& verdict) 
           "a [[peers]] entry without a name did not answer, and may be a site with a matching track; list the "
           "expected sites with --site");
     } else {
-      verdict.failures.push_back(fmt::format("site {} was unreachable for {:.1f} s, and may have had a matching track",
-                                             site.name, to_seconds(site.longest_outage)));
+      verdict.failures.push_back(
+          fmt::format("site {} was unreachable for {:.1f} s from the recorder, and may have had a matching track",
+                      site.name, to_seconds(site.longest_outage)));
     }
   }
   if (std::ranges::count(patterns_, "*", get_site_part) == 0) return;

@@ -24,7 +24,7 @@ def check_notice():
     def read_notice():
         return page.call_method("textContent", "#notice")
 
-    wait_for_precondition(lambda: "No studio has cameras" in read_notice(), "the connection", VALIDITY_S)
+    wait_for_precondition(lambda: "No studio has camera" in read_notice(), "the connection", VALIDITY_S)
     if not IS_CONTROL:
         gateway.kill()
     time.sleep(max(0, expiry_time - time.time()))

@@ -67,6 +67,19 @@ TEST_F(StreamCompletenessTest, ConsecutiveFramesAreCompleteAndTheFrameAfterTheSt
   EXPECT_THAT(verdict.failures, IsEmpty());
 }
 
+TEST_F(StreamCompletenessTest, APathFailureWithinTheTimeToJoinFailsTheRecording) {
+  refuse_stream(5, 20, {.text = "no gateway of a can be reached", .cause = RefusalCause::kSiteDown});
+  record_ticks(21, 100);
+  EXPECT_THAT(finish_recording().failures,
+              ElementsAre("a/0 has a gap, unverified from 0.00 to 2.10 s (no gateway of a can be reached)"));
+}
+
+TEST_F(StreamCompletenessTest, ACameraMayStartWithinTheTimeToJoin) {
+  refuse_stream(0, 20, {.text = "offline", .cause = RefusalCause::kCameraOffline});
+  record_ticks(21, 100);
+  EXPECT_THAT(finish_recording().failures, IsEmpty());
+}
+
 TEST_F(StreamCompletenessTest, OneLostFrameFailsTheRecording) {
   record_ticks(1, 9);
   record_ticks(11, 100);
@@ -153,7 +166,7 @@ TEST_F(StreamCompletenessTest, EachLayerStartsWithAKeyFrameAndKeepsEveryFrameAft
 
 TEST_F(StreamCompletenessTest, PrivateFramesAreWithheldAndNotLost) {
   record_ticks(1, 19);
-  refuse_stream(20, 60, {.text = "off the air", .is_off_air = true});
+  refuse_stream(20, 60, {.text = "off the air", .cause = RefusalCause::kOffAir});
   record_ticks(20, 20);
   envelope.private_frame_count = 40;
   record_ticks(61, 100);
@@ -164,7 +177,7 @@ TEST_F(StreamCompletenessTest, PrivateFramesAreWithheldAndNotLost) {
 
 TEST_F(StreamCompletenessTest, WithheldFramesHideNoLossBesideThem) {
   record_ticks(1, 20);
-  refuse_stream(20, 60, {.text = "off the air", .is_off_air = true});
+  refuse_stream(20, 60, {.text = "off the air", .cause = RefusalCause::kOffAir});
   envelope.private_frame_count = 40;
   record_ticks(63, 100);
   const Verdict verdict = finish_recording();
@@ -181,13 +194,13 @@ TEST_F(StreamCompletenessTest, APrivateFrameIsLostForARecorderThatMayReceiveIt) 
 
 TEST_F(StreamCompletenessTest, AnEndOffTheAirIsUnverified) {
   record_ticks(1, 20);
-  refuse_stream(21, 100, {.text = "off the air", .is_off_air = true});
+  refuse_stream(21, 100, {.text = "off the air", .cause = RefusalCause::kOffAir});
   const Verdict verdict = finish_recording(/*has_later_frame=*/false);
   EXPECT_THAT(verdict.failures, ElementsAre("a/0 has a gap, unverified from 2.00 to 10.00 s (off the air)"));
 }
 
 TEST_F(StreamCompletenessTest, AStartOffTheAirIsWithheld) {
-  refuse_stream(0, 50, {.text = "off the air", .is_off_air = true});
+  refuse_stream(0, 50, {.text = "off the air", .cause = RefusalCause::kOffAir});
   record_ticks(51, 100);
   const Verdict verdict = finish_recording();
   EXPECT_THAT(verdict.details, Contains("  withheld from 0.00 to 5.10 s (off the air)"));
@@ -212,7 +225,7 @@ TEST_F(StreamCompletenessTest, AStreamWhoseSiteLeavesTheRankingWithoutALaterFram
 
 TEST_F(StreamCompletenessTest, AnEndOffTheAirHidesNoEarlierOutage) {
   record_ticks(1, 20);
-  refuse_stream(40, 100, {.text = "off the air", .is_off_air = true});
+  refuse_stream(40, 100, {.text = "off the air", .cause = RefusalCause::kOffAir});
   EXPECT_THAT(finish_recording(/*has_later_frame=*/false).failures, ElementsAre(HasSubstr("unverified from 2.00")));
 }
 
