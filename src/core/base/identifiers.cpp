@@ -43,6 +43,7 @@ std::optional<StreamId> parse_stream_name(std::string_view stream_name) {
 std::string_view format_role(Role role) {
   if (role == Role::kGateway) return "gateway";
   if (role == Role::kTrack) return "track";
+  if (role == Role::kEdge) return "edge";
   return role == Role::kCamera ? "camera" : "viewer";
 }
 

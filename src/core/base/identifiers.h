@@ -58,7 +58,8 @@ constexpr TrackId make_track_id(StreamId stream, uint8_t layer) {
 // Parses "SITE/INDEX".
 std::optional<StreamId> parse_stream_name(std::string_view stream_name);
 
-enum class Role : uint8_t { kGateway, kCamera, kViewer, kTrack };
+// An edge can only subscribe. Its site name is that of a group of edges, and no gateway has it.
+enum class Role : uint8_t { kGateway, kCamera, kViewer, kTrack, kEdge };
 
 // Whether a member is identified within its site by a name, and not by an index.
 constexpr bool is_named_role(Role role) {
@@ -80,7 +81,7 @@ struct ViewerLimits {
 struct Identity {
   Role role = Role::kGateway;
   std::string site_name;
-  uint16_t index = 0;       // Gateway index within the site, or camera index. 0 for a named role.
+  uint16_t index = 0;       // Of the gateway, camera or edge within the site. 0 for a named role.
   std::string viewer_name;  // Of the viewer, or of the data track that a kTrack may publish.
   ViewerLimits limits;      // Comparisons ignore it: a member stays the same when its credential is replaced.
   std::vector<RevocationId> revocation_ids;  // The records that the credential's issuer knew. Also ignored.
@@ -91,7 +92,7 @@ struct Identity {
   bool operator==(const Identity& other) const { return tie_member() == other.tie_member(); }
 };
 
-// "gateway", "camera", "viewer" or "track".
+// "gateway", "camera", "viewer", "track" or "edge".
 std::string_view format_role(Role role);
 std::string format_member_name(const Identity& identity);
 // "gateway nyc/0", "camera nyc/3" or "viewer nyc/headset-1".

@@ -15,7 +15,7 @@ std::optional<Peer> authorize_peer(const Identity& identity, SiteId own_site, ui
     if (is_local && identity.index == own_gateway_index) return std::nullopt;
     peer.kind = is_local ? PeerKind::kSibling : PeerKind::kRemoteGateway;
   } else {
-    if (!is_local) return std::nullopt;
+    if (!is_local || identity.role == Role::kEdge) return std::nullopt;
     peer.kind = identity.role == Role::kCamera ? PeerKind::kCamera : PeerKind::kViewer;
     if (identity.role == Role::kTrack) peer.kind = PeerKind::kTrack;
   }
@@ -86,6 +86,11 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kDataGrant:
     case Topic::kDataCatalog:
     case Topic::kDancerPositions:
+    case Topic::kEdgeOffer:
+    case Topic::kEdgeDemand:
+    case Topic::kEdgeStatuses:
+    case Topic::kEdgeSelection:
+    case Topic::kEdgeLoads:
       return false;
   }
   return std::nullopt;

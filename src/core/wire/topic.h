@@ -73,6 +73,12 @@ enum class Topic : uint8_t {
   // Between the Forests of a small space, in a ForestEnvelope.
   kLoadReport = 108,    // state: LoadReport
   kLayerPeering = 109,  // state: LayerPeering
+  // Edges, their parents and their native viewers (wire/edge_messages.h).
+  kEdgeOffer = 112,      // state, parent to edge and edge to viewer: EdgeOffer
+  kEdgeDemand = 113,     // state, edge to parent: EdgeDemand
+  kEdgeStatuses = 114,   // state, parent to edge: EdgeStatuses
+  kEdgeSelection = 115,  // state, viewer to edge: EdgeSelection
+  kEdgeLoads = 116,      // state, edge to parent: EdgeLoads
 };
 
 }  // namespace viewcast

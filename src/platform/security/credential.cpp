@@ -46,7 +46,7 @@ std::string format_serial(CredentialSerial serial) {
 }
 
 std::optional<Role> parse_role(std::string_view text) {
-  for (const Role role : {Role::kGateway, Role::kCamera, Role::kViewer, Role::kTrack}) {
+  for (const Role role : {Role::kGateway, Role::kCamera, Role::kViewer, Role::kTrack, Role::kEdge}) {
     if (text == format_role(role)) return role;
   }
   return std::nullopt;
