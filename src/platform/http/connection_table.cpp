@@ -6,7 +6,7 @@
 namespace viewcast {
 
 std::shared_ptr<ConnectionSlot> ConnectionTable::acquire_slot(std::string client_address) {
-  std::erase_if(slots_, [](const auto& slot) { return slot.expired(); });
+  if (slots_.size() >= max_connection_count_) std::erase_if(slots_, [](const auto& slot) { return slot.expired(); });
   if (slots_.size() >= max_connection_count_ && !evict_connection()) return nullptr;
   auto slot = std::make_shared<ConnectionSlot>(ConnectionSlot{.client_address = std::move(client_address)});
   slots_.push_back(slot);

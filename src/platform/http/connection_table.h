@@ -13,8 +13,9 @@ namespace viewcast {
 
 struct ConnectionSlot {
   std::string client_address;
-  std::function<void()> close_connection;  // Empty if the connection must not be replaced.
-  std::function<void()> close_websocket;   // Empty unless it is a WebSocket.
+  std::function<void()> close_connection;    // Empty if the connection must not be replaced.
+  std::function<void()> close_websocket;     // Empty unless it is a WebSocket.
+  std::shared_ptr<void> connection_counter;  // Its use count tells another thread how many connections a loop has.
 };
 
 class ConnectionTable {

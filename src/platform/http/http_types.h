@@ -39,6 +39,7 @@ struct HttpResponse {
   std::string body;
   std::string entity_tag;
   std::optional<int64_t> last_off_age_ms;  // In kLastOffAgeHeader.
+  std::string location;                    // Of a redirection.
   // If it is set, the server calls it every few milliseconds, and sends the first response that it returns. Other
   // connections are served meanwhile.
   std::function<std::optional<HttpResponse>()> poll_deferred_response;
@@ -54,12 +55,25 @@ class WebSocketHandler {
   virtual ~WebSocketHandler() = default;
   virtual void receive_message(ByteSpan message) = 0;
   // Asked whenever the socket can take a message, so messages queue in the handler and not in the server.
-  virtual std::optional<ByteVector> take_message() = 0;
+  // The message is the concatenation of the result, which is empty if there is none. The server has copied or encrypted
+  // the parts before it calls any handler again. The default returns the result of take_message.
+  virtual std::span<const ByteSpan> take_message_parts() {
+    message_ = take_message();
+    if (!message_) return {};
+    message_part_ = *message_;
+    return {&message_part_, 1};
+  }
+  // For a handler whose messages share no buffers.
+  virtual std::optional<ByteVector> take_message() { return std::nullopt; }
   // Asked before take_message. The result is the payload of a ping, of at most 125 bytes.
   virtual std::optional<std::string> take_ping() { return std::nullopt; }
   virtual void receive_pong(std::string_view /*payload*/) {}
   // Once true, the server closes the connection.
   [[nodiscard]] virtual bool is_closed() const = 0;
+
+ private:
+  std::optional<ByteVector> message_;
+  ByteSpan message_part_;
 };
 
 // Thread-safe. Makes the server call is_closed and take_message soon.

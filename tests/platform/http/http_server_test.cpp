@@ -6,11 +6,13 @@
 
 #include <fstream>
 #include <future>
+#include <thread>
 
 #include "core/base/error.h"
 #include "platform/files/file_descriptor.h"
 #include "platform/http/http_client.h"
 #include "platform/http/static_assets.h"
+#include "platform/security/openssl_objects.h"
 #include "support/temporary_directory.h"
 
 namespace viewcast {
@@ -50,6 +52,45 @@ class EchoApplication final : public HttpApplication {
   }
 };
 
+// Sends one message of each size in `sizes`, in parts of uneven size. Byte N of each is N modulo 251.
+class GatherHandler final : public WebSocketHandler {
+ public:
+  explicit GatherHandler(std::vector<size_t> sizes) : sizes_(std::move(sizes)) {}
+
+ private:
+  void receive_message(ByteSpan /*message*/) override {}
+  std::span<const ByteSpan> take_message_parts() override {
+    std::ranges::fill(bytes_, 0xFF);  // The server must no longer need the previous message.
+    parts_.clear();
+    if (message_index_ == sizes_.size()) return {};
+    bytes_.resize(sizes_[message_index_++]);
+    for (size_t index = 0; index < bytes_.size(); ++index) bytes_[index] = static_cast<uint8_t>(index % 251);
+    ByteSpan rest = bytes_;
+    for (size_t part_size = 1; !rest.empty(); part_size = (part_size * 7) % 50'021) {
+      rest = rest.subspan(parts_.emplace_back(rest.first(std::min(part_size, rest.size()))).size());
+    }
+    return parts_;
+  }
+  [[nodiscard]] bool is_closed() const override { return false; }
+
+  std::vector<size_t> sizes_;
+  size_t message_index_ = 0;
+  ByteVector bytes_;
+  std::vector<ByteSpan> parts_;
+};
+
+struct GatherApplication final : HttpApplication {
+  [[nodiscard]] bool is_public_path(const std::string& /*path*/) const override { return true; }
+  HttpResponse handle_request(const HttpRequest& /*request*/) override { return {.body = name}; }
+  std::unique_ptr<WebSocketHandler> open_websocket(const HttpRequest& /*request*/,
+                                                   WebSocketNotifier /*notify*/) override {
+    return std::make_unique<GatherHandler>(message_sizes);
+  }
+
+  std::string name;
+  std::vector<size_t> message_sizes;
+};
+
 class RawConnection {
  public:
   explicit RawConnection(const HttpServer& server) : socket_(socket(AF_INET, SOCK_STREAM, 0)) {
@@ -65,8 +106,33 @@ class RawConnection {
     return received;
   }
 
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+
  private:
   FileDescriptor socket_;
+};
+
+class TlsWebSocket {
+ public:
+  explicit TlsWebSocket(const HttpServer& server) : connection_(server) {
+    SSL_set_fd(tls_.get(), connection_.get_descriptor());
+    EXPECT_EQ(SSL_connect(tls_.get()), 1);
+    const std::string request = std::string(kUpgradeRequest) + "\r\n";
+    SSL_write(tls_.get(), request.data(), static_cast<int>(request.size()));
+    EXPECT_THAT(read_record(), StartsWith("HTTP/1.1 101"));
+  }
+
+  // The plaintext of the next TLS record. Empty at the end of the stream.
+  std::string read_record() {
+    std::string record(size_t{1} << 15, '\0');
+    record.resize(std::max(SSL_read(tls_.get(), record.data(), static_cast<int>(record.size())), 0));
+    return record;
+  }
+
+ private:
+  RawConnection connection_;
+  OpenSslPointer<SSL_CTX> context_ = adopt_object(SSL_CTX_new(TLS_client_method()));
+  OpenSslPointer<SSL> tls_ = adopt_object(SSL_new(context_.get()));
 };
 
 class HttpServerTest : public testing::Test {
@@ -273,6 +339,44 @@ TEST_F(HttpServerTest, ClosingWebSocketsExcludeNoOne) {
     ASSERT_THAT(connection.exchange_bytes({"\x81\x82\0\0\0\0hi", 8}, "\x03\xEB"), StartsWith("\x88"));
   }
   EXPECT_EQ(fetch_http_response(server.get_origin(), {.path = "/public"}).status_code, 200);
+}
+
+TEST_F(HttpServerTest, SendsGatheredMessagesInFullTlsRecordsToAClientThatReadsLate) {
+  const std::vector<std::pair<size_t, std::string>> sizes_and_headers = {
+      {125, "\x82\x7D"},
+      {126, {"\x82\x7E\x00\x7E", 4}},
+      {16'380, "\x82\x7E\x3F\xFC"},
+      {0xFFFF, "\x82\x7E\xFF\xFF"},
+      {0x80'0001, {"\x82\x7F\0\0\0\0\0\x80\0\x01", 10}},  // More than the kernel's buffers hold.
+      {0x1'0000, {"\x82\x7F\0\0\0\0\0\x01\0\0", 10}}};
+  GatherApplication application;
+  for (const auto& [size, header] : sizes_and_headers) application.message_sizes.push_back(size);
+  const HttpServer server(make_tls_config("server"), application);
+  TlsWebSocket client(server);
+  std::this_thread::sleep_for(100ms);
+  for (auto [size, expected] : sizes_and_headers) {
+    for (size_t index = 0; index < size; ++index) expected += static_cast<char>(index % 251);
+    for (size_t offset = 0; offset < expected.size(); offset += SSL3_RT_MAX_PLAIN_LENGTH) {
+      ASSERT_TRUE(client.read_record() == expected.substr(offset, SSL3_RT_MAX_PLAIN_LENGTH)) << size << " " << offset;
+    }
+  }
+}
+
+TEST_F(HttpServerTest, GivesEachConnectionToTheLoopWithTheFewest) {
+  std::array<EventLoop, 3> loops;
+  std::array<GatherApplication, 3> applications;
+  std::vector<HttpWorker> workers;
+  for (size_t index = 0; index < loops.size(); ++index) {
+    applications.at(index).name = "loop " + std::to_string(index) + ".";
+    workers.push_back({loops.at(index), applications.at(index)});
+  }
+  const HttpServer server(load_http_config({kLoopback}), workers);
+  std::vector<RawConnection> connections;
+  for (size_t index = 0; index < 9; ++index) {
+    RawConnection& connection = connections.emplace_back(server);
+    connection.exchange_bytes("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n");
+    EXPECT_EQ(connection.exchange_bytes("", "."), applications.at(index % 3).name);
+  }
 }
 
 TEST(AccessPolicy, PollingDoesNotUseUpTheOperatorsRequests) {

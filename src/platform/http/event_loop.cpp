@@ -1,0 +1,67 @@
+#include "platform/http/event_loop.h"
+
+#include <boost/asio/executor_work_guard.hpp>
+#include <boost/asio/post.hpp>
+
+#include "platform/http/event_loop_implementation.h"
+#include "platform/log/log.h"
+
+namespace viewcast {
+
+void EventLoop::Implementation::run_tasks() {
+  const auto work_guard = boost::asio::make_work_guard(get_executor());
+  while (!stopped()) {
+    // An exception destroys its task, and with it the task's reference to a connection.
+    try {
+      poll();
+      const TimePoint wait_start_time = read_steady_clock();
+      run_one();
+      idle_time_ += read_steady_clock() - wait_start_time;
+    } catch (const std::exception& error) {
+      write_log_line("warning: a handler of the HTTP server failed: {}", error.what());
+    }
+  }
+}
+
+void EventLoop::Implementation::destroy_tasks() {
+  background_tasks_.clear();
+  shutdown();
+}
+
+void EventLoop::Implementation::post_background_task(Task task) {
+  background_tasks_.push_back(std::move(task));
+  if (!std::exchange(is_background_run_posted_, true)) boost::asio::post(*this, [this] { run_background_tasks(); });
+}
+
+void EventLoop::Implementation::run_background_tasks() {
+  is_background_run_posted_ = !background_tasks_.empty();
+  if (!is_background_run_posted_) return;
+  boost::asio::post(*this, [this] { run_background_tasks(); });  // First, because a task may throw.
+  const TimePoint end_time = read_steady_clock() + kBackgroundTimeSlice;
+  while (!background_tasks_.empty() && read_steady_clock() < end_time) {
+    const Task task = std::move(background_tasks_.front());
+    background_tasks_.pop_front();
+    task();
+  }
+}
+
+EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {}
+
+EventLoop::~EventLoop() = default;
+
+void EventLoop::post_task(Task task) {
+  boost::asio::post(*implementation_, std::move(task));
+}
+
+void EventLoop::set_timer(Duration delay, Task task) {
+  implementation_->timer_.expires_after(delay);
+  implementation_->timer_.async_wait([task = std::move(task)](boost::system::error_code error) {
+    if (!error) task();
+  });
+}
+
+Duration EventLoop::get_idle_time() const {
+  return implementation_->idle_time_;
+}
+
+}  // namespace viewcast

@@ -1,0 +1,46 @@
+// The Asio side of an EventLoop. Only this module includes this file.
+#pragma once
+
+#include <boost/asio/io_context.hpp>
+#include <boost/asio/steady_timer.hpp>
+#include <deque>
+
+#include "platform/http/event_loop.h"
+
+namespace viewcast {
+
+using LoopExecutor = boost::asio::io_context::executor_type;
+using LoopTimer = boost::asio::basic_waitable_timer<std::chrono::steady_clock,
+                                                    boost::asio::wait_traits<std::chrono::steady_clock>, LoopExecutor>;
+
+inline TimePoint read_steady_clock() {
+  return TimePoint(std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch()));
+}
+
+class EventLoop::Implementation : public boost::asio::io_context {
+ public:
+  // Background tasks run for this long between two polls of the sockets.
+  static constexpr Duration kBackgroundTimeSlice = 1ms;
+
+  Implementation() : io_context(/*concurrency_hint=*/1) {}
+
+  // Returns after stop().
+  void run_tasks();
+  // After run_tasks has returned. Destroys the waiting tasks, and with them the connections.
+  void destroy_tasks();
+  // For work that may wait, such as a TLS handshake. However many such tasks wait, they delay the others by about
+  // kBackgroundTimeSlice. A connection has at most one, so the connection limit bounds the queue.
+  void post_background_task(Task task);
+
+ private:
+  friend class EventLoop;
+
+  void run_background_tasks();
+
+  LoopTimer timer_{get_executor()};
+  std::deque<Task> background_tasks_;
+  bool is_background_run_posted_ = false;
+  Duration idle_time_{};
+};
+
+}  // namespace viewcast

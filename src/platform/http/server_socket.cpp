@@ -1,0 +1,168 @@
+#include "platform/http/server_socket.h"
+
+#include <sys/socket.h>
+
+#include <cstring>
+
+namespace viewcast {
+namespace {
+
+constexpr size_t kMaxRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
+
+// The bytes of the current write, as they go to the kernel. It is empty between two writes.
+ByteVector& get_output_buffer() {
+  thread_local ByteVector buffer;
+  return buffer;
+}
+
+void append_output(ByteSpan bytes) {
+  ByteVector& buffer = get_output_buffer();
+  buffer.insert(buffer.end(), bytes.begin(), bytes.end());
+}
+
+}  // namespace
+
+// OpenSSL reads from input_, and writes to the thread's output buffer.
+BIO_METHOD* ServerSocket::create_bio_method() {
+  BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "ServerSocket");
+  check_openssl(method != nullptr);
+  BIO_meth_set_write(method, [](BIO* /*bio*/, const char* data, int size) {
+    append_output({reinterpret_cast<const uint8_t*>(data), static_cast<size_t>(size)});
+    return size;
+  });
+  BIO_meth_set_read(method, [](BIO* bio, char* data, int capacity) {
+    ByteSpan& input = static_cast<ServerSocket*>(BIO_get_data(bio))->input_;
+    BIO_clear_retry_flags(bio);
+    if (input.empty()) {
+      BIO_set_retry_read(bio);
+      return -1;
+    }
+    const size_t size = std::min(input.size(), static_cast<size_t>(capacity));
+    std::memcpy(data, input.data(), size);
+    input = input.subspan(size);
+    return static_cast<int>(size);
+  });
+  BIO_meth_set_ctrl(method, [](BIO* /*bio*/, int command, long /*number*/, void* /*pointer*/) {
+    return command == BIO_CTRL_FLUSH ? 1L : 0L;
+  });
+  return method;
+}
+
+ServerSocket::ServerSocket(EventLoop::Implementation& loop, TcpSocket socket, SSL_CTX* tls_context)
+    : loop_(loop), socket_(std::move(socket)), sent_signal_(loop.get_executor(), LoopTimer::time_point::max()) {
+  if (tls_context == nullptr) return;
+  static const BIO_METHOD* const bio_method = create_bio_method();
+  tls_.reset(SSL_new(tls_context));
+  check_openssl(tls_ != nullptr);
+  BIO* bio = BIO_new(bio_method);
+  check_openssl(bio != nullptr);
+  BIO_set_data(bio, this);
+  BIO_set_init(bio, 1);
+  SSL_set_bio(tls_.get(), bio, bio);
+  SSL_set_accept_state(tls_.get());
+}
+
+void ServerSocket::start_handshake(std::function<void()> on_success) {
+  if (!tls_) return on_success();
+  receive_input([this, self = shared_from_this(), on_success = std::move(on_success)](ErrorCode error, size_t size) {
+    if (error) return;
+    input_ = ByteSpan(input_buffer_).first(size);
+    loop_.post_background_task([this, self, on_success] { continue_handshake(on_success); });
+  });
+}
+
+void ServerSocket::continue_handshake(const std::function<void()>& on_success) {
+  if (!socket_.is_open()) return;
+  const int status = SSL_get_error(tls_.get(), SSL_do_handshake(tls_.get()));
+  ERR_clear_error();
+  send_output();
+  if (status == SSL_ERROR_NONE) on_success();
+  if (status == SSL_ERROR_WANT_READ) start_handshake(on_success);
+}
+
+std::optional<size_t> ServerSocket::decrypt_input(boost::asio::mutable_buffer buffer) {
+  size_t size = 0;
+  const bool has_failed =
+      SSL_read_ex(tls_.get(), buffer.data(), buffer.size(), &size) != 1 && !SSL_want_read(tls_.get());
+  if (has_failed) ERR_clear_error();
+  send_output();  // Such as an alert.
+  return has_failed ? std::nullopt : std::optional(size);
+}
+
+void ServerSocket::write_bytes(ByteSpan header, std::span<const ByteSpan> parts) {
+  if (!socket_.is_open()) return;
+  if (!tls_) {
+    append_output(header);
+    for (const ByteSpan part : parts) append_output(part);
+  } else if (!encrypt_parts(header, parts)) {
+    ERR_clear_error();
+    close();
+  }
+  send_output();
+}
+
+bool ServerSocket::encrypt_parts(ByteSpan header, std::span<const ByteSpan> parts) {
+  thread_local std::array<uint8_t, kMaxRecordSize> record;
+  size_t record_size = 0;
+  const auto encrypt_bytes = [this](ByteSpan bytes) {
+    size_t written_size = 0;
+    return bytes.empty() || SSL_write_ex(tls_.get(), bytes.data(), bytes.size(), &written_size) == 1;
+  };
+  const auto add_part = [&](ByteSpan part) {
+    while (!part.empty()) {
+      // Whole records need no copy here.
+      const bool is_whole_record = record_size == 0 && part.size() >= kMaxRecordSize;
+      const ByteSpan piece = part.first(std::min(part.size(), kMaxRecordSize - record_size));
+      part = part.subspan(piece.size());
+      if (!is_whole_record) std::memcpy(record.data() + record_size, piece.data(), piece.size());
+      record_size = (record_size + piece.size()) % kMaxRecordSize;
+      if (record_size == 0 && !encrypt_bytes(is_whole_record ? piece : ByteSpan(record))) return false;
+    }
+    return true;
+  };
+  return add_part(header) && std::ranges::all_of(parts, add_part) && encrypt_bytes(ByteSpan(record).first(record_size));
+}
+
+void ServerSocket::send_close_notify() {
+  if (!tls_) return;
+  SSL_shutdown(tls_.get());
+  ERR_clear_error();
+  send_output();
+}
+
+void ServerSocket::send_output() {
+  ByteVector& output = get_output_buffer();
+  if (output.empty()) return;
+  const bool was_waiting = has_unsent_bytes();
+  const ByteSpan rest = ByteSpan(output).subspan(was_waiting ? 0 : send_bytes(output));
+  if (socket_.is_open()) unsent_bytes_.insert(unsent_bytes_.end(), rest.begin(), rest.end());
+  output.clear();
+  if (!was_waiting && has_unsent_bytes()) resume_sending();
+}
+
+size_t ServerSocket::send_bytes(ByteSpan bytes) {
+  const ssize_t size = send(socket_.native_handle(), bytes.data(), bytes.size(), MSG_DONTWAIT | MSG_NOSIGNAL);
+  if (size < 0 && errno != EAGAIN && errno != EINTR) close();
+  return static_cast<size_t>(std::max<ssize_t>(size, 0));
+}
+
+void ServerSocket::resume_sending() {
+  socket_.async_wait(TcpSocket::wait_write, [this, self = shared_from_this()](ErrorCode error) {
+    if (error || !socket_.is_open()) return close();
+    const size_t size = send_bytes(ByteSpan(unsent_bytes_).subspan(sent_prefix_size_));
+    sent_prefix_size_ += size;
+    if (sent_prefix_size_ < unsent_bytes_.size()) return resume_sending();
+    unsent_bytes_ = ByteVector();
+    sent_prefix_size_ = 0;
+    sent_signal_.cancel();
+  });
+}
+
+void ServerSocket::close() {
+  ErrorCode error;
+  socket_.close(error);
+  unsent_bytes_ = ByteVector();
+  sent_signal_.cancel();
+}
+
+}  // namespace viewcast
