@@ -23,6 +23,14 @@ connected components cannot stop at a depth step.
   the depth. 0.8% plus 3 mm lowered the extra pixels from 1.3% to 1.0%. This was tuned on `walk`.
 - Growing each region as soon as it was found stopped at specks that had not been examined yet, which cut off ankles in
   the noisy unit test. All regions are now selected first.
+- The room was first each pixel's nearest reading. After one learned image with persons, later frames lost over half of
+  their foreground. Ignoring every reading far in front of the lower quartile kept 99%, but raised the specks in empty
+  frames from 166 to 1,116 pixels, and kept only 93% of a leg, because its ankle was still learned.
+- Ignoring outliers only near 8 by 8 blocks that are full of them gave up to 2,020 specks: at the limit of its range the
+  sensor flickers in patches of up to 22 blocks. Those have no median reading, so an image now counts as occupied only
+  with a full block in front of a median, or with over 1% of full blocks. Near those, no reading below the median counts.
+  The specks are again at most 166 pixels. With persons in 8 of 26 learned images, `walk` keeps 99.7% on average and
+  99.0% in its worst frame. The first frame after learning takes about 80 ms instead of 12.
 
 **Not solved.** A foot that something hides from its leg, and that stays below the first threshold, is removed. A
 lying dancer was tested only on rendered depths.

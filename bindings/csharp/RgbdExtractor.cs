@@ -7,8 +7,11 @@ public sealed unsafe class RgbdExtractor : IDisposable
 {
     private readonly NativeHandle _handle;
 
+    /// <summary>An extractor without a capture volume.</summary>
+    public RgbdExtractor() : this(default, default) { }
+
     /// <summary>The capture volume is a box in the coordinates of the camera's pose. Its bottom is the floor.</summary>
-    public RgbdExtractor(Vector3 volumeMinMeters = default, Vector3 volumeMaxMeters = default)
+    public RgbdExtractor(Vector3 volumeMinMeters, Vector3 volumeMaxMeters)
     {
         var options = new viewcast_rgbd_extractor_options
         {

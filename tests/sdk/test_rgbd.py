@@ -42,6 +42,8 @@ class CodecTest(unittest.TestCase):
         self.assertEqual(rgbd.Decoder().decode_layers(layers).point_count, 64)
         with self.assertRaisesRegex(viewcast.InvalidArgumentError, "volume_min_meters has 2 values"):
             rgbd.Extractor(volume_min_meters=(1, 2))
+        with self.assertRaisesRegex(viewcast.InvalidArgumentError, "volume_min_meters has 0 values"):
+            rgbd.Extractor(volume_max_meters=(3, 3, 3))
 
     def test_a_payload_of_release_0_1_0_is_a_whole_dancer(self):
         payload = (SOURCE_DIRECTORY / "tests/compatibility/0.1.0/payload.bin").read_bytes()

@@ -148,13 +148,12 @@ class Extractor:
     The capture volume is a box in the coordinates of the camera's pose, and its bottom is the floor.
     """
 
-    def __init__(
-        self, *, volume_min_meters: Sequence[float] = (0, 0, 0), volume_max_meters: Sequence[float] = (0, 0, 0)
-    ) -> None:
+    def __init__(self, *, volume_min_meters: Sequence[float] = (), volume_max_meters: Sequence[float] = ()) -> None:
+        values = (*volume_min_meters, *volume_max_meters)
         for name, corner in (("volume_min_meters", volume_min_meters), ("volume_max_meters", volume_max_meters)):
-            if len(corner) != 3:
-                raise InvalidArgumentError(f"{name} has {len(corner)} values, expected 3")
-        options = (c_float * 6)(*volume_min_meters, *volume_max_meters)
+            if values and len(corner) != 3:
+                raise InvalidArgumentError(f"{name} has {len(corner)} values, expected 3 for a capture volume")
+        options = (c_float * 6)(*values)
         self._handle = c_void_p()
         self._lock = threading.Lock()
         _check_result(_library.viewcast_rgbd_extractor_create(options, byref(self._handle)))

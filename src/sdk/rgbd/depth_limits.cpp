@@ -19,6 +19,8 @@ struct Margin {
 constexpr Margin kCertainMargin{.depth_share = 0.03F, .depth_meters = 0.03F, .floor_height_meters = 0.07F};
 constexpr Margin kPossibleMargin{.depth_share = 0.008F, .depth_meters = 0.003F, .floor_height_meters = 0.025F};
 
+constexpr size_t kBlockSize = 8;  // In pixels.
+
 struct LimitsMeters {
   float nearest = 0;
   float certain = INFINITY;
@@ -57,10 +59,90 @@ void clip_to_volume(const Eigen::AlignedBox3f& volume, const Eigen::Vector3f& or
             .possible = std::min(limits.possible, farthest)};
 }
 
+struct ReadingRange {
+  uint16_t nearest = UINT16_MAX;
+  uint16_t farthest = 0;  // 0 without a reading.
+};
+
+// A missing reading counts as the farthest one, UINT16_MAX.
+std::vector<uint16_t> compute_medians(const std::deque<std::vector<uint16_t>>& images) {
+  std::vector<uint16_t> medians(images.front().size());
+  std::vector<uint16_t> readings(images.size());
+  const auto median = readings.begin() + std::ssize(readings) / 2;
+  for (size_t pixel = 0; pixel < medians.size(); ++pixel) {
+    std::ranges::transform(images, readings.begin(), [&](const std::vector<uint16_t>& image) -> uint16_t {
+      return image[pixel] != 0 ? image[pixel] : UINT16_MAX;
+    });
+    std::ranges::nth_element(readings, median);
+    medians[pixel] = *median;
+  }
+  return medians;
+}
+
+// Returns whether each block of pixels is near a person in `image`, whose outline and feet it then includes.
+//
+// An outlier would be certain foreground in front of the median. Noise gives scattered outliers, and a person fills
+// blocks with them. So does a surface at the limit of the sensor's range, but only a few blocks without a median.
+Eigen::ArrayXX<bool> find_occupied_blocks(std::span<const uint16_t> image, std::span<const uint16_t> medians,
+                                          const DepthFormat& format) {
+  constexpr int kMinOutlierCount = kBlockSize * kBlockSize * 7 / 8;
+  constexpr Eigen::Index kRadius = 6;
+  constexpr Eigen::Index kMaxFlickerPercent = 1;
+  Eigen::ArrayXXi counts = Eigen::ArrayXXi::Zero((format.width / kBlockSize) + 1, (format.height / kBlockSize) + 1);
+  Eigen::ArrayXXi counts_with_median = counts;
+  for (size_t y = 0, pixel = 0; y < format.height; ++y) {
+    for (size_t x = 0; x < format.width; ++x, ++pixel) {
+      const float limit_meters = kCertainMargin.subtract_from(static_cast<float>(medians[pixel]) * format.unit_meters);
+      if (image[pixel] == 0 || static_cast<float>(image[pixel]) * format.unit_meters >= limit_meters) continue;
+      ++counts(x / kBlockSize, y / kBlockSize);
+      if (medians[pixel] != UINT16_MAX) ++counts_with_median(x / kBlockSize, y / kBlockSize);
+    }
+  }
+  const bool has_person = (counts_with_median >= kMinOutlierCount).any() ||
+                          (counts >= kMinOutlierCount).count() * 100 > counts.size() * kMaxFlickerPercent;
+  Eigen::ArrayXX<bool> padded =
+      Eigen::ArrayXX<bool>::Zero(counts.rows() + (2 * kRadius), counts.cols() + (2 * kRadius));
+  for (Eigen::Index y = 0; has_person && y < counts.cols(); ++y) {
+    for (Eigen::Index x = 0; x < counts.rows(); ++x) {
+      if (counts(x, y) >= kMinOutlierCount) padded.block(x, y, (2 * kRadius) + 1, (2 * kRadius) + 1) = true;
+    }
+  }
+  return padded.block(kRadius, kRadius, counts.rows(), counts.cols());
+}
+
+// Somebody may walk through the room while it is learned. Near that person, no reading below the median counts.
+std::vector<ReadingRange> find_reading_ranges(const std::deque<std::vector<uint16_t>>& images,
+                                              const DepthFormat& format) {
+  std::vector<ReadingRange> ranges(format.width * format.height);
+  if (images.empty()) return ranges;
+  const std::vector<uint16_t> medians = compute_medians(images);
+  for (const std::vector<uint16_t>& image : images) {
+    const Eigen::ArrayXX<bool> is_occupied = find_occupied_blocks(image, medians, format);
+    for (size_t y = 0, pixel = 0; y < format.height; ++y) {
+      for (size_t x = 0; x < format.width; ++x, ++pixel) {
+        const uint16_t depth = image[pixel];
+        if (depth == 0 || (depth < medians[pixel] && is_occupied(x / kBlockSize, y / kBlockSize))) continue;
+        ranges[pixel] = {std::min(ranges[pixel].nearest, depth), std::max(ranges[pixel].farthest, depth)};
+      }
+    }
+  }
+  return ranges;
+}
+
+// The edge of an object moves by a pixel from image to image, so this searches the 3 by 3 neighbourhood.
+uint16_t find_nearest_reading(std::span<const ReadingRange> ranges, const DepthFormat& format, size_t x, size_t y) {
+  uint16_t depth = UINT16_MAX;
+  for (size_t row = std::max<size_t>(y, 1) - 1; row < std::min(y + 2, format.height); ++row) {
+    for (size_t column = std::max<size_t>(x, 1) - 1; column < std::min(x + 2, format.width); ++column)
+      depth = std::min(depth, ranges[(row * format.width) + column].nearest);
+  }
+  return depth;
+}
+
 }  // namespace
 
 void Background::check_format(const DepthFormat& format) const {
-  if (min_depths_.empty() || format == format_) return;
+  if (images_.empty() || format == format_) return;
   throw InputError(
       fmt::format("the image has {} by {} pixels and depth_unit_meters = {}, but the learned background "
                   "has {} by {} and {}",
@@ -70,23 +152,8 @@ void Background::check_format(const DepthFormat& format) const {
 void Background::add_image(const DepthFormat& format, std::span<const uint16_t> depths) {
   check_format(format);
   format_ = format;
-  max_depths_.resize(depths.size(), 0);
-  min_depths_.resize(depths.size(), UINT16_MAX);
-  for (size_t pixel = 0; pixel < depths.size(); ++pixel) {
-    if (depths[pixel] == 0) continue;
-    min_depths_[pixel] = std::min(min_depths_[pixel], depths[pixel]);
-    max_depths_[pixel] = std::max(max_depths_[pixel], depths[pixel]);
-  }
-}
-
-// The edge of an object moves by a pixel from image to image, so this searches the 3 by 3 neighbourhood.
-uint16_t Background::find_nearest_reading(size_t x, size_t y) const {
-  uint16_t depth = UINT16_MAX;
-  for (size_t row = std::max<size_t>(y, 1) - 1; row < std::min(y + 2, format_.height); ++row) {
-    for (size_t column = std::max<size_t>(x, 1) - 1; column < std::min(x + 2, format_.width); ++column)
-      depth = std::min(depth, min_depths_[(row * format_.width) + column]);
-  }
-  return depth;
+  images_.emplace_back(depths.begin(), depths.end());
+  if (images_.size() > kMaxImageCount) images_.pop_front();
 }
 
 DepthLimits Background::compute_limits(const DepthFormat& format, const Calibration& calibration,
@@ -101,14 +168,15 @@ DepthLimits Background::compute_limits(const DepthFormat& format, const Calibrat
   RayTable rays({.width = static_cast<uint16_t>(format.width),
                  .height = static_cast<uint16_t>(format.height),
                  .calibration = calibration});
+  const std::vector<ReadingRange> ranges = find_reading_ranges(images_, format);
   DepthLimits result;
   for (size_t y = 0, pixel = 0; y < format.height; ++y) {
     rays.select_row(y);
     for (size_t x = 0; x < format.width; ++x, ++pixel) {
-      const bool has_reading = !max_depths_.empty() && max_depths_[pixel] != 0;
+      const bool has_reading = ranges[pixel].farthest != 0;
       LimitsMeters limits;
-      if (const uint16_t reading = find_nearest_reading(x, y); reading != UINT16_MAX) {
-        const float noise = has_reading ? to_meters(max_depths_[pixel] - min_depths_[pixel]) / 2 : INFINITY;
+      if (const uint16_t reading = find_nearest_reading(ranges, format, x, y); reading != UINT16_MAX) {
+        const float noise = has_reading ? to_meters(ranges[pixel].farthest - ranges[pixel].nearest) / 2 : INFINITY;
         limits.certain = kCertainMargin.subtract_from(to_meters(reading));
         limits.possible = std::max(limits.certain, kPossibleMargin.subtract_from(to_meters(reading)) - noise);
       }

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <Eigen/Geometry>
+#include <deque>
 #include <optional>
 
 #include "sdk/rgbd/image_input.h"
@@ -18,9 +19,11 @@ struct DepthLimits {
   std::vector<uint16_t> possible;
 };
 
-// The range of each pixel's readings in images of the empty room.
+// The latest images of the empty room.
 class Background {
  public:
+  static constexpr size_t kMaxImageCount = 32;
+
   // Throws InputError if `format` differs from that of the earlier images.
   void add_image(const DepthFormat& format, std::span<const uint16_t> depths);
 
@@ -30,11 +33,9 @@ class Background {
 
  private:
   void check_format(const DepthFormat& format) const;
-  [[nodiscard]] uint16_t find_nearest_reading(size_t x, size_t y) const;
 
   DepthFormat format_;
-  std::vector<uint16_t> min_depths_;  // UINT16_MAX without a reading.
-  std::vector<uint16_t> max_depths_;  // 0 without a reading.
+  std::deque<std::vector<uint16_t>> images_;
 };
 
 }  // namespace viewcast::rgbd

@@ -114,6 +114,23 @@ TEST_P(ForegroundTest, RemovesFlyingPixelsButKeepsAThinObject) {
   EXPECT_GT(measure_kept_share(extractor_, {{110, 111, 2.2F, 2.2F, 1.5F}}), 0.96);
 }
 
+TEST(ForegroundExtractorTest, APersonInAFewLearnedImagesDoesNotBecomeBackground) {
+  Extractor extractor = learn_room();
+  for (int count = 0; count < 6; ++count) extractor.learn_background(make_image(render_room({kLeg})));
+  EXPECT_GT(measure_kept_share(extractor, {kLeg}), 0.96);
+}
+
+TEST(ForegroundExtractorTest, APatchThatHasAReadingInAFewLearnedImagesIsBackground) {
+  const auto render_patch = [](uint16_t depth) {
+    Depths depths = render_room({});
+    for (size_t y = 0; y < 16; ++y) std::fill_n(&depths[y * kWidth], 16, depth);
+    return depths;
+  };
+  Extractor extractor;
+  for (int index = 0; index < 30; ++index) extractor.learn_background(make_image(render_patch(index < 3 ? 4000 : 0)));
+  EXPECT_EQ(std::ranges::max(extract_depths(extractor, render_patch(4000))), 0);
+}
+
 TEST(ForegroundExtractorTest, TheVolumeFollowsTheCameraPose) {
   Extractor extractor = learn_room(kVolume);
   EXPECT_EQ(measure_kept_share(extractor, {{0, 50, 0.9F, 0.95F, 2}}), 0);
