@@ -1,31 +1,31 @@
-// A gateway reads arbitrary AirLedgers from its state file or from a peer. Whatever they hold, a later `air off` must
-// take effect, and must survive being stored and being merged with those ledgers again.
+// A process reads an arbitrary AirReport from a peer. Whatever that holds, a later `air off` must take effect, and must
+// survive being sent to another process and being merged with that report again.
 #include "core/base/error.h"
-#include "core/wire/air_ledger.h"
+#include "core/wire/air_replica.h"
 #include "core/wire/codec.h"
 
 namespace viewcast {
 namespace {
 
 void run_input(ByteSpan input) {
-  const std::optional message = decode_message<AirLedgers>(input);
-  if (!message) return;
-  AirLedger ledger;
+  const std::optional report = decode_message<AirReport>(input);
+  if (!report) return;
   uint64_t issuer_id = 0;  // Differs from every id in the input.
-  for (const SiteAirLedger& site : message->sites) {
-    ledger.merge_ledger(site.ledger);
-    for (const AirIssuer& issuer : site.ledger.issuers) {
-      if (issuer.id == UINT64_MAX) return;
-      issuer_id = std::max(issuer_id, issuer.id + 1);
-    }
+  for (const AirIssuer& issuer : report->history.ledger.issuers) {
+    if (issuer.id == UINT64_MAX) return;
+    issuer_id = std::max(issuer_id, issuer.id + 1);
   }
-  ledger.add_off_command(issuer_id, {.version = 2, .is_off_air = true});
+  const TimePoint now;
+  AirReplica sender;
+  sender.merge_report(now, *report);
+  sender.add_off_command(now, issuer_id, std::nullopt);
 
-  const ByteVector stored_bytes = encode_message(AirLedgers{.sites = {{SiteId{1}, ledger}}});
-  AirLedger restored_ledger;
-  restored_ledger.merge_ledger(decode_message<AirLedgers>(stored_bytes).value_or(AirLedgers{}).sites.at(0).ledger);
-  for (const SiteAirLedger& site : message->sites) restored_ledger.merge_ledger(site.ledger);
-  VIEWCAST_ASSERT(restored_ledger.combine_states({}) == AirState{{{.is_off_air = true}}});
+  const ByteVector bytes = encode_message(sender.make_report(now, ProcessPhase::kRunning));
+  AirReplica receiver;
+  receiver.merge_report(now, decode_message<AirReport>(bytes).value_or(AirReport{}));
+  receiver.merge_report(now, *report);
+  VIEWCAST_ASSERT(receiver.get_history().ledger.combine_states({}) == AirState{{{.is_off_air = true}}});
+  VIEWCAST_ASSERT(receiver.is_private(std::nullopt, now + 1h));
 }
 
 }  // namespace

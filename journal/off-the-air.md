@@ -1,5 +1,7 @@
 # Off the air
 
+Release 0.5.0 replaced this design: see [off-the-air-by-default.md](off-the-air-by-default.md).
+
 **Problem.** A confirmed `air off` must hold through failovers, power cuts and old disks, with no setting.
 
 ## The first design, and why it leaked

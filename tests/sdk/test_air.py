@@ -2,6 +2,7 @@
 
 import http.client
 import os
+import re
 import signal
 import socket
 import subprocess
@@ -24,7 +25,7 @@ class AirTest(SiteTestCase):
         self.site.run_command("credential", "issue", "space", "site", "wings", "--cameras", "1")
         self.site.run_command("credential", "issue", "space", "track", "wings/voice")
 
-    def start_gateway(self, gateway_keys="", site_keys="", peer_address=None):
+    def start_gateway(self, gateway_keys="", site_keys="starts_off_air = false\n", peer_address=None):
         peer_address = peer_address or self.site.address
         (self.site.directory / "wings.toml").write_text(
             '[gateway]\nlisten = "127.0.0.1:0"\ncredential = "space/credentials/wings/gateway-0.pem"\n'
@@ -41,8 +42,10 @@ class AirTest(SiteTestCase):
         silent_socket.bind(("127.0.0.1", 0))
         return f"127.0.0.1:{silent_socket.getsockname()[1]}"
 
-    def run_air(self, command, *options):
+    def run_air(self, command, *options, absent_sources="all"):
         arguments = [EXECUTABLE, "air", command, self.url, *options]
+        if absent_sources and command != "show":
+            arguments += ["--absent", absent_sources]
         result = subprocess.run(arguments, capture_output=True, text=True, check=False)
         return result.returncode, result.stdout + result.stderr
 
@@ -53,8 +56,8 @@ class AirTest(SiteTestCase):
         return connection
 
     def test_nothing_leaves_between_off_and_on_and_the_viewer_is_told_why(self):
-        addresses = [self.start_gateway(site_keys="starts_off_air = true\n")]
-        self.assertEqual(self.run_air("show"), OFF_AIR)
+        addresses = [self.start_gateway(site_keys="")]
+        self.assertEqual(self.run_air("show")[1].splitlines()[0], "the site is off the air")
         credentials = self.site.directory / "space/credentials/wings"
         camera = self.enterContext(viewcast.Publisher(addresses, credentials / "camera-0.pem"))
         voice = self.enterContext(tracks.TrackClient(addresses, credentials / "track-voice.pem"))
@@ -88,6 +91,27 @@ class AirTest(SiteTestCase):
         self.assertEqual(output, "the site is on the air; camera 0 is off the air\n")
         wait_until(lambda: camera.get_status().is_off_air, lambda: "the tally light is still on")
 
+    def test_a_reliable_subscription_gets_a_gap_for_a_private_message(self):
+        credential = self.site.directory / "space/credentials/wings/track-voice.pem"
+        voice = self.enterContext(tracks.TrackClient([self.start_gateway()], credential))
+        subscriber = self.enterContext(
+            tracks.TrackClient([self.site.address], self.site.get_credential("viewer-lobby"))
+        )
+        subscriber.set_reliable_subscriptions(["wings/voice"])
+        events = set()
+
+        def exchange_payload(payload):
+            voice.publish_message(payload)
+            events.update(message.gap or message.payload for message in iter(subscriber.poll_message, None))
+            return payload in events
+
+        wait_until(lambda: exchange_payload(b"before"), lambda: str(events))
+        self.assertEqual(self.run_air("off", absent_sources=""), OFF_AIR)
+        voice.publish_message(b"private")
+        self.assertEqual(self.run_air("on"), ON_AIR)
+        wait_until(lambda: exchange_payload(b"after"), lambda: str(events))
+        self.assertEqual(events, {b"before", "withheld", b"after"})
+
     def test_the_state_survives_a_kill_and_a_damaged_file_starts_off_the_air(self):
         self.start_gateway()
         for command, is_damaged, expected in [("off", False, OFF_AIR), ("on", False, ON_AIR), ("on", True, OFF_AIR)]:
@@ -99,21 +123,76 @@ class AirTest(SiteTestCase):
             self.start_gateway()
             self.assertEqual(self.run_air("show"), expected)
 
-    def test_a_restored_file_is_off_the_air_until_another_site_answers(self):
-        path, silent_address = self.site.directory / "wings-gateway-0.air", self.reserve_silent_address()
-        self.start_gateway(peer_address=silent_address)
+    def test_by_default_a_restart_is_off_the_air_with_any_disk_and_the_operator_is_told(self):
+        path = self.site.directory / "wings-gateway-0.air"
+        self.start_gateway(site_keys="")
         self.assertEqual(self.run_air("on"), ON_AIR)
-        backup = path.read_bytes()
+        os.link(path, path.with_name("backup"))
         self.assertEqual(self.run_air("off"), OFF_AIR)
         self.gateway.stop_process()
-        path.write_bytes(backup)
-        for camera_index in ("0", "1"):  # Each command rewrites the file.
-            self.start_gateway(peer_address=silent_address)
-            self.assertEqual(self.run_air("show"), OFF_AIR)
-            self.assertEqual(self.run_air("off", "--camera", camera_index)[0], 0)
-            self.gateway.stop_process()
+        path.with_name("backup").replace(path)
+        address = self.start_gateway(site_keys="", peer_address=self.reserve_silent_address())
+        notice = r"(?s)the site is off the air.*no `air on` since it started.*Run `viewcast air on`"
+        self.gateway.wait_for_log(notice)
+        self.assertRegex(self.run_air("show")[1], notice)
+        file = self.site.directory / "wings.toml"
+        text = file.read_text().replace("127.0.0.1:0", address, 1)
+        file.with_name("doctor.toml").write_text(text.replace("127.0.0.1:0", self.url.removeprefix("http://")))
+        for arguments in (["status", self.url], ["doctor", file.with_name("doctor.toml")]):
+
+            def read_output(arguments=arguments):
+                result = subprocess.run([EXECUTABLE, *arguments], capture_output=True, text=True, check=False)
+                return " ".join(result.stdout.split())
+
+            wait_until(lambda read_output=read_output: re.search(notice, read_output()), read_output)
+
+    def test_an_off_is_confirmed_only_by_every_source(self):
+        addresses = [self.start_gateway()]
+        exit_code, output = self.run_air("off", absent_sources="")
+        self.assertEqual(exit_code, 1)
+        self.assertIn("NOT confirmed: no camera or track is connected", output)
+        credentials = self.site.directory / "space/credentials/wings"
+        with tracks.TrackClient(addresses, credentials / "track-voice.pem"):
+            wait_until(lambda: self.run_air("off", absent_sources="") == OFF_AIR, lambda: "the track does not confirm")
+        with viewcast.Publisher(addresses, credentials / "camera-0.pem") as camera:
+            wait_until(lambda: camera.get_status().is_off_air, lambda: "the tally light is still on")
+            wait_until((self.site.directory / "wings-gateway-0.cameras").exists, lambda: "the camera is not stored")
+            self.assertEqual(self.run_air("off", absent_sources=""), OFF_AIR)
+        exit_code, output = self.run_air("off", absent_sources="camera-1")
+        self.assertEqual(exit_code, 3)
+        self.assertIn("NOT confirmed by camera-0. ", output)
+        self.assertEqual(self.run_air("off", absent_sources="camera-1,camera-0"), OFF_AIR)
+
+    def test_status_200_without_the_gateways_tag_and_state_confirms_nothing(self):
+        server = self.enterContext(socket.create_server(("127.0.0.1", 0)))
+        server.settimeout(60)
+        arguments = [EXECUTABLE, "air", "off", f"127.0.0.1:{server.getsockname()[1]}"]
+        for tag, body, expected_code in [
+            ('"1"', "", 1),
+            ('"1"', OFF_AIR[1], 1),
+            ('"air-1"', ON_AIR[1], 1),
+            ('"air-1"', "the site is off the air; camera 1 is on the air\n", 1),
+            ('W/"air-1"', OFF_AIR[1], 0),
+        ]:
+            command = self.enterContext(subprocess.Popen(arguments, stdout=subprocess.PIPE, stderr=subprocess.STDOUT))
+            with server.accept()[0] as client:
+                client.recv(4096)
+                client.sendall(f"HTTP/1.1 200 OK\r\nETag: {tag}\r\nContent-Length: {len(body)}\r\n\r\n{body}".encode())
+                self.assertEqual(command.wait(), expected_code, (tag, body))
+
+    def test_the_entity_tag_follows_the_state_and_matches_within_a_list(self):
+        def read_tag():
+            return self.send_request("GET", "/api/air").getresponse().headers["ETag"]
+
         self.start_gateway()
-        wait_until(lambda: "site is on the air" in self.run_air("show")[1], lambda: "the site is still off the air")
+        self.assertEqual(self.run_air("off"), OFF_AIR)
+        tag = read_tag()
+        self.gateway.stop_process()
+        self.start_gateway()
+        for condition, expected_status in [(f"W/{tag}", 412), ('"other"', 412), (f'"other", {tag}', 200)]:
+            response = self.send_request("PUT", "/api/air/on", {"If-Match": condition}).getresponse()
+            self.assertEqual(response.status, expected_status)
+        self.assertNotEqual(read_tag(), tag)
 
     def test_a_replaced_gateway_claims_neither_a_role_nor_an_air_state(self):
         self.start_gateway()
@@ -170,7 +249,7 @@ class AirTest(SiteTestCase):
         proxy.close()
         client.recv(4096)
         time.sleep(0.2)
-        self.assertEqual(self.send_request("PUT", "/api/air/off").getresponse().status, 200)
+        self.assertEqual(self.send_request("PUT", "/api/air/off").getresponse().status, 424)
         with socket.create_connection((gateway_url.hostname, gateway_url.port)) as server:
             server.sendall(f"GET /api/air HTTP/1.1\r\nHost: {gateway_url.netloc}\r\nConnection: close\r\n\r\n".encode())
             client.sendall(server.makefile("rb").read())
@@ -179,9 +258,10 @@ class AirTest(SiteTestCase):
 
     def test_a_camera_goes_off_the_air_before_it_connects(self):
         self.start_gateway()
-        exit_code, output = self.run_air("off", "--camera", "3")
-        self.assertEqual(exit_code, 0)
-        self.assertIn("camera 3 is off the air\nno camera with that index has connected yet", output)
+        exit_code, output = self.run_air("off", "--camera", "3", absent_sources="")
+        self.assertEqual(exit_code, 3)
+        self.assertIn("NOT confirmed by camera-3. ", output)
+        self.assertEqual(self.run_air("show"), (0, "the site is on the air; camera 3 is off the air\n"))
         self.assertEqual(self.run_air("on", "--camera", "3"), ON_AIR)
 
     def test_a_command_fails_if_it_cannot_be_stored(self):

@@ -4,6 +4,7 @@
 
 #include "core/link/frame.h"
 #include "core/link/transport.h"
+#include "core/wire/air_replica.h"
 #include "core/wire/camera_messages.h"
 #include "core/wire/client_messages.h"
 #include "core/wire/codec.h"
@@ -36,6 +37,9 @@ class LoopbackGateway final : public TransportListener {
     transport_.set_heartbeat_interval(peer, get_heartbeat_interval({.is_active = true}));
     transport_.set_state(now, peer, Topic::kGatewayRole, encode_message(GatewayRole{.is_active = true, .term = term_}));
     transport_.set_state(now, peer, Topic::kSpaceTiming, encode_message(SpaceTiming{kDeadline, 25, now}));
+    AirReplica air;
+    air.add_on_command(kDistantPast, std::nullopt);
+    transport_.set_state(now, peer, Topic::kAirReport, encode_message(air.make_report(now, ProcessPhase::kRunning)));
   }
   void on_peer_disconnected(TimePoint /*now*/, PeerId /*peer*/) override {}
   void on_message(TimePoint now, PeerId peer, Topic topic, ByteSpan message) override {

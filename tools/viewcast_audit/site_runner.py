@@ -186,7 +186,7 @@ class SiteRunner(contextlib.ExitStack):
         return subprocess.call([self._space.executable, "air", command, url], stdout=subprocess.DEVNULL)
 
     def _apply_off_air_fault(self, kind: str, active_index: int, end_time_us: int) -> None:
-        """After a crash, no disk of the site has the `off` command, so the other sites must supply it."""
+        """After a crash, no disk of the site has the `off` command, so its publishers must supply it."""
         self._old_states = {
             index: {
                 path: path.read_bytes()

@@ -8,6 +8,8 @@ import type { Problem } from "../pages/dashboard/status.js";
 import { makeHistory, makeProblem, makeStatus } from "./dashboard_fixture.js";
 import { EXECUTABLE, launchBrowser, makeScenario, openPage, TestbedRun, waitUntil } from "./harness.js";
 
+const ON_AIR_RESPONSE = { headers: { ETag: '"air-2"' }, body: "the site is on the air\n" };
+
 let browser: Browser;
 let page: Page;
 
@@ -185,22 +187,35 @@ void describe("the dashboard of 32 sites", () => {
     const tags: (string | undefined)[] = [];
     await page.route("**/api/air", async (route) => {
       await new Promise((resolve) => setTimeout(resolve, 200));
-      await route.fulfill({ headers: { ETag: '"a.1"', "Last-Off-Age-Ms": String(offAgeMs) } });
+      await route.fulfill({ headers: { ETag: 'W/"air-1"', "Last-Off-Age-Ms": String(offAgeMs) } });
     });
     await page.route("**/api/air/on", (route, request) => {
       tags.push(request.headers()["if-match"]);
-      return route.fulfill();
+      return route.fulfill(ON_AIR_RESPONSE);
     });
     await page.locator('button[data-key="api/air/on"]').click();
     await waitForText("#air-result", /was confirmed/);
     offAgeMs = 50;
     await page.locator('button[data-key="api/air/on"]').click();
     await waitForText("#air-result.bad", /not applied/);
-    assert.deepEqual(tags, ['"a.1"']);
+    assert.deepEqual(tags, ['"air-1"']);
+  });
+
+  void test("neither a redirect nor another server's status 200 confirms an `off`", async () => {
+    const answers = [
+      [{ status: 303, headers: { Location: "/dashboard" } }, /a proxy redirected the request/],
+      [{ body: "the site is off the air\n" }, /is not that of a gateway/],
+      [ON_AIR_RESPONSE, /the gateway reports "the site is on the air"/],
+    ] as const;
+    for (const [response, expectedText] of answers) {
+      await page.route("**/api/air/off", (route) => route.fulfill(response), { times: 1 });
+      await page.locator('button[data-key="api/air/off"]').click();
+      await waitForText("#air-result.bad", expectedText);
+    }
   });
 
   async function confirmOnCommand(): Promise<void> {
-    await page.route("**/api/air/on", (route) => route.fulfill());
+    await page.route(/api\/air/, (route) => route.fulfill(ON_AIR_RESPONSE));
     await page.locator('button[data-key="api/air/on"]').click();
     await waitForText("#air-result", /was confirmed/);
   }

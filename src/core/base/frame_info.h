@@ -41,6 +41,7 @@ struct FrameInfo {
   // Bounds what the hops inside sites add to the error of capture_time. Between sites, that time is an estimate.
   Duration clock_error{};
   CaptureStamp sender_stamp;  // Before the last hop's translation. Its clock_id is the sender's PeerId.
+  bool is_private = false;    // Set by the publisher: only viewers inside its studio may get the frame.
 };
 
 }  // namespace viewcast

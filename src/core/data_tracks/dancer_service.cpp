@@ -19,7 +19,7 @@ void DancerService::receive_packet(const DataPacket& packet) {
   if (sites_.size() == kMaxDataTrackCount && !sites_.contains(packet.track.site)) return;
   Site& site = sites_[packet.track.site];
   if (packet.capture_time > site.capture_time)
-    site = {.capture_time = packet.capture_time, .positions = std::move(*positions)};
+    site = {.capture_time = packet.capture_time, .is_private = packet.is_private, .positions = std::move(*positions)};
   has_received_positions_ = true;
 }
 
@@ -30,7 +30,7 @@ void DancerService::advance(TimePoint now) {
   for (const PeerId viewer : viewers_) {
     SpaceDancers dancers;
     for (const auto& [site, entry] : sites_) {
-      if (!context_.access->may_send(viewer, site, std::nullopt, entry.capture_time)) continue;
+      if (!context_.access->may_send(viewer, site, std::nullopt, entry.capture_time, entry.is_private)) continue;
       dancers.sites.push_back({.site = site, .positions = entry.positions});
     }
     context_.send_state(now, viewer, Topic::kDancerPositions, dancers, false);

@@ -32,6 +32,7 @@ class DancerService {
 
   struct Site {
     TimePoint capture_time = kDistantPast;
+    bool is_private = false;
     DancerPositions positions;
   };
 

@@ -107,7 +107,6 @@ void DataRepairService::receive_repair(TimePoint now, PeerId peer, ByteSpan byte
     ++context_.rejections.unauthorized_message_count;
     return;
   }
-  if (!context_.access->may_accept(peer, track.site, std::nullopt)) return;
   if (std::optional<DataPacket>& packet = repair->packet) {
     const CaptureStamp stamp = translate_capture(*packet, context_.transport, peer);
     packet->capture_time = stamp.capture_time;
@@ -121,8 +120,16 @@ void DataRepairService::return_repair(TimePoint now, DataRepair repair) {
   const PeerId peer = repair.return_path.back();
   repair.return_path.pop_back();
   const PeerKind expected_kind = repair.return_path.empty() ? PeerKind::kViewer : PeerKind::kRemoteGateway;
-  if (context_.peers.contains(peer) && context_.peers.at(peer).kind == expected_kind)
-    sender_.send_repair(now, peer, repair);
+  if (!context_.peers.contains(peer) || context_.peers.at(peer).kind != expected_kind) return;
+  // An unmarked message from before the last `air on` stays inside too, and its subscriber must not wait for it.
+  if (const std::optional<DataPacket>& packet = repair.packet; packet && packet->track.site == context_.site &&
+                                                               context_.is_open_to_clients &&
+                                                               !context_.access->may_send(peer, *packet)) {
+    DataRepairRequest request{.track = packet->track, .epoch = packet->epoch};
+    request.return_path = repair.return_path;
+    repair = make_gap_repair(request, packet->sequence, packet->sequence + 1, DataGapReason::kWithheld);
+  }
+  sender_.send_repair(now, peer, repair);
 }
 
 }  // namespace viewcast

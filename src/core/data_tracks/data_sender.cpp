@@ -150,11 +150,7 @@ TimePoint DataSender::advance(TimePoint now, TimePoint predecessor_time) {
 
 void DataSender::send_copy(TimePoint now, const Copy& copy) {
   const auto& [packet, peer] = copy;
-  const DataPacket& header = packet->header;
-  if (!context_.peers.contains(peer) ||
-      !context_.access->may_send(peer, header.track.site, std::nullopt, header.capture_time - header.clock_error)) {
-    return;
-  }
+  if (!context_.peers.contains(peer) || !context_.access->may_send(peer, packet->header)) return;
   context_.transport.send_event(now, peer, packet->topic, packet->bytes, /*is_redundant=*/false);
   const Peer& entry = context_.peers.at(peer);
   const bool is_viewer = entry.kind == PeerKind::kViewer;

@@ -132,7 +132,6 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
     has_new_state_ = true;  // A publisher that returns from a stall awaits its admission.
     return;
   }
-  if (!context_.access->may_accept(peer, packet.track.site, std::nullopt)) return;
   Transport& transport = context_.transport;
   const CaptureStamp stamp = translate_capture(packet, transport, peer);
   packet.capture_time = stamp.capture_time;
@@ -148,9 +147,7 @@ void DataTrackService::receive_packet(TimePoint now, PeerId peer, DataPacket pac
   ByteVector bytes = encode_message(packet);
   for (const auto& [subscriber, tracks] : subscribers_) {
     if (context_.is_open_to_clients && tracks.contains(packet.track) && is_client_alive(now, context_, subscriber) &&
-        !context_.access->is_outside(subscriber) &&
-        context_.access->may_send(subscriber, packet.track.site, std::nullopt,
-                                  packet.capture_time - packet.clock_error)) {
+        !context_.access->is_outside(subscriber) && context_.access->may_send(subscriber, packet)) {
       transport.send_event(now, subscriber, Topic::kDataPacket, bytes);
     }
   }
@@ -288,8 +285,7 @@ void DataTrackService::update_tracks(TimePoint now) {
         route.state = std::max(route.state, DataTrackState::kBandwidth);
       }
     }
-    if ((context_.access->is_off_air(std::nullopt) || context_.access->refuses_outside_viewers()) &&
-        context_.access->is_outside(peer)) {
+    if (context_.access->is_off_air(std::nullopt) && context_.access->is_outside(peer)) {
       for (DataRoute& route : catalog.routes) {
         if (route.descriptor.get_id().site == context_.site) route.state = DataTrackState::kOffAir;
       }

@@ -5,7 +5,6 @@
 #include <ranges>
 
 #include "core/forest/local_camera.h"
-#include "core/privacy/access_control.h"
 #include "core/session/session_table.h"
 #include "core/wire/time_reference.h"
 
@@ -123,7 +122,6 @@ void CameraService::report_camera(TimePoint now, uint16_t camera_index) {
         now, session.first, Topic::kCameraGrant,
         CameraGrant{.is_replaced = is_replaced,
                     .layer_advice = advice,
-                    .is_off_air = context_.access->is_off_air(camera_index),
                     .receipt = session.second.needs_receipt ? std::optional(camera.receipt) : std::nullopt});
   }
   if (!context_.is_serving() || camera.sessions.empty()) camera.wait_start_time = now;

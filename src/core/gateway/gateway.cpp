@@ -76,9 +76,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   void follow_access(TimePoint now) {
     const bool has_air_changed = parts_.air_switch.take_change();
     if (parts_.access.poll_changes(now) || has_air_changed) parts_.viewers.mark_viewers_changed();
-    if (!has_air_changed) return;
-    parts_.membership.update_own_record();
-    parts_.cameras.report_cameras(now);
+    if (has_air_changed) parts_.membership.update_own_record();
   }
 
   void on_peer_connected(TimePoint now, PeerId peer, const Identity& identity) override {
@@ -90,7 +88,8 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     }
     context_.peers[peer] = *entry;
     parts_.revocations.add_peer(now, peer);
-    if (!entry->is_client()) parts_.air_switch.add_gateway(now, peer);
+    parts_.air_switch.add_peer(now, peer);
+    if (!entry->is_client()) parts_.start_barrier.add_gateway(now, peer);
     parts_.time.add_peer(now, peer);
     lifecycle_.send_role(now, peer);
     if (entry->kind != PeerKind::kRemoteGateway) parts_.grid.add_recipient(now, peer);
@@ -119,6 +118,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     if (kind == PeerKind::kCamera) parts_.cameras.remove_camera(now, peer);
     if (kind == PeerKind::kViewer) parts_.viewers.remove_viewer(now, peer);
     parts_.air_switch.remove_peer(peer);
+    parts_.start_barrier.remove_peer(peer);
     parts_.access.remove_peer(peer);
     parts_.time.remove_peer(peer);
     parts_.grid.remove_peer(peer);
@@ -139,16 +139,15 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
         return parts_.viewers.receive_message(now, peer, topic, message);
       case Topic::kCameraState:
         return parts_.cameras.receive_state(peer, message);
-      case Topic::kCameraLookahead:
-        return parts_.access.receive_lookahead(peer, message);
       case Topic::kSiblingState:
       case Topic::kForestReplica:
       case Topic::kPathReplica:
       case Topic::kUplinkUsage:
         return parts_.failover.receive_message(now, peer, topic, message);
       case Topic::kAirReport:
-      case Topic::kAirLedgers:
-        return parts_.air_switch.receive_message(now, peer, topic, message);
+        return parts_.air_switch.receive_report(now, peer, message);
+      case Topic::kStartReport:
+        return parts_.start_barrier.receive_report(peer, message);
       case Topic::kViewerOrigin:
         parts_.revocations.ignore_peer(peer);
         return parts_.access.receive_origin(now, peer, message);
@@ -180,7 +179,6 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
 
   bool accept_frame(TimePoint now, PeerId peer, const FrameInfo& info) override {
     return context_.authorize_frame(now, peer, info) &&
-           parts_.access.may_accept(peer, info.track.site, info.track.camera_index) &&
            (context_.peers.at(peer).kind != PeerKind::kCamera || parts_.cameras.accept_frame(peer, info));
   }
 

@@ -72,14 +72,15 @@ void add_missing_camera(GatewayStatus& status, uint16_t camera_index) {
 void add_air_state(GatewayStatus& status, const AirSwitch& air_switch) {
   const AirState& state = air_switch.get_state();
   status.is_off_air = state.is_off_air(std::nullopt);
-  status.on_air_count = air_switch.get_on_air_count(std::nullopt);
+  status.is_off_air_since_start = air_switch.get_replica().get_status(std::nullopt) == AirStatus::kOffSinceStart;
+  status.on_air_count = air_switch.get_replica().get_on_air_count(std::nullopt);
   // A camera whose state differs from the site's is listed even if it has not connected since the start.
   for (const AirCommand& command : state.commands) {
     if (command.camera_index) add_missing_camera(status, *command.camera_index);
   }
   for (CameraStatus& camera : status.cameras) {
     camera.is_off_air = state.is_off_air(camera.camera_index);
-    camera.on_air_count = air_switch.get_on_air_count(camera.camera_index);
+    camera.on_air_count = air_switch.get_replica().get_on_air_count(camera.camera_index);
   }
 }
 
@@ -114,8 +115,7 @@ GatewayStatus collect_status(TimePoint now, const GatewayContext& context, const
                        .uplink_condition = context.transport.get_uplink_condition(),
                        .downlink_condition = context.transport.get_downlink_condition(),
                        .address_problems = context.config.address_problems,
-                       .uplink_limit = context.config.uplink_limit.value_or(BitRate()),
-                       .refuses_outside_viewers = parts.access.refuses_outside_viewers()};
+                       .uplink_limit = context.config.uplink_limit.value_or(BitRate())};
   for (ViewerStatus& viewer : status.viewers)
     std::erase_if(viewer.data_tracks, [&](const DataTrackId& track) { return !parts.data_tracks.has_route(track); });
   add_absent_sites(status, context.config, parts.membership);

@@ -17,6 +17,7 @@
 #include "core/gateway_context/neighbor_table.h"
 #include "core/keyframes/keyframe_router.h"
 #include "core/privacy/access_control.h"
+#include "core/privacy/start_barrier.h"
 
 namespace viewcast {
 
@@ -25,13 +26,13 @@ struct GatewayParts {
                uint64_t process_id)
       : revocations(context, security),
         neighbors(context, listener),
-        air_switch(context, neighbors, process_id),
+        air_switch(context, process_id),
         failover(context, neighbors),
         time(context, random.draw_bits()),
         grid(context, failover, time),
         membership(context, air_switch.get_state(), random.draw_bits()),
         start_barrier(context, security, membership.get_directory(), air_switch),
-        access(context, air_switch, start_barrier),
+        access(context, air_switch),
         dial_planner(context, membership.get_directory(), neighbors, failover, random.draw_bits()),
         cameras(context),
         viewer_forwarder(context),

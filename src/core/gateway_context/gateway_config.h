@@ -40,8 +40,8 @@ struct GatewayConfig {
   BitRate downlink_capacity;
   std::optional<BitRate> uplink_limit;
 
-  // A gateway that starts sends nothing of its own until a command or a running sibling allows it.
-  bool starts_off_air = false;
+  // The site is off the air unless one of its running processes remembers an `air on`.
+  bool starts_off_air = true;
   // The addresses of the viewers inside the studio. If it is empty, ViewerLocator derives that.
   std::vector<IpNetwork> local_networks;
 

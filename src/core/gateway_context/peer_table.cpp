@@ -36,10 +36,11 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kDataRepair:
       return kind != PeerKind::kCamera && kind != PeerKind::kViewer;
     case Topic::kCameraState:
-    case Topic::kCameraLookahead:
       return kind == PeerKind::kCamera;
     case Topic::kRevocationDigest:
       return kind != PeerKind::kRemoteGateway;
+    case Topic::kAirReport:
+      return kind != PeerKind::kViewer && kind != PeerKind::kRemoteGateway;
     case Topic::kKeyframeRequest:
     case Topic::kDataRepairRequest:
       return kind == PeerKind::kViewer || kind == PeerKind::kRemoteGateway;
@@ -47,7 +48,6 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kForestReplica:
     case Topic::kPathReplica:
     case Topic::kUplinkUsage:
-    case Topic::kAirReport:
       return kind == PeerKind::kSibling;
     case Topic::kGatewayRole:
     case Topic::kForestPeering:
@@ -66,7 +66,7 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kDataRoutes:
     case Topic::kDataSubscriptions:
       return kind == PeerKind::kRemoteGateway;
-    case Topic::kAirLedgers:
+    case Topic::kStartReport:
     case Topic::kRevocationList:
     case Topic::kDivergentRevocationLists:
     case Topic::kTimeReference:

@@ -190,7 +190,8 @@ bool KeyframeRouter::refresh_waiter(TimePoint now, PeerId peer, Waiter& waiter) 
   if (entry->second.kind != PeerKind::kViewer)
     return !context_.forest->is_awaiting_admission(waiter.request.track, entry->second.site);
   KeyframeRequest& request = waiter.request;
-  if (request.is_predicted) return context_.access->may_send(peer, request.track.site, request.track.camera_index, now);
+  if (request.is_predicted)
+    return context_.access->may_send(peer, request.track.site, request.track.camera_index, now, /*is_private=*/false);
   const ViewerForwarder::Subscribers& subscribers = viewers_.get_subscribers(request.track.get_stream());
   if (!subscribers.contains(peer)) return false;
   const ViewerSubscription& subscription = subscribers.at(peer);

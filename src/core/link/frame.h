@@ -36,6 +36,9 @@ class Frame {
   [[nodiscard]] ByteSpan get_route() const { return route_; }
   void set_route(ByteVector route) { route_ = std::move(route); }
 
+  // For the publisher, before it sends the frame.
+  void mark_private() { info_.is_private = true; }
+
   // Stores the parts of `bytes` that are new, and returns their size. They must end at or before info.size.
   uint32_t write_bytes(TimePoint now, uint32_t offset, ByteSpan bytes) {
     const uint32_t previous_size = received_size_;

@@ -54,7 +54,8 @@ struct SegmentDescription {
 
   static auto tie_fields(auto& self) {
     return std::tie(self.frame.track, self.frame.frame_number, self.frame.capture_time, self.frame.size,
-                    self.frame.is_keyframe, self.frame.clock_error, self.offset, self.length, self.route);
+                    self.frame.is_keyframe, self.frame.clock_error, self.offset, self.length, self.route,
+                    self.frame.is_private);
   }
 };
 

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "core/wire/camera_messages.h"
-#include "core/wire/time_reference.h"
+#include "core/wire/data_messages.h"
 
 namespace viewcast {
 
@@ -18,26 +17,7 @@ void AccessControl::add_viewer(TimePoint now, PeerId peer) {
 
 void AccessControl::remove_peer(PeerId peer) {
   viewers_.erase(peer);
-  lookaheads_.erase(peer);
   locator_.remove_peer(peer);
-}
-
-void AccessControl::receive_lookahead(PeerId camera, ByteSpan bytes) {
-  const auto message = context_.parse_message<CameraLookahead>(bytes);
-  if (!message) return;
-  if (message->duration >= 0us && is_valid_clock_value(message->duration)) {
-    lookaheads_[camera] = message->duration;
-  } else {
-    ++context_.rejections.malformed_message_count;
-  }
-}
-
-Duration AccessControl::get_lookahead(std::optional<uint16_t> camera_index) const {
-  Duration max_lookahead{};
-  for (const auto& [camera, lookahead] : lookaheads_) {
-    if (context_.peers.at(camera).identity.index == camera_index) max_lookahead = std::max(max_lookahead, lookahead);
-  }
-  return max_lookahead;
 }
 
 bool AccessControl::poll_changes(TimePoint now) {
@@ -54,15 +34,18 @@ void AccessControl::update_expiry(PeerId peer, Viewer& viewer) {
 }
 
 bool AccessControl::may_send(PeerId peer, SiteId source, std::optional<uint16_t> camera_index,
-                             TimePoint earliest_capture_time) const {
+                             TimePoint earliest_capture_time, bool is_private) const {
   const bool is_viewer = viewers_.contains(peer);
   if (!context_.is_open_to_clients || (is_viewer && !is_permitted(peer, source))) return false;
-  if (source != context_.site) return !air_switch_.was_off_air(source, camera_index, earliest_capture_time);
-  if (is_viewer && locator_.is_inside(peer)) return true;
-  const bool may_lack_off_command =
-      is_viewer ? start_barrier_.awaits_air_state() || refuses_outside_viewers() : start_barrier_.is_replaced();
-  return !may_lack_off_command &&
-         air_switch_.may_leave_site(peer, camera_index, earliest_capture_time - get_lookahead(camera_index));
+  if (source != context_.site) return !is_private;
+  const AirReplica& air = air_switch_.get_replica();
+  // A publisher that was cut off during an off period could not mark what it captured then.
+  return may_deliver(air.get_status(camera_index), is_private || air.is_private(camera_index, earliest_capture_time),
+                     is_viewer && locator_.is_inside(peer) ? Recipient::kInsideViewer : Recipient::kOutsider);
+}
+
+bool AccessControl::may_send(PeerId peer, const DataPacket& packet) const {
+  return may_send(peer, packet.track.site, std::nullopt, packet.capture_time - packet.clock_error, packet.is_private);
 }
 
 bool AccessControl::is_permitted(PeerId viewer, SiteId source) const {

@@ -197,13 +197,6 @@ void Dialer::handle_response(TimePoint now, const SocketAddress& source, const S
                           .uptime = context_.get_uptime(now)});
   };
   if (context_.security.is_revoked(attempt.session->credential)) {
-    // A gateway that only accepts dials learns of its revocation in no other way.
-    if (context_.needs_revocation_notice(*attempt.session)) {
-      MessageWriter message;
-      message.write(HandshakeId::kNone);
-      message.write(kRevocationNotice);
-      context_.send_handshake(now, attempt.session->address, encode_finish(message.get_bytes()));
-    }
     ++context_.counters.refused_handshake_count;
     return fail_attempt(now, *dial, DialStatus::kPeerNotTrusted);
   }
@@ -233,12 +226,6 @@ void Dialer::handle_response(TimePoint now, const SocketAddress& source, const S
 void Dialer::handle_rejection(TimePoint now, const Signal& rejection) {
   Dial* dial = find_dial(rejection.handshake_id);
   if (dial == nullptr) return;
-  if (rejection.type == SignalType::kCredentialRefused && dial->attempt->session) {
-    ++context_.counters.credential_refusal_count;
-    const Session* existing = context_.registry.find_session(dial->attempt->session->credential.identity,
-                                                             dial->attempt->session->remote.instance_id);
-    context_.counters.last_refusing_peer = existing != nullptr ? existing->peer : PeerId::kNone;
-  }
   fail_attempt(
       now, *dial,
       rejection.type == SignalType::kCredentialRefused ? DialStatus::kCredentialRefused : DialStatus::kNoResponse);

@@ -25,8 +25,6 @@ inline constexpr uint64_t kMaxFirstPacketNumber = (uint64_t{1} << 62) - 1;
 // In a kClose, or at the end of a kFinish: the sender has a session with a newer gateway that has the receiver's
 // credential.
 inline constexpr uint8_t kReplacementNotice = 1;
-// At the same positions: the sender's revocation list has the receiver's credential.
-inline constexpr uint8_t kRevocationNotice = 2;
 
 enum class ConnectionId : uint16_t { kNone = 0 };
 // Chosen by the initiator. It also names the session that the handshake creates.

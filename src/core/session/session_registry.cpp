@@ -89,22 +89,12 @@ void SessionContext::send_replacement_notice(Session& session) {
   send_sealed_signal(session, SignalType::kClose, std::array{kReplacementNotice});
 }
 
-bool SessionContext::needs_revocation_notice(const Session& session) const {
-  return security.get_identity().role == Role::kGateway && session.credential.identity.role == Role::kGateway &&
-         security.is_revoked(session.credential);
-}
-
 bool SessionContext::record_replacement_notice(const Session& session, ByteSpan message) {
-  if (message.empty() || (message.front() != kReplacementNotice && message.front() != kRevocationNotice) ||
-      session.credential.identity.role != Role::kGateway || security.is_revoked(session.credential)) {
+  if (message.empty() || message.front() != kReplacementNotice || session.credential.identity.role != Role::kGateway ||
+      security.is_revoked(session.credential)) {
     return false;
   }
-  if (message.front() == kReplacementNotice) {
-    ++counters.replacement_notice_count;
-  } else {
-    ++counters.credential_refusal_count;
-    counters.last_refusing_peer = PeerId::kNone;
-  }
+  ++counters.replacement_notice_count;
   return true;
 }
 

@@ -130,10 +130,8 @@ struct SessionContext {
   }
   // Closes `session`, and tells its process that a newer gateway has its credential.
   void send_replacement_notice(Session& session);
-  // Whether `session` is with a revoked gateway, and this process is a gateway.
-  [[nodiscard]] bool needs_revocation_notice(const Session& session) const;
   // `message` is the content of a kClose from `session`, or the rest of its kFinish. Returns whether that is a notice
-  // of either kind.
+  // of replacement.
   bool record_replacement_notice(const Session& session, ByteSpan message);
   // Sends kConfirm or kClose.
   void send_sealed_signal(Session& session, SignalType type, ByteSpan message = {}) {

@@ -92,11 +92,7 @@ class SessionTable::Implementation {
   void end_session(TimePoint now, PeerId peer, bool should_notify_peer) {
     const std::unique_ptr<Session> session = context.registry.take_session(peer);
     if (!session) return;
-    if (should_notify_peer) {
-      const std::array notice{kRevocationNotice};
-      context.send_sealed_signal(*session, SignalType::kClose,
-                                 context.needs_revocation_notice(*session) ? ByteSpan(notice) : ByteSpan());
-    }
+    if (should_notify_peer) context.send_sealed_signal(*session, SignalType::kClose, {});
     idle_timers_.cancel_timer(peer);
     dialer.handle_session_removed(now, peer);
     listener_.on_session_disconnected(now, peer);

@@ -48,10 +48,8 @@ struct SessionCounters {
   uint64_t overload_count = 0;            // Handshakes dropped at a limit of rate, pending handshakes or peers.
   uint64_t connected_count = 0;
   uint64_t address_change_count = 0;
-  uint64_t credential_refusal_count = 0;      // How often a trusted peer refused the own credential.
-  PeerId last_refusing_peer = PeerId::kNone;  // Unless that process has no session, which is the normal case.
-  uint64_t replacement_notice_count = 0;      // From gateways that know a newer gateway with this one's credential.
-  uint64_t handshake_byte_count = 0;          // Sent in hellos and their responses, with IP and UDP headers.
+  uint64_t replacement_notice_count = 0;  // From gateways that know a newer gateway with this one's credential.
+  uint64_t handshake_byte_count = 0;      // Sent in hellos and their responses, with IP and UDP headers.
 };
 
 // The last thing that was learned from a dialed address.

@@ -87,14 +87,6 @@ bool AirLedger::has_off_since(const AirLedger& earlier, bool must_be_ended) cons
   });
 }
 
-AirLedger AirLedger::select_issuers_in_force(const std::set<uint64_t>& additional_ids) const {
-  AirLedger result;
-  std::ranges::copy_if(issuers, std::back_inserter(result.issuers), [&](const AirIssuer& issuer) {
-    return issuer.has_off_in_force() || additional_ids.contains(issuer.id);
-  });
-  return result;
-}
-
 AirState AirLedger::combine_states(const AirState& base_state) const {
   std::vector<const AirState*> states{&base_state};
   for (const AirIssuer& issuer : issuers) states.push_back(&issuer.state);

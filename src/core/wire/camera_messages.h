@@ -28,13 +28,6 @@ struct CameraState {
   }
 };
 
-// Sent only by a camera that has declared a lookahead.
-struct CameraLookahead {
-  Duration duration{};  // A picture may be older than its frame's capture time by this much.
-
-  static auto tie_fields(auto& self) { return std::tie(self.duration); }
-};
-
 // What the encoder of one layer should produce. Rates and sizes count frame bytes, and 0 means that no limit is known.
 struct LayerAdvice {
   bool is_requested = true;        // A viewer or another site requests the layer, or is predicted to.
@@ -52,12 +45,9 @@ struct CameraGrant {
   bool is_replaced = false;  // A newer publisher has the same credential.
   // From layer 0. Only the active gateway gives advice. A layer without an entry has the default LayerAdvice.
   std::vector<LayerAdvice> layer_advice;
-  bool is_off_air = false;              // The site keeps the camera's stream to itself.
   std::optional<FrameReceipt> receipt;  // Only for CameraState::needs_receipt.
 
-  static auto tie_fields(auto& self) {
-    return std::tie(self.is_replaced, self.layer_advice, self.is_off_air, self.receipt);
-  }
+  static auto tie_fields(auto& self) { return std::tie(self.is_replaced, self.layer_advice, self.receipt); }
 };
 
 }  // namespace viewcast

@@ -161,13 +161,6 @@ struct SiblingState {
   }
 };
 
-struct AirReport {
-  AirState state;
-  bool starts_off_air = false;  // The sender's configuration.
-
-  static auto tie_fields(auto& self) { return std::tie(self.state, self.starts_off_air); }
-};
-
 // Rises when a field of the Forest's snapshot changes its meaning, and not when one is appended. A standby ignores a
 // snapshot of another version, and rebuilds the trees if it takes over.
 inline constexpr uint32_t kReplicaVersion = 1;

@@ -21,8 +21,7 @@ enum class Topic : uint8_t {
   kSpaceLayout = 11,    // state: SpaceLayout
   kLayoutRequest = 12,  // state: one byte, 1 while the viewer needs kSpaceLayout
   // Camera to gateway.
-  kCameraState = 13,      // state: CameraState
-  kCameraLookahead = 15,  // state: CameraLookahead
+  kCameraState = 13,  // state: CameraState
   // Gateway to camera.
   kCameraGrant = 14,  // state: CameraGrant
   // Toward a track's camera, hop by hop.
@@ -51,8 +50,9 @@ enum class Topic : uint8_t {
   kForestReplica = 49,     // state: ForestReplica
   kPathReplica = 50,       // state: PathReplica
   kUplinkUsage = 51,       // event: UplinkUsage
-  kAirReport = 52,         // state: AirReport
   kRevocationDigest = 55,  // state: RevocationDigest, also from a client
+  // Between a gateway and its siblings, cameras and track publishers.
+  kAirReport = 52,  // state: AirReport
   // Audio and data tracks (wire/data_messages.h).
   kDataPacket = 56,         // event, from a track's publisher to its subscribers, hop by hop: DataPacket
   kDataPublication = 57,    // state, publisher to gateway: DataPublication
@@ -62,7 +62,7 @@ enum class Topic : uint8_t {
   kDataRoutes = 61,         // state, to another site's gateways: DataCatalog
   kDataSubscriptions = 62,  // state, to another site's gateways: DataSubscriptions
   kDancerPositions = 63,    // state, gateway to viewer: SpaceDancers
-  kAirLedgers = 64,         // state, between any two gateways: AirLedgers
+  kStartReport = 64,        // state, between any two gateways: StartReport
   kViewerOrigin = 65,       // state, web bridge to gateway and back: ViewerOrigin
   // Reliable subscriptions to data tracks (wire/data_repair_messages.h).
   kDataRepairRequest = 72,  // event, from a subscriber toward the publisher, hop by hop: DataRepairRequest

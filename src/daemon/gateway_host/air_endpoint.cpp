@@ -5,7 +5,9 @@
 #include <algorithm>
 #include <regex>
 
+#include "core/base/xxhash.h"
 #include "daemon/gateway_host/gateway_call.h"
+#include "daemon/monitoring/air_response.h"
 #include "platform/runtime/process_clock.h"
 
 namespace viewcast {
@@ -17,32 +19,46 @@ auto call_gateway(UdpHost& host, auto function) {
   return std::move(*result);
 }
 
-std::string describe_missing_confirmations(const AirConfirmation& confirmation, const std::string& write_error) {
-  std::vector<std::string> clauses;
-  if (!confirmation.is_stored) {
-    clauses.push_back(fmt::format("NOT stored on its disk ({})", write_error.empty() ? "still writing" : write_error));
+std::string describe_missing_gateways(const AirConfirmation& confirmation, bool is_off_air) {
+  return fmt::format(
+      "applied at this gateway, but NOT confirmed by gateway {} (stopped, unreachable or unable to store it), {}",
+      fmt::join(confirmation.unconfirmed_gateways, ", "),
+      is_off_air ? "which may still send. Keep it powered off or stop the cameras and microphones; or start or "
+                   "reconnect it, and repeat the command"
+                 : "and by no source that could pass it on");
+}
+
+std::string describe_missing_sources(const AirConfirmation& confirmation, bool is_off_air) {
+  return fmt::format("{}{}. {}", kMissingSourcesPrefix, fmt::join(confirmation.unconfirmed_sources, ", "),
+                     is_off_air ? "Every gateway that this one knows is off the air. Check that those sources are "
+                                  "stopped, because they could still send through a replaced gateway"
+                                : "A gateway is unreachable, so those sources may still be off the air");
+}
+
+// It is the same at every gateway that has the same commands.
+std::string format_entity_tag(const AirHistory& history) {
+  const ByteVector bytes = encode_message(AirReport{.history = history});
+  return fmt::format("{}{:016x}\"", kAirEntityTagPrefix, XXH64(bytes.data(), bytes.size(), 0));
+}
+
+// The strong comparison of RFC 9110, section 13.1.1. `condition` is empty, "*", or a list of entity tags.
+bool is_precondition_met(std::string_view condition, std::string_view entity_tag) {
+  if (condition.empty() || condition == "*") return true;
+  for (size_t index = 0; (index = condition.find(entity_tag, index)) != std::string_view::npos; ++index) {
+    if (!condition.substr(0, index).ends_with("W/")) return true;
   }
-  if (!confirmation.is_confirmed_by_peers() && confirmation.needs_every_gateway) {
-    clauses.push_back(fmt::format(
-        "NOT confirmed by gateway {} (stopped, unreachable, unable to store it, or older than 0.4.0), which may still "
-        "send. Keep it powered off or stop the cameras and microphones; or start, reconnect or upgrade it, and repeat "
-        "the command. If this gateway was revoked or replaced, give the command to its replacement",
-        fmt::join(confirmation.unconfirmed_gateways, ", ")));
-  } else if (!confirmation.is_confirmed_by_peers()) {
-    clauses.push_back(
-        fmt::format("NOT confirmed by gateway {} (stopped, unreachable or unable to store it), and {}",
-                    fmt::join(confirmation.unconfirmed_gateways, ", "),
-                    confirmation.unconfirmed_sites.empty()
-                        ? "no other site is connected"
-                        : fmt::format("not by site {}", fmt::join(confirmation.unconfirmed_sites, ", "))));
-  }
-  return fmt::format("applied at this gateway, but {}", fmt::join(clauses, "; "));
+  return false;
+}
+
+// Whether an `on` for camera_index has anything left to do.
+bool is_any_source_off_air(const AirState& state, std::optional<uint16_t> camera_index) {
+  return camera_index ? state.is_off_air(camera_index) : std::ranges::any_of(state.commands, &AirCommand::is_off_air);
 }
 
 }  // namespace
 
 AirEndpoint::AirEndpoint(Gateway& gateway, const AirFile& file, UdpHost& host)
-    : gateway_(gateway), file_(file), host_(host), instance_id_(generate_seed()) {}
+    : gateway_(gateway), file_(file), host_(host) {}
 
 HttpResponse AirEndpoint::handle_request(const HttpRequest& request) {
   if (!request.is_put && request.path == "/api/air") {
@@ -90,10 +106,10 @@ std::optional<HttpResponse> AirEndpoint::check_command(const Command& command) {
   if (const Duration age = read_process_clock() - command.arrival_time; age >= kGatewayCallTimeout) {
     return make_text_response(408, fmt::format("not applied: the request waited {} ms for the gateway", age / 1ms));
   }
-  if (!command.if_match.empty() && command.if_match != "*" && command.if_match != describe_state().entity_tag) {
-    return make_text_response(412, "not applied: an `air off` or a restart came after the state was read");
+  if (!is_precondition_met(command.if_match, describe_state().entity_tag)) {
+    return make_text_response(412, "not applied: the air state has changed since it was read");
   }
-  if (air_switch.get_last_off_time() > command.arrival_time) {
+  if (air_switch.get_replica().get_last_off_time() > command.arrival_time) {
     return make_text_response(409, "not applied: an `air off` came after this request");
   }
   return std::nullopt;
@@ -103,33 +119,52 @@ std::optional<HttpResponse> AirEndpoint::poll_command(const Command& command, co
                                                       bool has_timed_out) {
   const AirSwitch& air_switch = gateway_.get_air_switch();
   const AirState& state = air_switch.get_state();
-  const bool is_any_source_off_air = command.camera_index
-                                         ? state.is_off_air(command.camera_index)
-                                         : std::ranges::any_of(state.commands, &AirCommand::is_off_air);
-  if (!command.is_off_air && is_any_source_off_air) {
+  if (!command.is_off_air && is_any_source_off_air(state, command.camera_index)) {
     return make_text_response(409, "an `air off` that this gateway had not seen holds: " + format_air_state(state));
   }
   const AirConfirmation confirmation = air_switch.get_confirmation(receipt);
-  if (confirmation.is_complete() && (has_timed_out || !confirmation.may_be_refused)) {
-    HttpResponse response = describe_state();
-    if (command.is_camera_unknown) response.body += "no camera with that index has connected yet; check the index\n";
-    return response;
+  const AirOutcome outcome = judge_confirmation(confirmation, command.is_off_air);
+  if (!has_timed_out && (outcome != AirOutcome::kConfirmed || confirmation.pending_source_count > 0))
+    return std::nullopt;
+  if (gateway_.has_successor()) {
+    return make_text_response(503,
+                              "NOT confirmed: a newer gateway has replaced this one. Give the command to that one");
   }
-  if (!has_timed_out) return std::nullopt;
-  return make_text_response(503, describe_missing_confirmations(confirmation, file_.get_write_error()));
+  switch (outcome) {
+    case AirOutcome::kNotStored:
+      return make_text_response(
+          503, fmt::format("applied at this gateway, but NOT stored on its disk ({})",
+                           file_.get_write_error().empty() ? "still writing" : file_.get_write_error()));
+    case AirOutcome::kGatewaysMissing:
+      return make_text_response(503, describe_missing_gateways(confirmation, command.is_off_air));
+    case AirOutcome::kNoSource:
+      return describe_partial_confirmation(
+          "applied, but NOT confirmed: no camera or track is connected to this gateway. If it was revoked or replaced, "
+          "give the command to its replacement");
+    case AirOutcome::kSourcesMissing:
+      return describe_partial_confirmation(describe_missing_sources(confirmation, command.is_off_air));
+    case AirOutcome::kConfirmed:
+      break;
+  }
+  return describe_state();
 }
 
 HttpResponse AirEndpoint::describe_state() {
-  const AirSwitch& air_switch = gateway_.get_air_switch();
-  HttpResponse response = make_text_response(200, format_air_state(air_switch.get_state()));
-  if (air_switch.refuses_outside_viewers() && !air_switch.get_state().is_off_air(std::nullopt)) {
-    response.body += fmt::format("{}\n", kIsolationNotice);
+  const AirReplica& air = gateway_.get_air_switch().get_replica();
+  HttpResponse response = make_text_response(200, format_air_state(air.get_state()));
+  if (air.get_status(std::nullopt) == AirStatus::kOffSinceStart)
+    response.body += fmt::format("{}\n", kOffSinceStartNotice);
+  response.entity_tag = format_entity_tag(air.get_history());
+  if (air.get_last_off_time() != kDistantPast) {
+    response.last_off_age_ms = (read_process_clock() - air.get_last_off_time()) / 1ms;
   }
-  response.entity_tag =
-      fmt::format(R"("{:x}.{:x}")", instance_id_, air_switch.get_last_off_time().time_since_epoch().count());
-  if (air_switch.get_last_off_time() != kDistantPast) {
-    response.last_off_age_ms = (read_process_clock() - air_switch.get_last_off_time()) / 1ms;
-  }
+  return response;
+}
+
+HttpResponse AirEndpoint::describe_partial_confirmation(const std::string& first_line) {
+  HttpResponse response = describe_state();
+  response.status_code = kMissingSourcesStatusCode;
+  response.body = fmt::format("{}\n{}", first_line, response.body);
   return response;
 }
 

@@ -34,11 +34,11 @@ class AirEndpoint {
   std::optional<HttpResponse> check_command(const Command& command);
   std::optional<HttpResponse> poll_command(const Command& command, const AirReceipt& receipt, bool has_timed_out);
   HttpResponse describe_state();
+  HttpResponse describe_partial_confirmation(const std::string& first_line);
 
   Gateway& gateway_;
   const AirFile& file_;
   UdpHost& host_;
-  uint64_t instance_id_;  // Keeps the entity tags of two processes apart.
 };
 
 }  // namespace viewcast

@@ -18,6 +18,7 @@
 #include "daemon/gateway_host/status_log.h"
 #include "daemon/gateway_host/time_source_reader.h"
 #include "daemon/gateway_web/gateway_web_service.h"
+#include "daemon/monitoring/air_response.h"
 #include "daemon/monitoring/status_recorder.h"
 #include "platform/files/write_file.h"
 #include "platform/log/log.h"
@@ -80,20 +81,12 @@ std::string format_own_address(const GatewayFile& file, const UdpHost& host) {
   return format_socket_address(host.get_local_address()) + (index < addresses.size() ? "," + addresses[index] : "");
 }
 
-AirFileOwner make_air_file_owner(const GatewayFile& file, const std::filesystem::path& path, const UdpHost& host,
-                                 CredentialSerial serial) {
-  // systemd gives each service a state directory of its own.
-  const char* service_directory = secure_getenv("STATE_DIRECTORY");
-  const std::filesystem::path directory = get_state_path(file, path, "air").parent_path();
+AirFileOwner make_air_file_owner(const GatewayFile& file, const std::filesystem::path& path, const UdpHost& host) {
   std::set<SiteId> peer_sites;
   for (const AddressTexts::Peer& peer : file.addresses.peers) peer_sites.insert(make_site_id(peer.site_name));
-  std::error_code error;
   return {.address = format_own_address(file, host),
           .configuration_path = std::filesystem::absolute(path).lexically_normal().string(),
-          .owns_directory =
-              service_directory != nullptr && std::filesystem::equivalent(service_directory, directory, error),
-          .peer_sites = std::move(peer_sites),
-          .serial = serial};
+          .peer_sites = std::move(peer_sites)};
 }
 
 // Adds the process's periodic work to the gateway's own.
@@ -107,7 +100,7 @@ class HostedGateway final : public Endpoint {
         gateway_(follower.get_config(), security, host, generate_seed()),
         revocation_worker_(file, path, security),
         air_file_(read_process_clock(), get_state_path(file, path, "air"), gateway_.get_air_switch(),
-                  make_air_file_owner(file, path, host, security.get_serial())),
+                  make_air_file_owner(file, path, host)),
         camera_file_(get_state_path(file, path, "cameras")),
         known_site_file_(read_process_clock(), get_state_path(file, path, "peers")),
         start_time_(read_process_clock()) {}
@@ -152,9 +145,15 @@ class HostedGateway final : public Endpoint {
     const GatewayStatus status = gateway_.get_status(now);
     status_recorder_.record_status(now, status);
     for (const std::string& line : status_log_.describe_changes(status)) write_log(now, line);
-    const AirState& air_state = gateway_.get_air_switch().get_state();
-    if (std::exchange(logged_air_state_, air_state) != air_state) write_log(now, format_air_state(air_state));
+    log_air_state(now);
     for (const std::string& line : revocation_worker_.apply_lists(now, gateway_)) write_log(now, line);
+  }
+
+  void log_air_state(TimePoint now) {
+    const AirReplica& air = gateway_.get_air_switch().get_replica();
+    if (std::exchange(logged_air_state_, air.get_state()) == air.get_state()) return;
+    write_log(now, format_air_state(air.get_state()));
+    if (air.get_status(std::nullopt) == AirStatus::kOffSinceStart) write_log(now, kOffSinceStartNotice);
   }
 
   UdpHost& host_;
@@ -188,7 +187,6 @@ std::optional<StatusReading> read_status(StatusPoll poll, Gateway& gateway, UdpH
     StatusReading reading =
         poll_exchange(now, poll, get_host_status(now, gateway, host), gateway.get_status_exchange());
     reading.status.has_successor = gateway.has_successor();
-    reading.status.refuses_outside_viewers = gateway.get_air_switch().refuses_outside_viewers();
     return reading;
   });
 }

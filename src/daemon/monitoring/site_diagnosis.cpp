@@ -5,6 +5,7 @@
 #include <cmath>
 #include <ranges>
 
+#include "daemon/monitoring/air_response.h"
 #include "daemon/monitoring/diagnosis.h"
 #include "daemon/monitoring/site_meter.h"
 #include "daemon/monitoring/site_usage.h"
@@ -111,6 +112,7 @@ class SiteDiagnosis {
     Problem& problem =
         add_problem("off_air", Severity::kNotice, subject, (subject.empty() ? "the site" : subject) + " is off the air",
                     "This is no fault. The site returns with its dashboard's button, or `viewcast air on`.");
+    if (gateway_.is_off_air_since_start) problem.remedy = kOffSinceStartNotice;
     problem.evidence = Evidence::kSetting;
     problem.gateway_index = gateway_.gateway_index;
     problem.end_count = on_air_count;

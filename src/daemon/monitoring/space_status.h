@@ -24,8 +24,7 @@ struct SpaceStatus {
   std::vector<Problem> problems;
   std::vector<std::string> site_urls;  // Of the gateways of its site.
   uint64_t browser_session_count = 0;
-  bool has_successor = false;            // As Gateway::has_successor.
-  bool refuses_outside_viewers = false;  // As AirSwitch::refuses_outside_viewers.
+  bool has_successor = false;  // As Gateway::has_successor.
 
   // `gateway`, then the others.
   [[nodiscard]] std::vector<const GatewayStatus*> list_gateways() const;

@@ -14,8 +14,8 @@ struct StatusQuery {
   bool is_site_only = false;             // Asks no other site.
 };
 
-// Sends `request` with the token of `query`. Throws unless the response has status 200.
-HttpResponse send_listener_request(const StatusQuery& query, HttpRequest request);
+// Sends `request` with the token of `query`. Throws unless the response has status 200 or accepted_status_code.
+HttpResponse send_listener_request(const StatusQuery& query, HttpRequest request, unsigned accepted_status_code = 200);
 inline std::string fetch_listener_response(const StatusQuery& query, const std::string& path) {
   return send_listener_request(query, {.path = path}).body;
 }

@@ -24,9 +24,8 @@ std::vector<Watcher> list_watchers(const SpaceStatus& status) {
     for (const ViewerStatus& viewer : gateway->viewers) {
       Watcher watcher{gateway->site_name, viewer.viewer_name, viewer.is_outside, list_watched_cameras(viewer, source)};
       const bool is_in_studio = gateway == &status.gateway && !viewer.is_outside;
-      const bool is_refused = gateway == &status.gateway && viewer.is_outside && gateway->refuses_outside_viewers;
       for (const DataTrackId& track : viewer.data_tracks) {
-        if (track.site == source && !is_refused && (is_in_studio || !status.gateway.is_off_air))
+        if (track.site == source && (is_in_studio || !status.gateway.is_off_air))
           watcher.track_names.push_back(track.name);
       }
       if (!watcher.camera_indexes.empty() || !watcher.track_names.empty()) watchers.push_back(std::move(watcher));

@@ -53,6 +53,8 @@ AirRun plan_requests(const scenario::Scenario& schedule) {
   AirRun run{.studio_index = select_studio(schedule), .random = Random(derive_seed(schedule, "air"))};
   const scenario::Site& studio = schedule.sites[run.studio_index];
   const Duration final_time = from_seconds(schedule.duration_s) - kDrainTime;
+  run.starts_off_air = draw_boolean(run.random, 0.5);
+  for (uint16_t index = 0; index < studio.gateway_count; ++index) run.requests.push_back({.gateway_index = index});
   for (double previous_time_s = 0; const scenario::Event& event : schedule.events) {
     if (std::exchange(previous_time_s, event.time_s) == event.time_s) continue;
     // The requests of one fault stay the same when the shrinker removes another.
@@ -74,13 +76,8 @@ AirRun plan_requests(const scenario::Scenario& schedule) {
   return run;
 }
 
-// Returns the `off` that holds for the camera at capture_time, or null. It is confirmed, or every site with a link to
-// the studio has acknowledged it, so that a sibling that missed it has no path to another site's viewer.
-const AirRequest* find_off_in_force(const scenario::Scenario& schedule, const AirRun& run, uint16_t camera_index,
-                                    Duration capture_time) {
-  const size_t linked_site_count = std::ranges::count_if(schedule.links, [&](const scenario::Link& link) {
-    return std::ranges::count(link.site_indexes, run.studio_index) > 0;
-  });
+// Returns the confirmed `off` that holds for the camera at capture_time, or null.
+const AirRequest* find_off_in_force(const AirRun& run, uint16_t camera_index, Duration capture_time) {
   const AirRequest* result = nullptr;
   for (const AirRequest& request : run.requests) {
     if (!request.is_applied || request.time > capture_time ||
@@ -88,9 +85,7 @@ const AirRequest* find_off_in_force(const scenario::Scenario& schedule, const Ai
       continue;
     if (!request.is_off_air) {
       result = nullptr;
-    } else if (request.confirmation_time.value_or(Duration::max()) < capture_time ||
-               (request.confirmed_site_count == linked_site_count &&
-                request.site_confirmation_time.value_or(Duration::max()) < capture_time)) {
+    } else if (request.confirmation_time.value_or(Duration::max()) < capture_time) {
       result = &request;
     }
   }
@@ -103,7 +98,7 @@ std::optional<std::string> find_leak(const scenario::Scenario& schedule, const A
   for (const history::CapturedFrame& frame : history.frames) {
     if (schedule.find_source_site(frame.stream) != run.studio_index) continue;
     const uint16_t camera_index = parse_stream_name(frame.stream).value_or(StreamId{}).camera_index;
-    if (const AirRequest* request = find_off_in_force(schedule, run, camera_index, frame.capture_time)) {
+    if (const AirRequest* request = find_off_in_force(run, camera_index, frame.capture_time)) {
       private_frames[frame.digest] =
           fmt::format("{} of {:.3f} s, after the air off of {:.3f} s at gateway {}", frame.stream,
                       to_seconds(frame.capture_time), to_seconds(request->time), request->gateway_index);
@@ -129,12 +124,11 @@ GatewayStatus get_studio_status(const simulator::Simulation& simulation, const A
   return gateway != nullptr ? simulation.get_gateway_status(run.studio_index, *gateway) : GatewayStatus{};
 }
 
-// The other sites discard what such a gateway sends, so no viewer's history would show it.
+// The cameras' marks may hide such a gateway's error from every viewer's history.
 std::optional<std::string> find_forgotten_off(const simulator::Simulation& simulation, const AirRun& run) {
   const GatewayStatus status = get_studio_status(simulation, run);
   for (const CameraStatus& camera : status.cameras) {
-    const AirRequest* request =
-        find_off_in_force(simulation.get_scenario(), run, camera.camera_index, simulation.get_time());
+    const AirRequest* request = find_off_in_force(run, camera.camera_index, simulation.get_time());
     if (request == nullptr || camera.is_off_air) continue;
     return fmt::format("{}/{} is on the air despite the air off of {:.3f} s", status.site_name, camera.camera_index,
                        to_seconds(request->time));
@@ -150,15 +144,12 @@ std::optional<Verdict> check_air_promise(const scenario::Scenario& original_sche
   simulator::Simulation simulation(schedule);
   simulation.set_program_factory([&run](simulator::ProgramEnvironment environment) {
     environment.factory = nullptr;
-    return environment.identity.role == Role::kGateway ? create_air_gateway(std::move(environment), run)
-                                                       : create_program(std::move(environment));
+    return environment.identity.role == Role::kGateway && environment.site_index == run.studio_index
+               ? create_air_gateway(std::move(environment), run)
+               : create_program(std::move(environment));
   });
   simulation.run_until(run.requests.back().time - 1ms);
-  // Without a link, the studio can neither learn the other sites' copy of its state nor send to them.
-  const bool is_linked = std::ranges::any_of(get_studio_status(simulation, run).sites,
-                                             [](const SiteStatus& site) { return site.link.has_value(); });
-  if (const auto detail = find_forgotten_off(simulation, run); detail && is_linked)
-    return Verdict{"air.forgotten", *detail};
+  if (const auto detail = find_forgotten_off(simulation, run)) return Verdict{"air.forgotten", *detail};
   simulation.run_to_end();
   const history::RunHistory& history = simulation.collect_history();
   if (const auto leak = find_leak(schedule, run, history)) return Verdict{"air.leak", *leak};
@@ -166,7 +157,7 @@ std::optional<Verdict> check_air_promise(const scenario::Scenario& original_sche
   const bool is_stuck = run.requests.back().confirmation_time
                             ? get_studio_status(simulation, run).is_off_air
                             : find_intact_gateway(schedule, run.studio_index).has_value();
-  if (is_linked && is_stuck) {
+  if (is_stuck) {
     return Verdict{"air.stuck", fmt::format("the last air on at {} is not confirmed or not in force",
                                             schedule.sites[run.studio_index].name)};
   }

@@ -1,8 +1,8 @@
 // Runs a schedule again, with a power cut at its end, while one studio goes off and on the air, and checks the promise
 // of docs/privacy.md.
 //
-// The commands come shortly before and after the schedule's faults, and wait in a gateway that is paused. Every gateway
-// has a disk. The studio's gateways restart with an old or empty one whenever the other sites' disks hold the state.
+// The commands come shortly before and after the schedule's faults, and wait in a gateway that is paused. In half of
+// the runs the studio has site.starts_off_air, and its gateways then restart with old or empty disks.
 #pragma once
 
 #include "lab/fault_search/schedule_check.h"

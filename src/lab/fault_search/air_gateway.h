@@ -18,20 +18,18 @@ struct AirRequest {
   // The results.
   bool is_applied = false;
   std::optional<Duration> confirmation_time;
-  // When the gateway had stored it and all of its connected sites had it, whether or not its siblings had.
-  std::optional<Duration> site_confirmation_time;
-  size_t confirmed_site_count = 0;  // At that time.
 };
 
 // What outlives the gateways' processes. The simulation must have one thread.
 struct AirRun {
   size_t studio_index = 0;
+  bool starts_off_air = false;       // Of the studio.
   std::vector<AirRequest> requests;  // To the studio's gateways, in time order.
   Random random;
-  // By site index and gateway index: each content that the disk has had.
-  std::map<std::pair<size_t, uint16_t>, std::vector<ByteVector>> disks;
+  std::map<uint16_t, std::vector<AirLedger>> disks;  // By gateway index: each content that the disk has had.
 };
 
+// `environment` is that of a gateway of the studio.
 std::unique_ptr<simulator::Program> create_air_gateway(simulator::ProgramEnvironment environment, AirRun& run);
 
 }  // namespace viewcast::fault_search

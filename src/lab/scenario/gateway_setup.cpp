@@ -52,6 +52,7 @@ GatewayConfig make_gateway_config(const Scenario& scenario, size_t site_index, i
   config.site_gateways = list_addresses(site_index);
   config.uplink_capacity = BitRate::from_mbps(site.uplink_mbps * scenario.rate_scale);
   config.downlink_capacity = BitRate::from_mbps(site.downlink_mbps * scenario.rate_scale);
+  config.starts_off_air = false;
   config.deadline = from_milliseconds(scenario.deadline_ms);
   config.frames_per_second = static_cast<float>(scenario.stream.fps);
   config.policy = get_policy(scenario);

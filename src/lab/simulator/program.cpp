@@ -16,13 +16,18 @@ SocketAddress resolve_gateway_address(size_t /*observer_index*/, size_t site_ind
   return Location{static_cast<uint16_t>(site_index), static_cast<uint16_t>(gateway_index), kGatewayPort}.to_address();
 }
 
+GatewayConfig make_config(const ProgramEnvironment& environment) {
+  GatewayConfig config = make_gateway_config(*environment.scenario, environment.site_index, environment.identity.index,
+                                             resolve_gateway_address);
+  config.starts_off_air = environment.starts_off_air;
+  return config;
+}
+
 class GatewayProgram final : public Program {
  public:
   explicit GatewayProgram(ProgramEnvironment environment)
       : environment_(std::move(environment)),
-        gateway_(make_gateway_config(*environment_.scenario, environment_.site_index, environment_.identity.index,
-                                     resolve_gateway_address),
-                 *environment_.security, *environment_.sink, environment_.seed) {
+        gateway_(make_config(environment_), *environment_.security, *environment_.sink, environment_.seed) {
     gateway_.set_frame_observer(environment_.observe_frame);
     ByteVector& snapshot = *environment_.reference_snapshot;
     gateway_.set_reference_store(environment_.clock.to_local_time(environment_.workload_host.get_true_time()), snapshot,

@@ -32,7 +32,8 @@ struct ProgramEnvironment {
   std::function<void(TimePoint now, const FrameInfo& info)> observe_frame;  // For a gateway.
   ByteVector* reference_snapshot = nullptr;  // For a gateway. It outlasts a restart, as the machine's clock does.
   uint64_t seed = 0;
-  ProgramFactory factory;  // Empty for a process of the scenario.
+  ProgramFactory factory;       // Empty for a process of the scenario.
+  bool starts_off_air = false;  // For a gateway.
 };
 
 class Program {

@@ -40,7 +40,8 @@ void ClientEndpoint::receive_datagram(TimePoint now, const SocketAddress& source
 TimePoint ClientEndpoint::advance(TimePoint now) {
   const auto lock = lock_state();
   const TimePoint dial_time = update_dials(now);
-  if (is_leave_requested_ && get_identity().role == Role::kViewer) leave_gateways(now);
+  if (is_leave_requested_)
+    get_identity().role == Role::kViewer ? leave_gateways(now) : air_follower_.report_closure(now);
   has_unhandled_input_ = false;
   const TimePoint client_time = advance_client(now);
   const TimePoint transport_time = transport_.advance(now);
@@ -110,12 +111,14 @@ void ClientEndpoint::on_peer_connected(TimePoint now, PeerId peer, const Identit
   has_unhandled_input_ = true;
   gateways_.push_back(peer);
   transport_.set_heartbeat_interval(peer, kClientHeartbeatInterval);
+  if (get_identity().role != Role::kViewer) air_follower_.add_gateway(now, peer);
   on_gateway_connected(now, peer, identity.index);
 }
 
 void ClientEndpoint::on_peer_disconnected(TimePoint now, PeerId peer) {
   if (std::erase(gateways_, peer) == 0) return;
   has_unhandled_input_ = true;
+  air_follower_.remove_gateway(peer);
   on_gateway_disconnected(now, peer);
 }
 
@@ -127,6 +130,7 @@ void ClientEndpoint::on_message(TimePoint now, PeerId peer, Topic topic, ByteSpa
     const ByteVector digest = encode_message(host_.security->get_revocations().get_digest());
     for (const PeerId gateway : gateways_) transport_.set_state(now, gateway, Topic::kRevocationDigest, digest, false);
   }
+  if (topic == Topic::kAirReport) air_follower_.receive_report(now, message);
   has_unhandled_input_ = true;
   on_gateway_message(now, peer, topic, message);
 }

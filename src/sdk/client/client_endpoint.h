@@ -9,6 +9,7 @@
 
 #include "core/link/transport.h"
 #include "core/viewer/gateway_selector.h"
+#include "sdk/client/air_follower.h"
 #include "sdk/client/hosted_client.h"
 #include "sdk/client/publisher_inspection.h"
 
@@ -48,6 +49,7 @@ class ClientEndpoint : public Endpoint, protected TransportListener {
 
   [[nodiscard]] Transport& get_transport() { return transport_; }
   [[nodiscard]] const Transport& get_transport() const { return transport_; }
+  [[nodiscard]] const AirFollower& get_air_follower() const { return air_follower_; }
   [[nodiscard]] const Identity& get_identity() const;
   [[nodiscard]] bool is_gateway(PeerId peer) const;
   // Ends every session, and dials no more.
@@ -66,6 +68,7 @@ class ClientEndpoint : public Endpoint, protected TransportListener {
   ClientHost host_;
   std::mutex mutex_;
   Transport transport_;
+  AirFollower air_follower_{transport_, get_identity()};  // A viewer adds no gateway to it.
   std::vector<PeerId> gateways_;
   bool has_met_other_peer_ = false;
   bool is_dialing_ = false;

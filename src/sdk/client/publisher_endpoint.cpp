@@ -60,8 +60,7 @@ void PublisherEndpoint::set_lookahead(int64_t lookahead_us) {
   const Duration duration(lookahead_us);
   if (duration < 0us || !is_valid_clock_value(duration))
     throw InputError(fmt::format("lookahead_us = {}: expected a duration of at least 0", lookahead_us));
-  lookahead_ = {duration};
-  state_update_time_ = std::min(state_update_time_, get_time());
+  lookahead_ = duration;
 }
 
 void PublisherEndpoint::publish_frame(int64_t capture_time_us, int64_t capture_time_error_us, int64_t tick_time_us,
@@ -131,11 +130,13 @@ void PublisherEndpoint::create_frames(TimePoint now, Duration capture_error, std
                          .size = static_cast<uint32_t>(header.size() + layer.payload_size),
                          .is_keyframe = layer.is_keyframe,
                          .clock_error = capture_error};
-    get_transport().create_frame(info, header, {static_cast<const uint8_t*>(layer.payload), layer.payload_size});
+    const FramePointer frame =
+        get_transport().create_frame(info, header, {static_cast<const uint8_t*>(layer.payload), layer.payload_size});
     advice_limiter_.record_frame(now, index, info.size);
+    pictures_.record_frame(info, lookahead_, kInitialRetentionTime);
+    if (get_air_follower().is_informed()) apply_air_state(*frame);
   }
   layers_.record_sent_frame(frame_number, layers);
-  if (get_grant().is_off_air) ++envelope_.private_frame_count;
   if (state_.needs_receipt) unacknowledged_frames_.add_frame(frame_number, envelope_.layer_count);
 }
 
@@ -178,7 +179,7 @@ viewcast_publisher_status PublisherEndpoint::get_status() const {
           .has_grid = aligner_.has_shared_grid() || clock_.find_grid(now),
           .is_replaced = is_replaced_,
           .requested_layer_count = requested_layer_count,
-          .is_off_air = get_grant().is_off_air};
+          .is_off_air = is_connected() && get_air_follower().is_informed() && get_air_follower().is_off_air()};
 }
 
 void PublisherEndpoint::on_gateway_connected(TimePoint now, PeerId gateway, uint16_t gateway_index) {
@@ -238,8 +239,6 @@ TimePoint PublisherEndpoint::send_camera_state(TimePoint now) {
   state_.sensor_period_s = is_rig ? static_cast<float>(exposures.get_period_s()) : 0;
   for (const GatewayState& gateway : selector_.get_gateways()) {
     get_transport().set_state(now, gateway.peer, Topic::kCameraState, encode_message(state_), is_urgent);
-    if (lookahead_)
-      get_transport().set_state(now, gateway.peer, Topic::kCameraLookahead, encode_message(*lookahead_), true);
   }
   state_update_time_ = now + kClientHeartbeatInterval;
   return state_update_time_;
@@ -259,18 +258,29 @@ void PublisherEndpoint::send_new_frames(TimePoint now, const GatewayState& activ
     // A gateway that hands over forwards the frames that it has.
     if (!active.role.is_handover) sent_capture_time_ = kDistantPast;
   }
-  if (sent_capture_time_ == capture_time_) return;
+  if (sent_capture_time_ == capture_time_ || !get_air_follower().is_informed()) return;
   const TrackDescriptor descriptor{.layer_count = static_cast<uint8_t>(state_.layer_utilities.size())};
   for (uint8_t layer = 0; layer < descriptor.layer_count; ++layer) {
     for (const FramePointer& frame : transport.get_cached_frames(make_track_id(stream_, layer))) {
       if (frame->get_info().capture_time <= sent_capture_time_) continue;
       const TimePoint deadline = frame->get_info().capture_time + deadline_;
       if (deadline < now) continue;
+      apply_air_state(*frame);
       transport.send_frame(now, destination_, frame,
                            {.arrival_deadline = deadline, .arrival_target = deadline, .descriptor = descriptor});
     }
   }
   sent_capture_time_ = capture_time_;
+}
+
+void PublisherEndpoint::apply_air_state(Frame& frame) {
+  const FrameInfo& info = frame.get_info();
+  const AirFollower& air = get_air_follower();
+  if (!air.is_private(pictures_.find_oldest_picture_time(info))) return;
+  if (!info.is_private && info.track.layer == 0) ++envelope_.private_frame_count;
+  frame.mark_private();
+  // Only its decode chain keeps this layer private.
+  if (!air.is_private(info.capture_time - info.clock_error - lookahead_)) layers_.record_request({.track = info.track});
 }
 
 void PublisherEndpoint::update_advice_limits(TimePoint now, PeerId gateway) {

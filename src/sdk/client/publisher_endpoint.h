@@ -59,6 +59,7 @@ class PublisherEndpoint final : public ClientEndpoint {
   // Returns the time of the next update.
   TimePoint send_camera_state(TimePoint now);
   void send_new_frames(TimePoint now, const GatewayState& active);
+  void apply_air_state(Frame& frame);
   void update_advice_limits(TimePoint now, PeerId gateway);
   void follow_grid(TimePoint now);
 
@@ -67,7 +68,8 @@ class PublisherEndpoint final : public ClientEndpoint {
   PublisherClock clock_{get_transport(), selector_};
   CaptureAligner aligner_;
   CameraState state_;  // As the gateways were last told.
-  std::optional<CameraLookahead> lookahead_;
+  Duration lookahead_{};
+  PictureHistory pictures_;
   TimePoint state_update_time_ = kDistantPast;
   PublisherLayers layers_;
   AdviceLimiter advice_limiter_{state_.layer_utilities.size()};

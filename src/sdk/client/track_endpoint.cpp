@@ -37,7 +37,7 @@ TrackEndpoint::TrackEndpoint(const ClientHost& host, const viewcast_track_client
     const DataPublication publication{.descriptor = make_descriptor(identity, options),
                                       .epoch = static_cast<uint32_t>(Random(host.seed).draw_bits()),
                                       .start_time = get_time()};
-    publisher_ = std::make_unique<TrackPublisher>(publication, get_transport(), clock_);
+    publisher_ = std::make_unique<TrackPublisher>(publication, get_transport(), clock_, get_air_follower());
   } else {
     throw InputError("a track client needs a track's credential to publish, or a viewer's to subscribe");
   }

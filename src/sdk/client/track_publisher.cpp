@@ -22,10 +22,12 @@ constexpr Duration kIdleReportDelay = 250ms;
 
 }  // namespace
 
-TrackPublisher::TrackPublisher(DataPublication publication, Transport& transport, const PublisherClock& clock)
+TrackPublisher::TrackPublisher(DataPublication publication, Transport& transport, const PublisherClock& clock,
+                               const AirFollower& air)
     : publication_(std::move(publication)),
       transport_(transport),
       clock_(clock),
+      air_(air),
       retention_time_(kInitialRetentionTime) {
   if (const auto error = publication_.descriptor.find_error()) throw InputError(*error);
 }
@@ -63,12 +65,17 @@ void TrackPublisher::receive_grant(PeerId gateway, ByteSpan value) {
 
 void TrackPublisher::receive_repair_request(TimePoint now, PeerId gateway, ByteSpan bytes) {
   std::optional<DataRepairRequest> request = parse_repair_request(bytes);
-  if (!request || request->epoch != publication_.epoch) return;
+  if (!request || request->epoch != publication_.epoch || !air_.is_informed()) return;
   for (DataRepair& repair : history_.answer_request(now, std::move(*request))) {
+    if (repair.packet) apply_air_state(*repair.packet);
     // A message that was published without a gateway has no stamp yet.
     if (repair.packet && repair.packet->site_stamp.clock_id == 0) stamp_packet(now, *repair.packet);
     transport_.send_event(now, gateway, Topic::kDataRepair, encode_message(repair), /*is_redundant=*/false);
   }
+}
+
+void TrackPublisher::apply_air_state(DataPacket& packet) const {
+  packet.is_private |= air_.is_private(packet.capture_time - packet.clock_error);
 }
 
 void TrackPublisher::stamp_packet(TimePoint now, DataPacket& packet) const {
@@ -111,9 +118,8 @@ std::optional<std::string> TrackPublisher::queue_message(TimePoint now, ByteSpan
                       .fragment_count = fragment_count,
                       .capture_time = capture_time,
                       .clock_error = capture_error,
-                      .payload = {fragment.begin(), fragment.end()},
-                      .last_private_sequence = last_private_sequence_};
-    if (packet.is_private) last_private_sequence_ = last_sequence_;
+                      .payload = {fragment.begin(), fragment.end()}};
+    if (air_.is_informed()) apply_air_state(packet);
     stamp_packet(now, packet);
     history_.add_packet(packet);
     if (!is_late) packets_.push_back(std::move(packet));
@@ -147,7 +153,7 @@ uint64_t TrackPublisher::count_unacknowledged_messages() const {
 TimePoint TrackPublisher::send_packets(TimePoint now) {
   remove_expired_packets(now);
   auto gateways = gateways_ | std::views::filter([](const auto& entry) { return entry.second.grant.error.empty(); });
-  if (gateways.empty()) return kNever;
+  if (gateways.empty() || !air_.is_informed()) return kNever;
   TimePoint next_time = queue_idle_report(now);
   next_time = std::min(next_time, send_new_packets(now));
   for (auto& [peer, gateway] : gateways) next_time = std::min(next_time, resend_packets(now, peer, gateway));
@@ -160,7 +166,6 @@ TimePoint TrackPublisher::queue_idle_report(TimePoint now) {
   DataPacket report = make_idle_report(last_sequence_);
   report.track = publication_.descriptor.get_id();
   if (find_grant(admitting_gateway_) == nullptr) return idle_report_time_;
-  report.last_private_sequence = last_private_sequence_;
   report.epoch = publication_.epoch;
   report.packet_number = ++last_packet_number_;
   report.capture_time = now;
@@ -172,6 +177,9 @@ TimePoint TrackPublisher::send_new_packets(TimePoint now) {
   for (size_t count = 0; !packets_.empty(); packets_.pop_front(), ++count) {
     if (count == kMaxBurstPacketCount) return now + kBurstInterval;
     DataPacket& packet = packets_.front();
+    apply_air_state(packet);
+    packet.last_private_sequence = last_private_sequence_;
+    if (packet.is_private) last_private_sequence_ = std::max(last_private_sequence_, packet.sequence);
     stamp_packet(now, packet);
     const SentPacket& sent =
         sent_packets_[packet.packet_number] = {packet.capture_time, packet.sequence, encode_message(packet)};

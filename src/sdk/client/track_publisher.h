@@ -11,6 +11,7 @@
 #include <set>
 
 #include "core/wire/data_messages.h"
+#include "sdk/client/air_follower.h"
 #include "sdk/client/publisher_clock.h"
 #include "sdk/client/track_history.h"
 #include "sdk/client/track_rate_limiter.h"
@@ -20,7 +21,8 @@ namespace viewcast {
 class TrackPublisher {
  public:
   // Throws InputError for an invalid descriptor.
-  TrackPublisher(DataPublication publication, Transport& transport, const PublisherClock& clock);
+  TrackPublisher(DataPublication publication, Transport& transport, const PublisherClock& clock,
+                 const AirFollower& air);
 
   void add_gateway(TimePoint now, PeerId gateway);
   void remove_gateway(PeerId gateway);
@@ -55,6 +57,7 @@ class TrackPublisher {
     ByteVector bytes;
   };
 
+  void apply_air_state(DataPacket& packet) const;
   void stamp_packet(TimePoint now, DataPacket& packet) const;
   void remove_expired_packets(TimePoint now);
   // These three return the time of their next call.
@@ -65,6 +68,7 @@ class TrackPublisher {
   DataPublication publication_;
   Transport& transport_;
   const PublisherClock& clock_;
+  const AirFollower& air_;
   std::set<PeerId> connected_gateways_;
   std::map<PeerId, Gateway> gateways_;        // Those that have answered.
   PeerId admitting_gateway_ = PeerId::kNone;  // The last one of record_admission.

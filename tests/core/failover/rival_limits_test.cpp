@@ -3,7 +3,6 @@
 #include <gtest/gtest.h>
 
 #include "core/gateway/gateway_network.h"
-#include "core/privacy/air_switch.h"
 #include "core/viewer/gateway_selector.h"
 
 namespace viewcast::gateway_test {
@@ -15,14 +14,13 @@ class RivalLimitsTest : public testing::Test {
   // A client's sessions by gateway index. It has none with a gateway that it does not reach.
   using Sessions = std::map<uint16_t, ScriptedPeer*>;
 
-  void start_sites(const std::vector<uint16_t>& gateway_counts, bool starts_off_air = false) {
+  void start_sites(const std::vector<uint16_t>& gateway_counts) {
     network_.is_reachable = [this](const auto& source, const auto& destination) {
       return !cut_paths_.contains({source, destination});
     };
     for (size_t site_index = 0; site_index < gateway_counts.size(); ++site_index) {
       for (uint16_t index = 0; index < gateway_counts[site_index]; ++index) {
         GatewayConfig config = make_config(site_index, index, gateway_counts[site_index]);
-        config.starts_off_air = starts_off_air && site_index == 0;
         if (site_index > 0) config.peers = {{.addresses = {make_address(0, 0)}}};
         sites_[site_index].push_back(&network_.start_gateway(site_index, config));
       }
@@ -120,30 +118,6 @@ TEST_F(RivalWithoutCamerasTest, SiteUsesTheRelay) {
 TEST_F(RivalWithoutCamerasTest, ExpectedFailureSiteKeepsTheRivalIfItHasMoreViewers) {
   start_sites({2, 1, 1});
   EXPECT_TRUE(has_link_to_rival_without_cameras(/*has_more_viewers=*/true));
-}
-
-class InitialOffTest : public RivalLimitsTest {
- protected:
-  // Gives `air on` to gateway 0, while site 1 follows gateway 1, which stays off the air.
-  bool is_ineffective_on_confirmed() {
-    start_sites({2, 1}, /*starts_off_air=*/true);
-    cut_siblings();
-    GatewayNode& node = *sites_[0][0];
-    AirSwitch& air_switch = node.gateway.get_air_switch();
-    const AirReceipt receipt = air_switch.apply_command(node.get_time(), false, std::nullopt);
-    for (Duration elapsed{}; elapsed < kAirConfirmationTimeout; elapsed += 100ms) {
-      network_.run_for(100ms);
-      if (const auto bytes = air_switch.take_unsaved_bytes()) air_switch.mark_stored(node.get_time(), *bytes);
-    }
-    GatewayNode& sibling = *sites_[0][1];
-    EXPECT_EQ(get_linked_index(1), 1);
-    EXPECT_FALSE(sibling.gateway.get_air_switch().may_leave_site(PeerId::kNone, 0, sibling.get_time()));
-    return air_switch.get_confirmation(receipt).is_complete();
-  }
-};
-
-TEST_F(InitialOffTest, IneffectiveOnIsNotConfirmed) {
-  EXPECT_FALSE(is_ineffective_on_confirmed());
 }
 
 class RemoteSiteTest : public RivalLimitsTest {

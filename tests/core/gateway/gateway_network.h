@@ -39,7 +39,8 @@ inline GatewayConfig make_config(size_t site_index, uint16_t gateway_index = 0, 
                                   .cameras = {{.horizontal_fov_radians = 1, .vertical_fov_radians = 1}}},
                        .gateway_index = gateway_index,
                        .uplink_capacity = BitRate::from_mbps(20),
-                       .downlink_capacity = BitRate::from_mbps(20)};
+                       .downlink_capacity = BitRate::from_mbps(20),
+                       .starts_off_air = false};
   for (size_t index = 0; index < gateway_count; ++index)
     config.site_gateways.push_back(make_address(site_index, index));
   config.public_addresses = config.site_gateways;
@@ -157,6 +158,15 @@ class GatewayNetwork {
     return peer;
   }
 
+  template <typename NodeType, typename... Settings>
+  NodeType& add_node(const SocketAddress& address, const Settings&... settings) {
+    auto node = std::make_unique<NodeType>(address, settings..., ++seed_);
+    node->true_time = now_;
+    NodeType& result = *node;
+    nodes_[address] = std::move(node);
+    return result;
+  }
+
   void kill_node(const Node& node) { nodes_.erase(SocketAddress(node.address)); }
 
   void run_for(Duration duration) {
@@ -186,15 +196,6 @@ class GatewayNetwork {
     SocketAddress destination;
     ByteVector bytes;
   };
-
-  template <typename NodeType, typename... Settings>
-  NodeType& add_node(const SocketAddress& address, const Settings&... settings) {
-    auto node = std::make_unique<NodeType>(address, settings..., ++seed_);
-    node->true_time = now_;
-    NodeType& result = *node;
-    nodes_[address] = std::move(node);
-    return result;
-  }
 
   void deliver_packet(Packet& packet) {
     const auto entry = nodes_.find(packet.destination);

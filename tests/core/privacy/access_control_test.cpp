@@ -179,23 +179,6 @@ TEST_F(AccessControlTest, AViewerCannotStateItsOwnOrigin) {
   EXPECT_EQ(node_.get_drop_count("unauthorized_message"), 1);
 }
 
-TEST_F(AccessControlTest, AnOutsideViewerWaitsForAnotherSitesCopyOfTheAirStateAfterARestart) {
-  node_.gateway.get_air_switch().apply_command(node_.get_time(), /*is_off_air=*/true, std::nullopt);
-  network_.run_for(100ms);
-  const GatewayNode& restarted_node = network_.start_gateway(0, make_config(0));
-  const auto is_reachable = std::exchange(network_.is_reachable, [](const SocketAddress& source, const SocketAddress&) {
-    return source.ip != make_address(1, 0).ip;
-  });
-  cameras_[0] = &network_.connect_peer(restarted_node, {Role::kCamera, "site0"});
-  ScriptedPeer& viewer = network_.connect_peer(restarted_node, {Role::kViewer, "site0", 0, "guest"}, kPublicHost);
-  network_.run_for(500ms);
-  viewer.send_state(Topic::kViewRequest, ViewRequest{.view_id = 1, .ranking = {make_stream(0, 0)}});
-  EXPECT_EQ(count_frames(viewer, 25)[0], 0);
-  network_.is_reachable = is_reachable;
-  EXPECT_EQ(count_frames(viewer, 40)[0], 0);
-  EXPECT_EQ(get_cause(viewer, 0), RefusalCause::kOffAir);
-}
-
 TEST_F(AccessControlTest, ALimitedViewerGetsOnlyTheStreamsAndLayoutsOfItsSites) {
   ScriptedPeer& unlimited_viewer = connect_viewer(node_.address);
   ScriptedPeer& viewer = connect_viewer(node_.address, {.site_names = {"SITE1"}});

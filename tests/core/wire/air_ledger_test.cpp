@@ -57,7 +57,8 @@ TEST(AirLedgerTest, SizeIsBoundedAndAForgottenOffCanBeEndedAgain) {
   AirLedger ledger;
   ledger.add_off_command(1, {2, true});
   AirLedger old_copy = ledger;
-  for (uint64_t issuer_id = 2; issuer_id < 200; ++issuer_id) ledger.add_off_command(issuer_id, {2, true});
+  for (uint64_t issuer_id = 2; issuer_id < AirLedger::kMaxEndedIssuerCount + 100; ++issuer_id)
+    ledger.add_off_command(issuer_id, {2, true});
   ledger.add_on_command(std::nullopt);
   EXPECT_EQ(ledger.issuers.size(), AirLedger::kMaxEndedIssuerCount);
   ASSERT_TRUE(ledger.merge_ledger(old_copy));

@@ -4,7 +4,6 @@
 
 #include "core/base/xxhash.h"
 #include "core/gateway/gateway_network.h"
-#include "platform/files/birth_time.h"
 #include "platform/files/read_file.h"
 #include "platform/files/write_file.h"
 #include "support/temporary_directory.h"
@@ -58,8 +57,6 @@ class AirFileTest : public testing::Test {
     start_site(2);
   }
 
-  void simulate_reboot() { replace_trailer(fmt::format("\nviewcast origin earlier {}\n", read_birth_time_ns(path_))); }
-
   TemporaryDirectory directory_;
   std::filesystem::path path_ = directory_.get_path() / "site0-gateway-0.air";
   AirFileOwner owner_{"10.0.0.1:7400", "/a/gateway.toml"};
@@ -71,87 +68,15 @@ class AirFileTest : public testing::Test {
 
 TEST_F(AirFileTest, ARestartOfTheProcessNeedsNoPeer) {
   start_gateway();
-  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
   EXPECT_FALSE(node_->get_status().is_off_air);
 }
 
-TEST_F(AirFileTest, AfterARebootOutsideViewersWaitForOneAnswer) {
-  simulate_reboot();
-  for (int start_count = 0; start_count < 2; ++start_count) {
-    start_gateway();
-    EXPECT_TRUE(get_air_switch().refuses_outside_viewers());
-    EXPECT_FALSE(node_->get_status().is_off_air);
-  }
-  const GatewayNode& peer = network_.start_gateway(1, make_config(1));
-  network_.run_for(2s);
-  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
-  network_.kill_node(peer);
-  start_gateway();
-  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
-}
-
-TEST_F(AirFileTest, AFileWithoutATrailerNeedsAnAnswerOrAnOn) {
-  replace_trailer("");
-  start_gateway();
-  EXPECT_TRUE(get_air_switch().refuses_outside_viewers());
-  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/false, {});
-  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
-  start_gateway();
-  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
-}
-
-TEST_F(AirFileTest, ASiteWithoutPeersIsOnTheAirAfterAReboot) {
-  config_.peers.clear();
-  simulate_reboot();
-  start_gateway();
-  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
-  EXPECT_FALSE(node_->get_status().is_off_air);
-}
-
-TEST_F(AirFileTest, AnIsolationOutlastsRestartsUntilAnOn) {
-  config_.peers.clear();
-  start_gateway();
-  get_air_switch().set_isolated(true);
-  file_->advance(node_->get_time());
-  for (int start_count = 0; start_count < 2; ++start_count) {
-    start_gateway();
-    EXPECT_TRUE(get_air_switch().refuses_outside_viewers());
-    file_->advance(node_->get_time());
-  }
-  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/false, {});
-  start_gateway();
-  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
-}
-
-TEST_F(AirFileTest, AGatewayThatRestartsAsItIsCutOffIsIsolatedUntilItHasContact) {
-  config_.site_gateways = make_config(0, 0, 2).site_gateways;
-  const GatewayNode& peer = network_.start_gateway(1, make_config(1));
-  start_gateway();
-  file_->advance(node_->get_time());
-  ASSERT_FALSE(get_air_switch().refuses_outside_viewers());
-  network_.kill_node(peer);
-  start_gateway();
-  EXPECT_TRUE(get_air_switch().refuses_outside_viewers());
-  network_.start_gateway(1, make_config(1));
-  network_.run_for(3s);
-  EXPECT_FALSE(get_air_switch().refuses_outside_viewers());
-}
-
-TEST_F(AirFileTest, ASiteThatIsRenamedWithANewAddressKeepsItsOff) {
-  start_site(0);
-  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, {});
-  owner_.address = "10.0.0.2:7400";
-  start_site(2);
-  EXPECT_TRUE(node_->get_status().is_off_air);
-}
-
-// A known issue: expect true once it is fixed.
-TEST_F(AirFileTest, ExpectedFailureANewNameAddressAndPathEndAnOff) {
+TEST_F(AirFileTest, ANewNameAddressAndPathKeepAnOff) {
   start_site(0);
   get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, {});
   owner_ = {"10.0.0.2:7400", "/b/gateway.toml"};
   start_site(2);
-  EXPECT_FALSE(node_->get_status().is_off_air);
+  EXPECT_TRUE(node_->get_status().is_off_air);
 }
 
 TEST_F(AirFileTest, AnUnreadableFileOfAnEarlierNameCountsAsAnOffUntilAnOn) {
@@ -171,15 +96,6 @@ TEST_F(AirFileTest, AnUnreadableFileOfAPeerIsIgnored) {
   std::filesystem::create_directory(path_);
   owner_.peer_sites = {make_site_id(make_site_name(0))};
   start_site(2);
-  EXPECT_FALSE(node_->get_status().is_off_air);
-}
-
-TEST_F(AirFileTest, AServiceThatIsRenamedWithItsUpgradeKeepsItsOffUntilAnOn) {
-  owner_.owns_directory = true;
-  upgrade_with_rename();
-  EXPECT_TRUE(node_->get_status().is_off_air);
-  get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/false, {});
-  start_site(3);
   EXPECT_FALSE(node_->get_status().is_off_air);
 }
 
@@ -210,45 +126,6 @@ TEST_F(AirFileTest, ASiteThatReturnsToAnEarlierNameAtANewAddressKeepsItsOff) {
   EXPECT_FALSE(node_->get_status().is_off_air);
 }
 
-TEST_F(AirFileTest, AGatewaysOwnRevocationOutlastsItsCredentialOnlyIfAPeerCanAnswer) {
-  for (const bool has_peer : {false, true}) {
-    config_.peers.resize(has_peer ? 1 : 0, {make_site_name(1), {make_address(1, 0)}});
-    start_gateway();
-    const std::array serials = {get_simulated_serial({.site_name = "site0"})};
-    node_->gateway.update_revocation_list(node_->get_time(), make_simulated_revocation_list(1, serials));
-    network_.run_for(100ms);
-    ASSERT_TRUE(get_air_switch().refuses_outside_viewers());
-    file_->advance(node_->get_time());
-    start_gateway();
-    EXPECT_EQ(get_air_switch().refuses_outside_viewers(), has_peer);
-  }
-}
-
-TEST_F(AirFileTest, ARefusalOutlastsRestartsUntilAnAnswerOrANewCredential) {
-  const auto is_off_confirmed = [&] {
-    return get_air_switch().get_confirmation({.is_off_air = true}).is_confirmed_by_peers();
-  };
-  for (const bool is_renewed : {true, false}) {
-    GatewayNode& peer = network_.start_gateway(1, make_config(1));
-    const std::array serials = {get_simulated_serial({.site_name = "site0"})};
-    peer.gateway.update_revocation_list(peer.get_time(), make_simulated_revocation_list(1, serials));
-    start_gateway();
-    network_.kill_node(peer);
-    for (int start_count = 0; start_count < 2; ++start_count) {
-      file_->advance(node_->get_time());
-      start_gateway();
-      EXPECT_FALSE(is_off_confirmed());
-    }
-    if (is_renewed) {
-      owner_.serial = CredentialSerial{2};
-    } else {
-      network_.start_gateway(1, make_config(1));
-    }
-    start_gateway();
-    EXPECT_TRUE(is_off_confirmed());
-  }
-}
-
 TEST_F(AirFileTest, ARenamedSiteKeepsItsOffCommandsUntilAnOn) {
   start_site(0);
   get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, 3);
@@ -272,10 +149,14 @@ TEST_F(AirFileTest, TheFileOfASitesEarlierNameKeepsItsOff) {
   EXPECT_TRUE(node_->get_status().is_off_air);
 }
 
-TEST_F(AirFileTest, ASiteAtAnotherAddressIgnoresTheFile) {
+TEST_F(AirFileTest, ASiteThatSharesTheDirectoryIgnoresTheOtherSitesOff) {
+  const AirFileOwner first_owner = owner_;
+  const AirFileOwner second_owner = owner_ = {"10.0.0.1:740", "/b/gateway.toml"};
+  start_site(2);
+  owner_ = first_owner;
   start_site(0);
   get_air_switch().apply_command(node_->get_time(), /*is_off_air=*/true, {});
-  owner_ = {"10.0.0.1:740", "/b/gateway.toml"};
+  owner_ = second_owner;
   start_site(2);
   EXPECT_FALSE(node_->get_status().is_off_air);
   start_site(0);

@@ -106,7 +106,7 @@ TEST(Watchers, OmitAnOutsideListenerThatTheGatewayRefuses) {
   for (const bool is_outside : {true, false})
     status.gateway.viewers.push_back({.is_outside = is_outside, .data_tracks = {{make_site_id("a"), "music"}}});
   EXPECT_EQ(list_watchers(status).size(), 2);
-  status.gateway.refuses_outside_viewers = true;
+  status.gateway.is_off_air = true;
   EXPECT_THAT(list_watchers(status), ElementsAre(testing::Field(&Watcher::is_outside, false)));
 }
 

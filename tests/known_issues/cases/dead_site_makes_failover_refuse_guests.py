@@ -27,4 +27,4 @@ def check_delivery():
     return log.check_recent_delivery(["a/0"])
 
 
-run_case(check_delivery, expected_failure="intermittent")
+run_case(check_delivery)

@@ -9,4 +9,4 @@ import os
 from harness.case import run_case
 from harness.old_air_state import check_old_air_state
 
-run_case(lambda: check_old_air_state(os.link, os.replace), expected_failure="intermittent")
+run_case(lambda: check_old_air_state(os.link, os.replace))

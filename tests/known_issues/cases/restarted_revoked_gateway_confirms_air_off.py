@@ -1,14 +1,14 @@
 """Site a's only gateway has no `[[peers]]`, so only site b dials. It is revoked through b (control: it is not). Then b
 stops, and a's gateway restarts.
 
-Expected: `air off` at the revoked gateway fails, because its replacement would never hear of it.
+Expected: `air off` at that gateway fails, or it holds when a replacement starts with an empty disk.
 """
 
 import shutil
 import signal
 import time
 
-from harness.case import IS_CONTROL, run_case, run_viewcast
+from harness.case import IS_CONTROL, run_case, run_viewcast, wait_for_precondition
 from harness.wan_space import WanSpace
 
 
@@ -18,22 +18,27 @@ def check_confirmation():
     space.add_site("b", peers=["a"], is_public=False)
     space.start_sites()
     space.start_cameras("a")
-    space.open_viewer("b", ["a/0"]).require_frames("a/0")
+    log = space.open_viewer("b", ["a/0"])
+    log.require_frames("a/0")
     if not IS_CONTROL:
         run_viewcast("credential", "revoke", "space", "gateway", "a/0")
         shutil.copy("space/revocations.crl", "b-0")
     time.sleep(5)
     space.stop_process("b-0")
-    exit_codes = []
-    for is_restart in False, True:
-        if is_restart:
-            space.stop_process("a-0", signal.SIGKILL)
-            space.start_gateway("a", 0)
-            time.sleep(3)
-        url = f"http://127.0.0.1:{space.get_http_port('a', 0)}"
-        exit_codes.append(run_viewcast("air", "off", url, check=False).returncode)
-    expected_codes = [0, 0] if IS_CONTROL else [1, 1]
-    return exit_codes == expected_codes, f"exit codes {expected_codes}", exit_codes
+    space.stop_process("a-0", signal.SIGKILL)
+    space.start_gateway("a", 0)
+    time.sleep(5)
+    exit_code = run_viewcast("air", "off", f"http://127.0.0.1:{space.get_http_port('a', 0)}", check=False).returncode
+    space.stop_process("a-0", signal.SIGKILL)
+    shutil.rmtree("a-0")
+    if not IS_CONTROL:
+        run_viewcast("credential", "issue", "space", "gateway", "a/0")
+    space.start_gateway("a", 0)
+    space.start_gateway("b", 0)
+    wait_for_precondition(lambda: log.count_frames("a/0", 1) or log.statuses["a/0"] == "offline/off_air", "a link")
+    time.sleep(5)
+    frame_count = log.count_frames("a/0", 6)
+    return exit_code != 0 or frame_count == 0, "a failed command, or no frame", f"{exit_code} and {frame_count} frames"
 
 
 run_case(check_confirmation)

@@ -25,4 +25,4 @@ def check_confirmation():
     return result.returncode == 1, "exit code 1", result.returncode
 
 
-run_case(check_confirmation, expected_failure="intermittent")
+run_case(check_confirmation)

@@ -16,16 +16,16 @@ def start_gateway():
 
 def check_old_air_state(save_file, restore_file):
     """Both functions take a source path and a destination path. The control restores nothing."""
-    write_bundles(format_site("nyc", [7400]))
+    write_bundles(format_site("nyc", [7400], "# starts_off_air has its default."))
     gateway = start_gateway()
     run_viewcast("air", "on", URL)
     path = wait_for_precondition(lambda: next(Path().rglob("*.air"), None), "a state file")
     save_file(path, "backup")
-    run_viewcast("air", "off", URL)
+    run_viewcast("air", "off", URL, "--absent", "all")
     gateway.terminate()
     gateway.wait()
     if not IS_CONTROL:
         restore_file("backup", path)
     start_gateway()
-    state = run_viewcast("air", "show", URL).stdout.strip()
+    state = run_viewcast("air", "show", URL).stdout.splitlines()[0]
     return state == "the site is off the air", "the site is off the air", state

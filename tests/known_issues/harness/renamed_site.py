@@ -15,11 +15,12 @@ def run_air_command(site, command):
     Path("gateway.toml").write_text(
         f'[gateway]\nlisten = "{GATEWAY_ADDRESS}"\nstate_directory = "state"\n'
         f'credential = "{get_credential(site, "gateway-0")}"\n'
-        f'[site]\nname = "{site}"\nuplink_mbps = 200\ndownlink_mbps = 200\n[http]\nlisten = "{URL}"\n{TIME_TABLE}'
+        f'[site]\nname = "{site}"\nuplink_mbps = 200\ndownlink_mbps = 200\nstarts_off_air = false\n'
+        f'[http]\nlisten = "{URL}"\n{TIME_TABLE}'
     )
     gateway = start_process([VIEWCAST, "gateway", "gateway.toml"], "gateway.log")
     wait_for_precondition(lambda: run_viewcast("air", "show", URL, check=False).returncode == 0, "a listener")
-    output = run_viewcast("air", command, URL).stdout.strip()
+    output = run_viewcast("air", command, URL, *([] if command == "show" else ["--absent", "all"])).stdout.strip()
     gateway.terminate()
     gateway.wait()
     return output

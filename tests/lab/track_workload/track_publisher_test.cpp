@@ -15,10 +15,12 @@ TEST(TrackPublisherTest, CountsTheMessagesThatNoGatewayHasAcknowledged) {
   const DataTrackDescriptor descriptor{"site0", "cues", "", 64'000, 50};
   const GatewaySelector selector;
   const PublisherClock clock(peer.transport, selector);
-  TrackPublisher publisher({.descriptor = descriptor}, peer.transport, clock);
+  AirFollower air(peer.transport, peer.security->get_identity());
+  TrackPublisher publisher({.descriptor = descriptor}, peer.transport, clock, air);
   publisher.add_gateway(peer.get_time(), peer.gateway);
   viewer.send_state(Topic::kDataRequest, DataRequest{{descriptor.get_id()}});
   network.run_for(3s);
+  air.receive_report(peer.get_time(), peer.messages.at(Topic::kAirReport));
 
   const auto publish_message = [&](size_t size) {
     EXPECT_FALSE(publisher.queue_message(peer.get_time(), ByteVector(size), peer.get_time(), 0us));

@@ -6,7 +6,20 @@ const COMMAND_TIMEOUT_MS = 10_000;
 /** An `off` that reaches the gateway this soon after the click on an `on` is concurrent with it. */
 const CONCURRENCY_WINDOW_MS = 100;
 
+/** Only a gateway's answer has such a tag. A compressing proxy makes it weak. */
+const AIR_ENTITY_TAG_PATTERN = /^(?:W\/)?("air-.*")$/;
+
 export class TokenError extends Error {}
+
+/** Whether `stateLine`, such as "the site is on the air; camera 3 is off the air", shows the command at `path` in force. */
+function statesCommand(stateLine: string, path: string): boolean {
+  const [setting, cameraIndex] = path.split("/").slice(2);
+  const [siteClause, ...cameraClauses] = stateLine.split("; ");
+  const hasSiteSetting = siteClause === `the site is ${setting} the air`;
+  if (cameraIndex === undefined) return hasSiteSetting && cameraClauses.length === 0;
+  const cameraClause = cameraClauses.find((clause) => clause.startsWith(`camera ${cameraIndex} `));
+  return cameraClause ? cameraClause.endsWith(` is ${setting} the air`) : hasSiteSetting;
+}
 
 export class StatusSource {
   siteUrls: string[] = [];
@@ -35,33 +48,44 @@ export class StatusSource {
     const headers: Record<string, string> = path.startsWith("api/air/on")
       ? { "If-Match": await this.#fetchEntityTag() }
       : {};
-    await this.#sendAirRequest("PUT", path, headers);
+    const { response } = await this.#sendAirRequest("PUT", path, headers);
+    const [stateLine = ""] = (await response.text()).split("\n");
+    if (!statesCommand(stateLine, path)) throw new Error(`the gateway reports "${stateLine}"`);
   }
 
   /** However late an `on` with the returned tag arrives, it cannot end an `off` that was given after this call began. */
   async #fetchEntityTag(): Promise<string> {
     const startTimeMs = performance.now();
-    const { headers } = await this.#sendAirRequest("GET", "api/air", {});
+    const { response, entityTag } = await this.#sendAirRequest("GET", "api/air", {});
     const elapsedMs = performance.now() - startTimeMs;
-    if (elapsedMs > Math.max(CONCURRENCY_WINDOW_MS, Number(headers.get("Last-Off-Age-Ms") ?? Infinity))) {
+    if (elapsedMs > Math.max(CONCURRENCY_WINDOW_MS, Number(response.headers.get("Last-Off-Age-Ms") ?? Infinity))) {
       throw new Error("not applied: an `air off` came while this command waited for the gateway");
     }
-    return headers.get("ETag") ?? '""';
+    return entityTag;
   }
 
-  async #sendAirRequest(method: string, path: string, headers: Record<string, string>): Promise<Response> {
+  async #sendAirRequest(
+    method: string,
+    path: string,
+    headers: Record<string, string>,
+  ): Promise<{ response: Response; entityTag: string }> {
     const response = await fetch(path, {
       method,
       headers: { ...makeAuthorizationHeaders(this.token), ...headers },
       cache: "no-store",
+      redirect: "manual",
       signal: AbortSignal.timeout(COMMAND_TIMEOUT_MS),
     }).catch(() => {
       const warning = path.startsWith("api/air/off") ? ", and the command may still act later" : "";
       const advice = this.#workingUrl === location.origin ? "" : `. Use ${this.#workingUrl}/dashboard`;
       throw new Error(`${location.origin} does not answer${warning}${advice}`);
     });
-    if (!response.ok) throw new Error((await response.text()).trim());
-    return response;
+    if (response.type === "opaqueredirect")
+      throw new Error("a proxy redirected the request. Reload the page to sign in");
+    if (!response.ok) throw new Error((await response.text()).trim().split("\n")[0]);
+    const entityTag = AIR_ENTITY_TAG_PATTERN.exec(response.headers.get("ETag") ?? "")?.[1];
+    if (!entityTag) throw new Error(`the answer of ${location.origin} is not that of a gateway`);
+    return { response, entityTag };
   }
 
   async #fetchText(path: string): Promise<string> {

@@ -1,0 +1,54 @@
+// The two decisions behind the off-air promise, as pure functions: who may be sent a source's data, and when a command
+// counts as confirmed.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/wire/air_replica.h"
+
+namespace viewcast {
+
+enum class Recipient : uint8_t {
+  kInsideViewer,
+  kOutsider,  // A viewer outside the studio, or another site's gateway.
+};
+
+// For the gateway's own site. `status` is the gateway's view of the source, and is_private the mark on the data. Either
+// one keeps the data inside, so an `off` holds while the gateway or the publisher knows of it.
+constexpr bool may_deliver(AirStatus status, bool is_private, Recipient recipient) {
+  return recipient == Recipient::kInsideViewer || (status == AirStatus::kOn && !is_private);
+}
+
+// Who has acknowledged a command so far.
+struct AirConfirmation {
+  bool is_stored = false;                        // On this gateway's disk.
+  std::vector<uint16_t> unconfirmed_gateways;    // The indexes of the siblings that have not stored it.
+  std::vector<std::string> unconfirmed_sources;  // Such as "camera-3" and "track-cues", connected or not.
+  size_t confirmed_source_count = 0;
+  size_t pending_source_count = 0;  // Of unconfirmed_sources, those with a session.
+};
+
+enum class AirOutcome : uint8_t {
+  kNotStored,
+  kGatewaysMissing,
+  // The gateway knows of no source. Nothing shows that the site's publishers use it, and not a replacement.
+  kNoSource,
+  kSourcesMissing,
+  kConfirmed,
+};
+
+// An `off` needs every gateway and every source. An `on` needs every gateway or every source, because each passes it to
+// the others.
+inline AirOutcome judge_confirmation(const AirConfirmation& confirmation, bool is_off_air) {
+  if (!confirmation.is_stored) return AirOutcome::kNotStored;
+  if (confirmation.unconfirmed_gateways.empty()) {
+    if (!is_off_air) return AirOutcome::kConfirmed;
+  } else if (is_off_air || confirmation.confirmed_source_count == 0) {
+    return AirOutcome::kGatewaysMissing;
+  }
+  if (!confirmation.unconfirmed_sources.empty()) return AirOutcome::kSourcesMissing;
+  return confirmation.confirmed_source_count > 0 ? AirOutcome::kConfirmed : AirOutcome::kNoSource;
+}
+
+}  // namespace viewcast

@@ -1,0 +1,55 @@
+#include "sdk/client/air_follower.h"
+
+#include <ranges>
+#include <utility>
+
+#include "core/wire/codec.h"
+
+namespace viewcast {
+
+AirFollower::AirFollower(Transport& transport, const Identity& identity)
+    : transport_(transport),
+      camera_index_(identity.role == Role::kCamera ? std::optional(identity.index) : std::nullopt) {}
+
+void AirFollower::add_gateway(TimePoint now, PeerId gateway) {
+  gateways_.insert(gateway);
+  send_reports(now);
+}
+
+void AirFollower::receive_report(TimePoint now, ByteSpan bytes) {
+  const uint64_t previous_revision = replica_.get_revision();
+  const auto report = decode_message<AirReport>(bytes);
+  if (!report || !replica_.merge_report(now, *report)) return;
+  is_informed_ |= report->phase == ProcessPhase::kRunning;
+  if (replica_.get_revision() != previous_revision) send_reports(now);
+}
+
+void AirFollower::report_closure(TimePoint now) {
+  if (std::exchange(phase_, ProcessPhase::kClosed) != ProcessPhase::kClosed) send_reports(now);
+}
+
+void AirFollower::send_reports(TimePoint now) {
+  for (const PeerId gateway : gateways_) {
+    transport_.set_state(now, gateway, Topic::kAirReport, encode_message(replica_.make_report(now, phase_)));
+  }
+}
+
+void PictureHistory::record_frame(const FrameInfo& info, Duration lookahead, Duration retention_time) {
+  std::map<TimePoint, TimePoint>& starts = chain_starts_.at(info.track.layer);
+  if (info.is_keyframe) starts[info.capture_time] = info.capture_time - info.clock_error - lookahead;
+  while (starts.size() > 1 && std::next(starts.begin())->first < info.capture_time - retention_time) {
+    starts.erase(starts.begin());
+  }
+}
+
+TimePoint PictureHistory::find_oldest_picture_time(const FrameInfo& info) const {
+  TimePoint oldest_time = kNever;
+  for (const auto& starts : chain_starts_ | std::views::take(info.track.layer + 1)) {
+    const auto next_start = starts.upper_bound(info.capture_time);
+    if (next_start == starts.begin()) return kDistantPast;
+    oldest_time = std::min(oldest_time, std::prev(next_start)->second);
+  }
+  return oldest_time;
+}
+
+}  // namespace viewcast
