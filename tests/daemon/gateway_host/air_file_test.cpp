@@ -42,6 +42,9 @@ class AirFileTest : public testing::Test {
   void start_site(size_t site_index) {
     file_.reset();
     network_.kill_node(*node_);
+    // The simulated starts are closer together than the resolution of the files' times.
+    for (const auto& entry : std::filesystem::directory_iterator(directory_.get_path()))
+      std::filesystem::last_write_time(entry, entry.last_write_time() - 1s);
     path_.replace_filename(make_site_name(site_index) + "-gateway-0.air");
     node_ = &network_.start_gateway(site_index, make_config(site_index));
     file_.emplace(node_->get_time(), path_, get_air_switch(), owner_);
