@@ -11,11 +11,6 @@ namespace {
 // Two gateways report the arrival or the loss of one client less than this far apart.
 constexpr Duration kCountConfirmationTime = 220ms;
 
-bool is_valid_timing(const SpaceTiming& timing) {
-  return timing.deadline > 0us && timing.deadline <= 60s && timing.frames_per_second >= kMinFramesPerSecond &&
-         timing.frames_per_second <= kMaxFramesPerSecond;
-}
-
 }  // namespace
 
 void GatewaySelector::add_gateway(TimePoint now, PeerId peer, uint16_t index) {

@@ -39,6 +39,11 @@ struct SpaceTiming {
 inline constexpr float kMinFramesPerSecond = 0.1F;
 inline constexpr float kMaxFramesPerSecond = 1000;
 
+inline bool is_valid_timing(const SpaceTiming& timing) {
+  return timing.deadline > 0us && timing.deadline <= 60s && timing.frames_per_second >= kMinFramesPerSecond &&
+         timing.frames_per_second <= kMaxFramesPerSecond;
+}
+
 inline Duration get_frame_period(const SpaceTiming& timing) {
   return from_seconds(1 / static_cast<double>(timing.frames_per_second));
 }

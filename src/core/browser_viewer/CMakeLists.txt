@@ -1,0 +1,1 @@
+viewcast_add_module(browser_viewer DEPENDS viewcast_base viewcast_playout viewcast_view viewcast_viewer viewcast_wire)

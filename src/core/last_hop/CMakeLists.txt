@@ -1,0 +1,1 @@
+viewcast_add_module(last_hop DEPENDS viewcast_base viewcast_wire TEST_DEPENDS viewcast_browser_viewer)

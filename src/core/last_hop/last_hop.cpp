@@ -1,0 +1,396 @@
+// Routes the inputs and the sessions' messages to the parts, and keeps the sessions' timers.
+#include "core/last_hop/last_hop.h"
+
+#include <queue>
+
+#include "core/base/error.h"
+#include "core/last_hop/cpu_budget.h"
+#include "core/last_hop/session_input.h"
+#include "core/last_hop/session_output.h"
+#include "core/last_hop/stream_sender.h"
+#include "core/last_hop/upstream_input.h"
+
+namespace viewcast {
+namespace {
+
+constexpr Duration kPollInterval = 100ms;
+constexpr Duration kOpenTimeout = 10s;
+// A silent viewer gets no frames and has no demand. Its session, and with it its view, stays for longer.
+constexpr Duration kPauseTimeout = 3s;
+constexpr Duration kStallTimeout = 500ms;
+// When CPU time runs out after a burst of newcomers, those of this age are ended before others lose a stream.
+constexpr Duration kNewcomerDuration = 10s;
+
+}  // namespace
+
+class LastHop::Implementation {
+ public:
+  explicit Implementation(LastHopConfig config)
+      : context_{.config = std::move(config), .site = make_site_id(context_.config.site_name)},
+        random_(~context_.config.seed) {
+    context_.sources.site_names[context_.site] = context_.config.site_name;
+  }
+
+ private:
+  friend class LastHop;
+  using Timer = std::pair<TimePoint, PeerId>;
+
+  ViewerSession* find_session(PeerId id) const {
+    const auto entry = sessions_.find(id);
+    return entry == sessions_.end() ? nullptr : entry->second.get();
+  }
+  ViewerSession& get_session(PeerId id) const {
+    ViewerSession* session = find_session(id);
+    VIEWCAST_ASSERT(session != nullptr);
+    return *session;
+  }
+
+  void set_timer(ViewerSession& session, TimePoint time) {
+    if (time >= session.timer_time) return;
+    session.timer_time = time;
+    timers_.emplace(time, session.id);
+  }
+
+  void examine_session(TimePoint now, ViewerSession& session) {
+    if (session.is_view_stale) views_.update_view(now, session);
+    if (session.is_ready) return;
+    TimePoint due_time = now;
+    if (session.phase != SessionPhase::kEnded && session.is_stream()) due_time = sender_.get_due_time(now, session);
+    if (session.phase != SessionPhase::kEnded && !session.is_stream() && !has_datagram_output(session)) return;
+    if (due_time > now) return set_timer(session, due_time);
+    session.is_ready = true;
+    ready_sessions_.push_back(session.id);
+  }
+
+  void end_session(ViewerSession& session, SessionEndReason reason) {
+    if (session.phase >= SessionPhase::kEnding) return;
+    session.phase = session.is_stream() ? SessionPhase::kEnding : SessionPhase::kEnded;
+    session.end_reason = reason;
+    session.due_states.reset();
+    session.needs_layout = false;
+    session.data_request.reset();
+    session.repairs.clear();
+    views_.remove_view(session);
+    tracks_.update_subscriptions(session);
+    context_.mark_session_due(session);
+  }
+
+  void poll_session(TimePoint now, ViewerSession& session) {
+    if (session.phase == SessionPhase::kOpening && now > session.open_time + kOpenTimeout)
+      return end_session(session, SessionEndReason::kProtocolError);
+    if (session.phase != SessionPhase::kOpen) return;
+    input_.update_location(now, session);
+    input_.set_paused(session, now > session.link.model.get_oldest_send_time() + kPauseTimeout);
+    // Padding would take from a limit that others share.
+    const bool may_probe =
+        session.link_demand.admitted_rate == session.link_admitted_rate && !context_.is_cpu_saturated;
+    if (session.link.budget.advance(now, session.link_demand, may_probe)) context_.mark_view_stale(session);
+    if (session.link.budget.is_probing()) context_.mark_session_due(session);
+    if (!session.request) return;
+    // The application may have stopped giving poses in mid-motion.
+    const bool is_expectation_old =
+        !session.request->expected.empty() && now > session.request_time + kExpectedWeightLifetime;
+    if (is_expectation_old) session.request->expected.clear();
+    // No event tells that frames have become too late for this viewer alone.
+    if (is_expectation_old || session.deadline < context_.sources.deadline) context_.mark_view_stale(session);
+  }
+
+  void poll_sessions(TimePoint now) {
+    context_.sources.remove_expired_items(now);
+    totals_ = {};
+    for (ViewerSession* session : session_list_) {
+      poll_session(now, *session);
+      totals_.add_session(*session);
+    }
+    // A budget that is far from binding needs no look at the single claims.
+    const bool may_exceed_egress = budget_.egress_rate && (totals_.requested_outside_rate > *budget_.egress_rate / 2 ||
+                                                           views_.get_egress_limit().refuses_claims());
+    views_.apply_budgets(session_list_, may_exceed_egress ? budget_.egress_rate : std::nullopt, cpu_.get_rate());
+    end_excess_newcomers(now);
+  }
+
+  void end_excess_newcomers(TimePoint now) {
+    const std::optional<BitRate> budget = cpu_.get_rate();
+    const BitRate base_rate = views_.get_cpu_limit().get_base_rate();
+    if (!budget || !cpu_.is_saturated() || base_rate <= *budget) return;
+    auto excess_count = static_cast<size_t>(static_cast<double>(totals_.viewing_count) * (1 - (*budget / base_rate)));
+    // session_list_ is in order of arrival.
+    for (auto entry = session_list_.rbegin(); entry != session_list_.rend() && excess_count > 0; ++entry) {
+      ViewerSession& session = **entry;
+      if (now > session.open_time + kNewcomerDuration) return;
+      if (!session.is_outside() || session.phase >= SessionPhase::kEnding) continue;
+      if (session.request) --excess_count;
+      ++context_.statistics.refused_session_count;
+      end_session(session, SessionEndReason::kCpuFull);
+    }
+  }
+
+  // Whether layer 0 of every session's streams still fits with those that have no view yet, and one more.
+  [[nodiscard]] bool has_room(const SharedLimit& limit, std::optional<BitRate> budget) const {
+    if (!budget || totals_.viewing_count == 0) return true;
+    const auto session_count = static_cast<double>(session_list_.size() + 1);
+    return limit.get_base_rate() * (session_count / static_cast<double>(totals_.viewing_count)) <= *budget;
+  }
+
+  struct Totals {
+    size_t viewing_count = 0;
+    BitRate admitted_rate;
+    BitRate requested_rate;  // Without the shared budgets.
+    BitRate outside_rate;
+    BitRate requested_outside_rate;
+
+    void add_session(const ViewerSession& session) {
+      if (session.request) ++viewing_count;
+      admitted_rate += session.link_demand.admitted_rate;
+      requested_rate += session.link_admitted_rate;
+      if (!session.is_outside()) return;
+      outside_rate += session.link_demand.admitted_rate;
+      requested_outside_rate += session.link_admitted_rate;
+    }
+  };
+
+  LastHopContext context_;
+  Random random_;
+  ViewService views_{context_};
+  TrackService tracks_{context_};
+  SessionInput input_{context_, views_, tracks_};
+  StreamSender sender_{context_};
+  LastHopBudget budget_;
+  CpuBudget cpu_;
+  Totals totals_;  // Of the newest poll.
+
+  std::unordered_map<PeerId, std::unique_ptr<ViewerSession>> sessions_;
+  std::vector<ViewerSession*> session_list_;
+  // A session's earlier timer leaves its later one here, which is then ignored.
+  std::priority_queue<Timer, std::vector<Timer>, std::greater<>> timers_;
+  TimePoint poll_time_ = kDistantPast;
+  std::vector<PeerId> ready_sessions_;
+  std::vector<PeerId> taken_sessions_;
+};
+
+LastHop::LastHop(LastHopConfig config) : implementation_(std::make_unique<Implementation>(std::move(config))) {}
+
+LastHop::~LastHop() = default;
+
+void LastHop::receive_input(TimePoint now, const LastHopInput& input) {
+  Implementation& self = *implementation_;
+  if (const auto* packet = std::get_if<SharedPacketPointer>(&input))
+    return self.tracks_.receive_packet(now, *packet, self.session_list_);
+  if (const auto* repair = std::get_if<UpstreamRepair>(&input)) {
+    const std::vector<PeerId>& path = repair->repair.return_path;
+    ViewerSession* session = path.empty() ? nullptr : self.find_session(path.back());
+    if (session != nullptr && session->phase == SessionPhase::kOpen) self.tracks_.receive_repair(*session, *repair);
+    return;
+  }
+  apply_upstream_input(now, self.context_, self.session_list_, input);
+}
+
+std::optional<LastHopReport> LastHop::take_report() {
+  LastHopReport& report = implementation_->context_.report;
+  if (report.demand_change.is_empty() && report.views.empty() && report.keyframe_requests.empty() &&
+      report.repair_requests.empty())
+    return std::nullopt;
+  return std::exchange(report, {});
+}
+
+void LastHop::set_site_urls(std::vector<std::string> site_urls) {
+  implementation_->context_.config.site_urls = std::move(site_urls);
+}
+
+void LastHop::set_budget(TimePoint /*now*/, const LastHopBudget& budget) {
+  Implementation& self = *implementation_;
+  self.budget_ = budget;
+  self.views_.set_egress_refusal(budget.egress_refusal.value_or(
+      RefusalDetail::make_uplink_full(self.context_.site, budget.egress_rate.value_or(BitRate()))));
+}
+
+void LastHop::record_cpu_load(TimePoint /*now*/, double busy_share) {
+  Implementation& self = *implementation_;
+  self.cpu_.record_load(busy_share, self.totals_.admitted_rate, self.totals_.requested_rate);
+  self.context_.is_cpu_saturated = self.cpu_.is_saturated();
+}
+
+std::optional<SessionEndReason> LastHop::find_refusal() const {
+  const Implementation& self = *implementation_;
+  const LastHopConfig& config = self.context_.config;
+  if (self.sessions_.size() >= config.max_session_count) return SessionEndReason::kSessionLimit;
+  if (!self.has_room(self.views_.get_cpu_limit(), self.cpu_.get_rate())) return SessionEndReason::kCpuFull;
+  // A gateway's guests have no other server, so they share its budget by rank.
+  if (config.is_edge && !self.has_room(self.views_.get_egress_limit(), self.budget_.egress_rate))
+    return SessionEndReason::kEgressFull;
+  return std::nullopt;
+}
+
+std::optional<SessionEndReason> LastHop::open_session(TimePoint now, PeerId session, ViewerSessionConfig config) {
+  Implementation& self = *implementation_;
+  const std::optional<SessionEndReason> refusal = find_refusal();
+  if (refusal && (config.location == SessionLocation::kOutside || refusal == SessionEndReason::kSessionLimit)) {
+    ++self.context_.statistics.refused_session_count;
+    return refusal;
+  }
+  const auto [entry, is_new] = self.sessions_.try_emplace(session, std::make_unique<ViewerSession>());
+  VIEWCAST_ASSERT(is_new);
+  ViewerSession& added = *self.session_list_.emplace_back(entry->second.get());
+  added.id = session;
+  added.config = std::move(config);
+  added.open_time = now;
+  added.tie_breaker = self.random_.draw_uniform();
+  added.phase = added.is_stream() ? SessionPhase::kOpening : SessionPhase::kOpen;
+  for (const SessionState state : {SessionState::kRole, SessionState::kTiming, SessionState::kClock})
+    added.mark_state_due(state);
+  self.input_.update_location(now, added);
+  self.context_.mark_view_stale(added);
+  return std::nullopt;
+}
+
+void LastHop::end_session(TimePoint /*now*/, PeerId session, SessionEndReason reason) {
+  implementation_->end_session(implementation_->get_session(session), reason);
+}
+
+void LastHop::drain_session(TimePoint /*now*/, PeerId session) {
+  ViewerSession& drained = implementation_->get_session(session);
+  drained.link.is_move_due = true;
+  implementation_->context_.mark_session_due(drained);
+}
+
+bool LastHop::is_ended(PeerId session) const {
+  return implementation_->get_session(session).phase == SessionPhase::kEnded;
+}
+
+void LastHop::close_session(TimePoint /*now*/, PeerId session) {
+  Implementation& self = *implementation_;
+  ViewerSession& closed = self.get_session(session);
+  self.end_session(closed, SessionEndReason::kProtocolError);
+  std::erase(self.context_.due_sessions, &closed);
+  std::erase(self.session_list_, &closed);
+  std::erase(self.ready_sessions_, session);
+  self.sessions_.erase(session);
+}
+
+TimePoint LastHop::advance(TimePoint now) {
+  Implementation& self = *implementation_;
+  if (now >= self.poll_time_) {
+    self.poll_time_ = now + kPollInterval;
+    self.poll_sessions(now);
+  }
+  for (; !self.timers_.empty() && self.timers_.top().first <= now; self.timers_.pop()) {
+    const auto [time, id] = self.timers_.top();
+    ViewerSession* session = self.find_session(id);
+    if (session == nullptr || session->timer_time != time) continue;
+    session->timer_time = kNever;
+    self.context_.mark_session_due(*session);
+  }
+  for (ViewerSession* session : self.context_.due_sessions) {
+    self.examine_session(now, *session);
+    session->is_due = false;
+  }
+  self.context_.due_sessions.clear();
+  return get_next_time();
+}
+
+TimePoint LastHop::get_next_time() const {
+  const Implementation& self = *implementation_;
+  if (!self.context_.due_sessions.empty()) return kDistantPast;
+  return self.timers_.empty() ? self.poll_time_ : std::min(self.poll_time_, self.timers_.top().first);
+}
+
+std::span<const PeerId> LastHop::take_ready_sessions() {
+  Implementation& self = *implementation_;
+  self.taken_sessions_.clear();
+  self.taken_sessions_.swap(self.ready_sessions_);
+  return self.taken_sessions_;
+}
+
+void LastHop::receive_message(TimePoint now, PeerId session, ByteSpan message) {
+  Implementation& self = *implementation_;
+  ViewerSession& sender = self.get_session(session);
+  if (!self.input_.receive_message(now, sender, message)) self.end_session(sender, SessionEndReason::kProtocolError);
+}
+
+std::optional<StreamMessage> LastHop::take_message(TimePoint now, PeerId session) {
+  constexpr Duration kMinRetryDelay = 1ms;
+  Implementation& self = *implementation_;
+  ViewerSession& receiver = self.get_session(session);
+  if (receiver.is_view_stale) self.views_.update_view(now, receiver);
+  TimePoint due_time = kNever;
+  std::optional<StreamMessage> message = self.sender_.take_message(now, receiver, due_time);
+  if (message) return message;
+  receiver.is_ready = false;
+  self.set_timer(receiver, std::max(due_time, now + kMinRetryDelay));
+  return std::nullopt;
+}
+
+std::optional<std::string> LastHop::take_ping(TimePoint now, PeerId session) {
+  return implementation_->input_.take_ping(now, implementation_->get_session(session));
+}
+
+void LastHop::receive_pong(TimePoint now, PeerId session, std::string_view payload) {
+  implementation_->input_.receive_pong(now, implementation_->get_session(session), payload);
+}
+
+void LastHop::receive_control(TimePoint now, PeerId session, Topic topic, ByteSpan message) {
+  Implementation& self = *implementation_;
+  ViewerSession& sender = self.get_session(session);
+  if (!self.input_.receive_control(now, sender, topic, message))
+    self.end_session(sender, SessionEndReason::kProtocolError);
+}
+
+void LastHop::set_path_capacity(TimePoint /*now*/, PeerId session, BitRate capacity) {
+  constexpr double kMinChangeRatio = 1.05;
+  ViewerSession& receiver = implementation_->get_session(session);
+  const BitRate previous = receiver.path_capacity.value_or(BitRate());
+  if (std::max(capacity, previous) <= std::min(capacity, previous) * kMinChangeRatio) return;
+  receiver.path_capacity = capacity;
+  implementation_->context_.mark_view_stale(receiver);
+}
+
+void LastHop::take_output(TimePoint now, PeerId session, SessionSink& sink) {
+  Implementation& self = *implementation_;
+  ViewerSession& receiver = self.get_session(session);
+  if (receiver.is_view_stale) self.views_.update_view(now, receiver);
+  receiver.is_ready = false;
+  take_datagram_output(now, self.context_, receiver, sink);
+}
+
+LastHopStatistics LastHop::get_statistics(TimePoint now) const {
+  const Implementation& self = *implementation_;
+  LastHopStatistics statistics = self.context_.statistics;
+  Implementation::Totals totals;
+  for (const ViewerSession* session : self.session_list_) {
+    totals.add_session(*session);
+    if (session->link_demand.admitted_rate < session->link_demand.requested_rate) ++statistics.limited_session_count;
+    if (session->link.model.get_overdue_time(now) > kStallTimeout) ++statistics.stalled_session_count;
+  }
+  statistics.session_count = self.session_list_.size();
+  statistics.outside_rate = totals.outside_rate;
+  statistics.requested_outside_rate = totals.requested_outside_rate;
+  return statistics;
+}
+
+std::vector<SessionStatus> LastHop::list_sessions() const {
+  std::vector<SessionStatus> statuses;
+  for (const ViewerSession* session : implementation_->session_list_) {
+    if (session->phase != SessionPhase::kOpen) continue;
+    const LinkModel& link = session->link.model;
+    statuses.push_back({.session = session->id,
+                        .config = session->config,
+                        .is_outside = session->is_outside(),
+                        .is_paused = session->is_paused,
+                        .request = session->request.value_or(ViewRequest{}),
+                        .streams = session->statuses,
+                        .report = session->report,
+                        .data_tracks = {session->data_tracks.begin(), session->data_tracks.end()},
+                        .capacity = session->path_capacity.value_or(link.has_rate() ? link.get_rate() : BitRate()),
+                        .refusal_count = session->refusal_count});
+  }
+  return statuses;
+}
+
+ByteVector encode_session_refusal(const LastHopConfig& config, SessionEndReason reason) {
+  ByteVector message;
+  append_hello(message, config);
+  append_record(message, RecordType::kEnd, std::array{static_cast<uint8_t>(reason)});
+  return message;
+}
+
+}  // namespace viewcast

@@ -1,0 +1,122 @@
+#include "core/last_hop/link_budget.h"
+
+#include <algorithm>
+
+namespace viewcast {
+namespace {
+
+// Drops within this time are one event. Each event adds kDropCost to a bucket that drains in real time.
+constexpr Duration kDropEventTime = 50ms;
+constexpr Duration kDropCost = 1s;
+constexpr Duration kMaxDropBacklog = 2s;
+// After a reduction, the frames that were already queued are still dropped.
+constexpr Duration kReductionTime = 300ms;
+// Below the admission's hysteresis, so that a reduction always refuses something.
+constexpr double kMinReductionFactor = 0.85;
+
+constexpr Duration kMinProbeInterval = 1s;
+constexpr Duration kMaxProbeInterval = 8s;
+// After a raise that ended in drops, because a viewer sees that.
+constexpr Duration kMaxRetryInterval = 32s;
+constexpr Duration kRaiseTrialTime = 4s;
+constexpr Duration kProbePhaseTime = 200ms;
+constexpr Duration kMaxProbeTime = 8s;
+constexpr double kProbeGain = 1.5;
+constexpr double kMinProbeGrowth = 1.05;
+constexpr Duration kUnusedLimitLifetime = 10s;
+
+BitRate get_usable_rate(BitRate capacity, const LinkDemand& demand) {
+  return std::max((capacity - demand.packet_rate) * demand.usable_share, BitRate());
+}
+
+}  // namespace
+
+bool LinkBudget::record_drop(TimePoint now, const LinkModel& link, const LinkDemand& demand) {
+  if (now < drop_time_ || !link.has_rate()) return false;
+  drop_time_ = now + kDropEventTime;
+  drop_bucket_.add_cost(now, kDropCost);
+  const bool exceeds_rate = demand.admitted_rate + demand.packet_rate > link.get_rate();
+  if (!exceeds_rate && drop_bucket_.get_backlog(now) <= kMaxDropBacklog) return false;
+  drop_time_ = now + kReductionTime;
+  drop_bucket_ = {};
+  // The first stream is admitted beyond the budget if its single frames are in time. It then loses frames all along.
+  const bool is_drop_expected = rate_ && demand.admitted_rate * kMinReductionFactor > *rate_;
+  if (is_drop_expected && probe_) return false;
+  capacity_ = link.get_rate();
+  rate_ = std::min(get_usable_rate(capacity_, demand), demand.admitted_rate * kMinReductionFactor);
+  refusal_time_ = now;
+  if (is_drop_expected) return true;
+  probe_interval_ = now < raise_time_ + kRaiseTrialTime
+                        ? std::clamp(4 * probe_interval_, kMinProbeInterval, kMaxRetryInterval)
+                        : kMinProbeInterval;
+  raise_time_ = kDistantPast;
+  probe_.reset();
+  probe_time_ = now + probe_interval_;
+  return true;
+}
+
+bool LinkBudget::advance(TimePoint now, const LinkDemand& demand, bool may_probe) {
+  if (!rate_) return false;
+  if (probe_ && now > probe_->timeout_time) end_probe(now);
+  if (demand.requested_rate <= *rate_) {
+    if (now < refusal_time_ + kUnusedLimitLifetime) return false;
+    rate_.reset();
+    probe_.reset();
+    return true;
+  }
+  refusal_time_ = now;
+  if (!probe_ && may_probe && now >= probe_time_)
+    probe_ = Probe{.pace = capacity_ * kProbeGain, .phase_start_time = now, .timeout_time = now + kMaxProbeTime};
+  return false;
+}
+
+bool LinkBudget::record_delivery(TimePoint now, const LinkModel::Delivery& delivery, const LinkDemand& demand) {
+  if (!probe_ || delivery.send_time < probe_->phase_start_time) return false;
+  if (!probe_->first_delivery) probe_->first_delivery = delivery;
+  const LinkModel::Delivery& first = *probe_->first_delivery;
+  const Duration send_duration = delivery.send_time - first.send_time;
+  if (send_duration < kProbePhaseTime) return false;
+  const BitRate delivered_rate =
+      BitRate::from_transfer(static_cast<double>(delivery.delivered_size - first.delivered_size),
+                             std::max(delivery.arrival_time - first.arrival_time, send_duration));
+  const BitRate usable_rate = get_usable_rate(delivered_rate, demand);
+  // The first phase may have been served from a token bucket.
+  const bool is_first_phase = probe_->previous_rate == BitRate();
+  const bool is_sufficient = usable_rate >= demand.requested_rate;
+  if (is_first_phase || (!is_sufficient && delivered_rate > probe_->previous_rate * kMinProbeGrowth)) {
+    probe_->previous_rate = delivered_rate;
+    probe_->pace = delivered_rate * kProbeGain;
+    probe_->phase_start_time = now;
+    probe_->first_delivery.reset();
+    return false;
+  }
+  end_probe(now);
+  if (usable_rate <= rate_.value_or(BitRate())) return false;
+  capacity_ = delivered_rate;
+  raise_time_ = now;
+  rate_ = is_sufficient ? std::nullopt : std::optional(usable_rate);
+  return true;
+}
+
+void LinkBudget::end_probe(TimePoint now) {
+  probe_.reset();
+  probe_interval_ = std::min(2 * probe_interval_, kMaxProbeInterval);
+  probe_time_ = now + probe_interval_;
+}
+
+void LinkBudget::record_message(TimePoint now, size_t size) {
+  if (probe_) probe_->bucket.add_cost(now, probe_->pace.get_transfer_time(static_cast<double>(size)));
+}
+
+TimePoint LinkBudget::get_padding_time(TimePoint now) const {
+  // The bucket keeps this backlog, so that a late timer does not lower the pace.
+  constexpr Duration kPaddingLead = 5ms;
+  return probe_ ? now + probe_->bucket.get_backlog(now) - kPaddingLead : kNever;
+}
+
+size_t LinkBudget::get_max_padding_size() const {
+  constexpr Duration kMaxPaddingTime = 15ms;
+  return static_cast<size_t>(probe_.value().pace.get_byte_count(kMaxPaddingTime));
+}
+
+}  // namespace viewcast

@@ -1,0 +1,12 @@
+// Stores what upstream sends, and tells the sessions that it concerns.
+#pragma once
+
+#include "core/last_hop/session.h"
+
+namespace viewcast {
+
+// Takes every input but packets and repairs, which belong to the TrackService.
+void apply_upstream_input(TimePoint now, LastHopContext& context, std::span<ViewerSession* const> sessions,
+                          const LastHopInput& input);
+
+}  // namespace viewcast

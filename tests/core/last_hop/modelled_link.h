@@ -1,0 +1,80 @@
+// A TCP connection to a page, as one queue with a rate and a delay.
+#pragma once
+
+#include <algorithm>
+#include <deque>
+#include <functional>
+
+#include "core/base/bytes.h"
+#include "core/base/units.h"
+
+namespace viewcast {
+
+struct LinkOptions {
+  std::function<double(Duration)> get_mbps = [](Duration) { return 1000; };
+  std::function<Duration(Duration)> get_one_way_delay = [](Duration) { return 1ms; };
+  // The page reads nothing before the result.
+  std::function<Duration(Duration)> get_read_time = [](Duration time) { return time; };
+  double burst_size = 0;  // Of a token bucket, whose tokens pass at once.
+  bool has_congestion_window = false;
+};
+
+inline LinkOptions make_link(double mbps, Duration one_way_delay = 1ms) {
+  return {.get_mbps = [=](Duration) { return mbps; }, .get_one_way_delay = [=](Duration) { return one_way_delay; }};
+}
+
+class ModelledLink {
+ public:
+  explicit ModelledLink(LinkOptions options) : options_(std::move(options)) {}
+
+  void send_downstream(Duration time, ByteVector message) {
+    const auto size = static_cast<double>(message.size() + (kHeaderSize * (1 + (message.size() / kSegmentSize))));
+    const Duration start_time = std::max(idle_time_, time);
+    const BitRate rate = BitRate::from_mbps(options_.get_mbps(start_time));
+    token_size_ = std::min(options_.burst_size, token_size_ + rate.get_byte_count(start_time - idle_time_));
+    const double passed_size = std::min(token_size_, size);
+    token_size_ -= passed_size;
+    const Duration delay = options_.get_one_way_delay(time);
+    idle_time_ =
+        start_time + std::max(rate.get_transfer_time(size - passed_size), grow_window(start_time, size, 2 * delay));
+    downstream_.emplace_back(options_.get_read_time(idle_time_ + delay), std::move(message));
+  }
+  void send_upstream(Duration time, ByteSpan message) {
+    upstream_.emplace_back(time + options_.get_one_way_delay(time), ByteVector(message.begin(), message.end()));
+  }
+  std::optional<ByteVector> take_downstream(Duration time) { return take_message(downstream_, time); }
+  std::optional<ByteVector> take_upstream(Duration time) { return take_message(upstream_, time); }
+
+ private:
+  using Queue = std::deque<std::pair<Duration, ByteVector>>;
+  static constexpr size_t kHeaderSize = 66;
+  static constexpr size_t kSegmentSize = 1448;
+
+  static std::optional<ByteVector> take_message(Queue& queue, Duration time) {
+    if (queue.empty() || queue.front().first > time) return std::nullopt;
+    ByteVector message = std::move(queue.front().second);
+    queue.pop_front();
+    return message;
+  }
+
+  // TCP's congestion avoidance: the window grows by one segment in a round trip, and restarts after 200 ms without
+  // load.
+  Duration grow_window(Duration start_time, double size, Duration round_trip_time) {
+    if (!options_.has_congestion_window || size < kSegmentSize) return {};
+    if (start_time > window_end_time_ + 200ms) segment_count_ = 10;
+    const double round_count = size / kSegmentSize / segment_count_;
+    segment_count_ += round_count;
+    window_end_time_ = start_time + from_seconds(round_count * to_seconds(round_trip_time));
+    return window_end_time_ - start_time;
+  }
+
+  LinkOptions options_;
+  Queue downstream_;
+  Queue upstream_;
+  Duration idle_time_{};
+  double token_size_ = 0;
+  double segment_count_ = 10;
+  Duration window_end_time_{};
+};
+
+}  // namespace viewcast

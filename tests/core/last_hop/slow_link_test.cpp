@@ -1,0 +1,182 @@
+// One viewer on a link that is slow, distant or unsteady. The counts are of what its application gets.
+#include <gmock/gmock.h>
+
+#include "core/base/random.h"
+#include "core/last_hop/show.h"
+
+namespace viewcast {
+namespace {
+
+using testing::ElementsAre;
+using testing::Ge;
+
+constexpr Duration kCountedTime = 300 * kPeriod;
+constexpr int kFrameCount = 299;  // At least, in kCountedTime.
+constexpr int kAudioCount = 989;
+const ViewerConfig kWholeFrames{};
+const ViewerConfig kPartialFrames{.accepts_partial_frames = true};
+
+ViewerCounts count_deliveries(const ShowOptions& options, const LinkOptions& link,
+                              const ViewerConfig& config = kPartialFrames, Duration warmup_time = 4s) {
+  Show show(options);
+  const ShowViewer& viewer = show.add_viewer(link, config);
+  show.measure(warmup_time, kCountedTime);
+  EXPECT_EQ(viewer.error, std::nullopt);
+  return viewer.counts;
+}
+
+// Six streams of 5 Mbps in all, which have time_left when they reach the LastHop.
+ShowOptions make_six_streams(Duration time_left = 200ms) {
+  return {.cameras = std::vector<CameraOptions>(6, {.layer_sizes = {2000, 2000, 3000}, .delay = 300ms - time_left})};
+}
+
+// One stream and one audio track, which have 115 ms left after the round trip.
+ShowOptions make_stream_with_audio(std::vector<size_t> layer_sizes, Duration round_trip_time = 2ms) {
+  return {.cameras = {{.layer_sizes = std::move(layer_sizes), .delay = 185ms - round_trip_time}},
+          .audio_track_count = 1,
+          .audio_size = 100,
+          .audio_delay = 185ms - round_trip_time};
+}
+
+// The link has 100 Mbps before 3 s and after end_time.
+LinkOptions make_slowing_link(double slow_mbps, Duration round_trip_time = 2ms, Duration end_time = 1h) {
+  return {.get_mbps = [=](Duration time) { return time >= 3s && time < end_time ? slow_mbps : 100; },
+          .get_one_way_delay = [=](Duration) { return round_trip_time / 2; }};
+}
+
+TEST(SlowLink, RefusesWhatDoesNotFitAndNamesTheLastHop) {
+  Show show(make_six_streams());
+  ShowViewer& viewer = show.add_viewer(make_link(1.2));
+  show.measure(4s, kCountedTime);
+  EXPECT_THAT(viewer.counts.frames[2], ElementsAre(Ge(kFrameCount), 0, 0, 0));
+  EXPECT_EQ(viewer.counts.frames[5][0], 0);
+  for (const uint16_t camera_index : {0, 5}) EXPECT_EQ(viewer.get_cause(camera_index), RefusalCause::kLastHopFull);
+  EXPECT_THAT(show.demand.streams.at({kSite, 0}).viewer_counts, ElementsAre(1, 0, 0, 0));
+  EXPECT_EQ(show.demand.streams.at({kSite, 5}).viewer_counts[0], 0);
+}
+
+TEST(SlowLink, KeepsTheFrameRateOfTheTopStream) {
+  for (const double mbps : {0.6, 1.2, 2.0, 4.0})
+    EXPECT_GE(count_deliveries(make_six_streams(), make_link(mbps, 5ms)).frames[0][0], kFrameCount) << mbps;
+}
+
+TEST(SlowLink, KeepsEveryLayerOfTheTopStreamIfTheViewerNeedsWholeFrames) {
+  for (const double mbps : {1.2, 1.5, 2.0, 3.0, 4.0})
+    EXPECT_GE(count_deliveries(make_six_streams(), make_link(mbps, 5ms), kWholeFrames).frames[0][2], kFrameCount)
+        << mbps;
+}
+
+TEST(SlowLink, LowerRanksLeaveCapacityForATopStreamWithLittleTimeLeft) {
+  for (const Duration time_left : {60ms, 70ms, 90ms}) {
+    ShowOptions near_lower_ranks = make_six_streams(time_left + 200ms);
+    near_lower_ranks.cameras[0].delay = 300ms - time_left;
+    for (const auto& [options, config] : {std::pair(make_six_streams(time_left), kWholeFrames),
+                                          {near_lower_ranks, kWholeFrames},
+                                          {make_six_streams(300ms), {.deadline = time_left}}}) {
+      for (const double mbps : {2.0, 2.5, 3.0, 4.0}) {
+        EXPECT_GE(count_deliveries(options, make_link(mbps), config).frames[0][2], 280)
+            << mbps << " Mbps, " << time_left.count() << " us, " << options.cameras[1].delay.count();
+      }
+    }
+  }
+}
+
+TEST(SlowLink, ADistantOneKeepsTheFrameRateOfTheTopStream) {
+  for (const Duration time_left : {170ms, 220ms, 280ms}) {
+    for (const double mbps : {1.5, 2.5, 3.0, 3.5}) {
+      EXPECT_GE(count_deliveries(make_six_streams(time_left), make_link(mbps, 50ms)).frames[0][0], kFrameCount)
+          << mbps << " Mbps, " << time_left.count() << " us";
+    }
+  }
+}
+
+TEST(SlowLink, AStreamThatExceedsItHasALowerFrameRate) {
+  const ViewerCounts counts = count_deliveries({.cameras = {{.layer_sizes = {30000}}}}, make_link(2));
+  EXPECT_GE(counts.instant_count, 140);
+  EXPECT_LT(counts.max_gap, 300ms);
+}
+
+TEST(SlowLink, FramesThatExceedItMakeNoPacketLate) {
+  ShowOptions early_frames = make_stream_with_audio({8000, 25000, 92000});
+  early_frames.cameras[0].delay = 8ms;
+  ShowOptions urgent_packets = early_frames;
+  urgent_packets.audio_delay = 248ms;
+  for (const double mbps : {4.0, 6.0}) {
+    for (const ShowOptions& options : {make_stream_with_audio({8000, 25000, 92000}), make_stream_with_audio({125000}),
+                                       early_frames, urgent_packets}) {
+      EXPECT_GE(count_deliveries(options, make_slowing_link(mbps), kWholeFrames, 7s).audio_count, kAudioCount)
+          << mbps << " Mbps, " << options.audio_delay.count() << " us";
+    }
+    const ShowOptions distant = make_stream_with_audio({8000, 25000, 92000}, 60ms);
+    EXPECT_GE(count_deliveries(distant, make_slowing_link(mbps, 60ms), kWholeFrames, 7s).audio_count, kAudioCount);
+  }
+}
+
+TEST(SlowLink, LayersThatFitKeepTheirFrameRateBesideAudio) {
+  ViewerCounts counts =
+      count_deliveries(make_stream_with_audio({8000, 25000, 92000}), make_slowing_link(6), kPartialFrames, 7s);
+  EXPECT_GE(counts.audio_count, kAudioCount);
+  EXPECT_THAT(counts.frames[0], ElementsAre(Ge(kFrameCount), Ge(kFrameCount), 0, 0));
+}
+
+TEST(SlowLink, AnInterCodedStreamThatFitsKeepsItsKeyFramesAndMakesNoPacketLate) {
+  ShowOptions options = make_stream_with_audio({8000});
+  options.cameras[0] = {.layer_sizes = {8000}, .delay = 8ms, .keyframe_size = 100000};
+  ViewerCounts counts = count_deliveries(options, make_slowing_link(4), kWholeFrames, 7s);
+  EXPECT_GE(counts.frames[0][0], kFrameCount - 3);
+  EXPECT_GE(counts.audio_count, kAudioCount);
+}
+
+TEST(SlowLink, AllFramesReturnAfterItRecovers) {
+  for (const auto& layer_sizes : {std::vector<size_t>{125000}, {500, 200000}, {8000, 25000, 92000}}) {
+    for (const ViewerConfig& config : {kWholeFrames, kPartialFrames}) {
+      ViewerCounts counts =
+          count_deliveries(make_stream_with_audio(layer_sizes), make_slowing_link(4, 2ms, 29s), config, 37s);
+      EXPECT_GE(counts.audio_count, kAudioCount);
+      EXPECT_GE(counts.frames[0].at(layer_sizes.size() - 1), kFrameCount) << layer_sizes[0];
+    }
+  }
+}
+
+TEST(SlowLink, ADistantOneLosesNoPacketAndItsFramesReturnAlthoughTheCongestionWindowIsSmall) {
+  for (const double mbps : {2.0, 8.0}) {
+    LinkOptions link = make_slowing_link(mbps, 30ms, 61s);
+    link.has_congestion_window = true;
+    Show show(make_stream_with_audio({125000}, 30ms));
+    ShowViewer& viewer = show.add_viewer(link, kWholeFrames);
+    show.measure(7s, 50s);
+    EXPECT_GE(viewer.counts.audio_count, 2499) << mbps;
+    show.measure(13s, kCountedTime);
+    EXPECT_GE(viewer.counts.audio_count, kAudioCount) << mbps;
+    EXPECT_GE(viewer.counts.frames[0][0], kFrameCount) << mbps;
+  }
+}
+
+TEST(AmpleLink, ADistantOneKeepsEveryLayer) {
+  EXPECT_GE(count_deliveries(make_six_streams(), make_link(100, 60ms)).frames[5][2], kFrameCount);
+}
+
+TEST(AmpleLink, AStallOfThePageRefusesNothing) {
+  LinkOptions link = make_link(100);
+  link.get_read_time = [](Duration time) { return time % 4s < 600ms ? (time / 4s * 4s) + 600ms : time; };
+  Show show(make_six_streams());
+  show.add_viewer(link);
+  for (int step = 0; step < 200; ++step) {
+    show.run_for(100ms);
+    ASSERT_EQ(show.last_hop.get_statistics(show.get_time()).limited_session_count, 0) << step;
+  }
+}
+
+TEST(UnsteadyLink, ADipCostsOneShortGapAndEveryLayerReturns) {
+  LinkOptions link = make_link(20, 20ms);
+  link.get_mbps = [](Duration time) { return time > 6s && time < 9s ? 1.5 : 20; };
+  Show show({.deadline = 600ms});
+  ShowViewer& viewer = show.add_viewer(link);
+  show.measure(3s, 10s);
+  EXPECT_LT(viewer.counts.max_gap, 500ms);
+  show.measure(0s, kCountedTime);
+  EXPECT_GE(viewer.counts.frames[3][1], kFrameCount);
+}
+
+}  // namespace
+}  // namespace viewcast
