@@ -26,6 +26,8 @@ AccessPolicy::AccessPolicy(AccessConfig config) : config_(std::move(config)) {
 std::optional<HttpResponse> AccessPolicy::check_request(TimePoint now, const HttpRequest& request,
                                                         bool is_public_path) {
   std::optional<HttpResponse> rejection = check_authorization(request, is_public_path);
+  // A page needs many files, and a whole audience may share one address.
+  if (!rejection && is_public_path && request.token.empty()) return std::nullopt;
   // Clients without the token cannot use up the operator's requests, nor can polling use up its commands.
   const bool has_token = !rejection && (config_.token.empty() || (!is_public_path && request.token == config_.token));
   if (client_buckets_.size() >= kMaxTrackedClientCount) client_buckets_.clear();
@@ -43,7 +45,9 @@ std::optional<HttpResponse> AccessPolicy::check_authorization(const HttpRequest&
   }
   if (!request.origin.empty()) {
     const std::optional<Origin> origin = parse_origin(request.origin);
-    if (!origin || (*origin != *own_origin && std::ranges::find(config_.origins, *origin) == config_.origins.end())) {
+    // A proxy that terminates TLS gives the same host the scheme https.
+    const bool is_own_origin = origin == own_origin || origin == parse_authority(request.host, true);
+    if (!origin || (!is_own_origin && std::ranges::find(config_.origins, *origin) == config_.origins.end())) {
       return make_text_response(403, fmt::format("Origin \"{}\" is not in http.allowed_origins", request.origin));
     }
   }

@@ -40,7 +40,7 @@ struct AccessConfig {
 
 class AccessPolicy {
  public:
-  static constexpr double kMaxRequestsPerSecond = 100;  // For each client address.
+  static constexpr double kMaxRequestsPerSecond = 100;  // For each client address. Public files are exempt.
   static constexpr size_t kMaxTrackedClientCount = 4096;
 
   explicit AccessPolicy(AccessConfig config);

@@ -7,6 +7,7 @@
 #include <boost/beast/http.hpp>
 
 #include "platform/http/forwarded_request.h"
+#include "platform/http/static_assets.h"
 #include "platform/http/websocket_connection.h"
 #include "platform/log/log.h"
 
@@ -19,6 +20,8 @@ namespace http = beast::http;
 using asio::ip::tcp;
 
 constexpr Duration kDeferredPollInterval = 2ms;
+// kHttpTimeout applies to each such part of a response, so a download needs only about 26 kbit/s.
+constexpr size_t kResponsePartSize = 32 << 10;
 constexpr const char* kContentSecurityPolicy =
     "default-src 'self'; script-src 'self' 'wasm-unsafe-eval'; connect-src 'self' ws: wss:; img-src 'self' data:; "
     "frame-ancestors 'none'";
@@ -39,6 +42,17 @@ HttpRequest convert_request(const http::request<http::empty_body>& message) {
     if (protocol.starts_with("bearer.")) request.token = protocol.substr(7);
   }
   return request;
+}
+
+bool accepts_gzip(const http::request<http::empty_body>& message) {
+  for (const auto& [coding, parameters] : http::ext_list(message[http::field::accept_encoding])) {
+    if (!beast::iequals(coding, "gzip")) continue;
+    for (const auto& [name, value] : parameters) {
+      if (beast::iequals(name, "q")) return value.find_first_not_of("0.") != beast::string_view::npos;
+    }
+    return true;
+  }
+  return false;
 }
 
 void add_socket_state(HttpRequest& request, TcpSocket& socket) {
@@ -188,12 +202,37 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
     if (response.last_off_age_ms) response_.set(kLastOffAgeHeader, std::to_string(*response.last_off_age_ms));
     if (response.status_code == 401) response_.set(http::field::www_authenticate, "Bearer");
     if (response.status_code == 405) response_.set(http::field::allow, "GET, HEAD, PUT");
-    response_.content_length(response.body.size());
-    if (parser_->get().method() != http::verb::head) response_.body() = std::move(response.body);
+    body_owner_ = std::move(response);
+    const std::string_view body =
+        body_owner_.static_content ? select_representation(*body_owner_.static_content) : body_owner_.body;
+    if (response_.result() != http::status::not_modified) response_.content_length(body.size());
+    if (parser_->get().method() != http::verb::head) response_.body() = {body.data(), body.size()};
+    serializer_.emplace(response_).limit(kResponsePartSize);
+    write_response_part();
+  }
+
+  // Also sets the status and the headers that describe the result.
+  std::string_view select_representation(const StaticContent& content) {
+    response_.set(http::field::etag, content.get_entity_tag());
+    response_.set(http::field::vary, "Accept-Encoding");
+    if (parser_->get()[http::field::if_none_match].find(content.get_entity_tag()) != beast::string_view::npos) {
+      response_.result(http::status::not_modified);
+      return {};
+    }
+    if (!accepts_gzip(parser_->get())) return content.get_body();
+    response_.set(http::field::content_encoding, "gzip");
+    return content.get_gzip_body();
+  }
+
+  void write_response_part() {
     restart_timeout();
-    http::async_write(*stream_, response_, [this, self = shared_from_this()](beast::error_code error, size_t /*size*/) {
-      if (!error && response_.keep_alive()) read_request();
-    });
+    http::async_write_some(*stream_, *serializer_,
+                           [this, self = shared_from_this()](beast::error_code error, size_t /*size*/) {
+                             if (error) return;
+                             if (!serializer_->is_done()) return write_response_part();
+                             body_owner_ = {};
+                             if (response_.keep_alive()) read_request();
+                           });
   }
 
   std::shared_ptr<ServerSocket> stream_;  // Null after an upgrade.
@@ -202,7 +241,9 @@ class HttpConnection : public std::enable_shared_from_this<HttpConnection> {
   LoopTimer timeout_timer_;
   beast::flat_buffer buffer_;
   std::optional<http::request_parser<http::empty_body>> parser_;
-  http::response<http::string_body> response_;
+  HttpResponse body_owner_;
+  http::response<http::span_body<const char>> response_;
+  std::optional<http::response_serializer<http::span_body<const char>>> serializer_;
 };
 
 }  // namespace

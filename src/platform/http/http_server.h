@@ -9,7 +9,7 @@ namespace viewcast {
 
 inline constexpr size_t kMaxHttpConnectionCount = 256;  // The default of HttpServerConfig.
 inline constexpr size_t kMaxHttpHeaderSize = 16 << 10;
-// For the TLS handshake, each request and response, and the answer to a WebSocket ping.
+// For the TLS handshake, each request, each 32 KiB of a response, and the answer to a WebSocket ping.
 inline constexpr auto kHttpTimeout = 10s;
 inline constexpr size_t kMaxWebSocketMessageSize = 16 << 10;  // From a client.
 inline constexpr double kMaxWebSocketMessagesPerSecond = 2000;

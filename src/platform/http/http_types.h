@@ -33,13 +33,17 @@ struct HttpRequest {
 
 inline constexpr const char* kLastOffAgeHeader = "Last-Off-Age-Ms";
 
+class StaticContent;
+
 struct HttpResponse {
   unsigned status_code = 200;
   std::string content_type = "text/plain; charset=utf-8";
   std::string body;
   std::string entity_tag;
   std::optional<int64_t> last_off_age_ms;  // In kLastOffAgeHeader.
-  std::string location;                    // Of a redirection.
+  // If it is set, it replaces `body`. The server compresses it, or answers 304, if the request permits that.
+  std::shared_ptr<const StaticContent> static_content;
+  std::string location;  // Of a redirection.
   // If it is set, the server calls it every few milliseconds, and sends the first response that it returns. Other
   // connections are served meanwhile.
   std::function<std::optional<HttpResponse>()> poll_deferred_response;

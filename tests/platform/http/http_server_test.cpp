@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <gmock/gmock.h>
 #include <sys/socket.h>
+#include <zlib.h>
 
 #include <fstream>
 #include <future>
@@ -81,13 +82,16 @@ class GatherHandler final : public WebSocketHandler {
 
 struct GatherApplication final : HttpApplication {
   [[nodiscard]] bool is_public_path(const std::string& /*path*/) const override { return true; }
-  HttpResponse handle_request(const HttpRequest& /*request*/) override { return {.body = name}; }
+  HttpResponse handle_request(const HttpRequest& /*request*/) override {
+    return {.body = name, .static_content = content};
+  }
   std::unique_ptr<WebSocketHandler> open_websocket(const HttpRequest& /*request*/,
                                                    WebSocketNotifier /*notify*/) override {
     return std::make_unique<GatherHandler>(message_sizes);
   }
 
   std::string name;
+  std::shared_ptr<const StaticContent> content;
   std::vector<size_t> message_sizes;
 };
 
@@ -179,6 +183,8 @@ TEST_F(HttpServerTest, AcceptsOnlyKnownHostsAndOrigins) {
       {"[::1]:7480", "", 200},
       {"studio.test", "http://studio.test:80", 200},
       {"studio.test", "https://APP.test:443", 200},
+      {"studio.test", "https://studio.test", 200},  // Through a proxy that terminates TLS.
+      {"studio.test", "https://studio.test:8443", 403},
       {"other.test", "", 403},
       {"localhost.other.test", "", 403},
       {"localhost:99999", "", 403},
@@ -377,6 +383,51 @@ TEST_F(HttpServerTest, GivesEachConnectionToTheLoopWithTheFewest) {
     connection.exchange_bytes("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n");
     EXPECT_EQ(connection.exchange_bytes("", "."), applications.at(index % 3).name);
   }
+}
+
+TEST_F(HttpServerTest, CompressesAndValidatesStaticContent) {
+  GatherApplication application;
+  application.content = std::make_shared<StaticContent>(std::string(100'000, 'a') + "end");
+  const HttpServer server({kLoopback}, application);
+  RawConnection connection(server);
+  const auto fetch_head = [&](const std::string& header) {
+    return connection.exchange_bytes("GET / HTTP/1.1\r\nHost: localhost\r\n" + header + "\r\n\r\n");
+  };
+  const std::string& tag = application.content->get_entity_tag();
+  EXPECT_THAT(fetch_head("If-None-Match: \"other\", " + tag), StartsWith("HTTP/1.1 304"));
+  for (const char* header : {"If-None-Match: W/\"other\"", "Accept-Encoding: gzip;q=0.0, br"}) {
+    EXPECT_THAT(fetch_head(header), testing::AllOf(StartsWith("HTTP/1.1 200"), HasSubstr("ETag: " + tag)));
+    EXPECT_TRUE(connection.exchange_bytes("", "end") == application.content->get_body());
+  }
+  EXPECT_THAT(fetch_head("Accept-Encoding: br, gzip;q=0.5"), HasSubstr("Content-Encoding: gzip"));
+  const auto path = write_private_file("body.gz", connection.exchange_bytes("", application.content->get_gzip_body()));
+  EXPECT_LT(std::filesystem::file_size(path), 1000);
+  const std::unique_ptr<gzFile_s, decltype(&gzclose)> file(gzopen(path.c_str(), "r"), gzclose);
+  std::string text(200'000, '\0');
+  text.resize(gzfread(text.data(), 1, text.size(), file.get()));
+  EXPECT_TRUE(text == application.content->get_body());
+}
+
+TEST_F(HttpServerTest, ADownloadThatProgressesOutlastsTheTimeout) {
+  constexpr size_t kPartSize = 1 << 20;
+  GatherApplication application;
+  application.content = std::make_shared<StaticContent>(std::string(16 * kPartSize, 'a'));
+  const HttpServer server({kLoopback}, application);
+  RawConnection connection(server);
+  connection.exchange_bytes("GET / HTTP/1.1\r\nHost: localhost\r\n\r\n");
+  std::string part(kPartSize, '\0');
+  for (size_t index = 0; index < 16; ++index) {
+    if (index < 4) std::this_thread::sleep_for(Duration(kHttpTimeout) * 11 / 40);
+    ASSERT_EQ(recv(connection.get_descriptor(), part.data(), part.size(), MSG_WAITALL), kPartSize) << index;
+  }
+}
+
+TEST(AccessPolicy, PublicFilesAreExemptFromTheRequestLimit) {
+  AccessPolicy policy({.token = kToken});
+  for (int index = 0; index < 1000; ++index) ASSERT_FALSE(policy.check_request({}, {.host = "localhost"}, true));
+  for (int index = 0; index < 200; ++index)
+    ASSERT_FALSE(policy.check_request({}, {.host = "localhost", .token = "ticket"}, true));
+  EXPECT_TRUE(policy.check_request({}, {.host = "localhost", .token = "ticket"}, true));
 }
 
 TEST(AccessPolicy, PollingDoesNotUseUpTheOperatorsRequests) {
