@@ -14,7 +14,6 @@
 namespace viewcast {
 namespace {
 
-constexpr size_t kMaxListLength = 64;
 constexpr double kMaxCoordinate = 1e6;
 constexpr double kMinRateMbps = 0.001;
 constexpr double kMaxRateMbps = 1e6;
@@ -69,10 +68,6 @@ std::vector<std::string> read_strings(const TomlField& table, std::string_view k
     strings.push_back(element.read_string());
   }
   return strings;
-}
-
-BitRate read_rate(const TomlField& field) {
-  return BitRate::from_mbps(field.read_number(kMinRateMbps, kMaxRateMbps));
 }
 
 float read_fov_radians(const std::optional<TomlField>& field, double default_degrees) {
@@ -132,6 +127,14 @@ std::vector<std::string> read_addresses(const TomlField& field, size_t min_count
   return addresses;
 }
 
+BitRate read_rate(const TomlField& field) {
+  return BitRate::from_mbps(field.read_number(kMinRateMbps, kMaxRateMbps));
+}
+
+Duration read_deadline(const TomlField& field) {
+  return from_milliseconds(field.read_number(20, 10'000));
+}
+
 void check_version(const TomlField& document) {
   if (const auto field = document.find_field("version")) {
     std::ignore = field->read_integer(kGatewayFileVersion, kGatewayFileVersion);
@@ -171,9 +174,7 @@ void read_space(const TomlField& table, GatewayConfig& config) {
   if (const auto field = table.find_field("frames_per_second")) {
     config.frames_per_second = static_cast<float>(field->read_number(0.1, kMaxFramesPerSecond));
   }
-  if (const auto field = table.find_field("deadline_ms")) {
-    config.deadline = from_milliseconds(field->read_number(20, 10'000));
-  }
+  if (const auto field = table.find_field("deadline_ms")) config.deadline = read_deadline(*field);
   if (const auto field = table.find_field("sync_scope")) {
     const std::string scope = field->read_string();
     if (scope != "space" && scope != "site") field->reject_value("expected space or site");

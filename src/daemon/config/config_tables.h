@@ -7,6 +7,7 @@
 namespace viewcast {
 
 inline constexpr size_t kMaxConfigFileSize = 4 << 20;
+inline constexpr size_t kMaxListLength = 64;
 inline constexpr SocketAddress kDefaultChronyAddress = SocketAddress::from_ipv4(0x7F000001, 323);
 
 // Resolves what a file states relative to its environment.
@@ -22,6 +23,8 @@ struct FileContext {
 // Empty if the field is absent.
 std::vector<TomlField> read_optional_array(const TomlField& table, std::string_view key, size_t max_count);
 std::string read_name(const TomlField& field);
+BitRate read_rate(const TomlField& field);
+Duration read_deadline(const TomlField& field);
 // Checks their syntax, and resolves none.
 std::vector<std::string> read_addresses(const TomlField& field, size_t min_count);
 

@@ -1,60 +1,13 @@
 // Writes a gateway's TOML file, with its tables in the order of the manual. Empty values are left out.
 #include <fmt/format.h>
-#include <toml++/toml.h>
 
 #include <numbers>
-#include <sstream>
 
 #include "daemon/config/gateway_file.h"
-#include "platform/runtime/address_text.h"
+#include "daemon/config/toml_writer.h"
 
 namespace viewcast {
 namespace {
-
-template <typename Number>
-  requires std::is_arithmetic_v<Number>
-std::string format_value(Number number) {
-  return fmt::format("{}", number);
-}
-
-std::string format_value(const std::string& text) {
-  std::ostringstream stream;
-  stream << toml::toml_formatter(toml::value(text), toml::format_flags::allow_unicode_strings);
-  return stream.str();
-}
-
-std::string format_value(const std::filesystem::path& path) {
-  return format_value(path.string());
-}
-
-std::string format_value(const SocketAddress& address) {
-  return format_value(format_socket_address(address));
-}
-
-std::string format_value(const IpNetwork& network) {
-  const SocketAddress address{.ip = network.ip};
-  std::string ip_text = format_socket_address(address);
-  ip_text.erase(ip_text.rfind(':'));
-  std::erase_if(ip_text, [](char letter) { return letter == '[' || letter == ']'; });
-  const unsigned length = network.prefix_length - (address.is_ipv4() ? IpNetwork::kIpv4PrefixOffset : 0);
-  return format_value(fmt::format("{}/{}", ip_text, length));
-}
-
-template <std::ranges::contiguous_range Range>
-std::string format_value(const Range& values) {
-  std::vector<std::string> elements;
-  elements.reserve(values.size());
-  for (const auto& value : values) elements.push_back(format_value(value));
-  return fmt::format("[{}]", fmt::join(elements, ", "));
-}
-
-template <typename Value>
-void append_field(std::string& text, std::string_view key, const Value& value) {
-  if constexpr (requires { value.empty(); }) {
-    if (value.empty()) return;
-  }
-  text += fmt::format("{} = {}\n", key, format_value(value));
-}
 
 void append_site(std::string& text, const GatewayFile& file) {
   const GatewayConfig& config = file.gateway;
@@ -89,19 +42,6 @@ void append_time(std::string& text, const TimeSourceConfig& time) {
   }
 }
 
-void append_http(std::string& text, const HttpConfig& http) {
-  text += "\n[http]\n";
-  append_field(text, "listen", http.listen_address);
-  append_field(text, "tls_certificate", http.tls_certificate_file);
-  append_field(text, "tls_key", http.tls_key_file);
-  append_field(text, "token_file", http.token_file);
-  append_field(text, "allowed_hosts", http.allowed_hosts);
-  append_field(text, "allowed_origins", http.allowed_origins);
-  append_field(text, "site_urls", http.site_urls);
-  append_field(text, "viewer_credential", http.viewer_credential_file);
-  append_field(text, "trusted_proxies", http.trusted_proxies);
-}
-
 float to_degrees(float radians) {
   return static_cast<float>(radians * 180.0 / std::numbers::pi);
 }
@@ -132,11 +72,7 @@ std::string format_gateway_file(const GatewayFile& file) {
   append_field(text, "state_directory", file.state_directory);
   append_site(text, file);
   append_time(text, file.time);
-  for (const AddressTexts::Peer& peer : file.addresses.peers) {
-    text += "\n[[peers]]\n";
-    append_field(text, "name", peer.site_name);
-    append_field(text, "addresses", peer.addresses);
-  }
+  append_sites(text, "peers", file.addresses.peers);
   text += format_camera_tables(file.gateway.layout.cameras);
   if (file.http) append_http(text, *file.http);
   return text;

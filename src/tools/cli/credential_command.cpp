@@ -163,14 +163,15 @@ void add_commands(CLI::App& application) {
   CLI::Option* link_url = link->add_option("url")->description("The listener of a gateway of its site")->required();
   link->callback([link_file, link_url] { print_link(link_file->as<std::string>(), link_url->as<std::string>()); });
   for (CLI::App* command : {issue, revoke}) {
-    std::vector<std::string> kinds{"site", "gateway", "camera", "viewer", "track"};
+    std::vector<std::string> kinds{"site", "gateway", "camera", "viewer", "track", "edge"};
     if (command == revoke) kinds.emplace_back("serial");
     command->add_option("kind", options->kind, "What the names stand for")
         ->required()
         ->transform(CLI::IsMember(kinds, CLI::ignore_case));
     command
-        ->add_option("names", options->names,
-                     "Such as nyc (site), nyc/0 or nyc/0-9 (gateway, camera), nyc/lobby (viewer), nyc/music (track)")
+        ->add_option(
+            "names", options->names,
+            "Such as nyc (site), nyc/0 or nyc/0-9 (gateway, camera, edge), nyc/lobby (viewer), nyc/music (track)")
         ->required();
   }
   CLI::Option* gateways = issue->add_option("--gateways", options->gateway_count, "Gateways per site");

@@ -26,7 +26,7 @@ BundleDirectory::BundleDirectory(fs::path path) : path_(std::move(path)) {
   std::istringstream manifest(read_file(manifest_path, kMaxFileSize));
   for (std::string line; manifest >> line;) {
     const fs::path listed_path(line);
-    if ((!line.starts_with("gateways/") && !line.starts_with("clients/")) ||
+    if ((!line.starts_with("gateways/") && !line.starts_with("edges/") && !line.starts_with("clients/")) ||
         std::ranges::count(listed_path, "..") > 0) {
       throw InputError(fmt::format("{}: {:?} is not the path of a bundle's file", manifest_path.string(), line));
     }

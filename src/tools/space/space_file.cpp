@@ -7,54 +7,19 @@
 
 #include "core/base/error.h"
 #include "daemon/config/config_tables.h"
-#include "daemon/gateway_web/web_settings.h"
 #include "platform/files/read_file.h"
-#include "platform/http/access_policy.h"
-#include "platform/runtime/address_text.h"
 #include "tools/space/credential_ledger.h"
+#include "tools/space/machine_tables.h"
 
 namespace viewcast {
 namespace {
 
-constexpr size_t kMaxNamedClientCount = 1000;
 constexpr SocketAddress kDefaultHttpAddress = SocketAddress::from_ipv4(0x7F000001, 7480);
-
-// This machine's name server cannot tell which local address another machine means by a name.
-SocketAddress parse_numeric_address(std::string_view text) {
-  const std::optional<SocketAddress> address = parse_socket_address(text);
-  if (!address || address->port == 0) throw InputError("expected IPV4:PORT or [IPV6]:PORT, PORT from 1 to 65535");
-  return *address;
-}
 
 // Each table replaces the inherited one as a whole.
 void read_machine_tables(const TomlField& table, GatewayFile& file) {
-  // Paths stay as written, because they refer to the gateway's machine.
-  const FileContext context{.resolve_address = parse_numeric_address};
-  if (const auto field = table.find_field("time")) file.time = read_time(*field, context);
-  if (const auto field = table.find_field("http")) {
-    const HttpConfig& http = file.http.emplace(read_http(*field, context));
-    if (!is_loopback_address(http.listen_address) && (http.tls_certificate_file.empty() || http.tls_key_file.empty())) {
-      field->get_field("listen").reject_value("an address that is not loopback needs tls_certificate and tls_key");
-    }
-    if (!http.tls_certificate_file.empty() && http.tls_key_file.empty()) {
-      field->get_field("tls_certificate").reject_value("needs tls_key");
-    }
-    check_hosts_and_urls(http);
-  }
-}
-
-std::vector<SocketAddress> read_listen_addresses(const TomlField& table) {
-  const std::vector<std::string> gateways = read_addresses(table.get_field("gateways"), 1);
-  std::vector<SocketAddress> addresses;
-  if (const auto field = table.find_field("listen")) {
-    const FileContext context{.resolve_address = parse_numeric_address};
-    for (const TomlField& element : field->read_array(gateways.size(), gateways.size())) {
-      addresses.push_back(context.read_local_address(element));
-    }
-  } else {
-    for (const std::string& gateway : gateways) addresses.push_back({.port = check_address_text(gateway)});
-  }
-  return addresses;
+  if (const auto field = table.find_field("time")) file.time = read_time(*field, make_machine_context());
+  if (const auto field = table.find_field("http")) file.http = read_machine_http(*field);
 }
 
 std::vector<Identity> read_clients(const TomlField& table, const SiteDescription& site) {
@@ -97,7 +62,7 @@ class SiteReader {
         field->reject_value("http.viewer_credential is also set; keep one of the two");
       }
     }
-    site.listen_addresses = read_listen_addresses(table);
+    site.listen_addresses = read_listen_addresses(table, read_addresses(table.get_field("gateways"), 1));
     site.clients = read_clients(table, site);
     check_against_earlier_sites(table, site);
     return site;
@@ -158,7 +123,7 @@ SpaceFile parse_space_file(std::string_view text, const std::filesystem::path& p
   const toml::table root = parse_toml(text, path.string());
   const TomlField document(root, "");
   check_version(document);
-  document.check_table({"version", "space", "sites", "time", "http"});
+  document.check_table({"version", "space", "sites", "time", "http", "audience", "edge_sites"});
   GatewayFile defaults{.http = HttpConfig{.listen_address = kDefaultHttpAddress},
                        .time = {.chrony_address = kDefaultChronyAddress}};
   if (const auto table = document.find_field("space")) read_space(*table, defaults.gateway);
@@ -174,6 +139,7 @@ SpaceFile parse_space_file(std::string_view text, const std::filesystem::path& p
   if (space.sites.size() > 1 && !has_public_address) {
     throw InputError(fmt::format("{}: no site has public_addresses, so none can reach another", path.string()));
   }
+  space.audience = read_audience_tables(document, space, path.parent_path());
   return space;
 }
 
@@ -199,6 +165,11 @@ std::vector<Identity> list_members(const SpaceFile& space) {
     }
     members.insert(members.end(), site.clients.begin(), site.clients.end());
     if (site.serves_browsers) members.push_back({Role::kViewer, name, 0, kBrowserViewerName});
+  }
+  for (const EdgeSiteDescription& site : space.audience.edge_sites) {
+    for (size_t index = 0; index < site.addresses.size(); ++index)
+      members.push_back({Role::kEdge, site.name, static_cast<uint16_t>(index)});
+    members.insert(members.end(), site.viewers.begin(), site.viewers.end());
   }
   return members;
 }

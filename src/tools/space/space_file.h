@@ -3,6 +3,7 @@
 
 #include "core/base/identifiers.h"
 #include "daemon/config/gateway_file.h"
+#include "tools/space/edge_sites.h"
 
 namespace viewcast {
 
@@ -19,6 +20,7 @@ struct SiteDescription {
 
 struct SpaceFile {
   std::vector<SiteDescription> sites;
+  AudienceDescription audience;
 };
 
 // Returns a file's content, or throws InputError.

@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "core/base/error.h"
-#include "daemon/config/gateway_file.h"
+#include "daemon/config/edge_file.h"
 #include "platform/files/read_file.h"
 #include "platform/files/write_file.h"
 #include "platform/security/certificate.h"
@@ -41,6 +41,85 @@ class BundlesTest : public testing::Test {
   fs::path root_ = directory_.get_path();
   fs::path bundles_ = root_ / "bundles";
 };
+
+constexpr const char* kAudienceTables = R"(
+[audience]
+origins = ["nyc"]
+show = "gala"
+ticket_keys = ["shop.pub"]
+revoked_tickets = "revoked.txt"
+
+[[edge_sites]]
+name = "eu"
+edges = ["eu0.test:7400", "eu1.test:7401"]
+urls = ["https://eu0.test", "https://eu1.test"]
+uplink_mbps = 10000
+max_viewers = 3000
+viewers = ["cinema"]
+http = { listen = "[::]:443", tls_certificate = "tls/chain.pem", tls_key = "tls/key.pem" }
+
+[[edge_sites]]
+name = "us"
+edges = ["us0.test:7400"]
+uplink_mbps = 1000
+
+[[sites]])";
+
+class EdgeBundlesTest : public BundlesTest {
+ protected:
+  EdgeBundlesTest() {
+    const std::string command =
+        "openssl genpkey -algorithm EC -pkeyopt ec_paramgen_curve:P-256 | openssl pkey -pubout -out " +
+        (root_ / "shop.pub").string();
+    EXPECT_EQ(std::system(command.c_str()), 0);
+    write_text_file(root_ / "revoked.txt", "seat-1\n");
+  }
+
+  BundleReport bundle_audience(const std::string& original = "", const std::string& replacement = "") {
+    std::string tables = kAudienceTables;
+    return run_bundle("[[sites]]", tables.replace(tables.find(original), original.size(), replacement));
+  }
+};
+
+TEST_F(EdgeBundlesTest, AnAudienceAddsEdgeBundlesAndChangesNoOther) {
+  run_bundle();
+  const BundleReport report = bundle_audience();
+  EXPECT_THAT(report.changed_bundles, ElementsAre(bundles_ / "clients/eu/viewer-cinema", bundles_ / "edges/eu-edge-0",
+                                                  bundles_ / "edges/eu-edge-1", bundles_ / "edges/us-edge-0"));
+  EXPECT_THAT(bundle_audience().changed_bundles, IsEmpty());
+
+  const EdgeFile file = load_edge_file(bundles_ / "edges/eu-edge-1/edge.toml");
+  EXPECT_EQ(format_identity(Credential::load_file(file.credential_file).get_identity()), "edge eu/1");
+  EXPECT_EQ(file.listen_address, SocketAddress{.port = 7401});
+  EXPECT_EQ(file.capacity.max_viewer_count, 3000);
+  EXPECT_THAT(file.parents, ElementsAre(AddressTexts::Peer{"nyc", {"nyc.test:7400", "[2001:db8::1]:7401"}},
+                                        AddressTexts::Peer{"eu", {"eu0.test:7400", "eu1.test:7401"}},
+                                        AddressTexts::Peer{"us", {"us0.test:7400"}}));
+  EXPECT_THAT(file.http->site_urls, ElementsAre("https://eu0.test", "https://eu1.test"));
+  EXPECT_THAT(file.viewer_site_names, ElementsAre("us"));
+  EXPECT_NE(read_text(file.http->token_file), read_text(bundles_ / "edges/eu-edge-0/token"));
+  EXPECT_EQ(file.audience.show_name, "gala");
+  EXPECT_EQ(read_text(file.audience.ticket_key_files.at(0)), read_text(root_ / "shop.pub"));
+  EXPECT_EQ(read_text(file.audience.revoked_tickets_file), "seat-1\n");
+  EXPECT_EQ(read_text(bundles_ / "clients/eu/viewer-cinema/options"),
+            "--gateway eu0.test:7400 --gateway eu1.test:7401 --credential credential.pem\n");
+}
+
+TEST_F(EdgeBundlesTest, NamesEachMistakeInTheAudienceTables) {
+  for (const auto& [original, replacement, message] : std::vector<std::array<const char*, 3>>{
+           {R"(ticket_keys = ["shop.pub"])", "", "expected ticket_keys, or public = true"},
+           {"show =", "public = true\nshow =", "checks no tickets"},
+           {"shop.pub", "revoked.txt", "expected only a public P-256 key"},
+           {R"("revoked.txt")", R"("missing.txt")", "missing.txt"},
+           {R"(["nyc"])", R"(["par"])", "no site has this name"},
+           {R"(["nyc"])", R"(["lon"])", "has no public_addresses"},
+           {R"(name = "us")", R"(name = "lon")", "has the same name"},
+           {R"(, "https://eu1.test")", "", "urls"},
+           {"https://eu1.test", "eu1.test", "expected https://HOST"}}) {
+    const auto run_case = [this, first = original, second = replacement] { bundle_audience(first, second); };
+    EXPECT_THAT(run_case, ThrowsMessage<InputError>(HasSubstr(message)));
+  }
+}
 
 TEST_F(BundlesTest, EachMachineGetsItsOwnFiles) {
   const BundleReport report = run_bundle("deadline_ms", "sync_scope = \"site\"\ndeadline_ms");

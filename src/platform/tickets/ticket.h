@@ -1,0 +1,41 @@
+// A spectator's ticket: a JSON Web Token (RFC 7519) that a ticket shop signs with ES256. docs/public-show.md lists its
+// claims. The shop's key is unrelated to the space's authority, and an edge holds only its public half.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace viewcast {
+
+inline constexpr size_t kMaxTicketSize = 4096;
+inline constexpr size_t kMaxTicketIdLength = 128;
+inline constexpr size_t kMaxTicketSiteCount = 64;
+inline constexpr size_t kMaxSessionsPerTicket = 100'000;
+
+struct Ticket {
+  std::string id;                                      // "jti": printable ASCII without spaces.
+  std::vector<std::string> show_names;                 // "aud".
+  std::chrono::sys_seconds expiry_time;                // "exp".
+  std::optional<std::chrono::sys_seconds> start_time;  // "nbf".
+  std::vector<std::string> site_names;                 // "sites". Empty for every site.
+  size_t max_session_count = 1;                        // "max_sessions".
+
+  bool operator==(const Ticket&) const = default;
+};
+
+bool is_valid_ticket_id(std::string_view id);
+
+// Each returns the key in PEM form, and throws InputError unless the file holds such a key on the curve P-256.
+std::string load_public_ticket_key(const std::filesystem::path& path);
+std::string load_private_ticket_key(const std::filesystem::path& path);
+
+// Throws InputError if verify_ticket would refuse the result.
+std::string sign_ticket(const Ticket& ticket, const std::string& private_key);
+// Returns nothing unless public_key has signed `token`. Throws InputError if the token is too large or its signed
+// claims are malformed. It checks neither the show nor the times.
+std::optional<Ticket> verify_ticket(const std::string& token, const std::string& public_key);
+
+}  // namespace viewcast

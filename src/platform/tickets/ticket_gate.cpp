@@ -1,0 +1,95 @@
+#include "platform/tickets/ticket_gate.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+#include <sstream>
+
+#include "core/base/error.h"
+#include "platform/files/read_file.h"
+#include "platform/security/credential.h"
+
+namespace viewcast {
+namespace {
+
+std::optional<std::string> find_problem(std::chrono::sys_seconds now, const Ticket& ticket, const TicketRules& rules) {
+  if (std::ranges::count(ticket.show_names, rules.show_name) == 0) {
+    return fmt::format("the ticket is not for the show \"{}\"", rules.show_name);
+  }
+  if (rules.revoked_ids.contains(ticket.id)) return "the ticket is revoked";
+  if (now >= ticket.expiry_time) return "the ticket expired at " + format_utc_time(ticket.expiry_time);
+  if (ticket.start_time && now < *ticket.start_time)
+    return "the ticket is valid from " + format_utc_time(*ticket.start_time);
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::unordered_set<std::string> load_revoked_tickets(const std::filesystem::path& path) {
+  std::string text = read_file(path, kMaxRevokedTicketsFileSize);
+  reject_utf16(text, path.string());
+  if (text.starts_with("\xEF\xBB\xBF")) text.erase(0, 3);
+  std::istringstream lines(text);
+  std::unordered_set<std::string> ids;
+  size_t line_number = 0;
+  for (std::string line; std::getline(lines, line);) {
+    ++line_number;
+    line.erase(line.find_last_not_of(" \t\r") + 1).erase(0, line.find_first_not_of(" \t"));
+    if (line.empty()) continue;
+    if (!is_valid_ticket_id(line)) {
+      throw InputError(fmt::format("{}:{}: expected one ticket id (jti) of at most {} characters", path.string(),
+                                   line_number, kMaxTicketIdLength));
+    }
+    ids.insert(line);
+  }
+  return ids;
+}
+
+TicketGate::Admission::~Admission() {
+  if (!ticket_) return;
+  const std::scoped_lock lock(gate_.mutex_);
+  const auto entry = gate_.sessions_.find(ticket_->id);
+  if (entry == gate_.sessions_.end()) return;
+  std::erase(entry->second, this);
+  if (entry->second.empty()) gate_.sessions_.erase(entry);
+}
+
+void TicketGate::Admission::start_session() {
+  if (!ticket_) return;
+  const std::scoped_lock lock(gate_.mutex_);
+  std::deque<Admission*>& sessions = gate_.sessions_[ticket_->id];
+  sessions.push_back(this);
+  for (; sessions.size() > ticket_->max_session_count; sessions.pop_front()) sessions.front()->is_replaced_ = true;
+}
+
+bool TicketGate::Admission::is_valid(std::chrono::sys_seconds now) const {
+  const std::scoped_lock lock(gate_.mutex_);
+  const TicketRules& rules = *gate_.rules_;
+  return rules.is_public || (ticket_ && !is_replaced_ && std::ranges::count(rules.public_keys, public_key_) > 0 &&
+                             !find_problem(now, *ticket_, rules));
+}
+
+void TicketGate::set_rules(TicketRules rules) {
+  auto new_rules = std::make_shared<const TicketRules>(std::move(rules));
+  const std::scoped_lock lock(mutex_);
+  rules_.swap(new_rules);
+}
+
+std::shared_ptr<TicketGate::Admission> TicketGate::admit_spectator(std::chrono::sys_seconds now,
+                                                                   const std::string& token) {
+  const std::shared_ptr<const TicketRules> rules = [this] {
+    const std::scoped_lock lock(mutex_);
+    return rules_;
+  }();
+  if (rules->is_public) return std::make_shared<Admission>(*this, std::nullopt, "");
+  if (token.empty()) throw InputError("this show needs a ticket, and the link has none");
+  for (const std::string& key : rules->public_keys) {
+    std::optional<Ticket> ticket = verify_ticket(token, key);
+    if (!ticket) continue;
+    if (const std::optional<std::string> problem = find_problem(now, *ticket, *rules)) throw InputError(*problem);
+    return std::make_shared<Admission>(*this, std::move(ticket), key);
+  }
+  throw InputError("the ticket is incomplete, or no key of this show has signed it with ES256");
+}
+
+}  // namespace viewcast

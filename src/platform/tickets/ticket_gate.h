@@ -1,0 +1,67 @@
+// Decides which spectators an edge admits, and for how long. All its functions are thread-safe.
+//
+// When a ticket is used by more sessions than it permits, the oldest one loses its access. A spectator who changes
+// networks is thus not locked out by a connection that the edge still takes for open.
+#pragma once
+
+#include <deque>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <unordered_set>
+
+#include "platform/tickets/ticket.h"
+
+namespace viewcast {
+
+inline constexpr size_t kMaxRevokedTicketsFileSize = 16 << 20;
+
+struct TicketRules {
+  bool is_public = false;  // Everyone is admitted, and tickets are ignored.
+  std::string show_name;
+  std::vector<std::string> public_keys;
+  std::unordered_set<std::string> revoked_ids;
+};
+
+// The file has one ticket id on each line. Throws InputError.
+std::unordered_set<std::string> load_revoked_tickets(const std::filesystem::path& path);
+
+// Must outlive its admissions.
+class TicketGate {
+ public:
+  // One session's use of a ticket, which ends when it is destroyed.
+  class Admission {
+   public:
+    Admission(TicketGate& gate, std::optional<Ticket> ticket, std::string public_key)
+        : gate_(gate), ticket_(std::move(ticket)), public_key_(std::move(public_key)) {}
+    Admission(const Admission&) = delete;
+    Admission& operator=(const Admission&) = delete;
+    ~Admission();
+
+    // Absent if the show was public.
+    [[nodiscard]] const std::optional<Ticket>& get_ticket() const { return ticket_; }
+    // Counts the session toward the ticket's limit. Call it once, when the session has opened.
+    void start_session();
+    // False once the ticket has expired, is revoked or is used by too many newer sessions, or its key is withdrawn.
+    [[nodiscard]] bool is_valid(std::chrono::sys_seconds now) const;
+
+   private:
+    TicketGate& gate_;
+    const std::optional<Ticket> ticket_;
+    const std::string public_key_;  // The one that signed ticket_.
+    bool is_replaced_ = false;      // The gate's mutex guards it.
+  };
+
+  explicit TicketGate(TicketRules rules) { set_rules(std::move(rules)); }
+
+  void set_rules(TicketRules rules);
+  // Throws InputError with the reason for the spectator.
+  [[nodiscard]] std::shared_ptr<Admission> admit_spectator(std::chrono::sys_seconds now, const std::string& token);
+
+ private:
+  std::mutex mutex_;
+  std::shared_ptr<const TicketRules> rules_;
+  std::map<std::string, std::deque<Admission*>> sessions_;  // By ticket id, oldest first. No entry is empty.
+};
+
+}  // namespace viewcast
