@@ -47,9 +47,12 @@ void ShowViewer::advance(Duration time, LastHop& last_hop) {
   }
   ViewerCore* core = browser_.get_core();
   if (core == nullptr || now < next_time_) return;
-  if (const auto ranking = std::exchange(pending_ranking_, {})) EXPECT_FALSE(core->set_ranking(now, *ranking));
-  if (is_listening && !std::exchange(has_subscribed_, true))
+  if (const auto ranking = std::exchange(pending_ranking_, {})) {
+    EXPECT_FALSE(core->set_ranking(now, *ranking));
+  }
+  if (is_listening && !std::exchange(has_subscribed_, true)) {
     EXPECT_FALSE(browser_.get_subscriber().set_patterns(now, std::vector<std::string>{"*/*"}, DataDeliveryMode::kLive));
+  }
   browser_.advance(now);
   while (const auto event = core->poll_event(now)) record_event(now, *event);
   while (has_subscribed_ && browser_.get_subscriber().poll_message(now)) ++counts.audio_count;

@@ -1,0 +1,50 @@
+#include "core/browser_viewer/browser_client.h"
+
+namespace viewcast {
+
+void BrowserClient::record_socket_open(TimePoint now, PeerId socket) {
+  if (dialer_.has_socket(socket)) viewer_.open_socket(now, socket);
+}
+
+void BrowserClient::receive_message(TimePoint now, PeerId socket, const std::shared_ptr<const ByteVector>& bytes) {
+  if (!dialer_.has_socket(socket)) return;
+  receive_time_ = now;
+  dialer_.record_message(now, socket);
+  if (auto error = viewer_.receive_message(now, socket, bytes)) dialer_.record_failure(now, socket, std::move(*error));
+}
+
+void BrowserClient::record_socket_close(TimePoint now, PeerId socket) {
+  if (dialer_.has_socket(socket)) dialer_.record_failure(now, socket, "the connection was refused or closed");
+}
+
+void BrowserClient::record_suspension(TimePoint now) {
+  viewer_.discard_frames(now);
+  dialer_.record_suspension(now);
+}
+
+TimePoint BrowserClient::advance(TimePoint now) {
+  const ViewerCore* core = viewer_.get_core();
+  // The dialer is first, so that an edge that has failed its trial is not sent the view.
+  const TimePoint dial_time = dialer_.advance(now, core != nullptr && core->get_active_gateway() != PeerId::kNone);
+  return std::min(dial_time, viewer_.advance(now));
+}
+
+void BrowserClient::on_hello(PeerId socket, const StreamHello& hello) {
+  if (site_name_.empty()) site_name_ = hello.site_name;
+  dialer_.record_hello(receive_time_, socket, hello);
+}
+
+void BrowserClient::on_move_request(PeerId socket, const StreamHello& hello) {
+  dialer_.record_move_request(receive_time_, socket, hello);
+}
+
+void BrowserClient::on_end(PeerId socket, const StreamHello& hello, SessionEndReason /*reason*/) {
+  dialer_.record_refusal(socket, hello);
+}
+
+void BrowserClient::close_socket(TimePoint now, PeerId socket) {
+  viewer_.close_socket(now, socket);
+  host_.close_socket(socket);
+}
+
+}  // namespace viewcast

@@ -1,0 +1,114 @@
+// Decides which of a space's URLs a browser is connected to. The first hello tells which of two rules applies.
+//
+// With gateways, it keeps a connection to each one, so that a standby already has the view when it takes over. One URL
+// may be a load balancer's. So while only standbys answer, it also opens a second connection to such a URL.
+//
+// With edges, it keeps one connection. When that closes, is silent or is asked to move, it dials random other edges
+// until one accepts, and only then closes the old one. Soon after it has joined, it dials other edges on trial, and
+// moves to one whose handshake is clearly faster.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "core/base/random.h"
+#include "core/wire/stream_messages.h"
+
+namespace viewcast {
+
+// Its functions must not call the ServerDialer.
+class SocketOpener {
+ public:
+  virtual ~SocketOpener() = default;
+  // `url` is a server's, such as "https://edge.example/show". Its WebSocket is at `url` + "/api/viewer".
+  virtual void open_socket(PeerId socket, const std::string& url) = 0;
+  // Also for a socket that has closed by itself. No later event of the socket counts.
+  virtual void close_socket(TimePoint now, PeerId socket) = 0;
+};
+
+struct DialedServer {
+  std::string url;
+  std::string last_error;
+  PeerId socket = PeerId::kNone;  // Of a connection that the server has accepted.
+  uint16_t server_index = 0;      // From that connection's hello.
+};
+
+class ServerDialer {
+ public:
+  // Further URLs are ignored.
+  static constexpr size_t kMaxGatewayCount = 16;
+  static constexpr size_t kMaxEdgeCount = 256;
+
+  ServerDialer(SocketOpener& opener, uint64_t seed) : opener_(opener), random_(seed) {}
+
+  void add_url(std::string_view url);
+  [[nodiscard]] bool has_socket(PeerId socket) const;
+
+  // For a socket that has_socket confirms.
+  void record_message(TimePoint now, PeerId socket);
+  void record_hello(TimePoint now, PeerId socket, const StreamHello& hello);
+  void record_move_request(TimePoint now, PeerId socket, const StreamHello& hello);
+  // The server is full, or has ended the session. Call record_failure next.
+  void record_refusal(PeerId socket, const StreamHello& hello);
+  void record_failure(TimePoint now, PeerId socket, std::string error);
+  // Replaces every connection.
+  void record_suspension(TimePoint now);
+
+  // Returns the time of the next call.
+  TimePoint advance(TimePoint now, bool has_active_gateway);
+
+  // One entry for each accepted connection, and one for each URL without any.
+  [[nodiscard]] std::vector<DialedServer> list_servers() const;
+
+ private:
+  struct Server {
+    std::string url;
+    std::string last_error = "no response";
+    TimePoint retry_time = kDistantPast;
+    Duration retry_delay{};
+    bool is_listed = false;  // A hello has named this URL, so it is no load balancer's.
+    bool was_dialed = false;
+  };
+  enum class Phase : uint8_t { kDialing, kOnTrial, kAccepted, kLeaving };
+  struct Connection {
+    PeerId socket = PeerId::kNone;
+    size_t server = 0;
+    Phase phase = Phase::kDialing;
+    uint16_t server_index = 0;
+    TimePoint dial_time;
+    TimePoint hello_time;
+    TimePoint timeout_time;  // Of the silence since the newest message.
+
+    [[nodiscard]] bool has_hello() const { return phase >= Phase::kAccepted; }
+  };
+
+  Connection& get_connection(PeerId socket);
+  [[nodiscard]] size_t count_connections(size_t server) const;
+  void adopt_urls(const StreamHello& hello);
+  void dial_server(TimePoint now, size_t server, Phase phase = Phase::kDialing);
+  void close_connection(TimePoint now, PeerId socket);
+  void delay_retry(TimePoint now, Server& server);
+  TimePoint expire_connections(TimePoint now);
+  TimePoint dial_gateways(TimePoint now, bool has_active_gateway);
+  TimePoint dial_edges(TimePoint now);
+  TimePoint replace_edge(TimePoint now);
+  // A random server that may be dialed now, preferably one without a connection.
+  std::optional<size_t> draw_edge(TimePoint now);
+  // The newest accepted connection that is neither silent nor asked to move, or null.
+  [[nodiscard]] const Connection* find_healthy_edge(TimePoint now) const;
+  [[nodiscard]] bool is_trial_better(TimePoint now, const Connection& trial);
+
+  SocketOpener& opener_;
+  Random random_;
+  std::vector<Server> servers_;
+  std::vector<Connection> connections_;  // Oldest first.
+  uint32_t last_socket_ = 0;
+  bool has_hello_ = false;
+  bool has_edges_ = false;
+  TimePoint due_time_ = kNever;     // As advance last returned it.
+  TimePoint active_time_ = kNever;  // When a gateway was last active, or the first one answered.
+  TimePoint trial_time_ = kNever;
+  size_t trial_count_ = 0;
+};
+
+}  // namespace viewcast
