@@ -1,0 +1,1 @@
+viewcast_add_module(viewer_hub DEPENDS viewcast_base viewcast_http viewcast_last_hop viewcast_runtime viewcast_wire)

@@ -1,0 +1,95 @@
+// Runs one LastHop on one event loop, and connects it to that loop's WebSockets. A gateway has one hub, and an edge has
+// one for each core.
+//
+// A turn applies the posted inputs, advances the LastHop and serves at most kSessionsPerTurn of its ready sessions. The
+// loop polls its sockets between two turns, so a large fan-out does not delay acknowledgements and new inputs.
+#pragma once
+
+#include <deque>
+#include <mutex>
+#include <unordered_map>
+
+#include "core/last_hop/last_hop.h"
+#include "platform/http/event_loop.h"
+#include "platform/http/http_types.h"
+
+namespace viewcast {
+
+// At most kStatusInterval old.
+struct ViewerHubStatus {
+  LastHopStatistics statistics;
+  double busy_share = 0;                    // Of the loop, from 0 to 1.
+  std::optional<SessionEndReason> refusal;  // Why a new outside session would be refused.
+  uint64_t dropped_input_count = 0;         // Frames and packets that found kMaxPendingInputCount inputs waiting.
+};
+
+// Must outlive the HttpServer that runs its loop. Its times are those of read_process_clock.
+class ViewerHub {
+ public:
+  static constexpr size_t kSessionsPerTurn = 64;
+  static constexpr size_t kMaxPendingInputCount = 16384;
+  static constexpr Duration kLoadInterval = 100ms;
+  static constexpr Duration kStatusInterval = 500ms;
+
+  // Called on the loop's thread.
+  using ReportHandler = std::function<void(LastHopReport report)>;
+  using Task = std::function<void(TimePoint now, LastHop& last_hop)>;
+  // Whether a session may continue. It is called on the loop's thread, and destroyed with the session.
+  using AccessCheck = std::function<bool()>;
+
+  ViewerHub(EventLoop& loop, LastHopConfig config, ReportHandler handle_report);
+
+  // These are thread-safe. Inputs and tasks take effect in order of posting.
+  void post_input(LastHopInput input);
+  void post_task(Task task);
+  // Ends each session whose AccessCheck fails. The hub also does this once in each kStatusInterval.
+  void post_access_check();
+  // Asks every session to move to another edge, and refuses new ones.
+  void post_drain();
+  // Replaces LastHopConfig::site_urls.
+  void post_site_urls(std::vector<std::string> site_urls);
+  [[nodiscard]] ViewerHubStatus get_status() const;
+
+  // These are for the loop's thread, that is, for HttpApplication::open_websocket.
+
+  // Why open_session would refuse an outside session now.
+  [[nodiscard]] std::optional<SessionEndReason> find_refusal() const;
+  // If the hub is full or drains, the handler sends the reason and closes. `has_access` may be empty.
+  std::unique_ptr<WebSocketHandler> open_session(ViewerSessionConfig config, WebSocketNotifier notify,
+                                                 AccessCheck has_access);
+  // The handler sends `reason` and closes.
+  [[nodiscard]] std::unique_ptr<WebSocketHandler> refuse_session(SessionEndReason reason) const;
+
+ private:
+  class Session;
+  using Posting = std::variant<LastHopInput, Task>;
+
+  void add_posting(Posting posting);
+  void request_turn();
+  void run_turn();
+  void apply_postings(TimePoint now);
+  void measure_load(TimePoint now);
+  void check_access(TimePoint now);
+  void serve_ready_sessions();
+  void set_timer(TimePoint now, TimePoint time);
+
+  EventLoop& loop_;
+  LastHopConfig config_;
+  ReportHandler handle_report_;
+  LastHop last_hop_;
+  std::unordered_map<PeerId, Session*> sessions_;
+  std::deque<PeerId> ready_sessions_;  // Each session is listed at most once.
+  bool is_turn_requested_ = false;
+  bool is_draining_ = false;
+  TimePoint timer_time_ = kDistantFuture;
+  TimePoint load_time_;
+  Duration idle_time_at_load_time_{};
+  TimePoint status_time_;
+  Duration idle_time_at_status_time_{};
+
+  mutable std::mutex mutex_;  // Guards the members below.
+  std::vector<Posting> postings_;
+  ViewerHubStatus status_;
+};
+
+}  // namespace viewcast
