@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <utility>
 
 #include "platform/runtime/process_clock.h"
 
@@ -225,7 +226,7 @@ void ViewerHub::set_timer(TimePoint now, TimePoint time) {
   if (time >= timer_time_) return;
   timer_time_ = time;
   loop_.set_timer(time - now, [this] {
-    timer_time_ = kDistantFuture;
+    timer_time_ = kNever;
     request_turn();
   });
 }

@@ -81,7 +81,7 @@ class ViewerHub {
   std::deque<PeerId> ready_sessions_;  // Each session is listed at most once.
   bool is_turn_requested_ = false;
   bool is_draining_ = false;
-  TimePoint timer_time_ = kDistantFuture;
+  TimePoint timer_time_ = kNever;
   TimePoint load_time_;
   Duration idle_time_at_load_time_{};
   TimePoint status_time_;
