@@ -15,7 +15,10 @@ await build({
   ...common,
   entryPoints: ["sdk/src/index.ts"],
   outfile: `${packageDirectory}/viewcast.js`,
-  alias: { "viewcast_core.wasm": resolve(packageDirectory, "viewcast_core.wasm") },
+  alias: {
+    "viewcast_core.wasm": resolve(packageDirectory, "viewcast_core.wasm"),
+    "viewcast_payload.wasm": resolve(outputDirectory, "viewcast_payload.wasm"),
+  },
   loader: { ".wasm": "binary" },
 });
 execFileSync("node_modules/.bin/tsc", ["--project", "sdk", "--outDir", packageDirectory], { stdio: "inherit" });

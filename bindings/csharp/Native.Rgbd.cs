@@ -48,6 +48,13 @@ internal static unsafe partial class Native
         public nuint color_stride;
     }
 
+    internal struct viewcast_rgbd_decoded_image
+    {
+        public viewcast_rgbd_camera camera;
+        public viewcast_rgbd_image image;
+        public uint color_scale;
+    }
+
     internal struct viewcast_rgbd_point_cloud
     {
         public float* positions;
@@ -80,6 +87,18 @@ internal static unsafe partial class Native
     [DllImport(RgbdLibrary)]
     internal static extern Result viewcast_rgbd_encode_image(
         NativeHandle encoder, viewcast_rgbd_camera* camera, viewcast_rgbd_image* image, viewcast_rgbd_layers* layers);
+    [DllImport(RgbdLibrary)]
+    internal static extern Result viewcast_rgbd_encode_studio_image(
+        NativeHandle encoder, viewcast_rgbd_camera* camera, viewcast_rgbd_image* image, uint color_scale,
+        viewcast_rgbd_layers* layers);
+    [DllImport(RgbdLibrary)]
+    internal static extern nuint viewcast_rgbd_encoder_get_layer_utilities(NativeHandle encoder, double* utilities);
+    [DllImport(RgbdLibrary)]
+    internal static extern Result viewcast_rgbd_decoder_set_stage(
+        NativeHandle decoder, float* position, float yaw_radians);
+    [DllImport(RgbdLibrary)]
+    internal static extern Result viewcast_rgbd_decode_image(
+        NativeHandle decoder, viewcast_rgbd_layers* layers, viewcast_rgbd_decoded_image* image);
     [DllImport(RgbdLibrary)]
     internal static extern Result viewcast_rgbd_extractor_create(
         viewcast_rgbd_extractor_options* options, out IntPtr extractor);

@@ -75,6 +75,13 @@ public sealed unsafe class RgbdEncoder : IDisposable
 
     public float DepthErrorMeters => viewcast_rgbd_encoder_get_depth_error_meters(_handle);
 
+    /// <summary>The LayerUtilities for the publisher.</summary>
+    public double[] GetLayerUtilities()
+    {
+        double* utilities = stackalloc double[Library.MaxLayerCount];
+        return new Span<double>(utilities, (int)viewcast_rgbd_encoder_get_layer_utilities(_handle, utilities)).ToArray();
+    }
+
     public void SetTargetSizes(ReadOnlySpan<nuint> targetSizes)
     {
         fixed (nuint* sizes = targetSizes)
@@ -95,18 +102,31 @@ public sealed unsafe class RgbdEncoder : IDisposable
         SetTargetSizes(sizes);
     }
 
-    public RgbdLayers EncodeImage(RgbdCamera camera, RgbdImage image)
+    /// <summary>The camera's pose is relative to the centre of its stage floor. The colours have
+    /// <paramref name="colorScale"/> (1, 2 or 4) times the depths' width and height.</summary>
+    public RgbdLayers EncodeStudioImage(RgbdCamera camera, RgbdImage image, int colorScale = 1) =>
+        EncodeLayers(camera, image, colorScale, isStudioRelative: true);
+
+    /// <summary>The camera's pose is in the shared space, so its points do not move with the stage.</summary>
+    public RgbdLayers EncodeImage(RgbdCamera camera, RgbdImage image) =>
+        EncodeLayers(camera, image, colorScale: 1, isStudioRelative: false);
+
+    private RgbdLayers EncodeLayers(RgbdCamera camera, RgbdImage image, int colorScale, bool isStudioRelative)
     {
+        if (colorScale is not (1 or 2 or 4)) throw new ArgumentException($"colorScale = {colorScale}; expected 1, 2 or 4");
         int colorSize = image.ColorFormat is RgbdColorFormat.Rgb or RgbdColorFormat.Bgr ? 3 : 4;
         CheckDepths(image);
-        CheckPlane(image, nameof(image.Colors), image.Colors.Length, colorSize, image.ColorStride);
+        CheckPlane(image, nameof(image.Colors), image.Colors.Length, colorSize, image.ColorStride, colorScale);
         NativeHandle.Lease lease = _handle.RenewLease();
         viewcast_rgbd_layers layers;
         fixed (ushort* depths = image.Depths)
         fixed (byte* colors = image.Colors)
         {
             viewcast_rgbd_image nativeImage = image.ToNative(depths, colors);
-            CheckRgbdResult(viewcast_rgbd_encode_image(_handle, (viewcast_rgbd_camera*)&camera, &nativeImage, &layers));
+            var nativeCamera = (viewcast_rgbd_camera*)&camera;
+            CheckRgbdResult(isStudioRelative
+                ? viewcast_rgbd_encode_studio_image(_handle, nativeCamera, &nativeImage, (uint)colorScale, &layers)
+                : viewcast_rgbd_encode_image(_handle, nativeCamera, &nativeImage, &layers));
         }
         return new RgbdLayers(layers, lease);
     }
@@ -117,12 +137,12 @@ public sealed unsafe class RgbdEncoder : IDisposable
         CheckPlane(image, nameof(image.Depths), 2L * image.Depths.Length, sizeof(ushort), image.DepthStride);
 
     // The C API receives no buffer sizes, so it cannot check them.
-    private static void CheckPlane(RgbdImage image, string name, long size, long pixelSize, long stride)
+    private static void CheckPlane(RgbdImage image, string name, long size, long pixelSize, long stride, long scale = 1)
     {
         if (image.Width < 1 || image.Height < 1 || stride < 0)
             throw new ArgumentException($"Width = {image.Width}, Height = {image.Height} or stride = {stride} is invalid");
-        long rowSize = image.Width * pixelSize;
-        long requiredSize = checked((image.Height - 1) * Math.Max(stride, rowSize) + rowSize);
+        long rowSize = image.Width * scale * pixelSize;
+        long requiredSize = checked((image.Height * scale - 1) * Math.Max(stride, rowSize) + rowSize);
         if (size < requiredSize) throw new ArgumentException($"{name} has {size} bytes; expected {requiredSize}");
     }
 }

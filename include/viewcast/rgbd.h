@@ -30,15 +30,16 @@ typedef struct viewcast_rgbd_encoder viewcast_rgbd_encoder;
 
 /* 0 selects a field's default. */
 typedef struct viewcast_rgbd_encoder_options {
-  uint32_t layer_count;    /* 1 to 4. Each layer doubles the resolution; the default, 3, starts at a quarter. */
-  uint32_t color_quality;  /* JPEG's, 1 to 100. The default is 70. */
-  float depth_step_meters; /* Depths are rounded to this, or to the image's unit if that is larger. Default: 0.002. */
-  float max_depth_meters;  /* Farther pixels are background. By default there is no limit. */
+  uint32_t layer_count;   /* 1 to 4; the default is 3. Each layer adds about 7 dB, for 3 times the bytes. */
+  uint32_t color_quality; /* 1 to 100, on JPEG's scale of quantizers. The default, 70, gives about 45 dB. */
+  /* The depth quantizer's step. By default it is 0.8 pixel widths at the mean depth, and follows color_quality. */
+  float depth_step_meters;
+  float max_depth_meters; /* Farther pixels are background. By default there is no limit. */
 } viewcast_rgbd_encoder_options;
 
 /* The depth camera's calibration, with OpenCV's conventions for the intrinsics. */
 typedef struct viewcast_rgbd_camera {
-  viewcast_pose pose;              /* In the shared space. It looks along -Z, and the image's top is toward +Y. */
+  viewcast_pose pose;              /* It looks along -Z, and the image's top is toward +Y. */
   float focal_length_pixels[2];    /* fx, fy. */
   float principal_point_pixels[2]; /* cx, cy. The centre of the top left pixel is 0, 0. */
   float distortion[8];             /* k1, k2, p1, p2, k3, k4, k5, k6. */
@@ -56,7 +57,7 @@ typedef struct viewcast_rgbd_image {
   uint32_t width; /* width * height is at most 4,194,304. */
   uint32_t height;
   const void* depths;      /* A uint16_t per pixel: the distance along the optical axis, or 0 for no point. */
-  const uint8_t* colors;   /* Registered to the depth image, and of the same size. */
+  const uint8_t* colors;   /* Registered to the depth image, and of its size times any color_scale. */
   uint32_t color_format;   /* A viewcast_rgbd_color_format. */
   float depth_unit_meters; /* 0 selects 0.001. */
   size_t depth_stride;     /* Bytes from one row to the next; 0 if rows have no padding. */
@@ -67,19 +68,21 @@ VIEWCAST_API viewcast_result viewcast_rgbd_encoder_create(const viewcast_rgbd_en
                                                           viewcast_rgbd_encoder** encoder);
 VIEWCAST_API void viewcast_rgbd_encoder_destroy(viewcast_rgbd_encoder* encoder);
 
-/* Later frames have only their first layer_count layers. Layer k is coded more coarsely than the options state if it
- * would exceed target_sizes[k] bytes, by up to 64 times the depth step. A size of 0 sets no limit. */
+/* Writes the layer_utilities for the publisher, at most VIEWCAST_MAX_LAYER_COUNT, and returns their count. */
+VIEWCAST_API size_t viewcast_rgbd_encoder_get_layer_utilities(const viewcast_rgbd_encoder* encoder, double* utilities);
+
+/* Later frames have only their first layer_count layers. Layer k has exactly target_sizes[k] bytes if it would
+ * otherwise be larger, but layer 0 needs about 150. A size of 0 sets no limit. */
 VIEWCAST_API viewcast_result viewcast_rgbd_encoder_set_target_sizes(viewcast_rgbd_encoder* encoder,
                                                                     const size_t* target_sizes, size_t layer_count);
 
-/* The largest error of any depth in the last encoded frame. */
+/* The largest error of any depth in the last encoded frame. It decodes that frame. */
 VIEWCAST_API float viewcast_rgbd_encoder_get_depth_error_meters(const viewcast_rgbd_encoder* encoder);
 
-/* Sets the layers and their target sizes from the publisher's advice. Call it before encoding each frame. It needs
+/* Writes the target size of each layer that the publisher's advice requests, at most VIEWCAST_MAX_LAYER_COUNT. It needs
  * libviewcast. */
-static inline viewcast_result viewcast_rgbd_encoder_follow_advice(viewcast_rgbd_encoder* encoder,
-                                                                  viewcast_publisher* publisher) {
-  size_t sizes[VIEWCAST_MAX_LAYER_COUNT] = {0};
+static inline viewcast_result viewcast_rgbd_get_advised_sizes(viewcast_publisher* publisher, size_t* sizes,
+                                                              size_t* layer_count) {
   viewcast_publisher_status status;
   viewcast_layer_advice advice;
   viewcast_result result = viewcast_publisher_get_status(publisher, &status);
@@ -91,10 +94,28 @@ static inline viewcast_result viewcast_rgbd_encoder_follow_advice(viewcast_rgbd_
       sizes[count] = advice.max_keyframe_size;
     }
   }
+  *layer_count = count;
+  return result;
+}
+
+/* Sets those sizes. Call it before encoding each frame. */
+static inline viewcast_result viewcast_rgbd_encoder_follow_advice(viewcast_rgbd_encoder* encoder,
+                                                                  viewcast_publisher* publisher) {
+  size_t sizes[VIEWCAST_MAX_LAYER_COUNT] = {0};
+  size_t count = 0;
+  const viewcast_result result = viewcast_rgbd_get_advised_sizes(publisher, sizes, &count);
   return result == VIEWCAST_OK ? viewcast_rgbd_encoder_set_target_sizes(encoder, sizes, count) : result;
 }
 
-/* Every layer is a key frame. The payloads are valid until the encoder's next call. */
+/* The camera's pose is relative to its studio, whose origin is the centre of the stage floor. Viewers place the studio
+ * by the layout's stage. color_scale is 1, 2 or 4: the colour image has that multiple of the depth image's width and
+ * height. Every layer is a key frame. The payloads are valid until the encoder's next call. */
+VIEWCAST_API viewcast_result viewcast_rgbd_encode_studio_image(viewcast_rgbd_encoder* encoder,
+                                                               const viewcast_rgbd_camera* camera,
+                                                               const viewcast_rgbd_image* image, uint32_t color_scale,
+                                                               viewcast_rgbd_layers* layers);
+
+/* The same with a color_scale of 1, and a pose in the shared space. Its points do not move with the stage. */
 VIEWCAST_API viewcast_result viewcast_rgbd_encode_image(viewcast_rgbd_encoder* encoder,
                                                         const viewcast_rgbd_camera* camera,
                                                         const viewcast_rgbd_image* image, viewcast_rgbd_layers* layers);
@@ -164,11 +185,28 @@ typedef struct viewcast_rgbd_point_cloud {
 VIEWCAST_API viewcast_result viewcast_rgbd_decoder_create(viewcast_rgbd_decoder** decoder);
 VIEWCAST_API void viewcast_rgbd_decoder_destroy(viewcast_rgbd_decoder* decoder);
 
-/* Decodes the first layers of one frame of any camera. The points are valid until the decoder's next call. A malformed
- * payload is VIEWCAST_ERROR_INVALID_ARGUMENT. */
+/* Places the studio of the frames that are decoded next: a point p of it is at position + R p in the shared space,
+ * where R turns by yaw_radians about +Y. Pass the layout's stage of the frame's site. At first both are 0. */
+VIEWCAST_API viewcast_result viewcast_rgbd_decoder_set_stage(viewcast_rgbd_decoder* decoder, const float* position,
+                                                             float yaw_radians);
+
+/* Decodes the first layers of one frame of any camera, to one point for each depth. The points are valid until the
+ * decoder's next call. A malformed payload is VIEWCAST_ERROR_INVALID_ARGUMENT. */
 VIEWCAST_API viewcast_result viewcast_rgbd_decode_layers(viewcast_rgbd_decoder* decoder,
                                                          const viewcast_rgbd_layers* layers,
                                                          viewcast_rgbd_point_cloud* cloud);
+
+/* The foreground's bounding box, at the resolution of the decoded layers. */
+typedef struct viewcast_rgbd_decoded_image {
+  viewcast_rgbd_camera camera; /* Of this box and resolution. The pose is in the shared space. */
+  viewcast_rgbd_image image;   /* RGBA without row padding. The background's depth and colour are 0. */
+  uint32_t color_scale;
+} viewcast_rgbd_decoded_image;
+
+/* As viewcast_rgbd_decode_layers, but to images, which keep the colours' full resolution. */
+VIEWCAST_API viewcast_result viewcast_rgbd_decode_image(viewcast_rgbd_decoder* decoder,
+                                                        const viewcast_rgbd_layers* layers,
+                                                        viewcast_rgbd_decoded_image* image);
 
 /* The layers of a frame that a viewer has received. */
 static inline viewcast_rgbd_layers viewcast_rgbd_get_layers(const viewcast_frame* frame) {
@@ -191,7 +229,8 @@ typedef struct viewcast_rgbd_dancers {
 } viewcast_rgbd_dancers;
 
 /* Finds the dancers in one simultaneous frame of each of frame_count cameras, as encoded or as received. It reads only
- * layer 0. The frames must have no background but the floor. Dancers within about 0.6 m count as one. */
+ * layer 0. The frames must have no background but the floor. Dancers within about 0.6 m count as one. The positions are
+ * in the coordinates of the cameras' poses. */
 VIEWCAST_API viewcast_result viewcast_rgbd_locate_dancers(const viewcast_rgbd_layers* frames, size_t frame_count,
                                                           float floor_height_meters, viewcast_rgbd_dancers* dancers);
 

@@ -20,6 +20,11 @@ class Encoder {
     handle_.reset(handle);
   }
 
+  [[nodiscard]] std::vector<double> get_layer_utilities() const {
+    std::vector<double> utilities(VIEWCAST_MAX_LAYER_COUNT);
+    utilities.resize(viewcast_rgbd_encoder_get_layer_utilities(handle_.get(), utilities.data()));
+    return utilities;
+  }
   void set_target_sizes(const std::vector<size_t>& target_sizes) {
     throw_on_error(viewcast_rgbd_encoder_set_target_sizes(handle_.get(), target_sizes.data(), target_sizes.size()));
   }
@@ -31,6 +36,12 @@ class Encoder {
   }
 
   // The payloads are valid until the next call.
+  viewcast_rgbd_layers encode_studio_image(const viewcast_rgbd_camera& camera, const viewcast_rgbd_image& image,
+                                           uint32_t color_scale = 1) {
+    viewcast_rgbd_layers layers{};
+    throw_on_error(viewcast_rgbd_encode_studio_image(handle_.get(), &camera, &image, color_scale, &layers));
+    return layers;
+  }
   viewcast_rgbd_layers encode_image(const viewcast_rgbd_camera& camera, const viewcast_rgbd_image& image) {
     viewcast_rgbd_layers layers{};
     throw_on_error(viewcast_rgbd_encode_image(handle_.get(), &camera, &image, &layers));
@@ -73,7 +84,16 @@ class Decoder {
     handle_.reset(handle);
   }
 
-  // The points are valid until the next call.
+  void set_stage(const float* position, float yaw_radians) {
+    throw_on_error(viewcast_rgbd_decoder_set_stage(handle_.get(), position, yaw_radians));
+  }
+
+  // The result is valid until the next call.
+  viewcast_rgbd_decoded_image decode_image(const viewcast_rgbd_layers& layers) {
+    viewcast_rgbd_decoded_image image{};
+    throw_on_error(viewcast_rgbd_decode_image(handle_.get(), &layers, &image));
+    return image;
+  }
   viewcast_rgbd_point_cloud decode_layers(const viewcast_rgbd_layers& layers) {
     viewcast_rgbd_point_cloud cloud{};
     throw_on_error(viewcast_rgbd_decode_layers(handle_.get(), &layers, &cloud));
@@ -93,6 +113,14 @@ inline viewcast_rgbd_dancers locate_dancers(const std::vector<viewcast_rgbd_laye
   viewcast_rgbd_dancers dancers{};
   throw_on_error(viewcast_rgbd_locate_dancers(frames.data(), frames.size(), floor_height_meters, &dancers));
   return dancers;
+}
+
+inline std::vector<size_t> get_advised_sizes(const Publisher& publisher) {
+  std::vector<size_t> sizes(VIEWCAST_MAX_LAYER_COUNT);
+  size_t layer_count = 0;
+  detail::check_result(viewcast_rgbd_get_advised_sizes(publisher.get_handle(), sizes.data(), &layer_count));
+  sizes.resize(layer_count);
+  return sizes;
 }
 
 // As Publisher::publish_frame.

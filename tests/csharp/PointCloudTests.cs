@@ -52,7 +52,8 @@ static class PointCloudTests
         using var encoder = new RgbdEncoder();
         encoder.SetTargetSizes([0, 1]);
         AssertEqual(2, encoder.EncodeImage(Camera, MakeImage()).LayerCount);
-        AssertEqual(0.065f, encoder.DepthErrorMeters);
+        AssertEqual(0f, encoder.DepthErrorMeters); // A flat wall needs no coefficient.
+        AssertEqual(3, encoder.GetLayerUtilities().Length);
         using var publisher = new Publisher(site.Camera);
         encoder.FollowAdvice(publisher);
         AssertEqual(1, encoder.EncodeImage(Camera, MakeImage()).LayerCount);
@@ -76,13 +77,29 @@ static class PointCloudTests
         using var encoder = new RgbdEncoder(layerCount: 4);
         using var decoder = new RgbdDecoder();
         RgbdLayers layers = encoder.EncodeImage(Camera, MakeImage());
-        AssertEqual(16 * 16, decoder.DecodeLayers(layers.GetPayload(0), layers.GetPayload(1)).Positions.Length);
+        AssertEqual(32 * 32, decoder.DecodeLayers(layers.GetPayload(0), layers.GetPayload(1)).Positions.Length);
         PointCloud cloud =
             decoder.DecodeLayers(layers.GetPayload(0), layers.GetPayload(1), layers.GetPayload(2), layers.GetPayload(3));
         AssertNear(new(1, 0.5f, 0.5f), cloud.Positions[Side * Side - 1]);
         AssertThrows<ViewcastException>(() => decoder.DecodeLayers("other format"u8));
         AssertThrows<ArgumentException>(() => encoder.EncodeImage(Camera, MakeImage() with { Height = Side + 1 }));
         AssertThrows<ArgumentException>(() => encoder.EncodeImage(Camera, MakeImage() with { ColorStride = 4 * Side }));
+    }
+
+    public static void PlacesAStudioImageAndKeepsItsColorScale(Site site)
+    {
+        using var encoder = new RgbdEncoder(layerCount: 1);
+        using var decoder = new RgbdDecoder();
+        byte[] colors = [.. Colors, .. Colors, .. Colors, .. Colors];
+        RgbdLayers layers = encoder.EncodeStudioImage(Camera, MakeImage() with { Colors = colors }, colorScale: 2);
+        decoder.SetStage(new(10, 0, 0), MathF.PI / 2);
+        AssertNear(new(10.5f, 0.5f, -1), decoder.DecodeLayers(layers.GetPayload(0)).Positions[Side * Side - 1]);
+        DecodedImage decoded = decoder.DecodeImage(layers.GetPayload(0));
+        AssertNear(new(12.5f, 1.5f, 0), decoded.Camera.Pose.Position);
+        AssertEqual(2, decoded.ColorScale);
+        AssertEqual(16 * Side * Side, decoded.Image.Colors.Length);
+        AssertEqual((ushort)2000, decoded.Image.Depths[^1]);
+        AssertThrows<ArgumentException>(() => encoder.EncodeStudioImage(Camera, MakeImage(), colorScale: 2));
     }
 
     public static void ReceivesLeftHandedPointsWithoutAllocation(Site site)

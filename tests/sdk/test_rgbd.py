@@ -19,15 +19,30 @@ class CodecTest(unittest.TestCase):
     def test_each_prefix_decodes_to_points_in_the_shared_space(self):
         layers = rgbd.Encoder().encode_image(CAMERA, DEPTHS, COLORS)
         clouds = [rgbd.Decoder().decode_layers(layers[:count]) for count in (1, 2, 3)]
-        self.assertEqual([cloud.point_count for cloud in clouds], [8, 32, 128])
+        self.assertEqual([cloud.point_count for cloud in clouds], [32, 128, 128])
         self.assertEqual([round(value, 4) for value in clouds[0].positions[:3]], [-0.08, 1.08, 3])
         self.assertEqual([round(value / 255) for value in clouds[0].colors[:3]], [1, 0, 0])
 
     def test_target_sizes_select_the_layers_and_raise_the_depth_error(self):
-        encoder = rgbd.Encoder()
-        encoder.set_target_sizes([0, 1])
-        self.assertEqual(rgbd.Decoder().decode_layers(encoder.encode_image(CAMERA, DEPTHS, COLORS)).point_count, 32)
-        self.assertAlmostEqual(encoder.get_depth_error_meters(), 0.065)
+        depths = array("H", [2000 + index * 37 % 23 for index in range(128)])
+        encoder = rgbd.Encoder(color_quality=99)
+        encoder.encode_image(CAMERA, depths, COLORS)
+        self.assertLess(encoder.get_depth_error_meters(), 0.0015)
+        encoder.set_target_sizes([0, 20])
+        self.assertEqual([len(layer) for layer in encoder.encode_image(CAMERA, depths, COLORS)[1:]], [20])
+        self.assertGreater(encoder.get_depth_error_meters(), 0.003)
+
+    def test_a_studio_image_keeps_its_colour_scale_and_moves_with_the_stage(self):
+        layers = rgbd.Encoder().encode_studio_image(CAMERA, DEPTHS, COLORS * 4, color_scale=2)
+        site = viewcast.SiteLayout("studio", stage=(10, 0, 1), cameras=[])
+        image = rgbd.Decoder().decode_image(layers, site)
+        self.assertEqual((image.depths.shape, image.colors.shape, image.color_scale), ((8, 16), (16, 32, 4), 2))
+        self.assertEqual((image.depths[7, 15], image.colors[15, 31, 0], image.colors[15, 31, 3]), (2000, 255, 255))
+        self.assertEqual((image.camera.pose.position, image.camera.principal_point_pixels), ((10, 1, 6), (4, 2)))
+        cloud = rgbd.Decoder().decode_layers(layers, site)
+        self.assertEqual([round(value, 4) for value in cloud.positions[:3]], [9.92, 1.08, 4])
+        with self.assertRaisesRegex(viewcast.InvalidArgumentError, "expected 16 rows of 32 pixels"):
+            rgbd.Encoder().encode_studio_image(CAMERA, DEPTHS, COLORS, color_scale=2)
 
     def test_an_image_without_foreground_has_no_points(self):
         layers = rgbd.Encoder(max_depth_meters=1).encode_image(CAMERA, DEPTHS, COLORS)
@@ -69,7 +84,9 @@ class DeliveryTest(SiteTestCase):
     def test_a_viewer_decodes_the_published_layers(self):
         publisher = self.enterContext(
             viewcast.Publisher(
-                [self.site.address], self.site.get_credential("camera-0"), layer_utilities=(0.25, 0.5, 1)
+                [self.site.address],
+                self.site.get_credential("camera-0"),
+                layer_utilities=rgbd.Encoder().get_layer_utilities(),
             )
         )
         viewer = self.enterContext(viewcast.Viewer([self.site.address], self.site.get_credential("viewer-lobby")))

@@ -88,10 +88,10 @@ void describe("a running space", () => {
           return [Math.min(...values), Math.max(...values)];
         };
         const failures = await Promise.allSettled([
-          decodePointCloud(payload.slice(0, 200)),
-          decodePointCloud(payload.with(4, 3)),
-          decodePointCloud(payload.with(9, 255).with(11, 255)),
-          decodePointCloud(payload.with(8, 1).with(9, 0)),
+          decodePointCloud(payload.slice(0, 100)),
+          decodePointCloud(payload.with(4, 4)),
+          decodePointCloud(payload.with(6, 255)),
+          decodePointCloud(payload.with(100, ~(payload[100] ?? 0))),
           Viewer.connect({ urls: [location.origin], ranker: "best", onEvent: () => undefined }),
           Promise.resolve().then(() => viewer.setRanking(["away"])),
           Viewer.connect({ urls: [location.origin], deadlineMs: -1, onEvent: () => undefined }),
@@ -118,9 +118,9 @@ void describe("a running space", () => {
       assert.ok(Math.abs(minY) < 0.25 && maxY > 1.4 && maxY < 2.3, JSON.stringify(result.ranges));
       const expectedErrors = [
         /truncated/,
-        /version 3/,
-        /limits are/,
-        /inflates to over/,
+        /version 4/,
+        /unknown flag/,
+        /corrupt/,
         /"best" is unknown/,
         /"away"/,
         /deadlineMs is -1/,

@@ -11,18 +11,35 @@ import { EXECUTABLE, launchBrowser, readPackageUrl } from "./harness.js";
 const SOURCE_DIRECTORY = process.env.VIEWCAST_SOURCE_DIRECTORY ?? ".";
 const COLOR_SIZE_OFFSET = 16;
 const NATIVE_DECODER = `
+import json, sys, viewcast
+from viewcast import rgbd
+site = viewcast.SiteLayout("studio", stage=(4, 0, -2), cameras=[])
+cloud = rgbd.Decoder().decode_layers([sys.stdin.buffer.read()], site)
+json.dump({"positions": [*cloud.positions, cloud.point_spacing_meters], "colors": list(cloud.colors)}, sys.stdout)`;
+// Writes the three layers of a textured, distorted ball, with colour at twice its resolution.
+const NATIVE_ENCODER = `
+import array, sys, viewcast
+from viewcast import rgbd
+pose = viewcast.Pose(position=(1, 2, 3), orientation=(0.5, 0.5, 0.1, 0.7))
+camera = rgbd.Camera(50, 40, pose, (160, 150), (20, 22), (0.5, -0.1, 0.01, 0.02))
+radii = [(x - 27) ** 2 + (y - 21) ** 2 for y in range(40) for x in range(50)]
+depths = array.array("H", [2000 + radius if radius < 300 else 0 for radius in radii])
+colors = bytes(index * index // 50 % 251 for index in range(3 * 100 * 80))
+sys.stdout.buffer.write(b"".join(rgbd.Encoder().encode_studio_image(camera, depths, colors, color_scale=2)))`;
+const NATIVE_IMAGE_DECODER = `
 import json, sys
 from viewcast import rgbd
-cloud = rgbd.Decoder().decode_layers([sys.stdin.buffer.read()])
-json.dump({"positions": [*cloud.positions, cloud.point_spacing_meters], "colors": list(cloud.colors)}, sys.stdout)`;
-const NATIVE_ENCODER = `
-import sys, viewcast
-from viewcast import rgbd
+image = rgbd.Decoder().decode_image([sys.stdin.buffer.read()])
+json.dump({"depths": list(image.depths.cast("B").cast("H")), "colors": list(image.colors.tobytes())}, sys.stdout)`;
+// Writes a wall of version 2, which the library no longer encodes.
+const VERSION_2_ENCODER = `
+import struct, sys, zlib
 width, height = map(int, input().split())
-camera = rgbd.Camera(width, height, viewcast.Pose(position=(0, 0, 0), orientation=(0, 0, 0, 1)), (60, 60), (1, 1))
-depths = (2000).to_bytes(2, "little") * width * height
-layers = rgbd.Encoder(layer_count=1).encode_image(camera, depths, bytes(3 * width * height))
-sys.stdout.buffer.write(layers[0])`;
+sample = open("${SOURCE_DIRECTORY}/fuzz/samples/rgbd/three_layers.bin", "rb").read().partition(b"VCDL")[0]
+jpeg = sample[100 + struct.unpack_from("<I", sample, 12)[0] :]
+depths = zlib.compress(bytes([255, 0, 8]) * width * height)
+sizes = struct.pack("<HHII", width, height, len(depths), len(jpeg))
+sys.stdout.buffer.write(sample[:8] + sizes + sample[20:96] + struct.pack("<I", 1) + depths + jpeg)`;
 
 interface Values {
   /** The point spacing follows them. */
@@ -39,27 +56,31 @@ function decodeNatively(input: Buffer): Values {
   return JSON.parse(runPython(NATIVE_DECODER, input).toString()) as Values;
 }
 
+function listPrefixes(layers: Buffer): Buffer[] {
+  return [layers.subarray(0, layers.indexOf("VCDL")), layers.subarray(0, layers.lastIndexOf("VCDL")), layers];
+}
+
 function decodeInBrowser(page: Page, payload: Buffer): Promise<Values> {
   return page.evaluate(
     async ({ packageUrl, bytes }) => {
       const { decodePointCloud } = (await import(packageUrl)) as typeof Package;
-      const { positions, colors, pointSpacing } = await decodePointCloud(new Uint8Array(bytes));
+      const { positions, colors, pointSpacing } = await decodePointCloud(new Uint8Array(bytes), {
+        stage: { x: 4, y: 0, z: -2 },
+      });
       return { positions: [...positions, pointSpacing], colors: [...colors] };
     },
     { packageUrl: readPackageUrl(), bytes: [...payload] },
   );
 }
 
-void test("both decoders give the same points for version 1, and for each prefix of a distorted image", async (context) => {
+void test("both decoders give the same points for each version, and for each prefix of a distorted image", async (context) => {
   const browser = await launchBrowser();
   context.after(() => browser.close());
   const page = await browser.newPage();
-  const layers = readFileSync(`${SOURCE_DIRECTORY}/fuzz/samples/rgbd/three_layers.bin`);
   for (const payload of [
     readFileSync(`${SOURCE_DIRECTORY}/tests/compatibility/0.1.0/payload.bin`),
-    layers.subarray(0, layers.indexOf("VCDL")),
-    layers.subarray(0, layers.lastIndexOf("VCDL")),
-    layers,
+    ...listPrefixes(readFileSync(`${SOURCE_DIRECTORY}/fuzz/samples/rgbd/three_layers.bin`)),
+    ...listPrefixes(runPython(NATIVE_ENCODER, Buffer.of())),
   ]) {
     const actual = await decodeInBrowser(page, payload);
     const expected = decodeNatively(payload);
@@ -72,12 +93,41 @@ void test("both decoders give the same points for version 1, and for each prefix
   }
 });
 
-void test("both decoders reject an invalid calibration", async (context) => {
+void test("both decoders give the same images for version 3, and the same errors", async (context) => {
+  const browser = await launchBrowser();
+  context.after(() => browser.close());
+  const page = await browser.newPage();
+  const decodeImage = (payload: Buffer) =>
+    page.evaluate(
+      async ({ packageUrl, bytes }) => {
+        const { decodeDepthImage } = (await import(packageUrl)) as typeof Package;
+        const { depths, colors, isStudioRelative } = await decodeDepthImage(new Uint8Array(bytes));
+        return { depths: [...depths], colors: [...colors], isStudioRelative };
+      },
+      { packageUrl: readPackageUrl(), bytes: [...payload] },
+    );
+  const layers = runPython(NATIVE_ENCODER, Buffer.of());
+  for (const [payload, expectedError] of [
+    [layers.subarray(0, 100), /truncated/],
+    [Buffer.from(layers).fill(0, 110, 120), /layer 0 is corrupt/],
+  ] as const) {
+    assert.throws(() => decodeNatively(payload), expectedError);
+    await assert.rejects(decodeImage(payload), expectedError);
+  }
+  for (const payload of listPrefixes(layers)) {
+    const expected = JSON.parse(runPython(NATIVE_IMAGE_DECODER, payload).toString()) as object;
+    assert.deepEqual(await decodeImage(payload), { ...expected, isStudioRelative: true });
+  }
+});
+
+void test("both decoders reject an invalid header", async (context) => {
   const browser = await launchBrowser();
   context.after(() => browser.close());
   const page = await browser.newPage();
   const changes: [(payload: Buffer) => unknown, RegExp][] = [
     [(payload) => payload.writeUInt16LE(0, 6), /depth unit of 0/],
+    [(payload) => payload.fill(255, 8, 12), /limits are/],
+    [(payload) => payload.writeUInt16LE(1, 8), /inflates to over/],
     [(payload) => payload.writeFloatLE(1e7, 20), /calibration holds/],
     [(payload) => payload.fill(0, 32, 48), /unit quaternion/],
     [(payload) => payload.writeFloatLE(-60, 48), /focalLength/],
@@ -118,6 +168,7 @@ void test("a wide image and a tall one do not change the colours of later images
   const page = await browser.newPage();
   const payload = readFileSync(`${SOURCE_DIRECTORY}/fuzz/samples/rgbd/three_layers.bin`);
   const expected = await decodeInBrowser(page, payload);
-  for (const size of ["20000 2", "2 20000"]) await decodeInBrowser(page, runPython(NATIVE_ENCODER, Buffer.from(size)));
+  for (const size of ["20000 2", "2 20000"])
+    await decodeInBrowser(page, runPython(VERSION_2_ENCODER, Buffer.from(size)));
   assert.deepEqual(await decodeInBrowser(page, payload), expected);
 });

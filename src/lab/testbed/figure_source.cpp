@@ -18,8 +18,7 @@ namespace {
 
 // Makes a payload unique even if the figure is out of sight.
 constexpr size_t kMinPaddingSize = 16;
-// In proportion to the linear resolution.
-constexpr std::array kLayerUtilities = {0.25, 0.5, 1.0};
+constexpr size_t kLayerCount = 3;
 
 // Does nothing without ClientOptions::dancer_credential_file.
 class DancerPublisher {
@@ -66,7 +65,7 @@ class FigureSource final : public workload::PayloadSource {
                                         std::span<const workload::LayerRequest> layers) override {
     std::vector<size_t> max_sizes(layers.size());
     std::ranges::transform(layers, max_sizes.begin(), [](const workload::LayerRequest& layer) {
-      return layer.target_size - std::min(layer.target_size, kMinPaddingSize);
+      return std::max(layer.target_size, kMinPaddingSize + 1) - kMinPaddingSize;
     });
     dancer_publisher_.publish_positions(capture_time);
     payloads_ = camera_.capture_layers(to_seconds(capture_time), max_sizes);
@@ -109,11 +108,10 @@ void run_figure_camera(const ClientOptions& options, const std::filesystem::path
     throw InputError(fmt::format("{}: {} is not among the [[cameras]] of {}", options.credential_file,
                                  format_identity(identity), gateway_file.string()));
   }
-  FigureCamera camera(site, *layout, kLayerUtilities.size(), image_height);
+  FigureCamera camera(site, *layout, kLayerCount, image_height);
   Publisher publisher(
       {options.gateway_addresses, options.credential_file},
-      viewcast_publisher_options{.layer_utilities = kLayerUtilities.data(), .layer_count = kLayerUtilities.size()});
-  const std::vector<size_t> max_sizes(kLayerUtilities.size(), VIEWCAST_MAX_PAYLOAD_SIZE / kLayerUtilities.size());
+      viewcast_publisher_options{.layer_utilities = camera.get_layer_utilities().data(), .layer_count = kLayerCount});
   DancerPublisher dancer_publisher(options, site);
   while (true) {
     const int64_t tick_time_us = publisher.take_tick_us();
@@ -121,7 +119,8 @@ void run_figure_camera(const ClientOptions& options, const std::filesystem::path
     const auto wall_time = std::chrono::floor<Duration>(std::chrono::system_clock::now().time_since_epoch());
     const Duration tick_age(publisher.get_time_us() - tick_time_us);
     dancer_publisher.publish_positions(wall_time - tick_age);
-    const std::vector<ByteVector> payloads = camera.capture_layers(to_seconds(wall_time - tick_age), max_sizes);
+    const std::vector<ByteVector> payloads =
+        camera.capture_layers(to_seconds(wall_time - tick_age), rgbd::get_advised_sizes(publisher));
     viewcast_rgbd_layers layers{.layer_count = payloads.size()};
     std::ranges::transform(payloads, layers.payloads, std::ranges::data);
     std::ranges::transform(payloads, layers.payload_sizes, std::ranges::size);

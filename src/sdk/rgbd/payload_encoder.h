@@ -1,10 +1,13 @@
-// Encodes a depth image and its registered colour image as the layers of a depth-plus-colour payload. It quantizes the
-// depths, and crops both images to the foreground. A frame that misses a layer's target size is encoded once more.
+// Encodes a depth image and its registered colour image as the layers of payload version 3.
+//
+// The image becomes one embedded stream, in one pass. Each layer ends with its own bit plane, or earlier at its target
+// size, and the next one continues from there. Layer 0 must hold the foreground's whole shape. If that takes most of
+// its target size, the encoder halves the depth image's resolution until it does not.
 #pragma once
 
-#include "sdk/rgbd/color_codec.h"
-#include "sdk/rgbd/depth_codec.h"
-#include "sdk/rgbd/rate_controller.h"
+#include <memory>
+
+#include "sdk/rgbd/embedded_payload.h"
 #include "viewcast/rgbd.h"
 
 namespace viewcast::rgbd {
@@ -14,34 +17,37 @@ class PayloadEncoder {
  public:
   explicit PayloadEncoder(const viewcast_rgbd_encoder_options& options);
 
-  std::vector<ByteVector> encode_image(const viewcast_rgbd_camera& camera, const viewcast_rgbd_image& image);
-  // Later frames have one layer for each entry, of about that size at most. An entry of 0 sets no limit.
+  // The result is valid until the next call.
+  const std::vector<ByteVector>& encode_image(const viewcast_rgbd_camera& camera, const viewcast_rgbd_image& image,
+                                              PoseSpace pose_space = PoseSpace::kShared, uint32_t color_scale = 1);
+  // Later frames have one layer for each entry, of that size at most. An entry of 0 sets no limit.
   void set_target_sizes(std::span<const size_t> target_sizes);
+  [[nodiscard]] std::span<const double> get_layer_utilities() const;
   // The largest error of a depth in the last frame.
-  [[nodiscard]] float get_depth_error_meters() const { return depth_error_meters_; }
+  [[nodiscard]] float measure_depth_error_meters() const;
 
  private:
-  struct Crop {
-    size_t left = 0;
-    size_t top = 0;
-    size_t width = 1;
-    size_t height = 1;
-  };
-
-  // Fills depths_, and returns its unit in micrometres.
-  uint16_t quantize_depths(const viewcast_rgbd_image& image);
-  Crop crop_depths(size_t width, size_t height);
-  std::vector<ByteVector> encode_layers(const PayloadHeader& header, const ColorView& colors);
-  // Returns whether any layer missed its target.
-  bool record_sizes(std::span<const ByteVector> layers);
+  [[nodiscard]] wavelet::Quantization choose_quantization(const ImageDescription& description, int color_level) const;
+  // Sets coded_image_ and stream_.
+  wavelet::EncodingResult encode_stream(const wavelet::SourceImage& source, const wavelet::Quantization& quantization,
+                                        std::span<const size_t> max_sizes);
+  wavelet::SourceImage subsample_image(wavelet::SourceImage image, int max_color_level);
+  [[nodiscard]] int get_last_plane(size_t layer) const;
+  [[nodiscard]] int get_reduction(size_t layer) const;
 
   viewcast_rgbd_encoder_options options_;
-  DepthEncoder depth_encoder_;
+  std::vector<size_t> target_sizes_;
+  int subsampling_level_ = 0;  // Every 2^subsampling_level_-th depth of each row and column is coded.
+
+  wavelet::ImageEncoder image_encoder_;
   std::vector<uint16_t> depths_;
-  std::vector<uint16_t> rounded_depths_;
-  std::array<RateController, VIEWCAST_MAX_LAYER_COUNT> controllers_;
-  size_t encoded_layer_count_ = options_.layer_count;
-  float depth_error_meters_ = 0;
+  std::vector<uint16_t> subsampled_depths_;
+  std::unique_ptr<uint8_t[]> stream_;  // NOLINT(*-avoid-c-arrays): a vector would write to all of its pages.
+  // Of the last frame.
+  wavelet::SourceImage coded_image_;
+  ImageDescription description_;
+  size_t stream_size_ = 0;
+  std::vector<ByteVector> layers_;
 };
 
 }  // namespace viewcast::rgbd

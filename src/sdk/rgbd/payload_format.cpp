@@ -10,6 +10,7 @@
 
 #include "core/base/error.h"
 #include "core/base/identifiers.h"
+#include "sdk/rgbd/embedded_payload.h"
 
 namespace viewcast::rgbd {
 namespace {
@@ -22,16 +23,6 @@ using SectionSizes = std::array<uint32_t, 2>;
 constexpr FourBytes kBaseMagic = {'V', 'C', 'D', 'C'};
 constexpr FourBytes kUpperMagic = {'V', 'C', 'D', 'L'};
 constexpr uint16_t kVersion = 2;
-
-template <typename Field>
-void append_field(ByteVector& bytes, const Field& field) {
-  bytes.resize(bytes.size() + sizeof(field));
-  std::memcpy(&bytes[bytes.size() - sizeof(field)], &field, sizeof(field));
-}
-
-void append_fields(ByteVector& bytes, const auto&... fields) {
-  (append_field(bytes, fields), ...);
-}
 
 ByteSpan take_bytes(ByteSpan& bytes, size_t size) {
   if (size > bytes.size()) {
@@ -72,7 +63,7 @@ Payload take_base_layer(ByteSpan& bytes) {
   uint16_t version = 0;
   take_fields(bytes, version);
   if (version < 1 || version > kVersion) {
-    throw InputError(fmt::format("the payload has version {}, expected 1 to {}", version, kVersion));
+    throw InputError(fmt::format("the payload has version {}, expected 1 to {}", version, kEmbeddedVersion));
   }
   PayloadHeader header;
   Calibration& calibration = header.calibration;
@@ -120,25 +111,6 @@ void check_calibration(const Calibration& calibration) {
   if (!(std::abs(norm - 1) < 0.02F)) {
     throw InputError(fmt::format("orientation = [{}], expected a unit quaternion", fmt::join(quaternion, ", ")));
   }
-}
-
-std::vector<ByteVector> serialize_payload(const Payload& payload) {
-  const PayloadHeader& header = payload.header;
-  std::vector<ByteVector> buffers(payload.layers.size());
-  for (size_t index = 0; index < buffers.size(); ++index) {
-    const auto& [depth, color] = payload.layers[index];
-    const SectionSizes sizes{static_cast<uint32_t>(depth.size()), static_cast<uint32_t>(color.size())};
-    ByteVector& bytes = buffers[index];
-    if (index == 0) {
-      append_fields(bytes, kBaseMagic, kVersion, header.depth_unit_micrometers, header.width, header.height, sizes,
-                    header.calibration, header.layer_count);
-    } else {
-      append_fields(bytes, kUpperMagic, get_checksum(payload.layers[index - 1]), sizes);
-    }
-    bytes.reserve(bytes.size() + depth.size() + color.size());
-    for (const ByteSpan section : {depth, color}) bytes.insert(bytes.end(), section.begin(), section.end());
-  }
-  return buffers;
 }
 
 Payload parse_payload(std::span<const ByteSpan> buffers) {

@@ -46,7 +46,6 @@ struct Payload {
 void check_image_size(size_t width, size_t height);
 void check_calibration(const Calibration& calibration);
 
-std::vector<ByteVector> serialize_payload(const Payload& payload);
 // Each buffer holds one or more consecutive layers, and then any padding. The result points into the buffers. Throws
 // InputError.
 Payload parse_payload(std::span<const ByteSpan> buffers);

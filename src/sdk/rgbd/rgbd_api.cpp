@@ -1,6 +1,7 @@
 // The C API of libviewcast-rgbd.
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <array>
 #include <cmath>
 #include <cstdio>
@@ -13,7 +14,6 @@
 
 struct viewcast_rgbd_encoder {
   viewcast::rgbd::PayloadEncoder encoder;
-  std::vector<viewcast::ByteVector> payloads;
 };
 
 struct viewcast_rgbd_extractor {
@@ -27,6 +27,7 @@ struct viewcast_rgbd_decoder {
 namespace {
 
 using viewcast::InputError;
+using viewcast::rgbd::PoseSpace;
 
 thread_local std::array<char, 512> last_error{};
 
@@ -40,6 +41,31 @@ viewcast_result catch_errors(auto call) noexcept try {
 
 void require_pointers(std::string_view names, const auto*... pointers) {
   if ((!pointers || ...)) throw InputError(fmt::format("{} is NULL", names));
+}
+
+viewcast_result encode_image(viewcast_rgbd_encoder* encoder, const viewcast_rgbd_camera* camera,
+                             const viewcast_rgbd_image* image, PoseSpace pose_space, uint32_t color_scale,
+                             viewcast_rgbd_layers* layers) {
+  return catch_errors([&] {
+    require_pointers("encoder, camera, image or layers", encoder, camera, image, layers);
+    const auto& payloads = encoder->encoder.encode_image(*camera, *image, pose_space, color_scale);
+    *layers = {};
+    for (const viewcast::ByteVector& payload : payloads) {
+      layers->payloads[layers->layer_count] = payload.data();
+      layers->payload_sizes[layers->layer_count++] = payload.size();
+    }
+  });
+}
+
+std::vector<viewcast::ByteSpan> list_buffers(const viewcast_rgbd_layers& layers) {
+  if (layers.layer_count < 1 || layers.layer_count > VIEWCAST_MAX_LAYER_COUNT)
+    throw InputError(fmt::format("layer_count = {}, expected 1 to {}", layers.layer_count, VIEWCAST_MAX_LAYER_COUNT));
+  std::vector<viewcast::ByteSpan> buffers;
+  for (size_t index = 0; index < layers.layer_count; ++index) {
+    require_pointers("a layer's payload", layers.payloads[index]);
+    buffers.emplace_back(static_cast<const uint8_t*>(layers.payloads[index]), layers.payload_sizes[index]);
+  }
+  return buffers;
 }
 
 }  // namespace
@@ -60,6 +86,10 @@ void viewcast_rgbd_encoder_destroy(viewcast_rgbd_encoder* encoder) {
   delete encoder;
 }
 
+size_t viewcast_rgbd_encoder_get_layer_utilities(const viewcast_rgbd_encoder* encoder, double* utilities) {
+  return std::ranges::copy(encoder->encoder.get_layer_utilities(), utilities).out - utilities;
+}
+
 viewcast_result viewcast_rgbd_encoder_set_target_sizes(viewcast_rgbd_encoder* encoder, const size_t* target_sizes,
                                                        size_t layer_count) {
   return catch_errors([&] {
@@ -69,20 +99,20 @@ viewcast_result viewcast_rgbd_encoder_set_target_sizes(viewcast_rgbd_encoder* en
 }
 
 float viewcast_rgbd_encoder_get_depth_error_meters(const viewcast_rgbd_encoder* encoder) {
-  return encoder->encoder.get_depth_error_meters();
+  float error_meters = NAN;
+  catch_errors([&] { error_meters = encoder->encoder.measure_depth_error_meters(); });
+  return error_meters;
+}
+
+viewcast_result viewcast_rgbd_encode_studio_image(viewcast_rgbd_encoder* encoder, const viewcast_rgbd_camera* camera,
+                                                  const viewcast_rgbd_image* image, uint32_t color_scale,
+                                                  viewcast_rgbd_layers* layers) {
+  return encode_image(encoder, camera, image, PoseSpace::kStudio, color_scale, layers);
 }
 
 viewcast_result viewcast_rgbd_encode_image(viewcast_rgbd_encoder* encoder, const viewcast_rgbd_camera* camera,
                                            const viewcast_rgbd_image* image, viewcast_rgbd_layers* layers) {
-  return catch_errors([&] {
-    require_pointers("encoder, camera, image or layers", encoder, camera, image, layers);
-    encoder->payloads = encoder->encoder.encode_image(*camera, *image);
-    *layers = {};
-    for (const viewcast::ByteVector& payload : encoder->payloads) {
-      layers->payloads[layers->layer_count] = payload.data();
-      layers->payload_sizes[layers->layer_count++] = payload.size();
-    }
-  });
+  return encode_image(encoder, camera, image, PoseSpace::kShared, 1, layers);
 }
 
 viewcast_result viewcast_rgbd_extractor_create(const viewcast_rgbd_extractor_options* options,
@@ -123,20 +153,27 @@ void viewcast_rgbd_decoder_destroy(viewcast_rgbd_decoder* decoder) {
   delete decoder;
 }
 
+viewcast_result viewcast_rgbd_decoder_set_stage(viewcast_rgbd_decoder* decoder, const float* position,
+                                                float yaw_radians) {
+  return catch_errors([&] {
+    require_pointers("decoder or position", decoder, position);
+    decoder->decoder.set_stage({position[0], position[1], position[2]}, yaw_radians);
+  });
+}
+
 viewcast_result viewcast_rgbd_decode_layers(viewcast_rgbd_decoder* decoder, const viewcast_rgbd_layers* layers,
                                             viewcast_rgbd_point_cloud* cloud) {
   return catch_errors([&] {
     require_pointers("decoder, layers or cloud", decoder, layers, cloud);
-    if (layers->layer_count < 1 || layers->layer_count > VIEWCAST_MAX_LAYER_COUNT) {
-      throw InputError(
-          fmt::format("layer_count = {}, expected 1 to {}", layers->layer_count, VIEWCAST_MAX_LAYER_COUNT));
-    }
-    std::vector<viewcast::ByteSpan> buffers;
-    for (size_t index = 0; index < layers->layer_count; ++index) {
-      require_pointers("a layer's payload", layers->payloads[index]);
-      buffers.emplace_back(static_cast<const uint8_t*>(layers->payloads[index]), layers->payload_sizes[index]);
-    }
-    *cloud = decoder->decoder.decode_layers(buffers);
+    *cloud = decoder->decoder.decode_layers(list_buffers(*layers));
+  });
+}
+
+viewcast_result viewcast_rgbd_decode_image(viewcast_rgbd_decoder* decoder, const viewcast_rgbd_layers* layers,
+                                           viewcast_rgbd_decoded_image* image) {
+  return catch_errors([&] {
+    require_pointers("decoder, layers or image", decoder, layers, image);
+    *image = decoder->decoder.decode_image(list_buffers(*layers));
   });
 }
 

@@ -55,7 +55,8 @@ constexpr ptrdiff_t get_neighborhood_index(ptrdiff_t grid_stride, int x, int y) 
 }  // namespace
 
 template <typename Coder>
-void BitPlaneCoder<Coder>::code_coefficients(Coder& coder, int depth_level, Transform& transform) {
+PlaneSizes BitPlaneCoder<Coder>::code_coefficients(Coder& coder, int depth_level, Transform& transform,
+                                                   int last_plane) {
   samples_ = transform.get_samples();
   for (int index = 0; index < kBandCount; ++index) plan_blocks(transform.get_bands()[index], layouts_[index]);
   reset_bands(depth_level);
@@ -63,7 +64,10 @@ void BitPlaneCoder<Coder>::code_coefficients(Coder& coder, int depth_level, Tran
       coder.code_integer(std::ranges::max(coded_bands_, {}, &BandState::plane_count)->plane_count, kPlaneCountBits);
   BitModel first_plane_model;
   std::vector<BandState*> active_bands;
+  PlaneSizes plane_sizes;
+  plane_sizes.fill(coder.get_required_size());
   while (plane_ > 0 && !coder.is_exhausted()) {
+    if (plane_ <= last_plane) coder.truncate_stream();
     --plane_;
     active_bands.clear();
     for (BandState* band : coded_bands_) {
@@ -75,11 +79,14 @@ void BitPlaneCoder<Coder>::code_coefficients(Coder& coder, int depth_level, Tran
     for (BandState* band : active_bands) coder = code_candidates(coder, *band);
     for (BandState* band : active_bands) coder = code_refinements(coder, *band);
     for (BandState* band : active_bands) coder = code_remainder(coder, *band);
+    if (plane_ >= last_plane)
+      std::fill_n(plane_sizes.begin(), std::min<size_t>(plane_ + 1, plane_sizes.size()), coder.get_required_size());
   }
   if constexpr (!Coder::kIsEncoder) {
     std::ranges::fill(samples_, Sample{});
     for (const BandState* band : coded_bands_) reconstruct_band(*band);
   }
+  return plane_sizes;
 }
 
 template <typename Coder>

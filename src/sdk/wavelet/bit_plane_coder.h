@@ -12,13 +12,16 @@
 
 namespace viewcast::wavelet {
 
+// By plane, from the last: the size of the shortest prefix that holds it.
+using PlaneSizes = std::array<size_t, 8>;
+
 // Coder is RangeEncoder or RangeDecoder. An object keeps only its buffers from call to call.
 template <typename Coder>
 class BitPlaneCoder {
  public:
   // Codes the integer parts of the transform's samples until `coder` is exhausted. A decoder overwrites the samples.
-  // Depth has no bands below depth_level.
-  void code_coefficients(Coder& coder, int depth_level, Transform& transform);
+  // Depth has no bands below depth_level. An encoder truncates its stream after last_plane.
+  PlaneSizes code_coefficients(Coder& coder, int depth_level, Transform& transform, int last_plane = 0);
 
  private:
   // In the masks of a block, bit 8 * row + column stands for a coefficient.

@@ -190,7 +190,7 @@ void write_plane(const Header& header, int level, Transform& transform, DecodedP
 }  // namespace
 
 EncodingResult ImageEncoder::encode_image(const SourceImage& image, const Quantization& quantization,
-                                          std::span<uint8_t> output) {
+                                          std::span<uint8_t> output, size_t max_shape_size) {
   if (!is_within_limits(image, quantization)) return {CodecStatus::kOutOfRange};
   Header header{.box = find_foreground_box(image),
                 .color_level = image.color_level,
@@ -202,8 +202,8 @@ EncodingResult ImageEncoder::encode_image(const SourceImage& image, const Quanti
   RangeEncoder coder(output);
   header.code_fields(coder);
   encode_shape(coder, {get_depth_row(image, header.box, 0), image.width, quantization.break_depth_share}, shape);
-  if (coder.is_exhausted()) return {CodecStatus::kShapeTruncated};
   const size_t min_prefix_size = coder.get_required_size();
+  if (min_prefix_size > std::min(output.size(), max_shape_size)) return {CodecStatus::kShapeTruncated};
 
   transform_.set_shape(enlarge_shape(std::move(shape), header.color_level));
   read_colors(image, header, transform_);
@@ -211,11 +211,13 @@ EncodingResult ImageEncoder::encode_image(const SourceImage& image, const Quanti
     if (level == header.color_level) read_depths(image, header, transform_);
     transform_.analyze_level(level);
   }
-  bit_planes_.code_coefficients(coder, header.color_level, transform_);
-  return {.size = coder.finish_stream(), .min_prefix_size = min_prefix_size};
+  const PlaneSizes plane_sizes =
+      bit_planes_.code_coefficients(coder, header.color_level, transform_, quantization.last_plane);
+  return {.size = coder.finish_stream(), .min_prefix_size = min_prefix_size, .plane_sizes = plane_sizes};
 }
 
-CodecStatus ImageDecoder::decode_image(std::span<const uint8_t> prefix, int reduction, DecodedImage& image) {
+CodecStatus ImageDecoder::decode_image(std::span<const uint8_t> prefix, int reduction, DecodedImage& image,
+                                       int max_color_level) {
   RangeDecoder coder(prefix);
   Header header;
   header.code_fields(coder);
@@ -228,14 +230,16 @@ CodecStatus ImageDecoder::decode_image(std::span<const uint8_t> prefix, int redu
   bit_planes_.code_coefficients(coder, header.color_level, transform_);
 
   image.box = header.box;
+  reduction = std::max(reduction, header.color_level - max_color_level);
+  image.depth_reduction = std::max(0, reduction - header.color_level);
   const auto gain = static_cast<float>(1 << reduction);
+  const auto depth_gain = static_cast<float>(1 << image.depth_reduction);
   int level = kLevelCount;
-  while (level > header.color_level + reduction) transform_.synthesize_level(--level);
+  while (level > header.color_level + image.depth_reduction) transform_.synthesize_level(--level);
   write_plane(
       header, level, transform_, image.depths,
-      [step = header.get_depth_step() / gain, mean = static_cast<float>(header.mean_depth)](const Components& values) {
-        return round_values((values[kDepthComponent] * step) + mean, 1, UINT16_MAX);
-      });
+      [step = header.get_depth_step() / depth_gain, mean = static_cast<float>(header.mean_depth)](
+          const Components& values) { return round_values((values[kDepthComponent] * step) + mean, 1, UINT16_MAX); });
   while (level > reduction) transform_.synthesize_level(--level);
   write_plane(header, level, transform_, image.colors,
               [step = header.get_color_step() / gain](const Components& values) {

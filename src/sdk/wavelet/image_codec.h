@@ -42,18 +42,21 @@ struct Quantization {
   float depth_step = 1;  // In depth units.
   float color_step = 3;
   float break_depth_share = 0.03F;  // Neighbours whose depths differ by more lie on different surfaces.
+  int last_plane = 0;               // The stream ends where the steps are 2^last_plane times as large.
 };
 
 struct EncodingResult {
   CodecStatus status = CodecStatus::kOk;
   size_t size = 0;
   size_t min_prefix_size = 0;
+  PlaneSizes plane_sizes{};  // An entry may exceed `size` if the stream ends before that plane does.
 };
 
 class ImageEncoder {
  public:
-  // Stops when `output` is full, or after the last bit plane.
-  EncodingResult encode_image(const SourceImage& image, const Quantization& quantization, std::span<uint8_t> output);
+  // Stops when `output` is full, or after the last bit plane. The shape must fit into max_shape_size bytes.
+  EncodingResult encode_image(const SourceImage& image, const Quantization& quantization, std::span<uint8_t> output,
+                              size_t max_shape_size = SIZE_MAX);
 
  private:
   Transform transform_;
@@ -78,14 +81,18 @@ struct DecodedPlane {
 
 struct DecodedImage {
   Box box;
+  int depth_reduction = 0;  // Pixel (x, y) of `depths` is the box's pixel 2^depth_reduction (x, y).
   DecodedPlane<uint16_t> depths;
   DecodedPlane<uint32_t> colors;  // Red, green, blue and alpha, from the lowest byte.
 };
 
 class ImageDecoder {
  public:
-  // Divides the width and the height of both planes by 2^reduction, rounding up. Changes `image` only on success.
-  CodecStatus decode_image(std::span<const uint8_t> prefix, int reduction, DecodedImage& image);
+  // Divides the colours' width and height by 2^reduction, rounding up, and by more if they would exceed the depths' by
+  // over 2^max_color_level. The depths are reduced only as far as they would exceed the colours. Changes `image` only
+  // on success.
+  CodecStatus decode_image(std::span<const uint8_t> prefix, int reduction, DecodedImage& image,
+                           int max_color_level = kMaxColorLevel);
 
  private:
   Transform transform_;

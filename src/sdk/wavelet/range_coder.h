@@ -52,6 +52,9 @@ class RangeCoder {
   // The size of the shortest prefix that is not yet exhausted.
   [[nodiscard]] size_t get_required_size() const { return position_ + (kIsEncoder ? sizeof(low_) : 0); }
 
+  // Ends the stream where get_required_size does, unless it ends earlier.
+  void truncate_stream() { bytes_ = bytes_.first(is_exhausted() ? bytes_.size() : get_required_size()); }
+
   [[gnu::always_inline]] uint32_t code_bit(BitModel& model, bool value) {
     const uint32_t bound = (range_ >> 16) * model.get_zero_probability();
     const auto bit = static_cast<uint32_t>(kIsEncoder ? value : low_ >= bound);

@@ -1,16 +1,17 @@
-"""decodePointCloud in Chromium gets a payload with a cut JPEG, which the native decoder rejects.
+"""decodePointCloud in Chromium gets a payload of version 2 with a cut JPEG, which the native decoder rejects.
 
-Expected: it rejects the payload too. The control has the encoder's own payload.
+Expected: it rejects the payload too. The control has the whole payload.
 """
 
 import struct
+from pathlib import Path
 
 import viewcast
 from harness.browser import STUDIO_URL, Page, start_studio
 from harness.case import IS_CONTROL, require_condition, run_case
 from viewcast import rgbd
 
-SIDE = 64
+SAMPLE_PATH = Path(__file__).parents[3] / "fuzz/samples/rgbd/three_layers.bin"
 COUNT_POINTS = """async (bytes) => {
   const { decodePointCloud } = await import("/viewcast.js");
   return decodePointCloud(Uint8Array.from(bytes)).then((cloud) => cloud.positions.length / 3, () => null);
@@ -18,9 +19,7 @@ COUNT_POINTS = """async (bytes) => {
 
 
 def make_payloads():
-    camera = rgbd.Camera(SIDE, SIDE, viewcast.Pose(position=(0, 1, 2), orientation=(0, 0, 0, 1)), (60, 60), (32, 32))
-    colors = bytes(index * 7 % 251 for index in range(3 * SIDE * SIDE))
-    [payload] = rgbd.Encoder(layer_count=1).encode_image(camera, struct.pack("<H", 2000) * SIDE * SIDE, colors)
+    payload = SAMPLE_PATH.read_bytes().partition(b"VCDL")[0]
     if IS_CONTROL:
         return {"unchanged": payload}
     [color_size] = struct.unpack_from("<I", payload, 16)

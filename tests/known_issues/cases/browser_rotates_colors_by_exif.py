@@ -1,15 +1,17 @@
-"""The JPEG of a payload has an EXIF orientation of 180 degrees.
+"""The JPEG of a payload of version 2 has an EXIF orientation of 180 degrees.
 
 Expected (docs/payload-format.md): decodePointCloud gives the native decoder's colours. The control has 0 degrees.
 """
 
+import statistics
 import struct
+from pathlib import Path
 
-import viewcast
 from harness.browser import STUDIO_URL, Page, start_studio
 from harness.case import IS_CONTROL, run_case
 from viewcast import rgbd
 
+SAMPLE_PATH = Path(__file__).parents[3] / "fuzz/samples/rgbd/three_layers.bin"
 HEADER_SIZE = 100
 
 
@@ -23,16 +25,15 @@ def insert_orientation(layer, orientation):
 
 def check_color():
     start_studio()
-    camera = rgbd.Camera(16, 16, viewcast.Pose(position=(0, 0, 0)), (20, 20), (8, 8))
-    (layer,) = rgbd.Encoder(layer_count=1).encode_image(camera, b"\0\x08" * 256, b"\xff" * 384 + bytes(384))
-    layer = insert_orientation(layer, 1 if IS_CONTROL else 3)
-    expected = rgbd.Decoder().decode_layers([layer]).colors[0]
+    layer = insert_orientation(SAMPLE_PATH.read_bytes().partition(b"VCDL")[0], 1 if IS_CONTROL else 3)
+    expected = rgbd.Decoder().decode_layers([layer]).colors
     actual = Page(f"{STUDIO_URL}/dashboard").call_method(
         "evaluate",
         f"import('/viewcast.js').then((sdk) => sdk.decodePointCloud(new Uint8Array({list(layer)})))"
-        ".then((cloud) => cloud.colors[0])",
+        ".then((cloud) => [...cloud.colors])",
     )
-    return abs(actual - expected) < 16, f"a red value of {expected} in the first point", actual
+    error = statistics.fmean(abs(first - second) for first, second in zip(actual, expected, strict=True))
+    return error < 3, "a mean colour difference below 3", error
 
 
 run_case(check_color)

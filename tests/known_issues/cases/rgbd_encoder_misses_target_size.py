@@ -1,8 +1,7 @@
 """The RGB-D encoder has constant target sizes for a steady 640x576 scene with 3 mm of depth noise. Each target is
 reachable.
 
-Expected (rgbd.h): after a second, layer 2 is coded coarsely enough to stay near its target size. Nor does a
-change of the target make a frame far too large.
+Expected (rgbd.h): layer 2 never exceeds its target size, also right after the target has changed.
 """
 
 import array
@@ -50,8 +49,8 @@ def check_sizes():
             encoder.set_target_sizes([0, 4000, target_size])
         max_ratios[-index] = len(encoder.encode_image(CAMERA, *images[index % 12])[2]) / target_size
     return (
-        max(mean_ratios.values()) <= 1.25 and max(max_ratios.values()) <= 1.5,
-        "at most 1.25 times the target over 60 frames, and 1.5 times in one frame",
+        max(max_ratios.values()) <= 1,
+        "at most the target in every frame",
         f"{max(mean_ratios.values()):.2f} and {max(max_ratios.values()):.2f} times",
     )
 

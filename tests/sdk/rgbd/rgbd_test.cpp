@@ -4,9 +4,12 @@
 
 #include <cmath>
 #include <functional>
+#include <numbers>
+#include <thread>
 
 #include "core/base/bytes.h"
 #include "core/base/random.h"
+#include "platform/files/read_file.h"
 
 namespace viewcast::rgbd {
 namespace {
@@ -62,52 +65,167 @@ void expect_error(const std::function<void()>& call, const char* message) {
   EXPECT_THAT(call, ThrowsMessage<std::invalid_argument>(HasSubstr(message)));
 }
 
-TEST(RgbdTest, EachLayerMeetsItsTargetSizeByTheThirdFrameWithinTheStatedDepthError) {
-  Image image{320, 240};
-  Random random(1);
-  const auto encode_new_image = [&](Encoder& encoder) {
-    for (uint16_t& depth : image.depths) depth = static_cast<uint16_t>(random.draw_uniform(2000, 2060));
-    for (uint8_t& color : image.colors) color = static_cast<uint8_t>(random.draw_uniform(100, 140));
-    return encoder.encode_image(kCamera, image.get_view());
-  };
+// A textured ball in the middle, whose colours have `scale` times the resolution.
+Image make_ball_image(uint32_t side, uint32_t scale = 1) {
+  Image image{side, side};
+  Random random(side);
+  for (uint32_t y = 0; y < side; ++y) {
+    for (uint32_t x = 0; x < side; ++x) {
+      const double radius = std::hypot(x - (side / 2.0), y - (side / 2.0)) / (0.4 * side);
+      if (radius < 1) image.depths[(y * side) + x] = static_cast<uint16_t>(1800 + (300 * radius * radius));
+    }
+  }
+  image.colors.resize(image.colors.size() * scale * scale);
+  for (uint8_t& color : image.colors) color = static_cast<uint8_t>(random.draw_uniform(60, 200));
+  return image;
+}
+
+constexpr viewcast_rgbd_camera kBallCamera{{{0, 0, 0, 1}}, {500, 500}, {20, 30}};
+
+// Compares the points of a prefix with the surface of make_ball_image.
+double measure_ball_error_mm(const viewcast_rgbd_point_cloud& cloud, double side) {
+  double error_sum = 0;
+  for (const float* point = cloud.positions; point != cloud.positions + (3 * cloud.point_count); point += 3) {
+    const double radius =
+        std::hypot(20 - (500 * point[0] / point[2]) - (side / 2), 30 + (500 * point[1] / point[2]) - (side / 2)) /
+        (0.4 * side);
+    error_sum += std::abs((1000 * point[2]) + 1800 + (300 * radius * radius));
+  }
+  return error_sum / static_cast<double>(cloud.point_count);
+}
+
+TEST(RgbdTest, EachLayerHasExactlyItsTargetSizeFromTheFirstFrame) {
+  const Image image = make_ball_image(200);
   Encoder encoder;
-  const viewcast_rgbd_layers finest = encode_new_image(encoder);
-  EXPECT_FLOAT_EQ(encoder.get_depth_error_meters(), 0.001F);
-  for (const std::vector<double>& shares : {std::vector{0.9, 0.6, 0.3}, {0.4, 0.8, 0.7}, {0.7}, {1, 1, 1}}) {
-    std::vector<size_t> sizes(shares.size());
-    for (size_t layer = 0; layer < sizes.size(); ++layer)
-      sizes[layer] = static_cast<size_t>(shares[layer] * static_cast<double>(finest.payload_sizes[layer]));
+  for (const std::vector<size_t>& sizes :
+       {std::vector<size_t>{450, 3000, 7000}, {400, 14, 9000}, {401}, {150, 5000}, {450, 3000, 7000}}) {
     encoder.set_target_sizes(sizes);
-    viewcast_rgbd_layers layers{};
-    for (int count = 0; count < 3; ++count) layers = encode_new_image(encoder);
-    ASSERT_EQ(layers.layer_count, sizes.size());
-    for (size_t layer = 0; layer < sizes.size(); ++layer) {
-      EXPECT_NEAR(static_cast<double>(layers.payload_sizes[layer]) / static_cast<double>(sizes[layer]), 1, 0.1)
-          << shares[layer];
-    }
-    const std::vector<uint16_t> depths = get_depths(Decoder().decode_layers(layers), image);
-    int max_error_mm = 0;
-    for (size_t index = 0; index < depths.size(); ++index) {
-      if (sizes.size() == 3 || depths[index] != 0)
-        max_error_mm = std::max(max_error_mm, std::abs(depths[index] - image.depths[index]));
-    }
-    EXPECT_LE(max_error_mm, std::lround(1000 * encoder.get_depth_error_meters()));
+    const viewcast_rgbd_layers layers = encoder.encode_image(kBallCamera, image.get_view());
+    EXPECT_THAT(std::span(layers.payload_sizes, layers.layer_count), testing::ElementsAreArray(sizes));
+    EXPECT_GT(Decoder().decode_layers(layers).point_count, 50);
   }
   expect_error([&] { encoder.set_target_sizes({1, 1, 1, 1}); }, "layer_count = 4");
 }
 
-TEST(RgbdTest, ACorruptJpegOrADepthUnitOfZeroIsAnError) {
-  Image image = make_noisy_image(64, 64);
-  Random random(1);
-  for (uint8_t& color : image.colors) color = static_cast<uint8_t>(random.draw_uniform(0, 255));
-  Encoder encoder({.layer_count = 1});
-  viewcast_rgbd_layers layers = encoder.encode_image(kCamera, image.get_view());
-  ByteVector bytes = join_layers(layers);
-  layers.payloads[0] = bytes.data();
-  std::fill(bytes.end() - 200, bytes.end(), 0xFF);
-  expect_error([&] { Decoder().decode_layers(layers); }, "Corrupt JPEG data");
-  bytes[6] = bytes[7] = 0;
-  expect_error([&] { Decoder().decode_layers(layers); }, "depth unit of 0");
+TEST(RgbdTest, ALargeTargetSizeLeavesTheUpperLayersTheirShare) {
+  const Image image = make_ball_image(100);
+  Encoder encoder;
+  const ByteVector expected = join_layers(encoder.encode_image(kBallCamera, image.get_view()));
+  encoder.set_target_sizes({1 << 20, 1 << 20, SIZE_MAX});
+  EXPECT_EQ(join_layers(encoder.encode_image(kBallCamera, image.get_view())), expected);
+  EXPECT_THAT(encoder.get_layer_utilities(), testing::ElementsAre(testing::Lt(0.7), testing::Gt(0.7), 1));
+}
+
+TEST(RgbdTest, AShapeThatExceedsLayer0LowersTheResolutionUntilTheTargetSizeRises) {
+  const Image image = make_ball_image(201, 2);
+  Encoder encoder({.layer_count = 2});
+  Decoder decoder;
+  const auto decode_frame = [&] {
+    return decoder.decode_layers(encoder.encode_studio_image(kBallCamera, image.get_view(), 2));
+  };
+  const size_t point_count = decode_frame().point_count;
+  encoder.set_target_sizes({140, 0});
+  const viewcast_rgbd_point_cloud cloud = decode_frame();
+  EXPECT_LT(cloud.point_count, point_count / 3);
+  EXPECT_LT(measure_ball_error_mm(cloud, 201), 2);
+  encoder.set_target_sizes({2000, 0});
+  for (int count = 0; count < 6; ++count) decode_frame();
+  EXPECT_EQ(decode_frame().point_count, point_count);
+}
+
+TEST(RgbdTest, ATargetSizeBelowTheHeadersStillGivesValidLayers) {
+  for (const Image& image : {make_noisy_image(1, 1), make_noisy_image(3, 500), make_noisy_image(640, 480)}) {
+    Encoder encoder;
+    encoder.set_target_sizes({1, 1, 1});
+    const viewcast_rgbd_layers layers = encoder.encode_image(kCamera, image.get_view());
+    EXPECT_LT(join_layers(layers).size(), 150);
+    EXPECT_LE(Decoder().decode_layers(layers).point_count, 70);
+  }
+}
+
+TEST(RgbdTest, EachPrefixIsNearerToTheSurfaceAndLayer0HasHalfTheResolution) {
+  const Image image = make_ball_image(101);
+  const size_t point_count = image.depths.size() - std::ranges::count(image.depths, 0);
+  Encoder encoder;
+  Decoder decoder;
+  viewcast_rgbd_layers layers = encoder.encode_image(kBallCamera, image.get_view());
+  double previous_error_mm = 8;
+  for (layers.layer_count = 1; layers.layer_count <= 3; ++layers.layer_count) {
+    const viewcast_rgbd_point_cloud cloud = decoder.decode_layers(layers);
+    EXPECT_NEAR(cloud.point_count, layers.layer_count == 1 ? point_count / 4 : point_count, 10);
+    EXPECT_NEAR(cloud.point_spacing_meters, layers.layer_count == 1 ? 0.0078 : 0.0039, 1e-4);
+    const double error_mm = measure_ball_error_mm(cloud, 101);
+    EXPECT_LT(error_mm, std::exchange(previous_error_mm, error_mm));
+  }
+  EXPECT_LT(previous_error_mm, 1);
+}
+
+TEST(RgbdTest, TheDepthErrorIsTheLargestOfTheLastFrame) {
+  const Image image = make_noisy_image(60, 40);
+  Encoder encoder({.depth_step_meters = 0.01F});
+  EXPECT_EQ(encoder.get_depth_error_meters(), 0);
+  const auto depths = get_depths(Decoder().decode_layers(encoder.encode_image(kCamera, image.get_view())), image);
+  int max_error_mm = 0;
+  for (size_t index = 0; index < depths.size(); ++index)
+    max_error_mm = std::max(max_error_mm, std::abs(depths[index] - image.depths[index]));
+  EXPECT_GT(max_error_mm, 2);
+  EXPECT_EQ(std::lround(1000 * encoder.get_depth_error_meters()), max_error_mm);
+}
+
+TEST(RgbdTest, ADecodedImageKeepsTheColoursHigherResolution) {
+  for (const uint32_t scale : {1, 2, 4}) {
+    const Image image = make_ball_image(30, scale);
+    Encoder encoder({.color_quality = 100});
+    Decoder decoder;
+    const auto [camera, decoded, color_scale] =
+        decoder.decode_image(encoder.encode_studio_image(kBallCamera, image.get_view(), scale));
+    ASSERT_EQ(color_scale, scale);
+    const auto left = static_cast<size_t>(20 - camera.principal_point_pixels[0]);
+    const auto top = static_cast<size_t>(30 - camera.principal_point_pixels[1]);
+    for (size_t y = 0; y < size_t{decoded.height} * scale; ++y) {
+      for (size_t x = 0; x < size_t{decoded.width} * scale; ++x) {
+        const uint8_t* color = decoded.colors + (4 * ((y * decoded.width * scale) + x));
+        const bool is_foreground = image.depths.at(((top + (y / scale)) * 30) + left + (x / scale)) != 0;
+        ASSERT_EQ(color[3], is_foreground ? 255 : 0);
+        const size_t pixel = (((top * scale) + y) * 30 * scale) + (left * scale) + x;
+        ASSERT_NEAR(color[1], is_foreground ? image.colors[(3 * pixel) + 1] : 0, 1);
+      }
+    }
+  }
+}
+
+TEST(RgbdTest, AForegroundWithTooManyColourPixelsGetsALowerColourScale) {
+  Image image{600, 500};
+  image.depths.front() = image.depths.back() = 1000;
+  image.colors.resize(16 * image.colors.size());
+  Encoder encoder;
+  EXPECT_EQ(Decoder().decode_image(encoder.encode_studio_image(kCamera, image.get_view(), 4)).color_scale, 2);
+}
+
+TEST(RgbdTest, TheStagePlacesOnlyPosesThatAreRelativeToTheStudio) {
+  const Image image{1, 1, {2000}};
+  viewcast_rgbd_camera camera = kBallCamera;
+  camera.pose.position[0] = 1;
+  camera.principal_point_pixels[0] = camera.principal_point_pixels[1] = 0;
+  Encoder encoder;
+  Decoder decoder;
+  decoder.set_stage(std::array{10.0F, 1.0F, 0.0F}.data(), std::numbers::pi_v<float> / 2);
+  const auto expect_point = [&](const viewcast_rgbd_layers& layers, std::array<float, 3> expected) {
+    EXPECT_THAT(std::span(decoder.decode_layers(layers).positions, 3),
+                testing::Pointwise(testing::FloatNear(1e-4F), expected));
+  };
+  expect_point(encoder.encode_studio_image(camera, image.get_view()), {8, 1, -1});
+  expect_point(encoder.encode_image(camera, image.get_view()), {1, 0, -2});
+  expect_error([&] { decoder.set_stage(camera.pose.position, NAN); }, "yaw_radians = nan");
+}
+
+TEST(RgbdTest, DecodersOnSeveralThreadsAgree) {
+  const Image image = make_noisy_image(80, 60);
+  Encoder encoder({.color_quality = 100});
+  const viewcast_rgbd_layers layers = encoder.encode_image(kCamera, image.get_view());
+  std::vector<std::jthread> threads(3);
+  for (std::jthread& thread : threads)
+    thread = std::jthread([&] { EXPECT_EQ(get_depths(Decoder().decode_layers(layers), image), image.depths); });
 }
 
 TEST(RgbdTest, KeepsTheLargestDepthOfAUnitThatIsNoWholeMicrometer) {
@@ -121,42 +239,36 @@ TEST(RgbdTest, KeepsTheLargestDepthOfAUnitThatIsNoWholeMicrometer) {
   EXPECT_NEAR(cloud.positions[2], -21.845, 0.001);
 }
 
-TEST(RgbdTest, EveryPrefixHoldsExactlyTheDepthsOnItsLattice) {
+TEST(RgbdTest, TheFinestStepKeepsEveryDepthWithAnyLayerCount) {
   Decoder decoder;
   for (const Image& image :
        {make_noisy_image(1, 1), make_noisy_image(3, 50), make_noisy_image(61, 43), make_noisy_image(64, 2)}) {
     for (uint32_t layer_count = 1; layer_count <= 4; ++layer_count) {
-      Encoder encoder({.layer_count = layer_count, .depth_step_meters = 0.001F});
-      viewcast_rgbd_layers layers = encoder.encode_image(kCamera, image.get_view());
+      Encoder encoder({.layer_count = layer_count, .color_quality = 100});
+      const viewcast_rgbd_layers layers = encoder.encode_image(kCamera, image.get_view());
       ASSERT_EQ(layers.layer_count, layer_count);
-      for (size_t step = 1; layers.layer_count > 0; step *= 2, --layers.layer_count) {
-        std::vector<uint16_t> expected = image.depths;
-        for (size_t index = 0; index < expected.size(); ++index) {
-          if (index % image.width % step != 0 || index / image.width % step != 0) expected[index] = 0;
-        }
-        ASSERT_EQ(get_depths(decoder.decode_layers(layers), image), expected) << layer_count << " " << step;
-      }
+      ASSERT_EQ(get_depths(decoder.decode_layers(layers), image), image.depths) << layer_count;
     }
   }
 }
 
-TEST(RgbdTest, DepthsAreRoundedToTheStepAndLimited) {
+TEST(RgbdTest, DepthsBeyondTheLimitAreBackground) {
   const Image image{4, 1, {1003, 1007, 3000, 3001}};
-  Encoder encoder({.depth_step_meters = 0.01F, .max_depth_meters = 3});
+  Encoder encoder({.color_quality = 100, .max_depth_meters = 3});
   EXPECT_THAT(get_depths(Decoder().decode_layers(encoder.encode_image(kCamera, image.get_view())), image),
-              testing::ElementsAre(1000, 1010, 3000, 0));
+              testing::ElementsAre(1003, 1007, 3000, 0));
 }
 
 TEST(RgbdTest, TheExtremeDepthsSurvive) {
   const Image image{2, 1, {1, UINT16_MAX}};
-  Encoder encoder({.depth_step_meters = 0.001F});
+  Encoder encoder({.color_quality = 100});
   EXPECT_EQ(get_depths(Decoder().decode_layers(encoder.encode_image(kCamera, image.get_view())), image), image.depths);
 }
 
 TEST(RgbdTest, AnEmptyImageIsASmallPayloadWithoutPoints) {
   Encoder encoder;
   const viewcast_rgbd_layers layers = encoder.encode_image(kCamera, Image{640, 576}.get_view());
-  EXPECT_LT(join_layers(layers).size(), 700);
+  EXPECT_LT(join_layers(layers).size(), 120);
   EXPECT_EQ(Decoder().decode_layers(layers).point_count, 0);
 }
 
@@ -201,7 +313,7 @@ TEST(RgbdTest, EachLayerLowersTheColourError) {
     EXPECT_LT(error, previous_error);
     previous_error = error;
   }
-  EXPECT_LT(previous_error, 12);
+  EXPECT_LT(previous_error, 2);
 }
 
 // With coefficients like those of an Azure Kinect, which move a corner by about 100 pixels.
@@ -236,26 +348,61 @@ TEST(RgbdTest, PixelsBeyondTheLensModelHaveNoPoint) {
 
 TEST(RgbdTest, ConcatenatedLayersWithPaddingAreOnePayload) {
   const Image image = make_noisy_image(20, 20);
-  ByteVector bytes = join_layers(Encoder({.depth_step_meters = 0.001F}).encode_image(kCamera, image.get_view()));
+  ByteVector bytes = join_layers(Encoder({.color_quality = 100}).encode_image(kCamera, image.get_view()));
   bytes.resize(bytes.size() + 9, 7);
   EXPECT_EQ(get_depths(Decoder().decode_layers({{bytes.data()}, {bytes.size()}, 1}), image), image.depths);
 }
 
-TEST(RgbdTest, TheDecoderNamesTheDamage) {
-  Encoder encoder;
-  viewcast_rgbd_layers layers = encoder.encode_image(kCamera, make_noisy_image(20, 20).get_view());
-  const std::tuple<size_t, uint8_t, const char*> offsets_values_and_messages[] = {
-      {0, 'X', "VCDC"},        {4, 3, "version 3"},           {8, 0, "0 by 20 pixels"},
-      {8, 99, "does not fit"}, {15, 1, "truncated"},          {47, 0, "unit quaternion"},
-      {96, 5, "5 layers"},     {100, 0, "not a zlib stream"}, {100 + join_layers(layers)[12], 0, "Not a JPEG"}};
-  for (const auto& [offset, value, message] : offsets_values_and_messages) {
-    ByteVector bytes = join_layers(layers);
-    bytes[offset] = value;
+using Damage = std::tuple<size_t, uint8_t, const char*>;  // An offset, its new value and the expected message.
+
+void expect_errors(const ByteVector& payload, std::initializer_list<Damage> damages) {
+  for (const auto& [offset, value, message] : damages) {
+    ByteVector bytes = payload;
+    bytes.at(offset) = value;
     expect_error([&] { Decoder().decode_layers({{bytes.data()}, {bytes.size()}, 1}); }, message);
   }
+}
+
+// The encoder of version 2 wrote the sample.
+TEST(RgbdTest, Version2DecodesAndNamesItsDamage) {
+  const std::string text = read_file(VIEWCAST_SOURCE_DIRECTORY "/fuzz/samples/rgbd/three_layers.bin", 1 << 20);
+  ByteVector bytes(text.begin(), text.end());
+  const size_t base_size = text.find("VCDL");
+  const size_t jpeg_offset = text.find("\xff\xd8\xff");
+  EXPECT_GT(Decoder().decode_layers({{bytes.data()}, {bytes.size()}, 1}).point_count,
+            10 * Decoder().decode_layers({{bytes.data()}, {base_size}, 1}).point_count);
+  expect_errors(bytes, {{8, 0, "0 by "},
+                        {8, 199, "does not fit"},
+                        {15, 1, "truncated"},
+                        {47, 0, "unit quaternion"},
+                        {96, 5, "5 layers"},
+                        {100, 0, "not a zlib stream"},
+                        {jpeg_offset, 0, "Not a JPEG"},
+                        {base_size + 4, 0, "layer 1 is out of order"}});
+  std::fill_n(&bytes[base_size - 20], 20, 0xFF);
+  expect_error([&] { Decoder().decode_layers({{bytes.data()}, {base_size}, 1}); }, "Corrupt JPEG data");
+  bytes[6] = 0;
+  expect_errors(bytes, {{7, 0, "depth unit of 0"}});
+}
+
+TEST(RgbdTest, TheDecoderNamesTheDamage) {
+  Encoder encoder({.color_quality = 100});
+  viewcast_rgbd_layers layers = encoder.encode_image(kCamera, make_noisy_image(20, 20).get_view());
+  const ByteVector bytes = join_layers(layers);
+  expect_errors(bytes, {{0, 'X', "VCDC"},
+                        {4, 4, "version 4, expected 1 to 3"},
+                        {6, 4, "unknown flag"},
+                        {10, 0xFF, "depth unit"},
+                        {11, 1, "layer 0 is corrupt"},
+                        {63, 1, "truncated"},
+                        {70, ~bytes[70], "layer 0 is corrupt"},
+                        {bytes.size() - 9, ~bytes[bytes.size() - 9], "upper layer is corrupt"},
+                        {bytes.size() - layers.payload_sizes[2] + 4, 4, "reduction exceeds"}});
+  for (size_t size = 0; size < layers.payload_sizes[0]; ++size)
+    EXPECT_THROW(Decoder().decode_layers({{bytes.data()}, {size}, 1}), std::invalid_argument) << size;
   std::swap(layers.payloads[1], layers.payloads[2]);
   std::swap(layers.payload_sizes[1], layers.payload_sizes[2]);
-  expect_error([&] { Decoder().decode_layers(layers); }, "layer 1 is out of order");
+  expect_error([&] { Decoder().decode_layers(layers); }, "out of order");
   expect_error([&] { Decoder().decode_layers({}); }, "layer_count = 0");
 }
 
@@ -265,6 +412,8 @@ TEST(RgbdTest, TheEncoderNamesTheInvalidField) {
   expect_error([] { Encoder({.layer_count = 5}); }, "layer_count = 5");
   expect_error([] { Encoder({.depth_step_meters = 2}); }, "depth_step_meters = 2");
   expect_error([&] { Encoder().encode_image({.pose = kCamera.pose}, view); }, "focal_length_pixels = [0, 0]");
+  expect_error([&] { Encoder().encode_studio_image(kCamera, view, 3); }, "color_scale = 3");
+  expect_error([&] { Encoder().encode_image(kCamera, Image{8192, 1}.get_view()); }, "at most 8191 a side");
   view.depth_stride = 2;
   expect_error([&] { Encoder().encode_image(kCamera, view); }, "depth_stride = 2");
   view.width = view.height = 4096;

@@ -111,13 +111,17 @@ TEST(PayloadDecoder, ReadsVersion1) {
                                                             pose_dancer(5, Vector3f::Zero(), 4)));
 }
 
-TEST(FigureCamera, ItsLayersDecodeToTheRenderedPoints) {
+TEST(FigureCamera, ItsPointsCoverTheDancerAndNotTheFloor) {
   const SiteLayout site{.site_name = "nyc"};
-  const auto layers =
-      FigureCamera(site, make_ring_camera(1), 3, 120).capture_layers(4, std::vector<size_t>(3, 1 << 20));
-  expect_points(
-      std::vector<ByteSpan>(layers.begin(), layers.end()),
-      render_depth(PinholeCamera::from_layout(make_ring_camera(1), 120), pose_site_dancers(move_dancers(site, 4), 4)));
+  const auto layers = FigureCamera(site, make_ring_camera(1), 3, 120).capture_layers(4, std::vector<size_t>(3));
+  const std::vector<Capsule> capsules = pose_site_dancers(move_dancers(site, 4), 4);
+  const DepthImage image = render_depth(PinholeCamera::from_layout(make_ring_camera(1), 120), capsules);
+  const auto expected_count = static_cast<double>(image.depths.size() - std::ranges::count(image.depths, 0));
+  rgbd::PayloadDecoder decoder;
+  const viewcast_rgbd_point_cloud cloud = decoder.decode_layers(std::vector<ByteSpan>(layers.begin(), layers.end()));
+  EXPECT_NEAR(static_cast<double>(cloud.point_count) / expected_count, 1, 0.08);
+  for (size_t point = 0; point < cloud.point_count; ++point)
+    ASSERT_NEAR(get_surface_distance(Vector3f(&cloud.positions[3 * point]), capsules), 0, cloud.point_spacing_meters);
 }
 
 TEST(LocateDancers, FindsEachMovingDancerInEncodedFrames) {
@@ -148,13 +152,12 @@ TEST(LocateDancers, FindsEachMovingDancerInEncodedFrames) {
   }
 }
 
-TEST(FigureCamera, LowersItsResolutionToFitTheSizeLimit) {
-  for (const size_t max_size : {1200, 3000}) {
+TEST(FigureCamera, FillsTheSizeLimit) {
+  for (const size_t max_size : {300, 1200}) {
     FigureCamera camera({.site_name = "nyc"}, make_ring_camera(0), 1);
     for (int frame = 0; frame < 10; ++frame) {
       const size_t size = camera.capture_layers(frame / 15.0, {&max_size, 1})[0].size();
-      ASSERT_LE(size, max_size);
-      ASSERT_GT(size, max_size / 2);
+      ASSERT_EQ(size, max_size);
     }
   }
 }

@@ -69,9 +69,9 @@ class ImageCodecTest : public testing::Test {
       const int row = index / decoded_.colors.width;
       const size_t x = (decoded_.box.left << level) + (column << reduction);
       const size_t y = (decoded_.box.top << level) + (row << reduction);
-      if (reduction > 0 && (column | row) % (1 << level) != 0) continue;  // No depth has this corner.
+      const int scale = decoded_.colors.width / decoded_.depths.width;
       const int expected_depth = image.depths.at(((y >> level) * source.width) + (x >> level));
-      const int depth = decoded_.depths.pixels.at(((row >> level) * decoded_.depths.width) + (column >> level));
+      const int depth = decoded_.depths.pixels.at((row / scale * decoded_.depths.width) + (column / scale));
       if (expected_depth == 0) {
         EXPECT_TRUE(reduction > 0 || (depth == 0 && decoded_.colors.pixels[index] == 0));
         continue;
@@ -137,11 +137,23 @@ TEST_F(ImageCodecTest, ASizeLimitGivesTheSameImageAsTruncation) {
   }
 }
 
+TEST_F(ImageCodecTest, AStreamThatEndsWithAPlaneIsThatPrefixOfTheWholeStream) {
+  const TestImage image = make_smooth_image();
+  Bytes bytes(1 << 16);
+  const EncodingResult result = ImageEncoder().encode_image(image.source, {}, bytes);
+  for (int plane = 0; plane < 4; ++plane) {
+    const Bytes prefix = encode_bytes(image, {.last_plane = plane});
+    ASSERT_EQ(prefix.size(), result.plane_sizes.at(plane));
+    EXPECT_GT(prefix.size(), result.plane_sizes.at(plane + 1));
+    EXPECT_EQ(measure_errors(image, prefix).color, measure_errors(image, std::span(bytes).first(prefix.size())).color);
+  }
+}
+
 TEST_F(ImageCodecTest, AReducedImageKeepsTheValuesAndDoesNotBlendSurfaces) {
   for (const int color_level : {0, 1}) {
     const TestImage image = make_smooth_image(color_level);
     const RmsErrors errors = measure_errors(image, encode_bytes(image, {}), 1);
-    EXPECT_EQ(decoded_.depths.width, 45);
+    EXPECT_EQ(decoded_.depths.width, color_level == 0 ? 45 : 89);
     EXPECT_EQ(decoded_.colors.width, color_level == 0 ? 45 : 89);
     EXPECT_LT(std::max(errors.depth, errors.color), 2);
   }

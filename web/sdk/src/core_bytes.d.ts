@@ -1,5 +1,10 @@
-// build.js embeds this file in the package's module, so that no bundler can separate the two.
+// build.js embeds these files in the package's module, so that no bundler can separate them from it.
 declare module "viewcast_core.wasm" {
+  const bytes: Uint8Array<ArrayBuffer>;
+  export default bytes;
+}
+
+declare module "viewcast_payload.wasm" {
   const bytes: Uint8Array<ArrayBuffer>;
   export default bytes;
 }

@@ -7,18 +7,23 @@ export interface LayerSections {
   color: Bytes;
 }
 
-export interface PayloadHeader {
-  width: number;
-  height: number;
+export interface Calibration {
   /** In metres. */
   depthUnit: number;
-  layerCount: number;
   position: { x: number; y: number; z: number };
+  /** The camera looks along -Z, with +Y up. */
   orientation: { x: number; y: number; z: number; w: number };
   focalLength: { x: number; y: number };
+  /** In pixels of the depth image, from its top left corner. */
   principalPoint: { x: number; y: number };
-  /** k1, k2, p1, p2, k3, k4, k5, k6; empty in version 1. */
+  /** OpenCV's k1, k2, p1, p2, k3, k4, k5, k6. */
   distortion: number[];
+}
+
+export interface PayloadHeader extends Calibration {
+  width: number;
+  height: number;
+  layerCount: number;
 }
 
 export interface Payload {
@@ -29,7 +34,7 @@ export interface Payload {
 
 const VERSION = 2;
 export const MAX_PIXEL_COUNT = 1 << 22;
-const MAX_LAYER_COUNT = 4;
+export const MAX_LAYER_COUNT = 4;
 const MAX_CALIBRATION_VALUE = 1e6;
 const MAX_QUATERNION_NORM_ERROR = 0.02;
 
@@ -55,9 +60,7 @@ class FieldReader {
 
   takeFloat(): number {
     const { buffer, byteOffset } = this.takeBytes(4);
-    const value = new DataView(buffer).getFloat32(byteOffset, true);
-    if (!(Math.abs(value) <= MAX_CALIBRATION_VALUE)) throw new RangeError(`the payload's calibration holds ${value}`);
-    return value;
+    return new DataView(buffer).getFloat32(byteOffset, true);
   }
 
   takePair(): { x: number; y: number } {
@@ -69,7 +72,15 @@ class FieldReader {
   }
 }
 
-function checkCalibration({ depthUnit, focalLength, orientation: { x, y, z, w } }: PayloadHeader): void {
+export function checkCalibration(calibration: Calibration): void {
+  const { depthUnit, position, orientation, focalLength, principalPoint, distortion } = calibration;
+  const { x, y, z, w } = orientation;
+  for (const value of [
+    ...[position, orientation, focalLength, principalPoint].flatMap<number>(Object.values),
+    ...distortion,
+  ]) {
+    if (!(Math.abs(value) <= MAX_CALIBRATION_VALUE)) throw new RangeError(`the payload's calibration holds ${value}`);
+  }
   if (depthUnit === 0) throw new RangeError("the payload has a depth unit of 0");
   if (Math.min(focalLength.x, focalLength.y) < 1 / MAX_CALIBRATION_VALUE) {
     throw new RangeError(`focalLength = [${focalLength.x}, ${focalLength.y}], expected positive numbers`);
@@ -82,8 +93,7 @@ function checkCalibration({ depthUnit, focalLength, orientation: { x, y, z, w } 
 function takeBaseLayer(reader: FieldReader): Payload {
   if (!reader.takeMagic("VCDC")) throw new RangeError('the payload does not start with "VCDC"');
   const version = reader.takeInteger(2);
-  if (version < 1 || version > VERSION)
-    throw new RangeError(`the payload has version ${version}, expected 1 to ${VERSION}`);
+  if (version < 1 || version > VERSION) throw new RangeError(`the payload has version ${version}, expected 1 to 3`);
   const depthUnit = reader.takeInteger(2) * 1e-6;
   const [width, height] = [reader.takeInteger(2), reader.takeInteger(2)];
   if (width * height === 0 || width * height > MAX_PIXEL_COUNT) {
@@ -98,7 +108,7 @@ function takeBaseLayer(reader: FieldReader): Payload {
     orientation: { ...reader.takePair(), z: reader.takeFloat(), w: reader.takeFloat() },
     focalLength: reader.takePair(),
     principalPoint: reader.takePair(),
-    distortion: Array.from({ length: version >= 2 ? 8 : 0 }, () => reader.takeFloat()),
+    distortion: Array.from({ length: 8 }, () => (version >= 2 ? reader.takeFloat() : 0)),
     layerCount: version >= 2 ? reader.takeInteger(4) : 1,
   };
   checkCalibration(header);

@@ -1,5 +1,5 @@
 // The viewing ray of each pixel under lens distortion. src/sdk/rgbd/ray_table.h explains the method.
-import type { PayloadHeader } from "./payload_format.js";
+import type { DepthImage } from "./depth_image.js";
 
 const SPACING = 8;
 const MAX_ITERATION_COUNT = 12;
@@ -45,26 +45,44 @@ function interpolateNodes(nodes: Float32Array, index: number, distance: number, 
   return first + ((nodes[index + distance] ?? NaN) - first) * ((pixel % SPACING) / SPACING);
 }
 
+/** The rays of every `spacing`-th pixel of every `spacing`-th row. Those between them are interpolated linearly. */
+export interface RayLattice {
+  columnCount: number;
+  rowCount: number;
+  spacing: number;
+  /** x (right) and y (down) of each node at a depth of 1, or NaN where the lens model has no inverse. */
+  rays: Float32Array<ArrayBuffer>;
+}
+
+type Intrinsics = Pick<DepthImage, "width" | "height" | "focalLength" | "principalPoint" | "distortion">;
+
+export function computeRayLattice({ width, height, focalLength, principalPoint, distortion }: Intrinsics): RayLattice {
+  const countNodes = (size: number) => Math.floor((size - 1) / SPACING) + 2;
+  const [columnCount, rowCount] = [countNodes(width), countNodes(height)];
+  const rays = new Float32Array(2 * columnCount * rowCount);
+  const lens = createLens(distortion);
+  for (let row = 0, offset = 0; row < rowCount; ++row) {
+    for (let column = 0; column < columnCount; ++column) {
+      const ray = undistortPoint(lens, {
+        x: (column * SPACING + 0.5 - principalPoint.x) / focalLength.x,
+        y: (row * SPACING + 0.5 - principalPoint.y) / focalLength.y,
+      });
+      rays[offset++] = ray.x;
+      rays[offset++] = ray.y;
+    }
+  }
+  return { columnCount, rowCount, spacing: SPACING, rays };
+}
+
 export class RayTable {
   // x and y of each node.
   readonly #nodes: Float32Array;
   readonly #row: Float32Array;
 
-  constructor({ width, height, focalLength, principalPoint, distortion }: PayloadHeader) {
-    const countNodes = (size: number) => Math.floor((size - 1) / SPACING) + 2;
-    this.#row = new Float32Array(2 * countNodes(width));
-    this.#nodes = new Float32Array(this.#row.length * countNodes(height));
-    const lens = createLens(distortion);
-    for (let row = 0, offset = 0; row < countNodes(height); ++row) {
-      for (let column = 0; column < countNodes(width); ++column) {
-        const ray = undistortPoint(lens, {
-          x: (column * SPACING + 0.5 - principalPoint.x) / focalLength.x,
-          y: (row * SPACING + 0.5 - principalPoint.y) / focalLength.y,
-        });
-        this.#nodes[offset++] = ray.x;
-        this.#nodes[offset++] = ray.y;
-      }
-    }
+  constructor(intrinsics: Intrinsics) {
+    const { columnCount, rays } = computeRayLattice(intrinsics);
+    this.#nodes = rays;
+    this.#row = new Float32Array(2 * columnCount);
   }
 
   selectRow(y: number): void {
