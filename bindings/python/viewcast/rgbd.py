@@ -337,7 +337,7 @@ class Decoder:
             image, scale = result.image, result.color_scale
             depths = _copy_pixels(image, _Image.depths, 2 * image.width * image.height)
             colors = _copy_pixels(image, _Image.colors, 4 * image.width * image.height * scale**2)
-        values = tuple(result.camera)
+        values: Any = tuple(result.camera)
         pose = Pose(position=values[4:7], orientation=values[:4])
         intrinsics = values[7:9], values[9:11], values[11:]
         return DecodedImage(
