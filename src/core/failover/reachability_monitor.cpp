@@ -57,7 +57,7 @@ ReachabilityMonitor::ReachabilityMonitor(GatewayContext& context, const Neighbor
 
 void ReachabilityMonitor::add_peer(TimePoint now, PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
-  if (entry.is_client()) {
+  if (entry.is_client() && !entry.is_edge()) {
     clients_[peer] = {.is_camera = entry.kind == PeerKind::kCamera,
                       .is_guest = entry.identity.limits != ViewerLimits{},
                       .connect_time = now};

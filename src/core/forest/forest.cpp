@@ -230,6 +230,16 @@ void Forest::set_views(TimePoint /*now*/, std::vector<ViewDemand> views) {
   implementation_->request_update();
 }
 
+void Forest::set_edge_demands(std::vector<EdgeTrackDemand> demands) {
+  implementation_->site_.edge_demands = std::move(demands);
+  implementation_->local_demand_.invalidate_values();
+  implementation_->request_update();
+}
+
+bool Forest::has_edge_demand(TrackId track) const {
+  return std::ranges::binary_search(implementation_->site_.edge_demands, track, {}, &EdgeTrackDemand::track);
+}
+
 void Forest::set_camera_report(TimePoint now, uint16_t camera_index, const CameraReport& report) {
   implementation_->site_.cameras[camera_index].set_report(now, report);
 }

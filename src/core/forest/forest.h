@@ -19,6 +19,8 @@ class Forest {
 
   // Replaces the demand. Streams of the own site belong in it too.
   void set_views(TimePoint now, std::vector<ViewDemand> views);
+  // Replaces the demand of the edges. `demands` is in ascending order of tracks.
+  void set_edge_demands(std::vector<EdgeTrackDemand> demands);
   // Call it when the report changes; repeating one is cheap. Descriptors are measured from record_frame.
   void set_camera_report(TimePoint now, uint16_t camera_index, const CameraReport& report);
   // Call these two about every 20 ms for paths that carry frames, and at least every 500 ms for the others.
@@ -53,6 +55,7 @@ class Forest {
   [[nodiscard]] std::span<const ChildEdge> get_children(TrackId track) const;
   // The children, and an edge for each site whose request this site refuses, for whatever reason.
   [[nodiscard]] std::vector<ChildEdge> list_requested_edges(TrackId track) const;
+  [[nodiscard]] bool has_edge_demand(TrackId track) const;
   [[nodiscard]] StreamState get_track_state(TrackId track) const;
   [[nodiscard]] RefusalDetail get_refusal_detail(TrackId track) const;
   // Of the fastest path from `source`; 0 without one.

@@ -46,6 +46,17 @@ struct ViewDemand {
   PeerId viewer = PeerId::kNone;
 };
 
+// What the spectators below the site's edges need of one track.
+struct EdgeTrackDemand {
+  TrackId track;
+  float weight = 0;  // The sum of 1 / rank.
+};
+
+// A request of less value serves only edges. A viewer's last rank is worth more, unless its layer adds under 1%.
+inline constexpr float kMaxEdgeValue = 1.5e-4F;
+// The share of a studio's uplink that edges may take for layer 0 from the studios' viewers.
+inline constexpr double kEdgeUplinkShare = 0.05;
+
 // What the site's gateway knows about one of its cameras, apart from its frames.
 struct CameraReport {
   bool is_connected = false;

@@ -4,6 +4,7 @@
 #include <cmath>
 #include <utility>
 
+#include "core/forest/edge_consumers.h"
 #include "core/forest/objective.h"
 #include "core/forest/routes.h"
 
@@ -93,6 +94,7 @@ void LocalDemand::update_consumers(TimePoint now) {
     node.routed_consumer = {};
   }
   for (const ViewDemand& view : views_) add_view(view);
+  add_edge_consumers(site_);
 }
 
 // A long blank is worse than several short ones, so its cost doubles while it lasts. The cost falls slowly, because the

@@ -114,6 +114,7 @@ struct SiteState {
 
   std::map<SiteId, TimePoint> capture_times;  // Of the newest frame from each source.
   std::map<uint16_t, LocalCamera> cameras;
+  std::vector<EdgeTrackDemand> edge_demands;
   Catalog catalog;
   std::map<TrackId, TreeNode> nodes;
   std::map<SiteId, Neighbor> neighbors;

@@ -140,10 +140,11 @@ AdvisedTrack EncoderAdvisor::describe_track(TimePoint now, TrackId id, const Tra
     state.request_time = now;
     if (subscription.is_ranked) track.local_value += subscription.weight * descriptor.utility;
   }
+  if (context_.forest->has_edge_demand(id)) state.request_time = now;
   for (const ChildEdge& edge : update_requests(now, id)) {
     state.request_time = now;
     const PeerId peer = neighbors_.get_link_peer(edge.child);
-    if (edge.is_speculative || peer == PeerId::kNone) continue;
+    if (edge.is_speculative || edge.priority < kMaxEdgeValue || peer == PeerId::kNone) continue;
     const PathStatus path = context_.transport.get_path_status(peer);
     track.copies.push_back({.child = edge.child,
                             .value = edge.priority,

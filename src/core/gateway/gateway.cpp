@@ -47,8 +47,10 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     parts_.neighbors.advance(now);
     parts_.cameras.advance(now);
     parts_.viewers.update_demand(now);
+    parts_.edges.update_demand(now);
     const TimePoint forest_time = context_.is_serving() ? context_.forest->advance(now) : kNever;
     parts_.viewers.update_viewers(now);
+    const TimePoint edge_time = parts_.edges.update_edges(now);
     parts_.keyframes.advance(now);
     parts_.advisor.advance(now);
     parts_.failover.replicate_state(now);
@@ -62,7 +64,8 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     const TimePoint data_time = parts_.data_tracks.advance(now, parts_.failover.get_predecessor_time());
     const TimePoint transport_time = transport_.advance(now);
     // The election's poll also paces the parts whose timers are coarser.
-    return std::max(now + 1us, std::min({forest_time, data_time, transport_time, parts_.failover.get_next_time()}));
+    return std::max(now + 1us,
+                    std::min({forest_time, edge_time, data_time, transport_time, parts_.failover.get_next_time()}));
   }
 
   [[nodiscard]] GatewayStatus get_status(TimePoint now) const {
@@ -103,7 +106,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
         return parts_.cameras.add_camera(now, peer);
       case PeerKind::kViewer:
         parts_.access.add_viewer(now, peer);
-        return parts_.viewers.add_viewer(peer);
+        return entry->is_edge() ? parts_.edges.add_edge(peer) : parts_.viewers.add_viewer(peer);
       case PeerKind::kTrack:
         return;
     }
@@ -126,11 +129,13 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
     parts_.revocations.remove_peer(peer);
     parts_.status_exchange.remove_peer(peer);
     parts_.data_tracks.remove_peer(peer);
+    parts_.edges.remove_peer(peer);
     context_.peers.erase(entry);
   }
 
   void on_message(TimePoint now, PeerId peer, Topic topic, ByteSpan message) override {
     if (!context_.authorize_message(peer, topic)) return;
+    if (parts_.edges.receive_message(now, peer, topic, message)) return;
     if (is_data_topic(topic)) return parts_.data_tracks.receive_message(now, peer, topic, message);
     if (topic == Topic::kLayoutRequest) parts_.data_tracks.receive_message(now, peer, topic, message);
     switch (topic) {
@@ -185,6 +190,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
   void on_frame_started(TimePoint now, PeerId /*peer*/, const FramePointer& frame) override {
     parts_.children.forward_frame(now, frame);
     parts_.viewer_forwarder.forward_frame(now, frame);
+    parts_.edges.forward_frame(now, frame);
     parts_.monitor.record_started_frame(frame->get_info());
     parts_.keyframes.record_frame(frame->get_info());
   }
@@ -220,6 +226,7 @@ class Gateway::Implementation final : TransportListener, ForestListener, Neighbo
 
   void on_track_state_changed(TimePoint /*now*/, TrackId track, StreamState /*state*/) override {
     parts_.viewers.mark_stream_changed(track.get_stream());
+    parts_.edges.mark_statuses_changed();
     parts_.failover.mark_forest_changed();
   }
 

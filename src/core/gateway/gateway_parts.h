@@ -7,6 +7,7 @@
 #include "core/forwarding/child_forwarder.h"
 #include "core/forwarding/track_monitor.h"
 #include "core/gateway/dial_planner.h"
+#include "core/gateway/edge_service.h"
 #include "core/gateway/encoder_advisor.h"
 #include "core/gateway/grid_service.h"
 #include "core/gateway/membership.h"
@@ -39,6 +40,7 @@ struct GatewayParts {
         keyframes(context, neighbors, monitor, viewer_forwarder, cameras),
         advisor(context, neighbors, viewer_forwarder, cameras),
         viewers(context, membership.get_directory(), monitor, viewer_forwarder),
+        edges(context, viewers, monitor, keyframes),
         children(context, neighbors),
         status_exchange(context, neighbors),
         data_tracks(context, neighbors, membership.get_directory()) {
@@ -61,6 +63,7 @@ struct GatewayParts {
   KeyframeRouter keyframes;
   EncoderAdvisor advisor;
   ViewerService viewers;
+  EdgeService edges;
   ChildForwarder children;
   StatusExchange status_exchange;
   DataTrackService data_tracks;

@@ -101,7 +101,7 @@ void TimeService::record_reading(const ReferenceReading& reading) {
 
 void TimeService::add_peer(TimePoint now, PeerId peer) {
   const Peer& entry = context_.peers.at(peer);
-  session_steps_[peer].start_time = now;
+  if (!entry.is_edge()) session_steps_[peer].start_time = now;
   if (entry.is_client()) return send_clock(now, peer);
   mesh_.add_peer(now, peer, entry.site);
   recipients_[peer].start_time = now;

@@ -286,6 +286,12 @@ StreamStatus ViewerService::get_stream_status(TimePoint now, StreamId stream, co
            is_uplink_full ? std::optional(context_.transport.get_uplink_capacity()) : std::nullopt});
 }
 
+StreamStatus ViewerService::get_site_status(TimePoint now, PeerId peer, StreamId stream) const {
+  if (const std::optional<RefusalDetail> refusal = find_access_refusal(peer, stream))
+    return {.stream = stream, .state = StreamState::kOffline, .detail = *refusal};
+  return get_stream_status(now, stream, {.accepts_partial_frames = true}, kMaxLayerCount, BitRate(), false);
+}
+
 std::optional<RefusalDetail> ViewerService::find_access_refusal(PeerId peer, StreamId stream) const {
   const AccessControl& access = *context_.access;
   if (!access.is_permitted(peer, stream.site)) return RefusalDetail::make_not_permitted(stream.site);

@@ -37,6 +37,9 @@ class ViewerService {
 
   [[nodiscard]] std::vector<ViewerStatus> get_statuses(
       const std::map<PeerId, std::set<DataTrackId>>& data_tracks) const;
+  // As for a viewer `peer` that accepts partial frames and has an ample last hop. The Forest must exist.
+  [[nodiscard]] StreamStatus get_site_status(TimePoint now, PeerId peer, StreamId stream) const;
+  [[nodiscard]] std::vector<std::string> get_site_names(const std::vector<StreamStatus>& statuses) const;
 
  private:
   struct Viewer {
@@ -64,7 +67,6 @@ class ViewerService {
   // Empty unless the stream is off the air for this viewer, or its credential excludes the stream.
   [[nodiscard]] std::optional<RefusalDetail> find_access_refusal(PeerId peer, StreamId stream) const;
   [[nodiscard]] std::optional<Duration> get_shorter_deadline(const ViewRequest& request) const;
-  [[nodiscard]] std::vector<std::string> get_site_names(const std::vector<StreamStatus>& statuses) const;
 
   GatewayContext& context_;
   const SiteDirectory& directory_;

@@ -14,8 +14,11 @@ std::optional<Peer> authorize_peer(const Identity& identity, SiteId own_site, ui
   if (identity.role == Role::kGateway) {
     if (is_local && identity.index == own_gateway_index) return std::nullopt;
     peer.kind = is_local ? PeerKind::kSibling : PeerKind::kRemoteGateway;
+  } else if (identity.role == Role::kEdge) {
+    if (is_local) return std::nullopt;
+    peer.kind = PeerKind::kViewer;
   } else {
-    if (!is_local || identity.role == Role::kEdge) return std::nullopt;
+    if (!is_local) return std::nullopt;
     peer.kind = identity.role == Role::kCamera ? PeerKind::kCamera : PeerKind::kViewer;
     if (identity.role == Role::kTrack) peer.kind = PeerKind::kTrack;
   }
@@ -28,6 +31,8 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kViewerReport:
     case Topic::kLayoutRequest:
     case Topic::kDataRequest:
+    case Topic::kEdgeDemand:
+    case Topic::kEdgeLoads:
     case Topic::kViewerOrigin:
       return kind == PeerKind::kViewer;
     case Topic::kDataPublication:
@@ -87,10 +92,8 @@ std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic) {
     case Topic::kDataCatalog:
     case Topic::kDancerPositions:
     case Topic::kEdgeOffer:
-    case Topic::kEdgeDemand:
     case Topic::kEdgeStatuses:
     case Topic::kEdgeSelection:
-    case Topic::kEdgeLoads:
       return false;
   }
   return std::nullopt;

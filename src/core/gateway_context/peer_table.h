@@ -13,8 +13,8 @@ enum class PeerKind : uint8_t {
   kSibling,        // Another gateway of the own site.
   kRemoteGateway,  // A gateway of another site.
   kCamera,
-  kViewer,
-  kTrack,  // The publisher of a data track.
+  kViewer,  // Also an edge, which is a viewer outside the studio with an EdgeDemand in place of a view.
+  kTrack,   // The publisher of a data track.
 };
 
 struct Peer {
@@ -23,13 +23,15 @@ struct Peer {
   Identity identity;
 
   [[nodiscard]] bool is_client() const { return kind != PeerKind::kSibling && kind != PeerKind::kRemoteGateway; }
+  [[nodiscard]] bool is_edge() const { return identity.role == Role::kEdge; }
   // Only for a camera.
   [[nodiscard]] StreamId get_stream() const { return {.site = site, .camera_index = identity.index}; }
 };
 
 using PeerTable = std::map<PeerId, Peer>;
 
-// Returns nothing for a peer that this gateway does not serve: a client of another site, or its own identity.
+// Returns nothing for a peer that this gateway does not serve: a client of another site, an edge of its own, or
+// its own identity.
 std::optional<Peer> authorize_peer(const Identity& identity, SiteId own_site, uint16_t own_gateway_index);
 // Empty for a topic of a later version.
 std::optional<bool> check_topic_authorization(PeerKind kind, Topic topic);

@@ -129,6 +129,10 @@ void KeyframeRouter::add_waiting_site(TimePoint now, TrackId track, SiteId site,
   if (Waiter* waiter = add_waiter(now, peer, request, 2 * context_.frame_period)) waiter->is_in_tree = true;
 }
 
+void KeyframeRouter::add_waiting_edge(TimePoint now, PeerId peer, TrackId track, float weight) {
+  add_waiter(now, peer, {track, find_newest_frame_number(track), weight, /*is_optional=*/true}, kViewerRequestLifetime);
+}
+
 void KeyframeRouter::add_waiting_children(TimePoint now, TrackId track) {
   for (const ChildEdge& edge : context_.forest->get_children(track)) {
     if (!edge.is_speculative && context_.transport.is_awaiting_keyframe(neighbors_.get_link_peer(edge.child), track)) {
@@ -185,6 +189,7 @@ void KeyframeRouter::advance(TimePoint now) {
 bool KeyframeRouter::refresh_waiter(TimePoint now, PeerId peer, Waiter& waiter) const {
   const auto entry = context_.peers.find(peer);
   if (now >= waiter.expiry_time || entry == context_.peers.end()) return false;
+  if (entry->second.is_edge()) return true;
   // A site requests a key frame together with the track. Before its admission, that frame would reach only other sites,
   // and the scheduler would not know its load. The planner requests one when it admits the site.
   if (entry->second.kind != PeerKind::kViewer)

@@ -29,7 +29,8 @@ std::optional<ByteSpan> ControlReceiver::receive_state(TimePoint now, const Stat
   if (chunk.id.version < state.version) return std::nullopt;
   const bool is_new = chunk.id.version > state.version;
   const size_t max_size = chunk.fragment_count * kStateFragmentSize;
-  const size_t max_byte_count = path_.get_role() == Role::kGateway ? kMaxReassemblyBytes : kMaxClientReassemblyBytes;
+  const bool is_server = path_.get_role() == Role::kGateway || path_.get_role() == Role::kEdge;
+  const size_t max_byte_count = is_server ? kMaxReassemblyBytes : kMaxClientReassemblyBytes;
   bool is_valid = is_valid_fragment(chunk) && (is_new ? get_reassembly_bytes() + max_size <= max_byte_count
                                                       : chunk.fragment_count == state.has_fragment.size());
   if (is_valid && is_new && chunk.fragment_count == 1) is_valid = store_single_fragment(state, chunk);

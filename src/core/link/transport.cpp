@@ -19,6 +19,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
       : config(initial_config),
         site(security.get_identity().get_site_id()),
         is_viewer(security.get_identity().role == Role::kViewer),
+        is_edge(security.get_identity().role == Role::kEdge),
         listener(transport_listener),
         datagram_sink(sink),
         sessions({.seed = config.seed, .first_packet_number = config.first_packet_number, .protocol = config.protocol},
@@ -37,7 +38,9 @@ class Transport::Implementation final : public SessionListener, public FrameRece
   }
 
   void on_session_connected(TimePoint now, PeerId peer, const Identity& identity) override {
-    const PathKind kind = identity.get_site_id() == site ? PathKind::kLocal : PathKind::kRemote;
+    // A viewer may use an edge of another site. That path is a last hop too, whose clock error each frame must state.
+    const bool is_last_hop = (is_viewer && identity.role == Role::kEdge) || (is_edge && identity.role == Role::kViewer);
+    const PathKind kind = identity.get_site_id() == site || is_last_hop ? PathKind::kLocal : PathKind::kRemote;
     const PeerLink::Host host{context, uplink_queue, writer, listener, *this};
     links[peer] = std::make_unique<PeerLink>(now, host, peer, identity, kind);
     listener.on_peer_authenticated(identity);
@@ -126,6 +129,7 @@ class Transport::Implementation final : public SessionListener, public FrameRece
   TransportConfig config;
   SiteId site;
   bool is_viewer;
+  bool is_edge;
   TransportListener& listener;
   const DatagramSink& datagram_sink;
   TransportStatistics statistics;
@@ -210,7 +214,7 @@ void Transport::send_frame(TimePoint now, PeerId peer, const FramePointer& frame
   auto* link = implementation_->find_link(peer);
   if (link == nullptr) return;
   link->send_frame(now, frame, options);
-  if (!link->get_path().is_local() && !options.is_speculative &&
+  if (!link->get_path().is_local() && !options.is_speculative && link->get_path().get_role() != Role::kEdge &&
       frame->get_info().track.site != implementation_->site) {
     implementation_->relay_meter.add_bytes(now, frame->get_info().size);
   }

@@ -112,7 +112,7 @@ class Transport final : public Endpoint {
   [[nodiscard]] bool is_awaiting_keyframe(PeerId peer, TrackId track) const;
   // What remains of the frames for other sites that are expected to leave.
   [[nodiscard]] std::vector<SendJob> list_uplink_jobs(TimePoint now) const;
-  // Of the frames of other sites that were recently queued for the uplink.
+  // Of the frames of other sites that were recently queued for the uplink, other than for edges.
   [[nodiscard]] BitRate get_relayed_rate(TimePoint now) const;
   void set_deadline(Duration deadline);
   // Halves the queue that pacing keeps in the uplink and the links, and with it the late wakeup that the queue covers.

@@ -85,7 +85,9 @@ void ViewerLocator::update_viewer(TimePoint now, PeerId peer, Viewer& viewer) {
   const bool is_guest =
       context_.peers.at(peer).identity.limits != ViewerLimits{} || (viewer.origin && viewer.origin->is_guest);
   Location location = Location::kOutside;
-  if (!config.local_networks.empty()) {
+  if (context_.peers.at(peer).is_edge()) {
+    location = Location::kOutside;
+  } else if (!config.local_networks.empty()) {
     if (is_in_networks(address, config.local_networks)) location = Location::kInside;
   } else if (!is_guest && is_lan_address(address, config)) {
     // Evidence that expires during a pause or an outage says nothing about the distance, so it is measured again.

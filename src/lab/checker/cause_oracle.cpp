@@ -95,6 +95,8 @@ class CauseOracle::Query {
 
   // Without a time reference, a gateway cannot tell the two directions apart.
   [[nodiscard]] double get_max_path_delay_ms(size_t first_site, size_t second_site) const {
+    if (scenario_.sites[second_site].is_edge())
+      return oracle_.path_delays_.compute_max_delay_ms(first_site, second_site, window_.start, window_.end);
     return std::max(oracle_.path_delays_.compute_max_delay_ms(first_site, second_site, window_.start, window_.end),
                     oracle_.path_delays_.compute_max_delay_ms(second_site, first_site, window_.start, window_.end));
   }
@@ -124,9 +126,13 @@ class CauseOracle::Query {
   // Unless both sites have a time source, a capture time of `site_index` is also uncertain by the return delay.
   [[nodiscard]] double get_packet_error_ms(size_t site_index) const {
     const size_t viewer_site = claim_.viewer.site_index;
-    const bool have_sources =
-        scenario_.sites[site_index].wall_clock_error_ms && scenario_.sites[viewer_site].wall_clock_error_ms;
-    return have_sources ? 0 : get_max_path_delay_ms(site_index, viewer_site);
+    return have_time_sources(site_index) ? 0 : get_max_path_delay_ms(site_index, viewer_site);
+  }
+
+  // Of `site_index` and the viewer's site. Edges use none.
+  [[nodiscard]] bool have_time_sources(size_t site_index) const {
+    const Site& viewer_site = scenario_.sites[claim_.viewer.site_index];
+    return scenario_.sites[site_index].wall_clock_error_ms && viewer_site.wall_clock_error_ms && !viewer_site.is_edge();
   }
 
   // Whether the stream's largest frame crosses the fastest path at `mbps` with time to spare.
@@ -294,8 +300,7 @@ class CauseOracle::Query {
   [[nodiscard]] std::string refute_clock_error() const {
     double max_error_ms = 0;
     for (const size_t site_index : {site_, peer_site_, source_}) {
-      const bool has_references = scenario_.sites[site_index].wall_clock_error_ms &&
-                                  scenario_.sites[claim_.viewer.site_index].wall_clock_error_ms &&
+      const bool has_references = have_time_sources(site_index) &&
                                   !network_.has_event({0s, window_.end}, std::mem_fn(&Event::is_any_of<SetClock>));
       max_error_ms += get_clock_error_ms(site_index) +
                       (has_references ? 0 : 2 * get_max_path_delay_ms(site_index, claim_.viewer.site_index));

@@ -19,9 +19,12 @@ Report check_run(const scenario::Scenario& scenario, const history::RunHistory& 
   const std::vector<history::ViewerEvent> no_events;
   std::optional<CauseOracle> oracle;
   if (options.is_network_exact) oracle.emplace(run, history, working_path_delays);
-  ScoreSamples samples;
+  ScoreSamples studio_samples;
+  ScoreSamples audience_samples;
   for (size_t viewer_index = 0; viewer_index < scenario.viewers.size(); ++viewer_index) {
     const scenario::Viewer& viewer = scenario.viewers[viewer_index];
+    ScoreSamples& samples = scenario.is_spectator(viewer) ? audience_samples : studio_samples;
+    ++samples.viewer_count;
     const auto found = history.viewers.find(viewer.name);
     const auto& events = found == history.viewers.end() ? no_events : found->second;
     ViewerState state = make_viewer_state(run, report, viewer_index, events);
@@ -42,7 +45,9 @@ Report check_run(const scenario::Scenario& scenario, const history::RunHistory& 
         events, [](const history::ViewerEvent& event) { return std::holds_alternative<history::Stall>(event.detail); });
   }
   std::ranges::stable_sort(report.violations, {}, &Violation::time);
-  report.scores = summarize_samples(scenario, std::move(samples));
+  report.scores = summarize_samples(scenario, std::move(studio_samples));
+  if (audience_samples.viewer_count > 0)
+    report.audience_scores = summarize_samples(scenario, std::move(audience_samples));
   return report;
 }
 

@@ -63,7 +63,9 @@ struct Report {
   std::map<std::string, size_t> violation_counts;                // By kind. Empty if every promise held.
   std::vector<Violation> violations;                             // The first kMaxViolationsPerKind of each kind.
   std::set<std::pair<std::string, Duration>> missed_recoveries;  // By viewer name and the time of the gateway fault.
-  Scores scores;
+  Scores scores;                                                 // Of the viewers at sites with gateways.
+  // Of those at edge sites, if there are any. Their quality is relative to the layers that they request.
+  std::optional<Scores> audience_scores;
 };
 
 inline constexpr size_t kMaxViolationsPerKind = 20;

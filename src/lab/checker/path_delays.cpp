@@ -61,6 +61,8 @@ PathDelays::Matrix PathDelays::compute_link_delays_ms(Duration time) const {
   for (size_t site = 0; site < delays_ms.size(); ++site) delays_ms[site][site] = 0;
   for (const auto& [sites, settings] : get_link_settings(scenario_, time)) {
     const bool is_up = settings.mbps > 0 && settings.loss_percent < 100;
+    // No frame leaves an edge toward a gateway.
+    if (scenario_.sites[sites[0]].is_edge() && !scenario_.sites[sites[1]].is_edge()) continue;
     if (is_up || outages_ == Outages::kIgnored) delays_ms[sites[1]][sites[0]] = settings.delay_ms;
   }
   if (outages_ == Outages::kApplied) apply_outages(scenario_, time, delays_ms);

@@ -61,7 +61,7 @@ Scores summarize_samples(const scenario::Scenario& scenario, ScoreSamples sample
   scores.refusals_by_cause = samples.refusals_by_cause;
   scores.stall_count = samples.stall_count;
   const double viewer_minutes =
-      static_cast<double>(scenario.viewers.size()) * (scenario.duration_s - scenario.warmup_s) / 60;
+      static_cast<double>(samples.viewer_count) * (scenario.duration_s - scenario.warmup_s) / 60;
   scores.status_flips_per_viewer_minute = Ratio{static_cast<double>(samples.flip_count), viewer_minutes}.get_value();
   scores.layer_drops_per_viewer_minute =
       Ratio{static_cast<double>(samples.layer_drop_count), viewer_minutes}.get_value();

@@ -37,6 +37,7 @@ struct ScoreSamples {
   Ratio refused_views;
   std::map<std::string, size_t> refusals_by_reason;
   std::map<std::string, size_t> refusals_by_cause;
+  size_t viewer_count = 0;
   size_t stall_count = 0;
   size_t flip_count = 0;
   size_t layer_drop_count = 0;

@@ -38,12 +38,13 @@ class QualityScorer final : public ViewerObserver {
       const int tick_count =
           options_.scores_camera_periods ? camera.get_settings(instant.captures->start).tick_stride : 1;
       const double share = tick_count * get_rank_weight(position) / get_total_weight(ranking);
-      weight += share * layers_[layer_count - 1].utility;
+      weight += share * std::min(layers_[layer_count - 1].utility / get_requested_utility(ranking[position]), 1.0);
       if (is_scored) coverage_ += share;
       if (is_scored && state_.is_remote(ranking[position]))
         get_ratio(samples_.delivery_by_rank, position).numerator += tick_count;
     }
-    const Duration due_time = instant.captures->start + from_seconds(state_.run.get_scenario().deadline_ms / 1000);
+    const Duration due_time =
+        instant.captures->start + from_seconds(state_.run.get_scenario().get_default_deadline_ms(state_.viewer) / 1000);
     get_ratio(samples_.quality_by_second, std::max(due_time, state_.now) / 1s).numerator += weight;
     if (is_scored) quality_.numerator += weight;
   }
@@ -60,6 +61,16 @@ class QualityScorer final : public ViewerObserver {
   }
 
  private:
+  // 1, unless a spectator limits the stream's layers.
+  [[nodiscard]] double get_requested_utility(StreamIndex stream) const {
+    const std::vector<scenario::RankingEntry>& rankings = state_.viewer.rankings;
+    const auto next = std::ranges::upper_bound(rankings, to_seconds(state_.now), {}, &scenario::RankingEntry::time_s);
+    if (!state_.run.get_scenario().is_spectator(state_.viewer) || next == rankings.begin()) return 1;
+    const std::map<std::string, int>& limits = std::prev(next)->layer_limits;
+    const auto limit = limits.find(state_.run.get_stream(stream).name);
+    return limit == limits.end() ? 1 : layers_[std::min<size_t>(limit->second, layers_.size()) - 1].utility;
+  }
+
   void count_tick(Duration time) {
     const Ranking& ranking = find_ranking_at(state_.scored_rankings, time);
     if (ranking.empty() || state_.clock.is_paused_during({time + 1us, time + 1us})) return;

@@ -48,6 +48,7 @@ inline constexpr std::array<std::string_view, 4> kCutPeerNames{"clients", "camer
 inline constexpr std::array<std::string_view, 3> kCutDirectionNames{"both", "outgoing", "incoming"};
 // Indexed by SyncScope.
 inline constexpr std::array<std::string_view, 2> kSyncScopeNames{"space", "site"};
+inline constexpr std::array<std::string_view, 2> kSiteRoleNames{"gateway", "edge"};
 
 // Returns the index in `names` of the value of `field`. Throws InputError.
 size_t read_name_index(const JsonField& field, std::span<const std::string_view> names);

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
 #include <numbers>
 
 #include "core/base/error.h"
@@ -19,6 +20,21 @@ Policy get_policy(const Scenario& scenario) {
   const auto policy = parse_policy(scenario.policy);
   if (!policy) throw InputError(fmt::format("policy: \"{}\" is not the name of a policy", scenario.policy));
   return *policy;
+}
+
+std::vector<SocketAddress> list_site_addresses(const Scenario& scenario, size_t observer_index, size_t site_index,
+                                               const GatewayAddressResolver& resolve_address) {
+  std::vector<SocketAddress> addresses(scenario.sites[site_index].gateway_count);
+  for (int index = 0; SocketAddress & address : addresses)
+    address = resolve_address(observer_index, site_index, index++);
+  return addresses;
+}
+
+int count_edge_links(const Scenario& scenario, size_t site_index) {
+  int count = 0;
+  for (size_t index = 0; index < scenario.sites.size(); ++index)
+    count += scenario.sites[index].is_edge() && scenario.find_link(site_index, index) != nullptr ? 1 : 0;
+  return count;
 }
 
 }  // namespace
@@ -39,11 +55,7 @@ SiteLayout make_site_layout(const Site& site) {
 GatewayConfig make_gateway_config(const Scenario& scenario, size_t site_index, int gateway_index,
                                   const GatewayAddressResolver& resolve_address) {
   const auto list_addresses = [&](size_t target_index) {
-    std::vector<SocketAddress> addresses(scenario.sites[target_index].gateway_count);
-    for (int index = 0; SocketAddress & address : addresses) {
-      address = resolve_address(site_index, target_index, index++);
-    }
-    return addresses;
+    return list_site_addresses(scenario, site_index, target_index, resolve_address);
   };
   const Site& site = scenario.sites[site_index];
   GatewayConfig config;
@@ -57,10 +69,41 @@ GatewayConfig make_gateway_config(const Scenario& scenario, size_t site_index, i
   config.frames_per_second = static_cast<float>(scenario.stream.fps);
   config.policy = get_policy(scenario);
   for (size_t peer_index = 0; peer_index < scenario.sites.size(); ++peer_index) {
-    if (peer_index == site_index || scenario.sites[peer_index].is_behind_nat) continue;
-    config.peers.push_back({.site_name = scenario.sites[peer_index].name, .addresses = list_addresses(peer_index)});
+    const Site& peer = scenario.sites[peer_index];
+    if (peer_index == site_index || peer.is_behind_nat || peer.is_edge()) continue;
+    config.peers.push_back({.site_name = peer.name, .addresses = list_addresses(peer_index)});
   }
   return config;
+}
+
+EdgeConfig make_edge_config(const Scenario& scenario, size_t site_index,
+                            const GatewayAddressResolver& resolve_address) {
+  std::vector<size_t> parent_indexes;
+  for (size_t index = 0; index < scenario.sites.size(); ++index) {
+    if (scenario.sites[index].is_edge() || count_edge_links(scenario, index) > 0) parent_indexes.push_back(index);
+  }
+  std::ranges::stable_sort(parent_indexes, {}, [&](size_t index) {
+    const Site& site = scenario.sites[index];
+    return std::tuple(site.is_edge(), site.camera_count > 0, -count_edge_links(scenario, index), -site.uplink_mbps);
+  });
+  const Site& own_site = scenario.sites[site_index];
+  EdgeConfig config{.deadline = from_milliseconds(scenario.audience_deadline_ms),
+                    .uplink_capacity = BitRate::from_mbps(own_site.uplink_mbps * scenario.rate_scale),
+                    .downlink_capacity = BitRate::from_mbps(own_site.downlink_mbps * scenario.rate_scale)};
+  for (const size_t index : parent_indexes) {
+    const Site& site = scenario.sites[index];
+    if (site.is_edge()) config.viewer_site_names.push_back(site.name);
+    EdgeParentConfig& parent = config.parents.emplace_back(EdgeParentConfig{.site_name = site.name});
+    if (index == site_index || (!site.is_behind_nat && scenario.find_link(site_index, index) != nullptr))
+      parent.addresses = list_site_addresses(scenario, site_index, index, resolve_address);
+  }
+  return config;
+}
+
+std::vector<size_t> list_viewer_sites(const Viewer& viewer) {
+  std::vector<size_t> indexes{viewer.site_index};
+  indexes.insert(indexes.end(), viewer.fallback_site_indexes.begin(), viewer.fallback_site_indexes.end());
+  return indexes;
 }
 
 }  // namespace viewcast::scenario

@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "core/edge/edge_config.h"
 #include "core/gateway_context/gateway_config.h"
 #include "lab/scenario/scenario.h"
 
@@ -13,10 +14,18 @@ namespace viewcast::scenario {
 using GatewayAddressResolver =
     std::function<SocketAddress(size_t observer_index, size_t site_index, int gateway_index)>;
 
-// Lists every other site that is not behind a NAT as a peer, whether or not a link leads there. Leaves
+// Lists every other site with gateways that is not behind a NAT as a peer, whether or not a link leads there. Leaves
 // public_addresses empty. Throws InputError if scenario.policy is unknown.
 GatewayConfig make_gateway_config(const Scenario& scenario, size_t site_index, int gateway_index,
                                   const GatewayAddressResolver& resolve_address);
+
+// Every edge lists the same origins in the same order: the sites with gateways that have a link to an edge site, those
+// without cameras first, then those with the most such links, then the largest uplinks. The edge sites follow. Only the
+// own site and the sites that it has links to get addresses.
+EdgeConfig make_edge_config(const Scenario& scenario, size_t site_index, const GatewayAddressResolver& resolve_address);
+
+// The sites whose gateways or edges the viewer dials.
+std::vector<size_t> list_viewer_sites(const Viewer& viewer);
 
 SiteLayout make_site_layout(const Site& site);
 

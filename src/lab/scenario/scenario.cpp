@@ -68,6 +68,13 @@ std::optional<size_t> Scenario::find_source_site(std::string_view stream_name) c
   return exists && digits == std::to_string(camera_index) ? site_index : std::nullopt;
 }
 
+const Link* Scenario::find_link(size_t first_site_index, size_t second_site_index) const {
+  const auto link = std::ranges::find_if(links, [&](const Link& each) {
+    return std::ranges::is_permutation(each.site_indexes, std::array{first_site_index, second_site_index});
+  });
+  return link == links.end() ? nullptr : &*link;
+}
+
 bool Scenario::has_rig() const {
   return std::ranges::any_of(sites, [](const Site& site) { return site.rig.has_value(); });
 }

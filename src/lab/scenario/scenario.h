@@ -63,6 +63,10 @@ struct HostSettings {
 };
 
 inline constexpr double kDefaultWallClockErrorMs = 2;
+inline constexpr double kDefaultAudienceDeadlineMs = 600;
+
+// The gateway_count processes of an edge site are edges, and its viewers are the audience.
+enum class SiteRole : uint8_t { kGateway, kEdge };
 
 struct Site {
   std::string name;
@@ -80,6 +84,9 @@ struct Site {
   QueueSettings uplink_queue;
   QueueSettings downlink_queue;
   std::optional<HostSettings> host;
+  SiteRole role = SiteRole::kGateway;
+
+  [[nodiscard]] bool is_edge() const { return role == SiteRole::kEdge; }
 };
 
 // One direction of a link, or of a viewer's last hop.
@@ -140,7 +147,8 @@ struct Viewer {
   bool uses_access_line = false;         // The last hop is behind the site's uplink and downlink.
   std::optional<double> deadline_ms;
   SyncScope sync_scope = SyncScope::kSpace;
-  bool accepts_partial_frames = true;  // Otherwise it gets all layers of a frame or none.
+  bool accepts_partial_frames = true;         // Otherwise it gets all layers of a frame or none.
+  std::vector<size_t> fallback_site_indexes;  // Further edge sites. Each has a link to the viewer's.
 };
 
 struct SetLink {
@@ -278,6 +286,7 @@ struct Scenario {
   double duration_s = 30;
   double warmup_s = 5;
   double deadline_ms = 300;
+  double audience_deadline_ms = kDefaultAudienceDeadlineMs;
   double rate_scale = 1;
   double queue_ms = 50;
   std::string policy;  // Empty for the gateways' default.
@@ -299,8 +308,15 @@ struct Scenario {
   // Of all layers of one frame, at the largest rate_factor of the run or at the given one.
   [[nodiscard]] double get_max_frame_size() const;
   [[nodiscard]] double get_max_frame_size(double rate_factor) const;
+  // Null if the two sites have no link.
+  [[nodiscard]] const Link* find_link(size_t first_site_index, size_t second_site_index) const;
+  [[nodiscard]] bool is_spectator(const Viewer& viewer) const { return sites[viewer.site_index].is_edge(); }
+  // Of the viewer's site, unless the viewer has its own.
+  [[nodiscard]] double get_default_deadline_ms(const Viewer& viewer) const {
+    return is_spectator(viewer) ? audience_deadline_ms : deadline_ms;
+  }
   [[nodiscard]] Duration get_deadline(const Viewer& viewer) const {
-    return from_milliseconds(viewer.deadline_ms.value_or(deadline_ms));
+    return from_milliseconds(viewer.deadline_ms.value_or(get_default_deadline_ms(viewer)));
   }
 };
 

@@ -7,6 +7,7 @@
 #include "core/base/error.h"
 #include "core/base/identifiers.h"
 #include "core/gateway_context/gateway_config.h"
+#include "core/wire/edge_messages.h"
 #include "core/wire/view_messages.h"
 #include "lab/scenario/access_line_format.h"
 #include "lab/scenario/file_format.h"
@@ -107,7 +108,9 @@ Site read_site(const JsonField& object, std::set<SiteId>& used_hashes) {
   site.uplink_mbps = object.get_member("uplink_mbps").get_number(kRateRangeMbps);
   site.downlink_mbps = object.get_member("downlink_mbps").get_number(kRateRangeMbps);
   site.gateway_count = object.find_integer("gateway_count", {1, kMaxGatewaysPerSite}).value_or(site.gateway_count);
-  site.camera_count = object.get_member("camera_count").get_integer({0, kMaxCamerasPerSite});
+  site.role = find_enumerator<SiteRole>(object, "role", kSiteRoleNames).value_or(site.role);
+  site.camera_count = site.is_edge() ? object.find_integer("camera_count", {0, 0}).value_or(0)
+                                     : object.get_member("camera_count").get_integer({0, kMaxCamerasPerSite});
   if (const auto stage = object.find_member("stage")) site.stage = read_vector(*stage);
   site.clock_offset_ms = object.find_number("clock_offset_ms", kClockOffsetRangeMs);
   site.clock_skew_ppm = object.find_number("clock_skew_ppm", kSkewRangePpm);
@@ -171,6 +174,19 @@ void append_in_time_order(const JsonField& object, Entry entry, std::vector<Entr
   entries.push_back(std::move(entry));
 }
 
+std::vector<size_t> read_fallback_sites(const JsonField& object, const Scenario& scenario, const Viewer& viewer) {
+  std::vector<size_t> indexes;
+  for (const JsonField& field : read_optional_list(object, "fallback_sites", kMaxScenarioSiteCount)) {
+    const size_t index = read_site_index(field, scenario);
+    if (!scenario.is_spectator(viewer)) field.reject_value("none, since the viewer's site is no edge site");
+    if (!scenario.sites[index].is_edge() || scenario.find_link(viewer.site_index, index) == nullptr)
+      field.reject_value("an edge site that has a link to the viewer's site");
+    if (std::ranges::count(indexes, index) > 0) field.reject_value("a site that is listed only once");
+    indexes.push_back(index);
+  }
+  return indexes;
+}
+
 Viewer read_viewer(const JsonField& object, const Scenario& scenario, std::set<SiteId>& used_hashes) {
   Viewer viewer;
   viewer.name = read_unique_name(object, used_hashes);
@@ -194,7 +210,8 @@ Viewer read_viewer(const JsonField& object, const Scenario& scenario, std::set<S
     viewer.last_hop = read_link_settings(*last_hop);
     viewer.uses_access_line = last_hop->find_boolean("uses_access_line").value_or(false);
   }
-  viewer.deadline_ms = object.find_number("deadline_ms", {1, scenario.deadline_ms});
+  viewer.deadline_ms = object.find_number("deadline_ms", {1, scenario.get_default_deadline_ms(viewer)});
+  viewer.fallback_site_indexes = read_fallback_sites(object, scenario, viewer);
   viewer.sync_scope = find_enumerator<SyncScope>(object, "sync_scope", kSyncScopeNames).value_or(viewer.sync_scope);
   viewer.accepts_partial_frames = object.find_boolean("partial_frames").value_or(true);
   const auto has_limits = [](const RankingEntry& entry) { return !entry.layer_limits.empty(); };
@@ -215,6 +232,8 @@ void read_run_settings(const JsonField& root, Scenario& scenario) {
   scenario.duration_s = root.get_member("duration_s").get_number(kDurationRangeS);
   scenario.warmup_s = root.find_number("warmup_s", {0, scenario.duration_s}).value_or(0);
   scenario.deadline_ms = root.find_number("deadline_ms", {1, kDelayRangeMs.maximum}).value_or(scenario.deadline_ms);
+  scenario.audience_deadline_ms = root.find_number("audience_deadline_ms", {1, to_milliseconds(kMaxAudienceDeadline)})
+                                      .value_or(scenario.audience_deadline_ms);
   scenario.rate_scale = root.find_number("rate_scale", kRateScaleRange).value_or(scenario.rate_scale);
   scenario.queue_ms = root.find_number("queue_ms", {0.1, kDelayRangeMs.maximum}).value_or(scenario.queue_ms);
   if (const auto policy = root.find_member("policy")) scenario.policy = policy->get_string();

@@ -194,6 +194,7 @@ Json format_site(const Site& site) {
               {"stage", site.stage}};
   write_optional(object, "clock_offset_ms", site.clock_offset_ms);
   write_optional(object, "clock_skew_ppm", site.clock_skew_ppm);
+  if (site.is_edge()) object["role"] = kSiteRoleNames.at(static_cast<size_t>(site.role));
   if (site.is_behind_nat) object["behind_nat"] = true;
   object["wall_clock_error_ms"] = site.wall_clock_error_ms ? Json(*site.wall_clock_error_ms) : Json(nullptr);
   write_queue_settings(object, "uplink_queue", site.uplink_queue);
@@ -215,6 +216,8 @@ Json format_viewer(const Scenario& scenario, const Viewer& viewer) {
   write_optional(object, "deadline_ms", viewer.deadline_ms);
   if (viewer.sync_scope != SyncScope::kSpace)
     object["sync_scope"] = kSyncScopeNames.at(static_cast<size_t>(viewer.sync_scope));
+  if (!viewer.fallback_site_indexes.empty())
+    object["fallback_sites"] = format_site_names(scenario, viewer.fallback_site_indexes);
   if (!viewer.accepts_partial_frames) object["partial_frames"] = false;
   if (viewer.poses.empty()) {
     object["rankings"] = Json::array();
@@ -237,6 +240,8 @@ std::string format_scenario(const Scenario& scenario) {
   Json root{{"format_version", kFormatVersion},  {"name", scenario.name},         {"seed", scenario.seed},
             {"duration_s", scenario.duration_s}, {"warmup_s", scenario.warmup_s}, {"deadline_ms", scenario.deadline_ms},
             {"rate_scale", scenario.rate_scale}, {"queue_ms", scenario.queue_ms}};
+  if (scenario.audience_deadline_ms != kDefaultAudienceDeadlineMs)
+    root["audience_deadline_ms"] = scenario.audience_deadline_ms;
   if (!scenario.policy.empty()) root["policy"] = scenario.policy;
   root["stream"] = format_stream(scenario.stream);
   for (const char* key : {"sites", "links", "viewers", "events"}) root[key] = Json::array();

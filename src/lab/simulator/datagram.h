@@ -55,6 +55,7 @@ struct Datagram {
   Location destination;
   bool is_duplicated = false;
   bool is_corrupted = false;
+  bool awaits_last_hop = false;        // It comes from a fallback site, and has yet to enter its spectator's last hop.
   network_model::Time arrival_time{};  // At the destination's downlink, and then at its socket.
 };
 

@@ -96,6 +96,15 @@ Json describe_site(const Simulation& simulation, size_t site_index) {
               {"links", Json::object()}};
   std::vector<SiteStatus> neighbors;
   for (int gateway_index = 0; gateway_index < sites[site_index].gateway_count; ++gateway_index) {
+    if (const std::optional<EdgeStatus> edge = simulation.find_edge_status(site_index, gateway_index)) {
+      object["edges"].push_back({{"index", gateway_index},
+                                 {"parent", edge->parent_name},
+                                 {"parent_change_count", edge->parent_change_count},
+                                 {"viewer_count", edge->native_viewers.session_count},
+                                 {"requested_track_count", edge->requested_track_count},
+                                 {"refused_track_count", edge->refused_track_count},
+                                 {"received_bytes", edge->received_size}});
+    }
     const Gateway* gateway = simulation.find_gateway(site_index, gateway_index);
     if (gateway == nullptr) continue;
     const GatewayStatus status = simulation.get_gateway_status(site_index, *gateway);

@@ -14,7 +14,7 @@ constexpr size_t kMaxUdpPayloadSize = 65507;
 
 void Process::start_program(ProgramEnvironment environment) {
   kill_program();
-  if (environment.identity.role != Role::kGateway) ++location_.port;
+  if (environment.identity.role != Role::kGateway && environment.identity.role != Role::kEdge) ++location_.port;
   environment.sink = this;
   environment.reference_snapshot = &reference_snapshot_;
   is_socket_open_ = true;

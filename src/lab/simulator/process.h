@@ -42,6 +42,7 @@ class Process final : public DatagramSink {
 
   // Null while no program runs, or if it is a client.
   [[nodiscard]] const Gateway* get_gateway() const { return program_ ? program_->get_gateway() : nullptr; }
+  [[nodiscard]] const Edge* get_edge() const { return program_ ? program_->get_edge() : nullptr; }
   [[nodiscard]] bool is_paused() const { return pause_count_ > 0; }
   // Whether a datagram or a signal awaits the next turn.
   [[nodiscard]] bool has_pending_event() const { return is_running() && (has_signal_ || !received_datagrams_.empty()); }

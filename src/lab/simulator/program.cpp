@@ -2,6 +2,7 @@
 
 #include "core/base/error.h"
 #include "core/clock/reference_reading.h"
+#include "core/edge/edge.h"
 #include "lab/scenario/gateway_setup.h"
 #include "lab/simulator/datagram.h"
 #include "lab/workload/client_options.h"
@@ -56,6 +57,41 @@ class GatewayProgram final : public Program {
   ProgramEnvironment environment_;
   Gateway gateway_;
   Duration next_reading_time_ = Duration::min();
+};
+
+// After SIGTERM it drains until it is idle, for at most kMaxDrainTime.
+class EdgeProgram final : public Program {
+ public:
+  explicit EdgeProgram(ProgramEnvironment environment)
+      : environment_(std::move(environment)),
+        edge_(make_config(), *environment_.security, *environment_.sink, environment_.seed) {}
+
+  Endpoint& get_endpoint() override { return edge_; }
+  Duration advance(Duration now) override {
+    const TimePoint local_now = environment_.clock.to_local_time(now);
+    if (stop_time_ && (edge_.is_idle() || now >= *stop_time_)) edge_.stop_edge(local_now);
+    const TimePoint next_time = edge_.advance(local_now);
+    return is_stopped() ? now : environment_.clock.to_true_time(next_time);
+  }
+  void request_stop(Duration now) override {
+    edge_.start_draining();
+    stop_time_ = now + kMaxDrainTime;
+  }
+  [[nodiscard]] bool is_stopped() const override { return edge_.get_state() == EdgeState::kStopped; }
+  [[nodiscard]] const Edge* get_edge() const override { return &edge_; }
+
+ private:
+  static constexpr Duration kMaxDrainTime = 2s;
+
+  [[nodiscard]] EdgeConfig make_config() const {
+    EdgeConfig config = make_edge_config(*environment_.scenario, environment_.site_index, resolve_gateway_address);
+    config.has_host_last_hops = false;
+    return config;
+  }
+
+  ProgramEnvironment environment_;
+  Edge edge_;
+  std::optional<Duration> stop_time_;
 };
 
 class CameraProgram final : public Program {
@@ -121,9 +157,13 @@ ClientHost make_client_host(const ProgramEnvironment& environment) {
       .sink = environment.sink,
       .security = environment.security.get(),
       .seed = environment.seed};
-  const size_t site_index = environment.site_index;
-  for (int index = 0; index < environment.scenario->sites[site_index].gateway_count; ++index) {
-    host.gateway_addresses.push_back(resolve_gateway_address(site_index, site_index, index));
+  const scenario::Scenario& scenario = *environment.scenario;
+  const auto viewer_index = scenario.find_viewer(environment.identity.viewer_name);
+  for (const size_t site_index : viewer_index&& environment.identity.role == Role::kViewer
+                                     ? list_viewer_sites(scenario.viewers[*viewer_index])
+                                     : std::vector{environment.site_index}) {
+    for (int index = 0; index < scenario.sites[site_index].gateway_count; ++index)
+      host.gateway_addresses.push_back(resolve_gateway_address(environment.site_index, site_index, index));
   }
   return host;
 }
@@ -131,6 +171,7 @@ ClientHost make_client_host(const ProgramEnvironment& environment) {
 std::unique_ptr<Program> create_program(ProgramEnvironment environment) {
   if (const ProgramFactory factory = environment.factory) return factory(std::move(environment));
   if (environment.identity.role == Role::kGateway) return std::make_unique<GatewayProgram>(std::move(environment));
+  if (environment.identity.role == Role::kEdge) return std::make_unique<EdgeProgram>(std::move(environment));
   if (environment.identity.role == Role::kCamera) return std::make_unique<CameraProgram>(std::move(environment));
   const auto viewer_index = environment.scenario->find_viewer(environment.identity.viewer_name);
   VIEWCAST_ASSERT(viewer_index);

@@ -1,4 +1,5 @@
-// What runs inside a simulated process: a production gateway, or a synthetic client on the production client library.
+// What runs inside a simulated process: a production gateway or edge, or a synthetic client on the production client
+// library.
 #pragma once
 
 #include <memory>
@@ -11,6 +12,10 @@
 #include "lab/scenario/site_clock.h"
 #include "lab/workload/workload_host.h"
 #include "sdk/client/hosted_client.h"
+
+namespace viewcast {
+class Edge;
+}
 
 namespace viewcast::simulator {
 
@@ -46,8 +51,9 @@ class Program {
   // Handles SIGTERM. The process exits once is_stopped.
   virtual void request_stop(Duration /*now*/) { is_stop_requested_ = true; }
   [[nodiscard]] virtual bool is_stopped() const { return is_stop_requested_; }
-  // Null for a client.
+  // Null for any other program.
   [[nodiscard]] virtual const Gateway* get_gateway() const { return nullptr; }
+  [[nodiscard]] virtual const Edge* get_edge() const { return nullptr; }
 
  private:
   bool is_stop_requested_ = false;

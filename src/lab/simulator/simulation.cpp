@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "core/edge/edge.h"
 #include "lab/simulated_security/simulated_security_provider.h"
 #include "lab/simulator/site_simulator.h"
 #include "lab/simulator/worker_pool.h"
@@ -127,6 +128,12 @@ const Gateway* Simulation::find_active_gateway(size_t site_index) const {
     if (gateway != nullptr && gateway->is_active()) return gateway;
   }
   return nullptr;
+}
+
+std::optional<EdgeStatus> Simulation::find_edge_status(size_t site_index, int edge_index) const {
+  const Process& process = sites_[site_index]->get_gateway_process(edge_index);
+  if (process.is_paused() || process.get_edge() == nullptr) return std::nullopt;
+  return process.get_edge()->get_status(sites_[site_index]->get_clock().to_local_time(get_time()));
 }
 
 const HostStatistics* Simulation::find_host_statistics(size_t site_index, int gateway_index) const {

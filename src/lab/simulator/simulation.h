@@ -11,6 +11,7 @@
 #include <set>
 #include <vector>
 
+#include "core/edge/edge_status.h"
 #include "core/gateway/gateway.h"
 #include "lab/history/history.h"
 #include "lab/network_model/network_model.h"
@@ -86,6 +87,8 @@ class Simulation {
   // The running gateway of lowest index that considers itself active, or null.
   [[nodiscard]] const Gateway* find_active_gateway(size_t site_index) const;
   [[nodiscard]] GatewayStatus get_gateway_status(size_t site_index, const Gateway& gateway) const;
+  // Empty while the edge is down or paused.
+  [[nodiscard]] std::optional<EdgeStatus> find_edge_status(size_t site_index, int edge_index) const;
   // Null unless a HostModel times the gateway's turns.
   [[nodiscard]] const HostStatistics* find_host_statistics(size_t site_index, int gateway_index) const;
 

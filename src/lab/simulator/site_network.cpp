@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace viewcast::simulator {
 
@@ -19,7 +20,8 @@ Duration draw_exponential_delay(Random& random, double mean_ms) {
 
 SiteNetwork::SiteNetwork(const scenario::Scenario& scenario, size_t site_index, network_model::NetworkModel& model,
                          Step first_step)
-    : site_index_(site_index),
+    : scenario_(scenario),
+      site_index_(site_index),
       site_count_(scenario.sites.size()),
       gateway_count_(scenario.sites[site_index].gateway_count),
       camera_count_(scenario.sites[site_index].camera_count),
@@ -36,12 +38,18 @@ void SiteNetwork::attach_last_hop(uint16_t process_index, size_t viewer_index) {
 
 std::optional<Route> SiteNetwork::find_last_hop(const Datagram& datagram) const {
   const auto find_viewer_index = [this](Location location) {
-    return location.process_index < last_hop_viewer_indexes_.size() ? last_hop_viewer_indexes_[location.process_index]
-                                                                    : std::nullopt;
+    const bool is_listed =
+        location.site_index == site_index_ && location.process_index < last_hop_viewer_indexes_.size();
+    return is_listed ? last_hop_viewer_indexes_[location.process_index] : std::nullopt;
   };
   if (const auto index = find_viewer_index(datagram.destination)) return Route{Route::Kind::kToViewer, 0, *index};
   if (const auto index = find_viewer_index(datagram.source)) return Route{Route::Kind::kFromViewer, *index, 0};
   return std::nullopt;
+}
+
+bool SiteNetwork::is_spectator(Location location) const {
+  const scenario::Site& site = scenario_.sites[location.site_index];
+  return site.is_edge() && location.process_index >= site.gateway_count;
 }
 
 SiteNetwork::NatMapping SiteNetwork::make_nat_mapping(Location local, Location remote) const {
@@ -91,7 +99,19 @@ void SiteNetwork::send_inside_site(Step step, Datagram& datagram) {
   }
 }
 
+void SiteNetwork::send_to_fallback_site(Step step, Datagram& datagram) {
+  const network_model::Link* link =
+      model_.find_link(network_model::make_site_route(site_index_, datagram.destination.site_index));
+  const std::optional<Route> last_hop = find_last_hop(datagram);
+  datagram.arrival_time = step * kStepDuration;
+  if (link == nullptr || (last_hop && !pass_route(step, *last_hop, datagram))) return;
+  datagram.arrival_time += from_milliseconds(link->get_settings().delay_ms);
+  datagram.awaits_last_hop = is_spectator(datagram.destination);
+  outgoing_datagrams_.push_back(std::move(datagram));
+}
+
 void SiteNetwork::send_to_other_site(Step step, Datagram& datagram) {
+  if (is_spectator(datagram.source) || is_spectator(datagram.destination)) return send_to_fallback_site(step, datagram);
   if (is_cut(datagram)) return;
   if (is_behind_nat_) {
     nat_mappings_.insert(make_nat_mapping(datagram.source, datagram.destination));
@@ -128,7 +148,8 @@ network_model::Time SiteNetwork::delay_to_next_batch(network_model::Time time) {
 
 void SiteNetwork::pass_downlink(Datagram datagram) {
   std::optional<network_model::Time> delivery_time = datagram.arrival_time;
-  if (datagram.source.site_index != site_index_) {
+  if (datagram.source.site_index != site_index_ && !is_spectator(datagram.source) &&
+      !is_spectator(datagram.destination)) {
     const Route route = network_model::make_site_route(datagram.source.site_index, datagram.destination.site_index);
     delivery_time = model_.receive_packet(datagram.arrival_time, route, datagram.buffer.get_size());
     if (is_cut(datagram)) return;
@@ -144,6 +165,10 @@ void SiteNetwork::pass_downlink(Datagram datagram) {
 }
 
 void SiteNetwork::receive_arrival(Datagram& datagram) {
+  if (const auto last_hop = std::exchange(datagram.awaits_last_hop, false) ? find_last_hop(datagram) : std::nullopt) {
+    if (pass_route(round_up_to_step(datagram.arrival_time), *last_hop, datagram)) accept_datagram(std::move(datagram));
+    return;
+  }
   // The bytes have left the CPU's cache while they were in flight.
   const ByteSpan bytes = datagram.buffer.get_bytes();
   for (size_t offset = 0; offset < bytes.size(); offset += kCacheLineSize) __builtin_prefetch(&bytes[offset]);

@@ -54,16 +54,20 @@ class SiteNetwork {
   };
 
   [[nodiscard]] std::optional<network_model::Route> find_last_hop(const Datagram& datagram) const;
+  [[nodiscard]] bool is_spectator(Location location) const;
   [[nodiscard]] NatMapping make_nat_mapping(Location local, Location remote) const;
   [[nodiscard]] uint16_t get_nat_port_offset() const;
   [[nodiscard]] bool is_cut(const Datagram& datagram) const;
   bool pass_route(Step step, network_model::Route route, Datagram& datagram);
   void send_inside_site(Step step, Datagram& datagram);
   void send_to_other_site(Step step, Datagram& datagram);
+  // Between a spectator and an edge of another site: the last hop and the delay of the link, without its other effects.
+  void send_to_fallback_site(Step step, Datagram& datagram);
   void receive_arrival(Datagram& datagram);
   network_model::Time delay_to_next_batch(network_model::Time time);
   void pass_downlink(Datagram datagram);
 
+  const scenario::Scenario& scenario_;
   size_t site_index_;
   size_t site_count_;
   int gateway_count_;

@@ -31,7 +31,8 @@ SiteSimulator::SiteSimulator(const scenario::Scenario& scenario, size_t site_ind
       timers_(first_step) {
   const scenario::Site& site = scenario.sites[site_index];
   for (int index = 0; index < site.gateway_count; ++index) {
-    add_process({Role::kGateway, site.name, static_cast<uint16_t>(index)}, kMaxGatewayStartDelay);
+    add_process({site.is_edge() ? Role::kEdge : Role::kGateway, site.name, static_cast<uint16_t>(index)},
+                kMaxGatewayStartDelay);
   }
   for (int index = 0; index < site.camera_count; ++index) {
     camera_process_indexes_[format_stream_name(site, index)] =
@@ -51,8 +52,9 @@ SiteSimulator::SiteSimulator(const scenario::Scenario& scenario, size_t site_ind
 
 size_t SiteSimulator::add_process(Identity identity, Duration max_start_delay) {
   const size_t process_index = slots_.size();
-  const Location location{static_cast<uint16_t>(site_index_), static_cast<uint16_t>(process_index),
-                          identity.role == Role::kGateway ? kGatewayPort : kFirstClientPort};
+  const Location location{
+      static_cast<uint16_t>(site_index_), static_cast<uint16_t>(process_index),
+      identity.role == Role::kGateway || identity.role == Role::kEdge ? kGatewayPort : kFirstClientPort};
   slots_.emplace_back(std::move(identity), location, *this);
   const Duration start_delay{random_.draw_index(max_start_delay.count())};
   schedule_action((step_ * kStepDuration) + start_delay, [this, process_index] { start_program(process_index); });

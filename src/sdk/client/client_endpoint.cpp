@@ -23,6 +23,24 @@ TransportConfig make_transport_config(const ClientHost& host) {
           .receive_buffer_size = host.receive_buffer_size};
 }
 
+class TransportChannel final : public GatewayChannel {
+ public:
+  explicit TransportChannel(Transport& transport) : transport_(transport) {}
+
+  void send_state(TimePoint now, PeerId gateway, Topic topic, ByteSpan value) override {
+    transport_.set_state(now, gateway, topic, value);
+  }
+  void send_event(TimePoint now, PeerId gateway, Topic topic, ByteSpan event) override {
+    transport_.send_event(now, gateway, topic, event);
+  }
+  [[nodiscard]] TimePoint get_last_receive_time(PeerId gateway) const override {
+    return transport_.get_last_receive_time(gateway);
+  }
+
+ private:
+  Transport& transport_;
+};
+
 }  // namespace
 
 ClientEndpoint::ClientEndpoint(const ClientHost& host, Role role)
@@ -43,9 +61,11 @@ TimePoint ClientEndpoint::advance(TimePoint now) {
   if (is_leave_requested_)
     get_identity().role == Role::kViewer ? leave_gateways(now) : air_follower_.report_closure(now);
   has_unhandled_input_ = false;
+  TransportChannel channel(transport_);
+  const TimePoint edge_time = edge_selector_.advance(now, channel);
   const TimePoint client_time = advance_client(now);
   const TimePoint transport_time = transport_.advance(now);
-  return has_unhandled_input_ ? now + 1us : std::min({dial_time, client_time, transport_time});
+  return has_unhandled_input_ ? now + 1us : std::min({dial_time, edge_time, client_time, transport_time});
 }
 
 // A session to an address that a name no longer has stays for as long as its gateway answers.
@@ -63,6 +83,7 @@ TimePoint ClientEndpoint::update_dials(TimePoint now) {
 }
 
 const char* ClientEndpoint::get_connection_error() const {
+  if (edge_selector_.are_all_edges_unavailable()) return "every edge is full, is draining or has no parent";
   if (!gateways_.empty()) return nullptr;
   for (const SocketAddress& address : host_.gateway_addresses) {
     const DialStatus status = transport_.get_session_table().get_dial_status(address);
@@ -95,6 +116,7 @@ void ClientEndpoint::leave_gateways(TimePoint now) {
 }
 
 bool ClientEndpoint::is_own_site_gateway(const Identity& identity) const {
+  if (identity.role == Role::kEdge) return get_identity().role == Role::kViewer;
   return identity.role == Role::kGateway && identity.get_site_id() == get_identity().get_site_id();
 }
 
@@ -112,6 +134,7 @@ void ClientEndpoint::on_peer_connected(TimePoint now, PeerId peer, const Identit
   gateways_.push_back(peer);
   transport_.set_heartbeat_interval(peer, kClientHeartbeatInterval);
   if (get_identity().role != Role::kViewer) air_follower_.add_gateway(now, peer);
+  if (identity.role == Role::kEdge) edge_selector_.add_edge(peer, transport_.get_path_status(peer).round_trip_time);
   on_gateway_connected(now, peer, identity.index);
 }
 
@@ -119,6 +142,7 @@ void ClientEndpoint::on_peer_disconnected(TimePoint now, PeerId peer) {
   if (std::erase(gateways_, peer) == 0) return;
   has_unhandled_input_ = true;
   air_follower_.remove_gateway(peer);
+  edge_selector_.remove_edge(peer);
   on_gateway_disconnected(now, peer);
 }
 
@@ -131,6 +155,7 @@ void ClientEndpoint::on_message(TimePoint now, PeerId peer, Topic topic, ByteSpa
     for (const PeerId gateway : gateways_) transport_.set_state(now, gateway, Topic::kRevocationDigest, digest, false);
   }
   if (topic == Topic::kAirReport) air_follower_.receive_report(now, message);
+  if (topic == Topic::kEdgeOffer) edge_selector_.receive_offer(now, peer, message);
   has_unhandled_input_ = true;
   on_gateway_message(now, peer, topic, message);
 }

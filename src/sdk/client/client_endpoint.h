@@ -1,4 +1,5 @@
 // What a publisher and a viewer share: a Transport with sessions to the gateways of their own site, and to nobody else.
+// A viewer takes edges for gateways too, and selects one of them.
 //
 // The host calls the Endpoint functions, and the application the subclass's, from different threads. The former take
 // the mutex; the caller of the latter holds it. Only the former send.
@@ -8,6 +9,7 @@
 #include <mutex>
 
 #include "core/link/transport.h"
+#include "core/viewer/edge_selector.h"
 #include "core/viewer/gateway_selector.h"
 #include "sdk/client/air_follower.h"
 #include "sdk/client/hosted_client.h"
@@ -70,6 +72,7 @@ class ClientEndpoint : public Endpoint, protected TransportListener {
   Transport transport_;
   AirFollower air_follower_{transport_, get_identity()};  // A viewer adds no gateway to it.
   std::vector<PeerId> gateways_;
+  EdgeSelector edge_selector_{host_.seed};
   bool has_met_other_peer_ = false;
   bool is_dialing_ = false;
   bool has_unhandled_input_ = false;

@@ -1,0 +1,173 @@
+#include "core/edge/parent_selector.h"
+
+#include <algorithm>
+#include <ranges>
+#include <utility>
+
+#include "core/clock/peer_clock.h"
+#include "core/wire/codec.h"
+
+namespace viewcast {
+namespace {
+
+// A starting edge waits this long for the first origin, so that it does not load a studio for nothing.
+constexpr Duration kStartTimeout = 1s;
+// Round trips that differ by less count as equal.
+constexpr Duration kRoundTripResolution = 10ms;
+
+}  // namespace
+
+ParentSelector::CandidateId ParentSelector::make_candidate_id(const Identity& identity) {
+  return {identity.get_site_id(), identity.role == Role::kEdge ? std::optional(identity.index) : std::nullopt};
+}
+
+void ParentSelector::set_parents(TimePoint now, std::vector<EdgeParentConfig> parents) {
+  start_time_ = std::min(start_time_, now);
+  const std::vector<EdgeParentConfig> previous_parents = std::exchange(parents_, std::move(parents));
+  const auto is_listed = [this](const SocketAddress& address) {
+    return std::ranges::any_of(
+        parents_, [&](const EdgeParentConfig& parent) { return std::ranges::count(parent.addresses, address) > 0; });
+  };
+  for (const EdgeParentConfig& parent : previous_parents) {
+    for (const SocketAddress& address : parent.addresses) {
+      if (!is_listed(address)) transport_.stop_dialing(address);
+    }
+  }
+  for (const EdgeParentConfig& parent : parents_) {
+    for (const SocketAddress& address : parent.addresses) transport_.start_dialing(now, address);
+  }
+}
+
+void ParentSelector::add_peer(TimePoint now, PeerId peer, const Identity& identity) {
+  peers_[peer].identity = identity;
+  const auto [candidate, is_new] = candidates_.try_emplace(make_candidate_id(identity));
+  if (is_new) candidate->second.tie_break = random_.draw_bits();
+  candidate->second.gateways.add_gateway(now, peer, identity.index);
+}
+
+void ParentSelector::remove_peer(PeerId peer) {
+  const auto entry = peers_.extract(peer);
+  if (!entry) return;
+  const auto candidate = candidates_.find(make_candidate_id(entry.mapped().identity));
+  candidate->second.gateways.remove_gateway(peer);
+  if (candidate->second.gateways.get_gateways().empty()) candidates_.erase(candidate);
+}
+
+bool ParentSelector::receive_state(PeerId peer, Topic topic, ByteSpan value) {
+  ParentPeer& entry = peers_.at(peer);
+  candidates_.at(make_candidate_id(entry.identity)).gateways.receive_message(peer, topic, value);
+  if (topic != Topic::kEdgeOffer) {
+    entry.states[topic].assign(value.begin(), value.end());
+    return true;
+  }
+  const std::optional<EdgeOffer> offer = decode_message<EdgeOffer>(value);
+  const bool is_valid = offer && (!offer->is_available || is_valid_name(offer->origin_name));
+  entry.offer = is_valid ? *offer : EdgeOffer{};
+  return is_valid;
+}
+
+std::optional<size_t> ParentSelector::find_site_index(SiteId site) const {
+  const auto parent =
+      std::ranges::find(parents_, site, [](const EdgeParentConfig& entry) { return make_site_id(entry.site_name); });
+  return parent == parents_.end() ? std::nullopt : std::optional<size_t>(parent - parents_.begin());
+}
+
+PeerId ParentSelector::find_usable_peer(TimePoint now, Candidate& candidate) const {
+  candidate.gateways.select_gateway(now, [this](PeerId peer) { return transport_.get_last_receive_time(peer); });
+  const GatewayState* active = candidate.gateways.get_active_gateway();
+  if (active == nullptr || !active->is_responsive(now)) return PeerId::kNone;
+  const auto& [identity, offer, states] = peers_.at(active->peer);
+  if (identity.role == Role::kEdge && now > active->last_receive_time + kEdgeTimeout) return PeerId::kNone;
+  const bool is_usable = offer.is_available && offer.path.size() < kMaxEdgeDepth &&
+                         std::ranges::count(offer.path, own_id_) == 0 && find_site_index(identity.get_site_id());
+  return is_usable ? active->peer : PeerId::kNone;
+}
+
+ParentSelector::Rank ParentSelector::get_rank(PeerId peer) const {
+  const auto& [identity, offer, states] = peers_.at(peer);
+  // An origin that the configuration does not list ranks as the parent through which it is reached.
+  const std::optional<size_t> origin_index = find_site_index(make_site_id(offer.origin_name));
+  return {.is_origin_isolated = offer.is_origin_isolated,
+          .origin_index = origin_index.value_or(find_site_index(identity.get_site_id()).value_or(0)),
+          .depth = offer.path.size()};
+}
+
+bool ParentSelector::select_parent(TimePoint now) {
+  const auto previous_state = std::tuple(active_peer_, selected_id_, retiring_id_);
+  if (now >= retirement_time_) retiring_id_.reset();
+  struct Choice {
+    CandidateId id;
+    PeerId peer = PeerId::kNone;
+    Rank rank;
+    int64_t round_trip_count = 0;
+    uint64_t tie_break = 0;
+  };
+  std::vector<Choice> choices;
+  for (auto& [id, candidate] : candidates_) {
+    const PeerId peer = find_usable_peer(now, candidate);
+    if (peer == PeerId::kNone) continue;
+    const Duration round_trip_time = transport_.find_peer_clock(peer)->get_base_round_trip_time();
+    choices.push_back({id, peer, get_rank(peer), round_trip_time / kRoundTripResolution, candidate.tie_break});
+  }
+  const auto best = std::ranges::min_element(choices, {}, [](const Choice& choice) {
+    return std::tuple(choice.rank, choice.round_trip_count, choice.tie_break);
+  });
+  auto current = std::ranges::find_if(choices, [this](const Choice& choice) { return choice.id == selected_id_; });
+  if (current == choices.end()) {
+    const bool is_early =
+        best != choices.end() && change_count_ == 0 && best->rank.origin_index > 0 && now < start_time_ + kStartTimeout;
+    if (!is_early) current = best;
+  } else {
+    better_since_time_ = best->rank < current->rank ? std::min(better_since_time_, now) : kNever;
+    const bool ends_isolation = current->rank.is_origin_isolated && !best->rank.is_origin_isolated;
+    if (ends_isolation || now - kHoldTime >= better_since_time_) current = best;
+  }
+  const bool has_parent = current != choices.end();
+  change_parent(now, has_parent ? std::optional(current->id) : std::nullopt);
+  active_peer_ = has_parent ? current->peer : PeerId::kNone;
+  standby_count_ = choices.size() - (has_parent ? 1 : 0);
+  return previous_state != std::tuple(active_peer_, selected_id_, retiring_id_);
+}
+
+void ParentSelector::change_parent(TimePoint now, std::optional<CandidateId> id) {
+  if (id == selected_id_) return;
+  if (selected_id_) {
+    retiring_id_ = selected_id_;
+    retirement_time_ = now + kOverlapTime;
+  }
+  selected_id_ = id;
+  better_since_time_ = kNever;
+  if (id) ++change_count_;
+}
+
+ParentUse ParentSelector::get_use(PeerId peer) const {
+  const auto entry = peers_.find(peer);
+  if (entry == peers_.end()) return ParentUse::kNone;
+  const CandidateId id = make_candidate_id(entry->second.identity);
+  if (id == selected_id_) return ParentUse::kSelected;
+  return id == retiring_id_ ? ParentUse::kRetiring : ParentUse::kNone;
+}
+
+std::string ParentSelector::describe_missing_parent() const {
+  const SessionTable& sessions = transport_.get_session_table();
+  bool has_session = false;
+  for (const EdgeParentConfig& parent : parents_) {
+    for (const SocketAddress& address : parent.addresses) {
+      const DialStatus status = sessions.get_dial_status(address);
+      if (status == DialStatus::kCredentialRefused)
+        return parent.site_name + " refuses this edge's credential: it is of another space, or is revoked";
+      if (status == DialStatus::kPeerNotTrusted)
+        return "the credential of " + parent.site_name + " is of another space, or is revoked";
+      if (status == DialStatus::kVersionMismatch)
+        return parent.site_name + " has no protocol version in common with this edge; upgrade the older one";
+      if (status == DialStatus::kConnected && sessions.get_dialed_site(address) != make_site_id(parent.site_name))
+        return "an address of the parent " + parent.site_name + " belongs to another site; correct the name or address";
+      has_session |= status == DialStatus::kConnected;
+    }
+  }
+  return has_session ? "every parent that answers is full, starting, draining or without a parent; list a relay site "
+                       "and the other edges as parents"
+                     : "no parent answers; check the parents' addresses, and that firewalls pass UDP";
+}
+
+}  // namespace viewcast

@@ -1,0 +1,1 @@
+viewcast_add_module(edge_feed DEPENDS viewcast_base viewcast_forest viewcast_link viewcast_wire)

@@ -1,0 +1,108 @@
+// The parent's side of edges, in a gateway or in another edge. It decides which edges it feeds and which of their
+// layers fit, forwards those frames, and reports each requested stream's status.
+//
+// An edge is fed while it selects this parent, is heard, and has one of FeedState::max_child_count slots. It keeps its
+// slot for as long as that holds. Layer 0 of all streams is admitted before any upper layer.
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "core/link/transport.h"
+#include "core/wire/edge_messages.h"
+
+namespace viewcast {
+
+// By stream and layer, as in EdgeStreamDemand. A layer that is not requested has the weight 0.
+using LayerWeights = std::array<float, kMaxLayerCount>;
+using StreamWeights = std::map<StreamId, LayerWeights>;
+
+// The parts of the uplink that frames for edges may use. All rates are on the wire.
+struct FeedUplink {
+  BitRate capacity;
+  BitRate idle_rate;      // For any layer.
+  BitRate reserved_rate;  // Layer 0 may use this much even if idle_rate is less.
+};
+
+struct FeedState {
+  EdgeOffer offer;  // A child gets is_available only if it has a slot, or can get one.
+  bool accepts_new_children = true;
+  bool is_serving = false;  // Otherwise the children's demands are only stored.
+  size_t max_child_count = 0;
+};
+
+class FeedSource {
+ public:
+  virtual ~FeedSource() = default;
+  // As for a viewer that accepts partial frames and has an ample last hop.
+  [[nodiscard]] virtual StreamStatus get_stream_status(TimePoint now, PeerId child, StreamId stream) const = 0;
+  [[nodiscard]] virtual std::vector<std::string> list_site_names(const std::vector<StreamStatus>& statuses) const = 0;
+  [[nodiscard]] virtual bool may_send(PeerId child, const FrameInfo& info) const = 0;
+  [[nodiscard]] virtual FeedUplink measure_uplink() const = 0;
+};
+
+class EdgeFeed {
+ public:
+  EdgeFeed(Transport& transport, const Identity& identity, const FeedSource& source)
+      : transport_(transport), site_(identity.get_site_id()), site_name_(identity.site_name), source_(source) {}
+
+  void add_child(PeerId peer, const Identity& identity);
+  void remove_child(PeerId peer);
+  // Returns false if the message is malformed.
+  bool receive_demand(PeerId peer, ByteSpan bytes);
+  // Call it as soon as a frame starts to arrive.
+  void forward_frame(TimePoint now, const FramePointer& frame);
+  void mark_statuses_changed() { are_statuses_stale_ = true; }
+
+  // Assigns the slots and sends the offers. Returns whether the result of sum_demand may have changed.
+  bool update_children(TimePoint now, const FeedState& state);
+  // Admits layers and sends statuses. Returns the time of the next call of both functions.
+  TimePoint update_tracks(TimePoint now);
+
+  // Of the children that are fed.
+  [[nodiscard]] StreamWeights sum_demand() const;
+  [[nodiscard]] bool is_fed(PeerId peer) const;
+  [[nodiscard]] bool is_sent(PeerId peer, TrackId track) const;
+  [[nodiscard]] size_t count_fed_children() const;
+  // The part of FeedUplink::reserved_rate that is in use.
+  [[nodiscard]] BitRate get_used_reserved_rate() const { return used_reserved_rate_; }
+
+ private:
+  struct Stream {
+    std::vector<float> weights;
+    StreamStatus source_status;
+    uint8_t sent_layer_count = 0;
+    RefusalDetail refusal;  // Of the layers from sent_layer_count on, if they do not fit.
+  };
+  struct Child {
+    Identity identity;
+    bool is_selected = false;
+    bool has_slot = false;
+    Duration deadline{};
+    std::map<StreamId, Stream> streams;
+    float max_weight = 0;
+    EdgeOffer sent_offer;
+    std::vector<StreamStatus> sent_statuses;
+    TimePoint status_time = kDistantPast;
+  };
+
+  void release_streams(PeerId peer, Child& child);
+  void admit_layers(TimePoint now);
+  void set_sent_layer_count(TimePoint now, PeerId peer, const Child& child, Stream& stream, uint8_t layer_count);
+  void send_frame(TimePoint now, PeerId peer, const Child& child, const Stream& stream, const FramePointer& frame);
+  void send_statuses(TimePoint now, PeerId peer, Child& child);
+
+  Transport& transport_;
+  SiteId site_;
+  std::string site_name_;
+  const FeedSource& source_;
+  std::map<PeerId, Child> children_;
+  bool is_serving_ = false;
+  bool has_new_demand_ = false;  // Since update_children.
+  bool are_statuses_stale_ = false;
+  TimePoint update_time_ = kDistantPast;
+  BitRate used_reserved_rate_;
+  bool exceeds_reserved_rate_ = false;
+};
+
+}  // namespace viewcast

@@ -1,0 +1,89 @@
+// The messages of edges, with their parents and with native viewers. docs/edges.md explains the model.
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/base/bytes.h"
+#include "core/wire/view_messages.h"
+
+namespace viewcast {
+
+inline constexpr size_t kMaxEdgeDepth = 4;  // An edge below a gateway has the depth 1.
+inline constexpr size_t kMaxEdgeStreamCount = 1024;
+inline constexpr Duration kMaxAudienceDeadline = 10s;
+inline constexpr float kMaxAudienceWeight = 1e7;
+
+// The longest silence of an edge toward another edge, a gateway or a viewer that has selected it.
+inline constexpr Duration kEdgeHeartbeatInterval = 80ms;
+// The same toward any other viewer.
+inline constexpr Duration kStandbyEdgeHeartbeatInterval = 250ms;
+// An edge that is silent for this long has failed.
+inline constexpr Duration kEdgeTimeout = 300ms;
+
+struct EdgeId {
+  SiteId site = SiteId::kNone;
+  uint16_t index = 0;
+
+  auto operator<=>(const EdgeId&) const = default;
+  static auto tie_fields(auto& self) { return std::tie(self.site, self.index); }
+};
+
+// Whether the sender would serve the receiver, and from where. To a viewer, only is_available is set.
+struct EdgeOffer {
+  static constexpr bool kIsCompact = true;
+
+  bool is_available = false;
+  std::string origin_name;          // Of the site of the gateway at the root of the sender's tree.
+  bool is_origin_isolated = false;  // That gateway hears no other site.
+  std::vector<EdgeId> path;         // The edges from the origin down to the sender. Empty from a gateway.
+
+  bool operator==(const EdgeOffer&) const = default;
+  static auto tie_fields(auto& self) {
+    return std::tie(self.is_available, self.origin_name, self.is_origin_isolated, self.path);
+  }
+};
+
+struct EdgeStreamDemand {
+  StreamId stream;
+  // For each requested layer, from layer 0: the sum of 1 / rank over the viewers below the sender. All are positive.
+  std::vector<float> weights;
+
+  bool operator==(const EdgeStreamDemand&) const = default;
+  static auto tie_fields(auto& self) { return std::tie(self.stream, self.weights); }
+};
+
+struct EdgeDemand {
+  static constexpr bool kIsCompact = true;
+
+  bool is_selected = false;               // The receiver is the sender's parent. Otherwise `streams` is empty.
+  Duration deadline{};                    // The audience's.
+  std::vector<EdgeStreamDemand> streams;  // In ascending order.
+
+  static auto tie_fields(auto& self) { return std::tie(self.is_selected, self.deadline, self.streams); }
+};
+
+// Empty if the message is malformed or breaks a limit.
+std::optional<EdgeDemand> parse_edge_demand(ByteSpan bytes);
+
+// Of the streams of the receiver's EdgeDemand, as for a viewer that accepts partial frames.
+struct EdgeStatuses {
+  static constexpr bool kIsCompact = true;
+
+  std::vector<StreamStatus> streams;
+  std::vector<std::string> site_names;  // Of the sites that the details name.
+
+  static auto tie_fields(auto& self) { return std::tie(self.streams, self.site_names); }
+};
+
+// A viewer selects one edge at a time. That edge then claims the active GatewayRole with this term.
+struct EdgeSelection {
+  static constexpr bool kIsCompact = true;
+
+  uint64_t term = 0;  // Rises with each selection of the viewer. 0 for the other edges.
+
+  static auto tie_fields(auto& self) { return std::tie(self.term); }
+};
+
+}  // namespace viewcast

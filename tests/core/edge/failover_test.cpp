@@ -1,0 +1,108 @@
+// The tree of edges under faults, in the simulator. Every run also checks the four promises.
+#include <gtest/gtest.h>
+
+#include "core/edge/audience_scenario.h"
+
+namespace viewcast::edge_test {
+namespace {
+
+using scenario::GatewayFault;
+using scenario::Signal;
+
+void stop_site(Scenario& scenario, size_t site_index, double time_s, std::optional<double> duration_s = {}) {
+  for (int index = 0; index < scenario.sites[site_index].gateway_count; ++index)
+    scenario.events.push_back({time_s, duration_s, GatewayFault{site_index, index}});
+}
+
+class EdgeProcessFault : public testing::TestWithParam<Signal> {};
+
+TEST_P(EdgeProcessFault, SpectatorsMoveToAnotherEdge) {
+  Scenario scenario = make_show_scenario();
+  scenario.events.push_back({4, 2, GatewayFault{kEdgeSiteIndex, 0, GetParam()}});
+  AudienceRun run(scenario);
+  run.simulation.run_until(3900ms);
+  ASSERT_GT(run.get_edge_status(kEdgeSiteIndex, 0).native_viewers.session_count, 0);
+  EXPECT_LT(run.finish_audience_run().audience_scores->blank_ms.max, GetParam() == Signal::kTerminate ? 200 : 500);
+  EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 1).native_viewers.session_count, 6);
+  EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 0).state, EdgeState::kServing);
+}
+
+INSTANTIATE_TEST_SUITE_P(Signals, EdgeProcessFault, testing::Values(Signal::kKill, Signal::kStop, Signal::kTerminate));
+
+TEST(EdgeFailover, EdgesFollowATakeoverAtTheOrigin) {
+  Scenario scenario = make_show_scenario();
+  scenario.events.push_back({.time_s = 4, .action = GatewayFault{kRelayIndex, 0}});
+  AudienceRun run(scenario);
+  EXPECT_LT(run.finish_audience_run().audience_scores->blank_ms.max, 500);
+  EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 0).parent_name, "gateway hub/1");
+}
+
+TEST(EdgeFailover, SpectatorsMoveToAFallbackSiteWhenTheirsIsLost) {
+  Scenario scenario = make_show_scenario();
+  const size_t fallback_index = add_edge_site(scenario, "us", 1, {kRelayIndex, kEdgeSiteIndex});
+  for (size_t index = 2; index < scenario.viewers.size(); ++index)
+    scenario.viewers[index].fallback_site_indexes = {fallback_index};
+  stop_site(scenario, kEdgeSiteIndex, 4);
+  AudienceRun run(scenario);
+  run.simulation.run_until(3900ms);
+  EXPECT_EQ(run.get_edge_status(fallback_index, 0).native_viewers.session_count, 0);
+  EXPECT_LT(run.finish_audience_run().audience_scores->blank_ms.max, 800);
+  EXPECT_EQ(run.get_edge_status(fallback_index, 0).native_viewers.session_count, 6);
+}
+
+TEST(EdgeFailover, EdgesUseAStudioWhileTheRelaySiteIsLostAndThenReturn) {
+  Scenario scenario = make_show_scenario(3);
+  scenario.duration_s = 14;
+  scenario.links.push_back({{0, kEdgeSiteIndex}, {.mbps = 100, .delay_ms = 30}});
+  stop_site(scenario, kRelayIndex, 4, 3);
+  AudienceRun run(scenario);
+  run.simulation.run_until(6s);
+  std::multiset<int> depths;
+  for (int index = 0; index < 3; ++index) {
+    EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, index).origin_site_name, "a");
+    depths.insert(run.get_edge_status(kEdgeSiteIndex, index).depth);
+  }
+  EXPECT_EQ(depths.count(1), 1);
+  EXPECT_LT(run.finish_audience_run().audience_scores->blank_ms.max, 1000);
+  EXPECT_EQ(run.count_missed_frames(7s, 13s), 0);
+  for (int index = 0; index < 3; ++index) EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, index).origin_site_name, "hub");
+}
+
+TEST(EdgeFailover, EdgesThatLoseEveryOriginFormNoLoopAndSayWhy) {
+  Scenario scenario = make_show_scenario(4);
+  stop_site(scenario, kRelayIndex, 4);
+  AudienceRun run(scenario);
+  run.simulation.run_until(5s);
+  for (int index = 0; index < 4; ++index) {
+    EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, index).state, EdgeState::kNoParent);
+    EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, index).child_count, 0);
+  }
+  run.finish_audience_run();
+  EXPECT_EQ(run.get_last_status("v2", "a/0").detail.cause, "no_frames");
+}
+
+TEST(EdgeFailover, AnEdgeThatIsCutOffFromTheOriginAttachesBelowAnotherSite) {
+  Scenario scenario = make_show_scenario();
+  add_edge_site(scenario, "us", 1, {kRelayIndex, kEdgeSiteIndex});
+  scenario.events.push_back({.time_s = 4, .action = scenario::Partition{{{{kRelayIndex}, {kEdgeSiteIndex}}}}});
+  AudienceRun run(scenario);
+  EXPECT_LT(run.finish_audience_run().audience_scores->blank_ms.max, 1000);
+  EXPECT_EQ(run.get_edge_status(kEdgeSiteIndex, 0).parent_name, "edge us/0");
+}
+
+TEST(EdgeFailover, AChainOfEdgesDeliversEveryFrameWhileItsMiddleDrains) {
+  Scenario scenario = make_show_scenario();
+  scenario.viewers.resize(2);
+  const size_t leaf_index = add_edge_site(scenario, "leaf", 1, {kEdgeSiteIndex});
+  add_spectator(scenario, leaf_index, {"a/1", "b/2"});
+  scenario.events.push_back({3, 1, GatewayFault{kEdgeSiteIndex, 0, Signal::kTerminate}});
+  scenario.events.push_back({6, 1, GatewayFault{kEdgeSiteIndex, 1, Signal::kTerminate}});
+  AudienceRun run(scenario);
+  run.finish_audience_run();
+  EXPECT_EQ(run.count_missed_frames(2s, 7s), 0);
+  EXPECT_EQ(run.get_edge_status(leaf_index, 0).parent_name, "edge eu/0");
+  EXPECT_EQ(run.get_edge_status(leaf_index, 0).depth, 2);
+}
+
+}  // namespace
+}  // namespace viewcast::edge_test
