@@ -21,10 +21,11 @@ configure_file(packaging/viewcast.pc.in ${generated_directory}/viewcast.pc @ONLY
 install(FILES ${generated_directory}/viewcast.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
 install(DIRECTORY bindings/python/viewcast DESTINATION lib/python3/dist-packages PATTERN __pycache__ EXCLUDE)
-install(FILES packaging/viewcast-gateway.service packaging/viewcast-chrony-burst.service DESTINATION lib/systemd/system)
+install(FILES packaging/viewcast-gateway.service packaging/viewcast-edge.service packaging/viewcast-chrony-burst.service
+        DESTINATION lib/systemd/system)
 install(FILES packaging/60-viewcast.conf DESTINATION lib/sysctl.d)
 install(DIRECTORY docs/ examples TYPE DOC PATTERN __pycache__ EXCLUDE)
-install(PROGRAMS packaging/viewcast-install-bundle TYPE SBIN)
+install(PROGRAMS packaging/viewcast-install-bundle packaging/viewcast-install-edge-bundle TYPE SBIN)
 
 # Debian requires the best compression, and no timestamp.
 function(viewcast_install_compressed source destination component)
@@ -37,6 +38,7 @@ endfunction()
 viewcast_install_compressed(viewcast.1 man/man1/viewcast.1 product)
 viewcast_install_compressed(viewcast.1 man/man1/viewcast-lab.1 lab)
 viewcast_install_compressed(viewcast-install-bundle.8 man/man8/viewcast-install-bundle.8 product)
+viewcast_install_compressed(viewcast-install-edge-bundle.8 man/man8/viewcast-install-edge-bundle.8 product)
 viewcast_install_compressed(debian/changelog doc/viewcast/changelog product)
 viewcast_install_compressed(debian/changelog doc/viewcast-lab/changelog lab)
 install(FILES README.md CHANGELOG.md packaging/debian/copyright TYPE DOC)
@@ -57,8 +59,8 @@ set(CPACK_DEB_COMPONENT_INSTALL ON)
 set(CPACK_DEBIAN_LAB_DESCRIPTION "The demo, the testbed, the simulator and the checker.")
 set(CPACK_DEBIAN_LAB_PACKAGE_DEPENDS "viewcast (= ${PROJECT_VERSION})")
 set(CPACK_DEBIAN_PRODUCT_PACKAGE_NAME viewcast)
-set(CPACK_DEBIAN_PRODUCT_DESCRIPTION "The gateway and its web pages, the command-line tools, and the C, C++,
-Python and TypeScript client libraries.")
+set(CPACK_DEBIAN_PRODUCT_DESCRIPTION "The gateway, the edge and their web pages, the command-line tools,
+and the C, C++, Python and TypeScript client libraries.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)

@@ -20,6 +20,7 @@
 #include "daemon/gateway_web/gateway_web_service.h"
 #include "daemon/monitoring/air_response.h"
 #include "daemon/monitoring/status_recorder.h"
+#include "platform/files/signal_block.h"
 #include "platform/files/write_file.h"
 #include "platform/log/log.h"
 #include "platform/runtime/address_text.h"
@@ -203,14 +204,6 @@ void write_statistics(const std::filesystem::path& path, const Gateway& gateway,
   }
   for (const DropCount& drop : status.drops) document["drops"][drop.cause] = drop.count;
   write_text_file(path, document.dump());
-}
-
-// Threads inherit the mask, and a signal stays pending until the host's loop handles it.
-void block_signals(std::initializer_list<int> signal_numbers) {
-  sigset_t signal_set;
-  sigemptyset(&signal_set);
-  for (const int signal_number : signal_numbers) sigaddset(&signal_set, signal_number);
-  pthread_sigmask(SIG_BLOCK, &signal_set, nullptr);
 }
 
 }  // namespace

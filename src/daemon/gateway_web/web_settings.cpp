@@ -37,10 +37,11 @@ AccessConfig make_access_config(const HttpConfig& config) {
   return access;
 }
 
-HttpServerConfig make_server_config(const HttpConfig& config) {
+HttpServerConfig make_server_config(const HttpConfig& config, size_t max_connection_count) {
   AccessConfig access = make_access_config(config);
   if (!config.token_file.empty()) access.token = load_token_file(config.token_file);
-  return {config.listen_address, config.tls_certificate_file, config.tls_key_file, std::move(access)};
+  return {config.listen_address, config.tls_certificate_file, config.tls_key_file, std::move(access),
+          max_connection_count};
 }
 
 std::optional<Credential> load_viewer_credential(const std::filesystem::path& path) {
@@ -59,12 +60,12 @@ void check_hosts_and_urls(const HttpConfig& config) {
   make_access_config(config);
 }
 
-WebSettings load_web_settings(const HttpConfig& config) {
+WebSettings load_web_settings(const HttpConfig& config, size_t max_connection_count) {
   constexpr size_t kMaxKeyFileSize = 1 << 20;
   // Refuses a key that every user can access. load_http_config() reports a missing one.
   if (std::error_code error; std::filesystem::exists(config.tls_key_file, error))
     read_private_file(config.tls_key_file, kMaxKeyFileSize);
-  return {.server_config = load_http_config(make_server_config(config)),
+  return {.server_config = load_http_config(make_server_config(config, max_connection_count)),
           .site_urls = normalize_site_urls(config),
           .viewer_credential = load_viewer_credential(config.viewer_credential_file)};
 }

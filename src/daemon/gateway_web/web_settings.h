@@ -18,6 +18,6 @@ struct WebSettings {
 
 // Both throw InputError, naming the key of `config` and its value. check_hosts_and_urls reads no file.
 void check_hosts_and_urls(const HttpConfig& config);
-WebSettings load_web_settings(const HttpConfig& config);
+WebSettings load_web_settings(const HttpConfig& config, size_t max_connection_count = kMaxHttpConnectionCount);
 
 }  // namespace viewcast

@@ -1,46 +1,17 @@
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
-
 #include <algorithm>
 #include <map>
 
+#include "daemon/monitoring/metric_set.h"
 #include "daemon/monitoring/site_usage.h"
 #include "daemon/monitoring/space_status.h"
 
 namespace viewcast {
 namespace {
 
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-
 // The base unit of Prometheus is the byte.
 double to_bytes_per_second(BitRate rate) {
   return rate.to_bps() / 8;
 }
-
-class MetricSet {
- public:
-  // A name that ends in "_total" is a counter, any other a gauge.
-  template <typename Number>
-  void add_sample(const std::string& name, const char* help, Number value, Labels labels = {}) {
-    prometheus::MetricFamily& family = families_[name];
-    family.name = "viewcast_" + name;
-    family.help = help;
-    family.type = name.ends_with("_total") ? prometheus::MetricType::Counter : prometheus::MetricType::Gauge;
-    prometheus::ClientMetric& metric = family.metric.emplace_back();
-    metric.label = std::move(labels);
-    metric.counter.value = metric.gauge.value = static_cast<double>(value);
-  }
-
-  std::string take_text() {
-    std::vector<prometheus::MetricFamily> families;
-    families.reserve(families_.size());
-    for (auto& entry : families_) families.push_back(std::move(entry.second));
-    return prometheus::TextSerializer().Serialize(families);
-  }
-
- private:
-  std::map<std::string, prometheus::MetricFamily> families_;
-};
 
 void add_gateway_metrics(MetricSet& metrics, const GatewayStatus& gateway) {
   metrics.add_sample("gateway_info", "The gateway's site and index.", 1,

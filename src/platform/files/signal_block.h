@@ -1,6 +1,7 @@
 #pragma once
 
 #include <csignal>
+#include <initializer_list>
 
 namespace viewcast {
 
@@ -23,6 +24,14 @@ class SignalBlock {
  private:
   sigset_t previous_mask_{};
 };
+
+// Threads inherit the mask, and a signal stays pending until the host's loop handles it.
+inline void block_signals(std::initializer_list<int> signal_numbers) {
+  sigset_t signal_set;
+  sigemptyset(&signal_set);
+  for (const int signal_number : signal_numbers) sigaddset(&signal_set, signal_number);
+  pthread_sigmask(SIG_BLOCK, &signal_set, nullptr);
+}
 #endif
 
 }  // namespace viewcast

@@ -1,0 +1,25 @@
+// An edge's state as its operator sees it. docs/public-show.md lists the metrics.
+#pragma once
+
+#include "core/edge/edge.h"
+#include "daemon/viewer_hub/viewer_hub.h"
+
+namespace viewcast {
+
+struct EdgeReport {
+  Identity identity;
+  Duration uptime{};
+  EdgeStatus edge;
+  double protocol_busy_share = 0;
+  std::vector<ViewerHubStatus> hubs;
+  uint64_t refused_ticket_count = 0;
+
+  // Why a load balancer should send this edge no newcomers.
+  [[nodiscard]] std::optional<SessionEndReason> find_refusal() const;
+  [[nodiscard]] uint64_t count_browsers() const;
+};
+
+// In the text format of Prometheus.
+std::string format_edge_metrics(const EdgeReport& report);
+
+}  // namespace viewcast
