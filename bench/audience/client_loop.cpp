@@ -1,0 +1,72 @@
+#include "client_loop.h"
+
+#include <sys/epoll.h>
+
+#include <numeric>
+#include <span>
+#include <thread>
+
+namespace viewcast {
+
+TimePoint read_monotonic_clock() {
+  return TimePoint(std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch()));
+}
+
+ClientLoop::ClientLoop() : epoll_(check_system_call(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")) {}
+
+void ClientLoop::watch_socket(int descriptor, SocketHandler& handler, bool awaits_writability) {
+  epoll_event event{.events = awaits_writability ? EPOLLIN | EPOLLOUT : EPOLLIN, .data = {.ptr = &handler}};
+  if (epoll_ctl(epoll_.get(), EPOLL_CTL_MOD, descriptor, &event) == 0) return;
+  check_system_call(epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, descriptor, &event), "epoll_ctl");
+}
+
+void ClientLoop::set_timer(TimerHandler& handler, TimePoint time) {
+  if (time >= handler.timer_time_) return;
+  handler.timer_time_ = time;
+  timers_.emplace(time, &handler);
+}
+
+void ClientLoop::run_until(TimePoint end_time) {
+  const TimePoint start_time = read_monotonic_clock();
+  Duration sleep_time{};
+  std::array<epoll_event, 256> events{};
+  while (read_monotonic_clock() < end_time) {
+    const auto event_count =
+        static_cast<size_t>(std::max(epoll_wait(epoll_.get(), events.data(), events.size(), 0), 0));
+    for (const epoll_event& event : std::span(events).first(event_count))
+      static_cast<SocketHandler*>(event.data.ptr)->handle_readiness();
+    for (const TimePoint now = read_monotonic_clock(); !timers_.empty() && timers_.top().first < now;) {
+      const auto [time, handler] = timers_.top();
+      timers_.pop();
+      if (handler->timer_time_ != time) continue;
+      handler->timer_time_ = kNever;
+      handler->handle_timer();
+    }
+    if (event_count >= events.size() / 8) continue;
+    const TimePoint sleep_start_time = read_monotonic_clock();
+    std::this_thread::sleep_for(1ms);
+    sleep_time += read_monotonic_clock() - sleep_start_time;
+  }
+  busy_share_ = 1 - (to_seconds(sleep_time) / to_seconds(end_time - start_time));
+}
+
+void DurationHistogram::add_sample(Duration duration) {
+  ++counts_[std::clamp<int64_t>(duration / 1ms, 0, std::ssize(counts_) - 1)];
+}
+
+void DurationHistogram::add_histogram(const DurationHistogram& other) {
+  std::ranges::transform(counts_, other.counts_, counts_.begin(), std::plus());
+}
+
+nlohmann::json DurationHistogram::format_summary() const {
+  std::vector<uint64_t> totals(counts_.size());
+  std::partial_sum(counts_.begin(), counts_.end(), totals.begin());
+  nlohmann::json summary = {{"count", totals.back()}};
+  if (totals.back() == 0) return summary;
+  for (const auto& [name, percent] : {std::pair("p50", 50), {"p95", 95}, {"p99", 99}, {"max", 100}}) {
+    summary[name] = std::ranges::lower_bound(totals, ((totals.back() * percent) + 99) / 100) - totals.begin();
+  }
+  return summary;
+}
+
+}  // namespace viewcast

@@ -1,0 +1,221 @@
+#!/usr/bin/env python3
+"""Loads real edges, or nginx with Nchan, with browsers over TLS in a private network namespace. Prints a JSON summary.
+
+30% of the spectators join first, and the others in a burst. A window of measurement follows, with the optional fault
+or mass switch after its first third. The exit code is 1 if a promise was violated. docs/performance.md has results.
+"""
+
+import argparse
+import json
+import os
+import resource
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from collections.abc import Sequence
+from pathlib import Path
+from typing import Any
+
+from show import (
+    FIRST_EDGE_HTTP_PORT,
+    FRAMES_PER_SECOND,
+    Processes,
+    Show,
+    ShowPlan,
+    count_cores,
+    format_own_cores,
+    read_cpu_seconds,
+    sleep_until,
+)
+
+Summary = dict[str, Any]
+
+FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "drain": signal.SIGTERM}
+NCHAN_CONFIGURATION = """
+load_module /usr/lib/nginx/modules/ngx_nchan_module.so;
+daemon off;
+master_process off;
+pid nginx.pid;
+events {{ worker_connections 19000; }}
+http {{
+  access_log off;
+  client_body_buffer_size 1m;
+  client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
+  server {{
+    listen 127.0.0.1:{port} ssl backlog=4096;
+    ssl_certificate server.pem;
+    ssl_certificate_key server.key;
+    ssl_protocols TLSv1.3;
+    nchan_channel_id show;
+    nchan_message_buffer_length 8;
+    location /publish {{ nchan_publisher websocket; }}
+    location /subscribe {{ nchan_subscriber websocket; nchan_subscriber_first_message newest; }}
+  }}
+}}
+"""
+
+
+def parse_arguments() -> argparse.Namespace:
+    cores = format_own_cores()
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--build-directory", type=Path, default=Path("build"))
+    parser.add_argument("--server", choices=["viewcast", "nchan"], default="viewcast", help="nchan uses one core")
+    parser.add_argument("--spectator-count", type=int, default=500)
+    parser.add_argument("--edge-cores", nargs="+", default=[cores], help="one list for each edge, such as 0-7 8-15")
+    parser.add_argument("--studio-cores", default=cores, help="for the gateways, the cameras and Chromium")
+    parser.add_argument("--load-cores", default=cores, help="for the spectators")
+    parser.add_argument("--studio-count", type=int, default=4)
+    parser.add_argument("--camera-count", type=int, default=6, help="of each studio")
+    parser.add_argument("--ranking-length", type=int, default=4)
+    parser.add_argument("--layer-mbps", type=float, nargs="+", default=[0.15, 0.6], help="of each stream")
+    parser.add_argument("--max-viewers", type=int, default=19000, help="of each edge")
+    parser.add_argument("--sound", action="store_true", help="every spectator also receives one Opus track")
+    parser.add_argument("--chromium", action="store_true", help="one more spectator is a real browser")
+    parser.add_argument("--burst-s", type=float, default=10)
+    parser.add_argument("--window-s", type=float, default=12)
+    parser.add_argument("--switch", action="store_true", help="75%% of the spectators change studio within 1 s")
+    parser.add_argument("--fault", choices=FAULT_SIGNALS)
+    parser.add_argument("--fault-depth", type=int, default=1, help="the fault hits an edge at this depth of the tree")
+    parser.add_argument("--profile", type=Path, help="the output of `perf record` for the first edge in the window")
+    parser.add_argument("--output-directory", type=Path, help="keeps the logs; it must not exist")
+    parser.add_argument("--in-namespace", action="store_true", help=argparse.SUPPRESS)
+    return parser.parse_args()
+
+
+def format_time_options(**times_s: float) -> list[str]:
+    return [f"--{name.replace('_', '-')}-us={round(time_s * 1e6)}" for name, time_s in times_s.items()]
+
+
+def read_summary(process: subprocess.Popen[str]) -> Summary:
+    output, _ = process.communicate()
+    if process.returncode != 0:
+        raise RuntimeError(f"{process.args!r} exited with {process.returncode}; --output-directory keeps its log")
+    summary: Summary = json.loads(output)
+    return summary
+
+
+def start_measurement(arguments: argparse.Namespace, processes: Processes, servers: Sequence[int]) -> float:
+    if arguments.profile:
+        command = ["perf", "record", "-o", arguments.profile.resolve(), "-p", servers[0], "sleep", arguments.window_s]
+        processes.start_process("perf", arguments.studio_cores, *command)
+    return sum(map(read_cpu_seconds, servers))
+
+
+def add_efficiency(summary: Summary, cpu_seconds: float, window_s: float) -> None:
+    gigabits = summary.pop("payload_bytes") * 8 / 1e9
+    summary["gbit_per_s"] = round(gigabits / window_s, 2)
+    summary["server_cores"] = round(cpu_seconds / window_s, 3)
+    summary["gbit_per_cpu_s"] = round(gigabits / cpu_seconds, 2)
+
+
+def run_nchan(arguments: argparse.Namespace, processes: Processes) -> Summary:
+    (processes.directory / "nginx.conf").write_text(NCHAN_CONFIGURATION.format(port=FIRST_EDGE_HTTP_PORT))
+    command = ["/usr/sbin/nginx", "-p", processes.directory, "-c", "nginx.conf", "-e", "stderr"]
+    nginx = processes.start_process("nginx", arguments.edge_cores[0], *command)
+    time.sleep(1)
+    window_start = time.monotonic() + arguments.burst_s
+    window_end = window_start + arguments.window_s
+    message_size = round(sum(arguments.layer_mbps) * arguments.ranking_length * 1e6 / 8 / FRAMES_PER_SECOND)
+    load = processes.start_process(
+        "load",
+        arguments.load_cores,
+        *[arguments.build_directory / "audience_peer_load", "--port", FIRST_EDGE_HTTP_PORT],
+        *["--subscriber-count", arguments.spectator_count, "--message-size", message_size],
+        *["--thread-count", count_cores(arguments.load_cores)],
+        *format_time_options(window_start=window_start, window_end=window_end),
+    )
+    sleep_until(window_start)
+    start_cpu_seconds = start_measurement(arguments, processes, [nginx.pid])
+    sleep_until(window_end)
+    cpu_seconds = read_cpu_seconds(nginx.pid) - start_cpu_seconds
+    summary = read_summary(load)
+    add_efficiency(summary, cpu_seconds, arguments.window_s)
+    return summary
+
+
+def start_spectators(arguments: argparse.Namespace, show: Show, tickets: str, times: dict[str, float]) -> None:
+    processes = show.processes
+    (processes.directory / "tickets.txt").write_text(tickets)
+    processes.start_process(
+        "load",
+        arguments.load_cores,
+        *[arguments.build_directory / "audience_load", "--edge-urls", *show.edge_urls, "--tickets", "tickets.txt"],
+        *["--spectator-count", arguments.spectator_count, "--thread-count", count_cores(arguments.load_cores)],
+        *["--studio-count", arguments.studio_count, "--camera-count", arguments.camera_count],
+        *["--ranking-length", arguments.ranking_length, *(["--sound"] if arguments.sound else [])],
+        *format_time_options(**times),
+    )
+    if arguments.chromium:
+        script = Path(__file__).resolve().with_name("watch_in_chromium.mjs")
+        window = [times["window_start"], times["window_end"], arguments.ranking_length]
+        link = tickets.split()[-1]
+        processes.start_process("chromium", arguments.studio_cores, "node", script, link, *window)
+
+
+def run_viewcast(arguments: argparse.Namespace, processes: Processes) -> Summary:
+    plan = ShowPlan(
+        arguments.studio_count,
+        arguments.camera_count,
+        arguments.layer_mbps,
+        arguments.edge_cores,
+        arguments.studio_cores,
+        arguments.sound,
+        arguments.max_viewers,
+    )
+    show = Show(plan, arguments.build_directory, processes)
+    show.start_show()
+    tickets = show.create_tickets(arguments.spectator_count + 1)
+    times = {"start": time.monotonic() + 3}  # The studios agree on their ticks meanwhile.
+    times["burst_start"] = times["start"] + arguments.burst_s / 2
+    times["burst_end"] = times["burst_start"] + arguments.burst_s
+    times["window_start"] = times["burst_end"] + 2
+    times["window_end"] = times["window_start"] + arguments.window_s
+    event_time = times["window_start"] + arguments.window_s / 3
+    start_spectators(arguments, show, tickets, times | ({"switch": event_time} if arguments.switch else {}))
+
+    edges = [processes.processes[f"edge{index}"] for index in range(len(show.edge_urls))]
+    sleep_until(times["window_start"] - 0.5)
+    depths = [show.read_metric(index, "depth")[0] for index in range(len(edges))]
+    viewer_counts = [sum(show.read_metric(index, "viewers")) for index in range(len(edges))]
+    busy_shares = [round(share, 2) for share in show.read_metric(0, "busy_ratio")]
+    sleep_until(times["window_start"])
+    start_cpu_seconds = start_measurement(arguments, processes, [edge.pid for edge in edges])
+    if arguments.fault:
+        sleep_until(event_time)
+        edges[depths.index(arguments.fault_depth)].send_signal(FAULT_SIGNALS[arguments.fault])
+    sleep_until(times["window_end"])
+    cpu_seconds = sum(read_cpu_seconds(edge.pid) for edge in edges) - start_cpu_seconds
+    memory_mib = int(Path(f"/proc/{edges[0].pid}/statm").read_text().split()[1]) * resource.getpagesize() >> 20
+
+    summary = read_summary(processes.processes["load"])
+    add_efficiency(summary, cpu_seconds, arguments.window_s)
+    summary["edges"] = {"depths": depths, "viewers": viewer_counts, "busy_shares": busy_shares, "rss_mib": memory_mib}
+    if arguments.chromium:
+        summary["chromium"] = read_summary(processes.processes["chromium"])
+        summary["violations"] |= {
+            f"chromium_{name}": count for name, count in summary["chromium"].pop("violations").items()
+        }
+    return summary
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if not arguments.in_namespace:
+        os.execvp("unshare", ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv, "--in-namespace"])
+    subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "up"], check=True)
+    file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
+    arguments.build_directory = arguments.build_directory.resolve()
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        directory = (arguments.output_directory or Path(temporary_directory) / "run").resolve()
+        directory.mkdir()
+        with Processes(directory) as processes:
+            summary = (run_nchan if arguments.server == "nchan" else run_viewcast)(arguments, processes)
+    print(json.dumps(summary | {"machine_load": round(os.getloadavg()[0], 1)}))
+    return 1 if any(summary["violations"].values()) else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

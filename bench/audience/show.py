@@ -1,0 +1,206 @@
+"""The processes of a show on loopback: studios, a relay site and edges, set up with `viewcast bundle`."""
+
+import os
+import random
+import re
+import ssl
+import subprocess
+import time
+import urllib.request
+from collections.abc import Sequence
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Self
+
+FRAMES_PER_SECOND = 15
+RELAY_PORT = 7400
+FIRST_STUDIO_PORT = 7410
+FIRST_EDGE_PORT = 7500
+FIRST_EDGE_HTTP_PORT = 8500
+
+
+@dataclass(frozen=True)
+class ShowPlan:
+    studio_count: int
+    camera_count: int
+    layer_mbps: Sequence[float]
+    edge_cores: Sequence[str]  # One list of cores for each edge, as taskset takes it.
+    studio_cores: str
+    has_sound: bool
+    max_viewers: int
+
+
+def read_cpu_seconds(process_id: int) -> float:
+    """Includes the kernel's work in the process's system calls, which on loopback includes the delivery."""
+    return sum(int(path.read_text().split()[0]) for path in Path(f"/proc/{process_id}/task").glob("*/schedstat")) / 1e9
+
+
+def sleep_until(time_s: float) -> None:
+    time.sleep(max(0.0, time_s - time.monotonic()))
+
+
+class Processes:
+    """Starts processes in `directory`, with their logs there, and kills them at the end."""
+
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.processes: dict[str, subprocess.Popen[str]] = {}
+
+    def __enter__(self) -> Self:
+        self.run_command(Path(__file__).resolve().parent.parent / "create_tls_files.sh", ".")
+        return self
+
+    def __exit__(self, *_exception: object) -> None:
+        for process in self.processes.values():
+            process.kill()
+            process.wait()
+
+    def run_command(self, *command: object) -> str:
+        result = subprocess.run(
+            list(map(str, command)), cwd=self.directory, capture_output=True, text=True, check=False
+        )
+        if result.returncode != 0:
+            raise RuntimeError(f"{command[0]} failed: {result.stderr}")
+        return result.stdout
+
+    def start_process(self, name: str, cores: str, *command: object) -> subprocess.Popen[str]:
+        with (self.directory / f"{name}.log").open("w") as log:
+            self.processes[name] = subprocess.Popen(
+                ["taskset", "-c", cores, *map(str, command)],
+                cwd=self.directory,
+                stdout=subprocess.PIPE,
+                stderr=log,
+                text=True,
+            )
+        return self.processes[name]
+
+
+class Show:
+    def __init__(self, plan: ShowPlan, build_directory: Path, processes: Processes) -> None:
+        self.plan = plan
+        self.build_directory = build_directory
+        self.viewcast = build_directory / "viewcast"
+        self.processes = processes
+        self.edge_urls = [f"https://127.0.0.1:{FIRST_EDGE_HTTP_PORT + index}" for index in range(len(plan.edge_cores))]
+
+    def start_show(self) -> None:
+        directory = self.processes.directory
+        self.processes.run_command(
+            *"openssl genpkey -algorithm EC -pkeyopt ec_paramgen_curve:P-256 -out shop.key".split()
+        )
+        self.processes.run_command(*"openssl pkey -in shop.key -pubout -out shop.pub".split())
+        (directory / "space.toml").write_text(self.format_space_file())
+        self.processes.run_command(self.viewcast, "bundle", "space.toml")
+        for path in sorted(directory.glob("bundles/gateways/*/gateway.toml")):
+            # A bundle is made for the service's state directory, and for a machine of its own.
+            path.write_text(path.read_text().replace("/var/lib/viewcast/", "").split("[http]")[0])
+            name = path.parent.name.split("-")[0]
+            self.processes.start_process(name, self.plan.studio_cores, self.viewcast, "gateway", path)
+        for index in range(self.plan.studio_count):
+            self.start_sources(index)
+        for index, cores in enumerate(self.plan.edge_cores):
+            path = directory / f"bundles/edges/edge{index}-edge-0/edge.toml"
+            self.processes.start_process(f"edge{index}", cores, self.viewcast, "edge", path)
+        for index in range(len(self.edge_urls)):
+            self.wait_until_serving(index)
+
+    def format_space_file(self) -> str:
+        def format_site(name: str, port: int) -> str:
+            return f"""
+                [[sites]]
+                name = "{name}"
+                gateways = ["127.0.0.1:{port}"]
+                public_addresses = ["127.0.0.1:{port}"]
+                uplink_mbps = 2000
+                downlink_mbps = 2000
+                starts_off_air = false
+                """
+
+        directory = self.processes.directory
+        text = """
+            time = { wall_clock_error_ms = 0.1 }
+            audience = { origins = ["relay"], show = "bench", ticket_keys = ["shop.pub"] }
+            """ + format_site("relay", RELAY_PORT)
+        for index in range(self.plan.studio_count):
+            text += format_site(f"studio{index}", FIRST_STUDIO_PORT + index)
+            text += f'camera_count = {self.plan.camera_count}\ntracks = ["music"]\n'
+        for index, url in enumerate(self.edge_urls):
+            text += f"""
+                [[edge_sites]]
+                name = "edge{index}"
+                edges = ["127.0.0.1:{FIRST_EDGE_PORT + index}"]
+                urls = ["{url}"]
+                uplink_mbps = 200000
+                max_viewers = {self.plan.max_viewers}
+                [edge_sites.http]
+                listen = "{url.removeprefix("https://")}"
+                tls_certificate = "{directory}/server.pem"
+                tls_key = "{directory}/server.key"
+                """
+        return text
+
+    def start_sources(self, index: int) -> None:
+        gateway = ["--gateway", f"127.0.0.1:{FIRST_STUDIO_PORT + index}"]
+        clients = f"bundles/clients/studio{index}"
+        self.processes.start_process(
+            f"cameras{index}",
+            self.plan.studio_cores,
+            *[self.build_directory / "audience_source", *gateway, "--studio-index", index],
+            *["--layer-sizes", *(round(mbps * 1e6 / 8 / FRAMES_PER_SECOND) for mbps in self.plan.layer_mbps)],
+            *[
+                "--credentials",
+                *(f"{clients}/camera-{camera}/credential.pem" for camera in range(self.plan.camera_count)),
+            ],
+        )
+        if self.plan.has_sound and index == 0:
+            samples = random.Random(0).randbytes(96_000) * 300  # Five minutes of mono noise.
+            (self.processes.directory / "samples").write_bytes(samples)
+            self.processes.start_process(
+                "sound",
+                self.plan.studio_cores,
+                *[self.viewcast, "audio", "send", *gateway, "--input", "samples", "--channels", 1],
+                *["--credential", f"{clients}/track-music/credential.pem"],
+            )
+
+    def create_tickets(self, count: int) -> str:
+        """Returns one line with an id and a link for each ticket."""
+        options = ["--show", "bench", "--url", self.edge_urls[0], "--expires", "1h", "--count", count]
+        return self.processes.run_command(self.viewcast, "ticket", "shop.key", *options)
+
+    def fetch_text(self, edge_index: int, path: str) -> str:
+        directory = self.processes.directory
+        token = (directory / f"bundles/edges/edge{edge_index}-edge-0/token").read_text().strip()
+        request = urllib.request.Request(
+            self.edge_urls[edge_index] + path, headers={"Authorization": f"Bearer {token}"}
+        )
+        context = ssl.create_default_context(cafile=directory / "authority.pem")
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=context)
+        )
+        with opener.open(request, timeout=5) as response:
+            return str(response.read().decode())
+
+    def read_metric(self, edge_index: int, name: str) -> list[float]:
+        metrics = self.fetch_text(edge_index, "/metrics")
+        return [float(value) for value in re.findall(rf"^viewcast_edge_{name}(?:{{.*}})? (\S+)", metrics, re.MULTILINE)]
+
+    def wait_until_serving(self, edge_index: int) -> None:
+        end_time = time.monotonic() + 30
+        while True:
+            try:
+                self.fetch_text(edge_index, "/healthz")
+                return
+            except OSError as error:
+                if time.monotonic() > end_time:
+                    log = (self.processes.directory / f"edge{edge_index}.log").read_text()
+                    raise RuntimeError(f"edge {edge_index} does not serve:\n{log}") from error
+                time.sleep(0.1)
+
+
+def count_cores(cores: str) -> int:
+    ranges = [[int(core) for core in part.split("-")] for part in cores.split(",")]
+    return sum(bounds[-1] - bounds[0] + 1 for bounds in ranges)
+
+
+def format_own_cores() -> str:
+    return ",".join(map(str, sorted(os.sched_getaffinity(0))))

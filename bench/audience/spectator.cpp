@@ -1,0 +1,169 @@
+#include "spectator.h"
+
+#include <algorithm>
+
+#include "platform/http/url.h"
+
+namespace viewcast {
+namespace {
+
+constexpr double kStudioChangeShare = 0.2;  // Of view changes. The others are a step around the stage.
+constexpr double kSwitchingShare = 0.75;
+
+TimePoint compute_join_time(const LoadPlan& plan, uint32_t index) {
+  const double position = static_cast<double>(index) / plan.spectator_count;
+  const auto interpolate_time = [](TimePoint start, TimePoint end, double share) {
+    return start + from_seconds(to_seconds(end - start) * share);
+  };
+  return position < plan.early_share
+             ? interpolate_time(plan.start_time, plan.burst_start_time, position / plan.early_share)
+             : interpolate_time(plan.burst_start_time, plan.burst_end_time,
+                                (position - plan.early_share) / (1 - plan.early_share));
+}
+
+}  // namespace
+
+Spectator::Spectator(const LoadPlan& plan, uint32_t index, ClientLoop& loop, LoadRecord& record)
+    : plan_(plan),
+      index_(index),
+      loop_(loop),
+      record_(record),
+      random_(index),
+      checker_(plan, record),
+      client_({.accepts_partial_frames = true}, create_ranker(""), *this, index + 1'000'000'007),
+      join_time_(compute_join_time(plan, index)),
+      studio_index_(draw_studio()) {
+  if (plan.switch_time != kNever && random_.draw_uniform() < kSwitchingShare) {
+    switch_time_ = plan.switch_time + from_seconds(random_.draw_uniform());
+  }
+  client_.add_url(plan.edge_urls[index % plan.edge_urls.size()]);
+  loop_.set_timer(*this, join_time_);
+}
+
+void Spectator::finish_record() {
+  record_instant(plan_.window_end_time);
+  const double expected_count =
+      to_seconds(plan_.window_end_time - plan_.window_start_time) * kFramesPerSecond * plan_.ranking_length;
+  const double share = static_cast<double>(checker_.get_frame_count()) / expected_count;
+  record_.longest_gap.add_sample(longest_gap_);
+  if (share >= 0.95) ++record_.counts["served"];
+  if (share < 0.05) ++record_.counts["blank"];
+  if (longest_gap_ <= 500ms) ++record_.counts["without_gap_over_500_ms"];
+  for (const DialedServer& server : client_.list_servers()) {
+    if (share < 0.05) ++record_.counts["blank_error:" + server.last_error];
+  }
+  for (Connection& connection : connections_) connection.client.close();
+}
+
+void Spectator::open_socket(PeerId socket, const std::string& url) {
+  const auto free_connection = std::ranges::find(connections_, PeerId::kNone, &Connection::socket);
+  WebSocketListener& listener = *this;
+  Connection& connection =
+      free_connection != connections_.end() ? *free_connection : connections_.emplace_back(loop_, listener);
+  connection.socket = socket;
+  ++record_.counts["connections"];
+  connection.client.open_connection(
+      {parse_origin(url).value().port, "/api/viewer", plan_.tickets.empty() ? "" : plan_.tickets.at(index_), index_});
+}
+
+void Spectator::close_socket(PeerId socket) {
+  Connection& connection = *std::ranges::find(connections_, socket, &Connection::socket);
+  connection.client.close();
+  connection.socket = PeerId::kNone;
+}
+
+void Spectator::send_message(PeerId socket, ByteSpan message) {
+  if (is_in_window(read_monotonic_clock())) ++record_.sent_message_count;
+  std::ranges::find(connections_, socket, &Connection::socket)->client.send_message(message);
+}
+
+void Spectator::handle_open(WebSocketClient& client) {
+  client_.record_socket_open(read_monotonic_clock(), get_socket(client));
+  handle_timer();
+}
+
+void Spectator::handle_message(WebSocketClient& client, std::shared_ptr<const ByteVector> message) {
+  const TimePoint now = read_monotonic_clock();
+  if (is_in_window(now)) ++record_.received_message_count;
+  client_.receive_message(now, get_socket(client), message);
+  handle_timer();
+}
+
+void Spectator::handle_close(WebSocketClient& client) {
+  client_.record_socket_close(read_monotonic_clock(), get_socket(client));
+  handle_timer();
+}
+
+void Spectator::handle_timer() {
+  const TimePoint now = read_monotonic_clock();
+  ViewerCore* core = client_.get_viewer().get_core();
+  if (core != nullptr && now >= std::min(view_change_time_, switch_time_)) change_view(now, *core);
+  TimePoint next_time = client_.advance(now);
+  if (core != nullptr) {
+    if (poll_events(*core) || next_time <= now) next_time = client_.advance(read_monotonic_clock());
+    next_time = std::min({next_time, view_change_time_, switch_time_});
+  }
+  loop_.set_timer(*this, std::max(next_time, now + 1ms));
+}
+
+PeerId Spectator::get_socket(const WebSocketClient& client) const {
+  return std::ranges::find(connections_, &client, [](const Connection& connection) { return &connection.client; })
+      ->socket;
+}
+
+// Zipf's law: studio N has 1 / (N + 1) of the popularity of studio 0.
+uint16_t Spectator::draw_studio() {
+  while (true) {
+    const auto index = static_cast<uint16_t>(random_.draw_uniform() * plan_.studio_count);
+    if (random_.draw_uniform() * (index + 1) < 1) return index;
+  }
+}
+
+void Spectator::change_view(TimePoint now, ViewerCore& core) {
+  const bool is_first_view = view_change_time_ == kDistantPast;
+  if (is_first_view) {
+    camera_index_ = static_cast<uint16_t>(random_.draw_uniform() * plan_.camera_count);
+    const std::vector<std::string> patterns{"*/*"};
+    if (plan_.has_sound)
+      std::ignore = client_.get_viewer().get_subscriber().set_patterns(now, patterns, DataDeliveryMode::kLive);
+  } else if (now >= switch_time_) {
+    studio_index_ = plan_.studio_count - (studio_index_ == plan_.studio_count - 1 && plan_.studio_count > 1 ? 2 : 1);
+    switch_time_ = kNever;
+  } else if (random_.draw_uniform() < kStudioChangeShare) {
+    studio_index_ = draw_studio();
+  } else {
+    camera_index_ = (camera_index_ + (random_.draw_uniform() < 0.5 ? 1 : plan_.camera_count - 1)) % plan_.camera_count;
+  }
+  std::vector<std::string> ranking;
+  for (int rank = 0; rank < plan_.ranking_length; ++rank) {
+    // The camera in front, and then its neighbours on alternating sides.
+    const int offset = rank % 2 == 0 ? plan_.camera_count - (rank / 2) : (rank + 1) / 2;
+    ranking.push_back("studio" + std::to_string(studio_index_) + "/" +
+                      std::to_string((camera_index_ + offset) % plan_.camera_count));
+  }
+  if (const std::optional<std::string> error = core.set_ranking(now, ranking)) throw std::runtime_error(*error);
+  view_change_time_ = now + from_seconds(to_seconds(plan_.mean_view_time) * (0.5 + random_.draw_uniform()));
+}
+
+bool Spectator::poll_events(ViewerCore& core) {
+  const TimePoint now = read_monotonic_clock();
+  while (const std::optional<ViewerEvent> event = core.poll_event(now)) {
+    checker_.check_event(now, *event);
+    if (event->frames.empty()) continue;
+    if (!instant_time_ && join_time_ >= plan_.burst_start_time) record_.join_time.add_sample(now - join_time_);
+    record_instant(now);
+  }
+  checker_.check_timeouts(now);
+  while (plan_.has_sound && client_.get_viewer().get_subscriber().poll_message(now)) {
+    if (is_in_window(now)) ++record_.sound_message_count;
+  }
+  return core.has_message_to_send();
+}
+
+void Spectator::record_instant(TimePoint now) {
+  const TimePoint gap_start_time = std::max(instant_time_.value_or(kDistantPast), plan_.window_start_time);
+  longest_gap_ = std::max(longest_gap_, std::min(now, plan_.window_end_time) - gap_start_time);
+  instant_time_ = now;
+}
+
+}  // namespace viewcast
