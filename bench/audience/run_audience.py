@@ -36,11 +36,13 @@ FAULT_SIGNALS = {"kill": signal.SIGKILL, "pause": signal.SIGSTOP, "drain": signa
 NCHAN_CONFIGURATION = """
 load_module /usr/lib/nginx/modules/ngx_nchan_module.so;
 daemon off;
+user root;  # Of the user namespace.
 master_process off;
 pid nginx.pid;
 events {{ worker_connections 19000; }}
 http {{
   access_log off;
+  nchan_message_temp_path .;
   client_body_buffer_size 1m;
   client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
   server {{
@@ -203,7 +205,8 @@ def run_viewcast(arguments: argparse.Namespace, processes: Processes) -> Summary
 def main() -> int:
     arguments = parse_arguments()
     if not arguments.in_namespace:
-        os.execvp("unshare", ["unshare", "--map-root-user", "--net", sys.executable, *sys.argv, "--in-namespace"])
+        user_options = ["--map-root-user"] if os.geteuid() != 0 else []  # In a user namespace, perf omits the kernel.
+        os.execvp("unshare", ["unshare", *user_options, "--net", sys.executable, *sys.argv, "--in-namespace"])
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "up"], check=True)
     file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))

@@ -85,10 +85,9 @@ class Show:
 
     def start_show(self) -> None:
         directory = self.processes.directory
-        self.processes.run_command(
-            *"openssl genpkey -algorithm EC -pkeyopt ec_paramgen_curve:P-256 -out shop.key".split()
-        )
-        self.processes.run_command(*"openssl pkey -in shop.key -pubout -out shop.pub".split())
+        curve = ["-algorithm", "EC", "-pkeyopt", "ec_paramgen_curve:P-256"]
+        self.processes.run_command("openssl", "genpkey", *curve, "-out", "shop.key")
+        self.processes.run_command("openssl", "pkey", "-in", "shop.key", "-pubout", "-out", "shop.pub")
         (directory / "space.toml").write_text(self.format_space_file())
         self.processes.run_command(self.viewcast, "bundle", "space.toml")
         for path in sorted(directory.glob("bundles/gateways/*/gateway.toml")):

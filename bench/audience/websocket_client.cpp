@@ -14,7 +14,9 @@ constexpr uint8_t kPongOpcode = 10;
 SSL_CTX* get_tls_context() {
   thread_local const OpenSslPointer<SSL_CTX> context = [] {
     OpenSslPointer<SSL_CTX> result = adopt_object(SSL_CTX_new(TLS_client_method()));
-    SSL_CTX_set_ciphersuites(result.get(), "TLS_AES_128_GCM_SHA256");  // The first choice of Chromium and Firefox.
+    // The cipher and the key share that Chromium and Firefox use with OpenSSL 3.0.
+    SSL_CTX_set_ciphersuites(result.get(), "TLS_AES_128_GCM_SHA256");
+    SSL_CTX_set1_groups_list(result.get(), "X25519");
     SSL_CTX_set_read_ahead(result.get(), 1);
     SSL_CTX_set_default_read_buffer_len(result.get(), 120 << 10);
     SSL_CTX_set_mode(result.get(), SSL_MODE_RELEASE_BUFFERS);

@@ -2,6 +2,7 @@
 
 #include <boost/asio/executor_work_guard.hpp>
 #include <boost/asio/post.hpp>
+#include <optional>
 
 #include "platform/http/event_loop_implementation.h"
 #include "platform/log/log.h"
@@ -13,10 +14,7 @@ void EventLoop::Implementation::run_tasks() {
   while (!stopped()) {
     // An exception destroys its task, and with it the task's reference to a connection.
     try {
-      poll();
-      const TimePoint wait_start_time = read_steady_clock();
-      run_one();
-      idle_time_ += read_steady_clock() - wait_start_time;
+      run_cycle();
     } catch (const std::exception& error) {
       write_log_line("warning: a handler of the HTTP server failed: {}", error.what());
     }
@@ -30,19 +28,29 @@ void EventLoop::Implementation::destroy_tasks() {
 
 void EventLoop::Implementation::post_background_task(Task task) {
   background_tasks_.push_back(std::move(task));
-  if (!std::exchange(is_background_run_posted_, true)) boost::asio::post(*this, [this] { run_background_tasks(); });
 }
 
-void EventLoop::Implementation::run_background_tasks() {
-  is_background_run_posted_ = !background_tasks_.empty();
-  if (!is_background_run_posted_) return;
-  boost::asio::post(*this, [this] { run_background_tasks(); });  // First, because a task may throw.
-  const TimePoint end_time = read_steady_clock() + kBackgroundTimeSlice;
-  while (!background_tasks_.empty() && read_steady_clock() < end_time) {
-    const Task task = std::move(background_tasks_.front());
-    background_tasks_.pop_front();
-    task();
+void EventLoop::Implementation::run_cycle() {
+  std::optional<TimePoint> background_time;
+  while (poll_one() > 0) {
+    if (background_tasks_.empty()) continue;
+    const TimePoint now = read_steady_clock();
+    if (!background_time) background_time = now + kMaxBackgroundDelay;
+    if (now >= *background_time) return run_background_task();
   }
+  const TimePoint idle_start_time = read_steady_clock();
+  if (background_tasks_.empty()) {
+    run_one();
+  } else {
+    run_background_task();
+  }
+  idle_time_ += read_steady_clock() - idle_start_time;
+}
+
+void EventLoop::Implementation::run_background_task() {
+  const Task task = std::move(background_tasks_.front());
+  background_tasks_.pop_front();
+  task();
 }
 
 EventLoop::EventLoop() : implementation_(std::make_unique<Implementation>()) {}

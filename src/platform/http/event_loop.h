@@ -24,8 +24,8 @@ class EventLoop {
 
   // Runs `task` after `delay`. The loop has one timer, so this cancels the previous call's task unless that is due.
   void set_timer(Duration delay, Task task);
-  // The total time for which the loop has waited for events. It includes the first task after each wait, so a task that
-  // an event starts must post any long work.
+  // The total time for which the loop has waited for events, or has used its spare time for handshakes. It includes the
+  // first task after each wait, so a task that an event starts must post any long work.
   [[nodiscard]] Duration get_idle_time() const;
 
   Implementation& get_implementation() { return *implementation_; }

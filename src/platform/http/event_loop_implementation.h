@@ -19,8 +19,8 @@ inline TimePoint read_steady_clock() {
 
 class EventLoop::Implementation : public boost::asio::io_context {
  public:
-  // Background tasks run for this long between two polls of the sockets.
-  static constexpr Duration kBackgroundTimeSlice = 1ms;
+  // While other tasks keep the loop busy, one background task runs after each such time.
+  static constexpr Duration kMaxBackgroundDelay = 3ms;
 
   Implementation() : io_context(/*concurrency_hint=*/1) {}
 
@@ -28,18 +28,19 @@ class EventLoop::Implementation : public boost::asio::io_context {
   void run_tasks();
   // After run_tasks has returned. Destroys the waiting tasks, and with them the connections.
   void destroy_tasks();
-  // For work that may wait, such as a TLS handshake. However many such tasks wait, they delay the others by about
-  // kBackgroundTimeSlice. A connection has at most one, so the connection limit bounds the queue.
+  // For work that may wait, such as a TLS handshake. Such a task runs when no other is ready, so a burst of them takes
+  // only the spare time. A connection has at most one, so the connection limit bounds the queue.
   void post_background_task(Task task);
 
  private:
   friend class EventLoop;
 
-  void run_background_tasks();
+  void run_background_task();
+  // Returns after one background task, or after one wait for events.
+  void run_cycle();
 
   LoopTimer timer_{get_executor()};
   std::deque<Task> background_tasks_;
-  bool is_background_run_posted_ = false;
   Duration idle_time_{};
 };
 
