@@ -235,6 +235,9 @@ internal static unsafe partial class Native
     internal static extern Result viewcast_viewer_get_layout(
         NativeHandle viewer, viewcast_site_layout** sites, nuint* site_count);
     [DllImport(ClientLibrary)]
+    internal static extern Result viewcast_viewer_get_stage_yaw(
+        NativeHandle viewer, byte* site_name, float* yaw_radians);
+    [DllImport(ClientLibrary)]
     internal static extern Result viewcast_viewer_set_layer_limit(
         NativeHandle viewer, byte* stream, nuint max_layer_count);
     [DllImport(ClientLibrary)]

@@ -16,6 +16,8 @@ public sealed unsafe class SiteLayout
 {
     public string SiteName { get; set; } = "";
     public Vector3 Stage { get; set; }
+    /// <summary>See viewcast_viewer_get_stage_yaw. SetLayout ignores it.</summary>
+    public float StageYawRadians { get; set; }
     public CameraLayout[] Cameras { get; set; } = Array.Empty<CameraLayout>();
     public Vector3[] DancerPositions { get; set; } = Array.Empty<Vector3>();
 

@@ -87,7 +87,13 @@ public sealed unsafe class Viewer : IDisposable
         nuint siteCount;
         CheckResult(viewcast_viewer_get_layout(_handle, &sites, &siteCount));
         var layout = new SiteLayout[siteCount];
-        for (int index = 0; index < layout.Length; ++index) layout[index] = SiteLayout.FromNative(sites + index);
+        for (int index = 0; index < layout.Length; ++index)
+        {
+            float yawRadians;
+            CheckResult(viewcast_viewer_get_stage_yaw(_handle, sites[index].site_name, &yawRadians));
+            layout[index] = SiteLayout.FromNative(sites + index);
+            layout[index].StageYawRadians = yawRadians;
+        }
         return layout;
     });
 

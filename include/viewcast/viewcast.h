@@ -365,6 +365,12 @@ VIEWCAST_API viewcast_result viewcast_viewer_set_layout(viewcast_viewer* viewer,
 VIEWCAST_API viewcast_result viewcast_viewer_get_layout(viewcast_viewer* viewer, const viewcast_site_layout** sites,
                                                         size_t* site_count);
 
+/* The rotation of a site's studio about +Y, counter-clockwise from above, in the layout that viewcast_viewer_get_layout
+ * last returned. With the site's `stage`, it places payloads that are relative to the studio. The layout's cameras and
+ * dancers already include it. Returns VIEWCAST_NO_EVENT if that layout lacks the site. */
+VIEWCAST_API viewcast_result viewcast_viewer_get_stage_yaw(viewcast_viewer* viewer, const char* site_name,
+                                                           float* yaw_radians);
+
 /* Requests and delivers at most max_layer_count layers of a stream, in every view from now on; 0 removes the limit.
  * Requires accepts_partial_frames. */
 VIEWCAST_API viewcast_result viewcast_viewer_set_layer_limit(viewcast_viewer* viewer, const char* stream,

@@ -135,6 +135,11 @@ class Viewer {
     detail::check_result(viewcast_viewer_get_layout(get_handle(), &sites, &site_count));
     return {sites, sites + site_count};
   }
+  std::optional<float> get_stage_yaw(const std::string& site_name) {
+    float yaw_radians = 0;
+    const viewcast_result result = viewcast_viewer_get_stage_yaw(get_handle(), site_name.c_str(), &yaw_radians);
+    return detail::check_result(result) ? std::optional(yaw_radians) : std::nullopt;
+  }
   void set_layer_limit(const std::string& stream, size_t max_layer_count) {
     detail::check_result(viewcast_viewer_set_layer_limit(get_handle(), stream.c_str(), max_layer_count));
   }

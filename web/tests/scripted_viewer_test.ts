@@ -42,7 +42,7 @@ function installMocks(): void {
 
 function makeSite(name: string, stage: Position): SiteLayout {
   const optics = { orientation: [0, 0, 0, 1], horizontalFovRadians: 1, verticalFovRadians: 1 } as const;
-  return { name, stage, dancerPositions: [], cameras: [{ stream: `${name}/0`, position: stage, ...optics }] };
+  return { name, stage, stageYawRadians: 0, dancerPositions: [], cameras: [{ stream: `${name}/0`, position: stage, ...optics }] };
 }
 
 function makeDetail(cause: RefusalCause, text: string): RefusalDetail {

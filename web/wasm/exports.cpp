@@ -25,7 +25,7 @@ void VIEWCAST_IMPORT(finishInstant)(double view_id, bool is_deadline_verified, b
 void VIEWCAST_IMPORT(setDetail)(const char* cause, const char* site_name, const char* peer_site_name, double delay_ms,
                                 double delay_limit_ms, double capacity_mbps, uint32_t loss_percent, const char* text);
 void VIEWCAST_IMPORT(finishEvent)(uint32_t type, double view_id, const char* reason);
-void VIEWCAST_IMPORT(addSite)(const char* site_name, const float* stage);
+void VIEWCAST_IMPORT(addSite)(const char* site_name, const float* stage, float stage_yaw_radians);
 void VIEWCAST_IMPORT(addCamera)(uint32_t index, const float* position, const float* orientation,
                                 float horizontal_fov_radians, float vertical_fov_radians);
 void VIEWCAST_IMPORT(addDancer)(const float* position);
@@ -157,6 +157,11 @@ const char* VIEWCAST_EXPORT(setViewpoint)(double now_ms, float x, float y, float
   return store_error(viewer->get_core()->set_viewpoint(to_time_point(now_ms), viewpoint));
 }
 
+// Input: site names, each followed by a zero byte.
+const char* VIEWCAST_EXPORT(setHiddenSites)(double now_ms) {
+  return store_error(viewer->get_core()->set_hidden_sites(to_time_point(now_ms), split_input()));
+}
+
 // Input: the stream's name.
 const char* VIEWCAST_EXPORT(setLayerLimit)(double now_ms, size_t max_layer_count) {
   const std::string name(input.begin(), input.end());
@@ -209,7 +214,7 @@ void VIEWCAST_EXPORT(reportTracks)() {
 // Calls addSite for each site, each followed by addDancer for its dancers and addCamera for its cameras.
 void VIEWCAST_EXPORT(reportLayout)() {
   for (const SiteLayout& site : viewer->get_core()->get_layout().sites) {
-    addSite(site.site_name.c_str(), site.stage.data());
+    addSite(site.site_name.c_str(), site.stage.data(), site.stage_yaw_radians);
     for (const auto& position : site.dancer_positions) addDancer(position.data());
     for (const CameraLayout& camera : site.cameras) {
       addCamera(camera.camera_index, camera.position.data(), camera.orientation.data(), camera.horizontal_fov_radians,

@@ -74,6 +74,7 @@ viewer_set_ranking = _declare_function("viewer_set_ranking", c_int, c_void_p, c_
 viewer_set_pose = _declare_function("viewer_set_pose", c_int, c_void_p, c_void_p)
 viewer_set_layout = _declare_function("viewer_set_layout", c_int, c_void_p, c_void_p, c_size_t)
 viewer_get_layout = _declare_function("viewer_get_layout", c_int, c_void_p, c_void_p, c_void_p)
+viewer_get_stage_yaw = _declare_function("viewer_get_stage_yaw", c_int, c_void_p, c_char_p, c_void_p)
 viewer_set_layer_limit = _declare_function("viewer_set_layer_limit", c_int, c_void_p, c_char_p, c_size_t)
 viewer_request_keyframe = _declare_function("viewer_request_keyframe", c_int, c_void_p, c_char_p, c_size_t)
 viewer_poll = _declare_function("viewer_poll", c_int, c_void_p, c_void_p)

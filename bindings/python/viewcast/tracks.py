@@ -134,9 +134,9 @@ class TrackMessage:
     gap_message_count: int = 0
 
 
-def encode_dancer_positions(positions: Sequence[Vector]) -> bytes:
-    """Returns a payload for a site's track "dancers"."""
-    return b"".join(struct.pack("<3f", *position) for position in positions)
+def encode_dancer_positions(positions: Sequence[Vector], *, is_stage_relative: bool = False) -> bytes:
+    """Returns a payload for a site's track "dancers". Positions that are relative to the stage move with it."""
+    return (b"STG1" if is_stage_relative else b"") + b"".join(struct.pack("<3f", *position) for position in positions)
 
 
 class TrackClient(Client):

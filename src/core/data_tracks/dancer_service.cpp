@@ -19,7 +19,10 @@ void DancerService::receive_packet(const DataPacket& packet) {
   if (sites_.size() == kMaxDataTrackCount && !sites_.contains(packet.track.site)) return;
   Site& site = sites_[packet.track.site];
   if (packet.capture_time > site.capture_time)
-    site = {.capture_time = packet.capture_time, .is_private = packet.is_private, .positions = std::move(*positions)};
+    site = {.capture_time = packet.capture_time,
+            .is_private = packet.is_private,
+            .positions = std::move(*positions),
+            .is_stage_relative = has_stage_dancer_tag(packet.payload)};
   has_received_positions_ = true;
 }
 
@@ -31,7 +34,8 @@ void DancerService::advance(TimePoint now) {
     SpaceDancers dancers;
     for (const auto& [site, entry] : sites_) {
       if (!context_.access->may_send(viewer, site, std::nullopt, entry.capture_time, entry.is_private)) continue;
-      dancers.sites.push_back({.site = site, .positions = entry.positions});
+      dancers.sites.push_back(
+          {.site = site, .positions = entry.positions, .is_stage_relative = entry.is_stage_relative});
     }
     context_.send_state(now, viewer, Topic::kDancerPositions, dancers, false);
   }

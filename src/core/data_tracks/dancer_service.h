@@ -34,6 +34,7 @@ class DancerService {
     TimePoint capture_time = kDistantPast;
     bool is_private = false;
     DancerPositions positions;
+    bool is_stage_relative = false;
   };
 
   GatewayContext& context_;

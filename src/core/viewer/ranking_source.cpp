@@ -5,6 +5,8 @@
 #include <numbers>
 #include <set>
 
+#include "core/view/stage_placement.h"
+
 namespace viewcast {
 namespace {
 
@@ -36,6 +38,7 @@ std::optional<std::string> normalize_site(SiteLayout& site) {
   if (!is_finite(site.stage) || !std::ranges::all_of(site.dancer_positions, is_finite)) {
     return subject + ": stage and dancer_positions must be finite";
   }
+  if (!std::isfinite(site.stage_yaw_radians)) return subject + ": the stage's yaw must be finite";
   std::set<uint16_t> indices;
   for (CameraLayout& camera : site.cameras) {
     const auto describe_camera = [&] { return subject + ": camera_index " + std::to_string(camera.camera_index); };
@@ -131,15 +134,37 @@ std::optional<std::string> RankingSource::set_layout(TimePoint now, SpaceLayout 
     configured_dancers_.push_back(site.dancer_positions);
   }
   apply_live_dancers();
-  ranker_->set_layout(layout_);
+  set_ranker_layout();
   rank_viewpoint(now);
   return std::nullopt;
+}
+
+std::optional<std::string> RankingSource::set_hidden_sites(TimePoint now, std::span<const std::string> site_names) {
+  if (site_names.size() > kMaxLayoutSiteCount) {
+    return "at most " + std::to_string(kMaxLayoutSiteCount) + " sites can be hidden";
+  }
+  std::set<SiteId> sites;
+  for (const std::string& name : site_names) {
+    if (!is_valid_name(name)) return "hidden site " + quote_text(name) + " is not a site's name";
+    sites.insert(make_site_id(name));
+  }
+  hidden_sites_ = std::move(sites);
+  set_ranker_layout();
+  rank_viewpoint(now);
+  return std::nullopt;
+}
+
+void RankingSource::set_ranker_layout() {
+  SpaceLayout visible_layout = layout_;
+  std::erase_if(visible_layout.sites,
+                [this](const SiteLayout& site) { return hidden_sites_.contains(make_site_id(site.site_name)); });
+  ranker_->set_layout(visible_layout);
 }
 
 void RankingSource::set_live_dancers(TimePoint now, const SpaceDancers& dancers) {
   live_dancers_.clear();
   for (const SiteDancers& site : dancers.sites) {
-    if (site.positions.size() <= kMaxLiveDancerCount) live_dancers_[site.site] = site.positions;
+    if (site.positions.size() <= kMaxLiveDancerCount) live_dancers_[site.site] = site;
   }
   for (const SiteLayout* site : apply_live_dancers()) ranker_->update_site(*site);
   rank_viewpoint(now);
@@ -161,9 +186,12 @@ std::vector<const SiteLayout*> RankingSource::apply_live_dancers() {
   for (size_t index = 0; index < layout_.sites.size(); ++index) {
     SiteLayout& site = layout_.sites[index];
     const auto entry = live_dancers_.find(make_site_id(site.site_name));
-    const DancerPositions& positions = entry != live_dancers_.end() ? entry->second : configured_dancers_[index];
+    DancerPositions positions = entry != live_dancers_.end() ? entry->second.positions : configured_dancers_[index];
+    if (entry != live_dancers_.end() && entry->second.is_stage_relative) {
+      for (auto& position : positions) position = place_position(site, position);
+    }
     if (positions == site.dancer_positions) continue;
-    site.dancer_positions = positions;
+    site.dancer_positions = std::move(positions);
     changed_sites.push_back(&site);
   }
   return changed_sites;

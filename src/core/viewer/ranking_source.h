@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 
@@ -31,6 +32,8 @@ class RankingSource {
   std::optional<std::string> set_viewpoint(TimePoint now, Viewpoint viewpoint);
   std::optional<std::string> set_layout(TimePoint now, SpaceLayout layout);
   std::optional<std::string> set_layer_limit(std::string_view stream_name, size_t max_layer_count);
+  // A viewpoint's ranking treats these sites as absent. They need not exist.
+  std::optional<std::string> set_hidden_sites(TimePoint now, std::span<const std::string> site_names);
   // Overrides the dancers of this layout and of later ones. Ignores a site with too many.
   void set_live_dancers(TimePoint now, const SpaceDancers& dancers);
   // Lets a viewpoint's ranking avoid offline streams. Returns whether get_avoided_streams has changed.
@@ -62,13 +65,15 @@ class RankingSource {
 
   // Returns the sites whose dancers have moved.
   std::vector<const SiteLayout*> apply_live_dancers();
+  void set_ranker_layout();
   void rank_viewpoint(TimePoint now);
 
   std::unique_ptr<Ranker> ranker_;
   StreamPredictor predictor_;
   SpaceLayout layout_;                               // With the live dancers.
   std::vector<DancerPositions> configured_dancers_;  // Of each site of layout_.
-  std::map<SiteId, DancerPositions> live_dancers_;
+  std::map<SiteId, SiteDancers> live_dancers_;
+  std::set<SiteId> hidden_sites_;
   std::optional<Viewpoint> viewpoint_;
   std::vector<StreamId> ranking_;
   std::vector<PredictedStream> predicted_;

@@ -388,6 +388,12 @@ std::optional<std::string> ViewerCore::set_layout(TimePoint now, const SpaceLayo
   return std::nullopt;
 }
 
+std::optional<std::string> ViewerCore::set_hidden_sites(TimePoint now, std::span<const std::string> site_names) {
+  auto error = implementation_->source_.set_hidden_sites(implementation_->clamp_time(now), site_names);
+  if (!error) implementation_->update_view();
+  return error;
+}
+
 std::optional<std::string> ViewerCore::set_layer_limit(TimePoint now, std::string_view stream_name,
                                                        size_t max_layer_count) {
   Implementation& self = *implementation_;

@@ -66,6 +66,8 @@ class ViewerCore {
   [[nodiscard]] std::optional<std::string> set_viewpoint(TimePoint now, const Viewpoint& viewpoint);
   // Replaces the layout that the gateway provides, from now on.
   [[nodiscard]] std::optional<std::string> set_layout(TimePoint now, const SpaceLayout& layout);
+  // A viewpoint's ranking omits these sites, and their dancers occlude nobody.
+  [[nodiscard]] std::optional<std::string> set_hidden_sites(TimePoint now, std::span<const std::string> site_names);
   // Requests and delivers at most max_layer_count layers of the stream, in every view from now on; 0 removes the limit.
   // Requires accepts_partial_frames.
   [[nodiscard]] std::optional<std::string> set_layer_limit(TimePoint now, std::string_view stream_name,

@@ -77,9 +77,11 @@ struct SiteLayout {
   std::array<float, 3> stage{};  // The centre of the stage floor.
   std::vector<CameraLayout> cameras;
   std::vector<std::array<float, 3>> dancer_positions;  // On the floor. Empty means one dancer at `stage`.
+  // The studio's rotation about +Y, counter-clockwise from above. `cameras` and `dancer_positions` include it.
+  float stage_yaw_radians = 0;
 
   static auto tie_fields(auto& self) {
-    return std::tie(self.site_name, self.stage, self.cameras, self.dancer_positions);
+    return std::tie(self.site_name, self.stage, self.cameras, self.dancer_positions, self.stage_yaw_radians);
   }
 };
 

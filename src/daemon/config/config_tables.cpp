@@ -11,6 +11,8 @@
 #include "core/wire/grid_messages.h"
 #include "platform/runtime/address_text.h"
 
+#include "core/view/stage_placement.h"
+
 namespace viewcast {
 namespace {
 
@@ -90,6 +92,13 @@ std::vector<IpNetwork> read_networks(const TomlField& table, const char* key) {
   return networks;
 }
 
+PoseOrigin read_pose_origin(const std::optional<TomlField>& field) {
+  if (!field) return PoseOrigin::kSpace;
+  const std::string origin = field->read_string();
+  if (origin != "space" && origin != "stage") field->reject_value("expected space or stage");
+  return origin == "stage" ? PoseOrigin::kStage : PoseOrigin::kSpace;
+}
+
 }  // namespace
 
 SocketAddress FileContext::read_local_address(const TomlField& field) const {
@@ -144,7 +153,7 @@ void check_version(const TomlField& document) {
 void read_site(const TomlField& table, std::vector<std::string_view> further_keys, GatewayFile& file) {
   further_keys.insert(further_keys.begin(),
                       {"name", "gateways", "public_addresses", "uplink_mbps", "downlink_mbps", "uplink_limit_mbps",
-                       "stage", "dancer_positions", "dscp", "starts_off_air", "local_networks"});
+                       "stage", "stage_yaw_deg", "dancer_positions", "dscp", "starts_off_air", "local_networks"});
   table.check_table(further_keys);
   GatewayConfig& config = file.gateway;
   config.layout.site_name = read_name(table.get_field("name"));
@@ -162,6 +171,9 @@ void read_site(const TomlField& table, std::vector<std::string_view> further_key
   config.downlink_capacity = read_rate(table.get_field("downlink_mbps"));
   if (const auto field = table.find_field("uplink_limit_mbps")) config.uplink_limit = read_rate(*field);
   if (const auto field = table.find_field("stage")) config.layout.stage = read_floats<3>(*field);
+  if (const auto field = table.find_field("stage_yaw_deg")) {
+    config.layout.stage_yaw_radians = static_cast<float>(field->read_number(-360, 360) * std::numbers::pi / 180);
+  }
   for (const TomlField& position : read_optional_array(table, "dancer_positions", kMaxDancerCount)) {
     config.layout.dancer_positions.push_back(read_floats<3>(position));
   }
@@ -187,9 +199,14 @@ void read_space(const TomlField& table, GatewayConfig& config) {
   }
 }
 
-void read_cameras(const TomlField& document, std::vector<CameraLayout>& cameras) {
+void read_cameras(const TomlField& document, GatewayFile& file) {
+  std::vector<CameraLayout>& cameras = file.gateway.layout.cameras;
+  PoseOrigin site_origin = PoseOrigin::kSpace;
   for (const TomlField& table : read_optional_array(document, "cameras", kMaxCamerasPerSite)) {
-    table.check_table({"index", "position", "orientation", "horizontal_fov_deg", "vertical_fov_deg"});
+    table.check_table({"index", "relative_to", "position", "orientation", "horizontal_fov_deg", "vertical_fov_deg"});
+    const PoseOrigin origin = read_pose_origin(table.find_field("relative_to"));
+    if (!cameras.empty() && origin != site_origin) table.reject_value("relative_to differs from the first camera's");
+    site_origin = origin;
     const TomlField index_field = table.get_field("index");
     const auto index = static_cast<uint16_t>(index_field.read_integer(0, UINT16_MAX));
     if (std::ranges::count(cameras, index, &CameraLayout::camera_index) > 0) {
@@ -201,6 +218,9 @@ void read_cameras(const TomlField& document, std::vector<CameraLayout>& cameras)
                        .horizontal_fov_radians = read_fov_radians(table.find_field("horizontal_fov_deg"), 90),
                        .vertical_fov_radians = read_fov_radians(table.find_field("vertical_fov_deg"), 60)});
   }
+  if (site_origin == PoseOrigin::kSpace) return;
+  file.stage_relative_layout = file.gateway.layout;
+  file.gateway.layout = place_site(file.gateway.layout);
 }
 
 TimeSourceConfig read_time(const TomlField& table, const FileContext& context) {

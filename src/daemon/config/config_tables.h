@@ -32,7 +32,8 @@ std::vector<std::string> read_addresses(const TomlField& field, size_t min_count
 void check_version(const TomlField& document);
 void read_site(const TomlField& table, std::vector<std::string_view> further_keys, GatewayFile& file);
 void read_space(const TomlField& table, GatewayConfig& config);
-void read_cameras(const TomlField& document, std::vector<CameraLayout>& cameras);
+// Follows read_site, because it places the cameras on the stage.
+void read_cameras(const TomlField& document, GatewayFile& file);
 TimeSourceConfig read_time(const TomlField& table, const FileContext& context);
 HttpConfig read_http(const TomlField& table, const FileContext& context);
 

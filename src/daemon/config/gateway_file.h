@@ -42,6 +42,8 @@ struct GatewayFile {
   TimeSourceConfig time;  // A file without a [time] table has chronyd's default address.
   uint8_t dscp = 0;
   std::filesystem::path state_directory;  // May be empty; see get_state_path.
+  // The layout as the file states it, if its cameras are relative to the stage. gateway.layout is then derived from it.
+  std::optional<SiteLayout> stage_relative_layout;
 };
 
 // Where the gateway that runs `file`, loaded from `file_path`, stores its state of the kind `extension`. The directory
@@ -63,7 +65,9 @@ GatewayFile parse_gateway_file(std::string_view text, const std::filesystem::pat
 void check_reload(const GatewayFile& running_file, const GatewayFile& new_file);
 // Returns TOML that parse_gateway_file accepts.
 std::string format_gateway_file(const GatewayFile& file);
+// What the poses of [[cameras]] tables are relative to.
+enum class PoseOrigin : uint8_t { kSpace, kStage };
 // The [[cameras]] tables alone.
-std::string format_camera_tables(const std::vector<CameraLayout>& cameras);
+std::string format_camera_tables(const std::vector<CameraLayout>& cameras, PoseOrigin origin = PoseOrigin::kSpace);
 
 }  // namespace viewcast

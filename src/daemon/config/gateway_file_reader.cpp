@@ -63,7 +63,7 @@ GatewayFile parse_gateway_file(std::string_view text, const std::filesystem::pat
   const std::optional<TomlField> time_table = document.find_field("time");
   file.time = time_table ? read_time(*time_table, context) : TimeSourceConfig{.chrony_address = kDefaultChronyAddress};
   read_peers(document, file);
-  read_cameras(document, file.gateway.layout.cameras);
+  read_cameras(document, file);
   if (const auto table = document.find_field("http")) file.http = read_http(*table, context);
   return file;
 }

@@ -9,6 +9,14 @@
 namespace viewcast {
 namespace {
 
+float to_degrees(float radians) {
+  return static_cast<float>(radians * 180.0 / std::numbers::pi);
+}
+
+const SiteLayout& get_stated_layout(const GatewayFile& file) {
+  return file.stage_relative_layout ? *file.stage_relative_layout : file.gateway.layout;
+}
+
 void append_site(std::string& text, const GatewayFile& file) {
   const GatewayConfig& config = file.gateway;
   text += "\n[site]\n";
@@ -22,7 +30,8 @@ void append_site(std::string& text, const GatewayFile& file) {
   append_field(text, "local_networks", config.local_networks);
   if (file.dscp != 0) append_field(text, "dscp", int{file.dscp});
   append_field(text, "stage", config.layout.stage);
-  append_field(text, "dancer_positions", config.layout.dancer_positions);
+  if (const float yaw = config.layout.stage_yaw_radians; yaw != 0) append_field(text, "stage_yaw_deg", to_degrees(yaw));
+  append_field(text, "dancer_positions", get_stated_layout(file).dancer_positions);
   text += "\n[space]\n";
   append_field(text, "frames_per_second", config.frames_per_second);
   append_field(text, "deadline_ms", to_milliseconds(config.deadline));
@@ -42,17 +51,14 @@ void append_time(std::string& text, const TimeSourceConfig& time) {
   }
 }
 
-float to_degrees(float radians) {
-  return static_cast<float>(radians * 180.0 / std::numbers::pi);
-}
-
 }  // namespace
 
-std::string format_camera_tables(const std::vector<CameraLayout>& cameras) {
+std::string format_camera_tables(const std::vector<CameraLayout>& cameras, PoseOrigin origin) {
   std::string text;
   for (const CameraLayout& camera : cameras) {
     text += "\n[[cameras]]\n";
     append_field(text, "index", camera.camera_index);
+    if (origin == PoseOrigin::kStage) append_field(text, "relative_to", std::string("stage"));
     append_field(text, "position", camera.position);
     append_field(text, "orientation", camera.orientation);
     append_field(text, "horizontal_fov_deg", to_degrees(camera.horizontal_fov_radians));
@@ -73,7 +79,8 @@ std::string format_gateway_file(const GatewayFile& file) {
   append_site(text, file);
   append_time(text, file.time);
   append_sites(text, "peers", file.addresses.peers);
-  text += format_camera_tables(file.gateway.layout.cameras);
+  text += format_camera_tables(get_stated_layout(file).cameras,
+                               file.stage_relative_layout ? PoseOrigin::kStage : PoseOrigin::kSpace);
   if (file.http) append_http(text, *file.http);
   return text;
 }

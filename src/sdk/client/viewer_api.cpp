@@ -113,6 +113,16 @@ viewcast_result viewcast_viewer_get_layout(viewcast_viewer* viewer, const viewca
   return result == VIEWCAST_OK && *site_count == 0 ? VIEWCAST_NO_EVENT : result;
 }
 
+viewcast_result viewcast_viewer_get_stage_yaw(viewcast_viewer* viewer, const char* site_name, float* yaw_radians) {
+  const SiteLayout* site = nullptr;
+  const viewcast_result result = change_view(viewer, [&](ViewerCore& /*core*/, TimePoint /*now*/) {
+    site = viewer->layout_storage.find_site(&require_argument(site_name, "site_name"));
+    require_argument(yaw_radians, "yaw_radians") = site != nullptr ? site->stage_yaw_radians : 0;
+    return std::optional<std::string>();
+  });
+  return result == VIEWCAST_OK && site == nullptr ? VIEWCAST_NO_EVENT : result;
+}
+
 viewcast_result viewcast_viewer_set_layer_limit(viewcast_viewer* viewer, const char* stream, size_t max_layer_count) {
   return change_view(viewer, [&](ViewerCore& core, TimePoint now) {
     return core.set_layer_limit(now, &require_argument(stream, "stream"), max_layer_count);

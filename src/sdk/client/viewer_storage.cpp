@@ -108,4 +108,10 @@ const viewcast_site_layout* LayoutStorage::store_layout(const SpaceLayout& layou
   return abi_.pack_array(sites_);
 }
 
+const SiteLayout* LayoutStorage::find_site(std::string_view site_name) const {
+  const auto site = std::ranges::find(layout_.sites, make_site_id(site_name),
+                                      [](const SiteLayout& candidate) { return make_site_id(candidate.site_name); });
+  return site == layout_.sites.end() ? nullptr : &*site;
+}
+
 }  // namespace viewcast

@@ -47,6 +47,8 @@ class LayoutStorage {
   explicit LayoutStorage(const CallerAbi& abi) : abi_(abi) {}
 
   const viewcast_site_layout* store_layout(const SpaceLayout& layout);
+  // In the stored layout. Null if it lacks the site.
+  [[nodiscard]] const SiteLayout* find_site(std::string_view site_name) const;
 
  private:
   CallerAbi abi_;

@@ -22,6 +22,7 @@ SiteLayout read_site(const JsonField& field) {
   SiteLayout site{.site_name = field.get_member("name").get_string(),
                   .stage = read_floats<3>(field.get_member("stage"))};
   if (!is_valid_name(site.site_name)) field.get_member("name").reject_value("a site's name");
+  if (const auto yaw = field.find_member("stage_yaw_radians")) site.stage_yaw_radians = read_float(*yaw);
   for (const JsonField& position : field.get_member("dancer_positions").get_elements(0, SIZE_MAX)) {
     site.dancer_positions.push_back(read_floats<3>(position));
   }
@@ -59,6 +60,7 @@ std::string format_layout(const SpaceLayout& layout) {
     }
     entries.push_back({{"name", site.site_name},
                        {"stage", site.stage},
+                       {"stage_yaw_radians", site.stage_yaw_radians},
                        {"cameras", cameras},
                        {"dancer_positions", site.dancer_positions}});
   }

@@ -55,7 +55,7 @@ class SiteReader {
         {"camera_count", "cameras_file", "cameras", "viewers", "tracks", "serves_browsers", "listen", "time", "http"},
         site.file);
     read_machine_tables(table, site.file);
-    read_poses(table, site.file.gateway.layout.cameras);
+    read_poses(table, site.file);
     if (const auto field = table.find_field("serves_browsers")) {
       site.serves_browsers = field->read_boolean();
       if (site.file.http && !site.file.http->viewer_credential_file.empty()) {
@@ -69,21 +69,21 @@ class SiteReader {
   }
 
  private:
-  void read_poses(const TomlField& table, std::vector<CameraLayout>& cameras) const {
+  void read_poses(const TomlField& table, GatewayFile& file) const {
     const std::optional<TomlField> field = table.find_field("cameras_file");
-    if (!field) return read_cameras(table, cameras);
+    if (!field) return read_cameras(table, file);
     if (table.find_field("cameras")) field->reject_value("the site also has [[sites.cameras]]; keep one of the two");
     const std::filesystem::path path = context_.read_path(field);
     try {
       const toml::table root = parse_toml(read_text_(path), path.string());
       const TomlField document(root, "");
       document.check_table({"cameras"});
-      read_cameras(document, cameras);
+      read_cameras(document, file);
     } catch (const InputError& error) {
       field->reject_value(error.what());
     }
     // An import that fails leaves the target of its redirection empty.
-    if (cameras.empty()) field->reject_value("the file has no [[cameras]] table");
+    if (file.gateway.layout.cameras.empty()) field->reject_value("the file has no [[cameras]] table");
   }
 
   void check_against_earlier_sites(const TomlField& table, const SiteDescription& site) {

@@ -131,6 +131,20 @@ TEST_F(DataTrackServiceTest, DancerPositionsOutlastMalformedPayloadsAndThenExpir
   EXPECT_TRUE(get_sites().empty());
 }
 
+TEST_F(DataTrackServiceTest, OnlyTaggedDancerPositionsAreRelativeToTheStage) {
+  viewer_.transport.set_state(viewer_.get_time(), viewer_.gateway, Topic::kLayoutRequest, std::array<uint8_t, 1>{1});
+  const auto get_site = [this] {
+    return viewer_.find_message<SpaceDancers>(Topic::kDancerPositions).value().sites.at(0);
+  };
+  send_packets(publisher_, track_, {'S', 'T', 'G', '1', 0, 0, 0x20, 0x40, 0, 0, 0, 0, 0, 0, 0x80, 0xBF});
+  network_.run_for(200ms);
+  EXPECT_TRUE(get_site().is_stage_relative);
+  EXPECT_EQ(get_site().positions, (DancerPositions{{2.5, 0, -1}}));
+  send_packets(publisher_, track_, {'S', 'T', 'G', '1', 0, 0, 0, 0, 0, 0, 0, 0});
+  network_.run_for(200ms);
+  EXPECT_FALSE(get_site().is_stage_relative);
+}
+
 TEST_F(DataTrackServiceTest, TheCatalogStatesThePublishersEpoch) {
   EXPECT_EQ(viewer_.find_message<DataCatalog>(Topic::kDataCatalog).value().routes.at(0).descriptor.epoch, 0);
 }

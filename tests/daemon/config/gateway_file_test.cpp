@@ -103,6 +103,46 @@ TEST(GatewayFileTest, WrittenFileReadsBack) {
   EXPECT_EQ(copy.http->site_urls, file.http->site_urls);
 }
 
+std::string make_stage_file(const std::string& origin_field, const std::string& further_cameras = "") {
+  return R"(gateway = {listen = "[::]:7400", credential = "/a.pem"}
+            cameras = [{index = 0, position = [0, 1, 2], orientation = [0, 0, 0, 1])" +
+         origin_field + "}" + further_cameras + R"(]
+            [site]
+            name = "a"
+            uplink_mbps = 1
+            downlink_mbps = 1
+            stage = [10, 0.5, 0]
+            stage_yaw_deg = 90
+            dancer_positions = [[1, 0, 0]])";
+}
+
+TEST(GatewayFileTest, PlacesStageRelativeCamerasAndWritesThemAsStated) {
+  const std::string text = format_gateway_file(parse_text(make_stage_file(", relative_to = 'stage'")));
+  const auto is_near = [](const std::vector<float>& values) {
+    return testing::Pointwise(testing::FloatNear(1e-5F), values);
+  };
+  const GatewayFile file = parse_text(text);
+  EXPECT_THAT(file.gateway.layout.cameras.at(0).position, is_near({12, 1.5, 0}));
+  EXPECT_THAT(file.gateway.layout.cameras.at(0).orientation, is_near({0, 0.707107F, 0, 0.707107F}));
+  EXPECT_THAT(file.gateway.layout.dancer_positions.at(0), is_near({10, 0.5, -1}));
+  EXPECT_THAT(file.stage_relative_layout.value().cameras.at(0).position, is_near({0, 1, 2}));
+  EXPECT_EQ(format_gateway_file(file), text);
+}
+
+TEST(GatewayFileTest, CamerasWithoutAnOriginStayInTheSharedSpace) {
+  const SiteLayout layout = parse_text(format_gateway_file(parse_text(make_stage_file("")))).gateway.layout;
+  EXPECT_THAT(layout.cameras.at(0).position, testing::ElementsAre(0, 1, 2));
+  EXPECT_THAT(layout.dancer_positions.at(0), testing::ElementsAre(1, 0, 0));
+}
+
+TEST(GatewayFileTest, RejectsUnknownAndMixedPoseOrigins) {
+  EXPECT_THAT([] { parse_text(make_stage_file(", relative_to = 'room'")); },
+              ThrowsMessage<InputError>(HasSubstr("expected space or stage")));
+  const std::string second_camera = ", {index = 1, position = [0, 1, 2], orientation = [0, 0, 0, 1]}";
+  EXPECT_THAT([&] { parse_text(make_stage_file(", relative_to = 'stage'", second_camera)); },
+              ThrowsMessage<InputError>(HasSubstr("relative_to differs from the first camera's")));
+}
+
 TEST(GatewayFileTest, ByteOrderMarkAndCarriageReturnsChangeNothing) {
   const std::string text = read_manual_example();
   EXPECT_EQ(format_gateway_file(parse_text("\xEF\xBB\xBF" + std::regex_replace(text, std::regex("\n"), " \r\n\r\n"))),

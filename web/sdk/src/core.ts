@@ -32,6 +32,7 @@ interface CoreExports {
   advance(nowMs: number): number;
   setRanking(nowMs: number): Pointer;
   setViewpoint(nowMs: number, ...values: number[]): Pointer;
+  setHiddenSites(nowMs: number): Pointer;
   setLayerLimit(nowMs: number, maxLayerCount: number): Pointer;
   pollEvent(nowMs: number): void;
   setSubscriptions(nowMs: number, isReliable: number): Pointer;
@@ -138,6 +139,11 @@ export class Core {
     );
   }
 
+  setHiddenSites(siteNames: readonly string[]): void {
+    this.#writeNames("site", siteNames);
+    this.#throwIfError(this.exports.setHiddenSites(performance.now()));
+  }
+
   setLayerLimit(stream: string, maxLayerCount: number): void {
     this.#writeInput(new TextEncoder().encode(stream));
     this.#throwIfError(this.exports.setLayerLimit(performance.now(), checkRange("maxLayerCount", maxLayerCount)));
@@ -189,10 +195,11 @@ export class Core {
       addStream: addString,
       ...this.#createEventImports(),
       ...this.#createTrackImports(),
-      addSite: (name: Pointer, stage: Pointer) =>
+      addSite: (name: Pointer, stage: Pointer, stageYawRadians: number) =>
         this.#sites.push({
           name: this.#readString(name),
           stage: this.#readFloats(stage, 3),
+          stageYawRadians,
           cameras: [],
           dancerPositions: [],
         }),

@@ -163,6 +163,8 @@ export interface SiteLayout {
   name: string;
   /** The centre of the stage floor. */
   stage: Position;
+  /** The studio's rotation about +Y, counter-clockwise from above. `cameras` and `dancerPositions` include it. */
+  stageYawRadians: number;
   cameras: CameraLayout[];
   /** On the floor, and live if the site publishes them. Without any, one dancer stands at `stage`. */
   dancerPositions: Position[];

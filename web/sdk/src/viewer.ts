@@ -65,6 +65,12 @@ export class Viewer {
     queueMicrotask(() => this.#deliverEvents());
   }
 
+  /** `setViewpoint` ranks no stream of these sites from now on. Throws a RangeError that names an invalid entry. */
+  setHiddenSites(siteNames: readonly string[]): void {
+    this.#core.setHiddenSites(siteNames);
+    queueMicrotask(() => this.#deliverEvents());
+  }
+
   /** Limits the layers of `stream` in every view from now on; 0 removes the limit. Requires `acceptsPartialFrames`. */
   setLayerLimit(stream: string, maxLayerCount: number): void {
     this.#core.setLayerLimit(stream, maxLayerCount);
