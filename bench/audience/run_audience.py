@@ -42,9 +42,7 @@ pid nginx.pid;
 events {{ worker_connections 19000; }}
 http {{
   access_log off;
-  nchan_message_temp_path .;
   client_body_buffer_size 1m;
-  client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
   server {{
     listen 127.0.0.1:{port} ssl backlog=4096;
     ssl_certificate server.pem;
@@ -114,6 +112,7 @@ def add_efficiency(summary: Summary, cpu_seconds: float, window_s: float) -> Non
 
 def run_nchan(arguments: argparse.Namespace, processes: Processes) -> Summary:
     (processes.directory / "nginx.conf").write_text(NCHAN_CONFIGURATION.format(port=FIRST_EDGE_HTTP_PORT))
+    processes.run_command("mount", "-t", "tmpfs", "tmpfs", "/var/lib/nginx")  # Only in this mount namespace.
     command = ["/usr/sbin/nginx", "-p", processes.directory, "-c", "nginx.conf", "-e", "stderr"]
     nginx = processes.start_process("nginx", arguments.edge_cores[0], *command)
     time.sleep(1)
@@ -206,7 +205,9 @@ def main() -> int:
     arguments = parse_arguments()
     if not arguments.in_namespace:
         user_options = ["--map-root-user"] if os.geteuid() != 0 else []  # In a user namespace, perf omits the kernel.
-        os.execvp("unshare", ["unshare", *user_options, "--net", sys.executable, *sys.argv, "--in-namespace"])
+        os.execvp(
+            "unshare", ["unshare", *user_options, "--net", "--mount", sys.executable, *sys.argv, "--in-namespace"]
+        )
     subprocess.run(["ip", "link", "set", "lo", "mtu", "1500", "up"], check=True)
     file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))

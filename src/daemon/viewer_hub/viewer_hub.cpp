@@ -9,6 +9,9 @@
 namespace viewcast {
 namespace {
 
+// Setting the kernel's timer costs as much as serving a viewer, so nearby timeouts share one.
+using TimerResolution = std::chrono::duration<int64_t, std::ratio<1, 500>>;
+
 // The upper half of the range, so that no id equals one that a Transport of the process gives to a datagram session.
 PeerId allocate_session_id() {
   using Number = std::underlying_type_t<PeerId>;
@@ -223,6 +226,8 @@ void ViewerHub::serve_ready_sessions() {
 
 // A timer that fires too early costs only an empty turn, so it is never moved to a later time.
 void ViewerHub::set_timer(TimePoint now, TimePoint time) {
+  if (time <= now) return request_turn();
+  time = std::chrono::ceil<TimerResolution>(std::min(time, now + kLoadInterval));
   if (time >= timer_time_) return;
   timer_time_ = time;
   loop_.set_timer(time - now, [this] {

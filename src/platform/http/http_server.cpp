@@ -38,14 +38,7 @@ std::optional<asio::ssl::context> load_tls_context(const HttpServerConfig& confi
   if (config.tls_certificate_file.empty()) return std::nullopt;
   asio::ssl::context context(asio::ssl::context::tls_server);
   SSL_CTX_set_min_proto_version(context.native_handle(), TLS1_2_VERSION);
-  // AES-128 takes the least CPU time. A client that lists ChaCha20 first has no AES instructions, and gets ChaCha20.
-  SSL_CTX_set_ciphersuites(context.native_handle(),
-                           "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
-  SSL_CTX_set_options(context.native_handle(),
-                      SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA | SSL_OP_NO_RENEGOTIATION);
-  // A connection then holds no record buffers between two calls, and all reuse the same cached memory.
-  SSL_CTX_set_mode(context.native_handle(), SSL_MODE_RELEASE_BUFFERS);
-  SSL_CTX_set_num_tickets(context.native_handle(), 1);
+  ServerSocket::prepare_context(context.native_handle());
   // Without a callback, OpenSSL prompts on the terminal for the passphrase of an encrypted key.
   context.set_password_callback([](size_t /*max_size*/, auto /*purpose*/) { return std::string(); });
   beast::error_code error;

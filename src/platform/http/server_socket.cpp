@@ -2,6 +2,7 @@
 
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <cstring>
 
 namespace viewcast {
@@ -10,24 +11,37 @@ namespace {
 constexpr size_t kMaxRecordSize = SSL3_RT_MAX_PLAIN_LENGTH;
 
 // The bytes of the current write, as they go to the kernel. It is empty between two writes.
-ByteVector& get_output_buffer() {
-  thread_local ByteVector buffer;
+struct OutputBuffer {
+  ByteVector storage;  // It never shrinks, so no write has to initialize it.
+  size_t size = 0;
+
+  MutableByteSpan reserve_bytes(size_t count) {
+    if (storage.size() < size + count) storage.resize(size + count);
+    return MutableByteSpan(storage).subspan(size, count);
+  }
+};
+
+OutputBuffer& get_output_buffer() {
+  thread_local OutputBuffer buffer;
   return buffer;
 }
 
 void append_output(ByteSpan bytes) {
-  ByteVector& buffer = get_output_buffer();
-  buffer.insert(buffer.end(), bytes.begin(), bytes.end());
+  OutputBuffer& buffer = get_output_buffer();
+  std::ranges::copy(bytes, buffer.reserve_bytes(bytes.size()).begin());
+  buffer.size += bytes.size();
 }
 
 }  // namespace
 
-// OpenSSL reads from input_, and writes to the thread's output buffer.
+// OpenSSL reads from input_, and writes to the thread's output buffer. Once a RecordWriter has the key, OpenSSL's
+// records would repeat its nonces, so they are discarded.
 BIO_METHOD* ServerSocket::create_bio_method() {
   BIO_METHOD* method = BIO_meth_new(BIO_TYPE_SOURCE_SINK, "ServerSocket");
   check_openssl(method != nullptr);
-  BIO_meth_set_write(method, [](BIO* /*bio*/, const char* data, int size) {
-    append_output({reinterpret_cast<const uint8_t*>(data), static_cast<size_t>(size)});
+  BIO_meth_set_write(method, [](BIO* bio, const char* data, int size) {
+    if (!static_cast<ServerSocket*>(BIO_get_data(bio))->record_writer_)
+      append_output({reinterpret_cast<const uint8_t*>(data), static_cast<size_t>(size)});
     return size;
   });
   BIO_meth_set_read(method, [](BIO* bio, char* data, int capacity) {
@@ -46,6 +60,31 @@ BIO_METHOD* ServerSocket::create_bio_method() {
     return command == BIO_CTRL_FLUSH ? 1L : 0L;
   });
   return method;
+}
+
+void ServerSocket::prepare_context(SSL_CTX* tls_context) {
+  // AES-128 takes the least CPU time. A client that lists ChaCha20 first has no AES instructions, and gets ChaCha20.
+  SSL_CTX_set_ciphersuites(tls_context, "TLS_AES_128_GCM_SHA256:TLS_AES_256_GCM_SHA384:TLS_CHACHA20_POLY1305_SHA256");
+  SSL_CTX_set_options(tls_context,
+                      SSL_OP_CIPHER_SERVER_PREFERENCE | SSL_OP_PRIORITIZE_CHACHA | SSL_OP_NO_RENEGOTIATION);
+  // A connection then holds no record buffers between two calls, and all reuse the same cached memory.
+  SSL_CTX_set_mode(tls_context, SSL_MODE_RELEASE_BUFFERS);
+  // OpenSSL would send a session ticket with the RecordWriter's key.
+  SSL_CTX_set_num_tickets(tls_context, 0);
+  // The key log is OpenSSL's only interface to a traffic secret. Its line ends with the secret in hexadecimal.
+  SSL_CTX_set_keylog_callback(tls_context, [](const SSL* tls, const char* line) {
+    if (!std::string_view(line).starts_with("SERVER_TRAFFIC_SECRET_0 ") ||
+        SSL_CIPHER_get_id(SSL_get_pending_cipher(tls)) != TLS1_3_CK_AES_128_GCM_SHA256) {
+      return;
+    }
+    std::optional<RecordWriter::Secret>& secret =
+        static_cast<ServerSocket*>(BIO_get_data(SSL_get_rbio(tls)))->traffic_secret_;
+    size_t size = 0;
+    if (OPENSSL_hexstr2buf_ex(secret.emplace().data(), sizeof(RecordWriter::Secret), &size, std::strrchr(line, ' ') + 1,
+                              '\0') != 1) {
+      secret.reset();
+    }
+  });
 }
 
 ServerSocket::ServerSocket(EventLoop::Implementation& loop, TcpSocket socket, SSL_CTX* tls_context)
@@ -75,7 +114,13 @@ void ServerSocket::continue_handshake(const std::function<void()>& on_success) {
   if (!socket_.is_open()) return;
   const int status = SSL_get_error(tls_.get(), SSL_do_handshake(tls_.get()));
   ERR_clear_error();
+  // The last step sends nothing. If it did, it would have used the key, so OpenSSL would have to keep that.
+  const bool is_key_unused = get_output_buffer().size == 0;
   send_output();
+  if (status == SSL_ERROR_NONE && traffic_secret_) {
+    if (is_key_unused) record_writer_.emplace(*traffic_secret_);
+    OPENSSL_cleanse(traffic_secret_->data(), traffic_secret_->size());
+  }
   if (status == SSL_ERROR_NONE) on_success();
   if (status == SSL_ERROR_WANT_READ) start_handshake(on_success);
 }
@@ -84,6 +129,12 @@ std::optional<size_t> ServerSocket::decrypt_input(boost::asio::mutable_buffer bu
   size_t size = 0;
   const bool has_failed =
       SSL_read_ex(tls_.get(), buffer.data(), buffer.size(), &size) != 1 && !SSL_want_read(tls_.get());
+  if (record_writer_ && SSL_get_key_update_type(tls_.get()) != SSL_KEY_UPDATE_NONE) {
+    record_writer_->request_key_update();
+    // OpenSSL's own answer clears the client's request.
+    if (SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) == 1) SSL_do_handshake(tls_.get());
+    ERR_clear_error();
+  }
   if (has_failed) ERR_clear_error();
   send_output();  // Such as an alert.
   return has_failed ? std::nullopt : std::optional(size);
@@ -94,14 +145,24 @@ void ServerSocket::write_bytes(ByteSpan header, std::span<const ByteSpan> parts)
   if (!tls_) {
     append_output(header);
     for (const ByteSpan part : parts) append_output(part);
-  } else if (!encrypt_parts(header, parts)) {
+  } else if (record_writer_) {
+    write_records(RecordWriter::ContentType::kApplicationData, header, parts);
+  } else if (!encrypt_with_openssl(header, parts)) {
     ERR_clear_error();
     close();
   }
   send_output();
 }
 
-bool ServerSocket::encrypt_parts(ByteSpan header, std::span<const ByteSpan> parts) {
+void ServerSocket::write_records(RecordWriter::ContentType type, ByteSpan header, std::span<const ByteSpan> parts) {
+  size_t size = header.size();
+  for (const ByteSpan part : parts) size += part.size();
+  OutputBuffer& output = get_output_buffer();
+  output.size += record_writer_.value().write_records(type, header, parts,
+                                                      output.reserve_bytes(RecordWriter::get_max_output_size(size)));
+}
+
+bool ServerSocket::encrypt_with_openssl(ByteSpan header, std::span<const ByteSpan> parts) {
   thread_local std::array<uint8_t, kMaxRecordSize> record;
   size_t record_size = 0;
   const auto encrypt_bytes = [this](ByteSpan bytes) {
@@ -125,18 +186,22 @@ bool ServerSocket::encrypt_parts(ByteSpan header, std::span<const ByteSpan> part
 
 void ServerSocket::send_close_notify() {
   if (!tls_) return;
-  SSL_shutdown(tls_.get());
-  ERR_clear_error();
+  if (record_writer_) {
+    write_records(RecordWriter::ContentType::kAlert, std::array<uint8_t, 2>{SSL3_AL_WARNING, SSL_AD_CLOSE_NOTIFY}, {});
+  } else {
+    SSL_shutdown(tls_.get());
+    ERR_clear_error();
+  }
   send_output();
 }
 
 void ServerSocket::send_output() {
-  ByteVector& output = get_output_buffer();
+  OutputBuffer& buffer = get_output_buffer();
+  const ByteSpan output = ByteSpan(buffer.storage).first(std::exchange(buffer.size, 0));
   if (output.empty()) return;
   const bool was_waiting = has_unsent_bytes();
-  const ByteSpan rest = ByteSpan(output).subspan(was_waiting ? 0 : send_bytes(output));
+  const ByteSpan rest = output.subspan(was_waiting ? 0 : send_bytes(output));
   if (socket_.is_open()) unsent_bytes_.insert(unsent_bytes_.end(), rest.begin(), rest.end());
-  output.clear();
   if (!was_waiting && has_unsent_bytes()) resume_sending();
 }
 

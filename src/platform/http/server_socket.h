@@ -2,7 +2,8 @@
 //
 // A write never waits and keeps no reference to its arguments. It packs all parts into full TLS records, in a buffer
 // that the thread's connections share, and passes them to the kernel in one system call. Only the bytes that the kernel
-// refuses are copied into the connection's own buffer. Asio's SSL stream instead sends each record by itself.
+// refuses are copied into the connection's own buffer. OpenSSL runs the handshake and decrypts. A RecordWriter
+// encrypts if it supports the negotiated cipher, and OpenSSL otherwise.
 //
 // The class is also an AsyncStream, on which Beast parses requests and WebSocket frames.
 #pragma once
@@ -17,6 +18,7 @@
 
 #include "core/base/bytes.h"
 #include "platform/http/event_loop_implementation.h"
+#include "platform/http/record_writer.h"
 #include "platform/security/openssl_objects.h"
 
 namespace viewcast {
@@ -29,6 +31,8 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
   using executor_type = LoopExecutor;  // NOLINT(readability-identifier-naming): Asio requires the name.
   using ErrorCode = boost::system::error_code;
 
+  // Call it once for each context that sockets use.
+  static void prepare_context(SSL_CTX* tls_context);
   // `tls_context` is null for plain TCP.
   ServerSocket(EventLoop::Implementation& loop, TcpSocket socket, SSL_CTX* tls_context);
 
@@ -110,7 +114,8 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
   // Returns 0 if OpenSSL needs more input, and nothing if the stream has ended or is invalid.
   std::optional<size_t> decrypt_input(boost::asio::mutable_buffer buffer);
   void continue_handshake(const std::function<void()>& on_success);
-  bool encrypt_parts(ByteSpan header, std::span<const ByteSpan> parts);
+  void write_records(RecordWriter::ContentType type, ByteSpan header, std::span<const ByteSpan> parts);
+  bool encrypt_with_openssl(ByteSpan header, std::span<const ByteSpan> parts);
   void send_close_notify();
   // Sends and empties the thread's output buffer.
   void send_output();
@@ -121,6 +126,8 @@ class ServerSocket : public std::enable_shared_from_this<ServerSocket> {
   EventLoop::Implementation& loop_;
   TcpSocket socket_;
   std::unique_ptr<SSL, OpenSslDeleter> tls_;
+  std::optional<RecordWriter> record_writer_;
+  std::optional<RecordWriter::Secret> traffic_secret_;  // For record_writer_. It is erased after the handshake.
   LoopTimer sent_signal_;    // Never expires. It is cancelled when unsent_bytes_ becomes empty.
   ByteVector unsent_bytes_;  // One message and the control frames after it, because writers wait while it is not empty.
   size_t sent_prefix_size_ = 0;  // Of unsent_bytes_.

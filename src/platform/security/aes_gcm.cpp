@@ -31,6 +31,24 @@ class OpenSslAesGcm final : public AesGcm {
     return finish_packet(packet);
   }
 
+  void encrypt_parts(const Nonce& nonce, ByteSpan associated_data, std::span<const ByteSpan> parts,
+                     MutableByteSpan output) override {
+    const OpenSslGuard guard;
+    const auto add_bytes = [this](uint8_t* destination, ByteSpan bytes) {
+      int size = 0;
+      check_openssl(
+          EVP_EncryptUpdate(context_.get(), destination, &size, bytes.data(), static_cast<int>(bytes.size())) == 1);
+    };
+    check_openssl(EVP_EncryptInit_ex(context_.get(), nullptr, nullptr, nullptr, nonce.data()) == 1);
+    add_bytes(nullptr, associated_data);
+    for (const ByteSpan part : parts) {
+      add_bytes(output.data(), part);
+      output = output.subspan(part.size());
+    }
+    check_openssl(finish_packet(output));
+    transfer_tag(EVP_CTRL_AEAD_GET_TAG, output);
+  }
+
  private:
   void transform_text(const Nonce& nonce, MutableByteSpan packet, bool is_encrypting) {
     int size = static_cast<int>(packet.size() - kAuthenticationTagSize);
@@ -58,6 +76,9 @@ struct GcmFunctions {
   aes_gcm_pre_t expand_key;
   aes_gcm_enc_dec_t encrypt;
   aes_gcm_enc_dec_t decrypt;
+  aes_gcm_init_t start_message;
+  aes_gcm_enc_dec_update_t encrypt_part;
+  aes_gcm_enc_dec_finalize_t finish_encryption;
 };
 
 GcmFunctions select_gcm_functions() {
@@ -74,7 +95,8 @@ GcmFunctions select_gcm_functions() {
   if (const int status = imb_get_errno(manager.get()); status != 0) {
     throw std::runtime_error(std::string("ipsec-mb: ") + imb_get_strerror(status));
   }
-  return {manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
+  return {manager->gcm128_pre,  manager->gcm128_enc,        manager->gcm128_dec,
+          manager->gcm128_init, manager->gcm128_enc_update, manager->gcm128_enc_finalize};
 }
 
 class VectorAesGcm final : public AesGcm {
@@ -94,6 +116,17 @@ class VectorAesGcm final : public AesGcm {
     std::array<uint8_t, kAuthenticationTagSize> tag{};
     transform_text(functions_.decrypt, nonce, packet, tag.data());
     return CRYPTO_memcmp(tag.data(), packet.last(tag.size()).data(), tag.size()) == 0;
+  }
+
+  void encrypt_parts(const Nonce& nonce, ByteSpan associated_data, std::span<const ByteSpan> parts,
+                     MutableByteSpan output) override {
+    gcm_context_data context;
+    functions_.start_message(&expanded_key_, &context, nonce.data(), associated_data.data(), associated_data.size());
+    for (const ByteSpan part : parts) {
+      functions_.encrypt_part(&expanded_key_, &context, output.data(), part.data(), part.size());
+      output = output.subspan(part.size());
+    }
+    functions_.finish_encryption(&expanded_key_, &context, output.data(), kAuthenticationTagSize);
   }
 
  private:

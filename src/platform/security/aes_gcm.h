@@ -1,4 +1,4 @@
-// AES-128-GCM in place, with a 96-bit nonce, a 128-bit tag and no associated data.
+// AES-128-GCM with a 96-bit nonce and a 128-bit tag.
 #pragma once
 
 #include <array>
@@ -14,9 +14,12 @@ class AesGcm {
   using Nonce = std::array<uint8_t, 16>;  // The last 4 bytes are padding.
 
   virtual ~AesGcm() = default;
-  // In both, the last 16 bytes of `packet` are the tag.
+  // Both work in place, without associated data. The last 16 bytes of `packet` are the tag.
   virtual void encrypt_packet(const Nonce& nonce, MutableByteSpan packet) = 0;
   virtual bool decrypt_packet(const Nonce& nonce, MutableByteSpan packet) = 0;
+  // Encrypts the concatenation of `parts`. `output` has its size plus 16 bytes for the tag, and overlaps no part.
+  virtual void encrypt_parts(const Nonce& nonce, ByteSpan associated_data, std::span<const ByteSpan> parts,
+                             MutableByteSpan output) = 0;
 };
 
 // Uses ipsec-mb on x86-64 CPUs with AES instructions, and create_portable_aes_gcm on others.

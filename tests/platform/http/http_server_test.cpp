@@ -118,7 +118,13 @@ class RawConnection {
 
 class TlsWebSocket {
  public:
-  explicit TlsWebSocket(const HttpServer& server) : connection_(server) {
+  explicit TlsWebSocket(const HttpServer& server, const std::string& cipher) : connection_(server) {
+    if (cipher.starts_with("TLS_")) {
+      SSL_set_ciphersuites(tls_.get(), cipher.c_str());
+    } else {
+      SSL_set_max_proto_version(tls_.get(), TLS1_2_VERSION);
+      SSL_set_cipher_list(tls_.get(), cipher.c_str());
+    }
     SSL_set_fd(tls_.get(), connection_.get_descriptor());
     EXPECT_EQ(SSL_connect(tls_.get()), 1);
     const std::string request = std::string(kUpgradeRequest) + "\r\n";
@@ -126,6 +132,7 @@ class TlsWebSocket {
     EXPECT_THAT(read_record(), StartsWith("HTTP/1.1 101"));
   }
 
+  SSL* get_tls() { return tls_.get(); }
   // The plaintext of the next TLS record. Empty at the end of the stream.
   std::string read_record() {
     std::string record(size_t{1} << 15, '\0');
@@ -358,14 +365,41 @@ TEST_F(HttpServerTest, SendsGatheredMessagesInFullTlsRecordsToAClientThatReadsLa
   GatherApplication application;
   for (const auto& [size, header] : sizes_and_headers) application.message_sizes.push_back(size);
   const HttpServer server(make_tls_config("server"), application);
-  TlsWebSocket client(server);
-  std::this_thread::sleep_for(100ms);
-  for (auto [size, expected] : sizes_and_headers) {
-    for (size_t index = 0; index < size; ++index) expected += static_cast<char>(index % 251);
-    for (size_t offset = 0; offset < expected.size(); offset += SSL3_RT_MAX_PLAIN_LENGTH) {
-      ASSERT_TRUE(client.read_record() == expected.substr(offset, SSL3_RT_MAX_PLAIN_LENGTH)) << size << " " << offset;
+  for (const char* cipher :
+       {"TLS_AES_128_GCM_SHA256", "TLS_CHACHA20_POLY1305_SHA256", "ECDHE-ECDSA-AES128-GCM-SHA256"}) {
+    TlsWebSocket client(server, cipher);
+    std::this_thread::sleep_for(100ms);
+    for (auto [size, expected] : sizes_and_headers) {
+      for (size_t index = 0; index < size; ++index) expected += static_cast<char>(index % 251);
+      for (size_t offset = 0; offset < expected.size(); offset += SSL3_RT_MAX_PLAIN_LENGTH) {
+        ASSERT_TRUE(client.read_record() == expected.substr(offset, SSL3_RT_MAX_PLAIN_LENGTH))
+            << cipher << " " << size << " " << offset;
+      }
     }
   }
+}
+
+TEST_F(HttpServerTest, AnswersEachKeyUpdateOnceAndEndsWithCloseNotify) {
+  GatherApplication application;
+  const HttpServer server(make_tls_config("server"), application);
+  TlsWebSocket client(server, "TLS_AES_128_GCM_SHA256");
+  int update_count = 0;
+  SSL_set_msg_callback_arg(client.get_tls(), &update_count);
+  SSL_set_msg_callback(
+      client.get_tls(), [](int is_sent, int, int type, const void* message, size_t, SSL*, void* count) {
+        if (is_sent == 0 && type == SSL3_RT_HANDSHAKE && *static_cast<const uint8_t*>(message) == SSL3_MT_KEY_UPDATE)
+          ++*static_cast<int*>(count);
+      });
+  for (int index = 0; index < 6; ++index) {
+    if (index % 2 == 0) SSL_key_update(client.get_tls(), SSL_KEY_UPDATE_REQUESTED);
+    SSL_write(client.get_tls(), "\x89\x82\0\0\0\0hi", 8);  // A ping.
+    EXPECT_EQ(client.read_record(), "\x8A\x02hi");
+    EXPECT_EQ(update_count, (index / 2) + 1);
+  }
+  SSL_write(client.get_tls(), "\x88\x82\0\0\0\0\x03\xE8", 8);  // A close frame.
+  EXPECT_EQ(client.read_record(), "\x88\x02\x03\xE8");
+  EXPECT_EQ(client.read_record(), "");
+  EXPECT_EQ(SSL_get_shutdown(client.get_tls()), SSL_RECEIVED_SHUTDOWN);
 }
 
 TEST_F(HttpServerTest, GivesEachConnectionToTheLoopWithTheFewest) {

@@ -54,5 +54,30 @@ TEST(GcmPacketCipherTest, PacketOpensOnlyAtThePeerAndUnderItsOwnNumber) {
   EXPECT_TRUE(can_open(*receiver, 5));
 }
 
+TEST(AesGcm, BothImplementationsEncryptUnevenPartsLikeTheirConcatenation) {
+  ByteVector text(5000);
+  for (size_t index = 0; index < text.size(); ++index) text[index] = static_cast<uint8_t>(index * 7);
+  std::vector<ByteSpan> parts;
+  ByteSpan rest = text;
+  for (size_t size = 0; !rest.empty(); size = ((size * 5) + 1) % 1021) {
+    rest = rest.subspan(parts.emplace_back(rest.first(std::min(size, rest.size()))).size());
+  }
+  const AesGcm::Key key{1, 2, 3};
+  const AesGcm::Nonce nonce{4, 5, 6};
+  ByteVector expected = text;
+  expected.resize(text.size() + 16);
+  create_portable_aes_gcm(key)->encrypt_packet(nonce, expected);
+  std::vector<ByteVector> authenticated_outputs;
+  for (const auto create_cipher : {create_aes_gcm, create_portable_aes_gcm}) {
+    ByteVector output(expected.size());
+    create_cipher(key)->encrypt_parts(nonce, {}, parts, output);
+    EXPECT_TRUE(output == expected);
+    create_cipher(key)->encrypt_parts(nonce, ByteSpan(text).first(5), parts,
+                                      authenticated_outputs.emplace_back(expected.size()));
+  }
+  EXPECT_TRUE(authenticated_outputs[0] == authenticated_outputs[1]);
+  EXPECT_FALSE(authenticated_outputs[0] == expected);
+}
+
 }  // namespace
 }  // namespace viewcast
