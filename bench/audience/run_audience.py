@@ -191,7 +191,8 @@ def run_viewcast(arguments: argparse.Namespace, processes: Processes) -> Summary
     memory_mib = int(Path(f"/proc/{edges[0].pid}/statm").read_text().split()[1]) * resource.getpagesize() >> 20
 
     summary = read_summary(processes.processes["load"])
-    add_efficiency(summary, cpu_seconds, arguments.window_s)
+    if not arguments.fault:  # The CPU time of a process that has ended is unknown.
+        add_efficiency(summary, cpu_seconds, arguments.window_s)
     summary["edges"] = {"depths": depths, "viewers": viewer_counts, "busy_shares": busy_shares, "rss_mib": memory_mib}
     if arguments.chromium:
         summary["chromium"] = read_summary(processes.processes["chromium"])

@@ -73,7 +73,7 @@ class EdgeWebService::Worker final : public HttpApplication {
       config.viewer_name = ticket->id;
       for (const std::string& site_name : ticket->site_names) config.permitted_sites.push_back(make_site_id(site_name));
     }
-    admission->start_session();
+    admission->start_session(read_wall_time());
     return hub_.open_session(std::move(config), std::move(notify),
                              [admission] { return admission->is_valid(read_wall_time()); });
   }

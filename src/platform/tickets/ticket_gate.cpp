@@ -54,19 +54,33 @@ TicketGate::Admission::~Admission() {
   if (entry->second.empty()) gate_.sessions_.erase(entry);
 }
 
-void TicketGate::Admission::start_session() {
+void TicketGate::Admission::start_session(std::chrono::sys_seconds now) {
   if (!ticket_) return;
   const std::scoped_lock lock(gate_.mutex_);
-  std::deque<Admission*>& sessions = gate_.sessions_[ticket_->id];
-  sessions.push_back(this);
-  for (; sessions.size() > ticket_->max_session_count; sessions.pop_front()) sessions.front()->is_replaced_ = true;
+  start_time_ = now;
+  gate_.sessions_[ticket_->id].push_back(this);
+  gate_.replace_excess_sessions(now, *ticket_);
 }
 
 bool TicketGate::Admission::is_valid(std::chrono::sys_seconds now) const {
   const std::scoped_lock lock(gate_.mutex_);
+  if (ticket_) gate_.replace_excess_sessions(now, *ticket_);
   const TicketRules& rules = *gate_.rules_;
   return rules.is_public || (ticket_ && !is_replaced_ && std::ranges::count(rules.public_keys, public_key_) > 0 &&
                              !find_problem(now, *ticket_, rules));
+}
+
+void TicketGate::replace_excess_sessions(std::chrono::sys_seconds now, const Ticket& ticket) {
+  const auto entry = sessions_.find(ticket.id);
+  if (entry == sessions_.end()) return;
+  std::deque<Admission*>& sessions = entry->second;
+  const size_t limit = ticket.max_session_count;
+  // Each permitted session may overlap with one other.
+  while (sessions.size() > 2 * limit ||
+         (sessions.size() > limit && now >= sessions[limit]->start_time_ + kSessionOverlap)) {
+    sessions.front()->is_replaced_ = true;
+    sessions.pop_front();
+  }
 }
 
 void TicketGate::set_rules(TicketRules rules) {

@@ -1,7 +1,8 @@
 // Decides which spectators an edge admits, and for how long. All its functions are thread-safe.
 //
 // When a ticket is used by more sessions than it permits, the oldest one loses its access. A spectator who changes
-// networks is thus not locked out by a connection that the edge still takes for open.
+// networks is thus not locked out by a connection that the edge still takes for open. The excess may last for
+// kSessionOverlap, because a page opens a second connection to try or to move to an edge, which may be the same one.
 #pragma once
 
 #include <deque>
@@ -15,6 +16,7 @@
 namespace viewcast {
 
 inline constexpr size_t kMaxRevokedTicketsFileSize = 16 << 20;
+inline constexpr std::chrono::seconds kSessionOverlap{4};
 
 struct TicketRules {
   bool is_public = false;  // Everyone is admitted, and tickets are ignored.
@@ -41,15 +43,18 @@ class TicketGate {
     // Absent if the show was public.
     [[nodiscard]] const std::optional<Ticket>& get_ticket() const { return ticket_; }
     // Counts the session toward the ticket's limit. Call it once, when the session has opened.
-    void start_session();
+    void start_session(std::chrono::sys_seconds now);
     // False once the ticket has expired, is revoked or is used by too many newer sessions, or its key is withdrawn.
     [[nodiscard]] bool is_valid(std::chrono::sys_seconds now) const;
 
    private:
+    friend class TicketGate;
+
     TicketGate& gate_;
     const std::optional<Ticket> ticket_;
-    const std::string public_key_;  // The one that signed ticket_.
-    bool is_replaced_ = false;      // The gate's mutex guards it.
+    const std::string public_key_;         // The one that signed ticket_.
+    std::chrono::sys_seconds start_time_;  // The gate's mutex guards it and is_replaced_.
+    bool is_replaced_ = false;
   };
 
   explicit TicketGate(TicketRules rules) { set_rules(std::move(rules)); }
@@ -59,6 +64,9 @@ class TicketGate {
   [[nodiscard]] std::shared_ptr<Admission> admit_spectator(std::chrono::sys_seconds now, const std::string& token);
 
  private:
+  // Requires the mutex.
+  void replace_excess_sessions(std::chrono::sys_seconds now, const Ticket& ticket);
+
   std::mutex mutex_;
   std::shared_ptr<const TicketRules> rules_;
   std::map<std::string, std::deque<Admission*>> sessions_;  // By ticket id, oldest first. No entry is empty.

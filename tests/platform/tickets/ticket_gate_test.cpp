@@ -49,7 +49,7 @@ class TicketGateTest : public testing::Test {
 
   std::shared_ptr<TicketGate::Admission> start_session(const Ticket& ticket) {
     auto admission = gate_.admit_spectator(kNow, sign_ticket(ticket, shop_.private_key));
-    admission->start_session();
+    admission->start_session(kNow);
     return admission;
   }
 
@@ -114,11 +114,22 @@ TEST_F(TicketGateTest, ASessionBeyondTheLimitEndsTheOldest) {
   start_session(ticket_).reset();
   const auto second = start_session(ticket_);
   const auto unopened = gate_.admit_spectator(kNow, sign_ticket(ticket_, shop_.private_key));
+  const sys_seconds later = kNow + kSessionOverlap;
+  EXPECT_TRUE(first->is_valid(later));
+  const auto third = start_session(ticket_);
+  EXPECT_TRUE(first->is_valid(later - seconds(1)));
+  EXPECT_FALSE(first->is_valid(later));
+  EXPECT_TRUE(second->is_valid(later));
+  EXPECT_TRUE(third->is_valid(later));
+}
+
+TEST_F(TicketGateTest, ShortSessionsCannotExceedTwiceTheLimit) {
+  const auto first = start_session(ticket_);
+  const auto second = start_session(ticket_);
   EXPECT_TRUE(first->is_valid(kNow));
   const auto third = start_session(ticket_);
   EXPECT_FALSE(first->is_valid(kNow));
   EXPECT_TRUE(second->is_valid(kNow));
-  EXPECT_TRUE(third->is_valid(kNow));
 }
 
 TEST_F(TicketGateTest, RevokingATicketOrWithdrawingItsKeyEndsItsSessions) {
