@@ -15,23 +15,22 @@ import subprocess
 import tempfile
 import time
 import tomllib
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
-import depth_video
-from depth_video import FRAMES_PER_SECOND, Array
+from depth_video import FRAMES_PER_SECOND
 from picture_camera import ENCODERS, VIDEO_ENCODERS, Camera
 from picture_scores import compute_scores, measure_errors
 from picture_viewer import Viewer
+from recordings import Recording, read_recording
 
 from viewcast_tools.local_site import wait_until
 
 SOURCE_DIRECTORY = Path(__file__).resolve().parents[2]
 EXECUTABLE = SOURCE_DIRECTORY / "build/viewcast"
 # Images of 320 by 240 pixels have a fifth of a studio camera's, so every rate is scaled alike.
-RATE_SCALE = 0.2
-IMAGE_COUNT = 100
+DEFAULT_RATE_SCALE = 0.2
 START_DELAY_S = 8
 WARMUP_TICK_COUNT = 8 * FRAMES_PER_SECOND
 
@@ -82,16 +81,14 @@ def draw_rankings(layout: Layout, site: str, tick_count: int, generator: random.
     return rankings
 
 
-def start_gateways(
-    directory: Path, layout: Layout, policy: str, seed: int, duration_s: int
-) -> "subprocess.Popen[bytes]":
+def start_gateways(directory: Path, layout: Layout, run: dict[str, Any], duration_s: int) -> "subprocess.Popen[bytes]":
     """The testbed runs only the gateways and the links."""
     fields = {"gateway_count": 1, "camera_count": 0, "clock_skew_ppm": 0, "wall_clock_error_ms": 2}
     scenario = {
         "name": "pictures",
-        "seed": seed,
+        "seed": run["seed"],
         "duration_s": duration_s,
-        "rate_scale": RATE_SCALE,
+        "rate_scale": run["rate_scale"],
         "links": layout.links,
     }
     (directory / "scenario.json").write_text(
@@ -102,6 +99,7 @@ def start_gateways(
     issue = ["credential", "issue", "space"]
     for arguments in (["init", "space"], [*issue, "site", *names, "--cameras", "10"], [*issue, "viewer", *viewers]):
         subprocess.run([EXECUTABLE, *arguments], cwd=directory, check=True, stdout=subprocess.DEVNULL)
+    policy = run["policy"]
     options = (
         f"--output-directory run --authority space/authority.pem --policy {policy} --start-time {int(time.time()) + 5}"
     )
@@ -128,24 +126,25 @@ def run_clients(directory: Path, clients: dict[tuple[str, str], Any], start_time
             raise RuntimeError(f"a client exited with code {process.exitcode}")
 
 
-def measure_run(
-    images: list[tuple[Array, Array]], run: dict[str, Any], duration_s: int, directory: Path
-) -> dict[str, float]:
+def measure_run(recordings: list[Recording], run: dict[str, Any], duration_s: int, directory: Path) -> dict[str, float]:
     layout, generator, tick_count = LAYOUTS[run["layout"]], random.Random(run["seed"]), duration_s * FRAMES_PER_SECOND
     layer_count = 2 if run["encoder"] in VIDEO_ENCODERS else 3
     clients: dict[tuple[str, str], Any] = {}
-    cameras, viewers = {}, []
+    cameras: dict[str, Camera] = {}
+    viewers = []
     for site, count in layout.camera_counts.items():
         for index in range(count):
-            first_index, path = generator.randrange(2 * len(images)), directory / f"camera-{site}-{index}"
-            cameras[f"{site}/{index}"] = camera = Camera(images, first_index, run["encoder"], RATE_SCALE, path)
+            recording = recordings[len(cameras) % len(recordings)]
+            first_index, path = generator.randrange(2 * len(recording.pictures)), directory / f"camera-{site}-{index}"
+            camera = Camera(recording.camera, recording.pictures, first_index, run["encoder"], run["rate_scale"], path)
+            cameras[f"{site}/{index}"] = camera
             clients[site, f"camera-{index}"] = camera.publish_frames
     for index, site in enumerate(layout.viewer_sites):
         viewers.append(
             Viewer(draw_rankings(layout, site, tick_count, generator), layer_count, directory / f"viewer-{index}")
         )
         clients[site, f"viewer-{index}"] = viewers[-1].receive_frames
-    with start_gateways(directory, layout, run["policy"], run["seed"], duration_s + START_DELAY_S - 3) as testbed:
+    with start_gateways(directory, layout, run, duration_s + START_DELAY_S - 3) as testbed:
         run_clients(directory, clients, time.monotonic_ns() + START_DELAY_S * 10**9, tick_count)
     if testbed.returncode != 0:
         raise RuntimeError(f"the testbed exited with code {testbed.returncode}")
@@ -160,33 +159,40 @@ def measure_run(
     return compute_scores(records, errors, layer_count)
 
 
-def freeze_background(images: list[tuple[Array, Array]]) -> None:
-    """Only the middle fifth of the columns still moves, so key frames are several times the size of other frames."""
-    for image in images:
-        for plane, first_plane in zip(image, images[0], strict=True):
-            margin = plane.shape[1] * 2 // 5
-            plane[:, :margin], plane[:, -margin:] = first_plane[:, :margin], first_plane[:, -margin:]
+def halve_resolution(recording: Recording) -> Recording:
+    """The background becomes black, as a camera's would before a video encoder."""
+    camera = recording.camera
+    return Recording(
+        replace(
+            camera,
+            width=camera.width // 2,
+            height=camera.height // 2,
+            focal_length_pixels=[value / 2 for value in camera.focal_length_pixels],
+            principal_point_pixels=[value / 2 for value in camera.principal_point_pixels],
+        ),
+        [
+            (depths[::2, ::2].copy(), (colors * (depths > 0)[..., None])[::2, ::2].copy())
+            for depths, colors in recording.pictures
+        ],
+    )
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("image_directory", type=Path, help="NAME.depth.png and NAME.color.jpg, 640 by 480 at 30 fps")
+    parser.add_argument("directories", type=Path, nargs="+", help="640 by 480; see bench/rgbd/recordings.py")
     parser.add_argument("--layouts", nargs="+", choices=LAYOUTS, default=list(LAYOUTS))
     parser.add_argument("--policies", nargs="+", choices=["viewcast", "direct", "hub"], default=["viewcast"])
     parser.add_argument("--encoders", nargs="+", choices=ENCODERS, default=ENCODERS)
     parser.add_argument("--seeds", nargs="+", type=int, default=[1])
     parser.add_argument("--duration-s", type=int, default=32)
-    parser.add_argument("--still-background", action="store_true", help="as from a camera on a tripod")
+    parser.add_argument("--rate-scale", type=float, default=DEFAULT_RATE_SCALE, help="of links and video encoders")
     options = parser.parse_args()
-    sequence = itertools.islice(depth_video.read_images(options.image_directory), 0, 2 * IMAGE_COUNT, 2)
-    # Some data sets mark a missing depth with 65,535.
-    images = [((depths * (depths < 4400))[::2, ::2].copy(), colors[::2, ::2].copy()) for depths, colors in sequence]
-    if options.still_background:
-        freeze_background(images)
+    recordings = [halve_resolution(read_recording(directory)) for directory in options.directories]
     for values in itertools.product(options.seeds, options.layouts, options.policies, options.encoders):
         run = dict(zip(("seed", "layout", "policy", "encoder"), values, strict=True))
+        run["rate_scale"] = options.rate_scale
         with tempfile.TemporaryDirectory(prefix="viewcast-pictures-") as directory:
-            scores = measure_run(images, run, options.duration_s, Path(directory))
+            scores = measure_run(recordings, run, options.duration_s, Path(directory))
         print(json.dumps(run | {name: round(value, 1) for name, value in scores.items()}), flush=True)
 
 

@@ -35,6 +35,7 @@ def sleep_until(time_ns: int) -> None:
 
 @dataclass(frozen=True)
 class Camera:
+    calibration: rgbd.Camera
     images: list[tuple[Array, Array]]
     first_image_index: int
     encoder: str
@@ -96,16 +97,13 @@ class Camera:
         return payloads
 
     def _publish_rgbd(self, address: str, credential: Path, start_time_ns: int, tick_count: int) -> Payloads:
-        height, width = self.images[0][0].shape
-        # Pixel (x, y) at depth d is the point (x d, -y d, -d).
-        calibration = rgbd.Camera(width, height, viewcast.Pose(position=(0, 0, 0)), (1, 1), (0, 0))
         encoder = rgbd.Encoder()
         payloads: Payloads = [{}, {}, {}]
-        with viewcast.Publisher([address], credential, layer_utilities=(0.25, 0.5, 1)) as publisher:
+        with viewcast.Publisher([address], credential, layer_utilities=encoder.get_layer_utilities()) as publisher:
             for tick, capture_time_ns in self._wait_for_ticks(start_time_ns, tick_count):
                 if self.encoder == "rgbd_advised":
                     encoder.follow_advice(publisher)
-                layers = encoder.encode_image(calibration, *self.images[self.get_image_index(tick)])
+                layers = encoder.encode_studio_image(self.calibration, *self.images[self.get_image_index(tick)])
                 sleep_until(capture_time_ns + PUBLISH_DELAY_NS)
                 self.publish_delays_ns.append(time.monotonic_ns() - capture_time_ns)
                 rgbd.publish_layers(publisher, layers, capture_time_us=capture_time_ns // 1000)

@@ -15,13 +15,15 @@ import numpy as np
 from depth_video import Array
 from picture_camera import VIDEO_ENCODERS, Camera, Payloads
 from picture_viewer import Slot, ViewerRecord
+from recordings import decode_picture
 
 from viewcast import rgbd
 
 # Returns the depths and colours of a tick and a layer count, at their own resolution.
 Decoder = Callable[[int, int], tuple[Array, Array]]
-# The mean squared errors of colour and of depth in millimetres, and the mean absolute error of depth.
-Errors = tuple[float, float, float]
+# The mean squared errors of colour and of depth in millimetres, the mean absolute error of depth, and the share of
+# the true points that are missing.
+Errors = tuple[float, float, float, float]
 
 
 def decode_video(payloads: Payloads, width: int) -> Decoder:
@@ -35,27 +37,18 @@ def decode_video(payloads: Payloads, width: int) -> Decoder:
     return lambda tick, count: depth_video.unpack_picture(pictures[count - 1][tick], widths[count - 1])
 
 
-def decode_rgbd(payloads: Payloads, width: int, height: int) -> Decoder:
+def decode_rgbd(payloads: Payloads, calibration: rgbd.Camera) -> Decoder:
     decoder = rgbd.Decoder()
-
-    def decode_picture(tick: int, layer_count: int) -> tuple[Array, Array]:
-        cloud = decoder.decode_layers([layer[tick] for layer in payloads[:layer_count]])
-        x, y, z = np.asarray(cloud.positions).reshape(-1, 3).T
-        step = 2 ** (len(payloads) - layer_count)
-        pixels = np.rint(y / z / step).astype(int), np.rint(-x / z / step).astype(int)
-        depths = np.zeros((height // step, width // step), np.float32)
-        colors = np.zeros((*depths.shape, 3), np.uint8)
-        depths[pixels], colors[pixels] = -1000 * z, np.asarray(cloud.colors).reshape(-1, 3)
-        return depths, colors
-
-    return decode_picture
+    return lambda tick, count: decode_picture(decoder, [layer[tick] for layer in payloads[:count]], calibration)
 
 
 def measure_errors(camera: Camera, slots: set[Slot]) -> dict[Slot, Errors]:
     """Compares the pixels that have a point in both the true and the shown picture."""
     payloads = pickle.loads(camera.output_path.read_bytes())
     height, width = camera.images[0][0].shape
-    decode = decode_video(payloads, width) if camera.encoder in VIDEO_ENCODERS else decode_rgbd(payloads, width, height)
+    decode = (
+        decode_video(payloads, width) if camera.encoder in VIDEO_ENCODERS else decode_rgbd(payloads, camera.calibration)
+    )
     errors = {}
     for tick, shown_tick, layer_count in {(slot.tick, slot.shown_tick, slot.layer_count) for slot in slots}:
         true_depths, true_colors = camera.images[camera.get_image_index(tick)]
@@ -63,12 +56,13 @@ def measure_errors(camera: Camera, slots: set[Slot]) -> dict[Slot, Errors]:
             depth_video.enlarge_image(image, height // len(image)) for image in decode(shown_tick, layer_count)
         )
         mask = (depths > 0) & (true_depths > 0)
-        depth_errors = (depths - true_depths)[mask]
-        color_errors = (colors.astype(np.float32) - true_colors) * mask[..., None]
+        depth_errors = depths[mask].astype(np.float32) - true_depths[mask]
+        color_errors = colors[mask].astype(np.float32) - true_colors[mask]
         errors[tick, shown_tick, layer_count] = (
             float(np.sum(color_errors**2) / 3 / len(depth_errors)),
             float(np.mean(depth_errors**2)),
             float(np.mean(abs(depth_errors))),
+            1 - len(depth_errors) / np.count_nonzero(true_depths),
         )
     return {slot: errors[slot.tick, slot.shown_tick, slot.layer_count] for slot in slots}
 
@@ -85,7 +79,7 @@ def compute_scores(records: list[ViewerRecord], errors: dict[Slot, Errors], laye
     """Each slot has the weight 1 / rank. A blank slot has no error, and counts toward blank_percent."""
     slots = [slot for record in records for slot in record.slots]
     shown = [slot for slot in slots if slot.layer_count > 0]
-    color_mse, depth_mse, depth_error = np.average(
+    color_mse, depth_mse, depth_error, missing_share = np.average(
         [errors[slot] for slot in shown], axis=0, weights=[1 / slot.rank for slot in shown]
     )
     sharp = [slot for slot in slots if (slot.layer_count, slot.shown_tick) == (layer_count, slot.tick)]
@@ -97,6 +91,7 @@ def compute_scores(records: list[ViewerRecord], errors: dict[Slot, Errors], laye
         "psnr_db": 10 * math.log10(255**2 / color_mse),
         "depth_rms_mm": math.sqrt(depth_mse),
         "depth_mean_mm": depth_error,
+        "missing_point_percent": 100 * missing_share,
         "blank_percent": 100 - 100 * sum(1 / slot.rank for slot in shown) / total_weight,
         "held_percent": 100 * sum(1 / slot.rank for slot in shown if slot.shown_tick < slot.tick) / total_weight,
         "sharp_percent": 100 * sum(1 / slot.rank for slot in sharp) / total_weight,

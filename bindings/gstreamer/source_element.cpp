@@ -14,6 +14,14 @@ namespace {
 // Bounds how long a flush or a new ranking waits for the streaming thread.
 constexpr std::chrono::milliseconds kPollInterval{10};
 
+std::span<const uint8_t> get_bytes(const viewcast_layer& layer) {
+  return {static_cast<const uint8_t*>(layer.payload), layer.payload_size};
+}
+
+GstCaps* create_source_caps() {
+  return gst_caps_merge(gst_caps_from_string(kSupportedCaps), gst_caps_new_empty_simple(kRgbdMediaType));
+}
+
 // The state between the element's start and stop. Throws Error for an invalid property.
 class ViewerSession {
  public:
@@ -50,8 +58,13 @@ class ViewerSession {
       selector_.request_keyframes(viewer_, frames);
       if (!layer) continue;
       if (layer->payload_size == 0) return nullptr;
-      if (layer->is_keyframe || !has_caps_) update_caps(*layer);
-      return create_buffer(*layer, frame->capture_time_us);
+      const std::vector<viewcast_layer> layers = get_layers(*frame);
+      if (is_rgbd_payload(get_bytes(layers[0]))) {
+        update_caps(kRgbdMediaType);
+        return create_buffer(layers, frame->capture_time_us);
+      }
+      if (layer->is_keyframe || !has_caps_) update_caps(detect_media_type(get_bytes(*layer)));
+      return create_buffer({&*layer, 1}, frame->capture_time_us);
     }
     return nullptr;
   }
@@ -67,11 +80,10 @@ class ViewerSession {
     viewer_.set_ranking(streams);
   }
 
-  // A payload of an unknown format gets the first caps that the next element accepts.
-  void update_caps(const viewcast_layer& layer) {
-    const char* media_type = detect_media_type({static_cast<const uint8_t*>(layer.payload), layer.payload_size});
-    if (has_caps_ && (media_type == nullptr || media_type == media_type_)) return;
-    Owned<GstCaps> filter(gst_caps_from_string(kSupportedCaps));
+  // A payload of an unknown format gets the first video caps that the next element accepts.
+  void update_caps(const char* media_type) {
+    if (has_caps_ && (media_type == nullptr ? media_type_ != kRgbdMediaType : media_type == media_type_)) return;
+    Owned<GstCaps> filter(media_type == nullptr ? gst_caps_from_string(kSupportedCaps) : create_source_caps());
     if (media_type != nullptr) {
       const Owned<GstCaps> codec_caps(gst_caps_new_empty_simple(media_type));
       filter.reset(gst_caps_intersect(filter.get(), codec_caps.get()));
@@ -86,9 +98,13 @@ class ViewerSession {
     media_type_ = media_type != nullptr ? media_type : "";
   }
 
-  [[nodiscard]] GstBuffer* create_buffer(const viewcast_layer& layer, int64_t capture_time_us) const {
-    GstBuffer* buffer = gst_buffer_new_memdup(layer.payload, layer.payload_size);
-    if (!layer.is_keyframe) GST_BUFFER_FLAG_SET(buffer, GST_BUFFER_FLAG_DELTA_UNIT);
+  [[nodiscard]] GstBuffer* create_buffer(std::span<const viewcast_layer> layers, int64_t capture_time_us) const {
+    GstBuffer* buffer = gst_buffer_new();
+    for (const viewcast_layer& layer : layers) {
+      if (layer.payload_size > 0)
+        buffer = gst_buffer_append(buffer, gst_buffer_new_memdup(layer.payload, layer.payload_size));
+    }
+    if (!layers[0].is_keyframe) GST_BUFFER_FLAG_SET(buffer, GST_BUFFER_FLAG_DELTA_UNIT);
     gst_buffer_add_reference_timestamp_meta(buffer, timestamp_caps_.get(), capture_time_us * GST_USECOND,
                                             GST_CLOCK_TIME_NONE);
     return buffer;
@@ -161,7 +177,7 @@ void initialize_class(gpointer type_class, gpointer /*data*/) {
   gst_element_class_set_static_metadata(element_class, "viewcast source", "Source/Network/Video",
                                         "Receives a camera's encoded video from a viewcast space",
                                         "viewcast maintainers");
-  const Owned<GstCaps> caps(gst_caps_from_string(kSupportedCaps));
+  const Owned<GstCaps> caps(create_source_caps());
   gst_element_class_add_pad_template(element_class,
                                      gst_pad_template_new("src", GST_PAD_SRC, GST_PAD_ALWAYS, caps.get()));
   GstBaseSrcClass* source_class = GST_BASE_SRC_CLASS(type_class);

@@ -32,7 +32,7 @@ typedef struct viewcast_rgbd_encoder viewcast_rgbd_encoder;
 typedef struct viewcast_rgbd_encoder_options {
   uint32_t layer_count;   /* 1 to 4; the default is 3. Each layer adds about 7 dB, for 3 times the bytes. */
   uint32_t color_quality; /* 1 to 100, on JPEG's scale of quantizers. The default, 70, gives about 45 dB. */
-  /* The depth quantizer's step. By default it is 0.8 pixel widths at the mean depth, and follows color_quality. */
+  /* The depth quantizer's step. By default it is 0.75 pixel widths at the mean depth, and follows color_quality. */
   float depth_step_meters;
   float max_depth_meters; /* Farther pixels are background. By default there is no limit. */
 } viewcast_rgbd_encoder_options;

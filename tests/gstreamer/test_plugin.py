@@ -9,6 +9,7 @@ import gi
 from support import DEADLINE_MS, EXECUTABLE, SiteTestCase
 
 import viewcast
+from viewcast import rgbd
 from viewcast_tools.local_site import LoggedProcess, wait_until
 
 gi.require_version("Gst", "1.0")
@@ -159,6 +160,30 @@ class PluginTest(SiteTestCase):
                 viewer.read_log,
             )
             camera.bin.set_state(Gst.State.NULL)
+
+    def test_the_source_labels_the_depth_plus_colour_payload_and_joins_its_layers(self) -> None:
+        encoder = rgbd.Encoder()
+        camera = rgbd.Camera(16, 8, viewcast.Pose(position=(0, 0, 0)), (20, 20), (8, 4))
+        layers = encoder.encode_studio_image(camera, b"\0\x08" * 128, bytes(range(128)) * 3)
+        publisher = self.enterContext(
+            viewcast.Publisher(
+                [self.site.address], self.site.get_credential("camera-0"), layer_utilities=encoder.get_layer_utilities()
+            )
+        )
+        viewer = self.start_pipeline("viewcastsrc streams=studio/0 ! fakesink name=display")
+        records = viewer.record_buffers("display", "sink")
+        parser = self.start_pipeline("viewcastsrc streams=studio/0 ! h264parse ! fakesink")
+
+        def publish_frame() -> bool:
+            time_us = publisher.take_tick_us()
+            publisher.wait_until(time_us)
+            rgbd.publish_layers(publisher, layers, capture_time_us=time_us, tick_time_us=time_us)
+            has_frame = hashlib.md5(b"".join(layers)).digest() in {digest for _, digest, _ in records}
+            return has_frame and "error: the stream is application/x-viewcast-rgbd" in parser.read_log()
+
+        wait_until(publish_frame, parser.read_log)
+        caps = viewer.bin.get_by_name("display").get_static_pad("sink").get_current_caps()
+        self.assertEqual(caps.to_string(), "application/x-viewcast-rgbd")
 
     def test_a_parser_of_another_codec_is_an_error(self) -> None:
         self.start_pipeline(f"{SOURCE} ! {VP9} ! viewcastsink")

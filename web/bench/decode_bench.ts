@@ -1,6 +1,6 @@
 // Usage: node decode_bench.cjs LAYER_FILE...
 //
-// The median time of decodePointCloud in headless Chromium, for each prefix of the layers that rgbd_bench wrote.
+// The median time of decodeDepthImage in headless Chromium, for each prefix of the layers that rgbd_bench wrote.
 import { readFileSync } from "node:fs";
 import type * as Package from "viewcast";
 import { launchBrowser, readPackageUrl } from "../tests/harness.js";
@@ -12,12 +12,12 @@ async function measureMedianMs({
   packageUrl: string;
   payloads: number[][];
 }): Promise<number> {
-  const { decodePointCloud } = (await import(packageUrl)) as typeof Package;
+  const { decodeDepthImage } = (await import(packageUrl)) as typeof Package;
   const layers = payloads.map((bytes) => ({ isKeyframe: true, payload: new Uint8Array(bytes) }));
   const timesMs = new Float64Array(41);
   for (let index = 0; index < timesMs.length; ++index) {
     const startMs = performance.now();
-    await decodePointCloud({ layers });
+    await decodeDepthImage({ layers });
     timesMs[index] = performance.now() - startMs;
   }
   return timesMs.sort()[timesMs.length >> 1] ?? NaN;

@@ -18,11 +18,11 @@ namespace {
 // journal/payload-version-3.md has the measurements behind these values.
 constexpr uint32_t kDefaultColorQuality = 70;
 constexpr float kDefaultColorStep = 6;
-constexpr float kDefaultDepthStepPixels = 0.78F;
+constexpr float kDefaultDepthStepPixels = 0.75F;
 // By the number of layers above: a layer's last bit plane.
 constexpr std::array<int, kMaxLayerCount> kLastPlanes{0, 2, 4, 5};
 // A frame of n layers has the last n.
-constexpr std::array<double, kMaxLayerCount> kLayerUtilities{0.45, 0.55, 0.8, 1};
+constexpr std::array<double, kMaxLayerCount> kLayerUtilities{0.5, 0.55, 0.75, 1};
 
 // Shares of layer 0's target size. Halving the resolution about halves the shape's size, so they leave a hysteresis.
 constexpr double kMaxShapeShare = 0.8;

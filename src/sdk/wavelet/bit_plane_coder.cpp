@@ -48,8 +48,8 @@ constexpr std::array<NeighborMasks, 64> kNeighborMasks = [] {
   return table;
 }();
 
-constexpr ptrdiff_t get_neighborhood_index(ptrdiff_t grid_stride, int x, int y) {
-  return (8 * grid_stride * (y + 8)) + x + 8;
+constexpr ptrdiff_t get_neighborhood_index(ptrdiff_t row_stride, int x, int y) {
+  return (row_stride * (y + 8)) + x + 8;
 }
 
 }  // namespace
@@ -123,6 +123,7 @@ void BitPlaneCoder<Coder>::reset_bands(int depth_level) {
     for (int component = 0; component < (level < depth_level ? kDepthComponent : kComponentCount); ++component) {
       BandState& band = states_[index][component];
       band.layout = &layouts_[index];
+      band.row_stride = 8 * band.layout->grid_stride;
       band.child = level > 0 && level < kLevelCount ? &states_[index - 3][component] : nullptr;
       if (component == kDepthComponent && level == depth_level) band.child = nullptr;
       band.models = &models_[kModelClasses[component]][std::min(level, 2)];
@@ -167,12 +168,13 @@ inline uint32_t BitPlaneCoder<Coder>::get_magnitude(const BandState& band, uint3
 template <typename Coder>
 [[gnu::always_inline]] inline void BitPlaneCoder<Coder>::mark_neighbors(BandState& band, const BlockLayout& block,
                                                                         int index, Neighborhood* neighborhood) {
-  const ptrdiff_t grid_stride = band.layout->grid_stride;
-  const ptrdiff_t stride = 8 * grid_stride;
+  const ptrdiff_t stride = band.row_stride;
   // The neighbours along the edges that the band responds to count double.
+  const int row_weight = band.orientation == 0 ? 4 : 2;
+  const int column_weight = band.orientation == 1 ? 4 : 2;
   for (const ptrdiff_t side : {-1, 1}) {
-    neighborhood[side] += band.orientation == 0 ? 4 : 2;
-    neighborhood[side * stride] += band.orientation == 1 ? 4 : 2;
+    neighborhood[side] += row_weight;
+    neighborhood[side * stride] += column_weight;
     ++neighborhood[side - stride];
     ++neighborhood[side + stride];
   }
@@ -181,48 +183,61 @@ template <typename Coder>
   for (const auto& masks : neighbors.masks) {
     states->candidates |= masks[0];
     states[neighbors.column_step].candidates |= masks[1];
-    states += neighbors.row_step * grid_stride;
+    states += neighbors.row_step * (stride >> 3);
   }
   if (band.child == nullptr) return;
   const int x = block.x + (index & 7);
   const int y = block.y + (index >> 3);
-  const ptrdiff_t child_stride = band.child->layout->grid_stride;
+  const ptrdiff_t child_stride = band.child->row_stride;
   Neighborhood* children = &band.child->neighborhoods[get_neighborhood_index(child_stride, 2 * x, 2 * y)];
   for (const ptrdiff_t column : {0, 1}) {
     ++children[column];
-    ++children[column + (8 * child_stride)];
+    ++children[column + child_stride];
   }
-  band.child->blocks[(((y >> 2) + 1) * child_stride) + (x >> 2) + 1].candidates |= uint64_t{0x303}
-                                                                                   << ((16 * (y & 3)) + (2 * (x & 3)));
+  band.child->blocks[(((y >> 2) + 1) * (child_stride >> 3)) + (x >> 2) + 1].candidates |=
+      uint64_t{0x303} << ((16 * (y & 3)) + (2 * (x & 3)));
 }
 
 template <typename Coder>
-[[gnu::always_inline]] inline void BitPlaneCoder<Coder>::code_significance(Coder& coder, BandState& band,
-                                                                           const BlockLayout& block, int index) {
-  const ptrdiff_t grid_stride = band.layout->grid_stride;
-  Neighborhood* neighborhood =
-      &band.neighborhoods[get_neighborhood_index(grid_stride, block.x + (index & 7), block.y + (index >> 3))];
-  const uint32_t offset = get_offset(block, index);
-  BitModel& model = band.models->significance[kSignificanceContexts[*neighborhood]];
-  if (!coder.code_flag(model, get_magnitude(band, offset) >> plane_ != 0) || coder.is_exhausted()) return;
-  const int context = (3 * (neighborhood[-1] >> kSignShift)) + (neighborhood[-8 * grid_stride] >> kSignShift);
-  const uint32_t sign = coder.code_bit(band.models->sign[band.orientation][context],
+[[gnu::always_inline]] inline bool BitPlaneCoder<Coder>::code_significance(Coder& coder, BandState& band,
+                                                                           const BlockView& view, int index) {
+  Neighborhood* neighborhood = view.neighborhoods + ((index >> 3) * view.row_stride) + (index & 7);
+  const bool is_significant = Coder::kIsEncoder && get_magnitude(band, get_offset(view.layout, index)) >> plane_ != 0;
+  if (!coder.code_flag(view.models.significance[kSignificanceContexts[*neighborhood]], is_significant) ||
+      coder.is_exhausted()) {
+    return false;
+  }
+  const uint32_t offset = get_offset(view.layout, index);
+  const int context = (3 * (neighborhood[-1] >> kSignShift)) + (neighborhood[-view.row_stride] >> kSignShift);
+  const uint32_t sign = coder.code_bit(view.models.sign[band.orientation][context],
                                        Coder::kIsEncoder && samples_[offset][band.component] < 0);
   *neighborhood |= (sign + 1) << kSignShift;
-  band.blocks[block.cell].significant |= uint64_t{1} << index;
+  band.blocks[view.layout.cell].significant |= uint64_t{1} << index;
   band.coefficients.push_back({neighborhood, offset, 1U << plane_});
-  mark_neighbors(band, block, index, neighborhood);
+  mark_neighbors(band, view.layout, index, neighborhood);
+  return true;
 }
 
 template <typename Coder>
-Coder BitPlaneCoder<Coder>::code_candidates(Coder coder, BandState& band) {
+inline auto BitPlaneCoder<Coder>::view_block(BandState& band, const BlockLayout& block) -> BlockView {
+  return {block, *band.models, &band.neighborhoods[get_neighborhood_index(band.row_stride, block.x, block.y)],
+          band.row_stride};
+}
+
+template <typename Coder>
+[[gnu::noinline]] Coder BitPlaneCoder<Coder>::code_candidates(Coder coder, BandState& band) {
   for (const BlockLayout& block : band.layout->blocks) {
-    if (coder.is_exhausted()) break;
     BlockState& state = band.blocks[block.cell];
     uint64_t remaining_bits = block.mask & ~state.significant;
-    while (const uint64_t pending_bits = remaining_bits & state.candidates) {
-      remaining_bits ^= pending_bits & -pending_bits;
-      code_significance(coder, band, block, std::countr_zero(pending_bits));
+    if (uint64_t pending_bits = remaining_bits & state.candidates) {
+      if (coder.is_exhausted()) break;
+      const BlockView view = view_block(band, block);
+      do {
+        const int index = std::countr_zero(pending_bits);
+        remaining_bits ^= pending_bits & -pending_bits;
+        pending_bits &= pending_bits - 1;
+        if (code_significance(coder, band, view, index)) pending_bits = remaining_bits & state.candidates;
+      } while (pending_bits != 0);
     }
     state.remainder = remaining_bits;
   }
@@ -231,7 +246,7 @@ Coder BitPlaneCoder<Coder>::code_candidates(Coder coder, BandState& band) {
 
 template <typename Coder>
 Coder BitPlaneCoder<Coder>::code_refinements(Coder coder, BandState& band) {
-  const ptrdiff_t stride = 8 * band.layout->grid_stride;
+  const ptrdiff_t stride = band.row_stride;
   size_t index = 0;
   for (const bool is_first : {false, true}) {
     BitModel model = band.models->refinement[is_first ? 0 : 1];
@@ -269,8 +284,9 @@ Coder BitPlaneCoder<Coder>::code_remainder(Coder coder, BandState& band) {
     for (const uint64_t quarter : kQuarters) {
       BitModel& model = band.models->quarter[(state.candidates & quarter) != 0 ? 1 : 0];
       if ((pending_bits & quarter) == 0 || !coder.code_flag(model, (new_bits & quarter) != 0)) continue;
+      const BlockView view = view_block(band, block);
       for (uint64_t bits = pending_bits & quarter; bits != 0; bits &= bits - 1)
-        code_significance(coder, band, block, std::countr_zero(bits));
+        code_significance(coder, band, view, std::countr_zero(bits));
     }
   }
   return coder;

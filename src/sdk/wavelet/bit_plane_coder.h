@@ -62,6 +62,7 @@ class BitPlaneCoder {
     const BandLayout* layout = nullptr;
     BandState* child = nullptr;
     Models* models = nullptr;
+    ptrdiff_t row_stride = 0;  // Of `neighborhoods`.
     int component = 0;
     int orientation = 0;
     int plane_count = 0;                      // In a decoder: 0 until the band's highest plane.
@@ -74,14 +75,23 @@ class BitPlaneCoder {
     size_t older_count = 0;    // Significant before the previous plane.
     size_t refined_count = 0;  // Refined in this plane.
   };
+  // What the innermost loops read, by value, so that it stays in registers.
+  struct BlockView {
+    const BlockLayout& layout;
+    Models& models;
+    Neighborhood* neighborhoods;  // Of the top left coefficient.
+    ptrdiff_t row_stride;
+  };
 
+  static BlockView view_block(BandState& band, const BlockLayout& block);
   static void plan_blocks(const Band& band, BandLayout& layout);
   static uint32_t get_offset(const BlockLayout& block, int index);
   static void mark_neighbors(BandState& band, const BlockLayout& block, int index, Neighborhood* neighborhood);
   void reset_bands(int depth_level);
   void measure_band(BandState& band);
   [[nodiscard]] uint32_t get_magnitude(const BandState& band, uint32_t offset) const;
-  void code_significance(Coder& coder, BandState& band, const BlockLayout& block, int index);
+  // Returns whether the coefficient has become significant.
+  bool code_significance(Coder& coder, BandState& band, const BlockView& view, int index);
   // These take and return the coder by value, so that it stays in registers.
   Coder code_candidates(Coder coder, BandState& band);
   Coder code_refinements(Coder coder, BandState& band);

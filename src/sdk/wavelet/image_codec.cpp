@@ -10,6 +10,9 @@ namespace viewcast::wavelet {
 namespace {
 
 constexpr float kStepUnit = 1.0F / 32;
+// The transform's lattice starts at the box's corner. If it shifted with the foreground's outline, the quantization
+// errors of a still torso would change whenever an arm moves.
+constexpr int kBoxAlignment = 16;
 constexpr float kMeanColor = 96;
 // The colour transform is orthonormal, so the squared error of the coefficients is that of red, green and blue.
 constexpr float kLumaWeight = std::numbers::inv_sqrt3_v<float>;    // Of red + green + blue.
@@ -67,7 +70,10 @@ Box find_foreground_box(const SourceImage& image) {
   }
   const auto [left, width] = find_nonzero_range(column_bits);
   const auto [top, height] = find_nonzero_range(row_bits);
-  return {left, top, width, height};
+  if (width == 0) return {};
+  const int left_margin = left % kBoxAlignment;
+  const int top_margin = top % kBoxAlignment;
+  return {left - left_margin, top - top_margin, width + left_margin, height + top_margin};
 }
 
 // Returns the foreground's mean depth.

@@ -58,19 +58,20 @@ class RangeCoder {
   [[gnu::always_inline]] uint32_t code_bit(BitModel& model, bool value) {
     const uint32_t bound = (range_ >> 16) * model.get_zero_probability();
     const auto bit = static_cast<uint32_t>(kIsEncoder ? value : low_ >= bound);
-    const uint32_t offset = bound & -bit;
-    if constexpr (kIsEncoder) {
-      low_ += offset;
-      if (low_ < offset) propagate_carry();
-    } else {
-      low_ -= offset;
-    }
-    range_ = bound + ((range_ - (2 * bound)) & -bit);
-    model.add_bit(bit);
-    for (; range_ < 1U << 24; range_ <<= 8) shift_byte();
+    finish_bit(model, bit, bound);
     return bit;
   }
-  [[gnu::always_inline]] bool code_flag(BitModel& model, bool value) { return code_bit(model, value) != 0; }
+  // The same code, for a caller that branches on the result. The predicted branch lets the next bit start before this
+  // one is known.
+  [[gnu::always_inline]] bool code_flag(BitModel& model, bool value) {
+    const uint32_t bound = (range_ >> 16) * model.get_zero_probability();
+    if (kIsEncoder ? value : low_ >= bound) {
+      finish_bit(model, 1, bound);
+      return true;
+    }
+    finish_bit(model, 0, bound);
+    return false;
+  }
 
   int code_integer(int value, int bit_count) {
     int result = 0;
@@ -90,6 +91,18 @@ class RangeCoder {
   }
 
  private:
+  [[gnu::always_inline]] void finish_bit(BitModel& model, uint32_t bit, uint32_t bound) {
+    const uint32_t offset = bound & -bit;
+    if constexpr (kIsEncoder) {
+      low_ += offset;
+      if (low_ < offset) propagate_carry();
+    } else {
+      low_ -= offset;
+    }
+    range_ = bound + ((range_ - (2 * bound)) & -bit);
+    model.add_bit(bit);
+    for (; range_ < 1U << 24; range_ <<= 8) shift_byte();
+  }
   void shift_byte() {
     const uint32_t top_byte = low_ >> 24;
     low_ <<= 8;

@@ -122,7 +122,8 @@ TEST_F(ImageCodecTest, EveryPrefixWithTheShapeDecodesAndNoneIsMuchWorseThanAShor
   for (size_t size = result.min_prefix_size; size <= bytes.size(); ++size) {
     const RmsErrors errors = measure_errors(image, std::span(bytes).first(size));
     const double error = std::sqrt((errors.depth * errors.depth) + (3 * errors.color * errors.color));
-    EXPECT_LT(error, 1.1 * lowest_error) << size;
+    // The few coefficients of the coarsest bands are far from orthogonal.
+    EXPECT_LT(error, (size < result.min_prefix_size + 16 ? 1.3 : 1.1) * lowest_error) << size;
     lowest_error = std::min(lowest_error, error);
   }
   EXPECT_LT(lowest_error, 3);
@@ -153,10 +154,22 @@ TEST_F(ImageCodecTest, AReducedImageKeepsTheValuesAndDoesNotBlendSurfaces) {
   for (const int color_level : {0, 1}) {
     const TestImage image = make_smooth_image(color_level);
     const RmsErrors errors = measure_errors(image, encode_bytes(image, {}), 1);
-    EXPECT_EQ(decoded_.depths.width, color_level == 0 ? 45 : 89);
-    EXPECT_EQ(decoded_.colors.width, color_level == 0 ? 45 : 89);
+    EXPECT_EQ(decoded_.depths.width, color_level == 0 ? (decoded_.box.width + 1) / 2 : decoded_.box.width);
+    EXPECT_EQ(decoded_.colors.width, decoded_.depths.width);
     EXPECT_LT(std::max(errors.depth, errors.color), 2);
   }
+}
+
+TEST_F(ImageCodecTest, AStillRegionKeepsItsPixelsWhenTheOutlineMovesElsewhere) {
+  std::vector<std::vector<uint32_t>> rows;
+  for (const int left : {1, 6}) {
+    const TestImage image(
+        128, 256, 0, [&](int x, int y) { return x >= (y == 0 ? left : 12) ? 2000 : 0; },
+        [](int x, int y, int) { return (x * x + y * y * 3) % 200; });
+    measure_errors(image, encode_bytes(image, {.color_step = 30}));
+    rows.emplace_back(decoded_.colors.pixels.end() - 100, decoded_.colors.pixels.end());
+  }
+  EXPECT_EQ(rows[0], rows[1]);
 }
 
 TEST_F(ImageCodecTest, RefusesInputBeyondItsLimits) {
