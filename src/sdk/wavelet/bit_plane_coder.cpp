@@ -166,8 +166,8 @@ inline uint32_t BitPlaneCoder<Coder>::get_magnitude(const BandState& band, uint3
 }
 
 template <typename Coder>
-[[gnu::always_inline]] inline void BitPlaneCoder<Coder>::mark_neighbors(BandState& band, const BlockLayout& block,
-                                                                        int index, Neighborhood* neighborhood) {
+inline void BitPlaneCoder<Coder>::mark_neighbors(BandState& band, const BlockLayout& block, int index,
+                                                 Neighborhood* neighborhood) {
   const ptrdiff_t stride = band.row_stride;
   // The neighbours along the edges that the band responds to count double.
   const int row_weight = band.orientation == 0 ? 4 : 2;
@@ -199,8 +199,7 @@ template <typename Coder>
 }
 
 template <typename Coder>
-[[gnu::always_inline]] inline bool BitPlaneCoder<Coder>::code_significance(Coder& coder, BandState& band,
-                                                                           const BlockView& view, int index) {
+inline bool BitPlaneCoder<Coder>::code_significance(Coder& coder, BandState& band, const BlockView& view, int index) {
   Neighborhood* neighborhood = view.neighborhoods + ((index >> 3) * view.row_stride) + (index & 7);
   const bool is_significant = Coder::kIsEncoder && get_magnitude(band, get_offset(view.layout, index)) >> plane_ != 0;
   if (!coder.code_flag(view.models.significance[kSignificanceContexts[*neighborhood]], is_significant) ||
@@ -225,7 +224,7 @@ inline auto BitPlaneCoder<Coder>::view_block(BandState& band, const BlockLayout&
 }
 
 template <typename Coder>
-[[gnu::noinline]] Coder BitPlaneCoder<Coder>::code_candidates(Coder coder, BandState& band) {
+Coder BitPlaneCoder<Coder>::code_candidates(Coder coder, BandState& band) {
   for (const BlockLayout& block : band.layout->blocks) {
     BlockState& state = band.blocks[block.cell];
     uint64_t remaining_bits = block.mask & ~state.significant;

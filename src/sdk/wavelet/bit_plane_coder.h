@@ -86,14 +86,15 @@ class BitPlaneCoder {
   static BlockView view_block(BandState& band, const BlockLayout& block);
   static void plan_blocks(const Band& band, BandLayout& layout);
   static uint32_t get_offset(const BlockLayout& block, int index);
-  static void mark_neighbors(BandState& band, const BlockLayout& block, int index, Neighborhood* neighborhood);
+  [[gnu::always_inline]] static void mark_neighbors(BandState& band, const BlockLayout& block, int index,
+                                                    Neighborhood* neighborhood);
   void reset_bands(int depth_level);
   void measure_band(BandState& band);
   [[nodiscard]] uint32_t get_magnitude(const BandState& band, uint32_t offset) const;
   // Returns whether the coefficient has become significant.
-  bool code_significance(Coder& coder, BandState& band, const BlockView& view, int index);
+  [[gnu::always_inline]] bool code_significance(Coder& coder, BandState& band, const BlockView& view, int index);
   // These take and return the coder by value, so that it stays in registers.
-  Coder code_candidates(Coder coder, BandState& band);
+  [[gnu::noinline]] Coder code_candidates(Coder coder, BandState& band);
   Coder code_refinements(Coder coder, BandState& band);
   Coder code_remainder(Coder coder, BandState& band);
   void reconstruct_band(const BandState& band);
