@@ -25,13 +25,15 @@ internal sealed class NativeHandle : SafeHandle
     }
 
     /// <summary>Runs a call and copies its result, while no other thread can repeat it or destroy the handle.</summary>
-    public T CopyResult<T>(Func<T> callAndCopy)
+    public T CopyResult<T>(Func<T> callAndCopy) => CopyResult(callAndCopy, static call => call());
+
+    public T CopyResult<TArgument, T>(TArgument argument, Func<TArgument, T> callAndCopy)
     {
         bool isReferenced = false;
         try
         {
             DangerousAddRef(ref isReferenced);
-            lock (this) return callAndCopy();
+            lock (this) return callAndCopy(argument);
         }
         finally
         {

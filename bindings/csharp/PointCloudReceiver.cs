@@ -42,6 +42,7 @@ public sealed class PointCloudReceiver : IDisposable
     public PointCloudReceiver(Viewer viewer)
     {
         _viewer = viewer;
+        viewer.GetLayout(); // Requests it, so that the stages are known before the first frame.
         _thread = new Thread(ReceiveEvents) { IsBackground = true, Name = "viewcast point clouds" };
         _thread.Start();
     }
@@ -146,6 +147,7 @@ public sealed class PointCloudReceiver : IDisposable
     {
         try
         {
+            _decoder.FollowLayout(_viewer, frame.Stream);
             _decoding.AppendCloud(frame.Stream, _decoder.DecodeFrame(frame));
         }
         catch (ViewcastException error) when (error.Result == Result.ErrorInvalidArgument)

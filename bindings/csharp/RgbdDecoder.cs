@@ -57,6 +57,13 @@ public sealed unsafe class RgbdDecoder : IDisposable
     public void SetStage(Vector3 position, float yawRadians) =>
         CheckRgbdResult(viewcast_rgbd_decoder_set_stage(_handle, (float*)&position, yawRadians));
 
+    /// <summary>Sets the stage of the site of <paramref name="stream"/>. Call it before decoding each frame.</summary>
+    public void FollowLayout(Viewer viewer, string stream)
+    {
+        (Vector3 position, float yawRadians) = viewer.GetStage(stream);
+        SetStage(position, yawRadians);
+    }
+
     public PointCloud DecodeFrame(Frame frame) =>
         DecodeLayers(GetLayer(frame, 0), GetLayer(frame, 1), GetLayer(frame, 2), GetLayer(frame, 3));
 

@@ -97,6 +97,24 @@ public sealed unsafe class Viewer : IDisposable
         return layout;
     });
 
+    // As GetLayout, for the site of `stream` and without allocation. A site that the layout lacks is at the origin.
+    internal (System.Numerics.Vector3 Position, float YawRadians) GetStage(string stream) =>
+        _handle.CopyResult((Handle: _handle, Stream: stream), static request =>
+        {
+            ReadOnlySpan<char> siteName = request.Stream.AsSpan(0, Math.Max(0, request.Stream.IndexOf('/')));
+            viewcast_site_layout* sites;
+            nuint siteCount;
+            CheckResult(viewcast_viewer_get_layout(request.Handle, &sites, &siteCount));
+            for (viewcast_site_layout* site = sites; site != sites + siteCount; ++site)
+            {
+                if (!siteName.SequenceEqual(InternText(site->site_name).AsSpan())) continue;
+                float yawRadians;
+                CheckResult(viewcast_viewer_get_stage_yaw(request.Handle, site->site_name, &yawRadians));
+                return (*(System.Numerics.Vector3*)site->stage, yawRadians);
+            }
+            return default;
+        });
+
     /// <summary>The event and its spans are valid until the next call of this method or Dispose.</summary>
     public bool TryPoll(out ViewerEvent viewerEvent)
     {

@@ -190,6 +190,26 @@ VIEWCAST_API void viewcast_rgbd_decoder_destroy(viewcast_rgbd_decoder* decoder);
 VIEWCAST_API viewcast_result viewcast_rgbd_decoder_set_stage(viewcast_rgbd_decoder* decoder, const float* position,
                                                              float yaw_radians);
 
+/* Sets the stage of the site of `stream` from the viewer's layout, or to the origin while the layout lacks that site.
+ * Call it before decoding each frame. It calls viewcast_viewer_get_layout, so it needs libviewcast. */
+static inline viewcast_result viewcast_rgbd_decoder_follow_layout(viewcast_rgbd_decoder* decoder,
+                                                                  viewcast_viewer* viewer, const char* stream) {
+  const float origin[3] = {0, 0, 0};
+  const float* position = origin;
+  float yaw_radians = 0;
+  const viewcast_site_layout* sites = NULL;
+  size_t site_count = 0;
+  const size_t length = strcspn(stream, "/");
+  viewcast_result result = viewcast_viewer_get_layout(viewer, &sites, &site_count);
+  for (size_t index = 0; result == VIEWCAST_OK && index < site_count; ++index) {
+    const char* name = sites[index].site_name;
+    if (strlen(name) != length || strncmp(name, stream, length) != 0) continue;
+    position = sites[index].stage;
+    result = viewcast_viewer_get_stage_yaw(viewer, name, &yaw_radians);
+  }
+  return result < 0 ? result : viewcast_rgbd_decoder_set_stage(decoder, position, yaw_radians);
+}
+
 /* Decodes the first layers of one frame of any camera, to one point for each depth. The points are valid until the
  * decoder's next call. A malformed payload is VIEWCAST_ERROR_INVALID_ARGUMENT. */
 VIEWCAST_API viewcast_result viewcast_rgbd_decode_layers(viewcast_rgbd_decoder* decoder,

@@ -88,6 +88,10 @@ class Decoder {
     throw_on_error(viewcast_rgbd_decoder_set_stage(handle_.get(), position, yaw_radians));
   }
 
+  void follow_layout(const Viewer& viewer, const char* stream) {
+    throw_on_error(viewcast_rgbd_decoder_follow_layout(handle_.get(), viewer.get_handle(), stream));
+  }
+
   // The result is valid until the next call.
   viewcast_rgbd_decoded_image decode_image(const viewcast_rgbd_layers& layers) {
     viewcast_rgbd_decoded_image image{};

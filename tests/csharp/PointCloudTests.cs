@@ -125,6 +125,27 @@ static class PointCloudTests
         RepeatUntil(() => receiver.TryTakePoints(out ArraySegment<PointVertex> points) && points.Count == 0);
     }
 
+    public static void ReceivedPointsMoveWithTheStage(Site site)
+    {
+        using var encoder = new RgbdEncoder(layerCount: 1);
+        using var publisher = new Publisher(site.Camera);
+        using var viewer = new Viewer(site.Lobby);
+        using var receiver = new PointCloudReceiver(viewer);
+        viewer.SetRanking("studio/0");
+        foreach (float x in new[] { 5f, -3f })
+        {
+            viewer.SetLayout(new SiteLayout { SiteName = "studio", Stage = new(x, 0, 0) });
+            RepeatUntil(() =>
+            {
+                long tickUs = publisher.TakeTickUs();
+                publisher.WaitUntil(tickUs);
+                publisher.PublishLayers(encoder.EncodeStudioImage(Camera, MakeImage()), tickUs, tickUs);
+                return receiver.TryTakePoints(out ArraySegment<PointVertex> points) && points.Count > 0 &&
+                    Vector3.Distance(points[^1].Position, new(x + 1, 0.5f, -0.5f)) < 1e-3f;
+            });
+        }
+    }
+
     public static void ListsRefusalsAndCountsOtherPayloads(Site site)
     {
         using var viewer = new Viewer(site.Lobby);

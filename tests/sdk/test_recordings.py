@@ -24,7 +24,7 @@ def encode_wall(depth_mm):
         focal_length_pixels=(16, 16),
         principal_point_pixels=(8, 8),
     )
-    return rgbd.Encoder().encode_image(
+    return rgbd.Encoder().encode_studio_image(
         camera, array.array("H", [depth_mm] * IMAGE_SIZE**2), b"\xff\0\0" * IMAGE_SIZE**2
     )
 
@@ -104,6 +104,7 @@ class RecordingTest(SiteTestCase):
         self.assertIn(b"element vertex 512\n", header)
         points = list(struct.iter_unpack("<3f3B", body))
         self.assertEqual([round(point[2], 3) for point in points], [-3] * 256 + [-1] * 256)
+        self.assertEqual([round(points[index][0], 3) for index in (0, 256)], [8 - 1.5, -0.5])  # By their stages.
         self.assertTrue(all(red > 240 and green < 15 and blue < 15 for *_, red, green, blue in points))
 
         sites = json.loads((directory / "layout.json").read_text())["sites"]

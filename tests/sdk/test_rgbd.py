@@ -1,5 +1,6 @@
 """The Python module of the depth-plus-colour payload."""
 
+import math
 import unittest
 from array import array
 from dataclasses import replace
@@ -41,6 +42,8 @@ class CodecTest(unittest.TestCase):
         self.assertEqual((image.camera.pose.position, image.camera.principal_point_pixels), ((10, 1, 6), (4, 2)))
         cloud = rgbd.Decoder().decode_layers(layers, site)
         self.assertEqual([round(value, 4) for value in cloud.positions[:3]], [9.92, 1.08, 4])
+        cloud = rgbd.Decoder().decode_layers(layers, replace(site, stage_yaw_radians=math.pi / 2))
+        self.assertEqual([round(value, 4) for value in cloud.positions[:3]], [13, 1.08, 1.08])
         with self.assertRaisesRegex(viewcast.InvalidArgumentError, "expected 16 rows of 32 pixels"):
             rgbd.Encoder().encode_studio_image(CAMERA, DEPTHS, COLORS, color_scale=2)
 
@@ -91,7 +94,7 @@ class DeliveryTest(SiteTestCase):
         )
         viewer = self.enterContext(viewcast.Viewer([self.site.address], self.site.get_credential("viewer-lobby")))
         viewer.set_ranking(["studio/0"])
-        layers = rgbd.Encoder().encode_image(CAMERA, DEPTHS, COLORS)
+        layers = rgbd.Encoder().encode_studio_image(CAMERA, DEPTHS, COLORS)
         frames = []
 
         def exchange_frame():
@@ -103,4 +106,6 @@ class DeliveryTest(SiteTestCase):
             return frames
 
         wait_until(exchange_frame, self.site.gateway.read_log)
-        self.assertEqual(rgbd.Decoder().decode_frame(frames[0]).point_count, 128)
+        layout = [viewcast.SiteLayout(name, stage=(x, 0, 0), cameras=[]) for name, x in (("stud", 3), ("studio", 7))]
+        cloud = rgbd.Decoder().decode_frame(frames[0], layout)
+        self.assertEqual((cloud.point_count, round(cloud.positions[0], 4)), (128, 6.92))

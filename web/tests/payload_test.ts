@@ -13,7 +13,7 @@ const COLOR_SIZE_OFFSET = 16;
 const NATIVE_DECODER = `
 import json, sys, viewcast
 from viewcast import rgbd
-site = viewcast.SiteLayout("studio", stage=(4, 0, -2), cameras=[])
+site = viewcast.SiteLayout("studio", stage=(4, 0, -2), cameras=[], stage_yaw_radians=0.7)
 cloud = rgbd.Decoder().decode_layers([sys.stdin.buffer.read()], site)
 json.dump({"positions": [*cloud.positions, cloud.point_spacing_meters], "colors": list(cloud.colors)}, sys.stdout)`;
 // Writes the three layers of a textured, distorted ball, with colour at twice its resolution.
@@ -65,7 +65,8 @@ function decodeInBrowser(page: Page, payload: Buffer): Promise<Values> {
     async ({ packageUrl, bytes }) => {
       const { decodePointCloud } = (await import(packageUrl)) as typeof Package;
       const { positions, colors, pointSpacing } = await decodePointCloud(new Uint8Array(bytes), {
-        stage: { x: 4, y: 0, z: -2 },
+        stage: [4, 0, -2],
+        stageYawRadians: 0.7,
       });
       return { positions: [...positions, pointSpacing], colors: [...colors] };
     },

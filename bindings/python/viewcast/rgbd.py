@@ -322,7 +322,7 @@ class Decoder:
         return self.decode_layers([frame.payload, *(layer.payload for layer in frame.upper_layers)], site)
 
     def _set_stage(self, site: SiteLayout | None) -> None:
-        position, yaw_radians = (site.stage, 0.0) if site else ((0, 0, 0), 0.0)
+        position, yaw_radians = (site.stage, site.stage_yaw_radians) if site else ((0, 0, 0), 0.0)
         arguments = self._handle, (c_float * 3)(*position), c_float(yaw_radians)
         _check_result(_library.viewcast_rgbd_decoder_set_stage(*arguments))
 

@@ -99,13 +99,18 @@ bool is_selected(const RecordedFrame& frame, const ExportOptions& options, uint6
           std::ranges::count(options.streams, parse_stream_name(frame.stream_name), parse_stream_name) > 0);
 }
 
-bool write_point_clouds(RecordingReader& reader, const ExportOptions& options, uint64_t start_time_ns) {
+// `sites` has the layouts that apply before the recording states any.
+bool write_point_clouds(RecordingReader& reader, const ExportOptions& options, uint64_t start_time_ns,
+                        std::map<SiteId, SiteLayout> sites) {
   const auto to_log_time_ns = [start_time_ns](double seconds) {
     constexpr double kMaxSeconds = 4e9;
     return start_time_ns + static_cast<uint64_t>(std::min(seconds, kMaxSeconds) * 1e9);
   };
   reader.skip_chunks_outside(
       {to_log_time_ns(options.start_seconds), to_log_time_ns(options.start_seconds + options.duration_seconds)});
+  reader.set_layout_handler([&](std::string_view text) {
+    for (const SiteLayout& site : parse_layout(text, options.file).sites) sites[make_site_id(site.site_name)] = site;
+  });
   PlyWriter writer(options.output_directory, start_time_ns);
   rgbd::PayloadDecoder decoder;
   std::map<std::string, std::pair<size_t, std::string>> failures;  // Each stream's count, and its last error.
@@ -115,6 +120,8 @@ bool write_point_clouds(RecordingReader& reader, const ExportOptions& options, u
     for (const RecordedLayer& layer : frame->upper_layers) layers.push_back(layer.payload);
     viewcast_rgbd_point_cloud cloud{};
     try {
+      const SiteLayout& site = sites[parse_stream_name(frame->stream_name).value_or(StreamId{}).site];
+      decoder.set_stage(site.stage, site.stage_yaw_radians);
       cloud = decoder.decode_layers(layers);
     } catch (const InputError& error) {
       auto& failure = failures[std::string(frame->stream_name)];
@@ -137,8 +144,14 @@ bool write_point_clouds(RecordingReader& reader, const ExportOptions& options, u
 
 bool export_recording(const ExportOptions& options) {
   std::string layout;
+  std::map<SiteId, SiteLayout> first_sites;
   const RecordingSummary summary = summarize_file(
-      options.file, [&](std::string_view text) { layout = merge_layouts(layout, text, options.file); },
+      options.file,
+      [&](std::string_view text) {
+        layout = merge_layouts(layout, text, options.file);
+        for (const SiteLayout& site : parse_layout(text, options.file).sites)
+          first_sites.try_emplace(make_site_id(site.site_name), site);
+      },
       /*uses_index=*/options.start_seconds > 0 || std::isfinite(options.duration_seconds));
   for (const std::string& stream : options.streams) check_stream(options.file, summary, stream);
   if (options.is_layout_only && layout.empty())
@@ -148,8 +161,9 @@ bool export_recording(const ExportOptions& options) {
   RecordingSource source(options.file, summary);
   bool is_decoded = true;
   if (!options.is_layout_only) {
-    source.read_recording(
-        [&](RecordingReader& reader) { is_decoded = write_point_clouds(reader, options, summary.start_time_ns); });
+    source.read_recording([&](RecordingReader& reader) {
+      is_decoded = write_point_clouds(reader, options, summary.start_time_ns, first_sites);
+    });
   }
   return check_integrity(options.file, summary) && !source.has_new_damage() && is_decoded;
 }

@@ -1,6 +1,7 @@
 // Decodes the depth-plus-colour payload of docs/payload-format.md to points.
 import { decodeLayers, type DepthImage, type PayloadSource } from "./depth_image.js";
 import { RayTable } from "./ray_table.js";
+import type { SiteLayout } from "./types.js";
 
 export interface PointCloud {
   /** x, y and z of each point, in the shared space. */
@@ -11,18 +12,15 @@ export interface PointCloud {
   pointSpacing: number;
 }
 
-/** A site of the layout. A point p of its studio is at stage + R p, where R turns by stageYawRadians about +Y. */
-export interface StagePlacement {
-  stage: { x: number; y: number; z: number };
-  stageYawRadians?: number;
-}
+/** A point p of the site's studio is at stage + R p, where R turns by stageYawRadians about +Y. */
+export type StagePlacement = Pick<SiteLayout, "stage" | "stageYawRadians">;
 
-function placeCamera(image: DepthImage, { stage, stageYawRadians: yaw = 0 }: StagePlacement): DepthImage {
+function placeCamera(image: DepthImage, { stage: [x, y, z], stageYawRadians: yaw }: StagePlacement): DepthImage {
   const { position: p, orientation: q } = image;
   const [sin, cos, halfSin, halfCos] = [Math.sin(yaw), Math.cos(yaw), Math.sin(yaw / 2), Math.cos(yaw / 2)];
   return {
     ...image,
-    position: { x: stage.x + cos * p.x + sin * p.z, y: stage.y + p.y, z: stage.z - sin * p.x + cos * p.z },
+    position: { x: x + cos * p.x + sin * p.z, y: y + p.y, z: z - sin * p.x + cos * p.z },
     orientation: {
       x: halfCos * q.x + halfSin * q.z,
       y: halfCos * q.y + halfSin * q.w,
