@@ -1,7 +1,7 @@
 # The embedded wavelet codec
 
-**State.** `sdk/wavelet` is the coder for payload version 3. No payload uses it yet. The container, the C API, the layers'
-sizes and utilities, and the browser's decoder remain to be built.
+`sdk/wavelet` is the coder of payload version 3. [That entry](payload-version-3.md) has the container, the later tuning and
+the current figures.
 
 **Problem.** Our prototype had the right sizes, but it had global buffers, validated nothing, and decoded three to four
 times more slowly than version 2. Over half of that time did not depend on the stream's size.
@@ -35,6 +35,3 @@ The required decoding time is 0.7 of the prototype's, so only `walk` meets it na
 together lower the ratio by at most 0.05. The range coder's serial dependency and its unpredictable branches bound the
 bit planes. Untried: signs and refinement bits without a model, and two interleaved coders. Most of the synthesis is its
 gather through the cursors.
-
-**To check.** A single sample that moves to the low band has no break toward its new vertical neighbours, so a reduced
-image may blend two surfaces at thin objects. Flicker is not measured.

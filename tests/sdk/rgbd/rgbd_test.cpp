@@ -385,6 +385,24 @@ TEST(RgbdTest, Version2DecodesAndNamesItsDamage) {
   expect_errors(bytes, {{7, 0, "depth unit of 0"}});
 }
 
+// Recordings hold this format. The sample is a slope of 40 by 30 pixels with a step and a hole, at a colour scale of 2.
+TEST(RgbdTest, AStoredPayloadOfVersion3KeepsItsMeaning) {
+  const std::string bytes = read_file(VIEWCAST_SOURCE_DIRECTORY "/fuzz/samples/rgbd/version_3.bin", 1 << 20);
+  Decoder decoder;
+  const auto [camera, image, color_scale] = decoder.decode_image({{bytes.data()}, {bytes.size()}, 1});
+  EXPECT_THAT(camera.pose.position, testing::ElementsAre(1, 2, 3));
+  EXPECT_EQ(camera.distortion[0], 0.25F);
+  ASSERT_EQ(std::tuple(image.width, image.height, color_scale), std::tuple(40, 30, 2));
+  for (size_t y = 0; y < 30; ++y) {
+    for (size_t x = 0; x < 40; ++x) {
+      const bool is_hole = x / 5 == 2 && y / 5 == 2;
+      const size_t depth = (x < 25 ? 2000 : 2500) + (3 * x) + (y * y / 4);
+      ASSERT_NEAR(static_cast<const uint16_t*>(image.depths)[(40 * y) + x], is_hole ? 0 : depth, 4);
+      ASSERT_NEAR(image.colors[4 * ((160 * y) + (2 * x))], is_hole ? 0 : 6 * x, 8);
+    }
+  }
+}
+
 TEST(RgbdTest, TheDecoderNamesTheDamage) {
   Encoder encoder({.color_quality = 100});
   viewcast_rgbd_layers layers = encoder.encode_image(kCamera, make_noisy_image(20, 20).get_view());
